@@ -1,0 +1,36 @@
+/* The interface between a guest and ccr.
+ *
+ * A guest is a single-threaded C or C++ program without a main. Its globals, its statics and all that it
+ * gets from malloc or new are its state, which sits at the same addresses after a failover. Checkpoints are
+ * taken between callbacks. */
+#ifndef CCR_GUEST_H
+#define CCR_GUEST_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef uint64_t ccr_conn; /* unique for the workload's whole life */
+
+/* The guest defines these. Only ccr_on_data is required. */
+void ccr_on_start(int argc, char** argv); /* once in the workload's life, never again after a failover */
+void ccr_on_open(ccr_conn conn);
+void ccr_on_data(ccr_conn conn, const void* data, size_t size); /* a byte stream: any split may arrive */
+void ccr_on_close(ccr_conn conn);
+void ccr_on_timer(void);
+
+/* The guest calls these. */
+void ccr_send(ccr_conn conn, const void* data, size_t size); /* held until its epoch is acknowledged */
+void ccr_close(ccr_conn conn);                               /* after all that was sent */
+void ccr_set_timer(uint64_t after_ns);                   /* one shot; replaces the last; survives failover */
+uint64_t ccr_now_ns(void);                               /* Unix time; never goes back, even across failover */
+void ccr_store(void* to, const void* from, size_t size); /* memmove into state; never needed, only faster */
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,13 @@
+#include "base/error.h"
+
+#include <cstdio>
+#include <cstdlib>
+
+namespace ccr {
+
+void check_failed(const char* condition, const char* file, int line) {
+  std::fprintf(stderr, "ccr: broken invariant at %s:%d: %s\n", file, line, condition);
+  std::abort();
+}
+
+}  // namespace ccr

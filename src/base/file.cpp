@@ -1,0 +1,81 @@
+#include "base/file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/hash.h"
+
+namespace ccr {
+
+Result<Fd> open_file(const Path& path, int flags, mode_t mode) {
+  Fd fd(::open(path.c_str(), flags | O_CLOEXEC, mode));
+  if (!fd) return fail_errno("cannot open {}", path.string());
+  return fd;
+}
+
+Result<> read_at(int fd, std::span<uint8_t> to, uint64_t offset) {
+  while (!to.empty()) {
+    const ssize_t count = ::pread(fd, to.data(), to.size(), static_cast<off_t>(offset));
+    if (count < 0) return fail_errno("read");
+    if (count == 0) return fail("read: the file ends at byte {}", offset);
+    to = to.subspan(count);
+    offset += count;
+  }
+  return {};
+}
+
+Result<> write_at(int fd, ByteView bytes, uint64_t offset) {
+  while (!bytes.empty()) {
+    const ssize_t count = ::pwrite(fd, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (count < 0) return fail_errno("write");
+    bytes = bytes.subspan(count);
+    offset += count;
+  }
+  return {};
+}
+
+Result<Bytes> read_file(const Path& path, size_t max_size) {
+  const Fd fd = CCR_TRY(open_file(path, O_RDONLY | O_NONBLOCK));
+  struct stat status {};
+  if (::fstat(fd.get(), &status) != 0) return fail_errno("cannot read {}", path.string());
+  if (!S_ISREG(status.st_mode)) return fail("{} is not a regular file", path.string());
+  if (static_cast<size_t>(status.st_size) > max_size) {
+    return fail("{} has {} bytes, and the limit is {}", path.string(), status.st_size, max_size);
+  }
+  Bytes bytes(status.st_size);
+  CCR_TRY(read_at(fd.get(), bytes, 0));
+  return bytes;
+}
+
+Result<> replace_file(const Path& path, ByteView bytes, mode_t mode) {
+  const Path draft = fmt::format("{}.{:x}.new", path.string(), random_id());
+  const auto write = [&]() -> Result<> {
+    {
+      const Fd fd = CCR_TRY(open_file(draft, O_WRONLY | O_CREAT | O_EXCL, mode));
+      CCR_TRY(write_at(fd.get(), bytes, 0));
+      if (::fsync(fd.get()) != 0) return fail_errno("sync {}", path.string());
+    }
+    if (::rename(draft.c_str(), path.c_str()) != 0) return fail_errno("replace {}", path.string());
+    return sync_directory(std::filesystem::absolute(path).parent_path());
+  };
+  Result<> written = write();
+  if (!written) ::unlink(draft.c_str());
+  return written;
+}
+
+Result<> sync_directory(const Path& path) {
+  const Fd fd = CCR_TRY(open_file(path, O_RDONLY | O_DIRECTORY));
+  if (::fsync(fd.get()) != 0) return fail_errno("sync {}", path.string());
+  return {};
+}
+
+Result<> make_private_directory(const Path& path) {
+  std::error_code error;
+  if (std::filesystem::create_directories(path, error)) {
+    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  }
+  if (error) return fail("cannot create {}: {}", path.string(), error.message());
+  return {};
+}
+
+}  // namespace ccr

@@ -1,0 +1,26 @@
+// Whole-file and positioned I/O that finishes or says why not.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/fd.h"
+
+namespace ccr {
+
+using Path = std::filesystem::path;
+
+Result<Fd> open_file(const Path& path, int flags, mode_t mode = 0600);  // adds O_CLOEXEC
+Result<> read_at(int fd, std::span<uint8_t> to, uint64_t offset);
+Result<> write_at(int fd, ByteView bytes, uint64_t offset);
+Result<Bytes> read_file(const Path& path, size_t max_size);
+
+// After a crash the file is either as it was or whole. Durable on return.
+Result<> replace_file(const Path& path, ByteView bytes, mode_t mode = 0600);
+Result<> sync_directory(const Path& path);
+Result<> make_private_directory(const Path& path);  // with its parents; a new one is its owner's alone
+
+}  // namespace ccr

@@ -1,0 +1,29 @@
+#include "base/hash.h"
+
+#include <openssl/sha.h>
+#include <sys/random.h>
+#include <xxh_x86dispatch.h>
+
+#include <array>
+
+#include "base/error.h"
+
+namespace ccr {
+
+uint64_t checksum(ByteView bytes, uint64_t seed) {
+  return XXH3_64bits_withSeed_dispatch(bytes.data(), bytes.size(), seed);
+}
+
+std::string sha256_hex(ByteView bytes) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(bytes.data(), bytes.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+uint64_t random_id() {
+  uint64_t id = 0;
+  while (id == 0) CCR_CHECK(getrandom(&id, sizeof id, 0) == sizeof id);
+  return id;
+}
+
+}  // namespace ccr

@@ -1,0 +1,63 @@
+// The host's half of the codec. Each encoded delta stands alone: it needs no earlier delta, and no change
+// reads any page but its own. An Encoder or a Decoder belongs to one thread at a time.
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/page.h"
+
+namespace ccr::codec {
+
+inline constexpr size_t kMaxRawDeltaSize = 512 * kKiB;
+
+// How much CPU to spend on dense pages. Sparse changes are always compressed.
+enum class Effort : uint8_t { kLight, kThorough };
+
+class Encoder {
+ public:
+  Encoder();
+  ~Encoder();
+
+  // Appends the encoding of a DeltaWriter's output. A guest wrote `raw`, so it is checked, and no page may
+  // be at or past `page_count`. An empty delta appends nothing.
+  Result<> encode(ByteView raw, PageNumber page_count, Effort effort, Bytes& out);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// A plain value: its payload may be copied, kept, and applied later by any Decoder.
+struct Change {
+  enum class Kind : uint8_t {
+    kPatch,  // needs the page's old contents, and may not be applied twice
+    kWhole,  // replaces the page
+    kZero,   // clears `count` pages; the caller does that, and may free them
+    kCheck,  // changes nothing; fails to apply if the page differs from the primary's
+  };
+  Kind kind;
+  PageNumber page;
+  uint32_t count;  // 1, but for kZero
+  ByteView payload;
+};
+
+class Decoder {
+ public:
+  Decoder();
+  ~Decoder();
+
+  // The changes are in the order to apply them, and last until the next decode, or until `encoded` goes.
+  Result<std::span<const Change>> decode(ByteView encoded, PageNumber page_count);
+  Result<> apply(const Change& change, uint8_t* page);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// Starts loading the lines of `page` that applying `change` will touch.
+void prefetch(const Change& change, const uint8_t* page);
+
+}  // namespace ccr::codec

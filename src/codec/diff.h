@@ -1,0 +1,41 @@
+// The guest's half of the codec: it turns pre-images into a raw delta, which the host then compresses.
+// Linked into guests, so it allocates nothing and keeps no global state.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/page.h"
+
+namespace ccr::codec {
+
+enum class Simd : uint8_t { kPortable, kAvx2, kAvx512 };
+Simd best_simd();  // asks the CPU each time
+
+// Never 0, and the same on every CPU. `page` has kPageSize bytes.
+uint64_t hash_page(const uint8_t* page);
+
+// Appends changes to a buffer. They take effect in the order written. Ascending pages encode best.
+class DeltaWriter {
+ public:
+  static constexpr size_t kMaxChangeSize = 2 * kPageSize + 64;  // the most that one call appends
+
+  DeltaWriter(std::span<uint8_t> buffer, Simd simd) : buffer_(buffer), simd_(simd) {}
+
+  // These two append nothing if no byte differs.
+  void page(PageNumber page, const uint8_t* before, const uint8_t* after);
+  // `before[i]` is the old contents of the line of the i-th set bit of `mask`. `after` is the whole page.
+  void lines(PageNumber page, uint64_t mask, const uint8_t* const* before, const uint8_t* after);
+
+  void whole(PageNumber page, const uint8_t* contents);  // decodes as kWhole, whatever the page held
+  void zero(PageNumber first, uint32_t count);           // freed pages
+  void check(PageNumber page, uint64_t hash);            // what hash_page must give at this point
+
+  size_t size() const { return size_; }
+  bool has_room() const { return buffer_.size() - size_ >= kMaxChangeSize; }
+
+ private:
+  std::span<uint8_t> buffer_;
+  Simd simd_;
+  size_t size_ = 0;
+};
+
+}  // namespace ccr::codec
