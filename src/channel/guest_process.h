@@ -1,0 +1,142 @@
+// The host's handle on one guest process. It belongs to one long-lived thread: the guest dies with the
+// thread that made it. No call blocks, and nothing that the guest can write is trusted.
+//
+// On each wake-up: `disarm()`, then `peek()` and `pop()` until empty, `push()` and `flush()`, `check()`,
+// and last `arm()`. Wait for `wake_fd()` only once `arm()` has returned true.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/event.h"
+#include "base/file.h"
+#include "base/page.h"
+#include "base/time.h"
+#include "channel/program.h"
+
+namespace ccr::channel {
+
+struct GuestOptions {
+  Path program;
+  int image_fd = -1;  // borrowed for the call; a memfd of image_size() bytes
+  uint64_t heap_bytes = 0;
+  Duration hang_limit = 10s;
+};
+
+// When the guest closes an epoch. An idle guest closes none.
+//  - Early, unless `fixed`: once input was consumed or output waits, fewer than `epochs_allowed` have been
+//    closed, `min_epoch` has passed since the last, and input is drained or the epoch is `busy_epoch` old.
+//  - Whatever the permits: when anything is pending and `max_epoch` has passed since the last close (or,
+//    unless `fixed`, since the epoch's first callback), or when `max_dirty_pages` are dirty.
+struct Pacing {
+  Duration min_epoch = 0ms;
+  Duration busy_epoch = 1ms;
+  Duration max_epoch = 25ms;
+  bool fixed = false;
+  uint64_t epochs_allowed = UINT64_MAX;  // in total, by this process
+  uint32_t max_dirty_pages = UINT32_MAX;
+  bool one_event_per_epoch = false;  // closes an epoch after every callback, whatever the permits
+  bool paused = false;               // starts no callback, timers included, but still closes epochs
+};
+
+// An epoch is one or more chunks. The views point into shared memory and last until pop(). The guest could
+// still write there, so copy them before checking their contents.
+struct Chunk {
+  ByteView delta;   // a codec::DeltaWriter's output
+  ByteView output;  // whole events
+  bool ends_epoch = false;
+  uint64_t events_consumed = 0;  // in total by this process; never falls, and never passes those pushed
+  PageNumber window_end = 0;     // of the copy window that this chunk and all later ones honour
+  // The rest is set only where an epoch ends.
+  uint64_t request = 0;            // the last request_epoch() that it satisfies
+  std::optional<Time> first_send;  // when the callback that first called ccr_send began
+  Duration pause{};                // how long the guest ran no callback in order to close it
+};
+
+struct Crash {
+  std::string reason;
+  bool in_timer = false;
+  std::optional<EventKind> event;  // the input being handled, if any
+  ConnectionId connection = 0;     // of that input
+};
+
+struct GuestCounters {
+  uint64_t dirty_bytes = 0;  // distinct pages written in each 25 ms window, times 4096
+  uint64_t faults = 0;
+  Duration blocked{};  // waiting for the host to pop chunks
+};
+
+// One slot for each page of the image, all 0 at first. Any thread may hold it, and use std::atomic_ref.
+struct DigestTable {
+  std::shared_ptr<const void> owner;
+  std::span<uint64_t> hashes;
+};
+
+struct DigestRequest {
+  uint64_t request = 0;  // as from request_epoch()
+  DigestTable table;
+};
+
+class GuestProcess {
+ public:
+  // A new workload, on an empty image. Constructors and ccr_on_start run untracked and with no hang limit.
+  // Once ready(), the image is the base checkpoint. `arguments` includes argv[0].
+  static Result<std::unique_ptr<GuestProcess>> start(const GuestOptions& options,
+                                                     const std::vector<std::string>& arguments);
+  // A standby. The host may go on writing the image until resume(). It is ready() once it has warmed its
+  // mappings for the pages that were resident.
+  static Result<std::unique_ptr<GuestProcess>> park(const GuestOptions& options);
+  ~GuestProcess();  // kills it; another thread waits for the exit
+
+  bool ready() const;  // wake_fd() tells when this turns true
+  void resume();       // of a parked guest, ready or not, from what the image holds now
+  int pid() const;
+  int log_fd() const;  // its standard output and error; non-blocking
+
+  // A started or resumed guest is paused until the first call. Wakes it only if that changes what it does.
+  void set_pacing(const Pacing& pacing);
+  uint64_t request_epoch();  // closes one at the next callback boundary, even if empty or paused; from 1
+
+  bool push(const Event& event);  // false if the ring is full; wake_fd() then tells when there is room
+  void flush();                   // shows the guest what was pushed
+
+  Result<std::optional<Chunk>> peek();
+  void pop();
+
+  // An eventfd. It is signalled only while armed, and once for each arming.
+  int wake_fd() const;
+  // False if there is work already. A host that is throttling passes false, and is not woken for chunks.
+  bool arm(bool want_chunks = true);
+  void disarm();  // also clears wake_fd()
+
+  // A resync reads the pages of a window from live memory. Each page in it that the guest touches, changed
+  // or not, goes out whole, once after each begin_copy().
+  void begin_copy();
+  void set_copy_window(PageNumber first, PageNumber end);
+
+  // From the end of the epoch that satisfies the request until end_digest(), the guest overwrites a page's
+  // slot with codec::hash_page of its contents at that epoch's end, before it first changes or frees the
+  // page. The host fills the other slots by compare-and-swap from 0. One digest at a time.
+  Result<DigestRequest> request_digest();
+  void end_digest();
+
+  // Call it on each wake-up and every few milliseconds. Kills a guest that has passed the hang limit. Once
+  // it has reported a crash it always does. Chunks published before the crash can still be popped.
+  std::optional<Crash> check(Time now);
+  void stop();           // kills it on purpose; check() reports nothing for that
+  bool stopped() const;  // it can no longer write: true within about a millisecond of a crash or stop()
+  // Once stopped(), and all chunks are popped: puts the image back as it was at the end of the last epoch.
+  // False if part of the open epoch was already published, or it cannot be undone.
+  bool roll_back();
+
+  GuestCounters counters() const;
+
+ private:
+  struct State;
+  explicit GuestProcess(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace ccr::channel

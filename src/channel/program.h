@@ -1,0 +1,25 @@
+// What a host must know about a guest program, and about its own machine, before it runs one.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace ccr::channel {
+
+struct ProgramInfo {
+  uint64_t data_size = 0;  // of its globals, in whole pages
+};
+
+// Refuses anything but a static, non-PIE guest that was linked with this version of the runtime.
+Result<ProgramInfo> inspect_program(ByteView elf);
+
+// The size of the memfd that holds all of a guest's state: a multiple of kBlockSize.
+uint64_t image_size(const ProgramInfo& program, uint64_t heap_bytes);
+
+// Fails unless this process may write-protect shared memory with userfaultfd.
+Result<> check_kernel();
+
+// One bit for each CPU feature that a guest's libraries may choose code by. A replica needs all of them.
+uint64_t cpu_features();
+
+}  // namespace ccr::channel
