@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/page.h"
+#include "codec/format.h"
 
 namespace ccr::codec {
 
@@ -14,6 +15,7 @@ Simd best_simd();  // asks the CPU each time
 uint64_t hash_page(const uint8_t* page);
 
 // Appends changes to a buffer. They take effect in the order written. Ascending pages encode best.
+// Every call needs has_room().
 class DeltaWriter {
  public:
   static constexpr size_t kMaxChangeSize = 2 * kPageSize + 64;  // the most that one call appends
@@ -33,6 +35,9 @@ class DeltaWriter {
   bool has_room() const { return buffer_.size() - size_ >= kMaxChangeSize; }
 
  private:
+  uint8_t* body();
+  void finish_record(PageNumber page, RawKind kind, size_t body_size);
+
   std::span<uint8_t> buffer_;
   Simd simd_;
   size_t size_ = 0;

@@ -1,0 +1,6 @@
+# The part that guests link. It takes no sanitizer and no library.
+add_library(ccr_diff STATIC diff.cpp patch.cpp)
+target_link_libraries(ccr_diff PUBLIC ccr_warnings)
+
+ccr_library(ccr_codec SOURCES compress.cpp decoder.cpp encoder.cpp stream.cpp
+            LINKS ccr_diff ccr_base PkgConfig::zstd)

@@ -1,0 +1,160 @@
+#include "codec/patch.h"
+
+#include <immintrin.h>
+
+#include <bit>
+
+#define CCR_AVX2 __attribute__((target("avx2,bmi,bmi2,popcnt")))
+#define CCR_AVX512 __attribute__((target("avx512f,avx512bw,avx512vbmi2,bmi,bmi2,popcnt")))
+
+namespace ccr::codec {
+namespace {
+
+// Each of these types works on one line. `differing` gives a bit for each byte, `gather` packs the bytes of
+// a mask, `scatter` undoes that, and `run` compiles a loop over them for its instruction set.
+struct Portable {
+  static uint64_t differing(const uint8_t* before, const uint8_t* after) {
+    uint64_t mask = 0;
+    for (size_t at = 0; at < kLineSize; at += 8) {
+      const uint64_t flipped = load<uint64_t>(before + at) ^ load<uint64_t>(after + at);
+      if (flipped != 0) mask |= uint64_t{nonzero_bytes(flipped)} << at;
+    }
+    return mask;
+  }
+  static void gather(uint64_t mask, const uint8_t* line, uint8_t* out) {
+    for (; mask != 0; mask &= mask - 1) *out++ = line[std::countr_zero(mask)];
+  }
+  static void scatter(uint64_t mask, const uint8_t* bytes, uint8_t* line) {
+    for (; mask != 0; mask &= mask - 1) line[std::countr_zero(mask)] = *bytes++;
+  }
+  template <typename Loop>
+  static auto run(Loop loop) {
+    return loop(Portable{});
+  }
+};
+
+struct Avx2 : Portable {
+  CCR_AVX2 static uint32_t equal_half(const uint8_t* before, const uint8_t* after) {
+    return _mm256_movemask_epi8(_mm256_cmpeq_epi8(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(before)),
+                                                  _mm256_loadu_si256(reinterpret_cast<const __m256i*>(after))));
+  }
+  CCR_AVX2 static uint64_t differing(const uint8_t* before, const uint8_t* after) {
+    return ~(equal_half(before, after) | uint64_t{equal_half(before + 32, after + 32)} << 32);
+  }
+  CCR_AVX2 static void gather(uint64_t mask, const uint8_t* line, uint8_t* out) {
+    for (; mask != 0; mask >>= 8, line += 8) {
+      const uint64_t wanted_bits = _pdep_u64(mask, 0x0101010101010101) * 0xff;
+      store(out, _pext_u64(load<uint64_t>(line), wanted_bits));
+      out += std::popcount(mask & 0xff);
+    }
+  }
+  template <typename Loop>
+  CCR_AVX2 __attribute__((flatten)) static auto run(Loop loop) {
+    return loop(Avx2{});
+  }
+};
+
+struct Avx512 {
+  CCR_AVX512 static uint64_t differing(const uint8_t* before, const uint8_t* after) {
+    return _mm512_cmpneq_epi8_mask(_mm512_loadu_si512(before), _mm512_loadu_si512(after));
+  }
+  CCR_AVX512 static void gather(uint64_t mask, const uint8_t* line, uint8_t* out) {
+    _mm512_storeu_si512(out, _mm512_maskz_compress_epi8(mask, _mm512_loadu_si512(line)));
+  }
+  CCR_AVX512 static void scatter(uint64_t mask, const uint8_t* bytes, uint8_t* line) {
+    const __m512i packed = _mm512_maskz_loadu_epi8(_bzhi_u64(~uint64_t{0}, std::popcount(mask)), bytes);
+    _mm512_storeu_si512(line, _mm512_mask_expand_epi8(_mm512_loadu_si512(line), mask, packed));
+  }
+  template <typename Loop>
+  CCR_AVX512 __attribute__((flatten)) static auto run(Loop loop) {
+    return loop(Avx512{});
+  }
+};
+
+template <typename Loop>
+auto run(Simd simd, Loop loop) {
+  if (simd == Simd::kAvx512) return Avx512::run(loop);
+  if (simd == Simd::kAvx2) return Avx2::run(loop);
+  return Portable::run(loop);
+}
+
+void note_line(Difference& difference, size_t line, uint64_t bytes) {
+  difference.bytes[line] = bytes;
+  difference.lines |= static_cast<uint64_t>(bytes != 0) << line;
+}
+
+void count_bytes(Difference& difference) {
+  for (uint64_t rest = difference.lines; rest != 0; rest &= rest - 1) {
+    difference.byte_count += std::popcount(difference.bytes[std::countr_zero(rest)]);
+  }
+}
+
+bool is_one_patch(ByteView patch) {
+  if (patch.size() < kMaskSize) return false;
+  const size_t masks_end = kMaskSize * (1 + std::popcount(load<uint64_t>(patch.data())));
+  if (patch.size() < masks_end) return false;
+  size_t size = masks_end;
+  for (size_t at = kMaskSize; at < masks_end; at += kMaskSize) {
+    size += std::popcount(load<uint64_t>(patch.data() + at));
+  }
+  return size == patch.size();
+}
+
+}  // namespace
+
+Difference compare_page(Simd simd, const uint8_t* before, const uint8_t* after) {
+  return run(simd, [=](auto isa) {
+    Difference difference;
+#pragma GCC unroll 64
+    for (size_t line = 0; line < kLinesPerPage; ++line) {
+      note_line(difference, line, isa.differing(before + line * kLineSize, after + line * kLineSize));
+    }
+    count_bytes(difference);
+    return difference;
+  });
+}
+
+Difference compare_lines(Simd simd, uint64_t mask, const uint8_t* const* before, const uint8_t* after) {
+  return run(simd, [=](auto isa) {
+    Difference difference;
+    const uint8_t* const* old_line = before;
+    for (uint64_t rest = mask; rest != 0; rest &= rest - 1) {
+      const size_t line = std::countr_zero(rest);
+      note_line(difference, line, isa.differing(*old_line++, after + line * kLineSize));
+    }
+    count_bytes(difference);
+    return difference;
+  });
+}
+
+size_t write_patch(Simd simd, const Difference& difference, const uint8_t* after, uint8_t* out) {
+  return run(simd, [&difference, after, out](auto isa) {
+    uint8_t* masks = store(out, difference.lines);
+    uint8_t* bytes = masks + kMaskSize * std::popcount(difference.lines);
+    for (uint64_t rest = difference.lines; rest != 0; rest &= rest - 1) {
+      const size_t line = std::countr_zero(rest);
+      const uint64_t mask = difference.bytes[line];
+      masks = store(masks, mask);
+      isa.gather(mask, after + line * kLineSize, bytes);
+      bytes += std::popcount(mask);
+    }
+    return static_cast<size_t>(bytes - out);
+  });
+}
+
+bool apply_patch(Simd simd, ByteView patch, uint8_t* page) {
+  return run(simd, [=](auto isa) {
+    if (!is_one_patch(patch)) return false;
+    const auto lines = load<uint64_t>(patch.data());
+    const uint8_t* masks = patch.data() + kMaskSize;
+    const uint8_t* bytes = masks + kMaskSize * std::popcount(lines);
+    for (uint64_t rest = lines; rest != 0; rest &= rest - 1, masks += kMaskSize) {
+      const auto mask = load<uint64_t>(masks);
+      isa.scatter(mask, bytes, page + std::countr_zero(rest) * kLineSize);
+      bytes += std::popcount(mask);
+    }
+    return true;
+  });
+}
+
+}  // namespace ccr::codec
