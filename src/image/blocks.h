@@ -1,0 +1,40 @@
+// How a whole image moves between copies: as runs of blocks, beside the stream of entries.
+#pragma once
+
+#include "base/page.h"
+#include "protocol/streams.h"
+
+namespace ccr::image {
+
+// Blocks as they stood at entry `as_of`. Entries up to it must not be applied to them, and all later ones
+// must. A page that the guest wrote while it was being read may hold anything: its first change after `as_of`
+// replaces it whole.
+struct BlockRun {
+  BlockNumber first = 0;
+  uint32_t count = 1;  // more than 1 only for zeros
+  protocol::Index as_of = 0;
+  Blob encoded;  // by codec::encode_block; empty for zeros
+};
+
+// The receiving end of a resync. The calls block. One thread calls seed, then several call put at once, for
+// every block once and in any order, and then one calls finish.
+class BlockSink {
+ public:
+  virtual ~BlockSink() = default;
+  virtual Result<> seed(const protocol::Checkpoint& start) = 0;  // entries follow from this position
+  virtual Result<> put(const BlockRun& run) = 0;
+  virtual Result<> finish() = 0;  // a copy on disk is durable on return
+};
+
+// A copy as it stood at the end of one epoch: the sending end of a restore. The calls block.
+class Snapshot {
+ public:
+  virtual ~Snapshot() = default;
+  virtual const protocol::Checkpoint& checkpoint() const = 0;
+  // Calls `visit` for each block that is not all zeros, from several threads at once, in any order. It gets
+  // kBlockSize exact bytes. The first error ends the walk.
+  using Visit = std::function<Result<>(BlockNumber, const uint8_t*)>;
+  virtual Result<> walk(const Visit& visit) = 0;
+};
+
+}  // namespace ccr::image

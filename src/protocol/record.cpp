@@ -1,0 +1,48 @@
+#include "protocol/record.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace ccr::protocol {
+
+std::string_view name_of(Role role) {
+  return role == Role::kPrimary ? "primary" : role == Role::kStandby ? "standby" : "witness";
+}
+
+const Member* Record::replica(Role role) const {
+  const auto found = std::ranges::find(replicas, role, &Member::role);
+  return found == replicas.end() ? nullptr : &*found;
+}
+
+bool Record::has_replica(CopyId id) const {
+  return std::ranges::find(replicas, id, &Member::id) != replicas.end();
+}
+
+void to_json(nlohmann::json& json, Role role) { json = name_of(role); }
+
+void from_json(const nlohmann::json& json, Role& role) {
+  for (const Role known : {Role::kPrimary, Role::kStandby, Role::kWitness}) {
+    role = known;
+    if (json == name_of(known)) return;
+  }
+  throw nlohmann::json::other_error::create(501, "unknown role " + json.dump(), &json);
+}
+
+// The library's own macro defines inline functions, which other files could not link against.
+#define CCR_JSON_FIELDS(Type, ...)                                                   \
+  void to_json(nlohmann::json& nlohmann_json_j, const Type& nlohmann_json_t) {       \
+    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, __VA_ARGS__))         \
+  }                                                                                  \
+  void from_json(const nlohmann::json& nlohmann_json_j, Type& nlohmann_json_t) { /* NOLINT */    \
+    const Type nlohmann_json_default_obj;                                            \
+    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, __VA_ARGS__)) \
+  }
+
+CCR_JSON_FIELDS(Member, id, role, host, address)
+CCR_JSON_FIELDS(Spec, id, name, heap_bytes, image_bytes, port, program_hash, argv, cpu_features, fixed_epoch_ns,
+                hang_limit_ns, client_buffer_bytes, rack, preferred_primary, preferred_standby, preferred_witness)
+CCR_JSON_FIELDS(Poison, gateway, connection, skip_on_close)
+CCR_JSON_FIELDS(CrashNote, count, term, reason, in_timer, poisoned)
+CCR_JSON_FIELDS(Record, spec, version, term, primary, replicas, settled, generation, crash, halted, distrusted)
+
+}  // namespace ccr::protocol

@@ -1,0 +1,112 @@
+// A workload's record: what etcd holds, and what every change of role swaps.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/event.h"
+#include "base/time.h"
+
+namespace ccr::protocol {
+
+using WorkloadId = uint64_t;
+using CopyId = uint64_t;  // random; a copy that is lost or resynced gets a new one
+using GatewayId = uint64_t;
+using Term = uint64_t;
+
+enum class Role : uint8_t { kPrimary, kStandby, kWitness };
+std::string_view name_of(Role role);
+
+// One copy of a workload, and where to find it.
+struct Member {
+  CopyId id = 0;
+  Role role = Role::kPrimary;
+  std::string host;
+  std::string address;
+
+  bool operator==(const Member&) const = default;
+};
+
+// What `ccr create` fixes for the workload's life.
+struct Spec {
+  WorkloadId id = 0;
+  std::string name;
+  uint64_t heap_bytes = 0;
+  uint64_t image_bytes = 0;
+  uint16_t port = 0;
+  std::string program_hash;
+  std::vector<std::string> argv;
+  uint64_t cpu_features = 0;  // of the first primary
+  uint64_t fixed_epoch_ns = 0;  // 0: epochs close early when replies wait
+  uint64_t hang_limit_ns = Duration(10s).count();
+  uint64_t client_buffer_bytes = 64 * kMiB;
+  std::string rack;
+  std::string preferred_primary;  // hosts' names; empty where placement chooses
+  std::string preferred_standby;
+  std::string preferred_witness;
+
+  bool operator==(const Spec&) const = default;
+};
+
+// A connection whose input crashed the guest twice.
+struct Poison {
+  GatewayId gateway = 0;
+  ConnectionId connection = 0;  // without its slot
+  bool skip_on_close = false;
+
+  bool operator==(const Poison&) const = default;
+};
+
+struct CrashNote {
+  uint64_t count = 0;
+  Term term = 0;  // of the primary whose guest crashed last
+  std::string reason;
+  bool in_timer = false;
+  std::vector<Poison> poisoned;  // the most recent ones
+
+  bool operator==(const CrashNote&) const = default;
+};
+
+struct Record {
+  Spec spec;
+  uint64_t version = 1;  // counts swaps, and unlike a revision outlives the loss of etcd
+  Term term = 1;
+  Member primary;                // id 0 after `ccr recover`, until a replica takes over
+  std::vector<Member> replicas;  // in sync: at most one standby and one witness
+  bool settled = false;          // the primary made the last swap, so these replicas had answered it
+  uint64_t generation = 0;       // counts forced recoveries, each of which resets all clients
+  CrashNote crash;
+  std::string halted;     // if not empty, why no copy may take over
+  CopyId distrusted = 0;  // a witness whose disk was found rolled back
+
+  const Member* replica(Role role) const;
+  bool has_replica(CopyId id) const;
+  bool operator==(const Record&) const = default;
+};
+
+// What a linearizable read of etcd returns.
+struct Lookup {
+  enum class State : uint8_t {
+    kFound,
+    kDeleted,  // by `ccr delete`
+    kMissing,  // etcd has lost it
+  };
+  State state = State::kFound;
+  Record record;
+  int64_t revision = 0;  // mod_revision
+  uint64_t floor = 0;    // the highest Streams::progress known to have been released in this generation
+};
+
+// Fields that a document lacks keep their defaults. from_json throws nlohmann::json::exception.
+void to_json(nlohmann::json& json, Role role);
+void from_json(const nlohmann::json& json, Role& role);
+void to_json(nlohmann::json& json, const Member& member);
+void from_json(const nlohmann::json& json, Member& member);
+void to_json(nlohmann::json& json, const Spec& spec);
+void from_json(const nlohmann::json& json, Spec& spec);
+void to_json(nlohmann::json& json, const Record& record);
+void from_json(const nlohmann::json& json, Record& record);
+
+}  // namespace ccr::protocol

@@ -1,0 +1,138 @@
+#include "protocol/streams.h"
+
+#include <algorithm>
+
+#include "codec/compress.h"
+
+namespace ccr::protocol {
+namespace {
+
+constexpr size_t kMaxUpdateSize = 4 * kMiB;
+
+}  // namespace
+
+void ByteQueue::push(Blob piece) {
+  if (piece.empty()) return;
+  end_ += piece.size();
+  pieces_.push_back({end_, std::move(piece)});
+}
+
+void ByteQueue::drop_before(uint64_t offset) {
+  begin_ = std::clamp(offset, begin_, end_);
+  while (!pieces_.empty() && pieces_.front().end <= begin_) pieces_.pop_front();
+}
+
+Blob ByteQueue::piece_at(uint64_t offset) const {
+  CCR_CHECK(offset >= begin_ && offset < end_);
+  const Piece& piece = *std::ranges::upper_bound(pieces_, offset, {}, &Piece::end);
+  return piece.bytes.slice(piece.bytes.view().last(piece.end - offset));
+}
+
+Bytes Streams::encode(const std::vector<StreamUpdate>& updates) {
+  if (updates.empty()) return {};
+  Bytes plain;
+  Writer writer(plain);
+  for (const StreamUpdate& update : updates) {
+    writer.fixed(update.gateway);
+    writer.varint(update.slot);
+    writer.varint(update.consumed);
+    writer.varint(update.confirmed);
+    writer.varint(update.retire ? 1 : 0);
+    writer.sized(update.output.view());
+  }
+  Bytes encoded;
+  codec::compress(plain, encoded);
+  return encoded;
+}
+
+Result<> Streams::apply(ByteView encoded, const Keep& keep) {
+  if (encoded.empty()) return {};
+  Bytes plain;
+  CCR_TRY(codec::decompress(encoded, kMaxUpdateSize, plain));
+  for (Reader reader(plain); !reader.finished();) {
+    // The output is copied, so that a silent gateway's few bytes do not pin every other gateway's.
+    const StreamUpdate update{reader.fixed<GatewayId>(), reader.varint(),      reader.varint(),
+                              reader.varint(),           reader.varint() != 0, Blob::copy_of(reader.sized())};
+    if (!reader.ok()) return fail("a stream update is cut short");
+    apply(update, keep);
+  }
+  return {};
+}
+
+void Streams::apply(const StreamUpdate& update, const Keep& keep) {
+  Stream& stream = live_[update.gateway];
+  stream.slot = update.slot;
+  next_slot_ = std::max(next_slot_, update.slot + 1);
+  progress_ += update.consumed - stream.consumed + update.output.size();
+  stream.consumed = update.consumed;
+  stream.output.push(keep ? keep(update.output) : update.output);
+  stream.output.drop_before(update.confirmed);
+  if (update.retire) {
+    live_.erase(update.gateway);
+    retired_.insert(update.gateway);
+  }
+}
+
+uint64_t Streams::held_bytes() const {
+  uint64_t total = 0;
+  for (const auto& [gateway, stream] : live_) total += stream.output.size();
+  return total;
+}
+
+Bytes Streams::save() const {
+  Bytes saved;
+  Writer writer(saved);
+  writer.varint(next_slot_);
+  writer.varint(progress_);
+  writer.varint(retired_.size());
+  for (const GatewayId gateway : retired_) writer.fixed(gateway);
+  writer.varint(live_.size());
+  for (const auto& [gateway, stream] : live_) {
+    writer.fixed(gateway);
+    writer.varint(stream.slot);
+    writer.varint(stream.consumed);
+    writer.varint(stream.output.begin());
+    for (uint64_t offset = stream.output.begin(); offset < stream.output.end();) {
+      const Blob piece = stream.output.piece_at(offset);
+      writer.sized(piece.view());
+      offset += piece.size();
+    }
+    writer.sized({});
+  }
+  return saved;
+}
+
+Result<Streams> Streams::load(ByteView saved) {
+  Reader reader(saved);
+  Streams streams;
+  streams.next_slot_ = reader.varint();
+  streams.progress_ = reader.varint();
+  for (uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
+    streams.retired_.insert(reader.fixed<GatewayId>());
+  }
+  for (uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
+    Stream& stream = streams.live_[reader.fixed<GatewayId>()];
+    stream = {reader.varint(), reader.varint(), ByteQueue(reader.varint())};
+    for (ByteView piece = reader.sized(); !piece.empty(); piece = reader.sized()) {
+      stream.output.push(Blob::copy_of(piece));
+    }
+  }
+  if (!reader.finished()) return fail("the saved streams are damaged");
+  return streams;
+}
+
+Bytes Checkpoint::save() const {
+  Bytes saved;
+  Writer writer(saved);
+  writer.fixed(position);
+  writer.raw(streams.save());
+  return saved;
+}
+
+Result<Checkpoint> Checkpoint::load(ByteView saved) {
+  Reader reader(saved);
+  const auto position = reader.fixed<Position>();
+  return Checkpoint{position, CCR_TRY(Streams::load(reader.rest()))};
+}
+
+}  // namespace ccr::protocol

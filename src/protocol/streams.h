@@ -1,0 +1,89 @@
+// The part of a checkpoint that is not memory (R7): how much of each gateway's input the guest has consumed,
+// and all output that the gateway has not confirmed. Every copy reaches it by applying the same updates.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <set>
+
+#include "protocol/entry.h"
+
+namespace ccr::protocol {
+
+// A window onto an endless stream of bytes, kept in the pieces in which it arrived.
+class ByteQueue {
+ public:
+  explicit ByteQueue(uint64_t offset = 0) : begin_(offset), end_(offset) {}
+
+  void push(Blob piece);
+  void drop_before(uint64_t offset);
+  Blob piece_at(uint64_t offset) const;  // from there to the end of its piece; needs begin() <= offset < end()
+
+  uint64_t begin() const { return begin_; }
+  uint64_t end() const { return end_; }
+  uint64_t size() const { return end_ - begin_; }
+
+ private:
+  struct Piece {
+    uint64_t end;
+    Blob bytes;
+  };
+  std::deque<Piece> pieces_;
+  uint64_t begin_;
+  uint64_t end_;
+};
+
+struct Stream {
+  uint64_t slot = 0;
+  uint64_t consumed = 0;  // input offset
+  ByteQueue output;       // events
+};
+
+// One gateway's share of an entry.
+struct StreamUpdate {
+  GatewayId gateway = 0;
+  uint64_t slot = 0;
+  uint64_t consumed = 0;
+  uint64_t confirmed = 0;
+  bool retire = false;
+  Blob output;
+};
+
+// May move bytes that will be held for long out of memory.
+using Keep = std::function<Blob(Blob)>;
+
+// Copying is cheap: output is shared.
+class Streams {
+ public:
+  static Bytes encode(const std::vector<StreamUpdate>& updates);
+  Result<> apply(ByteView encoded, const Keep& keep = {});
+  void apply(const StreamUpdate& update, const Keep& keep = {});
+
+  Bytes save() const;
+  static Result<Streams> load(ByteView saved);
+
+  const std::map<GatewayId, Stream>& live() const { return live_; }
+  bool is_retired(GatewayId gateway) const { return retired_.contains(gateway); }
+  uint64_t next_slot() const { return next_slot_; }
+  uint64_t held_bytes() const;
+  // All input consumed and output made, ever. Empty epochs leave it alone, so it exposes a rollback (R8).
+  uint64_t progress() const { return progress_; }
+
+ private:
+  std::map<GatewayId, Stream> live_;
+  std::set<GatewayId> retired_;
+  uint64_t next_slot_ = 1;
+  uint64_t progress_ = 0;
+};
+
+// With an image, a whole copy.
+struct Checkpoint {
+  Position position;
+  Streams streams;
+
+  Bytes save() const;
+  static Result<Checkpoint> load(ByteView saved);
+};
+
+}  // namespace ccr::protocol
