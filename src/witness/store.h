@@ -1,0 +1,86 @@
+// A witness's copy of one workload: an image and a log in a directory of its own. See docs/formats/witness.md.
+//
+// One event-loop thread makes the calls that do not block. They take effect in the order made. The store has a
+// thread that writes the log, and, only while there is a merge, threads that fold the log into the image.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/file.h"
+#include "image/blocks.h"
+
+namespace ccr::witness {
+
+struct Options {
+  uint64_t log_limit = kGiB;  // a merge starts once this much log is on disk
+};
+
+// What a copy held when its host stopped.
+struct Recovered {
+  protocol::Member member;
+  protocol::Spec spec;
+  std::optional<protocol::Record> record;  // the last one saved
+  protocol::Term term = 0;                 // the highest accepted
+  protocol::Position base;                 // the last durable release mark
+  std::vector<protocol::Position> entries;  // all that follow it
+};
+
+// Counts from 1 at each create or open.
+using Ticket = uint64_t;
+
+// While a copy of this lives, no merge passes the index that it was taken for. It may outlive its store.
+using Hold = std::shared_ptr<const void>;
+
+class Store final : public image::BlockSink {
+ public:
+  struct Opened {
+    std::unique_ptr<Store> store;
+    Recovered recovered;
+  };
+
+  // These three block on the disk. `directory` must not exist before create. Open fails if the fill had not
+  // finished or the copy is damaged. Destroy leaves a copy that cannot be opened before it frees anything, and
+  // waits for the threads of a Store that was dropped just before. Open waits for those too.
+  static Result<std::unique_ptr<Store>> create(const Path& directory, const protocol::Member& member,
+                                               const protocol::Spec& spec, const Options& options);
+  static Result<Opened> open(const Path& directory, const Options& options);
+  static Result<> destroy(const Path& directory);
+
+  // Does not wait for the disk. What was not yet durable may be lost. No other call may be running.
+  ~Store() override;
+
+  // The fill, from other threads. Seed must have returned before the first append.
+  Result<> seed(const protocol::Checkpoint& start) override;
+  Result<> put(const image::BlockRun& run) override;
+  Result<> finish() override;
+
+  // From the event loop. None of these blocks, and nothing is written before the next flush.
+  Ticket accept_term(protocol::Term term);
+  Ticket append(const protocol::Entry& entry);     // must follow the last one
+  Ticket truncate(protocol::Index keep_through);   // never below the release mark
+  void release(protocol::Index index);             // rides on the next write; no merge passes it
+  void save_record(const protocol::Record& record);  // durable soon, and needs no flush
+  void flush();
+
+  int wake_fd() const;    // readable when poll has news
+  Result<Ticket> poll();  // everything up to this ticket is durable; an error is final
+
+  uint64_t queued_bytes() const;  // appended and not yet durable
+  uint64_t disk_bytes() const;
+  bool backlogged() const;  // the merge is behind: slow the guest. wake_fd fires when this ends.
+
+  // From any thread. Hold does not block. Take it before releasing past `index`, or it may come too late.
+  Hold hold(protocol::Index index);
+  // The copy as of a durable epoch end that no merge has passed. Blocks. The result may outlive the store.
+  Result<std::unique_ptr<image::Snapshot>> snapshot(protocol::Index index);
+
+ private:
+  struct State;
+  explicit Store(std::shared_ptr<State> state);
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace ccr::witness
