@@ -1,0 +1,21 @@
+// Why a link ended.
+#pragma once
+
+#include <string>
+
+namespace ccr::net {
+
+struct Closed {
+  enum class Cause {
+    kRefused,     // nothing listens there
+    kRejected,    // the peer answered, and refused the hello; the message is its reason
+    kPeerClosed,  // end of file, or a reset
+    kTimeout,
+    kError,  // no route, a wrong secret, a malformed frame and so on
+  };
+
+  Cause cause = Cause::kError;
+  std::string message;
+};
+
+}  // namespace ccr::net

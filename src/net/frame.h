@@ -1,0 +1,48 @@
+// The bytes inside a link's TLS stream: frames, of which the first each way is a hello and its answer.
+// Pure functions of untrusted input. See docs/formats/links.md.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace ccr::net {
+
+inline constexpr size_t kFrameHeaderSize = 4;
+inline constexpr size_t kMaxFrameSize = 4 * kMiB;
+inline constexpr size_t kMaxHelloSize = 256 * kKiB;
+
+using Version = uint16_t;
+
+struct VersionRange {
+  Version lowest = 0;
+  Version highest = 0;
+};
+inline constexpr VersionRange kSpokenVersions{1, 1};
+
+struct Hello {
+  VersionRange versions;
+  nlohmann::json body;  // an object
+};
+
+struct Answer {
+  Version version = 0;  // 0 is a refusal
+  std::string reason;
+};
+
+// Takes one frame's payload off the front. Nothing, and `bytes` as it was, if no whole frame is there.
+Result<std::optional<ByteView>> take_frame(ByteView& bytes, size_t max_size);
+
+Bytes encode_hello(const Hello& hello);
+Result<Hello> decode_hello(ByteView payload);
+Bytes encode_answer(const Answer& answer);
+Result<Answer> decode_answer(ByteView payload);
+Result<Version> choose_version(VersionRange ours, VersionRange theirs);  // the highest in both
+
+std::string encode_json(const nlohmann::json& value);  // replaces invalid UTF-8
+Result<nlohmann::json> decode_json(ByteView text);     // refuses deep nesting
+
+}  // namespace ccr::net

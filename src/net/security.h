@@ -1,0 +1,26 @@
+// The cluster's secret, as TLS 1.3 pre-shared keys. Copies are cheap, and any thread may use one.
+//
+// With the secret in file F, a process dials with F, and accepts F, F.next and F.old. The files are read
+// at each handshake, which is how the secret changes with no outage (docs/formats/links.md).
+#pragma once
+
+#include <memory>
+
+#include "base/error.h"
+#include "base/file.h"
+
+namespace ccr::net {
+
+class Security {
+ public:
+  static Result<Security> load(const Path& secret_file);  // refuses a file of less than 16 bytes
+
+ private:
+  friend class Connection;
+  class Context;
+  explicit Security(std::shared_ptr<Context> context) : context_(std::move(context)) {}
+
+  std::shared_ptr<Context> context_;
+};
+
+}  // namespace ccr::net
