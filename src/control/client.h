@@ -1,0 +1,38 @@
+// Requests to one host; server.h says what each does. Each call makes a link of its own and blocks, so any
+// thread may call. An error's code is EHOSTUNREACH if the host did not answer, and 0 if it refused.
+#pragma once
+
+#include <stop_token>
+
+#include "base/error.h"
+#include "control/messages.h"
+
+namespace ccr::net {
+class Security;
+}
+
+namespace ccr::control {
+
+inline constexpr size_t kMaxProgramSize = 512 * kMiB;
+
+class Client {
+ public:
+  // `security` must outlive it. Once `stop` is requested, a call that waits for its answer hangs up.
+  Client(const net::Security& security, std::string address, std::stop_token stop = {});
+
+  Result<> admit(const Admission& admission, ByteView program) const;  // ships it only if the host lacks it
+  Result<HostReport> report(std::optional<protocol::WorkloadId> only = {}, Duration timeout = 2s) const;
+  Result<> refresh(protocol::WorkloadId workload) const;
+  Result<LogText> logs(protocol::WorkloadId workload, uint64_t offset) const;
+  Result<> switchover(protocol::WorkloadId workload) const;
+  Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target) const;
+  Result<Verification> verify(protocol::WorkloadId workload) const;
+  Result<uint64_t> digest(protocol::CopyId copy, DigestStep step, uint64_t index) const;
+
+ private:
+  const net::Security& security_;
+  std::string address_;
+  std::stop_token stop_;
+};
+
+}  // namespace ccr::control

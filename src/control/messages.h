@@ -1,0 +1,98 @@
+// What commands and hosts ask of a host, and what it answers. Plain values, sent as JSON.
+#pragma once
+
+#include "directory/nodes.h"
+
+namespace ccr::control {
+
+// A standby or witness starts as an empty replica. A primary is restored from `source`, a witness; with no
+// source it is a new workload, whose record the host creates once ccr_on_start has returned.
+struct Admission {
+  protocol::Spec spec;
+  protocol::Member member;
+  std::optional<protocol::Member> source;
+};
+
+enum class State : uint8_t { kDown, kHolding, kUnprotected, kProtected };
+std::string_view name_of(State state);
+
+struct ResyncReport {
+  protocol::Role role = protocol::Role::kStandby;
+  std::string host;
+  uint64_t done_bytes = 0;
+  uint64_t total_bytes = 0;
+  double seconds_left = 0;
+};
+
+struct Failover {
+  double unix_time = 0;  // seconds
+  std::string cause;
+};
+
+struct PrimaryReport {
+  State state = State::kDown;
+  std::string reason;
+  std::string standby;  // the recorded replicas' hosts; empty where there is none
+  std::string witness;
+  uint64_t dirty_bytes = 0;  // totals since this primary started
+  uint64_t wire_bytes = 0;
+  uint64_t witness_bytes = 0;
+  double dirty_bytes_per_second = 0;
+  double wire_bytes_per_second = 0;
+  double epochs_per_second = 0;
+  uint64_t hold_p99_us = 0;
+  uint64_t guest_pause_p99_us = 0;
+  std::string throttled;  // why, or empty
+  std::optional<ResyncReport> resync;
+  uint64_t gateways = 0;  // connected
+  uint64_t loop_stalls = 0;
+  std::optional<Failover> last_failover;
+};
+
+struct CopyReport {
+  protocol::Member member;  // a deposed primary calls itself a standby
+  protocol::Record record;  // the last that it saw; `spec` is always set, and `version` is 0 if it saw none
+  protocol::Term term = 0;  // the highest that it has accepted
+  uint64_t index = 0;       // of the last entry that it holds
+  uint64_t epoch = 0;
+  bool complete = false;                 // it holds a whole checkpoint
+  uint64_t progress = 0;                 // Streams::progress of that checkpoint
+  std::optional<PrimaryReport> primary;  // only while it runs as one
+};
+
+struct HostReport {
+  directory::HostInfo host;
+  std::vector<CopyReport> copies;
+};
+
+struct CopyDigest {
+  std::string host;
+  protocol::Role role = protocol::Role::kPrimary;
+  uint64_t digest = 0;
+  std::string error;  // if not empty, why there is no digest
+};
+
+struct Verification {
+  uint64_t epoch = 0;
+  std::vector<CopyDigest> copies;
+};
+
+enum class DigestStep : uint8_t { kArm, kCollect };
+
+struct LogText {
+  std::string text;          // at most 1 MiB, and empty at the end; need not be UTF-8
+  uint64_t next_offset = 0;  // counts all that the guest has written on this host
+};
+
+void to_json(nlohmann::json& json, const Admission& admission);
+void from_json(const nlohmann::json& json, Admission& admission);
+void to_json(nlohmann::json& json, const PrimaryReport& report);
+void from_json(const nlohmann::json& json, PrimaryReport& report);
+void to_json(nlohmann::json& json, const HostReport& report);
+void from_json(const nlohmann::json& json, HostReport& report);
+void to_json(nlohmann::json& json, const Verification& verification);
+void from_json(const nlohmann::json& json, Verification& verification);
+void to_json(nlohmann::json& json, const LogText& log);
+void from_json(const nlohmann::json& json, LogText& log);
+
+}  // namespace ccr::control

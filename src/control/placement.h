@@ -1,0 +1,14 @@
+// Finds a host for a new copy. Blocks; any thread may call.
+#pragma once
+
+#include "control/client.h"
+#include "control/ranking.h"
+#include "directory/directory.h"
+
+namespace ccr::control {
+
+// Asks hosts to admit the copy, under a fresh id, in the order of rank_hosts. The error says why none did.
+Result<protocol::Member> place(directory::Directory& directory, const net::Security& security,
+                               const Need& need, ByteView program, const std::stop_token& stop = {});
+
+}  // namespace ccr::control

@@ -1,0 +1,65 @@
+// What hosts and gateways publish about themselves, and the events that they log. Plain values.
+#pragma once
+
+#include "protocol/record.h"
+
+namespace ccr::directory {
+
+struct HostInfo {
+  std::string name;
+  std::string address;  // ADDR:PORT, as others reach it
+  std::vector<protocol::Role> roles;
+  std::string rack;
+  bool overcommit = false;
+  uint64_t cpu_features = 0;
+  uint64_t memory_capacity = 0;  // bytes
+  uint64_t memory_used = 0;      // reserved; with `overcommit`, resident
+  uint64_t disk_capacity = 0;
+  uint64_t disk_used = 0;
+  uint64_t uplink_capacity = 0;  // bytes a second; 0 if not known
+  uint64_t uplink_used = 0;
+  uint64_t primaries = 0;  // copies, by role
+  uint64_t standbys = 0;
+  uint64_t witnesses = 0;
+  uint64_t resyncs = 0;   // copies here that are being filled
+  bool draining = false;  // set by Directory::hosts(), from a key of its own; a host does not publish it
+
+  bool has_role(protocol::Role role) const;
+  uint64_t copies(protocol::Role role) const;
+  bool operator==(const HostInfo&) const = default;
+};
+
+struct PortFailure {
+  protocol::WorkloadId workload = 0;
+  std::string reason;  // "cannot listen on 10.0.0.1:9000: Address already in use"
+
+  bool operator==(const PortFailure&) const = default;
+};
+
+struct GatewayInfo {
+  std::string name;
+  std::string address;  // its --bind
+  protocol::GatewayId id = 0;
+  std::vector<protocol::WorkloadId> serving;  // whose ports it listens on; `create` and `delete` wait on this
+  std::vector<PortFailure> failures;
+
+  bool operator==(const GatewayInfo&) const = default;
+};
+
+struct LoggedEvent {
+  std::string workload;  // empty if it concerns none
+  std::string host;      // where it was seen; empty for a command
+  std::string text;      // what happened, and why
+  int64_t unix_ms = 0;   // 0: now
+
+  bool operator==(const LoggedEvent&) const = default;
+};
+
+void to_json(nlohmann::json& json, const HostInfo& host);
+void from_json(const nlohmann::json& json, HostInfo& host);
+void to_json(nlohmann::json& json, const GatewayInfo& gateway);
+void from_json(const nlohmann::json& json, GatewayInfo& gateway);
+void to_json(nlohmann::json& json, const LoggedEvent& event);
+void from_json(const nlohmann::json& json, LoggedEvent& event);
+
+}  // namespace ccr::directory
