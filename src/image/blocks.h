@@ -1,7 +1,10 @@
 // How a whole image moves between copies: as runs of blocks, beside the stream of entries.
 #pragma once
 
+#include <array>
+
 #include "base/page.h"
+#include "codec/compress.h"
 #include "protocol/streams.h"
 
 namespace ccr::image {
@@ -13,7 +16,16 @@ struct BlockRun {
   BlockNumber first = 0;
   uint32_t count = 1;  // more than 1 only for zeros
   protocol::Index as_of = 0;
-  Blob encoded;  // by codec::encode_block; empty for zeros
+  Blob encoded;         // by codec::encode_block; empty for zeros
+  codec::PageSet kept;  // not encoded, because they equal the sink's old pages
+};
+
+// A keyed 128-bit hash of each of a block's pages that is not all zeros.
+struct PageHashes {
+  using Hash = std::array<uint64_t, 2>;
+
+  codec::PageSet pages;
+  std::array<Hash, kPagesPerBlock> hashes{};
 };
 
 // The receiving end of a resync. The calls block. One thread calls seed, then several call put at once, for
@@ -24,6 +36,13 @@ class BlockSink {
   virtual Result<> seed(const protocol::Checkpoint& start) = 0;  // entries follow from this position
   virtual Result<> put(const BlockRun& run) = 0;
   virtual Result<> finish() = 0;  // a copy on disk is durable on return
+
+  // Comes just before finish. From entry `index` on, every page that was read mid-write has been replaced.
+  virtual Result<> catch_up(protocol::Index /*index*/) { return {}; }
+
+  // A sink that is filled over an old copy may offer that copy's pages, after seed and before their put.
+  virtual bool has_old_pages() const { return false; }
+  virtual Result<PageHashes> hash_old_pages(BlockNumber /*block*/, uint64_t /*key*/) { return PageHashes{}; }
 };
 
 // A copy as it stood at the end of one epoch: the sending end of a restore. The calls block.

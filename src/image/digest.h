@@ -1,0 +1,43 @@
+// What `ccr verify` compares: a sum over the pages that are not all zeros, so it depends neither on the order
+// of reading nor on how zeros are stored.
+#pragma once
+
+#include <atomic>
+
+#include "image/blocks.h"
+#include "image/image.h"
+
+namespace ccr::image {
+
+using Digest = uint64_t;
+
+Result<Digest> digest_of(Snapshot& snapshot);  // blocks
+
+// The digest of an image as it stood at one moment, taken while it goes on changing. The table has a slot for
+// each page, all 0 at first. The image's writer stores a page's hash there before it first changes the page,
+// and scan() fills the slots that are still 0. Any thread may make any call.
+class DigestScan {
+ public:
+  // `owner` keeps `table` alive.
+  DigestScan(std::shared_ptr<const Image> image, std::span<uint64_t> table, std::shared_ptr<const void> owner);
+  ~DigestScan();
+
+  // These block. For a live guest: scan(), wait for one more epoch to end, and then sum().
+  Result<> scan();  // on several low-priority threads
+  Result<Digest> sum() const;
+  Result<Digest> finish();  // both at once, for a Mirror
+
+  void cancel() { cancelled_ = true; }  // the calls above then fail soon
+
+  Result<> preserve(PageNumber first, uint32_t count);  // the writer's part, for pages of one block
+
+ private:
+  Result<> record(PageNumber first, std::span<uint8_t> scratch);
+
+  std::shared_ptr<const Image> image_;
+  std::span<uint64_t> table_;
+  std::shared_ptr<const void> owner_;
+  std::atomic<bool> cancelled_ = false;
+};
+
+}  // namespace ccr::image

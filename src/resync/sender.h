@@ -1,0 +1,51 @@
+// Copies a running guest's image to a new replica, over several links at once. See docs/formats/resync.md.
+//
+// The host calls GuestProcess::begin_copy, streams the entries that follow `start` to the replica, and gives
+// run() a thread of its own. The hooks are called from that thread and from others that it starts.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "image/image.h"
+#include "net/blocking_link.h"
+#include "protocol/streams.h"
+
+namespace ccr::resync {
+
+// Each may block, and must fail once the host has cancelled the copy.
+struct SenderHooks {
+  // A new link, whose other end the replica hands to resync::receive. Several threads call it at once.
+  std::function<Result<net::BlockingLink>()> dial;
+  // Moves the guest's copy window to [first, end). Neither ever falls, and `end` always rises. Returns the last
+  // entry made before the guest honoured the new end. The first call comes after the seed is confirmed.
+  std::function<Result<protocol::Index>(PageNumber first, PageNumber end)> open_window;
+  // Empties the window, has the guest close an epoch after that, and returns the entry that ends it. A run
+  // that fails may not call it.
+  std::function<Result<protocol::Index>()> close_window;
+  std::function<void(size_t bytes)> sent;  // for counters; several threads call it at once
+};
+
+struct Progress {
+  uint64_t done_bytes = 0;
+  uint64_t total_bytes = 0;  // resident at the start
+};
+
+class Sender {
+ public:
+  Sender(std::shared_ptr<const image::Image> image, protocol::Checkpoint start, SenderHooks hooks);
+  ~Sender();
+
+  // Once. On success the replica's sink has finished. No hook is called after it returns.
+  Result<> run();
+
+  // From any thread.
+  void cancel();
+  Progress progress() const;
+
+ private:
+  class Transfer;
+  std::unique_ptr<Transfer> transfer_;
+};
+
+}  // namespace ccr::resync
