@@ -1,0 +1,196 @@
+#include "protocol/gateway_stream.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace ccr::protocol {
+namespace {
+
+constexpr uint64_t kInputWindow = 4 * kMiB;
+constexpr size_t kMaxBatch = 128 * kKiB;
+constexpr uint64_t kConfirmEvery = 256 * kKiB;
+constexpr Duration kImpatientAfter = 100ms;  // with input unanswered
+constexpr Duration kComplainAfter = 300ms;
+
+}  // namespace
+
+GatewayStream::GatewayStream(GatewayEnvironment& environment, Network& network, GatewayId id, Record record,
+                             Time now)
+    : environment_(environment),
+      network_(network),
+      id_(id),
+      record_(std::move(record)),
+      term_(record_.term),
+      heard_(now),
+      waiting_since_(now) {}
+
+bool GatewayStream::has_room() const { return unreleased_bytes() < kInputWindow; }
+
+ConnectionId GatewayStream::open() {
+  const ConnectionId connection = next_connection_++;
+  CCR_CHECK(connection <= kLocalConnectionMask);
+  push({EventKind::kOpen, connection, {}});
+  return connection;
+}
+
+void GatewayStream::push(const Event& event) {
+  append_event(batch_, event);
+  if (batch_.size() >= kMaxBatch) seal_batch();
+}
+
+void GatewayStream::seal_batch() {
+  if (batch_.empty()) return;
+  input_.push(Blob::copy_of(batch_));
+  batch_.clear();
+}
+
+const Member* GatewayStream::member(PeerId id) const {
+  if (record_.primary.id == id) return &record_.primary;
+  const auto found = std::ranges::find(record_.replicas, id, &Member::id);
+  return found == record_.replicas.end() ? nullptr : &*found;
+}
+
+void GatewayStream::on_message(PeerId from, const Message& message, Time now) {
+  std::visit(Overloaded{
+                 [&](const Roster& roster) { on_record(roster.record, now); },
+                 [&](const Welcome& welcome) { on_welcome(from, welcome, now); },
+                 [&](const Output& output) {
+                   if (connected_ && from == primary_ && output.term == term_) on_output(output, now);
+                 },
+                 [&](const Refusal& refusal) {
+                   if (refusal.cause == Refusal::Cause::kRetired && refusal.term >= term_) {
+                     start_over(refusal.reason, now);
+                   }
+                 },
+                 [](const auto&) {},
+             },
+             message);
+}
+
+void GatewayStream::on_welcome(PeerId from, const Welcome& welcome, Time now) {
+  // A primary sends its record first, so the term is known by now.
+  if (welcome.term != term_ || from != record_.primary.id || connected_) return;
+  if (welcome.input_offset < input_.begin() || welcome.input_offset > input_.end()) return;
+  for (const Member& replica : record_.replicas) network_.disconnect(replica.id);
+  environment_.accepted(term_, record_.primary);
+  connected_ = true;
+  primary_ = from;
+  input_sent_ = welcome.input_offset;
+  heard_ = waiting_since_ = now;
+  sent_ = {};
+}
+
+void GatewayStream::on_output(const Output& output, Time now) {
+  if (output.offset > output_received_) {
+    connected_ = false;
+    return;
+  }
+  heard_ = waiting_since_ = now;
+  input_.drop_before(std::min(output.input_released, input_sent_));
+  if (output.progress > progress_) {
+    progress_ = output.progress;
+    progress_term_ = term_;
+  }
+  ByteView events = output.events.view();
+  events = events.subspan(std::min<uint64_t>(output_received_ - output.offset, events.size()));
+  while (std::optional<Event> event = take_event(events)) {
+    output_received_ += event->encoded_size();
+    event->connection &= kLocalConnectionMask;
+    environment_.deliver(*event);
+  }
+}
+
+void GatewayStream::on_link_lost(PeerId peer) {
+  if (peer == primary_) connected_ = false;
+}
+
+void GatewayStream::on_lookup(const Result<Lookup>& lookup, Time now) {
+  looking_up_ = false;
+  // A long outage must not have every gateway poll etcd at full speed.
+  next_lookup_ = now + std::clamp<Duration>((now - waiting_since_) / 16, kRetryInterval, 1s);
+  if (lookup && lookup->state == Lookup::State::kFound) on_record(lookup->record, now);
+}
+
+void GatewayStream::on_record(const Record& record, Time now) {
+  if (record.spec.id != record_.spec.id || record.version <= record_.version || record.term < term_) return;
+  const Record old = std::exchange(record_, record);
+  if (member(old.primary.id) == nullptr) network_.disconnect(old.primary.id);
+  for (const Member& replica : old.replicas) {
+    if (member(replica.id) == nullptr) network_.disconnect(replica.id);
+  }
+  if (record.term > term_) {
+    term_ = record.term;
+    connected_ = false;
+    next_hello_ = now;
+  }
+  if (record.generation != old.generation) {
+    progress_ = 0;
+    start_over("the workload was recovered by force", now);
+  }
+}
+
+void GatewayStream::start_over(const std::string& reason, Time now) {
+  network_.disconnect(record_.primary.id);
+  for (const Member& replica : record_.replicas) network_.disconnect(replica.id);
+  id_ = environment_.random_id();
+  batch_.clear();
+  input_ = ByteQueue();
+  input_sent_ = output_received_ = output_confirmed_ = 0;
+  connected_ = false;
+  next_hello_ = heard_ = waiting_since_ = now;
+  environment_.reset(id_, reason);
+}
+
+Time GatewayStream::tick(Time now) {
+  if (input_.size() == 0 && connected_) waiting_since_ = now;
+  seal_batch();
+  if (now - heard_ > kGatewayAbsentAfter) connected_ = false;
+  if (connected_) send_input(now);
+
+  const bool impatient = !connected_ || now - waiting_since_ >= kImpatientAfter;
+  if (impatient) {
+    search(now);
+    return now + (now - heard_ < 1s ? kRetryInterval / 4 : kHeartbeatInterval * 2);
+  }
+  return std::min(sent_ + kGatewayKeepalive, input_.size() > 0 ? waiting_since_ + kImpatientAfter : Time::max());
+}
+
+void GatewayStream::send_input(Time now) {
+  const auto send = [&](Blob events) {
+    const uint64_t offset = std::exchange(input_sent_, input_sent_ + events.size());
+    network_.send(primary_, Lane::kGateway, Input{term_, offset, output_received_, std::move(events)});
+    output_confirmed_ = output_received_;
+  };
+  while (input_sent_ < input_.end()) send(input_.piece_at(input_sent_));
+  if (now - sent_ >= kGatewayKeepalive || output_received_ - output_confirmed_ >= kConfirmEvery) {
+    send({});
+    sent_ = now;
+  }
+}
+
+// Asks etcd who the primary is, greets it, and after a while the replicas too, one of which may have
+// taken over.
+void GatewayStream::search(Time now) {
+  if (!looking_up_ && now >= next_lookup_) {
+    looking_up_ = true;
+    environment_.lookup();
+  }
+  const auto greet = [&](const Member& copy) {
+    if (copy.id == 0) return;
+    network_.connect(copy);
+    network_.send(copy.id, Lane::kGateway,
+                  Hello{term_, record_.generation, input_.begin(), input_.end(), output_received_, progress_,
+                        progress_term_});
+  };
+  if (!connected_ && now >= next_hello_) {
+    greet(record_.primary);
+    next_hello_ = now + (now - heard_ < 1s ? kRetryInterval / 2 : kReopenAfter);
+  }
+  if (now - heard_ >= kComplainAfter && now >= next_complaint_) {
+    std::ranges::for_each(record_.replicas, greet);
+    next_complaint_ = now + kReopenAfter;
+  }
+}
+
+}  // namespace ccr::protocol

@@ -1,0 +1,84 @@
+// A gateway's end of one workload's streams (R6, R7): it keeps input until it is released, finds the primary,
+// and takes each byte of output once, from the highest term only. No I/O; one thread.
+//
+// The owner pushes clients' events, passes on what its links and etcd report, and calls tick after each batch
+// of those and again by the time that tick returns. peers::Peers is the Network that runs on sockets.
+#pragma once
+
+#include "protocol/messages.h"
+#include "protocol/streams.h"
+
+namespace ccr::protocol {
+
+// No call may call back into the stream.
+class GatewayEnvironment {
+ public:
+  virtual ~GatewayEnvironment() = default;
+  // A released kData or kClose, with the id that open() gave. The connection may be gone by now.
+  virtual void deliver(const Event& event) = 0;
+  // Drop every client now, and push nothing more about them. The links that follow must carry `new_id`.
+  virtual void reset(GatewayId new_id, const std::string& reason) = 0;
+  // Read the record from etcd, off this thread, and answer with on_lookup. One is asked for at a time.
+  virtual void lookup() = 0;
+  virtual void accepted(Term term, const Member& primary) = 0;  // its output is taken from now on
+  virtual uint64_t random_id() = 0;
+};
+
+class GatewayStream {
+ public:
+  // `id` is random, and new at each start.
+  GatewayStream(GatewayEnvironment& environment, Network& network, GatewayId id, Record record, Time now);
+
+  // Stop reading from clients, and accepting them, while this is false. Pushing is always allowed.
+  bool has_room() const;
+  ConnectionId open();
+  // kData of at most kMaxEventData bytes, or kClose, which comes once for each connection that the guest has
+  // not closed first.
+  void push(const Event& event);
+
+  void on_message(PeerId from, const Message& message, Time now);
+  void on_link_lost(PeerId peer);
+  void on_record(const Record& record, Time now);  // from any source; an older one is ignored
+  void on_lookup(const Result<Lookup>& lookup, Time now);
+  Time tick(Time now);
+
+  const Record& record() const { return record_; }
+  bool connected() const { return connected_; }
+  uint64_t unreleased_bytes() const { return input_.size() + batch_.size(); }
+
+ private:
+  void on_welcome(PeerId from, const Welcome& welcome, Time now);
+  void on_output(const Output& output, Time now);
+  void start_over(const std::string& reason, Time now);
+  void seal_batch();
+  void send_input(Time now);
+  void search(Time now);
+  const Member* member(PeerId id) const;
+
+  GatewayEnvironment& environment_;
+  Network& network_;
+  GatewayId id_;
+  Record record_;
+  Term term_;  // the highest seen
+  uint64_t progress_ = 0;
+  Term progress_term_ = 0;
+  ConnectionId next_connection_ = 1;
+
+  Bytes batch_;
+  ByteQueue input_;
+  uint64_t input_sent_ = 0;
+  uint64_t output_received_ = 0;
+  uint64_t output_confirmed_ = 0;
+
+  bool connected_ = false;
+  PeerId primary_ = 0;  // the copy that welcomed this gateway last
+  Time heard_;
+  Time waiting_since_;  // the later of heard_ and the arrival of the oldest unreleased input
+  Time sent_{};
+  Time next_hello_{};
+  Time next_complaint_{};
+  Time next_lookup_{};
+  bool looking_up_ = false;
+};
+
+}  // namespace ccr::protocol

@@ -1,0 +1,89 @@
+#include "protocol/messages.h"
+
+#include <nlohmann/json.hpp>
+
+namespace ccr::protocol {
+namespace {
+
+template <typename T>
+concept Scalar = std::is_integral_v<T> || std::is_enum_v<T>;
+template <typename T>
+concept HasFields = requires(T value) { value.fields(); };
+
+void put(Writer& writer, Scalar auto value) { writer.varint(static_cast<uint64_t>(value)); }
+void put(Writer& writer, const std::string& text) { writer.sized(as_bytes(text)); }
+void put(Writer& writer, const Blob& blob) { writer.sized(blob.view()); }
+void put(Writer& writer, const Record& record) { put(writer, nlohmann::json(record).dump()); }
+void put(Writer& writer, const Entry& entry) {
+  write_header(writer, entry);
+  writer.raw(entry.body.view());
+}
+void put(Writer& writer, const std::vector<History::Run>& runs) {
+  writer.varint(runs.size());
+  for (const History::Run& run : runs) writer.fixed(run);
+}
+template <HasFields T>
+void put(Writer& writer, const T& message) {
+  std::apply([&](const auto&... field) { (put(writer, field), ...); }, const_cast<T&>(message).fields());
+}
+
+template <Scalar T>
+void get(Reader& reader, T& value) {
+  value = static_cast<T>(reader.varint());
+}
+void get(Reader& reader, std::string& text) { text = as_text(reader.sized()); }
+void get(Reader& reader, Blob& blob) { blob = Blob::copy_of(reader.sized()); }
+void get(Reader& reader, Record& record) {
+  try {
+    nlohmann::json::parse(as_text(reader.sized())).get_to(record);
+  } catch (const nlohmann::json::exception&) {
+    reader.reject();
+  }
+}
+void get(Reader& reader, Entry& entry) {
+  if (Result<Entry> read = read_entry(reader)) {
+    entry = std::move(*read);
+  } else {
+    reader.reject();
+  }
+}
+void get(Reader& reader, std::vector<History::Run>& runs) {
+  for (uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
+    runs.push_back(reader.fixed<History::Run>());
+  }
+  if (runs.empty()) reader.reject();
+}
+template <HasFields T>
+void get(Reader& reader, T& message) {
+  std::apply([&](auto&... field) { (get(reader, field), ...); }, message.fields());
+}
+
+template <size_t Kind = 0>
+void get_kind(Reader& reader, size_t kind, Message& message) {
+  if constexpr (Kind == std::variant_size_v<Message>) {
+    reader.reject();
+  } else if (kind == Kind) {
+    get(reader, message.emplace<Kind>());
+  } else {
+    get_kind<Kind + 1>(reader, kind, message);
+  }
+}
+
+}  // namespace
+
+void encode(const Message& message, Bytes& out) {
+  Writer writer(out);
+  writer.fixed(static_cast<uint8_t>(message.index()));
+  std::visit([&](const auto& body) { put(writer, body); }, message);
+}
+
+Result<Message> decode(ByteView frame) {
+  Reader reader(frame);
+  const auto kind = reader.fixed<uint8_t>();
+  Message message;
+  get_kind(reader, kind, message);
+  if (!reader.finished()) return fail("a message of kind {} is damaged", kind);
+  return message;
+}
+
+}  // namespace ccr::protocol

@@ -1,0 +1,33 @@
+// Every timeout of the protocol. They decide when to act; no data depends on them.
+#pragma once
+
+#include "base/time.h"
+
+namespace ccr::protocol {
+
+inline constexpr Duration kHeartbeatInterval = 25ms;
+inline constexpr Duration kLease = 60ms;
+inline constexpr Duration kLeaseOutwait = 66ms;  // allows for clocks that run at different rates
+
+// How long a silent primary lasts.
+inline constexpr Duration kAskWitnessAfter = 150ms;
+inline constexpr Duration kTakeOverAfter = 200ms;       // if the witness hears nothing either
+inline constexpr Duration kTakeOverAloneAfter = 750ms;  // a live primary has dropped its standby by then
+inline constexpr Duration kRestoreAfter = 1500ms;       // the standby has had its turn by then
+
+inline constexpr Duration kDropReplicaAfter = 500ms;
+inline constexpr Duration kDropRecruitAfter = 5s;  // while it delays nobody
+inline constexpr Duration kReopenAfter = 100ms;
+inline constexpr Duration kStuckAfter = 1s;  // a primary that cannot serve for this long invites a takeover
+inline constexpr Duration kDiscardAfter = 3s;
+inline constexpr Duration kSwitchoverLimit = 500ms;
+
+inline constexpr Duration kGatewayKeepalive = 250ms;
+inline constexpr Duration kGatewayAbsentAfter = 700ms;
+inline constexpr Duration kRetireClosedAfter = 1500ms;
+inline constexpr Duration kRetireSilentAfter = 5s;
+
+inline constexpr Duration kLookupInterval = 3s;
+inline constexpr Duration kRetryInterval = 20ms;
+
+}  // namespace ccr::protocol
