@@ -1,11 +1,13 @@
 #include "codec/compress.h"
 
-#include <algorithm>
-
+#include "codec/columns.h"
+#include "codec/pages.h"
 #include "codec/stream.h"
 
 namespace ccr::codec {
 namespace {
+
+static_assert(sizeof(PageSet) * 8 == kPagesPerBlock, "a PageSet is written as it lies in memory");
 
 bool is_zero(const uint8_t* page) { return page[0] == 0 && std::memcmp(page, page + 1, kPageSize - 1) == 0; }
 
@@ -23,29 +25,30 @@ Result<> decompress(ByteView compressed, size_t max_size, Bytes& out) {
 }
 
 void encode_block(const uint8_t* block, const PageSet& wanted, Bytes& out) {
+  static const Simd simd = best_simd();
   PageSet present;
-  Bytes pages;
+  std::vector<WholePage> pages;
+  size_t stride = 0;
   for (size_t page = 0; page < kPagesPerBlock; ++page) {
-    if (!wanted[page] || is_zero(block + page * kPageSize)) continue;
+    const uint8_t* contents = block + page * kPageSize;
+    if (!wanted[page] || is_zero(contents)) continue;
     present.set(page);
-    append(pages, {block + page * kPageSize, kPageSize});
+    stride = find_layout(simd, contents, stride).stride;
+    pages.push_back({contents, stride});
   }
   Writer(out).fixed(present);
-  write_stream(pages, out);
+  write_pages(pages, Packing::kCompressed, out);
 }
 
 Result<PageSet> decode_block(ByteView encoded, uint8_t* block) {
   Reader reader(encoded);
   const auto present = reader.fixed<PageSet>();
-  Bytes scratch;
-  const ByteView pages = CCR_TRY(read_stream(reader, kBlockSize, scratch));
-  if (!reader.finished() || pages.size() != present.count() * kPageSize) return fail("malformed block");
-  const uint8_t* next = pages.data();
+  std::vector<uint8_t*> destinations;
   for (size_t page = 0; page < kPagesPerBlock; ++page) {
-    if (!present[page]) continue;
-    std::copy_n(next, kPageSize, block + page * kPageSize);
-    next += kPageSize;
+    if (present[page]) destinations.push_back(block + page * kPageSize);
   }
+  CCR_TRY(read_pages(reader, destinations));
+  if (!reader.finished()) return fail("an encoded block has the wrong size");
   return present;
 }
 

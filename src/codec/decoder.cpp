@@ -1,56 +1,187 @@
+// Joins the streams of an encoded delta into changes, and applies those. A kPatch's payload is a count of
+// moves in one byte, the moves, and a patch.
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <utility>
+
 #include "codec/delta.h"
-#include "codec/patch.h"
+#include "codec/moves.h"
+#include "codec/pages.h"
 #include "codec/stream.h"
 
 namespace ccr::codec {
+namespace {
 
-struct Decoder::State {
-  Simd simd = best_simd();
-  Bytes scratch;
-  std::vector<Change> changes;
+constexpr size_t kMaxPatchPayload = 1 + kMaxMoves * sizeof(Move) + kPatchRoom;
+// No change's payload is larger than its raw record, so this holds all that an Encoder can make.
+constexpr size_t kArenaSize = kMaxRawDeltaSize + kMaxPatchPayload;
+constexpr size_t kMaxChanges = kMaxRawDeltaSize / sizeof(RawHeader);
+
+ByteView take_moves(Reader& payload) { return payload.raw(payload.fixed<uint8_t>() * sizeof(Move)); }
+
+}  // namespace
+
+class Decoder::State {
+ public:
+  Result<std::span<const Change>> decode(ByteView encoded, PageNumber page_count) {
+    changes_.clear();
+    whole_pages_.clear();
+    free_ = arena_.get();
+    if (encoded.empty()) return changes_;
+    Reader reader(encoded);
+    if (const auto version = reader.fixed<uint8_t>(); version != kDeltaVersion) {
+      return fail("a delta has the unknown version {:#x}", version);
+    }
+    const std::array streams{&places_, &steps_, &masks_, &values_};
+    for (size_t index = 0; index < streams.size(); ++index) {
+      *streams[index] = Reader(CCR_TRY(read_stream(reader, kMaxRawDeltaSize, scratch_[index])));
+    }
+    CCR_TRY(read_changes(page_count));
+    CCR_TRY(read_pages(reader, whole_pages_));
+    if (!reader.finished() || !std::ranges::all_of(streams, &Reader::finished)) {
+      return fail("the streams of a delta disagree in size");
+    }
+    return changes_;
+  }
+
+  bool apply_payload(ByteView payload, uint8_t* page) {
+    Reader reader(payload);
+    moves_.clear();
+    for (Reader moves(take_moves(reader)); moves.remaining() > 0;) moves_.push_back(moves.fixed<Move>());
+    if (!moves_.empty()) {
+      if (!std::ranges::all_of(moves_, &Move::in_page)) return false;
+      std::copy_n(page, kPageSize, before_.data());
+      apply_moves(moves_, before_.data(), page);
+    }
+    return apply_patch(simd_, reader.rest(), page);
+  }
+
+ private:
+  Result<> read_changes(PageNumber page_count) {
+    uint64_t page = 0;
+    while (steps_.remaining() > 0) {
+      if (changes_.size() == kMaxChanges || free_ > arena_.get() + kMaxRawDeltaSize) {
+        return fail("a delta expands past the limit");
+      }
+      const uint64_t gap = places_.varint();
+      page += (gap & 1) == 0 ? gap / 2 : ~(gap / 2);
+      if (page >= page_count) return fail("a delta names page {} of {}", page, page_count);
+      Change& change = changes_.emplace_back(Change{Change::Kind::kPatch, static_cast<PageNumber>(page), 1});
+      uint8_t* const payload = free_;
+      if (!read_change(change, page_count)) return fail("a delta has a bad change for page {}", page);
+      change.payload = {payload, free_};
+    }
+    return {};
+  }
+
+  bool read_change(Change& change, PageNumber page_count) {
+    switch (const auto step = steps_.fixed<Step>()) {
+      case Step::kWhole:
+        change.kind = Change::Kind::kWhole;
+        whole_pages_.push_back(std::exchange(free_, free_ + kPageSize));
+        return true;
+      case Step::kZero: {
+        const uint64_t count = places_.varint();
+        change.kind = Change::Kind::kZero;
+        change.count = count;
+        return count != 0 && count <= page_count - change.page;
+      }
+      case Step::kCheck:
+        change.kind = Change::Kind::kCheck;
+        free_ = store(free_, places_.fixed<uint64_t>());
+        return true;
+      case Step::kMoves:
+        return read_moves() && read_patch(steps_.fixed<Step>());
+      default:
+        *free_++ = 0;
+        return read_patch(step);
+    }
+  }
+
+  bool read_moves() {
+    const auto count = places_.fixed<uint8_t>();
+    if (count > kMaxMoves) return false;
+    *free_++ = count;
+    for (size_t left = count; left > 0; --left) {
+      const auto move = places_.fixed<Move>();
+      if (!move.in_page()) return false;
+      free_ = store(free_, move);
+    }
+    return true;
+  }
+
+  bool read_patch(Step step) {
+    uint64_t lines = 0;
+    uint8_t* masks = free_ + kMaskSize;
+    size_t value_count = 0;
+    for (size_t line = 0; step != Step::kNoLines; ++line, step = steps_.fixed<Step>()) {
+      line += static_cast<uint8_t>(step) % kLinesPerPage;
+      if (step >= Step::kMoves || line >= kLinesPerPage) return false;
+      lines |= uint64_t{1} << line;
+      const uint64_t mask = read_mask();
+      masks = store(masks, mask);
+      value_count += count_bits(mask);
+      if (step >= Step::kLastLine) break;
+    }
+    store(free_, lines);
+    free_ = std::ranges::copy(values_.raw(value_count), masks).out;
+    return true;
+  }
+
+  uint64_t read_mask() {
+    uint64_t mask = 0;
+    for (unsigned words = masks_.fixed<uint8_t>(); words != 0; words &= words - 1) {
+      mask |= uint64_t{masks_.fixed<uint8_t>()} << 8 * std::countr_zero(words);
+    }
+    return mask;
+  }
+
+  const Simd simd_ = best_simd();
+  std::array<Bytes, 4> scratch_;
+  Reader places_{{}}, steps_{{}}, masks_{{}}, values_{{}};
+  const std::unique_ptr<uint8_t[]> arena_ = std::make_unique_for_overwrite<uint8_t[]>(kArenaSize);
+  uint8_t* free_ = nullptr;  // payloads fill the arena up to here
+  std::vector<Change> changes_;
+  std::vector<uint8_t*> whole_pages_;
+  std::vector<Move> moves_;
+  std::array<uint8_t, kPageSize> before_;
 };
 
 Decoder::Decoder() : state_(std::make_unique<State>()) {}
 Decoder::~Decoder() = default;
 
 Result<std::span<const Change>> Decoder::decode(ByteView encoded, PageNumber page_count) {
-  state_->changes.clear();
-  if (encoded.empty()) return state_->changes;
-  Reader outer(encoded);
-  for (Reader reader(CCR_TRY(read_stream(outer, kMaxRawDeltaSize, state_->scratch))); reader.remaining() > 0;) {
-    const auto header = reader.fixed<RawHeader>();
-    Change change{Change::Kind::kPatch, header.page, 1, reader.raw(header.size)};
-    if (header.kind == RawKind::kWhole) change.kind = Change::Kind::kWhole;
-    if (header.kind == RawKind::kCheck) change.kind = Change::Kind::kCheck;
-    if (header.kind == RawKind::kZero) {
-      change = {Change::Kind::kZero, header.page, Reader(change.payload).fixed<uint32_t>(), {}};
-    }
-    if (!reader.ok() || uint64_t{change.page} + change.count > page_count) return fail("malformed delta");
-    state_->changes.push_back(change);
-  }
-  return state_->changes;
+  return state_->decode(encoded, page_count);
 }
 
 Result<> Decoder::apply(const Change& change, uint8_t* page) {
   switch (change.kind) {
     case Change::Kind::kPatch:
-      if (!apply_patch(state_->simd, change.payload, page)) return fail("malformed patch");
-      break;
+      if (!state_->apply_payload(change.payload, page)) break;
+      return {};
     case Change::Kind::kWhole:
-      if (change.payload.size() != kPageSize) return fail("malformed page");
-      std::memcpy(page, change.payload.data(), kPageSize);
-      break;
+      if (change.payload.size() != kPageSize) break;
+      std::ranges::copy(change.payload, page);
+      return {};
     case Change::Kind::kZero:
-      std::memset(page, 0, kPageSize);
-      break;
+      std::fill_n(page, kPageSize, 0);
+      return {};
     case Change::Kind::kCheck:
-      if (Reader(change.payload).fixed<uint64_t>() != hash_page(page)) {
-        return fail("page {} differs from the primary's", change.page);
-      }
+      if (Reader(change.payload).fixed<uint64_t>() == hash_page(page)) return {};
+      return fail("page {} differs from the primary's", change.page);
   }
-  return {};
+  return fail("the change to page {} is malformed", change.page);
 }
 
-void prefetch(const Change& /*change*/, const uint8_t* page) { __builtin_prefetch(page); }
+void prefetch(const Change& change, const uint8_t* page) {
+  constexpr uint64_t kFirstLines = 0xf;  // the CPU runs ahead of a sweep through the rest
+  Reader payload(change.payload);
+  const bool lines_only = change.kind == Change::Kind::kPatch && take_moves(payload).empty();
+  for (uint64_t lines = lines_only ? payload.fixed<uint64_t>() : kFirstLines; lines != 0;
+       lines &= lines - 1) {
+    __builtin_prefetch(page + std::countr_zero(lines) * kLineSize, 1);
+  }
+}
 
 }  // namespace ccr::codec

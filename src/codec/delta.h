@@ -25,7 +25,7 @@ class Encoder {
   Result<> encode(ByteView raw, PageNumber page_count, Effort effort, Bytes& out);
 
  private:
-  struct State;
+  class State;
   std::unique_ptr<State> state_;
 };
 
@@ -53,7 +53,7 @@ class Decoder {
   Result<> apply(const Change& change, uint8_t* page);
 
  private:
-  struct State;
+  class State;
   std::unique_ptr<State> state_;
 };
 

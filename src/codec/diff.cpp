@@ -56,7 +56,8 @@ void DeltaWriter::page(PageNumber page, const uint8_t* before, const uint8_t* af
 
 void DeltaWriter::lines(PageNumber page, uint64_t mask, const uint8_t* const* before, const uint8_t* after) {
   const Difference difference = compare_lines(simd_, mask, before, after);
-  if (difference.lines != 0) finish_record(page, RawKind::kPatch, write_patch(simd_, difference, after, body()));
+  if (difference.lines != 0)
+    finish_record(page, RawKind::kPatch, write_patch(simd_, difference, after, body()));
 }
 
 void DeltaWriter::whole(PageNumber page, const uint8_t* contents) {

@@ -1,34 +1,222 @@
+// Splits a raw delta into streams of like bytes, and chooses how each dense page travels.
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <utility>
+
+#include "codec/columns.h"
 #include "codec/delta.h"
-#include "codec/patch.h"
+#include "codec/moves.h"
+#include "codec/pages.h"
 #include "codec/stream.h"
 
 namespace ccr::codec {
+namespace {
 
-struct Encoder::State {
-  Bytes copy;
+// Up to this many changed bytes, a patch is both the smallest and the cheapest choice.
+constexpr size_t kAlwaysPatchBytes = 768;
+// Compressing this few dense pages takes little time, and they may be most of a small delta.
+constexpr size_t kFewDensePages = 4;
+// A line with more changed bytes is sent whole: holes would cost mask bits, and break zstd's matches.
+constexpr size_t kNearlyWholeLine = 48;
+
+struct Record {
+  RawKind kind;
+  PageNumber page;
+  ByteView body;  // the guest can change these bytes at any time, so none that is a size is read twice
+};
+
+bool is_dense(const Record& record) {
+  return record.kind == RawKind::kDense || record.kind == RawKind::kWhole;
+}
+
+// The streams of one encoded delta, before compression.
+class Streams {
+ public:
+  void clear() {
+    for (Bytes* stream : {&places_, &steps_, &masks_, &values_}) stream->clear();
+    pages_.clear();
+    last_page_ = 0;
+  }
+
+  void begin_change(PageNumber page) {
+    const int64_t gap = int64_t{page} - std::exchange(last_page_, page);
+    Writer(places_).varint(gap < 0 ? -gap * 2 - 1 : gap * 2);
+  }
+
+  void add_zero(uint32_t count) {
+    add_step(Step::kZero);
+    Writer(places_).varint(count);
+  }
+
+  void add_check(ByteView hash) {
+    add_step(Step::kCheck);
+    append(places_, hash);
+  }
+
+  void add_whole(const WholePage& page) {
+    add_step(Step::kWhole);
+    pages_.push_back(page);
+  }
+
+  void add_moves(std::span<const Move> moves, bool lines_follow) {
+    add_step(Step::kMoves);
+    Writer writer(places_);
+    writer.varint(moves.size());
+    for (const Move& move : moves) writer.fixed(move);
+    if (!lines_follow) add_step(Step::kNoLines);
+  }
+
+  // False if that is not exactly one patch, in which every mask has a bit.
+  bool add_patch(ByteView patch) {
+    Reader reader(patch);
+    const auto lines = reader.fixed<uint64_t>();
+    size_t value_count = 0;
+    size_t next_line = 0;
+    for (uint64_t rest = lines; rest != 0;) {
+      const size_t line = std::countr_zero(rest);
+      rest &= rest - 1;
+      add_step(rest == 0 ? Step::kLastLine : Step::kLine, line - std::exchange(next_line, line + 1));
+      const auto mask = reader.fixed<uint64_t>();
+      if (mask == 0) return false;
+      add_mask(mask);
+      value_count += count_bits(mask);
+    }
+    append(values_, reader.raw(value_count));
+    return lines != 0 && reader.finished();
+  }
+
+  void write(Packing packing, Bytes& out) const {
+    out.push_back(kDeltaVersion);
+    for (const Bytes* stream : {&places_, &steps_, &masks_, &values_}) write_stream(*stream, out);
+    write_pages(pages_, packing, out);
+  }
+
+ private:
+  void add_step(Step step, size_t plus = 0) { steps_.push_back(static_cast<uint8_t>(step) + plus); }
+
+  // Which of the line's eight words changed, and then which bytes of each of those.
+  void add_mask(uint64_t mask) {
+    const uint8_t words = nonzero_bytes(mask);
+    masks_.push_back(words);
+    for (unsigned rest = words; rest != 0; rest &= rest - 1)
+      masks_.push_back(mask >> 8 * std::countr_zero(rest));
+  }
+
+  Bytes places_, steps_, masks_, values_;
+  std::vector<WholePage> pages_;
+  PageNumber last_page_ = 0;
+};
+
+}  // namespace
+
+class Encoder::State {
+ public:
+  Result<> encode(ByteView raw, PageNumber page_count, Effort effort, Bytes& out) {
+    CCR_TRY(split_records(raw, page_count));
+    const auto dense_count = static_cast<size_t>(std::ranges::count_if(records_, is_dense));
+    packing_ = effort == Effort::kThorough || dense_count <= kFewDensePages ? Packing::kCompressed
+                                                                            : Packing::kStored;
+    stride_ = 0;
+    streams_.clear();
+    for (const Record& record : records_) {
+      streams_.begin_change(record.page);
+      if (!add_record(record, page_count))
+        return fail("a raw delta has a bad record for page {}", record.page);
+    }
+    streams_.write(packing_, out);
+    return {};
+  }
+
+ private:
+  Result<> split_records(ByteView raw, PageNumber page_count) {
+    records_.clear();
+    for (Reader reader(raw); reader.remaining() > 0;) {
+      const auto header = reader.fixed<RawHeader>();
+      records_.push_back({header.kind, header.page, reader.raw(header.size)});
+      if (!reader.ok()) return fail("a raw delta is cut short");
+      if (header.page >= page_count) return fail("a raw delta names page {} of {}", header.page, page_count);
+    }
+    return {};
+  }
+
+  bool add_record(const Record& record, PageNumber page_count) {
+    const ByteView body = record.body;
+    switch (record.kind) {
+      case RawKind::kPatch:
+        return streams_.add_patch(body);
+      case RawKind::kDense:
+        if (body.size() != 2 * kPageSize) return false;
+        add_dense(body.data(), body.data() + kPageSize);
+        return true;
+      case RawKind::kWhole:
+        if (body.size() != kPageSize) return false;
+        streams_.add_whole({body.data(), sample(body.data()).stride});
+        return true;
+      case RawKind::kZero: {
+        Reader reader(body);
+        const auto count = reader.fixed<uint32_t>();
+        streams_.add_zero(count);
+        return reader.finished() && count != 0 && count <= page_count - record.page;
+      }
+      case RawKind::kCheck:
+        streams_.add_check(body);
+        return body.size() == sizeof(uint64_t);
+    }
+    return false;
+  }
+
+  void add_dense(const uint8_t* before, const uint8_t* after) {
+    Difference difference = compare_page(simd_, before, after);
+    find_moves(before, after, difference, moves_);
+    if (!moves_.empty()) {
+      std::copy_n(before, kPageSize, moved_.data());
+      apply_moves(moves_, before, moved_.data());
+      difference = compare_page(simd_, moved_.data(), after);
+    }
+    if (difference.byte_count > kAlwaysPatchBytes) {
+      const Layout layout = sample(after);
+      // A patch pays for its masks too, so it must have clearly fewer bytes to win.
+      if (difference.byte_count * 3 > layout.novel_bytes * 2)
+        return streams_.add_whole({after, layout.stride});
+    }
+    if (!moves_.empty() || difference.lines == 0) streams_.add_moves(moves_, difference.lines != 0);
+    if (difference.lines != 0) add_difference(difference, after);
+  }
+
+  void add_difference(Difference& difference, const uint8_t* after) {
+    for (uint64_t rest = difference.lines; rest != 0; rest &= rest - 1) {
+      uint64_t& mask = difference.bytes[std::countr_zero(rest)];
+      if (count_bits(mask) > kNearlyWholeLine) mask = ~uint64_t{0};
+    }
+    CCR_CHECK(streams_.add_patch({patch_.data(), write_patch(simd_, difference, after, patch_.data())}));
+  }
+
+  // A page that will be stored is not looked at, and always beats a patch.
+  Layout sample(const uint8_t* page) {
+    if (packing_ == Packing::kStored) return {0, 0};
+    const Layout layout = find_layout(simd_, page, stride_);
+    stride_ = layout.stride;
+    return layout;
+  }
+
+  const Simd simd_ = best_simd();
+  Packing packing_ = Packing::kCompressed;
+  size_t stride_ = 0;  // of the last page sampled
+  std::vector<Record> records_;
+  Streams streams_;
+  std::vector<Move> moves_;
+  std::array<uint8_t, kPageSize> moved_;
+  std::array<uint8_t, kPatchRoom> patch_;
 };
 
 Encoder::Encoder() : state_(std::make_unique<State>()) {}
 Encoder::~Encoder() = default;
 
-Result<> Encoder::encode(ByteView raw, PageNumber page_count, Effort /*effort*/, Bytes& out) {
+Result<> Encoder::encode(ByteView raw, PageNumber page_count, Effort effort, Bytes& out) {
+  if (raw.size() > kMaxRawDeltaSize) return fail("a raw delta of {} bytes is over the limit", raw.size());
   if (raw.empty()) return {};
-  if (raw.size() > kMaxRawDeltaSize) return fail("a raw delta of {} bytes is too large", raw.size());
-  state_->copy.clear();
-  Writer writer(state_->copy);
-  for (Reader reader(raw); reader.remaining() > 0;) {
-    auto header = reader.fixed<RawHeader>();
-    ByteView body = reader.raw(header.size);
-    if (!reader.ok() || header.page >= page_count) return fail("malformed raw delta");
-    if (header.kind == RawKind::kDense && body.size() == 2 * kPageSize) {
-      header = {header.page, RawKind::kWhole, kPageSize};
-      body = body.last(kPageSize);
-    }
-    writer.fixed(header);
-    writer.raw(body);
-  }
-  write_stream(state_->copy, out);
-  return {};
+  return state_->encode(raw, page_count, effort, out);
 }
 
 }  // namespace ccr::codec

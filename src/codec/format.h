@@ -22,7 +22,15 @@ struct RawHeader {
 
 inline constexpr uint8_t kDeltaVersion = 0xd1;
 
-// The kinds of change in an encoded delta.
-enum class Tag : uint8_t { kPatch, kWhole, kZero, kCheck };
+// An encoded delta has one step for each change that is not a patch, and one for each line of a patch.
+enum class Step : uint8_t {
+  kLine = 0x00,      // plus the number of lines skipped; more lines follow
+  kLastLine = 0x40,  // plus the number of lines skipped
+  kMoves = 0x80,     // the patch's lines follow, or kNoLines
+  kNoLines,
+  kWhole,
+  kZero,
+  kCheck,
+};
 
 }  // namespace ccr::codec

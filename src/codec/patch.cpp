@@ -35,8 +35,9 @@ struct Portable {
 
 struct Avx2 : Portable {
   CCR_AVX2 static uint32_t equal_half(const uint8_t* before, const uint8_t* after) {
-    return _mm256_movemask_epi8(_mm256_cmpeq_epi8(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(before)),
-                                                  _mm256_loadu_si256(reinterpret_cast<const __m256i*>(after))));
+    return _mm256_movemask_epi8(
+        _mm256_cmpeq_epi8(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(before)),
+                          _mm256_loadu_si256(reinterpret_cast<const __m256i*>(after))));
   }
   CCR_AVX2 static uint64_t differing(const uint8_t* before, const uint8_t* after) {
     return ~(equal_half(before, after) | uint64_t{equal_half(before + 32, after + 32)} << 32);
@@ -124,6 +125,16 @@ Difference compare_lines(Simd simd, uint64_t mask, const uint8_t* const* before,
     }
     count_bytes(difference);
     return difference;
+  });
+}
+
+size_t count_differing(Simd simd, const uint8_t* left, const uint8_t* right, size_t lines) {
+  return run(simd, [=](auto isa) {
+    size_t count = 0;
+    for (size_t at = 0; at < lines * kLineSize; at += kLineSize) {
+      count += std::popcount(isa.differing(left + at, right + at));
+    }
+    return count;
   });
 }
 

@@ -32,6 +32,13 @@ inline uint8_t nonzero_bytes(uint64_t word) {
   return static_cast<uint8_t>((high_bits >> 7) * 0x0102040810204080 >> 56);
 }
 
+// std::popcount is a library call where the compiler may not assume the instruction.
+inline size_t count_bits(uint64_t bits) {
+  bits -= bits >> 1 & 0x5555555555555555;
+  bits = (bits & 0x3333333333333333) + (bits >> 2 & 0x3333333333333333);
+  return ((bits + (bits >> 4)) & 0x0f0f0f0f0f0f0f0f) * 0x0101010101010101 >> 56;
+}
+
 struct Difference {
   uint64_t lines = 0;
   size_t byte_count = 0;
@@ -41,6 +48,8 @@ struct Difference {
 Difference compare_page(Simd simd, const uint8_t* before, const uint8_t* after);
 // The arguments are those of DeltaWriter::lines.
 Difference compare_lines(Simd simd, uint64_t mask, const uint8_t* const* before, const uint8_t* after);
+// How many bytes differ between two runs of `lines` lines, which may overlap.
+size_t count_differing(Simd simd, const uint8_t* left, const uint8_t* right, size_t lines);
 
 // `out` has kPatchRoom bytes. Returns the size of the patch.
 size_t write_patch(Simd simd, const Difference& difference, const uint8_t* after, uint8_t* out);

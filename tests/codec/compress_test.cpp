@@ -1,0 +1,91 @@
+#include "codec/compress.h"
+
+#include <gtest/gtest.h>
+
+#include "codec/columns.h"
+#include "tests/codec/samples.h"
+
+namespace ccr::codec {
+namespace {
+
+TEST(Compress, AppendsAndRoundTripsAtAnySize) {
+  Random random(1);
+  for (const size_t size : {0, 1, 95, 96, 5000, 300'000}) {
+    for (const Bytes& bytes : {text(random, size), noise(random, size)}) {
+      Bytes compressed{9}, restored{9};
+      compress(bytes, compressed);
+      EXPECT_LE(compressed.size(), size + 4);
+      ASSERT_TRUE(decompress(ByteView(compressed).subspan(1), size, restored));
+      EXPECT_EQ(Bytes(restored.begin() + 1, restored.end()), bytes);
+    }
+  }
+}
+
+TEST(Compress, RefusesTooMuchTooLittleAndTrailingBytes) {
+  Random random(2);
+  Bytes compressed, restored;
+  compress(text(random, 5000), compressed);
+  EXPECT_FALSE(decompress(compressed, 4999, restored));
+  EXPECT_FALSE(decompress(ByteView(compressed).first(compressed.size() - 1), 5000, restored));
+  EXPECT_FALSE(decompress({}, 5000, restored));
+  compressed.push_back(0);
+  EXPECT_FALSE(decompress(compressed, 5000, restored));
+  EXPECT_TRUE(restored.empty());
+}
+
+TEST(Block, CarriesOnlyWantedPagesThatAreNotZero) {
+  Random random(3);
+  for (int round = 0; round < 20; ++round) {
+    Bytes block(kBlockSize), target(kBlockSize, 0xee), expected = target, encoded;
+    PageSet wanted, present;
+    for (size_t page = 0; page < kPagesPerBlock; ++page) {
+      const std::span contents(&block[page * kPageSize], kPageSize);
+      if (random() % 4 != 0) mutate(random, contents);
+      wanted[page] = random() % 20 < static_cast<size_t>(round);
+      present[page] = wanted[page] && std::ranges::any_of(contents, [](uint8_t byte) { return byte != 0; });
+      if (present[page]) std::ranges::copy(contents, &expected[page * kPageSize]);
+    }
+    encode_block(block.data(), wanted, encoded);
+    ASSERT_EQ(decode_block(encoded, target.data()).value(), present);
+    ASSERT_EQ(target, expected);
+    encoded.pop_back();
+    ASSERT_FALSE(decode_block(encoded, target.data()));
+  }
+}
+
+TEST(Block, OfRecordsBeatsPlainCompression) {
+  Random random(4);
+  const Bytes block = records(random, kBlockSize, 72);
+  Bytes encoded, plain;
+  encode_block(block.data(), PageSet().set(), encoded);
+  compress(block, plain);
+  EXPECT_LT(encoded.size(), plain.size() * 4 / 5);
+}
+
+TEST(Columns, FindsEveryRecordSizeAndNoneInTextOrNoise) {
+  Random random(5);
+  for (const Simd simd : supported_simd()) {
+    for (size_t stride = kMinStride; stride <= kMaxStride; stride += kStrideUnit) {
+      EXPECT_EQ(find_layout(simd, records(random, kPageSize, stride).data(), 0).stride, stride);
+    }
+    EXPECT_EQ(find_layout(simd, text(random, kPageSize).data(), 64).stride, 0U);
+    EXPECT_EQ(find_layout(simd, noise(random, kPageSize).data(), 64).stride, 0U);
+  }
+}
+
+TEST(Columns, EqualTheNaiveTransposition) {
+  Random random(6);
+  for (size_t stride = kMinStride; stride <= kMaxStride; stride += kStrideUnit) {
+    const Bytes bytes = noise(random, kPageSize * (1 + random() % 3));
+    const size_t rows = bytes.size() / stride;
+    Bytes expected = bytes, columns(bytes.size()), restored(bytes.size());
+    for (size_t at = 0; at < rows * stride; ++at) expected[at % stride * rows + at / stride] = bytes[at];
+    to_columns(bytes, stride, columns.data());
+    from_columns(columns, stride, restored.data());
+    ASSERT_EQ(columns, expected);
+    ASSERT_EQ(restored, bytes);
+  }
+}
+
+}  // namespace
+}  // namespace ccr::codec
