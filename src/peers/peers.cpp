@@ -1,0 +1,115 @@
+#include "peers/peers.h"
+
+#include <spdlog/spdlog.h>
+
+namespace ccr::peers {
+namespace {
+
+using protocol::Loss;
+
+// The protocol's own windows keep queues far below this. It only stops a peer that never reads.
+constexpr size_t kMaxQueuedBytes = 32 * kMiB;
+constexpr int kQuickRedials = 20;
+
+Loss loss_of(const net::Closed& closed) {
+  switch (closed.cause) {
+    case net::Closed::Cause::kRefused:
+    case net::Closed::Cause::kRejected:
+      return Loss::kGone;
+    case net::Closed::Cause::kPeerClosed:
+      return Loss::kClosed;
+    default:
+      return Loss::kUnknown;
+  }
+}
+
+}  // namespace
+
+nlohmann::json Greeting::to_json() const {
+  return {{"purpose", kPurpose}, {"from", from}, {"to", to}, {"lane", lane}};
+}
+
+Greeting Greeting::from_json(const nlohmann::json& hello) {
+  return {hello.at("from"), hello.at("to"), hello.at("lane")};
+}
+
+Peers::Peers(net::Loop& loop, const net::Security& security, PeerId self, Handlers handlers)
+    : loop_(loop), security_(security), self_(self), handlers_(std::move(handlers)) {}
+
+void Peers::accept(const Greeting& greeting, net::Incoming incoming) {
+  peers_[greeting.from].lines[greeting.lane].link =
+      net::Link::accept(loop_, std::move(incoming), handlers_for(greeting.from, greeting.lane));
+}
+
+void Peers::change_id(PeerId self) {
+  self_ = self;
+  peers_.clear();
+}
+
+void Peers::flush() {
+  for (auto& [id, peer] : peers_) {
+    for (auto& [lane, line] : peer.lines) line.link.flush();
+  }
+}
+
+uint64_t Peers::sent_bytes(PeerId peer) const {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end()) return 0;
+  uint64_t total = found->second.earlier_sent_bytes;
+  for (const auto& [lane, line] : found->second.lines) total += line.link.sent_bytes();
+  return total;
+}
+
+void Peers::connect(const protocol::Member& member) {
+  if (Result<net::Address> address = net::Address::parse(member.address)) peers_[member.id].address = *address;
+}
+
+void Peers::disconnect(PeerId peer) { peers_.erase(peer); }
+
+void Peers::send(PeerId to, Lane lane, const protocol::Message& message) {
+  const auto peer = peers_.find(to);
+  if (peer == peers_.end()) return;
+  Line& line = peer->second.lines[lane];
+  if (!line.link) {
+    if (!peer->second.address || Clock::now() < line.next_dial) return;
+    const Greeting greeting{self_, to, lane};
+    line.link = net::Link::dial(loop_, security_, *peer->second.address, greeting.to_json(), handlers_for(to, lane));
+  }
+  if (line.link.queued_bytes() > kMaxQueuedBytes) return;
+  scratch_.clear();
+  protocol::encode(message, scratch_);
+  line.link.send({scratch_});
+}
+
+net::Link::Handlers Peers::handlers_for(PeerId peer, Lane lane) {
+  return {
+      .on_frame =
+          [this, peer, lane](ByteView frame) {
+            const Result<protocol::Message> message = protocol::decode(frame);
+            if (message) return handlers_.on_message(peer, lane, *message, frame.size());
+            spdlog::warn("dropped the link to {:016x}: {}", peer, message.error().message);
+            lose(peer, lane, Loss::kUnknown);
+          },
+      .on_closed =
+          [this, peer, lane](const net::Closed& closed) {
+            spdlog::debug("the link to {:016x} ended: {}", peer, closed.message);
+            lose(peer, lane, loss_of(closed));
+          },
+      .on_open = [this, peer, lane] { peers_[peer].lines[lane].failures = 0; },
+  };
+}
+
+void Peers::lose(PeerId peer, Lane lane, Loss loss) {
+  Peer& known = peers_[peer];
+  Line& line = known.lines[lane];
+  known.earlier_sent_bytes += line.link.sent_bytes();
+  line.link = {};
+  line.next_dial = Clock::now() + (++line.failures < kQuickRedials ? 2ms : 100ms);
+  if (!known.address) {
+    known.lines.erase(lane);
+    if (known.lines.empty()) peers_.erase(peer);
+  }
+  handlers_.on_lost(peer, lane, loss);
+}
+
+}  // namespace ccr::peers

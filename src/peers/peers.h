@@ -1,0 +1,68 @@
+// Carries the protocol's messages over links: the protocol::Network of one copy, or of one gateway's stream.
+// It belongs to its Loop's thread. Handlers run inside Loop::run_once() only.
+#pragma once
+
+#include <map>
+
+#include "net/link.h"
+#include "protocol/messages.h"
+
+namespace ccr::peers {
+
+using protocol::Lane;
+using protocol::PeerId;
+
+// What a dialer says in its link's hello.
+struct Greeting {
+  static constexpr std::string_view kPurpose = "peer";
+
+  PeerId from = 0;
+  protocol::CopyId to = 0;
+  Lane lane = Lane::kData;
+
+  nlohmann::json to_json() const;
+  static Greeting from_json(const nlohmann::json& hello);  // throws nlohmann::json::exception
+};
+
+class Peers final : public protocol::Network {
+ public:
+  struct Handlers {
+    std::function<void(PeerId from, Lane, const protocol::Message&, size_t frame_bytes)> on_message;
+    std::function<void(PeerId peer, Lane, protocol::Loss)> on_lost;
+  };
+
+  Peers(net::Loop& loop, const net::Security& security, PeerId self, Handlers handlers);
+
+  void accept(const Greeting& greeting, net::Incoming incoming);  // replaces that lane's link
+  void change_id(PeerId self);                                    // drops every link
+  void flush();
+  uint64_t sent_bytes(PeerId peer) const;  // since it was connected
+
+  void connect(const protocol::Member& member) override;
+  void disconnect(PeerId peer) override;
+  void send(PeerId to, Lane lane, const protocol::Message& message) override;
+
+ private:
+  struct Line {
+    net::Link link;
+    Time next_dial{};
+    int failures = 0;
+  };
+  struct Peer {
+    std::optional<net::Address> address;  // none for a peer that only dials in
+    std::map<Lane, Line> lines;
+    uint64_t earlier_sent_bytes = 0;
+  };
+
+  net::Link::Handlers handlers_for(PeerId peer, Lane lane);
+  void lose(PeerId peer, Lane lane, protocol::Loss loss);
+
+  net::Loop& loop_;
+  const net::Security& security_;
+  PeerId self_;
+  Handlers handlers_;
+  std::map<PeerId, Peer> peers_;
+  Bytes scratch_;
+};
+
+}  // namespace ccr::peers
