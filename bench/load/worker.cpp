@@ -1,0 +1,185 @@
+#include "bench/load/worker.h"
+
+#include <arpa/inet.h>
+#include <netinet/tcp.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <thread>
+
+#include "base/bytes.h"
+
+namespace ccr::load {
+namespace {
+
+constexpr Duration kTickInterval = 50ms;
+constexpr int kDeadGatewayMs = 2000;  // when reconnecting: how long sent bytes may go unacknowledged
+constexpr size_t kEventsAtOnce = 256;
+
+Result<> set_tcp_option(const Fd& socket, int option, int value) {
+  if (::setsockopt(socket.get(), IPPROTO_TCP, option, &value, sizeof value) == 0) return {};
+  return fail_errno("set TCP option {}", option);
+}
+
+}  // namespace
+
+Worker::Server::Server(const Settings& settings, const Timetable& timetable, uint32_t index)
+    : port(settings.ports[index]),
+      traders(settings, timetable, index, Clock::now()),
+      connections(settings.sessions) {
+  for (size_t session = 0; session < connections.size(); ++session) {
+    connections[session].gateway = (index + session) % settings.gateways.size();
+  }
+}
+
+Worker::Worker(const Settings& settings, Timetable& timetable, std::vector<in_addr> gateways)
+    : settings_(settings),
+      timetable_(timetable),
+      gateways_(std::move(gateways)),
+      epoll_(::epoll_create1(EPOLL_CLOEXEC)),
+      buffer_(64 * kKiB) {
+  CCR_CHECK(epoll_);
+}
+
+const Worker::Server& Worker::add_server(uint32_t index) {
+  return servers_.emplace_back(settings_, timetable_, index);
+}
+
+void Worker::log_on() { run_until(Traders::Phase::kReady); }
+
+void Worker::trade() {
+  ::prctl(PR_SET_TIMERSLACK, 1);  // the default would add 50 µs to every wait
+  for (Server& server : servers_) server.traders.start();
+  const Time began = Clock::now();
+  waited_ = {};
+  run_until(Traders::Phase::kFinished);
+  const Time ended = Clock::now();
+  busy_share_ = to_seconds(ended - began - waited_) / std::max(to_seconds(ended - timetable_.begin()), 1e-3);
+}
+
+void Worker::run_until(Traders::Phase goal) {
+  for (Time next_tick;;) {
+    const bool ticking = Clock::now() >= next_tick;
+    if (ticking) next_tick = Clock::now() + kTickInterval;
+    Time due = next_tick;
+    bool done = true;
+    for (uint32_t index = 0; index < servers_.size(); ++index) {
+      Server& server = servers_[index];
+      if (server.error.empty()) note(server, serve(index, Clock::now(), ticking));
+      if (!server.error.empty()) continue;
+      due = std::min(due, server.traders.next_due());
+      done = done && server.traders.phase() == goal;
+    }
+    if (done) return;
+    wait_and_read(due);
+  }
+}
+
+Result<> Worker::serve(uint32_t index, Time now, bool ticking) {
+  Server& server = servers_[index];
+  if (ticking) {
+    CCR_TRY(server.traders.tick(now));
+    for (uint32_t session = 0; session < server.connections.size(); ++session) {
+      if (server.connections[session].wanted) CCR_TRY(open(index, session, now));
+    }
+  }
+  CCR_TRY(server.traders.advance(now));
+  if (server.traders.unflushed().empty()) return {};
+  for (const uint32_t session : server.traders.unflushed()) CCR_TRY(write(server, session));
+  server.traders.flushed(Clock::now());
+  return {};
+}
+
+// A thread that sleeps on its sockets makes the gateway pay for waking it. So while requests are close
+// together it sleeps on a timer alone, and then takes all that has come. The delay counts as latency.
+void Worker::wait_and_read(Time until) {
+  const Time began = Clock::now();
+  const std::chrono::microseconds poll(settings_.poll_us);
+  Duration wait = std::max(until - began, 0ns);
+  if (wait <= poll && settings_.closed_loop == 0) {
+    std::this_thread::sleep_until(last_poll_ + poll);
+    wait = 0ns;
+  }
+  std::array<epoll_event, kEventsAtOnce> events;
+  const timespec timeout{.tv_sec = 0, .tv_nsec = wait.count()};
+  const int count = ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
+  CCR_CHECK(count >= 0 || errno == EINTR);
+  last_poll_ = Clock::now();
+  waited_ += last_poll_ - began;
+
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    Server& server = servers_[event.data.u64 >> 32];
+    const auto session = static_cast<uint32_t>(event.data.u64);
+    if (server.error.empty()) note(server, read(server, session, event.events));
+    if (server.error.empty()) note(server, write(server, session));
+  }
+}
+
+Result<> Worker::open(uint32_t index, uint32_t session, Time now) {
+  Server& server = servers_[index];
+  Connection& connection = server.connections[session];
+  connection.wanted = false;
+  connection.socket = Fd(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!connection.socket) return fail_errno("open a socket");
+  CCR_TRY(set_tcp_option(connection.socket, TCP_NODELAY, 1));
+  if (settings_.reconnect) CCR_TRY(set_tcp_option(connection.socket, TCP_USER_TIMEOUT, kDeadGatewayMs));
+  server.traders.connected(session, now);
+
+  const int fd = connection.socket.get();
+  const sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(server.port), .sin_addr = gateways_[connection.gateway]};
+  if (::connect(fd, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
+      errno != EINPROGRESS) {
+    return drop(server, session, errno);
+  }
+  epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
+                    .data = {.u64 = uint64_t{index} << 32 | session}};
+  if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) != 0) return fail_errno("watch a socket");
+  return {};
+}
+
+Result<> Worker::read(Server& server, uint32_t session, uint32_t events) {
+  const Fd& socket = server.connections[session].socket;
+  const bool ending = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  while (socket) {
+    const ssize_t size = ::recv(socket.get(), buffer_.data(), buffer_.size(), 0);
+    if (size < 0 && errno == EAGAIN) break;
+    if (size <= 0) return drop(server, session, size < 0 ? errno : 0);
+    CCR_TRY(server.traders.receive(session, {buffer_.data(), static_cast<size_t>(size)}, Clock::now()));
+    if (static_cast<size_t>(size) < buffer_.size() && !ending) break;
+  }
+  return {};
+}
+
+Result<> Worker::write(Server& server, uint32_t session) {
+  const Fd& socket = server.connections[session].socket;
+  std::string& output = server.traders.output(session);
+  if (!socket || output.empty()) return {};
+  const ssize_t size = ::send(socket.get(), output.data(), output.size(), MSG_NOSIGNAL);
+  if (size < 0) return errno == EAGAIN ? Result<>() : drop(server, session, errno);
+  output.erase(0, size);
+  return {};
+}
+
+Result<> Worker::drop(Server& server, uint32_t session, int code) {
+  Connection& connection = server.connections[session];
+  connection.socket = {};
+  const Result<bool> again = server.traders.disconnected(session);
+  if (!again) {
+    return fail("{} to {}: {}", again.error().message, settings_.gateways[connection.gateway],
+                code == 0 ? "closed by the other side" : std::generic_category().message(code));
+  }
+  connection.wanted = *again;
+  connection.gateway = (connection.gateway + 1) % gateways_.size();
+  return {};
+}
+
+void Worker::note(Server& server, const Result<>& result) {
+  if (result) return;
+  server.error = result.error().message;
+  server.connections.clear();
+  timetable_.end_by(Clock::now());
+}
+
+}  // namespace ccr::load
