@@ -1,0 +1,236 @@
+"""One run of bench/rack: set up, load, disturb, check and collect."""
+
+import dataclasses
+import math
+import os
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from harness import faults, monitor
+from harness.load import UNTIL_STOPPED, Load
+from harness.options import Fault, LinkDrop, Options
+from harness.probe import Probe
+from harness.processes import program, run
+from harness.rack import Bench, Floor, Rack, split_all
+from harness.scope import Failure, Json, progress, temporary_directory
+
+FIRST_BURST_SECONDS = 2
+BURST_EVERY_SECONDS = 5
+SETTLE_SECONDS = 3  # before each fault, and after the last
+CALIBRATION_SECONDS = 3
+CALIBRATION_ROUNDS = 8
+
+
+def burst_times(options: Options) -> list[int]:
+    return list(range(FIRST_BURST_SECONDS, math.ceil(options.seconds), BURST_EVERY_SECONDS)) * options.burst
+
+
+def describe_machine(options: Options) -> Json:
+    model = next(line for line in Path("/proc/cpuinfo").read_text().splitlines() if "model name" in line)
+    return {
+        "cpu": model.partition(": ")[2],
+        "cores": len(os.sched_getaffinity(0)),
+        "kernel": os.uname().release,
+        "load_average_before": os.getloadavg()[0],
+        "witness_filesystem": run(["findmnt", "-nfo", "FSTYPE", "-T", options.witness_dir]).strip(),
+    }
+
+
+def log_directory(scope: ExitStack, options: Options) -> Path:
+    if not options.logs:
+        return temporary_directory(scope)
+    options.logs.mkdir(parents=True, exist_ok=True)
+    logs = Path(tempfile.mkdtemp(prefix=time.strftime("rack-%H%M%S-"), dir=options.logs))
+    progress(f"logs are in {logs}")
+    return logs
+
+
+class Experiment:
+    def __init__(self, scope: ExitStack, options: Options) -> None:
+        self._scope = scope
+        self._options = options
+        self._results: Json = {
+            "options": dataclasses.asdict(options),
+            "machine": describe_machine(options),
+            "errors": [],
+        }
+        self._load_program = program(options.bin, "ccr-load")
+        self._logs = log_directory(scope, options)
+        self._rack = None if options.floor else Rack(scope, options, self._logs)
+        self._bench: Bench = self._rack or Floor(scope, options, self._logs)
+        self._terms = self._read_terms()  # as they should be
+        self._failovers: list[faults.Failover] = []
+        self._load: Load | None = None
+        self._start_unix = 0.0
+
+    def run(self) -> Json:
+        """What went wrong once the load had begun is listed under "errors"."""
+        options, bench = self._options, self._bench
+        rate = self._calibrate(options.calibrate) if options.calibrate else options.rate
+        probe = None
+        if bench.writers:
+            probe = Probe(
+                self._scope,
+                bench.gateways[0],
+                [each.port for each in bench.writers],
+                self._logs,
+                bench.near.enter,
+            )
+        progress(f"measuring, after {options.warm_up:g} s of warm-up")
+        self._begin("load", rate, options.warm_up)
+        sampler = monitor.Monitor(self._scope, self._sample, options.sample_seconds)
+        try:
+            self._disturb()
+            self._sleep_until(options.seconds)
+        except Failure as failure:
+            self._results["errors"].append(str(failure))
+        samples = sampler.finish()
+        if self._load:
+            self._load.stop()
+        seconds = time.time() - self._start_unix
+        self._results.update(rate=rate, seconds=seconds, bursts=burst_times(options))
+        self._collect(samples, self._collect_clients(probe, seconds))
+        self._check()
+        return self._results
+
+    def _begin(self, name: str, rate: float, warm_up: float) -> None:
+        """Starts the load, and returns at the end of its warm-up."""
+        options, bench = self._options, self._bench
+        self._start_unix = time.time() + warm_up
+        if bench.matchers:
+            command = [
+                *bench.near.enter,
+                self._load_program,
+                "--rate",
+                rate,
+                "--seed",
+                options.seed,
+                "--warm-up",
+                warm_up,
+                "--seconds",
+                UNTIL_STOPPED,
+                "--closed-loop",
+                options.closed_loop or 0,
+                *(f"--burst-at={at}" for at in burst_times(options) if name == "load"),
+                *split_all(options.load_arg),
+            ]
+            self._load = Load(
+                self._scope, command, bench.gateways, [each.port for each in bench.matchers], self._logs, name
+            )
+            self._start_unix = self._load.start_unix
+        self._sleep_until(0)
+
+    def _sample(self) -> monitor.Sample:
+        return self._bench.sample({"load_client": [self._load.process]} if self._load else {})
+
+    def _sleep_until(self, seconds: float) -> None:
+        while (left := self._start_unix + seconds - time.time()) > 0:
+            time.sleep(min(left, 0.2))
+            self._bench.check_processes()
+            if self._load:
+                self._load.process.check()
+
+    def _calibrate(self, target_mb_s: float) -> float:
+        rate = self._options.rate
+        for attempt in range(CALIBRATION_ROUNDS):
+            self._begin(f"calibration{attempt}", rate, warm_up=2)
+            first = self._sample()
+            self._sleep_until(CALIBRATION_SECONDS)
+            samples = [first, self._sample()]
+            assert self._load
+            self._load.stop()
+            if errors := self._load.results()["errors"]:
+                raise Failure(errors[0])
+            least = min(
+                monitor.workload_figures(samples, each.name)["dirty_mb_s"] for each in self._bench.matchers
+            )
+            progress(f"at {rate:.0f} requests a second, each matcher dirties at least {least:.0f} MB/s")
+            if least >= target_mb_s:
+                return rate
+            # Distinct pages grow more slowly than requests, so this nears the target from below.
+            rate = math.ceil(rate * min(2, 1.02 * target_mb_s / max(least, 1)) / 500) * 500
+        raise Failure(f"found no rate at which each matcher dirties {target_mb_s:g} MB/s")
+
+    def _disturb(self) -> None:
+        if self._rack and self._options.link_drop:
+            self._drop_link(self._rack, self._options.link_drop)
+        if self._rack and self._options.fault:
+            self._inject_faults(self._rack, self._options.fault)
+
+    def _drop_link(self, rack: Rack, drop: LinkDrop) -> None:
+        for at, rate in ((drop.at, drop.rate), (drop.at + drop.seconds, self._options.link)):
+            self._sleep_until(at)
+            rack.link.set_rate(rate)
+            progress(f"the link is now {rate}")
+
+    def _inject_faults(self, rack: Rack, fault: Fault) -> None:
+        names = [workload.name for workload in rack.workloads]
+        self._sleep_until(SETTLE_SECONDS)
+        for attempt in range(self._options.tries):
+            self._check_terms()
+            first = attempt * fault.count % len(names)
+            failover = faults.fail_over(rack.control, rack.hosts, fault, names[first:] + names[:first])
+            self._failovers.append(failover)
+            terms = self._read_terms()
+            self._terms.update({name: terms[name] for name in failover.victims})
+            progress(
+                f"{fault.kind} {', '.join(failover.hosts)}: "
+                f"all protected after {failover.all_protected_seconds:.1f} s"
+            )
+            self._sleep_until(time.time() - self._start_unix + SETTLE_SECONDS)
+
+    def _read_terms(self) -> dict[str, int]:
+        return {name: row["term"] for name, row in self._rack.control.status().items()} if self._rack else {}
+
+    def _check_terms(self) -> None:
+        for name, term in self._read_terms().items():
+            if term != self._terms[name]:
+                raise Failure(f"{name} went from term {self._terms[name]} to {term} without a fault")
+
+    def _collect_clients(self, probe: Probe | None, seconds: float) -> dict[str, Json]:
+        """Returns what each workload's clients saw."""
+        seen: dict[str, Json] = {}
+        if self._load:
+            load = self._results["load"] = self._load.results()
+            self._results["errors"] += load["errors"]
+            seen.update(zip((each.name for each in self._bench.matchers), load.pop("servers")))
+            load["worst_server"] = self._bench.matchers[load["worst_server"]].name
+        if probe:
+            seen.update(
+                zip(
+                    (each.name for each in self._bench.writers),
+                    probe.results(self._start_unix, self._start_unix + seconds),
+                )
+            )
+        return seen
+
+    def _collect(self, samples: list[monitor.Sample], seen: dict[str, Json]) -> None:
+        results, bench = self._results, self._bench
+        for group, workloads in (("matchers", bench.matchers), ("writers", bench.writers)):
+            results[group] = {each.name: seen[each.name] for each in workloads}
+        results["roles"] = monitor.role_figures(samples)
+        results["timeline"] = monitor.timeline(samples, self._start_unix)
+        if not self._rack:
+            return
+        results["link"] = monitor.link_figures(samples)
+        for name, figures in seen.items():
+            figures.update(monitor.workload_figures(samples, name))
+        series = {name: figures["series"] for name, figures in seen.items()}
+        results["failovers"] = faults.describe_failovers(
+            self._failovers, series, self._start_unix, results["seconds"]
+        )
+        if drop := self._options.link_drop:
+            results["link_drop"] = faults.describe_link_drop(drop, series, results["seconds"])
+
+    def _check(self) -> None:
+        try:
+            self._bench.check_processes()
+            if self._rack and not self._results["errors"]:
+                progress("comparing the copies")
+                self._rack.verify()
+                self._check_terms()
+        except Failure as failure:
+            self._results["errors"].append(str(failure))
+        self._results["ok"] = not self._results["errors"]

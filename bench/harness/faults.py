@@ -1,0 +1,132 @@
+"""Takes primaries' hosts down under load, and works out from the clients' waits what that cost."""
+
+import signal
+import statistics
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from harness.control import ROLES, SLOW_SECONDS, Control, Status, unprotected
+from harness.load import SLICE_SECONDS, slices_between
+from harness.options import Fault, LinkDrop
+from harness.processes import Process
+from harness.scope import Failure, Json, wait_for
+
+TAKEOVER_SECONDS = 60
+DOWN_SECONDS = 1  # how long a host stays down after its workloads have moved
+CALM_SLICES = 5  # latency is back once this many slices in a row are near the usual
+USUAL_FACTOR = 2
+
+
+@dataclass(frozen=True)
+class Failover:
+    unix: float
+    hosts: list[str]
+    victims: list[str]  # the workloads whose primary was on one of them
+    protected_seconds: float  # until the victims were protected
+    all_protected_seconds: float  # and those that lost a replica too
+
+
+def choose_hosts(status: Status, order: Sequence[str], count: int) -> list[str]:
+    """The hosts of the first `count` primaries that can fail together and cost no workload two copies."""
+    hosts: list[str] = []
+    for name in order:
+        wider = [*hosts, status[name]["primary"]]
+        if all(sum(row[role] in wider for role in ROLES) <= 1 for row in status.values()):
+            hosts = list(dict.fromkeys(wider))
+        if sum(row["primary"] in hosts for row in status.values()) >= count:
+            return hosts
+    raise Failure(f"no {count} primaries can fail without their replicas: add --guests or --witness-hosts")
+
+
+def fail_over(control: Control, hosts: Mapping[str, Process], fault: Fault, order: Sequence[str]) -> Failover:
+    """Hits the hosts, brings them back once their workloads have moved, and waits for full protection."""
+    before = control.wait_until_protected()
+    chosen = choose_hosts(before, order, fault.count)
+    victims = [name for name, row in before.items() if row["primary"] in chosen]
+    protected_at: list[float] = []
+
+    def look() -> Status:
+        status = control.status()
+        if (
+            not protected_at
+            and moved(status)
+            and all(status[name]["state"] == "protected" for name in victims)
+        ):
+            protected_at.append(time.time())
+        return status
+
+    def moved(status: Status) -> bool:
+        return all(status[name]["term"] > before[name]["term"] for name in victims)
+
+    began = time.time()
+    for name in chosen:
+        hosts[name].signal(signal.SIGKILL if fault.kind == "kill" else signal.SIGSTOP)
+    wait_for(f"a takeover from {', '.join(chosen)}", lambda: moved(look()), TAKEOVER_SECONDS, 0.1)
+    back_at = time.time() + DOWN_SECONDS
+    wait_for("the clock", lambda: look() and time.time() >= back_at, TAKEOVER_SECONDS, 0.2)
+    for name in chosen:
+        if fault.kind == "kill":
+            hosts[name].restart()
+        else:
+            hosts[name].signal(signal.SIGCONT)
+    wait_for("protection after a failover", lambda: not unprotected(look()), SLOW_SECONDS, 0.2)
+    return Failover(began, chosen, victims, protected_at[0] - began, time.time() - began)
+
+
+def longest_wait_ms(series: Json, start: float, end: float) -> float:
+    # A request that was sent just before the fault waits through it too.
+    return max(slices_between(series, "max_ms", start - SLICE_SECONDS, end), default=0)
+
+
+def seconds_until_calm(series: Json, usual_until: float, start: float, end: float) -> float | None:
+    """How long after `start` the p99 was back within twice what it was before `usual_until`, if it was."""
+    usual = statistics.median(slices_between(series, "p99_ms", 0, usual_until) or [0])
+    values = slices_between(series, "p99_ms", start, end)
+    for index in range(len(values) - CALM_SLICES + 1):
+        # A slice of zero had no request: its client was still waiting for an earlier one.
+        if all(0 < value <= USUAL_FACTOR * usual for value in values[index : index + CALM_SLICES]):
+            return max(0, (int(start / SLICE_SECONDS) + index) * SLICE_SECONDS - start)
+    return None
+
+
+def slowest(times: Sequence[float | None]) -> float | None:
+    return None if None in times else max((each for each in times if each is not None), default=0)
+
+
+def describe_failovers(
+    failovers: Sequence[Failover], series: Mapping[str, Json], start_unix: float, seconds: float
+) -> list[Json]:
+    """`series` has each workload's, counted from `start_unix`."""
+    starts = [failover.unix - start_unix for failover in failovers]
+    ends = [start - 2 * SLICE_SECONDS for start in starts[1:]] + [seconds]
+    described = []
+    for failover, start, end in zip(failovers, starts, ends):
+        waits = {name: longest_wait_ms(each, start, end) for name, each in series.items()}
+        described.append(
+            {
+                "at_seconds": start,
+                "hosts": failover.hosts,
+                "victims": failover.victims,
+                "pause_ms": max(waits[name] for name in failover.victims),
+                "others_longest_wait_ms": max(
+                    (waits[name] for name in waits if name not in failover.victims), default=0
+                ),
+                "p99_back_seconds": slowest(
+                    [seconds_until_calm(series[name], starts[0], start, end) for name in failover.victims]
+                ),
+                "protected_seconds": failover.protected_seconds,
+                "all_protected_seconds": failover.all_protected_seconds,
+            }
+        )
+    return described
+
+
+def describe_link_drop(drop: LinkDrop, series: Mapping[str, Json], seconds: float) -> Json:
+    returned = drop.at + drop.seconds
+    return {
+        "longest_wait_ms": max(longest_wait_ms(each, drop.at, seconds) for each in series.values()),
+        "p99_back_seconds": slowest(
+            [seconds_until_calm(each, drop.at, returned, seconds) for each in series.values()]
+        ),
+    }

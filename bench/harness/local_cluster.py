@@ -1,0 +1,57 @@
+"""A cluster run by `ccr up`, on free loopback ports. Needs no root."""
+
+import json
+import random
+import signal
+import socket
+from contextlib import ExitStack
+from pathlib import Path
+
+from harness.control import Control
+from harness.processes import Process
+from harness.scope import Failure, Json
+
+GATEWAYS = ("127.0.0.1", "127.0.0.2")
+CLUSTER_PORTS = 100
+WORKLOAD_PORTS = 20
+
+
+def free_ports(count: int) -> range:
+    """Consecutive ports that are free now, below those that the kernel gives to outgoing connections."""
+    for _ in range(100):
+        first = random.SystemRandom().randrange(10_000, 32_000 - count)
+        try:
+            for port in range(first, first + count):
+                with socket.socket() as probe:
+                    probe.bind((GATEWAYS[0], port))
+        except OSError:
+            continue
+        return range(first, first + count)
+    raise Failure(f"found no {count} free ports in a row")
+
+
+class LocalCluster:
+    def __init__(self, scope: ExitStack, ccr: Path, directory: Path) -> None:
+        ports = free_ports(CLUSTER_PORTS + WORKLOAD_PORTS)
+        self.workload_ports = ports[CLUSTER_PORTS:]
+        self._file = directory / "cluster" / "cluster.json"
+        self._up = Process(
+            scope, "up", [ccr, "up", "--dir", self._file.parent, "--port", ports[0]], directory
+        )
+        scope.callback(self._stop)
+        self._up.wait_for_output("^ready$")
+        description = self._description()
+        self.control = Control(ccr, description["etcd"], Path(description["secret_file"]))
+
+    def process(self, name: str) -> Json:
+        """Its entry in cluster.json."""
+        found: Json = next(entry for entry in self._description()["processes"] if entry["name"] == name)
+        return found
+
+    def _description(self) -> Json:
+        description: Json = json.loads(self._file.read_text())
+        return description
+
+    def _stop(self) -> None:
+        self._up.signal(signal.SIGTERM)
+        self._up.wait(timeout=60)

@@ -1,0 +1,249 @@
+"""The command line of bench/rack. Results are compared across versions, so options keep their meaning."""
+
+import argparse
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NoReturn
+
+from harness.scope import Failure
+
+DEFAULT_BIN = Path(__file__).resolve().parents[2] / "build" / "release" / "bin"
+NUMBER = r"\d+(?:\.\d+)?"
+BIT_RATE = NUMBER + "[MG]bit"
+
+
+@dataclass(frozen=True)
+class WriterGroup:
+    count: int
+    kind: str
+    rate: str
+
+
+@dataclass(frozen=True)
+class LinkDrop:
+    rate: str
+    at: float
+    seconds: float
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    count: int
+
+
+@dataclass(frozen=True)
+class Options:
+    bin: Path
+    guests: int
+    memory: str
+    resident: str
+    stores: str
+    epoch: str | None
+    floor: bool
+    writers: list[WriterGroup]
+    rate: float
+    calibrate: float | None
+    seconds: float
+    warm_up: float
+    seed: int
+    burst: bool
+    closed_loop: int | None
+    load_arg: list[str]
+    link: str
+    no_uplink_flag: bool
+    witness_dir: Path
+    witness_hosts: int
+    witnesses_behind_link: bool
+    gateways: int
+    host_arg: list[str]
+    gateway_arg: list[str]
+    link_drop: LinkDrop | None
+    fault: Fault | None
+    tries: int
+    sample_seconds: float
+    json: Path | None
+    plot: Path | None
+    logs: Path | None
+
+
+class Parser(argparse.ArgumentParser):
+    def error(self, message: str) -> NoReturn:
+        raise Failure(message)
+
+
+def match(pattern: str, text: str, example: str) -> re.Match[str]:
+    found = re.fullmatch(pattern, text)
+    if not found:
+        raise argparse.ArgumentTypeError(f"'{text}' should be like {example}")
+    return found
+
+
+def count(text: str) -> int:
+    return int(match(r"\d+", text, "0 or 20")[0])
+
+
+def positive_count(text: str) -> int:
+    return int(match(r"[1-9]\d*", text, "1 or 20")[0])
+
+
+def number(text: str) -> float:
+    return float(match(NUMBER, text, "0 or 2.5")[0])
+
+
+def positive(text: str) -> float:
+    return float(match(r"(?=.*[1-9])" + NUMBER, text, "2.5")[0])
+
+
+def bit_rate(text: str) -> str:
+    return match(BIT_RATE, text, "25Gbit")[0]
+
+
+def writer_group(text: str) -> WriterGroup:
+    found = match(r"([1-9]\d*):([a-z-]+)(?::([\w.]+))?", text, "10:noise or 10:noise:600MB")
+    return WriterGroup(int(found[1]), found[2], found[3] or "300MB")
+
+
+def link_drop(text: str) -> LinkDrop:
+    found = match(f"({BIT_RATE}):({NUMBER})s?:({NUMBER})s?", text, "1Gbit:10:5")
+    return LinkDrop(found[1], float(found[2]), float(found[3]))
+
+
+def fault(text: str) -> Fault:
+    found = match(r"(kill|freeze)(?::([1-9]\d*))?", text, "kill, freeze or kill:20")
+    return Fault(found[1], int(found[2] or 1))
+
+
+def directory(text: str) -> Path:
+    return Path({"disk": "/var/tmp", "tmpfs": "/dev/shm"}.get(text, text)).resolve()
+
+
+def add_guest_options(parser: Parser) -> None:
+    add = parser.add_argument_group("guests").add_argument
+    add("--bin", type=Path, default=DEFAULT_BIN, metavar="DIR", help="where the built programs are")
+    add("--guests", type=count, default=20, metavar="N", help="matchers (default 20)")
+    add("--memory", default="16GiB", metavar="SIZE", help="each guest's region (default 16GiB)")
+    add("--resident", default="1GiB", metavar="SIZE", help="how much of it is filled (default 1GiB)")
+    add("--stores", choices=("declared", "plain"), default="declared")
+    add("--epoch", metavar="fixed:25ms", help="classic Remus epochs")
+    add("--floor", action="store_true", help="run the matchers with no replication")
+    add(
+        "--writers",
+        type=writer_group,
+        action="append",
+        default=[],
+        metavar="N:KIND[:RATE]",
+        help="add dense guests that each dirty RATE a second (default 300MB); may be repeated",
+    )
+
+
+def add_load_options(parser: Parser) -> None:
+    add = parser.add_argument_group("load").add_argument
+    add("--rate", type=positive, default=25_000, help="requests a second for each matcher (default 25000)")
+    add(
+        "--calibrate",
+        type=positive,
+        nargs="?",
+        const=300,
+        metavar="MB",
+        help="first raise the rate until each matcher dirties this many MB/s (default 300)",
+    )
+    add("--seconds", type=positive, default=60, help="the measured time (default 60)")
+    add("--warm-up", type=number, default=3, metavar="SECONDS", help="the time before it (default 3)")
+    add("--seed", type=count, default=1)
+    add("--burst", action="store_true", help="all matchers get 4x for 200 ms, at 2 s and every 5 s after")
+    add(
+        "--closed-loop",
+        type=positive_count,
+        nargs="?",
+        const=4096,
+        metavar="N",
+        help="find the highest rate, with N requests in flight for each matcher (default 4096)",
+    )
+    add("--load-arg", action="append", default=[], metavar="WORDS", help="as in --load-arg='--threads 4'")
+
+
+def add_cluster_options(parser: Parser) -> None:
+    add = parser.add_argument_group("cluster").add_argument
+    add("--link", type=bit_rate, default="25Gbit", metavar="RATE", help="to the standby (default 25Gbit)")
+    add("--no-uplink-flag", action="store_true", help="do not tell the standby that rate")
+    add(
+        "--witness-dir",
+        type=directory,
+        default="disk",
+        metavar="DIR",
+        help="disk (/var/tmp, the default), tmpfs (/dev/shm) or a directory",
+    )
+    add(
+        "--witness-hosts",
+        type=count,
+        default=0,
+        metavar="N",
+        help="hosts that only witness (default: each witness is on the next primary's host)",
+    )
+    add("--witnesses-behind-link", action="store_true", help="put those hosts (at least one) by the standby")
+    add("--gateways", type=positive_count, default=2, metavar="N", help="(default 2)")
+    add("--host-arg", action="append", default=[], metavar="WORDS", help="added to every `ccr host`")
+    add("--gateway-arg", action="append", default=[], metavar="WORDS", help="added to every `ccr gateway`")
+
+
+def add_fault_options(parser: Parser) -> None:
+    group = parser.add_argument_group("faults")
+    add = group.add_mutually_exclusive_group().add_argument
+    add("--link-drop", type=link_drop, metavar="RATE:AT:FOR", help="slow the link, unannounced; in seconds")
+    add("--fault", type=fault, metavar="kill|freeze[:COUNT]", help="hit the hosts of COUNT primaries at once")
+    group.add_argument(
+        "--tries",
+        type=positive_count,
+        default=1,
+        metavar="N",
+        help="how many times; the run lasts until the last is over",
+    )
+
+
+def add_output_options(parser: Parser) -> None:
+    add = parser.add_argument_group("output").add_argument
+    add("--sample-seconds", type=positive, default=2, help="between samples of status and memory (default 2)")
+    add("--json", type=Path, metavar="FILE", help="write the full results")
+    add("--plot", type=Path, metavar="FILE", help="write an SVG plot of latency over time")
+    add("--logs", type=Path, metavar="DIR", help="keep every process's log in a new directory below this")
+
+
+def check(options: Options) -> None:
+    if not options.guests and not options.writers:
+        raise Failure("there is nothing to run: give --guests or --writers")
+    if not options.guests and (options.calibrate or options.burst or options.closed_loop):
+        raise Failure("--calibrate, --burst and --closed-loop need matchers")
+    if options.floor and (options.writers or options.calibrate or options.fault or options.link_drop):
+        raise Failure("--floor goes with none of --writers, --calibrate, --fault and --link-drop")
+    if options.closed_loop and (options.calibrate or options.burst):
+        raise Failure("--closed-loop sets its own rate, so it goes with neither --calibrate nor --burst")
+    if options.link_drop and options.link_drop.at + options.link_drop.seconds >= options.seconds:
+        raise Failure("--link-drop must end before --seconds does")
+    for path in (options.json, options.plot):
+        if path and not path.parent.is_dir():
+            raise Failure(f"there is no directory {path.parent}")
+
+
+def parse_options(arguments: Sequence[str]) -> Options:
+    parser = Parser(
+        prog="bench/rack",
+        description="Protects a rack of guests on this machine, and measures "
+        "what their clients see. Needs root, for its network namespaces.",
+    )
+    for add_options in (
+        add_guest_options,
+        add_load_options,
+        add_cluster_options,
+        add_fault_options,
+        add_output_options,
+    ):
+        add_options(parser)
+    parsed = parser.parse_args(arguments)
+    if parsed.witnesses_behind_link:
+        parsed.witness_hosts = max(parsed.witness_hosts, 1)
+    options = Options(**vars(parsed))
+    check(options)
+    return options

@@ -1,0 +1,241 @@
+"""What bench/rack measures: a protected rack on one machine, or the same matchers with no replication."""
+
+import itertools
+import os
+import shlex
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+from typing import TypeVar
+
+from harness.control import Control, Workload
+from harness.etcd import Etcd
+from harness.monitor import Sample
+from harness.network import Link, Namespace
+from harness.options import Options
+from harness.processes import Command, Process, program
+from harness.scope import progress, temporary_directory
+from harness.usage import usage_by_pid
+
+T = TypeVar("T")
+
+# The namespaces are this run's own, so these never clash with anything.
+NEAR_ADDRESS = "10.77.0.1"
+FAR_ADDRESS = "10.77.0.2"
+ETCD_PORT = 6000
+FIRST_HOST_PORT = 7000
+FIRST_MATCHER_PORT = 9000
+FIRST_WRITER_PORT = 12000
+
+START_SECONDS = 600
+
+
+def matchers(options: Options, name: str) -> list[Workload]:
+    return [
+        Workload(
+            f"matcher{index}",
+            FIRST_MATCHER_PORT + index,
+            options.memory,
+            [
+                program(options.bin, name),
+                "--prefill",
+                options.resident,
+                "--stores",
+                options.stores,
+                "--seed",
+                options.seed + index,
+            ],
+        )
+        for index in range(options.guests)
+    ]
+
+
+def writers(options: Options) -> list[Workload]:
+    groups = [group for group in options.writers for _ in range(group.count)]
+    return [
+        Workload(
+            f"{group.kind}{index}",
+            FIRST_WRITER_PORT + index,
+            options.memory,
+            [
+                program(options.bin, "ccr-writer"),
+                "--kind",
+                group.kind,
+                "--rate",
+                group.rate,
+                "--resident",
+                options.resident,
+            ],
+        )
+        for index, group in enumerate(groups)
+    ]
+
+
+def in_parallel(action: Callable[[T], None], items: Iterable[T]) -> None:
+    # Not waiting on the way out lets a failure or a signal take the cluster down, which ends the rest.
+    pool = ThreadPoolExecutor(max_workers=32)
+    try:
+        list(pool.map(action, items))
+    finally:
+        pool.shutdown(wait=False, cancel_futures=True)
+
+
+class Bench:
+    """Workloads that clients reach at `gateways`, from inside the namespace `near`."""
+
+    def __init__(self, scope: ExitStack, logs: Path) -> None:
+        self.near = Namespace(scope, "near", NEAR_ADDRESS, logs)
+        self.gateways = ["127.0.0.1"]
+        self.matchers: list[Workload] = []
+        self.writers: list[Workload] = []
+        self.processes: dict[str, list[Process]] = defaultdict(list)  # by role
+        self._scope = scope
+        self._logs = logs
+
+    def sample(self, clients: dict[str, list[Process]]) -> Sample:
+        pids = {
+            role: [process.pid for process in group] for role, group in (self.processes | clients).items()
+        }
+        return Sample(time.time(), usage_by_pid(pids))
+
+    def check_processes(self) -> None:
+        for process in itertools.chain(*self.processes.values()):
+            process.check()
+
+    def _start(self, role: str, name: str, command: Command) -> Process:
+        self.processes[role].append(Process(self._scope, name, command, self._logs))
+        return self.processes[role][-1]
+
+
+class Floor(Bench):
+    def __init__(self, scope: ExitStack, options: Options, logs: Path) -> None:
+        super().__init__(scope, logs)
+        self.matchers = matchers(options, "ccr-matcher-floor")
+        for matcher in self.matchers:
+            self._start(
+                "matcher",
+                matcher.name,
+                [*self.near.enter, *matcher.command, "--listen", f"{self.gateways[0]}:{matcher.port}"],
+            )
+        for matcher, process in zip(self.matchers, self.processes["matcher"]):
+            process.wait_for_listener(self.gateways[0], matcher.port, START_SECONDS)
+
+
+class Rack(Bench):
+    """Primaries, etcd, gateways and clients are near. The standby and its spare are far, behind the link."""
+
+    def __init__(self, scope: ExitStack, options: Options, logs: Path) -> None:
+        super().__init__(scope, logs)
+        self.matchers = matchers(options, "ccr-matcher")
+        self.writers = writers(options)
+        self.hosts: dict[str, Process] = {}
+        self._options = options
+        self._ccr = program(options.bin, "ccr")
+        self._far = Namespace(scope, "far", FAR_ADDRESS, logs)
+        self.link = Link(self.near, self._far, options.link)
+
+        self._data = temporary_directory(scope, options.witness_dir)
+        in_memory = temporary_directory(scope, Path("/dev/shm"))
+        secret = in_memory / "secret"
+        secret.touch(0o600)
+        secret.write_bytes(os.urandom(32))
+        etcd = Etcd(scope, NEAR_ADDRESS, ETCD_PORT, in_memory, logs, self.near.enter)
+        self.processes["etcd"] = etcd.members
+        self.control = Control(self._ccr, etcd.urls, secret, self.near.enter)
+
+        self._start_gateways()
+        self._create(self._start_hosts())
+
+    @property
+    def workloads(self) -> list[Workload]:
+        return self.matchers + self.writers
+
+    def sample(self, clients: dict[str, list[Process]]) -> Sample:
+        sample = super().sample(clients)
+        sample.link = self.link.counters()
+        sample.status = self.control.status()
+        return sample
+
+    def verify(self) -> None:
+        self.control.wait_until_protected()
+        in_parallel(self.control.verify, [workload.name for workload in self.workloads])
+
+    def _start_gateways(self) -> None:
+        self.gateways = [f"127.0.0.{index + 1}" for index in range(self._options.gateways)]
+        for index, address in enumerate(self.gateways):
+            name = f"gateway{index}"
+            self._start(
+                "gateway",
+                name,
+                self.control.command(
+                    "gateway", "--name", name, "--bind", address, *split_all(self._options.gateway_arg)
+                ),
+            )
+
+    def _start_hosts(self) -> list[dict[str, str]]:
+        """Returns the hosts of each workload, by role."""
+        options = self._options
+        count = len(self.workloads)
+        uplink = [] if options.no_uplink_flag else ["--uplink", options.link]
+        standby, _ = (self._start_host(name, "standby", self._far, uplink) for name in ("standby", "spare"))
+        if options.witness_hosts:
+            side, flags = (self._far, uplink) if options.witnesses_behind_link else (self.near, [])
+            primaries = [self._start_host(f"host{index}", "primary", self.near) for index in range(count)]
+            witnesses = [
+                self._start_host(f"witness{index}", "witness", side, flags)
+                for index in range(options.witness_hosts)
+            ]
+        else:
+            primaries = [
+                self._start_host(f"host{index}", "primary,witness", self.near)
+                for index in range(max(count, 2))
+            ]
+            witnesses = primaries[1:] + primaries[:1]
+        return [
+            {"primary": primaries[index], "standby": standby, "witness": witnesses[index % len(witnesses)]}
+            for index in range(count)
+        ]
+
+    def _start_host(self, name: str, roles: str, side: Namespace, flags: Command = ()) -> str:
+        control = Control(self._ccr, self.control.etcd, self.control.secret_file, side.enter)
+        port = FIRST_HOST_PORT + len(self.hosts)
+        self.hosts[name] = self._start(
+            f"{roles.partition(',')[0]}_host",
+            name,
+            control.command(
+                "host",
+                "--name",
+                name,
+                "--listen",
+                f"{side.address}:{port}",
+                "--data",
+                self._data / name,
+                "--roles",
+                roles,
+                "--rack",
+                "r",
+                "--overcommit",
+                *flags,
+                *split_all(self._options.host_arg),
+            ),
+        )
+        self.hosts[name].wait_for_listener(side.address, port)
+        return name
+
+    def _create(self, placements: list[dict[str, str]]) -> None:
+        progress(f"creating {len(placements)} workloads")
+        epoch = {"epoch": self._options.epoch} if self._options.epoch else {}
+        in_parallel(
+            lambda pair: self.control.create(pair[0], pair[1] | epoch), zip(self.workloads, placements)
+        )
+        for address, gateway in zip(self.gateways, self.processes["gateway"]):
+            for workload in self.workloads:
+                gateway.wait_for_listener(address, workload.port)
+        self.control.wait_until_protected()
+
+
+def split_all(texts: Iterable[str]) -> list[str]:
+    return [word for text in texts for word in shlex.split(text)]
