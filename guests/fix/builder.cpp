@@ -14,6 +14,13 @@ Builder::Builder(char type, const Header& header) {
     character(tag::kPossDupFlag, 'Y');
     timestamp(tag::kOrigSendingTime, *header.original_time_ms);
   }
+  header_end_ = end_;
+}
+
+Builder& Builder::append(std::string_view fields) {
+  check_room(fields.size());
+  end_ += fields.copy(buffer_.data() + end_, fields.size());
+  return *this;
 }
 
 std::string_view Builder::finish() {

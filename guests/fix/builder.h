@@ -46,6 +46,10 @@ class Builder {
     return end_field(write_timestamp(begin_field(tag, kTimestampBytes), unix_ms));
   }
 
+  // The fields added so far, and a way to add them to another message.
+  std::string_view body() const { return {buffer_.data() + header_end_, end_ - header_end_}; }
+  Builder& append(std::string_view fields);
+
   // Adds BeginString, BodyLength and CheckSum. The bytes last as long as the builder.
   std::string_view finish();
 
@@ -54,8 +58,11 @@ class Builder {
   static constexpr size_t kMaxTagBytes = 10;
 
   // There is room to echo any one field of a received message. To write more is a bug in the caller.
+  void check_room(size_t bytes) const {
+    if (end_ + bytes + kTrailerBytes > buffer_.size()) std::abort();
+  }
   char* begin_field(Tag tag, size_t max_value_bytes) {
-    if (end_ + kMaxTagBytes + max_value_bytes + 2 + kTrailerBytes > buffer_.size()) std::abort();
+    check_room(kMaxTagBytes + max_value_bytes + 2);
     char* out = buffer_.data() + end_;
     out = write_padded(out, tag, count_digits(tag));
     *out = '=';
@@ -73,6 +80,7 @@ class Builder {
   }
 
   size_t end_ = kBodyStart;
+  size_t header_end_ = 0;
   std::array<char, kMaxMessageBytes + 1024> buffer_;
 };
 

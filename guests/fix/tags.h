@@ -61,6 +61,7 @@ enum : Tag {
   kSessionRejectReason = 373,
   kBusinessRejectReason = 380,
   kCxlRejResponseTo = 434,
+  kOrdStatusReqId = 790,
 };
 }  // namespace tag
 

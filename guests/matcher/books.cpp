@@ -1,0 +1,127 @@
+#include "guests/matcher/books.h"
+
+#include <limits>
+
+namespace ccr::matcher {
+namespace {
+
+int64_t rank_of(const Terms& terms) { return terms.side == Side::kBuy ? -terms.price : terms.price; }
+
+// The worst rank on the other side that an incoming order accepts.
+int64_t reach_of(const Terms& incoming) {
+  return incoming.type == OrderType::kMarket ? std::numeric_limits<int64_t>::max() : -rank_of(incoming);
+}
+
+size_t root_number(const Terms& terms) { return 2 * size_t{terms.symbol} + (terms.side == Side::kSell); }
+
+// A level's height in the treap: a mix of its rank, so the shape depends on the prices alone.
+uint64_t priority(int64_t rank) {
+  uint64_t bits = static_cast<uint64_t>(rank) * 0x9e3779b97f4a7c15;
+  bits = (bits ^ (bits >> 32)) * 0xd6e8feb86659fd93;
+  return bits ^ (bits >> 32);
+}
+
+Level** toward(Level& level, int64_t rank) { return rank < level.rank ? &level.better : &level.worse; }
+
+// Puts a new level at `link`, and divides the subtree that was there between its two children.
+void insert_at(Level*& link, Level& level) {
+  Level** better = &level.better;
+  Level** worse = &level.worse;
+  for (Level* rest = link; rest != nullptr;) {
+    Level**& side = rest->rank < level.rank ? better : worse;
+    store(*side, rest);
+    side = toward(*rest, level.rank);
+    rest = *side;
+  }
+  if (*better != nullptr) store(*better, nullptr);
+  if (*worse != nullptr) store(*worse, nullptr);
+  store(link, &level);
+}
+
+// Replaces a level with the merger of its children.
+void erase(Level*& root, const Level& level) {
+  Level** link = &root;
+  while (*link != &level) link = toward(**link, level.rank);
+  Level* better = level.better;
+  Level* worse = level.worse;
+  while (better != nullptr && worse != nullptr) {
+    Level*& higher = priority(better->rank) > priority(worse->rank) ? better : worse;
+    store(*link, higher);
+    link = toward(*higher, level.rank);
+    higher = *link;
+  }
+  store(*link, better != nullptr ? better : worse);
+}
+
+// The best level whose rank is above `after`, or null.
+const Level* level_after(const Level* root, int64_t after) {
+  const Level* found = nullptr;
+  while (root != nullptr) {
+    if (root->rank > after) found = root;
+    root = root->rank > after ? root->better : root->worse;
+  }
+  return found;
+}
+
+const Level* best_level(const Level* root) { return level_after(root, std::numeric_limits<int64_t>::min()); }
+
+}  // namespace
+
+Level*& Books::root(const Terms& terms) { return roots_[root_number(terms)]; }
+
+const Level* Books::opposite_root(const Terms& terms) const { return roots_[root_number(terms) ^ 1]; }
+
+Level& Books::find_or_add_level(const Terms& terms) {
+  const int64_t rank = rank_of(terms);
+  Level** link = &root(terms);
+  while (*link != nullptr && priority((*link)->rank) > priority(rank)) link = toward(**link, rank);
+  if (*link != nullptr && (*link)->rank == rank) return **link;
+
+  Level& level = *levels_.take();
+  store(level, {{&level, &level}, 0, rank});
+  insert_at(*link, level);
+  return level;
+}
+
+void Books::add(Order& order) {
+  Level& level = find_or_add_level(order.terms);
+  store<QueueLink>(order, {level.previous, &level});
+  store(order.level, &level);
+  store(level.previous->next, &order);
+  store(level.previous, &order);
+  store(level.quantity, level.quantity + order.leaves());
+}
+
+void Books::remove(Order& order) {
+  if (order.previous == order.next) {
+    erase(root(order.terms), *order.level);
+    levels_.give_back(*order.level);
+  } else {
+    store(order.previous->next, order.next);
+    store(order.next->previous, order.previous);
+    reduce(order, order.leaves());
+  }
+  store(order.level, nullptr);
+}
+
+void Books::reduce(const Order& order, Quantity by) {
+  store(order.level->quantity, order.level->quantity - by);
+}
+
+Order* Books::first_match(const Terms& incoming) const {
+  const Level* best = best_level(opposite_root(incoming));
+  return best != nullptr && best->rank <= reach_of(incoming) ? static_cast<Order*>(best->next) : nullptr;
+}
+
+bool Books::can_fill(const Terms& incoming) const {
+  const Level* root = opposite_root(incoming);
+  uint64_t available = 0;
+  for (const Level* level = best_level(root); level != nullptr && level->rank <= reach_of(incoming);
+       level = level_after(root, level->rank)) {
+    available += level->quantity;
+    if (available >= incoming.quantity) return true;
+  }
+  return false;
+}
+
+}  // namespace ccr::matcher

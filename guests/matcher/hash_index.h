@@ -1,0 +1,110 @@
+// A chained hash table over records that others own, each with the members `next_in_bucket` and `hash`.
+//
+// It grows by linear hashing, one bucket for each insert, so no request pays for a rehash. Once the heap is
+// exhausted its chains lengthen instead: an insert never fails.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstdlib>
+
+#include "guests/matcher/store.h"
+
+namespace ccr::matcher {
+
+template <typename Record>
+class HashIndex {
+ public:
+  HashIndex() { segments_[0] = &first_bucket_; }
+  HashIndex(const HashIndex&) = delete;
+  HashIndex& operator=(const HashIndex&) = delete;
+  ~HashIndex() {
+    for (size_t segment = 1; segment < segments_.size(); ++segment) std::free(segments_[segment]);
+  }
+
+  size_t size() const { return size_; }
+
+  void reserve(size_t records) {
+    while (bucket_count_ < records && split_bucket()) continue;
+  }
+
+  void prefetch(uint32_t hash) const { __builtin_prefetch(&chain_of(hash)); }
+
+  template <typename Predicate>
+  Record* find(uint32_t hash, Predicate matches) const {
+    Record* record = chain_of(hash).head;
+    while (record != nullptr && !(record->hash == hash && matches(*record))) record = record->next_in_bucket;
+    return record;
+  }
+
+  void insert(Record& record) {
+    push(chain_of(record.hash), record);
+    store(size_, size_ + 1);
+    if (size_ > bucket_count_) split_bucket();
+  }
+
+  void erase(const Record& record) {
+    Record** link = &chain_of(record.hash).head;
+    while (*link != &record) link = &(*link)->next_in_bucket;
+    store(*link, record.next_in_bucket);
+    store(size_, size_ - 1);
+  }
+
+  // `visit` must not insert or erase.
+  template <typename Visitor>
+  void for_each(Visitor visit) const {
+    for (size_t number = 0; number < bucket_count_; ++number) {
+      for (Record* record = bucket(number).head; record != nullptr; record = record->next_in_bucket) {
+        visit(*record);
+      }
+    }
+  }
+
+ private:
+  struct Bucket {
+    Record* head = nullptr;
+  };
+
+  static void push(Bucket& to, Record& record) {
+    store(record.next_in_bucket, to.head);
+    store(to.head, &record);
+  }
+
+  Bucket& bucket(size_t number) const {
+    return segments_[std::bit_width(number)][number - std::bit_floor(number)];
+  }
+
+  Bucket& chain_of(uint32_t hash) const {
+    const size_t half = std::bit_floor(bucket_count_);
+    const size_t number = hash & (2 * half - 1);
+    return bucket(number < bucket_count_ ? number : number - half);
+  }
+
+  bool split_bucket() {
+    const size_t added = bucket_count_;
+    if (std::has_single_bit(added)) {
+      auto* segment = static_cast<Bucket*>(std::malloc(added * sizeof(Bucket)));
+      if (segment == nullptr) return false;
+      store(segments_[std::bit_width(added)], segment);
+    }
+    Bucket& split = bucket(added - std::bit_floor(added));
+    Record* record = split.head;
+    store(split, {});
+    store(bucket(added), {});
+    store(bucket_count_, added + 1);
+    while (record != nullptr) {
+      Record* next = record->next_in_bucket;
+      push(chain_of(record->hash), *record);
+      record = next;
+    }
+    return true;
+  }
+
+  size_t size_ = 0;
+  size_t bucket_count_ = 1;
+  Bucket first_bucket_;
+  std::array<Bucket*, 64> segments_{};  // segment n holds the buckets whose number has n bits
+};
+
+}  // namespace ccr::matcher

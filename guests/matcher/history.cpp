@@ -1,0 +1,30 @@
+#include "guests/matcher/history.h"
+
+#include "guests/matcher/store.h"
+
+namespace ccr::matcher {
+
+History::History(size_t bytes)
+    : capacity_(bytes), ring_(std::make_unique_for_overwrite<char[]>(bytes)), end_(2 * bytes) {}
+
+History::Position History::append(const Header& header, const char* body) {
+  const size_t size = sizeof header + header.body_bytes;
+  const size_t room = capacity_ - end_ % capacity_;
+  const Position position = size <= room ? end_ : end_ + room;  // an event is never cut in two
+  char* const to = &ring_[position % capacity_];
+  store_bytes(to, &header, sizeof header);
+  store_bytes(to + sizeof header, body, header.body_bytes);
+  store(end_, position + size);
+  return position;
+}
+
+std::optional<History::Event> History::find(Position position) const {
+  if (position + capacity_ < end_) return std::nullopt;
+  const char* const from = &ring_[position % capacity_];
+  Event event{};
+  std::memcpy(&event.header, from, sizeof event.header);
+  event.body = {from + sizeof event.header, event.header.body_bytes};
+  return event;
+}
+
+}  // namespace ccr::matcher

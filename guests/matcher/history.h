@@ -1,0 +1,46 @@
+// The messages that a ResendRequest can bring back: one ring of a fixed size for all sessions, in which new
+// events overwrite the oldest. Each event points to its session's previous one.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+namespace ccr::matcher {
+
+class History {
+ public:
+  using Position = uint64_t;  // grows for ever; 0 is never held
+
+  struct Header {
+    Position previous;
+    uint64_t sequence;
+    int64_t time_ms;
+    uint32_t body_bytes;
+    char type;
+    char padding[3] = {};
+  };
+  struct Event {
+    Header header;
+    std::string_view body;  // lasts until the next append
+  };
+
+  static constexpr size_t kMinBytes = 64 << 10;
+
+  explicit History(size_t bytes);
+
+  Position append(const Header& header, const char* body);
+
+  // Nothing if the event has been overwritten.
+  std::optional<Event> find(Position position) const;
+
+  bool has_wrapped() const { return end_ > 3 * capacity_; }
+
+ private:
+  const size_t capacity_;
+  const std::unique_ptr<char[]> ring_;
+  Position end_;
+};
+
+}  // namespace ccr::matcher

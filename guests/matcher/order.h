@@ -1,0 +1,66 @@
+// One order, from its entry until its slot is used again. OrderTable owns it.
+#pragma once
+
+#include <cstdint>
+
+#include "guests/matcher/name.h"
+
+namespace ccr::matcher {
+
+struct Account;
+struct Level;
+struct Session;
+
+// The enumerators are FIX's own characters.
+enum class Side : char { kBuy = '1', kSell = '2' };
+enum class OrderType : char { kMarket = '1', kLimit = '2' };
+enum class TimeInForce : char { kDay = '0', kImmediateOrCancel = '3', kFillOrKill = '4' };
+enum class OrderStatus : char {
+  kNew = '0',
+  kPartiallyFilled = '1',
+  kFilled = '2',
+  kCanceled = '4',
+  kRejected = '8',
+};
+
+using Price = int64_t;  // in ten-thousandths
+using Quantity = uint32_t;
+using Symbol = uint32_t;
+
+// What the trader asked for.
+struct Terms {
+  Price price = 0;  // 0 for a market order
+  Quantity quantity = 0;
+  Symbol symbol = 0;
+  Side side = Side::kBuy;
+  OrderType type = OrderType::kLimit;
+  TimeInForce time_in_force = TimeInForce::kDay;
+
+  bool can_rest() const { return type == OrderType::kLimit && time_in_force == TimeInForce::kDay; }
+};
+
+// A place in a circular queue. An order and its price level each have one.
+struct QueueLink {
+  QueueLink* previous = nullptr;
+  QueueLink* next = nullptr;
+};
+
+struct alignas(64) Order : QueueLink {
+  Level* level = nullptr;      // while it rests
+  Account* account = nullptr;  // while it is live, if it named one
+  Terms terms;
+  Quantity filled = 0;
+  OrderStatus status = OrderStatus::kNew;
+  bool indexed = true;  // false once a later order has taken its ClOrdID
+  unsigned __int128 filled_value = 0;
+  uint64_t id = 0;
+  Session* session = nullptr;
+  Order* next_in_bucket = nullptr;
+  uint32_t hash = 0;
+  Name name;  // its ClOrdID
+
+  bool live() const { return status == OrderStatus::kNew || status == OrderStatus::kPartiallyFilled; }
+  Quantity leaves() const { return live() ? terms.quantity - filled : 0; }
+};
+
+}  // namespace ccr::matcher

@@ -1,0 +1,140 @@
+#include "guests/matcher/order_entry.h"
+
+#include <algorithm>
+
+namespace ccr::matcher {
+namespace {
+
+using namespace fix;
+
+constexpr Refusal kUnknownSymbol{1, "Unknown symbol"};
+constexpr Refusal kUnsupportedSide{11, "Side must be Buy or Sell"};
+constexpr Refusal kUnsupportedType{11, "OrdType must be Market or Limit"};
+constexpr Refusal kUnsupportedTimeInForce{11, "TimeInForce must be Day, IOC or FOK"};
+constexpr Refusal kBadQuantity{13, "OrderQty must be whole, from 1 to 1000000000"};
+constexpr Refusal kBadPrice{kOtherCode, "Price must be from 0.0001 to 1000000000, with at most 4 decimals"};
+constexpr Refusal kLongName{kOtherCode, "ClOrdID and Account must be at most 64 bytes"};
+constexpr Refusal kDuplicate{kDuplicateCode, "Duplicate ClOrdID"};
+constexpr Refusal kNoRoom{kOtherCode, "Out of memory"};
+
+constexpr Refusal kTooLate{0, "Too late: the order is done"};
+constexpr Refusal kUnknownOrder{1, "Unknown order"};
+constexpr Refusal kOtherInstrument{kOtherCode, "Symbol and Side must be the order's"};
+constexpr Refusal kCannotRest{kOtherCode, "A replacement must be a Day limit order"};
+constexpr Refusal kAlreadyFilled{kOtherCode, "OrderQty must be above CumQty"};
+
+template <typename Enum>
+bool is_one_of(Enum value, std::initializer_list<Enum> allowed) {
+  return std::find(allowed.begin(), allowed.end(), value) != allowed.end();
+}
+
+// `namesake` is the order that has the request's ClOrdID already, if any.
+std::optional<Refusal> check_names(const Message& request, const Order* namesake) {
+  if (!Name::fits(request.text(tag::kClOrdId)) || !Name::fits(request.text(tag::kAccount))) return kLongName;
+  if (namesake != nullptr && namesake->live()) return kDuplicate;
+  return std::nullopt;
+}
+
+}  // namespace
+
+void OrderEntry::handle(const Message& request) {
+  const char type = request.type();
+  const bool changes = type == msg_type::kOrderCancelRequest || type == msg_type::kOrderCancelReplaceRequest;
+  if (!changes && type != msg_type::kNewOrderSingle && type != msg_type::kOrderStatusRequest) {
+    return reports_.unsupported(session_, request);
+  }
+  Order* namesake = market_.orders.find(session_, request.text(tag::kClOrdId));
+  if (namesake != nullptr && (type == msg_type::kOrderStatusRequest || request.flag(tag::kPossResend))) {
+    reports_.status(*namesake, request);
+  } else if (type == msg_type::kOrderStatusRequest) {
+    reports_.status_unknown(session_, request);
+  } else if (changes) {
+    Order* order = market_.orders.find(session_, request.text(tag::kOrigClOrdId));
+    if (const Verdict refusal = change(request, order, namesake)) {
+      reports_.change_rejected(session_, request, order, *refusal);
+    }
+  } else if (const Verdict refusal = enter(request, namesake)) {
+    reports_.order_rejected(session_, request, *refusal);
+  }
+}
+
+OrderEntry::Verdict OrderEntry::enter(const Message& request, Order* namesake) {
+  Terms terms;
+  if (const Verdict refusal = check_names(request, namesake)) return refusal;
+  if (const Verdict refusal = read_terms(request, terms)) return refusal;
+  if (!market_.books.reserve()) return kNoRoom;
+  if (namesake != nullptr) market_.orders.forget(*namesake);
+
+  Order* order = market_.open(session_, request.text(tag::kClOrdId), request.text(tag::kAccount), terms,
+                              reports_.next_id());
+  if (order == nullptr) return kNoRoom;
+  reports_.accepted(*order);
+  market_.execute(*order, reports_);
+  return std::nullopt;
+}
+
+OrderEntry::Verdict OrderEntry::change(const Message& request, Order* order, Order* namesake) {
+  if (order == nullptr) return kUnknownOrder;
+  if (!order->live()) return kTooLate;
+  if (const Verdict refusal = check_names(request, namesake)) return refusal;
+  if (read_symbol(request) != order->terms.symbol ||
+      Side{request.character(tag::kSide)} != order->terms.side) {
+    return kOtherInstrument;
+  }
+  if (request.type() == msg_type::kOrderCancelReplaceRequest) return replace(request, *order, namesake);
+
+  market_.cancel(*order);
+  reports_.canceled(*order, request);
+  market_.close(*order);
+  return std::nullopt;
+}
+
+OrderEntry::Verdict OrderEntry::replace(const Message& request, Order& order, Order* namesake) {
+  Terms terms;
+  if (const Verdict refusal = read_terms(request, terms)) return Refusal{kOtherCode, refusal->text};
+  if (!terms.can_rest()) return kCannotRest;
+  if (terms.quantity <= order.filled) return kAlreadyFilled;
+  if (!market_.books.reserve()) return kNoRoom;
+  if (namesake != nullptr) market_.orders.forget(*namesake);
+
+  market_.orders.rename(order, request.text(tag::kClOrdId));
+  const bool lost_place = market_.amend(order, terms);
+  reports_.replaced(order, request);
+  if (lost_place) market_.execute(order, reports_);
+  return std::nullopt;
+}
+
+OrderEntry::Verdict OrderEntry::read_terms(const Message& request, Terms& terms) const {
+  const std::optional<Symbol> symbol = read_symbol(request);
+  if (!symbol) return kUnknownSymbol;
+  terms.symbol = *symbol;
+
+  terms.side = Side{request.character(tag::kSide)};
+  if (!is_one_of(terms.side, {Side::kBuy, Side::kSell})) return kUnsupportedSide;
+  terms.type = OrderType{request.character(tag::kOrdType)};
+  if (!is_one_of(terms.type, {OrderType::kMarket, OrderType::kLimit})) return kUnsupportedType;
+  if (request.has(tag::kTimeInForce)) terms.time_in_force = TimeInForce{request.character(tag::kTimeInForce)};
+  if (!is_one_of(terms.time_in_force,
+                 {TimeInForce::kDay, TimeInForce::kImmediateOrCancel, TimeInForce::kFillOrKill})) {
+    return kUnsupportedTimeInForce;
+  }
+
+  const int64_t scaled = request.price(tag::kOrderQty).value_or(0);  // a Qty is a float: "100.0" is whole
+  if (scaled <= 0 || scaled % kPriceScale != 0 || scaled / kPriceScale > kMaxQuantity) return kBadQuantity;
+  terms.quantity = static_cast<Quantity>(scaled / kPriceScale);
+
+  if (terms.type == OrderType::kMarket) return std::nullopt;
+  terms.price = request.price(tag::kPrice).value_or(0);
+  if (terms.price <= 0 || terms.price > kMaxPrice) return kBadPrice;
+  return std::nullopt;
+}
+
+std::optional<Symbol> OrderEntry::read_symbol(const Message& request) const {
+  const std::string_view text = request.text(tag::kSymbol);
+  if (!text.starts_with('S') || (text.starts_with("S0") && text != "S0")) return std::nullopt;
+  const std::optional<uint64_t> number = parse_number(text.substr(1));
+  if (!number || *number >= market_.books.symbols()) return std::nullopt;
+  return static_cast<Symbol>(*number);
+}
+
+}  // namespace ccr::matcher

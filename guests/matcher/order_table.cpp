@@ -1,0 +1,62 @@
+#include "guests/matcher/order_table.h"
+
+#include "guests/matcher/session.h"
+
+namespace ccr::matcher {
+namespace {
+
+uint32_t hash_of(const Session& session, std::string_view name) { return Name::hash(name, session.hash); }
+
+}  // namespace
+
+void OrderTable::prefetch(const Session& session, std::string_view name) const {
+  index_.prefetch(hash_of(session, name));
+}
+
+Order* OrderTable::find(const Session& session, std::string_view name) const {
+  return index_.find(hash_of(session, name), [&](const Order& order) {
+    return order.session == &session && order.name.view() == name;
+  });
+}
+
+Order* OrderTable::add(Order order) {
+  Order* slot = take_slot();
+  if (slot == nullptr) return nullptr;
+  order.hash = hash_of(*order.session, order.name.view());
+  store_named(*slot, order);
+  index_.insert(*slot);
+  return slot;
+}
+
+void OrderTable::rename(Order& order, std::string_view name) {
+  index_.erase(order);
+  Order renamed = order;
+  renamed.name = Name(name);
+  renamed.hash = hash_of(*order.session, name);
+  store_named(order, renamed);
+  index_.insert(order);
+}
+
+void OrderTable::forget(Order& order) {
+  index_.erase(order);
+  store(order.indexed, false);
+}
+
+void OrderTable::retire(Order& order) {
+  if (done_.size > 0) store(done_.newest->next, &order);
+  store(done_, {done_.size > 0 ? done_.oldest : &order, &order, done_.size + 1});
+}
+
+Order* OrderTable::take_slot() {
+  if (done_.size <= kMinDoneOrders) {
+    Order* fresh = pool_.take();
+    if (fresh != nullptr || done_.size == 0) return fresh;
+  }
+  Order* slot = done_.oldest;
+  if (slot->indexed) index_.erase(*slot);
+  Order* next = done_.size > 1 ? static_cast<Order*>(slot->next) : nullptr;
+  store(done_, {next, done_.newest, done_.size - 1});
+  return slot;
+}
+
+}  // namespace ccr::matcher

@@ -1,0 +1,76 @@
+#include "guests/matcher/outbox.h"
+
+#include <algorithm>
+#include <new>
+#include <vector>
+
+namespace ccr::matcher {
+namespace {
+
+using namespace fix;
+
+// Reject is the only session message that FIX sends again.
+bool is_resent(char type) {
+  using namespace msg_type;
+  return type == kExecutionReport || type == kOrderCancelReject || type == kBusinessMessageReject ||
+         type == kReject;
+}
+
+void transmit(const Session& session, Builder& message) {
+  if (session.connection == nullptr) return;
+  const std::string_view bytes = message.finish();
+  ccr_send(session.connection->id, bytes.data(), bytes.size());
+}
+
+// The session's events in a range of numbers, oldest first. Nothing if the heap is exhausted.
+std::optional<std::vector<History::Position>> find_events(const History& history, const Session& session,
+                                                          uint64_t first, uint64_t last) try {
+  std::vector<History::Position> found;
+  History::Position position = session.out.last_event;
+  while (const std::optional<History::Event> event = history.find(position)) {
+    if (event->header.sequence < first) break;
+    if (event->header.sequence <= last) found.push_back(position);
+    position = event->header.previous;
+  }
+  std::ranges::reverse(found);
+  return found;
+} catch (const std::bad_alloc&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+void Outbox::commit(Session& session, char type, Builder& message) {
+  History::Position last_event = session.out.last_event;
+  if (is_resent(type)) {
+    const auto body_bytes = static_cast<uint32_t>(message.body().size());
+    last_event = history_.append({last_event, session.out.next_sequence, now_ms_, body_bytes, type},
+                                 message.body().data());
+  }
+  store(session.out, {session.out.next_sequence + 1, last_event, now_ms_});
+  transmit(session, message);
+}
+
+bool Outbox::resend(Session& session, uint64_t first, uint64_t last) {
+  const auto positions = find_events(history_, session, first, last);
+  if (!positions) return false;
+  uint64_t next = first;
+  for (const History::Position position : *positions) {
+    const auto [header, body] = *history_.find(position);
+    fill_gap(session, next, header.sequence);
+    Builder message(header.type, {kCompId, session.name.view(), header.sequence, now_ms_, header.time_ms});
+    transmit(session, message.append(body));
+    next = header.sequence + 1;
+  }
+  fill_gap(session, next, last + 1);
+  store(session.out.sent_ms, now_ms_);
+  return true;
+}
+
+void Outbox::fill_gap(const Session& session, uint64_t first, uint64_t next) const {
+  if (first >= next) return;
+  Builder message(msg_type::kSequenceReset, {kCompId, session.name.view(), first, now_ms_, now_ms_});
+  transmit(session, message.character(tag::kGapFillFlag, 'Y').number(tag::kNewSeqNo, next));
+}
+
+}  // namespace ccr::matcher

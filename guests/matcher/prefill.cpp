@@ -1,0 +1,128 @@
+#include "guests/matcher/prefill.h"
+
+#include <algorithm>
+#include <new>
+#include <random>
+#include <vector>
+
+#include "guests/matcher/short_text.h"
+
+namespace ccr::matcher {
+namespace {
+
+constexpr size_t kSessions = 200;
+constexpr size_t kMaxAccounts = 1'000'000;
+constexpr size_t kLevelsPerSide = 16;
+constexpr Price kLevelStep = fix::kPriceScale / 100;
+constexpr size_t kBurstOrders = 32;  // orders come in bursts from one account at one price
+constexpr size_t kOrdersPerDoneOrder = 4;
+
+template <typename Record>
+Record& must(Record* record) {
+  if (record == nullptr) throw std::bad_alloc();
+  return *record;
+}
+
+template <typename Record>
+constexpr size_t kIndexedBytes = sizeof(Record) + sizeof(void*);
+
+class Prefill {
+ public:
+  Prefill(uint64_t seed, Market& market, History& history, int64_t now_ms)
+      : random_(seed),
+        market_(market),
+        history_(history),
+        outbox_(history, now_ms),
+        reports_(outbox_, market.last_id) {}
+
+  void add_sessions(Sessions& sessions) {
+    for (size_t number = 0; number < kSessions; ++number) {
+      sessions_.push_back(&must(sessions.find_or_add(ShortText("PREFILL", number).view())));
+    }
+  }
+
+  void add_accounts(size_t count) {
+    constexpr size_t kLookahead = 16;
+    account_count_ = count;
+    market_.accounts.reserve_index(count);
+    for (size_t number = 0; number < count; ++number) {
+      market_.accounts.prefetch(account_name(number + kLookahead).view());
+      Account& account = must(market_.accounts.find_or_add(account_name(number).view()));
+      const int64_t shares = random_quantity();
+      account.positions.add(below(market_.books.symbols()), below(2) == 0 ? shares : -shares);
+    }
+  }
+
+  // Some of the orders are canceled, and their slots retired in an order unrelated to their addresses.
+  void add_orders(size_t count) {
+    market_.orders.reserve_index(count);
+    for (size_t added = 0; added < count; added += kBurstOrders) add_burst();
+    std::ranges::shuffle(canceled_, random_);
+    for (Order* order : canceled_) market_.orders.retire(*order);
+  }
+
+ private:
+  static ShortText account_name(size_t number) { return ShortText("A", number); }
+  static ShortText order_name(uint64_t id) { return ShortText("P", id); }
+
+  size_t below(size_t limit) { return std::uniform_int_distribution<size_t>(0, limit - 1)(random_); }
+  Quantity random_quantity() { return 100 * (1 + below(10)); }
+
+  void add_burst() {
+    Session& session = *sessions_[below(kSessions)];
+    const ShortText account = account_name(below(account_count_));
+    const Price distance = below(kLevelsPerSide) * kLevelStep;
+    Terms terms{.symbol = static_cast<Symbol>(below(market_.books.symbols()))};
+    terms.side = below(2) == 0 ? Side::kBuy : Side::kSell;
+    terms.price = terms.side == Side::kBuy ? kHighestPrefillBuy - distance : kLowestPrefillSell + distance;
+    for (size_t order = 0; order < kBurstOrders; ++order) {
+      market_.orders.prefetch(session, order_name(reports_.next_id() + order).view());
+    }
+    for (size_t order = 0; order < kBurstOrders; ++order) {
+      terms.quantity = random_quantity();
+      add_order(session, account.view(), terms);
+    }
+  }
+
+  void add_order(Session& session, std::string_view account, const Terms& terms) {
+    const uint64_t id = reports_.next_id();
+    const bool done = below(kOrdersPerDoneOrder) == 0;
+    Order& order = must(market_.open(session, order_name(id).view(), done ? "" : account, terms, id));
+    if (history_.has_wrapped()) {
+      store(market_.last_id, id);  // a report would only overwrite another
+    } else {
+      reports_.accepted(order);
+    }
+    if (done) {
+      market_.cancel(order);
+      canceled_.push_back(&order);
+    } else {
+      if (!market_.books.reserve()) throw std::bad_alloc();
+      market_.books.add(order);
+    }
+  }
+
+  std::mt19937_64 random_;
+  Market& market_;
+  History& history_;
+  Outbox outbox_;
+  Reports reports_;
+  std::vector<Session*> sessions_;
+  std::vector<Order*> canceled_;
+  size_t account_count_ = 0;
+};
+
+}  // namespace
+
+void prefill(const Options& options, Market& market, Sessions& sessions, History& history, int64_t now_ms) {
+  const size_t bytes = options.prefill_bytes - std::min(options.history_bytes, options.prefill_bytes / 2);
+  const size_t accounts = std::min(kMaxAccounts, bytes / 4 / kIndexedBytes<Account>);
+  if (accounts == 0) return;
+
+  Prefill prefill(options.seed, market, history, now_ms);
+  prefill.add_sessions(sessions);
+  prefill.add_accounts(accounts);
+  prefill.add_orders((bytes - accounts * kIndexedBytes<Account>) / kIndexedBytes<Order>);
+}
+
+}  // namespace ccr::matcher

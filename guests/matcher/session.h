@@ -1,0 +1,59 @@
+// A FIX session, which lasts for ever, and a connection, which carries at most one session at a time.
+#pragma once
+
+#include <array>
+
+#include "guests/fix/frame.h"
+#include "guests/matcher/history.h"
+#include "guests/matcher/named_table.h"
+
+namespace ccr::matcher {
+
+inline constexpr std::string_view kCompId = "TIDEWATER";
+
+// Owned by the Matcher, from ccr_on_open to ccr_on_close.
+struct alignas(64) Connection {
+  ccr_conn id = 0;
+  struct Session* session = nullptr;  // while logged on
+  Connection* next_in_bucket = nullptr;
+  uint32_t hash = 0;
+  bool closing = false;
+  int64_t heartbeat_ms = 0;  // 0 turns heartbeats off
+  int64_t waited_ms = 0;     // for a Logon, or for any answer to a TestRequest
+  size_t partial_bytes = 0;
+  std::array<char, fix::kMaxMessageBytes> partial;  // the start of a message whose end has not come
+
+  void release_session();
+};
+
+// Owned by the Matcher.
+struct alignas(64) Session {
+  struct Inbound {
+    uint64_t next_sequence = 1;
+    uint64_t last_ahead = 0;   // the latest number seen beyond a gap, or 0 if there is no gap
+    int64_t received_ms = 0;   // of the latest message, by our clock
+    int64_t peer_time_ms = 0;  // of the same, by its SendingTime
+  };
+  struct Outbound {
+    uint64_t next_sequence = 1;
+    History::Position last_event = 0;
+    int64_t sent_ms = 0;
+  };
+
+  Inbound in;
+  Outbound out;
+  Connection* connection = nullptr;  // while logged on
+  Session* next_in_bucket = nullptr;
+  uint32_t hash = 0;
+  Name name;  // the trader's SenderCompID
+};
+
+inline void Connection::release_session() {
+  if (session == nullptr) return;
+  store(session->connection, nullptr);
+  store(session, nullptr);
+}
+
+using Sessions = NamedTable<Session, 1 << 20>;
+
+}  // namespace ccr::matcher

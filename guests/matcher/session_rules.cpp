@@ -1,0 +1,293 @@
+#include "guests/matcher/session_rules.h"
+
+#include <algorithm>
+
+#include "guests/matcher/short_text.h"
+#include "guests/matcher/validation.h"
+
+namespace ccr::matcher {
+namespace {
+
+using namespace fix;
+
+// Meaningful once check_header has passed.
+uint64_t sequence_of(const Message& message) { return message.number(tag::kMsgSeqNum).value_or(0); }
+
+bool is_reset(const Message& message) {
+  return message.type() == msg_type::kSequenceReset && !message.flag(tag::kGapFillFlag);
+}
+
+// Why a Logon that names a session cannot start it, or nothing.
+std::optional<ShortText> logon_refusal(const Message& logon, int64_t now_ms) {
+  if (logon.text(tag::kBeginString) != kVersion) return ShortText("Incorrect BeginString");
+  if (const std::optional<Violation> violation = validate(logon)) {
+    return ShortText(describe(violation->reason), ": tag ", violation->tag);
+  }
+  if (sequence_of(logon) == 0) return ShortText("MsgSeqNum is missing or 0");
+  if (std::abs(*logon.timestamp_ms(tag::kSendingTime) - now_ms) > kSendingTimeToleranceMs) {
+    return ShortText(describe(RejectReason::kSendingTimeAccuracy));
+  }
+  if (logon.number(tag::kEncryptMethod) != 0) return ShortText("EncryptMethod must be 0");
+  if (logon.number(tag::kHeartBtInt) > kMaxHeartbeatSeconds) {
+    return ShortText("HeartBtInt must be at most ", kMaxHeartbeatSeconds);
+  }
+  if (logon.flag(tag::kResetSeqNumFlag) && sequence_of(logon) != 1) {
+    return ShortText("MsgSeqNum must be 1 with ResetSeqNumFlag");
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool SessionRules::receive(const Message& message) {
+  if (connection_.waited_ms != 0) store(connection_.waited_ms, 0);
+  if (connection_.session == nullptr) {
+    log_on(message);
+    return false;
+  }
+  if (!check_header(message)) return false;
+
+  if (message.type() == msg_type::kLogon && message.flag(tag::kResetSeqNumFlag) &&
+      !message.flag(tag::kPossDupFlag)) {
+    accept_logon(message);
+  } else if (is_reset(message)) {
+    if (check_valid(message)) move_sequence(message);
+  } else if (sequence_of(message) < session().in.next_sequence) {
+    receive_behind(message);
+  } else if (sequence_of(message) > session().in.next_sequence) {
+    receive_ahead(message);
+  } else {
+    return receive_in_sequence(message);
+  }
+  return false;
+}
+
+// A stranger, or a second connection for one session, gets no Logout: it would use up a number.
+void SessionRules::log_on(const Message& logon) {
+  const std::string_view sender = logon.text(tag::kSenderCompId);
+  if (logon.type() != msg_type::kLogon || logon.text(tag::kTargetCompId) != kCompId || sender.empty() ||
+      !Name::fits(sender)) {
+    return close();
+  }
+  Session* named = sessions_.find_or_add(sender);
+  if (named == nullptr || named->connection != nullptr) return close();
+  store(named->connection, &connection_);
+  store(connection_.session, named);
+  accept_logon(logon);
+}
+
+void SessionRules::accept_logon(const Message& logon) {
+  if (const std::optional<ShortText> refusal = logon_refusal(logon, outbox_.now_ms())) {
+    return log_out(refusal->view());
+  }
+  const bool resets = logon.flag(tag::kResetSeqNumFlag);
+  const uint64_t sequence = sequence_of(logon);
+  const uint64_t expected = resets ? 1 : session().in.next_sequence;
+  if (sequence < expected) return log_out_as_too_low(sequence);
+
+  const uint64_t heartbeat_seconds = *logon.number(tag::kHeartBtInt);
+  store(connection_.heartbeat_ms, static_cast<int64_t>(heartbeat_seconds) * 1000);
+  store(session().in, {.next_sequence = sequence == expected ? expected + 1 : expected,
+                       .received_ms = outbox_.now_ms(),
+                       .peer_time_ms = *logon.timestamp_ms(tag::kSendingTime)});
+  if (resets) store(session().out, {});
+  outbox_.send(session(), msg_type::kLogon, [&](Builder& reply) {
+    reply.number(tag::kEncryptMethod, 0).number(tag::kHeartBtInt, heartbeat_seconds);
+    if (resets) reply.character(tag::kResetSeqNumFlag, 'Y');
+  });
+  if (sequence > expected) request_resend(sequence);
+}
+
+// The faults that end a session whatever the message's number. A field that is merely missing or malformed
+// is left to check_valid.
+bool SessionRules::check_header(const Message& message) {
+  const auto differs = [&](Tag tag, std::string_view expected) {
+    return message.has(tag) && message.text(tag) != expected;
+  };
+  const std::optional<int64_t> sending_time_ms = message.timestamp_ms(tag::kSendingTime);
+  if (differs(tag::kBeginString, kVersion)) {
+    log_out("Incorrect BeginString");
+  } else if (!message.number(tag::kMsgSeqNum)) {
+    log_out("MsgSeqNum is missing or malformed");
+  } else if (differs(tag::kSenderCompId, session().name.view())) {
+    reject_and_log_out(message, {RejectReason::kCompIdProblem, tag::kSenderCompId});
+  } else if (differs(tag::kTargetCompId, kCompId)) {
+    reject_and_log_out(message, {RejectReason::kCompIdProblem, tag::kTargetCompId});
+  } else if (sending_time_ms && !sending_time_is_plausible(*sending_time_ms)) {
+    reject_and_log_out(message, {RejectReason::kSendingTimeAccuracy, tag::kSendingTime});
+  } else {
+    Session::Inbound in = session().in;
+    in.received_ms = outbox_.now_ms();
+    in.peer_time_ms = sending_time_ms.value_or(in.peer_time_ms);
+    store(session().in, in);
+    return true;
+  }
+  return false;
+}
+
+// Input waits in the gateway for as long as a failover takes, so an old message is judged against the one
+// before it and not against the clock.
+bool SessionRules::sending_time_is_plausible(int64_t sending_time_ms) const {
+  return sending_time_ms <= outbox_.now_ms() + kSendingTimeToleranceMs &&
+         sending_time_ms >= std::min(session().in.peer_time_ms, outbox_.now_ms()) - kSendingTimeToleranceMs;
+}
+
+bool SessionRules::check_duplicate_times(const Message& message) {
+  if (!message.flag(tag::kPossDupFlag)) return true;
+  if (!message.has(tag::kOrigSendingTime) && message.type() != msg_type::kSequenceReset) {
+    reject(message, {RejectReason::kRequiredTagMissing, tag::kOrigSendingTime});
+    return false;
+  }
+  if (message.timestamp_ms(tag::kOrigSendingTime) > session().in.peer_time_ms) {
+    reject_and_log_out(message, {RejectReason::kSendingTimeAccuracy, tag::kOrigSendingTime});
+    return false;
+  }
+  return true;
+}
+
+void SessionRules::receive_behind(const Message& message) {
+  if (!message.flag(tag::kPossDupFlag)) return log_out_as_too_low(sequence_of(message));
+  check_duplicate_times(message);
+}
+
+// The message is dropped, since the resend that is asked for has no end and brings it again. The two that a
+// peer never resends are acted on now.
+void SessionRules::receive_ahead(const Message& message) {
+  if (message.type() == msg_type::kLogout) return log_out({});
+  if (message.type() == msg_type::kResendRequest && !validate(message)) answer_resend_request(message);
+  if (!connection_.closing) request_resend(sequence_of(message));
+}
+
+bool SessionRules::receive_in_sequence(const Message& message) {
+  store(session().in.next_sequence, sequence_of(message) + 1);
+  if (session().in.last_ahead != 0) store(session().in.last_ahead, 0);
+  if (!check_valid(message) || !check_duplicate_times(message)) return false;
+
+  switch (message.type()) {
+    case msg_type::kHeartbeat:
+    case msg_type::kReject:
+      break;
+    case msg_type::kTestRequest:
+      outbox_.send(session(), msg_type::kHeartbeat,
+                   [&](Builder& reply) { reply.text(tag::kTestReqId, message.text(tag::kTestReqId)); });
+      break;
+    case msg_type::kResendRequest:
+      answer_resend_request(message);
+      break;
+    case msg_type::kSequenceReset:
+      move_sequence(message);
+      break;
+    case msg_type::kLogout:
+      log_out({});
+      break;
+    case msg_type::kLogon:
+      reject(message, {RejectReason::kOther}, "Already logged on");
+      break;
+    default:
+      return true;
+  }
+  return false;
+}
+
+void SessionRules::answer_resend_request(const Message& request) {
+  const uint64_t first = *request.number(tag::kBeginSeqNo);
+  const uint64_t end = *request.number(tag::kEndSeqNo);
+  const uint64_t last_sent = session().out.next_sequence - 1;
+  if (first == 0 || first > last_sent)
+    return reject(request, {RejectReason::kValueOutOfRange, tag::kBeginSeqNo});
+  if (end != 0 && end < first) return reject(request, {RejectReason::kValueOutOfRange, tag::kEndSeqNo});
+  if (!outbox_.resend(session(), first, end == 0 ? last_sent : std::min(end, last_sent))) {
+    log_out("Out of memory for a resend");
+  }
+}
+
+// Serves both modes: a gap fill has used up its own number by now.
+void SessionRules::move_sequence(const Message& reset) {
+  const uint64_t next = *reset.number(tag::kNewSeqNo);
+  if (next < session().in.next_sequence) {
+    return reject(reset, {RejectReason::kValueOutOfRange, tag::kNewSeqNo},
+                  ShortText("Attempt to lower sequence number, invalid value NewSeqNo=", next).view());
+  }
+  store(session().in.next_sequence, next);
+  store(session().in.last_ahead, 0);
+}
+
+// Asks once for each gap. Numbers that start over show that the resend itself has a gap.
+void SessionRules::request_resend(uint64_t seen) {
+  const bool already_asked = session().in.last_ahead != 0 && seen > session().in.last_ahead;
+  store(session().in.last_ahead, seen);
+  if (already_asked) return;
+  outbox_.send(session(), msg_type::kResendRequest, [&](Builder& request) {
+    request.number(tag::kBeginSeqNo, session().in.next_sequence).number(tag::kEndSeqNo, 0);
+  });
+}
+
+void SessionRules::tick() {
+  if (connection_.closing) return;
+  if (connection_.session == nullptr) return wait_at_most(kLogonTimeoutMs, "No Logon");
+  const int64_t interval_ms = connection_.heartbeat_ms;
+  if (interval_ms == 0) return;
+
+  const int64_t now_ms = outbox_.now_ms();
+  const int64_t patience_ms = interval_ms + interval_ms / 5;
+  if (now_ms - session().in.received_ms >= patience_ms) {
+    if (connection_.waited_ms == 0) {
+      outbox_.send(session(), msg_type::kTestRequest,
+                   [&](Builder& request) { request.number(tag::kTestReqId, session().out.next_sequence); });
+    }
+    wait_at_most(std::max(patience_ms, kMinTestRequestTimeoutMs), "No answer to a TestRequest");
+  }
+  if (!connection_.closing && now_ms - session().out.sent_ms >= interval_ms - kTickMs / 2) {
+    outbox_.send(session(), msg_type::kHeartbeat, [](Builder&) {});
+  }
+}
+
+void SessionRules::wait_at_most(int64_t limit_ms, std::string_view reason) {
+  if (connection_.waited_ms >= limit_ms) return log_out(reason);
+  store(connection_.waited_ms, connection_.waited_ms + kTickMs);
+}
+
+bool SessionRules::check_valid(const Message& message) {
+  const std::optional<Violation> violation = validate(message);
+  if (violation) reject(message, *violation);
+  return !violation;
+}
+
+void SessionRules::reject(const Message& message, Violation violation, std::string_view text) {
+  outbox_.send(session(), msg_type::kReject, [&](Builder& reply) {
+    reply.number(tag::kRefSeqNum, sequence_of(message));
+    if (violation.tag != 0) reply.number(tag::kRefTagId, violation.tag);
+    if (message.has(tag::kMsgType)) reply.text(tag::kRefMsgType, message.text(tag::kMsgType));
+    reply.number(tag::kSessionRejectReason, static_cast<uint64_t>(violation.reason));
+    reply.text(tag::kText, text.empty() ? describe(violation.reason) : text);
+  });
+}
+
+void SessionRules::reject_and_log_out(const Message& message, Violation violation) {
+  const uint64_t sequence = sequence_of(message);
+  if (sequence == session().in.next_sequence) store(session().in.next_sequence, sequence + 1);
+  reject(message, violation);
+  log_out(describe(violation.reason));
+}
+
+void SessionRules::log_out_as_too_low(uint64_t received) {
+  log_out(ShortText("MsgSeqNum too low, expecting ", session().in.next_sequence, " but received ", received)
+              .view());
+}
+
+void SessionRules::log_out(std::string_view reason) {
+  if (connection_.session != nullptr) {
+    outbox_.send(session(), msg_type::kLogout, [&](Builder& logout) {
+      if (!reason.empty()) logout.text(tag::kText, reason);
+    });
+  }
+  close();
+}
+
+void SessionRules::close() {
+  connection_.release_session();
+  store(connection_.closing, true);
+  ccr_close(connection_.id);
+}
+
+}  // namespace ccr::matcher

@@ -1,0 +1,59 @@
+// The acceptor's side of the FIX 4.4 session protocol, for one connection. It lives on the stack for one
+// callback; all that lasts is in the Connection and its Session.
+#pragma once
+
+#include "guests/fix/message.h"
+#include "guests/matcher/outbox.h"
+
+namespace ccr::matcher {
+
+// Waits are counted in ticks, not read off the clock, so time that the matcher spent stopped is not held
+// against a trader whose answer is still on its way.
+inline constexpr int64_t kTickMs = 200;
+inline constexpr int64_t kLogonTimeoutMs = 10'000;
+inline constexpr int64_t kMinTestRequestTimeoutMs = 3'000;
+inline constexpr int64_t kSendingTimeToleranceMs = 120'000;
+inline constexpr uint64_t kMaxHeartbeatSeconds = 86'400;
+
+class SessionRules {
+ public:
+  SessionRules(Sessions& sessions, Outbox& outbox, Connection& connection)
+      : sessions_(sessions), outbox_(outbox), connection_(connection) {}
+
+  // True if the message is the session's next request, valid and for the application.
+  bool receive(const fix::Message& message);
+
+  void tick();
+
+  // Says why in a Logout, if the connection has a session, and closes it.
+  void log_out(std::string_view reason);
+
+ private:
+  Session& session() const { return *connection_.session; }
+
+  void log_on(const fix::Message& logon);
+  void accept_logon(const fix::Message& logon);
+  bool check_header(const fix::Message& message);
+  bool sending_time_is_plausible(int64_t sending_time_ms) const;
+  bool check_duplicate_times(const fix::Message& message);
+
+  void receive_behind(const fix::Message& message);
+  void receive_ahead(const fix::Message& message);
+  bool receive_in_sequence(const fix::Message& message);
+  void answer_resend_request(const fix::Message& request);
+  void move_sequence(const fix::Message& reset);
+  void request_resend(uint64_t seen);
+
+  bool check_valid(const fix::Message& message);
+  void reject(const fix::Message& message, fix::Violation violation, std::string_view text = {});
+  void reject_and_log_out(const fix::Message& message, fix::Violation violation);
+  void log_out_as_too_low(uint64_t received);
+  void wait_at_most(int64_t limit_ms, std::string_view reason);
+  void close();
+
+  Sessions& sessions_;
+  Outbox& outbox_;
+  Connection& connection_;
+};
+
+}  // namespace ccr::matcher
