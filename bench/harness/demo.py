@@ -2,6 +2,7 @@
 
 import argparse
 import signal
+import statistics
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -68,10 +69,11 @@ def show_outcome(control: Control, workloads: list[Workload], results: Json, kil
         raise Failure(results["errors"][0])
     pooled, series = results["pooled"], results["servers"][0]["series"]
     at = killed - results["start_unix"]
-    usual = sorted(slices_between(series, "p50_ms", 0, at))
+    usual = statistics.median(slices_between(series, "p50_ms", 0, at))
+    pause_ms = longest_wait_ms(series, at, results["seconds"])
     print(
-        f"   pause: {longest_wait_ms(series, at, results['seconds']):.0f} ms was the longest wait for a reply "
-        f"from {workloads[0].name}; the usual wait was {usual[len(usual) // 2]:.1f} ms"
+        f"   pause: {pause_ms:.0f} ms was the longest wait for a reply "
+        f"from {workloads[0].name}; the usual wait was {usual:.1f} ms"
     )
     print(f"   no connection dropped, and each of {pooled['latency']['count']} requests got one right answer")
     print(

@@ -82,11 +82,12 @@ def longest_wait_ms(series: Json, start: float, end: float) -> float:
 def seconds_until_calm(series: Json, usual_until: float, start: float, end: float) -> float | None:
     """How long after `start` the p99 was back within twice what it was before `usual_until`, if it was."""
     usual = statistics.median(slices_between(series, "p99_ms", 0, usual_until) or [0])
-    values = slices_between(series, "p99_ms", start, end)
-    for index in range(len(values) - CALM_SLICES + 1):
+    calm = 0
+    for index, value in enumerate(slices_between(series, "p99_ms", start, end), int(start / SLICE_SECONDS)):
         # A slice of zero had no request: its client was still waiting for an earlier one.
-        if all(0 < value <= USUAL_FACTOR * usual for value in values[index : index + CALM_SLICES]):
-            return max(0, (int(start / SLICE_SECONDS) + index) * SLICE_SECONDS - start)
+        calm = calm + 1 if 0 < value <= USUAL_FACTOR * usual else 0
+        if calm == CALM_SLICES:
+            return max(0, (index + 1 - calm) * SLICE_SECONDS - start)
     return None
 
 

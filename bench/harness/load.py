@@ -79,5 +79,6 @@ def merged_quantiles(histograms: Iterable[Buckets]) -> Json:
 
 def slices_between(series: Json, column: str, start: float, end: float) -> list[float]:
     """The values of the slices that overlap those seconds of the run."""
-    values: list[float] = series[column][max(0, int(start / SLICE_SECONDS)) : math.ceil(end / SLICE_SECONDS)]
+    first, last = max(0, int(start / SLICE_SECONDS)), math.ceil(end / SLICE_SECONDS)
+    values: list[float] = series[column][first:last]
     return values

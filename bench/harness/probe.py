@@ -1,10 +1,9 @@
-"""A client for guests that echo lines: one line in flight on each, checked and timed.
+"""A client for ccr-writer guests: one line in flight on each, checked and timed.
 
 It runs as a process of its own, so that it can sit in a network namespace and the caller cannot delay it.
 """
 
 import asyncio
-import itertools
 import json
 import signal
 import sys
@@ -20,7 +19,8 @@ from harness.scope import Json
 THINK_SECONDS = 0.005
 TIMEOUT_SECONDS = 60
 
-Wait = tuple[float, int]  # when a line was sent (Unix time), and the µs until its echo
+# When a line was sent (Unix time), the µs until its reply, and how many of those followed the guest's send.
+Wait = tuple[float, int, int]
 
 
 class Probe:
@@ -56,31 +56,35 @@ class Probe:
 
 
 def describe(waits: Sequence[Wait], start_unix: float, end_unix: float) -> Json:
-    inside = [(sent - start_unix, wait) for sent, wait in waits if start_unix <= sent < end_unix]
+    inside = [wait for wait in waits if start_unix <= wait[0] < end_unix]
     longest = [0.0] * (int((end_unix - start_unix) / SLICE_SECONDS) + 1)
-    for sent, wait in inside:
-        index = int(sent / SLICE_SECONDS)
-        longest[index] = max(longest[index], wait / 1000)
-    # A slice has fewer than a hundred waits, so its p99 is its maximum.
+    for sent, wait_us, _ in inside:
+        index = int((sent - start_unix) / SLICE_SECONDS)
+        longest[index] = max(longest[index], wait_us / 1000)
     return {
-        "latency": merged_quantiles([[(wait, 1) for _, wait in inside]]),
+        "latency": merged_quantiles([[(wait_us, 1) for _, wait_us, _ in inside]]),
+        "since_guest_send": merged_quantiles([[(held_us, 1) for _, _, held_us in inside]]),
+        # A slice has fewer than a hundred waits, so its p99 is its maximum.
         "series": {"p99_ms": longest, "max_ms": longest},
     }
 
 
 async def converse(address: str, port: int, stop: asyncio.Event) -> list[Wait]:
+    """A reply is the line, a count of replies, the pages that the guest has written, and its clock."""
     reader, writer = await asyncio.open_connection(address, port)
     waits: list[Wait] = []
-    for number in itertools.count():
-        if stop.is_set():
-            break
-        line = f"probe {number}\n".encode()
-        sent, began = time.time(), time.monotonic_ns()
-        writer.write(line)
-        echo = await asyncio.wait_for(reader.readline(), TIMEOUT_SECONDS)
-        if echo != line:
-            raise ValueError(f"port {port} answered {line!r} with {echo!r}")
-        waits.append((sent, (time.monotonic_ns() - began) // 1000))
+    pages = 0
+    while not stop.is_set():
+        number = len(waits) + 1
+        sent_ns = time.time_ns()
+        writer.write(b"%d\n" % number)
+        reply = await asyncio.wait_for(reader.readline(), TIMEOUT_SECONDS)
+        now_ns = time.time_ns()
+        fields = [int(field) for field in reply.split()]
+        if len(fields) != 4 or fields[:2] != [number, number] or fields[2] < pages:
+            raise ValueError(f"port {port} answered line {number} with {reply!r}, after {pages} pages")
+        pages = fields[2]
+        waits.append((sent_ns / 1e9, (now_ns - sent_ns) // 1000, (now_ns - fields[3]) // 1000))
         await asyncio.sleep(THINK_SECONDS)
     return waits
 

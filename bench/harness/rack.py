@@ -15,7 +15,7 @@ from harness.control import Control, Workload
 from harness.etcd import Etcd
 from harness.monitor import Sample
 from harness.network import Link, Namespace
-from harness.options import Options
+from harness.options import Options, WriterGroup
 from harness.processes import Command, Process, program
 from harness.scope import progress, temporary_directory
 from harness.usage import usage_by_pid
@@ -34,44 +34,27 @@ START_SECONDS = 600
 
 
 def matchers(options: Options, name: str) -> list[Workload]:
-    return [
-        Workload(
-            f"matcher{index}",
-            FIRST_MATCHER_PORT + index,
-            options.memory,
-            [
-                program(options.bin, name),
-                "--prefill",
-                options.resident,
-                "--stores",
-                options.stores,
-                "--seed",
-                options.seed + index,
-            ],
-        )
-        for index in range(options.guests)
-    ]
+    def matcher(index: int) -> Workload:
+        flags = [
+            f"--prefill={options.resident}",
+            f"--stores={options.stores}",
+            f"--seed={options.seed + index}",
+        ]
+        command = [program(options.bin, name), *flags]
+        return Workload(f"matcher{index}", FIRST_MATCHER_PORT + index, options.memory, command)
+
+    return [matcher(index) for index in range(options.guests)]
 
 
 def writers(options: Options) -> list[Workload]:
+    def writer(index: int, group: WriterGroup) -> Workload:
+        name = "ccr-writer-sqlite" if group.kind.startswith("sqlite") else "ccr-writer"
+        flags = [f"--kind={group.kind}", f"--rate={group.rate}", f"--resident={options.resident}"]
+        command = [program(options.bin, name), *flags, f"--seed={options.seed + index}"]
+        return Workload(f"{group.kind}{index}", FIRST_WRITER_PORT + index, options.memory, command)
+
     groups = [group for group in options.writers for _ in range(group.count)]
-    return [
-        Workload(
-            f"{group.kind}{index}",
-            FIRST_WRITER_PORT + index,
-            options.memory,
-            [
-                program(options.bin, "ccr-writer"),
-                "--kind",
-                group.kind,
-                "--rate",
-                group.rate,
-                "--resident",
-                options.resident,
-            ],
-        )
-        for index, group in enumerate(groups)
-    ]
+    return [writer(index, group) for index, group in enumerate(groups)]
 
 
 def in_parallel(action: Callable[[T], None], items: Iterable[T]) -> None:

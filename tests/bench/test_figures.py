@@ -1,0 +1,85 @@
+"""The arithmetic behind bench/rack's figures."""
+
+from xml.etree import ElementTree
+
+import pytest
+from harness import faults, monitor, plot
+from harness.load import merged_quantiles
+from harness.options import parse_options
+from harness.scope import Failure
+from harness.usage import Usage
+
+
+def ring(count):
+    return {
+        f"w{index}": {"primary": f"h{index}", "standby": "s", "witness": f"h{(index + 1) % count}"}
+        for index in range(count)
+    }
+
+
+def test_faults_spare_each_workload_two_of_its_copies():
+    status = ring(6)
+    assert faults.choose_hosts(status, list(status), 3) == ["h0", "h2", "h4"]
+    with pytest.raises(Failure, match="--witness-hosts"):
+        faults.choose_hosts(status, list(status), 4)
+
+
+def test_a_pause_and_its_recovery_are_read_from_the_series():
+    hit = [2] * 10 + [250, 150, 50, 2, 9] + [3] * 15
+    series = {"hit": {"p99_ms": hit, "max_ms": hit}, "other": {"p99_ms": [2] * 30, "max_ms": [4] * 30}}
+    failover = faults.Failover(101.05, ["h0"], ["hit"], 1, 2)
+    (described,) = faults.describe_failovers([failover], series, start_unix=100, seconds=3)
+    assert (described["pause_ms"], described["others_longest_wait_ms"]) == (250, 4)
+    assert described["p99_back_seconds"] == pytest.approx(0.45)
+
+
+def test_latency_is_not_back_while_it_stays_high_or_nothing_is_answered():
+    for after in (5, 0):
+        assert faults.seconds_until_calm({"p99_ms": [2] * 10 + [after] * 20}, 1, 1, 3) is None
+
+
+def test_rates_skip_the_interval_in_which_a_primary_changed():
+    def sample(unix, term, dirty):
+        row = {"term": term, "state": "protected", "epoch": 0, "wire_bytes": 0, "witness_bytes": 0}
+        return monitor.Sample(unix, {}, {"w": {**row, "dirty_bytes": dirty}})
+
+    samples = [sample(0, 1, 100e6), sample(1, 1, 400e6), sample(2, 2, 50e6), sample(4, 2, 650e6)]
+    assert monitor.workload_figures(samples, "w")["dirty_mb_s"] == 300
+
+
+def test_cpu_time_survives_a_restart():
+    samples = [
+        monitor.Sample(unix, {pid: Usage("host", cpu_seconds, {"private": 1})})
+        for unix, pid, cpu_seconds in ((0, 7, 10), (1, 7, 11), (2, 8, 0.5))
+    ]
+    assert monitor.role_figures(samples)["host"]["cores"] == 0.75
+
+
+def test_histograms_pool_by_count():
+    pooled = merged_quantiles([[[100, 980], [2000, 5]], [[2000, 10], [9000, 5]]])
+    assert pooled == {"count": 1000, "p50_ms": 0.1, "p99_ms": 2, "p999_ms": 9, "max_ms": 9}
+
+
+def test_a_plot_puts_higher_latency_higher_and_skips_empty_slices():
+    image = ElementTree.fromstring(plot.draw({"p99 <ms>": [1, 0, 10, 100]}, [(0.2, "kill")]))
+    heights = [float(point.split(",")[1]) for point in image.find("{*}polyline").get("points").split()]
+    assert len(heights) == 3
+    assert heights[0] - heights[1] == pytest.approx(heights[1] - heights[2], abs=0.2)
+    assert heights[0] > heights[1]
+
+
+@pytest.mark.parametrize(
+    "arguments, cause",
+    [
+        ("--guests 0", "nothing to run"),
+        ("--seconds 0", "--seconds"),
+        ("--fault maim", "kill, freeze"),
+        ("--writers noise", "10:noise"),
+        ("--floor --fault kill", "--floor"),
+        ("--link-drop 1Gbit:5:10 --seconds 12", "must end before"),
+        ("--json /no/such/place/out.json", "no directory"),
+    ],
+)
+def test_a_wrong_option_is_named(arguments, cause):
+    with pytest.raises(Failure, match=cause):
+        parse_options(arguments.split())
