@@ -46,8 +46,8 @@ tl::unexpected<Error> fail_errno(fmt::format_string<Args...> format, Args&&... a
   })
 
 namespace ccr {
-template <typename T>
-T take_value(Result<T>& result) {
+template <typename T, typename E>
+T take_value(tl::expected<T, E>& result) {
   if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
 }  // namespace ccr

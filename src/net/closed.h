@@ -16,6 +16,11 @@ struct Closed {
 
   Cause cause = Cause::kError;
   std::string message;
+
+  // The same, as a dialer reports it: with the address that it dialed.
+  Closed naming(const std::string& peer) const {
+    return {cause, cause == Cause::kRejected ? message : peer + ": " + message};
+  }
 };
 
 }  // namespace ccr::net

@@ -11,6 +11,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/error.h"
 #include "base/fd.h"
 #include "base/time.h"
 
@@ -73,7 +74,8 @@ class Timer {
 
 class Loop {
  public:
-  Loop();
+  static Result<std::unique_ptr<Loop>> create();  // fails if descriptors have run out
+  Loop();                                         // stops the process instead
   Loop(const Loop&) = delete;
   Loop& operator=(const Loop&) = delete;
   ~Loop();
@@ -87,6 +89,7 @@ class Loop {
   // callbacks that are due, and flushes again. It does not sleep if the first flush sent 16 KiB or more,
   // so a caller that stopped at some Link::queued_bytes() gets to look again.
   void run_once(Time deadline);
+  Time woke_at() const { return woke_at_; }  // when the last sleep ended
 
   // Output that waits for the next flush.
   class Output {
@@ -102,6 +105,7 @@ class Loop {
   friend class Watch;
   friend class Timer;
 
+  Loop(Fd epoll, Fd wake);
   size_t flush_outputs();
   void wait_and_dispatch(Time deadline);
   void run_timers();
@@ -111,7 +115,9 @@ class Loop {
   Mailbox mailbox_;
   std::multimap<Time, Timer::Entry*> timers_;
   std::vector<std::weak_ptr<Output>> outputs_;
-  std::vector<std::unique_ptr<Watch::Entry>> retired_;  // freed once no callback is running
+  Time woke_at_;
+  bool dispatching_ = false;
+  std::vector<std::unique_ptr<Watch::Entry>> retired_;  // dropped while dispatching, and freed after it
   Watch mailbox_watch_;
 };
 

@@ -4,6 +4,8 @@
 // at each handshake, which is how the secret changes with no outage (docs/formats/links.md).
 #pragma once
 
+#include <openssl/types.h>
+
 #include <memory>
 
 #include "base/error.h"
@@ -11,12 +13,18 @@
 
 namespace ccr::net {
 
+struct FreeTls {
+  void operator()(SSL* tls) const;
+};
+using Tls = std::unique_ptr<SSL, FreeTls>;
+
 class Security {
  public:
   static Result<Security> load(const Path& secret_file);  // refuses a file of less than 16 bytes
 
+  Tls new_tls() const;  // for either end; keep a copy of this Security until its handshake is done
+
  private:
-  friend class Connection;
   class Context;
   explicit Security(std::shared_ptr<Context> context) : context_(std::move(context)) {}
 

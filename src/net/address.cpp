@@ -1,0 +1,40 @@
+#include "net/address.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace ccr::net {
+namespace {
+
+bool is_host_character(unsigned char character) {
+  return std::isalnum(character) != 0 || std::string_view(".-_:%").find(character) != std::string_view::npos;
+}
+
+}  // namespace
+
+Result<Address> Address::parse(std::string_view text) {
+  const auto malformed = [&] { return fail("'{}' is not HOST:PORT or [IPV6]:PORT", text); };
+  const size_t colon = text.rfind(':');
+  if (colon == std::string_view::npos) return malformed();
+
+  std::string_view host = text.substr(0, colon);
+  const bool bracketed = host.starts_with('[') && host.ends_with(']');
+  if (bracketed) host = host.substr(1, host.size() - 2);
+  if (host.empty() || !std::ranges::all_of(host, is_host_character)) return malformed();
+  if (bracketed != (host.find(':') != std::string_view::npos)) return malformed();
+
+  Address address{std::string(host)};
+  const char* end = text.data() + text.size();
+  const auto [stop, error] = std::from_chars(text.data() + colon + 1, end, address.port);
+  if (error != std::errc() || stop != end) return fail("the port in '{}' is not a number up to 65535", text);
+  return address;
+}
+
+std::string Address::text() const {
+  if (host.find(':') != std::string::npos) return fmt::format("[{}]:{}", host, port);
+  return fmt::format("{}:{}", host, port);
+}
+
+bool Address::is_wildcard() const { return host == "0.0.0.0" || host == "::"; }
+
+}  // namespace ccr::net

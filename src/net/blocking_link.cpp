@@ -1,0 +1,179 @@
+#include "net/blocking_link.h"
+
+#include <poll.h>
+
+#include <atomic>
+#include <future>
+
+#include "base/wire.h"
+#include "net/connection.h"
+#include "net/socket.h"
+
+namespace ccr::net {
+namespace {
+
+constexpr size_t kLargeChunk = 256 * kKiB;
+
+Error error_of(const Closed& why) {
+  using enum Closed::Cause;
+  static const std::map<Closed::Cause, int> codes = {
+      {kRefused, ECONNREFUSED}, {kRejected, EACCES}, {kPeerClosed, ECONNRESET},
+      {kTimeout, ETIMEDOUT},    {kError, EPROTO}};
+  return {why.message, codes.at(why.cause)};
+}
+
+Result<SocketAddress> resolve_by(const Address& address, Time deadline) {
+  const auto promise = std::make_shared<std::promise<Result<SocketAddress>>>();
+  auto future = promise->get_future();
+  resolve_in_background(address, [promise](const Result<SocketAddress>& found) { promise->set_value(found); });
+  if (future.wait_until(deadline) == std::future_status::ready) return future.get();
+  return tl::unexpected(Error{"the name did not resolve in time", ETIMEDOUT});
+}
+
+Time after(Duration timeout) { return Clock::now() + std::min<Duration>(timeout, 24h); }
+
+}  // namespace
+
+class BlockingLink::State {
+ public:
+  explicit State(std::unique_ptr<Connection> connection) : connection_(std::move(connection)) {}
+
+  // Returns once the hello is accepted. A frame that came with the answer is kept for receive().
+  Outcome<> open(const Address& address, Time deadline) {
+    CCR_TRY(connection_->connect(resolve_by(address, deadline)));
+    while (connection_->version() == 0) {
+      CCR_TRY(read(deadline));
+      early_frame_ = CCR_TRY(connection_->next_frame());
+    }
+    return {};
+  }
+
+  Outcome<> send(std::initializer_list<ByteView> parts) {
+    connection_->queue(parts);
+    for (connection_->flush(); connection_->wants_to_send(); connection_->flush()) {
+      CCR_TRY(wait(POLLOUT, after(timeout_)));
+    }
+    if (connection_->send_failure()) return tl::unexpected(*connection_->send_failure());
+    return {};
+  }
+
+  Outcome<ByteView> receive() {
+    std::optional<ByteView> frame = std::exchange(early_frame_, std::nullopt);
+    if (!frame) frame = CCR_TRY(connection_->next_frame());
+    while (!frame) {
+      CCR_TRY(read(after(timeout_)));
+      frame = CCR_TRY(connection_->next_frame());
+    }
+    return *frame;
+  }
+
+  void set_timeout(Duration timeout) {
+    timeout_ = timeout;
+    give_up_unanswered(connection_->socket(), std::max(timeout, kUnansweredTimeout));
+  }
+
+  void cancel() {
+    cancelled_ = true;
+    ::shutdown(connection_->socket(), SHUT_RDWR);
+  }
+
+  template <typename T>
+  Result<T> report(const Outcome<T>& outcome) const {
+    if (cancelled_) return tl::unexpected(Error{"cancelled", ECANCELED});
+    return outcome.map_error(error_of);
+  }
+
+  const Connection& connection() const { return *connection_; }
+
+ private:
+  Outcome<> read(Time deadline) {
+    connection_->flush();
+    if (CCR_TRY(connection_->read())) return {};
+    return wait(connection_->wants_to_send() ? POLLIN | POLLOUT : POLLIN, deadline);
+  }
+
+  Outcome<> wait(int events, Time deadline) const {
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+    pollfd request{.fd = connection_->socket(), .events = static_cast<short>(events)};
+    if (left > 0ms && ::poll(&request, 1, static_cast<int>(left.count())) != 0) return {};
+    return closed_by(Closed::Cause::kTimeout, "timed out waiting for the peer");
+  }
+
+  const std::unique_ptr<Connection> connection_;
+  std::optional<ByteView> early_frame_;
+  Duration timeout_{};
+  std::atomic<bool> cancelled_ = false;
+};
+
+BlockingLink::BlockingLink(std::shared_ptr<State> state) : state_(std::move(state)) {}
+BlockingLink::BlockingLink(BlockingLink&&) noexcept = default;
+BlockingLink& BlockingLink::operator=(BlockingLink&&) noexcept = default;
+BlockingLink::~BlockingLink() = default;
+
+Result<BlockingLink> BlockingLink::dial(const Security& security, const Address& address,
+                                        const nlohmann::json& hello, Duration timeout) {
+  auto state = std::make_shared<State>(std::make_unique<Connection>(security, hello));
+  if (const Outcome<> opened = state->open(address, after(timeout)); !opened) {
+    return tl::unexpected(error_of(opened.error().naming(address.text())));
+  }
+  state->set_timeout(timeout);
+  return BlockingLink(std::move(state));
+}
+
+BlockingLink BlockingLink::accept(Incoming incoming, Duration timeout) {
+  std::unique_ptr<Connection> connection = incoming.accept();
+  connection->flush();
+  BlockingLink link(std::make_shared<State>(std::move(connection)));
+  link.set_timeout(timeout);
+  return link;
+}
+
+Result<> BlockingLink::send(std::initializer_list<ByteView> parts) { return state_->report(state_->send(parts)); }
+
+Result<ByteView> BlockingLink::receive() { return state_->report(state_->receive()); }
+
+Result<> BlockingLink::send_json(const nlohmann::json& value) {
+  const std::string text = encode_json(value);
+  if (text.size() > kMaxFrameSize) return fail("{} bytes of JSON do not fit in a frame", text.size());
+  return send({as_bytes(text)});
+}
+
+Result<nlohmann::json> BlockingLink::receive_json() { return receive().and_then(decode_json); }
+
+Result<> BlockingLink::send_large(ByteView bytes) {
+  Bytes header;
+  Writer(header).fixed<uint64_t>(bytes.size());
+  CCR_TRY(send({header}));
+  for (size_t at = 0; at < bytes.size(); at += kLargeChunk) {
+    CCR_TRY(send({bytes.subspan(at, std::min(kLargeChunk, bytes.size() - at))}));
+  }
+  return {};
+}
+
+Result<Bytes> BlockingLink::receive_large(size_t max_size) {
+  Reader header(CCR_TRY(receive()));
+  const auto size = header.fixed<uint64_t>();
+  if (!header.finished()) return fail("a transfer does not start with its size");
+  if (size > max_size) return fail("a transfer has {} bytes, and the limit is {}", size, max_size);
+  Bytes bytes;
+  bytes.reserve(size);
+  while (bytes.size() < size) {
+    const ByteView chunk = CCR_TRY(receive());
+    if (chunk.empty() || chunk.size() > size - bytes.size()) return fail("a transfer does not match its size");
+    append(bytes, chunk);
+  }
+  return bytes;
+}
+
+void BlockingLink::set_timeout(Duration timeout) { state_->set_timeout(timeout); }
+uint64_t BlockingLink::sent_bytes() const { return state_->connection().sent_bytes(); }
+Version BlockingLink::version() const { return state_->connection().version(); }
+void BlockingLink::cancel() const { state_->cancel(); }
+
+std::function<void()> BlockingLink::canceller() const {
+  return [weak = std::weak_ptr(state_)] {
+    if (const auto state = weak.lock()) state->cancel();
+  };
+}
+
+}  // namespace ccr::net

@@ -1,0 +1,233 @@
+#include "net/connection.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+
+#include "net/socket.h"
+
+namespace ccr::net {
+namespace {
+
+using Cause = Closed::Cause;
+
+constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr size_t kFirstReadSize = 16 * kKiB;
+constexpr size_t kMaxReadSize = 256 * kKiB;
+constexpr size_t kKeptSendBuffer = 16 * kMiB;
+// RFC 8446 section 5.5 allows AES-GCM 2^24.5 records under one key, and OpenSSL does not count them.
+constexpr size_t kRecordsPerKey = size_t{1} << 16;
+
+Cause cause_of(int error_code) {
+  if (error_code == ECONNREFUSED) return Cause::kRefused;
+  if (error_code == ECONNRESET || error_code == EPIPE) return Cause::kPeerClosed;
+  return error_code == ETIMEDOUT ? Cause::kTimeout : Cause::kError;
+}
+
+Closed socket_failure(int error_code) {
+  return {cause_of(error_code), std::generic_category().message(error_code)};
+}
+
+Closed tls_failure() {
+  const unsigned long error = ERR_peek_error();
+  ERR_clear_error();
+  // An acceptor that does not know the offered key looks for a certificate, and has none.
+  const int reason = ERR_GET_REASON(error);
+  if (reason == SSL_R_NO_SUITABLE_SIGNATURE_ALGORITHM || reason == SSL_R_SSLV3_ALERT_HANDSHAKE_FAILURE) {
+    return {Cause::kError, "wrong secret: the two ends do not have the same secret file"};
+  }
+  const char* text = ERR_reason_error_string(error);
+  return {Cause::kError, fmt::format("not a valid ccr link (TLS: {})", text != nullptr ? text : "closed")};
+}
+
+}  // namespace
+
+const BIO_METHOD* Connection::queue_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "ccr queues");
+    CCR_CHECK(made != nullptr);
+    BIO_meth_set_read_ex(made, [](BIO* bio, char* to, size_t room, size_t* count) {
+      ByteQueue& queue = static_cast<Connection*>(BIO_get_data(bio))->from_socket_;
+      *count = std::min(room, queue.size());
+      std::copy_n(queue.view().data(), *count, reinterpret_cast<uint8_t*>(to));
+      queue.pop(*count);
+      BIO_clear_retry_flags(bio);
+      if (*count == 0) BIO_set_retry_read(bio);
+      return *count == 0 ? 0 : 1;
+    });
+    BIO_meth_set_write_ex(made, [](BIO* bio, const char* from, size_t size, size_t* count) {
+      static_cast<Connection*>(BIO_get_data(bio))->to_socket_.push(as_bytes({from, size}));
+      *count = size;
+      return 1;
+    });
+    BIO_meth_set_ctrl(made, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return made;
+  }();
+  return method;
+}
+
+Connection::Connection(Security security, bool dialer)
+    : security_(std::move(security)), dialer_(dialer), tls_(security_.new_tls()), read_size_(kFirstReadSize) {
+  BIO* bio = BIO_new(queue_method());
+  CCR_CHECK(bio != nullptr);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(tls_.get(), bio, bio);
+}
+
+Connection::Connection(const Security& security, const nlohmann::json& hello) : Connection(security, true) {
+  SSL_set_connect_state(tls_.get());
+  queue({encode_hello({kSpokenVersions, hello.is_null() ? nlohmann::json::object() : hello})});
+}
+
+Connection::Connection(const Security& security, Fd accepted) : Connection(security, false) {
+  SSL_set_accept_state(tls_.get());
+  socket_ = std::move(accepted);
+}
+
+Outcome<> Connection::connect(const Result<SocketAddress>& address) {
+  Result<Fd> socket = address.and_then(start_connecting);
+  if (!socket) return closed_by(cause_of(socket.error().code), socket.error().message);
+  socket_ = std::move(*socket);
+  probe_when_idle(socket_.get(), kIdleBeforeProbe);
+  give_up_unanswered(socket_.get(), kUnansweredTimeout);
+  return shake_hands();
+}
+
+void Connection::close() {
+  socket_ = {};
+  to_encrypt_ = {};
+  to_socket_ = {};
+}
+
+Outcome<bool> Connection::read() {
+  const ssize_t count = ::recv(socket_.get(), from_socket_.prepare(read_size_), read_size_, 0);
+  if (count > 0) {
+    from_socket_.commit(count);
+    if (static_cast<size_t>(count) == read_size_) read_size_ = std::min(2 * read_size_, kMaxReadSize);
+    return true;
+  }
+  if (send_failure_) return tl::unexpected(*send_failure_);
+  if (count == 0) return closed_by(Cause::kPeerClosed, "the peer closed the connection");
+  if (errno == EAGAIN) return false;
+  return tl::unexpected(socket_failure(errno));
+}
+
+Outcome<std::optional<ByteView>> Connection::next_frame() {
+  if (!secured_) CCR_TRY(shake_hands());
+  while (secured_) {
+    ByteView rest = decrypted_.view();
+    const auto frame = take_frame(rest, version_ == 0 ? kMaxHelloSize : kMaxFrameSize);
+    if (!frame) return closed_by(Cause::kError, frame.error().message);
+    if (!*frame) {
+      if (!CCR_TRY(decrypt_record())) break;
+      continue;
+    }
+    decrypted_.pop(decrypted_.size() - rest.size());
+    if (!dialer_ || version_ != 0) return *frame;
+    CCR_TRY(check_answer(**frame));
+  }
+  return std::nullopt;
+}
+
+Outcome<> Connection::shake_hands() {
+  ERR_clear_error();
+  if (SSL_do_handshake(tls_.get()) != 1) return check_tls();
+  if (SSL_session_reused(tls_.get()) != 1) return closed_by(Cause::kError, "the peer did not use the secret");
+  secured_ = true;
+  return {};
+}
+
+// With room for a whole record and no read-ahead, OpenSSL holds back nothing that it could decrypt.
+Outcome<bool> Connection::decrypt_record() {
+  if (from_socket_.empty()) return false;
+  const int count = SSL_read(tls_.get(), decrypted_.prepare(kRecordSize), kRecordSize);
+  if (count <= 0) return check_tls().map([] { return false; });
+  decrypted_.commit(count);
+  return true;
+}
+
+Outcome<> Connection::check_tls() {
+  if (SSL_want_read(tls_.get())) return {};
+  Closed why = tls_failure();
+  to_encrypt_.pop(to_encrypt_.size());
+  flush();  // the alert
+  return tl::unexpected(std::move(why));
+}
+
+Outcome<> Connection::check_answer(ByteView frame) {
+  const Result<Answer> answer = decode_answer(frame);
+  if (!answer) return closed_by(Cause::kError, answer.error().message);
+  if (answer->version == 0) return closed_by(Cause::kRejected, answer->reason);
+  const Result<Version> version = choose_version(kSpokenVersions, {answer->version, answer->version});
+  if (!version) return closed_by(Cause::kError, version.error().message);
+  version_ = *version;
+  return {};
+}
+
+void Connection::answer(const Answer& answer) {
+  version_ = answer.version;
+  queue({encode_answer(answer)});
+}
+
+void Connection::queue(std::initializer_list<ByteView> parts) {
+  size_t size = 0;
+  for (const ByteView part : parts) size += part.size();
+  CCR_CHECK(size <= kMaxFrameSize);
+  const auto header = static_cast<uint32_t>(size);
+  queue_bytes({reinterpret_cast<const uint8_t*>(&header), kFrameHeaderSize});
+  for (const ByteView part : parts) queue_bytes(part);
+}
+
+// Small parts gather into one record. Whole records are encrypted from where they lie.
+void Connection::queue_bytes(ByteView bytes) {
+  if (secured_ && to_encrypt_.size() + bytes.size() >= kRecordSize) {
+    const ByteView filler = bytes.first(kRecordSize - std::min(to_encrypt_.size(), kRecordSize));
+    to_encrypt_.push(filler);
+    encrypt_queued();
+    bytes = bytes.subspan(filler.size());
+    const size_t whole_records = bytes.size() - bytes.size() % kRecordSize;
+    encrypt(bytes.first(whole_records));
+    bytes = bytes.subspan(whole_records);
+  }
+  to_encrypt_.push(bytes);
+}
+
+void Connection::encrypt_queued() {
+  encrypt(to_encrypt_.view());
+  to_encrypt_.pop(to_encrypt_.size());
+}
+
+void Connection::encrypt(ByteView bytes) {
+  if (bytes.empty() || send_failure_) return;
+  // This fails while an earlier update is under way, and is then tried again with the next record.
+  if (records_under_key_ >= kRecordsPerKey && SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    records_under_key_ = 0;
+  }
+  records_under_key_ += (bytes.size() + kRecordSize - 1) / kRecordSize;
+  size_t written = 0;
+  if (SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &written) != 1) fail_sending(tls_failure());
+}
+
+size_t Connection::flush() {
+  if (secured_) encrypt_queued();
+  if (to_socket_.empty()) return 0;
+  const ssize_t count = ::send(socket_.get(), to_socket_.view().data(), to_socket_.size(), MSG_NOSIGNAL);
+  if (count < 0) {
+    if (errno != EAGAIN) fail_sending(socket_failure(errno));
+    return 0;
+  }
+  to_socket_.pop(count);
+  to_socket_.release_if_empty(kKeptSendBuffer);
+  sent_bytes_ += count;
+  return count;
+}
+
+void Connection::fail_sending(Closed why) {
+  if (!send_failure_) send_failure_ = std::move(why);
+  to_socket_ = {};
+  ::shutdown(socket_.get(), SHUT_RDWR);  // wakes whoever waits to read
+}
+
+}  // namespace ccr::net

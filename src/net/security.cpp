@@ -1,0 +1,131 @@
+#include "net/security.h"
+
+#include <openssl/hmac.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+#include <optional>
+
+namespace ccr::net {
+namespace {
+
+constexpr size_t kMinSecretSize = 16;
+constexpr size_t kMaxSecretSize = kMiB;
+constexpr const char* kCipherName = "TLS_AES_128_GCM_SHA256";
+constexpr std::array<uint8_t, 2> kCipherId = {0x13, 0x01};
+
+using Digest = std::array<uint8_t, 32>;
+
+struct Key {
+  Digest identity;  // sent in the clear, so that the acceptor knows which of its secrets is meant
+  Digest secret;
+};
+
+Digest derive(ByteView secret, std::string_view label) {
+  Digest digest;
+  CCR_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), as_bytes(label).data(),
+                 label.size(), digest.data(), nullptr) != nullptr);
+  return digest;
+}
+
+Result<Key> read_key(const Path& file) {
+  Bytes secret = CCR_TRY(read_file(file, kMaxSecretSize));
+  if (secret.size() < kMinSecretSize) {
+    return fail("the secret file {} is too short: it has {} bytes, and needs at least {} random ones",
+                file.string(), secret.size(), kMinSecretSize);
+  }
+  const Key key{derive(secret, "ccr link identity"), derive(secret, "ccr link key")};
+  OPENSSL_cleanse(secret.data(), secret.size());
+  return key;
+}
+
+// OpenSSL takes an external pre-shared key in the form of a session to resume.
+SSL_SESSION* session_for(SSL* tls, const Key& key) {
+  SSL_SESSION* session = SSL_SESSION_new();
+  CCR_CHECK(session != nullptr);
+  CCR_CHECK(SSL_SESSION_set1_master_key(session, key.secret.data(), key.secret.size()) == 1);
+  CCR_CHECK(SSL_SESSION_set_cipher(session, SSL_CIPHER_find(tls, kCipherId.data())) == 1);
+  CCR_CHECK(SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1);
+  return session;
+}
+
+}  // namespace
+
+class Security::Context {
+ public:
+  Context(Path file, const Key& key) : file_(std::move(file)), last_key_(key) {
+    SSL_CTX* context = openssl_.get();
+    CCR_CHECK(context != nullptr);
+    CCR_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
+    CCR_CHECK(SSL_CTX_set_ciphersuites(context, kCipherName) == 1);
+    CCR_CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
+    SSL_CTX_clear_options(context, SSL_OP_ALLOW_NO_DHE_KEX | SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+    SSL_CTX_set_num_tickets(context, 0);
+    SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);  // nothing is trusted, so any certificate fails
+    SSL_CTX_set_psk_use_session_callback(context, offer_key);
+    SSL_CTX_set_psk_find_session_callback(context, find_key);
+  }
+
+  Tls new_tls() {
+    Tls tls(SSL_new(openssl_.get()));
+    CCR_CHECK(tls != nullptr);
+    SSL_set_app_data(tls.get(), this);
+    return tls;
+  }
+
+ private:
+  static Context& of(SSL* tls) { return *static_cast<Context*>(SSL_get_app_data(tls)); }
+
+  static int offer_key(SSL* tls, const EVP_MD*, const uint8_t** identity, size_t* size, SSL_SESSION** session) {
+    thread_local Digest offered;  // OpenSSL copies it after this returns
+    const Key key = of(tls).current_key();
+    offered = key.identity;
+    *identity = offered.data();
+    *size = offered.size();
+    *session = session_for(tls, key);
+    return 1;
+  }
+
+  static int find_key(SSL* tls, const uint8_t* identity, size_t size, SSL_SESSION** session) {
+    const std::optional<Key> key = of(tls).accepted_key({identity, size});
+    *session = key ? session_for(tls, *key) : nullptr;
+    return 1;
+  }
+
+  // While the file is missing or unreadable, its last contents stand.
+  Key current_key() {
+    const Result<Key> key = read_key(file_);
+    const std::lock_guard lock(mutex_);
+    if (key) last_key_ = *key;
+    return last_key_;
+  }
+
+  // A secret moves from F.next to F to F.old. Reading in that order cannot miss one that is moving.
+  std::optional<Key> accepted_key(ByteView identity) {
+    const std::array<Result<Key>, 3> keys = {read_key(file_.string() + ".next"), current_key(),
+                                             read_key(file_.string() + ".old")};
+    for (const Result<Key>& key : keys) {
+      if (key && std::ranges::equal(key->identity, identity)) return *key;
+    }
+    return std::nullopt;
+  }
+
+  const Path file_;
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> openssl_{SSL_CTX_new(TLS_method()), SSL_CTX_free};
+  std::mutex mutex_;
+  Key last_key_;
+};
+
+void FreeTls::operator()(SSL* tls) const { SSL_free(tls); }
+
+Result<Security> Security::load(const Path& secret_file) {
+  const Key key = CCR_TRY(read_key(secret_file));
+  return Security(std::make_shared<Context>(std::filesystem::absolute(secret_file), key));
+}
+
+Tls Security::new_tls() const { return context_->new_tls(); }
+
+}  // namespace ccr::net

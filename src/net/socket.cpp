@@ -1,0 +1,101 @@
+#include "net/socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <limits>
+
+namespace ccr::net {
+namespace {
+
+constexpr int kAcceptsPerWakeUp = 16;
+constexpr Duration kRest = 50ms;
+
+template <typename T>
+void set_option(int socket, int level, int name, const T& value) {
+  ::setsockopt(socket, level, name, &value, sizeof value);
+}
+
+Result<Fd> new_socket(const SocketAddress& address) {
+  Fd socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) return fail_errno("cannot make a socket");
+  set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  // On a dialer too, so that the port that it happens to draw keeps no listener from starting.
+  set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  return socket;
+}
+
+}  // namespace
+
+Result<Fd> start_connecting(const SocketAddress& address) {
+  Fd socket = CCR_TRY(new_socket(address));
+  if (::connect(socket.get(), address.get(), address.size) != 0 && errno != EINPROGRESS) {
+    return fail_errno("cannot connect");
+  }
+  return socket;
+}
+
+Result<Fd> listen_on(const SocketAddress& address) {
+  const std::string name = address.numeric().text();
+  Fd socket = CCR_TRY(new_socket(address));
+  if (::bind(socket.get(), address.get(), address.size) == 0 && ::listen(socket.get(), SOMAXCONN) == 0) {
+    return socket;
+  }
+  if (errno != EADDRINUSE) return fail_errno("cannot listen on {}", name);
+  return tl::unexpected(Error{fmt::format("cannot listen on {}: the port is already in use", name), EADDRINUSE});
+}
+
+Address local_address(int socket) {
+  SocketAddress address;
+  CCR_CHECK(::getsockname(socket, address.get(), &address.size) == 0);
+  return address.numeric();
+}
+
+void probe_when_idle(int socket, std::chrono::seconds idle) {
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle.count()));
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 3);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 10);
+}
+
+void give_up_unanswered(int socket, Duration after) {
+  const auto milliseconds = std::min<int64_t>(after / 1ms, std::numeric_limits<int>::max());
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(milliseconds));
+}
+
+void reset_on_close(int socket) {
+  set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+}
+
+Acceptor::Acceptor(Loop& loop, Fd listener, OnAccepted on_accepted)
+    : loop_(loop),
+      listener_(std::move(listener)),
+      on_accepted_(std::move(on_accepted)),
+      watch_(loop.watch(listener_.get(), EPOLLIN, [this](uint32_t) { accept_some(); })) {}
+
+void Acceptor::accept_some() {
+  for (int i = 0; i < kAcceptsPerWakeUp && !paused_; ++i) {
+    SocketAddress peer;
+    Fd socket(::accept4(listener_.get(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket) {
+      if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) set_resting(true);
+      return;
+    }
+    on_accepted_(std::move(socket), peer);
+  }
+}
+
+void Acceptor::set_paused(bool paused) {
+  paused_ = paused;
+  update_watch();
+}
+
+void Acceptor::set_resting(bool resting) {
+  resting_ = resting;
+  if (resting) rest_ = loop_.at(Clock::now() + kRest, [this] { set_resting(false); });
+  update_watch();
+}
+
+void Acceptor::update_watch() { watch_.set_events(paused_ || resting_ ? 0U : EPOLLIN); }
+
+}  // namespace ccr::net

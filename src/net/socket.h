@@ -1,0 +1,44 @@
+// TCP sockets as ccr sets them up: non-blocking, closed on exec, and without Nagle's delay.
+#pragma once
+
+#include "base/fd.h"
+#include "base/time.h"
+#include "net/loop.h"
+#include "net/resolver.h"
+
+namespace ccr::net {
+
+Result<Fd> start_connecting(const SocketAddress& address);
+Result<Fd> listen_on(const SocketAddress& address);
+Address local_address(int socket);
+
+// Accepted sockets inherit these two from their listener.
+void probe_when_idle(int socket, std::chrono::seconds idle);
+void give_up_unanswered(int socket, Duration after);  // also when the peer's window stays shut
+
+void reset_on_close(int socket);  // the peer sees an error, and not an orderly end
+
+// Accepts connections on a Loop, a few at each wake-up. While descriptors or memory have run out it
+// rests, and connections wait in the kernel's backlog. The callback must not drop the acceptor.
+class Acceptor {
+ public:
+  using OnAccepted = std::function<void(Fd socket, const SocketAddress& peer)>;
+  Acceptor(Loop& loop, Fd listener, OnAccepted on_accepted);
+
+  void set_paused(bool paused);
+
+ private:
+  void accept_some();
+  void set_resting(bool resting);
+  void update_watch();
+
+  Loop& loop_;
+  Fd listener_;
+  OnAccepted on_accepted_;
+  Watch watch_;
+  Timer rest_;
+  bool paused_ = false;
+  bool resting_ = false;
+};
+
+}  // namespace ccr::net

@@ -1,0 +1,140 @@
+#include <openssl/ssl.h>
+
+#include "base/wire.h"
+#include "tests/net/support.h"
+
+namespace ccr::net::test {
+namespace {
+
+using testing::AnyOf;
+using testing::HasSubstr;
+
+std::unique_ptr<Server> start_welcoming(const Security& security) {
+  return Server::start({"127.0.0.1", 0}, security, [](const nlohmann::json& hello, Incoming incoming) {
+           if (hello.at("welcome")) BlockingLink::accept(std::move(incoming));
+         }).value();
+}
+
+Result<BlockingLink> call(const Security& security, const Server& server) {
+  return BlockingLink::dial(security, server.address(), {{"welcome", true}}, kPatience);
+}
+
+// Knows the secret, and then says what it likes.
+class RawPeer {
+ public:
+  RawPeer(const Security& security, const Address& address)
+      : socket_(connect_plainly(address)), tls_(security.new_tls()) {
+    SSL_set_fd(tls_.get(), socket_.get());
+    CCR_CHECK(SSL_connect(tls_.get()) == 1);
+  }
+  void send_frame(size_t claimed_size, ByteView payload) {
+    Bytes bytes;
+    Writer(bytes).fixed(static_cast<uint32_t>(claimed_size));
+    append(bytes, payload);
+    CCR_CHECK(SSL_write(tls_.get(), bytes.data(), static_cast<int>(bytes.size())) > 0);
+  }
+  Answer say_hello(ByteView hello) {
+    send_frame(hello.size(), hello);
+    Bytes reply(kKiB);
+    reply.resize(std::max(0, SSL_read(tls_.get(), reply.data(), static_cast<int>(reply.size()))));
+    ByteView rest = reply;
+    return decode_answer(take_frame(rest, kKiB).value().value()).value();
+  }
+  SSL* tls() const { return tls_.get(); }
+
+ private:
+  Fd socket_;
+  Tls tls_;
+};
+
+class ServerTest : public testing::Test {
+ protected:
+  SecretFile secret;
+  Security security = secret.load();
+  std::unique_ptr<Server> server = start_welcoming(security);
+};
+
+TEST_F(ServerTest, APortInUseIsNamed) {
+  EXPECT_THAT(Server::start(server->address(), security, {}).error().message, HasSubstr("already in use"));
+}
+
+TEST_F(ServerTest, UsesAesGcmAndAnEphemeralKey) {
+  const RawPeer peer(security, server->address());
+  EXPECT_STREQ(SSL_get_cipher_name(peer.tls()), "TLS_AES_128_GCM_SHA256");
+  EXPECT_EQ(SSL_get_negotiated_group(peer.tls()), NID_X25519);
+}
+
+TEST_F(ServerTest, GarbageIsTurnedAway) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    const Fd socket = connect_plainly(server->address());
+    const Bytes garbage = random_bytes(40'000, seed);
+    ::send(socket.get(), garbage.data(), garbage.size(), MSG_NOSIGNAL);
+    EXPECT_THAT(read_to_end(socket).error, AnyOf(0, ECONNRESET));
+  }
+  EXPECT_TRUE(call(security, *server));
+}
+
+TEST_F(ServerTest, SilentPeersKeepNobodyOutAndAreDropped) {
+  std::vector<Fd> silent(300);
+  for (Fd& socket : silent) socket = connect_plainly(server->address());
+  EXPECT_TRUE(call(security, *server));
+  for (const Fd& socket : silent) ASSERT_EQ(read_to_end(socket).error, 0);
+}
+
+TEST_F(ServerTest, NegotiatesTheVersion) {
+  const auto offer = [&](VersionRange versions) {
+    return RawPeer(security, server->address()).say_hello(encode_hello({versions, {{"welcome", true}}}));
+  };
+  EXPECT_EQ(offer({1, 999}).version, kSpokenVersions.highest);
+  EXPECT_EQ(offer({998, 999}).version, 0);
+  EXPECT_THAT(offer({998, 999}).reason, HasSubstr("no protocol version in common"));
+}
+
+TEST_F(ServerTest, SurvivesBadHellos) {
+  EXPECT_THAT(RawPeer(security, server->address()).say_hello(as_bytes("GET / HTTP/1.1")).reason,
+              HasSubstr("not a hello"));
+  EXPECT_EQ(BlockingLink::dial(security, server->address(), {{"other", 1}}, kPatience).error().code, ECONNRESET);
+  EXPECT_TRUE(call(security, *server));
+}
+
+TEST_F(ServerTest, AnOversizedFrameEndsTheLink) {
+  Loop loop;
+  Reception reception(loop, security);
+  RawPeer peer(security, reception.address());
+  const Bytes hello = encode_hello({kSpokenVersions, nlohmann::json::object()});
+  peer.send_frame(hello.size(), hello);
+  peer.send_frame(kMaxFrameSize + 1, {});
+  BlockingLink link = BlockingLink::accept(reception.next().incoming);
+  EXPECT_THAT(link.receive().error().message, HasSubstr("the limit is 4194304"));
+}
+
+TEST(Security, RefusesAShortOrMissingSecret) {
+  const SecretFile secret(1, 15);
+  EXPECT_THAT(Security::load(secret.path()).error().message, HasSubstr("too short"));
+  EXPECT_EQ(Security::load(secret.path(".absent")).error().code, ENOENT);
+}
+
+TEST(Security, TheSecretChangesWithEveryMachineReachableThroughout) {
+  const std::array<SecretFile, 2> files = {SecretFile(1), SecretFile(1)};
+  const std::array<Security, 2> machines = {files[0].load(), files[1].load()};
+  const std::array servers = {start_welcoming(machines[0]), start_welcoming(machines[1])};
+  const std::vector<std::function<void(const SecretFile&)>> steps = {
+      [](const SecretFile& file) { file.write(".next", 2); },
+      [](const SecretFile& file) {
+        std::filesystem::create_hard_link(file.path(), file.path(".old"));
+        std::filesystem::rename(file.path(".next"), file.path());
+      },
+      [](const SecretFile& file) { std::filesystem::remove(file.path(".old")); }};
+  for (const auto& step : steps) {
+    for (const SecretFile& file : files) {
+      step(file);
+      EXPECT_TRUE(call(machines[0], *servers[1]));
+      EXPECT_TRUE(call(machines[1], *servers[0]));
+    }
+  }
+  EXPECT_THAT(call(SecretFile(1).load(), *servers[0]).error().message, HasSubstr("wrong secret"));
+  EXPECT_TRUE(call(SecretFile(2).load(), *servers[0]));
+}
+
+}  // namespace
+}  // namespace ccr::net::test
