@@ -16,16 +16,19 @@ constexpr size_t kLargeChunk = 256 * kKiB;
 
 Error error_of(const Closed& why) {
   using enum Closed::Cause;
-  static const std::map<Closed::Cause, int> codes = {
-      {kRefused, ECONNREFUSED}, {kRejected, EACCES}, {kPeerClosed, ECONNRESET},
-      {kTimeout, ETIMEDOUT},    {kError, EPROTO}};
+  static const std::map<Closed::Cause, int> codes = {{kRefused, ECONNREFUSED},
+                                                     {kRejected, EACCES},
+                                                     {kPeerClosed, ECONNRESET},
+                                                     {kTimeout, ETIMEDOUT},
+                                                     {kError, EPROTO}};
   return {why.message, codes.at(why.cause)};
 }
 
 Result<SocketAddress> resolve_by(const Address& address, Time deadline) {
   const auto promise = std::make_shared<std::promise<Result<SocketAddress>>>();
   auto future = promise->get_future();
-  resolve_in_background(address, [promise](const Result<SocketAddress>& found) { promise->set_value(found); });
+  resolve_in_background(address,
+                        [promise](const Result<SocketAddress>& found) { promise->set_value(found); });
   if (future.wait_until(deadline) == std::future_status::ready) return future.get();
   return tl::unexpected(Error{"the name did not resolve in time", ETIMEDOUT});
 }
@@ -128,7 +131,9 @@ BlockingLink BlockingLink::accept(Incoming incoming, Duration timeout) {
   return link;
 }
 
-Result<> BlockingLink::send(std::initializer_list<ByteView> parts) { return state_->report(state_->send(parts)); }
+Result<> BlockingLink::send(std::initializer_list<ByteView> parts) {
+  return state_->report(state_->send(parts));
+}
 
 Result<ByteView> BlockingLink::receive() { return state_->report(state_->receive()); }
 
@@ -159,7 +164,8 @@ Result<Bytes> BlockingLink::receive_large(size_t max_size) {
   bytes.reserve(size);
   while (bytes.size() < size) {
     const ByteView chunk = CCR_TRY(receive());
-    if (chunk.empty() || chunk.size() > size - bytes.size()) return fail("a transfer does not match its size");
+    if (chunk.empty() || chunk.size() > size - bytes.size())
+      return fail("a transfer does not match its size");
     append(bytes, chunk);
   }
   return bytes;

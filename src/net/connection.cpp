@@ -61,7 +61,8 @@ const BIO_METHOD* Connection::queue_method() {
       *count = size;
       return 1;
     });
-    BIO_meth_set_ctrl(made, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    BIO_meth_set_ctrl(made,
+                      [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
     return made;
   }();
   return method;
@@ -78,6 +79,7 @@ Connection::Connection(Security security, bool dialer)
 
 Connection::Connection(const Security& security, const nlohmann::json& hello) : Connection(security, true) {
   SSL_set_connect_state(tls_.get());
+  SSL_set_verify(tls_.get(), SSL_VERIFY_PEER, nullptr);  // nothing is trusted, so any certificate fails
   queue({encode_hello({kSpokenVersions, hello.is_null() ? nlohmann::json::object() : hello})});
 }
 
@@ -133,7 +135,7 @@ Outcome<std::optional<ByteView>> Connection::next_frame() {
 
 Outcome<> Connection::shake_hands() {
   ERR_clear_error();
-  if (SSL_do_handshake(tls_.get()) != 1) return check_tls();
+  if (const int result = SSL_do_handshake(tls_.get()); result != 1) return check_tls(result);
   if (SSL_session_reused(tls_.get()) != 1) return closed_by(Cause::kError, "the peer did not use the secret");
   secured_ = true;
   return {};
@@ -142,14 +144,15 @@ Outcome<> Connection::shake_hands() {
 // With room for a whole record and no read-ahead, OpenSSL holds back nothing that it could decrypt.
 Outcome<bool> Connection::decrypt_record() {
   if (from_socket_.empty()) return false;
+  ERR_clear_error();
   const int count = SSL_read(tls_.get(), decrypted_.prepare(kRecordSize), kRecordSize);
-  if (count <= 0) return check_tls().map([] { return false; });
+  if (count <= 0) return check_tls(count).map([] { return false; });
   decrypted_.commit(count);
   return true;
 }
 
-Outcome<> Connection::check_tls() {
-  if (SSL_want_read(tls_.get())) return {};
+Outcome<> Connection::check_tls(int result) {
+  if (SSL_get_error(tls_.get(), result) == SSL_ERROR_WANT_READ) return {};
   Closed why = tls_failure();
   to_encrypt_.pop(to_encrypt_.size());
   flush();  // the alert

@@ -5,6 +5,8 @@
 // serve any number of records.
 #pragma once
 
+#include <openssl/bio.h>
+
 #include <initializer_list>
 #include <optional>
 
@@ -65,7 +67,7 @@ class Connection {
   Outcome<> shake_hands();
   Outcome<bool> decrypt_record();
   Outcome<> check_answer(ByteView frame);
-  Outcome<> check_tls();
+  Outcome<> check_tls(int result);
   void queue_bytes(ByteView bytes);
   void encrypt_queued();
   void encrypt(ByteView bytes);

@@ -64,7 +64,6 @@ class Security::Context {
     SSL_CTX_clear_options(context, SSL_OP_ALLOW_NO_DHE_KEX | SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
     SSL_CTX_set_num_tickets(context, 0);
     SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);  // nothing is trusted, so any certificate fails
     SSL_CTX_set_psk_use_session_callback(context, offer_key);
     SSL_CTX_set_psk_find_session_callback(context, find_key);
   }
@@ -79,7 +78,8 @@ class Security::Context {
  private:
   static Context& of(SSL* tls) { return *static_cast<Context*>(SSL_get_app_data(tls)); }
 
-  static int offer_key(SSL* tls, const EVP_MD*, const uint8_t** identity, size_t* size, SSL_SESSION** session) {
+  static int offer_key(SSL* tls, const EVP_MD*, const uint8_t** identity, size_t* size,
+                       SSL_SESSION** session) {
     thread_local Digest offered;  // OpenSSL copies it after this returns
     const Key key = of(tls).current_key();
     offered = key.identity;

@@ -18,7 +18,8 @@ constexpr Duration kComplaintInterval = 10s;
 
 class ListeningServer final : public Server {
  public:
-  ListeningServer(std::unique_ptr<Loop> loop, Fd listener, Address address, Security security, OnHello on_hello)
+  ListeningServer(std::unique_ptr<Loop> loop, Fd listener, Address address, Security security,
+                  OnHello on_hello)
       : address_(std::move(address)),
         security_(std::move(security)),
         on_hello_(std::move(on_hello)),
@@ -48,7 +49,8 @@ class ListeningServer final : public Server {
     if (handshakes_.size() == kMaxHandshakes) drop(handshakes_.begin(), "too many handshakes at once");
     const auto place = handshakes_.insert(handshakes_.end(),
                                           {peer, std::make_unique<Connection>(security_, std::move(socket))});
-    place->watch = loop_->watch(place->connection->socket(), EPOLLIN, [this, place](uint32_t) { advance(place); });
+    place->watch =
+        loop_->watch(place->connection->socket(), EPOLLIN, [this, place](uint32_t) { advance(place); });
     place->deadline =
         loop_->at(Clock::now() + kHandshakeTimeout, [this, place] { drop(place, "no hello in time"); });
   }

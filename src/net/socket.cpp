@@ -42,7 +42,8 @@ Result<Fd> listen_on(const SocketAddress& address) {
     return socket;
   }
   if (errno != EADDRINUSE) return fail_errno("cannot listen on {}", name);
-  return tl::unexpected(Error{fmt::format("cannot listen on {}: the port is already in use", name), EADDRINUSE});
+  return tl::unexpected(
+      Error{fmt::format("cannot listen on {}: the port is already in use", name), EADDRINUSE});
 }
 
 Address local_address(int socket) {

@@ -14,7 +14,8 @@ void parse_payload(ByteView payload) {
   if (const Result<Answer> answer = decode_answer(payload)) {
     CCR_CHECK(std::ranges::equal(encode_answer(*answer), payload));
   }
-  if (const auto value = decode_json(payload)) CCR_CHECK(decode_json(as_bytes(encode_json(*value))).has_value());
+  if (const auto value = decode_json(payload))
+    CCR_CHECK(decode_json(as_bytes(encode_json(*value))).has_value());
 }
 
 void parse_stream(ByteView stream) {

@@ -12,7 +12,8 @@ TEST(Address, RoundTrips) {
 }
 
 TEST(Address, RefusesMalformedText) {
-  for (const char* text : {"", "host", "host:", ":1", "::1:5", "[::1]", "[a]:1", "a:65536", "a:-1", "a:1x", "a b:1"}) {
+  for (const char* text :
+       {"", "host", "host:", ":1", "::1:5", "[::1]", "[a]:1", "a:65536", "a:-1", "a:1x", "a b:1"}) {
     EXPECT_FALSE(Address::parse(text)) << text;
   }
 }

@@ -19,7 +19,8 @@ class LinkTest : public testing::Test {
     return *end.closed;
   }
   std::pair<BlockingLink, BlockingLink> blocking_pair() {
-    auto dialed = std::async([&] { return BlockingLink::dial(security, reception.address(), {}, kPatience); });
+    auto dialed =
+        std::async([&] { return BlockingLink::dial(security, reception.address(), {}, kPatience); });
     BlockingLink accepted = BlockingLink::accept(reception.next().incoming, kPatience);
     return {dialed.get().value(), std::move(accepted)};
   }
@@ -38,7 +39,8 @@ TEST_F(LinkTest, CarriesFramesOfEverySizeBothWays) {
     frames.push_back(random_bytes(size, size));
   }
   const auto send_all = [&](Link& link) {
-    for (const ByteView frame : frames) link.send({frame.first(frame.size() / 3), frame.subspan(frame.size() / 3)});
+    for (const ByteView frame : frames)
+      link.send({frame.first(frame.size() / 3), frame.subspan(frame.size() / 3)});
   };
   Link out = dial(reception.address());
   send_all(out);

@@ -10,9 +10,11 @@ using testing::AnyOf;
 using testing::HasSubstr;
 
 std::unique_ptr<Server> start_welcoming(const Security& security) {
-  return Server::start({"127.0.0.1", 0}, security, [](const nlohmann::json& hello, Incoming incoming) {
-           if (hello.at("welcome")) BlockingLink::accept(std::move(incoming));
-         }).value();
+  return Server::start({"127.0.0.1", 0}, security,
+                       [](const nlohmann::json& hello, Incoming incoming) {
+                         if (hello.at("welcome")) BlockingLink::accept(std::move(incoming));
+                       })
+      .value();
 }
 
 Result<BlockingLink> call(const Security& security, const Server& server) {
@@ -93,7 +95,8 @@ TEST_F(ServerTest, NegotiatesTheVersion) {
 TEST_F(ServerTest, SurvivesBadHellos) {
   EXPECT_THAT(RawPeer(security, server->address()).say_hello(as_bytes("GET / HTTP/1.1")).reason,
               HasSubstr("not a hello"));
-  EXPECT_EQ(BlockingLink::dial(security, server->address(), {{"other", 1}}, kPatience).error().code, ECONNRESET);
+  EXPECT_EQ(BlockingLink::dial(security, server->address(), {{"other", 1}}, kPatience).error().code,
+            ECONNRESET);
   EXPECT_TRUE(call(security, *server));
 }
 

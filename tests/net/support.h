@@ -74,11 +74,12 @@ class Reception {
   };
 
   Reception(Loop& loop, const Security& security) : loop_(loop) {
-    server_ = Server::start({"127.0.0.1", 0}, security, [this](const nlohmann::json& hello, Incoming incoming) {
-                loop_.mailbox().post([this, caller = Caller{hello, std::move(incoming)}]() mutable {
-                  callers_.push_back(std::move(caller));
-                });
-              }).value();
+    server_ =
+        Server::start({"127.0.0.1", 0}, security, [this](const nlohmann::json& hello, Incoming incoming) {
+          loop_.mailbox().post([this, caller = Caller{hello, std::move(incoming)}]() mutable {
+            callers_.push_back(std::move(caller));
+          });
+        }).value();
   }
 
   const Address& address() const { return server_->address(); }

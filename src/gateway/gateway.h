@@ -1,0 +1,23 @@
+// A gateway: holds the clients' TCP connections of every workload, so that they outlive a primary.
+#pragma once
+
+#include <stop_token>
+
+#include "directory/directory.h"
+#include "gateway/metrics.h"
+#include "net/security.h"
+
+namespace ccr::gateway {
+
+struct Options {
+  std::string name;
+  std::string bind;  // an address of this machine, without a port
+  std::shared_ptr<Metrics> metrics = std::make_shared<Metrics>();
+};
+
+// Serves until `stop`, and then resets the clients. Fails, at the start only, if `bind` cannot be listened
+// on or the gateway cannot register in etcd. Raises the process's limit on open files as far as it may.
+Result<> run(const Options& options, directory::Directory& directory, const net::Security& security,
+             const std::stop_token& stop);
+
+}  // namespace ccr::gateway

@@ -1,0 +1,64 @@
+// A gateway's counters. A workload's thread writes its own, and any thread may read.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+namespace ccr::gateway {
+
+// A number with one writer, so that adding takes no locked instruction.
+class Counter {
+ public:
+  void add(uint64_t amount = 1) { set(get() + amount); }
+  void set(uint64_t value) { value_.store(value, std::memory_order_relaxed); }
+  uint64_t get() const { return value_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<uint64_t> value_ = 0;
+};
+
+struct WorkloadCounters {
+  std::string workload;
+
+  // Present values.
+  Counter listening;  // 0 or 1
+  Counter connected;  // to the primary: 0 or 1
+  Counter term;
+  Counter connections;
+  Counter unreleased_bytes;  // input that is kept in case of a failover
+  Counter unsent_bytes;      // output that waits for clients to read
+
+  // Totals.
+  Counter accepted;
+  Counter refused;  // for want of descriptors
+  Counter input_bytes;
+  Counter output_bytes;
+  Counter slow_disconnects;
+  Counter resets;       // times that all clients were dropped
+  Counter loop_stalls;  // turns of the loop that took over 10 ms
+};
+
+class Metrics {
+ public:
+  using Workloads = std::vector<std::shared_ptr<const WorkloadCounters>>;
+
+  Workloads workloads() const {
+    const std::lock_guard lock(mutex_);
+    return workloads_;
+  }
+  void set_workloads(Workloads workloads) {
+    const std::lock_guard lock(mutex_);
+    workloads_ = std::move(workloads);
+  }
+
+  Counter registered;  // in etcd: 0 or 1
+
+ private:
+  mutable std::mutex mutex_;
+  Workloads workloads_;
+};
+
+}  // namespace ccr::gateway
