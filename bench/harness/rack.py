@@ -98,11 +98,9 @@ class Floor(Bench):
         super().__init__(scope, logs)
         self.matchers = matchers(options, "ccr-matcher-floor")
         for matcher in self.matchers:
-            self._start(
-                "matcher",
-                matcher.name,
-                [*self.near.enter, *matcher.command, "--listen", f"{self.gateways[0]}:{matcher.port}"],
-            )
+            runner, *flags = matcher.command
+            listen = f"{self.gateways[0]}:{matcher.port}"
+            self._start("matcher", matcher.name, [*self.near.enter, runner, "--listen", listen, *flags])
         for matcher, process in zip(self.matchers, self.processes["matcher"]):
             process.wait_for_listener(self.gateways[0], matcher.port, START_SECONDS)
 
