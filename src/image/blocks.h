@@ -18,6 +18,12 @@ struct BlockRun {
   protocol::Index as_of = 0;
   Blob encoded;         // by codec::encode_block; empty for zeros
   codec::PageSet kept;  // not encoded, because they equal the sink's old pages
+
+  // Whether it is well formed, and inside an image of that many blocks.
+  bool fits(BlockNumber block_count) const {
+    const bool zeros = encoded.empty() && kept.none();
+    return (count == 1 || (count > 1 && zeros)) && uint64_t{first} + count <= block_count;
+  }
 };
 
 // A keyed 128-bit hash of each of a block's pages that is not all zeros.

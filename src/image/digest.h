@@ -29,10 +29,11 @@ class DigestScan {
 
   void cancel() { cancelled_ = true; }  // the calls above then fail soon
 
-  Result<> preserve(PageNumber first, uint32_t count);  // the writer's part, for pages of one block
+  // Fills the empty slots of these pages from what they hold now. A Mirror calls it before it changes them.
+  Result<> preserve(PageNumber first, uint32_t count);
 
  private:
-  Result<> record(PageNumber first, std::span<uint8_t> scratch);
+  std::atomic_ref<uint64_t> slot(PageNumber page) const { return std::atomic_ref(table_[page]); }
 
   std::shared_ptr<const Image> image_;
   std::span<uint64_t> table_;

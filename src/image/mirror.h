@@ -2,17 +2,13 @@
 // other threads may be filling it as a BlockSink. It keeps no streams and no log.
 #pragma once
 
-#include <functional>
-
+#include "codec/delta.h"
 #include "image/blocks.h"
 #include "image/digest.h"
-#include "image/image.h"
+#include "image/fill.h"
+#include "image/mapped_image.h"
 
 namespace ccr::image {
-
-// Whether the host can spare that many more bytes. A question, not a reservation. Any thread may ask it, about
-// once for each MiB by which the image grows.
-using Room = std::function<bool(uint64_t bytes)>;
 
 class Mirror final : public BlockSink {
  public:
@@ -34,7 +30,7 @@ class Mirror final : public BlockSink {
   Result<std::shared_ptr<DigestScan>> begin_digest();
 
   // From any thread.
-  const std::shared_ptr<Image>& image() const;
+  const std::shared_ptr<Image>& image() const { return target_->image(); }
   bool filled() const;  // finish has succeeded: the image is exact at each epoch end applied from now on
   // Fails the fill's calls and a digest, now and later. Call it before a guest resumes on the image, and
   // before dropping a Mirror that other threads may still hold.
@@ -49,10 +45,35 @@ class Mirror final : public BlockSink {
   Result<PageHashes> hash_old_pages(BlockNumber block, uint64_t key) override;
 
  private:
-  struct State;
-  explicit Mirror(std::unique_ptr<State> state);
+  // How far the event loop has come in an entry.
+  struct Cursor {
+    Blob body;  // the changes may point into it
+    std::span<const codec::Change> changes;
+    uint32_t zeroed = 0;  // pages of the first change
+  };
 
-  std::unique_ptr<State> state_;
+  Mirror(std::unique_ptr<MappedImage> target, std::unique_ptr<Fill> fill, OnSeed on_seed);
+
+  // These return false where they must be called again.
+  Result<bool> apply_changes(Cursor& cursor, DigestScan* digest);
+  Result<bool> write_page(const codec::Change& change, DigestScan* digest);
+  Result<bool> zero_some(const codec::Change& change, uint32_t& zeroed, DigestScan* digest);
+  Result<> check_page(const codec::Change& change);
+  void prefetch(const codec::Change& change) const;
+  Result<Fill*> fill();
+
+  const std::unique_ptr<MappedImage> target_;
+  const std::unique_ptr<Fill> fill_;  // none over an exact image
+  const OnSeed on_seed_;
+
+  // The event loop's.
+  codec::Decoder decoder_;
+  std::optional<Cursor> cursor_;
+  bool exact_;  // an epoch has ended since the fill finished
+
+  std::mutex digest_mutex_;  // only the event loop sets digest_, so it reads without this
+  std::weak_ptr<DigestScan> digest_;
+  bool cancelled_ = false;
 };
 
 }  // namespace ccr::image

@@ -31,6 +31,8 @@ struct Progress {
   uint64_t total_bytes = 0;  // resident at the start
 };
 
+struct Transfer;
+
 class Sender {
  public:
   Sender(std::shared_ptr<const image::Image> image, protocol::Checkpoint start, SenderHooks hooks);
@@ -44,7 +46,11 @@ class Sender {
   Progress progress() const;
 
  private:
-  class Transfer;
+  Result<> run_lane();
+  Result<> plan(size_t lane_count);
+  BlockNumber end_of_step(BlockNumber from, size_t resident_blocks) const;
+  void add_jobs(BlockNumber from, BlockNumber end, protocol::Index as_of);
+
   std::unique_ptr<Transfer> transfer_;
 };
 

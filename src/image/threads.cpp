@@ -1,0 +1,82 @@
+#include "image/threads.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace ccr::image {
+namespace {
+
+constexpr size_t kMinWorkers = 2;
+constexpr size_t kMaxWorkers = 12;
+// Not the lowest: these threads take kernel locks that an event loop also needs.
+constexpr int kLowNiceness = 10;
+
+class Disposer {
+ public:
+  Disposer() { std::thread(&Disposer::run, this).detach(); }
+
+  void add(std::shared_ptr<const void> owner) {
+    const std::lock_guard lock(mutex_);
+    waiting_.push_back(std::move(owner));
+    added_.notify_one();
+  }
+
+ private:
+  void run() {
+    for (;;) take().reset();
+  }
+
+  std::shared_ptr<const void> take() {
+    std::unique_lock lock(mutex_);
+    added_.wait(lock, [this] { return !waiting_.empty(); });
+    std::shared_ptr<const void> owner = std::move(waiting_.front());
+    waiting_.pop_front();
+    return owner;
+  }
+
+  std::mutex mutex_;
+  std::condition_variable added_;
+  std::deque<std::shared_ptr<const void>> waiting_;
+};
+
+}  // namespace
+
+size_t worker_count() {
+  cpu_set_t cores;
+  CCR_CHECK(::sched_getaffinity(0, sizeof cores, &cores) == 0);
+  return std::clamp<size_t>(CPU_COUNT(&cores) / 2, kMinWorkers, kMaxWorkers);
+}
+
+// It fails only for a thread that is lower already.
+void lower_priority() { ::setpriority(PRIO_PROCESS, ::gettid(), kLowNiceness); }
+
+Result<> repeat_in_parallel(Priority priority, const std::function<Result<bool>()>& step) {
+  Result<> outcome;
+  std::atomic<bool> failed = false;
+  const auto work = [&] {
+    if (priority == Priority::kLow) lower_priority();
+    Result<bool> more = true;
+    while (more && *more && !failed) more = step();
+    if (!more && !failed.exchange(true)) outcome = tl::unexpected(more.error());
+  };
+  std::vector<std::jthread> threads(worker_count());
+  for (std::jthread& thread : threads) thread = std::jthread(work);
+  threads.clear();
+  return outcome;
+}
+
+void dispose(std::shared_ptr<const void> owner) {
+  static auto* const disposer = new Disposer;  // never destroyed, so that an exit does not wait for it
+  disposer->add(std::move(owner));
+}
+
+}  // namespace ccr::image

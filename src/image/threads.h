@@ -1,0 +1,26 @@
+// Where the slow work on whole images runs, so that no event loop waits for it. Any thread may call these.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/error.h"
+
+namespace ccr::image {
+
+// How many threads one pass over an image deserves: half of the cores that this process may use, from 2 to 12.
+size_t worker_count();
+
+// Lets guests and event loops go first, for the rest of the calling thread's life.
+void lower_priority();
+
+enum class Priority : uint8_t { kNormal, kLow };
+
+// Calls `step` over and over on each of worker_count() new threads, until it returns false there, or fails
+// anywhere. Returns the first error.
+Result<> repeat_in_parallel(Priority priority, const std::function<Result<bool>()>& step);
+
+// Drops a reference on the process's disposal thread, because its destructor may block for seconds.
+void dispose(std::shared_ptr<const void> owner);
+
+}  // namespace ccr::image

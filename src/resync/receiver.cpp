@@ -1,0 +1,83 @@
+#include "resync/receiver.h"
+
+#include "image/threads.h"
+#include "resync/messages.h"
+
+namespace ccr::resync {
+namespace {
+
+class Receiver {
+ public:
+  Receiver(net::BlockingLink& link, image::BlockSink& sink, BlockNumber block_count, const Grant& grant)
+      : link_(link), sink_(sink), block_count_(block_count), grant_(grant) {}
+
+  Result<bool> serve() {
+    for (;;) {
+      const Message message = CCR_TRY(receive_any(link_));
+      if (message.kind == Kind::kEnd) return false;
+      CCR_TRY(handle(message));
+      if (message.kind == Kind::kFinish) return true;
+    }
+  }
+
+ private:
+  Result<> handle(const Message& message) {
+    switch (message.kind) {
+      case Kind::kSeed:
+        return seed(message);
+      case Kind::kAskHashes:
+        return send_hashes(message);
+      case Kind::kBlocks:
+        return put(message);
+      case Kind::kFinish:
+        return finish(message);
+      case Kind::kAlive:
+        return {};
+      default:
+        return unexpected_message(message);
+    }
+  }
+
+  Result<> seed(const Message& message) {
+    const protocol::Checkpoint start = CCR_TRY(receive_checkpoint(link_, message));
+    if (message.count != block_count_) {
+      return fail("the image has {} blocks, and the copy has {}", message.count, block_count_);
+    }
+    CCR_TRY(sink_.seed(start));
+    return send(link_, {.kind = Kind::kDone, .value = sink_.has_old_pages() ? 1U : 0U});
+  }
+
+  Result<> send_hashes(const Message& message) {
+    const Bytes body = write_hashes(CCR_TRY(sink_.hash_old_pages(message.first, message.value)));
+    return send(link_, {.kind = Kind::kHashes, .body = body});
+  }
+
+  Result<> put(const Message& message) {
+    CCR_TRY(send(link_, {.kind = Kind::kCredit, .value = grant_(message.body.size())}));
+    const image::BlockRun run = CCR_TRY(read_blocks(message, block_count_));
+    CCR_TRY(sink_.put(run));
+    return send(link_, {Kind::kDone});
+  }
+
+  Result<> finish(const Message& message) {
+    CCR_TRY(sink_.catch_up(message.value));
+    CCR_TRY(sink_.finish());
+    return send(link_, {Kind::kDone});
+  }
+
+  net::BlockingLink& link_;
+  image::BlockSink& sink_;
+  BlockNumber block_count_;
+  const Grant& grant_;
+};
+
+}  // namespace
+
+Result<bool> receive(net::BlockingLink& link, image::BlockSink& sink, PageNumber page_count, const Grant& grant) {
+  image::lower_priority();
+  Result<bool> finished = Receiver(link, sink, page_count / kPagesPerBlock, grant).serve();
+  if (!finished) report_failure(link, finished.error());
+  return finished;
+}
+
+}  // namespace ccr::resync

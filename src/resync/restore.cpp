@@ -1,0 +1,108 @@
+#include "resync/restore.h"
+
+#include <mutex>
+
+#include "base/hash.h"
+#include "image/threads.h"
+#include "resync/messages.h"
+
+namespace ccr::resync {
+namespace {
+
+// What one end has seen of the blocks. The last message lets the two compare.
+struct Tally {
+  uint32_t count = 0;
+  uint64_t sum = 0;
+
+  void add(const Message& blocks) {
+    ++count;
+    sum += checksum(blocks.body, blocks.first);
+  }
+};
+
+// Hands out the blocks of a link to several threads.
+class BlockSource {
+ public:
+  BlockSource(net::BlockingLink& link, BlockNumber block_count) : link_(link), block_count_(block_count) {}
+
+  // Nothing once they have ended. Only one caller gets an error.
+  Result<std::optional<image::BlockRun>> next() {
+    const std::lock_guard lock(mutex_);
+    if (ended_) return std::nullopt;
+    auto run = read();
+    ended_ = !run || !run->has_value();
+    return run;
+  }
+
+ private:
+  Result<std::optional<image::BlockRun>> read() {
+    const Message message = CCR_TRY(receive_any(link_));
+    if (message.kind == Kind::kBlocks) {
+      tally_.add(message);
+      return CCR_TRY(read_blocks(message, block_count_));
+    }
+    if (message.kind != Kind::kFinish) return unexpected_message(message);
+    if (message.count != tally_.count || message.value != tally_.sum) {
+      return fail("the {} blocks that came are not the {} that were sent", tally_.count, message.count);
+    }
+    return std::nullopt;
+  }
+
+  std::mutex mutex_;
+  net::BlockingLink& link_;
+  BlockNumber block_count_;
+  Tally tally_;
+  bool ended_ = false;
+};
+
+Result<> send_all(net::BlockingLink& link, image::Snapshot& snapshot) {
+  CCR_TRY(send_seed(link, snapshot.checkpoint(), 0));
+  std::mutex mutex;
+  Tally tally;
+  CCR_TRY(snapshot.walk([&](BlockNumber block, const uint8_t* contents) {
+    thread_local Bytes body;
+    write_block(contents, {}, body);
+    const Message message{.kind = Kind::kBlocks, .first = block, .count = 1, .body = body};
+    const std::lock_guard lock(mutex);
+    tally.add(message);
+    return send(link, message);
+  }));
+  CCR_TRY(send(link, {.kind = Kind::kFinish, .value = tally.sum, .count = tally.count}));
+  CCR_TRY(expect(link, Kind::kDone));
+  return {};
+}
+
+// The blocks go through a mapping, because the kernel lets only one thread at a time write to a memfd.
+Result<protocol::Checkpoint> receive_all(net::BlockingLink& link, const std::shared_ptr<image::Image>& image,
+                                         const image::Room& room) {
+  const Message seed = CCR_TRY(expect(link, Kind::kSeed));
+  protocol::Checkpoint checkpoint = CCR_TRY(receive_checkpoint(link, seed));
+  const auto mirror = CCR_TRY(image::Mirror::to_fill(image, room, [](const auto&) { return Result<>(); }));
+  CCR_TRY(mirror->seed(checkpoint));
+  BlockSource source(link, image->block_count());
+  CCR_TRY(image::repeat_in_parallel(image::Priority::kNormal, [&]() -> Result<bool> {
+    const std::optional<image::BlockRun> run = CCR_TRY(source.next());
+    if (run) CCR_TRY(mirror->put(*run));
+    return run.has_value();
+  }));
+  CCR_TRY(send(link, {Kind::kDone}));
+  return checkpoint;
+}
+
+}  // namespace
+
+Result<> send_snapshot(net::BlockingLink& link, image::Snapshot& snapshot) {
+  Result<> sent = send_all(link, snapshot);
+  if (!sent) report_failure(link, sent.error());
+  return sent;
+}
+
+Result<protocol::Checkpoint> receive_snapshot(net::BlockingLink& link, const std::shared_ptr<image::Image>& image,
+                                              const image::Room& room) {
+  CCR_CHECK(image->resident_bytes() == 0);
+  Result<protocol::Checkpoint> checkpoint = receive_all(link, image, room);
+  if (!checkpoint) report_failure(link, checkpoint.error());
+  return checkpoint;
+}
+
+}  // namespace ccr::resync

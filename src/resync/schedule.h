@@ -1,0 +1,62 @@
+// What the threads of one Sender share: the jobs that the replica has not confirmed, the credit for the wire,
+// and the first error. One planner adds jobs, and each link's thread takes them. Any thread may abort.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <optional>
+
+#include "base/page.h"
+#include "protocol/entry.h"
+
+namespace ccr::resync {
+
+struct Job {
+  enum class Kind : uint8_t { kSeed, kBlock, kZeros, kFinish, kEnd };
+
+  Kind kind;
+  BlockNumber first = 0;  // no two unconfirmed jobs have the same
+  uint32_t count = 0;
+  protocol::Index as_of = 0;
+};
+
+class Schedule {
+ public:
+  // The planner's.
+  void add(const Job& job);
+  // Waits until at most `limit` jobs remain, counting all from the oldest unconfirmed one. Returns its block.
+  Result<std::optional<BlockNumber>> wait_for_backlog(size_t limit);
+  void end();  // take() gives kEnd from now on
+
+  // A link's. The first two give up after a second, so that the link can show that it is alive.
+  Result<std::optional<Job>> take();
+  Result<bool> spend_credit(size_t bytes);
+  void renew_credit(size_t arrived_bytes, size_t allowed_bytes);
+  void confirm(const Job& job);
+  void on_abort(std::function<void()> cancel_link);
+
+  void abort(const Error& error);  // every wait fails with the first one, now and later
+
+ private:
+  struct Slot {
+    Job job;
+    bool confirmed = false;
+  };
+
+  std::mutex mutex_;
+  std::condition_variable added_;
+  std::condition_variable confirmed_;
+  std::condition_variable credited_;
+
+  std::deque<Slot> backlog_;
+  size_t taken_ = 0;  // from the front of the backlog
+  size_t wire_bytes_ = 0;
+  size_t allowed_bytes_ = 0;
+  bool ended_ = false;
+  std::optional<Error> error_;
+  std::vector<std::function<void()>> cancellers_;
+};
+
+}  // namespace ccr::resync

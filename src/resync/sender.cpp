@@ -1,0 +1,94 @@
+#include "resync/sender.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "image/pages.h"
+#include "image/threads.h"
+#include "resync/lane.h"
+
+namespace ccr::resync {
+namespace {
+
+constexpr uint64_t kBytesWorthALane = 8 * kMiB;
+// The window is a few steps long, so that the lanes have work while it moves.
+constexpr size_t kMinStepBlocks = 4;
+constexpr size_t kStepsPerWindow = 4;
+// Clearing this much of an old copy takes a fraction of a second, well inside a link's timeout.
+constexpr uint32_t kMaxZeroBlocks = 1024;
+
+}  // namespace
+
+Sender::Sender(std::shared_ptr<const image::Image> image, protocol::Checkpoint start, SenderHooks hooks)
+    : transfer_(new Transfer{std::move(image), std::move(start), std::move(hooks)}) {}
+
+Sender::~Sender() = default;
+
+Result<> Sender::run() {
+  Schedule& schedule = transfer_->schedule;
+  std::vector<std::jthread> lanes(
+      std::clamp<size_t>(transfer_->total_bytes / kBytesWorthALane, 1, image::worker_count()));
+  for (std::jthread& lane : lanes) {
+    lane = std::jthread([&] {
+      if (const Result<> ran = run_lane(); !ran) schedule.abort(ran.error());
+    });
+  }
+  Result<> planned = plan(lanes.size());
+  if (planned) {
+    transfer_->done_bytes = transfer_->total_bytes;
+    schedule.end();
+  } else {
+    schedule.abort(planned.error());
+  }
+  return planned;
+}
+
+void Sender::cancel() { transfer_->schedule.abort({"the resync was cancelled", ECANCELED}); }
+
+Progress Sender::progress() const {
+  return {std::min(transfer_->done_bytes.load(), transfer_->total_bytes), transfer_->total_bytes};
+}
+
+Result<> Sender::run_lane() {
+  image::lower_priority();
+  return Lane(*transfer_, CCR_TRY(transfer_->hooks.dial())).run();
+}
+
+Result<> Sender::plan(size_t lane_count) {
+  Schedule& schedule = transfer_->schedule;
+  schedule.add({Job::Kind::kSeed});
+  CCR_TRY(schedule.wait_for_backlog(0));
+
+  const size_t step = std::max(lane_count, kMinStepBlocks);
+  for (BlockNumber covered = 0; covered < transfer_->image->block_count();) {
+    const BlockNumber first = CCR_TRY(schedule.wait_for_backlog((kStepsPerWindow - 1) * step)).value_or(covered);
+    const BlockNumber end = end_of_step(covered, step);
+    add_jobs(covered, end, CCR_TRY(transfer_->hooks.open_window(image::first_page(first), image::first_page(end))));
+    covered = end;
+  }
+  CCR_TRY(schedule.wait_for_backlog(0));
+
+  schedule.add({.kind = Job::Kind::kFinish, .as_of = CCR_TRY(transfer_->hooks.close_window())});
+  CCR_TRY(schedule.wait_for_backlog(0));
+  return {};
+}
+
+// Only a guess at where the holes are, since they are not in the window yet.
+BlockNumber Sender::end_of_step(BlockNumber from, size_t resident_blocks) const {
+  const image::Image& image = *transfer_->image;
+  BlockNumber end = image.next_resident_block(from);
+  for (; resident_blocks > 0; --resident_blocks) end = image.next_resident_block(end + 1);
+  return end;
+}
+
+void Sender::add_jobs(BlockNumber from, BlockNumber end, protocol::Index as_of) {
+  for (BlockNumber block = from; block < end;) {
+    const uint32_t holes = std::min(transfer_->image->next_resident_block(block), end) - block;
+    const Job job{holes > 0 ? Job::Kind::kZeros : Job::Kind::kBlock, block, std::clamp(holes, 1U, kMaxZeroBlocks),
+                  as_of};
+    transfer_->schedule.add(job);
+    block += job.count;
+  }
+}
+
+}  // namespace ccr::resync
