@@ -80,11 +80,12 @@ Result<protocol::Checkpoint> receive_all(net::BlockingLink& link, const std::sha
   const auto mirror = CCR_TRY(image::Mirror::to_fill(image, room, [](const auto&) { return Result<>(); }));
   CCR_TRY(mirror->seed(checkpoint));
   BlockSource source(link, image->block_count());
-  CCR_TRY(image::repeat_in_parallel(image::Priority::kNormal, [&]() -> Result<bool> {
+  const auto put_next = [&]() -> Result<bool> {
     const std::optional<image::BlockRun> run = CCR_TRY(source.next());
     if (run) CCR_TRY(mirror->put(*run));
     return run.has_value();
-  }));
+  };
+  CCR_TRY(image::repeat_in_parallel(image::Priority::kNormal, put_next));
   CCR_TRY(send(link, {Kind::kDone}));
   return checkpoint;
 }
