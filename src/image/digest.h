@@ -19,7 +19,8 @@ Result<Digest> digest_of(Snapshot& snapshot);  // blocks
 class DigestScan {
  public:
   // `owner` keeps `table` alive.
-  DigestScan(std::shared_ptr<const Image> image, std::span<uint64_t> table, std::shared_ptr<const void> owner);
+  DigestScan(std::shared_ptr<const Image> image, std::span<uint64_t> table,
+             std::shared_ptr<const void> owner);
   ~DigestScan();
 
   // These block. For a live guest: scan(), wait for one more epoch to end, and then sum().

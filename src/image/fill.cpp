@@ -151,8 +151,8 @@ Result<> Fill::clear_old_pages(BlockNumber block, const codec::PageSet& pages) {
   for (uint32_t offset = 0; offset < kPagesPerBlock; ++offset) {
     claimed[offset] = pages[offset] && claim(first_page(block) + offset);
   }
-  Result<> cleared =
-      for_each_run(block, claimed, [&](PageNumber first, uint32_t count) { return target_.clear(first, count); });
+  Result<> cleared = for_each_run(
+      block, claimed, [&](PageNumber first, uint32_t count) { return target_.clear(first, count); });
   for (uint32_t offset = 0; offset < kPagesPerBlock; ++offset) {
     if (claimed[offset]) page_state(first_page(block) + offset) = PageState::kSettled;
   }

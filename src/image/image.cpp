@@ -25,7 +25,7 @@ Result<std::shared_ptr<Image>> Image::create(uint64_t size) {
 Image::~Image() { dispose(std::make_shared<Fd>(std::move(fd_))); }
 
 uint64_t Image::resident_bytes() const {
-  struct stat status {};
+  struct stat status{};
   CCR_CHECK(::fstat(fd(), &status) == 0);
   return static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE;
 }
@@ -35,7 +35,8 @@ Result<> Image::read(PageNumber first, std::span<uint8_t> to) const {
 }
 
 Result<> Image::clear(PageNumber first, uint32_t count) {
-  if (::fallocate(fd(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, first * kPageSize, count * kPageSize) != 0) {
+  if (::fallocate(fd(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, first * kPageSize, count * kPageSize) !=
+      0) {
     return fail_errno("free pages of an image");
   }
   return {};

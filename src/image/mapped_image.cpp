@@ -62,8 +62,8 @@ Result<> MappedImage::ask_for_room() {
   const uint64_t resident = image_->resident_bytes();
   if (resident <= allowed_bytes_) return {};
   if (!room_(kGrowthStep)) {
-    return tl::unexpected(
-        Error{fmt::format("the host has no memory for the copy to grow past {} MiB", resident / kMiB), ENOMEM});
+    return tl::unexpected(Error{
+        fmt::format("the host has no memory for the copy to grow past {} MiB", resident / kMiB), ENOMEM});
   }
   allowed_bytes_ = resident + kGrowthStep;
   return {};

@@ -1,5 +1,5 @@
-// A writable mapping of an Image that takes no page faults: pages are allocated by a call that can fail, where
-// a fault could only raise SIGBUS. Any thread may make any call.
+// A writable mapping of an Image that takes no page faults: pages are allocated by a call that can fail,
+// where a fault could only raise SIGBUS. Any thread may make any call.
 #pragma once
 
 #include <atomic>
@@ -10,8 +10,8 @@
 
 namespace ccr::image {
 
-// Whether the host can spare that many more bytes. A question, not a reservation. Any thread may ask it, about
-// once for each MiB by which the image grows.
+// Whether the host can spare that many more bytes. A question, not a reservation. Any thread may ask it,
+// about once for each MiB by which the image grows.
 using Room = std::function<bool(uint64_t bytes)>;
 
 class MappedImage {

@@ -45,7 +45,8 @@ Result<bool> Mirror::apply(const protocol::Entry& entry) {
 Result<bool> Mirror::apply_changes(Cursor& cursor, DigestScan* digest) {
   const Time deadline = Clock::now() + kTimeSlice;
   std::span<const codec::Change>& changes = cursor.changes;
-  for (const codec::Change& change : changes.first(std::min(kPrefetchDistance, changes.size()))) prefetch(change);
+  for (const codec::Change& change : changes.first(std::min(kPrefetchDistance, changes.size())))
+    prefetch(change);
   for (size_t step = 1; !changes.empty(); ++step) {
     if (changes.size() > kPrefetchDistance) prefetch(changes[kPrefetchDistance]);
     const codec::Change& change = changes.front();
@@ -99,15 +100,17 @@ Result<> Mirror::check_page(const codec::Change& change) {
 }
 
 // A prefetch never faults, so holes are safe.
-void Mirror::prefetch(const codec::Change& change) const { codec::prefetch(change, target_->address(change.page)); }
+void Mirror::prefetch(const codec::Change& change) const {
+  codec::prefetch(change, target_->address(change.page));
+}
 
 Result<std::shared_ptr<DigestScan>> Mirror::begin_digest() {
   CCR_CHECK(!cursor_);
   if (!filled()) return fail("the copy is still being filled");
   const size_t slots = image()->page_count();
   auto table = std::make_shared<Mapping>(CCR_TRY(Mapping::map(-1, slots * sizeof(uint64_t))));
-  auto digest =
-      std::make_shared<DigestScan>(image(), std::span(reinterpret_cast<uint64_t*>(table->data()), slots), table);
+  auto digest = std::make_shared<DigestScan>(
+      image(), std::span(reinterpret_cast<uint64_t*>(table->data()), slots), table);
 
   const std::lock_guard lock(digest_mutex_);
   if (cancelled_) return fail("the copy was given up");

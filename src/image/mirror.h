@@ -15,7 +15,8 @@ class Mirror final : public BlockSink {
   // Runs on the thread that calls seed. The first apply must come after it.
   using OnSeed = std::function<Result<>(const protocol::Checkpoint&)>;
 
-  // One to be filled. The image is empty, or an old copy that no guest and no other Mirror's apply will write.
+  // One to be filled. The image is empty, or an old copy that no guest and no other Mirror's apply will
+  // write.
   static Result<std::shared_ptr<Mirror>> to_fill(std::shared_ptr<Image> image, Room room, OnSeed on_seed);
   // Over an image that is already an exact checkpoint.
   static Result<std::shared_ptr<Mirror>> over_exact(std::shared_ptr<Image> image, Room room);

@@ -49,7 +49,8 @@ Result<> Lane::seed() {
 
 Result<> Lane::copy_block(const Job& job) {
   const bool compare = transfer_.replica_has_old_pages;
-  if (compare) CCR_TRY(send(link_, {.kind = Kind::kAskHashes, .value = transfer_.hash_key, .first = job.first}));
+  if (compare)
+    CCR_TRY(send(link_, {.kind = Kind::kAskHashes, .value = transfer_.hash_key, .first = job.first}));
 
   const std::span<uint8_t> contents = image::scratch_block();
   CCR_TRY(transfer_.image->read(image::first_page(job.first), contents));

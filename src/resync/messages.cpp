@@ -39,7 +39,8 @@ std::string printable_line(ByteView text) {
 }  // namespace
 
 Result<> send(net::BlockingLink& link, const Message& message) {
-  Header header{kMagic, kVersion, static_cast<uint16_t>(message.kind), 0, message.value, message.first, message.count};
+  Header header{kMagic,        kVersion,     static_cast<uint16_t>(message.kind), 0, message.value,
+                message.first, message.count};
   header.checksum = checksum_of(header, message.body);
   return link.send({bytes_of(header), message.body});
 }
@@ -51,7 +52,8 @@ Result<Message> receive_any(net::BlockingLink& link) {
   if (header.magic != kMagic) return fail("the peer sent something other than a resync message");
   if (header.version != kVersion) return fail("resync version {} is not known here", header.version);
   if (header.checksum != checksum_of(header, body)) return fail("a resync message fails its checksum");
-  if (header.kind > static_cast<uint16_t>(Kind::kFailed)) return fail("unknown resync message {}", header.kind);
+  if (header.kind > static_cast<uint16_t>(Kind::kFailed))
+    return fail("unknown resync message {}", header.kind);
   const Message message{static_cast<Kind>(header.kind), header.value, header.first, header.count, body};
   if (message.kind == Kind::kFailed) return fail("the other end gave up: {}", printable_line(body));
   return message;

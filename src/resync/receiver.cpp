@@ -73,7 +73,8 @@ class Receiver {
 
 }  // namespace
 
-Result<bool> receive(net::BlockingLink& link, image::BlockSink& sink, PageNumber page_count, const Grant& grant) {
+Result<bool> receive(net::BlockingLink& link, image::BlockSink& sink, PageNumber page_count,
+                     const Grant& grant) {
   image::lower_priority();
   Result<bool> finished = Receiver(link, sink, page_count / kPagesPerBlock, grant).serve();
   if (!finished) report_failure(link, finished.error());

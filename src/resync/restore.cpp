@@ -98,7 +98,8 @@ Result<> send_snapshot(net::BlockingLink& link, image::Snapshot& snapshot) {
   return sent;
 }
 
-Result<protocol::Checkpoint> receive_snapshot(net::BlockingLink& link, const std::shared_ptr<image::Image>& image,
+Result<protocol::Checkpoint> receive_snapshot(net::BlockingLink& link,
+                                              const std::shared_ptr<image::Image>& image,
                                               const image::Room& room) {
   CCR_CHECK(image->resident_bytes() == 0);
   Result<protocol::Checkpoint> checkpoint = receive_all(link, image, room);

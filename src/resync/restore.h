@@ -1,6 +1,6 @@
 // Moves a copy that stands still to the host of a new primary, over one link. See docs/formats/resync.md.
-// Both calls block, and use several threads at full priority, since clients are waiting. To stop either, cancel
-// its link.
+// Both calls block, and use several threads at full priority, since clients are waiting. To stop either,
+// cancel its link.
 #pragma once
 
 #include "image/mirror.h"
@@ -12,7 +12,8 @@ namespace ccr::resync {
 Result<> send_snapshot(net::BlockingLink& link, image::Snapshot& snapshot);
 
 // `image` is empty, and of no use after a failure.
-Result<protocol::Checkpoint> receive_snapshot(net::BlockingLink& link, const std::shared_ptr<image::Image>& image,
+Result<protocol::Checkpoint> receive_snapshot(net::BlockingLink& link,
+                                              const std::shared_ptr<image::Image>& image,
                                               const image::Room& room);
 
 }  // namespace ccr::resync

@@ -61,9 +61,11 @@ Result<> Sender::plan(size_t lane_count) {
 
   const size_t step = std::max(lane_count, kMinStepBlocks);
   for (BlockNumber covered = 0; covered < transfer_->image->block_count();) {
-    const BlockNumber first = CCR_TRY(schedule.wait_for_backlog((kStepsPerWindow - 1) * step)).value_or(covered);
+    const BlockNumber first =
+        CCR_TRY(schedule.wait_for_backlog((kStepsPerWindow - 1) * step)).value_or(covered);
     const BlockNumber end = end_of_step(covered, step);
-    add_jobs(covered, end, CCR_TRY(transfer_->hooks.open_window(image::first_page(first), image::first_page(end))));
+    add_jobs(covered, end,
+             CCR_TRY(transfer_->hooks.open_window(image::first_page(first), image::first_page(end))));
     covered = end;
   }
   CCR_TRY(schedule.wait_for_backlog(0));
@@ -84,8 +86,8 @@ BlockNumber Sender::end_of_step(BlockNumber from, size_t resident_blocks) const 
 void Sender::add_jobs(BlockNumber from, BlockNumber end, protocol::Index as_of) {
   for (BlockNumber block = from; block < end;) {
     const uint32_t holes = std::min(transfer_->image->next_resident_block(block), end) - block;
-    const Job job{holes > 0 ? Job::Kind::kZeros : Job::Kind::kBlock, block, std::clamp(holes, 1U, kMaxZeroBlocks),
-                  as_of};
+    const Job job{holes > 0 ? Job::Kind::kZeros : Job::Kind::kBlock, block,
+                  std::clamp(holes, 1U, kMaxZeroBlocks), as_of};
     transfer_->schedule.add(job);
     block += job.count;
   }

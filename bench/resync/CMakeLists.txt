@@ -1,0 +1,1 @@
+ccr_program(ccr-bench-resync SOURCES main.cpp LINKS ccr_loopback CLI11::CLI11)

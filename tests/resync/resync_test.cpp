@@ -1,0 +1,210 @@
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "base/file.h"
+#include "resync/messages.h"
+#include "resync/receiver.h"
+#include "resync/sender.h"
+#include "tests/image/toy_guest.h"
+#include "tests/resync/loopback.h"
+
+namespace ccr::resync {
+namespace {
+
+using image::Image;
+using image::must;
+using image::ToyGuest;
+using testing::HasSubstr;
+
+constexpr BlockNumber kBlocks = 64;
+
+// A mirror that is waiting to be filled, and the links that lead to it.
+struct Standby {
+  explicit Standby(std::shared_ptr<Image> image, const image::Room& room = image::always_room)
+      : mirror(must(image::Mirror::to_fill(std::move(image), room, [this](const protocol::Checkpoint& start) {
+          seeded_at = start.position;
+          seeded = true;
+          return Result<>();
+        }))) {}
+  ~Standby() { mirror->cancel(); }
+
+  protocol::Position seeded_at;
+  std::atomic<bool> seeded = false;
+  std::shared_ptr<image::Mirror> mirror;
+  Grant grant = [](size_t) { return 8 * kMiB; };
+  Loopback loopback{[this](net::BlockingLink& link) {
+    std::ignore = receive(link, *mirror, mirror->image()->page_count(), grant);
+  }};
+};
+
+// For an image that nothing writes.
+SenderHooks idle_hooks(Standby& standby) {
+  return {[&] { return standby.loopback.dial(); },
+          [](PageNumber, PageNumber) { return Result<protocol::Index>(0); },
+          [] { return Result<protocol::Index>(0); }, [](size_t) {}};
+}
+
+// Resyncs while the guest runs, and while the standby applies its entries late and in bursts.
+void resync_under_load(ToyGuest& guest, Standby& standby, uint64_t seed) {
+  const protocol::Position start = guest.position();
+  SenderHooks hooks = idle_hooks(standby);
+  hooks.open_window = [&](PageNumber first, PageNumber end) { return guest.set_window(first, end); };
+  hooks.close_window = [&] { return guest.set_window(0, 0) + 1; };
+  Sender sender(guest.image(), {start}, hooks);
+  auto sent = std::async(std::launch::async, [&] { return sender.run(); });
+
+  std::mt19937_64 random(seed);
+  std::deque<protocol::Entry> lagging;
+  const auto apply_all = [&] {
+    for (; !lagging.empty(); lagging.pop_front()) must(apply_whole(*standby.mirror, lagging.front()));
+  };
+  while (sent.wait_for(50us) != std::future_status::ready) {
+    lagging.push_back(guest.run_epoch());
+    if (standby.seeded && random() % 4 == 0) apply_all();
+  }
+  must(sent.get());
+  for (int epoch = 0; epoch < 10; ++epoch) lagging.push_back(guest.run_epoch());
+  apply_all();
+
+  EXPECT_TRUE(standby.mirror->filled());
+  EXPECT_EQ(standby.seeded_at, start);
+  EXPECT_EQ(sender.progress().done_bytes, sender.progress().total_bytes);
+  EXPECT_TRUE(contents_of(*standby.mirror->image()) == contents_of(*guest.image()));
+}
+
+class LiveResync : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, LiveResync, testing::Range<uint64_t>(1, 4));
+
+TEST_P(LiveResync, IntoAnEmptyImageEndsEqual) {
+  ToyGuest guest(GetParam(), kBlocks);
+  guest.run_epoch();
+  Standby standby(must(Image::create(guest.image()->size())));
+  resync_under_load(guest, standby, GetParam());
+}
+
+TEST_P(LiveResync, OverAnOlderCopyEndsEqual) {
+  ToyGuest guest(GetParam(), kBlocks);
+  Standby standby(copy_of(*guest.image()));
+  for (int epoch = 0; epoch < 100; ++epoch) guest.run_epoch();
+  resync_under_load(guest, standby, GetParam());
+}
+
+TEST_P(LiveResync, OverAnUnrelatedCopyWithNoCreditEndsEqual) {
+  ToyGuest guest(GetParam(), kBlocks);
+  Standby standby(ToyGuest(GetParam() + 100, kBlocks).image());
+  standby.grant = [](size_t) { return 0; };
+  resync_under_load(guest, standby, GetParam());
+}
+
+TEST(Resync, SkipsPagesThatTheReplicaHas) {
+  const ToyGuest guest(1, kBlocks);
+  Standby standby(copy_of(*guest.image()));
+  std::atomic<uint64_t> sent_bytes = 0;
+  SenderHooks hooks = idle_hooks(standby);
+  hooks.sent = [&](size_t bytes) { sent_bytes += bytes; };
+  must(Sender(guest.image(), {}, hooks).run());
+
+  EXPECT_GT(sent_bytes, 0);
+  EXPECT_LT(sent_bytes, guest.image()->resident_bytes() / 100);
+  EXPECT_EQ(standby.mirror->image()->resident_bytes(), guest.image()->resident_bytes());
+}
+
+TEST(Resync, CrossesHolesInOneStep) {
+  const auto source = must(Image::create(16 * kGiB));
+  must(write_at(source->fd(), Bytes(kMiB, 1), 5 * kGiB));
+  Standby standby(must(Image::create(source->size())));
+  int steps = 0;
+  SenderHooks hooks = idle_hooks(standby);
+  hooks.open_window = [&](PageNumber, PageNumber) { return ++steps, Result<protocol::Index>(0); };
+  must(Sender(source, {}, hooks).run());
+
+  EXPECT_EQ(steps, 1);
+  EXPECT_EQ(standby.mirror->image()->resident_bytes(), kMiB);
+  EXPECT_EQ(source->resident_bytes(), kMiB);
+}
+
+TEST(Resync, TheWindowStaysSmallAndLeavesOnlyBlocksThatArrived) {
+  const auto source = must(Image::create(96 * kMiB));
+  must(write_at(source->fd(), Bytes(source->size(), 1), 0));
+  Standby standby(must(Image::create(source->size())));
+  SenderHooks hooks = idle_hooks(standby);
+  hooks.open_window = [&](PageNumber first, PageNumber end) {
+    EXPECT_LE((end - first) * kPageSize, 64 * kMiB);
+    EXPECT_GE(standby.mirror->image()->resident_bytes(), first * kPageSize);
+    return Result<protocol::Index>(0);
+  };
+  EXPECT_TRUE(Sender(source, {}, hooks).run());
+}
+
+TEST(Resync, WithNoCreditOneBlockIsOnTheWire) {
+  const auto source = must(Image::create(32 * kMiB));
+  must(write_at(source->fd(), Bytes(source->size(), 1), 0));
+  Standby standby(must(Image::create(source->size())));
+  std::atomic<int> arriving = 0;
+  standby.grant = [&](size_t) {
+    EXPECT_EQ(++arriving, 1);
+    std::this_thread::sleep_for(1ms);
+    --arriving;
+    return 0;
+  };
+  EXPECT_TRUE(Sender(source, {}, idle_hooks(standby)).run());
+}
+
+TEST(Resync, CancelEndsASenderThatIsStuck) {
+  const ToyGuest guest(1, kBlocks);
+  Standby standby(must(Image::create(guest.image()->size())));
+  std::promise<void> opened;
+  SenderHooks hooks = idle_hooks(standby);
+  hooks.open_window = [&, once = std::make_shared<std::once_flag>()](PageNumber, PageNumber) {
+    std::call_once(*once, [&] { opened.set_value(); });
+    return Result<protocol::Index>(1);  // which the standby never gets
+  };
+  Sender sender(guest.image(), {}, hooks);
+  auto sent = std::async(std::launch::async, [&] { return sender.run(); });
+  opened.get_future().wait();
+  sender.cancel();
+
+  EXPECT_EQ(sent.get().error().code, ECANCELED);
+  EXPECT_FALSE(standby.mirror->filled());
+}
+
+TEST(Resync, TheSenderLearnsWhyItFailed) {
+  const ToyGuest guest(1, kBlocks);
+  const auto reason = [&](const SenderHooks& hooks) {
+    return Sender(guest.image(), {}, hooks).run().error().message;
+  };
+
+  Standby full(must(Image::create(guest.image()->size())), [](uint64_t) { return false; });
+  EXPECT_THAT(reason(idle_hooks(full)), HasSubstr("no memory"));
+
+  Standby small(must(Image::create(kBlockSize)));
+  EXPECT_THAT(reason(idle_hooks(small)), HasSubstr("the copy has 1"));
+
+  SenderHooks unreachable = idle_hooks(small);
+  unreachable.dial = []() -> Result<net::BlockingLink> { return fail("no route"); };
+  EXPECT_EQ(reason(unreachable), "no route");
+}
+
+TEST(Resync, GarbageIsRefused) {
+  Standby standby(must(Image::create(4 * kBlockSize)));
+  must(standby.mirror->seed({}));
+  std::mt19937_64 random(1);
+  for (int attempt = 0; attempt < 60; ++attempt) {
+    Bytes noise(1 + random() % 100);
+    for (uint8_t& byte : noise) byte = random();
+    net::BlockingLink link = must(standby.loopback.dial());
+    const Kind kind = std::array{Kind::kBlocks, Kind::kFinish, Kind::kDone, Kind{200}}[random() % 4];
+    must(attempt % 3 == 0 ? link.send({noise})
+                          : send(link, {kind, 0, static_cast<BlockNumber>(random() % 8), 1, noise}));
+
+    Result<Message> answer = receive_any(link);
+    if (answer && answer->kind == Kind::kCredit) answer = receive_any(link);
+    ASSERT_FALSE(answer);
+    EXPECT_THAT(answer.error().message, HasSubstr("gave up"));
+  }
+  EXPECT_FALSE(standby.mirror->filled());
+}
+
+}  // namespace
+}  // namespace ccr::resync
