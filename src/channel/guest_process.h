@@ -14,6 +14,7 @@
 #include "base/file.h"
 #include "base/page.h"
 #include "base/time.h"
+#include "channel/pacing.h"
 #include "channel/program.h"
 
 namespace ccr::channel {
@@ -23,22 +24,6 @@ struct GuestOptions {
   int image_fd = -1;  // borrowed for the call; a memfd of image_size() bytes
   uint64_t heap_bytes = 0;
   Duration hang_limit = 10s;
-};
-
-// When the guest closes an epoch. An idle guest closes none.
-//  - Early, unless `fixed`: once input was consumed or output waits, fewer than `epochs_allowed` have been
-//    closed, `min_epoch` has passed since the last, and input is drained or the epoch is `busy_epoch` old.
-//  - Whatever the permits: when anything is pending and `max_epoch` has passed since the last close (or,
-//    unless `fixed`, since the epoch's first callback), or when `max_dirty_pages` are dirty.
-struct Pacing {
-  Duration min_epoch = 0ms;
-  Duration busy_epoch = 1ms;
-  Duration max_epoch = 25ms;
-  bool fixed = false;
-  uint64_t epochs_allowed = UINT64_MAX;  // in total, by this process
-  uint32_t max_dirty_pages = UINT32_MAX;
-  bool one_event_per_epoch = false;  // closes an epoch after every callback, whatever the permits
-  bool paused = false;               // starts no callback, timers included, but still closes epochs
 };
 
 // An epoch is one or more chunks. The views point into shared memory and last until pop(). The guest could
@@ -52,7 +37,7 @@ struct Chunk {
   // The rest is set only where an epoch ends.
   uint64_t request = 0;            // the last request_epoch() that it satisfies
   std::optional<Time> first_send;  // when the callback that first called ccr_send began
-  Duration pause{};                // how long the guest ran no callback in order to close it
+  Duration pause{};                // spent on building it, and on protecting the last one's pages again
 };
 
 struct Crash {
@@ -88,7 +73,7 @@ class GuestProcess {
   // A standby. The host may go on writing the image until resume(). It is ready() once it has warmed its
   // mappings for the pages that were resident.
   static Result<std::unique_ptr<GuestProcess>> park(const GuestOptions& options);
-  ~GuestProcess();  // kills it; another thread waits for the exit
+  ~GuestProcess();  // kills it, and waits on another thread; only stopped() proves that it writes no more
 
   bool ready() const;  // wake_fd() tells when this turns true
   void resume();       // of a parked guest, ready or not, from what the image holds now
@@ -117,8 +102,10 @@ class GuestProcess {
   void set_copy_window(PageNumber first, PageNumber end);
 
   // From the end of the epoch that satisfies the request until end_digest(), the guest overwrites a page's
-  // slot with codec::hash_page of its contents at that epoch's end, before it first changes or frees the
-  // page. The host fills the other slots by compare-and-swap from 0. One digest at a time.
+  // slot with codec::hash_page of its contents at that epoch's end, before it publishes the first chunk that
+  // touches or frees the page. The host fills the other slots by compare-and-swap from 0, once it has seen
+  // that epoch end. They are final at the end of an epoch requested after the last was read. Fails while
+  // anything holds the table of an earlier digest.
   Result<DigestRequest> request_digest();
   void end_digest();
 

@@ -3,12 +3,9 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "channel/image_layout.h"
 
 namespace ccr::channel {
-
-struct ProgramInfo {
-  uint64_t data_size = 0;  // of its globals, in whole pages
-};
 
 // Refuses anything but a static, non-PIE guest that was linked with this version of the runtime.
 Result<ProgramInfo> inspect_program(ByteView elf);

@@ -1,0 +1,3 @@
+pkg_check_modules(seccomp REQUIRED IMPORTED_TARGET libseccomp)
+ccr_library(ccr_channel SOURCES child.cpp guest_process.cpp program.cpp undo.cpp watchdog.cpp
+            LINKS ccr_base PkgConfig::seccomp)

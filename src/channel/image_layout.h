@@ -1,0 +1,78 @@
+// Where each part of a guest's state lies in its image. The guest maps the whole image over its own globals,
+// so that its heap follows them. Host and guest both work this out from the program's headers; the guest does
+// so before libc has started, so nothing here may call into a library.
+#pragma once
+
+#include <elf.h>
+
+#include "base/bytes.h"
+#include "base/page.h"
+
+namespace ccr::channel {
+
+inline constexpr size_t kMaxHeapSize = 4096 * kGiB;
+inline constexpr size_t kMaxArgumentsSize = 256 * kKiB;  // strings and pointers
+inline constexpr size_t kMaxConnections = size_t{1} << 18;
+inline constexpr size_t kSpanRecordSize = 64;
+
+constexpr uint64_t round_up(uint64_t value, uint64_t unit) { return (value + unit - 1) / unit * unit; }
+
+struct ProgramInfo {
+  uint64_t data_address = 0;      // of its globals: all that stays writable after relocation
+  uint64_t data_size = 0;         // in whole pages
+  uint64_t initialized_size = 0;  // the rest is zero at first
+  uint64_t thread_local_size = 0;
+};
+
+// `data_size` is 0 unless the program has a RELRO segment, and globals on pages of their own after it.
+inline ProgramInfo read_segments(std::span<const Elf64_Phdr> segments) {
+  ProgramInfo program;
+  uint64_t relro_end = 0;
+  for (const Elf64_Phdr& segment : segments) {
+    if (segment.p_type == PT_GNU_RELRO) relro_end = segment.p_vaddr + segment.p_memsz;
+    if (segment.p_type == PT_TLS) program.thread_local_size = segment.p_memsz + segment.p_align;
+  }
+  if (relro_end == 0 || relro_end % kPageSize != 0) return program;
+  for (const Elf64_Phdr& segment : segments) {
+    const uint64_t end = segment.p_vaddr + segment.p_memsz;
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0 || end <= relro_end) continue;
+    if (program.data_address == 0) {
+      program.data_address = std::max(relro_end, segment.p_vaddr / kPageSize * kPageSize);
+    }
+    program.data_size = round_up(end, kPageSize) - program.data_address;
+    program.initialized_size = segment.p_vaddr + segment.p_filesz - program.data_address;
+  }
+  return program;
+}
+
+// Offsets into the image, each on a page boundary. The globals are at 0. Unused parts stay holes.
+struct ImageLayout {
+  ImageLayout(const ProgramInfo& program, uint64_t heap_bytes)
+      : heap_pages(round_up(heap_bytes, kBlockSize) / kPageSize), size(program.data_size) {
+    const auto take = [this](uint64_t bytes) { return (size += round_up(bytes, kPageSize)) - round_up(bytes, kPageSize); };
+    thread_block = take(program.thread_local_size + 64 * kKiB);
+    arguments = take(kMaxArgumentsSize + 2 * kPageSize);
+    runtime = take(kPageSize);
+    connections = take(4 * kMaxConnections * sizeof(uint64_t));
+    stale_pages = take(heap_pages / 8);
+    page_owners = take(heap_pages * sizeof(uint32_t));
+    spans = take((heap_pages + 1) * kSpanRecordSize);
+    heap = take(heap_pages * kPageSize);
+    size = round_up(size, kBlockSize);
+  }
+
+  PageNumber page_count() const { return static_cast<PageNumber>(size / kPageSize); }
+
+  uint64_t heap_pages;
+  uint64_t size;
+  uint64_t thread_block;  // what libc allocates before malloc works: thread-local storage, mostly
+  uint64_t arguments;     // argv, the environment and the auxiliary vector
+  uint64_t runtime;       // the clock, the timer, and the roots of the allocator and the connection set
+  uint64_t connections;
+  uint64_t stale_pages;  // this and the next two are the allocator's tables
+  uint64_t page_owners;
+  uint64_t spans;
+  uint64_t heap;
+};
+
+}  // namespace ccr::channel

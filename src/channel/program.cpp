@@ -1,0 +1,111 @@
+#include "channel/program.h"
+
+#include <cpuid.h>
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "base/fd.h"
+#include "base/wire.h"
+#include "channel/shared.h"
+
+namespace ccr::channel {
+namespace {
+
+constexpr std::string_view kLinkAdvice = "link it with `pkg-config --libs ccr-guest`, or ccr::guest in CMake";
+
+Reader reader_at(ByteView elf, uint64_t offset, uint64_t size) {
+  Reader file(elf);
+  file.raw(offset);
+  return Reader(file.raw(size));
+}
+
+std::optional<uint32_t> find_guest_version(ByteView elf, const Elf64_Phdr& segment) {
+  Reader notes = reader_at(elf, segment.p_offset, segment.p_filesz);
+  while (notes.remaining() > 0) {
+    const auto note = notes.fixed<Elf64_Nhdr>();
+    const ByteView name = notes.raw(round_up(note.n_namesz, 4));
+    Reader description(notes.raw(round_up(note.n_descsz, 4)));
+    if (as_text(name) == std::string_view(kNoteName, sizeof kNoteName)) return description.fixed<uint32_t>();
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<ProgramInfo> inspect_program(ByteView elf) {
+  if (!as_text(elf).starts_with(ELFMAG)) return fail("the program is not an ELF executable");
+  const auto header = Reader(elf).fixed<Elf64_Ehdr>();
+  if (header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64) {
+    return fail("the program is not an x86-64 executable");
+  }
+  Reader table = reader_at(elf, header.e_phoff, header.e_phnum * sizeof(Elf64_Phdr));
+  std::vector<Elf64_Phdr> segments(header.e_phnum);
+  std::optional<uint32_t> version;
+  for (Elf64_Phdr& segment : segments) {
+    segment = table.fixed<Elf64_Phdr>();
+    if (!table.ok() || segment.p_offset > elf.size() || segment.p_filesz > elf.size() - segment.p_offset) {
+      return fail("the program is truncated or damaged");
+    }
+    if (segment.p_type == PT_NOTE && !version) version = find_guest_version(elf, segment);
+  }
+  if (std::ranges::count(segments, uint32_t{PT_INTERP}, &Elf64_Phdr::p_type) != 0) {
+    return fail("the program is dynamically linked, so it is not a ccr guest: {}", kLinkAdvice);
+  }
+  if (header.e_type == ET_DYN) {
+    return fail("the program is position-independent, so it is not a ccr guest: {}", kLinkAdvice);
+  }
+  if (header.e_type != ET_EXEC || !version) return fail("the program is not a ccr guest: {}", kLinkAdvice);
+  if (*version != kGuestVersion) {
+    return fail("the program has version {} of the guest runtime, and this ccr needs version {}: link it again",
+                *version, kGuestVersion);
+  }
+  const ProgramInfo program = read_segments(segments);
+  if (program.data_size == 0) return fail("the program has no RELRO segment: {}", kLinkAdvice);
+  if (program.data_size > kMaxHeapSize || program.thread_local_size > kGiB) {
+    return fail("the program's globals are too large");
+  }
+  return program;
+}
+
+uint64_t image_size(const ProgramInfo& program, uint64_t heap_bytes) {
+  return ImageLayout(program, heap_bytes).size;
+}
+
+Result<> check_kernel() {
+  const Fd faults(static_cast<int>(::syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
+  if (!faults) return fail_errno("guests need userfaultfd, which this kernel or container does not allow");
+  uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_SIGBUS | UFFD_FEATURE_WP_HUGETLBFS_SHMEM};
+  if (::ioctl(faults.get(), UFFDIO_API, &api) != 0 || (api.features & UFFD_FEATURE_WP_HUGETLBFS_SHMEM) == 0) {
+    return fail("guests need userfaultfd write-protect on shared memory, from Linux 5.19 on");
+  }
+  return {};
+}
+
+uint64_t cpu_features() {
+  // Hosts compare these masks, so a feature keeps its place in the list for ever.
+#define CCR_HAS(feature) static_cast<bool>(__builtin_cpu_supports(feature))
+  const bool features[] = {
+      CCR_HAS("sse3"),       CCR_HAS("ssse3"),       CCR_HAS("sse4.1"),     CCR_HAS("sse4.2"),
+      CCR_HAS("popcnt"),     CCR_HAS("avx"),         CCR_HAS("avx2"),       CCR_HAS("fma"),
+      CCR_HAS("fma4"),       CCR_HAS("bmi"),         CCR_HAS("bmi2"),       CCR_HAS("aes"),
+      CCR_HAS("pclmul"),     CCR_HAS("avx512f"),     CCR_HAS("avx512vl"),   CCR_HAS("avx512bw"),
+      CCR_HAS("avx512dq"),   CCR_HAS("avx512cd"),    CCR_HAS("avx512vbmi"), CCR_HAS("avx512vbmi2"),
+      CCR_HAS("avx512ifma"), CCR_HAS("avx512vnni"),  CCR_HAS("gfni"),       CCR_HAS("vpclmulqdq")};
+#undef CCR_HAS
+  uint64_t mask = 0;
+  for (size_t bit = 0; bit < std::size(features); ++bit) mask |= static_cast<uint64_t>(features[bit]) << bit;
+
+  // Not every compiler has names for these, so they are read from the CPU, into the upper half.
+  unsigned basic = 0, extended = 0, unused = 0;
+  __get_cpuid(1, &unused, &unused, &basic, &unused);
+  __get_cpuid_count(7, 0, &unused, &extended, &unused, &unused);
+  const uint64_t others = (basic & (bit_RDRND | bit_MOVBE)) | (extended & (bit_RDSEED | bit_ADX)) |
+                          ((extended & bit_SHA) != 0 ? 1 : 0);
+  return mask | others << 32;
+}
+
+}  // namespace ccr::channel

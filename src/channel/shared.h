@@ -1,0 +1,173 @@
+// The memory that a host shares with one guest process, besides the image. Each field has one writer, except
+// the two words by which a side says that it sleeps: the other side clears those to wake it.
+#pragma once
+
+#include <atomic>
+
+#include "base/event.h"
+#include "base/page.h"
+#include "codec/diff.h"
+
+namespace ccr::channel {
+
+// Changes with this file, the image's layout or the raw delta format. A guest carries it in an ELF note.
+inline constexpr uint32_t kGuestVersion = 1;
+inline constexpr char kNoteName[4] = "ccr";
+inline constexpr uint64_t kChannelMagic = 0x6c6e6e6168726363 + kGuestVersion;
+
+// The descriptors that a guest starts with, after the standard three.
+inline constexpr int kWakeFd = 3;
+inline constexpr int kImageFd = 4;
+inline constexpr int kChannelFd = 5;
+
+inline constexpr size_t kPoolPages = 10240;
+inline constexpr size_t kMaxFreedRuns = 64;
+inline constexpr size_t kMaxChunkDelta = 128 * kKiB + codec::DeltaWriter::kMaxChangeSize;
+inline constexpr size_t kMaxChunkOutput = 256 * kKiB;
+
+// Written once, before the guest starts.
+struct Setup {
+  uint64_t magic;
+  uint64_t heap_bytes;
+  int32_t host_pid;
+  uint32_t parked;
+};
+
+// Written by the host.
+struct alignas(64) Control {
+  enum Mode : uint32_t { kRunning = 1, kFixed = 2, kOneEventPerEpoch = 4 };
+
+  std::atomic<uint64_t> revision;  // rises after each change to the rest of this cache line
+  std::atomic<uint32_t> mode;
+  std::atomic<uint32_t> max_dirty_pages;
+  std::atomic<int64_t> min_epoch_ns;
+  std::atomic<int64_t> busy_epoch_ns;
+  std::atomic<int64_t> max_epoch_ns;
+  std::atomic<uint64_t> epochs_allowed;
+  std::atomic<uint64_t> request;
+  std::atomic<bool> resumed;
+
+  alignas(64) std::atomic<uint64_t> digest_request;  // 0 for none
+  std::atomic<uint64_t> copy_window;                 // the first page, and the end in the upper half
+  std::atomic<uint32_t> copy_number;
+};
+
+// Why the guest ended itself.
+struct LastWords {
+  enum class Cause : uint32_t { kNone, kSignal, kExit, kSystemCall, kRuntime };
+
+  std::atomic<Cause> cause;  // written last
+  int32_t number;            // the signal, the exit status, the system call, or an errno value or 0
+  uint64_t address;          // of a bad access
+  char text[240];            // for kRuntime
+};
+
+// Written by the guest.
+struct alignas(64) Status {
+  static constexpr uint32_t kInTimer = 0x100;
+
+  std::atomic<uint64_t> turns;     // of its loop
+  std::atomic<uint32_t> activity;  // the EventKind being handled, kInTimer, or 0
+  std::atomic<ConnectionId> connection;
+  std::atomic<uint64_t> dirty_pages;
+  std::atomic<uint64_t> faults;
+  std::atomic<int64_t> blocked_ns;
+
+  alignas(64) std::atomic<uint32_t> ready;
+  std::atomic<uint32_t> life;  // a robust futex: the kernel marks it as the guest begins to exit
+  LastWords last_words;
+};
+
+// What a sleeper wants to be woken for.
+enum WakeReason : uint32_t {
+  kForRecords = 1,  // input for the guest, chunks for the host
+  kForRoom = 2,     // in the ring that it writes
+  kForNews = 4,     // a new mode or request for the guest; readiness or death for the host
+  kForPermit = 8,   // a higher epochs_allowed
+  kForLimits = 16,  // any other change of pacing
+};
+
+// One producer and one consumer. Positions never wrap. Neither do records: one that starts near the end runs
+// on into spare bytes.
+template <size_t Capacity, size_t MaxRecord>
+struct Ring {
+  static constexpr size_t kCapacity = Capacity;
+  static constexpr size_t kMaxRecord = MaxRecord;
+
+  uint8_t* at(uint64_t position) { return bytes + position % Capacity; }
+  static bool fits(uint64_t used, size_t size) { return used <= Capacity - size; }
+
+  alignas(64) std::atomic<uint64_t> written;
+  alignas(64) std::atomic<uint64_t> read;
+  alignas(64) uint8_t bytes[Capacity + MaxRecord];
+};
+
+// Followed by the delta and the output, and padded to a whole number of lines.
+struct ChunkHeader {
+  uint32_t delta_size;
+  uint32_t output_size;
+  uint32_t copy_number;
+  PageNumber window_end;
+  uint64_t events_consumed;
+  uint64_t ends_epoch;
+  uint64_t request;
+  int64_t first_send_ns;  // 0 for none
+  int64_t pause_ns;
+
+  size_t record_size() const { return (sizeof *this + delta_size + output_size + kLineSize - 1) & -kLineSize; }
+};
+
+using InputRing = Ring<kMiB, kEventHeaderSize + kMaxEventData>;
+using ChunkRing = Ring<2 * kMiB, kLineSize + kMaxChunkDelta + kMaxChunkOutput>;
+static_assert(sizeof(ChunkHeader) <= kLineSize && ChunkRing::kMaxRecord % kLineSize == 0);
+
+// A host that found the input ring full is woken once this little of it is in use.
+inline constexpr size_t kInputLowWater = InputRing::kCapacity / 2;
+
+struct PageRun {
+  PageNumber first;
+  uint32_t count;
+};
+
+struct DirtyPage {
+  uint64_t saved_lines;  // a bit is set after the line is in the pool, and before it changes in the image
+  PageNumber page;
+  // The rest is the guest's own business.
+  uint16_t table_slot;
+  uint8_t streak;  // how many open pages in a row end with this one; 0 while it is protected
+  bool guessed;    // opened ahead of a sequential writer, and perhaps never written
+};
+
+// The guest's pre-images. It orders its writes so that the host can undo the open epoch wherever it died.
+struct UndoLog {
+  // Where the open epoch starts in the chunk ring. If the ring is further on and ends with a whole epoch,
+  // this log is of that epoch: nothing is to be undone, but its freed pages may not be cleared yet.
+  alignas(64) std::atomic<uint64_t> ring_position;
+  uint32_t dirty_count;
+  uint32_t freed_count;
+  PageRun freed[kMaxFreedRuns];
+  DirtyPage dirty[kPoolPages];
+  alignas(kPageSize) uint8_t pool[kPoolPages][kPageSize];  // each saved line at its own offset
+};
+
+// The digest table follows this in the same memfd: one uint64_t for each page of the image.
+struct Shared {
+  Setup setup;
+  Control control;
+  Status status;
+  alignas(64) std::atomic<uint32_t> guest_sleeps;  // WakeReasons; a futex
+  alignas(64) std::atomic<uint32_t> host_sleeps;   // WakeReasons; woken through kWakeFd
+  InputRing input;
+  ChunkRing chunks;
+  UndoLog undo;
+
+  static size_t size_with_digest(PageNumber page_count) { return sizeof(Shared) + page_count * sizeof(uint64_t); }
+  uint64_t* digest() { return reinterpret_cast<uint64_t*>(this + 1); }
+};
+
+// True if the sleeper wanted waking for `reason`. The caller must then wake it.
+inline bool claim_wake(std::atomic<uint32_t>& sleeps, uint32_t reason) {
+  return (sleeps.load() & reason) != 0 && sleeps.exchange(0) != 0;
+}
+
+}  // namespace ccr::channel
