@@ -1,0 +1,55 @@
+// Everything that a Node asks of the world besides the Network. The host implements it on processes, disks
+// and etcd, and the simulator in memory. No call may block or call back into the Node: answers come later,
+// through the Node method that each comment names.
+#pragma once
+
+#include "protocol/messages.h"
+#include "protocol/streams.h"
+
+namespace ccr::protocol {
+
+// Writes become durable in order. A copy in memory has nothing to wait for, and always returns 0.
+using Ticket = uint64_t;
+
+struct HostWish {
+  Role role = Role::kStandby;  // kPrimary: to restore from this copy
+  std::vector<std::string> avoid;
+  std::string wanted;  // if not empty, this host or none
+};
+
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  // etcd. One lookup or swap at a time, each answered by on_lookup.
+  virtual void lookup() = 0;
+  virtual void swap(const Record& record, int64_t expected_revision) = 0;
+  virtual void raise_floor(uint64_t generation, uint64_t progress) = 0;
+  virtual void remember(const Record& record) = 0;  // for `ccr recover`
+
+  // A replica's copy; on_stored, or on_store_failed.
+  virtual Ticket store_term(Term term) = 0;
+  virtual Ticket store_entry(const Entry& entry) = 0;
+  virtual Ticket store_truncation(Index keep_through) = 0;
+  // In order, for entries that will never be dropped. A standby patches its image. A witness gets no body.
+  virtual void apply(const Entry& entry) = 0;
+  virtual uint64_t window_bytes() = 0;
+  virtual bool ready_to_run() = 0;
+  virtual Blob spill(Blob bytes) = 0;  // the same bytes, not counted against memory
+
+  // A primary's guest. It runs on the image once all that was given to apply is in it.
+  virtual void run_guest() = 0;
+  virtual bool push_event(const Event& event) = 0;  // false if there is no room now
+  virtual void stop_guest() = 0;                    // its last chunks, then on_guest_stopped
+
+  // Other hosts.
+  virtual void place(const HostWish& wish) = 0;  // on_placed; one at a time
+  // The target gets on_seeded and on_filled, and then this end on_resynced. One at a time.
+  virtual void start_resync(const Member& target, const Checkpoint& start) = 0;
+  virtual void cancel_resync() = 0;
+  virtual void fetch(const Member& witness, Term term) = 0;  // its copy at restore_point(); on_fetched
+
+  virtual void note(const std::string& event) = 0;  // what changed, and why
+};
+
+}  // namespace ccr::protocol

@@ -1,0 +1,83 @@
+#include "protocol/follower.h"
+
+#include "protocol/timing.h"
+
+namespace ccr::protocol {
+
+Follower::Follower(Network& network, Member member, Index held, Time now)
+    : network_(&network), member_(std::move(member)), held_(held), heard_(now), progressed_(now) {
+  network.connect(member_);
+}
+
+void Follower::on_message(const Message& message, const Log& log, Time now) {
+  std::visit(Overloaded{
+                 [&](const Ack& ack) { on_ack(ack, log, now); },
+                 [&](const Opened& opened) { on_opened(opened, log); },
+                 [&](const Refusal& refusal) { give_up(refusal.reason); },
+                 [](const auto&) {},
+             },
+             message);
+}
+
+void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
+  heard_ = now;
+  gone_ = false;
+  ready_ = ack.ready;
+  wanted_ = ack.wanted;
+  if (!ack.reconciled || ack.stored > log.last().index) return;
+  reconciled_ = true;
+  window_bytes_ = ack.window_bytes;
+  lease_from_ = std::max(lease_from_, std::min(now, Time(Duration(ack.stamp))));
+  if (ack.stored <= held_) return;
+  held_ = ack.stored;
+  progressed_ = now;
+}
+
+void Follower::on_opened(const Opened& opened, const Log& log) {
+  // An answer to an earlier Open may be out of date. Then entries are sent twice, which is harmless.
+  if (next_ == 0 && opened.last <= log.last().index) next_ = std::max(opened.last, held_) + 1;
+}
+
+void Follower::on_link_lost(Lane lane, Loss loss) {
+  if (lane == Lane::kData) next_ = 0;
+  if (loss == Loss::kGone) gone_ = true;
+}
+
+void Follower::forgive(Duration stall) {
+  heard_ += stall;
+  progressed_ += stall;
+}
+
+void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now) {
+  const Index last = log.last().index;
+  if (held_ == last) progressed_ = now;
+  if (!broken_.empty()) return;
+  const bool overdue = next_ > held_ + 1 && now - progressed_ >= kReopenAfter && now >= next_open_ + kReopenAfter;
+  if (overdue || next_ <= log.base().index) next_ = 0;
+  if (next_ == 0) {
+    if (now < next_open_) return;
+    next_open_ = now + kRetryInterval;
+    return network_->send(member_.id, Lane::kData, Open{heartbeat.term, log.history()});
+  }
+  for (; next_ <= last && log.bytes_between(held_, next_ - 1) < window_bytes_; ++next_) {
+    network_->send(member_.id, Lane::kData,
+                   Append{heartbeat, log.bytes_between(next_, last), next_ == digest_at, log.entry(next_)});
+  }
+  out_of_credit_ = next_ <= last;
+}
+
+void Follower::send_heartbeat(const Heartbeat& heartbeat) {
+  if (broken_.empty()) network_->send(member_.id, Lane::kControl, heartbeat);
+}
+
+std::string Follower::failure(Time now, Duration patience) const {
+  if (!broken_.empty()) return broken_;
+  if (gone_) return "its process is gone";
+  if (now - heard_ >= patience) return "it stopped answering";
+  if (now - progressed_ >= patience) return "it stopped storing epochs";
+  return "";
+}
+
+bool Follower::within_lease(Time now) const { return reconciled_ && broken_.empty() && now < lease_from_ + kLease; }
+
+}  // namespace ccr::protocol

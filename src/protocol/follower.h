@@ -1,0 +1,60 @@
+// What a primary knows of one replica, and the flow of entries to it.
+#pragma once
+
+#include "protocol/messages.h"
+
+namespace ccr::protocol {
+
+class Follower {
+ public:
+  // It is known to hold the log through `held`, or 0 if that is still to be found out.
+  Follower(Network& network, Member member, Index held, Time now);
+
+  void on_message(const Message& message, const Log& log, Time now);  // of the primary's term
+  void on_link_lost(Lane lane, Loss loss);
+  void give_up(std::string reason) { broken_ = std::move(reason); }
+  void forgive(Duration stall);
+
+  void send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now);
+  void send_heartbeat(const Heartbeat& heartbeat);
+
+  // Why it should be dropped, or empty. One that is only slow or silent may yet recover.
+  std::string failure(Time now, Duration patience) const;
+  bool within_lease(Time now) const;  // it has reconciled, and answered something sent that recently
+
+  const Member& member() const { return member_; }
+  Index held() const { return held_; }
+  Time heard() const { return heard_; }
+  Time progressed() const { return progressed_; }
+  bool ready() const { return ready_; }
+  bool wanted() const { return wanted_; }
+  bool out_of_credit() const { return out_of_credit_; }
+
+  // Its standing in the set (R3). The primary waits for it while any of these holds.
+  bool recorded = false;
+  bool proposed = false;  // by a swap that is not settled
+  Index barrier = 0;      // if not 0, it is joining, and is proposed once the new set holds this entry
+  bool awaited() const { return recorded || proposed || barrier != 0; }
+
+ private:
+  void on_ack(const Ack& ack, const Log& log, Time now);
+  void on_opened(const Opened& opened, const Log& log);
+
+  Network* network_;
+  Member member_;
+  Index held_;
+  Index next_ = 0;  // to send; 0 until it has answered an Open
+  uint64_t window_bytes_ = 256 * kKiB;
+  bool out_of_credit_ = false;
+  bool reconciled_ = false;
+  bool ready_ = false;
+  bool wanted_ = false;
+  bool gone_ = false;
+  std::string broken_;
+  Time lease_from_{};
+  Time heard_;
+  Time progressed_;
+  Time next_open_{};
+};
+
+}  // namespace ccr::protocol

@@ -1,0 +1,253 @@
+#include "protocol/gateways.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace ccr::protocol {
+namespace {
+
+constexpr uint64_t kOutputWindow = 4 * kMiB;
+constexpr uint64_t kMaxUnconfirmedOutput = 16 * kMiB;
+constexpr uint64_t kMaxUnfedInput = 32 * kMiB;  // far more than a gateway's own window
+
+EventKind abort_kind(const Poison& poison) { return poison.skip_on_close ? EventKind::kForget : EventKind::kAbort; }
+
+}  // namespace
+
+Gateways::Gateways(const Context& context, Term term, const Streams& streams, Time now)
+    : context_(context),
+      term_(term),
+      streams_(streams),
+      after_crash_(context.record().crash.count > 0 && context.record().crash.term + 1 == term),
+      unsent_aborts_(context.record().crash.poisoned),
+      next_slot_(streams.next_slot()) {
+  for (const auto& [id, stream] : streams.live()) {
+    gateways_[id] = {.slot = stream.slot,
+                     .input = ByteQueue(stream.consumed),
+                     .consumed = stream.consumed,
+                     .fed = true,
+                     .output_confirmed = stream.output.begin(),
+                     .heard = now,
+                     .retire_at = now + kRetireSilentAfter};
+  }
+}
+
+uint64_t Gateways::output_end(GatewayId id) const {
+  const auto stream = streams_.live().find(id);
+  return stream == streams_.live().end() ? 0 : stream->second.output.end();
+}
+
+void Gateways::on_hello(GatewayId id, const Hello& hello, Time now) {
+  context_.network.send(id, Lane::kGateway, Roster{context_.record()});
+  if (hello.generation != context_.record().generation) return;
+  if (streams_.is_retired(id)) return refuse(id, "this gateway was silent for too long");
+  const auto [place, is_new] = gateways_.try_emplace(id);
+  Gateway& gateway = place->second;
+  if (is_new) gateway.slot = next_slot_++;
+  gateway.heard = now;
+  gateway.retire_at = now + kRetireSilentAfter;
+  if (hello.input_begin > gateway.consumed || hello.output_received > output_end(id)) {
+    retire(id, gateway, "it has seen output that this copy lacks");
+  }
+  if (gateway.retirement != Gateway::Retirement::kNone) return refuse(id, "this gateway's streams were retired");
+
+  if (!std::exchange(gateway.greeted, true) && after_crash_) gateway.careful_until = hello.input_end;
+  gateway.connected = true;
+  gateway.output_confirmed = std::max(gateway.output_confirmed, hello.output_received);
+  gateway.output_sent = gateway.output_confirmed;
+  gateway.input_reported = 0;
+  context_.network.send(id, Lane::kGateway, Welcome{term_, gateway.input.end()});
+}
+
+void Gateways::on_input(GatewayId id, const Input& input, Time now) {
+  const auto found = gateways_.find(id);
+  if (found == gateways_.end() || !found->second.connected || input.term != term_) return;
+  Gateway& gateway = found->second;
+  if (input.offset > gateway.input.end() || gateway.input.size() > kMaxUnfedInput) {
+    gateway.connected = false;  // the gateway hears nothing more, and says Hello again
+    return;
+  }
+  gateway.heard = now;
+  gateway.retire_at = now + kRetireSilentAfter;
+  gateway.accepted_term = true;
+  gateway.owed_answer |= input.events.empty();
+  gateway.output_confirmed = std::max(gateway.output_confirmed, std::min(input.output_received, output_end(id)));
+  const uint64_t known = gateway.input.end() - input.offset;
+  if (known < input.events.size()) gateway.input.push(input.events.slice(input.events.view().subspan(known)));
+}
+
+void Gateways::on_link_lost(GatewayId id, Loss loss, Time now) {
+  const auto found = gateways_.find(id);
+  if (found == gateways_.end()) return;
+  Gateway& gateway = found->second;
+  gateway.connected = false;
+  if (loss == Loss::kClosed) gateway.retire_at = std::min(gateway.retire_at, now + kRetireClosedAfter);
+}
+
+void Gateways::forgive(Duration stall) {
+  for (auto& [id, gateway] : gateways_) {
+    gateway.heard += stall;
+    gateway.retire_at += stall;
+  }
+}
+
+void Gateways::close() {
+  for (const auto& [id, gateway] : gateways_) context_.network.disconnect(id);
+}
+
+void Gateways::refuse(GatewayId id, const std::string& reason) {
+  context_.network.send(id, Lane::kGateway, Refusal{term_, Refusal::Cause::kRetired, reason});
+}
+
+void Gateways::retire(GatewayId id, Gateway& gateway, const std::string& reason) {
+  if (gateway.retirement != Gateway::Retirement::kNone) return;
+  if (gateway.fed) context_.environment.note(fmt::format("closing the connections of gateway {:016x}: {}", id, reason));
+  gateway.retirement = Gateway::Retirement::kDecided;
+  gateway.connected = false;
+  gateway.careful_until = 0;
+}
+
+bool Gateways::feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_size) {
+  event.connection = gateway.slot << kSlotShift | (event.connection & kLocalConnectionMask);
+  if (!context_.environment.push_event(event)) return false;
+  gateway.fed = true;
+  gateway.input.drop_before(gateway.input.begin() + input_size);
+  fed_.push_back({id, gateway.input.begin(), event.kind == EventKind::kCloseSlot});
+  return true;
+}
+
+void Gateways::feed_guest() {
+  for (; !unsent_aborts_.empty(); unsent_aborts_.pop_back()) {
+    const Poison& poison = unsent_aborts_.back();
+    const auto found = gateways_.find(poison.gateway);
+    if (found == gateways_.end() || found->second.retirement >= Gateway::Retirement::kFed) continue;
+    if (!feed(poison.gateway, found->second, {abort_kind(poison), poison.connection, {}}, 0)) return;
+  }
+  // Gateways take turns to go first, so that a full ring starves none.
+  auto next = gateways_.upper_bound(fed_first_);
+  for (size_t turn = 0; turn < gateways_.size(); ++turn, ++next) {
+    if (next == gateways_.end()) next = gateways_.begin();
+    auto& [id, gateway] = *next;
+    if (turn == 0) fed_first_ = id;
+    if (gateway.retirement == Gateway::Retirement::kNone) feed_input(id, gateway);
+    if (gateway.retirement == Gateway::Retirement::kDecided && feed(id, gateway, {EventKind::kCloseSlot, 0, {}}, 0)) {
+      gateway.retirement = Gateway::Retirement::kFed;
+    }
+  }
+}
+
+void Gateways::feed_input(GatewayId id, Gateway& gateway) {
+  const std::vector<Poison>& poisoned = context_.record().crash.poisoned;
+  while (gateway.input.size() > 0) {
+    const Blob piece = gateway.input.piece_at(gateway.input.begin());
+    for (ByteView events = piece.view(); !events.empty();) {
+      std::optional<Event> event = take_event(events);
+      if (!event || event->kind > EventKind::kClose) return retire(id, gateway, "its input is malformed");
+      const uint64_t size = event->encoded_size();
+      for (const Poison& poison : poisoned) {
+        if (poison.gateway == id && poison.connection == event->connection) {
+          event = Event{abort_kind(poison), poison.connection, {}};
+        }
+      }
+      if (!feed(id, gateway, *event, size)) return;
+    }
+  }
+}
+
+std::optional<GatewayId> Gateways::gateway_of(ConnectionId connection) const {
+  for (const auto& [id, gateway] : gateways_) {
+    if (gateway.slot == connection >> kSlotShift) return id;
+  }
+  return std::nullopt;
+}
+
+std::vector<StreamUpdate> Gateways::take_updates(ByteView output, uint64_t events_consumed) {
+  for (; events_consumed_ < events_consumed; ++events_consumed_, fed_.pop_front()) {
+    CCR_CHECK(!fed_.empty());
+    Gateway& gateway = gateways_.at(fed_.front().gateway);
+    gateway.consumed = fed_.front().input_after;
+    gateway.changed = true;
+    if (fed_.front().retires) gateway.retirement = Gateway::Retirement::kConsumed;
+  }
+  while (const std::optional<Event> event = take_event(output)) {
+    if (const std::optional<GatewayId> id = gateway_of(event->connection)) append_event(gateways_.at(*id).output, *event);
+  }
+
+  std::vector<StreamUpdate> updates;
+  for (auto& [id, gateway] : gateways_) {
+    const auto stream = streams_.live().find(id);
+    const bool confirms = stream != streams_.live().end() && stream->second.output.begin() < gateway.output_confirmed;
+    if (!std::exchange(gateway.changed, false) && gateway.output.empty() && !confirms) continue;
+    updates.push_back({id, gateway.slot, gateway.consumed, gateway.output_confirmed,
+                       gateway.retirement == Gateway::Retirement::kConsumed, Blob::copy_of(gateway.output)});
+    gateway.output.clear();
+  }
+  std::erase_if(gateways_, [](const auto& one) { return one.second.retirement == Gateway::Retirement::kConsumed; });
+  return updates;
+}
+
+void Gateways::end_epoch(Index index) {
+  Mark& mark = marks_.emplace_back(Mark{index, streams_.progress(), {}});
+  for (const auto& [id, stream] : streams_.live()) mark.offsets.push_back({id, {stream.consumed, stream.output.end()}});
+}
+
+void Gateways::release(Index index) {
+  for (; !marks_.empty() && marks_.front().index <= index; marks_.pop_front()) {
+    released_progress_ = marks_.front().progress;
+    for (const auto& [id, offsets] : marks_.front().offsets) {
+      if (const auto found = gateways_.find(id); found != gateways_.end()) found->second.released = offsets;
+    }
+  }
+}
+
+void Gateways::tick(bool may_release, Time now) {
+  const bool record_changed = std::exchange(announced_version_, context_.record().version) != context_.record().version;
+  for (auto& [id, gateway] : gateways_) {
+    if (now >= gateway.retire_at && may_release) retire(id, gateway, "it has stopped answering");
+    if (!gateway.connected) continue;
+    if (record_changed) context_.network.send(id, Lane::kGateway, Roster{context_.record()});
+    if (gateway.accepted_term) send_output(id, gateway, may_release);
+  }
+}
+
+void Gateways::send_output(GatewayId id, Gateway& gateway, bool may_release) {
+  const auto send = [&](Blob events) {
+    const uint64_t offset = std::exchange(gateway.output_sent, gateway.output_sent + events.size());
+    gateway.input_reported = gateway.released.input;
+    gateway.owed_answer = false;
+    context_.network.send(id, Lane::kGateway,
+                          Output{term_, offset, gateway.released.input, released_progress_, std::move(events)});
+  };
+  gateway.output_sent = std::max(gateway.output_sent, gateway.output_confirmed);
+  while (may_release && gateway.output_sent < gateway.released.output &&
+         gateway.output_sent - gateway.output_confirmed < kOutputWindow) {
+    send(streams_.live().at(id).output.piece_at(gateway.output_sent));
+  }
+  if (gateway.owed_answer || gateway.input_reported < gateway.released.input) send({});
+}
+
+bool Gateways::careful() const {
+  return std::ranges::any_of(gateways_, [](const auto& one) { return one.second.consumed < one.second.careful_until; });
+}
+
+size_t Gateways::count_heard(Duration within, Time now) const {
+  return std::ranges::count_if(
+      gateways_, [&](const auto& one) { return one.second.accepted_term && now - one.second.heard < within; });
+}
+
+bool Gateways::all_greeted() const {
+  return std::ranges::all_of(gateways_, [](const auto& one) { return one.second.greeted; });
+}
+
+bool Gateways::output_backlogged(Time now) const {
+  return std::ranges::any_of(gateways_, [&](const auto& one) {
+    const auto& [id, gateway] = one;
+    // A silent gateway delays nobody: its output is spilled until it is retired.
+    const bool silent = !gateway.connected || now - gateway.heard >= kGatewayAbsentAfter / 2;
+    const uint64_t from = silent ? std::max(gateway.released.output, gateway.output_confirmed) : gateway.output_confirmed;
+    return output_end(id) - from > kMaxUnconfirmedOutput;
+  });
+}
+
+}  // namespace ccr::protocol

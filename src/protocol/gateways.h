@@ -1,0 +1,94 @@
+// A primary's end of the streams (R7): it feeds gateways' input to the guest, turns the guest's output into
+// stream updates, and sends that output once it is released.
+#pragma once
+
+#include "protocol/record_keeper.h"
+
+namespace ccr::protocol {
+
+class Gateways {
+ public:
+  // `streams` is the state after the last entry. The primary applies each update from take_updates to it.
+  Gateways(const Context& context, Term term, const Streams& streams, Time now);
+
+  void on_hello(GatewayId id, const Hello& hello, Time now);
+  void on_input(GatewayId id, const Input& input, Time now);
+  void on_link_lost(GatewayId id, Loss loss, Time now);
+  void forgive(Duration stall);
+  void close();
+
+  void feed_guest();
+  std::vector<StreamUpdate> take_updates(ByteView output, uint64_t events_consumed);
+  void end_epoch(Index index);  // after its updates are applied
+  void release(Index index);
+  void tick(bool may_release, Time now);
+
+  // R10: the input that was resent after a crash goes in one event an epoch.
+  bool careful() const;
+  std::optional<GatewayId> gateway_of(ConnectionId connection) const;
+
+  size_t count_heard(Duration within, Time now) const;
+  bool all_greeted() const;
+  bool output_backlogged(Time now) const;  // the guest must wait for a release, or for a slow gateway
+  size_t unreleased_epochs() const { return marks_.size(); }
+  uint64_t released_progress() const { return released_progress_; }
+
+ private:
+  struct Offsets {
+    uint64_t input = 0;
+    uint64_t output = 0;
+  };
+  struct Gateway {
+    uint64_t slot = 0;
+    ByteQueue input;  // not yet fed
+    uint64_t consumed = 0;
+    uint64_t careful_until = 0;
+    Bytes output;  // of the chunk being taken
+    bool changed = false;
+    bool fed = false;
+    Offsets released;
+    uint64_t input_reported = 0;
+    uint64_t output_sent = 0;
+    uint64_t output_confirmed = 0;
+    bool greeted = false;
+    bool connected = false;
+    bool accepted_term = false;
+    bool owed_answer = false;
+    enum class Retirement : uint8_t { kNone, kDecided, kFed, kConsumed } retirement = Retirement::kNone;
+    Time heard;
+    Time retire_at;
+  };
+  struct Fed {
+    GatewayId gateway;
+    uint64_t input_after;
+    bool retires;
+  };
+  struct Mark {
+    Index index;
+    uint64_t progress;
+    std::vector<std::pair<GatewayId, Offsets>> offsets;
+  };
+
+  bool feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_size);
+  void feed_input(GatewayId id, Gateway& gateway);
+  void send_output(GatewayId id, Gateway& gateway, bool may_release);
+  void retire(GatewayId id, Gateway& gateway, const std::string& reason);
+  void refuse(GatewayId id, const std::string& reason);
+  uint64_t output_end(GatewayId id) const;
+
+  Context context_;
+  Term term_;
+  const Streams& streams_;
+  bool after_crash_;
+  std::vector<Poison> unsent_aborts_;
+  std::map<GatewayId, Gateway> gateways_;
+  uint64_t next_slot_;
+  GatewayId fed_first_ = 0;
+  std::deque<Fed> fed_;
+  uint64_t events_consumed_ = 0;
+  std::deque<Mark> marks_;
+  uint64_t released_progress_ = 0;
+  uint64_t announced_version_ = 0;
+};
+
+}  // namespace ccr::protocol

@@ -1,0 +1,229 @@
+#include "protocol/node.h"
+
+namespace ccr::protocol {
+namespace {
+
+constexpr Duration kStallAbove = 20ms;
+
+}  // namespace
+
+Node::Node(Environment& environment, Network& network, Member self, Record known, int64_t revision)
+    : self_(std::move(self)),
+      keeper_(environment, std::move(known), revision),
+      context_{environment, network, keeper_, self_} {}
+
+void Node::start_as_first_primary(Time now) { become_primary({{Log(Position{.term = record().term})}}, now); }
+
+void Node::start_empty(Time now) { become_replica(std::nullopt, 0, now - kLeaseOutwait, now); }
+
+void Node::start_from_disk(Term term, const Position& base, const std::vector<Position>& entries, Time now) {
+  Holding holding{Log(base), {}, base.index};
+  for (const Position& position : entries) holding.log.append({position, holding.log.last().checksum, {}});
+  become_replica(std::move(holding), term, now, now);
+}
+
+void Node::start_restoring(const Member& source, Time now) {
+  restore_ = std::make_unique<Restore>(context_, source, now);
+}
+
+void Node::become_replica(std::optional<Holding> holding, Term term, Time answered, Time now) {
+  primary_.reset();
+  replica_ = std::make_unique<Replica>(context_, std::move(holding), term, answered);
+  suspicion_ = std::make_unique<Suspicion>(context_, now);
+}
+
+void Node::become_primary(Inheritance inheritance, Time now) {
+  replica_.reset();
+  suspicion_.reset();
+  restore_.reset();
+  parting_.reset();
+  self_.role = Role::kPrimary;
+  led_term_ = record().term;
+  context_.environment.note(fmt::format("became primary of term {} at epoch {}{}{}", led_term_,
+                                        inheritance.holding.log.last().epoch, takeover_cause_.empty() ? "" : ": ",
+                                        takeover_cause_));
+  primary_ = std::make_unique<Primary>(context_, std::move(inheritance), now);
+}
+
+void Node::discard(const std::string& reason) {
+  if (discarded_.empty()) discarded_ = reason;
+}
+
+// Time for which this process did not run says nothing about its peers.
+void Node::notice_stall(Time now) {
+  const std::optional<Time> due = std::exchange(due_, std::nullopt);
+  if (!due || now - *due < kStallAbove) return;
+  if (primary_) primary_->forgive(now - *due);
+  if (suspicion_) suspicion_->forgive(now - *due);
+}
+
+void Node::on_message(PeerId from, Lane lane, const Message& message, Time now) {
+  notice_stall(now);
+  if (primary_) return primary_->on_message(from, lane, message, now);
+  if (restore_) return restore_->on_message(from, message, now);
+  on_replica_message(from, lane, message, now);
+}
+
+void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Time now) {
+  const auto admit = [&](const Heartbeat& heartbeat) {
+    if (!replica_->admit(from, lane, heartbeat.term, now)) return false;
+    suspicion_->on_heartbeat(heartbeat, now);
+    if (heartbeat.record_version > record().version && now >= next_check_) {
+      next_check_ = now + kRetryInterval;
+      keeper_.refresh();
+    }
+    return true;
+  };
+  std::visit(Overloaded{
+                 [&](const Append& append) {
+                   if (admit(append.heartbeat)) replica_->on_append(append);
+                 },
+                 [&](const Heartbeat& heartbeat) {
+                   if (admit(heartbeat)) replica_->on_heartbeat(lane, heartbeat);
+                 },
+                 [&](const Open& open) {
+                   if (replica_->admit(from, lane, open.term, now)) replica_->on_open(open);
+                 },
+                 [&](const Ask& ask) {
+                   const bool hears = ask.term < replica_->term() || suspicion_->hears_primary(from, ask, now);
+                   context_.network.send(from, lane, Answer{ask.term, hears});
+                 },
+                 [&](const Answer& answer) { suspicion_->on_answer(from, answer); },
+                 [&](const Hello&) {
+                   replica_->on_gateway(now);
+                   context_.network.send(from, lane, Roster{record()});
+                 },
+                 [](const auto&) {},
+             },
+             message);
+}
+
+void Node::on_link_lost(PeerId peer, Lane lane, Loss loss, Time now) {
+  notice_stall(now);
+  if (primary_) primary_->on_link_lost(peer, lane, loss, now);
+  if (suspicion_) suspicion_->on_link_lost(peer, lane, loss);
+}
+
+void Node::on_lookup(const Result<Lookup>& lookup, Time now) {
+  notice_stall(now);
+  const Record before = record();
+  keeper_.on_lookup(lookup, now);
+  if (keeper_.deleted()) return discard("the workload was deleted");
+  if (primary_) primary_->on_record(now);
+  if (suspicion_ && before.version != 0 && record().term != before.term) {
+    suspicion_->on_new_term(now);
+    if (before.primary.id != record().primary.id) context_.network.disconnect(before.primary.id);
+  }
+}
+
+void Node::on_placed(const Result<Member>& member, Time now) {
+  notice_stall(now);
+  if (primary_ && !primary_->stopping()) primary_->replicas().on_placed(member, now);
+  if (!std::exchange(placing_, false)) return;
+  next_restore_ = now + (member ? kRestoreAfter : kTakeOverAfter);
+}
+
+void Node::on_fetched(Result<Checkpoint> checkpoint, Time now) {
+  if (!restore_ || !restore_->failure().empty() || record().term != restore_->term()) return;
+  if (!checkpoint) return discard("the restore failed: " + checkpoint.error().message);
+  const Member source = restore_->source();
+  takeover_cause_ = "restored from witness " + source.host;
+  Holding holding{Log(checkpoint->position), std::move(checkpoint->streams), checkpoint->position.index};
+  become_primary({std::move(holding), now, source.id}, now);
+}
+
+void Node::on_guest_stopped(bool intact, Time now) {
+  CCR_CHECK(primary_ && primary_->stopping());
+  parting_ = primary_->parting();
+  self_.role = Role::kStandby;
+  std::optional<Holding> holding = primary_->take_holding();
+  if (!intact || holding->log.last().ends_epoch == 0) holding.reset();
+  become_replica(std::move(holding), led_term_, now - kLeaseOutwait, now);
+  keeper_.refresh();
+}
+
+Time Node::tick(Time now) {
+  notice_stall(now);
+  Time due = Time::max();
+  if (replica_) due = tick_replica(now);
+  if (restore_) {
+    due = restore_->tick(now);
+    if (!restore_->failure().empty()) discard("the restore ended: " + restore_->failure());
+  }
+  if (primary_) due = primary_->tick(now);
+  due = std::min({due, keeper_.tick(now), now + kLookupInterval});
+  due_ = due;
+  return due;
+}
+
+Time Node::tick_replica(Time now) {
+  const Record& current = record();
+  const bool is_named = current.primary.id == self_.id;
+  if (is_named && current.term > led_term_ && current.term >= replica_->term() && replica_->is_complete()) {
+    become_primary(replica_->bequeath(), now);
+    return now;
+  }
+  if (parting_ && (!is_named || current.term != led_term_)) parting_.reset();
+  if (parting_) {
+    part(now);
+  } else if (current.has_replica(self_.id)) {
+    take_over(now);
+  } else {
+    consider_discarding(now);
+  }
+  return std::min(replica_->tick(now), current.has_replica(self_.id) ? suspicion_->tick(now) : now + kReopenAfter);
+}
+
+// Records why this copy stopped as the primary. If it still can, it starts again under the next term (R10).
+void Node::part(Time now) {
+  if (record().crash == parting_->crash && record().halted == parting_->halted) return parting_.reset();
+  if (!keeper_.can_propose(now)) return;
+  const bool restarts = replica_->is_complete() && parting_->halted.empty();
+  Record next = restarts ? taken_over(record(), self_) : record();
+  next.crash = parting_->crash;
+  next.halted = parting_->halted;
+  next.distrusted = parting_->distrusted;
+  takeover_cause_ = "the guest crashed: " + next.crash.reason;
+  keeper_.propose(std::move(next), now);
+}
+
+// R4. A witness cannot run a guest, so it finds a host that will restore from it.
+void Node::take_over(Time now) {
+  const Record& current = record();
+  const bool halted = !current.halted.empty() && (current.distrusted == 0 || current.distrusted == self_.id);
+  if (halted || !replica_->is_complete() || current.term < replica_->term()) return;
+  std::string verdict = suspicion_->verdict(now);
+  if (verdict.empty() || !keeper_.can_propose(now)) return;
+  if (self_.role == Role::kStandby) {
+    takeover_cause_ = std::move(verdict);
+    return keeper_.propose(taken_over(current, self_), now);
+  }
+  if (placing_ || now < next_restore_) return;
+  if (!keeper_.read_since(now - kTakeOverAfter)) return keeper_.refresh();
+  placing_ = true;
+  context_.environment.place({Role::kPrimary, {}, {}});
+}
+
+bool Node::is_spare(Time read_since, Time now) const {
+  if (!replica_ || keeper_.unsettled_since() || !keeper_.fault().empty() || !keeper_.read_since(read_since)) {
+    return false;
+  }
+  const bool unused = led_term_ != 0 || replica_->is_broken() || now - suspicion_->heard() >= kAskWitnessAfter;
+  return unused && !record().has_replica(self_.id) && record().primary.id != self_.id;
+}
+
+// R11: an unrecorded copy that is whole stays until the workload is protected again.
+void Node::consider_discarding(Time now) {
+  if (!replica_->is_complete()) {
+    const bool may_be_recorded = replica_->is_broken() && !is_spare(suspicion_->heard(), now);
+    const bool abandoned = led_term_ != 0 || replica_->is_broken() || now - suspicion_->heard() >= kDiscardAfter;
+    if (abandoned && !may_be_recorded) discard("the copy is not whole, and no primary uses it");
+    return;
+  }
+  const bool is_protected = record().settled && record().replicas.size() == 2;
+  if (is_protected && now - suspicion_->heard() >= kDiscardAfter && is_spare(suspicion_->heard() + 1s, now)) {
+    discard("the workload is protected without this copy");
+  }
+}
+
+}  // namespace ccr::protocol

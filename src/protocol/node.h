@@ -1,0 +1,79 @@
+// One copy of one workload, through all its roles. No I/O, and one thread: events and the time go in, and
+// calls to the Environment and the Network come out. Call tick after each batch of events, and again by the
+// time that it returns.
+//
+//     empty -> Replica -> Primary -> Replica (a spare, or the same guest again after a crash)
+//              Restore -> Primary
+#pragma once
+
+#include "protocol/replica.h"
+#include "protocol/restore.h"
+#include "protocol/suspicion.h"
+
+namespace ccr::protocol {
+
+class Node {
+ public:
+  // `known` and `revision` are as for RecordKeeper. Call one of the start functions next.
+  Node(Environment& environment, Network& network, Member self, Record known, int64_t revision);
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
+
+  void start_as_first_primary(Time now);  // the record was just created, and the guest has started
+  void start_empty(Time now);
+  void start_from_disk(Term term, const Position& base, const std::vector<Position>& entries, Time now);
+  void start_restoring(const Member& source, Time now);
+
+  void on_message(PeerId from, Lane lane, const Message& message, Time now);
+  void on_link_lost(PeerId peer, Lane lane, Loss loss, Time now);
+  void on_lookup(const Result<Lookup>& lookup, Time now);
+  void on_placed(const Result<Member>& member, Time now);
+  void on_fetched(Result<Checkpoint> checkpoint, Time now);
+  // `intact`: the image is as it was after the last chunk, and that ended an epoch.
+  void on_guest_stopped(bool intact, Time now);
+  void refresh() { keeper_.refresh(); }
+  Time tick(Time now);
+
+  // For the events of one role. Null in any other, and good until the next call to the Node.
+  Primary* primary() { return primary_.get(); }
+  Replica* replica() { return replica_.get(); }
+
+  const Member& self() const { return self_; }
+  const Record& record() const { return keeper_.record(); }
+  const std::string& takeover_cause() const { return takeover_cause_; }
+  // No primary counts on it, as of a record read since then: a resync may take its place (R11).
+  bool is_spare(Time read_since, Time now) const;
+  // If not empty, why the owner must now drop the node and its copy.
+  const std::string& discarded() const { return discarded_; }
+
+ private:
+  void become_replica(std::optional<Holding> holding, Term term, Time answered, Time now);
+  void become_primary(Inheritance inheritance, Time now);
+  void discard(const std::string& reason);
+  void notice_stall(Time now);
+  void on_replica_message(PeerId from, Lane lane, const Message& message, Time now);
+  Time tick_replica(Time now);
+  void part(Time now);
+  void take_over(Time now);
+  void consider_discarding(Time now);
+
+  Member self_;
+  RecordKeeper keeper_;
+  Context context_;
+
+  std::unique_ptr<Primary> primary_;
+  std::unique_ptr<Restore> restore_;
+  std::unique_ptr<Replica> replica_;
+  std::unique_ptr<Suspicion> suspicion_;  // with replica_
+
+  Term led_term_ = 0;  // the last in which it was the primary
+  std::optional<Parting> parting_;
+  bool placing_ = false;
+  Time next_restore_{};
+  Time next_check_{};
+  std::optional<Time> due_;
+  std::string takeover_cause_;
+  std::string discarded_;
+};
+
+}  // namespace ccr::protocol

@@ -1,0 +1,226 @@
+#include "protocol/primary.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace ccr::protocol {
+namespace {
+
+constexpr Duration kVettingLimit = 500ms;
+constexpr size_t kMaxPoisoned = 64;
+
+std::optional<Term> term_of(const Message& message) {
+  return std::visit(
+      [](const auto& body) -> std::optional<Term> {
+        if constexpr (requires { body.term; }) return body.term;
+        if constexpr (requires { body.heartbeat; }) return body.heartbeat.term;
+        return std::nullopt;
+      },
+      message);
+}
+
+}  // namespace
+
+Primary::Primary(const Context& context, Inheritance inheritance, Time now)
+    : context_(context),
+      term_(context.record().term),
+      holding_(std::move(inheritance.holding)),
+      started_(now),
+      lease_free_(inheritance.lease_free),
+      restored_from_(inheritance.restored_from),
+      inherited_progress_(holding_.streams.progress()),
+      gateways_(context, term_, holding_.streams, now),
+      replicas_(context, holding_.log, holding_.streams, now) {
+  // Once every replica has this entry it has reconciled, and all that was inherited may be released (R5).
+  append({}, {}, true);
+  first_index_ = holding_.applied;
+  context_.environment.run_guest();
+  if (inherited_progress_ < context_.keeper.floor()) refuse_rollback("etcd");
+}
+
+void Primary::append(ByteView pages, const std::vector<StreamUpdate>& updates, bool ends_epoch) {
+  holding_.log.append(Entry::after(holding_.log.last(), term_, ends_epoch, pages, Streams::encode(updates)));
+  holding_.applied = holding_.log.last().index;
+  Keep keep;
+  if (holding_.streams.held_bytes() > kSpillAbove) keep = std::bind_front(&Environment::spill, &context_.environment);
+  for (const StreamUpdate& update : updates) holding_.streams.apply(update, keep);
+  if (ends_epoch) gateways_.end_epoch(holding_.applied);
+}
+
+Index Primary::on_chunk(const GuestChunk& chunk, bool digest) {
+  append(chunk.pages, gateways_.take_updates(chunk.output, chunk.events_consumed), chunk.ends_epoch);
+  if (digest) digest_at_ = holding_.applied;
+  return holding_.applied;
+}
+
+void Primary::on_message(PeerId from, Lane lane, const Message& message, Time now) {
+  if (const auto* ask = std::get_if<Ask>(&message)) return context_.network.send(from, lane, Answer{ask->term, true});
+  const std::optional<Term> term = term_of(message);
+  if (stopping_ || !term) return;
+  if (*term > term_) return stop(fmt::format("term {} has begun", *term));
+
+  if (const auto* input = std::get_if<Input>(&message)) return gateways_.on_input(from, *input, now);
+  if (const auto* hello = std::get_if<Hello>(&message)) return on_hello(from, *hello, now);
+  if (std::holds_alternative<Heartbeat>(message) && *term < term_) {
+    return context_.network.send(from, lane, Refusal{term_, Refusal::Cause::kNewerTerm, {}});
+  }
+  if (Follower* follower = replicas_.find(from); follower != nullptr && *term == term_) {
+    on_replica_message(*follower, message, now);
+  }
+}
+
+void Primary::on_replica_message(Follower& follower, const Message& message, Time now) {
+  if (const auto* refusal = std::get_if<Refusal>(&message)) {
+    if (refusal->cause == Refusal::Cause::kNewerTerm) return;  // about an earlier term of this copy's
+    if (refusal->cause == Refusal::Cause::kAhead) return refuse_rollback(follower.member().host);
+  }
+  follower.on_message(message, holding_.log, now);
+}
+
+void Primary::on_hello(GatewayId id, const Hello& hello, Time now) {
+  const uint64_t generation = context_.record().generation;
+  if (hello.generation == generation && hello.progress_term < term_ && hello.progress > inherited_progress_) {
+    context_.environment.raise_floor(generation, hello.progress);
+    return refuse_rollback("a gateway");
+  }
+  gateways_.on_hello(id, hello, now);
+}
+
+void Primary::on_link_lost(PeerId peer, Lane lane, Loss loss, Time now) {
+  if (lane == Lane::kGateway) return gateways_.on_link_lost(peer, loss, now);
+  if (Follower* follower = replicas_.find(peer); follower != nullptr && lane != Lane::kProbe) {
+    follower->on_link_lost(lane, loss);
+  }
+}
+
+void Primary::on_record(Time now) {
+  const Record& record = context_.record();
+  if (stopping_) return;
+  if (record.term != term_) return stop(fmt::format("term {} has begun", record.term));
+  replicas_.follow_record(now);
+}
+
+void Primary::forgive(Duration stall) {
+  gateways_.forgive(stall);
+  for (Follower& follower : replicas_.followers()) follower.forgive(stall);
+}
+
+void Primary::refuse_rollback(const std::string& evidence) {
+  const std::string reason = fmt::format(
+      "{} has seen replies that the copy lacks, so its disk was rolled back; `ccr recover --force` accepts the loss",
+      evidence);
+  parting_ = Parting{context_.record().crash, reason, released_ == 0 ? restored_from_ : 0};
+  stop(reason);
+}
+
+void Primary::on_crash(const GuestCrash& crash, Time now) {
+  if (stopping_) return;
+  const Record& record = context_.record();
+  const bool crashed_before = record.crash.count > 0 && record.crash.term + 1 == term_;
+  Parting parting{{record.crash.count + 1, term_, crash.reason, crash.in_timer, record.crash.poisoned}};
+
+  const bool recent = now - started_ < Duration(record.spec.hang_limit_ns) + kRetireSilentAfter;
+  if (crashed_before && recent && crash.in_timer && record.crash.in_timer) {
+    parting.halted = "the guest's timer crashed it twice: " + crash.reason;
+  }
+  const bool in_close = crash.event >= EventKind::kClose;
+  const std::optional<GatewayId> gateway = gateways_.gateway_of(crash.connection);
+  if (crashed_before && crash.event && gateway && (gateways_.careful() || crash.event > EventKind::kClose)) {
+    std::vector<Poison>& poisoned = parting.crash.poisoned;
+    if (poisoned.size() >= kMaxPoisoned) poisoned.erase(poisoned.begin());
+    poisoned.push_back({*gateway, crash.connection & kLocalConnectionMask, in_close});
+    parting.crash.reason += fmt::format("; closed connection {}, whose input did that twice", crash.connection);
+  }
+  parting_ = parting;
+  stop("the guest crashed: " + parting.crash.reason);
+}
+
+void Primary::stop(const std::string& reason) {
+  context_.environment.note(fmt::format("stopped as primary of term {}: {}", term_, reason));
+  stopping_ = true;
+  replicas_.close();
+  gateways_.close();
+  context_.environment.stop_guest();
+}
+
+Result<> Primary::switch_over(Time now) {
+  if (const Status current = status(now); current.state != Status::State::kProtected) {
+    return fail("a switchover needs both replicas in sync: {}", current.reason);
+  }
+  if (!switching_since_) switching_since_ = now;
+  return {};
+}
+
+// A copy from disk may have been rolled back. Gateways get a moment to say so, before anything else happens.
+bool Primary::is_vetting(Time now) const {
+  return restored_from_ != 0 && now - started_ < kVettingLimit && !gateways_.all_greeted();
+}
+
+bool Primary::guest_must_pause(Time now) const {
+  return stopping_ || switching_since_ || is_vetting(now) || gateways_.output_backlogged(now);
+}
+
+Time Primary::tick(Time now) {
+  if (stopping_) return Time::max();
+  if (switching_since_ && now - *switching_since_ >= kSwitchoverLimit) {
+    context_.environment.note("gave up a switchover: the standby did not take over");
+    switching_since_.reset();
+    yielded_ = false;
+  }
+  if (!is_vetting(now)) replicas_.tick(now);
+  if (replicas_.wants_fresh_epoch()) append({}, {}, true);
+
+  gateways_.tick(release(now), now);
+  gateways_.feed_guest();
+  send_to_replicas(now);
+  holding_.log.drop_through(replicas_.needed_after(now));
+
+  if (now >= next_floor_ && gateways_.released_progress() > floor_) {
+    floor_ = gateways_.released_progress();
+    next_floor_ = now + kLookupInterval;
+    context_.environment.raise_floor(context_.record().generation, floor_);
+  }
+  return now < lease_free_ ? std::min(lease_free_, next_heartbeat_) : next_heartbeat_;
+}
+
+// R2 and R6. Returns whether output may go out now.
+bool Primary::release(Time now) {
+  if (now < lease_free_ || is_vetting(now) || !context_.keeper.fault().empty()) return false;
+  const std::optional<Index> releasable = replicas_.releasable(now);
+  if (!releasable || *releasable < first_index_) return false;
+  released_ = std::max(released_, *releasable);
+  gateways_.release(released_);
+  return true;
+}
+
+bool Primary::is_out_of_reach(Time now) {
+  return now - started_ >= kStuckAfter && gateways_.count_heard(kGatewayAbsentAfter, now) == 0 &&
+         std::ranges::any_of(replicas_.followers(), [](const Follower& one) { return one.recorded && one.wanted(); });
+}
+
+void Primary::send_to_replicas(Time now) {
+  Heartbeat heartbeat{term_, static_cast<uint64_t>(now.time_since_epoch().count()), released_,
+                      context_.record().version, replicas_.is_stuck(now) || is_out_of_reach(now)};
+  for (Follower& follower : replicas_.followers()) follower.send_entries(holding_.log, heartbeat, digest_at_, now);
+
+  if (switching_since_ && !yielded_ && released_ == holding_.applied) {
+    yielded_ = true;
+    next_heartbeat_ = now;
+  }
+  if (now < next_heartbeat_) return;
+  next_heartbeat_ = now + kHeartbeatInterval;
+  heartbeat.yield = yielded_;
+  for (Follower& follower : replicas_.followers()) follower.send_heartbeat(heartbeat);
+}
+
+Status Primary::status(Time now) const {
+  std::string reason = stopping_ ? "the primary is stopping" : context_.keeper.fault();
+  if (reason.empty()) reason = replicas_.why_holding(now);
+  if (reason.empty() && released_ == 0) reason = "the replicas are reconciling";
+  if (!reason.empty()) return {Status::State::kHolding, reason};
+  reason = replicas_.why_unprotected();
+  return {reason.empty() ? Status::State::kProtected : Status::State::kUnprotected, reason};
+}
+
+}  // namespace ccr::protocol

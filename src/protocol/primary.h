@@ -1,0 +1,115 @@
+// The role that runs the guest: it turns the guest's chunks into entries, and releases their output.
+#pragma once
+
+#include "protocol/gateways.h"
+#include "protocol/replica_set.h"
+
+namespace ccr::protocol {
+
+// What a copy carries from one role to the next. Its image and `streams` stand at `applied`.
+struct Holding {
+  Log log;
+  Streams streams;
+  Index applied = 0;
+};
+
+// Beyond this, a copy's entries or output go to Environment::spill.
+inline constexpr uint64_t kSpillAbove = 32 * kMiB;
+
+struct GuestChunk {
+  ByteView pages;   // encoded
+  ByteView output;  // events
+  bool ends_epoch = false;
+  uint64_t events_consumed = 0;  // of those that this primary pushed
+};
+
+struct GuestCrash {
+  std::string reason;
+  bool in_timer = false;
+  std::optional<EventKind> event;
+  ConnectionId connection = 0;
+};
+
+// What a primary that has stopped leaves in the record, unless another has taken over meanwhile.
+struct Parting {
+  CrashNote crash;
+  std::string halted;
+  CopyId distrusted = 0;
+};
+
+struct Inheritance {
+  Holding holding;           // with everything applied
+  Time lease_free{};         // when any earlier primary's lease from this copy has run out (R6)
+  CopyId restored_from = 0;  // the witness, if the copy came from disk
+};
+
+struct Status {
+  enum class State : uint8_t { kHolding, kUnprotected, kProtected } state;
+  std::string reason;
+};
+
+class Primary {
+ public:
+  Primary(const Context& context, Inheritance inheritance, Time now);
+
+  void on_message(PeerId from, Lane lane, const Message& message, Time now);
+  void on_link_lost(PeerId peer, Lane lane, Loss loss, Time now);
+  void on_record(Time now);
+  void forgive(Duration stall);
+  Time tick(Time now);
+
+  // The guest. Pass on chunks while there is room, and all that remain once stop_guest was called.
+  bool has_room() const { return holding_.log.bytes() < kMaxLogBytes; }
+  Index on_chunk(const GuestChunk& chunk, bool digest = false);
+  void on_crash(const GuestCrash& crash, Time now);
+  bool guest_must_pause(Time now) const;
+
+  Result<> switch_over(Time now);
+  Status status(Time now) const;  // R9
+
+  Term term() const { return term_; }
+  Index released() const { return released_; }
+  const Log& log() const { return holding_.log; }
+  const Streams& streams() const { return holding_.streams; }
+  const Gateways& gateways() const { return gateways_; }
+  ReplicaSet& replicas() { return replicas_; }
+
+  // Once the guest has stopped.
+  bool stopping() const { return stopping_; }
+  const std::optional<Parting>& parting() const { return parting_; }
+  Holding take_holding() { return std::move(holding_); }
+
+ private:
+  void append(ByteView pages, const std::vector<StreamUpdate>& updates, bool ends_epoch);
+  void on_hello(GatewayId id, const Hello& hello, Time now);
+  void on_replica_message(Follower& follower, const Message& message, Time now);
+  void refuse_rollback(const std::string& evidence);
+  void stop(const std::string& reason);
+  bool is_vetting(Time now) const;
+  bool release(Time now);
+  void send_to_replicas(Time now);
+  bool is_out_of_reach(Time now);
+
+  Context context_;
+  Term term_;
+  Holding holding_;
+  Time started_;
+  Time lease_free_;
+  CopyId restored_from_;
+  uint64_t inherited_progress_;
+  Gateways gateways_;
+  ReplicaSet replicas_;
+
+  Index first_index_ = 0;  // of this term
+  Index released_ = 0;
+  Index digest_at_ = 0;
+  Time next_heartbeat_{};
+  Time next_floor_{};
+  uint64_t floor_ = 0;
+  std::optional<Time> switching_since_;
+  bool yielded_ = false;
+  bool stopping_ = false;
+  std::optional<Parting> parting_;
+};
+
+}  // namespace ccr::protocol

@@ -1,0 +1,144 @@
+#include "protocol/replica.h"
+
+namespace ccr::protocol {
+
+Replica::Replica(const Context& context, std::optional<Holding> holding, Term term, Time answered)
+    : context_(context), holding_(std::move(holding)), filled_(holding_.has_value()), term_(term), answered_(answered) {
+  if (holding_) stored_ = holding_->log.last().index;
+  lease_free_ = answered_ + kLeaseOutwait;  // a restarted witness may have answered an earlier term just now
+}
+
+void Replica::on_seeded(Checkpoint start) {
+  if (holding_) return;
+  stored_ = start.position.index;
+  holding_ = Holding{Log(start.position), std::move(start.streams), start.position.index};
+}
+
+void Replica::on_stored(Ticket ticket) {
+  durable_ = std::max(durable_, ticket);
+  for (; !writes_.empty() && writes_.front().ticket <= durable_; writes_.pop_front()) {
+    stored_ = writes_.front().index;
+    owes_data_ack_ = true;
+  }
+}
+
+void Replica::on_store_failed(const std::string& reason) {
+  if (is_broken()) return;
+  broken_ = reason;
+  context_.environment.note(fmt::format("this {} has failed: {}", name_of(context_.self.role), reason));
+  refuse(Lane::kControl, Refusal::Cause::kUnusable, broken_);
+}
+
+void Replica::refuse(Lane lane, Refusal::Cause cause, const std::string& reason) {
+  context_.network.send(primary_, lane, Refusal{term_, cause, reason});
+}
+
+bool Replica::admit(PeerId from, Lane lane, Term term, Time now) {
+  if (const Term highest = std::max(term_, context_.record().term); term < highest) {
+    context_.network.send(from, lane, Refusal{highest, Refusal::Cause::kNewerTerm, {}});
+    return false;
+  }
+  if (term > term_) {
+    term_ = term;
+    reconciled_ = false;
+    stamp_ = 0;
+    lease_free_ = std::min(answered_, now) + kLeaseOutwait;
+    if (!is_broken()) barrier_ = context_.environment.store_term(term);
+  }
+  primary_ = from;
+  if (is_broken()) refuse(lane, Refusal::Cause::kUnusable, broken_);
+  return !is_broken();
+}
+
+void Replica::on_heartbeat(Lane lane, const Heartbeat& heartbeat) {
+  stamp_ = std::max(stamp_, heartbeat.stamp);
+  owes_control_ack_ |= lane == Lane::kControl;
+  if (!reconciled_) return;
+  // A copy that is still being filled cannot be recorded, so nothing will ever be dropped from it.
+  apply_through(filled_ ? heartbeat.released : holding_->log.last().index);
+}
+
+std::optional<Index> Replica::common_index(const History& history) const {
+  const Log& log = holding_->log;
+  for (Index index = std::min(log.last().index, history.last); index >= holding_->applied; --index) {
+    if (history.term_at(index) == log.position(index).term) return index;
+    if (index == 0) break;
+  }
+  return std::nullopt;
+}
+
+void Replica::on_open(const Open& open) {
+  if (!holding_) return;
+  Log& log = holding_->log;
+  const Index base = open.history.runs.front().first;
+  const bool extends = reconciled_ || log.last().term == term_;
+  const std::optional<Index> common = extends ? log.last().index : common_index(open.history);
+  if (!common && holding_->applied >= base) return refuse(Lane::kData, Refusal::Cause::kAhead, {});
+  if (!common || *common < base) return refuse(Lane::kData, Refusal::Cause::kUnusable, "its copy is too old");
+
+  if (*common < log.last().index) {
+    log.truncate_after(*common);
+    std::erase_if(writes_, [&](const Write& write) { return write.index > *common; });
+    stored_ = std::min(stored_, *common);
+    barrier_ = context_.environment.store_truncation(*common);
+  }
+  reconciled_ = owes_data_ack_ = true;
+  context_.network.send(primary_, Lane::kData, Opened{term_, *common});
+}
+
+void Replica::on_append(const Append& append) {
+  if (reconciled_ && append.entry.follows(holding_->log.last())) {
+    Entry entry = append.entry;
+    writes_.push_back({context_.environment.store_entry(entry), entry.position.index});
+    if (context_.self.role == Role::kWitness) {
+      entry.body = {};
+    } else if (holding_->log.bytes() > kSpillAbove) {
+      entry.body = context_.environment.spill(entry.body);
+    }
+    holding_->log.append(std::move(entry));
+    on_stored(durable_);
+  }
+  on_heartbeat(Lane::kData, append.heartbeat);
+}
+
+void Replica::apply_through(Index index) {
+  Log& log = holding_->log;
+  // A long epoch has no end yet, and looking for one at each of its entries would take quadratic time.
+  if (index >= log.last().index && log.last().ends_epoch == 0 && log.last().epoch == log.base().epoch) return;
+  for (const Index end = log.last_epoch_end(index); holding_->applied < end && !is_broken();) {
+    const Entry& entry = log.entry(++holding_->applied);
+    Keep keep;
+    if (holding_->streams.held_bytes() > kSpillAbove) keep = std::bind_front(&Environment::spill, &context_.environment);
+    if (const Result<> applied = holding_->streams.apply(entry.streams(), keep); !applied) {
+      return on_store_failed(applied.error().message);
+    }
+    context_.environment.apply(entry);
+  }
+  if (reconciled_) log.drop_through(holding_->applied);
+}
+
+Time Replica::tick(Time now) {
+  if ((!owes_data_ack_ && !owes_control_ack_) || durable_ < barrier_ || is_broken()) return Time::max();
+  if (now < lease_free_) return lease_free_;
+  answered_ = now;
+  Environment& environment = context_.environment;
+  const Ack ack{term_,   stamp_, reconciled_, stored_, environment.window_bytes(), environment.ready_to_run(),
+                now < wanted_until_};
+  if (std::exchange(owes_data_ack_, false)) context_.network.send(primary_, Lane::kData, ack);
+  if (std::exchange(owes_control_ack_, false)) context_.network.send(primary_, Lane::kControl, ack);
+  return Time::max();
+}
+
+std::optional<Index> Replica::restore_point(Term term) const {
+  if (!is_complete() || term != term_ || reconciled_ || durable_ < barrier_ || !writes_.empty()) return std::nullopt;
+  return holding_->log.last_epoch_end(stored_);
+}
+
+Inheritance Replica::bequeath() {
+  reconciled_ = false;  // so that the log is kept for the other replica
+  holding_->log.truncate_after(holding_->log.last_epoch_end(holding_->log.last().index));
+  apply_through(holding_->log.last().index);
+  return {std::move(*holding_), answered_ + kLeaseOutwait};
+}
+
+}  // namespace ccr::protocol

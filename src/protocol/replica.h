@@ -1,0 +1,67 @@
+// The role that keeps a copy for a primary: it stores and acknowledges entries (R1), and reconciles with each
+// new primary (R5). A standby and a witness differ only in their Environment.
+#pragma once
+
+#include "protocol/primary.h"
+#include "protocol/timing.h"
+
+namespace ccr::protocol {
+
+class Replica {
+ public:
+  // With no holding it is empty, and waits for on_seeded. `answered` is when it may last have renewed a lease.
+  Replica(const Context& context, std::optional<Holding> holding, Term term, Time answered);
+
+  void on_seeded(Checkpoint start);
+  void on_filled() { filled_ = true; }
+  void on_stored(Ticket ticket);
+  void on_store_failed(const std::string& reason);
+
+  // Of a primary's message. False if it was refused.
+  bool admit(PeerId from, Lane lane, Term term, Time now);
+  void on_heartbeat(Lane lane, const Heartbeat& heartbeat);
+  void on_open(const Open& open);
+  void on_append(const Append& append);
+  void on_gateway(Time now) { wanted_until_ = now + 4 * kReopenAfter; }
+  Time tick(Time now);
+
+  bool is_complete() const { return holding_ && filled_ && broken_.empty(); }
+  bool is_broken() const { return !broken_.empty(); }
+  Term term() const { return term_; }
+  const std::optional<Holding>& holding() const { return holding_; }
+  // The last epoch end that a witness holds, once `term` has fenced it.
+  std::optional<Index> restore_point(Term term) const;
+  // Applies every whole epoch and drops the rest. The replica is of no more use.
+  Inheritance bequeath();
+
+ private:
+  std::optional<Index> common_index(const History& history) const;
+  void apply_through(Index index);
+  void refuse(Lane lane, Refusal::Cause cause, const std::string& reason);
+
+  Context context_;
+  std::optional<Holding> holding_;
+  bool filled_;
+  std::string broken_;
+
+  Term term_;
+  PeerId primary_ = 0;
+  bool reconciled_ = false;
+  uint64_t stamp_ = 0;
+  bool owes_data_ack_ = false;
+  bool owes_control_ack_ = false;
+  Time answered_;
+  Time lease_free_{};
+  Time wanted_until_{};
+
+  struct Write {
+    Ticket ticket;
+    Index index;
+  };
+  std::deque<Write> writes_;
+  Ticket durable_ = 0;
+  Ticket barrier_ = 0;  // of the term and any truncation
+  Index stored_ = 0;
+};
+
+}  // namespace ccr::protocol

@@ -1,0 +1,278 @@
+#include "protocol/replica_set.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace ccr::protocol {
+namespace {
+
+constexpr Duration kShunFor = 10s;
+constexpr Duration kPlaceAgainAfter = 300ms;
+constexpr Duration kCatchUpLimit = 2s;
+constexpr Index kCaughtUpWithin = 8;  // entries
+
+std::string describe(const Member& member) { return fmt::format("{} {}", name_of(member.role), member.host); }
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(const Context& context, const Log& log, const Streams& streams, Time now)
+    : context_(context), log_(log), streams_(streams) {
+  for (const Member& replica : context_.record().replicas) {
+    followers_.emplace_back(context_.network, replica, 0, now).recorded = true;
+  }
+}
+
+Follower* ReplicaSet::find(CopyId id) {
+  const auto found = std::ranges::find(followers_, id, [](const Follower& one) { return one.member().id; });
+  return found == followers_.end() ? nullptr : &*found;
+}
+
+const Follower* ReplicaSet::recorded(Role role) const {
+  const auto found = std::ranges::find_if(
+      followers_, [&](const Follower& follower) { return follower.recorded && follower.member().role == role; });
+  return found == followers_.end() ? nullptr : &*found;
+}
+
+void ReplicaSet::remove(CopyId id) {
+  context_.network.disconnect(id);
+  followers_.remove_if([&](const Follower& follower) { return follower.member().id == id; });
+}
+
+void ReplicaSet::close() {
+  if (recruit_) context_.environment.cancel_resync();
+  recruit_.reset();
+  while (!followers_.empty()) remove(followers_.front().member().id);
+}
+
+std::string ReplicaSet::failure(const Follower& follower, Time now) const {
+  const bool delays_guest = follower.awaited() || log_.bytes_between(follower.held(), log_.last().index) >= kMaxLogBytes;
+  return follower.failure(now, delays_guest ? kDropReplicaAfter : kDropRecruitAfter);
+}
+
+void ReplicaSet::follow_record(Time now) {
+  if (context_.keeper.unsettled_since()) return;
+  std::vector<CopyId> removed;
+  for (Follower& follower : followers_) {
+    const Member& member = follower.member();
+    const bool was_recorded = std::exchange(follower.recorded, context_.record().has_replica(member.id));
+    follower.proposed = false;
+    if (follower.recorded && !was_recorded) {
+      context_.environment.note(describe(member) + " is in sync");
+      follower.barrier = 0;
+      recruit_.reset();
+      losses_.erase(member.role);
+      if (replacement_ && replacement_->role == member.role) replacement_.reset();
+    } else if (was_recorded && !follower.recorded) {
+      const std::string reason = failure(follower, now);
+      context_.environment.note(fmt::format("dropped {}: {}", describe(member), reason.empty() ? "replaced" : reason));
+      if (!reason.empty()) {
+        losses_[member.role] = fmt::format("{} was dropped: {}", member.host, reason);
+        shunned_[member.host] = now + kShunFor;
+      }
+      removed.push_back(member.id);
+    }
+  }
+  for (const CopyId id : removed) remove(id);
+}
+
+void ReplicaSet::tick(Time now) {
+  if (recruit_) advance_recruit(now);
+  if (context_.keeper.can_propose(now)) change_record(now);
+  if (!recruit_ && !placing_ && !context_.keeper.unsettled_since() && now >= next_placement_) seek_recruit(now);
+}
+
+Result<> ReplicaSet::replace(Role role, const std::string& host) {
+  if (role == Role::kPrimary) return fail("a primary moves by a switchover");
+  if (replacement_ && replacement_->role != role) {
+    return fail("its {} is being replaced already", name_of(replacement_->role));
+  }
+  replacement_ = HostWish{role, {}, host};
+  return {};
+}
+
+std::optional<HostWish> ReplicaSet::vacancy(Time now) const {
+  const auto is_vacant = [&](Role role) {
+    const Follower* holder = recorded(role);
+    return holder == nullptr || !failure(*holder, now).empty() || !is_elsewhere(*holder);
+  };
+  const bool standby = is_vacant(Role::kStandby);
+  const bool witness = is_vacant(Role::kWitness);
+  if (!standby && !witness) return replacement_;
+  return HostWish{standby && (!witness || unplaceable_ != Role::kStandby) ? Role::kStandby : Role::kWitness};
+}
+
+void ReplicaSet::seek_recruit(Time now) {
+  placing_ = vacancy(now);
+  if (!placing_) return;
+  placing_->avoid = {context_.self.host};
+  for (const Follower& follower : followers_) {
+    if (failure(follower, now).empty()) placing_->avoid.push_back(follower.member().host);
+  }
+  std::erase_if(shunned_, [&](const auto& host) { return host.second <= now; });
+  if (placing_->wanted.empty()) {
+    for (const auto& [host, until] : shunned_) placing_->avoid.push_back(host);
+  }
+  context_.environment.place(*placing_);
+}
+
+void ReplicaSet::on_placed(const Result<Member>& member, Time now) {
+  const std::optional<HostWish> wish = std::exchange(placing_, std::nullopt);
+  if (!wish) return;
+  if (member) {
+    recruit_ = Recruit{*member};
+    unplaceable_.reset();
+    obstacle_.clear();
+    return;
+  }
+  if (member.error().message != obstacle_) context_.environment.note(member.error().message);
+  obstacle_ = member.error().message;
+  unplaceable_ = wish->role;
+  replacement_.reset();
+  shunned_.clear();
+  next_placement_ = now + kPlaceAgainAfter;
+}
+
+void ReplicaSet::on_resynced(CopyId target, const Result<>& result, Time now) {
+  if (!recruit_ || recruit_->member.id != target) return;
+  if (!result) return drop_recruit(result.error().message, now);
+  recruit_->filled = now;
+}
+
+void ReplicaSet::advance_recruit(Time now) {
+  const Position& last = log_.last();
+  if (!recruit_->started) {
+    if (last.ends_epoch == 0) return;
+    recruit_->started = true;
+    followers_.emplace_back(context_.network, recruit_->member, last.index, now);
+    context_.environment.note("resyncing a new " + describe(recruit_->member));
+    return context_.environment.start_resync(recruit_->member, {last, streams_});
+  }
+  Follower& follower = *find(recruit_->member.id);
+  if (follower.proposed) return;
+  if (const std::string reason = failure(follower, now); !reason.empty()) return drop_recruit(reason, now);
+  if (!recruit_->filled || follower.barrier != 0 || last.ends_epoch == 0) return;
+
+  const Follower* holder = recorded(follower.member().role);
+  if (holder != nullptr && holder->ready() && holder->within_lease(now) && !follower.ready()) return;
+  const bool caught_up = follower.held() + kCaughtUpWithin >= last.index || now - *recruit_->filled >= kCatchUpLimit;
+  if (caught_up && follower.within_lease(now)) follower.barrier = last.index + 1;
+}
+
+void ReplicaSet::drop_recruit(const std::string& reason, Time now) {
+  const Member member = std::exchange(recruit_, std::nullopt)->member;
+  obstacle_ = fmt::format("the resync of {} failed: {}", describe(member), reason);
+  context_.environment.note(obstacle_);
+  context_.environment.cancel_resync();
+  shunned_[member.host] = now + kShunFor;
+  unplaceable_ = member.role;
+  replacement_.reset();
+  remove(member.id);
+}
+
+bool ReplicaSet::wants_fresh_epoch() const {
+  return std::ranges::any_of(followers_, [&](const Follower& one) { return one.barrier > log_.last().index; });
+}
+
+// Proposes the replicas that are well, with a recruit in place of its predecessor once all of them hold the
+// fresh epoch.
+void ReplicaSet::change_record(Time now) {
+  std::vector<Follower*> staying;
+  Follower* joining = nullptr;
+  for (Follower& follower : followers_) {
+    if (!follower.awaited() || !failure(follower, now).empty()) continue;
+    if (follower.recorded) {
+      staying.push_back(&follower);
+    } else {
+      joining = &follower;
+    }
+  }
+  bool changes = staying.size() < context_.record().replicas.size();
+  if (joining != nullptr) {
+    std::vector<Follower*> joined = staying;
+    std::erase_if(joined, [&](const Follower* one) { return one->member().role == joining->member().role; });
+    joined.push_back(joining);
+    const auto holds_fresh_epoch = [&](const Follower* one) {
+      return one->held() >= joining->barrier && one->within_lease(now);
+    };
+    if (std::ranges::all_of(joined, holds_fresh_epoch)) {
+      staying = joined;
+      changes = true;
+    }
+  }
+  const auto backs_replies = [&](const Follower* one) { return is_elsewhere(*one) && one->within_lease(now); };
+  if (!changes || std::ranges::none_of(staying, backs_replies)) return;
+
+  Record record = context_.record();
+  record.replicas.clear();
+  record.settled = true;
+  for (Follower* follower : staying) {
+    follower->proposed = true;
+    record.replicas.push_back(follower->member());
+  }
+  context_.keeper.propose(std::move(record), now);
+}
+
+std::optional<Index> ReplicaSet::releasable(Time now) const {
+  Index held = log_.last().index;
+  bool backed = false;
+  for (const Follower& follower : followers_) {
+    if (!follower.awaited()) continue;
+    if (!follower.within_lease(now)) return std::nullopt;
+    held = std::min(held, follower.held());
+    backed |= follower.recorded && is_elsewhere(follower);
+  }
+  return backed ? std::optional(held) : std::nullopt;
+}
+
+Index ReplicaSet::needed_after(Time now) const {
+  // A failed replica that cannot be removed yet must not stall the resync of its successor.
+  const bool make_way = recruit_ && log_.bytes() >= kMaxLogBytes;
+  Index needed = log_.last().index;
+  for (const Follower& follower : followers_) {
+    if (!make_way || failure(follower, now).empty()) needed = std::min(needed, follower.held());
+  }
+  return needed;
+}
+
+bool ReplicaSet::is_stuck(Time now) const {
+  const auto is_silent = [&](const Follower& follower) { return now - follower.heard() >= kStuckAfter; };
+  const std::optional<Time>& unsettled = context_.keeper.unsettled_since();
+  return std::ranges::all_of(followers_, is_silent) ||
+         (unsettled && now - *unsettled >= kStuckAfter && std::ranges::any_of(followers_, [&](const Follower& one) {
+            return one.awaited() && !failure(one, now).empty();
+          }));
+}
+
+std::string ReplicaSet::describe_repair() const {
+  if (recruit_) return "; resyncing " + describe(recruit_->member);
+  return obstacle_.empty() ? "" : "; " + obstacle_;
+}
+
+std::string ReplicaSet::why_holding(Time now) const {
+  for (const Follower& follower : followers_) {
+    if (!follower.awaited()) continue;
+    if (!follower.within_lease(now) || now - follower.progressed() >= kDropReplicaAfter / 2) {
+      const bool blocked = context_.keeper.unsettled_since().has_value();
+      return "waiting for " + describe(follower.member()) + (blocked ? ", and for etcd" : "") + describe_repair();
+    }
+  }
+  return releasable(now) ? "" : "no replica on another host is in sync" + describe_repair();
+}
+
+std::string ReplicaSet::why_unprotected() const {
+  const auto missing = [&](Role role, std::string_view cost) {
+    const auto loss = losses_.find(role);
+    return fmt::format("no {}{}: a failover would {}{}", name_of(role),
+                       loss == losses_.end() ? "" : " (" + loss->second + ")", cost, describe_repair());
+  };
+  const Follower* standby = recorded(Role::kStandby);
+  const Follower* witness = recorded(Role::kWitness);
+  if (standby == nullptr) return missing(Role::kStandby, "pause while the witness's image is read");
+  if (witness == nullptr || !is_elsewhere(*witness)) {
+    return missing(Role::kWitness, "hold replies until a new replica is filled");
+  }
+  return standby->ready() ? "" : describe(standby->member()) + " is not ready to run: a failover would be slow";
+}
+
+}  // namespace ccr::protocol

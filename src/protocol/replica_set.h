@@ -1,0 +1,71 @@
+// A primary's replicas: which it waits for (R2), and how it drops, recruits and records them (R3).
+#pragma once
+
+#include <list>
+
+#include "protocol/follower.h"
+#include "protocol/record_keeper.h"
+
+namespace ccr::protocol {
+
+// How much a primary keeps for replicas that lack it, before it stops taking chunks from its guest.
+inline constexpr uint64_t kMaxLogBytes = 16 * kMiB;
+
+class ReplicaSet {
+ public:
+  ReplicaSet(const Context& context, const Log& log, const Streams& streams, Time now);
+
+  Follower* find(CopyId id);
+  std::list<Follower>& followers() { return followers_; }
+  const Follower* recorded(Role role) const;
+
+  void on_placed(const Result<Member>& member, Time now);
+  void on_resynced(CopyId target, const Result<>& result, Time now);
+  Result<> replace(Role role, const std::string& host);
+  void close();
+
+  void follow_record(Time now);  // after each lookup
+  void tick(Time now);
+
+  // The index through which output may be released now. Nothing while the lease has lapsed.
+  std::optional<Index> releasable(Time now) const;
+  Index needed_after(Time now) const;  // the log up to here can go
+  bool wants_fresh_epoch() const;
+  bool is_stuck(Time now) const;
+
+  std::string why_holding(Time now) const;
+  std::string why_unprotected() const;  // empty if it is protected, given that it is releasing
+
+ private:
+  struct Recruit {
+    Member member;
+    bool started = false;
+    std::optional<Time> filled;
+  };
+
+  std::string failure(const Follower& follower, Time now) const;
+  bool is_elsewhere(const Follower& follower) const { return follower.member().host != context_.self.host; }
+  std::optional<HostWish> vacancy(Time now) const;
+  void seek_recruit(Time now);
+  void advance_recruit(Time now);
+  void drop_recruit(const std::string& reason, Time now);
+  void change_record(Time now);
+  void remove(CopyId id);
+  std::string describe_repair() const;
+
+  Context context_;
+  const Log& log_;
+  const Streams& streams_;
+  std::list<Follower> followers_;
+
+  std::optional<Recruit> recruit_;
+  std::optional<HostWish> placing_;
+  std::optional<HostWish> replacement_;  // of a replica that is well
+  std::map<std::string, Time> shunned_;  // hosts that failed lately, and until when
+  std::optional<Role> unplaceable_;      // so that the other role gets its turn
+  Time next_placement_{};
+  std::string obstacle_;
+  std::map<Role, std::string> losses_;
+};
+
+}  // namespace ccr::protocol

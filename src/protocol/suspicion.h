@@ -1,0 +1,36 @@
+// A replica's judgement of whether its primary has failed. It only decides when to try a takeover: a wrong
+// guess costs a pause, and the swap and the fence keep it from costing more.
+#pragma once
+
+#include "protocol/record_keeper.h"
+
+namespace ccr::protocol {
+
+class Suspicion {
+ public:
+  Suspicion(const Context& context, Time now) : context_(context), heard_(now) {}
+
+  void on_heartbeat(const Heartbeat& heartbeat, Time now);
+  void on_new_term(Time now);
+  void on_answer(PeerId from, const Answer& answer);
+  void on_link_lost(PeerId peer, Lane lane, Loss loss);
+  void forgive(Duration stall) { heard_ += stall; }
+  Time tick(Time now);
+
+  std::string verdict(Time now) const;  // why the primary counts as failed, or empty
+  bool hears_primary(PeerId asker, const Ask& ask, Time now) const;
+  Time heard() const { return heard_; }
+
+ private:
+  void ask(const Member& member);
+
+  Context context_;
+  Time heard_;
+  Time next_question_{};
+  bool probing_ = false;  // a link from the primary closed, and redialing will show whether it is gone
+  bool gone_ = false;
+  bool yielded_ = false;
+  bool witness_agrees_ = false;
+};
+
+}  // namespace ccr::protocol
