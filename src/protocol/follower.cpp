@@ -57,7 +57,7 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
   if (next_ == 0) {
     if (now < next_open_) return;
     next_open_ = now + kRetryInterval;
-    return network_->send(member_.id, Lane::kData, Open{heartbeat.term, log.history()});
+    return network_->send(member_.id, Lane::kData, Open{heartbeat.term, log.history(), held_});
   }
   for (; next_ <= last && log.bytes_between(held_, next_ - 1) < window_bytes_; ++next_) {
     network_->send(member_.id, Lane::kData,

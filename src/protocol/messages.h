@@ -29,7 +29,8 @@ struct Heartbeat {
 struct Open {
   Term term = 0;
   History history;
-  auto fields() { return std::tie(term, history.runs, history.last); }
+  Index acknowledged = 0;  // by this replica in this term; it has lost data if it holds less
+  auto fields() { return std::tie(term, history.runs, history.last, acknowledged); }
 };
 
 struct Append {

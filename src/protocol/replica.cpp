@@ -11,6 +11,7 @@ Replica::Replica(const Context& context, std::optional<Holding> holding, Term te
 void Replica::on_seeded(Checkpoint start) {
   if (holding_) return;
   stored_ = start.position.index;
+  if (context_.self.role == Role::kWitness) start.streams = {};  // they are on its disk
   holding_ = Holding{Log(start.position), std::move(start.streams), start.position.index};
 }
 
@@ -74,7 +75,9 @@ void Replica::on_open(const Open& open) {
   const bool extends = reconciled_ || log.last().term == term_;
   const std::optional<Index> common = extends ? log.last().index : common_index(open.history);
   if (!common && holding_->applied >= base) return refuse(Lane::kData, Refusal::Cause::kAhead, {});
-  if (!common || *common < base) return refuse(Lane::kData, Refusal::Cause::kUnusable, "its copy is too old");
+  if (!common || *common < std::max(base, open.acknowledged)) {
+    return refuse(Lane::kData, Refusal::Cause::kUnusable, "its copy is too old");
+  }
 
   if (*common < log.last().index) {
     log.truncate_after(*common);

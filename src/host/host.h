@@ -1,0 +1,33 @@
+// The daemon that keeps copies of workloads, in any role. Each copy has a thread of its own.
+#pragma once
+
+#include <optional>
+#include <stop_token>
+
+#include "directory/directory.h"
+#include "net/address.h"
+#include "net/security.h"
+
+namespace ccr::host {
+
+struct Options {
+  std::string name;
+  net::Address listen;
+  std::optional<net::Address> advertise;  // `listen` if not given
+  Path data;
+  std::vector<protocol::Role> roles;  // all three if empty
+  std::string rack;
+  uint64_t memory_bytes = 0;  // 0: all of the machine's
+  bool overcommit = false;
+  uint64_t uplink_bytes_per_second = 0;  // 0: not known
+  uint64_t disk_bytes = 0;               // 0: what the file system has
+  uint64_t log_limit_bytes = kGiB;
+  std::optional<net::Address> metrics;
+  bool move_back = true;
+};
+
+// Fails if it cannot start. Otherwise runs until `stop`.
+Result<> run(const Options& options, directory::Directory& directory, const net::Security& security,
+             const std::stop_token& stop);
+
+}  // namespace ccr::host
