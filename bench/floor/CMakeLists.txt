@@ -2,3 +2,4 @@ ccr_library(ccr_floor SOURCES main.cpp server.cpp LINKS ccr_base)
 target_include_directories(ccr_floor PUBLIC ${PROJECT_SOURCE_DIR}/include)
 
 ccr_program(ccr-matcher-floor SOURCES ${PROJECT_SOURCE_DIR}/guests/matcher/guest.cpp LINKS ccr_matcher ccr_floor)
+ccr_program(ccr-kv-floor SOURCES ${PROJECT_SOURCE_DIR}/guests/kv/guest.cpp LINKS ccr_kv ccr_floor)

@@ -1,0 +1,4 @@
+# The store is linked with whatever implements <ccr/guest.h>: the runtime, the floor or a test.
+add_library(ccr_kv STATIC commands.cpp resp.cpp)
+target_include_directories(ccr_kv PUBLIC ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(ccr_kv PUBLIC ccr_warnings)
