@@ -64,10 +64,12 @@ struct Call {
     ok();
   }
   void del() {
-    replies.integer(std::ranges::count_if(arguments, [&](const auto& name) { return database.values.erase(name) > 0; }));
+    replies.integer(
+        std::ranges::count_if(arguments, [&](const auto& name) { return database.values.erase(name) > 0; }));
   }
   void exists() {
-    replies.integer(std::ranges::count_if(arguments, [&](const auto& name) { return database.values.contains(name); }));
+    replies.integer(
+        std::ranges::count_if(arguments, [&](const auto& name) { return database.values.contains(name); }));
   }
   void type() {
     constexpr std::array kNames{"string", "list", "set", "hash", "zset"};
@@ -147,7 +149,8 @@ struct Call {
 
   void sadd() {
     Set& set = database.find_or_add<Set>(key());
-    replies.integer(std::ranges::count_if(after_key(), [&](const auto& member) { return set.insert(member).second; }));
+    replies.integer(
+        std::ranges::count_if(after_key(), [&](const auto& member) { return set.insert(member).second; }));
   }
   void smembers() {
     const Set& set = database.read<Set>(key());
@@ -158,7 +161,8 @@ struct Call {
   void hset() {
     Hash& hash = database.find_or_add<Hash>(key());
     const int64_t before = std::ssize(hash);
-    for (size_t pair = 1; pair < arguments.size(); pair += 2) hash.insert_or_assign(arguments[pair], arguments[pair + 1]);
+    for (size_t pair = 1; pair < arguments.size(); pair += 2)
+      hash.insert_or_assign(arguments[pair], arguments[pair + 1]);
     replies.integer(std::ssize(hash) - before);
   }
   void hget() {
@@ -177,7 +181,8 @@ struct Call {
 
   void zadd() {
     std::vector<std::pair<double, std::string>> entries;
-    for (size_t pair = 1; pair < arguments.size(); pair += 2) entries.emplace_back(score(arguments[pair]), arguments[pair + 1]);
+    for (size_t pair = 1; pair < arguments.size(); pair += 2)
+      entries.emplace_back(score(arguments[pair]), arguments[pair + 1]);
     SortedSet& set = database.find_or_add<SortedSet>(key());
     const int64_t before = std::ssize(set);
     for (const auto& entry : entries) {
@@ -207,7 +212,9 @@ struct Definition {
   size_t least = 0;
   size_t group = 0;
 
-  bool takes(size_t count) const { return count == least || (count > least && group > 0 && (count - least) % group == 0); }
+  bool takes(size_t count) const {
+    return count == least || (count > least && group > 0 && (count - least) % group == 0);
+  }
 };
 
 const std::unordered_map<std::string, Definition> kDefinitions{

@@ -16,7 +16,8 @@ Command split_inline(const std::string& line) {
   std::istringstream words(line);
   while (!(words >> std::ws).eof()) {
     const char quote = words.peek() == '\'' ? '\'' : '"';
-    if (!(words >> std::quoted(command.emplace_back(), quote))) throw ProtocolError("unbalanced quotes in request");
+    if (!(words >> std::quoted(command.emplace_back(), quote)))
+      throw ProtocolError("unbalanced quotes in request");
   }
   return command;
 }

@@ -17,8 +17,8 @@
 #include <deque>
 #include <iostream>
 #include <mutex>
-#include <utility>
 #include <thread>
+#include <utility>
 
 namespace {
 
@@ -103,15 +103,18 @@ class Checker : public FIX::NullApplication {
 
   static std::string check_admin(const std::string& direction, const FIX::Message& message) {
     const std::string& type = message.getHeader().getField(FIX::FIELD::MsgType);
-    const bool routine = type == FIX::MsgType_Logon || type == FIX::MsgType_Heartbeat || type == FIX::MsgType_TestRequest;
+    const bool routine =
+        type == FIX::MsgType_Logon || type == FIX::MsgType_Heartbeat || type == FIX::MsgType_TestRequest;
     return routine ? "" : direction + readable(message);
   }
 
   bool take_report(const FIX::Message& report) {
     using namespace FIX::FIELD;
     const FIX::Header& header = report.getHeader();
-    if (header.getField(MsgType) != FIX::MsgType_ExecutionReport || header.isSetField(PossDupFlag)) return false;
-    for (const int required : {OrderID, ClOrdID, ExecID, ExecType, OrdStatus, Symbol, Side, LeavesQty, CumQty, AvgPx}) {
+    if (header.getField(MsgType) != FIX::MsgType_ExecutionReport || header.isSetField(PossDupFlag))
+      return false;
+    for (const int required :
+         {OrderID, ClOrdID, ExecID, ExecType, OrdStatus, Symbol, Side, LeavesQty, CumQty, AvgPx}) {
       if (!report.isSetField(required)) return false;
     }
     if (expected_.empty()) return false;
@@ -163,7 +166,8 @@ void trade_round(const FIX::SessionID& session, Checker& checker, size_t round) 
   send(session, FIX44::OrderCancelRequest(lowered, cancel, selling, now), 200);
 }
 
-FIX::SessionSettings make_settings(const FIX::SessionID& session, const std::string& host, const std::string& port) {
+FIX::SessionSettings make_settings(const FIX::SessionID& session, const std::string& host,
+                                   const std::string& port) {
   FIX::Dictionary values;
   values.setString(FIX::CONNECTION_TYPE, "initiator");
   values.setString(FIX::SOCKET_CONNECT_HOST, host);
