@@ -1,0 +1,47 @@
+#include "witness/background.h"
+
+#include <pthread.h>
+#include <sched.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
+
+#include <thread>
+
+namespace ccr::witness {
+
+void Background::spawn(const char* name, std::function<Result<>()> task) {
+  std::thread([this, name, owner = std::shared_ptr(owner_), run = std::move(task)] {
+    ::pthread_setname_np(::pthread_self(), name);
+    if (Result<> done = run(); !done) stop(std::move(done.error()));
+  }).detach();
+}
+
+void Background::stop(Error why) {
+  std::call_once(stop_once_, [&] {
+    why_ = std::move(why);
+    stopped_ = true;
+    wake();
+  });
+}
+
+Result<> Background::status() const {
+  if (stopped_) return tl::unexpected(why_);
+  return {};
+}
+
+void Background::wake() const { ::eventfd_write(event_.get(), 1); }
+
+void Background::clear_wake() const {
+  eventfd_t count = 0;
+  ::eventfd_read(event_.get(), &count);
+}
+
+void lower_priority() {
+  constexpr int kNiceness = 10;
+  const sched_param no_priority{};
+  // On Linux both apply to one thread. They are refused only if its priority is lower already.
+  ::sched_setscheduler(0, SCHED_BATCH, &no_priority);
+  ::setpriority(PRIO_PROCESS, 0, kNiceness);
+}
+
+}  // namespace ccr::witness

@@ -1,0 +1,109 @@
+#include "witness/catalog.h"
+
+namespace ccr::witness {
+
+using protocol::Index;
+
+Catalog::Catalog(const LogEnd& end) : state_(end.state), cuts_(end.cuts), segments_(end.segments) {
+  for (const SegmentSummary& segment : segments_) log_bytes_ += segment.bytes;
+}
+
+void Catalog::note_batch(const Batch& batch, SegmentNumber segment, uint64_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  state_ = batch.state;
+  if (batch.cuts) cuts_ = *batch.cuts;
+  if (segments_.empty() || segments_.back().number != segment) segments_.push_back({segment});
+  segments_.back().bytes += bytes;
+  segments_.back().last_index = state_.last_index;
+  log_bytes_ += bytes;
+  written_bytes_ += bytes;
+}
+
+void Catalog::install(Manifest manifest) {
+  ManifestPtr replaced = std::make_shared<const Manifest>(std::move(manifest));  // freed outside the lock
+  const std::scoped_lock lock(mutex_);
+  std::swap(manifest_, replaced);
+  installed_.push_back(manifest_);
+}
+
+ManifestPtr Catalog::manifest() const {
+  const std::scoped_lock lock(mutex_);
+  return manifest_;
+}
+
+std::vector<ManifestPtr> Catalog::manifests_in_use() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<ManifestPtr> in_use;
+  for (const auto& installed : installed_) {
+    if (ManifestPtr manifest = installed.lock()) in_use.push_back(std::move(manifest));
+  }
+  installed_.assign(in_use.begin(), in_use.end());
+  return in_use;
+}
+
+std::vector<SegmentNumber> Catalog::take_merged_segments() {
+  const SegmentNumber first_needed = manifests_in_use().front()->log_start.segment;
+  const std::scoped_lock lock(mutex_);
+  std::vector<SegmentNumber> merged;
+  for (; segments_.front().number < first_needed; segments_.pop_front()) {
+    merged.push_back(segments_.front().number);
+    log_bytes_ -= segments_.front().bytes;
+  }
+  return merged;
+}
+
+void Catalog::add_hold(Index index) {
+  const std::scoped_lock lock(mutex_);
+  holds_.insert(index);
+}
+
+void Catalog::remove_hold(Index index) {
+  const std::scoped_lock lock(mutex_);
+  holds_.erase(holds_.find(index));
+}
+
+Catalog::Surplus Catalog::surplus() const {
+  const std::scoped_lock lock(mutex_);
+  const bool can_merge = manifest_ && merge_target() > manifest_->checkpoint.position.index;
+  return {bytes_before(state_.released.index), can_merge ? bytes_before(merge_target()) : 0};
+}
+
+ReplayPlan Catalog::plan_merge() const {
+  const std::scoped_lock lock(mutex_);
+  return {manifest_, cuts_, std::max(merge_target(), manifest_->checkpoint.position.index)};
+}
+
+ReplayPlan Catalog::plan_scrub() const {
+  const std::scoped_lock lock(mutex_);
+  return {manifest_, cuts_, state_.last_index};
+}
+
+Result<ReplayPlan> Catalog::plan_snapshot(Index index) const {
+  const std::scoped_lock lock(mutex_);
+  if (!manifest_) return fail("the witness is still being filled");
+  if (const Index earliest = manifest_->earliest_snapshot(); index < earliest) {
+    return fail("the witness's image is at entry {}, past entry {}", earliest, index);
+  }
+  if (index > std::max(state_.last_index, manifest_->checkpoint.position.index)) {
+    return fail("the witness's log ends before entry {}", index);
+  }
+  return ReplayPlan{manifest_, cuts_, index};
+}
+
+Index Catalog::merge_target() const {
+  return holds_.empty() ? state_.released.index : std::min(state_.released.index, *holds_.begin());
+}
+
+// The unmerged segments that come before the one with entry `index`.
+uint64_t Catalog::bytes_before(Index index) const {
+  const SegmentNumber first = manifest_ ? manifest_->log_start.segment : 0;
+  uint64_t so_far = 0;
+  uint64_t before = 0;
+  for (const SegmentSummary& segment : segments_) {
+    if (segment.number >= first) so_far += segment.bytes;
+    if (segment.last_index < index) before = so_far;
+  }
+  return before;
+}
+
+}  // namespace ccr::witness

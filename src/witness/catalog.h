@@ -1,0 +1,56 @@
+// What is durable at this moment, and who still needs the older parts of it. Any thread may call these, and
+// none touches the disk.
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "witness/replay.h"
+
+namespace ccr::witness {
+
+class Catalog {
+ public:
+  explicit Catalog(const LogEnd& end);
+
+  void note_batch(const Batch& batch, SegmentNumber segment, uint64_t bytes);
+  void install(Manifest manifest);  // one that is durable
+  ManifestPtr manifest() const;     // null until the fill has finished
+  std::vector<ManifestPtr> manifests_in_use();
+  // Forgets the segments that no manifest in use needs, and returns them.
+  std::vector<SegmentNumber> take_merged_segments();
+
+  void add_hold(protocol::Index index);
+  void remove_hold(protocol::Index index);
+
+  // Bytes of log that a merge could free.
+  struct Surplus {
+    uint64_t released = 0;   // if there were no holds, and the fill had finished
+    uint64_t mergeable = 0;  // as things are
+  };
+  Surplus surplus() const;
+  // These two need a manifest.
+  ReplayPlan plan_merge() const;
+  ReplayPlan plan_scrub() const;
+  Result<ReplayPlan> plan_snapshot(protocol::Index index) const;
+
+  uint64_t log_bytes() const { return log_bytes_; }
+  uint64_t written_bytes() const { return written_bytes_; }  // only grows
+
+ private:
+  protocol::Index merge_target() const;
+  uint64_t bytes_before(protocol::Index index) const;
+
+  std::atomic<uint64_t> log_bytes_ = 0;
+  std::atomic<uint64_t> written_bytes_ = 0;
+
+  mutable std::mutex mutex_;
+  ManifestPtr manifest_;
+  std::vector<std::weak_ptr<const Manifest>> installed_;  // oldest first
+  LogState state_;
+  Cuts cuts_;
+  std::deque<SegmentSummary> segments_;
+  std::multiset<protocol::Index> holds_;
+};
+
+}  // namespace ccr::witness

@@ -1,0 +1,95 @@
+#include "witness/direct_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <bit>
+
+namespace ccr::witness {
+namespace {
+
+constexpr size_t kPieceSize = 128 * kKiB;
+
+}  // namespace
+
+std::span<uint8_t> AlignedBuffer::first(size_t size, size_t keep) {
+  if (size > capacity_) {
+    capacity_ = std::bit_ceil(round_up(size));
+    decltype(data_) grown(static_cast<uint8_t*>(std::aligned_alloc(kSectorSize, capacity_)));
+    CCR_CHECK(grown != nullptr);
+    std::copy_n(data_.get(), keep, grown.get());
+    data_ = std::move(grown);
+  }
+  return {data_.get(), size};
+}
+
+ByteView AlignedBuffer::padded(ByteView bytes) {
+  const std::span<uint8_t> sectors = first(round_up(bytes.size()));
+  std::fill(std::ranges::copy(bytes, sectors.begin()).out, sectors.end(), 0);
+  return sectors;
+}
+
+Pace& Pace::full_speed() {
+  static Pace* const pace = new Pace;  // detached threads may use it while the process exits
+  return *pace;
+}
+
+Result<DirectFile> DirectFile::open(const Path& path, int flags) {
+  DirectFile file;
+  file.path_ = path;
+  file.fd_ = CCR_TRY(open_file(path, flags));
+  // Before Linux 6.6 tmpfs refuses the flag, and it has no cache to bypass.
+  if (::fcntl(file.fd_.get(), F_SETFL, O_DIRECT) != 0 && errno != EINVAL) {
+    return fail_errno("cannot use direct I/O on {}", path.string());
+  }
+  return file;
+}
+
+Result<> DirectFile::read(std::span<uint8_t> to, uint64_t offset, Pace& pace) const {
+  for (size_t done = 0; done < to.size(); done += kPieceSize) {
+    const std::span<uint8_t> piece = to.subspan(done, std::min(kPieceSize, to.size() - done));
+    CCR_TRY(pace.admit(piece.size()));
+    CCR_TRY(naming_file(read_at(fd_.get(), piece, offset + done)));
+  }
+  return {};
+}
+
+Result<> DirectFile::write(ByteView bytes, uint64_t offset, Pace& pace) const {
+  for (size_t done = 0; done < bytes.size(); done += kPieceSize) {
+    const ByteView piece = bytes.subspan(done, std::min(kPieceSize, bytes.size() - done));
+    CCR_TRY(pace.admit(piece.size()));
+    CCR_TRY(naming_file(write_at(fd_.get(), piece, offset + done)));
+  }
+  return {};
+}
+
+Result<> DirectFile::write_durably(ByteView bytes, uint64_t offset) const {
+  CCR_TRY(naming_file(write_at(fd_.get(), bytes, offset)));
+  return sync();
+}
+
+Result<> DirectFile::sync() const {
+  if (::fdatasync(fd_.get()) != 0) return fail_errno("{}: sync", path_.string());
+  return {};
+}
+
+Result<> DirectFile::allocate(uint64_t size) const {
+  if (::fallocate(fd_.get(), 0, 0, static_cast<off_t>(size)) != 0) {
+    return fail_errno("{}: allocate", path_.string());
+  }
+  return {};
+}
+
+Result<uint64_t> DirectFile::size() const {
+  struct stat status {};
+  if (::fstat(fd_.get(), &status) != 0) return fail_errno("{}: stat", path_.string());
+  return status.st_size;
+}
+
+Result<> DirectFile::naming_file(Result<> result) const {
+  if (!result) result.error().message.insert(0, path_.string() + ": ");
+  return result;
+}
+
+}  // namespace ccr::witness

@@ -1,0 +1,64 @@
+// Files that bypass the page cache, so that a witness costs its host no memory and no write-back bursts.
+#pragma once
+
+#include <cstdlib>
+#include <memory>
+
+#include "base/file.h"
+
+namespace ccr::witness {
+
+// Every write covers whole sectors of this size, so none touches a physical sector that an earlier one filled.
+inline constexpr size_t kSectorSize = 4096;
+
+constexpr uint64_t round_up(uint64_t size) { return (size + kSectorSize - 1) / kSectorSize * kSectorSize; }
+
+// Scratch memory that direct I/O can use.
+class AlignedBuffer {
+ public:
+  // Grows if it must, and then keeps only the first `keep` bytes.
+  std::span<uint8_t> first(size_t size, size_t keep = 0);
+  // Copies `bytes` in, and adds zeros up to a whole sector.
+  ByteView padded(ByteView bytes);
+
+ private:
+  struct Free {
+    void operator()(uint8_t* data) const { std::free(data); }
+  };
+  std::unique_ptr<uint8_t, Free> data_;
+  size_t capacity_ = 0;
+};
+
+// Decides how fast bulk I/O goes. This one holds nothing back. Several threads may call it at once.
+class Pace {
+ public:
+  static Pace& full_speed();
+  virtual ~Pace() = default;
+
+  virtual Result<> admit(size_t /*bytes*/) { return {}; }  // may sleep; an error abandons the work
+  virtual void report(double /*fraction_done*/) {}
+};
+
+// Offsets, sizes and addresses are multiples of kSectorSize. Several threads may use one file at once.
+class DirectFile {
+ public:
+  static Result<DirectFile> open(const Path& path, int flags);
+
+  // Bulk I/O goes in pieces, so that an append never queues behind a large request.
+  Result<> read(std::span<uint8_t> to, uint64_t offset, Pace& pace) const;
+  Result<> write(ByteView bytes, uint64_t offset, Pace& pace) const;
+
+  Result<> write_durably(ByteView bytes, uint64_t offset) const;
+  Result<> sync() const;
+  Result<> allocate(uint64_t size) const;
+  Result<uint64_t> size() const;
+  const Path& path() const { return path_; }
+
+ private:
+  Result<> naming_file(Result<> result) const;
+
+  Path path_;
+  Fd fd_;
+};
+
+}  // namespace ccr::witness

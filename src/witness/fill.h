@@ -1,0 +1,26 @@
+// Gathers the blocks of a new copy into its first manifest. The threads are those of image::BlockSink.
+#pragma once
+
+#include "image/blocks.h"
+#include "witness/image_file.h"
+
+namespace ccr::witness {
+
+class Fill {
+ public:
+  Fill(const protocol::Member& member, const protocol::Spec& spec, std::shared_ptr<ImageFile> image);
+
+  void seed(const protocol::Checkpoint& start);
+  Result<> put(const image::BlockRun& run);
+  Result<Manifest> finish(const Folder& folder);  // durable on return
+
+ private:
+  Result<> claim(const image::BlockRun& run);
+
+  const std::shared_ptr<ImageFile> image_;
+  std::mutex mutex_;
+  Manifest manifest_;
+  std::vector<bool> arrived_;
+};
+
+}  // namespace ccr::witness

@@ -1,0 +1,31 @@
+// The names of a copy's files, and the operations on its directory.
+#pragma once
+
+#include <set>
+
+#include "base/file.h"
+#include "protocol/record.h"
+
+namespace ccr::witness {
+
+using SegmentNumber = uint64_t;
+
+struct Folder {
+  Path path;
+  protocol::CopyId copy = 0;  // seeds every checksum but the manifest's
+
+  Path manifest() const { return path / "manifest"; }
+  Path record() const { return path / "record"; }
+  Path image() const { return path / "image"; }
+  Path segment(SegmentNumber number) const { return path / fmt::format("log-{:08}", number); }
+
+  // One owner at a time, until the descriptor closes. Waits a while for the last owner's threads to end.
+  Result<Fd> lock() const;
+  // Removes the drafts that a crash left, and makes the names that remain durable.
+  Result<> tidy() const;
+  Result<std::set<SegmentNumber>> list_segments() const;
+};
+
+Result<> remove_file(const Path& path);  // one that is missing is no error
+
+}  // namespace ccr::witness

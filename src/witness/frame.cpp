@@ -1,0 +1,67 @@
+#include "witness/frame.h"
+
+#include "base/hash.h"
+#include "base/wire.h"
+
+namespace ccr::witness {
+namespace {
+
+constexpr uint32_t kVersion = 1;
+
+struct Header {
+  uint32_t magic;
+  uint32_t version;
+  uint64_t size;      // with this header
+  uint64_t checksum;  // of the payload
+};
+static_assert(sizeof(Header) == kFrameHeaderSize);
+
+}  // namespace
+
+uint64_t place_of(std::initializer_list<uint64_t> coordinates) {
+  return checksum({reinterpret_cast<const uint8_t*>(coordinates.begin()), coordinates.size() * sizeof(uint64_t)});
+}
+
+void begin_frame(Bytes& frame) { frame.assign(kFrameHeaderSize, 0); }
+
+Result<> seal_frame(const FrameType& type, uint64_t place, Bytes& frame) {
+  if (frame.size() > type.max_size) {
+    return fail("a frame of {} bytes is over the limit of {}", frame.size(), type.max_size);
+  }
+  const Header header{type.magic, kVersion, frame.size(), checksum(ByteView(frame).subspan(kFrameHeaderSize), place)};
+  std::memcpy(frame.data(), &header, sizeof header);
+  return {};
+}
+
+std::optional<uint64_t> frame_size(const FrameType& type, ByteView bytes) {
+  const auto header = Reader(bytes).fixed<Header>();
+  if (header.magic != type.magic || header.size < sizeof header || header.size > type.max_size) return std::nullopt;
+  return header.size;
+}
+
+Result<ByteView> open_frame(const FrameType& type, uint64_t place, ByteView bytes) {
+  if (!frame_size(type, bytes)) return fail("its header is damaged");
+  const auto header = Reader(bytes).fixed<Header>();
+  if (header.version != kVersion) return fail("it has version {}, and this ccr reads {}", header.version, kVersion);
+  if (header.size > bytes.size()) return fail("it is cut short");
+  const ByteView payload = bytes.first(header.size).subspan(sizeof header);
+  if (checksum(payload, place) != header.checksum) return fail("it fails its checksum");
+  return payload;
+}
+
+Result<> write_frame_file(const Path& path, const FrameType& type, uint64_t place, ByteView payload) {
+  Bytes frame;
+  begin_frame(frame);
+  append(frame, payload);
+  CCR_TRY(seal_frame(type, place, frame));
+  return replace_file(path, frame);
+}
+
+Result<Bytes> read_frame_file(const Path& path, const FrameType& type, uint64_t place) {
+  const Bytes frame = CCR_TRY(read_file(path, type.max_size));
+  const Result<ByteView> payload = open_frame(type, place, frame);
+  if (!payload) return fail("cannot use {}: {}", path.string(), payload.error().message);
+  return Bytes(payload->begin(), payload->end());
+}
+
+}  // namespace ccr::witness

@@ -1,0 +1,44 @@
+// The envelope of everything that a witness keeps: a magic number, a version, a size and a checksum.
+#pragma once
+
+#include <initializer_list>
+#include <optional>
+
+#include "base/file.h"
+
+namespace ccr::witness {
+
+struct FrameType {
+  uint32_t magic;
+  uint64_t max_size;  // of the whole frame
+};
+
+consteval uint32_t magic_of(std::string_view name) {
+  return name[0] | name[1] << 8 | name[2] << 16 | name[3] << 24;
+}
+
+inline constexpr FrameType kManifestFrame{magic_of("ccwM"), 16 * kGiB};  // holds all unconfirmed output
+inline constexpr FrameType kRecordFrame{magic_of("ccwR"), 16 * kMiB};
+inline constexpr FrameType kSegmentFrame{magic_of("ccwS"), 4 * kKiB};
+inline constexpr FrameType kBatchFrame{magic_of("ccwB"), 4 * kMiB};
+inline constexpr FrameType kBlockFrame{magic_of("ccwI"), 2 * kMiB};
+
+inline constexpr size_t kFrameHeaderSize = 24;
+
+// A seed for the checksum that says where a frame belongs, so that a stale or misplaced one fails it.
+uint64_t place_of(std::initializer_list<uint64_t> coordinates);
+
+// Leaves room for the header. Append the payload, and then seal it.
+void begin_frame(Bytes& frame);
+Result<> seal_frame(const FrameType& type, uint64_t place, Bytes& frame);
+
+// The size of the frame that `bytes` begins with, if its header is a possible one.
+std::optional<uint64_t> frame_size(const FrameType& type, ByteView bytes);
+// The payload of that frame.
+Result<ByteView> open_frame(const FrameType& type, uint64_t place, ByteView bytes);
+
+// A file that is one frame, and is replaced whole.
+Result<> write_frame_file(const Path& path, const FrameType& type, uint64_t place, ByteView payload);
+Result<Bytes> read_frame_file(const Path& path, const FrameType& type, uint64_t place);
+
+}  // namespace ccr::witness

@@ -1,0 +1,42 @@
+// The image: compressed blocks, wherever there was room for them. A block that a manifest names is never
+// overwritten, so a merge that is cut short has changed nothing. Several threads may read and write at once.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "witness/manifest.h"
+
+namespace ccr::witness {
+
+using ManifestPtr = std::shared_ptr<const Manifest>;
+
+class ImageFile {
+ public:
+  static Result<std::shared_ptr<ImageFile>> create(const Folder& folder);
+  static Result<std::shared_ptr<ImageFile>> open(const Folder& folder, const Manifest& manifest);
+  ImageFile(DirectFile file, protocol::CopyId copy, uint64_t size)
+      : file_(std::move(file)), copy_(copy), size_(size) {}
+
+  // Later writes may use any space that none of these names. No write may be running.
+  void free_all_but(const std::vector<ManifestPtr>& manifests);
+
+  Result<Extent> write(BlockNumber block, protocol::Index version, ByteView encoded, Pace& pace);
+  // The encoded block, which lies in `buffer`.
+  Result<ByteView> read(BlockNumber block, const Extent& extent, AlignedBuffer& buffer, Pace& pace) const;
+  Result<> sync() const { return file_.sync(); }
+  uint64_t size() const { return size_; }
+
+ private:
+  uint64_t allocate(uint64_t size);
+
+  const DirectFile file_;
+  const protocol::CopyId copy_;
+  std::atomic<uint64_t> size_;
+
+  std::mutex mutex_;
+  std::multimap<uint64_t, uint64_t> gaps_;  // size to offset
+  uint64_t end_ = 0;                        // all is free from here on
+};
+
+}  // namespace ccr::witness

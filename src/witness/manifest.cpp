@@ -1,0 +1,99 @@
+#include "witness/manifest.h"
+
+#include <nlohmann/json.hpp>
+
+#include "witness/frame.h"
+
+namespace ccr::witness {
+namespace {
+
+constexpr uint64_t kManifestPlace = 0;  // it is what names the copy
+
+Result<> decode_identity(ByteView text, Manifest& manifest) {
+  try {
+    const auto json = nlohmann::json::parse(text);
+    json.at("member").get_to(manifest.member);
+    json.at("spec").get_to(manifest.spec);
+  } catch (const nlohmann::json::exception& error) {
+    return fail("the manifest is malformed: {}", error.what());
+  }
+  return {};
+}
+
+bool is_possible(const Extent& extent) {
+  return extent.offset % kSectorSize == 0 && extent.offset < INT64_MAX && extent.size % kSectorSize == 0 &&
+         extent.size <= kBlockFrame.max_size;
+}
+
+}  // namespace
+
+protocol::Index Manifest::as_of(BlockNumber block) const {
+  const auto after = filled_as_of.upper_bound(block);
+  return after == filled_as_of.begin() ? 0 : std::prev(after)->second;
+}
+
+protocol::Index Manifest::earliest_snapshot() const {
+  protocol::Index earliest = checkpoint.position.index;
+  for (const auto& [first, index] : filled_as_of) earliest = std::max(earliest, index);
+  return earliest;
+}
+
+uint64_t Manifest::stored_bytes() const {
+  uint64_t total = 0;
+  for (const auto& [block, extent] : blocks) total += extent.size;
+  return total;
+}
+
+Bytes Manifest::encode() const {
+  Bytes encoded;
+  Writer writer(encoded);
+  writer.sized(as_bytes(nlohmann::json{{"member", member}, {"spec", spec}}.dump()));
+  writer.varint(log_start.segment);
+  writer.varint(log_start.serial);
+  writer.varint(blocks.size());
+  for (const auto& [block, extent] : blocks) {
+    for (const uint64_t field : {uint64_t{block}, extent.offset, extent.size, extent.version}) writer.varint(field);
+  }
+  writer.varint(filled_as_of.size());
+  for (const auto& [first, index] : filled_as_of) {
+    writer.varint(first);
+    writer.varint(index);
+  }
+  writer.raw(checkpoint.save());
+  return encoded;
+}
+
+Result<Manifest> Manifest::decode(ByteView encoded) {
+  Reader reader(encoded);
+  Manifest manifest;
+  CCR_TRY(decode_identity(reader.sized(), manifest));
+  if (manifest.spec.image_bytes > kMaxImageBytes) reader.reject();
+  manifest.log_start = {reader.varint(), reader.varint()};
+  for (uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
+    const uint64_t block = reader.varint();
+    const Extent extent{reader.varint(), reader.varint(), reader.varint()};
+    if (block >= manifest.block_count() || !is_possible(extent)) reader.reject();
+    manifest.blocks[block] = extent;
+  }
+  for (uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
+    const uint64_t first = reader.varint();
+    manifest.filled_as_of[first] = reader.varint();
+  }
+  if (!reader.ok()) return fail("the manifest is malformed");
+  manifest.checkpoint = CCR_TRY(protocol::Checkpoint::load(reader.rest()));
+  return manifest;
+}
+
+Result<> Manifest::save(const Folder& folder) const {
+  return write_frame_file(folder.manifest(), kManifestFrame, kManifestPlace, encode());
+}
+
+Result<Manifest> Manifest::load(const Folder& folder) {
+  const Result<Bytes> encoded = read_frame_file(folder.manifest(), kManifestFrame, kManifestPlace);
+  if (!encoded && encoded.error().code == ENOENT) {
+    return fail("{} has no manifest: its fill did not finish", folder.path.string());
+  }
+  return encoded.and_then(decode);
+}
+
+}  // namespace ccr::witness

@@ -1,0 +1,43 @@
+// The root of a copy: who it is, the checkpoint that its image stands at, and where that image's blocks and the
+// rest of the log are. Replacing this file is the one step that ends a fill or a merge.
+#pragma once
+
+#include <map>
+
+#include "base/page.h"
+#include "protocol/streams.h"
+#include "witness/log_reader.h"
+
+namespace ccr::witness {
+
+inline constexpr uint64_t kMaxImageBytes = uint64_t{UINT32_MAX} * kPageSize;
+
+// Where the image file holds one block.
+struct Extent {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  protocol::Index version = 0;  // the checkpoint of the merge that wrote it, or 0 for the fill
+};
+
+struct Manifest {
+  protocol::Member member;
+  protocol::Spec spec;
+  protocol::Checkpoint checkpoint;
+  LogStart log_start;
+  std::map<BlockNumber, Extent> blocks;  // the others are zeros
+  // From each key to the next, the fill copied blocks as of this entry, which may be past the checkpoint.
+  std::map<BlockNumber, protocol::Index> filled_as_of;
+
+  PageNumber page_count() const { return round_up(spec.image_bytes) / kPageSize; }
+  BlockNumber block_count() const { return (spec.image_bytes + kBlockSize - 1) / kBlockSize; }
+  protocol::Index as_of(BlockNumber block) const;  // changes up to this entry are in the block already
+  protocol::Index earliest_snapshot() const;
+  uint64_t stored_bytes() const;
+
+  Bytes encode() const;
+  static Result<Manifest> decode(ByteView encoded);
+  Result<> save(const Folder& folder) const;
+  static Result<Manifest> load(const Folder& folder);
+};
+
+}  // namespace ccr::witness

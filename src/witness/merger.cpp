@@ -1,0 +1,133 @@
+#include "witness/merger.h"
+
+#include <thread>
+
+#include "base/hash.h"
+#include "codec/compress.h"
+
+namespace ccr::witness {
+namespace {
+
+constexpr uint64_t kGentleBytesPerSecond = 32 * kMiB;
+constexpr size_t kLeastCost = 16 * kKiB;  // a small request keeps a disk as busy as one of this size
+constexpr size_t kMergeThreads = 4;
+
+// Witnesses that were created together should not merge together.
+uint64_t draw_threshold(uint64_t log_limit) { return log_limit - random_id() % (log_limit / 2 + 1); }
+
+}  // namespace
+
+Result<> GentlePace::admit(size_t bytes) {
+  CCR_TRY(background_.status());
+  if (is_behind()) return {};
+  std::unique_lock lock(mutex_);
+  const Time turn = std::max(next_turn_, Clock::now());
+  next_turn_ = turn + Duration(1s) * std::max(bytes, kLeastCost) / kGentleBytesPerSecond;
+  lock.unlock();
+  std::this_thread::sleep_until(turn);
+  return {};
+}
+
+// A merge races the log. It has a headroom, by which the log may grow before it ends, and earns that as it goes.
+// It stops resting when the log has used half of what it has earned, and slows the guest when all is used.
+class Merger::Schedule final : public GentlePace {
+ public:
+  Schedule(Merger& merger, uint64_t headroom)
+      : GentlePace(merger.background_),
+        merger_(merger),
+        start_(merger.catalog_.written_bytes()),
+        headroom_(static_cast<double>(headroom)) {
+    report(0);
+  }
+
+  void report(double fraction_done) override {
+    constexpr double kAdvance = 0.25;
+    earned_ = static_cast<uint64_t>(headroom_ * (kAdvance + (1 - kAdvance) * fraction_done));
+    merger_.allow(start_ + earned_);
+  }
+
+ private:
+  bool is_behind() const override { return merger_.catalog_.written_bytes() > start_ + earned_ / 2; }
+
+  Merger& merger_;
+  const uint64_t start_;
+  const double headroom_;
+  std::atomic<uint64_t> earned_ = 0;
+};
+
+Merger::Merger(Folder folder, uint64_t log_limit, uint64_t image_bytes, std::shared_ptr<ImageFile> image,
+               Catalog& catalog, SegmentSupply& supply, Background& background)
+    : folder_(std::move(folder)),
+      log_limit_(log_limit),
+      image_bytes_(image_bytes),
+      image_(std::move(image)),
+      catalog_(catalog),
+      supply_(supply),
+      background_(background),
+      threshold_(draw_threshold(log_limit)) {}
+
+void Merger::consider() {
+  const std::scoped_lock lock(mutex_);
+  if (merging_ || background_.stopped()) return;
+  const Catalog::Surplus surplus = catalog_.surplus();
+  if (surplus.mergeable > threshold_) {
+    merging_ = true;
+    threshold_ = draw_threshold(log_limit_);
+    background_.spawn("witness-merge", [this] { return run(); });
+  } else {
+    // A fill or a hold keeps merges back, and must not let the log grow for ever.
+    allow(surplus.released > 2 * log_limit_ + image_bytes_ ? 0 : UINT64_MAX);
+  }
+}
+
+Result<> Merger::run() {
+  lower_priority();
+  CCR_TRY(merge());
+  for (const SegmentNumber number : catalog_.take_merged_segments()) CCR_TRY(supply_.retire(number));
+  {
+    const std::scoped_lock lock(mutex_);
+    merging_ = false;
+  }
+  consider();
+  return {};
+}
+
+Result<> Merger::merge() {
+  const ReplayPlan plan = catalog_.plan_merge();
+  // A merge may rewrite the whole image, so a larger image needs more log between merges to be worth it.
+  Schedule schedule(*this, std::max(log_limit_, plan.manifest->stored_bytes()));
+  Replay replay(folder_, image_, plan, schedule);
+  CCR_TRY(replay.read_log());
+
+  Manifest merged = *plan.manifest;
+  merged.checkpoint = replay.checkpoint();
+  merged.log_start = replay.rest_of_log();
+  if (merged.earliest_snapshot() == plan.through) merged.filled_as_of.clear();
+
+  image_->free_all_but(catalog_.manifests_in_use());
+  std::mutex blocks_mutex;
+  CCR_TRY(replay.read_blocks(Replay::Blocks::kChanged, kMergeThreads, [&](BlockNumber block, const uint8_t* contents) -> Result<> {
+    std::optional<Extent> extent;
+    if (contents != nullptr) {
+      Bytes encoded;
+      codec::encode_block(contents, codec::PageSet().set(), encoded);
+      extent = CCR_TRY(image_->write(block, plan.through, encoded, schedule));
+    }
+    const std::scoped_lock lock(blocks_mutex);
+    merged.blocks.erase(block);
+    if (extent) merged.blocks[block] = *extent;
+    return {};
+  }));
+
+  CCR_TRY(image_->sync());
+  CCR_TRY(merged.save(folder_));
+  catalog_.install(std::move(merged));
+  return {};
+}
+
+void Merger::allow(uint64_t written_bytes) {
+  const uint64_t before = allowance_.exchange(written_bytes);
+  if (catalog_.written_bytes() > before && !backlogged()) background_.wake();
+}
+
+}  // namespace ccr::witness

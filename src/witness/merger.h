@@ -1,0 +1,55 @@
+// Keeps the log bounded, by folding its released part into the image. Any thread may call these, and none
+// blocks. The merge has threads of its own, at a low priority.
+#pragma once
+
+#include "witness/catalog.h"
+#include "witness/segment_supply.h"
+
+namespace ccr::witness {
+
+// Spreads bulk I/O out, so that appends to the same disk hardly notice it. Gives up when the store stops.
+class GentlePace : public Pace {
+ public:
+  explicit GentlePace(const Background& background) : background_(background) {}
+  Result<> admit(size_t bytes) override;
+
+ protected:
+  virtual bool is_behind() const { return false; }
+
+ private:
+  const Background& background_;
+  std::mutex mutex_;
+  Time next_turn_;
+};
+
+class Merger {
+ public:
+  Merger(Folder folder, uint64_t log_limit, uint64_t image_bytes, std::shared_ptr<ImageFile> image,
+         Catalog& catalog, SegmentSupply& supply, Background& background);
+
+  // Starts a merge if one is due. Call it whenever the catalog has changed.
+  void consider();
+  bool backlogged() const { return catalog_.written_bytes() > allowance_; }
+
+ private:
+  class Schedule;
+
+  Result<> run();
+  Result<> merge();
+  void allow(uint64_t written_bytes);
+
+  const Folder folder_;
+  const uint64_t log_limit_;
+  const uint64_t image_bytes_;
+  const std::shared_ptr<ImageFile> image_;
+  Catalog& catalog_;
+  SegmentSupply& supply_;
+  Background& background_;
+  std::atomic<uint64_t> allowance_ = UINT64_MAX;  // the guest is slowed while written_bytes is past this
+
+  std::mutex mutex_;
+  bool merging_ = false;
+  uint64_t threshold_;
+};
+
+}  // namespace ccr::witness

@@ -1,0 +1,175 @@
+#include "witness/replay.h"
+
+#include <array>
+#include <cmath>
+#include <future>
+
+#include "base/mapping.h"
+#include "codec/compress.h"
+
+namespace ccr::witness {
+namespace {
+
+using protocol::Entry;
+
+constexpr size_t kGroupBytes = 2 * kMiB;  // of entries handed to the sorting thread at a time
+constexpr double kFirstPassShare = 0.5;   // of the whole work, roughly
+
+bool is_zero(const uint8_t* block) { return block[0] == 0 && std::memcmp(block, block + 1, kBlockSize - 1) == 0; }
+
+// Sorts one group of entries on another thread while the caller gathers the next.
+class SortingPipeline {
+ public:
+  explicit SortingPipeline(ChangeSorter& sorter) : sorter_(sorter) {}
+
+  Result<> add(const Entry& entry) {
+    group_.push_back(entry);
+    group_bytes_ += sizeof entry + entry.body.size();
+    return group_bytes_ < kGroupBytes ? Result<>() : hand_over();
+  }
+
+  Result<> finish() {
+    CCR_TRY(hand_over());
+    CCR_TRY(sorting_.get());
+    return sorter_.finish();
+  }
+
+ private:
+  Result<> hand_over() {
+    if (sorting_.valid()) CCR_TRY(sorting_.get());
+    sorting_ = std::async(std::launch::async, [&sorter = sorter_, group = std::exchange(group_, {})]() -> Result<> {
+      for (const Entry& entry : group) CCR_TRY(sorter.add(entry));
+      return {};
+    });
+    group_bytes_ = 0;
+    return {};
+  }
+
+  ChangeSorter& sorter_;
+  std::vector<Entry> group_;
+  size_t group_bytes_ = 0;
+  std::future<Result<>> sorting_;
+};
+
+}  // namespace
+
+// One thread's share of the second pass.
+class Replay::StripeBuilder {
+ public:
+  StripeBuilder(const Replay& replay, Mapping memory)
+      : replay_(replay), manifest_(*replay.plan_.manifest), memory_(std::move(memory)) {}
+
+  Result<> build(StripeNumber stripe, Blocks which, const Visit& visit) {
+    const BlockNumber first = stripe * kBlocksPerStripe;
+    for (BlockNumber block = first; block < first + kBlocksPerStripe; ++block) slot(block) = {manifest_.as_of(block)};
+    CCR_TRY(replay_.changes_.read(stripe, change_buffer_, [this](protocol::Index index, const codec::Change& change) {
+      return apply(index, change);
+    }));
+    for (BlockNumber block = first; block < first + kBlocksPerStripe; ++block) {
+      if (!slot(block).changed && !(which == Blocks::kStored && manifest_.blocks.contains(block))) continue;
+      if (!slot(block).loaded) CCR_TRY(load(block));
+      CCR_TRY(visit(block, is_zero(contents(block)) ? nullptr : contents(block)));
+    }
+    return {};
+  }
+
+ private:
+  struct Slot {
+    protocol::Index as_of = 0;
+    bool loaded = false;
+    bool changed = false;
+  };
+
+  Slot& slot(BlockNumber block) { return slots_[block % kBlocksPerStripe]; }
+  uint8_t* contents(BlockNumber block) const { return memory_.data() + block % kBlocksPerStripe * kBlockSize; }
+
+  Result<> apply(protocol::Index index, const codec::Change& change) {
+    const BlockNumber block = change.page / kPagesPerBlock;
+    if (index <= slot(block).as_of) return {};
+    if (!slot(block).loaded) CCR_TRY(load(block));
+    slot(block).changed |= change.kind != codec::Change::Kind::kCheck;
+    uint8_t* page = contents(block) + change.page % kPagesPerBlock * kPageSize;
+    if (change.kind != codec::Change::Kind::kZero) return decoder_.apply(change, page);
+    std::memset(page, 0, change.count * kPageSize);
+    return {};
+  }
+
+  Result<> load(BlockNumber block) {
+    codec::PageSet present;
+    if (const auto stored = manifest_.blocks.find(block); stored != manifest_.blocks.end()) {
+      const ByteView encoded = CCR_TRY(replay_.image_->read(block, stored->second, block_buffer_, replay_.pace_));
+      present = CCR_TRY(codec::decode_block(encoded, contents(block)));
+    }
+    for (size_t page = 0; page < kPagesPerBlock; ++page) {
+      if (!present[page]) std::memset(contents(block) + page * kPageSize, 0, kPageSize);
+    }
+    slot(block).loaded = true;
+    return {};
+  }
+
+  const Replay& replay_;
+  const Manifest& manifest_;
+  Mapping memory_;
+  std::array<Slot, kBlocksPerStripe> slots_;
+  codec::Decoder decoder_;
+  AlignedBuffer change_buffer_;
+  AlignedBuffer block_buffer_;
+};
+
+Replay::Replay(Folder folder, std::shared_ptr<const ImageFile> image, ReplayPlan plan, Pace& pace)
+    : folder_(std::move(folder)),
+      image_(std::move(image)),
+      plan_(std::move(plan)),
+      pace_(pace),
+      changes_(folder_.path, plan_.manifest->page_count(), pace),
+      checkpoint_(plan_.manifest->checkpoint) {}
+
+Result<> Replay::read_log() {
+  const LogRange range = plan_.range();
+  const double share_per_entry = kFirstPassShare / std::max<double>(range.through - range.after.index, 1);
+  SortingPipeline pipeline(changes_);
+  rest_of_log_ = CCR_TRY(read_entries(folder_, range, pace_, [&](const Entry& entry) -> Result<> {
+    checkpoint_.position = entry.position;
+    CCR_TRY(checkpoint_.streams.apply(entry.streams()));
+    pace_.report(share_per_entry * static_cast<double>(entry.position.index - range.after.index));
+    return pipeline.add(entry);
+  }));
+  return pipeline.finish();
+}
+
+Result<> Replay::read_blocks(Blocks which, size_t thread_count, const Visit& visit) const {
+  const std::vector<StripeNumber> stripes = stripes_with(which);
+  std::atomic<size_t> taken = 0;
+  std::atomic<size_t> done = 0;
+  const auto build_stripes = [&]() -> Result<> {
+    StripeBuilder builder(*this, CCR_TRY(Mapping::map(-1, kBlocksPerStripe * kBlockSize)));
+    for (size_t next = taken++; next < stripes.size(); next = taken++) {
+      CCR_TRY(builder.build(stripes[next], which, visit));
+      pace_.report(std::lerp(kFirstPassShare, 1, static_cast<double>(++done) / static_cast<double>(stripes.size())));
+    }
+    return {};
+  };
+  std::vector<std::future<Result<>>> workers(std::min(thread_count, stripes.size()));
+  for (auto& worker : workers) {
+    worker = std::async(std::launch::async, [&] {
+      Result<> built = build_stripes();
+      if (!built) taken = stripes.size();
+      return built;
+    });
+  }
+  for (auto& worker : workers) CCR_TRY(worker.get());
+  return {};
+}
+
+std::vector<StripeNumber> Replay::stripes_with(Blocks which) const {
+  const Manifest& manifest = *plan_.manifest;
+  std::vector<StripeNumber> stripes;
+  for (StripeNumber stripe = 0; stripe * kBlocksPerStripe < manifest.block_count(); ++stripe) {
+    const auto stored = manifest.blocks.lower_bound(stripe * kBlocksPerStripe);
+    const bool has_stored = stored != manifest.blocks.end() && stored->first / kBlocksPerStripe == stripe;
+    if (changes_.has_changes(stripe) || (which == Blocks::kStored && has_stored)) stripes.push_back(stripe);
+  }
+  return stripes;
+}
+
+}  // namespace ccr::witness

@@ -1,0 +1,50 @@
+// Rebuilds the copy as of one entry, from the image and the log. Merges and snapshots are both made of this.
+// The first pass reads the log once, in order. The second reads the image once, a stripe at a time.
+#pragma once
+
+#include "witness/change_sorter.h"
+#include "witness/image_file.h"
+
+namespace ccr::witness {
+
+// While the manifest is held, neither its blocks nor the segments that follow it are used again.
+struct ReplayPlan {
+  ManifestPtr manifest;
+  Cuts cuts;
+  protocol::Index through = 0;
+
+  LogRange range() const { return {manifest->log_start, cuts, manifest->checkpoint.position, through}; }
+};
+
+class Replay {
+ public:
+  Replay(Folder folder, std::shared_ptr<const ImageFile> image, ReplayPlan plan, Pace& pace);
+
+  Result<> read_log();
+  // These two are known after the first pass.
+  const protocol::Checkpoint& checkpoint() const { return checkpoint_; }
+  const LogStart& rest_of_log() const { return rest_of_log_; }
+
+  enum class Blocks : uint8_t {
+    kChanged,  // those that the log changed
+    kStored,   // those, and all that the image has
+  };
+  // Calls `visit` from several threads at once. It gets null for a block that is all zeros.
+  using Visit = std::function<Result<>(BlockNumber, const uint8_t*)>;
+  Result<> read_blocks(Blocks which, size_t thread_count, const Visit& visit) const;
+
+ private:
+  class StripeBuilder;
+
+  std::vector<StripeNumber> stripes_with(Blocks which) const;
+
+  const Folder folder_;
+  const std::shared_ptr<const ImageFile> image_;
+  const ReplayPlan plan_;
+  Pace& pace_;
+  ChangeSorter changes_;
+  protocol::Checkpoint checkpoint_;
+  LogStart rest_of_log_;
+};
+
+}  // namespace ccr::witness

@@ -1,0 +1,108 @@
+#include "witness/segment_supply.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+namespace ccr::witness {
+namespace {
+
+// Segments double from the smallest size, so that an idle workload takes little disk.
+constexpr uint64_t kSmallestCapacity = 64 * kKiB;
+constexpr uint64_t kLargestCapacity = 16 * kMiB;
+constexpr uint64_t kSegmentsPerLimit = 8;
+
+constexpr uint64_t kZeroingStep = 64 * kKiB;
+constexpr Duration kZeroingRest = 2ms;
+
+Result<Segment> make_durable(const Folder& folder, Segment segment) {
+  CCR_TRY(write_segment_header(folder.copy, segment));
+  CCR_TRY(sync_directory(folder.path));
+  return segment;
+}
+
+Result<Segment> create(const Folder& folder, SegmentNumber number, uint64_t capacity,
+                       const std::function<bool()>& keep_zeroing) {
+  DirectFile file = CCR_TRY(DirectFile::open(folder.segment(number), O_WRONLY | O_CREAT | O_EXCL));
+  CCR_TRY(file.allocate(capacity));
+  AlignedBuffer buffer;
+  const ByteView zeros = buffer.padded(Bytes(kZeroingStep));
+  for (uint64_t offset = 0; offset < capacity && keep_zeroing(); offset += kZeroingStep) {
+    CCR_TRY(file.write(zeros, offset, Pace::full_speed()));
+  }
+  return make_durable(folder, {std::move(file), number, capacity});
+}
+
+// The old batches stay, but their checksums are seeded with the old number.
+Result<Segment> reuse(const Folder& folder, SegmentNumber old_number, SegmentNumber number, uint64_t capacity) {
+  const Path path = folder.segment(number);
+  if (::rename(folder.segment(old_number).c_str(), path.c_str()) != 0) {
+    return fail_errno("cannot rename a segment to {}", path.string());
+  }
+  return make_durable(folder, {CCR_TRY(DirectFile::open(path, O_WRONLY)), number, capacity});
+}
+
+}  // namespace
+
+Result<Segment> create_first_segment(const Folder& folder) {
+  return create(folder, 0, kSmallestCapacity, [] { return true; });
+}
+
+SegmentSupply::SegmentSupply(Folder folder, uint64_t log_limit, Background& background)
+    : folder_(std::move(folder)),
+      log_limit_(log_limit),
+      full_capacity_(std::bit_floor(std::clamp(log_limit / kSegmentsPerLimit, kSmallestCapacity, kLargestCapacity))),
+      background_(background) {}
+
+void SegmentSupply::order(SegmentNumber number) {
+  if (std::exchange(ordered_, true)) return;
+  background_.spawn("witness-segment", [this, number]() -> Result<> {
+    Result<Segment> segment = prepare(number);
+    const std::scoped_lock lock(mutex_);
+    ready_ = std::move(segment);
+    changed_.notify_all();
+    return {};
+  });
+}
+
+Result<Segment> SegmentSupply::take(SegmentNumber number) {
+  order(number);
+  std::unique_lock lock(mutex_);
+  wanted_ = true;
+  changed_.notify_all();
+  changed_.wait(lock, [&] { return ready_.has_value(); });
+  ordered_ = wanted_ = false;
+  return *std::exchange(ready_, std::nullopt);
+}
+
+Result<> SegmentSupply::retire(SegmentNumber number) {
+  std::error_code error;
+  const uint64_t size = std::filesystem::file_size(folder_.segment(number), error);
+  if (error || size < full_capacity_ || spare_bytes_ >= log_limit_) return remove_file(folder_.segment(number));
+  const std::scoped_lock lock(mutex_);
+  spares_.push_back(number);
+  spare_bytes_ += full_capacity_;
+  return {};
+}
+
+Result<Segment> SegmentSupply::prepare(SegmentNumber number) {
+  if (const std::optional<SegmentNumber> spare = take_spare()) return reuse(folder_, *spare, number, full_capacity_);
+  const uint64_t capacity = std::min(full_capacity_, kSmallestCapacity << std::min<uint64_t>(number, 16));
+  return create(folder_, number, capacity, [this] { return rest_unless_wanted(); });
+}
+
+std::optional<SegmentNumber> SegmentSupply::take_spare() {
+  const std::scoped_lock lock(mutex_);
+  if (spares_.empty()) return std::nullopt;
+  const SegmentNumber number = spares_.back();
+  spares_.pop_back();
+  spare_bytes_ -= full_capacity_;
+  return number;
+}
+
+bool SegmentSupply::rest_unless_wanted() {
+  std::unique_lock lock(mutex_);
+  return !changed_.wait_for(lock, kZeroingRest, [&] { return wanted_ || background_.stopped(); });
+}
+
+}  // namespace ccr::witness

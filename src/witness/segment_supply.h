@@ -1,0 +1,46 @@
+// Gets the log's next segment ready before the writer needs it. A write into blocks that were written before
+// changes no metadata, so its sync is one flush. Merged segments are therefore used again, and new ones are
+// filled with zeros, slowly, on a thread that lasts for that one segment.
+#pragma once
+
+#include <condition_variable>
+
+#include "witness/background.h"
+#include "witness/segment.h"
+
+namespace ccr::witness {
+
+Result<Segment> create_first_segment(const Folder& folder);
+
+class SegmentSupply {
+ public:
+  SegmentSupply(Folder folder, uint64_t log_limit, Background& background);
+
+  // From the log's writer. Order does not block, and may be repeated. Take cuts the zeroing short.
+  void order(SegmentNumber number);
+  Result<Segment> take(SegmentNumber number);
+
+  // From any thread: a segment that no reader needs any more.
+  Result<> retire(SegmentNumber number);
+  uint64_t spare_bytes() const { return spare_bytes_; }
+
+ private:
+  Result<Segment> prepare(SegmentNumber number);
+  std::optional<SegmentNumber> take_spare();
+  bool rest_unless_wanted();
+
+  const Folder folder_;
+  const uint64_t log_limit_;
+  const uint64_t full_capacity_;
+  Background& background_;
+  bool ordered_ = false;  // the writer's alone
+  std::atomic<uint64_t> spare_bytes_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<SegmentNumber> spares_;
+  bool wanted_ = false;
+  std::optional<Result<Segment>> ready_;
+};
+
+}  // namespace ccr::witness
