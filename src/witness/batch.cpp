@@ -13,7 +13,8 @@ static_assert(sizeof(LogState) == 64 && sizeof(Cut) == 16, "both are written as 
 }  // namespace
 
 bool is_dropped(const Cuts& cuts, Serial serial, protocol::Index index) {
-  return std::ranges::any_of(cuts, [&](const Cut& cut) { return serial < cut.before && index > cut.keep_through; });
+  return std::ranges::any_of(cuts,
+                             [&](const Cut& cut) { return serial < cut.before && index > cut.keep_through; });
 }
 
 void Batch::encode(Bytes& out) const {
@@ -37,7 +38,8 @@ Result<Batch> Batch::decode(ByteView encoded) {
   batch.closes_segment = (flags & kClosesSegment) != 0;
   if ((flags & kHasCuts) != 0) {
     batch.cuts.emplace();
-    for (uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) batch.cuts->push_back(reader.fixed<Cut>());
+    for (uint64_t left = reader.varint(); left > 0 && reader.ok(); --left)
+      batch.cuts->push_back(reader.fixed<Cut>());
   }
   while (reader.remaining() > 0) batch.entries.push_back(CCR_TRY(protocol::read_entry(reader)));
   if (!reader.ok() || batch.entries.size() > batch.state.next_serial) return fail("a batch is malformed");

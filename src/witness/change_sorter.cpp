@@ -29,7 +29,8 @@ Result<> visit_changes(ByteView changes, const ChangeSorter::Visit& visit) {
     const auto header = reader.fixed<ChangeHeader>();
     const bool zero = header.kind == Change::Kind::kZero;
     const uint32_t count = zero ? header.size_or_count : 1;
-    CCR_TRY(visit(header.index, {header.kind, header.page, count, reader.raw(zero ? 0 : header.size_or_count)}));
+    CCR_TRY(
+        visit(header.index, {header.kind, header.page, count, reader.raw(zero ? 0 : header.size_or_count)}));
   }
   return {};
 }
@@ -77,7 +78,8 @@ Result<> ChangeSorter::spill(Stripe& stripe) {
     append(staged_, stripe.recent);
   }
   const ByteView piece = ByteView(staged_).subspan(start);
-  stripe.spilled.push_back({file_size_ + start, checksum(piece), static_cast<uint32_t>(piece.size()), compressed});
+  stripe.spilled.push_back(
+      {file_size_ + start, checksum(piece), static_cast<uint32_t>(piece.size()), compressed});
   bytes_in_memory_ -= stripe.recent.size();
   stripe.recent = Bytes();
   return write_staged(staged_.size() / kStagingLimit * kStagingLimit);
@@ -101,7 +103,8 @@ bool ChangeSorter::has_changes(StripeNumber stripe) const {
 Result<> ChangeSorter::read(StripeNumber stripe, AlignedBuffer& buffer, const Visit& visit) const {
   Bytes expanded;
   for (const Piece& piece : stripes_[stripe].spilled) {
-    CCR_TRY(visit_changes(CCR_TRY(read_piece(piece, buffer, expanded)), visit));
+    const ByteView changes = CCR_TRY(read_piece(piece, buffer, expanded));
+    CCR_TRY(visit_changes(changes, visit));
   }
   return visit_changes(stripes_[stripe].recent, visit);
 }

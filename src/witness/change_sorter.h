@@ -1,5 +1,6 @@
-// Turns the log's order into the image's, in bounded memory. Changes are dealt into stripes of a few blocks, and
-// what does not fit in memory goes to a file without a name. One thread adds; after finish, any number may read.
+// Turns the log's order into the image's, in bounded memory. Changes are dealt into stripes of a few blocks,
+// and what does not fit in memory goes to a file without a name. One thread adds; after finish, any number
+// may read.
 #pragma once
 
 #include <functional>

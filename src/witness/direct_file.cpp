@@ -82,7 +82,7 @@ Result<> DirectFile::allocate(uint64_t size) const {
 }
 
 Result<uint64_t> DirectFile::size() const {
-  struct stat status {};
+  struct stat status{};
   if (::fstat(fd_.get(), &status) != 0) return fail_errno("{}: stat", path_.string());
   return status.st_size;
 }

@@ -8,7 +8,8 @@
 
 namespace ccr::witness {
 
-// Every write covers whole sectors of this size, so none touches a physical sector that an earlier one filled.
+// Every write covers whole sectors of this size, so none touches a physical sector that an earlier one
+// filled.
 inline constexpr size_t kSectorSize = 4096;
 
 constexpr uint64_t round_up(uint64_t size) { return (size + kSectorSize - 1) / kSectorSize * kSectorSize; }

@@ -10,6 +10,7 @@ Fill::Fill(const protocol::Member& member, const protocol::Spec& spec, std::shar
 void Fill::seed(const protocol::Checkpoint& start) { manifest_.checkpoint = start; }
 
 Result<> Fill::put(const image::BlockRun& run) {
+  if (run.kept.any()) return fail("block {} refers to old pages, and a witness has none", run.first);
   CCR_TRY(claim(run));
   if (run.encoded.empty()) return {};
   const Extent extent = CCR_TRY(image_->write(run.first, 0, run.encoded.view(), Pace::full_speed()));
@@ -29,6 +30,7 @@ Result<> Fill::claim(const image::BlockRun& run) {
     arrived_[block] = true;
   }
   manifest_.filled_as_of[run.first] = run.as_of;
+  catch_up(run.as_of);
   return {};
 }
 

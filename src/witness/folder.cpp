@@ -14,7 +14,8 @@ constexpr Duration kLockPatience = 10s;
 Result<std::vector<Path>> list_directory(const Path& path) {
   std::vector<Path> files;
   std::error_code error;
-  for (std::filesystem::directory_iterator next(path, error), end; !error && next != end; next.increment(error)) {
+  for (std::filesystem::directory_iterator next(path, error), end; !error && next != end;
+       next.increment(error)) {
     files.push_back(next->path());
   }
   if (error) return fail("cannot list {}: {}", path.string(), error.message());

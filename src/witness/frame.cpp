@@ -19,7 +19,8 @@ static_assert(sizeof(Header) == kFrameHeaderSize);
 }  // namespace
 
 uint64_t place_of(std::initializer_list<uint64_t> coordinates) {
-  return checksum({reinterpret_cast<const uint8_t*>(coordinates.begin()), coordinates.size() * sizeof(uint64_t)});
+  return checksum(
+      {reinterpret_cast<const uint8_t*>(coordinates.begin()), coordinates.size() * sizeof(uint64_t)});
 }
 
 void begin_frame(Bytes& frame) { frame.assign(kFrameHeaderSize, 0); }
@@ -28,21 +29,24 @@ Result<> seal_frame(const FrameType& type, uint64_t place, Bytes& frame) {
   if (frame.size() > type.max_size) {
     return fail("a frame of {} bytes is over the limit of {}", frame.size(), type.max_size);
   }
-  const Header header{type.magic, kVersion, frame.size(), checksum(ByteView(frame).subspan(kFrameHeaderSize), place)};
+  const Header header{type.magic, kVersion, frame.size(),
+                      checksum(ByteView(frame).subspan(kFrameHeaderSize), place)};
   std::memcpy(frame.data(), &header, sizeof header);
   return {};
 }
 
 std::optional<uint64_t> frame_size(const FrameType& type, ByteView bytes) {
   const auto header = Reader(bytes).fixed<Header>();
-  if (header.magic != type.magic || header.size < sizeof header || header.size > type.max_size) return std::nullopt;
+  if (header.magic != type.magic || header.size < sizeof header || header.size > type.max_size)
+    return std::nullopt;
   return header.size;
 }
 
 Result<ByteView> open_frame(const FrameType& type, uint64_t place, ByteView bytes) {
   if (!frame_size(type, bytes)) return fail("its header is damaged");
   const auto header = Reader(bytes).fixed<Header>();
-  if (header.version != kVersion) return fail("it has version {}, and this ccr reads {}", header.version, kVersion);
+  if (header.version != kVersion)
+    return fail("it has version {}, and this ccr reads {}", header.version, kVersion);
   if (header.size > bytes.size()) return fail("it is cut short");
   const ByteView payload = bytes.first(header.size).subspan(sizeof header);
   if (checksum(payload, place) != header.checksum) return fail("it fails its checksum");

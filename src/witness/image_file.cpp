@@ -17,7 +17,8 @@ Result<std::shared_ptr<ImageFile>> ImageFile::open(const Folder& folder, const M
   DirectFile file = CCR_TRY(DirectFile::open(folder.image(), O_RDWR));
   const uint64_t size = CCR_TRY(file.size());
   for (const auto& [block, extent] : manifest.blocks) {
-    if (extent.offset + extent.size > size) return fail("cannot use {}: it is cut short", folder.image().string());
+    if (extent.offset + extent.size > size)
+      return fail("cannot use {}: it is cut short", folder.image().string());
   }
   return std::make_shared<ImageFile>(std::move(file), folder.copy, size);
 }
@@ -48,11 +49,13 @@ Result<Extent> ImageFile::write(BlockNumber block, protocol::Index version, Byte
   return extent;
 }
 
-Result<ByteView> ImageFile::read(BlockNumber block, const Extent& extent, AlignedBuffer& buffer, Pace& pace) const {
+Result<ByteView> ImageFile::read(BlockNumber block, const Extent& extent, AlignedBuffer& buffer,
+                                 Pace& pace) const {
   const std::span<uint8_t> frame = buffer.first(extent.size);
   CCR_TRY(file_.read(frame, extent.offset, pace));
   Result<ByteView> encoded = open_frame(kBlockFrame, place_of({copy_, block, extent.version}), frame);
-  if (!encoded) return fail("cannot use block {} of {}: {}", block, file_.path().string(), encoded.error().message);
+  if (!encoded)
+    return fail("cannot use block {} of {}: {}", block, file_.path().string(), encoded.error().message);
   return encoded;
 }
 

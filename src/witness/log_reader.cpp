@@ -48,7 +48,7 @@ Result<Scan> scan_segment(const Folder& folder, SegmentNumber number) {
 class Recovery {
  public:
   Recovery(const Folder& folder, const LogStart& start, const Position& checkpoint)
-      : folder_(folder), first_(start.segment), checkpoint_(checkpoint) {
+      : folder_(folder), first_(start.segment), first_serial_(start.serial), checkpoint_(checkpoint) {
     end_.state = {0, checkpoint, checkpoint.index, start.serial};
   }
 
@@ -98,7 +98,8 @@ class Recovery {
     }
     for (const auto& [serial, entry] : std::views::reverse(scan.entries)) {
       const protocol::Index index = entry.position.index;
-      if (index > end_.state.released.index && !is_dropped(end_.cuts, serial, index)) unreleased_.push_front(entry);
+      if (serial < first_serial_ || index <= end_.state.released.index) continue;
+      if (!is_dropped(end_.cuts, serial, index)) unreleased_.push_front(entry);
     }
     scan.entries = {};
   }
@@ -153,6 +154,7 @@ class Recovery {
 
   const Folder& folder_;
   const SegmentNumber first_;
+  const Serial first_serial_;
   const Position checkpoint_;
   std::deque<Scan> scans_;
   std::deque<Entry> unreleased_;
@@ -179,7 +181,8 @@ Result<LogStart> read_entries(const Folder& folder, const LogRange& range, Pace&
       for (Serial next = batch->first_serial(); const Entry& entry : batch->entries) {
         const Serial serial = next++;
         if (serial < range.start.serial || is_dropped(range.cuts, serial, entry.position.index)) continue;
-        if (!entry.follows(last)) return fail("the log in {} lacks entry {}", folder.path.string(), last.index + 1);
+        if (!entry.follows(last))
+          return fail("the log in {} lacks entry {}", folder.path.string(), last.index + 1);
         CCR_TRY(visit(entry));
         last = entry.position;
         if (last.index == range.through) return LogStart{number, next};

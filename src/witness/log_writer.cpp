@@ -10,7 +10,8 @@ using protocol::Index;
 
 constexpr uint64_t kBatchTarget = kMiB;        // a batch takes no more steps once it has this much
 constexpr uint64_t kClosingSlack = 16 * kKiB;  // a segment with less room is closed: growing it would be slow
-// Damage to the very last batch would look like a torn write. So when the log falls quiet, an empty one follows.
+// Damage to the very last batch would look like a torn write. So when the log falls quiet, an empty one
+// follows.
 constexpr Duration kSealDelay = 100ms;
 constexpr Duration kIdleLifetime = 5s;
 
@@ -18,8 +19,8 @@ uint64_t size_of(const Entry& entry) { return protocol::kEntryHeaderSize + entry
 
 }  // namespace
 
-LogWriter::LogWriter(protocol::CopyId copy, LogEnd end, SegmentSupply& supply, Catalog& catalog, Merger& merger,
-                     Background& background)
+LogWriter::LogWriter(protocol::CopyId copy, LogEnd end, SegmentSupply& supply, Catalog& catalog,
+                     Merger& merger, Background& background)
     : copy_(copy),
       supply_(supply),
       catalog_(catalog),
@@ -119,7 +120,8 @@ std::optional<LogWriter::Work> LogWriter::wait_for_work() {
 
   needs_seal_ = !queue_.empty();
   Work work;
-  for (; !queue_.empty() && work.entry_bytes < kBatchTarget; queue_.pop_front()) add_step(queue_.front(), work);
+  for (; !queue_.empty() && work.entry_bytes < kBatchTarget; queue_.pop_front())
+    add_step(queue_.front(), work);
   if (queue_.empty()) state_.released = mark_;
   work.batch.state = state_;
   return work;
@@ -135,7 +137,8 @@ void LogWriter::add_step(Step& step, Work& work) {
     work.batch.entries.push_back(std::move(*entry));
   } else if (const auto* accept = std::get_if<AcceptTerm>(&step.action)) {
     state_.term = std::max(state_.term, accept->term);
-  } else if (const Index keep_through = std::get<Truncate>(step.action).keep_through; keep_through < state_.last_index) {
+  } else if (const Index keep_through = std::get<Truncate>(step.action).keep_through;
+             keep_through < state_.last_index) {
     state_.last_index = keep_through;
     cuts_.push_back({state_.next_serial, keep_through});
     work.batch.cuts = cuts_;

@@ -1,5 +1,5 @@
-// Appends to the log. The event loop queues steps, and a thread writes all that wait as one batch, with one write
-// in flight. That thread ends when the workload falls idle. All public calls are the event loop's.
+// Appends to the log. The event loop queues steps, and a thread writes all that wait as one batch, with one
+// write in flight. That thread ends when the workload falls idle. All public calls are the event loop's.
 #pragma once
 
 #include <variant>

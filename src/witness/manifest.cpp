@@ -32,12 +32,6 @@ protocol::Index Manifest::as_of(BlockNumber block) const {
   return after == filled_as_of.begin() ? 0 : std::prev(after)->second;
 }
 
-protocol::Index Manifest::earliest_snapshot() const {
-  protocol::Index earliest = checkpoint.position.index;
-  for (const auto& [first, index] : filled_as_of) earliest = std::max(earliest, index);
-  return earliest;
-}
-
 uint64_t Manifest::stored_bytes() const {
   uint64_t total = 0;
   for (const auto& [block, extent] : blocks) total += extent.size;
@@ -50,9 +44,11 @@ Bytes Manifest::encode() const {
   writer.sized(as_bytes(nlohmann::json{{"member", member}, {"spec", spec}}.dump()));
   writer.varint(log_start.segment);
   writer.varint(log_start.serial);
+  writer.varint(exact_from);
   writer.varint(blocks.size());
   for (const auto& [block, extent] : blocks) {
-    for (const uint64_t field : {uint64_t{block}, extent.offset, extent.size, extent.version}) writer.varint(field);
+    for (const uint64_t field : {uint64_t{block}, extent.offset, extent.size, extent.version})
+      writer.varint(field);
   }
   writer.varint(filled_as_of.size());
   for (const auto& [first, index] : filled_as_of) {
@@ -69,6 +65,7 @@ Result<Manifest> Manifest::decode(ByteView encoded) {
   CCR_TRY(decode_identity(reader.sized(), manifest));
   if (manifest.spec.image_bytes > kMaxImageBytes) reader.reject();
   manifest.log_start = {reader.varint(), reader.varint()};
+  manifest.exact_from = reader.varint();
   for (uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
     const uint64_t block = reader.varint();
     const Extent extent{reader.varint(), reader.varint(), reader.varint()};

@@ -1,5 +1,5 @@
-// The root of a copy: who it is, the checkpoint that its image stands at, and where that image's blocks and the
-// rest of the log are. Replacing this file is the one step that ends a fill or a merge.
+// The root of a copy: who it is, the checkpoint that its image stands at, and where that image's blocks and
+// the rest of the log are. Replacing this file is the one step that ends a fill or a merge.
 #pragma once
 
 #include <map>
@@ -27,11 +27,12 @@ struct Manifest {
   std::map<BlockNumber, Extent> blocks;  // the others are zeros
   // From each key to the next, the fill copied blocks as of this entry, which may be past the checkpoint.
   std::map<BlockNumber, protocol::Index> filled_as_of;
+  protocol::Index exact_from = 0;  // before this entry, what the fill copied is not one consistent image
 
   PageNumber page_count() const { return round_up(spec.image_bytes) / kPageSize; }
   BlockNumber block_count() const { return (spec.image_bytes + kBlockSize - 1) / kBlockSize; }
   protocol::Index as_of(BlockNumber block) const;  // changes up to this entry are in the block already
-  protocol::Index earliest_snapshot() const;
+  protocol::Index earliest_snapshot() const { return std::max(checkpoint.position.index, exact_from); }
   uint64_t stored_bytes() const;
 
   Bytes encode() const;

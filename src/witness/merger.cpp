@@ -28,8 +28,9 @@ Result<> GentlePace::admit(size_t bytes) {
   return {};
 }
 
-// A merge races the log. It has a headroom, by which the log may grow before it ends, and earns that as it goes.
-// It stops resting when the log has used half of what it has earned, and slows the guest when all is used.
+// A merge races the log. It has a headroom, by which the log may grow before it ends, and earns that as it
+// goes. It stops resting when the log has used half of what it has earned, and slows the guest when all is
+// used.
 class Merger::Schedule final : public GentlePace {
  public:
   Schedule(Merger& merger, uint64_t headroom)
@@ -102,11 +103,11 @@ Result<> Merger::merge() {
   Manifest merged = *plan.manifest;
   merged.checkpoint = replay.checkpoint();
   merged.log_start = replay.rest_of_log();
-  if (merged.earliest_snapshot() == plan.through) merged.filled_as_of.clear();
+  if (plan.through >= merged.exact_from) merged.filled_as_of.clear();
 
   image_->free_all_but(catalog_.manifests_in_use());
   std::mutex blocks_mutex;
-  CCR_TRY(replay.read_blocks(Replay::Blocks::kChanged, kMergeThreads, [&](BlockNumber block, const uint8_t* contents) -> Result<> {
+  const auto store_block = [&](BlockNumber block, const uint8_t* contents) -> Result<> {
     std::optional<Extent> extent;
     if (contents != nullptr) {
       Bytes encoded;
@@ -117,7 +118,8 @@ Result<> Merger::merge() {
     merged.blocks.erase(block);
     if (extent) merged.blocks[block] = *extent;
     return {};
-  }));
+  };
+  CCR_TRY(replay.read_blocks(Replay::Blocks::kChanged, kMergeThreads, store_block));
 
   CCR_TRY(image_->sync());
   CCR_TRY(merged.save(folder_));

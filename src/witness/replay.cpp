@@ -15,7 +15,9 @@ using protocol::Entry;
 constexpr size_t kGroupBytes = 2 * kMiB;  // of entries handed to the sorting thread at a time
 constexpr double kFirstPassShare = 0.5;   // of the whole work, roughly
 
-bool is_zero(const uint8_t* block) { return block[0] == 0 && std::memcmp(block, block + 1, kBlockSize - 1) == 0; }
+bool is_zero(const uint8_t* block) {
+  return block[0] == 0 && std::memcmp(block, block + 1, kBlockSize - 1) == 0;
+}
 
 // Sorts one group of entries on another thread while the caller gathers the next.
 class SortingPipeline {
@@ -37,10 +39,11 @@ class SortingPipeline {
  private:
   Result<> hand_over() {
     if (sorting_.valid()) CCR_TRY(sorting_.get());
-    sorting_ = std::async(std::launch::async, [&sorter = sorter_, group = std::exchange(group_, {})]() -> Result<> {
-      for (const Entry& entry : group) CCR_TRY(sorter.add(entry));
-      return {};
-    });
+    sorting_ =
+        std::async(std::launch::async, [&sorter = sorter_, group = std::exchange(group_, {})]() -> Result<> {
+          for (const Entry& entry : group) CCR_TRY(sorter.add(entry));
+          return {};
+        });
     group_bytes_ = 0;
     return {};
   }
@@ -61,10 +64,11 @@ class Replay::StripeBuilder {
 
   Result<> build(StripeNumber stripe, Blocks which, const Visit& visit) {
     const BlockNumber first = stripe * kBlocksPerStripe;
-    for (BlockNumber block = first; block < first + kBlocksPerStripe; ++block) slot(block) = {manifest_.as_of(block)};
-    CCR_TRY(replay_.changes_.read(stripe, change_buffer_, [this](protocol::Index index, const codec::Change& change) {
-      return apply(index, change);
-    }));
+    for (BlockNumber block = first; block < first + kBlocksPerStripe; ++block)
+      slot(block) = {manifest_.as_of(block)};
+    CCR_TRY(replay_.changes_.read(
+        stripe, change_buffer_,
+        [this](protocol::Index index, const codec::Change& change) { return apply(index, change); }));
     for (BlockNumber block = first; block < first + kBlocksPerStripe; ++block) {
       if (!slot(block).changed && !(which == Blocks::kStored && manifest_.blocks.contains(block))) continue;
       if (!slot(block).loaded) CCR_TRY(load(block));
@@ -81,7 +85,9 @@ class Replay::StripeBuilder {
   };
 
   Slot& slot(BlockNumber block) { return slots_[block % kBlocksPerStripe]; }
-  uint8_t* contents(BlockNumber block) const { return memory_.data() + block % kBlocksPerStripe * kBlockSize; }
+  uint8_t* contents(BlockNumber block) const {
+    return memory_.data() + block % kBlocksPerStripe * kBlockSize;
+  }
 
   Result<> apply(protocol::Index index, const codec::Change& change) {
     const BlockNumber block = change.page / kPagesPerBlock;
@@ -97,7 +103,8 @@ class Replay::StripeBuilder {
   Result<> load(BlockNumber block) {
     codec::PageSet present;
     if (const auto stored = manifest_.blocks.find(block); stored != manifest_.blocks.end()) {
-      const ByteView encoded = CCR_TRY(replay_.image_->read(block, stored->second, block_buffer_, replay_.pace_));
+      const ByteView encoded =
+          CCR_TRY(replay_.image_->read(block, stored->second, block_buffer_, replay_.pace_));
       present = CCR_TRY(codec::decode_block(encoded, contents(block)));
     }
     for (size_t page = 0; page < kPagesPerBlock; ++page) {
@@ -128,12 +135,13 @@ Result<> Replay::read_log() {
   const LogRange range = plan_.range();
   const double share_per_entry = kFirstPassShare / std::max<double>(range.through - range.after.index, 1);
   SortingPipeline pipeline(changes_);
-  rest_of_log_ = CCR_TRY(read_entries(folder_, range, pace_, [&](const Entry& entry) -> Result<> {
+  const auto take_in = [&](const Entry& entry) -> Result<> {
     checkpoint_.position = entry.position;
     CCR_TRY(checkpoint_.streams.apply(entry.streams()));
     pace_.report(share_per_entry * static_cast<double>(entry.position.index - range.after.index));
     return pipeline.add(entry);
-  }));
+  };
+  rest_of_log_ = CCR_TRY(read_entries(folder_, range, pace_, take_in));
   return pipeline.finish();
 }
 
@@ -145,7 +153,8 @@ Result<> Replay::read_blocks(Blocks which, size_t thread_count, const Visit& vis
     StripeBuilder builder(*this, CCR_TRY(Mapping::map(-1, kBlocksPerStripe * kBlockSize)));
     for (size_t next = taken++; next < stripes.size(); next = taken++) {
       CCR_TRY(builder.build(stripes[next], which, visit));
-      pace_.report(std::lerp(kFirstPassShare, 1, static_cast<double>(++done) / static_cast<double>(stripes.size())));
+      pace_.report(
+          std::lerp(kFirstPassShare, 1, static_cast<double>(++done) / static_cast<double>(stripes.size())));
     }
     return {};
   };

@@ -1,5 +1,5 @@
-// One file of the log: a header sector, and then batches, each starting on a sector of its own. A Segment or a
-// SegmentReader belongs to one thread at a time.
+// One file of the log: a header sector, and then batches, each starting on a sector of its own. A Segment or
+// a SegmentReader belongs to one thread at a time.
 #pragma once
 
 #include "witness/batch.h"

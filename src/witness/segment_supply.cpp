@@ -34,7 +34,8 @@ Result<Segment> create(const Folder& folder, SegmentNumber number, uint64_t capa
 }
 
 // The old batches stay, but their checksums are seeded with the old number.
-Result<Segment> reuse(const Folder& folder, SegmentNumber old_number, SegmentNumber number, uint64_t capacity) {
+Result<Segment> reuse(const Folder& folder, SegmentNumber old_number, SegmentNumber number,
+                      uint64_t capacity) {
   const Path path = folder.segment(number);
   if (::rename(folder.segment(old_number).c_str(), path.c_str()) != 0) {
     return fail_errno("cannot rename a segment to {}", path.string());
@@ -51,7 +52,8 @@ Result<Segment> create_first_segment(const Folder& folder) {
 SegmentSupply::SegmentSupply(Folder folder, uint64_t log_limit, Background& background)
     : folder_(std::move(folder)),
       log_limit_(log_limit),
-      full_capacity_(std::bit_floor(std::clamp(log_limit / kSegmentsPerLimit, kSmallestCapacity, kLargestCapacity))),
+      full_capacity_(
+          std::bit_floor(std::clamp(log_limit / kSegmentsPerLimit, kSmallestCapacity, kLargestCapacity))),
       background_(background) {}
 
 void SegmentSupply::order(SegmentNumber number) {
@@ -78,7 +80,8 @@ Result<Segment> SegmentSupply::take(SegmentNumber number) {
 Result<> SegmentSupply::retire(SegmentNumber number) {
   std::error_code error;
   const uint64_t size = std::filesystem::file_size(folder_.segment(number), error);
-  if (error || size < full_capacity_ || spare_bytes_ >= log_limit_) return remove_file(folder_.segment(number));
+  if (error || size < full_capacity_ || spare_bytes_ >= log_limit_)
+    return remove_file(folder_.segment(number));
   const std::scoped_lock lock(mutex_);
   spares_.push_back(number);
   spare_bytes_ += full_capacity_;
@@ -86,7 +89,8 @@ Result<> SegmentSupply::retire(SegmentNumber number) {
 }
 
 Result<Segment> SegmentSupply::prepare(SegmentNumber number) {
-  if (const std::optional<SegmentNumber> spare = take_spare()) return reuse(folder_, *spare, number, full_capacity_);
+  if (const std::optional<SegmentNumber> spare = take_spare())
+    return reuse(folder_, *spare, number, full_capacity_);
   const uint64_t capacity = std::min(full_capacity_, kSmallestCapacity << std::min<uint64_t>(number, 16));
   return create(folder_, number, capacity, [this] { return rest_unless_wanted(); });
 }

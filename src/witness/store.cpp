@@ -23,9 +23,10 @@ class StoredSnapshot final : public image::Snapshot {
   Result<> read_log() { return replay_.read_log(); }
   const protocol::Checkpoint& checkpoint() const override { return replay_.checkpoint(); }
   Result<> walk(const Visit& visit) override {
-    return replay_.read_blocks(Replay::Blocks::kStored, kSnapshotThreads, [&](BlockNumber block, const uint8_t* contents) {
-      return contents != nullptr ? visit(block, contents) : Result<>();
-    });
+    return replay_.read_blocks(Replay::Blocks::kStored, kSnapshotThreads,
+                               [&](BlockNumber block, const uint8_t* contents) {
+                                 return contents != nullptr ? visit(block, contents) : Result<>();
+                               });
   }
 
  private:
@@ -127,11 +128,11 @@ Result<Store::Opened> Store::open(const Path& directory, const Options& options)
   const std::shared_ptr<ImageFile> image = CCR_TRY(ImageFile::open(folder, manifest));
   LogEnd log = CCR_TRY(recover_log(folder, manifest.log_start, manifest.checkpoint.position));
 
-  Recovered recovered{manifest.member, manifest.spec, std::nullopt, log.state.term, log.state.released,
-                      {log.unreleased.begin(), log.unreleased.end()}};
+  Recovered recovered{manifest.member, manifest.spec,      std::nullopt,
+                      log.state.term,  log.state.released, {log.unreleased.begin(), log.unreleased.end()}};
   const std::vector<SegmentNumber> merged = log.merged;
-  std::shared_ptr<State> state =
-      CCR_TRY(State::make({folder, std::move(lock), image, std::move(log), manifest.spec.image_bytes}, options));
+  std::shared_ptr<State> state = CCR_TRY(
+      State::make({folder, std::move(lock), image, std::move(log), manifest.spec.image_bytes}, options));
   recovered.record = CCR_TRY(state->record.load());
   for (const SegmentNumber number : merged) CCR_TRY(state->supply.retire(number));
   state->catalog.install(std::move(manifest));
@@ -168,13 +169,19 @@ Result<> Store::seed(const protocol::Checkpoint& start) {
 }
 
 Result<> Store::put(const image::BlockRun& run) {
-  if (!state_->fill) return fail("block {} arrived after the fill", run.first);
+  CCR_CHECK(state_->fill.has_value());
   CCR_TRY(state_->background.status());
   return state_->fill->put(run);
 }
 
+Result<> Store::catch_up(Index index) {
+  CCR_CHECK(state_->fill.has_value());
+  state_->fill->catch_up(index);
+  return {};
+}
+
 Result<> Store::finish() {
-  if (!state_->fill) return fail("the fill has finished already");
+  CCR_CHECK(state_->fill.has_value());
   CCR_TRY(state_->background.status());
   state_->catalog.install(CCR_TRY(state_->fill->finish(state_->folder)));
   state_->fill.reset();
@@ -215,8 +222,8 @@ Hold Store::hold(Index index) {
 }
 
 Result<std::unique_ptr<image::Snapshot>> Store::snapshot(Index index) {
-  auto snapshot =
-      std::make_unique<StoredSnapshot>(state_->folder, state_->image, CCR_TRY(state_->catalog.plan_snapshot(index)));
+  auto snapshot = std::make_unique<StoredSnapshot>(state_->folder, state_->image,
+                                                   CCR_TRY(state_->catalog.plan_snapshot(index)));
   CCR_TRY(snapshot->read_log());
   if (snapshot->checkpoint().position.ends_epoch == 0) return fail("entry {} does not end an epoch", index);
   return snapshot;

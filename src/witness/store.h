@@ -1,7 +1,8 @@
-// A witness's copy of one workload: an image and a log in a directory of its own. See docs/formats/witness.md.
+// A witness's copy of one workload: an image and a log in a directory of its own. See
+// docs/formats/witness.md.
 //
-// One event-loop thread makes the calls that do not block. They take effect in the order made. The store has a
-// thread that writes the log, and, only while there is a merge, threads that fold the log into the image.
+// One event-loop thread makes the calls that do not block. They take effect in the order made. The store has
+// a thread that writes the log, and, only while there is a merge, threads that fold the log into the image.
 #pragma once
 
 #include <memory>
@@ -21,9 +22,9 @@ struct Options {
 struct Recovered {
   protocol::Member member;
   protocol::Spec spec;
-  std::optional<protocol::Record> record;  // the last one saved
-  protocol::Term term = 0;                 // the highest accepted
-  protocol::Position base;                 // the last durable release mark
+  std::optional<protocol::Record> record;   // the last one saved
+  protocol::Term term = 0;                  // the highest accepted
+  protocol::Position base;                  // the last durable release mark
   std::vector<protocol::Position> entries;  // all that follow it
 };
 
@@ -41,8 +42,8 @@ class Store final : public image::BlockSink {
   };
 
   // These three block on the disk. `directory` must not exist before create. Open fails if the fill had not
-  // finished or the copy is damaged. Destroy leaves a copy that cannot be opened before it frees anything, and
-  // waits for the threads of a Store that was dropped just before. Open waits for those too.
+  // finished or the copy is damaged. Destroy leaves a copy that cannot be opened before it frees anything,
+  // and waits for the threads of a Store that was dropped just before. Open waits for those too.
   static Result<std::unique_ptr<Store>> create(const Path& directory, const protocol::Member& member,
                                                const protocol::Spec& spec, const Options& options);
   static Result<Opened> open(const Path& directory, const Options& options);
@@ -54,13 +55,14 @@ class Store final : public image::BlockSink {
   // The fill, from other threads. Seed must have returned before the first append.
   Result<> seed(const protocol::Checkpoint& start) override;
   Result<> put(const image::BlockRun& run) override;
+  Result<> catch_up(protocol::Index index) override;
   Result<> finish() override;
 
   // From the event loop. None of these blocks, and nothing is written before the next flush.
   Ticket accept_term(protocol::Term term);
-  Ticket append(const protocol::Entry& entry);     // must follow the last one
-  Ticket truncate(protocol::Index keep_through);   // never below the release mark
-  void release(protocol::Index index);             // rides on the next write; no merge passes it
+  Ticket append(const protocol::Entry& entry);       // must follow the last one
+  Ticket truncate(protocol::Index keep_through);     // never below the release mark
+  void release(protocol::Index index);               // rides on the next write; no merge passes it
   void save_record(const protocol::Record& record);  // durable soon, and needs no flush
   void flush();
 

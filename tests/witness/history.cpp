@@ -1,0 +1,127 @@
+#include "tests/witness/history.h"
+
+#include <mutex>
+
+#include "codec/compress.h"
+#include "codec/delta.h"
+
+namespace ccr::witness {
+namespace {
+
+constexpr protocol::GatewayId kGateway = 7;
+
+Bytes page_of(const Pages& pages, PageNumber page) {
+  const auto found = pages.find(page);
+  return found == pages.end() ? Bytes(kPageSize) : *found->second;
+}
+
+Bytes block_of(const Pages& pages, BlockNumber block) {
+  Bytes contents(kBlockSize);
+  for (auto page = pages.lower_bound(block * kPagesPerBlock);
+       page != pages.lower_bound((block + 1) * kPagesPerBlock); ++page) {
+    std::ranges::copy(*page->second, contents.data() + page->first % kPagesPerBlock * kPageSize);
+  }
+  return contents;
+}
+
+}  // namespace
+
+History::History(uint64_t seed) : random_(seed), moments_(1) {
+  moments_[0].entry.position = {1, kFirst, 40, random_(), 1};
+  for (int left = 8; left > 0; --left)
+    moments_[0].pages[pick_page()] = std::make_shared<Bytes>(noise(kPageSize));
+}
+
+const protocol::Entry& History::extend(protocol::Term term, bool ends_epoch, size_t change_count) {
+  Moment next = moments_.back();
+  const auto write = [&](codec::DeltaWriter& writer) {
+    for (size_t left = change_count; left > 0; --left) change(next.pages, writer);
+  };
+  const Bytes pages = encode_delta(write, kPages);
+  const uint64_t sent = next.streams.live().empty() ? 0 : next.streams.live().at(kGateway).output.end();
+  const protocol::StreamUpdate update{
+      kGateway, 1, last(), sent - below(std::min<uint64_t>(sent, 99) + 1), false, Blob(noise(below(80)))};
+  next.streams.apply(update);
+  next.entry = protocol::Entry::after(next.entry.position, term, ends_epoch, pages,
+                                      protocol::Streams::encode({update}));
+  return moments_.emplace_back(std::move(next)).entry;
+}
+
+void History::change(Pages& pages, codec::DeltaWriter& writer) {
+  const PageNumber page = pick_page();
+  const Bytes before = page_of(pages, page);
+  Bytes after = before;
+  switch (below(16)) {
+    case 0: {
+      const uint32_t count = 1 + below(below(8) == 0 ? kPages - page : std::min<uint32_t>(kPages - page, 3));
+      pages.erase(pages.lower_bound(page), pages.lower_bound(page + count));
+      return writer.zero(page, count);
+    }
+    case 1:
+    case 2:
+      return writer.check(page, codec::hash_page(before.data()));
+    case 3:
+    case 4:
+      after = noise(kPageSize);
+      writer.whole(page, after.data());
+      break;
+    case 5:  // shifted contents: the kind of patch that cannot be applied twice
+      std::rotate(after.begin(), after.begin() + 24, after.end());
+      after[0] |= 1;
+      writer.page(page, before.data(), after.data());
+      break;
+    default:
+      for (uint64_t left = 1 + below(20); left > 0; --left) after[below(kPageSize)] = 1 + below(255);
+      writer.page(page, before.data(), after.data());
+  }
+  pages[page] = std::make_shared<Bytes>(std::move(after));
+}
+
+// Few pages, so that changes pile up, at the edges of blocks and of stripes.
+PageNumber History::pick_page() {
+  constexpr std::array<BlockNumber, 5> kUsedBlocks{0, 1, 7, 8, kBlocks - 1};
+  const uint64_t block = kUsedBlocks.at(below(kUsedBlocks.size()));
+  return block * kPagesPerBlock + (kPagesPerBlock - 4 + below(8)) % kPagesPerBlock;
+}
+
+Bytes History::noise(size_t size) {
+  Bytes bytes(size);
+  for (uint8_t& byte : bytes) byte = static_cast<uint8_t>(random_());
+  return bytes;
+}
+
+image::BlockRun History::block(BlockNumber number, protocol::Index as_of) const {
+  const Bytes contents = block_of(at(as_of).pages, number);
+  Bytes encoded;
+  if (contents != Bytes(kBlockSize)) codec::encode_block(contents.data(), codec::PageSet().set(), encoded);
+  return {number, 1, as_of, Blob(std::move(encoded))};
+}
+
+Bytes encode_delta(const std::function<void(codec::DeltaWriter&)>& write, PageNumber page_count) {
+  thread_local Bytes raw(codec::kMaxRawDeltaSize);
+  codec::DeltaWriter writer(raw, codec::Simd::kPortable);
+  write(writer);
+  Bytes encoded;
+  thread_local codec::Encoder encoder;
+  CCR_CHECK(
+      encoder.encode(ByteView(raw).first(writer.size()), page_count, codec::Effort::kThorough, encoded));
+  return encoded;
+}
+
+Result<> compare(image::Snapshot& snapshot, const Moment& moment) {
+  if (snapshot.checkpoint().save() != moment.checkpoint().save()) return fail("wrong checkpoint");
+  std::mutex mutex;
+  std::set<BlockNumber> expected;
+  for (const auto& [page, contents] : moment.pages) expected.insert(page / kPagesPerBlock);
+  CCR_TRY(snapshot.walk([&](BlockNumber block, const uint8_t* contents) -> Result<> {
+    const std::scoped_lock lock(mutex);
+    if (expected.erase(block) == 0) return fail("wrong block {}: it is unexpected", block);
+    if (std::memcmp(contents, block_of(moment.pages, block).data(), kBlockSize) != 0)
+      return fail("wrong block {}", block);
+    return {};
+  }));
+  if (!expected.empty()) return fail("wrong block {}: it is absent", *expected.begin());
+  return {};
+}
+
+}  // namespace ccr::witness

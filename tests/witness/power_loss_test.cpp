@@ -1,0 +1,107 @@
+// Cuts the power before every change to the disk, and opens what is left.
+#include "tests/witness/driver.h"
+#include "tests/witness/simulated_disk.h"
+
+namespace ccr::witness {
+namespace {
+
+using Call = SimulatedDisk::Call;
+using Operation = SimulatedDisk::Operation;
+
+class PowerLoss : public StoreTest {
+ protected:
+  struct Crash {
+    Operation before;
+    FileContents files;
+    Driver::Bounds bounds;
+  };
+
+  // Each life goes on from one of the crashes of the life before. `skips` chooses syncs to leave out.
+  Result<> run(uint64_t seed, int lives, const std::function<bool(const Operation&)>& skips) {
+    Driver driver(seed);
+    std::mt19937_64 random(seed);
+    std::filesystem::remove_all(directory_);
+    for (int life = 0; life < lives; ++life) {
+      std::vector<Crash> crashes;
+      {
+        const SimulatedDisk disk(directory_, [&](const Operation& operation) {
+          // Appends are most of the operations, and much alike.
+          if (!operation.name.starts_with("log") || random() % 4 == 0) {
+            crashes.push_back({operation, disk.after_power_loss(random), driver.bounds()});
+          }
+          return SimulatedDisk::Verdict{.ignored = skips(operation)};
+        });
+        Result<> lived = live(driver, life == 0);
+        close();
+        CCR_TRY(lived);
+      }
+      for (const Crash& crash : crashes) CCR_TRY(restart(driver, crash, false));
+      CCR_TRY(restart(driver, crashes[crashes.size() - 1 - random() % (crashes.size() / 4)], true));
+    }
+    return {};
+  }
+
+  std::set<std::pair<Call, std::string>> kinds_;
+
+ private:
+  Result<> live(Driver& driver, bool is_first) {
+    if (is_first) {
+      store_ = CCR_TRY(Store::create(directory_, test_member(), test_spec(), kTinyLog));
+      CCR_TRY(driver.fill(*store_));
+    } else {
+      CCR_TRY(reopen(kTinyLog));
+    }
+    for (int step = 0; step < 200; ++step) {
+      CCR_TRY(driver.step(*store_));
+      if (step % 100 == 0) store_->save_record({test_spec()});
+      if (!eventually([&] { return !store_->backlogged(); })) return fail("a merge never ended");
+    }
+    return driver.settle(*store_);
+  }
+
+  Result<> restart(Driver& driver, const Crash& crash, bool go_on) {
+    const std::string& name = crash.before.name;
+    kinds_.emplace(crash.before.call, name.substr(0, name.find_first_of("-.")));
+    write_files(directory_, crash.files);
+    Result<Store::Opened> opened = Store::open(directory_, {});
+    if (!opened && !crash.bounds.filled && !crash.files.contains("manifest")) return {};
+    Result<size_t> state =
+        opened.and_then([&](Store::Opened& copy) { return driver.judge(copy, crash.bounds); });
+    if (!state)
+      return fail("before call {} on {}: {}", static_cast<int>(crash.before.call), name, error_of(state));
+    if (go_on) driver.resume(*state, opened->recovered);
+    store_ = std::move(opened->store);
+    close();
+    if (go_on) write_files(directory_, crash.files);
+    return {};
+  }
+};
+
+TEST_F(PowerLoss, LosesNothingThatWasAcknowledged) {
+  const std::set<std::pair<Call, std::string>> wanted{
+      {Call::kCreate, "log"},        {Call::kAllocate, "log"},    {Call::kWrite, "log"},
+      {Call::kSyncFile, "log"},      {Call::kRename, "log"},      {Call::kUnlink, "log"},
+      {Call::kWrite, "image"},       {Call::kSyncFile, "image"},  {Call::kWrite, "manifest"},
+      {Call::kSyncFile, "manifest"}, {Call::kRename, "manifest"}, {Call::kRename, "record"},
+      {Call::kSyncDirectory, "copy"}};
+  for (uint64_t seed = 1; seed <= 3 || (seed < 30 && !std::ranges::includes(kinds_, wanted)); ++seed) {
+    SCOPED_TRACE(seed);
+    ASSERT_OK(run(seed, 3, [](const Operation&) { return false; }));
+  }
+  EXPECT_THAT(kinds_, testing::IsSupersetOf(wanted));
+}
+
+class SkippedSync : public PowerLoss, public testing::WithParamInterface<const char*> {};
+
+TEST_P(SkippedSync, IsCaught) {
+  const auto skips = [](const Operation& operation) {
+    const bool is_sync = operation.call == Call::kSyncFile || operation.call == Call::kSyncDirectory;
+    return is_sync && operation.name.starts_with(GetParam());
+  };
+  EXPECT_THAT(error_of(run(1, 3, skips)), testing::StartsWith("before call"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, SkippedSync, testing::Values("log", "image", "manifest", "copy"));
+
+}  // namespace
+}  // namespace ccr::witness

@@ -1,0 +1,170 @@
+#include "tests/witness/simulated_disk.h"
+
+#include <fcntl.h>
+
+#include <fstream>
+
+namespace ccr::witness {
+namespace {
+
+constexpr size_t kAtomicWriteSize = 512;
+
+std::mutex disk_mutex;
+SimulatedDisk* disk = nullptr;
+
+Path path_of(int fd) { return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd)); }
+
+}  // namespace
+
+SimulatedDisk::SimulatedDisk(Path directory, Observer observer)
+    : directory_(std::filesystem::weakly_canonical(std::move(directory))), observer_(std::move(observer)) {
+  for (auto& [name, contents] : read_files(directory_))
+    names_[name] = std::make_shared<File>(File{std::move(contents)});
+  durable_names_ = names_;
+  const std::scoped_lock lock(disk_mutex);
+  disk = this;
+}
+
+SimulatedDisk::~SimulatedDisk() {
+  const std::scoped_lock lock(disk_mutex);
+  disk = nullptr;
+}
+
+int SimulatedDisk::intercept(Call call, const Path& path, const std::function<int()>& real,
+                             const Path& target, ByteView bytes, uint64_t offset) {
+  const Path full_path = std::filesystem::weakly_canonical(path);
+  std::unique_lock lock(disk_mutex);
+  if (disk == nullptr || (full_path != disk->directory_ && full_path.parent_path() != disk->directory_)) {
+    lock.unlock();
+    return real();
+  }
+  const Operation operation{full_path == disk->directory_ ? Call::kSyncDirectory : call,
+                            full_path.filename()};
+  const Verdict verdict = disk->observer_(operation);
+  if (verdict.error != 0) {
+    errno = verdict.error;
+    return -1;
+  }
+  const int result = real();
+  if (result >= 0 && !verdict.ignored) disk->record(operation, target.filename(), bytes, offset);
+  return result;
+}
+
+void SimulatedDisk::record(const Operation& operation, const std::string& target, ByteView bytes,
+                           uint64_t offset) {
+  const auto change_name = [&](const NameChange& change) {
+    apply(change, names_);
+    unsynced_names_.push_back(change);
+  };
+  // A scratch file has no name.
+  const FilePtr file = names_.contains(operation.name) ? names_[operation.name] : std::make_shared<File>();
+  switch (operation.call) {
+    case Call::kCreate:
+      return change_name({"", operation.name, file});
+    case Call::kRename:
+      return change_name({operation.name, target, file});
+    case Call::kUnlink:
+      return change_name({operation.name, "", nullptr});
+    case Call::kWrite:
+    case Call::kAllocate:
+      return file->unsynced.push_back({offset, {bytes.begin(), bytes.end()}});
+    case Call::kSyncFile:
+      for (const Write& write : std::exchange(file->unsynced, {}))
+        apply(write, file->durable, [] { return true; });
+      return;
+    case Call::kSyncDirectory:
+      durable_names_ = names_;
+      unsynced_names_.clear();
+  }
+}
+
+FileContents SimulatedDisk::after_power_loss(std::mt19937_64& random) const {
+  const uint64_t tenths_kept = std::array{0, 5, 9, 10}.at(random() % 4);
+  const auto survives = [&] { return random() % 10 < tenths_kept; };
+  Names names = durable_names_;
+  for (const NameChange& change : unsynced_names_) {
+    if (random() % 2 == 0) apply(change, names);
+  }
+  FileContents files;
+  for (const auto& [name, file] : names) {
+    Bytes& contents = files[name] = file->durable;
+    for (const Write& write : file->unsynced) apply(write, contents, survives);
+  }
+  return files;
+}
+
+void SimulatedDisk::apply(const NameChange& change, Names& names) {
+  names.erase(change.removed);
+  if (change.file) names[change.added] = change.file;
+}
+
+void SimulatedDisk::apply(const Write& write, Bytes& contents, const std::function<bool()>& survives) {
+  if (write.bytes.empty() && survives()) contents.resize(std::max(contents.size(), write.offset));
+  for (size_t done = 0; done < write.bytes.size(); done += kAtomicWriteSize) {
+    if (!survives()) continue;
+    const size_t size = std::min(kAtomicWriteSize, write.bytes.size() - done);
+    contents.resize(std::max(contents.size(), write.offset + done + size));
+    std::copy_n(write.bytes.data() + done, size, contents.data() + write.offset + done);
+  }
+}
+
+FileContents read_files(const Path& directory) {
+  FileContents files;
+  std::error_code absent;
+  for (const auto& file : std::filesystem::directory_iterator(directory, absent)) {
+    files[file.path().filename()] = read_file(file.path(), kGiB).value();
+  }
+  return files;
+}
+
+void write_files(const Path& directory, const FileContents& files) {
+  std::filesystem::remove_all(directory);
+  std::filesystem::create_directories(directory);
+  for (const auto& [name, contents] : files) std::ofstream(directory / name) << as_text(contents);
+}
+
+}  // namespace ccr::witness
+
+using ccr::witness::path_of;
+using ccr::witness::SimulatedDisk;
+using Call = SimulatedDisk::Call;
+
+// NOLINTBEGIN(bugprone-reserved-identifier): the linker's --wrap chooses these names
+extern "C" {
+
+int __real_open(const char* path, int flags, mode_t mode);
+int __wrap_open(const char* path, int flags, mode_t mode) {
+  const auto real = [&] { return __real_open(path, flags, mode); };
+  return (flags & O_CREAT) != 0 ? SimulatedDisk::intercept(Call::kCreate, path, real) : real();
+}
+
+ssize_t __real_pwrite(int fd, const void* data, size_t size, off_t offset);
+ssize_t __wrap_pwrite(int fd, const void* data, size_t size, off_t offset) {
+  const auto real = [&] { return static_cast<int>(__real_pwrite(fd, data, size, offset)); };
+  return SimulatedDisk::intercept(Call::kWrite, path_of(fd), real, {},
+                                  {static_cast<const uint8_t*>(data), size}, offset);
+}
+
+int __real_fallocate(int fd, int mode, off_t offset, off_t size);
+int __wrap_fallocate(int fd, int mode, off_t offset, off_t size) {
+  const auto real = [&] { return __real_fallocate(fd, mode, offset, size); };
+  return SimulatedDisk::intercept(Call::kAllocate, path_of(fd), real, {}, {}, offset + size);
+}
+
+// No test cuts the real power, so none waits for a real sync.
+int __wrap_fsync(int fd) {
+  return SimulatedDisk::intercept(Call::kSyncFile, path_of(fd), [] { return 0; });
+}
+int __wrap_fdatasync(int fd) { return __wrap_fsync(fd); }
+
+int __real_rename(const char* from, const char* to);
+int __wrap_rename(const char* from, const char* to) {
+  return SimulatedDisk::intercept(Call::kRename, from, [&] { return __real_rename(from, to); }, to);
+}
+
+int __real_unlink(const char* path);
+int __wrap_unlink(const char* path) {
+  return SimulatedDisk::intercept(Call::kUnlink, path, [&] { return __real_unlink(path); });
+}
+}
+// NOLINTEND(bugprone-reserved-identifier)
