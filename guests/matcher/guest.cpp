@@ -13,7 +13,9 @@ ccr::matcher::Matcher* matcher = nullptr;
 }  // namespace
 
 void ccr_on_start(int argc, char** argv) try {
-  matcher = new ccr::matcher::Matcher(ccr::matcher::parse_options(argc, argv));
+  const ccr::matcher::Options options = ccr::matcher::parse_options(argc, argv);
+  matcher = new ccr::matcher::Matcher(options);
+  ccr::matcher::store_mode = options.stores;
 } catch (const std::bad_alloc&) {
   std::fputs("ccr-matcher: out of memory: raise --memory, or lower --prefill or --history\n", stderr);
   std::exit(1);

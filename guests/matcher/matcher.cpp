@@ -23,10 +23,8 @@ void keep_partial(Connection& connection, size_t offset, std::string_view bytes)
 }  // namespace
 
 Matcher::Matcher(const Options& options) : market_(options.symbols), history_(options.history_bytes) {
-  store_mode = StoreMode::kPlain;
   connection_pool_.reserve();  // so that traders can come to cancel after orders have filled the heap
   prefill(options, market_, sessions_, history_, now_ms());
-  store_mode = options.stores;
 }
 
 void Matcher::on_open(ccr_conn id) {

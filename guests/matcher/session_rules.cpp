@@ -166,6 +166,7 @@ bool SessionRules::receive_in_sequence(const Message& message) {
   switch (message.type()) {
     case msg_type::kHeartbeat:
     case msg_type::kReject:
+    case msg_type::kBusinessMessageReject:  // to reject a reject could go on for ever
       break;
     case msg_type::kTestRequest:
       outbox_.send(session(), msg_type::kHeartbeat,

@@ -1,0 +1,20 @@
+#include "tests/fake_runtime/fake_runtime.h"
+
+#include <cstring>
+
+using ccr::testing::runtime;
+
+void ccr_send(ccr_conn conn, const void* data, size_t size) {
+  if (!runtime.closed.contains(conn)) runtime.sent[conn].append(static_cast<const char*>(data), size);
+}
+
+void ccr_close(ccr_conn conn) { runtime.closed.insert(conn); }
+
+void ccr_set_timer(uint64_t after_ns) { runtime.timer_due_ns = runtime.now_ns + after_ns; }
+
+uint64_t ccr_now_ns() { return runtime.now_ns; }
+
+void ccr_store(void* to, const void* from, size_t size) {
+  ++runtime.declared_stores;
+  std::memmove(to, from, size);
+}

@@ -1,0 +1,1 @@
+ccr_test(fix_test SOURCES fix_test.cpp LINKS ccr_fix)

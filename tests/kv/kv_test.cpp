@@ -1,0 +1,102 @@
+#include <gmock/gmock.h>
+
+#include <utility>
+
+#include "tests/fake_runtime/fake_runtime.h"
+
+namespace ccr::testing {
+namespace {
+
+using ::testing::StartsWith;
+using namespace std::string_literals;
+
+class Store : public ::testing::Test {
+ protected:
+  Store() {
+    connect();
+    run("FLUSHALL");
+  }
+
+  static void connect() {
+    ccr_on_close(kConnection);
+    runtime = {};
+    ccr_on_open(kConnection);
+  }
+
+  static std::string send(std::string_view bytes) {
+    ccr_on_data(kConnection, bytes.data(), bytes.size());
+    return std::exchange(runtime.sent[kConnection], {});
+  }
+
+  // Runs inline commands parted by ';', and gives the replies' lines parted by spaces.
+  static std::string run(std::string commands) {
+    std::ranges::replace(commands, ';', '\n');
+    std::string replies = send(commands + "\r\n");
+    std::erase(replies, '\r');
+    std::ranges::replace(replies, '\n', ' ');
+    return replies.substr(0, replies.size() - 1);
+  }
+
+  static constexpr ccr_conn kConnection = 1;
+};
+
+TEST_F(Store, Strings) {
+  EXPECT_EQ(run("ping; ECHO 'a b'; GET k; SET k \"v w\"; APPEND k x; GET k"),
+            "+PONG $3 a b $-1 +OK :4 $4 v wx");
+  EXPECT_EQ(run("MSET a 1 b 2; MGET a none b; EXISTS a a none; DEL a none; DBSIZE"),
+            "+OK *3 $1 1 $-1 $1 2 :2 :1 :2");
+}
+
+TEST_F(Store, Counters) {
+  EXPECT_EQ(run("INCR n; INCRBY n -5; DECR n; SET n 9223372036854775807"), ":1 :-4 :-5 +OK");
+  EXPECT_EQ(run("INCR n"), "-ERR increment or decrement would overflow");
+  EXPECT_THAT(run("INCRBY m x"), StartsWith("-ERR value is not an integer"));
+  EXPECT_EQ(run("EXISTS m"), ":0");
+}
+
+TEST_F(Store, Lists) {
+  EXPECT_EQ(run("RPUSH l b c; LPUSH l a; LRANGE l -2 99; LRANGE l 2 1"), ":2 :3 *2 $1 b $1 c *0");
+  EXPECT_EQ(run("RPOP l; LPOP l; LLEN l; LPOP l; LPOP l; TYPE l"), "$1 c $1 a :1 $1 b $-1 +none");
+}
+
+TEST_F(Store, SetsAndHashes) {
+  EXPECT_EQ(run("SADD s a b a; SREM s a x; SISMEMBER s b; SMEMBERS s; SPOP s; EXISTS s"),
+            ":2 :1 :1 *1 $1 b $1 b :0");
+  EXPECT_EQ(run("HSET h f 1 g 2; HSET h f 3; HDEL h g; HGET h g; HGETALL h"), ":2 :0 :1 $-1 *2 $1 f $1 3");
+}
+
+TEST_F(Store, SortedSets) {
+  EXPECT_EQ(run("ZADD z 2 a 1.5 b; ZADD z 1 a; ZPOPMIN z; ZPOPMIN z; ZPOPMIN z"),
+            ":2 :0 *2 $1 a $1 1 *2 $1 b $3 1.5 *0");
+  EXPECT_EQ(run("ZADD z 1 a nan b; EXISTS z"), "-ERR value is not a valid float :0");
+}
+
+TEST_F(Store, ABadCommandGetsAnErrorAndTheConnectionStays) {
+  EXPECT_EQ(run("NOPE; MSET a 1 b"),
+            "-ERR unknown command 'nope' -ERR wrong number of arguments for 'mset' command");
+  EXPECT_THAT(run("SET k v; LPUSH k a"), StartsWith("+OK -WRONGTYPE"));
+  EXPECT_EQ(run("QUIT; PING"), "+OK");
+  EXPECT_TRUE(runtime.closed.contains(kConnection));
+}
+
+TEST_F(Store, AnySplitOfBinaryCommandsGivesTheSameReplies) {
+  const std::string input =
+      "*3\r\n$3\r\nSET\r\n$0\r\n\r\n$4\r\n\0\r\n$\r\n*0\r\n\r\nPING\r\n*2\r\n$3\r\nGET\r\n$0\r\n\r\n"s;
+  for (size_t piece = 1; piece <= input.size(); ++piece) {
+    std::string replies;
+    for (size_t start = 0; start < input.size(); start += piece) replies += send(input.substr(start, piece));
+    EXPECT_EQ(replies, "+OK\r\n+PONG\r\n$4\r\n\0\r\n$\r\n"s) << piece;
+  }
+}
+
+TEST_F(Store, ABrokenStreamIsClosed) {
+  for (const std::string& input : {"*x\r\n"s, "*1\r\nPING\r\n"s, "*1\r\n$-1\r\n"s, "*1\r\n$999999999\r\n"s,
+                                   "*1\r\n$1\r\nabc"s, "GET 'k\r\n"s, std::string(70'000, 'x')}) {
+    connect();
+    EXPECT_THAT(send(input), StartsWith("-ERR Protocol error: "));
+    EXPECT_TRUE(runtime.closed.contains(kConnection));
+  }
+}
+
+}  // namespace
+}  // namespace ccr::testing

@@ -1,0 +1,109 @@
+#include "tests/matcher/venue.h"
+
+#include <ctime>
+
+// NOLINTBEGIN(bugprone-reserved-identifier): the linker chooses these names
+extern "C" void* __real_aligned_alloc(size_t alignment, size_t size);
+extern "C" void* __wrap_aligned_alloc(size_t alignment, size_t size) {
+  if (ccr::testing::chunks_left == 0) return nullptr;
+  --ccr::testing::chunks_left;
+  return __real_aligned_alloc(alignment, size);
+}
+// NOLINTEND(bugprone-reserved-identifier)
+
+namespace ccr::testing {
+namespace {
+
+const matcher::Options& with_fresh_runtime(const matcher::Options& options) {
+  runtime = {};
+  matcher::store_mode = options.stores;
+  chunks_left = SIZE_MAX;
+  return options;
+}
+
+}  // namespace
+
+std::string timestamp(std::chrono::milliseconds from_now) {
+  const int64_t unix_ms = runtime.now_ns / 1'000'000 + from_now.count();
+  const time_t seconds = unix_ms / 1000;
+  std::array<char, 32> text{};
+  std::strftime(text.data(), text.size(), "%Y%m%d-%H:%M:%S.", std::gmtime(&seconds));
+  return text.data() + std::to_string(1000 + unix_ms % 1000).substr(1);
+}
+
+bool has_fields(const Fields& reply, const std::string& fields) {
+  return std::ranges::all_of(parse_fields(fields), [&](const auto& field) {
+    return field.second == (reply.contains(field.first) ? reply.at(field.first) : "");
+  });
+}
+
+Venue::Venue(const matcher::Options& options) : matcher(with_fresh_runtime(options)) {}
+
+ccr_conn Venue::connect() {
+  matcher.on_open(++last_connection_);
+  return last_connection_;
+}
+
+void Venue::run_for(std::chrono::milliseconds time) {
+  for (; time > 0ms; time -= 1ms) stall_for(1ms);
+}
+
+void Venue::stall_for(std::chrono::milliseconds time) {
+  runtime.now_ns += std::chrono::nanoseconds(time).count();
+  if (!runtime.timer_due_ns || *runtime.timer_due_ns > runtime.now_ns) return;
+  runtime.timer_due_ns.reset();
+  matcher.on_timer();
+}
+
+std::string Trader::encode(const std::string& fields) {
+  Fields header{{49, name_}, {52, timestamp()}, {56, "TIDEWATER"}};
+  std::string type;
+  std::string body;
+  std::istringstream stream(fields);
+  for (std::string field; std::getline(stream, field, '|');) {
+    const int tag = std::atoi(field.c_str());
+    if (tag == 35) {
+      type = field + '|';
+    } else if (tag == 34 || header.contains(tag)) {
+      header[tag] = field.substr(3);
+    } else {
+      body += field + '|';
+    }
+  }
+  if (!header.contains(34)) header[34] = std::to_string(next_sequence++);
+  for (const auto& [tag, value] : header) {
+    if (!value.empty()) type += std::to_string(tag) + '=' + value + '|';
+  }
+  return frame(type + body);
+}
+
+Replies Trader::send_bytes(std::string_view bytes) {
+  venue_.matcher.on_data(connection_, bytes);
+  return replies();
+}
+
+Replies Trader::request(const std::string& fields) {
+  return send(fields.starts_with("35=H") ? fields : fields + "|60=" + timestamp());
+}
+
+Replies Trader::replies() {
+  const std::string bytes = std::exchange(runtime.sent[connection_], {});
+  Replies replies;
+  for (size_t start = 0; start < bytes.size();) {
+    const size_t body = bytes.find("\00135=", start) + 1;
+    const size_t trailer = bytes.find("\00110=", body) + 1;
+    const std::string fields = replace_all(bytes.substr(body, trailer - body), '\1', '|');
+    EXPECT_EQ(bytes.substr(start, trailer + 7 - start), frame(fields));
+    replies.push_back(parse_fields(fields));
+    EXPECT_THAT(replies.back(), Has("49=TIDEWATER|56=" + name_));
+    start = trailer + 7;
+  }
+  return replies;
+}
+
+void Trader::reconnect() {
+  venue_.matcher.on_close(connection_);
+  connection_ = venue_.connect();
+}
+
+}  // namespace ccr::testing
