@@ -1,0 +1,68 @@
+#include "gateway/gateway.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "base/hash.h"
+#include "directory/registration.h"
+#include "gateway/ports.h"
+
+namespace ccr::gateway {
+namespace {
+
+constexpr Duration kRetryInterval = 500ms;
+constexpr int kPresizedDescriptors = 16'384;
+
+// Returns how many descriptors clients may fill. The rest are kept, so that a failover can always dial.
+Result<int> prepare_descriptors() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return fail_errno("cannot read the limit on open files");
+  limit.rlim_cur = limit.rlim_max;
+  if (::setrlimit(RLIMIT_NOFILE, &limit) != 0) return fail_errno("cannot raise the limit on open files");
+  const auto count = static_cast<int>(limit.rlim_cur);
+  // The kernel waits for an RCU grace period each time it grows a threaded process's table. Grow it now.
+  const Fd last(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(count, kPresizedDescriptors) - 1));
+  return count - count / 4;
+}
+
+Result<std::string> check_bind_address(const std::string& bind) {
+  const Fd probe = CCR_TRY(net::resolve({bind, 0}).and_then(net::listen_on));
+  return net::local_address(probe.get()).host;
+}
+
+}  // namespace
+
+Result<> run(const Options& options, directory::Directory& directory, const net::Security& security,
+             const std::stop_token& stop) {
+  const std::string bind = CCR_TRY(check_bind_address(options.bind));
+  const int descriptor_limit = CCR_TRY(prepare_descriptors());
+  const Surroundings surroundings{
+      .security = security,
+      .lookup = [&](const protocol::Spec& spec) { return directory.lookup(spec.name, spec.id); },
+      .descriptor_limit = descriptor_limit};
+  directory::GatewayInfo info{.name = options.name, .address = options.bind, .id = random_id()};
+  const auto registration = CCR_TRY(directory::Registration::start(directory, info));
+  spdlog::info("gateway {} serves on {}", options.name, options.bind);
+
+  net::Loop loop;
+  Ports ports(surroundings, bind, *options.metrics);
+  const std::stop_callback wake(stop, [&] { loop.mailbox().wake(); });
+  const std::jthread follower([&](const std::stop_token& stop_following) {
+    directory.follow_workloads(
+        [&](const directory::WorkloadChanges& changes) {
+          loop.mailbox().post([&ports, changes] { ports.apply(changes); });
+        },
+        stop_following);
+  });
+  while (!stop.stop_requested()) {
+    ports.start_missing();
+    ports.describe(info);
+    registration->update(info);
+    options.metrics->registered.set(registration->alive() ? 1 : 0);
+    loop.run_once(Clock::now() + kRetryInterval);
+  }
+  return {};
+}
+
+}  // namespace ccr::gateway

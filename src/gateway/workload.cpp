@@ -1,0 +1,99 @@
+#include "gateway/workload.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include "base/hash.h"
+
+namespace ccr::gateway {
+namespace {
+
+constexpr Duration kStall = 10ms;
+
+template <typename Function>
+Result<std::jthread> start_thread(Function function) {
+  try {
+    return std::jthread(std::move(function));
+  } catch (const std::system_error& error) {
+    return fail("cannot start a thread: {}", error.what());
+  }
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Workload>> Workload::start(const Surroundings& surroundings,
+                                                  const net::SocketAddress& address,
+                                                  const protocol::Record& record,
+                                                  WorkloadCounters& counters) {
+  Fd listener = CCR_TRY(net::listen_on(address));
+  std::unique_ptr<net::Loop> loop = CCR_TRY(net::Loop::create());
+  std::unique_ptr<Workload> workload(
+      new Workload(surroundings, std::move(loop), std::move(listener), ccr::random_id(), record, counters));
+  workload->thread_ =
+      CCR_TRY(start_thread([self = workload.get()](const std::stop_token& stop) { self->run(stop); }));
+  return workload;
+}
+
+Workload::Workload(const Surroundings& surroundings, std::unique_ptr<net::Loop> loop, Fd listener,
+                   protocol::GatewayId id, const protocol::Record& record, WorkloadCounters& counters)
+    : surroundings_(surroundings),
+      counters_(counters),
+      loop_(std::move(loop)),
+      peers_(*loop_, surroundings.security, id, link_handlers()),
+      stream_(*this, peers_, id, record, Clock::now()),
+      clients_(*loop_, std::move(listener), surroundings.descriptor_limit, stream_, counters) {}
+
+peers::Peers::Handlers Workload::link_handlers() {
+  return {.on_message = [this](protocol::PeerId from, protocol::Lane, const protocol::Message& message,
+                               size_t) { stream_.on_message(from, message, loop_->woke_at()); },
+          .on_lost = [this](protocol::PeerId peer, protocol::Lane,
+                            protocol::Loss) { stream_.on_link_lost(peer); }};
+}
+
+void Workload::update(const protocol::Record& record) {
+  loop_->mailbox().post([this, record] { stream_.on_record(record, loop_->woke_at()); });
+}
+
+void Workload::run(const std::stop_token& stop) {
+  ::pthread_setname_np(::pthread_self(), counters_.workload.substr(0, 15).c_str());
+  const std::stop_callback wake(stop, [this] { loop_->mailbox().wake(); });
+  for (Time deadline = Time::min(); !stop.stop_requested(); deadline = step()) loop_->run_once(deadline);
+}
+
+// Returns when the next step is due.
+Time Workload::step() {
+  clients_.serve(loop_->woke_at());
+  const Time now = Clock::now();
+  const Time next_tick = stream_.tick(now);
+
+  counters_.connected.set(stream_.connected() ? 1 : 0);
+  counters_.unreleased_bytes.set(stream_.unreleased_bytes());
+  if (now - loop_->woke_at() > kStall) counters_.loop_stalls.add();
+  return clients_.has_work() ? Time::min() : next_tick;
+}
+
+void Workload::reset(protocol::GatewayId new_id, const std::string& reason) {
+  spdlog::warn("{}: resetting all clients: {}", counters_.workload, reason);
+  counters_.resets.add();
+  clients_.reset_all();
+  peers_.change_id(new_id);
+}
+
+void Workload::lookup() {
+  const auto answer = [this](Result<protocol::Lookup> found) {
+    loop_->mailbox().post([this, found = std::move(found)] { stream_.on_lookup(found, loop_->woke_at()); });
+  };
+  Result<std::jthread> thread =
+      start_thread([this, answer, spec = stream_.record().spec] { answer(surroundings_.lookup(spec)); });
+  if (!thread) return answer(tl::unexpected(thread.error()));
+  lookup_thread_ = std::move(*thread);  // the one before has answered already
+}
+
+void Workload::accepted(protocol::Term term, const protocol::Member& primary) {
+  spdlog::info("{}: accepting output of term {} from {}", counters_.workload, term, primary.host);
+  counters_.term.set(term);
+}
+
+uint64_t Workload::random_id() { return ccr::random_id(); }
+
+}  // namespace ccr::gateway

@@ -1,0 +1,54 @@
+#include "gateway/ports.h"
+
+#include "tests/gateway/toy_primary.h"
+
+namespace ccr::gateway::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class PortsTest : public testing::Test {
+ protected:
+  protocol::Record record(protocol::WorkloadId id) const {
+    return {.spec = {.id = id, .name = "test", .port = port.address().port}, .primary = primary.member()};
+  }
+  directory::GatewayInfo after(const directory::WorkloadChanges& changes) {
+    ports.apply(changes);
+    ports.start_missing();
+    directory::GatewayInfo info;
+    ports.describe(info);
+    return info;
+  }
+
+  SecretFile secret;
+  Surroundings surroundings = without_etcd(secret.load());
+  ToyPrimary primary{surroundings.security, 1};
+  ReservedPort port;
+  Metrics metrics;
+  Ports ports{surroundings, "127.0.0.1", metrics};
+};
+
+TEST_F(PortsTest, APortInUseIsReportedAndTakenOnceFree) {
+  Fd squatter = net::resolve(port.address()).and_then(net::listen_on).value();
+  EXPECT_THAT(after({.changed = {record(7)}}).failures.at(0).reason, HasSubstr("already in use"));
+  EXPECT_EQ(metrics.workloads().at(0)->listening.get(), 0);
+
+  squatter = {};
+  const directory::GatewayInfo info = after({});
+  EXPECT_THAT(info.serving, ElementsAre(7));
+  EXPECT_TRUE(info.failures.empty());
+  EXPECT_TRUE(echoes(connect_plainly(port.address())));
+}
+
+TEST_F(PortsTest, ADeletedWorkloadResetsItsClientsAndFreesItsPort) {
+  after({.changed = {record(7)}});
+  const Fd client = connect_plainly(port.address());
+  ASSERT_TRUE(echoes(client));
+  EXPECT_THAT(after({.changed = {record(8)}, .removed = {7}}).serving, ElementsAre(8));
+  EXPECT_EQ(read_to_end(client).error, ECONNRESET);
+  EXPECT_EQ(metrics.workloads().size(), 1);
+}
+
+}  // namespace
+}  // namespace ccr::gateway::test
