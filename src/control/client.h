@@ -30,6 +30,9 @@ class Client {
   Result<uint64_t> digest(protocol::CopyId copy, DigestStep step, uint64_t index) const;
 
  private:
+  template <typename T>
+  Result<T> ask(const nlohmann::json& request, Duration timeout, ByteView program = {}) const;
+
   const net::Security& security_;
   std::string address_;
   std::stop_token stop_;

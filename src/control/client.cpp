@@ -1,0 +1,86 @@
+#include "control/client.h"
+
+#include "base/json.h"
+#include "control/server.h"
+#include "net/blocking_link.h"
+
+namespace ccr::control {
+namespace {
+
+constexpr Duration kDialLimit = 1s;
+constexpr Duration kShortRequestLimit = 10s;
+constexpr Duration kLongRequestLimit = 30min;  // starting or hashing a large guest
+
+tl::unexpected<Error> unreachable(const Error& cause) { return tl::unexpected(Error{cause.message, EHOSTUNREACH}); }
+
+// Returns the frame that ends the request.
+Result<Json> exchange(net::BlockingLink& link, const Json& request, ByteView program) {
+  CCR_TRY(link.send_json(request));
+  while (true) {
+    Json frame = CCR_TRY(link.receive_json());
+    if (frame.contains("result") || frame.contains("error")) return frame;
+    if (frame.contains("send_program")) CCR_TRY(link.send_large(program));
+  }
+}
+
+}  // namespace
+
+Client::Client(const net::Security& security, std::string address, std::stop_token stop)
+    : security_(security), address_(std::move(address)), stop_(std::move(stop)) {}
+
+template <typename T>
+Result<T> Client::ask(const Json& request, Duration timeout, ByteView program) const {
+  const net::Address address = CCR_TRY(net::Address::parse(address_));
+  auto link = net::BlockingLink::dial(security_, address, {{"purpose", kPurpose}}, std::min(timeout, kDialLimit));
+  if (!link) return unreachable(link.error());
+  link->set_timeout(timeout);
+  const std::stop_callback hang_up(stop_, link->canceller());
+  const Result<Json> answer = exchange(*link, request, program);
+  if (!answer) return unreachable(answer.error());
+  return reading_json("the answer from " + address_, [&]() -> Result<T> {
+    if (answer->contains("error")) return fail("{}", answer->at("error").get<std::string>());
+    if constexpr (std::is_void_v<T>) {
+      return {};
+    } else {
+      return answer->at("result").get<T>();
+    }
+  });
+}
+
+Result<> Client::admit(const Admission& admission, ByteView program) const {
+  const bool loads_state = admission.member.role == protocol::Role::kPrimary;
+  return ask<void>({{"request", "admit"}, {"admission", admission}},
+                   loads_state ? kLongRequestLimit : kShortRequestLimit, program);
+}
+
+Result<HostReport> Client::report(std::optional<protocol::WorkloadId> only, Duration timeout) const {
+  return ask<HostReport>({{"request", "report"}, {"workload", only}}, timeout);
+}
+
+Result<> Client::refresh(protocol::WorkloadId workload) const {
+  return ask<void>({{"request", "refresh"}, {"workload", workload}}, kShortRequestLimit);
+}
+
+Result<LogText> Client::logs(protocol::WorkloadId workload, uint64_t offset) const {
+  return ask<LogText>({{"request", "logs"}, {"workload", workload}, {"offset", offset}}, kShortRequestLimit);
+}
+
+Result<> Client::switchover(protocol::WorkloadId workload) const {
+  return ask<void>({{"request", "switchover"}, {"workload", workload}}, 1min);
+}
+
+Result<> Client::replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target) const {
+  return ask<void>({{"request", "replace"}, {"workload", workload}, {"role", role}, {"target", target}}, 1min);
+}
+
+Result<Verification> Client::verify(protocol::WorkloadId workload) const {
+  return ask<Verification>({{"request", "verify"}, {"workload", workload}}, kLongRequestLimit);
+}
+
+Result<uint64_t> Client::digest(protocol::CopyId copy, DigestStep step, uint64_t index) const {
+  const bool arm = step == DigestStep::kArm;
+  return ask<uint64_t>({{"request", "digest"}, {"copy", copy}, {"step", arm ? "arm" : "collect"}, {"index", index}},
+                       arm ? kShortRequestLimit : kLongRequestLimit);
+}
+
+}  // namespace ccr::control

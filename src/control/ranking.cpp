@@ -1,0 +1,127 @@
+#include "control/ranking.h"
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <tuple>
+
+#include "base/units.h"
+
+namespace ccr::control {
+namespace {
+
+using directory::HostInfo;
+using protocol::Role;
+
+constexpr double kFullLink = 0.9;
+constexpr size_t kNamesPerObstacle = 3;
+// Load is counted in copies of the role. Hosts within kJitter of each other may come in either order.
+constexpr double kJitter = 1.5;
+constexpr double kWeightOfOtherCopy = 0.3;
+constexpr double kWeightOfResync = 1;
+constexpr double kWeightOfFullness = 4;
+
+double share(uint64_t used, uint64_t capacity) {
+  return capacity == 0 ? 0 : static_cast<double>(used) / static_cast<double>(capacity);
+}
+
+const std::string& preferred_host(const protocol::Spec& spec, Role role) {
+  return role == Role::kPrimary   ? spec.preferred_primary
+         : role == Role::kStandby ? spec.preferred_standby
+                                  : spec.preferred_witness;
+}
+
+// Protection, or a workload that is down, matters more than what a host is meant for.
+bool can_stand_in(const HostInfo& host, const Need& need) {
+  if (!need.wanted.empty()) return false;
+  if (need.role == Role::kStandby) return host.has_role(Role::kPrimary);
+  return need.role == Role::kPrimary && need.source && host.has_role(Role::kStandby);
+}
+
+bool has_room(const HostInfo& host, uint64_t used, uint64_t capacity, uint64_t needed) {
+  return used < capacity && (host.overcommit || needed <= capacity - used);
+}
+
+// Empty if there is none.
+std::string obstacle(const HostInfo& host, const Need& need) {
+  const uint64_t size = need.spec.image_bytes;
+  if (std::ranges::count(need.avoid, host.name) > 0) return "another copy is there";
+  if (!host.has_role(need.role) && !can_stand_in(host, need)) {
+    return fmt::format("no {} role", name_of(need.role));
+  }
+  if (host.draining) return "draining";
+  if (need.role == Role::kWitness) {
+    if (has_room(host, host.disk_used, host.disk_capacity, size)) return {};
+    return fmt::format("less than {} of disk free", format_size(size));
+  }
+  if ((need.spec.cpu_features & ~host.cpu_features) != 0) return "the CPU lacks features that the guest uses";
+  if (!has_room(host, host.memory_used, host.memory_capacity, need.spec.heap_bytes)) {
+    return fmt::format("less than {} of memory free", format_size(need.spec.heap_bytes));
+  }
+  if (need.role == Role::kStandby && share(host.uplink_used, host.uplink_capacity) > kFullLink) {
+    return "the link is full";
+  }
+  return {};
+}
+
+// The hosts that the workload's other roles ask for by name, or cannot do without.
+std::vector<std::string> hosts_to_spare(const std::vector<HostInfo>& hosts, const Need& need) {
+  std::vector<std::string> spared;
+  for (const Role role : {Role::kPrimary, Role::kStandby, Role::kWitness}) {
+    if (role == need.role) continue;
+    spared.push_back(preferred_host(need.spec, role));
+    const Need other{need.spec, role, need.avoid};
+    const auto suits = [&](const HostInfo& host) { return host.has_role(role) && obstacle(host, other).empty(); };
+    if (std::ranges::count_if(hosts, suits) == 1) spared.push_back(std::ranges::find_if(hosts, suits)->name);
+  }
+  return spared;
+}
+
+double load(const HostInfo& host, Role role) {
+  const uint64_t others = host.primaries + host.standbys + host.witnesses - host.copies(role);
+  const double fullness = role == Role::kWitness ? share(host.disk_used, host.disk_capacity)
+                                                 : std::max(share(host.memory_used, host.memory_capacity),
+                                                            share(host.uplink_used, host.uplink_capacity));
+  return static_cast<double>(host.copies(role)) + kWeightOfOtherCopy * static_cast<double>(others) +
+         kWeightOfResync * static_cast<double>(host.resyncs) + kWeightOfFullness * fullness;
+}
+
+std::string describe(const std::map<std::string, std::vector<std::string>>& hosts_by_obstacle) {
+  std::vector<std::string> parts;
+  for (const auto& [reason, names] : hosts_by_obstacle) {
+    const size_t shown = std::min(names.size(), kNamesPerObstacle);
+    const std::string more = shown < names.size() ? fmt::format(" and {} more", names.size() - shown) : "";
+    parts.push_back(fmt::format("{}{}: {}", fmt::join(std::span(names).first(shown), ", "), more, reason));
+  }
+  return fmt::to_string(fmt::join(parts, "; "));
+}
+
+}  // namespace
+
+Ranking rank_hosts(const std::vector<HostInfo>& hosts, const Need& need, uint64_t seed) {
+  const std::vector<std::string> spared = hosts_to_spare(hosts, need);
+  std::mt19937_64 random(seed);
+  std::uniform_real_distribution<double> jitter(0, kJitter);
+  std::multimap<std::tuple<bool, bool, bool, bool, double>, const HostInfo*> by_drawbacks;
+  std::map<std::string, std::vector<std::string>> by_obstacle;
+  for (const HostInfo& host : hosts) {
+    if (!need.wanted.empty() && host.name != need.wanted) continue;
+    if (const std::string reason = obstacle(host, need); !reason.empty()) {
+      by_obstacle[reason].push_back(host.name);
+      continue;
+    }
+    const bool in_other_rack = !need.spec.rack.empty() && host.rack != need.spec.rack;
+    by_drawbacks.emplace(
+        std::tuple(host.name != preferred_host(need.spec, need.role), !host.has_role(need.role), in_other_rack,
+                   std::ranges::count(spared, host.name) > 0, load(host, need.role) + jitter(random)),
+        &host);
+  }
+  Ranking ranking{.obstacles = describe(by_obstacle)};
+  for (const auto& [drawbacks, host] : by_drawbacks) ranking.hosts.push_back(*host);
+  if (by_drawbacks.empty() && by_obstacle.empty()) {
+    ranking.obstacles = need.wanted.empty() ? "no host is running" : need.wanted + ": no such host is running";
+  }
+  return ranking;
+}
+
+}  // namespace ccr::control

@@ -1,0 +1,141 @@
+// Workloads' records. listings.cpp has hosts, gateways and events, and follower.cpp follows changes.
+#include "directory/directory.h"
+
+#include "directory/etcd.h"
+#include "directory/keys.h"
+
+namespace ccr::directory {
+namespace {
+
+using protocol::Lookup;
+using protocol::Record;
+using protocol::Spec;
+using protocol::WorkloadId;
+
+constexpr int kMaxCreateRaces = 5;
+
+std::string order_of(WorkloadId id, uint64_t version) { return fmt::format("{:016x}-{:020}", id, version); }
+
+// Holds if the record under that name has this id, and a version below `limit`.
+std::vector<Json> is_version_below(const Spec& spec, uint64_t limit) {
+  const std::string key = keys::kWorkloads + spec.name;
+  return {txn::value_above(key, value_prefix(order_of(spec.id, 0))),
+          txn::value_below(key, value_prefix(order_of(spec.id, limit)))};
+}
+
+std::string owner_value(const Spec& spec) { return encode_value(spec.name, order_of(spec.id, 0)); }
+Json mark_changed() { return txn::put(keys::kChanged, encode_value(nullptr)); }
+
+std::vector<Json> lookup_reads(const std::string& name, WorkloadId id) {
+  return {txn::get(keys::kWorkloads + name), txn::get(keys::tombstone(id)), txn::get_prefix(keys::floors(id))};
+}
+
+// Writes the record if the conditions hold, and ends with lookup_reads() either way.
+Txn record_write(const Record& record, std::vector<Json> conditions) {
+  const Spec& spec = record.spec;
+  const std::vector<Json> reads = lookup_reads(spec.name, spec.id);
+  Txn write{std::move(conditions), {}, reads};
+  write.then = {txn::put(keys::kWorkloads + spec.name, encode_value(record, order_of(spec.id, record.version))),
+                mark_changed()};
+  write.then.insert(write.then.end(), reads.begin(), reads.end());
+  return write;
+}
+
+Result<Lookup> decode_record(const KeyValue& entry) {
+  return Lookup{.record = CCR_TRY(decode_value<Record>(entry)), .revision = entry.revision};
+}
+
+Result<Lookup> decode_lookup(const TxnResult& result, WorkloadId id) {
+  if (result.ranges[1].first() != nullptr) return Lookup{.state = Lookup::State::kDeleted};
+  if (result.ranges[0].first() == nullptr) return Lookup{.state = Lookup::State::kMissing};
+  Lookup lookup = CCR_TRY(decode_record(*result.ranges[0].first()));
+  if (lookup.record.spec.id != id) return Lookup{.state = Lookup::State::kMissing};
+  for (const KeyValue& entry : result.ranges[2].entries) {
+    if (entry.key != keys::floor(id, lookup.record.generation)) continue;
+    lookup.floor = CCR_TRY(decode_value<uint64_t>(entry));
+  }
+  return lookup;
+}
+
+tl::unexpected<Error> taken(std::string message) { return tl::unexpected(Error{std::move(message), EEXIST}); }
+
+Result<> check_port(const Spec& spec, const Range& port) {
+  if (port.first() == nullptr || port.first()->value == owner_value(spec)) return {};
+  const std::string owner = CCR_TRY(decode_value<std::string>(*port.first()));
+  return taken(fmt::format("port {} belongs to the workload {}", spec.port, owner));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Directory>> Directory::open(const Config& config) {
+  return std::unique_ptr<Directory>(new Directory(CCR_TRY(Etcd::open(config))));
+}
+
+Directory::Directory(std::unique_ptr<Etcd> etcd) : etcd_(std::move(etcd)) {}
+Directory::~Directory() = default;
+
+Result<Lookup> Directory::lookup(const std::string& name, WorkloadId id) {
+  return decode_lookup(CCR_TRY(etcd_->read(lookup_reads(name, id), Urgency::kFailover)), id);
+}
+
+// Revisions start again when etcd is rebuilt, so a stale one could match by chance. Versions do not.
+Result<Lookup> Directory::swap(const Record& record, int64_t expected_revision) {
+  std::vector<Json> conditions = is_version_below(record.spec, record.version);
+  conditions.push_back(txn::revision_is(keys::kWorkloads + record.spec.name, expected_revision));
+  const Txn write = record_write(record, std::move(conditions));
+  return decode_lookup(CCR_TRY(etcd_->commit(write, Urgency::kFailover)), record.spec.id);
+}
+
+Result<Lookup> Directory::create(const Record& record) {
+  const Spec& spec = record.spec;
+  Txn write = record_write(record, {txn::revision_is(keys::kWorkloads + spec.name, 0),
+                                    txn::revision_is(keys::port(spec.port), 0),
+                                    txn::revision_is(keys::tombstone(spec.id), 0)});
+  write.then.push_back(txn::put(keys::port(spec.port), owner_value(spec)));
+  write.otherwise.push_back(txn::get(keys::port(spec.port)));
+  for (int race = 0; race < kMaxCreateRaces; ++race) {
+    const TxnResult result = CCR_TRY(etcd_->commit(write));
+    Lookup lookup = CCR_TRY(decode_lookup(result, spec.id));
+    if (lookup.state == Lookup::State::kFound) return lookup;
+    if (lookup.state == Lookup::State::kDeleted) return taken(spec.name + " has been deleted");
+    if (result.ranges[0].first() != nullptr) return taken("a workload named " + spec.name + " exists already");
+    CCR_TRY(check_port(spec, result.ranges.back()));
+    // Only the record was lost, and the port is still this workload's.
+    write.when[1] = txn::revision_is(keys::port(spec.port), result.ranges.back().revision());
+  }
+  return fail("port {} keeps changing hands", spec.port);
+}
+
+Result<> Directory::remove(const Spec& spec) {
+  const std::string port = keys::port(spec.port);
+  const Txn erase_record{is_version_below(spec, UINT64_MAX), {txn::erase(keys::kWorkloads + spec.name)}};
+  const Txn erase_port{{txn::value_is(port, owner_value(spec))}, {txn::erase(port)}};
+  CCR_TRY(etcd_->commit({.then = {txn::put(keys::tombstone(spec.id), encode_value(spec.name)),
+                                  txn::erase_prefix(keys::floors(spec.id)), txn::nested(erase_record),
+                                  txn::nested(erase_port), mark_changed()}}));
+  return {};
+}
+
+Result<> Directory::raise_floor(WorkloadId id, uint64_t generation, uint64_t progress) {
+  const std::string key = keys::floor(id, generation);
+  const std::string order = fmt::format("{:020}", progress);
+  const Txn raise{.when = {txn::value_above(key, value_prefix(order))},
+                  .otherwise = {txn::put(key, encode_value(progress, order))}};
+  CCR_TRY(etcd_->commit({{txn::revision_is(keys::tombstone(id), 0)}, {txn::nested(raise)}}));
+  return {};
+}
+
+Result<std::optional<Lookup>> Directory::find(const std::string& name) {
+  const TxnResult result = CCR_TRY(etcd_->read({txn::get(keys::kWorkloads + name)}));
+  if (result.ranges[0].first() == nullptr) return std::nullopt;
+  return CCR_TRY(decode_record(*result.ranges[0].first()));
+}
+
+Result<std::vector<Lookup>> Directory::list() {
+  const TxnResult result = CCR_TRY(etcd_->read({txn::get_prefix(keys::kWorkloads)}));
+  std::vector<Lookup> lookups;
+  for (const KeyValue& entry : result.ranges[0].entries) lookups.push_back(CCR_TRY(decode_record(entry)));
+  return lookups;
+}
+
+}  // namespace ccr::directory

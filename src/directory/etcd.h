@@ -1,0 +1,62 @@
+// Calls to an etcd cluster that outlast the death or freezing of a member. Any thread may call.
+//
+// A call that is not answered promptly is repeated at the next member while the earlier tries go on, and the
+// first answer wins. So every request must be safe to apply twice, and late.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "directory/http.h"
+#include "directory/txn.h"
+
+namespace ccr::directory {
+
+enum class Urgency : uint8_t { kRoutine, kFailover };
+
+class Etcd {
+ public:
+  static Result<std::unique_ptr<Etcd>> open(Config config);
+
+  // An error's code is ENOENT or EALREADY where etcd says that a lease is missing or exists, and
+  // EHOSTUNREACH if no member answered.
+  Result<Json> call(std::string_view method, const Json& request, Urgency urgency = Urgency::kRoutine);
+  Result<TxnResult> commit(const Txn& transaction, Urgency urgency = Urgency::kRoutine);
+  Result<TxnResult> read(std::vector<Json> gets, Urgency urgency = Urgency::kRoutine);  // linearizable
+
+  Result<> grant_lease(int64_t id, std::chrono::seconds life);  // succeeds too if it exists
+  Result<bool> renew_lease(int64_t id);                         // false if it has expired
+  Result<> revoke_lease(int64_t id);
+
+  const Config& config() const { return config_; }
+  size_t preferred_member() const { return preferred_; }  // the last to answer
+  std::string url(size_t member, std::string_view method) const;
+
+ private:
+  explicit Etcd(Config config);
+  Result<Json> race(HttpSession& session, std::string_view method, const std::string& body, Urgency urgency);
+  Duration patience(Urgency urgency, Duration elapsed) const;
+  void note_answer(const HttpReply& reply);
+
+  const Config config_;
+  std::atomic<size_t> preferred_;
+  std::atomic<Duration> usual_latency_{};
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<HttpSession>> idle_;
+};
+
+// Tells early that a key has probably changed. It may stay silent, so read the key regularly as well.
+// One thread uses it.
+class Doorbell {
+ public:
+  Doorbell(Etcd& etcd, std::string key);
+  void wait(Duration at_most);
+
+ private:
+  Etcd& etcd_;
+  std::string key_;
+  HttpSession session_;
+  size_t member_ = 0;
+};
+
+}  // namespace ccr::directory

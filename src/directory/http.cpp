@@ -1,0 +1,111 @@
+#include "directory/http.h"
+
+#include <curl/curl.h>
+
+#include <algorithm>
+#include <array>
+
+namespace ccr::directory {
+namespace {
+
+constexpr size_t kMaxReplySize = 256 * kMiB;
+
+size_t keep_reply(char* data, size_t, size_t size, void* body) {
+  auto& text = *static_cast<std::string*>(body);
+  if (text.size() + size > kMaxReplySize) return 0;
+  text.append(data, size);
+  return size;
+}
+
+void set_path(CURL* easy, CURLoption option, const Path& path) {
+  if (!path.empty()) curl_easy_setopt(easy, option, path.c_str());
+}
+
+bool is_lasting(CURLcode code) {
+  return code == CURLE_COULDNT_CONNECT || code == CURLE_COULDNT_RESOLVE_HOST ||
+         code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CERTPROBLEM ||
+         code == CURLE_SSL_CACERT_BADFILE;
+}
+
+}  // namespace
+
+struct HttpSession::Transfer {
+  Transfer(CURLM* owner, size_t given_tag) : multi(owner), tag(given_tag) { CCR_CHECK(easy != nullptr); }
+  Transfer(const Transfer&) = delete;
+  ~Transfer() {
+    curl_multi_remove_handle(multi, easy);
+    curl_easy_cleanup(easy);
+  }
+
+  CURLM* multi;
+  CURL* easy = curl_easy_init();
+  size_t tag;
+  Time started = Clock::now();
+  std::string body;
+  std::array<char, CURL_ERROR_SIZE> error{};
+};
+
+HttpSession::HttpSession(const Config& config) : config_(config) {
+  static const CURLcode kInitialised = curl_global_init(CURL_GLOBAL_DEFAULT);
+  multi_ = curl_multi_init();
+  CCR_CHECK(kInitialised == CURLE_OK && multi_ != nullptr);
+}
+
+HttpSession::~HttpSession() {
+  abandon_all();
+  curl_multi_cleanup(multi_);
+}
+
+void HttpSession::post(const std::string& url, const std::string& body, size_t tag) {
+  Transfer& transfer = transfers_.emplace_back(multi_, tag);
+  CURL* easy = transfer.easy;
+  curl_easy_setopt(easy, CURLOPT_URL, url.c_str());
+  curl_easy_setopt(easy, CURLOPT_COPYPOSTFIELDS, body.c_str());
+  curl_easy_setopt(easy, CURLOPT_PROXY, "");  // whatever the environment says
+  curl_easy_setopt(easy, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(easy, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+  curl_easy_setopt(easy, CURLOPT_WRITEFUNCTION, keep_reply);
+  curl_easy_setopt(easy, CURLOPT_WRITEDATA, &transfer.body);
+  curl_easy_setopt(easy, CURLOPT_ERRORBUFFER, transfer.error.data());
+  set_path(easy, CURLOPT_CAINFO, config_.ca_file);
+  if (!config_.ca_file.empty()) curl_easy_setopt(easy, CURLOPT_CAPATH, nullptr);
+  set_path(easy, CURLOPT_SSLCERT, config_.cert_file);
+  set_path(easy, CURLOPT_SSLKEY, config_.key_file);
+  CCR_CHECK(curl_multi_add_handle(multi_, easy) == CURLM_OK);
+}
+
+std::optional<HttpReply> HttpSession::poll(Time deadline) {
+  if (auto reply = take_finished()) return reply;
+  const auto wait = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  curl_multi_poll(multi_, nullptr, 0, static_cast<int>(std::max<int64_t>(wait.count(), 0)), nullptr);
+  int running = 0;
+  curl_multi_perform(multi_, &running);
+  return take_finished();
+}
+
+std::optional<HttpReply> HttpSession::take_finished() {
+  int queued = 0;
+  const CURLMsg* message = curl_multi_info_read(multi_, &queued);
+  if (message == nullptr) return std::nullopt;
+  const auto transfer = std::ranges::find(transfers_, message->easy_handle, &Transfer::easy);
+  long status = 0;
+  curl_easy_getinfo(transfer->easy, CURLINFO_RESPONSE_CODE, &status);
+  HttpReply reply{transfer->tag, Clock::now() - transfer->started, status, std::move(transfer->body)};
+  if (const CURLcode code = message->data.result; code != CURLE_OK) {
+    const bool detailed = transfer->error[0] != '\0' && code != CURLE_COULDNT_CONNECT;
+    reply.status = tl::unexpected(
+        Error{detailed ? transfer->error.data() : curl_easy_strerror(code), is_lasting(code) ? 0 : EAGAIN});
+  }
+  transfers_.erase(transfer);
+  return reply;
+}
+
+bool HttpSession::discard_received() {
+  bool received = false;
+  for (Transfer& transfer : transfers_) received |= !std::exchange(transfer.body, {}).empty();
+  return received;
+}
+
+void HttpSession::abandon_all() { transfers_.clear(); }
+
+}  // namespace ccr::directory

@@ -1,0 +1,42 @@
+// HTTP requests that run side by side over kept-alive connections. One thread at a time uses a session.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "base/error.h"
+#include "base/time.h"
+#include "directory/config.h"
+
+namespace ccr::directory {
+
+struct HttpReply {
+  size_t tag = 0;  // as given to post()
+  Duration took{};
+  Result<long> status;  // an error's code is EAGAIN unless trying again soon is pointless
+  std::string body;
+};
+
+class HttpSession {
+ public:
+  explicit HttpSession(const Config& config);  // which must outlive it
+  ~HttpSession();
+
+  void post(const std::string& url, const std::string& body, size_t tag);
+  // Moves all requests along. Returns once one has ended, or the network has stirred, or at `deadline`.
+  std::optional<HttpReply> poll(Time deadline);
+  bool discard_received();  // for endless replies: whether any bytes had come
+  size_t in_flight() const { return transfers_.size(); }
+  void abandon_all();
+
+ private:
+  struct Transfer;
+  std::optional<HttpReply> take_finished();
+
+  const Config& config_;
+  void* multi_;  // a CURLM
+  std::list<Transfer> transfers_;
+};
+
+}  // namespace ccr::directory

@@ -1,0 +1,170 @@
+#include "directory/registration.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+#include <condition_variable>
+#include <thread>
+
+#include "base/hash.h"
+#include "base/stop.h"
+#include "directory/etcd.h"
+#include "directory/keys.h"
+
+namespace ccr::directory {
+namespace {
+
+constexpr std::chrono::seconds kLeaseLife = 5s;
+constexpr Duration kRenewalInterval = 1500ms;
+constexpr Duration kAuditInterval = 10s;  // of the entry itself, which a restored etcd may have lost
+constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kWriteSpacing = 20ms;  // gathers a burst of changes into one write
+constexpr Duration kStartLimit = 3s;      // etcd may be starting too
+
+// To a power of two near a fiftieth of the capacity. Down, so that a host never looks fuller than it is.
+uint64_t round_use(uint64_t used, uint64_t capacity) {
+  const uint64_t step = std::bit_floor(std::max<uint64_t>(capacity / 50, 1));
+  return capacity == 0 ? 0 : used / step * step;
+}
+
+std::string published(HostInfo host) {
+  host.memory_used = round_use(host.memory_used, host.memory_capacity);
+  host.disk_used = round_use(host.disk_used, host.disk_capacity);
+  host.uplink_used = round_use(host.uplink_used, host.uplink_capacity);
+  host.draining = false;
+  return encode_value(host);
+}
+
+}  // namespace
+
+class Registration::Keeper {
+ public:
+  Keeper(Etcd& etcd, std::string key, std::string address, std::string value)
+      : etcd_(etcd), key_(std::move(key)), address_(std::move(address)), wanted_(std::move(value)) {}
+
+  ~Keeper() {
+    thread_ = {};
+    if (alive_) std::ignore = etcd_.revoke_lease(lease_);  // or else it expires
+  }
+
+  static Result<std::unique_ptr<Registration>> start(std::unique_ptr<Keeper> keeper) {
+    const Time limit = Clock::now() + kStartLimit;
+    while (true) {
+      const Result<> kept = keeper->keep(keeper->wanted_);
+      if (kept) break;
+      if (kept.error().code == EEXIST || Clock::now() >= limit) return tl::unexpected(kept.error());
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+    keeper->alive_ = true;
+    keeper->thread_ = std::jthread([raw = keeper.get()](const std::stop_token& stop) { raw->run(stop); });
+    return std::unique_ptr<Registration>(new Registration(std::move(keeper)));
+  }
+
+  void set(std::string value) {
+    const std::lock_guard lock(mutex_);
+    if (value == wanted_) return;
+    wanted_ = std::move(value);
+    changed_.notify_one();
+  }
+
+  bool alive() const { return alive_; }
+
+ private:
+  void run(const std::stop_token& stop) {
+    while (sleep_unless_stopped(alive_ ? kWriteSpacing : kRetryInterval, stop)) {
+      std::unique_lock lock(mutex_);
+      if (alive_) changed_.wait_until(lock, stop, next_renewal_, [&] { return wanted_ != written_; });
+      if (stop.stop_requested()) return;
+      const std::string value = wanted_;
+      lock.unlock();
+      const Result<> kept = keep(value);
+      if (!kept && alive_) spdlog::warn("cannot stay listed in etcd: {}", kept.error().message);
+      if (kept && !alive_) spdlog::info("listed in etcd again");
+      alive_ = kept.has_value();
+    }
+  }
+
+  Result<> keep(const std::string& value) {
+    const Time now = Clock::now();
+    const bool doubtful = !alive_ || now >= next_audit_;
+    if (doubtful || now >= next_renewal_) {
+      CCR_TRY(renew());
+      next_renewal_ = now + kRenewalInterval;
+    }
+    if (doubtful || value != written_) {
+      CCR_TRY(publish(value));
+      written_ = value;
+      next_audit_ = now + kAuditInterval;
+    }
+    return {};
+  }
+
+  Result<> renew() {
+    if (lease_ != 0 && CCR_TRY(etcd_.renew_lease(lease_))) return {};
+    lease_ = static_cast<int64_t>(random_id() >> 2) + 1;
+    written_.clear();
+    return etcd_.grant_lease(lease_, kLeaseLife);
+  }
+
+  // Writes by compare-and-swap, so that a try that arrives late cannot undo a newer one.
+  Result<> publish(const std::string& value) {
+    Range stored = CCR_TRY(etcd_.read({txn::get(key_)})).ranges[0];
+    if (is_current(stored, value)) return {};
+    CCR_TRY(check_owner(stored));
+    stored = CCR_TRY(etcd_.commit({{txn::revision_is(key_, stored.revision())},
+                                   {txn::put(key_, value, lease_), txn::get(key_)},
+                                   {txn::get(key_)}}))
+                 .ranges[0];
+    if (!is_current(stored, value)) return fail("{} was written by another process", key_);
+    return {};
+  }
+
+  bool is_current(const Range& stored, const std::string& value) const {
+    return stored.first() != nullptr && stored.first()->lease == lease_ && stored.first()->value == value;
+  }
+
+  // An entry with this address is left from before a restart.
+  Result<> check_owner(const Range& stored) const {
+    if (stored.first() == nullptr) return {};
+    const auto owner = CCR_TRY(decode_value<GatewayInfo>(*stored.first()));  // a host has these fields too
+    if (owner.address == address_) return {};
+    return tl::unexpected(Error{
+        fmt::format("the name {} is in use at {} (it is free 5s after that stops)", owner.name, owner.address),
+        EEXIST});
+  }
+
+  Etcd& etcd_;
+  const std::string key_;
+  const std::string address_;
+  std::atomic<bool> alive_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::string wanted_;
+
+  // The thread's own.
+  int64_t lease_ = 0;
+  std::string written_;
+  Time next_renewal_{};
+  Time next_audit_{};
+  std::jthread thread_;
+};
+
+Result<std::unique_ptr<Registration>> Registration::start(Directory& directory, const HostInfo& host) {
+  return Keeper::start(
+      std::make_unique<Keeper>(directory.etcd(), keys::kHosts + host.name, host.address, published(host)));
+}
+
+Result<std::unique_ptr<Registration>> Registration::start(Directory& directory, const GatewayInfo& gateway) {
+  return Keeper::start(std::make_unique<Keeper>(directory.etcd(), keys::kGateways + gateway.name,
+                                                gateway.address, encode_value(gateway)));
+}
+
+Registration::Registration(std::unique_ptr<Keeper> keeper) : keeper_(std::move(keeper)) {}
+Registration::~Registration() = default;
+
+void Registration::update(const HostInfo& host) { keeper_->set(published(host)); }
+void Registration::update(const GatewayInfo& gateway) { keeper_->set(encode_value(gateway)); }
+bool Registration::alive() const { return keeper_->alive(); }
+
+}  // namespace ccr::directory

@@ -1,0 +1,109 @@
+#include "directory/txn.h"
+
+#include <openssl/evp.h>
+
+#include "base/bytes.h"
+
+namespace ccr::directory::txn {
+namespace {
+
+std::string to_base64(std::string_view bytes) {
+  Bytes text((bytes.size() + 2) / 3 * 4 + 1);
+  text.resize(EVP_EncodeBlock(text.data(), as_bytes(bytes).data(), static_cast<int>(bytes.size())));
+  return std::string(as_text(text));
+}
+
+Result<std::string> from_base64(std::string_view text) {
+  Bytes bytes(text.size());
+  const int padding = text.ends_with("==") ? 2 : text.ends_with('=') ? 1 : 0;
+  const int size = EVP_DecodeBlock(bytes.data(), as_bytes(text).data(), static_cast<int>(text.size()));
+  if (size < padding) return fail("etcd sent invalid base64");
+  return std::string(as_text(bytes).substr(0, size - padding));
+}
+
+Json prefix_range(std::string_view prefix) {
+  std::string end(prefix);
+  ++end.back();
+  return {{"key", to_base64(prefix)}, {"range_end", to_base64(end)}};
+}
+
+Json compare_value(std::string_view key, const char* result, std::string_view value) {
+  return {{"key", to_base64(key)}, {"target", "VALUE"}, {"result", result}, {"value", to_base64(value)}};
+}
+
+const Json& array_or_empty(const Json& object, const char* field) {
+  static const Json kEmpty = Json::array();
+  return object.contains(field) ? object.at(field) : kEmpty;
+}
+
+Result<Range> decode_range(const Json& reply) {
+  Range range{.count = integer(reply, "count")};
+  for (const Json& entry : array_or_empty(reply, "kvs")) {
+    std::string key = CCR_TRY(from_base64(entry.value("key", "")));
+    std::string value = CCR_TRY(from_base64(entry.value("value", "")));
+    range.entries.push_back(
+        {std::move(key), std::move(value), integer(entry, "mod_revision"), integer(entry, "lease")});
+  }
+  return range;
+}
+
+}  // namespace
+
+Json revision_is(std::string_view key, int64_t revision) {
+  return {{"key", to_base64(key)},
+          {"target", "MOD"},
+          {"result", "EQUAL"},
+          {"mod_revision", std::to_string(revision)}};
+}
+
+Json value_is(std::string_view key, std::string_view value) { return compare_value(key, "EQUAL", value); }
+Json value_above(std::string_view key, std::string_view value) { return compare_value(key, "GREATER", value); }
+Json value_below(std::string_view key, std::string_view value) { return compare_value(key, "LESS", value); }
+
+Json get(std::string_view key) { return {{"request_range", {{"key", to_base64(key)}}}}; }
+
+Json get_prefix(std::string_view prefix, int64_t after_revision) {
+  Json range = prefix_range(prefix);
+  if (after_revision > 0) range["min_mod_revision"] = std::to_string(after_revision + 1);
+  return {{"request_range", range}};
+}
+
+Json get_last(std::string_view prefix, std::string_view before, size_t limit) {
+  Json range = prefix_range(prefix);
+  if (!before.empty()) range["range_end"] = to_base64(before);
+  range.update({{"limit", std::to_string(limit)}, {"sort_order", "DESCEND"}, {"sort_target", "KEY"}});
+  return {{"request_range", range}};
+}
+
+Json put(std::string_view key, std::string_view value, int64_t lease) {
+  return {{"request_put",
+           {{"key", to_base64(key)}, {"value", to_base64(value)}, {"lease", std::to_string(lease)}}}};
+}
+
+Json erase(std::string_view key) { return {{"request_delete_range", {{"key", to_base64(key)}}}}; }
+Json erase_prefix(std::string_view prefix) { return {{"request_delete_range", prefix_range(prefix)}}; }
+Json nested(const Txn& inner) { return {{"request_txn", encode(inner)}}; }
+Json watch_request(std::string_view key) { return {{"create_request", {{"key", to_base64(key)}}}}; }
+
+Json encode(const Txn& transaction) {
+  return {{"compare", transaction.when}, {"success", transaction.then}, {"failure", transaction.otherwise}};
+}
+
+Result<TxnResult> decode(const Json& reply) {
+  return reading_json("etcd's reply", [&]() -> Result<TxnResult> {
+    TxnResult result{reply.value("succeeded", false), integer(reply.at("header"), "revision")};
+    for (const Json& response : array_or_empty(reply, "responses")) {
+      if (!response.contains("response_range")) continue;
+      result.ranges.push_back(CCR_TRY(decode_range(response.at("response_range"))));
+    }
+    return result;
+  });
+}
+
+int64_t integer(const Json& object, const char* field) {
+  const auto found = object.find(field);
+  if (found == object.end() || !found->is_string()) return 0;
+  return std::strtoll(found->get_ref<const std::string&>().c_str(), nullptr, 10);
+}
+
+}  // namespace ccr::directory::txn

@@ -1,0 +1,60 @@
+// The parts of etcd's v3 JSON transactions. Pure functions.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/json.h"
+
+namespace ccr::directory {
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+  int64_t revision = 0;  // mod_revision
+  int64_t lease = 0;
+};
+
+struct Range {
+  std::vector<KeyValue> entries;
+  int64_t count = 0;  // before any filter or limit
+
+  const KeyValue* first() const { return entries.empty() ? nullptr : entries.data(); }
+  int64_t revision() const { return entries.empty() ? 0 : entries[0].revision; }
+};
+
+struct Txn {
+  std::vector<Json> when;  // all must hold
+  std::vector<Json> then;
+  std::vector<Json> otherwise;
+};
+
+struct TxnResult {
+  bool succeeded = false;
+  int64_t revision = 0;       // of the whole store
+  std::vector<Range> ranges;  // one for each read in the branch that ran
+};
+
+namespace txn {
+
+Json revision_is(std::string_view key, int64_t revision);  // 0: the key is absent
+// These compare bytes, and are false if the key is absent.
+Json value_is(std::string_view key, std::string_view value);
+Json value_above(std::string_view key, std::string_view value);
+Json value_below(std::string_view key, std::string_view value);
+
+Json get(std::string_view key);
+Json get_prefix(std::string_view prefix, int64_t after_revision = 0);
+Json get_last(std::string_view prefix, std::string_view before, size_t limit);  // highest key first
+Json put(std::string_view key, std::string_view value, int64_t lease = 0);
+Json erase(std::string_view key);
+Json erase_prefix(std::string_view prefix);
+Json nested(const Txn& inner);
+
+Json watch_request(std::string_view key);
+Json encode(const Txn& transaction);
+Result<TxnResult> decode(const Json& reply);
+int64_t integer(const Json& object, const char* field);  // etcd quotes 64-bit numbers, and omits zeros
+
+}  // namespace txn
+}  // namespace ccr::directory
