@@ -1,6 +1,7 @@
 #include "control/client.h"
 
 #include "base/json.h"
+#include "base/units.h"
 #include "control/server.h"
 #include "net/blocking_link.h"
 
@@ -8,19 +9,25 @@ namespace ccr::control {
 namespace {
 
 constexpr Duration kDialLimit = 1s;
+constexpr Duration kSilenceLimit = 3s;  // a host that is working on a request keeps saying so
 constexpr Duration kShortRequestLimit = 10s;
 constexpr Duration kLongRequestLimit = 30min;  // starting or hashing a large guest
 
-tl::unexpected<Error> unreachable(const Error& cause) { return tl::unexpected(Error{cause.message, EHOSTUNREACH}); }
+tl::unexpected<Error> unreachable(const Error& cause) {
+  return tl::unexpected(Error{cause.message, EHOSTUNREACH});
+}
 
 // Returns the frame that ends the request.
-Result<Json> exchange(net::BlockingLink& link, const Json& request, ByteView program) {
+Result<Json> exchange(net::BlockingLink& link, const Json& request, ByteView program, Duration timeout) {
   CCR_TRY(link.send_json(request));
-  while (true) {
+  for (Time deadline = Clock::now() + timeout; Clock::now() < deadline;) {
     Json frame = CCR_TRY(link.receive_json());
     if (frame.contains("result") || frame.contains("error")) return frame;
-    if (frame.contains("send_program")) CCR_TRY(link.send_large(program));
+    if (!frame.contains("send_program")) continue;
+    CCR_TRY(link.send_large(program));
+    deadline = Clock::now() + timeout;
   }
+  return fail("no answer within {}", format_duration(timeout));
 }
 
 }  // namespace
@@ -31,11 +38,12 @@ Client::Client(const net::Security& security, std::string address, std::stop_tok
 template <typename T>
 Result<T> Client::ask(const Json& request, Duration timeout, ByteView program) const {
   const net::Address address = CCR_TRY(net::Address::parse(address_));
-  auto link = net::BlockingLink::dial(security_, address, {{"purpose", kPurpose}}, std::min(timeout, kDialLimit));
+  auto link =
+      net::BlockingLink::dial(security_, address, {{"purpose", kPurpose}}, std::min(timeout, kDialLimit));
   if (!link) return unreachable(link.error());
-  link->set_timeout(timeout);
+  link->set_timeout(std::min(timeout, kSilenceLimit));
   const std::stop_callback hang_up(stop_, link->canceller());
-  const Result<Json> answer = exchange(*link, request, program);
+  const Result<Json> answer = exchange(*link, request, program, timeout);
   if (!answer) return unreachable(answer.error());
   return reading_json("the answer from " + address_, [&]() -> Result<T> {
     if (answer->contains("error")) return fail("{}", answer->at("error").get<std::string>());
@@ -69,8 +77,10 @@ Result<> Client::switchover(protocol::WorkloadId workload) const {
   return ask<void>({{"request", "switchover"}, {"workload", workload}}, 1min);
 }
 
-Result<> Client::replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target) const {
-  return ask<void>({{"request", "replace"}, {"workload", workload}, {"role", role}, {"target", target}}, 1min);
+Result<> Client::replace(protocol::WorkloadId workload, protocol::Role role,
+                         const std::string& target) const {
+  return ask<void>({{"request", "replace"}, {"workload", workload}, {"role", role}, {"target", target}},
+                   1min);
 }
 
 Result<Verification> Client::verify(protocol::WorkloadId workload) const {
@@ -79,8 +89,9 @@ Result<Verification> Client::verify(protocol::WorkloadId workload) const {
 
 Result<uint64_t> Client::digest(protocol::CopyId copy, DigestStep step, uint64_t index) const {
   const bool arm = step == DigestStep::kArm;
-  return ask<uint64_t>({{"request", "digest"}, {"copy", copy}, {"step", arm ? "arm" : "collect"}, {"index", index}},
-                       arm ? kShortRequestLimit : kLongRequestLimit);
+  return ask<uint64_t>(
+      {{"request", "digest"}, {"copy", copy}, {"step", arm ? "arm" : "collect"}, {"index", index}},
+      arm ? kShortRequestLimit : kLongRequestLimit);
 }
 
 }  // namespace ccr::control

@@ -24,7 +24,8 @@ class SilentHosts {
   void move_last(std::vector<HostInfo>& hosts) {
     const std::lock_guard lock(mutex_);
     std::erase_if(until_, [now = Clock::now()](const auto& entry) { return entry.second < now; });
-    std::ranges::stable_partition(hosts, [&](const HostInfo& host) { return !until_.contains(host.address); });
+    std::ranges::stable_partition(hosts,
+                                  [&](const HostInfo& host) { return !until_.contains(host.address); });
   }
 
  private:
@@ -35,8 +36,8 @@ class SilentHosts {
 
 }  // namespace
 
-Result<protocol::Member> place(directory::Directory& directory, const net::Security& security, const Need& need,
-                               ByteView program, const std::stop_token& stop) {
+Result<protocol::Member> place(directory::Directory& directory, const net::Security& security,
+                               const Need& need, ByteView program, const std::stop_token& stop) {
   static SilentHosts silent;
   Ranking ranking = rank_hosts(CCR_TRY(directory.hosts()), need, random_id());
   silent.move_last(ranking.hosts);
@@ -44,7 +45,8 @@ Result<protocol::Member> place(directory::Directory& directory, const net::Secur
   for (const HostInfo& host : ranking.hosts) {
     if (stop.stop_requested()) return fail("interrupted");
     const protocol::Member member{random_id(), need.role, host.name, host.address};
-    const Result<> admitted = Client(security, host.address, stop).admit({need.spec, member, need.source}, program);
+    const Result<> admitted =
+        Client(security, host.address, stop).admit({need.spec, member, need.source}, program);
     if (admitted) return member;
     if (admitted.error().code == EHOSTUNREACH) silent.add(host);
     if (reasons.size() < kMaxRefusalsShown) reasons.push_back(host.name + ": " + admitted.error().message);

@@ -71,7 +71,9 @@ std::vector<std::string> hosts_to_spare(const std::vector<HostInfo>& hosts, cons
     if (role == need.role) continue;
     spared.push_back(preferred_host(need.spec, role));
     const Need other{need.spec, role, need.avoid};
-    const auto suits = [&](const HostInfo& host) { return host.has_role(role) && obstacle(host, other).empty(); };
+    const auto suits = [&](const HostInfo& host) {
+      return host.has_role(role) && obstacle(host, other).empty();
+    };
     if (std::ranges::count_if(hosts, suits) == 1) spared.push_back(std::ranges::find_if(hosts, suits)->name);
   }
   return spared;
@@ -112,14 +114,16 @@ Ranking rank_hosts(const std::vector<HostInfo>& hosts, const Need& need, uint64_
     }
     const bool in_other_rack = !need.spec.rack.empty() && host.rack != need.spec.rack;
     by_drawbacks.emplace(
-        std::tuple(host.name != preferred_host(need.spec, need.role), !host.has_role(need.role), in_other_rack,
-                   std::ranges::count(spared, host.name) > 0, load(host, need.role) + jitter(random)),
+        std::tuple(host.name != preferred_host(need.spec, need.role), !host.has_role(need.role),
+                   in_other_rack, std::ranges::count(spared, host.name) > 0,
+                   load(host, need.role) + jitter(random)),
         &host);
   }
   Ranking ranking{.obstacles = describe(by_obstacle)};
   for (const auto& [drawbacks, host] : by_drawbacks) ranking.hosts.push_back(*host);
   if (by_drawbacks.empty() && by_obstacle.empty()) {
-    ranking.obstacles = need.wanted.empty() ? "no host is running" : need.wanted + ": no such host is running";
+    ranking.obstacles =
+        need.wanted.empty() ? "no host is running" : need.wanted + ": no such host is running";
   }
   return ranking;
 }

@@ -21,7 +21,7 @@ class Handler {
   // `hash` is 64 hex digits, and has been checked against the program.
   virtual bool has_program(const std::string& hash) = 0;
   virtual Result<> store_program(const std::string& hash, ByteView program) = 0;
-  // The program is stored by now. `caller_gone` does not block; call it only from this thread.
+  // The program is stored by now. `caller_gone` does not block, and lasts for the call.
   virtual Result<> admit(const Admission& admission, const std::function<bool()>& caller_gone) = 0;
 
   virtual Result<HostReport> report(std::optional<protocol::WorkloadId> only) = 0;

@@ -27,7 +27,8 @@ std::string owner_value(const Spec& spec) { return encode_value(spec.name, order
 Json mark_changed() { return txn::put(keys::kChanged, encode_value(nullptr)); }
 
 std::vector<Json> lookup_reads(const std::string& name, WorkloadId id) {
-  return {txn::get(keys::kWorkloads + name), txn::get(keys::tombstone(id)), txn::get_prefix(keys::floors(id))};
+  return {txn::get(keys::kWorkloads + name), txn::get(keys::tombstone(id)),
+          txn::get_prefix(keys::floors(id))};
 }
 
 // Writes the record if the conditions hold, and ends with lookup_reads() either way.
@@ -35,8 +36,9 @@ Txn record_write(const Record& record, std::vector<Json> conditions) {
   const Spec& spec = record.spec;
   const std::vector<Json> reads = lookup_reads(spec.name, spec.id);
   Txn write{std::move(conditions), {}, reads};
-  write.then = {txn::put(keys::kWorkloads + spec.name, encode_value(record, order_of(spec.id, record.version))),
-                mark_changed()};
+  write.then = {
+      txn::put(keys::kWorkloads + spec.name, encode_value(record, order_of(spec.id, record.version))),
+      mark_changed()};
   write.then.insert(write.then.end(), reads.begin(), reads.end());
   return write;
 }
@@ -88,9 +90,9 @@ Result<Lookup> Directory::swap(const Record& record, int64_t expected_revision) 
 
 Result<Lookup> Directory::create(const Record& record) {
   const Spec& spec = record.spec;
-  Txn write = record_write(record, {txn::revision_is(keys::kWorkloads + spec.name, 0),
-                                    txn::revision_is(keys::port(spec.port), 0),
-                                    txn::revision_is(keys::tombstone(spec.id), 0)});
+  Txn write = record_write(
+      record, {txn::revision_is(keys::kWorkloads + spec.name, 0), txn::revision_is(keys::port(spec.port), 0),
+               txn::revision_is(keys::tombstone(spec.id), 0)});
   write.then.push_back(txn::put(keys::port(spec.port), owner_value(spec)));
   write.otherwise.push_back(txn::get(keys::port(spec.port)));
   for (int race = 0; race < kMaxCreateRaces; ++race) {
@@ -98,7 +100,8 @@ Result<Lookup> Directory::create(const Record& record) {
     Lookup lookup = CCR_TRY(decode_lookup(result, spec.id));
     if (lookup.state == Lookup::State::kFound) return lookup;
     if (lookup.state == Lookup::State::kDeleted) return taken(spec.name + " has been deleted");
-    if (result.ranges[0].first() != nullptr) return taken("a workload named " + spec.name + " exists already");
+    if (result.ranges[0].first() != nullptr)
+      return taken("a workload named " + spec.name + " exists already");
     CCR_TRY(check_port(spec, result.ranges.back()));
     // Only the record was lost, and the port is still this workload's.
     write.when[1] = txn::revision_is(keys::port(spec.port), result.ranges.back().revision());

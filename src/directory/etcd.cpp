@@ -133,7 +133,8 @@ void Etcd::note_answer(const HttpReply& reply) {
 }
 
 Result<TxnResult> Etcd::commit(const Txn& transaction, Urgency urgency) {
-  TxnResult result = CCR_TRY(txn::decode(CCR_TRY(call("kv/txn", txn::encode(transaction), urgency))));
+  const Json reply = CCR_TRY(call("kv/txn", txn::encode(transaction), urgency));
+  TxnResult result = CCR_TRY(txn::decode(reply));
   const size_t reads = std::ranges::count_if(result.succeeded ? transaction.then : transaction.otherwise,
                                              [](const Json& step) { return step.contains("request_range"); });
   if (result.ranges.size() != reads) return fail("etcd answered {} of {} reads", result.ranges.size(), reads);
@@ -165,7 +166,8 @@ Result<> Etcd::revoke_lease(int64_t id) {
   return {};
 }
 
-Doorbell::Doorbell(Etcd& etcd, std::string key) : etcd_(etcd), key_(std::move(key)), session_(etcd.config()) {}
+Doorbell::Doorbell(Etcd& etcd, std::string key)
+    : etcd_(etcd), key_(std::move(key)), session_(etcd.config()) {}
 
 // A member that is frozen or cut off loses the races of the regular reads, and the watch follows those.
 void Doorbell::wait(Duration at_most) {

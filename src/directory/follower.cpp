@@ -111,7 +111,8 @@ void Directory::follow_workloads(const std::function<void(const WorkloadChanges&
       continue;
     }
     if (std::exchange(failing, false)) spdlog::info("etcd answers again");
-    if (std::exchange(first, false) || !changes->changed.empty() || !changes->removed.empty()) callback(*changes);
+    if (std::exchange(first, false) || !changes->changed.empty() || !changes->removed.empty())
+      callback(*changes);
     doorbell.wait(kCheckInterval);
   }
 }

@@ -41,7 +41,8 @@ Result<T> decode_value(const KeyValue& entry) {
     const Json stored = Json::parse(entry.value);
     const int format = stored.at("format");
     if (format > kFormat) {
-      return fail("{} in etcd has format {}, and this ccr reads up to {}: upgrade it", entry.key, format, kFormat);
+      return fail("{} in etcd has format {}, and this ccr reads up to {}: upgrade it", entry.key, format,
+                  kFormat);
     }
     return stored.at("value").get<T>();
   });

@@ -11,7 +11,7 @@
 namespace ccr::directory {
 namespace {
 
-constexpr std::chrono::days kEventLife{8};         // from the first event of a day
+constexpr std::chrono::days kEventLife{8};          // from the first event of a day
 constexpr int64_t kEventLeases = 0x636372LL << 32;  // each day's events share the lease this plus that day
 constexpr size_t kMaxEventText = 1000;
 constexpr size_t kEventPage = 5000;
@@ -38,8 +38,8 @@ Result<std::vector<HostInfo>> Directory::hosts() {
       etcd_->read({txn::get_prefix(keys::kHosts), txn::get_prefix(keys::kDraining)}, Urgency::kRoutine));
   std::vector<HostInfo> hosts = decode_readable<HostInfo>(result.ranges[0]);
   for (HostInfo& host : hosts) {
-    host.draining = std::ranges::binary_search(result.ranges[1].entries, keys::kDraining + host.name, {},
-                                               &KeyValue::key);
+    host.draining =
+        std::ranges::binary_search(result.ranges[1].entries, keys::kDraining + host.name, {}, &KeyValue::key);
   }
   return hosts;
 }

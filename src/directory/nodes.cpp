@@ -15,8 +15,8 @@ uint64_t HostInfo::copies(Role role) const {
 }
 
 CCR_JSON_FIELDS(HostInfo, name, address, roles, rack, overcommit, cpu_features, memory_capacity, memory_used,
-                disk_capacity, disk_used, uplink_capacity, uplink_used, primaries, standbys, witnesses, resyncs,
-                draining)
+                disk_capacity, disk_used, uplink_capacity, uplink_used, primaries, standbys, witnesses,
+                resyncs, draining)
 CCR_JSON_FIELDS(PortFailure, workload, reason)
 CCR_JSON_FIELDS(GatewayInfo, name, address, id, serving, failures)
 CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms)

@@ -128,9 +128,9 @@ class Registration::Keeper {
     if (stored.first() == nullptr) return {};
     const auto owner = CCR_TRY(decode_value<GatewayInfo>(*stored.first()));  // a host has these fields too
     if (owner.address == address_) return {};
-    return tl::unexpected(Error{
-        fmt::format("the name {} is in use at {} (it is free 5s after that stops)", owner.name, owner.address),
-        EEXIST});
+    return tl::unexpected(Error{fmt::format("the name {} is in use at {} (it is free 5s after that stops)",
+                                            owner.name, owner.address),
+                                EEXIST});
   }
 
   Etcd& etcd_;

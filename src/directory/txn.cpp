@@ -57,7 +57,9 @@ Json revision_is(std::string_view key, int64_t revision) {
 }
 
 Json value_is(std::string_view key, std::string_view value) { return compare_value(key, "EQUAL", value); }
-Json value_above(std::string_view key, std::string_view value) { return compare_value(key, "GREATER", value); }
+Json value_above(std::string_view key, std::string_view value) {
+  return compare_value(key, "GREATER", value);
+}
 Json value_below(std::string_view key, std::string_view value) { return compare_value(key, "LESS", value); }
 
 Json get(std::string_view key) { return {{"request_range", {{"key", to_base64(key)}}}}; }
