@@ -1,0 +1,27 @@
+# The runtime that guests link, as ccr::guest. It takes no sanitizer, and no library but the diff.
+add_library(ccr_guest STATIC checkpointer.cpp connection_set.cpp heap.cpp image.cpp malloc.cpp page_heap.cpp
+                             runtime.cpp sandbox.cpp startup.cpp system.cpp tracker.cpp $<TARGET_OBJECTS:ccr_diff>)
+add_library(ccr::guest ALIAS ccr_guest)
+set_target_properties(ccr_guest PROPERTIES OUTPUT_NAME ccr-guest EXPORT_NAME guest)
+target_link_libraries(ccr_guest PRIVATE $<BUILD_INTERFACE:ccr_warnings> INTERFACE stdc++ m)
+target_include_directories(ccr_guest PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                                            $<INSTALL_INTERFACE:include>)
+# Some of it runs before there is a thread block to hold a canary, and no build type should slow its stores.
+target_compile_options(ccr_guest PRIVATE -O2 -fno-exceptions -fno-stack-protector)
+
+# startup.cpp says why these are wrapped. `-u malloc` keeps libc's allocator out of a guest that never calls it.
+set(link_options -static -no-pie -Wl,-z,relro,-z,now,-u,malloc
+    -Wl,--wrap=__libc_start_main,--wrap=_dl_early_allocate,--wrap=exit,--wrap=__assert_fail)
+target_link_options(ccr_guest INTERFACE ${link_options})
+
+list(JOIN link_options " " link_line)
+configure_file(ccr-guest.pc.in ccr-guest.pc @ONLY)
+include(CMakePackageConfigHelpers)
+write_basic_package_version_file(${CMAKE_CURRENT_BINARY_DIR}/ccr-config-version.cmake
+                                 COMPATIBILITY SameMinorVersion)
+
+install(TARGETS ccr_guest EXPORT ccr ARCHIVE DESTINATION lib)
+install(EXPORT ccr NAMESPACE ccr:: FILE ccr-config.cmake DESTINATION lib/cmake/ccr)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/ccr-config-version.cmake DESTINATION lib/cmake/ccr)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/ccr-guest.pc DESTINATION lib/pkgconfig)
+install(FILES ${PROJECT_SOURCE_DIR}/include/ccr/guest.h DESTINATION include/ccr)

@@ -1,0 +1,207 @@
+#include "guest/checkpointer.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "channel/pacing.h"
+
+namespace ccr::guest {
+namespace {
+
+using channel::ChunkHeader;
+using channel::ChunkRing;
+using channel::DirtyPage;
+using channel::PageRun;
+
+constexpr Duration kDirtyWindow = 25ms;
+constexpr Duration kTimePerCheck = 500us;
+constexpr int64_t kMinChecks = 4;  // share the cost of finding resident pages
+constexpr int64_t kMaxChecks = 64;
+
+void wait_for_room() {
+  ChunkRing& ring = shared().chunks;
+  const auto has_room = [&] { return ChunkRing::fits(ring.written.load() - ring.read.load(), ChunkRing::kMaxRecord); };
+  while (!has_room()) {
+    const Time start = monotonic_now();
+    sleep_unless(has_room, channel::kForRoom, channel::kNever);
+    count(shared().status.blocked_ns, (monotonic_now() - start).count());
+  }
+}
+
+}  // namespace
+
+Checkpointer::Checkpointer(const Image& image, Tracker& tracker)
+    : image_(image),
+      tracker_(tracker),
+      sent_whole_(image.page_count()),
+      digested_(image.page_count()),
+      dirty_in_window_(image.page_count()) {}
+
+void Checkpointer::send(const Event& event) {
+  if (event.encoded_size() > channel::kMaxChunkOutput - output_size_) {
+    begin_chunk();
+    publish();
+  }
+  write_event(output_ + output_size_, event);
+  output_size_ += event.encoded_size();
+}
+
+void Checkpointer::spill() {
+  begin_chunk();
+  write_dirty_pages();
+  publish();
+  spilled_pages_ += tracker_.dirty().size();
+  count_dirty_pages(monotonic_now());
+  tracker_.reset();
+}
+
+void Checkpointer::close_epoch(const EpochEnd& end) {
+  channel::UndoLog& log = shared().undo;
+  std::ranges::copy(end.freed, log.freed);
+  log.freed_count = static_cast<uint32_t>(end.freed.size());
+
+  begin_chunk();
+  write_dirty_pages();
+  for (const PageRun run : end.freed) write_freed(run);
+  write_checks(end);
+  start_digest(end.request);
+  const Time built = monotonic_now();
+  publish({.ends_epoch = 1,
+           .request = end.request,
+           .first_send_ns = end.first_send.value_or(Time()).time_since_epoch().count(),
+           .pause_ns = (built - end.now + last_cleanup_).count()});
+
+  // The host is already at work on the epoch.
+  count_dirty_pages(end.now);
+  tracker_.reset();
+  for (const PageRun run : end.freed) Image::clear(run);
+  log.ring_position.store(shared().chunks.written.load(), std::memory_order_release);
+  spilled_pages_ = 0;
+  last_cleanup_ = monotonic_now() - built;
+}
+
+void Checkpointer::begin_chunk() {
+  wait_for_room();
+  ChunkRing& ring = shared().chunks;
+  delta_ = {{ring.at(ring.written.load()) + sizeof(ChunkHeader), channel::kMaxChunkDelta}, simd_};
+
+  // The host empties the window before it changes the number, so in this order no old window gets a new one.
+  const channel::Control& control = shared().control;
+  if (const uint32_t number = control.copy_number.load(); number != copy_number_) {
+    copy_number_ = number;
+    sent_whole_.clear();
+  }
+  const uint64_t window = control.copy_window.load();
+  window_first_ = static_cast<PageNumber>(window);
+  window_end_ = static_cast<PageNumber>(window >> 32);
+  if (control.digest_request.load() != digest_request_) digest_request_ = 0;
+}
+
+void Checkpointer::make_room() {
+  if (delta_.has_room()) return;
+  publish();
+  begin_chunk();
+}
+
+void Checkpointer::publish(ChunkHeader header) {
+  ChunkRing& ring = shared().chunks;
+  header.delta_size = static_cast<uint32_t>(delta_.size());
+  header.output_size = static_cast<uint32_t>(output_size_);
+  header.copy_number = copy_number_;
+  header.window_end = window_end_;
+  header.events_consumed = events_consumed_;
+  const uint64_t position = ring.written.load();
+  std::memcpy(ring.at(position), &header, sizeof header);
+  std::memcpy(ring.at(position) + sizeof header + header.delta_size, output_, output_size_);
+  output_size_ = 0;
+  ring.written.store(position + header.record_size());
+  wake_host(channel::kForRecords);
+}
+
+void Checkpointer::write_dirty_pages() {
+  for (const uint64_t entry : tracker_.sort_dirty()) {
+    const auto page = static_cast<PageNumber>(entry >> 32);
+    const auto index = static_cast<uint32_t>(entry);
+    make_room();
+    if (must_be_digested(page)) {
+      std::atomic_ref(shared().digest()[page]).store(codec::hash_page(tracker_.pre_image(index)));
+    }
+    if (must_go_whole(page)) {
+      delta_.whole(page, image_.page(page));
+    } else {
+      write_changes(index);
+    }
+  }
+}
+
+void Checkpointer::write_changes(size_t index) {
+  const DirtyPage& dirty = tracker_.dirty()[index];
+  const uint8_t* saved = Tracker::saved(index);
+  if (dirty.saved_lines == ~uint64_t{0}) return delta_.page(dirty.page, saved, image_.page(dirty.page));
+  const uint8_t* before[kLinesPerPage];
+  size_t line_count = 0;
+  for (uint64_t lines = dirty.saved_lines; lines != 0; lines &= lines - 1) {
+    before[line_count++] = saved + std::countr_zero(lines) * kLineSize;
+  }
+  // The view that the stores went through is the one whose lines the CPU finds at once.
+  delta_.lines(dirty.page, dirty.saved_lines, before, Image::alias(dirty.page));
+}
+
+void Checkpointer::write_freed(PageRun run) {
+  for (PageNumber page = run.first; page < run.first + run.count; ++page) {
+    if (must_be_digested(page)) std::atomic_ref(shared().digest()[page]).store(codec::hash_page(image_.page(page)));
+    make_room();
+    if (must_go_whole(page)) delta_.whole(page, kZeroPage);
+  }
+  make_room();
+  delta_.zero(run.first, run.count);
+}
+
+void Checkpointer::write_checks(const EpochEnd& end) {
+  int64_t checks = std::min((end.now - last_check_) / kTimePerCheck, kMaxChecks);
+  // Freed pages still hold their old bytes.
+  if (checks < kMinChecks || !end.freed.empty()) return;
+  last_check_ = end.now;
+  if (next_check_ >= end.pages_in_use) next_check_ = 0;
+  uint8_t flags[kPagesPerBlock];
+  const std::span resident(flags, std::min<size_t>(kPagesPerBlock, end.pages_in_use - next_check_));
+  Image::find_resident(next_check_, resident);
+  for (size_t index = 0; index < resident.size() && checks > 0 && delta_.has_room(); ++index, ++next_check_) {
+    if ((resident[index] & 1) == 0) continue;
+    delta_.check(next_check_, codec::hash_page(image_.page(next_check_)));
+    --checks;
+  }
+}
+
+bool Checkpointer::must_go_whole(PageNumber page) {
+  return page >= window_first_ && page < window_end_ && sent_whole_.insert(page);
+}
+
+bool Checkpointer::must_be_digested(PageNumber page) { return digest_request_ != 0 && digested_.insert(page); }
+
+void Checkpointer::start_digest(uint64_t request) {
+  const uint64_t wanted = shared().control.digest_request.load();
+  if (wanted == 0 || wanted == digest_request_ || wanted > request) return;
+  digest_request_ = wanted;
+  digested_.clear();
+  // This process may have written a slot after the host cleared the last digest.
+  require(system_call(SYS_madvise, shared().digest(), image_.page_count() * sizeof(uint64_t), MADV_REMOVE),
+          "clear its digest table");
+}
+
+// Pages count in the window in which they are sent. So an epoch longer than a window counts too few.
+void Checkpointer::count_dirty_pages(Time now) {
+  if (const int64_t window = now.time_since_epoch() / kDirtyWindow; window != dirty_window_) {
+    dirty_window_ = window;
+    dirty_in_window_.clear();
+  }
+  uint64_t distinct = 0;
+  for (size_t index = 0; index < tracker_.dirty().size(); ++index) {
+    const DirtyPage& dirty = tracker_.dirty()[index];
+    const bool written = !dirty.guessed || std::memcmp(Tracker::saved(index), image_.page(dirty.page), kPageSize) != 0;
+    if (written && dirty_in_window_.insert(dirty.page)) ++distinct;
+  }
+  count(shared().status.dirty_pages, distinct);
+}
+
+}  // namespace ccr::guest

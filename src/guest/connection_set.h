@@ -1,0 +1,48 @@
+// The connections that are open. It is state, and has room of its own, so a full heap cannot lose one.
+#pragma once
+
+#include "guest/tracker.h"
+
+namespace ccr::guest {
+
+class ConnectionSet {
+ public:
+  // All zero in a new image.
+  struct State {
+    uint32_t size;
+    uint32_t doublings;
+  };
+
+  ConnectionSet(const Image& image, Tracker& tracker, const State& state)
+      : tracker_(tracker), state_(state), area_(image.at<uint64_t>(image.layout().connections)) {}
+
+  bool contains(ConnectionId connection) const { return table()[find(connection)] != 0; }
+  bool insert(ConnectionId connection);  // one that is not there; false if the set is full
+  bool erase(ConnectionId connection);   // false if it was not there
+
+  template <typename Visit>
+  void for_each(Visit visit) const {
+    for (const uint64_t entry : table()) {
+      if (entry != 0) visit(entry - 1);
+    }
+  }
+
+ private:
+  static constexpr size_t kFirstCapacity = 512;
+
+  // Open addressing, of each id plus 1. A table of n slots lies at offset n, so growing needs no allocation.
+  std::span<const uint64_t> table() const {
+    const size_t capacity = kFirstCapacity << state_.doublings;
+    return {area_ + capacity, capacity};
+  }
+  size_t wrap(size_t slot) const { return slot & (table().size() - 1); }
+  size_t home(ConnectionId connection) const { return wrap(connection * 0x9e3779b97f4a7c15 >> 44); }
+  size_t find(ConnectionId connection) const;  // its slot, or the empty one where it would go
+  void place(ConnectionId connection) { tracker_.edit(table()[find(connection)]) = connection + 1; }
+
+  Tracker& tracker_;
+  const State& state_;
+  const uint64_t* const area_;
+};
+
+}  // namespace ccr::guest

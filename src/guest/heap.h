@@ -1,0 +1,52 @@
+// The guest's allocator. Small sizes come from slabs, and large ones are runs of pages. A slab's record has a
+// bitmap of what is taken, so neither allocating nor freeing dirties the memory itself.
+#pragma once
+
+#include "guest/page_heap.h"
+
+namespace ccr::guest {
+
+class Heap {
+ public:
+  static constexpr size_t kMinAlignment = 16;
+  static constexpr size_t kSizeClasses = 72;
+
+  // All zero in a new image.
+  struct State {
+    SpanId slabs_with_room[kSizeClasses];
+    PageHeap::State pages;
+  };
+
+  Heap(const Image& image, Tracker& tracker, const State& state)
+      : tracker_(tracker), state_(state), pages_(image, tracker, state.pages) {}
+
+  // These return null if there is no room. `alignment` is a power of two.
+  void* allocate(size_t size);
+  void* allocate_zeroed(size_t size);
+  void* allocate_aligned(size_t size, size_t alignment);
+  void* reallocate(void* memory, size_t size);
+
+  // These end the guest if `memory` is not a live allocation.
+  void release(void* memory);
+  size_t usable_size(const void* memory) const;
+
+  PageHeap& pages() { return pages_; }
+  const PageHeap& pages() const { return pages_; }
+
+ private:
+  struct Place {
+    SpanId span;
+    size_t index;  // in a slab
+  };
+
+  Place locate(const void* memory) const;
+  void* allocate_small(size_t size_class);
+  void* allocate_large(size_t size, size_t alignment, bool zeroed);
+  SpanId add_slab(size_t size_class);
+
+  Tracker& tracker_;
+  const State& state_;
+  PageHeap pages_;
+};
+
+}  // namespace ccr::guest

@@ -1,0 +1,210 @@
+#include "guest/page_heap.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace ccr::guest {
+namespace {
+
+using channel::PageRun;
+
+constexpr size_t kQuickTries = 8;
+
+// One bin for each size below 16 pages, then eight for each doubling.
+constexpr size_t bin_of(uint64_t pages) {
+  const int shift = std::max(static_cast<int>(std::bit_width(pages)) - 4, 0);
+  return 8 * shift + (pages >> shift);
+}
+static_assert(bin_of(channel::kMaxHeapSize / kPageSize) < PageHeap::kBins);
+
+// Calls `visit` with the index of each word of a page bitmap that the run covers, and the run's bits in it.
+template <typename Visit>
+void for_each_word(PageRun run, Visit visit) {
+  const uint32_t end = run.first + run.count;
+  for (uint32_t page = run.first, bits = 0; page < end; page += bits) {
+    bits = std::min(end - page, 64 - page % 64);
+    visit(page / 64, ~uint64_t{0} >> (64 - bits) << page % 64);
+  }
+}
+
+}  // namespace
+
+PageHeap::PageHeap(const Image& image, Tracker& tracker, const State& state)
+    : tracker_(tracker),
+      state_(state),
+      base_(reinterpret_cast<uintptr_t>(image.at<uint8_t>(image.layout().heap))),
+      page_count_(static_cast<uint32_t>(image.layout().heap_pages)),
+      first_image_page_(static_cast<PageNumber>(image.layout().heap / kPageSize)),
+      stale_(image.at<uint64_t>(image.layout().stale_pages)),
+      owners_(image.at<SpanId>(image.layout().page_owners)),
+      spans_(image.at<Span>(image.layout().spans)) {
+  add_free({0, page_count_});
+}
+
+SpanId PageHeap::allocate(uint64_t pages, size_t alignment, bool zeroed) {
+  const SpanId free = find_free(pages + (alignment - 1) / kPageSize);
+  if (free == 0) return 0;
+  const uintptr_t start = channel::round_up(address(span(free)), alignment);
+  const PageRun run{static_cast<uint32_t>((start - base_) / kPageSize), static_cast<uint32_t>(pages)};
+  take_pages(free, run, zeroed);
+  return make_span(Span::Use::kLarge, run);
+}
+
+bool PageHeap::resize(SpanId id, uint64_t pages) {
+  const PageRun old{span(id).first, span(id).pages};
+  const PageRun wanted{old.first, static_cast<uint32_t>(pages)};
+  if (pages > old.count) {
+    const SpanId next = free_span_at(old.first + old.count);
+    if (next == 0 || span(next).pages < pages - old.count) return false;
+    take_pages(next, {old.first + old.count, wanted.count - old.count}, false);
+  }
+  set_extent(id, wanted);
+  if (pages < old.count) give_pages({old.first + wanted.count, old.count - wanted.count});
+  return true;
+}
+
+void PageHeap::release(SpanId id) {
+  const PageRun run{span(id).first, span(id).pages};
+  drop_span(id);
+  give_pages(run);
+}
+
+void PageHeap::make_slab(SpanId id, uint8_t size_class) {
+  Span& slab = tracker_.edit(span(id));
+  slab.use = Span::Use::kSlab;
+  slab.size_class = size_class;
+  for (uint32_t page = 1; page + 1 < span(id).pages; ++page) tracker_.edit(owners_[span(id).first + page]) = id;
+}
+
+void PageHeap::link(const SpanId& head, SpanId id) {
+  const SpanId next = head;
+  Span& added = tracker_.edit(span(id));
+  added.previous = 0;
+  added.next = next;
+  if (next != 0) tracker_.edit(span(next).previous) = id;
+  tracker_.edit(head) = id;
+}
+
+void PageHeap::unlink(const SpanId& head, SpanId id) {
+  const SpanId previous = span(id).previous;
+  const SpanId next = span(id).next;
+  tracker_.edit(previous != 0 ? span(previous).next : head) = next;
+  if (next != 0) tracker_.edit(span(next).previous) = previous;
+}
+
+std::span<const PageRun> PageHeap::trim(uint32_t max_pages, std::span<PageRun> runs) {
+  const uint32_t word_count = (state_.high_water + 63) / 64;
+  uint32_t word = state_.trim_cursor;
+  size_t run_count = 0;
+  // Downward, because allocations take the low end of a free span.
+  for (uint32_t pages = 0; pages < max_pages && run_count < runs.size() && has_excess();) {
+    while (stale_[word] == 0) word = (word == 0 ? word_count : word) - 1;
+    const int top = 64 - std::countl_zero(stale_[word]);
+    const auto length = static_cast<uint32_t>(std::countl_one(stale_[word] << (64 - top)));
+    const PageRun run{word * 64 + top - length, length};
+    clear_stale(run, false);
+    runs[run_count++] = {first_image_page_ + run.first, length};
+    pages += length;
+  }
+  tracker_.edit(state_.trim_cursor) = word;
+  return runs.first(run_count);
+}
+
+// Every span in a higher bin fits. The request's own bin is searched to its end only as a last resort.
+SpanId PageHeap::find_free(uint64_t pages) const {
+  if (pages > page_count_) return 0;
+  const size_t bin = bin_of(pages);
+  if (const SpanId id = first_fit(bin, pages, kQuickTries)) return id;
+  const SpanId* higher = std::find_if(state_.bins + bin + 1, state_.bins + kBins, [](SpanId id) { return id != 0; });
+  return higher != state_.bins + kBins ? *higher : first_fit(bin, pages, SIZE_MAX);
+}
+
+SpanId PageHeap::first_fit(size_t bin, uint64_t pages, size_t max_tries) const {
+  for (SpanId id = state_.bins[bin]; id != 0 && max_tries-- > 0; id = span(id).next) {
+    if (span(id).pages >= pages) return id;
+  }
+  return 0;
+}
+
+// `page` is at one end of a span, or just outside the heap.
+SpanId PageHeap::free_span_at(uint32_t page) const {
+  return page < page_count_ && span(owners_[page]).use == Span::Use::kFree ? owners_[page] : 0;
+}
+
+SpanId PageHeap::make_span(Span::Use use, PageRun run) {
+  SpanId id = state_.spare_records;
+  if (id != 0) {
+    tracker_.edit(state_.spare_records) = span(id).next;
+  } else {
+    id = ++tracker_.edit(state_.span_count);
+  }
+  tracker_.edit(span(id)) = {.use = use};
+  set_extent(id, run);
+  return id;
+}
+
+void PageHeap::set_extent(SpanId id, PageRun run) {
+  Span& changed = tracker_.edit(span(id));
+  changed.first = run.first;
+  changed.pages = run.count;
+  tracker_.edit(owners_[run.first]) = id;
+  tracker_.edit(owners_[run.first + run.count - 1]) = id;
+}
+
+void PageHeap::drop_span(SpanId id) {
+  tracker_.edit(span(id)) = {.next = state_.spare_records};
+  tracker_.edit(state_.spare_records) = id;
+}
+
+void PageHeap::add_free(PageRun run) {
+  if (run.count != 0) link(state_.bins[bin_of(run.count)], make_span(Span::Use::kFree, run));
+}
+
+PageRun PageHeap::remove_free(SpanId id) {
+  const PageRun run{span(id).first, span(id).pages};
+  unlink(state_.bins[bin_of(run.count)], id);
+  drop_span(id);
+  return run;
+}
+
+// Cuts `run` out of a free span.
+void PageHeap::take_pages(SpanId free, PageRun run, bool zeroed) {
+  const PageRun whole = remove_free(free);
+  const uint32_t end = run.first + run.count;
+  add_free({whole.first, run.first - whole.first});
+  add_free({end, whole.first + whole.count - end});
+  clear_stale(run, zeroed);
+  tracker_.edit(state_.used_pages) += run.count;
+  if (end > state_.high_water) tracker_.edit(state_.high_water) = end;
+}
+
+void PageHeap::give_pages(PageRun run) {
+  mark_stale(run);
+  tracker_.edit(state_.used_pages) -= run.count;
+  if (const SpanId next = free_span_at(run.first + run.count)) run.count += remove_free(next).count;
+  if (const SpanId previous = free_span_at(run.first - 1)) {
+    const PageRun before = remove_free(previous);
+    run = {before.first, before.count + run.count};
+  }
+  add_free(run);
+}
+
+void PageHeap::mark_stale(PageRun run) {
+  for_each_word(run, [this](uint32_t word, uint64_t bits) { tracker_.edit(stale_[word]) |= bits; });
+  tracker_.edit(state_.stale_pages) += run.count;
+}
+
+void PageHeap::clear_stale(PageRun run, bool zeroed) {
+  for_each_word(run, [&](uint32_t word, uint64_t bits) {
+    bits &= stale_[word];
+    if (bits == 0) return;
+    tracker_.edit(stale_[word]) &= ~bits;
+    tracker_.edit(state_.stale_pages) -= std::popcount(bits);
+    for (; zeroed && bits != 0; bits &= bits - 1) {
+      const size_t page = word * 64 + std::countr_zero(bits);
+      tracker_.store_zeros(reinterpret_cast<void*>(base_ + page * kPageSize), kPageSize);
+    }
+  });
+}
+
+}  // namespace ccr::guest

@@ -1,0 +1,255 @@
+#include "guest/runtime.h"
+
+#include <ccr/guest.h>
+
+#include <utility>
+
+#pragma weak ccr_on_start
+#pragma weak ccr_on_open
+#pragma weak ccr_on_close
+#pragma weak ccr_on_timer
+
+namespace ccr::guest {
+namespace {
+
+using channel::Control;
+using channel::InputRing;
+using channel::kNever;
+
+// Giving a page back takes about a microsecond, in which the guest serves no one.
+constexpr Duration kTrimInterval = 2ms;
+constexpr uint32_t kTrimPages = 256;
+constexpr uint32_t kTrimPagesInFixedEpoch = 2048;
+
+bool is_resumed() { return shared().control.resumed.load(); }
+
+void report_ready() {
+  shared().status.ready.store(1);
+  wake_host(channel::kForNews);
+}
+
+}  // namespace
+
+Runtime::Runtime(const Image& image)
+    : image_(image),
+      state_(*image.at<State>(image.layout().runtime)),
+      tracker_(image_, [] { runtime().checkpointer_.spill(); }),
+      heap_(image_, tracker_, state_.heap),
+      clock_(tracker_, state_.clock),
+      connections_(image_, tracker_, state_.connections),
+      checkpointer_(image_, tracker_) {}
+
+void Runtime::start(int argc, char** argv) {
+  if (ccr_on_start != nullptr) ccr_on_start(argc, argv);
+  save_float_control();
+  tracker_.edit(state_.magic) = channel::kChannelMagic;
+  image_.protect({0, image_.page_count()});
+  image_.warm([] { return true; });
+  report_ready();
+  serve();
+}
+
+// The host is still writing the image, libc's own data included, so nothing calls libc until it is resumed.
+void Runtime::park() {
+  image_.protect({0, image_.page_count()});
+  image_.warm([] { return !is_resumed(); });
+  report_ready();
+  while (!is_resumed()) sleep_unless(is_resumed, channel::kForNews, kNever);
+
+  if (state_.magic != channel::kChannelMagic) die({"was resumed from an image that holds no checkpoint"});
+  state_.float_control.restore();
+  clock_.resume();
+  serve();
+}
+
+void Runtime::serve() {
+  tracker_.start();
+  now_ = epoch_.first_tick = monotonic_now();
+  for (;; now_ = monotonic_now()) {
+    count(shared().status.turns);
+    read_control();
+    if (!epoch_.opened && is_trim_due()) {
+      epoch_.opened = now_;
+      epoch_.awaited = true;
+    }
+    epoch_.dirty_pages = checkpointer_.dirty_pages();
+    const Time due = channel::close_time(pacing_, epoch_, !has_input());
+    if (due <= now_ || request_ != satisfied_request_) {
+      close_epoch();
+    } else if (!run_callback()) {
+      sleep(due);
+    }
+  }
+}
+
+void Runtime::read_control() {
+  const Control& control = shared().control;
+  const uint64_t revision = control.revision.load();
+  if (std::exchange(revision_, revision) == revision) return;
+  // The reverse of the order in which the host writes them: a request, the mode, the limits.
+  request_ = control.request.load();
+  const uint32_t mode = control.mode.load();
+  pacing_ = {.min_epoch = Duration(control.min_epoch_ns.load()),
+             .busy_epoch = Duration(control.busy_epoch_ns.load()),
+             .max_epoch = Duration(control.max_epoch_ns.load()),
+             .fixed = (mode & Control::kFixed) != 0,
+             .epochs_allowed = control.epochs_allowed.load(),
+             .max_dirty_pages = control.max_dirty_pages.load(),
+             .one_event_per_epoch = (mode & Control::kOneEventPerEpoch) != 0,
+             .paused = (mode & Control::kRunning) == 0};
+}
+
+bool Runtime::has_input() const {
+  return !pacing_.paused && shared().input.written.load() != shared().input.read.load();
+}
+
+bool Runtime::is_trim_due() const { return !pacing_.paused && now_ >= next_trim_ && heap_.pages().has_excess(); }
+
+// The timer and input take turns, so that neither can starve the other.
+bool Runtime::run_callback() {
+  const bool input = has_input();
+  timer_ran_last_ = !pacing_.paused && clock_.timer_due() <= now_ && !(timer_ran_last_ && input);
+  if (timer_ran_last_) {
+    begin_work(channel::Status::kInTimer);
+    clock_.take_timer();
+    if (ccr_on_timer != nullptr) ccr_on_timer();
+    end_work();
+  } else if (input) {
+    run_event();
+  }
+  return timer_ran_last_ || input;
+}
+
+void Runtime::run_event() {
+  InputRing& ring = shared().input;
+  const uint64_t position = ring.read.load();
+  ByteView bytes(ring.at(position), InputRing::kMaxRecord);
+  const std::optional<Event> event = take_event(bytes);
+  if (!event) die({"overwrote its input"});
+
+  shared().status.connection.store(event->connection, std::memory_order_relaxed);
+  begin_work(static_cast<uint32_t>(event->kind));
+  dispatch(*event);
+  end_work();
+
+  epoch_.awaited = true;
+  checkpointer_.count_event();
+  ring.read.store(position + event->encoded_size());
+  if (ring.written.load() - ring.read.load() <= channel::kInputLowWater) wake_host(channel::kForRoom);
+}
+
+void Runtime::dispatch(const Event& event) {
+  const ConnectionId connection = event.connection;
+  const Event closed{EventKind::kClose, connection};
+  switch (event.kind) {
+    case EventKind::kOpen:
+      if (connections_.contains(connection)) break;
+      if (!connections_.insert(connection)) return send_event(closed);
+      if (ccr_on_open != nullptr) ccr_on_open(connection);
+      break;
+    case EventKind::kData:
+      if (connections_.contains(connection)) ccr_on_data(connection, event.data.data(), event.data.size());
+      break;
+    case EventKind::kClose:
+      return close(connection);
+    case EventKind::kCloseSlot:
+      return close_slot(connection);
+    case EventKind::kAbort:
+      return connections_.contains(connection) ? close(connection) : send_event(closed);
+    case EventKind::kForget:
+      connections_.erase(connection);
+      return send_event(closed);
+  }
+}
+
+void Runtime::send(ConnectionId connection, ByteView data) {
+  if (!connections_.contains(connection)) return;
+  for (size_t done = 0; done < data.size(); done += kMaxEventData) {
+    send_event({EventKind::kData, connection, data.subspan(done, std::min(data.size() - done, kMaxEventData))});
+  }
+}
+
+void Runtime::close(ConnectionId connection) {
+  if (!connections_.erase(connection)) return;
+  send_event({EventKind::kClose, connection});
+  closing_[closing_count_++] = connection;
+}
+
+void Runtime::close_slot(ConnectionId member) {
+  // Closing reorders the set, so the members are listed first, each in the place that close() will give it.
+  size_t listed = 0;
+  connections_.for_each([&](ConnectionId connection) {
+    if (connection >> kSlotShift == member >> kSlotShift) closing_[listed++] = connection;
+  });
+  for (size_t index = 0; index < listed; ++index) close(closing_[index]);
+}
+
+void Runtime::send_event(const Event& event) {
+  if (!first_send_) first_send_ = now_;
+  epoch_.awaited = true;
+  checkpointer_.send(event);
+}
+
+void Runtime::begin_work(uint32_t activity) {
+  shared().status.activity.store(activity, std::memory_order_relaxed);
+  if (!epoch_.opened) epoch_.opened = now_;
+}
+
+// Callbacks never nest, so each ccr_on_close waits until here. It may close more.
+void Runtime::end_work() {
+  for (size_t index = 0; index < closing_count_ && ccr_on_close != nullptr; ++index) ccr_on_close(closing_[index]);
+  closing_count_ = 0;
+  shared().status.activity.store(0, std::memory_order_relaxed);
+}
+
+void Runtime::close_epoch() {
+  save_float_control();
+  channel::PageRun runs[channel::kMaxFreedRuns];
+  std::span<const channel::PageRun> freed;
+  if (is_trim_due()) {
+    freed = heap_.pages().trim(pacing_.fixed ? kTrimPagesInFixedEpoch : kTrimPages, runs);
+    next_trim_ = now_ + kTrimInterval;
+  }
+  checkpointer_.close_epoch({now_, request_, first_send_, freed, heap_.pages().pages_in_use()});
+  satisfied_request_ = request_;
+  first_send_.reset();
+  epoch_ = {.first_tick = epoch_.first_tick, .last_close = now_, .closed = epoch_.closed + 1};
+}
+
+void Runtime::sleep(Time close_time) {
+  uint32_t reasons = channel::kForNews;
+  Time deadline = close_time;
+  if (!pacing_.paused) {
+    reasons |= channel::kForRecords;
+    deadline = std::min(deadline, clock_.timer_due());
+    if (!epoch_.opened && heap_.pages().has_excess()) deadline = std::min(deadline, next_trim_);
+  }
+  if (epoch_.opened) reasons |= channel::kForLimits;
+  if (epoch_.awaited && !pacing_.fixed && epoch_.closed >= pacing_.epochs_allowed) reasons |= channel::kForPermit;
+  sleep_unless([this] { return has_input() || shared().control.revision.load() != revision_; }, reasons, deadline);
+}
+
+void Runtime::save_float_control() {
+  const FloatControl current = FloatControl::read();
+  if (current != state_.float_control) tracker_.edit(state_.float_control) = current;
+}
+
+Runtime::FloatControl Runtime::FloatControl::read() {
+  FloatControl control{};
+  asm volatile("stmxcsr %0; fnstcw %1" : "=m"(control.sse), "=m"(control.x87));
+  return control;
+}
+
+void Runtime::FloatControl::restore() const { asm volatile("ldmxcsr %0; fldcw %1" : : "m"(sse), "m"(x87)); }
+
+}  // namespace ccr::guest
+
+using ccr::guest::runtime;
+
+void ccr_send(ccr_conn conn, const void* data, size_t size) {
+  runtime().send(conn, {static_cast<const uint8_t*>(data), size});
+}
+void ccr_close(ccr_conn conn) { runtime().close(conn); }
+void ccr_set_timer(uint64_t after_ns) { runtime().clock().set_timer(after_ns); }
+uint64_t ccr_now_ns() { return runtime().clock().now().count(); }
+void ccr_store(void* to, const void* from, size_t size) { runtime().tracker().store(to, from, size); }

@@ -1,0 +1,105 @@
+// The one object that holds the runtime together. It feeds the guest's callbacks and closes epochs between
+// them. It lives outside the guest's state; what must survive a failover is in a page of the image.
+#pragma once
+
+#include "channel/pacing.h"
+#include "guest/checkpointer.h"
+#include "guest/connection_set.h"
+#include "guest/guest_clock.h"
+#include "guest/heap.h"
+
+namespace ccr::guest {
+
+class Runtime {
+ public:
+  explicit Runtime(const Image& image);
+
+  // The guest's constructors have run. Calls ccr_on_start, and makes the image the base checkpoint.
+  [[noreturn]] void start(int argc, char** argv);
+  // The image has replaced this process's own state. Waits to be resumed.
+  [[noreturn]] void park();
+
+  Image& image() { return image_; }
+  Tracker& tracker() { return tracker_; }
+  Heap& heap() { return heap_; }
+  GuestClock& clock() { return clock_; }
+  void send(ConnectionId connection, ByteView data);
+  void close(ConnectionId connection);
+
+ private:
+  // The rounding modes and exception masks.
+  struct alignas(8) FloatControl {
+    uint32_t sse;
+    uint16_t x87;
+
+    static FloatControl read();
+    void restore() const;
+    bool operator==(const FloatControl&) const = default;
+  };
+
+  struct State {
+    uint64_t magic;  // set once ccr_on_start has returned
+    FloatControl float_control;
+    GuestClock::State clock;
+    ConnectionSet::State connections;
+    Heap::State heap;
+  };
+  static_assert(sizeof(State) <= kPageSize);
+
+  [[noreturn]] void serve();
+  void read_control();
+  bool has_input() const;
+  bool is_trim_due() const;
+  bool run_callback();
+  void run_event();
+  void dispatch(const Event& event);
+  void close_slot(ConnectionId member);
+  void send_event(const Event& event);
+  void begin_work(uint32_t activity);
+  void end_work();
+  void close_epoch();
+  void save_float_control();
+  void sleep(Time close_time);
+
+  Image image_;
+  const State& state_;
+  Tracker tracker_;
+  Heap heap_;
+  GuestClock clock_;
+  ConnectionSet connections_;
+  Checkpointer checkpointer_;
+
+  // Closed, and still to get their ccr_on_close. Empty between turns, so it need not be state.
+  ConnectionId* const closing_ = allocate_private<ConnectionId>(channel::kMaxConnections);
+  size_t closing_count_ = 0;
+
+  uint64_t revision_ = 0;  // of the host's wishes, as last read
+  channel::Pacing pacing_{.paused = true};
+  uint64_t request_ = 0;
+  uint64_t satisfied_request_ = 0;
+
+  Time now_;  // at the start of this turn
+  channel::EpochProgress epoch_;
+  std::optional<Time> first_send_;
+  Time next_trim_;
+  bool timer_ran_last_ = false;
+};
+
+// What is at kPrivateAddress.
+struct Process {
+  size_t early_bytes;  // of the thread block, given to libc
+  bool has_runtime;
+  alignas(Runtime) std::byte runtime[sizeof(Runtime)];
+};
+
+inline Process& process() { return *reinterpret_cast<Process*>(kPrivateAddress); }
+inline Runtime& runtime() { return *reinterpret_cast<Runtime*>(process().runtime); }
+void make_runtime();
+
+// libc allocates as it starts, before it runs any hook of ours.
+inline Runtime& started_runtime() {
+  if (!process().has_runtime) [[unlikely]] make_runtime();
+  return runtime();
+}
+
+}  // namespace ccr::guest

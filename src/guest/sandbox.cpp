@@ -1,0 +1,155 @@
+#include "guest/sandbox.h"
+
+#include <fcntl.h>
+#include <linux/audit.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <ucontext.h>
+
+#include <csignal>
+
+#include "guest/runtime.h"
+
+namespace ccr::guest {
+namespace {
+
+using Cause = channel::LastWords::Cause;
+
+constexpr size_t kSignalStackSize = 256 * kKiB;
+
+// A seccomp program. The first rule that matches decides, and a call that matches none raises SIGSYS.
+class Filter {
+ public:
+  constexpr Filter() {
+    load(offsetof(seccomp_data, arch));
+    add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AUDIT_ARCH_X86_64, 1, 0));
+    answer(SECCOMP_RET_KILL_PROCESS);
+  }
+
+  constexpr void allow(uint32_t call) { decide(call, SECCOMP_RET_ALLOW); }
+  constexpr void fail(uint32_t call, uint32_t error) { decide(call, SECCOMP_RET_ERRNO | error); }
+  constexpr void allow_with(uint32_t call, uint32_t argument, uint32_t value) {
+    allow_if(call, offsetof(seccomp_data, args) + 8 * argument, BPF_JEQ, value);
+  }
+  // Only where its first argument points above the guest's own view of its image.
+  constexpr void allow_outside_state(uint32_t call) {
+    allow_if(call, offsetof(seccomp_data, args) + 4, BPF_JGE, kAliasAddress >> 32);
+  }
+  constexpr void refuse_the_rest() { answer(SECCOMP_RET_TRAP); }
+
+  sock_fprog program() const { return {size_, const_cast<sock_filter*>(steps_)}; }
+
+ private:
+  constexpr void add(sock_filter step) { steps_[size_++] = step; }
+  constexpr void load(uint32_t offset) { add(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset)); }
+  constexpr void answer(uint32_t action) { add(BPF_STMT(BPF_RET | BPF_K, action)); }
+  constexpr void skip_unless(uint16_t test, uint32_t value, uint8_t steps) {
+    add({static_cast<uint16_t>(BPF_JMP | test | BPF_K), 0, steps, value});
+  }
+  constexpr void decide(uint32_t call, uint32_t action) {
+    load(offsetof(seccomp_data, nr));
+    skip_unless(BPF_JEQ, call, 1);
+    answer(action);
+  }
+  constexpr void allow_if(uint32_t call, uint32_t offset, uint16_t test, uint32_t value) {
+    load(offsetof(seccomp_data, nr));
+    skip_unless(BPF_JEQ, call, 3);
+    load(offset);
+    skip_unless(test, value, 1);
+    answer(SECCOMP_RET_ALLOW);
+  }
+
+  sock_filter steps_[192] = {};
+  uint16_t size_ = 0;
+};
+
+constexpr Filter kFilter = [] {
+  Filter filter;
+  // The runtime's own, the most frequent first.
+  filter.allow_with(SYS_ioctl, 1, UFFDIO_WRITEPROTECT);
+  filter.allow_with(SYS_write, 0, channel::kWakeFd);
+  for (const int call : {SYS_rt_sigreturn, SYS_futex, SYS_restart_syscall, SYS_exit}) filter.allow(call);
+  for (const int call : {SYS_mincore, SYS_madvise, SYS_getrandom}) filter.allow_outside_state(call);
+  filter.allow_with(SYS_madvise, 2, MADV_POPULATE_WRITE);
+  filter.allow_with(SYS_lseek, 0, channel::kImageFd);
+
+  // The log, and what leaves nothing behind.
+  for (const int call : {SYS_write, SYS_writev}) {
+    for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) filter.allow_with(call, 0, fd);
+  }
+  for (const int call : {SYS_clock_gettime, SYS_clock_getres, SYS_gettimeofday, SYS_time, SYS_clock_nanosleep,
+                         SYS_nanosleep, SYS_sched_yield, SYS_sched_getaffinity, SYS_getcpu, SYS_getpid, SYS_gettid,
+                         SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid, SYS_sysinfo, SYS_uname}) {
+    filter.allow(call);
+  }
+
+  // Libraries ask these in passing, and carry on without an answer.
+  filter.fail(SYS_ioctl, ENOTTY);
+  filter.fail(SYS_lseek, ESPIPE);
+  for (const int call : {SYS_newfstatat, SYS_fstat, SYS_statx, SYS_access, SYS_readlink, SYS_getcwd,
+                         SYS_rt_sigprocmask}) {
+    filter.fail(call, EPERM);
+  }
+  filter.refuse_the_rest();
+  return filter;
+}();
+
+// The kernel cannot write to a protected page, so the bytes pass through the stack.
+long fill_with_random(uint8_t* to, size_t size, long flags) {
+  uint8_t bytes[256];
+  for (size_t done = 0; done < size;) {
+    const long got = system_call(SYS_getrandom, bytes, std::min(size - done, sizeof bytes), flags);
+    if (got < 0) return got;
+    runtime().tracker().store(to + done, bytes, got);
+    done += got;
+  }
+  return static_cast<long>(size);
+}
+
+// Returns the call's result, for the few that need not end the guest.
+long refuse(int call, long first, long second, long third) {
+  if (call == SYS_getrandom) return fill_with_random(reinterpret_cast<uint8_t*>(first), second, third);
+  // Libraries look for /dev/urandom, locales and the like, and do without.
+  if (call == SYS_openat && (third & (O_ACCMODE | O_CREAT)) == O_RDONLY) {
+    print({"ccr: refused the system call openat, because files cannot be replicated: ",
+           reinterpret_cast<const char*>(second), "\n"});
+    return -EPERM;
+  }
+  if (call == SYS_exit_group) die(Cause::kExit, static_cast<int>(first));
+  if (call == SYS_tgkill) die(Cause::kSignal, static_cast<int>(third));  // from abort or raise
+  die(Cause::kSystemCall, call);
+}
+
+void on_signal(int signal, siginfo_t* info, void* context) {
+  const bool from_kernel = info->si_code > 0;
+  const auto address = from_kernel ? reinterpret_cast<uintptr_t>(info->si_addr) : 0;
+  if (signal == SIGBUS && runtime().tracker().handle_fault(address)) return;
+  if (signal != SIGSYS || !from_kernel) die(Cause::kSignal, signal, address);
+  greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+  registers[REG_RAX] = refuse(info->si_syscall, registers[REG_RDI], registers[REG_RSI], registers[REG_RDX]);
+}
+
+}  // namespace
+
+void handle_signals() {
+  const stack_t stack{.ss_sp = allocate_private<uint8_t>(kSignalStackSize), .ss_size = kSignalStackSize};
+  require(system_call(SYS_sigaltstack, &stack, nullptr), "set its signal stack");
+  struct sigaction action {};
+  action.sa_sigaction = on_signal;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+  for (const int signal : {SIGBUS, SIGSYS, SIGSEGV, SIGILL, SIGFPE, SIGTRAP, SIGABRT}) {
+    ::sigaction(signal, &action, nullptr);
+  }
+}
+
+void enter_sandbox() {
+  const sock_fprog program = kFilter.program();
+  require(system_call(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1), "give up privileges");
+  require(system_call(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program),
+          "install its seccomp filter");
+}
+
+}  // namespace ccr::guest

@@ -1,0 +1,164 @@
+// How a guest process begins. The linker sends two of libc's first calls here, so that libc starts with its
+// globals, its thread block, its arguments and its heap already in the image. A parked guest lets libc start
+// in scratch memory, for the sake of what is not state (relocations and the vDSO), and then maps the image
+// over it. The thread block has the same address in both, so the thread pointer stays right.
+#include <linux/futex.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <csignal>
+#include <cstdio>
+#include <new>
+
+#include "guest/runtime.h"
+#include "guest/sandbox.h"
+
+// NOLINTBEGIN(bugprone-reserved-identifier): the linker and libc chose these names
+extern "C" {
+using Main = int (*)(int, char**, char**);
+extern const Elf64_Ehdr __ehdr_start;
+int __real___libc_start_main(Main main, int argc, char** argv, void* init, void* fini, void* loader_fini,
+                             void* stack_end);
+}
+
+namespace ccr::guest {
+namespace {
+
+using channel::ProgramInfo;
+
+struct VersionNote {
+  Elf64_Nhdr header{sizeof channel::kNoteName, sizeof channel::kGuestVersion, 1};
+  char name[4] = {channel::kNoteName[0], channel::kNoteName[1], channel::kNoteName[2]};
+  uint32_t version = channel::kGuestVersion;
+};
+[[gnu::used, gnu::section(".note.ccr"), gnu::aligned(4)]] constexpr VersionNote kVersionNote;
+
+ProgramInfo this_program() {
+  const auto headers = reinterpret_cast<uintptr_t>(&__ehdr_start) + __ehdr_start.e_phoff;
+  return channel::read_segments({reinterpret_cast<const Elf64_Phdr*>(headers), __ehdr_start.e_phnum});
+}
+
+Image this_image() { return {this_program(), shared().setup.heap_bytes}; }
+
+void join_host(const char* program_name) {
+  channel::Setup setup{};
+  system_call(SYS_pread64, channel::kChannelFd, &setup, sizeof setup, 0);
+  if (setup.magic != channel::kChannelMagic) {
+    print({program_name, ": this is a ccr guest; run it with `ccr create`\n"});
+    system_call(SYS_exit, 2);
+  }
+  map_at(kChannelAddress, system_call(SYS_lseek, channel::kChannelFd, 0, SEEK_END), channel::kChannelFd,
+         "map its channel");
+  system_call(SYS_close, channel::kChannelFd);
+  system_call(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+  if (system_call(SYS_getppid) != setup.host_pid) die({"outlived its host"});
+  system_call(SYS_prctl, PR_SET_TIMERSLACK, 1);
+}
+
+// Copies what the kernel put on the stack: argv, the environment and the auxiliary vector, in that order.
+// Strings are packed downward from the end of the area.
+char** copy_arguments(char** from, const Image& image) {
+  char** const argv = image.at<char*>(image.layout().arguments);
+  char* text = image.at<char>(image.layout().runtime);
+  const auto keep = [&text](const volatile char* bytes, size_t size) {  // volatile: memcpy does not work yet
+    while (size > 0) *--text = bytes[--size];
+    return text;
+  };
+  char** to = argv;
+  for (int list = 0; list < 2; ++list, ++from, ++to) {
+    for (; *from != nullptr; ++from, ++to) {
+      const volatile char* end = *from;
+      while (*end++ != '\0') continue;
+      *to = keep(*from, end - *from);
+    }
+  }
+  auto* kept = reinterpret_cast<Elf64_auxv_t*>(to);
+  for (auto* entry = reinterpret_cast<Elf64_auxv_t*>(from); entry->a_type != AT_NULL; ++entry) {
+    if (entry->a_type == AT_EXECFN || entry->a_type == AT_PLATFORM) continue;  // they point into the stack
+    uint64_t value = entry->a_un.a_val;
+    if (entry->a_type == AT_RANDOM) value = reinterpret_cast<uintptr_t>(keep(reinterpret_cast<char*>(value), 16));
+    *kept++ = {entry->a_type, {value}};
+  }
+  return argv;
+}
+
+// The kernel marks the futex as the process begins to exit, long before its memory is gone. This also takes
+// the place of libc's list, and of its wish to be told of the exit: both would write to the image.
+void arm_life_futex() {
+  struct List {
+    robust_list_head head;
+    robust_list entry;
+  };
+  List& list = *allocate_private<List>(1);
+  std::atomic<uint32_t>& life = shared().status.life;
+  list.head.list.next = &list.entry;
+  list.entry.next = &list.head.list;
+  list.head.futex_offset = reinterpret_cast<intptr_t>(&life) - reinterpret_cast<intptr_t>(&list.entry);
+  life.store(static_cast<uint32_t>(system_call(SYS_set_tid_address, nullptr)));
+  require(system_call(SYS_set_robust_list, &list.head, sizeof list.head), "arm its robust futex");
+}
+
+// libc has started, and no constructor has run.
+void before_constructors(int /*argc*/, char** /*argv*/, char** /*environment*/) {
+  Runtime& runtime = started_runtime();
+  const bool parked = shared().setup.parked != 0;
+  arm_life_futex();
+  handle_signals();
+  std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);
+  if (parked) runtime.image().map();
+  runtime.image().watch();
+  enter_sandbox();
+  if (parked) runtime.park();
+}
+[[gnu::used, gnu::section(".preinit_array")]] constexpr auto kBeforeConstructors = &before_constructors;
+
+}  // namespace
+
+void make_runtime() {
+  new (process().runtime) Runtime(this_image());
+  process().has_runtime = true;
+}
+
+extern "C" {
+
+int __wrap___libc_start_main(Main main, int argc, char** argv, void* init, void* fini, void* loader_fini,
+                             void* stack_end) {
+  join_host(argv[0]);
+  map_at(kPrivateAddress, sizeof(Process), -1, "map the runtime's memory");
+  const Image image = this_image();
+  if (shared().setup.parked != 0) {
+    image.map_scratch();
+  } else {
+    image.move_globals_in(this_program());
+  }
+  return __real___libc_start_main(main, argc, copy_arguments(argv, image), init, fini, loader_fini, stack_end);
+}
+
+// Where libc gets its thread block, which it would otherwise take from brk.
+void* __wrap__dl_early_allocate(size_t size) {
+  const Image image = this_image();
+  const uint64_t offset = image.layout().thread_block + process().early_bytes;
+  if (offset + size > image.layout().arguments) die({"has a libc that needs too much memory to start"});
+  process().early_bytes += channel::round_up(size, kLineSize);
+  return image.at<void>(offset);
+}
+
+// No guest runs destructors.
+[[noreturn]] void __wrap_exit(int status) {
+  std::fflush(nullptr);
+  die(channel::LastWords::Cause::kExit, status);
+}
+
+// libc's own would map memory for its message, and be reported for that.
+[[noreturn]] void __wrap___assert_fail(const char* condition, const char* file, unsigned line, const char*) {
+  char digits[16] = {};
+  std::to_chars(digits, digits + sizeof digits, line);
+  die({"failed the assertion `", condition, "` at ", file, ":", digits});
+}
+
+}  // extern "C"
+}  // namespace ccr::guest
+// NOLINTEND(bugprone-reserved-identifier)
+
+int main(int argc, char** argv) { ccr::guest::runtime().start(argc, argv); }

@@ -1,0 +1,54 @@
+#include "guest/system.h"
+
+#include <linux/futex.h>
+#include <unistd.h>
+
+#include "channel/pacing.h"
+
+namespace ccr::guest {
+namespace {
+
+// Cuts what does not fit, and returns the length. Plain loops, because libc may not have started.
+size_t join(std::initializer_list<const char*> parts, std::span<char> to) {
+  size_t size = 0;
+  for (const char* part : parts) {
+    while (*part != '\0' && size < to.size()) to[size++] = *part++;
+  }
+  return size;
+}
+
+}  // namespace
+
+void die(channel::LastWords::Cause cause, int number, uint64_t address) {
+  channel::LastWords& words = shared().status.last_words;
+  words.number = number;
+  words.address = address;
+  words.cause.store(cause);
+  wake_host(channel::kForNews);
+  system_call(SYS_exit, 1);
+  __builtin_unreachable();
+}
+
+void die(std::initializer_list<const char*> parts, int error) {
+  join(parts, shared().status.last_words.text);
+  die(channel::LastWords::Cause::kRuntime, error);
+}
+
+void print(std::initializer_list<const char*> parts) {
+  char line[512];
+  system_call(SYS_write, STDERR_FILENO, line, join(parts, line));
+}
+
+void wake_host(channel::WakeReason reason) {
+  const uint64_t one = 1;
+  if (claim_wake(shared().host_sleeps, reason)) system_call(SYS_write, channel::kWakeFd, &one, sizeof one);
+}
+
+void wait_for_wake(uint32_t reasons, Time deadline) {
+  const int64_t nanoseconds = deadline.time_since_epoch().count();
+  const timespec limit{nanoseconds / std::nano::den, nanoseconds % std::nano::den};
+  system_call(SYS_futex, &shared().guest_sleeps, FUTEX_WAIT_BITSET, reasons,
+              deadline == channel::kNever ? nullptr : &limit, nullptr, FUTEX_BITSET_MATCH_ANY);
+}
+
+}  // namespace ccr::guest

@@ -1,0 +1,140 @@
+#include "guest/tracker.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace ccr::guest {
+namespace {
+
+using channel::DirtyPage;
+using channel::kPoolPages;
+using channel::PageRun;
+
+// A fault that follows this many open pages opens as many again, up to the limit.
+constexpr uint8_t kSequentialStreak = 2;
+constexpr uint8_t kMaxStreak = 16;
+// Passing over this many protected pages costs less than another system call.
+constexpr PageNumber kProtectGap = 16;
+
+// The process can be killed between any two instructions, and the host then reads the undo log.
+void keep_order() { std::atomic_signal_fence(std::memory_order_seq_cst); }
+
+}  // namespace
+
+bool Tracker::handle_fault(uintptr_t address) {
+  const uintptr_t offset = address - base_;
+  if (offset >= tracked_size_) return false;
+  const auto first = static_cast<PageNumber>(offset / kPageSize);
+  if (streak_of(first) != 0) return false;
+  count(shared().status.faults);
+
+  const uint8_t streak = streak_of(first - 1);
+  const PageRun run{first, streak < kSequentialStreak ? 1 : std::min<uint32_t>(streak, image_.page_count() - first)};
+  if (log().dirty_count + run.count > kPoolPages) spill_();
+  for (PageNumber page = first; page < first + run.count; ++page) {
+    const size_t index = touch(page);
+    DirtyPage& dirty = log().dirty[index];
+    if (dirty.saved_lines == 0) dirty.guessed = page != first;
+    pre_image(index);
+    dirty.streak = static_cast<uint8_t>(std::min<uint32_t>(streak + run.count, kMaxStreak));
+  }
+  image_.unprotect(run);
+  return true;
+}
+
+void Tracker::store(void* to, const void* from, size_t size) {
+  const auto target = reinterpret_cast<uintptr_t>(to);
+  const auto source = reinterpret_cast<uintptr_t>(from);
+  if (size == 0) return;
+  if (target - base_ >= tracked_size_ || size > tracked_size_ - (target - base_)) {
+    std::memmove(to, from, size);
+  } else if (size <= kPageSize - target % kPageSize) {
+    store_in_page(target, source, size);
+  } else if (target - source >= size) {
+    for (size_t done = 0, part = 0; done < size; done += part) {
+      part = std::min(size - done, kPageSize - (target + done) % kPageSize);
+      store_in_page(target + done, source + done, part);
+    }
+  } else {
+    for (size_t left = size, part = 0; left > 0; left -= part) {
+      part = std::min(left, (target + left - 1) % kPageSize + 1);
+      store_in_page(target + left - part, source + left - part, part);
+    }
+  }
+}
+
+[[gnu::always_inline]] inline void Tracker::store_in_page(uintptr_t to, uintptr_t from, size_t size) {
+  const uintptr_t offset = to - base_;
+  const uint64_t lines = (uint64_t{2} << line_of(offset + size - 1)) - (uint64_t{1} << line_of(offset));
+  const uintptr_t shift = declare(static_cast<PageNumber>(offset / kPageSize), lines);
+  // memmove sees an overlap only if both sides are in the same view.
+  if (from + size - to < 2 * size) from += shift;
+  std::memmove(reinterpret_cast<void*>(to + shift), reinterpret_cast<const void*>(from), size);
+}
+
+void Tracker::store_zeros(void* to, size_t size) {
+  for (size_t done = 0; done < size; done += kPageSize) {
+    store(static_cast<uint8_t*>(to) + done, kZeroPage, std::min(size - done, kPageSize));
+  }
+}
+
+size_t Tracker::add(PageNumber page, size_t slot) {
+  if (log().dirty_count == kPoolPages) {
+    spill_();
+    slot = find_slot(page);
+  }
+  const uint32_t index = log().dirty_count;
+  log().dirty[index] = {.page = page, .table_slot = static_cast<uint16_t>(slot)};
+  keep_order();
+  log().dirty_count = index + 1;
+  table_[slot] = static_cast<uint16_t>(index + 1);
+  return index;
+}
+
+const uint8_t* Tracker::save(size_t index, uint64_t lines) {
+  DirtyPage& dirty = log().dirty[index];
+  const uint8_t* contents = image_.page(dirty.page);
+  uint8_t* copy = saved(index);
+  uint64_t missing = lines & ~dirty.saved_lines;
+  if (missing == ~uint64_t{0}) {
+    std::memcpy(copy, contents, kPageSize);
+  } else {
+    for (; missing != 0; missing &= missing - 1) {
+      const size_t offset = std::countr_zero(missing) * kLineSize;
+      std::memcpy(copy + offset, contents + offset, kLineSize);
+    }
+  }
+  keep_order();
+  dirty.saved_lines |= lines;
+  keep_order();
+  return copy;
+}
+
+uint8_t Tracker::streak_of(PageNumber page) const {
+  const uint16_t entry = table_[find_slot(page)];
+  return entry == 0 ? 0 : log().dirty[entry - 1].streak;
+}
+
+std::span<const uint64_t> Tracker::sort_dirty() {
+  const std::span<uint64_t> order(sorted_, log().dirty_count);
+  for (size_t index = 0; index < order.size(); ++index) order[index] = uint64_t{log().dirty[index].page} << 32 | index;
+  std::ranges::sort(order);
+  return order;
+}
+
+void Tracker::reset() {
+  PageRun run{};
+  for (const uint64_t entry : std::span(sorted_, log().dirty_count)) {
+    const DirtyPage& dirty = log().dirty[static_cast<uint32_t>(entry)];
+    table_[dirty.table_slot] = 0;
+    if (dirty.streak == 0) continue;
+    if (run.count != 0 && dirty.page > run.first + run.count + kProtectGap) image_.protect(std::exchange(run, {}));
+    if (run.count == 0) run.first = dirty.page;
+    run.count = dirty.page + 1 - run.first;
+  }
+  if (run.count != 0) image_.protect(run);
+  log().dirty_count = 0;
+}
+
+}  // namespace ccr::guest

@@ -1,0 +1,89 @@
+// Saves the old contents of whatever the guest writes, at its first write since the last checkpoint. A plain
+// store faults, which saves the page and opens it. A declared store saves only its lines, and goes through
+// the alias, so the page stays protected. The pre-images are in the channel, where the host can undo them.
+#pragma once
+
+#include <cstring>
+
+#include "guest/image.h"
+
+namespace ccr::guest {
+
+inline constexpr uint8_t kZeroPage[kPageSize] = {};
+
+class Tracker {
+ public:
+  // `spill` is called when the pool is full, perhaps in the fault handler. It must end with reset().
+  Tracker(const Image& image, void (*spill)())
+      : image_(image),
+        base_(reinterpret_cast<uintptr_t>(image.page(0))),
+        alias_offset_(kAliasAddress - base_),
+        spill_(spill) {}
+
+  void start() { tracked_size_ = image_.layout().size; }  // once the image is protected
+
+  // False if it was no first store to a protected page.
+  bool handle_fault(uintptr_t address);
+
+  // memmove. `to` need not be state.
+  void store(void* to, const void* from, size_t size);
+  void store_zeros(void* to, size_t size);
+
+  // A declared store to a value that lies within one line. Use the reference at once, before any other store.
+  template <typename T>
+  T& edit(const T& value) {
+    static_assert(sizeof value == alignof(T) && sizeof value <= kLineSize);
+    const auto address = reinterpret_cast<uintptr_t>(&value);
+    const uintptr_t offset = address - base_;
+    if (offset >= tracked_size_) return const_cast<T&>(value);
+    return *reinterpret_cast<T*>(address + declare(offset / kPageSize, uint64_t{1} << line_of(offset)));
+  }
+
+  std::span<const channel::DirtyPage> dirty() const { return {log().dirty, log().dirty_count}; }
+  std::span<const uint64_t> sort_dirty();  // each page number, with its index in dirty() in the lower half
+  static uint8_t* saved(size_t index) { return log().pool[index]; }  // only its saved lines are valid
+  const uint8_t* pre_image(size_t index) { return save(index, ~uint64_t{0}); }  // all of it
+
+  void reset();  // after sort_dirty(): protects the open pages again, and empties the pool
+
+ private:
+  static constexpr int kTableBits = 15;
+  static constexpr size_t kTableSize = size_t{1} << kTableBits;
+  static_assert(kTableSize >= 3 * channel::kPoolPages);
+
+  static channel::UndoLog& log() { return shared().undo; }
+  static size_t line_of(uintptr_t offset) { return offset / kLineSize % kLinesPerPage; }
+
+  // The slot that holds the page, or the empty one where it would go.
+  size_t find_slot(PageNumber page) const {
+    size_t slot = page * 0x9e3779b1U >> (32 - kTableBits);
+    while (table_[slot] != 0 && log().dirty[table_[slot] - 1].page != page) slot = (slot + 1) % kTableSize;
+    return slot;
+  }
+  size_t touch(PageNumber page) {
+    const size_t slot = find_slot(page);
+    return table_[slot] != 0 ? table_[slot] - 1 : add(page, slot);
+  }
+  // Returns what to add to an address in order to write there.
+  uintptr_t declare(PageNumber page, uint64_t lines) {
+    const size_t index = touch(page);
+    const channel::DirtyPage& dirty = log().dirty[index];
+    if ((lines & ~dirty.saved_lines) != 0) save(index, lines);
+    return dirty.streak == 0 ? alias_offset_ : 0;
+  }
+
+  size_t add(PageNumber page, size_t slot);
+  const uint8_t* save(size_t index, uint64_t lines);
+  uint8_t streak_of(PageNumber page) const;
+  void store_in_page(uintptr_t to, uintptr_t from, size_t size);
+
+  const Image& image_;
+  const uintptr_t base_;
+  const uintptr_t alias_offset_;
+  uintptr_t tracked_size_ = 0;
+  void (*const spill_)();
+  uint16_t table_[kTableSize] = {};  // 1 + an index in dirty(), by open addressing
+  uint64_t sorted_[channel::kPoolPages];
+};
+
+}  // namespace ccr::guest

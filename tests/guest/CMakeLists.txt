@@ -1,0 +1,11 @@
+add_executable(ccr-probe-guest probe_guest.cpp)
+add_executable(ccr-ordinary-guest ordinary_guest.cpp)
+target_link_libraries(ccr-probe-guest PRIVATE ccr::guest ccr_warnings)
+target_link_libraries(ccr-ordinary-guest PRIVATE ccr::guest ccr_warnings sqlite3)
+
+ccr_library(ccr_test_host SOURCES test_host.cpp LINKS ccr_channel ccr_codec)
+target_compile_definitions(ccr_test_host PRIVATE CCR_PROGRAMS="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+
+file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
+ccr_test(guest_test SOURCES ${sources} LINKS ccr_test_host)
+add_dependencies(guest_test ccr-probe-guest ccr-ordinary-guest)

@@ -1,0 +1,197 @@
+// A guest that does as it is told. Each input is one command: a name and up to two numbers. Its first
+// argument, if any, is run as a command at the start.
+#undef NDEBUG
+#include <ccr/guest.h>
+#include <fcntl.h>
+#include <malloc.h>
+#include <sys/mman.h>
+#include <sys/random.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cassert>
+#include <cstring>
+#include <map>
+#include <random>
+#include <sstream>
+#include <thread>
+#include <utility>
+#include <vector>
+
+namespace {
+
+constexpr size_t kPage = 4096;
+constexpr size_t kArenaSize = 512 * kPage;
+
+struct Block {
+  uint8_t* data;
+  size_t size;
+  uint8_t fill;
+};
+
+// Every change to the arena is also made to its twin, by plain stores alone.
+alignas(kPage) uint8_t arena[kArenaSize];
+std::vector<uint8_t> twin(kArenaSize);
+std::array<Block, 2000> blocks;
+std::vector<void*> hoard;
+ccr_conn client;
+std::string timer_command;
+std::string history;
+
+void reply(const std::string& text) { ccr_send(client, text.data(), text.size()); }
+
+size_t random_size(std::mt19937_64& random, int max_bits) { return 1 + random() % (size_t{1} << random() % max_bits); }
+
+void scribble(uint64_t seed, uint64_t steps) {
+  std::mt19937_64 random(seed);
+  while (steps-- > 0) {
+    const size_t size = random_size(random, 17);
+    const size_t to = random() % (kArenaSize - size);
+    const size_t near = std::min(to - std::min(to, size) + random() % (2 * size), kArenaSize - size);
+    const size_t from = random() % 2 == 0 ? near : random() % (kArenaSize - size);
+    const uint64_t word = random();
+    const bool declared = random() % 3 != 0;
+    const auto move = [declared](void* target, const void* source, size_t length) {
+      declared ? ccr_store(target, source, length) : void(std::memmove(target, source, length));
+    };
+    move(arena + from, &word, std::min(size, sizeof word));
+    move(arena + to, arena + from, size);
+    std::memmove(&twin[from], &word, std::min(size, sizeof word));
+    std::memmove(&twin[to], &twin[from], size);
+  }
+  assert(std::memcmp(arena, twin.data(), kArenaSize) == 0);
+}
+
+bool is_filled(const uint8_t* data, size_t size, uint8_t fill) {
+  return std::all_of(data, data + size, [fill](uint8_t byte) { return byte == fill; });
+}
+
+void churn(uint64_t seed, uint64_t steps) {
+  std::mt19937_64 random(seed);
+  while (steps-- > 0) {
+    Block& block = blocks[random() % blocks.size()];
+    assert(is_filled(block.data, block.size, block.fill));
+    const size_t size = random_size(random, 19);
+    const uint64_t way = random() % 4;
+    const size_t alignment = way == 0 ? size_t{1} << random() % 17 : 16;
+    if (way != 1) std::free(block.data);
+    block.data = static_cast<uint8_t*>(way == 0   ? std::aligned_alloc(alignment, size)
+                                       : way == 1 ? std::realloc(block.data, size)
+                                       : way == 2 ? std::calloc(size, 1)
+                                                  : std::malloc(size));
+    assert(block.data != nullptr && reinterpret_cast<uintptr_t>(block.data) % alignment == 0);
+    assert(malloc_usable_size(block.data) >= size);
+    assert(way != 1 || is_filled(block.data, std::min(size, block.size), block.fill));
+    assert(way != 2 || is_filled(block.data, size, 0));
+    block.size = size;
+    block.fill = static_cast<uint8_t>(random());
+    std::memset(block.data, block.fill, size);
+  }
+}
+
+// Takes up to `count` allocations, marks each page of them, and replies with how many it got.
+void take(uint64_t size, uint64_t count) {
+  hoard.reserve(hoard.size() + count);
+  uint64_t taken = 0;
+  for (; taken < count; ++taken) {
+    auto* memory = static_cast<uint8_t*>(std::malloc(size));
+    if (memory == nullptr) break;
+    for (size_t offset = 0; offset < size; offset += kPage) memory[offset] = static_cast<uint8_t>(offset / kPage | 1);
+    hoard.push_back(memory);
+  }
+  reply(std::to_string(taken));
+}
+
+void release_hoard() {
+  for (void* memory : hoard) std::free(memory);
+  hoard.clear();
+}
+
+// Writes to every other page: by plain stores, or by declared ones.
+void stripe(uint64_t pages, uint64_t declared) {
+  for (size_t page = 0; page < pages; ++page) {
+    const uint8_t value = arena[2 * page * kPage] + 1;
+    declared != 0 ? ccr_store(&arena[2 * page * kPage], &value, 1) : void(arena[2 * page * kPage] = value);
+  }
+}
+
+void send_pattern(uint64_t size) {
+  std::string text(size, '\0');
+  for (size_t index = 0; index < size; ++index) text[index] = static_cast<char>('a' + index % 23);
+  reply(text);
+}
+
+int recurse(int depth) {
+  volatile int frame[100] = {depth};
+  return depth < 0 ? 0 : recurse(depth + 1) + frame[0];
+}
+
+void free_twice() {
+  void* volatile memory = std::malloc(10);
+  std::free(memory);
+  std::free(memory);
+}
+
+using Number = uint64_t;
+const std::map<std::string, void (*)(Number, Number)> kCommands = {
+    {"nothing", [](Number, Number) {}},
+    {"scribble", scribble},
+    {"churn", churn},
+    {"take", take},
+    {"release", [](Number, Number) { release_hoard(); }},
+    {"stripe", stripe},
+    {"there-and-back", [](Number, Number) { for (const int step : {1, -1}) static_cast<volatile uint8_t&>(arena[0]) = arena[0] + step; }},
+    {"send", [](Number size, Number) { send_pattern(size); }},
+    {"send-to", [](Number connection, Number) { ccr_send(connection, "hello", 5); }},
+    {"close", [](Number connection, Number) { ccr_close(connection), history += "asked "; }},
+    {"history", [](Number, Number) { reply(std::exchange(history, {})); }},
+    {"now", [](Number, Number) { reply(std::to_string(ccr_now_ns())); }},
+    {"random", [](Number size, Number) { reply(std::to_string(getrandom(arena + 100, size, 0))); }},
+    {"print", [](Number number, Number) { std::printf("number %lu\n", number); }},
+    {"read-file", [](Number, Number) { reply(std::to_string(open("/dev/null", O_RDONLY))); }},
+    {"write-file", [](Number, Number) { open("/dev/null", O_WRONLY); }},
+    {"socket", [](Number, Number) { socket(AF_UNIX, SOCK_STREAM, 0); }},
+    {"fork", [](Number, Number) { fork(); }},
+    {"thread", [](Number, Number) { std::thread([] {}).join(); }},
+    {"mmap", [](Number, Number) { mmap(nullptr, kPage, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); }},
+    {"discard", [](Number, Number) { madvise(arena, kPage, MADV_REMOVE); }},
+    {"exit", [](Number status, Number) { std::exit(static_cast<int>(status)); }},
+    {"_exit", [](Number status, Number) { _exit(static_cast<int>(status)); }},
+    {"throw", [](Number, Number) { throw std::runtime_error("on purpose"); }},
+    {"assert", [](Number value, Number) { assert(value == 1); }},
+    {"poke", [](Number address, Number) { arena[0] = 1, *reinterpret_cast<volatile int*>(address) = 1; }},
+    {"recurse", [](Number, Number) { recurse(0); }},
+    {"free-twice", [](Number, Number) { free_twice(); }},
+    {"hang", [](Number, Number) { for (;;) sched_yield(); }},
+};
+
+// "after NS COMMAND" runs the command from the timer.
+void run(const std::string& command) {
+  std::istringstream words(command);
+  std::string name;
+  Number first = 0, second = 0;
+  words >> name >> first;
+  if (name == "after") {
+    std::getline(words, timer_command);
+    return ccr_set_timer(first);
+  }
+  words >> second;
+  kCommands.at(name)(first, second);
+}
+
+}  // namespace
+
+void ccr_on_start(int argc, char** argv) {
+  if (argc > 1) run(argv[1]);
+}
+
+void ccr_on_open(ccr_conn conn) { history += "open " + std::to_string(conn) + " "; }
+void ccr_on_close(ccr_conn conn) { history += "close " + std::to_string(conn) + " "; }
+void ccr_on_timer() { run(std::string(timer_command)); }
+
+void ccr_on_data(ccr_conn conn, const void* data, size_t size) {
+  client = conn;
+  run(std::string(static_cast<const char*>(data), size));
+}
