@@ -29,7 +29,7 @@ Result<PageNumber> count_pages(const GuestOptions& options) {
   if (options.heap_bytes == 0 || options.heap_bytes > kMaxHeapSize) {
     return fail("a guest's memory must be above 0 and at most {} GiB", kMaxHeapSize / kGiB);
   }
-  struct stat image {};
+  struct stat image{};
   if (::fstat(options.image_fd, &image) != 0) return fail_errno("inspect the guest's image");
   return static_cast<PageNumber>(image.st_size / kPageSize);
 }
@@ -71,8 +71,8 @@ Result<int> run_program(const Path& program, const std::vector<std::string>& arg
   ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
   pid_t pid = 0;
-  const int error =
-      ::posix_spawn(&pid, program.c_str(), &actions, &attributes, argv.data(), const_cast<char**>(kEnvironment));
+  const int error = ::posix_spawn(&pid, program.c_str(), &actions, &attributes, argv.data(),
+                                  const_cast<char**>(kEnvironment));
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
   errno = error;
@@ -96,8 +96,9 @@ Result<std::unique_ptr<Child>> Child::spawn(const GuestOptions& options, bool pa
   const Fd log(ends[1]);
   ::fcntl(child->log_fd(), F_SETFL, O_NONBLOCK);
 
-  child->pid_ = CCR_TRY(run_program(options.program, arguments,
-                                    {log.get(), log.get(), child->wake_fd(), child->image_fd(), channel.get()}));
+  child->pid_ =
+      CCR_TRY(run_program(options.program, arguments,
+                          {log.get(), log.get(), child->wake_fd(), child->image_fd(), channel.get()}));
   return child;
 }
 
@@ -131,7 +132,8 @@ void Child::wake(uint32_t reasons) const {
 
 bool Child::is_dying() const {
   const Status& status = shared().status;
-  return (status.life.load() & FUTEX_OWNER_DIED) != 0 || status.last_words.cause.load() != LastWords::Cause::kNone;
+  return (status.life.load() & FUTEX_OWNER_DIED) != 0 ||
+         status.last_words.cause.load() != LastWords::Cause::kNone;
 }
 
 std::optional<std::string> Child::exit_description() const {

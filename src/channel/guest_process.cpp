@@ -35,7 +35,9 @@ class DigestLoan {
  public:
   DigestLoan(std::shared_ptr<Mapping> channel, std::shared_ptr<void> token)
       : token_(std::move(token)), channel_(std::move(channel)) {}
-  ~DigestLoan() { ::madvise(channel_->data() + sizeof(Shared), channel_->size() - sizeof(Shared), MADV_REMOVE); }
+  ~DigestLoan() {
+    ::madvise(channel_->data() + sizeof(Shared), channel_->size() - sizeof(Shared), MADV_REMOVE);
+  }
 
  private:
   std::shared_ptr<void> token_;  // outlives the clearing
@@ -127,7 +129,9 @@ uint64_t GuestProcess::request_epoch() {
 bool GuestProcess::push(const Event& event) {
   CCR_CHECK(event.data.size() <= kMaxEventData);
   State& state = *state_;
-  const auto fits = [&] { return InputRing::fits(state.input_written - state.input_read, event.encoded_size()); };
+  const auto fits = [&] {
+    return InputRing::fits(state.input_written - state.input_read, event.encoded_size());
+  };
   if (!fits()) state.input_read = state.shared.input.read.load();
   state.input_full = !fits();
   if (state.input_full) return false;
@@ -216,7 +220,8 @@ void GuestProcess::set_copy_window(PageNumber first, PageNumber end) {
 
 Result<DigestRequest> GuestProcess::request_digest() {
   State& state = *state_;
-  if (!state.digest_token.expired()) return fail("an earlier comparison of the guest's memory is still running");
+  if (!state.digest_token.expired())
+    return fail("an earlier comparison of the guest's memory is still running");
   auto token = std::make_shared<bool>();
   state.digest_token = token;
   state.digest = std::make_shared<DigestLoan>(state.child->channel(), std::move(token));
@@ -247,7 +252,8 @@ bool GuestProcess::stopped() const { return state_->child->is_dying() || state_-
 
 bool GuestProcess::roll_back() {
   const State& state = *state_;
-  if (!stopped() || state.inside_epoch || state.shared.chunks.written.load() != state.chunks_read) return false;
+  if (!stopped() || state.inside_epoch || state.shared.chunks.written.load() != state.chunks_read)
+    return false;
   const bool has_checkpoint = ready() || state.shared.setup.parked != 0;
   return has_checkpoint && undo_open_epoch(*state.child, state.chunks_read);
 }

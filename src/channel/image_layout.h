@@ -49,7 +49,9 @@ inline ProgramInfo read_segments(std::span<const Elf64_Phdr> segments) {
 struct ImageLayout {
   ImageLayout(const ProgramInfo& program, uint64_t heap_bytes)
       : heap_pages(round_up(heap_bytes, kBlockSize) / kPageSize), size(program.data_size) {
-    const auto take = [this](uint64_t bytes) { return (size += round_up(bytes, kPageSize)) - round_up(bytes, kPageSize); };
+    const auto take = [this](uint64_t bytes) {
+      return (size += round_up(bytes, kPageSize)) - round_up(bytes, kPageSize);
+    };
     thread_block = take(program.thread_local_size + 64 * kKiB);
     arguments = take(kMaxArgumentsSize + 2 * kPageSize);
     runtime = take(kPageSize);

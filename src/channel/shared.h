@@ -114,7 +114,9 @@ struct ChunkHeader {
   int64_t first_send_ns;  // 0 for none
   int64_t pause_ns;
 
-  size_t record_size() const { return (sizeof *this + delta_size + output_size + kLineSize - 1) & -kLineSize; }
+  size_t record_size() const {
+    return (sizeof *this + delta_size + output_size + kLineSize - 1) & -kLineSize;
+  }
 };
 
 using InputRing = Ring<kMiB, kEventHeaderSize + kMaxEventData>;
@@ -161,7 +163,9 @@ struct Shared {
   ChunkRing chunks;
   UndoLog undo;
 
-  static size_t size_with_digest(PageNumber page_count) { return sizeof(Shared) + page_count * sizeof(uint64_t); }
+  static size_t size_with_digest(PageNumber page_count) {
+    return sizeof(Shared) + page_count * sizeof(uint64_t);
+  }
   uint64_t* digest() { return reinterpret_cast<uint64_t*>(this + 1); }
 };
 

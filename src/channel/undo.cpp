@@ -36,7 +36,8 @@ bool clear_freed_pages(const Child& child, const UndoLog& log) {
 
 bool undo_open_epoch(const Child& child, uint64_t ring_position) {
   const UndoLog& log = child.shared().undo;
-  return log.ring_position.load() == ring_position ? restore_lines(child, log) : clear_freed_pages(child, log);
+  return log.ring_position.load() == ring_position ? restore_lines(child, log)
+                                                   : clear_freed_pages(child, log);
 }
 
 }  // namespace ccr::channel

@@ -56,7 +56,8 @@ std::optional<Crash> Watchdog::check(Time now, bool serving) {
   const Status& status = child_.shared().status;
   const uint32_t activity = status.activity.load();
   Crash crash{.reason = "the guest " + *reason, .in_timer = activity == Status::kInTimer};
-  if (activity >= static_cast<uint32_t>(EventKind::kOpen) && activity <= static_cast<uint32_t>(EventKind::kForget)) {
+  if (activity >= static_cast<uint32_t>(EventKind::kOpen) &&
+      activity <= static_cast<uint32_t>(EventKind::kForget)) {
     crash.event = static_cast<EventKind>(activity);
     crash.connection = status.connection.load();
   }

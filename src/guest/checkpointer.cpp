@@ -20,7 +20,9 @@ constexpr int64_t kMaxChecks = 64;
 
 void wait_for_room() {
   ChunkRing& ring = shared().chunks;
-  const auto has_room = [&] { return ChunkRing::fits(ring.written.load() - ring.read.load(), ChunkRing::kMaxRecord); };
+  const auto has_room = [&] {
+    return ChunkRing::fits(ring.written.load() - ring.read.load(), ChunkRing::kMaxRecord);
+  };
   while (!has_room()) {
     const Time start = monotonic_now();
     sleep_unless(has_room, channel::kForRoom, channel::kNever);
@@ -149,7 +151,8 @@ void Checkpointer::write_changes(size_t index) {
 
 void Checkpointer::write_freed(PageRun run) {
   for (PageNumber page = run.first; page < run.first + run.count; ++page) {
-    if (must_be_digested(page)) std::atomic_ref(shared().digest()[page]).store(codec::hash_page(image_.page(page)));
+    if (must_be_digested(page))
+      std::atomic_ref(shared().digest()[page]).store(codec::hash_page(image_.page(page)));
     make_room();
     if (must_go_whole(page)) delta_.whole(page, kZeroPage);
   }
@@ -177,7 +180,9 @@ bool Checkpointer::must_go_whole(PageNumber page) {
   return page >= window_first_ && page < window_end_ && sent_whole_.insert(page);
 }
 
-bool Checkpointer::must_be_digested(PageNumber page) { return digest_request_ != 0 && digested_.insert(page); }
+bool Checkpointer::must_be_digested(PageNumber page) {
+  return digest_request_ != 0 && digested_.insert(page);
+}
 
 void Checkpointer::start_digest(uint64_t request) {
   const uint64_t wanted = shared().control.digest_request.load();
@@ -198,7 +203,8 @@ void Checkpointer::count_dirty_pages(Time now) {
   uint64_t distinct = 0;
   for (size_t index = 0; index < tracker_.dirty().size(); ++index) {
     const DirtyPage& dirty = tracker_.dirty()[index];
-    const bool written = !dirty.guessed || std::memcmp(Tracker::saved(index), image_.page(dirty.page), kPageSize) != 0;
+    const bool written =
+        !dirty.guessed || std::memcmp(Tracker::saved(index), image_.page(dirty.page), kPageSize) != 0;
     if (written && dirty_in_window_.insert(dirty.page)) ++distinct;
   }
   count(shared().status.dirty_pages, distinct);

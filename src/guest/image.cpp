@@ -37,7 +37,8 @@ void Image::map() const {
 }
 
 void Image::watch() {
-  faults_fd_ = static_cast<int>(require(system_call(SYS_userfaultfd, UFFD_USER_MODE_ONLY), "use userfaultfd"));
+  faults_fd_ =
+      static_cast<int>(require(system_call(SYS_userfaultfd, UFFD_USER_MODE_ONLY), "use userfaultfd"));
   uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_SIGBUS | UFFD_FEATURE_WP_HUGETLBFS_SHMEM};
   require(system_call(SYS_ioctl, faults_fd_, UFFDIO_API, &api), "use userfaultfd write-protect");
   uffdio_register image{.range = {reinterpret_cast<uintptr_t>(base_), layout_.size},

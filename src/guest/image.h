@@ -14,7 +14,9 @@ class Image {
   const channel::ImageLayout& layout() const { return layout_; }
   PageNumber page_count() const { return layout_.page_count(); }
   uint8_t* page(PageNumber page) const { return base_ + page * kPageSize; }
-  static uint8_t* alias(PageNumber page) { return reinterpret_cast<uint8_t*>(kAliasAddress) + page * kPageSize; }
+  static uint8_t* alias(PageNumber page) {
+    return reinterpret_cast<uint8_t*>(kAliasAddress) + page * kPageSize;
+  }
   template <typename T>
   T* at(uint64_t offset) const {
     return reinterpret_cast<T*>(base_ + offset);

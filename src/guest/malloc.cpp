@@ -59,10 +59,12 @@ void* memalign(size_t alignment, size_t size) noexcept { return aligned_alloc(al
 void* valloc(size_t size) noexcept { return aligned_alloc(kPageSize, size); }
 void* pvalloc(size_t size) noexcept { return valloc(size); }  // whatever starts a page also ends one
 
-size_t malloc_usable_size(void* memory) noexcept { return memory == nullptr ? 0 : heap().usable_size(memory); }
+size_t malloc_usable_size(void* memory) noexcept {
+  return memory == nullptr ? 0 : heap().usable_size(memory);
+}
 
 struct mallinfo2 mallinfo2() noexcept {
-  struct mallinfo2 usage {};
+  struct mallinfo2 usage{};
   usage.uordblks = heap().pages().used_pages() * kPageSize;
   usage.fordblks = heap().pages().stale_pages() * kPageSize;
   usage.arena = usage.uordblks + usage.fordblks;

@@ -73,7 +73,8 @@ void PageHeap::make_slab(SpanId id, uint8_t size_class) {
   Span& slab = tracker_.edit(span(id));
   slab.use = Span::Use::kSlab;
   slab.size_class = size_class;
-  for (uint32_t page = 1; page + 1 < span(id).pages; ++page) tracker_.edit(owners_[span(id).first + page]) = id;
+  for (uint32_t page = 1; page + 1 < span(id).pages; ++page)
+    tracker_.edit(owners_[span(id).first + page]) = id;
 }
 
 void PageHeap::link(const SpanId& head, SpanId id) {
@@ -115,7 +116,8 @@ SpanId PageHeap::find_free(uint64_t pages) const {
   if (pages > page_count_) return 0;
   const size_t bin = bin_of(pages);
   if (const SpanId id = first_fit(bin, pages, kQuickTries)) return id;
-  const SpanId* higher = std::find_if(state_.bins + bin + 1, state_.bins + kBins, [](SpanId id) { return id != 0; });
+  const SpanId* higher =
+      std::find_if(state_.bins + bin + 1, state_.bins + kBins, [](SpanId id) { return id != 0; });
   return higher != state_.bins + kBins ? *higher : first_fit(bin, pages, SIZE_MAX);
 }
 

@@ -8,7 +8,8 @@ namespace ccr::guest {
 class PageSet {
  public:
   explicit PageSet(PageNumber page_count)
-      : words_(allocate_private<uint64_t>(page_count / 64)), used_(allocate_private<uint32_t>(page_count / 64)) {}
+      : words_(allocate_private<uint64_t>(page_count / 64)),
+        used_(allocate_private<uint32_t>(page_count / 64)) {}
 
   // True if it was not there yet.
   bool insert(PageNumber page) {

@@ -103,7 +103,9 @@ bool Runtime::has_input() const {
   return !pacing_.paused && shared().input.written.load() != shared().input.read.load();
 }
 
-bool Runtime::is_trim_due() const { return !pacing_.paused && now_ >= next_trim_ && heap_.pages().has_excess(); }
+bool Runtime::is_trim_due() const {
+  return !pacing_.paused && now_ >= next_trim_ && heap_.pages().has_excess();
+}
 
 // The timer and input take turns, so that neither can starve the other.
 bool Runtime::run_callback() {
@@ -165,7 +167,8 @@ void Runtime::dispatch(const Event& event) {
 void Runtime::send(ConnectionId connection, ByteView data) {
   if (!connections_.contains(connection)) return;
   for (size_t done = 0; done < data.size(); done += kMaxEventData) {
-    send_event({EventKind::kData, connection, data.subspan(done, std::min(data.size() - done, kMaxEventData))});
+    send_event(
+        {EventKind::kData, connection, data.subspan(done, std::min(data.size() - done, kMaxEventData))});
   }
 }
 
@@ -197,7 +200,8 @@ void Runtime::begin_work(uint32_t activity) {
 
 // Callbacks never nest, so each ccr_on_close waits until here. It may close more.
 void Runtime::end_work() {
-  for (size_t index = 0; index < closing_count_ && ccr_on_close != nullptr; ++index) ccr_on_close(closing_[index]);
+  for (size_t index = 0; index < closing_count_ && ccr_on_close != nullptr; ++index)
+    ccr_on_close(closing_[index]);
   closing_count_ = 0;
   shared().status.activity.store(0, std::memory_order_relaxed);
 }
@@ -225,8 +229,10 @@ void Runtime::sleep(Time close_time) {
     if (!epoch_.opened && heap_.pages().has_excess()) deadline = std::min(deadline, next_trim_);
   }
   if (epoch_.opened) reasons |= channel::kForLimits;
-  if (epoch_.awaited && !pacing_.fixed && epoch_.closed >= pacing_.epochs_allowed) reasons |= channel::kForPermit;
-  sleep_unless([this] { return has_input() || shared().control.revision.load() != revision_; }, reasons, deadline);
+  if (epoch_.awaited && !pacing_.fixed && epoch_.closed >= pacing_.epochs_allowed)
+    reasons |= channel::kForPermit;
+  sleep_unless([this] { return has_input() || shared().control.revision.load() != revision_; }, reasons,
+               deadline);
 }
 
 void Runtime::save_float_control() {

@@ -98,7 +98,8 @@ void make_runtime();
 
 // libc allocates as it starts, before it runs any hook of ours.
 inline Runtime& started_runtime() {
-  if (!process().has_runtime) [[unlikely]] make_runtime();
+  if (!process().has_runtime) [[unlikely]]
+    make_runtime();
   return runtime();
 }
 

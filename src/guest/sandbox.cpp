@@ -80,17 +80,18 @@ constexpr Filter kFilter = [] {
   for (const int call : {SYS_write, SYS_writev}) {
     for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) filter.allow_with(call, 0, fd);
   }
-  for (const int call : {SYS_clock_gettime, SYS_clock_getres, SYS_gettimeofday, SYS_time, SYS_clock_nanosleep,
-                         SYS_nanosleep, SYS_sched_yield, SYS_sched_getaffinity, SYS_getcpu, SYS_getpid, SYS_gettid,
-                         SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid, SYS_sysinfo, SYS_uname}) {
+  for (const int call :
+       {SYS_clock_gettime, SYS_clock_getres, SYS_gettimeofday, SYS_time, SYS_clock_nanosleep, SYS_nanosleep,
+        SYS_sched_yield, SYS_sched_getaffinity, SYS_getcpu, SYS_getpid, SYS_gettid, SYS_getuid, SYS_geteuid,
+        SYS_getgid, SYS_getegid, SYS_sysinfo, SYS_uname}) {
     filter.allow(call);
   }
 
   // Libraries ask these in passing, and carry on without an answer.
   filter.fail(SYS_ioctl, ENOTTY);
   filter.fail(SYS_lseek, ESPIPE);
-  for (const int call : {SYS_newfstatat, SYS_fstat, SYS_statx, SYS_access, SYS_readlink, SYS_getcwd,
-                         SYS_rt_sigprocmask}) {
+  for (const int call :
+       {SYS_newfstatat, SYS_fstat, SYS_statx, SYS_access, SYS_readlink, SYS_getcwd, SYS_rt_sigprocmask}) {
     filter.fail(call, EPERM);
   }
   filter.refuse_the_rest();
@@ -137,7 +138,7 @@ void on_signal(int signal, siginfo_t* info, void* context) {
 void handle_signals() {
   const stack_t stack{.ss_sp = allocate_private<uint8_t>(kSignalStackSize), .ss_size = kSignalStackSize};
   require(system_call(SYS_sigaltstack, &stack, nullptr), "set its signal stack");
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_sigaction = on_signal;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   for (const int signal : {SIGBUS, SIGSYS, SIGSEGV, SIGILL, SIGFPE, SIGTRAP, SIGABRT}) {

@@ -77,7 +77,8 @@ char** copy_arguments(char** from, const Image& image) {
   for (auto* entry = reinterpret_cast<Elf64_auxv_t*>(from); entry->a_type != AT_NULL; ++entry) {
     if (entry->a_type == AT_EXECFN || entry->a_type == AT_PLATFORM) continue;  // they point into the stack
     uint64_t value = entry->a_un.a_val;
-    if (entry->a_type == AT_RANDOM) value = reinterpret_cast<uintptr_t>(keep(reinterpret_cast<char*>(value), 16));
+    if (entry->a_type == AT_RANDOM)
+      value = reinterpret_cast<uintptr_t>(keep(reinterpret_cast<char*>(value), 16));
     *kept++ = {entry->a_type, {value}};
   }
   return argv;
@@ -132,7 +133,8 @@ int __wrap___libc_start_main(Main main, int argc, char** argv, void* init, void*
   } else {
     image.move_globals_in(this_program());
   }
-  return __real___libc_start_main(main, argc, copy_arguments(argv, image), init, fini, loader_fini, stack_end);
+  return __real___libc_start_main(main, argc, copy_arguments(argv, image), init, fini, loader_fini,
+                                  stack_end);
 }
 
 // Where libc gets its thread block, which it would otherwise take from brk.

@@ -30,7 +30,8 @@ bool Tracker::handle_fault(uintptr_t address) {
   count(shared().status.faults);
 
   const uint8_t streak = streak_of(first - 1);
-  const PageRun run{first, streak < kSequentialStreak ? 1 : std::min<uint32_t>(streak, image_.page_count() - first)};
+  const PageRun run{first,
+                    streak < kSequentialStreak ? 1 : std::min<uint32_t>(streak, image_.page_count() - first)};
   if (log().dirty_count + run.count > kPoolPages) spill_();
   for (PageNumber page = first; page < first + run.count; ++page) {
     const size_t index = touch(page);
@@ -118,7 +119,8 @@ uint8_t Tracker::streak_of(PageNumber page) const {
 
 std::span<const uint64_t> Tracker::sort_dirty() {
   const std::span<uint64_t> order(sorted_, log().dirty_count);
-  for (size_t index = 0; index < order.size(); ++index) order[index] = uint64_t{log().dirty[index].page} << 32 | index;
+  for (size_t index = 0; index < order.size(); ++index)
+    order[index] = uint64_t{log().dirty[index].page} << 32 | index;
   std::ranges::sort(order);
   return order;
 }
@@ -129,7 +131,8 @@ void Tracker::reset() {
     const DirtyPage& dirty = log().dirty[static_cast<uint32_t>(entry)];
     table_[dirty.table_slot] = 0;
     if (dirty.streak == 0) continue;
-    if (run.count != 0 && dirty.page > run.first + run.count + kProtectGap) image_.protect(std::exchange(run, {}));
+    if (run.count != 0 && dirty.page > run.first + run.count + kProtectGap)
+      image_.protect(std::exchange(run, {}));
     if (run.count == 0) run.first = dirty.page;
     run.count = dirty.page + 1 - run.first;
   }

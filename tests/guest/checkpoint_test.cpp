@@ -138,6 +138,7 @@ TEST(CopyWindow, ATouchedPageGoesWholeOnceForEachCopy) {
     host.ask(command);
     return whole.size();
   };
+  touch("there-and-back");  // first use fills pages, which the encoder too may send whole
   EXPECT_EQ(touch("there-and-back"), 0);
   for (int copy = 0; copy < 2; ++copy) {
     host.guest().begin_copy();
@@ -172,7 +173,8 @@ TEST(Digest, DescribesOneEpochWhileTheGuestRunsOn) {
     expected.copy_from(host.mirror());
 
     host.guest().set_pacing({});
-    for (const char* command : {"scribble 2 100", "release", "churn 3 300", "scribble 4 100"}) host.tell(command);
+    for (const char* command : {"scribble 2 100", "release", "churn 3 300", "scribble 4 100"})
+      host.tell(command);
     host.run_for(20ms);
     for (const PageNumber page : expected.resident_pages()) {
       uint64_t empty = 0;

@@ -18,13 +18,19 @@ struct Case {
 
 TEST(Crash, TheReasonAndTheInputAreNamed) {
   const Case cases[] = {
-      {"write-file", "system call openat"}, {"socket", "system call socket"},
-      {"fork", "system call clone"},        {"thread", "threads"},
-      {"mmap", "system call mmap"},         {"discard", "system call madvise"},
-      {"exit 3", "called exit(3)"},         {"_exit 4", "called exit(4)"},
-      {"throw", "SIGABRT"},                 {"assert 2", "assertion `value == 1` at "},
+      {"write-file", "system call openat"},
+      {"socket", "system call socket"},
+      {"fork", "system call clone"},
+      {"thread", "threads"},
+      {"mmap", "system call mmap"},
+      {"discard", "system call madvise"},
+      {"exit 3", "called exit(3)"},
+      {"_exit 4", "called exit(4)"},
+      {"throw", "SIGABRT"},
+      {"assert 2", "assertion `value == 1` at "},
       {"poke 16", "SIGSEGV (Segmentation fault) at address 0x10"},
-      {"recurse", "SIGSEGV"},               {"free-twice", "freed memory twice"},
+      {"recurse", "SIGSEGV"},
+      {"free-twice", "freed memory twice"},
   };
   for (const Case& test : cases) {
     SCOPED_TRACE(test.command);
@@ -94,7 +100,8 @@ TEST(Process, InheritsNothingAndStaysInTheGroup) {
   TestHost host;
   const Path folder = fmt::format("/proc/{}", host.guest().pid());
   std::vector<std::string> open;
-  for (const auto& entry : std::filesystem::directory_iterator(folder / "fd")) open.push_back(entry.path().filename());
+  for (const auto& entry : std::filesystem::directory_iterator(folder / "fd"))
+    open.push_back(entry.path().filename());
   EXPECT_THAT(open, ::testing::UnorderedElementsAre("0", "1", "2", "3", "4", "5"));
   EXPECT_EQ(std::filesystem::read_symlink(folder / "fd/5"), "anon_inode:[userfaultfd]");
   std::string environment;

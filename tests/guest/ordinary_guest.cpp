@@ -76,8 +76,8 @@ void describe_libc(std::ostream& out) {
   const std::lock_guard lock(mutex);
   out << diary.str() << ' ' << std::rand() << ' ' << drand48() << ' ' << std::strtok(nullptr, " ") << ' '
       << ++local_number << local_text << ' ' << saved_argv[1] << ' ' << std::getenv("SET_AT_START") << ' '
-      << std::localtime(&day)->tm_mday << ' ' << std::regex_replace("a1b22", pattern, "#") << ' ' << std::hexfloat
-      << third << ' ' << std::exp(third) << ' '
+      << std::localtime(&day)->tm_mday << ' ' << std::regex_replace("a1b22", pattern, "#") << ' '
+      << std::hexfloat << third << ' ' << std::exp(third) << ' '
       << (std::memcmp(&first_random_bytes, reinterpret_cast<void*>(getauxval(AT_RANDOM)), 8) == 0) << ' ';
 }
 
@@ -86,8 +86,8 @@ void describe_database(std::ostream& out) {
     *static_cast<std::ostream*>(stream) << "rows " << values[0] << " bytes " << values[1];
     return 0;
   };
-  sqlite3_exec(database, "insert into t select randomblob(3000); select count(*), sum(length(v)) from t", print,
-               &out, nullptr);
+  sqlite3_exec(database, "insert into t select randomblob(3000); select count(*), sum(length(v)) from t",
+               print, &out, nullptr);
 }
 
 }  // namespace

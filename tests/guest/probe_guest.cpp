@@ -42,7 +42,9 @@ std::string history;
 
 void reply(const std::string& text) { ccr_send(client, text.data(), text.size()); }
 
-size_t random_size(std::mt19937_64& random, int max_bits) { return 1 + random() % (size_t{1} << random() % max_bits); }
+size_t random_size(std::mt19937_64& random, int max_bits) {
+  return 1 + random() % (size_t{1} << random() % max_bits);
+}
 
 void scribble(uint64_t seed, uint64_t steps) {
   std::mt19937_64 random(seed);
@@ -98,7 +100,8 @@ void take(uint64_t size, uint64_t count) {
   for (; taken < count; ++taken) {
     auto* memory = static_cast<uint8_t*>(std::malloc(size));
     if (memory == nullptr) break;
-    for (size_t offset = 0; offset < size; offset += kPage) memory[offset] = static_cast<uint8_t>(offset / kPage | 1);
+    for (size_t offset = 0; offset < size; offset += kPage)
+      memory[offset] = static_cast<uint8_t>(offset / kPage | 1);
     hoard.push_back(memory);
   }
   reply(std::to_string(taken));
@@ -142,7 +145,10 @@ const std::map<std::string, void (*)(Number, Number)> kCommands = {
     {"take", take},
     {"release", [](Number, Number) { release_hoard(); }},
     {"stripe", stripe},
-    {"there-and-back", [](Number, Number) { for (const int step : {1, -1}) static_cast<volatile uint8_t&>(arena[0]) = arena[0] + step; }},
+    {"there-and-back",
+     [](Number, Number) {
+       for (const int step : {1, -1}) static_cast<volatile uint8_t&>(arena[0]) = arena[0] + step;
+     }},
     {"send", [](Number size, Number) { send_pattern(size); }},
     {"send-to", [](Number connection, Number) { ccr_send(connection, "hello", 5); }},
     {"close", [](Number connection, Number) { ccr_close(connection), history += "asked "; }},
@@ -161,10 +167,13 @@ const std::map<std::string, void (*)(Number, Number)> kCommands = {
     {"_exit", [](Number status, Number) { _exit(static_cast<int>(status)); }},
     {"throw", [](Number, Number) { throw std::runtime_error("on purpose"); }},
     {"assert", [](Number value, Number) { assert(value == 1); }},
-    {"poke", [](Number address, Number) { arena[0] = 1, *reinterpret_cast<volatile int*>(address) = 1; }},
+    {"poke", [](Number address, Number) { *reinterpret_cast<volatile int*>(address) = 1; }},
     {"recurse", [](Number, Number) { recurse(0); }},
     {"free-twice", [](Number, Number) { free_twice(); }},
-    {"hang", [](Number, Number) { for (;;) sched_yield(); }},
+    {"hang",
+     [](Number, Number) {
+       for (;;) sched_yield();
+     }},
 };
 
 // "after NS COMMAND" runs the command from the timer.

@@ -36,7 +36,8 @@ void TestImage::clear(PageNumber first, uint32_t count) const {
 
 void TestImage::copy_from(const TestImage& other) const {
   clear(0, page_count());
-  for (const PageNumber number : other.resident_pages()) std::memcpy(page(number), other.page(number), kPageSize);
+  for (const PageNumber number : other.resident_pages())
+    std::memcpy(page(number), other.page(number), kPageSize);
 }
 
 std::vector<PageNumber> TestImage::differences(const TestImage& other) const {
