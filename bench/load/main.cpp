@@ -34,7 +34,8 @@ void add_options(CLI::App& app, Settings& settings) {
       ->check([](const std::string& prefix) { return prefix.size() <= 16 ? "" : "at most 16 characters"; });
   app.add_option("--rate", settings.rate, "Requests a second for each server")->check(positive);
   app.add_option("--closed-loop", settings.closed_loop,
-                 "Keep this many requests in flight for each server; --rate then only sizes the book")
+                 "Keep from half to all of this many requests in flight for each server; --rate then only "
+                 "sizes the book")
       ->check(CLI::Range(0, 1'000'000));
   app.add_option("--warm-up", settings.warm_up_seconds, "Seconds that are checked but not timed")
       ->check(not_negative);
@@ -94,6 +95,7 @@ void end_early_on_signals() {
 
 void run_on_threads(std::deque<Worker>& workers, void (Worker::*step)()) {
   std::vector<std::jthread> threads;
+  threads.reserve(workers.size());
   for (Worker& worker : workers) threads.emplace_back(step, &worker);
 }
 
@@ -135,7 +137,7 @@ Result<Json> run(const Settings& settings) {
   for (const Worker::Server* server : servers) {
     outcomes.push_back({server->port, server->traders.measurements(), server->error});
   }
-  return summarize(timetable, outcomes,
+  return summarize(settings, timetable, outcomes,
                    std::ranges::max_element(workers, {}, &Worker::busy_share)->busy_share());
 }
 

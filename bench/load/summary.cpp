@@ -8,7 +8,8 @@ namespace ccr::load {
 namespace {
 
 constexpr size_t kSlicesPerSecond = 1s / kSliceLength;
-constexpr uint64_t kTolerableLagUs = 1000;
+constexpr uint64_t kTolerableLagUs = 1000;   // at the 99th percentile, in an open loop
+constexpr double kTolerableBusyShare = 0.9;  // in a closed loop
 
 double to_ms(uint64_t microseconds) { return static_cast<double>(microseconds) / 1000; }
 
@@ -20,16 +21,19 @@ Json quantiles(const Histogram& histogram) {
           {"max_ms", to_ms(histogram.max_us())}};
 }
 
+// A part of a second at the end joins the last whole one, because it has too few requests for a p99.
 std::vector<Histogram> by_second(const std::vector<Slice>& slices) {
-  std::vector<Histogram> seconds((slices.size() + kSlicesPerSecond - 1) / kSlicesPerSecond);
-  for (size_t i = 0; i < slices.size(); ++i) seconds[i / kSlicesPerSecond].merge(slices[i].latency);
+  std::vector<Histogram> seconds(std::max<size_t>(slices.size() / kSlicesPerSecond, 1));
+  for (size_t i = 0; i < slices.size(); ++i) {
+    seconds[std::min(i / kSlicesPerSecond, seconds.size() - 1)].merge(slices[i].latency);
+  }
   return seconds;
 }
 
 Json worst_second(const std::vector<Histogram>& seconds) {
   const auto worst =
       std::ranges::max_element(seconds, {}, [](const Histogram& second) { return second.quantile_us(0.99); });
-  Json result = quantiles(worst == seconds.end() ? Histogram() : *worst);
+  Json result = quantiles(*worst);
   result["second"] = worst - seconds.begin();
   return result;
 }
@@ -82,7 +86,8 @@ std::string quantiles_text(std::string_view label, const Json& of) {
 
 }  // namespace
 
-Json summarize(const Timetable& timetable, std::span<const Outcome> outcomes, double busiest_thread_share) {
+Json summarize(const Settings& settings, const Timetable& timetable, std::span<const Outcome> outcomes,
+               double busiest_thread_share) {
   const double seconds = std::max(0.0, to_seconds(timetable.end() - timetable.measure_from()));
   Measurements pooled;
   Json servers = Json::array();
@@ -98,12 +103,14 @@ Json summarize(const Timetable& timetable, std::span<const Outcome> outcomes, do
   const auto worst = std::max_element(servers.begin(), servers.end(), [](const Json& a, const Json& b) {
     return a["latency"]["p99_ms"] < b["latency"]["p99_ms"];
   });
+  const bool kept_up = settings.closed_loop > 0 ? busiest_thread_share <= kTolerableBusyShare
+                                                : pooled.send_lag.quantile_us(0.99) <= kTolerableLagUs;
   Json summary = {{"ok", errors.empty()},
                   {"errors", errors},
                   {"start_unix", to_seconds(timetable.measure_from() - unix_epoch())},
                   {"seconds", seconds},
                   {"slice_seconds", to_seconds(kSliceLength)},
-                  {"kept_up", pooled.send_lag.quantile_us(0.99) <= kTolerableLagUs},
+                  {"kept_up", kept_up},
                   {"busiest_thread_share", busiest_thread_share},
                   {"worst_server", worst - servers.begin()},
                   {"pooled", describe(pooled, seconds)},

@@ -18,7 +18,8 @@ struct Outcome {
   std::string error;  // empty if every answer was right
 };
 
-Json summarize(const Timetable& timetable, std::span<const Outcome> outcomes, double busiest_thread_share);
+Json summarize(const Settings& settings, const Timetable& timetable, std::span<const Outcome> outcomes,
+               double busiest_thread_share);
 std::string summary_text(const Json& summary);
 
 }  // namespace ccr::load

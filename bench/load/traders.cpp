@@ -76,7 +76,7 @@ void Traders::start() {
 
 Result<> Traders::advance(Time now) {
   if (phase_ == Phase::kLoggingOn && all_sessions_are(Session::State::kActive)) enter(Phase::kReady, now);
-  if (phase_ == Phase::kTrading) trade(now);
+  if (phase_ == Phase::kTrading) arrivals_ ? trade_open_loop(now) : trade_closed_loop(now);
   if (phase_ == Phase::kDraining && unanswered_ == 0) sweep(now);
   if (phase_ == Phase::kSweeping && ledger_.open_orders() == 0) {
     measurements_.fills = ledger_.fills();
@@ -113,7 +113,8 @@ Result<> Traders::tick(Time now) {
 Time Traders::next_due() const {
   if (phase_ != Phase::kTrading) return Time::max();
   if (arrivals_) return std::min(arrivals_->next(), timetable_.end());
-  return unanswered_ < settings_.closed_loop ? timetable_.begin() : timetable_.end();
+  // Topping up after each answer would make the cost of tiny writes the limit, and not the server.
+  return unanswered_ <= settings_.closed_loop / 2 ? timetable_.begin() : timetable_.end();
 }
 
 void Traders::flushed(Time now) {
@@ -128,14 +129,18 @@ void Traders::enter(Phase phase, Time now) {
   phase_began_ = now;
 }
 
-void Traders::trade(Time now) {
-  const Time end = timetable_.end();
+void Traders::trade_open_loop(Time now) {
   for (int made = 0; made < kMaxRequestsAtOnce && next_due() <= now; ++made) {
-    const Time intended = arrivals_ ? arrivals_->next() : now;
-    if (intended >= end) return enter(Phase::kDraining, now);
-    offer(intended, now);
-    if (arrivals_) arrivals_->advance();
+    if (arrivals_->next() >= timetable_.end()) return enter(Phase::kDraining, now);
+    offer(arrivals_->next(), now);
+    arrivals_->advance();
   }
+}
+
+void Traders::trade_closed_loop(Time now) {
+  if (now < next_due()) return;
+  if (now >= timetable_.end()) return enter(Phase::kDraining, now);
+  while (unanswered_ < settings_.closed_loop) offer(now, now);
 }
 
 void Traders::offer(Time intended, Time now) {

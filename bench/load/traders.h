@@ -60,7 +60,8 @@ class Traders {
   };
 
   void enter(Phase phase, Time now);
-  void trade(Time now);
+  void trade_open_loop(Time now);
+  void trade_closed_loop(Time now);
   void offer(Time intended, Time now);
   void sweep(Time now);
   void submit(Request request, Time intended, Time now);
