@@ -2,3 +2,6 @@
 add_library(ccr_kv STATIC commands.cpp resp.cpp)
 target_include_directories(ccr_kv PUBLIC ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(ccr_kv PUBLIC ccr_warnings)
+
+add_executable(ccr-kv guest.cpp)
+target_link_libraries(ccr-kv PRIVATE ccr_kv ccr::guest)

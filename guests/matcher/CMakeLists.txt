@@ -4,3 +4,7 @@ add_library(ccr_matcher STATIC
             order_table.cpp outbox.cpp prefill.cpp reports.cpp session_rules.cpp validation.cpp)
 target_include_directories(ccr_matcher PUBLIC ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(ccr_matcher PUBLIC ccr_fix PRIVATE CLI11::CLI11)
+
+add_executable(ccr-matcher guest.cpp)
+target_link_libraries(ccr-matcher PRIVATE ccr_matcher ccr::guest)
+install(TARGETS ccr-matcher)
