@@ -1,5 +1,6 @@
 // ccr-guest-cost: what the load costs a matcher under the real runtime, with no host, link or socket.
 // One thread plays the traders and the host. It checks every answer, and throws the deltas away.
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -118,7 +119,8 @@ Result<> run(const Options& options) {
   const uint64_t heap_bytes = CCR_TRY(parse_size(options.memory));
   const Duration epoch = CCR_TRY(parse_duration(options.epoch));
   const Path program = options.command[0];
-  const channel::ProgramInfo info = CCR_TRY(channel::inspect_program(CCR_TRY(read_file(program, kGiB))));
+  const Bytes elf = CCR_TRY(read_file(program, kGiB));
+  const channel::ProgramInfo info = CCR_TRY(channel::inspect_program(elf));
   const Fd image(memfd_create("image", MFD_CLOEXEC));
   if (!image || ftruncate(image.get(), channel::image_size(info, heap_bytes)) != 0) return fail_errno("make an image");
 

@@ -13,6 +13,15 @@
 
 namespace ccr::matcher {
 
+enum class Prefetch : uint8_t { kBucket, kRecord };
+
+template <typename Record>
+void prefetch_record(const Record& record) {
+  for (size_t offset = 0; offset < sizeof record; offset += 64) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&record) + offset);
+  }
+}
+
 template <typename Record>
 class HashIndex {
  public:
@@ -29,7 +38,12 @@ class HashIndex {
     while (bucket_count_ < records && split_bucket()) continue;
   }
 
-  void prefetch(uint32_t hash) const { __builtin_prefetch(&chain_of(hash)); }
+  // A lookup misses the cache twice. Each step hides one miss; the second needs the first to have finished.
+  void prefetch(uint32_t hash, Prefetch step) const {
+    const Bucket& chain = chain_of(hash);
+    if (step == Prefetch::kBucket) return __builtin_prefetch(&chain);
+    if (chain.head != nullptr) prefetch_record(*chain.head);
+  }
 
   template <typename Predicate>
   Record* find(uint32_t hash, Predicate matches) const {

@@ -73,7 +73,13 @@ size_t Matcher::consume(Connection& connection, std::string_view input) {
       rules.log_out(ShortText("Message is longer than ", fix::kMaxMessageBytes, " bytes").view());
     } else if (frame.kind == fix::Frame::kMessage) {
       const fix::Message message(input.substr(used, frame.size));
-      if (rules.receive(message)) OrderEntry(market_, outbox, *connection.session).handle(message);
+      if (connection.session == nullptr) {
+        rules.log_on(message);
+      } else {
+        OrderEntry entry(market_, outbox, *connection.session);
+        entry.prefetch(message, Prefetch::kBucket);
+        if (rules.receive(message)) entry.handle(message);
+      }
     }
     used += frame.size;
   }

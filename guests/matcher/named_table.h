@@ -13,7 +13,7 @@ class NamedTable {
   NamedTable() { pool_.reserve(); }  // leaves some room after orders have filled the heap
 
   void reserve_index(size_t records) { index_.reserve(records); }
-  void prefetch(std::string_view name) const { index_.prefetch(Name::hash(name)); }
+  void prefetch(std::string_view name, Prefetch step) const { index_.prefetch(Name::hash(name), step); }
 
   // Null if there is no room for another record.
   Record* find_or_add(std::string_view name) {

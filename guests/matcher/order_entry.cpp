@@ -37,7 +37,17 @@ std::optional<Refusal> check_names(const Message& request, const Order* namesake
 
 }  // namespace
 
+void OrderEntry::prefetch(const Message& request, Prefetch step) const {
+  market_.orders.prefetch(session_, request.text(tag::kClOrdId), step);
+  if (request.has(tag::kOrigClOrdId)) {
+    market_.orders.prefetch(session_, request.text(tag::kOrigClOrdId), step);
+  } else {
+    market_.accounts.prefetch(request.text(tag::kAccount), step);
+  }
+}
+
 void OrderEntry::handle(const Message& request) {
+  prefetch(request, Prefetch::kRecord);
   const char type = request.type();
   const bool changes = type == msg_type::kOrderCancelRequest || type == msg_type::kOrderCancelReplaceRequest;
   if (!changes && type != msg_type::kNewOrderSingle && type != msg_type::kOrderStatusRequest) {

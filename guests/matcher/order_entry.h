@@ -17,6 +17,9 @@ class OrderEntry {
   OrderEntry(Market& market, Outbox& outbox, Session& session)
       : market_(market), reports_(outbox, market.last_id), session_(session) {}
 
+  // Takes any message, valid or not.
+  void prefetch(const fix::Message& request, Prefetch step) const;
+
   void handle(const fix::Message& request);
 
  private:

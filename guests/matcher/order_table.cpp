@@ -9,8 +9,8 @@ uint32_t hash_of(const Session& session, std::string_view name) { return Name::h
 
 }  // namespace
 
-void OrderTable::prefetch(const Session& session, std::string_view name) const {
-  index_.prefetch(hash_of(session, name));
+void OrderTable::prefetch(const Session& session, std::string_view name, Prefetch step) const {
+  index_.prefetch(hash_of(session, name), step);
 }
 
 Order* OrderTable::find(const Session& session, std::string_view name) const {
@@ -56,6 +56,10 @@ Order* OrderTable::take_slot() {
   if (slot->indexed) index_.erase(*slot);
   Order* next = done_.size > 1 ? static_cast<Order*>(slot->next) : nullptr;
   store(done_, {next, done_.newest, done_.size - 1});
+  if (done_.size > 1) {
+    index_.prefetch(next->hash, Prefetch::kBucket);
+    prefetch_record(*static_cast<Order*>(next->next));
+  }
   return slot;
 }
 

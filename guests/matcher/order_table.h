@@ -16,7 +16,7 @@ class OrderTable {
   static constexpr size_t kMinDoneOrders = 1 << 16;
 
   void reserve_index(size_t orders) { index_.reserve(orders); }
-  void prefetch(const Session& session, std::string_view name) const;
+  void prefetch(const Session& session, std::string_view name, Prefetch step) const;
 
   Order* find(const Session& session, std::string_view name) const;
 

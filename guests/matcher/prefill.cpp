@@ -23,8 +23,14 @@ Record& must(Record* record) {
   return *record;
 }
 
+// Leaves most chains empty, and uses all of the index's last segment.
+size_t buckets_for(size_t records) { return std::bit_ceil(records + records / 2); }
+
 template <typename Record>
-constexpr size_t kIndexedBytes = sizeof(Record) + sizeof(void*);
+size_t records_in(size_t bytes) {
+  const size_t index_bytes = buckets_for(bytes / sizeof(Record)) * sizeof(void*);
+  return (bytes - std::min(bytes, index_bytes)) / sizeof(Record);
+}
 
 class Prefill {
  public:
@@ -44,9 +50,9 @@ class Prefill {
   void add_accounts(size_t count) {
     constexpr size_t kLookahead = 16;
     account_count_ = count;
-    market_.accounts.reserve_index(count);
+    market_.accounts.reserve_index(buckets_for(count));
     for (size_t number = 0; number < count; ++number) {
-      market_.accounts.prefetch(account_name(number + kLookahead).view());
+      market_.accounts.prefetch(account_name(number + kLookahead).view(), Prefetch::kBucket);
       Account& account = must(market_.accounts.find_or_add(account_name(number).view()));
       const int64_t shares = random_quantity();
       account.positions.add(below(market_.books.symbols()), below(2) == 0 ? shares : -shares);
@@ -55,7 +61,7 @@ class Prefill {
 
   // Some of the orders are canceled, and their slots retired in an order unrelated to their addresses.
   void add_orders(size_t count) {
-    market_.orders.reserve_index(count);
+    market_.orders.reserve_index(buckets_for(count));
     for (size_t added = 0; added < count; added += kBurstOrders) add_burst();
     std::ranges::shuffle(canceled_, random_);
     for (Order* order : canceled_) market_.orders.retire(*order);
@@ -76,7 +82,7 @@ class Prefill {
     terms.side = below(2) == 0 ? Side::kBuy : Side::kSell;
     terms.price = terms.side == Side::kBuy ? kHighestPrefillBuy - distance : kLowestPrefillSell + distance;
     for (size_t order = 0; order < kBurstOrders; ++order) {
-      market_.orders.prefetch(session, order_name(reports_.next_id() + order).view());
+      market_.orders.prefetch(session, order_name(reports_.next_id() + order).view(), Prefetch::kBucket);
     }
     for (size_t order = 0; order < kBurstOrders; ++order) {
       terms.quantity = random_quantity();
@@ -116,13 +122,14 @@ class Prefill {
 
 void prefill(const Options& options, Market& market, Sessions& sessions, History& history, int64_t now_ms) {
   const size_t bytes = options.prefill_bytes - std::min(options.history_bytes, options.prefill_bytes / 2);
-  const size_t accounts = std::min(kMaxAccounts, bytes / 4 / kIndexedBytes<Account>);
+  const size_t accounts = std::min(kMaxAccounts, records_in<Account>(bytes / 4));
+  const size_t account_bytes = accounts * sizeof(Account) + buckets_for(accounts) * sizeof(void*);
   if (accounts == 0) return;
 
   Prefill prefill(options.seed, market, history, now_ms);
   prefill.add_sessions(sessions);
   prefill.add_accounts(accounts);
-  prefill.add_orders((bytes - accounts * kIndexedBytes<Account>) / kIndexedBytes<Order>);
+  prefill.add_orders(records_in<Order>(bytes - account_bytes));
 }
 
 }  // namespace ccr::matcher

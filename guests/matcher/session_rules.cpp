@@ -41,10 +41,6 @@ std::optional<ShortText> logon_refusal(const Message& logon, int64_t now_ms) {
 
 bool SessionRules::receive(const Message& message) {
   if (connection_.waited_ms != 0) store(connection_.waited_ms, 0);
-  if (connection_.session == nullptr) {
-    log_on(message);
-    return false;
-  }
   if (!check_header(message)) return false;
 
   if (message.type() == msg_type::kLogon && message.flag(tag::kResetSeqNumFlag) &&
@@ -73,6 +69,7 @@ void SessionRules::log_on(const Message& logon) {
   if (named == nullptr || named->connection != nullptr) return close();
   store(named->connection, &connection_);
   store(connection_.session, named);
+  store(connection_.waited_ms, 0);
   accept_logon(logon);
 }
 

@@ -20,7 +20,10 @@ class SessionRules {
   SessionRules(Sessions& sessions, Outbox& outbox, Connection& connection)
       : sessions_(sessions), outbox_(outbox), connection_(connection) {}
 
-  // True if the message is the session's next request, valid and for the application.
+  // Takes a connection's first message, and gives it a session or closes it.
+  void log_on(const fix::Message& logon);
+
+  // Takes the rest. True if the message is the session's next request, valid and for the application.
   bool receive(const fix::Message& message);
 
   void tick();
@@ -31,7 +34,6 @@ class SessionRules {
  private:
   Session& session() const { return *connection_.session; }
 
-  void log_on(const fix::Message& logon);
   void accept_logon(const fix::Message& logon);
   bool check_header(const fix::Message& message);
   bool sending_time_is_plausible(int64_t sending_time_ms) const;
