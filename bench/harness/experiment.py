@@ -60,7 +60,7 @@ class Experiment:
         self._logs = log_directory(scope, options)
         self._rack = None if options.floor else Rack(scope, options, self._logs)
         self._bench: Bench = self._rack or Floor(scope, options, self._logs)
-        self._terms = self._read_terms()  # as they should be
+        self._terms = faults.Terms(self._rack.control.status() if self._rack else {})
         self._failovers: list[faults.Failover] = []
         self._load: Load | None = None
         self._start_unix = 0.0
@@ -169,25 +169,16 @@ class Experiment:
         names = [workload.name for workload in rack.workloads]
         self._sleep_until(SETTLE_SECONDS)
         for attempt in range(self._options.tries):
-            self._check_terms()
+            self._terms.check(rack.control.wait_until_protected())
             first = attempt * fault.count % len(names)
             failover = faults.fail_over(rack.control, rack.hosts, fault, names[first:] + names[:first])
             self._failovers.append(failover)
-            terms = self._read_terms()
-            self._terms.update({name: terms[name] for name in failover.victims})
+            self._terms.excuse(rack.control.status(), failover.victims)
             progress(
                 f"{fault.kind} {', '.join(failover.hosts)}: "
                 f"all protected after {failover.all_protected_seconds:.1f} s"
             )
             self._sleep_until(time.time() - self._start_unix + SETTLE_SECONDS)
-
-    def _read_terms(self) -> dict[str, int]:
-        return {name: row["term"] for name, row in self._rack.control.status().items()} if self._rack else {}
-
-    def _check_terms(self) -> None:
-        for name, term in self._read_terms().items():
-            if term != self._terms[name]:
-                raise Failure(f"{name} went from term {self._terms[name]} to {term} without a fault")
 
     def _collect_clients(self, probe: Probe | None, seconds: float) -> dict[str, Json]:
         """Returns what each workload's clients saw."""
@@ -230,7 +221,7 @@ class Experiment:
             if self._rack and not self._results["errors"]:
                 progress("comparing the copies")
                 self._rack.verify()
-                self._check_terms()
+                self._terms.check(self._rack.control.status())
         except Failure as failure:
             self._results["errors"].append(str(failure))
         self._results["ok"] = not self._results["errors"]

@@ -27,6 +27,25 @@ class Failover:
     all_protected_seconds: float  # and those that lost a replica too
 
 
+class Terms:
+    """Knows which changes of primary have a cause: a fault, or the planned move back that follows one."""
+
+    def __init__(self, status: Status) -> None:
+        self._homes = {name: row["primary"] for name, row in status.items()}
+        self._known = dict(status)
+
+    def excuse(self, status: Status, victims: Sequence[str]) -> None:
+        self._known.update({name: status[name] for name in victims})
+
+    def check(self, status: Status) -> None:
+        for name, row in status.items():
+            known = self._known[name]
+            moved_back = known["primary"] != self._homes[name] == row["primary"]
+            if row["term"] != known["term"] + moved_back:
+                raise Failure(f"{name} went from term {known['term']} to {row['term']} without a fault")
+        self._known = dict(status)
+
+
 def choose_hosts(status: Status, order: Sequence[str], count: int) -> list[str]:
     """The hosts of the first `count` primaries that can fail together and cost no workload two copies."""
     hosts: list[str] = []

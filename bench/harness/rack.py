@@ -128,7 +128,9 @@ class Rack(Bench):
         self.control = Control(self._ccr, etcd.urls, secret, self.near.enter)
 
         self._start_gateways()
-        self._create(self._start_hosts())
+        placements = self._start_hosts()
+        self.control.wait_for_nodes(len(self.hosts), len(self.gateways))
+        self._create(placements)
 
     @property
     def workloads(self) -> list[Workload]:
@@ -212,9 +214,6 @@ class Rack(Bench):
         in_parallel(
             lambda pair: self.control.create(pair[0], pair[1] | epoch), zip(self.workloads, placements)
         )
-        for address, gateway in zip(self.gateways, self.processes["gateway"]):
-            for workload in self.workloads:
-                gateway.wait_for_listener(address, workload.port)
         self.control.wait_until_protected()
 
 

@@ -24,6 +24,19 @@ def test_faults_spare_each_workload_two_of_its_copies():
         faults.choose_hosts(status, list(status), 4)
 
 
+def test_only_a_fault_or_the_move_back_after_it_excuses_a_new_term():
+    def at(primary, term):
+        return {"w": {"primary": primary, "term": term}}
+
+    terms = faults.Terms(at("home", 1))
+    with pytest.raises(Failure, match="from term 1 to 2 without a fault"):
+        terms.check(at("standby", 2))
+    terms.excuse(at("standby", 2), ["w"])
+    terms.check(at("home", 3))
+    with pytest.raises(Failure, match="from term 3 to 4 without a fault"):
+        terms.check(at("home", 4))
+
+
 def test_a_pause_and_its_recovery_are_read_from_the_series():
     hit = [2] * 10 + [250, 150, 50, 2, 9] + [3] * 15
     series = {"hit": {"p99_ms": hit, "max_ms": hit}, "other": {"p99_ms": [2] * 30, "max_ms": [4] * 30}}
