@@ -1,0 +1,60 @@
+#include "host/copies.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+namespace ccr::host {
+
+Result<CopyRef> Copies::add(const protocol::Spec& spec, const protocol::Member& member,
+                            const std::function<Result<>(Copy&)>& start) {
+  if (find(member.id)) return fail("copy {:016x} is here already", member.id);
+  std::promise<Result<CopyRef>> started;
+  std::future<Result<CopyRef>> result = started.get_future();
+  services_.workers.start(
+      [this, spec, member, &start, started = std::move(started)]() mutable { live(spec, member, start, std::move(started)); });
+  return result.get();
+}
+
+void Copies::live(const protocol::Spec& spec, const protocol::Member& member,
+                  const std::function<Result<>(Copy&)>& start, std::promise<Result<CopyRef>> started) {
+  ::pthread_setname_np(::pthread_self(), fmt::format("{:.1}:{:.13}", name_of(member.role), spec.name).c_str());
+  std::optional<std::string> discarded;
+  {
+    Copy copy(services_, spec, member);
+    if (const Result<> result = start(copy); !result) return started.set_value(tl::unexpected(result.error()));
+    const CopyRef reference(spec, member, copy);
+    {
+      const std::lock_guard lock(mutex_);
+      copies_.emplace(member.id, reference);
+    }
+    started.set_value(reference);
+    const std::stop_callback on_stop(services_.workers.stop_token(),
+                                     [&] { reference.post([](Copy& stopping) { stopping.leave(); }); });
+    discarded = copy.run();
+    const std::lock_guard lock(mutex_);
+    copies_.erase(member.id);
+  }
+  if (!discarded) return;
+  spdlog::info("{}: discarded copy {:016x}: {}", spec.name, member.id, *discarded);
+  if (list(spec.id).empty()) services_.logs.forget(spec.id);
+  if (member.role != protocol::Role::kWitness) return;
+  const Result<> destroyed = witness::Store::destroy(services_.witness_path(member.id));
+  if (!destroyed) spdlog::warn("{}: {}", spec.name, destroyed.error().message);
+}
+
+std::optional<CopyRef> Copies::find(protocol::CopyId id) {
+  const std::lock_guard lock(mutex_);
+  const auto found = copies_.find(id);
+  return found == copies_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::vector<CopyRef> Copies::list(std::optional<protocol::WorkloadId> only) {
+  const std::lock_guard lock(mutex_);
+  std::vector<CopyRef> found;
+  for (const auto& [id, copy] : copies_) {
+    if (!only || copy.spec().id == *only) found.push_back(copy);
+  }
+  return found;
+}
+
+}  // namespace ccr::host

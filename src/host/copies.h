@@ -1,0 +1,57 @@
+// The copies that a host keeps, each on its thread. Any thread may call.
+#pragma once
+
+#include "host/copy.h"
+
+namespace ccr::host {
+
+// A way to a Copy that stays safe after the copy has gone.
+class CopyRef {
+ public:
+  CopyRef(protocol::Spec spec, protocol::Member member, Copy& copy)
+      : spec_(std::move(spec)), member_(std::move(member)), mailbox_(copy.mailbox()), copy_(&copy) {}
+
+  const protocol::Spec& spec() const { return spec_; }
+  const protocol::Member& member() const { return member_; }  // with the role in which it began
+
+  // Each runs `function` with the Copy on that thread. The last two are call_on and wait_on.
+  template <typename Function>
+  void post(Function function) const {
+    mailbox_.post([copy = copy_, function = std::move(function)]() mutable { function(*copy); });
+  }
+  template <typename Function>
+  auto call(Function function) const {
+    return call_on(mailbox_, [&] { return std::invoke(function, *copy_); });
+  }
+  template <typename T, typename Function>
+  Result<T> wait(Function function) const {
+    return wait_on<T>(mailbox_, [&](Promise<T> promise) { function(*copy_, std::move(promise)); });
+  }
+
+ private:
+  protocol::Spec spec_;
+  protocol::Member member_;
+  net::Mailbox mailbox_;
+  Copy* copy_;
+};
+
+class Copies {
+ public:
+  explicit Copies(Services& services) : services_(services) {}
+
+  // Makes a copy, and returns once `start` has run on its thread.
+  Result<CopyRef> add(const protocol::Spec& spec, const protocol::Member& member,
+                      const std::function<Result<>(Copy&)>& start);
+  std::optional<CopyRef> find(protocol::CopyId id);
+  std::vector<CopyRef> list(std::optional<protocol::WorkloadId> only = {});
+
+ private:
+  void live(const protocol::Spec& spec, const protocol::Member& member, const std::function<Result<>(Copy&)>& start,
+            std::promise<Result<CopyRef>> started);
+
+  Services& services_;
+  std::mutex mutex_;
+  std::map<protocol::CopyId, CopyRef> copies_;
+};
+
+}  // namespace ccr::host

@@ -1,0 +1,183 @@
+// A Copy's life and its event loop.
+#include "host/copy.h"
+
+namespace ccr::host {
+namespace {
+
+constexpr Duration kStallAbove = 10ms;
+
+}  // namespace
+
+Copy::Copy(Services& services, protocol::Spec spec, protocol::Member member)
+    : services_(services),
+      spec_(std::move(spec)),
+      member_(std::move(member)),
+      peers_(loop_, services.security, member_.id,
+             {std::bind_front(&Copy::on_message, this),
+              [this](protocol::PeerId peer, protocol::Lane lane, protocol::Loss loss) {
+                node_->on_link_lost(peer, lane, loss, Clock::now());
+              }}),
+      spill_(services.options.data) {}
+
+Copy::~Copy() = default;
+
+void Copy::make_node(std::optional<protocol::Record> known, int64_t revision) {
+  if (!known) known = protocol::Record{.spec = spec_, .version = 0, .term = 0};
+  protocol::Environment& environment = *this;
+  node_ = std::make_unique<protocol::Node>(environment, peers_, member_, std::move(*known), revision);
+}
+
+void Copy::use_memory(std::shared_ptr<image::Image> image) {
+  auto storage = std::make_unique<MemoryStorage>(services_, spec_, std::move(image));
+  memory_ = storage.get();
+  storage_ = std::move(storage);
+}
+
+Result<> Copy::start_guest(std::shared_ptr<image::Image> image) {
+  use_memory(std::move(image));
+  auto guest = CCR_TRY(channel::GuestProcess::start(memory_->guest_options(), spec_.argv));
+  driver_ = std::make_unique<GuestDriver>(services_, loop_, spec_, memory_->image(), std::move(guest));
+  return {};
+}
+
+void Copy::lead(const protocol::Lookup& created) {
+  make_node(created.record, created.revision);
+  node_->start_as_first_primary(Clock::now());
+}
+
+Result<> Copy::start_standby(std::shared_ptr<image::Image> image) {
+  use_memory(std::move(image));
+  CCR_TRY(memory_->prepare_to_fill());
+  make_node();
+  node_->start_empty(Clock::now());
+  return {};
+}
+
+Result<> Copy::start_restore(std::shared_ptr<image::Image> image, const protocol::Member& source) {
+  use_memory(std::move(image));
+  make_node();
+  node_->start_restoring(source, Clock::now());
+  return {};
+}
+
+Result<> Copy::start_witness(std::shared_ptr<witness::Store> store,
+                             const std::optional<witness::Recovered>& recovered) {
+  auto storage = std::make_unique<DiskStorage>(loop_, std::move(store), !recovered);
+  disk_ = storage.get();
+  storage_ = std::move(storage);
+  make_node(recovered ? recovered->record : std::nullopt);
+  if (recovered) {
+    node_->start_from_disk(recovered->term, recovered->base, recovered->entries, Clock::now());
+  } else {
+    node_->start_empty(Clock::now());
+  }
+  return {};
+}
+
+std::optional<std::string> Copy::run() {
+  for (Time due = Clock::now(); !leaving_;) {
+    loop_.run_once(due);
+    const Time now = Clock::now();
+    if (due != Time::max() && now - due > kStallAbove) ++loop_stalls_;
+    due = node_ ? step(now) : Time::max();
+    if (node_ && discarded_.empty()) discarded_ = node_->discarded();
+    if (!discarded_.empty()) return discarded_;
+  }
+  return std::nullopt;
+}
+
+// The order is that of a reply's path: what others wait for goes out before anything is tidied.
+Time Copy::step(Time now) {
+  if (protocol::Replica* replica = node_->replica()) {
+    if (const Result<protocol::Ticket> stored = storage_->stored()) {
+      replica->on_stored(*stored);
+    } else {
+      replica->on_store_failed(stored.error().message);
+    }
+  }
+  if (GuestDriver* running = driver()) running->take_chunks(*primary(), now);
+  Time due = node_->tick(now);
+  if (protocol::Primary* leading = primary()) due = std::min(due, step_guest(*leading, now));
+  peers_.flush();
+  return std::min(due, storage_->work(now));
+}
+
+Time Copy::step_guest(protocol::Primary& primary, Time now) {
+  if (!driver_) {
+    if (!memory_->caught_up()) return now;
+    Result<std::unique_ptr<channel::GuestProcess>> guest = memory_->resume_guest();
+    if (!guest) {
+      discard("its guest could not be resumed: " + guest.error().message);
+      return now;
+    }
+    driver_ = std::make_unique<GuestDriver>(services_, loop_, spec_, memory_->image(), std::move(*guest));
+    return now;
+  }
+  if (primary.stopping()) {
+    const std::optional<bool> intact = driver_->finish(primary, now);
+    if (!intact) return now + 200us;
+    driver_.reset();
+    node_->on_guest_stopped(*intact, now);
+    return now;
+  }
+  if (next_resync_) begin_resync();
+  if (now >= tenure_.next_count) count_sent(now);
+  return driver_->settle(primary, now);
+}
+
+void Copy::begin_resync() {
+  auto [target, start] = *std::exchange(next_resync_, std::nullopt);
+  const auto on_end = [this, id = target.id](const Result<>& result) {
+    const Time now = Clock::now();
+    count_sent(now);
+    resync_.reset();
+    primary()->replicas().on_resynced(id, result, now);
+  };
+  tenure_.counted_bytes.erase(0);
+  resync_ = std::make_unique<OutgoingResync>(services_, mailbox(), *driver_, memory_->image(), std::move(target),
+                                             std::move(start), on_end);
+}
+
+void Copy::on_message(protocol::PeerId from, protocol::Lane lane, const protocol::Message& message, size_t bytes) {
+  const Time now = Clock::now();
+  if (const auto* append = std::get_if<protocol::Append>(&message)) {
+    services_.link.on_entry(bytes);
+    if (append->digest) storage_->mark_digest(append->entry.position.index, now);
+  }
+  node_->on_message(from, lane, message, now);
+}
+
+void Copy::accept(const nlohmann::json& hello, net::Incoming incoming) {
+  if (!node_) return;  // its record exists a moment before it leads, and a refusal would say that it is gone
+  try {
+    const std::string purpose = hello.at("purpose");
+    if (purpose == kResyncPurpose) return accept_resync(std::move(incoming));
+    if (purpose == kRestorePurpose) return accept_restore(hello.at("term"), std::move(incoming));
+    const auto greeting = peers::Greeting::from_json(hello);
+    peers_.accept(greeting, std::move(incoming));
+  } catch (const nlohmann::json::exception&) {
+    return;  // dropping it closes the link
+  }
+}
+
+void Copy::accept_resync(net::Incoming incoming) {
+  std::shared_ptr<image::BlockSink> sink = storage_->sink();
+  if (!sink || node_->replica() == nullptr || node_->replica()->is_complete()) {
+    return incoming.refuse("this copy is not waiting for a resync");
+  }
+  services_.workers.start([&services = services_, link = net::BlockingLink::accept(std::move(incoming)), sink,
+                           pages = spec_.image_bytes / kPageSize, mailbox = mailbox(), &node = *node_]() mutable {
+    receive_resync(services, std::move(link), *sink, pages, mailbox, node);
+  });
+}
+
+void Copy::accept_restore(protocol::Term term, net::Incoming incoming) {
+  const std::optional<protocol::Index> index = disk_ != nullptr ? node_->replica()->restore_point(term) : std::nullopt;
+  if (!index) return incoming.refuse("this copy is not a witness in that term");
+  services_.workers.start([&services = services_, link = net::BlockingLink::accept(std::move(incoming)),
+                           store = disk_->store(), index = *index]() mutable {
+    send_restore(services, std::move(link), *store, index);
+  });
+}
+
+}  // namespace ccr::host

@@ -1,0 +1,112 @@
+// One copy of a workload on this host: a protocol::Node, and the sockets, disk and guest that it commands.
+// It lives on a thread of its own, and other threads reach it only through its mailbox.
+#pragma once
+
+#include "host/disk_storage.h"
+#include "host/memory_storage.h"
+#include "host/spill.h"
+#include "host/transfers.h"
+#include "peers/peers.h"
+
+namespace ccr::host {
+
+class Copy final : private protocol::Environment {
+ public:
+  Copy(Services& services, protocol::Spec spec, protocol::Member member);
+  ~Copy() override;
+
+  // One of these comes first.
+  Result<> start_guest(std::shared_ptr<image::Image> image);  // then guest_started, and then lead
+  Result<> start_standby(std::shared_ptr<image::Image> image);
+  Result<> start_restore(std::shared_ptr<image::Image> image, const protocol::Member& source);
+  Result<> start_witness(std::shared_ptr<witness::Store> store, const std::optional<witness::Recovered>& recovered);
+  Result<bool> guest_started() { return driver_->started(); }
+  void lead(const protocol::Lookup& created);
+
+  // Runs until the copy is of no more use, and returns why, or until leave(), and returns nothing.
+  std::optional<std::string> run();
+  void leave() { leaving_ = true; }
+  void discard(std::string reason) { discarded_ = std::move(reason); }
+
+  void accept(const nlohmann::json& hello, net::Incoming incoming);
+  Result<control::CopyReport> report();
+
+  const net::Mailbox& mailbox() const { return loop_.mailbox(); }
+  protocol::Node* node() { return node_.get(); }
+  protocol::Primary* primary() { return node_ ? node_->primary() : nullptr; }
+  GuestDriver* driver() { return primary() != nullptr ? driver_.get() : nullptr; }
+  Storage& storage() { return *storage_; }
+  std::shared_ptr<image::Image> image() const { return memory_ != nullptr ? memory_->image() : nullptr; }
+
+ private:
+  void make_node(std::optional<protocol::Record> known = {}, int64_t revision = 0);
+  void use_memory(std::shared_ptr<image::Image> image);
+  Time step(Time now);
+  Time step_guest(protocol::Primary& primary, Time now);
+  void begin_resync();
+  void on_message(protocol::PeerId from, protocol::Lane lane, const protocol::Message& message, size_t bytes);
+  void accept_resync(net::Incoming incoming);
+  void accept_restore(protocol::Term term, net::Incoming incoming);
+  void count_sent(Time now);
+  control::PrimaryReport report_primary(protocol::Primary& primary, Time now);
+  // Runs `work` on another thread, and gives its result to `then` on this one, if the copy is still there.
+  template <typename Work, typename Then>
+  void in_background(Work work, Then then);
+
+  // protocol::Environment
+  void lookup() override;
+  void swap(const protocol::Record& record, int64_t expected_revision) override;
+  void raise_floor(uint64_t generation, uint64_t progress) override;
+  void remember(const protocol::Record& record) override { storage_->remember(record); }
+  protocol::Ticket store_term(protocol::Term term) override { return storage_->store_term(term); }
+  protocol::Ticket store_entry(const protocol::Entry& entry) override { return storage_->store_entry(entry); }
+  protocol::Ticket store_truncation(protocol::Index index) override { return storage_->store_truncation(index); }
+  void apply(const protocol::Entry& entry) override { storage_->apply(entry); }
+  uint64_t window_bytes() override;
+  bool ready_to_run() override { return storage_->ready_to_run(); }
+  Blob spill(Blob bytes) override { return spill_.keep(bytes.view()).value_or(bytes); }
+  void run_guest() override;
+  bool push_event(const Event& event) override { return driver_ && driver_->push(event); }
+  void stop_guest() override {}  // step() sees that the primary is stopping
+  void place(const protocol::HostWish& wish) override;
+  void start_resync(const protocol::Member& target, const protocol::Checkpoint& start) override;
+  void cancel_resync() override;
+  void fetch(const protocol::Member& witness, protocol::Term term) override;
+  void note(const std::string& event) override;
+
+  Services& services_;
+  const protocol::Spec spec_;
+  const protocol::Member member_;
+  net::Loop loop_;
+  peers::Peers peers_;
+  Spill spill_;
+  std::unique_ptr<Storage> storage_;
+  MemoryStorage* memory_ = nullptr;  // storage_, as one or the other
+  DiskStorage* disk_ = nullptr;
+  std::unique_ptr<GuestDriver> driver_;
+  std::optional<std::pair<protocol::Member, protocol::Checkpoint>> next_resync_;
+  std::unique_ptr<OutgoingResync> resync_;
+  std::unique_ptr<protocol::Node> node_;
+  bool leaving_ = false;
+  std::string discarded_;
+  Time next_trickle_{};
+
+  // Since it last became the primary.
+  struct Tenure {
+    std::optional<control::Failover> failover;
+    std::map<protocol::Role, uint64_t> sent_bytes;
+    std::map<protocol::CopyId, uint64_t> counted_bytes;  // of each replica's links, and under 0 the resync's
+    RecentRate wire_rate;
+    Time next_count{};
+  } tenure_;
+  uint64_t loop_stalls_ = 0;
+};
+
+template <typename Work, typename Then>
+void Copy::in_background(Work work, Then then) {
+  services_.workers.start([mailbox = mailbox(), work = std::move(work), then = std::move(then)] {
+    mailbox.post([then, result = work()]() mutable { then(std::move(result)); });
+  });
+}
+
+}  // namespace ccr::host

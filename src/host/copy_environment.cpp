@@ -1,0 +1,86 @@
+// How a Copy carries out its node's commands.
+#include <spdlog/spdlog.h>
+
+#include "control/placement.h"
+#include "host/copy.h"
+
+namespace ccr::host {
+namespace {
+
+// A backlogged copy still takes an entry this often, so that its primary can tell slow from stuck.
+constexpr Duration kTrickleInterval = 100ms;
+
+}  // namespace
+
+void Copy::lookup() {
+  in_background([&directory = services_.directory, name = spec_.name, id = spec_.id] { return directory.lookup(name, id); },
+                [this](const Result<protocol::Lookup>& lookup) { node_->on_lookup(lookup, Clock::now()); });
+}
+
+void Copy::swap(const protocol::Record& record, int64_t expected_revision) {
+  in_background([&directory = services_.directory, record, expected_revision] { return directory.swap(record, expected_revision); },
+                [this](const Result<protocol::Lookup>& lookup) { node_->on_lookup(lookup, Clock::now()); });
+}
+
+void Copy::raise_floor(uint64_t generation, uint64_t progress) {
+  services_.workers.start([&directory = services_.directory, id = spec_.id, generation, progress] {
+    const Result<> raised = directory.raise_floor(id, generation, progress);
+    if (!raised) spdlog::debug("could not raise a floor: {}", raised.error().message);
+  });
+}
+
+uint64_t Copy::window_bytes() {
+  if (!storage_->backlogged()) return services_.link.window_bytes();
+  const Time now = Clock::now();
+  if (now >= next_trickle_ + protocol::kHeartbeatInterval * 2) next_trickle_ = now + kTrickleInterval;
+  return now >= next_trickle_ ? 1 : 0;
+}
+
+// The guest itself resumes in step(), once the image has caught up.
+void Copy::run_guest() {
+  tenure_ = {};
+  if (node_->takeover_cause().empty()) return;
+  tenure_.failover = {to_seconds(std::chrono::system_clock::now().time_since_epoch()), node_->takeover_cause()};
+}
+
+void Copy::place(const protocol::HostWish& wish) {
+  control::Need need{spec_, wish.role, wish.avoid, wish.wanted};
+  if (wish.role == protocol::Role::kPrimary) need.source = member_;
+  in_background(
+      [&services = services_, need]() -> Result<protocol::Member> {
+        const Bytes program = CCR_TRY(read_file(services.program_path(need.spec.program_hash), control::kMaxProgramSize));
+        return control::place(services.directory, services.security, need, program, services.workers.stop_token());
+      },
+      [this, term = node_->record().term, role = wish.role](const Result<protocol::Member>& member) {
+        // A primary that has restarted meanwhile has asked anew.
+        if (role == protocol::Role::kPrimary || term == node_->record().term) node_->on_placed(member, Clock::now());
+      });
+}
+
+void Copy::start_resync(const protocol::Member& target, const protocol::Checkpoint& start) {
+  next_resync_.emplace(target, start);
+}
+
+void Copy::cancel_resync() {
+  next_resync_.reset();
+  resync_.reset();
+}
+
+void Copy::fetch(const protocol::Member& witness, protocol::Term term) {
+  note(fmt::format("restoring from witness {} for term {}", witness.host, term));
+  in_background(
+      [&services = services_, witness, term, image = image()] { return fetch_restore(services, witness, term, image); },
+      [this](Result<protocol::Checkpoint> checkpoint) { node_->on_fetched(std::move(checkpoint), Clock::now()); });
+}
+
+void Copy::note(const std::string& event) {
+  spdlog::info("{}: {}", spec_.name, event);
+  const auto unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  services_.workers.start([&directory = services_.directory,
+                           logged = directory::LoggedEvent{spec_.name, member_.host, event, unix_ms}] {
+    const Result<> added = directory.add_event(logged);
+    if (!added) spdlog::debug("could not log an event in etcd: {}", added.error().message);
+  });
+}
+
+}  // namespace ccr::host

@@ -1,0 +1,95 @@
+#include "host/host.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include "directory/registration.h"
+#include "host/admission.h"
+#include "host/requests.h"
+
+namespace ccr::host {
+namespace {
+
+using protocol::Role;
+
+constexpr Duration kPublishInterval = 1s;
+
+Result<Fd> claim_data_folder(const Services& services) {
+  CCR_TRY(make_private_directory(services.options.data));
+  Fd lock = CCR_TRY(open_file(services.options.data / "lock", O_RDWR | O_CREAT));
+  // A host that was just killed keeps its lock until the kernel has freed its memory.
+  for (const Time deadline = Clock::now() + 3s; ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0;) {
+    if (Clock::now() >= deadline) return fail("another host is using {}", services.options.data.string());
+    std::this_thread::sleep_for(10ms);
+  }
+  CCR_TRY(make_private_directory(services.programs_folder()));
+  CCR_TRY(make_private_directory(services.witness_folder()));
+  CCR_TRY(sync_directory(services.options.data));
+  CCR_TRY(sync_directory(services.options.data / ".."));
+  return lock;
+}
+
+Result<directory::HostInfo> identify(const Services& services) {
+  const Options& options = services.options;
+  const net::Address address = options.advertise.value_or(options.listen);
+  if (address.is_wildcard()) return fail("others cannot reach {}: give --advertise", address.text());
+  directory::HostInfo host{.name = options.name,
+                           .address = address.text(),
+                           .roles = options.roles,
+                           .rack = options.rack,
+                           .overcommit = options.overcommit,
+                           .cpu_features = channel::cpu_features(),
+                           .memory_capacity = services.memory.capacity(),
+                           .uplink_capacity = options.uplink_bytes_per_second};
+  if (host.roles.empty()) host.roles = {Role::kPrimary, Role::kStandby, Role::kWitness};
+  if (host.has_role(Role::kPrimary) || host.has_role(Role::kStandby)) CCR_TRY(channel::check_kernel());
+  return host;
+}
+
+void route(Services& services, Copies& copies, Requests& requests, const nlohmann::json& hello,
+           net::Incoming incoming) {
+  if (hello.at("purpose") == control::kPurpose) {
+    return services.workers.start([&, link = net::BlockingLink::accept(std::move(incoming))]() mutable {
+      const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
+      control::serve(link, requests);
+    });
+  }
+  const std::optional<CopyRef> target = copies.find(hello.at("to"));
+  if (!target) return incoming.refuse("no such copy");
+  target->post([hello, incoming = std::move(incoming)](Copy& copy) mutable { copy.accept(hello, std::move(incoming)); });
+}
+
+Result<> serve(Services& services, Copies& copies, Requests& requests, const std::stop_token& stop) {
+  reopen_witnesses(services, copies);  // before listening: a refusal tells a primary that the copy is gone
+  const auto server = CCR_TRY(net::Server::start(
+      services.options.listen, services.security, [&](const nlohmann::json& hello, net::Incoming incoming) {
+        route(services, copies, requests, hello, std::move(incoming));
+      }));
+  const auto registration = CCR_TRY(directory::Registration::start(services.directory, requests.describe_host()));
+  spdlog::info("host {} is listening on {}", services.options.name, server->address().text());
+
+  std::mutex mutex;
+  std::condition_variable_any never;
+  std::unique_lock lock(mutex);
+  while (!never.wait_for(lock, stop, kPublishInterval, [&] { return stop.stop_requested(); })) {
+    registration->update(requests.describe_host());
+    requests.remove_unused_programs();
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> run(const Options& options, directory::Directory& directory, const net::Security& security,
+             const std::stop_token& stop) {
+  Services services{options, directory, security};
+  Copies copies(services);
+  Requests requests(services, copies, CCR_TRY(identify(services)));
+  const Fd lock = CCR_TRY(claim_data_folder(services));
+  Result<> served = serve(services, copies, requests, stop);
+  services.workers.stop_and_wait();
+  return served;
+}
+
+}  // namespace ccr::host

@@ -1,0 +1,40 @@
+#include "host/memory_budget.h"
+
+#include <unistd.h>
+
+#include "base/units.h"
+
+namespace ccr::host {
+
+MemoryBudget::MemoryBudget(uint64_t capacity, bool overcommit)
+    : capacity_(capacity != 0 ? capacity : ::sysconf(_SC_PHYS_PAGES) * kPageSize), overcommit_(overcommit) {}
+
+Result<std::shared_ptr<image::Image>> MemoryBudget::create_image(uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t in_use = used_locked();
+  if (in_use + (overcommit_ ? kBlockSize : size) > capacity_) {
+    return fail("too little memory: it needs {}, and {} of {} are taken", format_size(size), format_size(in_use),
+                format_size(capacity_));
+  }
+  std::shared_ptr<image::Image> image = CCR_TRY(image::Image::create(size));
+  images_.push_back(image);
+  return image;
+}
+
+bool MemoryBudget::has_room(uint64_t bytes) { return !overcommit_ || used() + bytes <= capacity_; }
+
+uint64_t MemoryBudget::used() {
+  const std::lock_guard lock(mutex_);
+  return used_locked();
+}
+
+uint64_t MemoryBudget::used_locked() {
+  std::erase_if(images_, [](const auto& image) { return image.expired(); });
+  uint64_t total = 0;
+  for (const auto& weak : images_) {
+    if (const auto image = weak.lock()) total += overcommit_ ? image->resident_bytes() : image->size();
+  }
+  return total;
+}
+
+}  // namespace ccr::host

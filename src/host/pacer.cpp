@@ -1,0 +1,30 @@
+#include "host/pacer.h"
+
+namespace ccr::host {
+namespace {
+
+constexpr uint64_t kEpochsInFlight = 2;
+
+}  // namespace
+
+channel::Pacing Pacer::pacing(protocol::Primary& primary, uint64_t epochs_closed, Time now) {
+  channel::Pacing pacing;
+  pacing.paused = primary.guest_must_pause(now);
+  pacing.one_event_per_epoch = primary.gateways().careful();
+  pacing.fixed = fixed_epoch_ != 0ns;
+  if (pacing.fixed) pacing.max_epoch = fixed_epoch_;
+  const uint64_t in_flight = primary.gateways().unreleased_epochs();
+  pacing.epochs_allowed = epochs_closed + kEpochsInFlight - std::min(in_flight, kEpochsInFlight);
+  return pacing;
+}
+
+std::string Pacer::throttled(protocol::Primary& primary) const {
+  if (primary.has_room()) return "";
+  for (const protocol::Follower& follower : primary.replicas().followers()) {
+    const protocol::Member& member = follower.member();
+    if (follower.out_of_credit()) return fmt::format("{} {} is behind", name_of(member.role), member.host);
+  }
+  return "its replicas are behind";
+}
+
+}  // namespace ccr::host

@@ -1,0 +1,22 @@
+// Decides when a primary's guest closes epochs, and how hard they are compressed. It belongs to one thread.
+#pragma once
+
+#include "channel/guest_process.h"
+#include "codec/delta.h"
+#include "protocol/primary.h"
+
+namespace ccr::host {
+
+class Pacer {
+ public:
+  explicit Pacer(const protocol::Spec& spec) : fixed_epoch_(spec.fixed_epoch_ns) {}
+
+  channel::Pacing pacing(protocol::Primary& primary, uint64_t epochs_closed, Time now);
+  codec::Effort effort() const { return codec::Effort::kThorough; }
+  std::string throttled(protocol::Primary& primary) const;  // why, or empty
+
+ private:
+  Duration fixed_epoch_;
+};
+
+}  // namespace ccr::host

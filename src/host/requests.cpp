@@ -1,0 +1,138 @@
+#include "host/requests.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <thread>
+
+#include "base/units.h"
+#include "host/admission.h"
+#include "host/verify.h"
+
+namespace ccr::host {
+namespace {
+
+using protocol::Role;
+
+constexpr uint64_t kLeastFreeDisk = 16 * kMiB;
+constexpr Duration kKeepUnusedProgram = 10min;
+
+bool is_holding(const control::CopyReport& report) {
+  return report.primary && report.primary->state == control::State::kHolding;
+}
+
+}  // namespace
+
+bool Requests::has_program(const std::string& hash) {
+  // Touching it keeps it from being removed before its copy exists.
+  return ::utimensat(AT_FDCWD, services_.program_path(hash).c_str(), nullptr, 0) == 0;
+}
+
+Result<> Requests::store_program(const std::string& hash, ByteView program) {
+  return replace_file(services_.program_path(hash), program, S_IRWXU);
+}
+
+void Requests::remove_unused_programs() {
+  const std::vector<CopyRef> copies = copies_.list();
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator(services_.programs_folder(), ignored)) {
+    const auto uses_it = [&](const CopyRef& copy) { return copy.spec().program_hash == file.path().filename(); };
+    if (std::chrono::file_clock::now() - file.last_write_time(ignored) < kKeepUnusedProgram) continue;
+    if (std::ranges::none_of(copies, uses_it)) std::filesystem::remove(file.path(), ignored);
+  }
+}
+
+Result<> Requests::admit(const control::Admission& admission, const std::function<bool()>& caller_gone) {
+  if (admission.member.role == Role::kWitness) {
+    const directory::HostInfo host = describe_host();
+    if (host.disk_used + kLeastFreeDisk > host.disk_capacity) {
+      return fail("its disk is full: {} of {} are taken", format_size(host.disk_used), format_size(host.disk_capacity));
+    }
+  }
+  return host::admit(services_, copies_, admission, caller_gone);
+}
+
+directory::HostInfo Requests::describe_host() {
+  directory::HostInfo host = identity_;
+  host.memory_used = services_.memory.used();
+  for (const CopyRef& reference : copies_.list()) {
+    (void)reference.call([&](Copy& copy) -> Result<> {
+      const Role role = copy.node() != nullptr ? copy.node()->self().role : Role::kPrimary;
+      ++(role == Role::kPrimary ? host.primaries : role == Role::kStandby ? host.standbys : host.witnesses);
+      if (role != Role::kPrimary && !copy.node()->replica()->is_complete()) ++host.resyncs;
+      host.disk_used += copy.storage().disk_bytes();
+      return {};
+    });
+  }
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(services_.options.data, error);
+  const uint64_t reachable = error ? 0 : host.disk_used + space.available;
+  host.disk_capacity = std::min(reachable, services_.options.disk_bytes != 0 ? services_.options.disk_bytes : UINT64_MAX);
+
+  const std::lock_guard lock(mutex_);
+  link_rate_.sample(services_.link.received_bytes(), Clock::now());
+  host.uplink_used = static_cast<uint64_t>(link_rate_.per_second());
+  return host;
+}
+
+Result<control::HostReport> Requests::report(std::optional<protocol::WorkloadId> only) {
+  const auto gather = [&] {
+    control::HostReport report{describe_host(), {}};
+    for (const CopyRef& copy : copies_.list(only)) {
+      if (Result<control::CopyReport> one = copy.call(&Copy::report)) report.copies.push_back(std::move(*one));
+    }
+    return report;
+  };
+  control::HostReport report = gather();
+  if (std::ranges::none_of(report.copies, is_holding)) return report;
+  std::this_thread::sleep_for(protocol::kHeartbeatInterval);  // one late heartbeat is not worth an alarm
+  return gather();
+}
+
+Result<> Requests::refresh(protocol::WorkloadId workload) {
+  for (const CopyRef& reference : copies_.list(workload)) {
+    reference.post([](Copy& copy) {
+      if (copy.node() != nullptr) copy.node()->refresh();
+    });
+  }
+  return {};
+}
+
+Result<control::LogText> Requests::logs(protocol::WorkloadId workload, uint64_t offset) {
+  return services_.logs.read(workload, offset);
+}
+
+Result<CopyRef> Requests::find_primary(protocol::WorkloadId workload) {
+  for (const CopyRef& reference : copies_.list(workload)) {
+    if (reference.call([](Copy& copy) -> Result<bool> { return copy.primary() != nullptr; }) == true) return reference;
+  }
+  return fail("host {} is not its primary", identity_.name);
+}
+
+Result<> Requests::with_primary(protocol::WorkloadId workload,
+                                const std::function<Result<>(protocol::Primary&)>& action) {
+  return CCR_TRY(find_primary(workload)).call([&](Copy& copy) -> Result<> {
+    if (copy.primary() == nullptr) return fail("host {} is no longer its primary", identity_.name);
+    return action(*copy.primary());
+  });
+}
+
+Result<> Requests::switchover(protocol::WorkloadId workload) {
+  return with_primary(workload, [](protocol::Primary& primary) { return primary.switch_over(Clock::now()); });
+}
+
+Result<> Requests::replace(protocol::WorkloadId workload, Role role, const std::string& target) {
+  return with_primary(workload, [&](protocol::Primary& primary) { return primary.replicas().replace(role, target); });
+}
+
+Result<control::Verification> Requests::verify(protocol::WorkloadId workload) {
+  return verify_copies(services_, CCR_TRY(find_primary(workload)));
+}
+
+Result<uint64_t> Requests::digest(protocol::CopyId copy, control::DigestStep /*step*/, uint64_t index) {
+  const std::optional<CopyRef> replica = copies_.find(copy);
+  if (!replica) return fail("host {} has no such copy", identity_.name);
+  return digest_replica(*replica, index);
+}
+
+}  // namespace ccr::host

@@ -1,0 +1,39 @@
+// A host's answers to commands and to other hosts. Any thread may call, and most calls block.
+#pragma once
+
+#include "control/server.h"
+#include "host/copies.h"
+
+namespace ccr::host {
+
+class Requests final : public control::Handler {
+ public:
+  Requests(Services& services, Copies& copies, directory::HostInfo identity)
+      : services_(services), copies_(copies), identity_(std::move(identity)) {}
+
+  bool has_program(const std::string& hash) override;
+  Result<> store_program(const std::string& hash, ByteView program) override;
+  Result<> admit(const control::Admission& admission, const std::function<bool()>& caller_gone) override;
+  Result<control::HostReport> report(std::optional<protocol::WorkloadId> only) override;
+  Result<> refresh(protocol::WorkloadId workload) override;
+  Result<control::LogText> logs(protocol::WorkloadId workload, uint64_t offset) override;
+  Result<> switchover(protocol::WorkloadId workload) override;
+  Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target) override;
+  Result<control::Verification> verify(protocol::WorkloadId workload) override;
+  Result<uint64_t> digest(protocol::CopyId copy, control::DigestStep step, uint64_t index) override;
+
+  directory::HostInfo describe_host();
+  void remove_unused_programs();
+
+ private:
+  Result<CopyRef> find_primary(protocol::WorkloadId workload);
+  Result<> with_primary(protocol::WorkloadId workload, const std::function<Result<>(protocol::Primary&)>& action);
+
+  Services& services_;
+  Copies& copies_;
+  const directory::HostInfo identity_;
+  std::mutex mutex_;
+  RecentRate link_rate_;
+};
+
+}  // namespace ccr::host

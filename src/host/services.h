@@ -1,0 +1,29 @@
+// What all of a host's copies share. Every part may be used from any thread, and outlives the copies.
+#pragma once
+
+#include "host/guest_logs.h"
+#include "host/host.h"
+#include "host/memory_budget.h"
+#include "host/shared_link.h"
+#include "host/workers.h"
+#include "witness/store.h"
+
+namespace ccr::host {
+
+struct Services {
+  const Options& options;
+  directory::Directory& directory;
+  const net::Security& security;
+  MemoryBudget memory{options.memory_bytes, options.overcommit};
+  SharedLink link{};
+  GuestLogs logs{};
+  Workers workers{};
+
+  Path programs_folder() const { return options.data / "programs"; }
+  Path witness_folder() const { return options.data / "witness"; }
+  Path program_path(const std::string& hash) const { return programs_folder() / hash; }
+  Path witness_path(protocol::CopyId id) const { return witness_folder() / fmt::format("{:016x}", id); }
+  witness::Options witness_options() const { return {.log_limit = options.log_limit_bytes}; }
+};
+
+}  // namespace ccr::host

@@ -1,0 +1,52 @@
+// Threads for work that blocks, and the way to wait for a Loop's thread from one of them.
+#pragma once
+
+#include <condition_variable>
+#include <future>
+#include <mutex>
+#include <stop_token>
+
+#include "base/error.h"
+#include "net/loop.h"
+
+namespace ccr::host {
+
+// Any thread may call.
+class Workers {
+ public:
+  void start(net::Task work);  // on a new thread
+  std::stop_token stop_token() const { return stop_.get_token(); }
+  void stop_and_wait();  // for all of them, and for any that they start
+
+ private:
+  std::stop_source stop_;
+  std::mutex mutex_;
+  std::condition_variable idle_;
+  size_t running_ = 0;
+};
+
+// A result that a Loop's thread gives later. Dropping every copy of it unset gives an error instead.
+template <typename T>
+using Promise = std::shared_ptr<std::promise<Result<T>>>;
+
+// Runs `begin` with a Promise on the loop's thread, and blocks until that is set or dropped.
+template <typename T, typename Begin>
+Result<T> wait_on(const net::Mailbox& mailbox, Begin begin) {
+  auto promise = std::make_shared<std::promise<Result<T>>>();
+  std::future<Result<T>> future = promise->get_future();
+  mailbox.post([begin = std::move(begin), promise = std::move(promise)]() mutable { begin(std::move(promise)); });
+  try {
+    return future.get();
+  } catch (const std::future_error&) {
+    return fail("the copy has stopped or changed its role");
+  }
+}
+
+// Runs a function that returns a Result on the loop's thread, and blocks until it has.
+template <typename Function>
+auto call_on(const net::Mailbox& mailbox, Function function) {
+  using T = typename std::invoke_result_t<Function>::value_type;
+  return wait_on<T>(mailbox, [&](const Promise<T>& promise) { promise->set_value(function()); });
+}
+
+}  // namespace ccr::host
