@@ -19,4 +19,21 @@ void Positions::add(Symbol symbol, int64_t change) {
   store(shares[place], change);
 }
 
+void Account::trade(Symbol symbol, int64_t shares) {
+  if (!has_traded) store(has_traded, true);
+  positions.add(symbol, shares);
+}
+
+Account* Accounts::hold(std::string_view name) {
+  Account* account = find_or_add(name);
+  if (account != nullptr && !account->has_traded) store(account->live_orders, account->live_orders + 1);
+  return account;
+}
+
+void Accounts::release(Account& account) {
+  if (account.has_traded) return;
+  store(account.live_orders, account.live_orders - 1);
+  if (account.live_orders == 0) remove(account);
+}
+
 }  // namespace ccr::matcher

@@ -1,4 +1,4 @@
-// An account: what it has working in the books, and what it holds.
+// The accounts that orders name, and their positions.
 #pragma once
 
 #include <array>
@@ -10,33 +10,32 @@ namespace ccr::matcher {
 
 // Net shares by symbol, in a fixed space: a further symbol pushes the smallest position into `other_shares`.
 struct Positions {
-  static constexpr size_t kSymbols = 7;
+  static constexpr size_t kSymbols = 8;
 
   int64_t other_shares = 0;
   std::array<int64_t, kSymbols> shares{};  // 0 marks a free place
   std::array<Symbol, kSymbols> symbols{};
 
   int64_t shares_in(Symbol symbol) const;
-  bool flat() const { return other_shares == 0 && shares == decltype(shares){}; }
   void add(Symbol symbol, int64_t change);
 };
 
-// An account lasts while it has a live order or a position.
 struct alignas(64) Account {
-  int64_t buying = 0;  // shares left in its live orders
-  int64_t selling = 0;
   Positions positions;
   Account* next_in_bucket = nullptr;
   uint32_t hash = 0;
+  uint32_t live_orders = 0;  // counted only until it trades: it goes with the last of them
+  bool has_traded = false;   // then it lasts for ever
   Name name;
 
-  bool unused() const { return buying == 0 && selling == 0 && positions.flat(); }
-  void add_working(Side side, int64_t shares) {
-    int64_t& working = side == Side::kBuy ? buying : selling;
-    store(working, working + shares);
-  }
+  void trade(Symbol symbol, int64_t shares);
 };
 
-using Accounts = NamedTable<Account, 1 << 22>;
+class Accounts : public NamedTable<Account, 1 << 22> {
+ public:
+  // An order holds its account while it is live. Null if there is no room for another account.
+  Account* hold(std::string_view name);
+  void release(Account& account);
+};
 
 }  // namespace ccr::matcher

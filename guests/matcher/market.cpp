@@ -3,25 +3,14 @@
 #include <algorithm>
 
 namespace ccr::matcher {
-namespace {
-
-void add_working(const Order& order, int64_t shares) {
-  if (order.account != nullptr) order.account->add_working(order.terms.side, shares);
-}
-
-}  // namespace
 
 Order* Market::open(Session& session, std::string_view name, std::string_view account, const Terms& terms,
                     uint64_t id) {
-  Account* owner = account.empty() ? nullptr : accounts.find_or_add(account);
+  Account* owner = account.empty() ? nullptr : accounts.hold(account);
   if (owner == nullptr && !account.empty()) return nullptr;
   Order* order =
       orders.add({.account = owner, .terms = terms, .id = id, .session = &session, .name = Name(name)});
-  if (order != nullptr) {
-    add_working(*order, terms.quantity);
-  } else if (owner != nullptr && owner->unused()) {
-    accounts.remove(*owner);
-  }
+  if (order == nullptr && owner != nullptr) accounts.release(*owner);
   return order;
 }
 
@@ -32,8 +21,6 @@ void Market::execute(Order& order, Reports& reports) {
     const Quantity quantity = std::min(order.leaves(), resting->leaves());
     fill(order, quantity, resting->terms.price, reports);
     fill(*resting, quantity, resting->terms.price, reports);
-    // In a self-trade the account must outlast both orders, so the incoming one lets go of it last.
-    if (!resting->live() && resting->account == order.account) store(resting->account, nullptr);
     if (!resting->live()) close(*resting);
   }
   if (order.live()) {
@@ -52,8 +39,7 @@ void Market::fill(Order& order, Quantity quantity, Price price, Reports& reports
   store(order.status, completes ? OrderStatus::kFilled : OrderStatus::kPartiallyFilled);
   if (order.account != nullptr) {
     const int64_t shares = quantity;
-    order.account->add_working(order.terms.side, -shares);
-    order.account->positions.add(order.terms.symbol, order.terms.side == Side::kBuy ? shares : -shares);
+    order.account->trade(order.terms.symbol, order.terms.side == Side::kBuy ? shares : -shares);
   }
   reports.traded(order, quantity, price);
 }
@@ -65,20 +51,18 @@ bool Market::amend(Order& order, const Terms& terms) {
   } else {
     books.remove(order);
   }
-  add_working(order, int64_t{terms.quantity} - order.terms.quantity);
   store(order.terms, terms);
   return !keeps_place;
 }
 
 void Market::cancel(Order& order) {
   if (order.level != nullptr) books.remove(order);
-  add_working(order, -int64_t{order.leaves()});
   store(order.status, OrderStatus::kCanceled);
 }
 
 void Market::close(Order& order) {
   if (order.account != nullptr) {
-    if (order.account->unused()) accounts.remove(*order.account);
+    accounts.release(*order.account);
     store(order.account, nullptr);
   }
   orders.retire(order);

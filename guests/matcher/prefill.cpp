@@ -55,7 +55,7 @@ class Prefill {
       market_.accounts.prefetch(account_name(number + kLookahead).view(), Prefetch::kBucket);
       Account& account = must(market_.accounts.find_or_add(account_name(number).view()));
       const int64_t shares = random_quantity();
-      account.positions.add(below(market_.books.symbols()), below(2) == 0 ? shares : -shares);
+      account.trade(below(market_.books.symbols()), below(2) == 0 ? shares : -shares);
     }
   }
 

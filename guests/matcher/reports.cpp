@@ -28,8 +28,7 @@ void echo(Builder& reply, const Message& request, std::initializer_list<Tag> tag
 
 ShortText describe(const Account& account, Symbol symbol) {
   return ShortText("position=", account.positions.shares_in(symbol),
-                   " other=", account.positions.other_shares, " buying=", account.buying,
-                   " selling=", account.selling);
+                   " other=", account.positions.other_shares);
 }
 
 }  // namespace

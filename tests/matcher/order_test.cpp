@@ -62,7 +62,7 @@ TEST_F(Orders, AChangeMustNameTheOrderAndLeaveItResting) {
 }
 
 TEST_F(Orders, AStatusShowsTheAccountsPosition) {
-  for (int symbol = 1; symbol <= 8; ++symbol) {
+  for (int symbol = 1; symbol <= 9; ++symbol) {
     const std::string terms =
         "|55=S" + std::to_string(symbol) + "|38=" + std::to_string(symbol * 10) + "|40=2|44=20";
     trader.request("35=D|11=a|1=X|54=1" + terms);
@@ -70,7 +70,7 @@ TEST_F(Orders, AStatusShowsTheAccountsPosition) {
   }
   trader.request("35=D|11=a|1=Y|55=S8|54=1|38=5|40=2|44=20");
   EXPECT_THAT(trader.request("35=H|11=a|55=S8|54=1|790=q"),
-              Are("150=I|17=0|790=q|58=position=-80 other=-10 buying=5 selling=0"));
+              Are("150=I|17=0|790=q|58=position=-80 other=-10"));
 }
 
 TEST_F(Orders, MemoryStaysFlatAndTheLatestDoneOrdersAreKept) {

@@ -65,13 +65,8 @@ void Reference::status(const Order& request) {
   const Order* order = find(request.session, request.id);
   if (order == nullptr) return expected[request.session].push_back("150=I|39=8");
   if (order->leaves() == 0) return report(*order, "150=I");
-  int64_t buying = 0;
-  int64_t selling = 0;
-  for (const Order& other : orders_) {
-    if (other.account == order->account) (other.buys ? buying : selling) += other.leaves();
-  }
-  report(*order, fmt::format("150=I|1={}|58=position={} other=0 buying={} selling={}", order->account,
-                             positions_[{order->account, order->symbol}], buying, selling));
+  report(*order, fmt::format("150=I|1={}|58=position={} other=0", order->account,
+                             positions_[{order->account, order->symbol}]));
 }
 
 std::vector<Reference::Order*> Reference::matches(const Order& incoming) {
