@@ -10,7 +10,7 @@ using Kind = codec::Change::Kind;
 constexpr Duration kTimeSlice = 500us;
 constexpr size_t kChangesPerClockRead = 32;
 // Each page is a miss in the cache and in the TLB, so several are kept on their way at once.
-constexpr size_t kPrefetchDistance = 8;
+constexpr size_t kPrefetchDistance = 16;
 
 }  // namespace
 

@@ -16,7 +16,7 @@ namespace ccr::image {
 namespace {
 
 constexpr size_t kMinWorkers = 2;
-constexpr size_t kMaxWorkers = 12;
+constexpr size_t kMaxWorkers = 16;
 // Not the lowest: these threads take kernel locks that an event loop also needs.
 constexpr int kLowNiceness = 10;
 

@@ -8,8 +8,7 @@
 
 namespace ccr::image {
 
-// How many threads one pass over an image deserves: half of the cores that this process may use, from 2
-// to 12.
+// How many threads one pass over an image gets: half of the cores that this process may use, from 2 to 16.
 size_t worker_count();
 
 // Lets guests and event loops go first, for the rest of the calling thread's life.

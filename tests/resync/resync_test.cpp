@@ -151,6 +151,21 @@ TEST(Resync, WithNoCreditOneBlockIsOnTheWire) {
   EXPECT_TRUE(Sender(source, {}, idle_hooks(standby)).run());
 }
 
+TEST(Resync, FinishesOnlyOnceTheClosingEntryIsApplied) {
+  Standby standby(must(Image::create(kBlockSize)));
+  std::promise<void> closed;
+  SenderHooks hooks = idle_hooks(standby);
+  hooks.close_window = [&] { return closed.set_value(), Result<protocol::Index>(1); };
+  Sender sender(must(Image::create(kBlockSize)), {}, hooks);
+  auto sent = std::async(std::launch::async, [&] { return sender.run(); });
+  closed.get_future().wait();
+
+  EXPECT_EQ(sent.wait_for(50ms), std::future_status::timeout);
+  EXPECT_FALSE(standby.mirror->filled());
+  must(apply_whole(*standby.mirror, image::entry_after({}, [](auto&) {})));
+  EXPECT_TRUE(sent.get());
+}
+
 TEST(Resync, CancelEndsASenderThatIsStuck) {
   const ToyGuest guest(1, kBlocks);
   Standby standby(must(Image::create(guest.image()->size())));
