@@ -14,6 +14,9 @@
 namespace ccr::resync {
 
 // Each may block, and must fail once the host has cancelled the copy.
+//
+// The window may grow at once, but must shrink only at a moment when the guest has no dirty page. A page that
+// was touched inside it may have been read mid-write, and must go out whole although the window has moved on.
 struct SenderHooks {
   // A new link, whose other end the replica hands to resync::receive. Several threads call it at once.
   std::function<Result<net::BlockingLink>()> dial;
