@@ -15,10 +15,11 @@ namespace ccr::matcher {
 
 enum class Prefetch : uint8_t { kBucket, kRecord };
 
-template <typename Record>
-void prefetch_record(const Record& record) {
-  for (size_t offset = 0; offset < sizeof record; offset += 64) {
-    __builtin_prefetch(reinterpret_cast<const char*>(&record) + offset);
+// Not __builtin_prefetch: GCC takes a function that does nothing else for pure, and drops calls to it.
+template <typename Value>
+void prefetch_lines(const Value& value) {
+  for (size_t offset = 0; offset < sizeof value; offset += 64) {
+    asm volatile("prefetcht0 %0" : : "m"(reinterpret_cast<const char*>(&value)[offset]));
   }
 }
 
@@ -41,8 +42,8 @@ class HashIndex {
   // A lookup misses the cache twice. Each step hides one miss; the second needs the first to have finished.
   void prefetch(uint32_t hash, Prefetch step) const {
     const Bucket& chain = chain_of(hash);
-    if (step == Prefetch::kBucket) return __builtin_prefetch(&chain);
-    if (chain.head != nullptr) prefetch_record(*chain.head);
+    if (step == Prefetch::kBucket) return prefetch_lines(chain);
+    if (chain.head != nullptr) prefetch_lines(*chain.head);
   }
 
   template <typename Predicate>

@@ -58,7 +58,7 @@ Order* OrderTable::take_slot() {
   store(done_, {next, done_.newest, done_.size - 1});
   if (done_.size > 1) {
     index_.prefetch(next->hash, Prefetch::kBucket);
-    prefetch_record(*static_cast<Order*>(next->next));
+    prefetch_lines(*static_cast<Order*>(next->next));
   }
   return slot;
 }

@@ -16,6 +16,7 @@ constexpr size_t kLevelsPerSide = 16;
 constexpr Price kLevelStep = fix::kPriceScale / 100;
 constexpr size_t kBurstOrders = 32;  // orders come in bursts from one account at one price
 constexpr size_t kOrdersPerDoneOrder = 4;
+constexpr size_t kLookahead = 16;  // of prefetches
 
 template <typename Record>
 Record& must(Record* record) {
@@ -48,11 +49,11 @@ class Prefill {
   }
 
   void add_accounts(size_t count) {
-    constexpr size_t kLookahead = 16;
     account_count_ = count;
     market_.accounts.reserve_index(buckets_for(count));
     for (size_t number = 0; number < count; ++number) {
-      market_.accounts.prefetch(account_name(number + kLookahead).view(), Prefetch::kBucket);
+      market_.accounts.prefetch(account_name(number + 2 * kLookahead).view(), Prefetch::kBucket);
+      market_.accounts.prefetch(account_name(number + kLookahead).view(), Prefetch::kRecord);
       Account& account = must(market_.accounts.find_or_add(account_name(number).view()));
       const int64_t shares = random_quantity();
       account.trade(below(market_.books.symbols()), below(2) == 0 ? shares : -shares);
@@ -64,7 +65,10 @@ class Prefill {
     market_.orders.reserve_index(buckets_for(count));
     for (size_t added = 0; added < count; added += kBurstOrders) add_burst();
     std::ranges::shuffle(canceled_, random_);
-    for (Order* order : canceled_) market_.orders.retire(*order);
+    for (size_t place = 0; place < canceled_.size(); ++place) {
+      if (place + kLookahead < canceled_.size()) prefetch_lines<QueueLink>(*canceled_[place + kLookahead]);
+      market_.orders.retire(*canceled_[place]);
+    }
   }
 
  private:
