@@ -101,7 +101,8 @@ class Bench {
     fmt::print("requests  {:.0f}/s\n", requests / settings_.seconds);
     fmt::print("dirty     {}, {:.2f} pages a request\n", format_byte_rate(dirty_bytes / settings_.seconds),
                dirty_bytes / kPageSize / requests);
-    fmt::print("delta     {:.0f} bytes a request\n", static_cast<double>(after.delta_bytes - before.delta_bytes) / requests);
+    fmt::print("delta     {:.0f} bytes a request\n",
+               static_cast<double>(after.delta_bytes - before.delta_bytes) / requests);
     fmt::print("CPU       {:.2f} us a request\n", to_seconds(after.cpu - before.cpu) * 1e6 / requests);
     fmt::print("pause     p99 {} us in {} epochs\n", pauses_.quantile_us(0.99), pauses_.count());
     fmt::print("faults    {}\n", after.counters.faults - before.counters.faults);
@@ -122,12 +123,14 @@ Result<> run(const Options& options) {
   const Bytes elf = CCR_TRY(read_file(program, kGiB));
   const channel::ProgramInfo info = CCR_TRY(channel::inspect_program(elf));
   const Fd image(memfd_create("image", MFD_CLOEXEC));
-  if (!image || ftruncate(image.get(), channel::image_size(info, heap_bytes)) != 0) return fail_errno("make an image");
+  if (!image || ftruncate(image.get(), channel::image_size(info, heap_bytes)) != 0)
+    return fail_errno("make an image");
 
   const Time began = Clock::now();
   const auto guest = CCR_TRY(GuestProcess::start({program, image.get(), heap_bytes}, options.command));
   for (; !guest->ready(); std::this_thread::sleep_for(1ms)) {
-    if (const auto crash = guest->check(Clock::now())) return fail("the guest did not start: {}", crash->reason);
+    if (const auto crash = guest->check(Clock::now()))
+      return fail("the guest did not start: {}", crash->reason);
   }
   fmt::print("start     {}\n", format_duration(Clock::now() - began));
   guest->set_pacing({.min_epoch = epoch});

@@ -5,7 +5,11 @@
 namespace ccr::matcher {
 namespace {
 
-uint32_t hash_of(const Session& session, std::string_view name) { return Name::hash(name, session.hash); }
+// Traders count their ClOrdIDs up. Adding the last byte after the hashing puts a run of them on one page.
+uint32_t hash_of(const Session& session, std::string_view name) {
+  if (name.empty()) return 0;
+  return Name::hash(name.substr(0, name.size() - 1), session.hash) + static_cast<uint8_t>(name.back());
+}
 
 }  // namespace
 

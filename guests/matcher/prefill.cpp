@@ -14,7 +14,8 @@ constexpr size_t kSessions = 200;
 constexpr size_t kMaxAccounts = 1'000'000;
 constexpr size_t kLevelsPerSide = 16;
 constexpr Price kLevelStep = fix::kPriceScale / 100;
-constexpr size_t kBurstOrders = 32;  // orders come in bursts from one account at one price
+// Orders come in bursts from one account at one price, and their ClOrdIDs end in these.
+constexpr std::string_view kBurstSuffixes = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
 constexpr size_t kOrdersPerDoneOrder = 4;
 constexpr size_t kLookahead = 16;  // of prefetches
 
@@ -63,7 +64,7 @@ class Prefill {
   // Some of the orders are canceled, and their slots retired in an order unrelated to their addresses.
   void add_orders(size_t count) {
     market_.orders.reserve_index(buckets_for(count));
-    for (size_t added = 0; added < count; added += kBurstOrders) add_burst();
+    for (size_t added = 0; added < count; added += kBurstSuffixes.size()) add_burst();
     std::ranges::shuffle(canceled_, random_);
     for (size_t place = 0; place < canceled_.size(); ++place) {
       if (place + kLookahead < canceled_.size()) prefetch_lines<QueueLink>(*canceled_[place + kLookahead]);
@@ -73,7 +74,6 @@ class Prefill {
 
  private:
   static ShortText account_name(size_t number) { return ShortText("A", number); }
-  static ShortText order_name(uint64_t id) { return ShortText("P", id); }
 
   size_t below(size_t limit) { return std::uniform_int_distribution<size_t>(0, limit - 1)(random_); }
   Quantity random_quantity() { return 100 * (1 + below(10)); }
@@ -85,19 +85,18 @@ class Prefill {
     Terms terms{.symbol = static_cast<Symbol>(below(market_.books.symbols()))};
     terms.side = below(2) == 0 ? Side::kBuy : Side::kSell;
     terms.price = terms.side == Side::kBuy ? kHighestPrefillBuy - distance : kLowestPrefillSell + distance;
-    for (size_t order = 0; order < kBurstOrders; ++order) {
-      market_.orders.prefetch(session, order_name(reports_.next_id() + order).view(), Prefetch::kBucket);
-    }
-    for (size_t order = 0; order < kBurstOrders; ++order) {
+    std::string name = "P" + std::to_string(reports_.next_id()) + '-';
+    for (const char suffix : kBurstSuffixes) {
+      name.back() = suffix;
       terms.quantity = random_quantity();
-      add_order(session, account.view(), terms);
+      add_order(session, name, account.view(), terms);
     }
   }
 
-  void add_order(Session& session, std::string_view account, const Terms& terms) {
+  void add_order(Session& session, std::string_view name, std::string_view account, const Terms& terms) {
     const uint64_t id = reports_.next_id();
     const bool done = below(kOrdersPerDoneOrder) == 0;
-    Order& order = must(market_.open(session, order_name(id).view(), done ? "" : account, terms, id));
+    Order& order = must(market_.open(session, name, done ? "" : account, terms, id));
     if (history_.has_wrapped()) {
       store(market_.last_id, id);  // a report would only overwrite another
     } else {

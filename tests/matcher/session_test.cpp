@@ -210,7 +210,8 @@ TEST_F(Session, AnInvalidMessageIsRejectedAndUsesItsNumber) {
                                                  {status + "453=2|448=p|447=D", "371=453|373=16"}};
   for (const auto& [fields, reject] : cases) {
     const std::string sequence = std::to_string(trader.next_sequence);
-    EXPECT_THAT(trader.send(fields), ::testing::ElementsAre(::testing::AllOf(Has("35=3|45=" + sequence), Has(reject))))
+    EXPECT_THAT(trader.send(fields),
+                ::testing::ElementsAre(::testing::AllOf(Has("35=3|45=" + sequence), Has(reject))))
         << fields;
   }
   EXPECT_THAT(trader.send(status + "453=2|448=p|802=1|523=s|448=q|452=1"), Are("35=8"));
