@@ -1,4 +1,7 @@
 #include <openssl/ssl.h>
+#include <sys/resource.h>
+
+#include <future>
 
 #include "base/wire.h"
 #include "tests/net/support.h"
@@ -109,6 +112,54 @@ TEST_F(ServerTest, AnOversizedFrameEndsTheLink) {
   peer.send_frame(kMaxFrameSize + 1, {});
   BlockingLink link = BlockingLink::accept(reception.next().incoming);
   EXPECT_THAT(link.receive().error().message, HasSubstr("the limit is 4194304"));
+}
+
+TEST(Acceptor, RestsWhileDescriptorsHaveRunOut) {
+  Loop loop;
+  Fd listener = resolve({"127.0.0.1", 0}).and_then(listen_on).value();
+  const Fd client = connect_plainly(local_address(listener.get()));
+  bool accepted = false;
+  const Acceptor acceptor(loop, std::move(listener), [&](Fd, const SocketAddress&) { accepted = true; });
+
+  rlimit usual{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit none{0, usual.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &none), 0);
+  int wake_ups = 0;
+  for (const Time end = Clock::now() + 100ms; Clock::now() < end; ++wake_ups) loop.run_once(end);
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &usual), 0);
+
+  EXPECT_FALSE(accepted);
+  EXPECT_LT(wake_ups, 10);
+  run_until(loop, [&] { return accepted; });
+}
+
+// The acceptor's end of TLS with a self-signed certificate, and no secret.
+Tls with_certificate() {
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"), EVP_PKEY_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
+  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -60);
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
+  X509_set_pubkey(certificate.get(), key.get());
+  CCR_CHECK(X509_sign(certificate.get(), key.get(), nullptr) > 0);
+  Tls tls(SSL_new(context.get()));
+  CCR_CHECK(SSL_use_cert_and_key(tls.get(), certificate.get(), key.get(), nullptr, 1) == 1);
+  return tls;
+}
+
+TEST(Security, ACertificateIsNoSubstituteForTheSecret) {
+  const Fd listener = resolve({"127.0.0.1", 0}).and_then(listen_on).value();
+  auto dialed = std::async(
+      [&] { return BlockingLink::dial(SecretFile().load(), local_address(listener.get()), {}, kPatience); });
+  Fd socket;
+  Loop idle;
+  run_until(idle, [&] { return static_cast<bool>(socket = Fd(::accept(listener.get(), nullptr, nullptr))); });
+  const Tls tls = with_certificate();
+  SSL_set_fd(tls.get(), socket.get());
+  EXPECT_NE(SSL_accept(tls.get()), 1);
+  EXPECT_THAT(dialed.get().error().message, HasSubstr("certificate verify failed"));
 }
 
 TEST(Security, RefusesAShortOrMissingSecret) {
