@@ -1,6 +1,6 @@
 # The transport: epoll and OpenSSL, used directly
 
-A reply crosses six links (gateway to primary, to two replicas, and back each way), and a resync sends
+A request and its reply cross three links, each both ways: to the primary and its two replicas. A resync sends
 gigabytes through one. All are encrypted. So the transport had to cost little for each small message, and
 little for each byte.
 
