@@ -7,13 +7,14 @@ namespace ccr::matcher {
 History::History(size_t bytes)
     : capacity_(bytes), ring_(std::make_unique_for_overwrite<char[]>(bytes)), end_(2 * bytes) {}
 
-History::Position History::append(const Header& header, const char* body) {
+History::Position History::append(Header header, std::string_view body) {
+  header.body_bytes = static_cast<uint32_t>(body.size());
   const size_t size = sizeof header + header.body_bytes;
   const size_t room = capacity_ - end_ % capacity_;
   const Position position = size <= room ? end_ : end_ + room;  // an event is never cut in two
   char* const to = &ring_[position % capacity_];
   store_bytes(to, &header, sizeof header);
-  store_bytes(to + sizeof header, body, header.body_bytes);
+  store_bytes(to + sizeof header, body.data(), body.size());
   store(end_, position + size);
   return position;
 }

@@ -17,9 +17,9 @@ class History {
     Position previous;
     uint64_t sequence;
     int64_t time_ms;
-    uint32_t body_bytes;
     char type;
     char padding[3] = {};
+    uint32_t body_bytes = 0;  // set by append
   };
   struct Event {
     Header header;
@@ -30,7 +30,7 @@ class History {
 
   explicit History(size_t bytes);
 
-  Position append(const Header& header, const char* body);
+  Position append(Header header, std::string_view body);
 
   // Nothing if the event has been overwritten.
   std::optional<Event> find(Position position) const;

@@ -43,9 +43,7 @@ std::optional<std::vector<History::Position>> find_events(const History& history
 void Outbox::commit(Session& session, char type, Builder& message) {
   History::Position last_event = session.out.last_event;
   if (is_resent(type)) {
-    const auto body_bytes = static_cast<uint32_t>(message.body().size());
-    last_event = history_.append({last_event, session.out.next_sequence, now_ms_, body_bytes, type},
-                                 message.body().data());
+    last_event = history_.append({last_event, session.out.next_sequence, now_ms_, type}, message.body());
   }
   store(session.out, {session.out.next_sequence + 1, last_event, now_ms_});
   transmit(session, message);

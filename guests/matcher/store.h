@@ -24,7 +24,8 @@ inline void store_bytes(void* to, const void* from, size_t size) {
 template <typename T>
 void store(T& to, const std::type_identity_t<T>& value) {
   static_assert(std::is_trivially_copyable_v<T>);
-  store_bytes(&to, &value, sizeof(T));  // NOLINT(bugprone-sizeof-expression): T may be a pointer
+  // NOLINTNEXTLINE(bugprone-sizeof-expression): T may be a pointer
+  store_bytes(static_cast<void*>(&to), static_cast<const void*>(&value), sizeof(T));
 }
 
 }  // namespace ccr::matcher

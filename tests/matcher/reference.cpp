@@ -71,13 +71,15 @@ void Reference::status(const Order& request) {
 
 std::vector<Reference::Order*> Reference::matches(const Order& incoming) {
   const auto cost = [&](const Order* order) { return incoming.buys ? order->price : -order->price; };
-  std::vector<Order*> found;
+  std::multimap<int64_t, Order*> by_cost;  // equal keys stay in order of arrival
   for (Order& other : orders_) {
     const bool opposite =
         other.leaves() > 0 && other.symbol == incoming.symbol && other.buys != incoming.buys;
-    if (opposite && (incoming.price == 0 || cost(&other) <= cost(&incoming))) found.push_back(&other);
+    if (opposite && (incoming.price == 0 || cost(&other) <= cost(&incoming)))
+      by_cost.emplace(cost(&other), &other);
   }
-  std::ranges::stable_sort(found, {}, cost);
+  std::vector<Order*> found(by_cost.size());
+  std::ranges::transform(by_cost, found.begin(), [](const auto& entry) { return entry.second; });
   return found;
 }
 

@@ -14,7 +14,7 @@ extern "C" void* __wrap_aligned_alloc(size_t alignment, size_t size) {
 namespace ccr::testing {
 namespace {
 
-const matcher::Options& with_fresh_runtime(const matcher::Options& options) {
+matcher::Options with_fresh_runtime(const matcher::Options& options) {
   runtime = {};
   matcher::store_mode = options.stores;
   chunks_left = SIZE_MAX;
