@@ -134,6 +134,12 @@ Result<std::optional<Lookup>> Directory::find(const std::string& name) {
   return CCR_TRY(decode_record(*result.ranges[0].first()));
 }
 
+Result<std::string> Directory::port_owner(uint16_t port) {
+  const TxnResult result = CCR_TRY(etcd_->read({txn::get(keys::port(port))}));
+  if (result.ranges[0].first() == nullptr) return "";
+  return decode_value<std::string>(*result.ranges[0].first());
+}
+
 Result<std::vector<Lookup>> Directory::list() {
   const TxnResult result = CCR_TRY(etcd_->read({txn::get_prefix(keys::kWorkloads)}));
   std::vector<Lookup> lookups;

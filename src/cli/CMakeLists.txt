@@ -1,0 +1,10 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX "/(main|daemons)\\.cpp$")
+ccr_library(ccr_cli SOURCES ${sources} LINKS ccr_control ccr_channel CLI11::CLI11 tomlplusplus::tomlplusplus)
+
+if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/host/CMakeLists.txt)
+  return()
+endif()
+ccr_program(ccr SOURCES main.cpp daemons.cpp LINKS ccr_cli ccr_host ccr_gateway)
+target_compile_definitions(ccr PRIVATE CCR_VERSION="${PROJECT_VERSION}")
+install(TARGETS ccr RUNTIME DESTINATION bin)

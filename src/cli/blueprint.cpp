@@ -1,0 +1,121 @@
+#include "cli/blueprint.h"
+
+#include "base/hash.h"
+#include "base/json.h"
+#include "base/units.h"
+#include "channel/image_layout.h"
+#include "channel/program.h"
+#include "cli/flags.h"
+#include "control/client.h"
+
+namespace ccr::cli {
+namespace {
+
+using protocol::Spec;
+
+constexpr uint64_t kMinHeap = kMiB;
+constexpr uint64_t kMaxHeap = channel::kMaxHeapSize;
+constexpr size_t kMaxArgumentBytes = 32 * kKiB;  // they are part of the record
+
+Result<uint64_t> parse_nanoseconds(const std::string& text, Duration lowest, Duration highest) {
+  const Duration duration = CCR_TRY(parse_duration(text));
+  if (duration < lowest || duration > highest) {
+    return fail("{} is not from {} to {}", text, format_duration(lowest), format_duration(highest));
+  }
+  return duration.count();
+}
+
+Result<uint64_t> parse_epoch(const std::string& text) {
+  constexpr std::string_view kFixed = "fixed:";
+  if (text == "adaptive") return 0;
+  if (!text.starts_with(kFixed)) return fail("'{}' is neither adaptive nor, for example, fixed:25ms", text);
+  return parse_nanoseconds(text.substr(kFixed.size()), 100us, 10s);
+}
+
+Result<> check_settings(const Spec& spec) {
+  if (spec.heap_bytes < kMinHeap || spec.heap_bytes > kMaxHeap) {
+    return fail("--memory must be from {} to {}", format_size(kMinHeap), format_size(kMaxHeap));
+  }
+  std::vector<std::string> hosts{spec.preferred_primary, spec.preferred_standby, spec.preferred_witness};
+  std::erase(hosts, "");
+  std::ranges::sort(hosts);
+  if (const auto twice = std::ranges::adjacent_find(hosts); twice != hosts.end()) {
+    return fail("{} is named for two roles, and each copy needs a host of its own", *twice);
+  }
+  const std::string stored = json_text(spec.argv);
+  if (stored.size() > kMaxArgumentBytes) {
+    return fail("the program's arguments are longer than {}", format_size(kMaxArgumentBytes));
+  }
+  if (Json::parse(stored) != Json(spec.argv)) return fail("the program's arguments are not valid UTF-8");
+  return {};
+}
+
+}  // namespace
+
+void declare_workload_flags(CLI::App& app, Spec& spec) {
+  required(add_size(app, "--memory", spec.heap_bytes, "The most that the guest may allocate"));
+  required(add_number(app, "--port", spec.port, 1, UINT16_MAX, "Where clients reach it, on every gateway"));
+  add_name(app, "--primary", spec.preferred_primary, "The host to run it on");
+  add_name(app, "--standby", spec.preferred_standby, "The host for its copy in memory");
+  add_name(app, "--witness", spec.preferred_witness, "The host for its copy on disk");
+  add_parsed(app, "--epoch", "MODE", "adaptive (the default), or for example fixed:25ms",
+             [&spec](const std::string& text) {
+               return parse_epoch(text).map([&](uint64_t length) { spec.fixed_epoch_ns = length; });
+             });
+  add_parsed(app, "--hang-limit", "DURATION", "A callback that takes longer counts as a crash (10s)",
+             [&spec](const std::string& text) {
+               return parse_nanoseconds(text, 10ms, 24h).map([&](uint64_t limit) { spec.hang_limit_ns = limit; });
+             });
+  add_size(app, "--client-buffer", spec.client_buffer_bytes, "Drop a client once this much waits for it (64MiB)");
+}
+
+Result<Blueprint> BlueprintMaker::make(Spec spec, std::vector<std::string> command) {
+  const Path path = CCR_TRY(find_program(command.at(0)));
+  spec.argv = std::move(command);
+  spec.argv[0] = path.filename();
+  CCR_TRY(check_settings(spec));
+  if (!programs_.contains(path)) {
+    const Blob bytes(CCR_TRY(read_file(path, control::kMaxProgramSize)));
+    programs_[path] = {bytes, sha256_hex(bytes.view())};
+  }
+  const auto& [program, hash] = programs_.at(path);
+  const Result<channel::ProgramInfo> info = channel::inspect_program(program.view());
+  if (!info) return fail("{} cannot be a guest: {}", path.string(), info.error().message);
+  spec.program_hash = hash;
+  spec.image_bytes = channel::image_size(*info, spec.heap_bytes);
+  return Blueprint{std::move(spec), program};
+}
+
+Result<Path> find_program(const std::string& name) {
+  if (name.find('/') != std::string::npos) return Path(name);
+  const char* search_path = std::getenv("PATH");
+  std::vector<std::string> folders = CLI::detail::split(search_path == nullptr ? "" : search_path, ':');
+  folders.insert(folders.end(), {own_executable().parent_path(), "."});
+  for (const Path folder : folders) {
+    std::error_code ignored;
+    if (std::filesystem::is_regular_file(folder / name, ignored)) return std::filesystem::absolute(folder / name);
+  }
+  return fail("cannot find the program '{}' on PATH, beside ccr or in this folder", name);
+}
+
+Path own_executable() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
+std::vector<std::string> differences(const Spec& running, const Spec& wanted) {
+  std::vector<std::string> names;
+  const auto compare = [&](const char* name, auto Spec::*field) {
+    if (running.*field != wanted.*field) names.emplace_back(name);
+  };
+  compare("memory", &Spec::heap_bytes);
+  compare("port", &Spec::port);
+  compare("program", &Spec::program_hash);
+  compare("args", &Spec::argv);
+  compare("epoch", &Spec::fixed_epoch_ns);
+  compare("hang-limit", &Spec::hang_limit_ns);
+  compare("client-buffer", &Spec::client_buffer_bytes);
+  compare("primary", &Spec::preferred_primary);
+  compare("standby", &Spec::preferred_standby);
+  compare("witness", &Spec::preferred_witness);
+  return names;
+}
+
+}  // namespace ccr::cli

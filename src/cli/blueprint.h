@@ -1,0 +1,40 @@
+// A workload as a user describes it, by flags or in a fleet's file, checked and ready to create.
+#pragma once
+
+#include <map>
+
+#include "base/file.h"
+#include "protocol/record.h"
+
+namespace CLI {
+class App;
+}
+
+namespace ccr::cli {
+
+struct Blueprint {
+  protocol::Spec spec;  // without its id, and what depends on the primary's host
+  Blob program;
+};
+
+// The flags of `ccr create` that describe the workload, its name and program aside.
+void declare_workload_flags(CLI::App& app, protocol::Spec& spec);
+
+// Reads each program once, however many workloads run it.
+class BlueprintMaker {
+ public:
+  // `command` is the program and its arguments.
+  Result<Blueprint> make(protocol::Spec spec, std::vector<std::string> command);
+
+ private:
+  std::map<Path, std::pair<Blob, std::string>> programs_;  // with their hashes
+};
+
+// As a shell would, and then beside `ccr` itself and in the current folder.
+Result<Path> find_program(const std::string& name);
+Path own_executable();
+
+// The settings in which a running workload is not what was asked for.
+std::vector<std::string> differences(const protocol::Spec& running, const protocol::Spec& wanted);
+
+}  // namespace ccr::cli

@@ -1,0 +1,38 @@
+// What every command works through. Any thread may use it.
+#pragma once
+
+#include "control/client.h"
+#include "directory/directory.h"
+#include "net/security.h"
+
+namespace ccr::cli {
+
+// The flags that every command takes, and the request to stop that a signal makes.
+struct Common {
+  directory::Config etcd;
+  Path secret_file;
+  std::vector<std::string> after_dashes;
+  std::stop_token stop;
+};
+
+struct Cluster {
+  static Result<Cluster> open(const Common& common);
+
+  control::Client host(const std::string& address) const { return {security, address, stop}; }
+  Result<protocol::Record> find(const std::string& name) const;  // fails if there is none
+  Result<> pause(Duration duration) const;                       // fails if interrupted
+  void log_event(const std::string& workload, const std::string& text) const;
+  Cluster uninterruptible() const { return {directory, security, {}}; }  // for cleaning up
+
+  std::shared_ptr<directory::Directory> directory;
+  net::Security security;
+  std::stop_token stop;
+};
+
+// Calls `work` with each number below `count`, on up to `width` threads.
+void in_parallel(size_t count, size_t width, const std::function<void(size_t)>& work);
+// The same, until interrupted. One failure is the result; several are shown as they happen, and counted.
+Result<> run_jobs(size_t count, size_t width, const std::stop_token& stop,
+                  const std::function<Result<>(size_t)>& job);
+
+}  // namespace ccr::cli

@@ -1,0 +1,105 @@
+// `ccr host` and `ccr gateway`.
+#include "base/units.h"
+#include "cli/command.h"
+#include "cli/flags.h"
+#include "gateway/gateway.h"
+#include "host/host.h"
+
+namespace ccr::cli {
+namespace {
+
+using protocol::Role;
+
+constexpr uint64_t kSlowestUplink = 1000;  // bytes a second
+
+template <typename Address>
+CLI::Option* add_address(CLI::App& app, const std::string& flag, Address& address, const std::string& help) {
+  return add_parsed(app, flag, "ADDR:PORT", help, [&address](const std::string& text) -> Result<> {
+    address = CCR_TRY(net::Address::parse(text));
+    return {};
+  });
+}
+
+std::vector<Role> parse_roles(const std::vector<std::string>& names) {
+  std::vector<Role> roles;
+  for (const Role role : {Role::kPrimary, Role::kStandby, Role::kWitness}) {
+    if (std::ranges::count(names, name_of(role)) > 0) roles.push_back(role);
+  }
+  return roles;
+}
+
+class HostCommand : public ClusterCommand {
+ public:
+  CLI::App* declare(CLI::App& parent) override {
+    CLI::App* app = add_command(
+        parent, "host", "Run a host, which keeps copies of workloads",
+        "  ccr host --name a1 --listen 10.0.0.11:7000 --data /var/lib/ccr --roles primary,witness --rack a\n"
+        "  ccr host --name as --listen 10.0.0.10:7000 --data /var/lib/ccr --roles standby --uplink 25Gbit\n"
+        "  ccr host --config /etc/ccr/ccr.toml");
+    required(add_name(*app, "--name", options_.name, "Unique in the cluster"));
+    required(add_address(*app, "--listen", options_.listen, "For other hosts, gateways and commands"));
+    required(add_path(*app, "--data", options_.data, "DIR", "For witnesses, programs and logs"));
+    add_address(*app, "--advertise", options_.advertise, "How others reach it, if not by --listen");
+    app->add_option("--roles", roles_, "What it may be given (all three)")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->transform(CLI::IsMember({"primary", "standby", "witness"}, CLI::ignore_case));
+    app->add_option("--rack", options_.rack, "Placement keeps a workload within a rack where it can");
+    add_size(*app, "--memory", options_.memory_bytes, "For all its primaries and standbys (the machine's)");
+    add_size(*app, "--disk", options_.disk_bytes, "For all its witnesses (the file system's)");
+    app->add_flag("--overcommit", options_.overcommit, "Count what copies use, not what they could");
+    add_parsed(*app, "--uplink", "RATE", "The link that checkpoints to its standbys share",
+               [this](const std::string& text) { return set_uplink(text); });
+    add_size(*app, "--log-limit", options_.log_limit_bytes, "A witness merges its log at this size (1GiB)");
+    add_address(*app, "--metrics", options_.metrics, "Serve Prometheus metrics and a health check");
+    app->add_flag("--no-move-back", stay_, "Leave a workload here after it has failed over");
+    return app;
+  }
+
+ private:
+  Result<> set_uplink(const std::string& text) {
+    options_.uplink_bytes_per_second = CCR_TRY(parse_rate(text));
+    if (options_.uplink_bytes_per_second < kSlowestUplink) return fail("'{}' is too slow for a link", text);
+    return {};
+  }
+
+  Result<> run_on(const Cluster& cluster) override {
+    if (options_.advertise.value_or(options_.listen).is_wildcard()) {
+      return fail("others cannot reach {}; add --advertise ADDR:PORT", options_.advertise.value_or(options_.listen).text());
+    }
+    options_.roles = parse_roles(roles_);
+    options_.move_back = !stay_;
+    return host::run(options_, *cluster.directory, cluster.security, cluster.stop);
+  }
+
+  host::Options options_;
+  std::vector<std::string> roles_;
+  bool stay_ = false;
+};
+
+class GatewayCommand : public ClusterCommand {
+ public:
+  CLI::App* declare(CLI::App& parent) override {
+    CLI::App* app = add_command(parent, "gateway", "Run a gateway, which holds clients' connections",
+                                "  ccr gateway --name g1 --bind 10.0.1.1 --metrics 10.0.0.21:9401");
+    required(add_name(*app, "--name", options_.name, "Unique in the cluster"));
+    required(app->add_option("--bind", options_.bind, "Where it serves every workload's port")->type_name("ADDR"));
+    add_address(*app, "--metrics", metrics_, "Serve Prometheus metrics and a health check");
+    return app;
+  }
+
+ private:
+  Result<> run_on(const Cluster& cluster) override {
+    return gateway::run(options_, *cluster.directory, cluster.security, cluster.stop);
+  }
+
+  gateway::Options options_;
+  std::optional<net::Address> metrics_;
+};
+
+}  // namespace
+
+std::unique_ptr<Command> host_command() { return std::make_unique<HostCommand>(); }
+std::unique_ptr<Command> gateway_command() { return std::make_unique<GatewayCommand>(); }
+
+}  // namespace ccr::cli

@@ -1,0 +1,90 @@
+#include "cli/fleet.h"
+
+#include "cli/flags.h"
+
+namespace ccr::cli {
+namespace {
+
+// Not through CLI11, which would split an argument that looks like a list.
+Result<> append_arguments(const toml::node& node, std::vector<std::string>& command) {
+  const auto wrong = [&] { return fail(R"({}: args is a list such as ["--symbols", "500"])", position_of(node)); };
+  if (!node.is_array()) return wrong();
+  for (const toml::node& item : *node.as_array()) {
+    if (!item.is_string() && !item.is_integer()) return wrong();
+    command.push_back(item.is_string() ? item.as_string()->get() : std::to_string(item.as_integer()->get()));
+  }
+  return {};
+}
+
+// A workload's other keys are the flags of `ccr create`, and are read by the same code.
+Result<Blueprint> read_workload(const std::string& name, const toml::table& table, const toml::table& defaults,
+                                BlueprintMaker& maker) {
+  protocol::Spec spec{.name = name};
+  std::vector<std::string> command(1);
+  CLI::App keys;
+  declare_workload_flags(keys, spec);
+  required(keys.add_option("--program", command[0])->type_name("PROGRAM"));
+  for (const toml::table* source : {&table, &defaults}) {
+    for (const auto& [key, value] : *source) {
+      if (key.str() != "args") CCR_TRY(fill_named_flag(keys, key.str(), value));
+    }
+  }
+  if (const toml::node* arguments = (table.contains("args") ? table : defaults).get("args")) {
+    CCR_TRY(append_arguments(*arguments, command));
+  }
+  Result<Blueprint> blueprint = [&]() -> Result<Blueprint> {
+    CCR_TRY(check_name(name));
+    if (const CLI::Option* missing = first_missing(keys)) return fail("'{}' is missing", missing->get_single_name());
+    return maker.make(spec, command);
+  }();
+  if (!blueprint) return fail("{}: {}: {}", position_of(table), name, blueprint.error().message);
+  return blueprint;
+}
+
+}  // namespace
+
+Result<std::vector<Blueprint>> read_fleet(const Path& file) {
+  const toml::table document = CCR_TRY(load_toml(file));
+  for (const auto& [key, value] : document) {
+    if ((key.str() != "defaults" && key.str() != "workloads") || !value.is_table()) {
+      return fail("{}: expected [defaults] or [workloads.NAME], and found '{}'", position_of(value), key.str());
+    }
+  }
+  // Lest a truncated file, with --prune, delete everything.
+  if (!document.contains("workloads")) return fail("{} has no [workloads.NAME] table", file.string());
+  const toml::table no_defaults;
+  const toml::table& defaults = document.contains("defaults") ? *document["defaults"].as_table() : no_defaults;
+
+  BlueprintMaker maker;
+  std::vector<Blueprint> fleet;
+  std::map<uint16_t, std::string> ports;
+  for (const auto& [key, value] : *document["workloads"].as_table()) {
+    const std::string name(key.str());
+    if (!value.is_table()) return fail("{}: '{}' belongs under a [workloads.NAME] heading", position_of(value), name);
+    fleet.push_back(CCR_TRY(read_workload(name, *value.as_table(), defaults, maker)));
+    if (const auto [owner, is_new] = ports.emplace(fleet.back().spec.port, name); !is_new) {
+      return fail("{}: {} and {} both have port {}", position_of(value), owner->second, name, owner->first);
+    }
+  }
+  return fleet;
+}
+
+FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<protocol::Spec>& running) {
+  std::map<std::string, protocol::Spec> unmatched;
+  for (const protocol::Spec& spec : running) unmatched[spec.name] = spec;
+  FleetPlan plan;
+  for (const Blueprint& blueprint : wanted) {
+    const auto match = unmatched.extract(blueprint.spec.name);
+    if (match.empty()) {
+      plan.missing.push_back(blueprint);
+    } else if (const auto changed = differences(match.mapped(), blueprint.spec); changed.empty()) {
+      ++plan.unchanged;
+    } else {
+      plan.conflicts.push_back(fmt::format("{} differs from the file in: {}", match.key(), fmt::join(changed, ", ")));
+    }
+  }
+  for (const auto& [name, spec] : unmatched) plan.unlisted.push_back(spec);
+  return plan;
+}
+
+}  // namespace ccr::cli

@@ -1,0 +1,20 @@
+// A fleet as one TOML file, and how a cluster differs from it. docs/commands.md describes the file.
+#pragma once
+
+#include "cli/blueprint.h"
+
+namespace ccr::cli {
+
+// Checks every workload, and its program. By name.
+Result<std::vector<Blueprint>> read_fleet(const Path& file);
+
+struct FleetPlan {
+  std::vector<Blueprint> missing;
+  std::vector<protocol::Spec> unlisted;  // running, but not in the file
+  std::vector<std::string> conflicts;    // one line for each that runs with other settings
+  size_t unchanged = 0;
+};
+
+FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<protocol::Spec>& running);
+
+}  // namespace ccr::cli

@@ -1,0 +1,99 @@
+// `ccr events` and `ccr logs`.
+#include "base/json.h"
+#include "cli/command.h"
+#include "cli/flags.h"
+#include "cli/terminal.h"
+
+namespace ccr::cli {
+namespace {
+
+class EventsCommand : public ClusterCommand {
+ public:
+  CLI::App* declare(CLI::App& parent) override {
+    CLI::App* app = add_command(parent, "events", "Show what happened in the last week, and why",
+                                "  ccr events\n  ccr events book --limit 10 --json");
+    add_name(*app, "WORKLOAD", name_, "Only this one, even if it was deleted");
+    add_number(*app, "-n,--limit", limit_, 1, 1'000'000, "How many of the newest (100)");
+    app->add_flag("--json", json_, "Print JSON");
+    return app;
+  }
+
+ private:
+  Result<> run_on(const Cluster& cluster) override {
+    const std::vector<directory::LoggedEvent> events = CCR_TRY(cluster.directory->events(name_, limit_));
+    if (json_) {
+      say("{}", json_text({{"events", events}}, 2));
+      return {};
+    }
+    std::vector<Row> rows{{"TIME", "WORKLOAD", "HOST", "EVENT"}};
+    for (const auto& [workload, host, text, unix_ms] : events) {
+      rows.push_back({local_time(unix_ms), workload.empty() ? "-" : workload, host.empty() ? "-" : host, text});
+    }
+    if (events.empty()) rows = {{"No events."}};
+    for (const std::string& line : align(rows)) say("{}", line);
+    return {};
+  }
+
+  std::string name_;
+  size_t limit_ = 100;
+  bool json_ = false;
+};
+
+class LogsCommand : public ClusterCommand {
+ public:
+  CLI::App* declare(CLI::App& parent) override {
+    CLI::App* app = add_command(parent, "logs", "Show what a guest has written to its standard output and error",
+                                "  ccr logs book --follow\n  ccr logs book --host a1");
+    required(add_name(*app, "WORKLOAD", name_, "Its name"));
+    add_name(*app, "--host", host_, "Read from this host, such as an earlier primary");
+    app->add_flag("-f,--follow", follow_, "Keep reading, across failovers too");
+    return app;
+  }
+
+ private:
+  Result<> run_on(const Cluster& cluster) override {
+    CCR_TRY(print_new(cluster));
+    std::string last_problem;
+    while (follow_ && !output_closed() && cluster.pause(250ms)) {
+      const Result<> printed = print_new(cluster);
+      const std::string problem = printed || cluster.stop.stop_requested() ? "" : printed.error().message;
+      if (std::exchange(last_problem, problem) != problem && !printed) note("warning: " + problem);
+    }
+    return {};
+  }
+
+  Result<protocol::Member> source(const Cluster& cluster, const protocol::Record& record) const {
+    if (host_.empty() && record.primary.id == 0) return fail("{} has no primary; try --host", name_);
+    if (host_.empty()) return record.primary;
+    for (const directory::HostInfo& host : CCR_TRY(cluster.directory->hosts())) {
+      if (host.name == host_) return protocol::Member{.host = host.name, .address = host.address};
+    }
+    return fail("no host named {} is running", host_);
+  }
+
+  Result<> print_new(const Cluster& cluster) {
+    const protocol::Record record = CCR_TRY(cluster.find(name_));
+    const protocol::Member member = CCR_TRY(source(cluster, record));
+    uint64_t& offset = offsets_[{record.spec.id, member.host}];
+    while (!output_closed()) {
+      const Result<control::LogText> log = cluster.host(member.address).logs(record.spec.id, offset);
+      if (!log) return fail("cannot read the log of {} on {}: {}", name_, member.host, log.error().message);
+      offset = log->next_offset;
+      if (log->text.empty()) break;
+      print(log->text);
+    }
+    return {};
+  }
+
+  std::string name_;
+  std::string host_;
+  bool follow_ = false;
+  std::map<std::pair<protocol::WorkloadId, std::string>, uint64_t> offsets_;  // on each host
+};
+
+}  // namespace
+
+std::unique_ptr<Command> events_command() { return std::make_unique<EventsCommand>(); }
+std::unique_ptr<Command> logs_command() { return std::make_unique<LogsCommand>(); }
+
+}  // namespace ccr::cli

@@ -1,0 +1,126 @@
+// `ccr status`.
+#include "cli/command.h"
+#include "cli/flags.h"
+#include "cli/status_view.h"
+#include "cli/terminal.h"
+
+namespace ccr::cli {
+namespace {
+
+constexpr Duration kAnswerLimit = 750ms;  // so that the whole command takes under a second
+constexpr Duration kWatchInterval = 1s;
+constexpr int kUnknown = 3;  // to a monitoring system
+
+// A dead host is listed for as long as a record names it, although its registration has lapsed.
+std::map<std::string, directory::HostInfo> known_hosts(const std::vector<directory::HostInfo>& registered,
+                                                       const std::vector<protocol::Record>& records) {
+  std::map<std::string, directory::HostInfo> hosts;
+  for (const directory::HostInfo& host : registered) hosts[host.name] = host;
+  for (const protocol::Record& record : records) {
+    std::vector<protocol::Member> members = record.replicas;
+    if (record.primary.id != 0) members.push_back(record.primary);
+    for (const auto& member : members) hosts.try_emplace(member.host, member.host, member.address);
+  }
+  return hosts;
+}
+
+HostStatus host_status(const directory::HostInfo& listed, const Result<control::HostReport>& report) {
+  if (!report) return {listed, report.error().message};
+  HostStatus status{report->host};
+  status.info.draining = listed.draining;
+  return status;
+}
+
+class StatusCommand : public ClusterCommand {
+ public:
+  CLI::App* declare(CLI::App& parent) override {
+    CLI::App* app = add_command(parent, "status", "Show each workload's state, problems first",
+                                "  ccr status --watch\n  ccr status book --json\n  ccr status --hosts");
+    add_name(*app, "WORKLOAD", name_, "Only this one");
+    app->add_flag("--json", json_, "Print JSON");
+    app->add_flag("--hosts", hosts_, "Show hosts, their links and the gateways");
+    app->add_flag("--watch", watch_, "Repeat every second");
+    app->add_flag("--check", check_, "Exit with 1 if any is unprotected, 2 if holding or down, 3 if unknown");
+    return app;
+  }
+
+  int exit_code() const override { return check_ ? code_ : 0; }
+
+ private:
+  Result<> run_on(const Cluster& cluster) override {
+    if (watch_) {
+      watch(cluster);
+      return {};
+    }
+    const Result<std::string> text = look(cluster);
+    if (!text && !check_) return tl::unexpected(text.error());
+    print(text ? *text : "unknown: " + text.error().message + "\n");
+    return {};
+  }
+
+  void watch(const Cluster& cluster) {
+    const std::string_view clear = !json_ && ::isatty(STDOUT_FILENO) == 1 ? "\x1b[H\x1b[2J" : "";
+    do {
+      const Result<std::string> text = look(cluster);
+      if (cluster.stop.stop_requested()) return;
+      print(fmt::format("{}{}", clear, text.value_or("")));
+      if (!text) note(text.error().message);
+    } while (!output_closed() && cluster.pause(kWatchInterval));
+  }
+
+  Result<std::vector<protocol::Record>> chosen_records(const Cluster& cluster) const {
+    if (!name_.empty()) return std::vector{CCR_TRY(cluster.find(name_))};
+    std::vector<protocol::Record> records;
+    for (protocol::Lookup& lookup : CCR_TRY(cluster.directory->list())) records.push_back(std::move(lookup.record));
+    return records;
+  }
+
+  Result<std::string> look(const Cluster& cluster) {
+    code_ = kUnknown;
+    const std::vector<protocol::Record> records = CCR_TRY(chosen_records(cluster));
+    std::map<std::string, directory::HostInfo> listed;
+    if (hosts_) listed = known_hosts(CCR_TRY(cluster.directory->hosts()), records);
+
+    std::set<std::string> addresses;
+    for (const protocol::Record& record : records) addresses.insert(record.primary.address);
+    for (const auto& [name, host] : listed) addresses.insert(host.address);
+    const Reports reports = ask_hosts(cluster, addresses, kAnswerLimit);
+    if (cluster.stop.stop_requested()) return fail("interrupted");
+
+    std::vector<WorkloadStatus> workloads;
+    workloads.reserve(records.size());
+    for (const protocol::Record& record : records) workloads.push_back(assess(record, reports));
+    std::vector<HostStatus> hosts;
+    hosts.reserve(listed.size());
+    for (const auto& [name, host] : listed) hosts.push_back(host_status(host, reports.at(host.address)));
+    std::string text = CCR_TRY(render(cluster, workloads, hosts));
+    code_ = monitoring_code(workloads);
+    return text;
+  }
+
+  Result<std::string> render(const Cluster& cluster, const std::vector<WorkloadStatus>& workloads,
+                             const std::vector<HostStatus>& hosts) const {
+    std::vector<directory::GatewayInfo> gateways;
+    if (hosts_) gateways = CCR_TRY(cluster.directory->gateways());
+    if (json_) {
+      Json document{{"workloads", workloads_json(workloads)}};
+      if (hosts_) document.update({{"hosts", hosts_json(hosts)}, {"gateways", gateways}});
+      return json_text(document, watch_ ? -1 : 2) + "\n";
+    }
+    if (hosts_) return hosts_text(hosts, gateways);
+    return workloads_text(workloads, to_seconds(std::chrono::system_clock::now().time_since_epoch()));
+  }
+
+  std::string name_;
+  bool json_ = false;
+  bool hosts_ = false;
+  bool watch_ = false;
+  bool check_ = false;
+  int code_ = kUnknown;
+};
+
+}  // namespace
+
+std::unique_ptr<Command> status_command() { return std::make_unique<StatusCommand>(); }
+
+}  // namespace ccr::cli

@@ -1,0 +1,167 @@
+#include "cli/status_view.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "cli/terminal.h"
+
+namespace ccr::cli {
+namespace {
+
+using control::PrimaryReport;
+using control::State;
+
+Json name_or_null(const std::string& host) { return host.empty() ? Json() : Json(host); }
+std::string or_dash(const std::string& text) { return text.empty() ? "-" : text; }
+
+std::string format_seconds(double seconds) {
+  return format_duration(Duration(static_cast<int64_t>(std::clamp(seconds, 0.0, 1e9) * 1e9)));
+}
+
+Row workload_row(const WorkloadStatus& status) {
+  const PrimaryReport& report = status.report;
+  Row row{status.record.spec.name, std::string(name_of(report.state)),  std::to_string(status.record.spec.port),
+          or_dash(status.record.primary.host), or_dash(report.standby), or_dash(report.witness)};
+  if (status.is(State::kDown)) return row;
+  const bool sends = report.wire_bytes_per_second > 0 && report.dirty_bytes_per_second > 0;
+  row.insert(row.end(),
+             {report.hold_p99_us > 0 ? format_duration(std::chrono::microseconds(report.hold_p99_us)) : "-",
+              report.epochs_per_second > 0 ? format_seconds(1 / report.epochs_per_second) : "-",
+              format_byte_rate(report.dirty_bytes_per_second), format_bit_rate(report.wire_bytes_per_second),
+              sends ? fmt::format("{:.1f}x", report.dirty_bytes_per_second / report.wire_bytes_per_second) : "-"});
+  return row;
+}
+
+std::vector<std::string> remarks(const WorkloadStatus& status, double unix_now) {
+  const PrimaryReport& report = status.report;
+  const protocol::CrashNote& crash = status.record.crash;
+  std::vector<std::string> lines;
+  if (!report.reason.empty()) lines.push_back(report.reason);
+  if (report.resync) lines.push_back(describe_resync(*report.resync));
+  if (!report.throttled.empty()) lines.push_back("throttled: " + report.throttled);
+  if (status.is_releasing() && report.gateways == 0) lines.emplace_back("no gateway is connected");
+  if (crash.count > 0) lines.push_back(fmt::format("guest crash {}: {}", crash.count, crash.reason));
+  if (const auto& failover = report.last_failover) {
+    lines.push_back(fmt::format("last failover {} ago: {}", format_seconds(std::ceil(unix_now - failover->unix_time)),
+                                failover->cause));
+  }
+  return lines;
+}
+
+std::string summary(const std::vector<WorkloadStatus>& workloads) {
+  std::vector<std::string> counts;
+  for (const State state : {State::kDown, State::kHolding, State::kUnprotected, State::kProtected}) {
+    const auto count = std::ranges::count_if(workloads, [&](const auto& status) { return status.is(state); });
+    if (count > 0) counts.push_back(fmt::format("{} {}", count, name_of(state)));
+  }
+  return fmt::to_string(fmt::join(counts, ", "));
+}
+
+Row host_row(const HostStatus& status) {
+  const directory::HostInfo& host = status.info;
+  const char* state = !status.problem.empty() ? "silent" : host.draining ? "draining" : "up";
+  Row row{host.name, state, host.address, or_dash(host.rack)};
+  if (!status.problem.empty()) return row;
+  for (const auto role : {protocol::Role::kPrimary, protocol::Role::kStandby, protocol::Role::kWitness}) {
+    row.push_back(host.has_role(role) || host.copies(role) > 0 ? std::to_string(host.copies(role)) : "-");
+  }
+  std::string link = format_bit_rate(static_cast<double>(host.uplink_used));
+  if (host.uplink_capacity > 0) link += " of " + format_bit_rate(static_cast<double>(host.uplink_capacity));
+  row.insert(row.end(), {format_size(host.memory_used) + " of " + format_size(host.memory_capacity),
+                         format_size(host.disk_used) + " of " + format_size(host.disk_capacity), link,
+                         std::to_string(host.resyncs)});
+  return row;
+}
+
+// `remarks[i]` go under row i + 1, since the first row is the heading.
+std::string table(const std::vector<Row>& rows, const std::vector<std::vector<std::string>>& remarks) {
+  const std::vector<std::string> lines = align(rows);
+  std::string text = lines[0] + "\n";
+  for (size_t index = 0; index < remarks.size(); ++index) {
+    text += lines[index + 1] + "\n";
+    for (const std::string& remark : remarks[index]) text += "    " + one_line(remark) + "\n";
+  }
+  return text;
+}
+
+std::string gateways_text(const std::vector<directory::GatewayInfo>& gateways) {
+  if (gateways.empty()) return "No gateway is running.\n";
+  std::vector<Row> rows{{"GATEWAY", "ADDRESS", "PORTS"}};
+  std::vector<std::vector<std::string>> failures;
+  for (const directory::GatewayInfo& gateway : gateways) {
+    rows.push_back({gateway.name, gateway.address, std::to_string(gateway.serving.size())});
+    failures.emplace_back();
+    for (const auto& failure : gateway.failures) failures.back().push_back(failure.reason);
+  }
+  return table(rows, failures);
+}
+
+}  // namespace
+
+Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
+  Json list = Json::array();
+  for (const auto& [record, report, epoch] : workloads) {
+    Json entry = report;
+    entry.update({{"name", record.spec.name},
+                  {"port", record.spec.port},
+                  {"memory_bytes", record.spec.heap_bytes},
+                  {"term", record.term},
+                  {"epoch", epoch},
+                  {"primary", name_or_null(record.primary.host)},
+                  {"standby", name_or_null(report.standby)},
+                  {"witness", name_or_null(report.witness)},
+                  {"crash", nullptr}});
+    if (record.crash.count > 0) entry["crash"] = {{"count", record.crash.count}, {"reason", record.crash.reason}};
+    list.push_back(std::move(entry));
+  }
+  return list;
+}
+
+std::string workloads_text(std::vector<WorkloadStatus> workloads, double unix_now) {
+  if (workloads.empty()) return "No workloads. `ccr create` starts one.\n";
+  std::ranges::stable_sort(workloads, {}, [](const WorkloadStatus& status) {
+    return std::pair(status.report.state, status.report.throttled.empty());
+  });
+  std::vector<Row> rows{
+      {"NAME", "STATE", "PORT", "PRIMARY", "STANDBY", "WITNESS", "HOLD-P99", "EPOCH", "DIRTY", "LINK", "RATIO"}};
+  std::vector<std::vector<std::string>> all_remarks;
+  for (const WorkloadStatus& status : workloads) {
+    rows.push_back(workload_row(status));
+    all_remarks.push_back(remarks(status, unix_now));
+  }
+  return table(rows, all_remarks) + "\n" + summary(workloads) + "\n";
+}
+
+Json hosts_json(const std::vector<HostStatus>& hosts) {
+  Json list = Json::array();
+  for (const HostStatus& host : hosts) {
+    list.push_back(host.info);
+    list.back()["problem"] = host.problem;
+  }
+  return list;
+}
+
+std::string hosts_text(std::vector<HostStatus> hosts, const std::vector<directory::GatewayInfo>& gateways) {
+  if (hosts.empty()) return "No host is running.\n" + gateways_text(gateways);
+  std::ranges::stable_sort(hosts, {}, [](const HostStatus& host) {
+    return std::pair(host.problem.empty(), !host.info.draining);
+  });
+  std::vector<Row> rows{{"HOST", "STATE", "ADDRESS", "RACK", "PRIMARIES", "STANDBYS", "WITNESSES", "MEMORY",
+                         "DISK", "LINK", "RESYNCS"}};
+  std::vector<std::vector<std::string>> problems;
+  for (const HostStatus& host : hosts) {
+    rows.push_back(host_row(host));
+    problems.emplace_back(host.problem.empty() ? 0 : 1, host.problem);
+  }
+  return table(rows, problems) + "\n" + gateways_text(gateways);
+}
+
+int monitoring_code(const std::vector<WorkloadStatus>& workloads) {
+  int code = 0;
+  for (const WorkloadStatus& status : workloads) {
+    code = std::max(code, status.is(State::kProtected) ? 0 : status.is_releasing() ? 1 : 2);
+  }
+  return code;
+}
+
+}  // namespace ccr::cli

@@ -1,0 +1,23 @@
+// What `ccr status` prints. Pure functions.
+#pragma once
+
+#include "base/json.h"
+#include "cli/survey.h"
+
+namespace ccr::cli {
+
+struct HostStatus {
+  directory::HostInfo info;
+  std::string problem;  // why it gave no report, or empty
+};
+
+Json workloads_json(const std::vector<WorkloadStatus>& workloads);
+std::string workloads_text(std::vector<WorkloadStatus> workloads, double unix_now);  // problems first
+
+Json hosts_json(const std::vector<HostStatus>& hosts);
+std::string hosts_text(std::vector<HostStatus> hosts, const std::vector<directory::GatewayInfo>& gateways);
+
+// As monitoring plug-ins exit: 0 if all are protected, 2 if any is holding or down, and otherwise 1.
+int monitoring_code(const std::vector<WorkloadStatus>& workloads);
+
+}  // namespace ccr::cli

@@ -1,0 +1,127 @@
+#include "cli/survey.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "cli/terminal.h"
+
+namespace ccr::cli {
+namespace {
+
+using control::State;
+using protocol::Role;
+
+constexpr size_t kMaxHostsAtOnce = 1024;
+constexpr Duration kReportLimit = 2s;
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kIdleLimit = 30s;
+constexpr Duration kQueuedResyncLimit = 3min;  // it may be waiting behind others
+constexpr Duration kRestoreLimit = 5min;       // a takeover from disk shows no progress
+
+Result<const control::CopyReport*> live_primary(const protocol::Record& record, const Reports& reports) {
+  const std::string& host = record.primary.host;
+  if (!record.halted.empty()) return fail("{}", record.halted);
+  if (record.primary.id == 0) return fail("recovered, and waiting for a replica to take over");
+  const Result<control::HostReport>& report = reports.at(record.primary.address);
+  if (!report) return fail("the primary's host {} does not answer: {}", host, report.error().message);
+  const auto copy = std::ranges::find_if(report->copies, [&](const control::CopyReport& candidate) {
+    return candidate.member.id == record.primary.id && candidate.primary;
+  });
+  if (copy == report->copies.end()) return fail("the primary is not running on {}", host);
+  if (copy->term != record.term) {
+    return fail("the primary on {} is in term {}, but etcd has term {}", host, copy->term, record.term);
+  }
+  return &*copy;
+}
+
+// Tells whether a workload is still getting anywhere.
+class Headway {
+ public:
+  bool has_stalled(const WorkloadStatus& status) {
+    const auto& resync = status.report.resync;
+    const std::pair mark(status.record.version, resync ? resync->done_bytes : 0);
+    if (mark > best_) {
+      best_ = mark;
+      since_ = Clock::now();
+    }
+    const bool restoring = status.is(State::kDown) && status.record.replica(Role::kWitness) != nullptr;
+    return Clock::now() - since_ > (resync ? kQueuedResyncLimit : restoring ? kRestoreLimit : kIdleLimit);
+  }
+
+ private:
+  std::pair<uint64_t, uint64_t> best_;
+  Time since_ = Clock::now();
+};
+
+std::string describe(const WorkloadStatus& status) {
+  const control::PrimaryReport& report = status.report;
+  if (report.resync) return describe_resync(*report.resync);
+  return fmt::format("{}{}{}", name_of(report.state), report.reason.empty() ? "" : ": ", report.reason);
+}
+
+}  // namespace
+
+Reports ask_hosts(const Cluster& cluster, const std::set<std::string>& addresses, Duration timeout) {
+  Reports reports;
+  std::vector<Reports::iterator> slots;
+  slots.reserve(addresses.size());
+  for (const std::string& address : addresses) slots.push_back(reports.try_emplace(address).first);
+  in_parallel(slots.size(), kMaxHostsAtOnce, [&](size_t index) {
+    slots[index]->second = cluster.host(slots[index]->first).report({}, timeout);
+  });
+  return reports;
+}
+
+std::set<std::string> addresses_in(const protocol::Record& record) {
+  std::set<std::string> addresses{record.primary.address};
+  for (const protocol::Member& replica : record.replicas) addresses.insert(replica.address);
+  addresses.erase("");
+  return addresses;
+}
+
+WorkloadStatus assess(const protocol::Record& record, const Reports& reports) {
+  const Result<const control::CopyReport*> primary = live_primary(record, reports);
+  if (primary) return {record, *(*primary)->primary, (*primary)->epoch};
+  WorkloadStatus status{record, {.reason = primary.error().message}};
+  if (const auto* standby = record.replica(Role::kStandby)) status.report.standby = standby->host;
+  if (const auto* witness = record.replica(Role::kWitness)) status.report.witness = witness->host;
+  return status;
+}
+
+Result<WorkloadStatus> status_of(const Cluster& cluster, const protocol::Spec& spec) {
+  const protocol::Lookup lookup = CCR_TRY(cluster.directory->lookup(spec.name, spec.id));
+  if (lookup.state == protocol::Lookup::State::kDeleted) return fail("{} has been deleted", spec.name);
+  if (lookup.state == protocol::Lookup::State::kMissing) return fail("etcd has lost the record of {}", spec.name);
+  const std::string& address = lookup.record.primary.address;
+  return assess(lookup.record, {{address, cluster.host(address).report(spec.id, kReportLimit)}});
+}
+
+std::string describe_resync(const control::ResyncReport& resync) {
+  const uint64_t percent = resync.done_bytes * 100 / std::max<uint64_t>(resync.total_bytes, 1);
+  std::string text = fmt::format("copying to the {} on {}: {}% of {}", name_of(resync.role), resync.host,
+                                 std::min<uint64_t>(percent, 100), format_size(resync.total_bytes));
+  if (resync.seconds_left <= 0 || resync.seconds_left > 1e6) return text;
+  const std::chrono::seconds left(static_cast<int64_t>(std::ceil(resync.seconds_left)));
+  return fmt::format("{}, {} left", text, format_duration(left));
+}
+
+Result<WorkloadStatus> await(const Cluster& cluster, const protocol::Spec& spec, std::string_view goal,
+                             const Step& step) {
+  Headway headway;
+  while (true) {
+    WorkloadStatus status = CCR_TRY(status_of(cluster, spec));
+    if (cluster.stop.stop_requested()) return fail("interrupted");
+    if (CCR_TRY(step(status))) return status;
+    if (!status.record.halted.empty() || headway.has_stalled(status)) {
+      return fail("{} is not yet {}, and is getting no further ({})", spec.name, goal, describe(status));
+    }
+    show_progress(spec.name + ": " + describe(status));
+    CCR_TRY(cluster.pause(kPollInterval));
+  }
+}
+
+Result<WorkloadStatus> await_protected(const Cluster& cluster, const protocol::Spec& spec) {
+  return await(cluster, spec, "protected", [](const WorkloadStatus& now) { return now.is(State::kProtected); });
+}
+
+}  // namespace ccr::cli

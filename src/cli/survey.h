@@ -1,0 +1,39 @@
+// Asks hosts how workloads are doing. Blocks; any thread may call.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cli/cluster.h"
+
+namespace ccr::cli {
+
+struct WorkloadStatus {
+  protocol::Record record;
+  control::PrimaryReport report;  // if no primary reports: `down`, why, and the record's replicas
+  uint64_t epoch = 0;
+
+  bool is(control::State state) const { return report.state == state; }
+  bool is_releasing() const { return report.state >= control::State::kUnprotected; }
+};
+
+using Reports = std::map<std::string, Result<control::HostReport>>;  // by address
+
+// All at once, so that any number of dead hosts costs one timeout.
+Reports ask_hosts(const Cluster& cluster, const std::set<std::string>& addresses, Duration timeout);
+std::set<std::string> addresses_in(const protocol::Record& record);
+
+// Rule R9: only a live report from the record's primary, in the record's term, says more than `down`.
+WorkloadStatus assess(const protocol::Record& record, const Reports& reports);
+Result<WorkloadStatus> status_of(const Cluster& cluster, const protocol::Spec& spec);
+
+std::string describe_resync(const control::ResyncReport& resync);
+
+// Shows progress, and calls `step` with each new status until it returns true. Gives up on a workload that
+// is halted or has stopped getting anywhere; `goal` completes the sentence "NAME is not yet ...".
+using Step = std::function<Result<bool>(const WorkloadStatus&)>;
+Result<WorkloadStatus> await(const Cluster& cluster, const protocol::Spec& spec, std::string_view goal,
+                             const Step& step);
+Result<WorkloadStatus> await_protected(const Cluster& cluster, const protocol::Spec& spec);
+
+}  // namespace ccr::cli

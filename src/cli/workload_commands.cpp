@@ -1,0 +1,140 @@
+// `ccr create`, `delete`, `switchover` and `verify`.
+#include "cli/command.h"
+#include "cli/flags.h"
+#include "cli/lifecycle.h"
+#include "cli/survey.h"
+#include "cli/terminal.h"
+
+namespace ccr::cli {
+namespace {
+
+class CreateCommand : public Command {
+ public:
+  CLI::App* declare(CLI::App& parent) override {
+    CLI::App* app = add_command(
+        parent, "create", "Start a workload, and wait until it is protected",
+        "  ccr create book --memory 16GiB --port 9000 -- ccr-matcher --symbols 500\n"
+        "  ccr create kv --memory 1GiB --port 6379 --primary a1 --standby s1 --witness a2 -- ./kv");
+    required(add_name(*app, "WORKLOAD", spec_.name, "Its name; after the flags come -- PROGRAM [ARG...]"));
+    declare_workload_flags(*app, spec_);
+    return app;
+  }
+
+  bool takes_program() const override { return true; }
+
+  Result<> run(const Common& common) override {
+    if (common.after_dashes.empty()) return fail("no program was named: end the command with -- PROGRAM [ARG...]");
+    const Blueprint blueprint = CCR_TRY(BlueprintMaker().make(spec_, common.after_dashes));
+    return create_workload(CCR_TRY(Cluster::open(common)), blueprint);
+  }
+
+ private:
+  protocol::Spec spec_;
+};
+
+class DeleteCommand : public ClusterCommand {
+ public:
+  CLI::App* declare(CLI::App& parent) override {
+    CLI::App* app = add_command(parent, "delete", "Stop a workload and destroy all of its state",
+                                "  ccr delete book --yes");
+    required(add_name(*app, "WORKLOAD", name_, "Its name"));
+    app->add_flag("-y,--yes", yes_, "Do not ask first, even on a terminal");
+    return app;
+  }
+
+ private:
+  Result<> run_on(const Cluster& cluster) override {
+    const protocol::Spec spec = CCR_TRY(cluster.find(name_)).spec;
+    if (!yes_ && is_interactive()) CCR_TRY(confirm("Destroy " + name_ + " and all of its state?", cluster.stop));
+    return delete_workload(cluster, spec);
+  }
+
+  std::string name_;
+  bool yes_ = false;
+};
+
+class SwitchoverCommand : public ClusterCommand {
+ public:
+  CLI::App* declare(CLI::App& parent) override {
+    CLI::App* app = add_command(parent, "switchover", "Move a workload to its standby, keeping its clients",
+                                "  ccr switchover book");
+    required(add_name(*app, "WORKLOAD", name_, "Its name"));
+    app->add_flag("--no-wait", no_wait_, "Return once it has moved, before it is protected again");
+    return app;
+  }
+
+ private:
+  Result<> run_on(const Cluster& cluster) override {
+    const protocol::Record before = CCR_TRY(cluster.find(name_));
+    if (before.primary.id == 0) return fail("{} is down", name_);
+    if (const Result<> asked = cluster.host(before.primary.address).switchover(before.spec.id); !asked) {
+      return fail("cannot switch {} over from {}: {}", name_, before.primary.host, asked.error().message);
+    }
+    const WorkloadStatus moved = CCR_TRY(await(cluster, before.spec, "moved", [&](const WorkloadStatus& now) {
+      return now.record.primary.host != before.primary.host && now.is_releasing();
+    }));
+    say("{} has moved from {} to {}", name_, before.primary.host, moved.record.primary.host);
+    if (no_wait_) return {};
+    if (const Result<WorkloadStatus> safe = await_protected(cluster, before.spec); !safe) {
+      note("warning: " + safe.error().message);
+    } else {
+      say("{} is protected: standby {}, witness {}", name_, safe->report.standby, safe->report.witness);
+    }
+    return {};
+  }
+
+  std::string name_;
+  bool no_wait_ = false;
+};
+
+class VerifyCommand : public ClusterCommand {
+ public:
+  CLI::App* declare(CLI::App& parent) override {
+    CLI::App* app = add_command(parent, "verify", "Compare all copies of a workload at one epoch",
+                                "  ccr verify book && echo equal");
+    required(add_name(*app, "WORKLOAD", name_, "Its name"));
+    return app;
+  }
+
+ private:
+  Result<> run_on(const Cluster& cluster) override {
+    const protocol::Record record = CCR_TRY(cluster.find(name_));
+    if (record.primary.id == 0) return fail("{} is down", name_);
+    const Result<control::Verification> verification = [&] {
+      const Ticker ticker(name_ + ": hashing every copy");
+      return cluster.host(record.primary.address).verify(record.spec.id);
+    }();
+    if (!verification) return fail("cannot verify {} on {}: {}", name_, record.primary.host, verification.error().message);
+    std::vector<Row> rows;
+    for (const control::CopyDigest& copy : verification->copies) {
+      rows.push_back({std::string(name_of(copy.role)), copy.host,
+                      copy.error.empty() ? fmt::format("{:016x}", copy.digest) : copy.error});
+    }
+    for (const std::string& line : align(rows)) say("{}", line);
+    return judge(*verification);
+  }
+
+  Result<> judge(const control::Verification& verification) const {
+    const auto& copies = verification.copies;
+    if (copies.size() < 2) return fail("{} has no replica to compare with", name_);
+    for (const control::CopyDigest& copy : copies) {
+      if (!copy.error.empty()) return fail("the copy of {} on {} was not compared: {}", name_, copy.host, copy.error);
+    }
+    if (std::ranges::count(copies, copies[0].digest, &control::CopyDigest::digest) != std::ssize(copies)) {
+      return fail("the copies of {} differ at epoch {}", name_, verification.epoch);
+    }
+    say("all {} copies of {} are equal at epoch {}", copies.size(), name_, verification.epoch);
+    return {};
+  }
+
+  std::string name_;
+};
+
+}  // namespace
+
+std::unique_ptr<Command> create_command() { return std::make_unique<CreateCommand>(); }
+std::unique_ptr<Command> delete_command() { return std::make_unique<DeleteCommand>(); }
+std::unique_ptr<Command> switchover_command() { return std::make_unique<SwitchoverCommand>(); }
+std::unique_ptr<Command> verify_command() { return std::make_unique<VerifyCommand>(); }
+
+}  // namespace ccr::cli
