@@ -4,6 +4,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "net/socket.h"
+
 namespace ccr::cli {
 
 CCR_JSON_FIELDS(LocalNode, name, kind, pid, argv)
@@ -62,7 +64,15 @@ std::string last_line(const Path& log) {
 
 }  // namespace
 
-size_t Layout::port_count() const { return 2 * kMembers + hosts + (metrics ? hosts + kGateways : 0); }
+Result<> Layout::check_ports() const {
+  const size_t count = 2 * kMembers + hosts + (metrics ? hosts + kGateways : 0);
+  if (port + count > UINT16_MAX + 1) return fail("{} ports from {} up are needed; lower --port", count, port);
+  for (size_t index = 0; index < count; ++index) {
+    const Result<Fd> probe = net::resolve({"127.0.0.1", static_cast<uint16_t>(port + index)}).and_then(net::listen_on);
+    if (!probe) return fail("{}; --port picks other ports", probe.error().message);
+  }
+  return {};
+}
 
 std::vector<std::string> Layout::etcd_endpoints() const {
   std::vector<std::string> endpoints;

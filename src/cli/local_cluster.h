@@ -32,7 +32,7 @@ struct Layout {
   size_t hosts = 0;
   bool metrics = false;
 
-  size_t port_count() const;
+  Result<> check_ports() const;  // that all are free
   std::vector<std::string> etcd_endpoints() const;
   Manifest manifest() const;
 };

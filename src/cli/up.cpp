@@ -1,8 +1,6 @@
 // `ccr up`.
 #include <fcntl.h>
-#include <netinet/in.h>
 #include <sys/file.h>
-#include <sys/socket.h>
 
 #include "base/hash.h"
 #include "base/stop.h"
@@ -21,24 +19,6 @@ constexpr uint16_t kDefaultPort = 7400;
 constexpr size_t kDefaultHosts = 5;
 constexpr Duration kStartLimit = 2min;
 constexpr Duration kRestartCheckInterval = 250ms;
-
-Result<> check_port_free(uint16_t port) {
-  const Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const int on = 1;
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
-    return fail_errno("cannot use port {} (--port picks other ports)", port);
-  }
-  return {};
-}
-
-Result<> check_ports(const Layout& layout) {
-  const size_t end = layout.port + layout.port_count();
-  if (end > UINT16_MAX + 1) return fail("{} ports from {} up are needed; lower --port", layout.port_count(), layout.port);
-  for (size_t port = layout.port; port < end; ++port) CCR_TRY(check_port_free(static_cast<uint16_t>(port)));
-  return {};
-}
 
 Result<Fd> lock_folder(const Path& folder) {
   Fd lock = CCR_TRY(open_file(folder, O_RDONLY | O_DIRECTORY));
@@ -103,7 +83,7 @@ class UpCommand : public Command {
     CCR_TRY(complete_layout(common));
     CCR_TRY(channel::check_kernel());
     if (::access(layout_.folder.c_str(), F_OK) == 0) CCR_TRY(lock_folder(layout_.folder));  // says more than a busy port
-    CCR_TRY(check_ports(layout_));
+    CCR_TRY(layout_.check_ports());
     CCR_TRY(make_private_directory(layout_.folder));
     const Fd lock = CCR_TRY(lock_folder(layout_.folder));
     if (common.secret_file.empty()) CCR_TRY(make_secret(layout_.secret_file));

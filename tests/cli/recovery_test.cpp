@@ -1,0 +1,113 @@
+#include "cli/recovery.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/directory/test_etcd.h"
+
+namespace ccr::testing {
+namespace {
+
+using Kind = cli::Recovery::Kind;
+using protocol::Member;
+using protocol::Role;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+class Recovery : public ::testing::Test {
+ protected:
+  control::CopyReport& add(const Member& member, uint64_t index = 100) {
+    return evidence.copies.emplace_back(
+        control::CopyReport{.member = member, .record = record, .term = record.term, .index = index, .complete = true});
+  }
+  void add_all() {
+    add(primary).primary = {.state = control::State::kProtected};
+    add(standby);
+    add(witness);
+  }
+  cli::Recovery plan(bool force = false) const { return must(cli::plan_recovery(evidence, force)); }
+  std::string refusal(bool force = false) const { return error_of(cli::plan_recovery(evidence, force)); }
+
+  const Member primary{1, Role::kPrimary, "p", "p:1"};
+  const Member standby{2, Role::kStandby, "s", "s:1"};
+  const Member witness{3, Role::kWitness, "w", "w:1"};
+  protocol::Record record{.version = 10, .term = 4, .primary = primary, .replicas = {standby, witness}};
+  cli::Evidence evidence;
+};
+
+TEST_F(Recovery, LeavesARunningWorkloadAloneEvenWithForce) {
+  add_all();
+  evidence.stored = record;
+  EXPECT_EQ(plan(true).kind, Kind::kNotNeeded);
+}
+
+TEST_F(Recovery, RebuildsALostRecordWithoutResettingClients) {
+  add_all();
+  const cli::Recovery recovery = plan(true);
+  EXPECT_EQ(recovery.kind, Kind::kSafe);
+  EXPECT_THAT(recovery.record.replicas, ElementsAre(standby, witness));
+  EXPECT_EQ(recovery.record.primary.id, 0);
+  EXPECT_EQ(recovery.record.generation, 0);
+  EXPECT_GT(recovery.record.term, record.term + 1);
+  EXPECT_GT(recovery.record.version, record.version + 1);
+}
+
+TEST_F(Recovery, NeitherABackupNorAStaleCopyBringsBackARemovedReplica) {
+  evidence.stored = record;
+  add(standby, 50);
+  record.version = 11;
+  record.replicas = {witness};
+  add(primary).primary = {.state = control::State::kUnprotected};
+  add(witness);
+  EXPECT_THAT(plan().record.replicas, ElementsAre(witness));
+}
+
+TEST_F(Recovery, AMissingMemberMayHaveMovedOn) {
+  add(standby, 50);
+  add(witness, 70);
+  EXPECT_THAT(refusal(), HasSubstr("the primary on p is missing"));
+  const cli::Recovery recovery = plan(true);
+  EXPECT_EQ(recovery.kind, Kind::kForced);
+  EXPECT_THAT(recovery.record.replicas, ElementsAre(witness));
+  EXPECT_EQ(recovery.record.generation, 1);
+}
+
+TEST_F(Recovery, AnUnexplainedTermNeedsForce) {
+  add_all();
+  evidence.copies[2].term = 5;
+  EXPECT_THAT(refusal(), HasSubstr("accepted term 5"));
+  EXPECT_GT(plan(true).record.term, 5);
+}
+
+TEST_F(Recovery, ClearsAHaltFromTheReplicasThatAreWhole) {
+  record.halted = "its timer crashes the guest";
+  evidence.stored = record;
+  add(standby).complete = false;
+  add(witness);
+  EXPECT_EQ(plan().record.halted, "");
+  EXPECT_THAT(plan().record.replicas, ElementsAre(witness));
+}
+
+TEST_F(Recovery, ADistrustedWitnessNeedsForce) {
+  record.distrusted = witness.id;
+  evidence.stored = record;
+  add(witness);
+  EXPECT_THAT(refusal(), HasSubstr("--force"));
+  EXPECT_EQ(plan(true).record.distrusted, 0);
+}
+
+TEST_F(Recovery, ForcePrefersALaterTermToALongerLog) {
+  add({8, Role::kStandby, "deposed"}, 900);
+  ++record.term;
+  add({9, Role::kStandby, "removed"}, 800);
+  add({10, Role::kStandby, "partial"}, 999).complete = false;
+  evidence.stored = record;
+  EXPECT_EQ(plan(true).record.replicas.at(0).host, "removed");
+}
+
+TEST_F(Recovery, NothingComesFromNothing) {
+  evidence.stored = record;
+  EXPECT_THAT(refusal(true), HasSubstr("no running host has a whole copy"));
+}
+
+}  // namespace
+}  // namespace ccr::testing

@@ -1,0 +1,57 @@
+#include <gmock/gmock.h>
+
+#include "cli/status_view.h"
+
+namespace ccr::cli {
+namespace {
+
+using control::State;
+using ::testing::ContainsRegex;
+using ::testing::HasSubstr;
+
+class Status : public ::testing::Test {
+ protected:
+  WorkloadStatus status() const { return assess(record, {{"p:1", control::HostReport{.copies = {copy}}}}); }
+
+  protocol::Record record{.spec = {.name = "book"},
+                          .term = 4,
+                          .primary = {1, protocol::Role::kPrimary, "p", "p:1"},
+                          .replicas = {{2, protocol::Role::kWitness, "w", "w:1"}}};
+  control::CopyReport copy{.member = record.primary, .term = 4, .epoch = 9, .primary = {{State::kProtected}}};
+};
+
+TEST_F(Status, ComesOnlyFromTheRecordsPrimaryInItsTerm) {
+  EXPECT_TRUE(status().is(State::kProtected));
+  copy.term = 3;
+  EXPECT_TRUE(status().is(State::kDown));
+  copy.term = 4;
+  copy.member.id = 7;
+  EXPECT_TRUE(status().is(State::kDown));
+  EXPECT_THAT(assess(record, {{"p:1", fail("refused")}}).report.reason, HasSubstr("p does not answer: refused"));
+  record.halted = "a timer crashes it";
+  EXPECT_EQ(status().report.reason, record.halted);
+}
+
+TEST_F(Status, JsonHasThePublicKeys) {
+  copy.primary = {.state = State::kUnprotected, .reason = "no standby", .witness = "w", .dirty_bytes = 5, .wire_bytes = 6};
+  const Json entry = workloads_json({status()}).at(0);
+  const Json expected = Json::parse(R"({"name": "book", "state": "unprotected", "reason": "no standby", "term": 4,
+      "primary": "p", "standby": null, "witness": "w", "epoch": 9, "dirty_bytes": 5, "wire_bytes": 6, "resync": null})");
+  for (const auto& [key, value] : expected.items()) EXPECT_EQ(entry.at(key), value) << key;
+}
+
+TEST_F(Status, ProblemsComeFirstAndSetTheExitCode) {
+  std::vector<WorkloadStatus> workloads{status()};
+  EXPECT_EQ(monitoring_code(workloads), 0);
+  copy.primary = {.state = State::kUnprotected, .resync = {{protocol::Role::kStandby, "s", kGiB, 4 * kGiB, 2.5}}};
+  workloads.push_back(status());
+  EXPECT_EQ(monitoring_code(workloads), 1);
+  copy.primary.reset();
+  record.crash = {.count = 1, .reason = "SIGSEGV"};
+  workloads.push_back(status());
+  EXPECT_EQ(monitoring_code(workloads), 2);
+  EXPECT_THAT(workloads_text(workloads, 0), ContainsRegex("down.*SIGSEGV.*unprotected.*25% of 4GiB, 3s left.* protected"));
+}
+
+}  // namespace
+}  // namespace ccr::cli

@@ -1,0 +1,89 @@
+#include "control/ranking.h"
+
+#include "tests/control/mock_host.h"
+
+namespace ccr::testing {
+namespace {
+
+using protocol::Role;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class Ranking : public ::testing::Test {
+ protected:
+  std::vector<std::string> order(uint64_t seed = 0) const {
+    std::vector<std::string> names;
+    for (const auto& host : control::rank_hosts(hosts, need, seed).hosts) names.push_back(host.name);
+    return names;
+  }
+  std::string obstacles() const { return control::rank_hosts(hosts, need, 0).obstacles; }
+
+  std::vector<directory::HostInfo> hosts{roomy_host("a", "1"), roomy_host("b", "1"), roomy_host("c", "2")};
+  control::Need need{{.heap_bytes = 16 * kGiB, .image_bytes = 17 * kGiB, .rack = "1"}, Role::kStandby};
+};
+
+TEST_F(Ranking, PreferenceBeatsRackWhichBeatsLoad) {
+  hosts[0].standbys = 10;
+  hosts[1].standbys = 20;
+  EXPECT_THAT(order(), ElementsAre("a", "b", "c"));
+  need.spec.preferred_standby = "c";
+  EXPECT_THAT(order(), ElementsAre("c", "a", "b"));
+}
+
+TEST_F(Ranking, SaysWhyEachHostCannot) {
+  for (const char* name : {"d", "e", "f"}) hosts.push_back(roomy_host(name));
+  need.spec.cpu_features = 1;
+  for (auto& host : hosts) host.cpu_features = 3;
+  need.avoid = {"a"};
+  hosts[1].draining = true;
+  hosts[2].roles = {Role::kWitness};
+  hosts[3].cpu_features = 2;
+  hosts[4].memory_used = 1009 * kGiB;
+  hosts[5].uplink_capacity = hosts[5].uplink_used = 100;
+  EXPECT_THAT(order(), IsEmpty());
+  EXPECT_EQ(obstacles(),
+            "a: another copy is there; b: draining; e: less than 16GiB of memory free; c: no standby role; "
+            "d: the CPU lacks features that the guest uses; f: the link is full");
+}
+
+TEST_F(Ranking, AWitnessNeedsOnlyDiskAndOvercommitReservesNothing) {
+  need.role = Role::kWitness;
+  need.spec.cpu_features = 1;
+  for (auto& host : hosts) host.memory_used = host.memory_capacity;
+  hosts[0].disk_used = hosts[1].disk_used = 1020 * kGiB;
+  hosts[1].overcommit = true;
+  EXPECT_THAT(order(), ElementsAre("b", "c"));
+}
+
+TEST_F(Ranking, OtherRolesStandInOnlyAsALastResort) {
+  hosts[0].roles = {Role::kPrimary};
+  hosts[1].roles = {Role::kWitness};
+  hosts[2].roles = {Role::kStandby};
+  EXPECT_THAT(order(), ElementsAre("c", "a"));
+  need.role = Role::kPrimary;
+  EXPECT_THAT(order(), ElementsAre("a"));
+  need.source.emplace();
+  EXPECT_THAT(order(), ElementsAre("a", "c"));
+  need.wanted = "c";
+  EXPECT_EQ(obstacles(), "c: no primary role");
+  need.wanted = "z";
+  EXPECT_EQ(obstacles(), "z: no such host is running");
+}
+
+TEST_F(Ranking, SparesAHostThatAnotherRoleNeeds) {
+  need.spec.rack.clear();
+  hosts[0].roles = hosts[2].roles = {Role::kPrimary, Role::kStandby};
+  need.spec.preferred_primary = "c";
+  hosts[0].standbys = 50;
+  for (uint64_t seed = 0; seed < 20; ++seed) EXPECT_EQ(order(seed)[0], "a");
+}
+
+TEST_F(Ranking, SimultaneousChoosersSpread) {
+  hosts.clear();
+  for (int index = 0; index < 20; ++index) hosts.push_back(roomy_host(std::to_string(index)));
+  std::map<std::string, int> chosen;
+  for (uint64_t seed = 0; seed < 20; ++seed) EXPECT_LE(++chosen[order(seed)[0]], 4);
+}
+
+}  // namespace
+}  // namespace ccr::testing

@@ -1,0 +1,147 @@
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "directory/etcd.h"
+#include "directory/registration.h"
+#include "tests/directory/records.h"
+#include "tests/directory/test_etcd.h"
+
+namespace ccr::testing {
+namespace {
+
+using directory::Registration;
+using protocol::Lookup;
+using ::testing::ElementsAre;
+using ::testing::Field;
+using ::testing::HasSubstr;
+
+class DirectoryTest : public ::testing::Test {
+ protected:
+  static void SetUpTestSuite() { etcd = std::make_unique<TestEtcd>(); }
+  static void TearDownTestSuite() { etcd.reset(); }
+  void SetUp() override { must(directory.etcd().commit({.then = {directory::txn::erase_prefix("/ccr/")}})); }
+
+  static inline std::unique_ptr<TestEtcd> etcd;
+  directory::Directory& directory = *etcd->directory;
+  const protocol::Record book = record_of("book", UINT64_MAX - 1, 9000);
+};
+
+TEST_F(DirectoryTest, NamesAndPortsAreUnique) {
+  const Lookup created = must(directory.create(book));
+  EXPECT_EQ(created.record, book);
+  EXPECT_EQ(must(directory.create(book)).revision, created.revision);
+  EXPECT_THAT(error_of(directory.create(record_of("book", 2, 9001))), HasSubstr("book exists already"));
+  EXPECT_THAT(error_of(directory.create(record_of("other", 2, 9000))), HasSubstr("belongs to the workload book"));
+  EXPECT_EQ(must(directory.list()).size(), 1);
+  EXPECT_EQ(must(directory.port_owner(9001)), "");
+}
+
+TEST_F(DirectoryTest, OneOfManySwapsWinsAndAllLearnWhich) {
+  const Lookup created = must(directory.create(book));
+  std::vector<Lookup> after(8);
+  {
+    std::vector<std::jthread> threads(after.size());
+    for (size_t index = 0; index < after.size(); ++index) {
+      threads[index] = std::jthread([&, index] {
+        protocol::Record proposal = next_version(book);
+        proposal.primary.id = index + 1;
+        after[index] = must(directory.swap(proposal, created.revision));
+      });
+    }
+  }
+  const Lookup stored = must(directory.lookup("book", book.spec.id));
+  EXPECT_EQ(stored.record.version, 2);
+  for (const Lookup& seen : after) EXPECT_EQ(seen.record, stored.record);
+}
+
+TEST_F(DirectoryTest, AMatchingRevisionAloneDoesNotAllowASwap) {
+  const Lookup created = must(directory.create(next_version(book)));
+  EXPECT_EQ(must(directory.swap(next_version(book), created.revision)).revision, created.revision);
+  protocol::Record namesake = record_of("book", 2, 9000);
+  namesake.version = 9;
+  EXPECT_EQ(must(directory.swap(namesake, created.revision)).state, Lookup::State::kMissing);
+  EXPECT_EQ(must(directory.swap(record_of("absent", 3, 9003), 0)).state, Lookup::State::kMissing);
+  EXPECT_THAT(must(directory.list()), ElementsAre(Field(&Lookup::revision, created.revision)));
+}
+
+TEST_F(DirectoryTest, RemovalIsFinalAndSparesASuccessor) {
+  must(directory.create(book));
+  must(directory.remove(book.spec));
+  EXPECT_THAT(error_of(directory.create(book)), HasSubstr("deleted"));
+  must(directory.create(record_of("book", 2, 9000)));
+  must(directory.remove(book.spec));
+  EXPECT_EQ(must(directory.lookup("book", book.spec.id)).state, Lookup::State::kDeleted);
+  EXPECT_EQ(must(directory.lookup("book", 2)).state, Lookup::State::kFound);
+  EXPECT_EQ(must(directory.lookup("book", 3)).state, Lookup::State::kMissing);
+  EXPECT_EQ(must(directory.port_owner(9000)), "book");
+}
+
+TEST_F(DirectoryTest, AFloorOnlyRisesWithinItsGeneration) {
+  const Lookup created = must(directory.create(book));
+  for (const uint64_t progress : {9, 100, 20}) must(directory.raise_floor(book.spec.id, 0, progress));
+  EXPECT_EQ(must(directory.lookup("book", book.spec.id)).floor, 100);
+  protocol::Record forced = next_version(book);
+  forced.generation = 1;
+  EXPECT_EQ(must(directory.swap(forced, created.revision)).floor, 0);
+
+  must(directory.remove(book.spec));
+  must(directory.raise_floor(book.spec.id, 1, 5));
+  EXPECT_EQ(must(directory.etcd().read({directory::txn::get_prefix("/ccr/floors/")})).ranges[0].count, 0);
+}
+
+TEST_F(DirectoryTest, ANewerFormatOrNonsenseIsRefused) {
+  for (const auto& [value, message] : {std::pair(R"({"format":2,"value":{}})", "upgrade"), {"[", "cannot read"}}) {
+    must(directory.etcd().commit({.then = {directory::txn::put("/ccr/workloads/book", value)}}));
+    EXPECT_THAT(error_of(directory.lookup("book", 1)), HasSubstr(message));
+  }
+}
+
+TEST_F(DirectoryTest, ARegistrationHoldsItsNameAndWritesOnlyRealChanges) {
+  directory::HostInfo host{.name = "a", .address = "a:1", .memory_capacity = 100 * kGiB};
+  auto registration = must(Registration::start(directory, host));
+  EXPECT_THAT(error_of(Registration::start(directory, directory::HostInfo{"a", "b:1"})), HasSubstr("in use at a:1"));
+
+  must(directory.set_draining("a", true));
+  host.memory_used = 50 * kGiB + kMiB;
+  registration->update(host);
+  EXPECT_TRUE(eventually([&] { return must(directory.hosts()).at(0).memory_used == 50 * kGiB; }));
+  registration.reset();
+  EXPECT_TRUE(must(directory.hosts()).empty());
+
+  registration = must(Registration::start(directory, host));
+  EXPECT_TRUE(must(directory.hosts()).at(0).draining);
+}
+
+TEST_F(DirectoryTest, ARestartTakesOverItsOwnRegistration) {
+  const auto before = must(Registration::start(directory, directory::GatewayInfo{"g", "10.0.0.1", 1}));
+  const auto after = must(Registration::start(directory, directory::GatewayInfo{"g", "10.0.0.1", 2}));
+  EXPECT_EQ(must(directory.gateways()).at(0).id, 2);
+}
+
+TEST_F(DirectoryTest, EventsComeOldestFirstAndExpire) {
+  for (int64_t time = 1; time <= 5; ++time) must(directory.add_event({time % 2 == 0 ? "even" : "odd", "", "\xff", time}));
+  const auto at = [](int64_t time) { return Field(&directory::LoggedEvent::unix_ms, time); };
+  EXPECT_THAT(must(directory.events("", 2)), ElementsAre(at(4), at(5)));
+  EXPECT_THAT(must(directory.events("even", 9)), ElementsAre(at(2), at(4)));
+  EXPECT_NE(must(directory.etcd().read({directory::txn::get_prefix("/ccr/events/")})).ranges[0].first()->lease, 0);
+}
+
+TEST(DirectoryConfig, MistakesAreNamed) {
+  EXPECT_THAT(error_of(directory::Directory::open({{"ftp://a:1"}})), HasSubstr("not an etcd address"));
+  EXPECT_THAT(error_of(directory::Directory::open({{"a:1"}, "ca.pem"})), HasSubstr("not an https://"));
+  EXPECT_THAT(error_of(directory::Directory::open({{"https://a:1"}, "", "cert.pem"})), HasSubstr("together"));
+}
+
+TEST(DirectoryConfig, TlsChecksBothEnds) {
+  const TestEtcd etcd(true);
+  EXPECT_EQ(error_of(etcd.directory->create(record_of("book", 1, 9000))), "");
+  const auto anonymous = must(directory::Directory::open({etcd.config.endpoints, etcd.config.ca_file}));
+  EXPECT_THAT(error_of(anonymous->list()), HasSubstr("cannot reach etcd"));
+  directory::Config distrustful = etcd.config;
+  distrustful.ca_file.clear();
+  EXPECT_THAT(error_of(must(directory::Directory::open(distrustful))->list()), HasSubstr("certificate"));
+}
+
+}  // namespace
+}  // namespace ccr::testing

@@ -1,0 +1,17 @@
+// Records for the directory's tests.
+#pragma once
+
+#include "protocol/record.h"
+
+namespace ccr::testing {
+
+inline protocol::Record record_of(const std::string& name, protocol::WorkloadId id, uint16_t port) {
+  return {.spec = {.id = id, .name = name, .port = port}};
+}
+
+inline protocol::Record next_version(protocol::Record record) {
+  ++record.version;
+  return record;
+}
+
+}  // namespace ccr::testing

@@ -1,0 +1,56 @@
+// Three real etcd members, set up as `ccr up` does, in a temporary folder on free loopback ports.
+#pragma once
+
+#include <functional>
+
+#include "cli/local_cluster.h"
+#include "directory/directory.h"
+
+namespace ccr::testing {
+
+template <typename T>
+T must(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  return take_value(result);
+}
+
+template <typename T>
+std::string error_of(const Result<T>& result) {
+  return result ? "" : result.error().message;
+}
+
+bool eventually(const std::function<bool()>& condition);  // gives up after a minute
+
+class Folder {
+ public:
+  Folder();
+  Folder(const Folder&) = delete;
+  ~Folder() { std::filesystem::remove_all(path); }
+  Path write(const std::string& name, std::string_view text) const;
+
+  Path path;
+};
+
+class TestEtcd {
+ public:
+  explicit TestEtcd(bool with_tls = false);
+  ~TestEtcd() { stop(); }
+
+  size_t leader() const;
+  void signal(size_t member, int number) const { members_.at(member).signal(number); }
+  void stop();
+  void restart_empty();
+
+  Folder folder;
+  directory::Config config;
+  std::shared_ptr<directory::Directory> directory;
+
+ private:
+  void make_certificates();
+  void start();
+
+  cli::Layout layout_;
+  std::vector<cli::Process> members_;
+};
+
+}  // namespace ccr::testing
