@@ -62,11 +62,13 @@ void declare_workload_flags(CLI::App& app, Spec& spec) {
              [&spec](const std::string& text) {
                return parse_epoch(text).map([&](uint64_t length) { spec.fixed_epoch_ns = length; });
              });
-  add_parsed(app, "--hang-limit", "DURATION", "A callback that takes longer counts as a crash (10s)",
-             [&spec](const std::string& text) {
-               return parse_nanoseconds(text, 10ms, 24h).map([&](uint64_t limit) { spec.hang_limit_ns = limit; });
-             });
-  add_size(app, "--client-buffer", spec.client_buffer_bytes, "Drop a client once this much waits for it (64MiB)");
+  add_parsed(
+      app, "--hang-limit", "DURATION", "A callback that takes longer counts as a crash (10s)",
+      [&spec](const std::string& text) {
+        return parse_nanoseconds(text, 10ms, 24h).map([&](uint64_t limit) { spec.hang_limit_ns = limit; });
+      });
+  add_size(app, "--client-buffer", spec.client_buffer_bytes,
+           "Drop a client once this much waits for it (64MiB)");
 }
 
 Result<Blueprint> BlueprintMaker::make(Spec spec, std::vector<std::string> command) {
@@ -93,7 +95,8 @@ Result<Path> find_program(const std::string& name) {
   folders.insert(folders.end(), {own_executable().parent_path(), "."});
   for (const Path folder : folders) {
     std::error_code ignored;
-    if (std::filesystem::is_regular_file(folder / name, ignored)) return std::filesystem::absolute(folder / name);
+    if (std::filesystem::is_regular_file(folder / name, ignored))
+      return std::filesystem::absolute(folder / name);
   }
   return fail("cannot find the program '{}' on PATH, beside ccr or in this folder", name);
 }
@@ -102,7 +105,7 @@ Path own_executable() { return std::filesystem::read_symlink("/proc/self/exe"); 
 
 std::vector<std::string> differences(const Spec& running, const Spec& wanted) {
   std::vector<std::string> names;
-  const auto compare = [&](const char* name, auto Spec::*field) {
+  const auto compare = [&](const char* name, auto Spec::* field) {
     if (running.*field != wanted.*field) names.emplace_back(name);
   };
   compare("memory", &Spec::heap_bytes);

@@ -79,8 +79,11 @@ Result<bool> parse(CLI::App& app, std::vector<std::string> arguments) {
   }
   const bool has_command = !app.get_subcommands().empty();
   if (const std::vector<std::string> extra = app.remaining(true); !extra.empty()) {
-    const char* kind = extra[0].starts_with('-') ? "unknown flag" : has_command ? "unexpected" : "unknown command";
-    return fail("{} {}; see ccr {}--help", kind, extra[0], has_command ? app.get_subcommands()[0]->get_name() + " " : "");
+    const char* kind = extra[0].starts_with('-') ? "unknown flag"
+                       : has_command             ? "unexpected"
+                                                 : "unknown command";
+    return fail("{} {}; see ccr {}--help", kind, extra[0],
+                has_command ? app.get_subcommands()[0]->get_name() + " " : "");
   }
   if (!has_command) return fail("name a command; ccr --help lists them");
   return true;

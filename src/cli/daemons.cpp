@@ -64,9 +64,6 @@ class HostCommand : public ClusterCommand {
   }
 
   Result<> run_on(const Cluster& cluster) override {
-    if (options_.advertise.value_or(options_.listen).is_wildcard()) {
-      return fail("others cannot reach {}; add --advertise ADDR:PORT", options_.advertise.value_or(options_.listen).text());
-    }
     options_.roles = parse_roles(roles_);
     options_.move_back = !stay_;
     return host::run(options_, *cluster.directory, cluster.security, cluster.stop);
@@ -83,7 +80,8 @@ class GatewayCommand : public ClusterCommand {
     CLI::App* app = add_command(parent, "gateway", "Run a gateway, which holds clients' connections",
                                 "  ccr gateway --name g1 --bind 10.0.1.1 --metrics 10.0.0.21:9401");
     required(add_name(*app, "--name", options_.name, "Unique in the cluster"));
-    required(app->add_option("--bind", options_.bind, "Where it serves every workload's port")->type_name("ADDR"));
+    required(
+        app->add_option("--bind", options_.bind, "Where it serves every workload's port")->type_name("ADDR"));
     add_address(*app, "--metrics", metrics_, "Serve Prometheus metrics and a health check");
     return app;
   }

@@ -30,11 +30,13 @@ Result<std::vector<Record>> records_on(const Cluster& cluster, const std::string
 
 Result<> check_room(const std::vector<directory::HostInfo>& hosts, const Record& record, Role leaving) {
   // A primary leaves for its standby, which must then be replaced.
-  control::Need need{record.spec, leaving == Role::kPrimary ? Role::kStandby : leaving, {record.primary.host}};
+  control::Need need{
+      record.spec, leaving == Role::kPrimary ? Role::kStandby : leaving, {record.primary.host}};
   for (const protocol::Member& replica : record.replicas) need.avoid.push_back(replica.host);
   const control::Ranking ranking = control::rank_hosts(hosts, need, 0);
   if (!ranking.hosts.empty()) return {};
-  return fail("no other host has room for a {} of {} ({})", name_of(need.role), record.spec.name, ranking.obstacles);
+  return fail("no other host has room for a {} of {} ({})", name_of(need.role), record.spec.name,
+              ranking.obstacles);
 }
 
 // Asks again whenever the workload is protected and idle with the copy still there, since a failure or a
@@ -49,11 +51,13 @@ class Evacuation {
     const std::optional<Role> role = role_on(record, host_);
     if (!role) return true;
     if (status.report.resync || Clock::now() < next_request_) return false;
-    if (++requests_ > kMaxRequests) return fail("the {} of {} has not moved: {}", name_of(*role), record.spec.name, refusal_);
+    if (++requests_ > kMaxRequests)
+      return fail("the {} of {} has not moved: {}", name_of(*role), record.spec.name, refusal_);
     const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster_.directory->hosts());
     CCR_TRY(check_room(hosts, record, *role));
     const control::Client primary = cluster_.host(record.primary.address);
-    const Result<> asked = role == Role::kPrimary ? primary.switchover(record.spec.id) : primary.replace(record.spec.id, *role, "");
+    const Result<> asked = role == Role::kPrimary ? primary.switchover(record.spec.id)
+                                                  : primary.replace(record.spec.id, *role, "");
     refusal_ = asked ? "each attempt failed; see `ccr events`" : asked.error().message;
     next_request_ = Clock::now() + kRetryInterval;
     return false;
@@ -83,20 +87,23 @@ class DrainCommand : public ClusterCommand {
     const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
     const std::vector<Record> records = CCR_TRY(records_on(cluster, host_));
     const bool was_draining = CCR_TRY(cluster.directory->is_draining(host_));
-    if (!was_draining && records.empty() && std::ranges::count(hosts, host_, &directory::HostInfo::name) == 0) {
+    if (!was_draining && records.empty() &&
+        std::ranges::count(hosts, host_, &directory::HostInfo::name) == 0) {
       return fail("no host named {} is running", host_);
     }
     if (!undo_) {
       for (const Record& record : records) CCR_TRY(check_room(hosts, record, *role_on(record, host_)));
     }
     CCR_TRY(cluster.directory->set_draining(host_, !undo_));
-    if (was_draining == undo_) cluster.log_event("", host_ + (undo_ ? " takes copies again" : " is being drained"));
+    if (was_draining == undo_)
+      cluster.log_event("", host_ + (undo_ ? " takes copies again" : " is being drained"));
     if (undo_) {
       say("{} takes copies again", host_);
       return {};
     }
     if (const Result<> emptied = empty(cluster); !emptied) {
-      return fail("{}; {} stays marked as draining until `ccr drain {} --undo`", emptied.error().message, host_, host_);
+      return fail("{}; {} stays marked as draining until `ccr drain {} --undo`", emptied.error().message,
+                  host_, host_);
     }
     say("{0} is drained, and can be stopped; `ccr drain {0} --undo` lets it take copies again", host_);
     return {};
@@ -107,14 +114,16 @@ class DrainCommand : public ClusterCommand {
       const std::vector<Record> records = CCR_TRY(records_on(cluster, host_));
       const bool expects_more = is_being_filled(cluster);
       if (records.empty() && !expects_more) return cluster.pause(0s);
-      CCR_TRY(run_jobs(records.size(), parallel_, cluster.stop, [&](size_t index) { return evacuate(cluster, records[index]); }));
+      CCR_TRY(run_jobs(records.size(), parallel_, cluster.stop,
+                       [&](size_t index) { return evacuate(cluster, records[index]); }));
       CCR_TRY(cluster.pause(250ms));
     }
   }
 
   // A copy that was admitted before the mark may be recorded after it.
   bool is_being_filled(const Cluster& cluster) const {
-    for (const directory::HostInfo& host : cluster.directory->hosts().value_or(std::vector<directory::HostInfo>())) {
+    for (const directory::HostInfo& host :
+         cluster.directory->hosts().value_or(std::vector<directory::HostInfo>())) {
       if (host.name != host_) continue;
       const Result<control::HostReport> report = cluster.host(host.address).report();
       if (!report || report->host.resyncs == 0) return false;
@@ -126,8 +135,9 @@ class DrainCommand : public ClusterCommand {
 
   Result<> evacuate(const Cluster& cluster, const Record& record) const {
     Evacuation evacuation(cluster, host_);
-    const WorkloadStatus status = CCR_TRY(await(cluster, record.spec, "protected away from " + host_,
-                                                [&](const WorkloadStatus& now) { return evacuation.step(now); }));
+    const WorkloadStatus status =
+        CCR_TRY(await(cluster, record.spec, "protected away from " + host_,
+                      [&](const WorkloadStatus& now) { return evacuation.step(now); }));
     say("{} is protected: primary {}, standby {}, witness {}", record.spec.name, status.record.primary.host,
         status.report.standby, status.report.witness);
     return {};

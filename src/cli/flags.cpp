@@ -45,10 +45,11 @@ const CLI::Option* first_missing(const CLI::App& app) {
   return nullptr;
 }
 
-CLI::Option* add_parsed(CLI::App& app, const std::string& flag, const std::string& type, const std::string& help,
-                        std::function<Result<>(const std::string&)> store) {
+CLI::Option* add_parsed(CLI::App& app, const std::string& flag, const std::string& type,
+                        const std::string& help, std::function<Result<>(const std::string&)> store) {
   const auto callback = [flag, store = std::move(store)](const std::string& text) {
-    if (const Result<> stored = store(text); !stored) throw CLI::ValidationError(flag, stored.error().message);
+    if (const Result<> stored = store(text); !stored)
+      throw CLI::ValidationError(flag, stored.error().message);
   };
   return app.add_option_function<std::string>(flag, callback, help)->type_name(type);
 }
@@ -56,7 +57,8 @@ CLI::Option* add_parsed(CLI::App& app, const std::string& flag, const std::strin
 CLI::Option* add_size(CLI::App& app, const std::string& flag, uint64_t& bytes, const std::string& help) {
   return add_parsed(app, flag, "SIZE", help, [&bytes](const std::string& text) -> Result<> {
     bytes = CCR_TRY(parse_size(text));
-    if (bytes < 64 * kKiB) return fail("'{}' is only {}; write a size such as 16GiB", text, format_size(bytes));
+    if (bytes < 64 * kKiB)
+      return fail("'{}' is only {}; write a size such as 16GiB", text, format_size(bytes));
     return {};
   });
 }
@@ -92,8 +94,10 @@ Result<> check_name(const std::string& name) {
   };
   if (name.empty() || name.size() > kMaxNameSize || name[0] == '-' || name[0] == '.' ||
       !std::ranges::all_of(name, allowed)) {
-    return fail("'{}' is not a name: use up to {} letters, digits, '_', '-' and '.', and neither of the last two "
-                "first", name, kMaxNameSize);
+    return fail(
+        "'{}' is not a name: use up to {} letters, digits, '_', '-' and '.', and neither of the last two "
+        "first",
+        name, kMaxNameSize);
   }
   return {};
 }
@@ -132,7 +136,8 @@ Result<> fill_flag(CLI::Option& option, const std::vector<std::string>& texts) {
 }
 
 Result<> fill_flag(CLI::Option& option, const toml::node& value) {
-  const Result<> filled = texts_of(option, value).and_then([&](const auto& texts) { return fill_flag(option, texts); });
+  const Result<> filled =
+      texts_of(option, value).and_then([&](const auto& texts) { return fill_flag(option, texts); });
   if (!filled) return fail("{}: {}", position_of(value), filled.error().message);
   return {};
 }

@@ -15,8 +15,8 @@ CLI::Option* required(CLI::Option* option);
 const CLI::Option* first_missing(const CLI::App& app);  // or null
 
 // A flag whose text `store` parses and keeps.
-CLI::Option* add_parsed(CLI::App& app, const std::string& flag, const std::string& type, const std::string& help,
-                        std::function<Result<>(const std::string&)> store);
+CLI::Option* add_parsed(CLI::App& app, const std::string& flag, const std::string& type,
+                        const std::string& help, std::function<Result<>(const std::string&)> store);
 CLI::Option* add_size(CLI::App& app, const std::string& flag, uint64_t& bytes, const std::string& help);
 CLI::Option* add_name(CLI::App& app, const std::string& flag, std::string& name, const std::string& help);
 CLI::Option* add_path(CLI::App& app, const std::string& flag, Path& path, const std::string& type,
@@ -35,7 +35,7 @@ CLI::Option* add_number(CLI::App& app, const std::string& flag, T& number, uint6
 Result<> check_name(const std::string& name);
 
 Result<toml::table> load_toml(const Path& file);
-std::string position_of(const toml::node& node);                // FILE:LINE
+std::string position_of(const toml::node& node);              // FILE:LINE
 CLI::Option* find_flag(CLI::App& app, std::string_view key);  // `secret-file` or `secret_file`
 // Gives a value to a flag that has none yet. A relative path starts from the TOML file's folder.
 Result<> fill_flag(CLI::Option& option, const toml::node& value);

@@ -7,7 +7,9 @@ namespace {
 
 // Not through CLI11, which would split an argument that looks like a list.
 Result<> append_arguments(const toml::node& node, std::vector<std::string>& command) {
-  const auto wrong = [&] { return fail(R"({}: args is a list such as ["--symbols", "500"])", position_of(node)); };
+  const auto wrong = [&] {
+    return fail(R"({}: args is a list such as ["--symbols", "500"])", position_of(node));
+  };
   if (!node.is_array()) return wrong();
   for (const toml::node& item : *node.as_array()) {
     if (!item.is_string() && !item.is_integer()) return wrong();
@@ -17,8 +19,8 @@ Result<> append_arguments(const toml::node& node, std::vector<std::string>& comm
 }
 
 // A workload's other keys are the flags of `ccr create`, and are read by the same code.
-Result<Blueprint> read_workload(const std::string& name, const toml::table& table, const toml::table& defaults,
-                                BlueprintMaker& maker) {
+Result<Blueprint> read_workload(const std::string& name, const toml::table& table,
+                                const toml::table& defaults, BlueprintMaker& maker) {
   protocol::Spec spec{.name = name};
   std::vector<std::string> command(1);
   CLI::App keys;
@@ -34,7 +36,8 @@ Result<Blueprint> read_workload(const std::string& name, const toml::table& tabl
   }
   Result<Blueprint> blueprint = [&]() -> Result<Blueprint> {
     CCR_TRY(check_name(name));
-    if (const CLI::Option* missing = first_missing(keys)) return fail("'{}' is missing", missing->get_single_name());
+    if (const CLI::Option* missing = first_missing(keys))
+      return fail("'{}' is missing", missing->get_single_name());
     return maker.make(spec, command);
   }();
   if (!blueprint) return fail("{}: {}: {}", position_of(table), name, blueprint.error().message);
@@ -47,20 +50,23 @@ Result<std::vector<Blueprint>> read_fleet(const Path& file) {
   const toml::table document = CCR_TRY(load_toml(file));
   for (const auto& [key, value] : document) {
     if ((key.str() != "defaults" && key.str() != "workloads") || !value.is_table()) {
-      return fail("{}: expected [defaults] or [workloads.NAME], and found '{}'", position_of(value), key.str());
+      return fail("{}: expected [defaults] or [workloads.NAME], and found '{}'", position_of(value),
+                  key.str());
     }
   }
   // Lest a truncated file, with --prune, delete everything.
   if (!document.contains("workloads")) return fail("{} has no [workloads.NAME] table", file.string());
   const toml::table no_defaults;
-  const toml::table& defaults = document.contains("defaults") ? *document["defaults"].as_table() : no_defaults;
+  const toml::table& defaults =
+      document.contains("defaults") ? *document["defaults"].as_table() : no_defaults;
 
   BlueprintMaker maker;
   std::vector<Blueprint> fleet;
   std::map<uint16_t, std::string> ports;
   for (const auto& [key, value] : *document["workloads"].as_table()) {
     const std::string name(key.str());
-    if (!value.is_table()) return fail("{}: '{}' belongs under a [workloads.NAME] heading", position_of(value), name);
+    if (!value.is_table())
+      return fail("{}: '{}' belongs under a [workloads.NAME] heading", position_of(value), name);
     fleet.push_back(CCR_TRY(read_workload(name, *value.as_table(), defaults, maker)));
     if (const auto [owner, is_new] = ports.emplace(fleet.back().spec.port, name); !is_new) {
       return fail("{}: {} and {} both have port {}", position_of(value), owner->second, name, owner->first);
@@ -80,7 +86,8 @@ FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<pro
     } else if (const auto changed = differences(match.mapped(), blueprint.spec); changed.empty()) {
       ++plan.unchanged;
     } else {
-      plan.conflicts.push_back(fmt::format("{} differs from the file in: {}", match.key(), fmt::join(changed, ", ")));
+      plan.conflicts.push_back(
+          fmt::format("{} differs from the file in: {}", match.key(), fmt::join(changed, ", ")));
     }
   }
   for (const auto& [name, spec] : unmatched) plan.unlisted.push_back(spec);

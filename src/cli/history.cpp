@@ -27,7 +27,8 @@ class EventsCommand : public ClusterCommand {
     }
     std::vector<Row> rows{{"TIME", "WORKLOAD", "HOST", "EVENT"}};
     for (const auto& [workload, host, text, unix_ms] : events) {
-      rows.push_back({local_time(unix_ms), workload.empty() ? "-" : workload, host.empty() ? "-" : host, text});
+      rows.push_back(
+          {local_time(unix_ms), workload.empty() ? "-" : workload, host.empty() ? "-" : host, text});
     }
     if (events.empty()) rows = {{"No events."}};
     for (const std::string& line : align(rows)) say("{}", line);
@@ -42,8 +43,9 @@ class EventsCommand : public ClusterCommand {
 class LogsCommand : public ClusterCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
-    CLI::App* app = add_command(parent, "logs", "Show what a guest has written to its standard output and error",
-                                "  ccr logs book --follow\n  ccr logs book --host a1");
+    CLI::App* app =
+        add_command(parent, "logs", "Show what a guest has written to its standard output and error",
+                    "  ccr logs book --follow\n  ccr logs book --host a1");
     required(add_name(*app, "WORKLOAD", name_, "Its name"));
     add_name(*app, "--host", host_, "Read from this host, such as an earlier primary");
     app->add_flag("-f,--follow", follow_, "Keep reading, across failovers too");

@@ -31,10 +31,12 @@ Spec placed_on(Spec spec, const HostInfo& primary) {
 Result<std::vector<HostInfo>> hosts_for(const std::vector<HostInfo>& hosts, const Need& need, uint64_t seed) {
   control::Ranking ranking = control::rank_hosts(hosts, need, seed);
   if (!ranking.hosts.empty()) return std::move(ranking.hosts);
-  return fail("no host has room for the {} of {} ({})", name_of(need.role), need.spec.name, ranking.obstacles);
+  return fail("no host has room for the {} of {} ({})", name_of(need.role), need.spec.name,
+              ranking.obstacles);
 }
 
-Result<> check_room_for_replicas(const std::vector<HostInfo>& hosts, const Spec& spec, const HostInfo& primary) {
+Result<> check_room_for_replicas(const std::vector<HostInfo>& hosts, const Spec& spec,
+                                 const HostInfo& primary) {
   const Need standby_need{spec, Role::kStandby, {primary.name}, spec.preferred_standby};
   const HostInfo standby = CCR_TRY(hosts_for(hosts, standby_need, 0))[0];
   CCR_TRY(hosts_for(hosts, {spec, Role::kWitness, {primary.name, standby.name}, spec.preferred_witness}, 0));
@@ -42,7 +44,8 @@ Result<> check_room_for_replicas(const std::vector<HostInfo>& hosts, const Spec&
 }
 
 Result<> check_unused(const Cluster& cluster, const Spec& spec) {
-  if (CCR_TRY(cluster.directory->find(spec.name))) return fail("a workload named {} exists already", spec.name);
+  if (CCR_TRY(cluster.directory->find(spec.name)))
+    return fail("a workload named {} exists already", spec.name);
   const std::string owner = CCR_TRY(cluster.directory->port_owner(spec.port));
   if (!owner.empty()) return fail("port {} belongs to the workload {}", spec.port, owner);
   return {};
@@ -63,7 +66,8 @@ Result<> admit_primary(const Cluster& cluster, const Spec& spec, ByteView progra
   if (cluster.stop.stop_requested()) return fail("interrupted");
   if (admitted) return {};
   const Error& error = admitted.error();
-  return tl::unexpected(Error{fmt::format("cannot start {} on {}: {}", spec.name, host.name, error.message), error.code});
+  return tl::unexpected(
+      Error{fmt::format("cannot start {} on {}: {}", spec.name, host.name, error.message), error.code});
 }
 
 // Moves on only from a host that is absent or full: a guest that fails to start would fail anywhere.
@@ -80,7 +84,9 @@ Result<> start_primary(const Cluster& cluster, const Spec& spec, ByteView progra
   return outcome;
 }
 
-bool serves(const GatewayInfo& gateway, const Spec& spec) { return std::ranges::count(gateway.serving, spec.id) > 0; }
+bool serves(const GatewayInfo& gateway, const Spec& spec) {
+  return std::ranges::count(gateway.serving, spec.id) > 0;
+}
 
 Result<> await_gateways(const Cluster& cluster, const Spec& spec, bool serving) {
   for (const Time limit = Clock::now() + kGatewayLimit;; CCR_TRY(cluster.pause(kPollInterval))) {
@@ -113,7 +119,8 @@ Result<> check_named_hosts(const WorkloadStatus& status) {
   return {};
 }
 
-Result<> bring_up(const Cluster& cluster, const Spec& spec, ByteView program, const std::vector<HostInfo>& candidates) {
+Result<> bring_up(const Cluster& cluster, const Spec& spec, ByteView program,
+                  const std::vector<HostInfo>& candidates) {
   CCR_TRY(start_primary(cluster, spec, program, candidates));
   CCR_TRY(await_gateways(cluster, spec, true));
   const WorkloadStatus status = CCR_TRY(await_protected(cluster, spec));
@@ -138,16 +145,19 @@ Result<> erase(const Cluster& cluster, const Spec& spec) {
   CCR_TRY(cluster.directory->remove(spec));
   const std::set<std::string> holders = addresses_in(last.record);
   const std::vector<std::string> addresses(holders.begin(), holders.end());
-  in_parallel(addresses.size(), addresses.size(), [&](size_t index) { await_release(cluster, spec, addresses[index]); });
+  in_parallel(addresses.size(), addresses.size(),
+              [&](size_t index) { await_release(cluster, spec, addresses[index]); });
   return await_gateways(cluster, spec, false);
 }
 
 }  // namespace
 
-Result<std::vector<HostInfo>> primary_candidates(const std::vector<HostInfo>& hosts, const Spec& spec, uint64_t seed) {
+Result<std::vector<HostInfo>> primary_candidates(const std::vector<HostInfo>& hosts, const Spec& spec,
+                                                 uint64_t seed) {
   std::vector<HostInfo> candidates;
   Result<> first_problem;
-  for (const HostInfo& host : CCR_TRY(hosts_for(hosts, {spec, Role::kPrimary, {}, spec.preferred_primary}, seed))) {
+  for (const HostInfo& host :
+       CCR_TRY(hosts_for(hosts, {spec, Role::kPrimary, {}, spec.preferred_primary}, seed))) {
     const Result<> room = check_room_for_replicas(hosts, placed_on(spec, host), host);
     if (room) candidates.push_back(host);
     if (first_problem) first_problem = room;
@@ -165,7 +175,8 @@ Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint) {
   const std::vector<HostInfo> candidates = CCR_TRY(primary_candidates(hosts, spec, random_id()));
   const Result<> created = bring_up(cluster, spec, blueprint.program.view(), candidates);
   if (created) {
-    cluster.log_event(spec.name, fmt::format("created, with {} on port {}", format_size(spec.heap_bytes), spec.port));
+    cluster.log_event(spec.name,
+                      fmt::format("created, with {} on port {}", format_size(spec.heap_bytes), spec.port));
     return {};
   }
   const Result<> undone = erase(cluster.uninterruptible(), spec);

@@ -19,21 +19,47 @@ constexpr Duration kStopLimit = 5s;
 constexpr Duration kKillLimit = 30s;  // freeing large images takes seconds
 
 std::string loopback(size_t port) { return fmt::format("127.0.0.1:{}", port); }
-std::string peer_url(const Layout& layout, size_t member) { return "http://" + loopback(layout.port + kMembers + member); }
+std::string peer_url(const Layout& layout, size_t member) {
+  return "http://" + loopback(layout.port + kMembers + member);
+}
 
 LocalNode etcd_node(const Layout& layout, size_t member) {
   const std::string name = fmt::format("etcd{}", member + 1);
   const std::string client = layout.etcd_endpoints()[member];
   std::vector<std::string> peers;
-  for (size_t peer = 0; peer < kMembers; ++peer) peers.push_back(fmt::format("etcd{}={}", peer + 1, peer_url(layout, peer)));
-  return {name, "etcd", 0,
-          {layout.etcd, "--name", name, "--data-dir", layout.folder / name,
-           "--listen-client-urls", client, "--advertise-client-urls", client,
-           "--listen-peer-urls", peer_url(layout, member), "--initial-advertise-peer-urls", peer_url(layout, member),
-           "--initial-cluster", fmt::to_string(fmt::join(peers, ",")),
-           "--heartbeat-interval", "20", "--election-timeout", "150", "--pre-vote=true",
-           "--auto-compaction-mode", "periodic", "--auto-compaction-retention", "5m",
-           "--logger", "zap", "--log-level", "warn"}};
+  for (size_t peer = 0; peer < kMembers; ++peer)
+    peers.push_back(fmt::format("etcd{}={}", peer + 1, peer_url(layout, peer)));
+  return {name,
+          "etcd",
+          0,
+          {layout.etcd,
+           "--name",
+           name,
+           "--data-dir",
+           layout.folder / name,
+           "--listen-client-urls",
+           client,
+           "--advertise-client-urls",
+           client,
+           "--listen-peer-urls",
+           peer_url(layout, member),
+           "--initial-advertise-peer-urls",
+           peer_url(layout, member),
+           "--initial-cluster",
+           fmt::to_string(fmt::join(peers, ",")),
+           "--heartbeat-interval",
+           "20",
+           "--election-timeout",
+           "150",
+           "--pre-vote=true",
+           "--auto-compaction-mode",
+           "periodic",
+           "--auto-compaction-retention",
+           "5m",
+           "--logger",
+           "zap",
+           "--log-level",
+           "warn"}};
 }
 
 // `index` counts the hosts and then the gateways.
@@ -44,14 +70,17 @@ LocalNode ccr_node(const Layout& layout, size_t index) {
   LocalNode node{.kind = is_host ? "host" : "gateway"};
   node.name = node.kind + std::to_string(number);
   node.argv = {layout.ccr, node.kind, "--name", node.name};
-  const auto add = [&](std::initializer_list<std::string> words) { node.argv.insert(node.argv.end(), words); };
+  const auto add = [&](std::initializer_list<std::string> words) {
+    node.argv.insert(node.argv.end(), words);
+  };
   if (is_host) {
     add({"--listen", loopback(port), "--data", layout.folder / node.name, "--overcommit"});
   } else {
     add({"--bind", fmt::format("127.0.0.{}", number)});
   }
   if (layout.metrics) add({"--metrics", loopback(port + layout.hosts)});
-  add({"--etcd", fmt::to_string(fmt::join(layout.etcd_endpoints(), ",")), "--secret-file", layout.secret_file});
+  add({"--etcd", fmt::to_string(fmt::join(layout.etcd_endpoints(), ",")), "--secret-file",
+       layout.secret_file});
   return node;
 }
 
@@ -68,7 +97,8 @@ Result<> Layout::check_ports() const {
   const size_t count = 2 * kMembers + hosts + (metrics ? hosts + kGateways : 0);
   if (port + count > UINT16_MAX + 1) return fail("{} ports from {} up are needed; lower --port", count, port);
   for (size_t index = 0; index < count; ++index) {
-    const Result<Fd> probe = net::resolve({"127.0.0.1", static_cast<uint16_t>(port + index)}).and_then(net::listen_on);
+    const Result<Fd> probe =
+        net::resolve({"127.0.0.1", static_cast<uint16_t>(port + index)}).and_then(net::listen_on);
     if (!probe) return fail("{}; --port picks other ports", probe.error().message);
   }
   return {};
@@ -76,14 +106,16 @@ Result<> Layout::check_ports() const {
 
 std::vector<std::string> Layout::etcd_endpoints() const {
   std::vector<std::string> endpoints;
-  for (size_t member = 0; member < kMembers; ++member) endpoints.push_back("http://" + loopback(port + member));
+  for (size_t member = 0; member < kMembers; ++member)
+    endpoints.push_back("http://" + loopback(port + member));
   return endpoints;
 }
 
 Manifest Layout::manifest() const {
   Manifest manifest{fmt::to_string(fmt::join(etcd_endpoints(), ",")), secret_file, port};
   for (size_t member = 0; member < kMembers; ++member) manifest.processes.push_back(etcd_node(*this, member));
-  for (size_t index = 0; index < hosts + kGateways; ++index) manifest.processes.push_back(ccr_node(*this, index));
+  for (size_t index = 0; index < hosts + kGateways; ++index)
+    manifest.processes.push_back(ccr_node(*this, index));
   return manifest;
 }
 
@@ -123,13 +155,15 @@ Result<> LocalCluster::start(std::string_view kind) {
 Result<> LocalCluster::check_running() const {
   for (const LocalNode& node : manifest_.processes) {
     if (node.pid == 0 || is_running(node)) continue;
-    return fail("{} stopped while starting ({}): {}", node.name, log_of(node).string(), last_line(log_of(node)));
+    return fail("{} stopped while starting ({}): {}", node.name, log_of(node).string(),
+                last_line(log_of(node)));
   }
   return {};
 }
 
 Result<> LocalCluster::follow_restarts() {
-  if (std::ranges::all_of(manifest_.processes, [&](const LocalNode& node) { return is_running(node); })) return {};
+  if (std::ranges::all_of(manifest_.processes, [&](const LocalNode& node) { return is_running(node); }))
+    return {};
   adopt_recorded();
   return adopt_unrecorded() ? save() : Result<>();
 }
@@ -141,7 +175,8 @@ bool LocalCluster::is_running(const LocalNode& node) const {
   return found != processes_.end() && !found->second.has_ended();
 }
 
-// Others may rewrite the file. An id in it may be stale, so it counts only if that process has those arguments.
+// Others may rewrite the file. An id in it may be stale, so it counts only if that process has those
+// arguments.
 void LocalCluster::adopt_recorded() {
   for (const LocalNode& recorded : read_manifest(folder_).value_or(Manifest{}).processes) {
     if (recorded.pid <= 1 || recorded.argv.empty() || is_running(recorded)) continue;
@@ -154,7 +189,8 @@ void LocalCluster::adopt_recorded() {
   }
 }
 
-// Each argv names this cluster's folder or ports, so a process that has exactly those arguments is one of ours.
+// Each argv names this cluster's folder or ports, so a process that has exactly those arguments is one of
+// ours.
 bool LocalCluster::adopt_unrecorded() {
   std::map<std::vector<std::string>, LocalNode*> ended;
   for (LocalNode& node : manifest_.processes) {

@@ -16,7 +16,7 @@ std::stop_token stop_on_signal() {
   sigemptyset(&signals);
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGTERM);
-  struct sigaction hang_up {};
+  struct sigaction hang_up{};
   ::sigaction(SIGHUP, nullptr, &hang_up);
   if (hang_up.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);  // as it is under nohup
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);

@@ -19,7 +19,8 @@ std::vector<char*> child_environment() {
   std::vector<char*> variables;
   for (char** variable = environ; *variable != nullptr; ++variable) {
     const std::string_view text = *variable;
-    const bool is_setting = text.starts_with("ETCD_") || text.starts_with("CCR_ETCD") || text.starts_with("CCR_CONFIG=");
+    const bool is_setting =
+        text.starts_with("ETCD_") || text.starts_with("CCR_ETCD") || text.starts_with("CCR_CONFIG=");
     if (!is_setting) variables.push_back(*variable);
   }
   variables.push_back(nullptr);
@@ -47,7 +48,8 @@ Result<Process> Process::spawn(const std::vector<std::string>& argv, const Path&
   const Fd input = CCR_TRY(open_file("/dev/null", O_RDONLY));
   const Fd output = CCR_TRY(open_file(log, O_WRONLY | O_CREAT | O_APPEND));
   std::vector<char*> arguments(argv.size() + 1);
-  std::ranges::transform(argv, arguments.begin(), [](const auto& text) { return const_cast<char*>(text.c_str()); });
+  std::ranges::transform(argv, arguments.begin(),
+                         [](const auto& text) { return const_cast<char*>(text.c_str()); });
   const std::vector<char*> environment = child_environment();
   const int parent = ::getpid();
   const int pid = ::fork();
@@ -82,7 +84,7 @@ void Process::signal(int number) const {
 
 std::vector<std::string> arguments_of(int pid) {
   const std::string folder = fmt::format("/proc/{}", pid);
-  struct stat status {};
+  struct stat status{};
   if (::stat(folder.c_str(), &status) != 0 || status.st_uid != ::geteuid()) return {};
   std::ifstream file(folder + "/cmdline");
   std::vector<std::string> arguments;

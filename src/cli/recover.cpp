@@ -49,7 +49,8 @@ Result<Reports> ask_everyone(const Cluster& cluster, const std::vector<Lookup>& 
 Result<std::vector<Case>> gather(const Cluster& cluster) {
   const std::vector<Lookup> stored = CCR_TRY(cluster.directory->list());
   std::map<protocol::WorkloadId, Case> by_id;
-  for (const Lookup& lookup : stored) by_id[lookup.record.spec.id] = {lookup.record.spec, {lookup.record}, lookup.revision};
+  for (const Lookup& lookup : stored)
+    by_id[lookup.record.spec.id] = {lookup.record.spec, {lookup.record}, lookup.revision};
   for (const auto& [address, report] : CCR_TRY(ask_everyone(cluster, stored))) {
     if (!report) continue;
     for (const control::CopyReport& copy : report->copies) {
@@ -58,8 +59,9 @@ Result<std::vector<Case>> gather(const Cluster& cluster) {
   }
   std::vector<Case> cases;
   for (auto& [id, found] : by_id) {
-    const bool deleted = !found.evidence.stored &&
-                         CCR_TRY(cluster.directory->lookup(found.spec.name, id)).state == Lookup::State::kDeleted;
+    const bool deleted =
+        !found.evidence.stored &&
+        CCR_TRY(cluster.directory->lookup(found.spec.name, id)).state == Lookup::State::kDeleted;
     if (!deleted) cases.push_back(std::move(found));
   }
   return cases;
@@ -67,13 +69,16 @@ Result<std::vector<Case>> gather(const Cluster& cluster) {
 
 // A host that missed a delete keeps its copy, and the tombstone may have been lost with etcd.
 Result<Case> choose_among_namesakes(std::vector<Case> namesakes) {
-  const auto claim = [](const Case& candidate) { return std::pair(candidate.evidence.stored.has_value(), candidate.has_primary()); };
+  const auto claim = [](const Case& candidate) {
+    return std::pair(candidate.evidence.stored.has_value(), candidate.has_primary());
+  };
   std::ranges::sort(namesakes, std::greater(), claim);
   if (namesakes.size() == 1 || claim(namesakes[0]) != claim(namesakes[1])) return std::move(namesakes[0]);
   std::vector<std::string> choices;
   choices.reserve(namesakes.size());
   for (const Case& candidate : namesakes) {
-    choices.push_back(fmt::format("{} (on {})", candidate.id_text(), candidate.evidence.copies[0].member.host));
+    choices.push_back(
+        fmt::format("{} (on {})", candidate.id_text(), candidate.evidence.copies[0].member.host));
   }
   return fail("several workloads had this name; recover one by its id: {}", fmt::join(choices, ", "));
 }
@@ -90,8 +95,9 @@ Result<> write_record(const Cluster& cluster, const Case& found, const protocol:
 class RecoverCommand : public ClusterCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
-    CLI::App* app = add_command(parent, "recover", "Rebuild records from the copies, after etcd's loss or a halt",
-                                "  ccr recover --all\n  ccr recover book --force --yes");
+    CLI::App* app =
+        add_command(parent, "recover", "Rebuild records from the copies, after etcd's loss or a halt",
+                    "  ccr recover --all\n  ccr recover book --force --yes");
     add_name(*app, "WORKLOAD", name_, "Its name");
     app->add_flag("--all", all_, "Every workload that needs it");
     app->add_flag("--force", force_, "If nothing is safe, use the most advanced copy; replies may be lost");
@@ -104,18 +110,21 @@ class RecoverCommand : public ClusterCommand {
   Result<> run_on(const Cluster& cluster) override {
     if (all_ != name_.empty()) return fail("name one workload, or give --all");
     if (force_ && !yes_ && !dry_run_ && is_interactive()) {
-      CCR_TRY(confirm("--force may lose replies that clients have received, and resets them. Go on?", cluster.stop));
+      CCR_TRY(confirm("--force may lose replies that clients have received, and resets them. Go on?",
+                      cluster.stop));
     }
     std::map<std::string, std::vector<Case>> by_name;
     for (Case& found : CCR_TRY(gather(cluster))) {
-      if (all_ || found.spec.name == name_ || found.id_text() == name_) by_name[found.spec.name].push_back(std::move(found));
+      if (all_ || found.spec.name == name_ || found.id_text() == name_)
+        by_name[found.spec.name].push_back(std::move(found));
     }
     if (by_name.empty() && !all_) return fail("neither etcd nor any running host knows {}", name_);
     if (by_name.empty()) say("neither etcd nor any running host knows a workload");
     const std::vector<std::pair<std::string, std::vector<Case>>> jobs(by_name.begin(), by_name.end());
     return run_jobs(jobs.size(), kAtOnce, cluster.stop, [&](size_t index) -> Result<> {
       const auto& [name, namesakes] = jobs[index];
-      const Result<> done = choose_among_namesakes(namesakes).and_then([&](const Case& found) { return recover(cluster, found); });
+      const Result<> done = choose_among_namesakes(namesakes).and_then(
+          [&](const Case& found) { return recover(cluster, found); });
       if (!done) return fail("cannot recover {}: {}", name, done.error().message);
       return {};
     });
@@ -139,7 +148,8 @@ class RecoverCommand : public ClusterCommand {
     for (const control::CopyReport& copy : found.evidence.copies) {
       std::ignore = cluster.host(copy.member.address).refresh(found.spec.id);  // it only saves them seconds
     }
-    const WorkloadStatus status = CCR_TRY(await(cluster, found.spec, "running", &WorkloadStatus::is_releasing));
+    const WorkloadStatus status =
+        CCR_TRY(await(cluster, found.spec, "running", &WorkloadStatus::is_releasing));
     say("{} is running on {}", name, status.record.primary.host);
     return {};
   }
@@ -147,9 +157,12 @@ class RecoverCommand : public ClusterCommand {
   static std::string describe(const Recovery& plan) {
     std::vector<std::string> sources;
     sources.reserve(plan.record.replicas.size());
-    for (const auto& replica : plan.record.replicas) sources.push_back(fmt::format("the {} on {}", name_of(replica.role), replica.host));
-    if (plan.kind == Recovery::Kind::kSafe) return fmt::format("recovered from {}, with nothing lost", fmt::join(sources, " and "));
-    return fmt::format("recovered by force from {}: replies may be lost, and all clients are reset ({})", sources[0], plan.doubt);
+    for (const auto& replica : plan.record.replicas)
+      sources.push_back(fmt::format("the {} on {}", name_of(replica.role), replica.host));
+    if (plan.kind == Recovery::Kind::kSafe)
+      return fmt::format("recovered from {}, with nothing lost", fmt::join(sources, " and "));
+    return fmt::format("recovered by force from {}: replies may be lost, and all clients are reset ({})",
+                       sources[0], plan.doubt);
   }
 
   std::string name_;

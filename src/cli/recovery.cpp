@@ -17,7 +17,8 @@ constexpr uint64_t kSafeMargin = 2;
 constexpr uint64_t kForcedMargin = 100;
 
 const CopyReport* find_copy(const Evidence& evidence, protocol::CopyId id) {
-  const auto found = std::ranges::find(evidence.copies, id, [](const CopyReport& copy) { return copy.member.id; });
+  const auto found =
+      std::ranges::find(evidence.copies, id, [](const CopyReport& copy) { return copy.member.id; });
   return found == evidence.copies.end() ? nullptr : &*found;
 }
 
@@ -25,7 +26,8 @@ const CopyReport* find_copy(const Evidence& evidence, protocol::CopyId id) {
 const Record& newest_record(const Evidence& evidence) {
   const Record* newest = evidence.stored ? &*evidence.stored : &evidence.copies.at(0).record;
   for (const CopyReport& copy : evidence.copies) {
-    if (std::tie(copy.record.generation, copy.record.version) > std::tie(newest->generation, newest->version)) {
+    if (std::tie(copy.record.generation, copy.record.version) >
+        std::tie(newest->generation, newest->version)) {
       newest = &copy.record;
     }
   }
@@ -43,7 +45,8 @@ Result<> check_is_last(const Evidence& evidence, const Record& record, bool is_s
   if (record.version == 0) return fail("no copy remembers a record");
   for (const CopyReport& copy : evidence.copies) {
     if (copy.term > record.term) {
-      return fail("the copy on {} has accepted term {}, whose record is unknown", copy.member.host, copy.term);
+      return fail("the copy on {} has accepted term {}, whose record is unknown", copy.member.host,
+                  copy.term);
     }
   }
   if (is_stored) return {};
@@ -51,7 +54,8 @@ Result<> check_is_last(const Evidence& evidence, const Record& record, bool is_s
   if (record.primary.id != 0) members.push_back(record.primary);
   for (const Member& member : members) {
     if (find_copy(evidence, member.id) != nullptr) continue;
-    return fail("the {} on {} is missing, and may have gone on without the others", name_of(member.role), member.host);
+    return fail("the {} on {} is missing, and may have gone on without the others", name_of(member.role),
+                member.host);
   }
   return {};
 }
@@ -71,7 +75,8 @@ Result<std::vector<Member>> safe_replicas(const Evidence& evidence, const Record
 // A later term has all that an earlier one released, while a longer log in an earlier term may not.
 Result<Member> most_advanced_copy(const Evidence& evidence) {
   const auto advance = [](const CopyReport& copy) {
-    return std::tuple(copy.complete, copy.record.generation, copy.term, copy.index, copy.member.role != Role::kWitness);
+    return std::tuple(copy.complete, copy.record.generation, copy.term, copy.index,
+                      copy.member.role != Role::kWitness);
   };
   const auto best = std::ranges::max_element(evidence.copies, {}, advance);
   if (best == evidence.copies.end() || !best->complete) return fail("no running host has a whole copy");
@@ -104,7 +109,8 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force) {
   const Record& newest = newest_record(evidence);
   const bool is_stored = evidence.stored && &newest == &*evidence.stored;
   const auto good_enough = force ? control::State::kUnprotected : control::State::kHolding;
-  if (is_stored && newest.halted.empty() && is_running(evidence, newest, good_enough)) return Recovery{.record = newest};
+  if (is_stored && newest.halted.empty() && is_running(evidence, newest, good_enough))
+    return Recovery{.record = newest};
 
   const Result<std::vector<Member>> replicas = safe_replicas(evidence, newest, is_stored);
   if (replicas) return Recovery{Recovery::Kind::kSafe, successor(evidence, newest, *replicas, kSafeMargin)};
@@ -112,8 +118,9 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force) {
   const Member source = CCR_TRY(most_advanced_copy(evidence));
   const std::string& doubt = replicas.error().message;
   if (!force) {
-    return fail("{}. Bring its hosts back, or use --force to go on from the copy on {}, which may lose replies",
-                doubt, source.host);
+    return fail(
+        "{}. Bring its hosts back, or use --force to go on from the copy on {}, which may lose replies",
+        doubt, source.host);
   }
   Record record = successor(evidence, newest, {source}, kForcedMargin);
   ++record.generation;

@@ -71,7 +71,8 @@ class StatusCommand : public ClusterCommand {
   Result<std::vector<protocol::Record>> chosen_records(const Cluster& cluster) const {
     if (!name_.empty()) return std::vector{CCR_TRY(cluster.find(name_))};
     std::vector<protocol::Record> records;
-    for (protocol::Lookup& lookup : CCR_TRY(cluster.directory->list())) records.push_back(std::move(lookup.record));
+    for (protocol::Lookup& lookup : CCR_TRY(cluster.directory->list()))
+      records.push_back(std::move(lookup.record));
     return records;
   }
 

@@ -20,15 +20,20 @@ std::string format_seconds(double seconds) {
 
 Row workload_row(const WorkloadStatus& status) {
   const PrimaryReport& report = status.report;
-  Row row{status.record.spec.name, std::string(name_of(report.state)),  std::to_string(status.record.spec.port),
-          or_dash(status.record.primary.host), or_dash(report.standby), or_dash(report.witness)};
+  Row row{status.record.spec.name,
+          std::string(name_of(report.state)),
+          std::to_string(status.record.spec.port),
+          or_dash(status.record.primary.host),
+          or_dash(report.standby),
+          or_dash(report.witness)};
   if (status.is(State::kDown)) return row;
   const bool sends = report.wire_bytes_per_second > 0 && report.dirty_bytes_per_second > 0;
-  row.insert(row.end(),
-             {report.hold_p99_us > 0 ? format_duration(std::chrono::microseconds(report.hold_p99_us)) : "-",
-              report.epochs_per_second > 0 ? format_seconds(1 / report.epochs_per_second) : "-",
-              format_byte_rate(report.dirty_bytes_per_second), format_bit_rate(report.wire_bytes_per_second),
-              sends ? fmt::format("{:.1f}x", report.dirty_bytes_per_second / report.wire_bytes_per_second) : "-"});
+  row.insert(
+      row.end(),
+      {report.hold_p99_us > 0 ? format_duration(std::chrono::microseconds(report.hold_p99_us)) : "-",
+       report.epochs_per_second > 0 ? format_seconds(1 / report.epochs_per_second) : "-",
+       format_byte_rate(report.dirty_bytes_per_second), format_bit_rate(report.wire_bytes_per_second),
+       sends ? fmt::format("{:.1f}x", report.dirty_bytes_per_second / report.wire_bytes_per_second) : "-"});
   return row;
 }
 
@@ -42,8 +47,8 @@ std::vector<std::string> remarks(const WorkloadStatus& status, double unix_now) 
   if (status.is_releasing() && report.gateways == 0) lines.emplace_back("no gateway is connected");
   if (crash.count > 0) lines.push_back(fmt::format("guest crash {}: {}", crash.count, crash.reason));
   if (const auto& failover = report.last_failover) {
-    lines.push_back(fmt::format("last failover {} ago: {}", format_seconds(std::ceil(unix_now - failover->unix_time)),
-                                failover->cause));
+    lines.push_back(fmt::format("last failover {} ago: {}",
+                                format_seconds(std::ceil(unix_now - failover->unix_time)), failover->cause));
   }
   return lines;
 }
@@ -111,7 +116,8 @@ Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
                   {"standby", name_or_null(report.standby)},
                   {"witness", name_or_null(report.witness)},
                   {"crash", nullptr}});
-    if (record.crash.count > 0) entry["crash"] = {{"count", record.crash.count}, {"reason", record.crash.reason}};
+    if (record.crash.count > 0)
+      entry["crash"] = {{"count", record.crash.count}, {"reason", record.crash.reason}};
     list.push_back(std::move(entry));
   }
   return list;
@@ -122,8 +128,8 @@ std::string workloads_text(std::vector<WorkloadStatus> workloads, double unix_no
   std::ranges::stable_sort(workloads, {}, [](const WorkloadStatus& status) {
     return std::pair(status.report.state, status.report.throttled.empty());
   });
-  std::vector<Row> rows{
-      {"NAME", "STATE", "PORT", "PRIMARY", "STANDBY", "WITNESS", "HOLD-P99", "EPOCH", "DIRTY", "LINK", "RATIO"}};
+  std::vector<Row> rows{{"NAME", "STATE", "PORT", "PRIMARY", "STANDBY", "WITNESS", "HOLD-P99", "EPOCH",
+                         "DIRTY", "LINK", "RATIO"}};
   std::vector<std::vector<std::string>> all_remarks;
   for (const WorkloadStatus& status : workloads) {
     rows.push_back(workload_row(status));
@@ -143,9 +149,8 @@ Json hosts_json(const std::vector<HostStatus>& hosts) {
 
 std::string hosts_text(std::vector<HostStatus> hosts, const std::vector<directory::GatewayInfo>& gateways) {
   if (hosts.empty()) return "No host is running.\n" + gateways_text(gateways);
-  std::ranges::stable_sort(hosts, {}, [](const HostStatus& host) {
-    return std::pair(host.problem.empty(), !host.info.draining);
-  });
+  std::ranges::stable_sort(
+      hosts, {}, [](const HostStatus& host) { return std::pair(host.problem.empty(), !host.info.draining); });
   std::vector<Row> rows{{"HOST", "STATE", "ADDRESS", "RACK", "PRIMARIES", "STANDBYS", "WITNESSES", "MEMORY",
                          "DISK", "LINK", "RESYNCS"}};
   std::vector<std::vector<std::string>> problems;

@@ -91,7 +91,8 @@ WorkloadStatus assess(const protocol::Record& record, const Reports& reports) {
 Result<WorkloadStatus> status_of(const Cluster& cluster, const protocol::Spec& spec) {
   const protocol::Lookup lookup = CCR_TRY(cluster.directory->lookup(spec.name, spec.id));
   if (lookup.state == protocol::Lookup::State::kDeleted) return fail("{} has been deleted", spec.name);
-  if (lookup.state == protocol::Lookup::State::kMissing) return fail("etcd has lost the record of {}", spec.name);
+  if (lookup.state == protocol::Lookup::State::kMissing)
+    return fail("etcd has lost the record of {}", spec.name);
   const std::string& address = lookup.record.primary.address;
   return assess(lookup.record, {{address, cluster.host(address).report(spec.id, kReportLimit)}});
 }
@@ -121,7 +122,8 @@ Result<WorkloadStatus> await(const Cluster& cluster, const protocol::Spec& spec,
 }
 
 Result<WorkloadStatus> await_protected(const Cluster& cluster, const protocol::Spec& spec) {
-  return await(cluster, spec, "protected", [](const WorkloadStatus& now) { return now.is(State::kProtected); });
+  return await(cluster, spec, "protected",
+               [](const WorkloadStatus& now) { return now.is(State::kProtected); });
 }
 
 }  // namespace ccr::cli

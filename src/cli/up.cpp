@@ -22,13 +22,15 @@ constexpr Duration kRestartCheckInterval = 250ms;
 
 Result<Fd> lock_folder(const Path& folder) {
   Fd lock = CCR_TRY(open_file(folder, O_RDONLY | O_DIRECTORY));
-  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) return fail("ccr up is already running in {}", folder.string());
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0)
+    return fail("ccr up is already running in {}", folder.string());
   return lock;
 }
 
 Result<> make_secret(const Path& file) {
   if (::access(file.c_str(), F_OK) == 0) return {};
-  const std::string secret = fmt::format("{:016x}{:016x}{:016x}{:016x}", random_id(), random_id(), random_id(), random_id());
+  const std::string secret =
+      fmt::format("{:016x}{:016x}{:016x}{:016x}", random_id(), random_id(), random_id(), random_id());
   return replace_file(file, as_bytes(secret));
 }
 
@@ -43,25 +45,31 @@ Result<> await_start(const Cluster& cluster, const LocalCluster& local, std::str
 }
 
 // Registrations from an earlier run may still be there, so hosts must answer and gateways must have new ids.
-bool nodes_ready(const Cluster& cluster, size_t host_count, const std::vector<directory::GatewayInfo>& earlier) {
+bool nodes_ready(const Cluster& cluster, size_t host_count,
+                 const std::vector<directory::GatewayInfo>& earlier) {
   const auto hosts = cluster.directory->hosts();
   const auto gateways = cluster.directory->gateways();
   if (!hosts || !gateways || hosts->size() < host_count) return false;
-  const auto is_new = [&](const auto& gateway) { return std::ranges::count(earlier, gateway.id, &directory::GatewayInfo::id) == 0; };
+  const auto is_new = [&](const auto& gateway) {
+    return std::ranges::count(earlier, gateway.id, &directory::GatewayInfo::id) == 0;
+  };
   if (std::ranges::count_if(*gateways, is_new) < 2) return false;
   std::set<std::string> addresses;
   for (const directory::HostInfo& host : *hosts) addresses.insert(host.address);
   const auto answered = [](const auto& entry) { return entry.second.has_value(); };
-  return std::cmp_greater_equal(std::ranges::count_if(ask_hosts(cluster, addresses, 2s), answered), host_count);
+  return std::cmp_greater_equal(std::ranges::count_if(ask_hosts(cluster, addresses, 2s), answered),
+                                host_count);
 }
 
 Result<> start(const Cluster& cluster, LocalCluster& local, const Layout& layout) {
   CCR_TRY(local.start("etcd"));
   Result<std::vector<directory::GatewayInfo>> earlier;
-  CCR_TRY(await_start(cluster, local, "etcd", [&] { return (earlier = cluster.directory->gateways()).has_value(); }));
+  CCR_TRY(await_start(cluster, local, "etcd",
+                      [&] { return (earlier = cluster.directory->gateways()).has_value(); }));
   CCR_TRY(local.start("host"));
   CCR_TRY(local.start("gateway"));
-  return await_start(cluster, local, "hosts and gateways", [&] { return nodes_ready(cluster, layout.hosts, *earlier); });
+  return await_start(cluster, local, "hosts and gateways",
+                     [&] { return nodes_ready(cluster, layout.hosts, *earlier); });
 }
 
 class UpCommand : public Command {
@@ -82,12 +90,14 @@ class UpCommand : public Command {
     if (!common.etcd.endpoints.empty()) note("warning: ccr up starts its own etcd, and ignores --etcd");
     CCR_TRY(complete_layout(common));
     CCR_TRY(channel::check_kernel());
-    if (::access(layout_.folder.c_str(), F_OK) == 0) CCR_TRY(lock_folder(layout_.folder));  // says more than a busy port
+    if (::access(layout_.folder.c_str(), F_OK) == 0)
+      CCR_TRY(lock_folder(layout_.folder));  // says more than a busy port
     CCR_TRY(layout_.check_ports());
     CCR_TRY(make_private_directory(layout_.folder));
     const Fd lock = CCR_TRY(lock_folder(layout_.folder));
     if (common.secret_file.empty()) CCR_TRY(make_secret(layout_.secret_file));
-    const Cluster cluster = CCR_TRY(Cluster::open({{layout_.etcd_endpoints()}, layout_.secret_file, {}, common.stop}));
+    const Cluster cluster =
+        CCR_TRY(Cluster::open({{layout_.etcd_endpoints()}, layout_.secret_file, {}, common.stop}));
 
     LocalCluster local(layout_);
     CCR_TRY(start(cluster, local, layout_));
@@ -95,7 +105,8 @@ class UpCommand : public Command {
                      layout_.secret_file.string()));
     say("ready");
     while (sleep_unless_stopped(kRestartCheckInterval, common.stop)) {
-      if (const Result<> followed = local.follow_restarts(); !followed) note("warning: " + followed.error().message);
+      if (const Result<> followed = local.follow_restarts(); !followed)
+        note("warning: " + followed.error().message);
     }
     return {};
   }
@@ -104,7 +115,8 @@ class UpCommand : public Command {
   // A folder that was used before keeps its port, since etcd stores its members' addresses.
   Result<> complete_layout(const Common& common) {
     layout_.folder = std::filesystem::absolute(layout_.folder).lexically_normal();
-    layout_.secret_file = std::filesystem::absolute(common.secret_file.empty() ? layout_.folder / "secret" : common.secret_file);
+    layout_.secret_file = std::filesystem::absolute(common.secret_file.empty() ? layout_.folder / "secret"
+                                                                               : common.secret_file);
     layout_.ccr = own_executable();
     const Result<Path> etcd = find_program("etcd");
     if (!etcd) return fail("etcd is not on PATH; on Debian, install etcd-server");
@@ -116,7 +128,8 @@ class UpCommand : public Command {
     }
     if (layout_.port == 0) layout_.port = earlier ? earlier->port : kDefaultPort;
     if (layout_.hosts == 0) {
-      layout_.hosts = earlier ? std::ranges::count(earlier->processes, "host", &LocalNode::kind) : kDefaultHosts;
+      layout_.hosts =
+          earlier ? std::ranges::count(earlier->processes, "host", &LocalNode::kind) : kDefaultHosts;
     }
     return {};
   }

@@ -23,7 +23,8 @@ class CreateCommand : public Command {
   bool takes_program() const override { return true; }
 
   Result<> run(const Common& common) override {
-    if (common.after_dashes.empty()) return fail("no program was named: end the command with -- PROGRAM [ARG...]");
+    if (common.after_dashes.empty())
+      return fail("no program was named: end the command with -- PROGRAM [ARG...]");
     const Blueprint blueprint = CCR_TRY(BlueprintMaker().make(spec_, common.after_dashes));
     return create_workload(CCR_TRY(Cluster::open(common)), blueprint);
   }
@@ -45,7 +46,8 @@ class DeleteCommand : public ClusterCommand {
  private:
   Result<> run_on(const Cluster& cluster) override {
     const protocol::Spec spec = CCR_TRY(cluster.find(name_)).spec;
-    if (!yes_ && is_interactive()) CCR_TRY(confirm("Destroy " + name_ + " and all of its state?", cluster.stop));
+    if (!yes_ && is_interactive())
+      CCR_TRY(confirm("Destroy " + name_ + " and all of its state?", cluster.stop));
     return delete_workload(cluster, spec);
   }
 
@@ -104,7 +106,8 @@ class VerifyCommand : public ClusterCommand {
       const Ticker ticker(name_ + ": hashing every copy");
       return cluster.host(record.primary.address).verify(record.spec.id);
     }();
-    if (!verification) return fail("cannot verify {} on {}: {}", name_, record.primary.host, verification.error().message);
+    if (!verification)
+      return fail("cannot verify {} on {}: {}", name_, record.primary.host, verification.error().message);
     std::vector<Row> rows;
     for (const control::CopyDigest& copy : verification->copies) {
       rows.push_back({std::string(name_of(copy.role)), copy.host,
@@ -118,7 +121,8 @@ class VerifyCommand : public ClusterCommand {
     const auto& copies = verification.copies;
     if (copies.size() < 2) return fail("{} has no replica to compare with", name_);
     for (const control::CopyDigest& copy : copies) {
-      if (!copy.error.empty()) return fail("the copy of {} on {} was not compared: {}", name_, copy.host, copy.error);
+      if (!copy.error.empty())
+        return fail("the copy of {} on {} was not compared: {}", name_, copy.host, copy.error);
     }
     if (std::ranges::count(copies, copies[0].digest, &control::CopyDigest::digest) != std::ssize(copies)) {
       return fail("the copies of {} differ at epoch {}", name_, verification.epoch);

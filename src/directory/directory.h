@@ -41,7 +41,7 @@ class Directory {
 
   // These two leave Lookup::floor at 0.
   Result<std::optional<protocol::Lookup>> find(const std::string& name);
-  Result<std::vector<protocol::Lookup>> list();  // by name
+  Result<std::vector<protocol::Lookup>> list();   // by name
   Result<std::string> port_owner(uint16_t port);  // a name, or empty
 
   // Calls back on this thread until `stop`: once with every record as soon as etcd answers, even if there

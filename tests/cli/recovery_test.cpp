@@ -16,8 +16,8 @@ using ::testing::HasSubstr;
 class Recovery : public ::testing::Test {
  protected:
   control::CopyReport& add(const Member& member, uint64_t index = 100) {
-    return evidence.copies.emplace_back(
-        control::CopyReport{.member = member, .record = record, .term = record.term, .index = index, .complete = true});
+    return evidence.copies.emplace_back(control::CopyReport{
+        .member = member, .record = record, .term = record.term, .index = index, .complete = true});
   }
   void add_all() {
     add(primary).primary = {.state = control::State::kProtected};

@@ -27,15 +27,21 @@ TEST_F(Status, ComesOnlyFromTheRecordsPrimaryInItsTerm) {
   copy.term = 4;
   copy.member.id = 7;
   EXPECT_TRUE(status().is(State::kDown));
-  EXPECT_THAT(assess(record, {{"p:1", fail("refused")}}).report.reason, HasSubstr("p does not answer: refused"));
+  EXPECT_THAT(assess(record, {{"p:1", fail("refused")}}).report.reason,
+              HasSubstr("p does not answer: refused"));
   record.halted = "a timer crashes it";
   EXPECT_EQ(status().report.reason, record.halted);
 }
 
 TEST_F(Status, JsonHasThePublicKeys) {
-  copy.primary = {.state = State::kUnprotected, .reason = "no standby", .witness = "w", .dirty_bytes = 5, .wire_bytes = 6};
+  copy.primary = {.state = State::kUnprotected,
+                  .reason = "no standby",
+                  .witness = "w",
+                  .dirty_bytes = 5,
+                  .wire_bytes = 6};
   const Json entry = workloads_json({status()}).at(0);
-  const Json expected = Json::parse(R"({"name": "book", "state": "unprotected", "reason": "no standby", "term": 4,
+  const Json expected =
+      Json::parse(R"({"name": "book", "state": "unprotected", "reason": "no standby", "term": 4,
       "primary": "p", "standby": null, "witness": "w", "epoch": 9, "dirty_bytes": 5, "wire_bytes": 6, "resync": null})");
   for (const auto& [key, value] : expected.items()) EXPECT_EQ(entry.at(key), value) << key;
 }
@@ -43,14 +49,16 @@ TEST_F(Status, JsonHasThePublicKeys) {
 TEST_F(Status, ProblemsComeFirstAndSetTheExitCode) {
   std::vector<WorkloadStatus> workloads{status()};
   EXPECT_EQ(monitoring_code(workloads), 0);
-  copy.primary = {.state = State::kUnprotected, .resync = {{protocol::Role::kStandby, "s", kGiB, 4 * kGiB, 2.5}}};
+  copy.primary = {.state = State::kUnprotected,
+                  .resync = {{protocol::Role::kStandby, "s", kGiB, 4 * kGiB, 2.5}}};
   workloads.push_back(status());
   EXPECT_EQ(monitoring_code(workloads), 1);
   copy.primary.reset();
   record.crash = {.count = 1, .reason = "SIGSEGV"};
   workloads.push_back(status());
   EXPECT_EQ(monitoring_code(workloads), 2);
-  EXPECT_THAT(workloads_text(workloads, 0), ContainsRegex("down.*SIGSEGV.*unprotected.*25% of 4GiB, 3s left.* protected"));
+  EXPECT_THAT(workloads_text(workloads, 0),
+              ContainsRegex("down.*SIGSEGV.*unprotected.*25% of 4GiB, 3s left.* protected"));
 }
 
 }  // namespace

@@ -8,17 +8,20 @@ namespace ccr {
 namespace {
 
 TEST(Units, Sizes) {
-  for (const char* text : {"16G", "16g", "16gib", "16 GiB", " 16Gi ", "16384M", "17179869184", "0.015625TiB"}) {
+  for (const char* text :
+       {"16G", "16g", "16gib", "16 GiB", " 16Gi ", "16384M", "17179869184", "0.015625TiB"}) {
     EXPECT_EQ(parse_size(text).value_or(0), 16 * kGiB) << text;
   }
   EXPECT_EQ(parse_size("1.5GB").value_or(0), 1'500'000'000);
-  for (const char* text : {"", "G", "-1G", "1,5G", "1.2.3G", "16 1G", "16X", "16iB", "16Gbit", "1e3", "99999999P"}) {
+  for (const char* text :
+       {"", "G", "-1G", "1,5G", "1.2.3G", "16 1G", "16X", "16iB", "16Gbit", "1e3", "99999999P"}) {
     EXPECT_FALSE(parse_size(text)) << text;
   }
 }
 
 TEST(Units, Rates) {
-  for (const char* text : {"25Gbit", "25gbit", "25 Gbit/s", "25Gbps", "25Gb/s", "25G", "25000mbit", "3.125GB/s"}) {
+  for (const char* text :
+       {"25Gbit", "25gbit", "25 Gbit/s", "25Gbps", "25Gb/s", "25G", "25000mbit", "3.125GB/s"}) {
     EXPECT_EQ(parse_rate(text).value_or(0), 3'125'000'000) << text;
   }
   EXPECT_EQ(parse_rate("2MiB/s").value_or(0), 2 * kMiB);

@@ -38,11 +38,12 @@ class MockHandler : public control::Handler {
 class MockHost : public ::testing::NiceMock<MockHandler> {
  public:
   MockHost(const net::Security& security, const std::string& name) : info(roomy_host(name)) {
-    server_ = must(net::Server::start({"127.0.0.1", 0}, security, [this](const auto&, net::Incoming incoming) {
-      links_.emplace_back([this, link = net::BlockingLink::accept(std::move(incoming))]() mutable {
-        control::serve(link, *this);
-      });
-    }));
+    server_ =
+        must(net::Server::start({"127.0.0.1", 0}, security, [this](const auto&, net::Incoming incoming) {
+          links_.emplace_back([this, link = net::BlockingLink::accept(std::move(incoming))]() mutable {
+            control::serve(link, *this);
+          });
+        }));
     info.address = server_->address().text();
   }
 

@@ -56,7 +56,8 @@ TEST_F(Requests, AHostSeesItsCallerGo) {
 }
 
 TEST_F(Requests, ValuesArriveAsSent) {
-  const control::PrimaryReport primary{.state = control::State::kHolding, .resync = {{Role::kWitness, "b", 1, 2, 0.5}}};
+  const control::PrimaryReport primary{.state = control::State::kHolding,
+                                       .resync = {{Role::kWitness, "b", 1, 2, 0.5}}};
   const control::HostReport report{host.info, {{.index = UINT64_MAX, .primary = primary}, {}}};
   EXPECT_CALL(host, report(std::optional<uint64_t>())).WillOnce(Return(report));
   EXPECT_CALL(host, digest(UINT64_MAX, control::DigestStep::kCollect, 3)).WillOnce(Return(UINT64_MAX - 1));
@@ -69,8 +70,10 @@ TEST_F(Requests, ValuesArriveAsSent) {
 }
 
 TEST_F(Requests, NonsenseGetsAnError) {
-  auto link = must(net::BlockingLink::dial(security, must(net::Address::parse(host.info.address)), Json::object(), 1min));
-  for (const Json& request : {Json(7), Json{{"request", "dance"}}, Json{{"request", "logs"}, {"workload", "x"}}}) {
+  auto link = must(
+      net::BlockingLink::dial(security, must(net::Address::parse(host.info.address)), Json::object(), 1min));
+  for (const Json& request :
+       {Json(7), Json{{"request", "dance"}}, Json{{"request", "logs"}, {"workload", "x"}}}) {
     must(link.send_json(request));
     Json answer = must(link.receive_json());
     while (answer.contains("working")) answer = must(link.receive_json());

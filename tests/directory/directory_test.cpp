@@ -32,7 +32,8 @@ TEST_F(DirectoryTest, NamesAndPortsAreUnique) {
   EXPECT_EQ(created.record, book);
   EXPECT_EQ(must(directory.create(book)).revision, created.revision);
   EXPECT_THAT(error_of(directory.create(record_of("book", 2, 9001))), HasSubstr("book exists already"));
-  EXPECT_THAT(error_of(directory.create(record_of("other", 2, 9000))), HasSubstr("belongs to the workload book"));
+  EXPECT_THAT(error_of(directory.create(record_of("other", 2, 9000))),
+              HasSubstr("belongs to the workload book"));
   EXPECT_EQ(must(directory.list()).size(), 1);
   EXPECT_EQ(must(directory.port_owner(9001)), "");
 }
@@ -91,7 +92,8 @@ TEST_F(DirectoryTest, AFloorOnlyRisesWithinItsGeneration) {
 }
 
 TEST_F(DirectoryTest, ANewerFormatOrNonsenseIsRefused) {
-  for (const auto& [value, message] : {std::pair(R"({"format":2,"value":{}})", "upgrade"), {"[", "cannot read"}}) {
+  for (const auto& [value, message] :
+       {std::pair(R"({"format":2,"value":{}})", "upgrade"), {"[", "cannot read"}}) {
     must(directory.etcd().commit({.then = {directory::txn::put("/ccr/workloads/book", value)}}));
     EXPECT_THAT(error_of(directory.lookup("book", 1)), HasSubstr(message));
   }
@@ -100,7 +102,8 @@ TEST_F(DirectoryTest, ANewerFormatOrNonsenseIsRefused) {
 TEST_F(DirectoryTest, ARegistrationHoldsItsNameAndWritesOnlyRealChanges) {
   directory::HostInfo host{.name = "a", .address = "a:1", .memory_capacity = 100 * kGiB};
   auto registration = must(Registration::start(directory, host));
-  EXPECT_THAT(error_of(Registration::start(directory, directory::HostInfo{"a", "b:1"})), HasSubstr("in use at a:1"));
+  EXPECT_THAT(error_of(Registration::start(directory, directory::HostInfo{"a", "b:1"})),
+              HasSubstr("in use at a:1"));
 
   must(directory.set_draining("a", true));
   host.memory_used = 50 * kGiB + kMiB;
@@ -120,11 +123,13 @@ TEST_F(DirectoryTest, ARestartTakesOverItsOwnRegistration) {
 }
 
 TEST_F(DirectoryTest, EventsComeOldestFirstAndExpire) {
-  for (int64_t time = 1; time <= 5; ++time) must(directory.add_event({time % 2 == 0 ? "even" : "odd", "", "\xff", time}));
+  for (int64_t time = 1; time <= 5; ++time)
+    must(directory.add_event({time % 2 == 0 ? "even" : "odd", "", "\xff", time}));
   const auto at = [](int64_t time) { return Field(&directory::LoggedEvent::unix_ms, time); };
   EXPECT_THAT(must(directory.events("", 2)), ElementsAre(at(4), at(5)));
   EXPECT_THAT(must(directory.events("even", 9)), ElementsAre(at(2), at(4)));
-  EXPECT_NE(must(directory.etcd().read({directory::txn::get_prefix("/ccr/events/")})).ranges[0].first()->lease, 0);
+  EXPECT_NE(
+      must(directory.etcd().read({directory::txn::get_prefix("/ccr/events/")})).ranges[0].first()->lease, 0);
 }
 
 TEST(DirectoryConfig, MistakesAreNamed) {

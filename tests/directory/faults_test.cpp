@@ -60,10 +60,12 @@ TEST_P(MemberFault, DoesNotStopAFailover) {
   }));
   const Duration swapped = Clock::now() - start;
   EXPECT_TRUE(view.reaches({{1, 2}}));
-  fmt::print("swapped after {:.3f} s, followed after {:.3f} s\n", to_seconds(swapped), to_seconds(Clock::now() - start));
+  fmt::print("swapped after {:.3f} s, followed after {:.3f} s\n", to_seconds(swapped),
+             to_seconds(Clock::now() - start));
 }
 
-INSTANTIATE_TEST_SUITE_P(Each, MemberFault, ::testing::Combine(::testing::Bool(), ::testing::Values(SIGKILL, SIGSTOP)),
+INSTANTIATE_TEST_SUITE_P(Each, MemberFault,
+                         ::testing::Combine(::testing::Bool(), ::testing::Values(SIGKILL, SIGSTOP)),
                          [](const auto& test) {
                            return fmt::format("{}{}", std::get<0>(test.param) ? "Leader" : "MemberInUse",
                                               std::get<1>(test.param) == SIGKILL ? "Killed" : "Frozen");

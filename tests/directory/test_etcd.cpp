@@ -40,20 +40,22 @@ void TestEtcd::make_certificates() {
   config.ca_file = config.cert_file = folder.path / "cert.pem";
   config.key_file = folder.path / "key.pem";
   for (std::string& endpoint : config.endpoints) endpoint.replace(0, 4, "https");
-  must(cli::Process::spawn({must(cli::find_program("openssl")), "req", "-x509", "-newkey", "ec", "-pkeyopt",
-                            "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=test", "-addext",
-                            "subjectAltName=IP:127.0.0.1", "-keyout", config.key_file, "-out", config.cert_file},
-                           folder.path / "openssl.log"))
+  must(cli::Process::spawn(
+           {must(cli::find_program("openssl")), "req", "-x509", "-newkey", "ec", "-pkeyopt",
+            "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=test", "-addext",
+            "subjectAltName=IP:127.0.0.1", "-keyout", config.key_file, "-out", config.cert_file},
+           folder.path / "openssl.log"))
       .has_ended(Clock::now() + 1min);
 }
 
 void TestEtcd::start() {
   for (cli::LocalNode& node : layout_.manifest().processes) {
     if (node.kind != "etcd") continue;
-    std::ranges::replace(node.argv, layout_.etcd_endpoints()[members_.size()], config.endpoints[members_.size()]);
+    std::ranges::replace(node.argv, layout_.etcd_endpoints()[members_.size()],
+                         config.endpoints[members_.size()]);
     if (!config.ca_file.empty()) {
-      node.argv.insert(node.argv.end(), {"--client-cert-auth", "--trusted-ca-file", config.ca_file, "--cert-file",
-                                         config.cert_file, "--key-file", config.key_file});
+      node.argv.insert(node.argv.end(), {"--client-cert-auth", "--trusted-ca-file", config.ca_file,
+                                         "--cert-file", config.cert_file, "--key-file", config.key_file});
     }
     members_.push_back(must(cli::Process::spawn(node.argv, folder.path / "etcd.log")));
   }
