@@ -97,7 +97,7 @@ int main(int argc, char** argv) {
   app.add_option("--resident", settings.resident_bytes, "Of each image")
       ->transform(CLI::AsSizeValue(false))
       ->check(CLI::Range(ccr::kBlockSize, 1024 * ccr::kGiB));
-  app.add_flag("--dense", settings.dense, "Each entry replaces 256 KiB of pages");
+  app.add_flag("--dense", settings.dense, "Each entry replaces 240 KiB of pages");
   app.add_flag("--restart", settings.restart, "At the end, time opening each copy and reading it whole");
   CLI11_PARSE(app, argc, argv);
   const ccr::Result<> done = ccr::bench::run(load, settings);

@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t kSparseBodies = 4096;
 constexpr size_t kDenseBodies = 512;
-constexpr size_t kDensePages = 64;
+constexpr size_t kDensePages = 60;
 
 // Compresses to about a half.
 Bytes records(size_t size, std::mt19937_64& random) {

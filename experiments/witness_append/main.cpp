@@ -37,6 +37,7 @@ class RawLog : public Log {
   virtual Result<> open(const Path& path) {
     const int flags = (way_.file == "buffered" ? 0 : O_DIRECT) | (way_.sync == "dsync" ? O_DSYNC : 0);
     file_ = CCR_TRY(open_file(path, O_WRONLY | O_CREAT | flags));
+    bystander_ = CCR_TRY(open_file(path.parent_path().parent_path(), O_RDONLY));
     memory_ = CCR_TRY(Mapping::map(-1, kMiB));
     std::fill_n(memory_.data(), kMiB, 1);
     if (way_.file != "buffered" && ::fallocate(file_.get(), 0, 0, static_cast<off_t>(way_.file_size)) != 0) {
@@ -76,6 +77,7 @@ class RawLog : public Log {
   void perform(const Write& write) {
     CCR_CHECK(write_at(file_.get(), {memory_.data(), write.size}, write.offset));
     if (way_.sync == "fdatasync") CCR_CHECK(::fdatasync(file_.get()) == 0);
+    if (way_.sync == "bystander") CCR_CHECK(::fdatasync(bystander_.get()) == 0);
   }
 
   void complete(Write& write) {
@@ -86,6 +88,7 @@ class RawLog : public Log {
 
   const Way way_;
   Fd file_;
+  Fd bystander_;  // on ext4, syncing a clean file flushes the disk and skips the log's timestamps
   Fd event_{::eventfd(0, EFD_NONBLOCK)};
   Mapping memory_;
   uint64_t staged_ = 0;
@@ -185,7 +188,7 @@ int main(int argc, char** argv) {
   app.add_option("--submit", way.submit)->check(CLI::IsMember({"thread", "aio"}));
   app.add_option("--file", way.file)->check(CLI::IsMember({"prewritten", "allocated", "buffered"}));
   app.add_option("--sync", way.sync, "none is not durable, and shows what the flush costs")
-      ->check(CLI::IsMember({"fdatasync", "dsync", "none"}));
+      ->check(CLI::IsMember({"fdatasync", "dsync", "bystander", "none"}));
   app.add_option("--alignment", way.alignment)->check(CLI::IsMember({512, 4096}));
   app.add_option("--depth", way.depth, "Writes in flight")->check(CLI::Range(1, 8));
   CLI11_PARSE(app, argc, argv);

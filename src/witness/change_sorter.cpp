@@ -11,9 +11,10 @@ namespace {
 using codec::Change;
 
 constexpr size_t kPagesPerStripe = kBlocksPerStripe * kPagesPerBlock;
-constexpr size_t kMemoryLimit = 16 * kMiB;
-constexpr size_t kPieceLimit = 248 * kKiB;
-constexpr size_t kStagingLimit = 256 * kKiB;
+constexpr size_t kArenaSize = 12 * kMiB;
+constexpr size_t kMaxPieceSize = 128 * kKiB;
+constexpr size_t kWriteSize = 512 * kKiB;
+constexpr size_t kPrefetchDistance = 16;
 // Compressing again costs more than the I/O that it saves, until the file outgrows the log by this much.
 constexpr uint64_t kMaxExpansion = 3;
 
@@ -22,17 +23,14 @@ struct [[gnu::packed]] ChangeHeader {
   PageNumber page;
   uint16_t size_or_count;  // a kZero has no payload, and the others have a count of 1
   Change::Kind kind;
+
+  uint32_t count() const { return kind == Change::Kind::kZero ? size_or_count : 1; }
+  size_t payload_size() const { return kind == Change::Kind::kZero ? 0 : size_or_count; }
+  size_t record_size() const { return sizeof(ChangeHeader) + payload_size(); }
 };
 
-Result<> visit_changes(ByteView changes, const ChangeSorter::Visit& visit) {
-  for (Reader reader(changes); reader.remaining() > 0;) {
-    const auto header = reader.fixed<ChangeHeader>();
-    const bool zero = header.kind == Change::Kind::kZero;
-    const uint32_t count = zero ? header.size_or_count : 1;
-    CCR_TRY(
-        visit(header.index, {header.kind, header.page, count, reader.raw(zero ? 0 : header.size_or_count)}));
-  }
-  return {};
+ChangeHeader header_at(const uint8_t* record) {
+  return Reader({record, sizeof(ChangeHeader)}).fixed<ChangeHeader>();
 }
 
 }  // namespace
@@ -44,6 +42,7 @@ ChangeSorter::ChangeSorter(Path directory, PageNumber page_count, Pace& pace)
       stripes_((page_count + kPagesPerStripe - 1) / kPagesPerStripe) {}
 
 Result<> ChangeSorter::add(const protocol::Entry& entry) {
+  if (arena_.size() == 0) arena_ = CCR_TRY(Mapping::map(-1, kArenaSize));
   encoded_bytes_ += entry.body.size();
   for (Change change : CCR_TRY(decoder_.decode(entry.pages(), page_count_))) {
     for (const PageNumber end = change.page + change.count; change.page < end; change.page += change.count) {
@@ -51,74 +50,124 @@ Result<> ChangeSorter::add(const protocol::Entry& entry) {
       CCR_TRY(add_change(entry.position.index, change));
     }
   }
-  if (bytes_in_memory_ < kMemoryLimit) return {};
-  for (Stripe& stripe : stripes_) CCR_TRY(spill(stripe));
   return {};
 }
 
 Result<> ChangeSorter::add_change(protocol::Index index, const Change& change) {
-  if (change.payload.size() > UINT16_MAX) return fail("entry {} has an oversized change", index);
-  const auto size_or_count =
-      static_cast<uint16_t>(change.kind == Change::Kind::kZero ? change.count : change.payload.size());
-  const ChangeHeader header{index, change.page, size_or_count, change.kind};
-  Stripe& stripe = stripes_[change.page / kPagesPerStripe];
-  append(stripe.recent, {reinterpret_cast<const uint8_t*>(&header), sizeof header});
-  append(stripe.recent, change.payload);
-  bytes_in_memory_ += sizeof header + change.payload.size();
-  return stripe.recent.size() < kPieceLimit ? Result<>() : spill(stripe);
+  const size_t size_or_count = change.kind == Change::Kind::kZero ? change.count : change.payload.size();
+  CCR_CHECK(size_or_count <= UINT16_MAX);
+  const ChangeHeader header{index, change.page, static_cast<uint16_t>(size_or_count), change.kind};
+  if (arena_used_ + header.record_size() > kArenaSize) {
+    if (!file_) file_ = CCR_TRY(DirectFile::open(directory_, O_RDWR | O_TMPFILE));
+    CCR_TRY(empty_arena());
+  }
+  uint8_t* record = arena_.data() + arena_used_;
+  std::memcpy(record, &header, sizeof header);
+  std::copy_n(change.payload.data(), header.payload_size(), record + sizeof header);
+  arena_used_ += header.record_size();
+  ++stripes_[change.page / kPagesPerStripe].in_arena;
+  return {};
 }
 
-Result<> ChangeSorter::spill(Stripe& stripe) {
-  if (stripe.recent.empty()) return {};
+Result<> ChangeSorter::finish() {
+  if (!file_) staged_.reserve(arena_used_);
+  CCR_TRY(empty_arena());
+  arena_ = Mapping();
+  return write_staged(staged_.size());
+}
+
+// A counting sort, which keeps the order within a stripe.
+std::vector<uint32_t> ChangeSorter::sorted_offsets() const {
+  std::vector<uint32_t> next_places;
+  next_places.reserve(stripes_.size());
+  uint32_t total = 0;
+  for (const Stripe& stripe : stripes_) next_places.push_back(std::exchange(total, total + stripe.in_arena));
+  std::vector<uint32_t> offsets(total);
+  for (uint32_t offset = 0; offset < arena_used_;) {
+    const ChangeHeader header = header_at(arena_.data() + offset);
+    offsets[next_places[header.page / kPagesPerStripe]++] = offset;
+    offset += header.record_size();
+  }
+  return offsets;
+}
+
+Result<> ChangeSorter::empty_arena() {
+  const std::vector<uint32_t> offsets = sorted_offsets();
+  Bytes piece;
+  size_t next = 0;
+  for (Stripe& stripe : stripes_) {
+    while (stripe.in_arena > 0) {
+      for (piece.clear(); stripe.in_arena > 0; --stripe.in_arena, ++next) {
+        __builtin_prefetch(arena_.data() + offsets[std::min(next + kPrefetchDistance, offsets.size() - 1)]);
+        const uint8_t* record = arena_.data() + offsets[next];
+        const size_t size = header_at(record).record_size();
+        if (piece.size() + size > kMaxPieceSize) break;
+        append(piece, {record, size});
+      }
+      CCR_TRY(add_piece(stripe, piece));
+    }
+  }
+  arena_used_ = 0;
+  return {};
+}
+
+Result<> ChangeSorter::add_piece(Stripe& stripe, ByteView changes) {
   const size_t start = staged_.size();
   const bool compressed = file_size_ > kMaxExpansion * encoded_bytes_;
   if (compressed) {
-    codec::compress(stripe.recent, staged_);
+    codec::compress(changes, staged_);
   } else {
-    append(staged_, stripe.recent);
+    append(staged_, changes);
   }
   const ByteView piece = ByteView(staged_).subspan(start);
-  stripe.spilled.push_back(
+  stripe.pieces.push_back(
       {file_size_ + start, checksum(piece), static_cast<uint32_t>(piece.size()), compressed});
-  bytes_in_memory_ -= stripe.recent.size();
-  stripe.recent = Bytes();
-  return write_staged(staged_.size() / kStagingLimit * kStagingLimit);
+  return staged_.size() < kWriteSize ? Result<>() : write_staged(kWriteSize);
 }
 
-Result<> ChangeSorter::finish() { return write_staged(staged_.size()); }
-
 Result<> ChangeSorter::write_staged(size_t size) {
-  if (size == 0) return {};
-  if (!file_) file_ = CCR_TRY(DirectFile::open(directory_, O_RDWR | O_TMPFILE));
+  if (!file_) return {};
   CCR_TRY(file_->write(write_buffer_.padded(ByteView(staged_).first(size)), file_size_, pace_));
   file_size_ += size;
   staged_.erase(staged_.begin(), staged_.begin() + static_cast<ptrdiff_t>(size));
   return {};
 }
 
-bool ChangeSorter::has_changes(StripeNumber stripe) const {
-  return !stripes_[stripe].spilled.empty() || !stripes_[stripe].recent.empty();
+Result<> ChangeSorter::Cursor::start(StripeNumber stripe) {
+  stripe_ = stripe;
+  next_piece_ = 0;
+  piece_ = Reader({});
+  return advance();
 }
 
-Result<> ChangeSorter::read(StripeNumber stripe, AlignedBuffer& buffer, const Visit& visit) const {
-  Bytes expanded;
-  for (const Piece& piece : stripes_[stripe].spilled) {
-    const ByteView changes = CCR_TRY(read_piece(piece, buffer, expanded));
-    CCR_TRY(visit_changes(changes, visit));
+Result<> ChangeSorter::Cursor::advance() {
+  if (piece_.remaining() == 0) {
+    index_ = kEnd;
+    if (next_piece_ == sorter_->stripes_[stripe_].pieces.size()) return {};
+    CCR_TRY(load_next_piece());
   }
-  return visit_changes(stripes_[stripe].recent, visit);
+  const auto header = piece_.fixed<ChangeHeader>();
+  index_ = header.index;
+  change_ = {header.kind, header.page, header.count(), piece_.raw(header.payload_size())};
+  return {};
 }
 
-Result<ByteView> ChangeSorter::read_piece(const Piece& piece, AlignedBuffer& buffer, Bytes& expanded) const {
+Result<> ChangeSorter::Cursor::load_next_piece() {
+  const Piece& piece = sorter_->stripes_[stripe_].pieces[next_piece_++];
+  if (!sorter_->file_) {
+    piece_ = Reader(ByteView(sorter_->staged_).subspan(piece.offset, piece.size));
+    return {};
+  }
   const size_t lead = piece.offset % kSectorSize;
-  const std::span<uint8_t> sectors = buffer.first(round_up(lead + piece.size));
-  CCR_TRY(file_->read(sectors, piece.offset - lead, pace_));
+  const std::span<uint8_t> sectors = buffer_.first(round_up(lead + piece.size));
+  CCR_TRY(sorter_->file_->read(sectors, piece.offset - lead, sorter_->pace_));
   const ByteView bytes = sectors.subspan(lead, piece.size);
-  if (checksum(bytes) != piece.checksum) return fail("a scratch file in {} is damaged", directory_.string());
-  if (!piece.compressed) return bytes;
-  expanded.clear();
-  CCR_TRY(codec::decompress(bytes, 2 * kPieceLimit, expanded));
-  return ByteView(expanded);
+  if (checksum(bytes) != piece.checksum)
+    return fail("a scratch file in {} is damaged", sorter_->directory_.string());
+  expanded_.clear();
+  if (piece.compressed) CCR_TRY(codec::decompress(bytes, kMaxPieceSize, expanded_));
+  piece_ = Reader(piece.compressed ? ByteView(expanded_) : bytes);
+  return {};
 }
 
 }  // namespace ccr::witness

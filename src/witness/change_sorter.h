@@ -1,11 +1,11 @@
-// Turns the log's order into the image's, in bounded memory. Changes are dealt into stripes of a few blocks,
-// and what does not fit in memory goes to a file without a name. One thread adds; after finish, any number
-// may read.
+// Turns the log's order into the image's, in bounded memory. Changes gather in an arena. When that is full
+// they are sorted into stripes of a few blocks, and go to a file without a name. One thread adds at a time;
+// after finish, any number may read.
 #pragma once
 
-#include <functional>
 #include <optional>
 
+#include "base/mapping.h"
 #include "codec/delta.h"
 #include "protocol/entry.h"
 #include "witness/direct_file.h"
@@ -21,11 +21,31 @@ class ChangeSorter {
 
   Result<> add(const protocol::Entry& entry);
   Result<> finish();
+  bool has_changes(StripeNumber stripe) const { return !stripes_[stripe].pieces.empty(); }
 
-  bool has_changes(StripeNumber stripe) const;
   // Gives a stripe's changes in the order added. None reaches over the end of a block.
-  using Visit = std::function<Result<>(protocol::Index, const codec::Change&)>;
-  Result<> read(StripeNumber stripe, AlignedBuffer& buffer, const Visit& visit) const;
+  class Cursor {
+   public:
+    static constexpr protocol::Index kEnd = UINT64_MAX;
+
+    explicit Cursor(const ChangeSorter& sorter) : sorter_(&sorter) {}
+    Result<> start(StripeNumber stripe);
+    Result<> advance();
+    protocol::Index index() const { return index_; }  // of the change's entry, or kEnd
+    const codec::Change& change() const { return change_; }
+
+   private:
+    Result<> load_next_piece();
+
+    const ChangeSorter* sorter_;
+    StripeNumber stripe_ = 0;
+    size_t next_piece_ = 0;
+    AlignedBuffer buffer_;
+    Bytes expanded_;
+    Reader piece_{{}};
+    protocol::Index index_ = kEnd;
+    codec::Change change_{};
+  };
 
  private:
   struct Piece {
@@ -35,24 +55,26 @@ class ChangeSorter {
     bool compressed;
   };
   struct Stripe {
-    std::vector<Piece> spilled;
-    Bytes recent;
+    std::vector<Piece> pieces;
+    uint32_t in_arena = 0;
   };
 
   Result<> add_change(protocol::Index index, const codec::Change& change);
-  Result<> spill(Stripe& stripe);
+  std::vector<uint32_t> sorted_offsets() const;
+  Result<> empty_arena();
+  Result<> add_piece(Stripe& stripe, ByteView changes);
   Result<> write_staged(size_t size);
-  Result<ByteView> read_piece(const Piece& piece, AlignedBuffer& buffer, Bytes& expanded) const;
 
   const Path directory_;
   const PageNumber page_count_;
   Pace& pace_;
   codec::Decoder decoder_;
   std::vector<Stripe> stripes_;
-  uint64_t bytes_in_memory_ = 0;
+  Mapping arena_;
+  size_t arena_used_ = 0;
   uint64_t encoded_bytes_ = 0;
 
-  std::optional<DirectFile> file_;
+  std::optional<DirectFile> file_;  // none, if all fitted in the arena
   uint64_t file_size_ = 0;
   Bytes staged_;  // what follows the file's end
   AlignedBuffer write_buffer_;

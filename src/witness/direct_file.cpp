@@ -9,7 +9,13 @@
 namespace ccr::witness {
 namespace {
 
-constexpr size_t kPieceSize = 128 * kKiB;
+class FullSpeed final : public Pace {
+  bool is_urgent() const override { return true; }
+};
+
+size_t piece_size(const Pace& pace, size_t wanted) {
+  return std::min(wanted, pace.is_urgent() ? kMiB : 128 * kKiB);
+}
 
 }  // namespace
 
@@ -26,12 +32,13 @@ std::span<uint8_t> AlignedBuffer::first(size_t size, size_t keep) {
 
 ByteView AlignedBuffer::padded(ByteView bytes) {
   const std::span<uint8_t> sectors = first(round_up(bytes.size()));
-  std::fill(std::ranges::copy(bytes, sectors.begin()).out, sectors.end(), 0);
+  std::fill_n(std::copy_n(bytes.data(), bytes.size(), sectors.data()), sectors.size() - bytes.size(),
+              uint8_t{0});
   return sectors;
 }
 
 Pace& Pace::full_speed() {
-  static Pace* const pace = new Pace;  // detached threads may use it while the process exits
+  static Pace* const pace = new FullSpeed;  // detached threads may use it while the process exits
   return *pace;
 }
 
@@ -47,19 +54,19 @@ Result<DirectFile> DirectFile::open(const Path& path, int flags) {
 }
 
 Result<> DirectFile::read(std::span<uint8_t> to, uint64_t offset, Pace& pace) const {
-  for (size_t done = 0; done < to.size(); done += kPieceSize) {
-    const std::span<uint8_t> piece = to.subspan(done, std::min(kPieceSize, to.size() - done));
-    CCR_TRY(pace.admit(piece.size()));
-    CCR_TRY(naming_file(read_at(fd_.get(), piece, offset + done)));
+  for (size_t done = 0, size = 0; done < to.size(); done += size) {
+    size = piece_size(pace, to.size() - done);
+    CCR_TRY(pace.admit(size));
+    CCR_TRY(naming_file(read_at(fd_.get(), to.subspan(done, size), offset + done)));
   }
   return {};
 }
 
 Result<> DirectFile::write(ByteView bytes, uint64_t offset, Pace& pace) const {
-  for (size_t done = 0; done < bytes.size(); done += kPieceSize) {
-    const ByteView piece = bytes.subspan(done, std::min(kPieceSize, bytes.size() - done));
-    CCR_TRY(pace.admit(piece.size()));
-    CCR_TRY(naming_file(write_at(fd_.get(), piece, offset + done)));
+  for (size_t done = 0, size = 0; done < bytes.size(); done += size) {
+    size = piece_size(pace, bytes.size() - done);
+    CCR_TRY(pace.admit(size));
+    CCR_TRY(naming_file(write_at(fd_.get(), bytes.subspan(done, size), offset + done)));
   }
   return {};
 }

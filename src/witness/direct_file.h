@@ -30,13 +30,14 @@ class AlignedBuffer {
   size_t capacity_ = 0;
 };
 
-// Decides how fast bulk I/O goes. This one holds nothing back. Several threads may call it at once.
+// Decides how fast bulk I/O goes. This one never waits. Several threads may call it at once.
 class Pace {
  public:
-  static Pace& full_speed();
+  static Pace& full_speed();  // always urgent
   virtual ~Pace() = default;
 
   virtual Result<> admit(size_t /*bytes*/) { return {}; }  // may sleep; an error abandons the work
+  virtual bool is_urgent() const { return false; }
   virtual void report(double /*fraction_done*/) {}
 };
 
@@ -45,7 +46,7 @@ class DirectFile {
  public:
   static Result<DirectFile> open(const Path& path, int flags);
 
-  // Bulk I/O goes in pieces, so that an append never queues behind a large request.
+  // Unless it is urgent, bulk I/O goes in small pieces, so that no append queues behind a large request.
   Result<> read(std::span<uint8_t> to, uint64_t offset, Pace& pace) const;
   Result<> write(ByteView bytes, uint64_t offset, Pace& pace) const;
 

@@ -13,7 +13,8 @@ Result<> Fill::put(const image::BlockRun& run) {
   if (run.kept.any()) return fail("block {} refers to old pages, and a witness has none", run.first);
   CCR_TRY(claim(run));
   if (run.encoded.empty()) return {};
-  const Extent extent = CCR_TRY(image_->write(run.first, 0, run.encoded.view(), Pace::full_speed()));
+  Pace small_pieces;
+  const Extent extent = CCR_TRY(image_->write(run.first, 0, run.encoded.view(), small_pieces));
   const std::scoped_lock lock(mutex_);
   manifest_.blocks[run.first] = extent;
   return {};

@@ -19,7 +19,7 @@ uint64_t draw_threshold(uint64_t log_limit) { return log_limit - random_id() % (
 
 Result<> GentlePace::admit(size_t bytes) {
   CCR_TRY(background_.status());
-  if (is_behind()) return {};
+  if (is_urgent()) return {};
   std::unique_lock lock(mutex_);
   const Time turn = std::max(next_turn_, Clock::now());
   next_turn_ = turn + Duration(1s) * std::max(bytes, kLeastCost) / kGentleBytesPerSecond;
@@ -48,7 +48,7 @@ class Merger::Schedule final : public GentlePace {
   }
 
  private:
-  bool is_behind() const override { return merger_.catalog_.written_bytes() > start_ + earned_ / 2; }
+  bool is_urgent() const override { return merger_.catalog_.written_bytes() > start_ + earned_ / 2; }
 
   Merger& merger_;
   const uint64_t start_;

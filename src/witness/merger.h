@@ -13,9 +13,6 @@ class GentlePace : public Pace {
   explicit GentlePace(const Background& background) : background_(background) {}
   Result<> admit(size_t bytes) override;
 
- protected:
-  virtual bool is_behind() const { return false; }
-
  private:
   const Background& background_;
   std::mutex mutex_;

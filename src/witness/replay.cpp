@@ -1,58 +1,26 @@
 #include "witness/replay.h"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <future>
 
 #include "base/mapping.h"
 #include "codec/compress.h"
+#include "witness/entry_pipeline.h"
 
 namespace ccr::witness {
 namespace {
 
 using protocol::Entry;
 
-constexpr size_t kGroupBytes = 2 * kMiB;  // of entries handed to the sorting thread at a time
-constexpr double kFirstPassShare = 0.5;   // of the whole work, roughly
+constexpr size_t kSorters = 3;
+
+constexpr double kFirstPassShare = 0.5;  // of the whole work, roughly
 
 bool is_zero(const uint8_t* block) {
   return block[0] == 0 && std::memcmp(block, block + 1, kBlockSize - 1) == 0;
 }
-
-// Sorts one group of entries on another thread while the caller gathers the next.
-class SortingPipeline {
- public:
-  explicit SortingPipeline(ChangeSorter& sorter) : sorter_(sorter) {}
-
-  Result<> add(const Entry& entry) {
-    group_.push_back(entry);
-    group_bytes_ += sizeof entry + entry.body.size();
-    return group_bytes_ < kGroupBytes ? Result<>() : hand_over();
-  }
-
-  Result<> finish() {
-    CCR_TRY(hand_over());
-    CCR_TRY(sorting_.get());
-    return sorter_.finish();
-  }
-
- private:
-  Result<> hand_over() {
-    if (sorting_.valid()) CCR_TRY(sorting_.get());
-    sorting_ =
-        std::async(std::launch::async, [&sorter = sorter_, group = std::exchange(group_, {})]() -> Result<> {
-          for (const Entry& entry : group) CCR_TRY(sorter.add(entry));
-          return {};
-        });
-    group_bytes_ = 0;
-    return {};
-  }
-
-  ChangeSorter& sorter_;
-  std::vector<Entry> group_;
-  size_t group_bytes_ = 0;
-  std::future<Result<>> sorting_;
-};
 
 }  // namespace
 
@@ -60,15 +28,16 @@ class SortingPipeline {
 class Replay::StripeBuilder {
  public:
   StripeBuilder(const Replay& replay, Mapping memory)
-      : replay_(replay), manifest_(*replay.plan_.manifest), memory_(std::move(memory)) {}
+      : replay_(replay),
+        manifest_(*replay.plan_.manifest),
+        memory_(std::move(memory)),
+        cursors_(replay.sorters_.begin(), replay.sorters_.end()) {}
 
   Result<> build(StripeNumber stripe, Blocks which, const Visit& visit) {
     const BlockNumber first = stripe * kBlocksPerStripe;
     for (BlockNumber block = first; block < first + kBlocksPerStripe; ++block)
       slot(block) = {manifest_.as_of(block)};
-    CCR_TRY(replay_.changes_.read(
-        stripe, change_buffer_,
-        [this](protocol::Index index, const codec::Change& change) { return apply(index, change); }));
+    CCR_TRY(apply_changes(stripe));
     for (BlockNumber block = first; block < first + kBlocksPerStripe; ++block) {
       if (!slot(block).changed && !(which == Blocks::kStored && manifest_.blocks.contains(block))) continue;
       if (!slot(block).loaded) CCR_TRY(load(block));
@@ -78,6 +47,7 @@ class Replay::StripeBuilder {
   }
 
  private:
+  using Cursor = ChangeSorter::Cursor;
   struct Slot {
     protocol::Index as_of = 0;
     bool loaded = false;
@@ -87,6 +57,16 @@ class Replay::StripeBuilder {
   Slot& slot(BlockNumber block) { return slots_[block % kBlocksPerStripe]; }
   uint8_t* contents(BlockNumber block) const {
     return memory_.data() + block % kBlocksPerStripe * kBlockSize;
+  }
+
+  Result<> apply_changes(StripeNumber stripe) {
+    for (Cursor& cursor : cursors_) CCR_TRY(cursor.start(stripe));
+    while (true) {
+      Cursor& earliest = *std::ranges::min_element(cursors_, {}, &Cursor::index);
+      if (earliest.index() == Cursor::kEnd) return {};
+      CCR_TRY(apply(earliest.index(), earliest.change()));
+      CCR_TRY(earliest.advance());
+    }
   }
 
   Result<> apply(protocol::Index index, const codec::Change& change) {
@@ -117,9 +97,10 @@ class Replay::StripeBuilder {
   const Replay& replay_;
   const Manifest& manifest_;
   Mapping memory_;
+  std::vector<Cursor> cursors_;
   std::array<Slot, kBlocksPerStripe> slots_;
   codec::Decoder decoder_;
-  AlignedBuffer change_buffer_;
+
   AlignedBuffer block_buffer_;
 };
 
@@ -128,16 +109,17 @@ Replay::Replay(Folder folder, std::shared_ptr<const ImageFile> image, ReplayPlan
       image_(std::move(image)),
       plan_(std::move(plan)),
       pace_(pace),
-      changes_(folder_.path, plan_.manifest->page_count(), pace),
-      checkpoint_(plan_.manifest->checkpoint) {}
+      checkpoint_(plan_.manifest->checkpoint) {
+  while (sorters_.size() < kSorters) sorters_.emplace_back(folder_.path, plan_.manifest->page_count(), pace);
+}
 
 Result<> Replay::read_log() {
   const LogRange range = plan_.range();
   const double share_per_entry = kFirstPassShare / std::max<double>(range.through - range.after.index, 1);
-  SortingPipeline pipeline(changes_);
+  EntryPipeline pipeline(sorters_, checkpoint_.streams);
   const auto take_in = [&](const Entry& entry) -> Result<> {
     checkpoint_.position = entry.position;
-    CCR_TRY(checkpoint_.streams.apply(entry.streams()));
+
     pace_.report(share_per_entry * static_cast<double>(entry.position.index - range.after.index));
     return pipeline.add(entry);
   };
@@ -176,7 +158,9 @@ std::vector<StripeNumber> Replay::stripes_with(Blocks which) const {
   for (StripeNumber stripe = 0; stripe * kBlocksPerStripe < manifest.block_count(); ++stripe) {
     const auto stored = manifest.blocks.lower_bound(stripe * kBlocksPerStripe);
     const bool has_stored = stored != manifest.blocks.end() && stored->first / kBlocksPerStripe == stripe;
-    if (changes_.has_changes(stripe) || (which == Blocks::kStored && has_stored)) stripes.push_back(stripe);
+    const bool has_changes =
+        std::ranges::any_of(sorters_, [&](const ChangeSorter& sorter) { return sorter.has_changes(stripe); });
+    if (has_changes || (which == Blocks::kStored && has_stored)) stripes.push_back(stripe);
   }
   return stripes;
 }

@@ -42,7 +42,7 @@ class Replay {
   const std::shared_ptr<const ImageFile> image_;
   const ReplayPlan plan_;
   Pace& pace_;
-  ChangeSorter changes_;
+  std::deque<ChangeSorter> sorters_;  // each has some of the entries
   protocol::Checkpoint checkpoint_;
   LogStart rest_of_log_;
 };

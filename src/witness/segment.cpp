@@ -7,7 +7,7 @@
 namespace ccr::witness {
 namespace {
 
-constexpr uint64_t kReadAhead = 512 * kKiB;
+constexpr uint64_t kReadAhead = kMiB;
 
 }  // namespace
 
@@ -68,7 +68,7 @@ Result<ByteView> SegmentReader::bytes_at(uint64_t offset, uint64_t size) {
   if (offset + size > window_end) {
     const size_t kept = window_end - std::min(offset, window_end);
     if (kept > 0) std::memmove(window_.data(), window_.last(kept).data(), kept);
-    window_ = buffer_.first(std::min(size + kReadAhead, size_ - offset), kept);
+    window_ = buffer_.first(std::min(std::max(size, kReadAhead), size_ - offset), kept);
     window_offset_ = offset;
     CCR_TRY(file_.read(window_.subspan(kept), offset + kept, *pace_));
   }

@@ -1,7 +1,6 @@
 // The store's calls, on a disk that works.
-#include <sys/stat.h>
-
 #include "tests/witness/driver.h"
+#include "witness/manifest.h"
 
 namespace ccr::witness {
 namespace {
@@ -35,6 +34,145 @@ TEST_F(StoreTest, RandomOperationsMatchTheModel) {
     ASSERT_FALSE(std::filesystem::exists(directory_));
   }
 }
+
+TEST_F(StoreTest, RemembersWhoItIsAndTheLastRecord) {
+  store_ = create_filled(directory_, history_, {}).value();
+  EXPECT_EQ(reopen().value().record, std::nullopt);
+  for (uint64_t version = 1; version <= 5; ++version) store_->save_record({test_spec(), version});
+  ASSERT_OK(wait_for(*store_, store_->accept_term(9)));
+  const Recovered recovered = reopen().value();
+  EXPECT_EQ(recovered.member, test_member());
+  EXPECT_EQ(recovered.spec, test_spec());
+  EXPECT_EQ(recovered.record, (protocol::Record{test_spec(), 5}));
+  EXPECT_EQ(recovered.term, 9U);
+  EXPECT_EQ(recovered.base, history_.at(History::kFirst).entry.position);
+}
+
+TEST_F(StoreTest, OnlyItsOwnerCanReadIt) {
+  store_ = create_filled(directory_, history_, {}).value();
+  using std::filesystem::perms;
+  EXPECT_EQ(std::filesystem::status(directory_).permissions(), perms::owner_all);
+  for (const auto& file : std::filesystem::directory_iterator(directory_)) {
+    EXPECT_EQ(file.status().permissions(), perms::owner_read | perms::owner_write) << file;
+  }
+  EXPECT_THAT(error_of(Store::create(directory_, test_member(), test_spec(), {})), HasSubstr("File exists"));
+}
+
+TEST_F(StoreTest, RefusesABadOrUnfinishedFill) {
+  store_ = Store::create(directory_, test_member(), test_spec(), {}).value();
+  ASSERT_OK(store_->seed(history_.at(History::kFirst).checkpoint()));
+  ASSERT_OK(store_->put({.first = 0, .count = 3}));
+  EXPECT_THAT(error_of(store_->put({.first = 2})), HasSubstr("twice"));
+  EXPECT_THAT(error_of(store_->put({.first = 4, .count = UINT32_MAX})), HasSubstr("does not fit"));
+  EXPECT_THAT(error_of(store_->put({.first = 4, .kept = 1})), HasSubstr("old pages"));
+  EXPECT_THAT(error_of(store_->snapshot(History::kFirst)), HasSubstr("still being filled"));
+  EXPECT_THAT(error_of(store_->finish()), HasSubstr("without block 3"));
+  EXPECT_THAT(error_of(reopen()), HasSubstr("fill did not finish"));
+}
+
+TEST_F(StoreTest, RefusesASnapshotThatWouldNotBeExact) {
+  store_ = Store::create(directory_, test_member(), test_spec(), {}).value();
+  ASSERT_OK(store_->seed(history_.at(History::kFirst).checkpoint()));
+  for (BlockNumber block = 0; block < History::kBlocks; ++block)
+    ASSERT_OK(store_->put(history_.block(block, History::kFirst)));
+  ASSERT_OK(append_epochs(*store_, history_, 2));
+  ASSERT_OK(store_->catch_up(history_.last()));
+  ASSERT_OK(store_->finish());
+  ASSERT_OK(wait_for(*store_, store_->append(history_.extend(1, false, 2))));
+  ASSERT_OK(reopen());
+  EXPECT_THAT(error_of(store_->snapshot(history_.last() - 2)), HasSubstr("past entry"));
+  ASSERT_OK(check_snapshot(*store_, history_, history_.last() - 1));
+  EXPECT_THAT(error_of(store_->snapshot(history_.last())), HasSubstr("does not end an epoch"));
+  EXPECT_THAT(error_of(store_->snapshot(history_.last() + 1)), HasSubstr("ends before"));
+}
+
+TEST_F(StoreTest, MergesKeepTheDiskBounded) {
+  store_ = create_filled(directory_, history_, kTinyLog).value();
+  for (int round = 0; round < 600; ++round) {
+    ASSERT_OK(append_epochs(*store_, history_, 1));
+    ASSERT_TRUE(eventually([&] { return !store_->backlogged(); }));
+  }
+  ASSERT_OK(check_snapshot(*store_, history_, history_.last()));
+  EXPECT_LT(store_->disk_bytes(), 1536 * kKiB);
+  close();
+  uint64_t file_bytes = 0;
+  for (const auto& file : std::filesystem::directory_iterator(directory_)) file_bytes += file.file_size();
+  EXPECT_LT(file_bytes, 1536 * kKiB);
+}
+
+TEST_F(StoreTest, AHoldKeepsMergesBackAndThenSlowsTheGuest) {
+  store_ = create_filled(directory_, history_, kTinyLog).value();
+  ASSERT_OK(append_epochs(*store_, history_, 3));
+  const Index held = history_.last();
+  Hold hold = store_->hold(held);
+  while (!store_->backlogged()) {
+    ASSERT_LT(store_->disk_bytes(), 2 * test_spec().image_bytes);
+    ASSERT_OK(wait_for(*store_, store_->append(history_.extend(1, true, 60))));
+    store_->release(history_.last());
+  }
+  ASSERT_OK(check_snapshot(*store_, history_, held));
+  hold.reset();
+  EXPECT_TRUE(eventually([&] { return !store_->backlogged() && !store_->snapshot(held); }));
+}
+
+TEST_F(StoreTest, ASnapshotOutlivesMergesAndItsStore) {
+  store_ = create_filled(directory_, history_, kTinyLog).value();
+  ASSERT_OK(append_epochs(*store_, history_, 50));
+  const Index taken = history_.last();
+  const std::unique_ptr<image::Snapshot> snapshot = store_->snapshot(taken).value();
+  for (int merge = 0; merge < 4; ++merge) {
+    const Index before = history_.last();
+    ASSERT_OK(append_epochs(*store_, history_, 40));
+    ASSERT_TRUE(eventually([&] { return Manifest::load({directory_})->checkpoint.position.index > before; }));
+  }
+  store_.reset();
+  ASSERT_OK(Store::destroy(directory_));
+  ASSERT_OK(compare(*snapshot, history_.at(taken)));
+}
+
+TEST_F(StoreTest, AMergeFailsOnAPageThatDiffers) {
+  store_ = create_filled(directory_, history_, kTinyLog).value();
+  const Bytes check = encode_delta([](codec::DeltaWriter& writer) { writer.check(700, 1); }, History::kPages);
+  protocol::Position last = history_.at(History::kFirst).entry.position;
+  ASSERT_TRUE(eventually([&] {
+    const auto entry = protocol::Entry::after(last, 1, true, check, {});
+    last = entry.position;
+    store_->release(last.index - 1);
+    return !wait_for(*store_, store_->append(entry));
+  }));
+  EXPECT_THAT(error_of(store_->poll()), HasSubstr("page 700 differs"));
+}
+
+// More changes than fit in memory, in one unreleased epoch. Each page is written many times, so order
+// matters.
+class LargeEpoch : public StoreTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(LargeEpoch, IsSortedThroughScratchFiles) {
+  store_ = create_filled(directory_, history_, {}).value();
+  Moment moment = history_.at(History::kFirst);
+  std::mt19937_64 random(1);
+  const auto write = [&](codec::DeltaWriter& writer) {
+    for (int left = 100; left > 0; --left) {
+      auto contents = std::make_shared<Bytes>(kPageSize, 1);
+      std::generate_n(contents->begin(), GetParam(), std::ref(random));
+      const PageNumber page = random() % (History::kPages / 2) * 2;
+      writer.whole(page, contents->data());
+      moment.pages[page] = contents;
+    }
+  };
+  Ticket ticket = 0;
+  for (int left = 150; left > 0; --left) {
+    moment.entry =
+        protocol::Entry::after(moment.entry.position, 1, left == 1, encode_delta(write, History::kPages), {});
+    ticket = store_->append(moment.entry);
+  }
+  ASSERT_OK(wait_for(*store_, ticket));
+  EXPECT_EQ(store_->queued_bytes(), 0U);
+  EXPECT_EQ(reopen().value().entries.size(), 150U);
+  ASSERT_OK(compare(*store_->snapshot(moment.entry.position.index).value(), moment));
+}
+
+INSTANTIATE_TEST_SUITE_P(WithBytesOfNoise, LargeEpoch, testing::Values(8, kPageSize));
 
 }  // namespace
 }  // namespace ccr::witness

@@ -1,0 +1,57 @@
+#include "witness/entry_pipeline.h"
+
+namespace ccr::witness {
+namespace {
+
+using protocol::Entry;
+
+constexpr size_t kGroupBytes = kMiB;
+
+Result<> run_next(std::future<Result<>>& lane, std::function<Result<>()> task) {
+  if (lane.valid()) CCR_TRY(lane.get());
+  lane = std::async(std::launch::async, std::move(task));
+  return {};
+}
+
+}  // namespace
+
+Result<> EntryPipeline::add(const Entry& entry) {
+  group_.push_back(entry);
+  group_bytes_ += sizeof entry + entry.body.size();
+  return group_bytes_ < kGroupBytes ? Result<>() : hand_over();
+}
+
+Result<> EntryPipeline::finish() {
+  CCR_TRY(hand_over());
+  for (size_t lane = 0; lane < sorting_.size(); ++lane) {
+    CCR_TRY(run_next(sorting_[lane], [&sorter = sorters_[lane]] { return sorter.finish(); }));
+  }
+  for (Lane& lane : sorting_) CCR_TRY(lane.get());
+  return folding_.get();
+}
+
+Result<> EntryPipeline::hand_over() {
+  const auto group = std::make_shared<const std::vector<Entry>>(std::exchange(group_, {}));
+  group_bytes_ = 0;
+  const auto fold = [group, &streams = streams_]() -> Result<> {
+    for (const Entry& entry : *group) CCR_TRY(streams.apply(entry.streams()));
+    return {};
+  };
+  CCR_TRY(run_next(folding_, fold));
+  const size_t lane = wait_for_idle_sorter();
+  return run_next(sorting_[lane], [group, &sorter = sorters_[lane]]() -> Result<> {
+    for (const Entry& entry : *group) CCR_TRY(sorter.add(entry));
+    return {};
+  });
+}
+
+size_t EntryPipeline::wait_for_idle_sorter() const {
+  for (Duration patience = 0s;; patience = 500us) {
+    for (size_t lane = 0; lane < sorting_.size(); ++lane) {
+      if (!sorting_[lane].valid() || sorting_[lane].wait_for(patience) == std::future_status::ready)
+        return lane;
+    }
+  }
+}
+
+}  // namespace ccr::witness

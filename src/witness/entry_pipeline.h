@@ -1,0 +1,37 @@
+// Spreads a replay's first pass over threads, while the caller goes on reading. Entries move in groups. One
+// thread at a time applies a group's stream updates. Its page changes go to the first sorter that is idle, so
+// a slow reader uses one sorter's memory, and a fast one uses several cores.
+#pragma once
+
+#include <deque>
+#include <future>
+
+#include "protocol/streams.h"
+#include "witness/change_sorter.h"
+
+namespace ccr::witness {
+
+class EntryPipeline {
+ public:
+  // The sorters and the streams belong to the pipeline's threads until finish returns, or it is destroyed.
+  EntryPipeline(std::deque<ChangeSorter>& sorters, protocol::Streams& streams)
+      : sorters_(sorters), streams_(streams), sorting_(sorters.size()) {}
+
+  Result<> add(const protocol::Entry& entry);
+  Result<> finish();
+
+ private:
+  using Lane = std::future<Result<>>;
+
+  Result<> hand_over();
+  size_t wait_for_idle_sorter() const;
+
+  std::deque<ChangeSorter>& sorters_;
+  protocol::Streams& streams_;
+  std::vector<protocol::Entry> group_;
+  size_t group_bytes_ = 0;
+  std::vector<Lane> sorting_;
+  Lane folding_;
+};
+
+}  // namespace ccr::witness
