@@ -1,6 +1,5 @@
 // The runtime benchmark's guest. Its argument is how many bytes to make resident.
 #include <ccr/guest.h>
-#include <malloc.h>
 
 #include <cstring>
 
@@ -16,7 +15,6 @@ uint8_t* memory;
 size_t memory_size;
 size_t next_page;
 bench::Random random_numbers;
-bench::Churn churn;
 
 void store(Work work) {
   const uint64_t value[2] = {random_numbers.next(), random_numbers.next()};
@@ -37,15 +35,15 @@ void ccr_on_start(int /*argc*/, char** argv) {
   std::memset(memory, 1, memory_size);
 }
 
-// Replies with the size of the heap.
 void ccr_on_data(ccr_conn conn, const void* data, size_t /*size*/) {
   bench::Request request{};
   std::memcpy(&request, data, sizeof request);
+  uint64_t heap_size = 0;
   if (request.work == Work::kChurn) {
-    churn.run(request);
+    heap_size = bench::churn(request);
   } else {
     for (uint64_t page = 0; page < request.count; ++page) store(request.work);
   }
-  const uint64_t heap_size = mallinfo2().arena;
+
   ccr_send(conn, &heap_size, sizeof heap_size);
 }

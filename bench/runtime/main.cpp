@@ -45,7 +45,8 @@ class Bench {
     const Bytes elf = CCR_TRY(read_file(options_.program, kGiB));
     const auto program = CCR_TRY(channel::inspect_program(elf));
     options_.image_fd = image_.get();
-    if (::ftruncate(image_.get(), static_cast<off_t>(channel::image_size(program, options_.heap_bytes))) != 0) {
+    if (::ftruncate(image_.get(), static_cast<off_t>(channel::image_size(program, options_.heap_bytes))) !=
+        0) {
       return fail_errno("size the image");
     }
     guest_ = CCR_TRY(GuestProcess::start(options_, {"bench", std::to_string(resident_bytes)}));
@@ -61,8 +62,8 @@ class Bench {
     for (Duration& pause : pauses) pause = CCR_TRY(ask(request));
     const double per_page = microseconds(cpu_time(guest_->pid()) - before) / (pauses.size() * request.count);
     std::ranges::sort(pauses);
-    fmt::print("{:10} {:5} pages an epoch: {:5.2f} us of CPU a page, pause p50 {:6.0f} us, p99 {:6.0f} us\n", name,
-               request.count, per_page, microseconds(pauses[pauses.size() / 2]),
+    fmt::print("{:10} {:5} pages an epoch: {:5.2f} us of CPU a page, pause p50 {:6.0f} us, p99 {:6.0f} us\n",
+               name, request.count, per_page, microseconds(pauses[pauses.size() / 2]),
                microseconds(pauses[pauses.size() * 99 / 100]));
     return {};
   }
@@ -82,24 +83,22 @@ class Bench {
     guest_->resume();
     guest_->set_pacing({});
     CCR_TRY(ask({Work::kDeclaredStores, 3}));
-    fmt::print("parked in {:.2f} s; death seen in {:.0f} us; first reply {:.0f} us later\n", to_seconds(killed - parked),
-               microseconds(seen - killed), microseconds(Clock::now() - seen));
+    fmt::print("parked in {:.2f} s; death seen in {:.0f} us; first reply {:.0f} us later\n",
+               to_seconds(killed - parked), microseconds(seen - killed), microseconds(Clock::now() - seen));
     return {};
   }
 
-  // The guest's time includes its epochs, and the faults on its table of blocks.
   Result<> measure_churn(const Request& request) {
-    constexpr int kRounds = 100;
     const Duration guest_before = cpu_time(guest_->pid());
-    for (int round = 0; round < kRounds; ++round) CCR_TRY(ask(request));
+    CCR_TRY(ask(request));
     const Duration guest_time = cpu_time(guest_->pid()) - guest_before;
-    Churn churn;
     const Duration before = cpu_time(0);
-    for (int round = 0; round < kRounds; ++round) churn.run(request);
-    const double steps = kRounds * static_cast<double>(request.count);
-    fmt::print("churn of {:7} blocks up to {:6} B: {:5.1f} ns and {:6.1f} MiB; glibc {:5.1f} ns and {:6.1f} MiB\n",
-               request.live_blocks, 1 << request.size_bits, guest_time.count() / steps, 1.0 * heap_size_ / kMiB,
-               (cpu_time(0) - before).count() / steps, 1.0 * (mallinfo2().arena + mallinfo2().hblkhd) / kMiB);
+    const uint64_t glibc_size = churn(request);
+    const auto steps = static_cast<double>(request.count);
+    fmt::print(
+        "churn of {:6} blocks up to {:6} B: {:5.1f} ns and {:6.1f} MiB; glibc {:5.1f} ns and {:6.1f} MiB\n",
+        request.live_blocks, 1 << request.size_bits, guest_time.count() / steps, 1.0 * heap_size_ / kMiB,
+        (cpu_time(0) - before).count() / steps, 1.0 * glibc_size / kMiB);
     return {};
   }
 
@@ -122,7 +121,8 @@ class Bench {
         CCR_TRY(wait());
         continue;
       }
-      if (const auto reply = take_event(chunk->output)) std::memcpy(&heap_size_, reply->data.data(), sizeof heap_size_);
+      if (const auto reply = take_event(chunk->output))
+        std::memcpy(&heap_size_, reply->data.data(), sizeof heap_size_);
       guest_->pop();
       if (chunk->first_send) return chunk->pause;
     }
@@ -147,11 +147,12 @@ Result<> measure_tracking(uint64_t resident_bytes) {
 }
 
 Result<> measure_allocator() {
-  for (const Request& request : {Request{Work::kChurn, 200000, 10000, 8}, Request{Work::kChurn, 200000, 10000, 17},
-                                 Request{Work::kChurn, 200000, 200000, 12}, Request{Work::kChurn, 200000, 1000000, 10}}) {
+  const std::pair<uint64_t, uint64_t> shapes[] = {
+      {10000, 8}, {kMaxLiveBlocks, 10}, {200000, 12}, {10000, 17}};
+  for (const auto& [live_blocks, size_bits] : shapes) {
     Bench bench;
     CCR_TRY(bench.start(kPageSize));
-    CCR_TRY(bench.measure_churn(request));
+    CCR_TRY(bench.measure_churn({Work::kChurn, 20'000'000, live_blocks, size_bits}));
     ::malloc_trim(0);
   }
   return {};
@@ -164,7 +165,8 @@ int main(int argc, char** argv) {
   CLI::App app("Measures the guest runtime alone");
   uint64_t resident_gib = 1;
   bool allocator = false;
-  app.add_option("--resident-gib", resident_gib, "How much of the guest's memory is in use")->check(CLI::Range(1, 16));
+  app.add_option("--resident-gib", resident_gib, "How much of the guest's memory is in use")
+      ->check(CLI::Range(1, 16));
   app.add_flag("--allocator", allocator, "Compare the allocator with glibc's instead");
   CLI11_PARSE(app, argc, argv);
   const ccr::Result<> result =

@@ -1,11 +1,12 @@
-// What the runtime benchmark asks of its guest. The allocator's workloads also run in the benchmark itself, on
-// glibc's allocator.
+// What the runtime benchmark asks of its guest. The allocator's workloads also run in the benchmark itself,
+// on glibc's allocator.
 #pragma once
+
+#include <malloc.h>
 
 #include <algorithm>
 #include <cstdint>
 #include <cstdlib>
-#include <vector>
 
 namespace ccr::bench {
 
@@ -26,25 +27,23 @@ class Random {
   uint64_t state_ = 1;
 };
 
-// Replaces random blocks with new ones, whose sizes are spread evenly over the powers of two.
-class Churn {
- public:
-  ~Churn() { std::ranges::for_each(blocks_, std::free); }
+inline constexpr size_t kMaxLiveBlocks = 500000;
 
-  // The blocks are never written, so the time is the allocator's alone.
-  void run(const Request& request) {
-    blocks_.resize(request.live_blocks);
-    for (uint64_t step = 0; step < request.count; ++step) {
-      void*& block = blocks_[random_.next() % blocks_.size()];
-      const size_t size = 8 + random_.next() % (size_t{16} << random_.next() % (request.size_bits - 3));
-      std::free(block);
-      block = std::malloc(size);
-    }
+// Replaces random blocks with new ones, whose sizes are spread evenly over the powers of two. The blocks are
+// never written and their table is on the stack, so the time is the allocator's alone. Returns the heap's
+// size.
+inline uint64_t churn(const Request& request) {
+  void* blocks[kMaxLiveBlocks] = {};
+  Random random;
+  for (uint64_t step = 0; step < request.count; ++step) {
+    void*& block = blocks[random.next() % request.live_blocks];
+    const size_t size = 8 + random.next() % (size_t{16} << random.next() % (request.size_bits - 3));
+    std::free(block);
+    block = std::malloc(size);
   }
-
- private:
-  Random random_;
-  std::vector<void*> blocks_;
-};
+  const uint64_t heap_size = mallinfo2().arena + mallinfo2().hblkhd;
+  std::ranges::for_each(blocks, std::free);
+  return heap_size;
+}
 
 }  // namespace ccr::bench

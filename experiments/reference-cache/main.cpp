@@ -1,5 +1,5 @@
-// Where a delta's old page comes from: an LRU cache of pages that were sent, or the page's pre-image. Both see
-// the same writes and feed the same codec. journal/reference-state.md has the results.
+// Where a delta's old page comes from: an LRU cache of pages that were sent, or the page's pre-image. Both
+// see the same writes and feed the same codec. journal/reference-state.md has the results.
 #include <cstring>
 #include <list>
 
@@ -45,7 +45,8 @@ class Cache {
 Bytes page_of_records(std::mt19937_64& random) {
   Bytes page(kPageSize);
   for (size_t offset = 0; offset < kPageSize; offset += kLineSize) {
-    const uint64_t record[] = {random() >> 32, random() >> 24, random() % 100000, random() % 1000, random() % 50000};
+    const uint64_t record[] = {random() >> 32, random() >> 24, random() % 100000, random() % 1000,
+                               random() % 50000};
     std::memcpy(&page[offset], record, sizeof record);
   }
   return page;
@@ -65,7 +66,8 @@ class Sender {
 
   size_t flush() {
     Bytes encoded;
-    CCR_CHECK(encoder_.encode({raw_.data(), writer_.size()}, UINT32_MAX, codec::Effort::kThorough, encoded).has_value());
+    CCR_CHECK(encoder_.encode({raw_.data(), writer_.size()}, UINT32_MAX, codec::Effort::kThorough, encoded)
+                  .has_value());
     writer_ = {raw_, codec::best_simd()};
     return sent_ += encoded.size();
   }
@@ -86,7 +88,8 @@ void measure(size_t resident_bytes, size_t cache_bytes) {
   size_t hits = 0;
   for (size_t epoch = 0; epoch < kWarmEpochs + kMeasuredEpochs; ++epoch) {
     std::set<PageNumber> dirty;
-    while (dirty.size() < kPagesPerEpoch) dirty.insert(random() % (random() % 5 == 0 ? kHotPages : resident_bytes / kPageSize));
+    while (dirty.size() < kPagesPerEpoch)
+      dirty.insert(random() % (random() % 5 == 0 ? kHotPages : resident_bytes / kPageSize));
     for (const PageNumber page : dirty) {
       const bool has_reference = cache_bytes == 0 || cache.use(page);
       if (epoch < kWarmEpochs) continue;
@@ -95,9 +98,11 @@ void measure(size_t resident_bytes, size_t cache_bytes) {
     }
     sender.flush();
   }
-  const std::string source = cache_bytes == 0 ? "pre-images" : fmt::format("{} MiB cache", cache_bytes / kMiB);
-  fmt::print("{:2} GiB resident, {:15} {:5.1f}% have a reference, {:6.1f} MB/s\n", resident_bytes / kGiB, source,
-             100.0 * hits / (kMeasuredEpochs * kPagesPerEpoch), sender.flush() / (kMeasuredEpochs * 0.025) / 1e6);
+  const std::string source =
+      cache_bytes == 0 ? "pre-images" : fmt::format("{} MiB cache", cache_bytes / kMiB);
+  fmt::print("{:2} GiB resident, {:15} {:5.1f}% have a reference, {:6.1f} MB/s\n", resident_bytes / kGiB,
+             source, 100.0 * hits / (kMeasuredEpochs * kPagesPerEpoch),
+             sender.flush() / (kMeasuredEpochs * 0.025) / 1e6);
 }
 
 }  // namespace
@@ -106,6 +111,7 @@ void measure(size_t resident_bytes, size_t cache_bytes) {
 int main() {
   using namespace ccr;
   for (const size_t resident_bytes : {kGiB, 16 * kGiB}) {
-    for (const size_t cache_bytes : {64 * kMiB, 512 * kMiB, size_t{0}}) experiment::measure(resident_bytes, cache_bytes);
+    for (const size_t cache_bytes : {64 * kMiB, 512 * kMiB, size_t{0}})
+      experiment::measure(resident_bytes, cache_bytes);
   }
 }

@@ -32,7 +32,8 @@ struct ScanRegion {
   uint64_t start, end, categories;
 };
 struct ScanRequest {
-  uint64_t size, flags, start, end, walk_end, regions, region_count, max_pages, inverted, all_of, any_of, returned;
+  uint64_t size, flags, start, end, walk_end, regions, region_count, max_pages, inverted, all_of, any_of,
+      returned;
 };
 constexpr auto kPagemapScan = _IOWR('f', 16, ScanRequest);
 
@@ -60,24 +61,29 @@ class Region {
 
  protected:
   virtual void set_protected(uint8_t* start, size_t length, bool protect) {
-    uffdio_writeprotect change{{reinterpret_cast<uintptr_t>(start), length}, protect ? UFFDIO_WRITEPROTECT_MODE_WP : 0};
+    uffdio_writeprotect change{{reinterpret_cast<uintptr_t>(start), length},
+                               protect ? UFFDIO_WRITEPROTECT_MODE_WP : 0};
     CCR_CHECK(::ioctl(faults_.get(), UFFDIO_WRITEPROTECT, &change) == 0);
   }
 
   void use_userfaultfd(uint64_t features) {
     faults_ = Fd(static_cast<int>(::syscall(SYS_userfaultfd, O_NONBLOCK | UFFD_USER_MODE_ONLY)));
     uffdio_api api{.api = UFFD_API, .features = features | UFFD_FEATURE_WP_HUGETLBFS_SHMEM};
-    uffdio_register range{.range = {reinterpret_cast<uintptr_t>(data()), size()}, .mode = UFFDIO_REGISTER_MODE_WP};
-    CCR_CHECK(::ioctl(faults_.get(), UFFDIO_API, &api) == 0 && ::ioctl(faults_.get(), UFFDIO_REGISTER, &range) == 0);
+    uffdio_register range{.range = {reinterpret_cast<uintptr_t>(data()), size()},
+                          .mode = UFFDIO_REGISTER_MODE_WP};
+    CCR_CHECK(::ioctl(faults_.get(), UFFDIO_API, &api) == 0 &&
+              ::ioctl(faults_.get(), UFFDIO_REGISTER, &range) == 0);
     Region::set_protected(data(), size(), true);
   }
 
   void use_signal(int signal) {
     static Region* current;
     current = this;
-    struct sigaction action {};
+    struct sigaction action{};
     action.sa_flags = SA_SIGINFO;
-    action.sa_sigaction = [](int, siginfo_t* info, void*) { current->open(reinterpret_cast<uintptr_t>(info->si_addr)); };
+    action.sa_sigaction = [](int, siginfo_t* info, void*) {
+      current->open(reinterpret_cast<uintptr_t>(info->si_addr));
+    };
     ::sigaction(signal, &action, nullptr);
   }
 
@@ -152,13 +158,19 @@ class ScanningRegion : public Region {
 
   size_t close_epoch() override {
     const auto start = reinterpret_cast<uintptr_t>(data());
-    ScanRequest request{.size = sizeof request, .flags = kScanAndProtect, .start = start, .end = start + size(),
-                        .regions = reinterpret_cast<uintptr_t>(found_), .region_count = kMaxDirty,
-                        .all_of = kPageIsWritten, .returned = kPageIsWritten};
+    ScanRequest request{.size = sizeof request,
+                        .flags = kScanAndProtect,
+                        .start = start,
+                        .end = start + size(),
+                        .regions = reinterpret_cast<uintptr_t>(found_),
+                        .region_count = kMaxDirty,
+                        .all_of = kPageIsWritten,
+                        .returned = kPageIsWritten};
     const int count = ::ioctl(pagemap_.get(), kPagemapScan, &request);
     CCR_CHECK(count >= 0);
     size_t pages = 0;
-    for (const ScanRegion& region : std::span(found_, count)) pages += (region.end - region.start) / kPageSize;
+    for (const ScanRegion& region : std::span(found_, count))
+      pages += (region.end - region.start) / kPageSize;
     return pages;
   }
 
@@ -176,15 +188,16 @@ void measure(std::string_view name, size_t size) {
     size_t pages = 0;
     const Time start = Clock::now();
     for (Duration& pause : pauses) {
-      for (size_t store = 0; store < stores; ++store) static_cast<volatile uint8_t*>(region.data())[random() % size] = 2;
+      for (size_t store = 0; store < stores; ++store)
+        static_cast<volatile uint8_t*>(region.data())[random() % size] = 2;
       const Time closing = Clock::now();
       pages += region.close_epoch();
       pause = Clock::now() - closing;
     }
     const double per_page = to_seconds(Clock::now() - start) * 1e6 / static_cast<double>(pages);
     std::ranges::sort(pauses);
-    fmt::print("{:28} {:5} pages an epoch: {:6.1f} us a page, median pause {:6.2f} ms\n", name, stores, per_page,
-               to_seconds(pauses[pauses.size() / 2]) * 1e3);
+    fmt::print("{:28} {:5} pages an epoch: {:6.1f} us a page, median pause {:6.2f} ms\n", name, stores,
+               per_page, to_seconds(pauses[pauses.size() / 2]) * 1e3);
   }
 }
 

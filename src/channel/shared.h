@@ -136,8 +136,9 @@ struct DirtyPage {
   PageNumber page;
   // The rest is the guest's own business.
   uint16_t table_slot;
-  uint8_t streak;  // how many open pages in a row end with this one; 0 while it is protected
-  bool guessed;    // opened ahead of a sequential writer, and perhaps never written
+  uint8_t streak;     // how many open pages in a row end with this one; 0 while it is protected
+  uint8_t lease : 7;  // for how many more epochs it stays open
+  bool guessed : 1;   // it is open without a fault in this epoch, and not known to be written
 };
 
 // The guest's pre-images. It orders its writes so that the host can undo the open epoch wherever it died.

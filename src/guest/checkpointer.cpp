@@ -52,9 +52,9 @@ void Checkpointer::spill() {
   begin_chunk();
   write_dirty_pages();
   publish();
-  spilled_pages_ += tracker_.dirty().size();
+  spilled_pages_ += tracker_.added_pages();
   count_dirty_pages(monotonic_now());
-  tracker_.reset();
+  tracker_.reset(false);
 }
 
 void Checkpointer::close_epoch(const EpochEnd& end) {
@@ -75,7 +75,7 @@ void Checkpointer::close_epoch(const EpochEnd& end) {
 
   // The host is already at work on the epoch.
   count_dirty_pages(end.now);
-  tracker_.reset();
+  tracker_.reset(end.freed.empty());  // a kept page might be one that is about to be cleared
   for (const PageRun run : end.freed) Image::clear(run);
   log.ring_position.store(shared().chunks.written.load(), std::memory_order_release);
   spilled_pages_ = 0;
@@ -128,9 +128,10 @@ void Checkpointer::write_dirty_pages() {
     if (must_be_digested(page)) {
       std::atomic_ref(shared().digest()[page]).store(codec::hash_page(tracker_.pre_image(index)));
     }
+    const bool written = tracker_.confirm_written(index);
     if (must_go_whole(page)) {
       delta_.whole(page, image_.page(page));
-    } else {
+    } else if (written) {
       write_changes(index);
     }
   }
@@ -194,7 +195,8 @@ void Checkpointer::start_digest(uint64_t request) {
           "clear its digest table");
 }
 
-// Pages count in the window in which they are sent. So an epoch longer than a window counts too few.
+// Pages count in the window in which they are sent. So an epoch longer than a window counts too few. A page
+// that comes up twice in one window is hot.
 void Checkpointer::count_dirty_pages(Time now) {
   if (const int64_t window = now.time_since_epoch() / kDirtyWindow; window != dirty_window_) {
     dirty_window_ = window;
@@ -203,9 +205,10 @@ void Checkpointer::count_dirty_pages(Time now) {
   uint64_t distinct = 0;
   for (size_t index = 0; index < tracker_.dirty().size(); ++index) {
     const DirtyPage& dirty = tracker_.dirty()[index];
-    const bool written =
-        !dirty.guessed || std::memcmp(Tracker::saved(index), image_.page(dirty.page), kPageSize) != 0;
-    if (written && dirty_in_window_.insert(dirty.page)) ++distinct;
+    if (dirty.guessed) continue;
+    const bool is_first = dirty_in_window_.insert(dirty.page);
+    if (is_first) ++distinct;
+    if (!is_first || dirty.lease != 0) tracker_.keep_open(index);
   }
   count(shared().status.dirty_pages, distinct);
 }

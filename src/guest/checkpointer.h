@@ -22,7 +22,7 @@ class Checkpointer {
 
   void send(const Event& event);
   void count_event() { ++events_consumed_; }
-  uint64_t dirty_pages() const { return spilled_pages_ + tracker_.dirty().size(); }
+  uint64_t dirty_pages() const { return spilled_pages_ + tracker_.added_pages(); }
 
   void spill();  // empties the tracker's pool in the middle of an epoch
   void close_epoch(const EpochEnd& end);

@@ -14,7 +14,7 @@ class ConnectionSet {
   };
 
   ConnectionSet(const Image& image, Tracker& tracker, const State& state)
-      : tracker_(tracker), state_(state), area_(image.at<uint64_t>(image.layout().connections)) {}
+      : tracker_(tracker), state_(state), area_(Image::table<uint64_t>(image.layout().connections)) {}
 
   bool contains(ConnectionId connection) const { return table()[find(connection)] != 0; }
   bool insert(ConnectionId connection);  // one that is not there; false if the set is full

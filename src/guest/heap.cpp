@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 namespace ccr::guest {
 namespace {
@@ -37,6 +38,10 @@ constexpr auto kClasses = [] {
   }
   return classes;
 }();
+
+[[noreturn, gnu::cold]] void die_of_bad_pointer() {
+  die({"freed memory twice, or passed the allocator a pointer that is not from malloc"});
+}
 
 }  // namespace
 
@@ -88,12 +93,33 @@ void* Heap::reallocate(void* memory, size_t size) {
   } else if (span.use == Span::Use::kLarge && offset == 0) {
     return {id, 0};
   }
-  die({"freed memory twice, or passed the allocator a pointer that is not from malloc"});
+  die_of_bad_pointer();
 }
 
 void Heap::release(void* memory) {
-  const auto [id, index] = locate(memory);
-  if (pages_.span(id).use == Span::Use::kLarge) return pages_.release(id);
+  const Place place = locate(memory);
+  const Span& span = pages_.span(place.span);
+  if (span.use == Span::Use::kLarge) return pages_.release(place.span);
+  if (span.size_class >= kCachedClasses) return release_to_slab(place);
+  const Cache& cache = state_.caches[span.size_class];
+#pragma GCC unroll 7
+  for (const void* cached : cache.objects) {
+    if (cached == memory) die_of_bad_pointer();
+  }
+  if (cache.count == std::size(cache.objects)) return release_to_slab(place);
+  Cache& changed = tracker_.edit(cache);
+  changed.objects[changed.count++] = memory;
+}
+
+void Heap::empty_caches() {
+  for (const Cache& cache : state_.caches) {
+    for (const void* cached : std::span(cache.objects, cache.count)) release_to_slab(locate(cached));
+    tracker_.edit(cache) = {};
+  }
+}
+
+void Heap::release_to_slab(Place place) {
+  const auto [id, index] = place;
   Span& slab = tracker_.edit(pages_.span(id));
   slab.taken[index / 64] &= ~(uint64_t{1} << index % 64);
   const size_t taken_before = slab.taken_count--;
@@ -112,6 +138,13 @@ size_t Heap::usable_size(const void* memory) const {
 }
 
 void* Heap::allocate_small(size_t size_class) {
+  if (size_class >= kCachedClasses || state_.caches[size_class].count == 0)
+    return allocate_from_slab(size_class);
+  Cache& cache = tracker_.edit(state_.caches[size_class]);
+  return std::exchange(cache.objects[--cache.count], nullptr);
+}
+
+void* Heap::allocate_from_slab(size_t size_class) {
   const SpanId& with_room = state_.slabs_with_room[size_class];
   const SpanId id = with_room != 0 ? with_room : add_slab(size_class);
   if (id == 0) return nullptr;
@@ -126,12 +159,18 @@ void* Heap::allocate_small(size_t size_class) {
 }
 
 void* Heap::allocate_large(size_t size, size_t alignment, bool zeroed) {
-  const SpanId id = pages_.allocate(pages_for(size), alignment, zeroed);
+  const SpanId id = allocate_pages(pages_for(size), alignment, zeroed);
   return id == 0 ? nullptr : reinterpret_cast<void*>(pages_.address(pages_.span(id)));
 }
 
+SpanId Heap::allocate_pages(size_t pages, size_t alignment, bool zeroed) {
+  if (const SpanId id = pages_.allocate(pages, alignment, zeroed)) return id;
+  empty_caches();  // a cached object may be all that keeps a slab between two free spans
+  return pages_.allocate(pages, alignment, zeroed);
+}
+
 SpanId Heap::add_slab(size_t size_class) {
-  const SpanId id = pages_.allocate(kClasses[size_class].pages, kPageSize, false);
+  const SpanId id = allocate_pages(kClasses[size_class].pages, kPageSize, false);
   if (id == 0) return 0;
   pages_.make_slab(id, static_cast<uint8_t>(size_class));
   pages_.link(state_.slabs_with_room[size_class], id);

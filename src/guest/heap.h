@@ -11,8 +11,17 @@ class Heap {
   static constexpr size_t kMinAlignment = 16;
   static constexpr size_t kSizeClasses = 72;
 
+  static constexpr size_t kCachedClasses = 32;  // up to 1 KiB
+
+  // Objects freed lately, which their slabs still count as taken. Reusing one changes this line alone.
+  struct alignas(kLineSize) Cache {
+    uint64_t count;
+    void* objects[7];  // null from `count` on
+  };
+
   // All zero in a new image.
   struct State {
+    Cache caches[kCachedClasses];
     SpanId slabs_with_room[kSizeClasses];
     PageHeap::State pages;
   };
@@ -42,7 +51,11 @@ class Heap {
   Place locate(const void* memory) const;
   void* allocate_small(size_t size_class);
   void* allocate_large(size_t size, size_t alignment, bool zeroed);
+  void* allocate_from_slab(size_t size_class);
+  SpanId allocate_pages(size_t pages, size_t alignment, bool zeroed);
   SpanId add_slab(size_t size_class);
+  void release_to_slab(Place place);
+  void empty_caches();
 
   Tracker& tracker_;
   const State& state_;

@@ -26,6 +26,7 @@ void Image::move_globals_in(const channel::ProgramInfo& program) const {
 void Image::map_scratch() const {
   map_at(reinterpret_cast<uintptr_t>(base_) + layout_.thread_block, layout_.size - layout_.thread_block, -1,
          "map memory to start in");
+  map_at(kAliasAddress, layout_.size, -1, "map memory to start in");
 }
 
 void Image::map() const {

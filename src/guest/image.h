@@ -22,6 +22,13 @@ class Image {
     return reinterpret_cast<T*>(base_ + offset);
   }
 
+  // The runtime reads and writes its own tables through the alias alone: a CPU is slow to read through one
+  // view what it has just written through the other.
+  template <typename T>
+  static const T* table(uint64_t offset) {
+    return reinterpret_cast<const T*>(kAliasAddress + offset);
+  }
+
   // These three work before libc has started. The first two are for a new workload and a parked guest.
   void move_globals_in(const channel::ProgramInfo& program) const;
   void map_scratch() const;  // private memory behind the globals, for libc to start in

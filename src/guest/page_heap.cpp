@@ -35,9 +35,9 @@ PageHeap::PageHeap(const Image& image, Tracker& tracker, const State& state)
       base_(reinterpret_cast<uintptr_t>(image.at<uint8_t>(image.layout().heap))),
       page_count_(static_cast<uint32_t>(image.layout().heap_pages)),
       first_image_page_(static_cast<PageNumber>(image.layout().heap / kPageSize)),
-      stale_(image.at<uint64_t>(image.layout().stale_pages)),
-      owners_(image.at<SpanId>(image.layout().page_owners)),
-      spans_(image.at<Span>(image.layout().spans)) {
+      stale_(Image::table<uint64_t>(image.layout().stale_pages)),
+      owners_(Image::table<SpanId>(image.layout().page_owners)),
+      spans_(Image::table<Span>(image.layout().spans)) {
   add_free({0, page_count_});
 }
 

@@ -32,7 +32,7 @@ void report_ready() {
 
 Runtime::Runtime(const Image& image)
     : image_(image),
-      state_(*image.at<State>(image.layout().runtime)),
+      state_(*Image::table<State>(image.layout().runtime)),
       tracker_(image_, [] { runtime().checkpointer_.spill(); }),
       heap_(image_, tracker_, state_.heap),
       clock_(tracker_, state_.clock),

@@ -16,6 +16,9 @@ constexpr uint8_t kSequentialStreak = 2;
 constexpr uint8_t kMaxStreak = 16;
 // Passing over this many protected pages costs less than another system call.
 constexpr PageNumber kProtectGap = 16;
+// Each kept page adds a comparison to every pause. With their pre-images, this many fill a core's cache.
+constexpr uint8_t kLeaseEpochs = 8;
+constexpr size_t kMaxKeptPages = 128;
 
 // The process can be killed between any two instructions, and the host then reads the undo log.
 void keep_order() { std::atomic_signal_fence(std::memory_order_seq_cst); }
@@ -68,7 +71,8 @@ void Tracker::store(void* to, const void* from, size_t size) {
 [[gnu::always_inline]] inline void Tracker::store_in_page(uintptr_t to, uintptr_t from, size_t size) {
   const uintptr_t offset = to - base_;
   const uint64_t lines = (uint64_t{2} << line_of(offset + size - 1)) - (uint64_t{1} << line_of(offset));
-  const uintptr_t shift = declare(static_cast<PageNumber>(offset / kPageSize), lines);
+  const auto page = static_cast<PageNumber>(offset / kPageSize);
+  const uintptr_t shift = declare(page, lines, image_.page(page)).streak == 0 ? alias_offset_ : 0;
   // memmove sees an overlap only if both sides are in the same view.
   if (from + size - to < 2 * size) from += shift;
   std::memmove(reinterpret_cast<void*>(to + shift), reinterpret_cast<const void*>(from), size);
@@ -93,9 +97,8 @@ size_t Tracker::add(PageNumber page, size_t slot) {
   return index;
 }
 
-const uint8_t* Tracker::save(size_t index, uint64_t lines) {
+void Tracker::save(size_t index, uint64_t lines, const uint8_t* contents) {
   DirtyPage& dirty = log().dirty[index];
-  const uint8_t* contents = image_.page(dirty.page);
   uint8_t* copy = saved(index);
   uint64_t missing = lines & ~dirty.saved_lines;
   if (missing == ~uint64_t{0}) {
@@ -109,7 +112,21 @@ const uint8_t* Tracker::save(size_t index, uint64_t lines) {
   keep_order();
   dirty.saved_lines |= lines;
   keep_order();
-  return copy;
+}
+
+const uint8_t* Tracker::pre_image(size_t index) {
+  save(index, ~uint64_t{0}, image_.page(log().dirty[index].page));
+  return saved(index);
+}
+
+bool Tracker::confirm_written(size_t index) {
+  DirtyPage& dirty = log().dirty[index];
+  if (dirty.guessed) dirty.guessed = std::memcmp(saved(index), image_.page(dirty.page), kPageSize) == 0;
+  return !dirty.guessed;
+}
+
+void Tracker::keep_open(size_t index) {
+  if (log().dirty[index].streak != 0) log().dirty[index].lease = kLeaseEpochs;
 }
 
 uint8_t Tracker::streak_of(PageNumber page) const {
@@ -125,19 +142,46 @@ std::span<const uint64_t> Tracker::sort_dirty() {
   return order;
 }
 
-void Tracker::reset() {
+void Tracker::reset(bool may_keep) {
+  kept_count_ = 0;
+  for (DirtyPage& dirty : std::span(log().dirty, log().dirty_count)) {
+    table_[dirty.table_slot] = 0;
+    if (!may_keep || kept_count_ == kMaxKeptPages) dirty.lease = 0;
+    if (dirty.lease != 0) ++kept_count_;
+  }
+  protect_unleased();
+  keep_leased();
+}
+
+void Tracker::protect_unleased() {
   PageRun run{};
   for (const uint64_t entry : std::span(sorted_, log().dirty_count)) {
     const DirtyPage& dirty = log().dirty[static_cast<uint32_t>(entry)];
-    table_[dirty.table_slot] = 0;
     if (dirty.streak == 0) continue;
-    if (run.count != 0 && dirty.page > run.first + run.count + kProtectGap)
-      image_.protect(std::exchange(run, {}));
+    const bool ends_run = dirty.lease != 0 || dirty.page > run.first + run.count + kProtectGap;
+    if (ends_run && run.count != 0) image_.protect(std::exchange(run, {}));
+    if (dirty.lease != 0) continue;
     if (run.count == 0) run.first = dirty.page;
     run.count = dirty.page + 1 - run.first;
   }
   if (run.count != 0) image_.protect(run);
-  log().dirty_count = 0;
+}
+
+// Kept pages fill the front of the pool. One that is there already, and unchanged, needs no new pre-image.
+void Tracker::keep_leased() {
+  size_t last = log().dirty_count;
+  for (size_t index = 0; index < kept_count_; ++index) {
+    DirtyPage& dirty = log().dirty[index];
+    const bool is_current = dirty.lease != 0 && dirty.guessed;
+    while (dirty.lease == 0) dirty = log().dirty[--last];
+    if (!is_current) std::memcpy(saved(index), image_.page(dirty.page), kPageSize);
+    dirty.table_slot = static_cast<uint16_t>(find_slot(dirty.page));
+    table_[dirty.table_slot] = static_cast<uint16_t>(index + 1);
+    dirty.streak = 1;
+    dirty.guessed = true;
+    --dirty.lease;
+  }
+  log().dirty_count = static_cast<uint32_t>(kept_count_);
 }
 
 }  // namespace ccr::guest

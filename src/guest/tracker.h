@@ -3,6 +3,8 @@
 // the alias, so the page stays protected. The pre-images are in the channel, where the host can undo them.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstring>
 
 #include "guest/image.h"
@@ -29,22 +31,27 @@ class Tracker {
   void store(void* to, const void* from, size_t size);
   void store_zeros(void* to, size_t size);
 
-  // A declared store to a value that lies within one line. Use the reference at once, before any other store.
+  // A declared store to a value in one of the runtime's tables. Write at once, before any other store.
   template <typename T>
   T& edit(const T& value) {
-    static_assert(sizeof value == alignof(T) && sizeof value <= kLineSize);
-    const auto address = reinterpret_cast<uintptr_t>(&value);
-    const uintptr_t offset = address - base_;
-    if (offset >= tracked_size_) return const_cast<T&>(value);
-    return *reinterpret_cast<T*>(address + declare(offset / kPageSize, uint64_t{1} << line_of(offset)));
+    static_assert(std::has_single_bit(sizeof value) && sizeof value <= std::min(alignof(T), kLineSize));
+    const uintptr_t offset = reinterpret_cast<uintptr_t>(&value) - kAliasAddress;
+    const auto page = static_cast<PageNumber>(offset / kPageSize);
+    if (offset < tracked_size_) declare(page, uint64_t{1} << line_of(offset), Image::alias(page));
+    return const_cast<T&>(value);
   }
 
   std::span<const channel::DirtyPage> dirty() const { return {log().dirty, log().dirty_count}; }
   std::span<const uint64_t> sort_dirty();  // each page number, with its index in dirty() in the lower half
   static uint8_t* saved(size_t index) { return log().pool[index]; }  // only its saved lines are valid
-  const uint8_t* pre_image(size_t index) { return save(index, ~uint64_t{0}); }  // all of it
+  const uint8_t* pre_image(size_t index);                            // all of it
+  bool confirm_written(size_t index);  // settles it for a page that was opened on a guess
+  size_t added_pages() const { return log().dirty_count - kept_count_; }  // since reset()
 
-  void reset();  // after sort_dirty(): protects the open pages again, and empties the pool
+  // A page that is written again and again is cheaper to compare in each epoch than to fault on.
+  void keep_open(size_t index);
+  // After sort_dirty(): protects the open pages again and empties the pool, all but the kept if `may_keep`.
+  void reset(bool may_keep);
 
  private:
   static constexpr int kTableBits = 15;
@@ -64,16 +71,17 @@ class Tracker {
     const size_t slot = find_slot(page);
     return table_[slot] != 0 ? table_[slot] - 1 : add(page, slot);
   }
-  // Returns what to add to an address in order to write there.
-  uintptr_t declare(PageNumber page, uint64_t lines) {
+  // `contents` is the page, in either view.
+  const channel::DirtyPage& declare(PageNumber page, uint64_t lines, const uint8_t* contents) {
     const size_t index = touch(page);
-    const channel::DirtyPage& dirty = log().dirty[index];
-    if ((lines & ~dirty.saved_lines) != 0) save(index, lines);
-    return dirty.streak == 0 ? alias_offset_ : 0;
+    if ((lines & ~log().dirty[index].saved_lines) != 0) save(index, lines, contents);
+    return log().dirty[index];
   }
 
   size_t add(PageNumber page, size_t slot);
-  const uint8_t* save(size_t index, uint64_t lines);
+  void save(size_t index, uint64_t lines, const uint8_t* contents);
+  void protect_unleased();
+  void keep_leased();
   uint8_t streak_of(PageNumber page) const;
   void store_in_page(uintptr_t to, uintptr_t from, size_t size);
 
@@ -82,6 +90,7 @@ class Tracker {
   const uintptr_t alias_offset_;
   uintptr_t tracked_size_ = 0;
   void (*const spill_)();
+  size_t kept_count_ = 0;
   uint16_t table_[kTableSize] = {};  // 1 + an index in dirty(), by open addressing
   uint64_t sorted_[channel::kPoolPages];
 };

@@ -107,6 +107,22 @@ TEST(Checkpoint, BothKindsOfStoreCountAsDirty) {
   }
 }
 
+TEST(Checkpoint, HotPagesStayOpenUntilTheyCool) {
+  TestHost host;
+  const auto faults_in = [&](std::string_view command) {
+    const uint64_t before = host.guest().counters().faults;
+    host.ask(command);
+    return host.guest().counters().faults - before;
+  };
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_GE(faults_in("stripe 50"), 50);
+    int epochs = 0;
+    while (faults_in("stripe 50") >= 50) ASSERT_LT(++epochs, 1000);
+    EXPECT_THAT(host.differences(), IsEmpty());
+    for (int epoch = 0; epoch < 100; ++epoch) host.close_epoch();
+  }
+}
+
 TEST(Checkpoint, ChecksVisitResidentPagesAndAllocateNone) {
   TestHost host;
   host.ask("nothing");
@@ -141,6 +157,7 @@ TEST(CopyWindow, ATouchedPageGoesWholeOnceForEachCopy) {
   touch("there-and-back");  // first use fills pages, which the encoder too may send whole
   EXPECT_EQ(touch("there-and-back"), 0);
   for (int copy = 0; copy < 2; ++copy) {
+    for (int epoch = 0; epoch < 100; ++epoch) host.close_epoch();  // a hot page stays open for a while
     host.guest().begin_copy();
     host.guest().set_copy_window(0, host.image().page_count());
     EXPECT_GT(touch("nothing"), 0);
