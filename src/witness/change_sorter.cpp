@@ -15,7 +15,8 @@ constexpr size_t kArenaSize = 12 * kMiB;
 constexpr size_t kMaxPieceSize = 128 * kKiB;
 constexpr size_t kWriteSize = 512 * kKiB;
 constexpr size_t kPrefetchDistance = 16;
-// Compressing again costs more than the I/O that it saves, until the file outgrows the log by this much.
+// Compressing spares the disk and costs time. Urgent work does without, until the file outgrows the log by
+// this.
 constexpr uint64_t kMaxExpansion = 3;
 
 struct [[gnu::packed]] ChangeHeader {
@@ -113,7 +114,7 @@ Result<> ChangeSorter::empty_arena() {
 
 Result<> ChangeSorter::add_piece(Stripe& stripe, ByteView changes) {
   const size_t start = staged_.size();
-  const bool compressed = file_size_ > kMaxExpansion * encoded_bytes_;
+  const bool compressed = file_ && (!pace_.is_urgent() || file_size_ > kMaxExpansion * encoded_bytes_);
   if (compressed) {
     codec::compress(changes, staged_);
   } else {

@@ -102,7 +102,7 @@ Result<> LogWriter::run() {
       durable_ += work->step_count;
       background_.wake();
     }
-    if (segment_.end > segment_.capacity / 4) supply_.order(segment_.number + 1);
+    supply_.look_ahead(segment_);
     merger_.consider();
   }
   return {};

@@ -8,7 +8,7 @@
 namespace ccr::witness {
 namespace {
 
-constexpr uint64_t kGentleBytesPerSecond = 32 * kMiB;
+constexpr uint64_t kGentleBytesPerSecond = 16 * kMiB;
 constexpr size_t kLeastCost = 16 * kKiB;  // a small request keeps a disk as busy as one of this size
 constexpr size_t kMergeThreads = 4;
 
@@ -19,18 +19,19 @@ uint64_t draw_threshold(uint64_t log_limit) { return log_limit - random_id() % (
 
 Result<> GentlePace::admit(size_t bytes) {
   CCR_TRY(background_.status());
-  if (is_urgent()) return {};
+  const auto cost = static_cast<double>(std::max(bytes, kLeastCost));
+  const std::chrono::duration<double> rest(slack() * cost / kGentleBytesPerSecond);
+  if (rest <= 0s) return {};
   std::unique_lock lock(mutex_);
   const Time turn = std::max(next_turn_, Clock::now());
-  next_turn_ = turn + Duration(1s) * std::max(bytes, kLeastCost) / kGentleBytesPerSecond;
+  next_turn_ = turn + std::chrono::duration_cast<Duration>(rest);
   lock.unlock();
   std::this_thread::sleep_until(turn);
   return {};
 }
 
 // A merge races the log. It has a headroom, by which the log may grow before it ends, and earns that as it
-// goes. It stops resting when the log has used half of what it has earned, and slows the guest when all is
-// used.
+// goes. The more of its earnings the log has used, the less it rests. When all is used, the guest is slowed.
 class Merger::Schedule final : public GentlePace {
  public:
   Schedule(Merger& merger, uint64_t headroom)
@@ -48,7 +49,11 @@ class Merger::Schedule final : public GentlePace {
   }
 
  private:
-  bool is_urgent() const override { return merger_.catalog_.written_bytes() > start_ + earned_ / 2; }
+  double slack() const override {
+    constexpr double kUrgentShare = 0.75;
+    const auto used = static_cast<double>(merger_.catalog_.written_bytes() - start_);
+    return 1 - used / (kUrgentShare * static_cast<double>(earned_ + 1));
+  }
 
   Merger& merger_;
   const uint64_t start_;

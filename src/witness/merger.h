@@ -12,6 +12,10 @@ class GentlePace : public Pace {
  public:
   explicit GentlePace(const Background& background) : background_(background) {}
   Result<> admit(size_t bytes) override;
+  bool is_urgent() const override { return slack() <= 0; }
+
+ protected:
+  virtual double slack() const { return 1; }  // how much of the full rest to take
 
  private:
   const Background& background_;

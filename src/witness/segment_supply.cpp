@@ -13,7 +13,10 @@ constexpr uint64_t kLargestCapacity = 16 * kMiB;
 constexpr uint64_t kSegmentsPerLimit = 8;
 
 constexpr uint64_t kZeroingStep = 64 * kKiB;
-constexpr Duration kZeroingRest = 2ms;
+// A log too fast for the shortest rest has large batches, which gain little from zeros and need the
+// bandwidth.
+constexpr Duration kShortestRest = 500us;
+constexpr Duration kLongestRest = 20ms;
 
 Result<Segment> make_durable(const Folder& folder, Segment segment) {
   CCR_TRY(write_segment_header(folder.copy, segment));
@@ -56,10 +59,15 @@ SegmentSupply::SegmentSupply(Folder folder, uint64_t log_limit, Background& back
           std::bit_floor(std::clamp(log_limit / kSegmentsPerLimit, kSmallestCapacity, kLargestCapacity))),
       background_(background) {}
 
-void SegmentSupply::order(SegmentNumber number) {
+void SegmentSupply::look_ahead(const Segment& current) {
+  // At the rate of the first quarter, the next segment is ready when the last quarter begins.
+  if (current.end > current.capacity / 4) order(current.number + 1, 2 * (Clock::now() - taken_at_));
+}
+
+void SegmentSupply::order(SegmentNumber number, Duration time_left) {
   if (std::exchange(ordered_, true)) return;
-  background_.spawn("witness-segment", [this, number]() -> Result<> {
-    Result<Segment> segment = prepare(number);
+  background_.spawn("witness-segment", [this, number, time_left]() -> Result<> {
+    Result<Segment> segment = prepare(number, time_left);
     const std::scoped_lock lock(mutex_);
     ready_ = std::move(segment);
     changed_.notify_all();
@@ -68,12 +76,13 @@ void SegmentSupply::order(SegmentNumber number) {
 }
 
 Result<Segment> SegmentSupply::take(SegmentNumber number) {
-  order(number);
+  order(number, 0s);
   std::unique_lock lock(mutex_);
   wanted_ = true;
   changed_.notify_all();
   changed_.wait(lock, [&] { return ready_.has_value(); });
   ordered_ = wanted_ = false;
+  taken_at_ = Clock::now();
   return *std::exchange(ready_, std::nullopt);
 }
 
@@ -88,11 +97,12 @@ Result<> SegmentSupply::retire(SegmentNumber number) {
   return {};
 }
 
-Result<Segment> SegmentSupply::prepare(SegmentNumber number) {
+Result<Segment> SegmentSupply::prepare(SegmentNumber number, Duration time_left) {
   if (const std::optional<SegmentNumber> spare = take_spare())
     return reuse(folder_, *spare, number, full_capacity_);
   const uint64_t capacity = std::min(full_capacity_, kSmallestCapacity << std::min<uint64_t>(number, 16));
-  return create(folder_, number, capacity, [this] { return rest_unless_wanted(); });
+  const Duration rest = std::min<Duration>(time_left / (capacity / kZeroingStep), kLongestRest);
+  return create(folder_, number, capacity, [&] { return rest >= kShortestRest && rest_unless_wanted(rest); });
 }
 
 std::optional<SegmentNumber> SegmentSupply::take_spare() {
@@ -104,9 +114,9 @@ std::optional<SegmentNumber> SegmentSupply::take_spare() {
   return number;
 }
 
-bool SegmentSupply::rest_unless_wanted() {
+bool SegmentSupply::rest_unless_wanted(Duration rest) {
   std::unique_lock lock(mutex_);
-  return !changed_.wait_for(lock, kZeroingRest, [&] { return wanted_ || background_.stopped(); });
+  return !changed_.wait_for(lock, rest, [&] { return wanted_ || background_.stopped(); });
 }
 
 }  // namespace ccr::witness

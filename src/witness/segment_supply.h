@@ -16,8 +16,8 @@ class SegmentSupply {
  public:
   SegmentSupply(Folder folder, uint64_t log_limit, Background& background);
 
-  // From the log's writer. Order does not block, and may be repeated. Take cuts the zeroing short.
-  void order(SegmentNumber number);
+  // From the log's writer. The first does not block, and follows each write. The second cuts zeroing short.
+  void look_ahead(const Segment& current);
   Result<Segment> take(SegmentNumber number);
 
   // From any thread: a segment that no reader needs any more.
@@ -25,16 +25,20 @@ class SegmentSupply {
   uint64_t spare_bytes() const { return spare_bytes_; }
 
  private:
-  Result<Segment> prepare(SegmentNumber number);
+  void order(SegmentNumber number, Duration time_left);
+  Result<Segment> prepare(SegmentNumber number, Duration time_left);
   std::optional<SegmentNumber> take_spare();
-  bool rest_unless_wanted();
+  bool rest_unless_wanted(Duration rest);
 
   const Folder folder_;
   const uint64_t log_limit_;
   const uint64_t full_capacity_;
   Background& background_;
-  bool ordered_ = false;  // the writer's alone
   std::atomic<uint64_t> spare_bytes_ = 0;
+
+  // The writer's.
+  bool ordered_ = false;
+  Time taken_at_ = Clock::now();
 
   std::mutex mutex_;
   std::condition_variable changed_;
