@@ -25,8 +25,8 @@ void ccr_on_timer(void);
 /* The guest calls these. */
 void ccr_send(ccr_conn conn, const void* data, size_t size); /* held until its epoch is acknowledged */
 void ccr_close(ccr_conn conn);                               /* after all that was sent */
-void ccr_set_timer(uint64_t after_ns);                   /* one shot; replaces the last; survives failover */
-uint64_t ccr_now_ns(void);                               /* Unix time; never goes back, even across failover */
+void ccr_set_timer(uint64_t after_ns); /* one shot; replaces the last; survives failover */
+uint64_t ccr_now_ns(void);             /* Unix time; never goes back, even across failover */
 void ccr_store(void* to, const void* from, size_t size); /* memmove into state; never needed, only faster */
 
 #ifdef __cplusplus

@@ -38,11 +38,11 @@ tl::unexpected<Error> fail_errno(fmt::format_string<Args...> format, Args&&... a
 #define CCR_CHECK(condition) ((condition) ? void() : ::ccr::check_failed(#condition, __FILE__, __LINE__))
 
 // Returns the error of a Result, or yields its value.
-#define CCR_TRY(...)                                                 \
-  ({                                                                 \
-    auto&& ccr_tried = (__VA_ARGS__);                                \
+#define CCR_TRY(...)                                                     \
+  ({                                                                     \
+    auto&& ccr_tried = (__VA_ARGS__);                                    \
     if (!ccr_tried) return tl::unexpected(std::move(ccr_tried.error())); \
-    ::ccr::take_value(ccr_tried);                                    \
+    ::ccr::take_value(ccr_tried);                                        \
   })
 
 namespace ccr {

@@ -36,7 +36,7 @@ Result<> write_at(int fd, ByteView bytes, uint64_t offset) {
 
 Result<Bytes> read_file(const Path& path, size_t max_size) {
   const Fd fd = CCR_TRY(open_file(path, O_RDONLY | O_NONBLOCK));
-  struct stat status {};
+  struct stat status{};
   if (::fstat(fd.get(), &status) != 0) return fail_errno("cannot read {}", path.string());
   if (!S_ISREG(status.st_mode)) return fail("{} is not a regular file", path.string());
   if (static_cast<size_t>(status.st_size) > max_size) {

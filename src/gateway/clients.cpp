@@ -37,9 +37,10 @@ ConnectionId take_front(std::deque<ConnectionId>& line) {
 
 }  // namespace
 
-Clients::Clients(net::Loop& loop, Fd listener, int descriptor_limit, protocol::GatewayStream& stream,
-                 WorkloadCounters& counters)
+Clients::Clients(net::Loop& loop, Intake& intake, Fd listener, int descriptor_limit,
+                 protocol::GatewayStream& stream, WorkloadCounters& counters)
     : loop_(loop),
+      intake_(intake),
       descriptor_limit_(descriptor_limit),
       stream_(stream),
       counters_(counters),
@@ -56,8 +57,8 @@ void Clients::admit(Fd socket) {
   Client& client = clients_[id];
   client.id = id;
   client.socket = std::move(socket);
-  client.watch = loop_.watch(client.socket.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
-                             [this, &client](uint32_t events) { on_ready(client, events); });
+  client.watch = intake_.watch(client.socket.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
+                               [this, &client](uint32_t events) { on_ready(client, events); });
 }
 
 void Clients::on_ready(Client& client, uint32_t events) {

@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "gateway/backlog.h"
+#include "gateway/intake.h"
 #include "gateway/metrics.h"
 #include "net/socket.h"
 #include "protocol/gateway_stream.h"
@@ -17,7 +18,7 @@ namespace ccr::gateway {
 class Clients {
  public:
   // A client that draws descriptor `descriptor_limit` or higher is refused: those are kept for links.
-  Clients(net::Loop& loop, Fd listener, int descriptor_limit, protocol::GatewayStream& stream,
+  Clients(net::Loop& loop, Intake& intake, Fd listener, int descriptor_limit, protocol::GatewayStream& stream,
           WorkloadCounters& counters);
   ~Clients() { reset_all(); }
 
@@ -64,6 +65,7 @@ class Clients {
   void evict(Client& client);
 
   net::Loop& loop_;
+  Intake& intake_;
   const int descriptor_limit_;
   protocol::GatewayStream& stream_;
   WorkloadCounters& counters_;

@@ -27,21 +27,24 @@ Result<std::unique_ptr<Workload>> Workload::start(const Surroundings& surroundin
                                                   WorkloadCounters& counters) {
   Fd listener = CCR_TRY(net::listen_on(address));
   std::unique_ptr<net::Loop> loop = CCR_TRY(net::Loop::create());
-  std::unique_ptr<Workload> workload(
-      new Workload(surroundings, std::move(loop), std::move(listener), ccr::random_id(), record, counters));
+  std::unique_ptr<net::Loop> sockets = CCR_TRY(net::Loop::create());
+  std::unique_ptr<Workload> workload(new Workload(surroundings, std::move(loop), std::move(sockets),
+                                                  std::move(listener), ccr::random_id(), record, counters));
   workload->thread_ =
       CCR_TRY(start_thread([self = workload.get()](const std::stop_token& stop) { self->run(stop); }));
   return workload;
 }
 
-Workload::Workload(const Surroundings& surroundings, std::unique_ptr<net::Loop> loop, Fd listener,
-                   protocol::GatewayId id, const protocol::Record& record, WorkloadCounters& counters)
+Workload::Workload(const Surroundings& surroundings, std::unique_ptr<net::Loop> loop,
+                   std::unique_ptr<net::Loop> sockets, Fd listener, protocol::GatewayId id,
+                   const protocol::Record& record, WorkloadCounters& counters)
     : surroundings_(surroundings),
       counters_(counters),
       loop_(std::move(loop)),
       peers_(*loop_, surroundings.security, id, link_handlers()),
       stream_(*this, peers_, id, record, Clock::now()),
-      clients_(*loop_, std::move(listener), surroundings.descriptor_limit, stream_, counters) {}
+      intake_(*loop_, std::move(sockets), record.spec.port),
+      clients_(*loop_, intake_, std::move(listener), surroundings.descriptor_limit, stream_, counters) {}
 
 peers::Peers::Handlers Workload::link_handlers() {
   return {.on_message = [this](protocol::PeerId from, protocol::Lane, const protocol::Message& message,

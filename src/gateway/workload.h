@@ -27,8 +27,9 @@ class Workload final : private protocol::GatewayEnvironment {
   void request_stop() { thread_.request_stop(); }  // lets many workloads wind down at once
 
  private:
-  Workload(const Surroundings& surroundings, std::unique_ptr<net::Loop> loop, Fd listener,
-           protocol::GatewayId id, const protocol::Record& record, WorkloadCounters& counters);
+  Workload(const Surroundings& surroundings, std::unique_ptr<net::Loop> loop,
+           std::unique_ptr<net::Loop> sockets, Fd listener, protocol::GatewayId id,
+           const protocol::Record& record, WorkloadCounters& counters);
   peers::Peers::Handlers link_handlers();
   void run(const std::stop_token& stop);
   Time step();
@@ -45,6 +46,7 @@ class Workload final : private protocol::GatewayEnvironment {
   std::jthread lookup_thread_;
   peers::Peers peers_;
   protocol::GatewayStream stream_;
+  Intake intake_;
   Clients clients_;
   std::jthread thread_;
 };

@@ -34,7 +34,8 @@ Result<> create_workload(Services& services, const CopyRef& copy, const std::fun
     if (caller_gone()) return fail("`ccr create` was interrupted");
     std::this_thread::sleep_for(5ms);
   }
-  const protocol::Lookup created = CCR_TRY(services.directory.create({.spec = copy.spec(), .primary = copy.member()}));
+  const protocol::Lookup created =
+      CCR_TRY(services.directory.create({.spec = copy.spec(), .primary = copy.member()}));
   return copy.call([&](Copy& leader) -> Result<> {
     leader.lead(created);
     return {};
@@ -42,9 +43,11 @@ Result<> create_workload(Services& services, const CopyRef& copy, const std::fun
 }
 
 Result<> admit_witness(Services& services, Copies& copies, const control::Admission& admission) {
-  const std::shared_ptr<witness::Store> store = CCR_TRY(witness::Store::create(
-      services.witness_path(admission.member.id), admission.member, admission.spec, services.witness_options()));
-  CCR_TRY(copies.add(admission.spec, admission.member, [&](Copy& copy) { return copy.start_witness(store, {}); }));
+  const std::shared_ptr<witness::Store> store =
+      CCR_TRY(witness::Store::create(services.witness_path(admission.member.id), admission.member,
+                                     admission.spec, services.witness_options()));
+  CCR_TRY(copies.add(admission.spec, admission.member,
+                     [&](Copy& copy) { return copy.start_witness(store, {}); }));
   return {};
 }
 
@@ -54,14 +57,17 @@ Result<> admit(Services& services, Copies& copies, const control::Admission& adm
                const std::function<bool()>& caller_gone) {
   const auto& [spec, member, source] = admission;
   if (member.host != services.options.name) return fail("this is host {}", services.options.name);
-  std::shared_ptr<image::Image> image = member.role == Role::kPrimary ? nullptr : reclaim_spares(copies, admission);
+  std::shared_ptr<image::Image> image =
+      member.role == Role::kPrimary ? nullptr : reclaim_spares(copies, admission);
   if (member.role == Role::kWitness) return admit_witness(services, copies, admission);
 
-  if ((spec.cpu_features & ~channel::cpu_features()) != 0) return fail("its CPU lacks features that the guest may use");
+  if ((spec.cpu_features & ~channel::cpu_features()) != 0)
+    return fail("its CPU lacks features that the guest may use");
   if (!image) image = CCR_TRY(services.memory.create_image(spec.image_bytes));
   const CopyRef added = CCR_TRY(copies.add(spec, member, [&](Copy& copy) {
     if (admission.member.role == Role::kStandby) return copy.start_standby(std::move(image));
-    return admission.source ? copy.start_restore(std::move(image), *admission.source) : copy.start_guest(std::move(image));
+    return admission.source ? copy.start_restore(std::move(image), *admission.source)
+                            : copy.start_guest(std::move(image));
   }));
   if (member.role != Role::kPrimary || source) return {};
   Result<> created = create_workload(services, added, caller_gone);

@@ -10,18 +10,21 @@ Result<CopyRef> Copies::add(const protocol::Spec& spec, const protocol::Member& 
   if (find(member.id)) return fail("copy {:016x} is here already", member.id);
   std::promise<Result<CopyRef>> started;
   std::future<Result<CopyRef>> result = started.get_future();
-  services_.workers.start(
-      [this, spec, member, &start, started = std::move(started)]() mutable { live(spec, member, start, std::move(started)); });
+  services_.workers.start([this, spec, member, &start, started = std::move(started)]() mutable {
+    live(spec, member, start, std::move(started));
+  });
   return result.get();
 }
 
 void Copies::live(const protocol::Spec& spec, const protocol::Member& member,
                   const std::function<Result<>(Copy&)>& start, std::promise<Result<CopyRef>> started) {
-  ::pthread_setname_np(::pthread_self(), fmt::format("{:.1}:{:.13}", name_of(member.role), spec.name).c_str());
+  ::pthread_setname_np(::pthread_self(),
+                       fmt::format("{:.1}:{:.13}", name_of(member.role), spec.name).c_str());
   std::optional<std::string> discarded;
   {
     Copy copy(services_, spec, member);
-    if (const Result<> result = start(copy); !result) return started.set_value(tl::unexpected(result.error()));
+    if (const Result<> result = start(copy); !result)
+      return started.set_value(tl::unexpected(result.error()));
     const CopyRef reference(spec, member, copy);
     {
       const std::lock_guard lock(mutex_);

@@ -46,8 +46,8 @@ class Copies {
   std::vector<CopyRef> list(std::optional<protocol::WorkloadId> only = {});
 
  private:
-  void live(const protocol::Spec& spec, const protocol::Member& member, const std::function<Result<>(Copy&)>& start,
-            std::promise<Result<CopyRef>> started);
+  void live(const protocol::Spec& spec, const protocol::Member& member,
+            const std::function<Result<>(Copy&)>& start, std::promise<Result<CopyRef>> started);
 
   Services& services_;
   std::mutex mutex_;

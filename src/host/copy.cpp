@@ -134,11 +134,12 @@ void Copy::begin_resync() {
     primary()->replicas().on_resynced(id, result, now);
   };
   tenure_.counted_bytes.erase(0);
-  resync_ = std::make_unique<OutgoingResync>(services_, mailbox(), *driver_, memory_->image(), std::move(target),
-                                             std::move(start), on_end);
+  resync_ = std::make_unique<OutgoingResync>(services_, mailbox(), *driver_, memory_->image(),
+                                             std::move(target), std::move(start), on_end);
 }
 
-void Copy::on_message(protocol::PeerId from, protocol::Lane lane, const protocol::Message& message, size_t bytes) {
+void Copy::on_message(protocol::PeerId from, protocol::Lane lane, const protocol::Message& message,
+                      size_t bytes) {
   const Time now = Clock::now();
   if (const auto* append = std::get_if<protocol::Append>(&message)) {
     services_.link.on_entry(bytes);
@@ -165,19 +166,19 @@ void Copy::accept_resync(net::Incoming incoming) {
   if (!sink || node_->replica() == nullptr || node_->replica()->is_complete()) {
     return incoming.refuse("this copy is not waiting for a resync");
   }
-  services_.workers.start([&services = services_, link = net::BlockingLink::accept(std::move(incoming)), sink,
-                           pages = spec_.image_bytes / kPageSize, mailbox = mailbox(), &node = *node_]() mutable {
-    receive_resync(services, std::move(link), *sink, pages, mailbox, node);
-  });
+  services_.workers.start(
+      [&services = services_, link = net::BlockingLink::accept(std::move(incoming)), sink,
+       pages = spec_.image_bytes / kPageSize, mailbox = mailbox(),
+       &node = *node_]() mutable { receive_resync(services, std::move(link), *sink, pages, mailbox, node); });
 }
 
 void Copy::accept_restore(protocol::Term term, net::Incoming incoming) {
-  const std::optional<protocol::Index> index = disk_ != nullptr ? node_->replica()->restore_point(term) : std::nullopt;
+  const std::optional<protocol::Index> index =
+      disk_ != nullptr ? node_->replica()->restore_point(term) : std::nullopt;
   if (!index) return incoming.refuse("this copy is not a witness in that term");
-  services_.workers.start([&services = services_, link = net::BlockingLink::accept(std::move(incoming)),
-                           store = disk_->store(), index = *index]() mutable {
-    send_restore(services, std::move(link), *store, index);
-  });
+  services_.workers.start(
+      [&services = services_, link = net::BlockingLink::accept(std::move(incoming)), store = disk_->store(),
+       index = *index]() mutable { send_restore(services, std::move(link), *store, index); });
 }
 
 }  // namespace ccr::host

@@ -19,7 +19,8 @@ class Copy final : private protocol::Environment {
   Result<> start_guest(std::shared_ptr<image::Image> image);  // then guest_started, and then lead
   Result<> start_standby(std::shared_ptr<image::Image> image);
   Result<> start_restore(std::shared_ptr<image::Image> image, const protocol::Member& source);
-  Result<> start_witness(std::shared_ptr<witness::Store> store, const std::optional<witness::Recovered>& recovered);
+  Result<> start_witness(std::shared_ptr<witness::Store> store,
+                         const std::optional<witness::Recovered>& recovered);
   Result<bool> guest_started() { return driver_->started(); }
   void lead(const protocol::Lookup& created);
 
@@ -60,7 +61,9 @@ class Copy final : private protocol::Environment {
   void remember(const protocol::Record& record) override { storage_->remember(record); }
   protocol::Ticket store_term(protocol::Term term) override { return storage_->store_term(term); }
   protocol::Ticket store_entry(const protocol::Entry& entry) override { return storage_->store_entry(entry); }
-  protocol::Ticket store_truncation(protocol::Index index) override { return storage_->store_truncation(index); }
+  protocol::Ticket store_truncation(protocol::Index index) override {
+    return storage_->store_truncation(index);
+  }
   void apply(const protocol::Entry& entry) override { storage_->apply(entry); }
   uint64_t window_bytes() override;
   bool ready_to_run() override { return storage_->ready_to_run(); }

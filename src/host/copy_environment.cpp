@@ -13,12 +13,14 @@ constexpr Duration kTrickleInterval = 100ms;
 }  // namespace
 
 void Copy::lookup() {
-  in_background([&directory = services_.directory, name = spec_.name, id = spec_.id] { return directory.lookup(name, id); },
+  in_background([&directory = services_.directory, name = spec_.name,
+                 id = spec_.id] { return directory.lookup(name, id); },
                 [this](const Result<protocol::Lookup>& lookup) { node_->on_lookup(lookup, Clock::now()); });
 }
 
 void Copy::swap(const protocol::Record& record, int64_t expected_revision) {
-  in_background([&directory = services_.directory, record, expected_revision] { return directory.swap(record, expected_revision); },
+  in_background([&directory = services_.directory, record,
+                 expected_revision] { return directory.swap(record, expected_revision); },
                 [this](const Result<protocol::Lookup>& lookup) { node_->on_lookup(lookup, Clock::now()); });
 }
 
@@ -40,7 +42,8 @@ uint64_t Copy::window_bytes() {
 void Copy::run_guest() {
   tenure_ = {};
   if (node_->takeover_cause().empty()) return;
-  tenure_.failover = {to_seconds(std::chrono::system_clock::now().time_since_epoch()), node_->takeover_cause()};
+  tenure_.failover = {to_seconds(std::chrono::system_clock::now().time_since_epoch()),
+                      node_->takeover_cause()};
 }
 
 void Copy::place(const protocol::HostWish& wish) {
@@ -48,12 +51,15 @@ void Copy::place(const protocol::HostWish& wish) {
   if (wish.role == protocol::Role::kPrimary) need.source = member_;
   in_background(
       [&services = services_, need]() -> Result<protocol::Member> {
-        const Bytes program = CCR_TRY(read_file(services.program_path(need.spec.program_hash), control::kMaxProgramSize));
-        return control::place(services.directory, services.security, need, program, services.workers.stop_token());
+        const Bytes program =
+            CCR_TRY(read_file(services.program_path(need.spec.program_hash), control::kMaxProgramSize));
+        return control::place(services.directory, services.security, need, program,
+                              services.workers.stop_token());
       },
       [this, term = node_->record().term, role = wish.role](const Result<protocol::Member>& member) {
         // A primary that has restarted meanwhile has asked anew.
-        if (role == protocol::Role::kPrimary || term == node_->record().term) node_->on_placed(member, Clock::now());
+        if (role == protocol::Role::kPrimary || term == node_->record().term)
+          node_->on_placed(member, Clock::now());
       });
 }
 
@@ -68,9 +74,11 @@ void Copy::cancel_resync() {
 
 void Copy::fetch(const protocol::Member& witness, protocol::Term term) {
   note(fmt::format("restoring from witness {} for term {}", witness.host, term));
-  in_background(
-      [&services = services_, witness, term, image = image()] { return fetch_restore(services, witness, term, image); },
-      [this](Result<protocol::Checkpoint> checkpoint) { node_->on_fetched(std::move(checkpoint), Clock::now()); });
+  in_background([&services = services_, witness, term,
+                 image = image()] { return fetch_restore(services, witness, term, image); },
+                [this](Result<protocol::Checkpoint> checkpoint) {
+                  node_->on_fetched(std::move(checkpoint), Clock::now());
+                });
 }
 
 void Copy::note(const std::string& event) {

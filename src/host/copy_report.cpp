@@ -35,16 +35,17 @@ control::PrimaryReport Copy::report_primary(protocol::Primary& primary, Time now
     return replica != nullptr ? replica->host : "";
   };
   const protocol::Status status = primary.status(now);
-  control::PrimaryReport report{.state = state_of(status.state),
-                                .reason = status.reason,
-                                .standby = host_of(protocol::Role::kStandby),
-                                .witness = host_of(protocol::Role::kWitness),
-                                .wire_bytes = tenure_.sent_bytes[protocol::Role::kStandby],
-                                .witness_bytes = tenure_.sent_bytes[protocol::Role::kWitness],
-                                .wire_bytes_per_second = tenure_.wire_rate.per_second(),
-                                .gateways = primary.gateways().count_heard(protocol::kGatewayAbsentAfter, now),
-                                .loop_stalls = loop_stalls_,
-                                .last_failover = tenure_.failover};
+  control::PrimaryReport report{
+      .state = state_of(status.state),
+      .reason = status.reason,
+      .standby = host_of(protocol::Role::kStandby),
+      .witness = host_of(protocol::Role::kWitness),
+      .wire_bytes = tenure_.sent_bytes[protocol::Role::kStandby],
+      .witness_bytes = tenure_.sent_bytes[protocol::Role::kWitness],
+      .wire_bytes_per_second = tenure_.wire_rate.per_second(),
+      .gateways = primary.gateways().count_heard(protocol::kGatewayAbsentAfter, now),
+      .loop_stalls = loop_stalls_,
+      .last_failover = tenure_.failover};
   if (resync_) report.resync = resync_->report(now);
   if (driver_) driver_->report(primary, report, now);
   return report;

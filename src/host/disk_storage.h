@@ -12,7 +12,9 @@ class DiskStorage final : public Storage {
 
   protocol::Ticket store_term(protocol::Term term) override { return store_->accept_term(term); }
   protocol::Ticket store_entry(const protocol::Entry& entry) override { return store_->append(entry); }
-  protocol::Ticket store_truncation(protocol::Index keep_through) override { return store_->truncate(keep_through); }
+  protocol::Ticket store_truncation(protocol::Index keep_through) override {
+    return store_->truncate(keep_through);
+  }
   void apply(const protocol::Entry& entry) override;
   void remember(const protocol::Record& record) override { store_->save_record(record); }
 

@@ -11,7 +11,8 @@ constexpr Duration kLogInterval = 5ms;   // a guest that floods its log is slowe
 }  // namespace
 
 GuestDriver::GuestDriver(Services& services, net::Loop& loop, const protocol::Spec& spec,
-                         std::shared_ptr<const image::Image> image, std::unique_ptr<channel::GuestProcess> guest)
+                         std::shared_ptr<const image::Image> image,
+                         std::unique_ptr<channel::GuestProcess> guest)
     : services_(services),
       loop_(loop),
       spec_(spec),
@@ -105,11 +106,12 @@ std::optional<bool> GuestDriver::finish(protocol::Primary& primary, Time now) {
 void GuestDriver::open_window(PageNumber first, PageNumber end, Promise<protocol::Index> as_of) {
   guest_->set_copy_window(first, end);
   guest_->request_epoch();
-  window_waiters_.emplace_back([end, as_of = std::move(as_of)](const channel::Chunk& chunk, protocol::Primary& primary) {
-    if (chunk.window_end < end) return false;
-    as_of->set_value(primary.log().last().index - 1);
-    return true;
-  });
+  window_waiters_.emplace_back(
+      [end, as_of = std::move(as_of)](const channel::Chunk& chunk, protocol::Primary& primary) {
+        if (chunk.window_end < end) return false;
+        as_of->set_value(primary.log().last().index - 1);
+        return true;
+      });
 }
 
 void GuestDriver::close_window(Promise<protocol::Index> epoch_end) {

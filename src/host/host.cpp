@@ -57,7 +57,9 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
   }
   const std::optional<CopyRef> target = copies.find(hello.at("to"));
   if (!target) return incoming.refuse("no such copy");
-  target->post([hello, incoming = std::move(incoming)](Copy& copy) mutable { copy.accept(hello, std::move(incoming)); });
+  target->post([hello, incoming = std::move(incoming)](Copy& copy) mutable {
+    copy.accept(hello, std::move(incoming));
+  });
 }
 
 Result<> serve(Services& services, Copies& copies, Requests& requests, const std::stop_token& stop) {
@@ -66,7 +68,8 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, const std
       services.options.listen, services.security, [&](const nlohmann::json& hello, net::Incoming incoming) {
         route(services, copies, requests, hello, std::move(incoming));
       }));
-  const auto registration = CCR_TRY(directory::Registration::start(services.directory, requests.describe_host()));
+  const auto registration =
+      CCR_TRY(directory::Registration::start(services.directory, requests.describe_host()));
   spdlog::info("host {} is listening on {}", services.options.name, server->address().text());
 
   std::mutex mutex;

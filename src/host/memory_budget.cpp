@@ -13,8 +13,8 @@ Result<std::shared_ptr<image::Image>> MemoryBudget::create_image(uint64_t size) 
   const std::lock_guard lock(mutex_);
   const uint64_t in_use = used_locked();
   if (in_use + (overcommit_ ? kBlockSize : size) > capacity_) {
-    return fail("too little memory: it needs {}, and {} of {} are taken", format_size(size), format_size(in_use),
-                format_size(capacity_));
+    return fail("too little memory: it needs {}, and {} of {} are taken", format_size(size),
+                format_size(in_use), format_size(capacity_));
   }
   std::shared_ptr<image::Image> image = CCR_TRY(image::Image::create(size));
   images_.push_back(image);

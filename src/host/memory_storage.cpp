@@ -10,7 +10,8 @@ constexpr Duration kWorkSlice = 200us;
 
 }  // namespace
 
-MemoryStorage::MemoryStorage(Services& services, const protocol::Spec& spec, std::shared_ptr<image::Image> image)
+MemoryStorage::MemoryStorage(Services& services, const protocol::Spec& spec,
+                             std::shared_ptr<image::Image> image)
     : services_(services), spec_(spec), image_(std::move(image)) {}
 
 MemoryStorage::~MemoryStorage() {
@@ -18,13 +19,15 @@ MemoryStorage::~MemoryStorage() {
 }
 
 Result<> MemoryStorage::prepare_to_fill() {
-  mirror_ = CCR_TRY(image::Mirror::to_fill(image_, std::bind_front(&MemoryBudget::has_room, &services_.memory),
-                                           [](const protocol::Checkpoint&) { return Result<>(); }));
+  mirror_ =
+      CCR_TRY(image::Mirror::to_fill(image_, std::bind_front(&MemoryBudget::has_room, &services_.memory),
+                                     [](const protocol::Checkpoint&) { return Result<>(); }));
   return {};
 }
 
 channel::GuestOptions MemoryStorage::guest_options() const {
-  return {services_.program_path(spec_.program_hash), image_->fd(), spec_.heap_bytes, Duration(spec_.hang_limit_ns)};
+  return {services_.program_path(spec_.program_hash), image_->fd(), spec_.heap_bytes,
+          Duration(spec_.hang_limit_ns)};
 }
 
 void MemoryStorage::apply(const protocol::Entry& entry) {
@@ -78,7 +81,8 @@ Result<std::unique_ptr<channel::GuestProcess>> MemoryStorage::resume_guest() {
   if (mirror_) mirror_->cancel();
   mirror_.reset();
   digest_.reset();
-  if (!parked_ || parked_->check(Clock::now())) parked_ = CCR_TRY(channel::GuestProcess::park(guest_options()));
+  if (!parked_ || parked_->check(Clock::now()))
+    parked_ = CCR_TRY(channel::GuestProcess::park(guest_options()));
   parked_->resume();
   return std::move(parked_);
 }

@@ -20,7 +20,9 @@ class MemoryStorage final : public Storage {
 
   void apply(const protocol::Entry& entry) override;
   bool ready_to_run() const override { return parked_ && parked_->ready(); }
-  Result<protocol::Ticket> stored() override { return health_.map([] { return protocol::Ticket{0}; }); }
+  Result<protocol::Ticket> stored() override {
+    return health_.map([] { return protocol::Ticket{0}; });
+  }
   bool backlogged() const override;
   Time work(Time now) override;
   std::shared_ptr<image::BlockSink> sink() override { return mirror_; }

@@ -36,7 +36,9 @@ void Requests::remove_unused_programs() {
   const std::vector<CopyRef> copies = copies_.list();
   std::error_code ignored;
   for (const auto& file : std::filesystem::directory_iterator(services_.programs_folder(), ignored)) {
-    const auto uses_it = [&](const CopyRef& copy) { return copy.spec().program_hash == file.path().filename(); };
+    const auto uses_it = [&](const CopyRef& copy) {
+      return copy.spec().program_hash == file.path().filename();
+    };
     if (std::chrono::file_clock::now() - file.last_write_time(ignored) < kKeepUnusedProgram) continue;
     if (std::ranges::none_of(copies, uses_it)) std::filesystem::remove(file.path(), ignored);
   }
@@ -46,7 +48,8 @@ Result<> Requests::admit(const control::Admission& admission, const std::functio
   if (admission.member.role == Role::kWitness) {
     const directory::HostInfo host = describe_host();
     if (host.disk_used + kLeastFreeDisk > host.disk_capacity) {
-      return fail("its disk is full: {} of {} are taken", format_size(host.disk_used), format_size(host.disk_capacity));
+      return fail("its disk is full: {} of {} are taken", format_size(host.disk_used),
+                  format_size(host.disk_capacity));
     }
   }
   return host::admit(services_, copies_, admission, caller_gone);
@@ -67,7 +70,8 @@ directory::HostInfo Requests::describe_host() {
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(services_.options.data, error);
   const uint64_t reachable = error ? 0 : host.disk_used + space.available;
-  host.disk_capacity = std::min(reachable, services_.options.disk_bytes != 0 ? services_.options.disk_bytes : UINT64_MAX);
+  host.disk_capacity =
+      std::min(reachable, services_.options.disk_bytes != 0 ? services_.options.disk_bytes : UINT64_MAX);
 
   const std::lock_guard lock(mutex_);
   link_rate_.sample(services_.link.received_bytes(), Clock::now());
@@ -79,7 +83,8 @@ Result<control::HostReport> Requests::report(std::optional<protocol::WorkloadId>
   const auto gather = [&] {
     control::HostReport report{describe_host(), {}};
     for (const CopyRef& copy : copies_.list(only)) {
-      if (Result<control::CopyReport> one = copy.call(&Copy::report)) report.copies.push_back(std::move(*one));
+      if (Result<control::CopyReport> one = copy.call(&Copy::report))
+        report.copies.push_back(std::move(*one));
     }
     return report;
   };
@@ -104,7 +109,8 @@ Result<control::LogText> Requests::logs(protocol::WorkloadId workload, uint64_t 
 
 Result<CopyRef> Requests::find_primary(protocol::WorkloadId workload) {
   for (const CopyRef& reference : copies_.list(workload)) {
-    if (reference.call([](Copy& copy) -> Result<bool> { return copy.primary() != nullptr; }) == true) return reference;
+    if (reference.call([](Copy& copy) -> Result<bool> { return copy.primary() != nullptr; }) == true)
+      return reference;
   }
   return fail("host {} is not its primary", identity_.name);
 }
@@ -122,7 +128,8 @@ Result<> Requests::switchover(protocol::WorkloadId workload) {
 }
 
 Result<> Requests::replace(protocol::WorkloadId workload, Role role, const std::string& target) {
-  return with_primary(workload, [&](protocol::Primary& primary) { return primary.replicas().replace(role, target); });
+  return with_primary(workload,
+                      [&](protocol::Primary& primary) { return primary.replicas().replace(role, target); });
 }
 
 Result<control::Verification> Requests::verify(protocol::WorkloadId workload) {

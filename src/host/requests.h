@@ -27,7 +27,8 @@ class Requests final : public control::Handler {
 
  private:
   Result<CopyRef> find_primary(protocol::WorkloadId workload);
-  Result<> with_primary(protocol::WorkloadId workload, const std::function<Result<>(protocol::Primary&)>& action);
+  Result<> with_primary(protocol::WorkloadId workload,
+                        const std::function<Result<>(protocol::Primary&)>& action);
 
   Services& services_;
   Copies& copies_;

@@ -19,7 +19,8 @@ Result<Blob> Spill::keep(ByteView bytes) {
     file_ = file = std::make_shared<File>(File{std::move(fd), std::move(mapping)});
     used_ = 0;
   }
-  CCR_TRY(write_at(file->fd.get(), bytes, used_));  // unlike a store through the mapping, this can fail cleanly
+  CCR_TRY(
+      write_at(file->fd.get(), bytes, used_));  // unlike a store through the mapping, this can fail cleanly
   const ByteView kept(file->mapping.data() + used_, bytes.size());
   used_ += bytes.size();
   return Blob(std::move(file), kept);

@@ -27,7 +27,7 @@ class Storage {
 
   virtual Result<protocol::Ticket> stored() = 0;  // what is durable; an error is final
   virtual bool backlogged() const = 0;            // entries come faster than it can absorb them
-  virtual Time work(Time now) = 0;                // after each batch of the calls above, and by the time returned
+  virtual Time work(Time now) = 0;  // after each batch of the calls above, and by the time returned
   virtual uint64_t disk_bytes() const { return 0; }
 
   virtual std::shared_ptr<image::BlockSink> sink() = 0;  // null unless it is there to be filled

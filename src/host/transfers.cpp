@@ -78,7 +78,8 @@ OutgoingResync::~OutgoingResync() {
 }
 
 resync::SenderHooks OutgoingResync::hooks(Services& services, const net::Mailbox& mailbox,
-                                          const std::shared_ptr<Shared>& shared, const protocol::Member& target) {
+                                          const std::shared_ptr<Shared>& shared,
+                                          const protocol::Member& target) {
   const auto with_driver = [mailbox, shared](const std::function<void(GuestDriver&, Promise<Index>)>& step) {
     return wait_on<Index>(mailbox, [&](Promise<Index> promise) {
       if (shared->driver != nullptr) step(*shared->driver, std::move(promise));
@@ -102,7 +103,8 @@ resync::SenderHooks OutgoingResync::hooks(Services& services, const net::Mailbox
 
 control::ResyncReport OutgoingResync::report(Time now) const {
   const auto [done, total] = sender_->progress();
-  const double left = done == 0 || done >= total ? 0 : static_cast<double>(total - done) / static_cast<double>(done);
+  const double left =
+      done == 0 || done >= total ? 0 : static_cast<double>(total - done) / static_cast<double>(done);
   return {target_.role, target_.host, done, total, left * to_seconds(now - started_)};
 }
 
@@ -110,15 +112,16 @@ void receive_resync(Services& services, net::BlockingLink link, image::BlockSink
                     const net::Mailbox& mailbox, protocol::Node& node) {
   const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
   ReportingSink reporting(sink, mailbox, node);
-  const Result<bool> received =
-      resync::receive(link, reporting, page_count, std::bind_front(&SharedLink::grant_resync, &services.link));
+  const Result<bool> received = resync::receive(link, reporting, page_count,
+                                                std::bind_front(&SharedLink::grant_resync, &services.link));
   if (!received) spdlog::debug("a resync's link ended: {}", received.error().message);
 }
 
 void send_restore(Services& services, net::BlockingLink link, witness::Store& store, Index index) {
   const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
-  const Result<> sent = store.snapshot(index).and_then(
-      [&](const std::unique_ptr<image::Snapshot>& snapshot) { return resync::send_snapshot(link, *snapshot); });
+  const Result<> sent = store.snapshot(index).and_then([&](const std::unique_ptr<image::Snapshot>& snapshot) {
+    return resync::send_snapshot(link, *snapshot);
+  });
   if (!sent) spdlog::warn("could not send a copy for a restore: {}", sent.error().message);
 }
 

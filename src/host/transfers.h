@@ -18,8 +18,8 @@ class OutgoingResync {
   using OnEnd = std::function<void(const Result<>&)>;  // on the copy's thread; may drop this
 
   OutgoingResync(Services& services, const net::Mailbox& mailbox, GuestDriver& driver,
-                 std::shared_ptr<const image::Image> image, protocol::Member target, protocol::Checkpoint start,
-                 OnEnd on_end);
+                 std::shared_ptr<const image::Image> image, protocol::Member target,
+                 protocol::Checkpoint start, OnEnd on_end);
   ~OutgoingResync();
 
   const protocol::Member& target() const { return target_; }

@@ -25,11 +25,12 @@ Result<uint64_t> digest_primary(const CopyRef& primary, image::DigestScan& scan)
 Result<control::Verification> verify_copies(Services& services, const CopyRef& primary) {
   using Digesting = GuestDriver::Digesting;
   protocol::Term term = 0;
-  const Digesting digesting = CCR_TRY(primary.wait<Digesting>([&](Copy& copy, const Promise<Digesting>& begun) {
-    if (copy.driver() == nullptr) return;
-    term = copy.primary()->term();
-    copy.driver()->begin_digest(begun);
-  }));
+  const Digesting digesting =
+      CCR_TRY(primary.wait<Digesting>([&](Copy& copy, const Promise<Digesting>& begun) {
+        if (copy.driver() == nullptr) return;
+        term = copy.primary()->term();
+        copy.driver()->begin_digest(begun);
+      }));
   std::vector<std::future<control::CopyDigest>> replicas;
   for (const protocol::Member& replica : digesting.replicas) {
     replicas.push_back(std::async(std::launch::async, [&] {
@@ -40,7 +41,8 @@ Result<control::Verification> verify_copies(Services& services, const CopyRef& p
   }
   const Result<uint64_t> own = digest_primary(primary, *digesting.scan);
   const Result<> ended = primary.call([&](Copy& copy) -> Result<> {
-    if (copy.driver() == nullptr || copy.primary()->term() != term) return fail("the primary changed meanwhile");
+    if (copy.driver() == nullptr || copy.primary()->term() != term)
+      return fail("the primary changed meanwhile");
     copy.driver()->end_digest();
     return {};
   });

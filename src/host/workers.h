@@ -34,7 +34,8 @@ template <typename T, typename Begin>
 Result<T> wait_on(const net::Mailbox& mailbox, Begin begin) {
   auto promise = std::make_shared<std::promise<Result<T>>>();
   std::future<Result<T>> future = promise->get_future();
-  mailbox.post([begin = std::move(begin), promise = std::move(promise)]() mutable { begin(std::move(promise)); });
+  mailbox.post(
+      [begin = std::move(begin), promise = std::move(promise)]() mutable { begin(std::move(promise)); });
   try {
     return future.get();
   } catch (const std::future_error&) {

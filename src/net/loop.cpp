@@ -13,7 +13,6 @@ namespace ccr::net {
 namespace {
 
 constexpr size_t kLargeFlush = 16 * kKiB;
-constexpr size_t kEventsPerWait = 256;
 
 Fd new_epoll() { return Fd(::epoll_create1(EPOLL_CLOEXEC)); }
 Fd new_wake() { return Fd(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)); }

@@ -74,6 +74,8 @@ class Timer {
 
 class Loop {
  public:
+  static constexpr size_t kEventsPerWait = 256;
+
   static Result<std::unique_ptr<Loop>> create();  // fails if descriptors have run out
   Loop();                                         // stops the process instead
   Loop(const Loop&) = delete;
@@ -84,6 +86,7 @@ class Loop {
   [[nodiscard]] Watch watch(int fd, uint32_t events, std::function<void(uint32_t)> callback);
   [[nodiscard]] Timer at(Time time, std::function<void()> callback);
   const Mailbox& mailbox() const { return mailbox_; }
+  int fd() const { return epoll_.get(); }  // readable while a watch is ready, so another Loop can watch it
 
   // Flushes every link, sleeps until something happens or `deadline` (Time::max() for none), runs the
   // callbacks that are due, and flushes again. It does not sleep if the first flush sent 16 KiB or more,

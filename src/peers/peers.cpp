@@ -61,7 +61,8 @@ uint64_t Peers::sent_bytes(PeerId peer) const {
 }
 
 void Peers::connect(const protocol::Member& member) {
-  if (Result<net::Address> address = net::Address::parse(member.address)) peers_[member.id].address = *address;
+  if (Result<net::Address> address = net::Address::parse(member.address))
+    peers_[member.id].address = *address;
 }
 
 void Peers::disconnect(PeerId peer) { peers_.erase(peer); }
@@ -73,7 +74,8 @@ void Peers::send(PeerId to, Lane lane, const protocol::Message& message) {
   if (!line.link) {
     if (!peer->second.address || Clock::now() < line.next_dial) return;
     const Greeting greeting{self_, to, lane};
-    line.link = net::Link::dial(loop_, security_, *peer->second.address, greeting.to_json(), handlers_for(to, lane));
+    line.link =
+        net::Link::dial(loop_, security_, *peer->second.address, greeting.to_json(), handlers_for(to, lane));
   }
   if (line.link.queued_bytes() > kMaxQueuedBytes) return;
   scratch_.clear();
