@@ -96,7 +96,7 @@ class Bench {
 
   void print(const Totals& before, const Totals& after) const {
     double requests = 0;
-    for (const uint64_t count : traders_.measurements().offered) requests += static_cast<double>(count);
+    for (const Slice& slice : traders_.measurements().slices) requests += static_cast<double>(slice.answered);
     const auto dirty_bytes = static_cast<double>(after.counters.dirty_bytes - before.counters.dirty_bytes);
     fmt::print("requests  {:.0f}/s\n", requests / settings_.seconds);
     fmt::print("dirty     {}, {:.2f} pages a request\n", format_byte_rate(dirty_bytes / settings_.seconds),

@@ -12,8 +12,6 @@ int64_t reach_of(const Terms& incoming) {
   return incoming.type == OrderType::kMarket ? std::numeric_limits<int64_t>::max() : -rank_of(incoming);
 }
 
-size_t root_number(const Terms& terms) { return 2 * size_t{terms.symbol} + (terms.side == Side::kSell); }
-
 // A level's height in the treap: a mix of its rank, so the shape depends on the prices alone.
 uint64_t priority(int64_t rank) {
   uint64_t bits = static_cast<uint64_t>(rank) * 0x9e3779b97f4a7c15;
@@ -67,9 +65,33 @@ const Level* best_level(const Level* root) { return level_after(root, std::numer
 
 }  // namespace
 
-Level*& Books::root(const Terms& terms) { return roots_[root_number(terms)]; }
+void Books::Book::give_back(Level& level) {
+  store(level.worse, spare);
+  store(spare, &level);
+}
 
-const Level* Books::opposite_root(const Terms& terms) const { return roots_[root_number(terms) ^ 1]; }
+bool Books::reserve(Symbol symbol) {
+  Book*& book = books_[symbol];
+  if (book != nullptr && book->spare != nullptr) return true;
+  Page* page = pages_.take();
+  if (page == nullptr) return false;
+  if (book == nullptr) {
+    store(page->book, {});
+    store(book, &page->book);
+  }
+  for (Level& level : page->levels) book->give_back(level);
+  return true;
+}
+
+Level*& Books::root(const Terms& terms) {
+  Book& book = *books_[terms.symbol];
+  return terms.side == Side::kBuy ? book.buys : book.sells;
+}
+
+const Level* Books::opposite_root(const Terms& terms) const {
+  const Book& book = *books_[terms.symbol];
+  return terms.side == Side::kBuy ? book.sells : book.buys;
+}
 
 Level& Books::find_or_add_level(const Terms& terms) {
   const int64_t rank = rank_of(terms);
@@ -77,7 +99,9 @@ Level& Books::find_or_add_level(const Terms& terms) {
   while (*link != nullptr && priority((*link)->rank) > priority(rank)) link = toward(**link, rank);
   if (*link != nullptr && (*link)->rank == rank) return **link;
 
-  Level& level = *levels_.take();
+  Level*& spare = books_[terms.symbol]->spare;
+  Level& level = *spare;
+  store(spare, level.worse);
   store(level, {{&level, &level}, 0, rank});
   insert_at(*link, level);
   return level;
@@ -95,7 +119,7 @@ void Books::add(Order& order) {
 void Books::remove(Order& order) {
   if (order.previous == order.next) {
     erase(root(order.terms), *order.level);
-    levels_.give_back(*order.level);
+    books_[order.terms.symbol]->give_back(*order.level);
   } else {
     store(order.previous->next, order.next);
     store(order.next->previous, order.previous);

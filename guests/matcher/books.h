@@ -1,6 +1,7 @@
 // The resting orders of every symbol, in price-time priority. It owns the price levels, not the orders.
 //
-// Each side of a book is a treap of levels, so a change writes a few pointers however deep the book is.
+// Each side of a book is a treap of levels, so a change writes a few pointers however deep the book is. A
+// book has whole pages to itself, so those writes mostly fall on one page.
 #pragma once
 
 #include <array>
@@ -12,7 +13,7 @@
 namespace ccr::matcher {
 
 // The head of the queue of orders at one price.
-struct alignas(64) Level : QueueLink {
+struct Level : QueueLink {
   uint64_t quantity = 0;
   int64_t rank = 0;  // lower is better: a sell's price, or a buy's negated
   Level* better = nullptr;
@@ -21,12 +22,12 @@ struct alignas(64) Level : QueueLink {
 
 class Books {
  public:
-  explicit Books(size_t symbols) : roots_(2 * symbols) {}
+  explicit Books(size_t symbols) : books_(symbols) {}
 
-  size_t symbols() const { return roots_.size() / 2; }
+  size_t symbols() const { return books_.size(); }
 
-  // Makes sure that the next `add` has room. False if the heap is exhausted.
-  bool reserve() { return levels_.reserve(); }
+  // Comes before matching or adding an order, and makes room for its level. False if the heap is exhausted.
+  bool reserve(Symbol symbol);
 
   // Puts an order last at its price.
   void add(Order& order);
@@ -41,12 +42,26 @@ class Books {
   bool can_fill(const Terms& incoming) const;
 
  private:
+  struct Book {
+    Level* buys = nullptr;
+    Level* sells = nullptr;
+    Level* spare = nullptr;  // a list, through `worse`
+
+    void give_back(Level& level);
+  };
+
+  static constexpr size_t kPageBytes = 4096;
+  struct alignas(kPageBytes) Page {
+    Book book;  // used in a symbol's first page
+    std::array<Level, (kPageBytes - sizeof(Book)) / sizeof(Level)> levels;
+  };
+
   Level*& root(const Terms& terms);
   const Level* opposite_root(const Terms& terms) const;
   Level& find_or_add_level(const Terms& terms);
 
-  std::vector<Level*> roots_;  // by symbol, then side
-  Pool<Level> levels_;
+  std::vector<Book*> books_;  // by symbol; null until its first order
+  Pool<Page> pages_;
 };
 
 }  // namespace ccr::matcher

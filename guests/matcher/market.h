@@ -15,7 +15,7 @@ struct Market {
   Order* open(Session& session, std::string_view name, std::string_view account, const Terms& terms,
               uint64_t id);
 
-  // Trades an order that is in no book, then rests or cancels what is left. Needs `books.reserve()`.
+  // Trades an order that is in no book, then rests or cancels what is left. Needs `books.reserve`.
   void execute(Order& order, Reports& reports);
 
   // Gives a resting order new terms. True if it lost its place, and must be executed again.

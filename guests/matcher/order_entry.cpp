@@ -72,7 +72,7 @@ OrderEntry::Verdict OrderEntry::enter(const Message& request, Order* namesake) {
   Terms terms;
   if (const Verdict refusal = check_names(request, namesake)) return refusal;
   if (const Verdict refusal = read_terms(request, terms)) return refusal;
-  if (!market_.books.reserve()) return kNoRoom;
+  if (!market_.books.reserve(terms.symbol)) return kNoRoom;
   if (namesake != nullptr) market_.orders.forget(*namesake);
 
   Order* order = market_.open(session_, request.text(tag::kClOrdId), request.text(tag::kAccount), terms,
@@ -104,7 +104,7 @@ OrderEntry::Verdict OrderEntry::replace(const Message& request, Order& order, Or
   if (const Verdict refusal = read_terms(request, terms)) return Refusal{kOtherCode, refusal->text};
   if (!terms.can_rest()) return kCannotRest;
   if (terms.quantity <= order.filled) return kAlreadyFilled;
-  if (!market_.books.reserve()) return kNoRoom;
+  if (!market_.books.reserve(terms.symbol)) return kNoRoom;
   if (namesake != nullptr) market_.orders.forget(*namesake);
 
   market_.orders.rename(order, request.text(tag::kClOrdId));

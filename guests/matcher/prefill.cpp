@@ -106,7 +106,7 @@ class Prefill {
       market_.cancel(order);
       canceled_.push_back(&order);
     } else {
-      if (!market_.books.reserve()) throw std::bad_alloc();
+      if (!market_.books.reserve(terms.symbol)) throw std::bad_alloc();
       market_.books.add(order);
     }
   }
