@@ -10,7 +10,7 @@ target_include_directories(ccr_guest PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_D
 target_compile_options(ccr_guest PRIVATE -O2 -fno-exceptions -fno-stack-protector)
 
 # startup.cpp says why these are wrapped. `-u malloc` keeps libc's allocator out of a guest that never calls it.
-set(link_options -static -no-pie -Wl,-z,relro,-z,now,-u,malloc
+set(link_options -static -Wl,-z,relro,-z,now,-u,malloc
     -Wl,--wrap=__libc_start_main,--wrap=_dl_early_allocate,--wrap=exit,--wrap=__assert_fail)
 target_link_options(ccr_guest INTERFACE ${link_options})
 

@@ -1,5 +1,5 @@
-// libc's allocation functions, served from the guest's heap. All of them are defined here, because linking
-// any one of libc's own would bring in the rest.
+// libc's allocation functions, served from the guest's heap. Linking any one of libc's own would bring in
+// the rest, and clash with these.
 #include <malloc.h>
 
 #include <bit>

@@ -210,7 +210,9 @@ void Runtime::close_epoch() {
   save_float_control();
   channel::PageRun runs[channel::kMaxFreedRuns];
   std::span<const channel::PageRun> freed;
-  if (is_trim_due()) {
+  // Pages are cleared after their epoch is published, and a host that asked for an epoch may read the image
+  // then.
+  if (is_trim_due() && request_ == satisfied_request_) {
     freed = heap_.pages().trim(pacing_.fixed ? kTrimPagesInFixedEpoch : kTrimPages, runs);
     next_trim_ = now_ + kTrimInterval;
   }

@@ -15,7 +15,6 @@ using ::testing::IsEmpty;
 void hold_still(TestHost& host) {
   host.guest().set_pacing({.paused = true});
   host.close_epoch();
-  host.close_epoch();  // freed pages are cleared after their epoch is published
 }
 
 std::vector<PageNumber> differences_at_rest(TestHost& host) {
@@ -70,6 +69,19 @@ TEST(Checkpoint, FreedMemoryGoesBackOnBothSidesAndIsTrackedAgain) {
   }
 }
 
+TEST(Checkpoint, ARequestedEpochFreesNothing) {
+  TestHost host({.arguments = {"guest", "take 1000000 50"}});
+  bool freed = false;
+  host.on_change = [&](const Change& change) { freed |= change.kind == Change::Kind::kZero; };
+  host.guest().set_pacing({.max_epoch = 1h, .fixed = true});
+  host.tell("release");
+  for (const uint64_t before = host.events_consumed; host.events_consumed == before;) host.close_epoch();
+  host.close_epoch();
+  EXPECT_FALSE(freed);
+  host.guest().set_pacing({});
+  host.run_until([&] { return freed; });
+}
+
 TEST(Checkpoint, AFullHeapReturnsNullAndRecovers) {
   TestHost host({.heap_bytes = 32 * kMiB});
   EXPECT_EQ(host.ask("take 40000000 1"), "0");
@@ -102,7 +114,7 @@ TEST(Checkpoint, BothKindsOfStoreCountAsDirty) {
     host.ask(fmt::format("stripe 200 {:d}", declared));
     host.close_epoch();
     const channel::GuestCounters after = host.guest().counters();
-    EXPECT_NEAR((after.dirty_bytes - before.dirty_bytes) / kPageSize, 210, 10);
+    EXPECT_NEAR(after.dirty_bytes - before.dirty_bytes, 210 * kPageSize, 10 * kPageSize);
     EXPECT_NEAR(after.faults - before.faults, declared ? 10 : 210, 10);
   }
 }
