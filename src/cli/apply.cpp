@@ -68,8 +68,9 @@ class ApplyCommand : public Command {
 
   Result<> carry_out(const Cluster& cluster, const FleetPlan& plan) const {
     if (prune_ && !plan.unlisted.empty()) CCR_TRY(prune(cluster, plan.unlisted));
+    PrimaryChooser chooser(cluster);
     return run_jobs(plan.missing.size(), parallel_, cluster.stop, [&](size_t index) -> Result<> {
-      const Result<> created = create_workload(cluster, plan.missing[index]);
+      const Result<> created = create_workload(cluster, plan.missing[index], chooser);
       if (!created)
         return fail("{} was not created: {}", plan.missing[index].spec.name, created.error().message);
       return {};

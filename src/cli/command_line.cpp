@@ -16,7 +16,7 @@ constexpr std::string_view kFooter =
 
 void declare_common(CLI::App& app, Common& common, Path& config) {
   app.add_option("--etcd", common.etcd.endpoints, "etcd's members (or CCR_ETCD)")
-      ->type_name("URL,")
+      ->type_name("URL")
       ->delimiter(',')
       ->allow_extra_args(false);
   add_path(app, "--secret-file", common.secret_file, "FILE", "The cluster's secret (or CCR_SECRET_FILE)");

@@ -40,10 +40,11 @@ class HostCommand : public ClusterCommand {
     required(add_address(*app, "--listen", options_.listen, "For other hosts, gateways and commands"));
     required(add_path(*app, "--data", options_.data, "DIR", "For witnesses, programs and logs"));
     add_address(*app, "--advertise", options_.advertise, "How others reach it, if not by --listen");
-    app->add_option("--roles", roles_, "What it may be given (all three)")
+    app->add_option("--roles", roles_, "Any of primary,standby,witness (all three)")
+        ->type_name("ROLE")
         ->delimiter(',')
         ->allow_extra_args(false)
-        ->transform(CLI::IsMember({"primary", "standby", "witness"}, CLI::ignore_case));
+        ->transform(CLI::IsMember({"primary", "standby", "witness"}, CLI::ignore_case).description(""));
     app->add_option("--rack", options_.rack, "Placement keeps a workload within a rack where it can");
     add_size(*app, "--memory", options_.memory_bytes, "For all its primaries and standbys (the machine's)");
     add_size(*app, "--disk", options_.disk_bytes, "For all its witnesses (the file system's)");

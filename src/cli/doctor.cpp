@@ -164,9 +164,7 @@ Finding check_etcd_member(directory::Config config, const std::string& endpoint)
 Finding check_hosts(const Cluster& cluster) {
   const auto hosts = cluster.directory->hosts();
   if (!hosts) return failure(hosts.error().message, "start etcd");
-  std::set<std::string> addresses;
-  for (const directory::HostInfo& host : *hosts) addresses.insert(host.address);
-  const Reports reports = ask_hosts(cluster, addresses, 2s);
+  const Reports reports = ask_hosts(cluster, addresses_of(*hosts), 2s);
   for (const directory::HostInfo& host : *hosts) {
     if (const auto& report = reports.at(host.address); !report) {
       return failure(host.name + " does not answer: " + report.error().message,

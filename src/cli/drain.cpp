@@ -30,9 +30,8 @@ Result<std::vector<Record>> records_on(const Cluster& cluster, const std::string
 
 Result<> check_room(const std::vector<directory::HostInfo>& hosts, const Record& record, Role leaving) {
   // A primary leaves for its standby, which must then be replaced.
-  control::Need need{
-      record.spec, leaving == Role::kPrimary ? Role::kStandby : leaving, {record.primary.host}};
-  for (const protocol::Member& replica : record.replicas) need.avoid.push_back(replica.host);
+  const control::Need need{record.spec, leaving == Role::kPrimary ? Role::kStandby : leaving,
+                           hosts_in(record)};
   const control::Ranking ranking = control::rank_hosts(hosts, need, 0);
   if (!ranking.hosts.empty()) return {};
   return fail("no other host has room for a {} of {} ({})", name_of(need.role), record.spec.name,

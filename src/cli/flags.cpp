@@ -64,7 +64,7 @@ CLI::Option* add_size(CLI::App& app, const std::string& flag, uint64_t& bytes, c
 }
 
 CLI::Option* add_name(CLI::App& app, const std::string& flag, std::string& name, const std::string& help) {
-  return add_parsed(app, flag, "NAME", help, [&name](const std::string& text) {
+  return add_parsed(app, flag, flag.starts_with('-') ? "NAME" : "", help, [&name](const std::string& text) {
     name = text;
     return check_name(text);
   });

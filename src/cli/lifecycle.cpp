@@ -6,42 +6,19 @@
 #include "base/units.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
-#include "control/ranking.h"
 
 namespace ccr::cli {
 namespace {
 
-using control::Need;
 using directory::GatewayInfo;
 using directory::HostInfo;
 using protocol::Role;
 using protocol::Spec;
 
-constexpr size_t kMaxCandidates = 8;
 constexpr Duration kPollInterval = 25ms;
 constexpr Duration kGatewayLimit = 15s;  // outlasts a dead gateway's registration
+constexpr Duration kPlacementLimit = 2s;
 constexpr Duration kReleaseLimit = 10s;
-
-Spec placed_on(Spec spec, const HostInfo& primary) {
-  spec.cpu_features = primary.cpu_features;
-  spec.rack = primary.rack;
-  return spec;
-}
-
-Result<std::vector<HostInfo>> hosts_for(const std::vector<HostInfo>& hosts, const Need& need, uint64_t seed) {
-  control::Ranking ranking = control::rank_hosts(hosts, need, seed);
-  if (!ranking.hosts.empty()) return std::move(ranking.hosts);
-  return fail("no host has room for the {} of {} ({})", name_of(need.role), need.spec.name,
-              ranking.obstacles);
-}
-
-Result<> check_room_for_replicas(const std::vector<HostInfo>& hosts, const Spec& spec,
-                                 const HostInfo& primary) {
-  const Need standby_need{spec, Role::kStandby, {primary.name}, spec.preferred_standby};
-  const HostInfo standby = CCR_TRY(hosts_for(hosts, standby_need, 0))[0];
-  CCR_TRY(hosts_for(hosts, {spec, Role::kWitness, {primary.name, standby.name}, spec.preferred_witness}, 0));
-  return {};
-}
 
 Result<> check_unused(const Cluster& cluster, const Spec& spec) {
   if (CCR_TRY(cluster.directory->find(spec.name)))
@@ -51,12 +28,9 @@ Result<> check_unused(const Cluster& cluster, const Spec& spec) {
   return {};
 }
 
-// What etcd says of a host may be seconds old.
-Result<> check_room_now(const Cluster& cluster, const Spec& spec, const HostInfo& host) {
+bool has_filled_up(const Cluster& cluster, const Spec& spec, const HostInfo& host) {
   const Result<control::HostReport> report = cluster.host(host.address).report(spec.id);
-  if (!report) return fail("the host {} does not answer: {}", host.name, report.error().message);
-  CCR_TRY(hosts_for({report->host}, {spec, Role::kPrimary}, 0));
-  return {};
+  return report && !hosts_with_room({report->host}, spec, Role::kPrimary, {});
 }
 
 Result<> admit_primary(const Cluster& cluster, const Spec& spec, ByteView program, const HostInfo& host) {
@@ -65,21 +39,16 @@ Result<> admit_primary(const Cluster& cluster, const Spec& spec, ByteView progra
   const Result<> admitted = cluster.host(host.address).admit({spec, member}, program);
   if (cluster.stop.stop_requested()) return fail("interrupted");
   if (admitted) return {};
-  const Error& error = admitted.error();
-  return tl::unexpected(
-      Error{fmt::format("cannot start {} on {}: {}", spec.name, host.name, error.message), error.code});
+  return fail("cannot start {} on {}: {}", spec.name, host.name, admitted.error().message);
 }
 
-// Moves on only from a host that is absent or full: a guest that fails to start would fail anywhere.
+// Moves on only from a host that is full: a guest that fails to start would fail anywhere.
 Result<> start_primary(const Cluster& cluster, const Spec& spec, ByteView program,
                        const std::vector<HostInfo>& candidates) {
   Result<> outcome;
   for (const HostInfo& host : candidates) {
-    outcome = check_room_now(cluster, spec, host);
-    if (cluster.stop.stop_requested()) return fail("interrupted");
-    if (!outcome) continue;
     outcome = admit_primary(cluster, placed_on(spec, host), program, host);
-    if (outcome || outcome.error().code == EHOSTUNREACH || check_room_now(cluster, spec, host)) break;
+    if (outcome || !has_filled_up(cluster, spec, host)) break;
   }
   return outcome;
 }
@@ -119,11 +88,34 @@ Result<> check_named_hosts(const WorkloadStatus& status) {
   return {};
 }
 
+Result<> check_room_for_missing_replica(const Cluster& cluster, const protocol::Record& record) {
+  const std::vector<HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
+  for (const Role role : {Role::kStandby, Role::kWitness}) {
+    if (record.replica(role) == nullptr) CCR_TRY(hosts_with_room(hosts, record.spec, role, hosts_in(record)));
+  }
+  return {};
+}
+
+// Others may have taken the room since it was checked. A primary would wait for ever; a user should not.
+Result<WorkloadStatus> await_replicas(const Cluster& cluster, const Spec& spec) {
+  Time last_activity = Clock::now();
+  uint64_t version = 0;
+  return await(cluster, spec, "protected", [&](const WorkloadStatus& now) -> Result<bool> {
+    if (now.report.resync || std::exchange(version, now.record.version) != now.record.version)
+      last_activity = Clock::now();
+    if (Clock::now() - last_activity > kPlacementLimit) {
+      CCR_TRY(check_room_for_missing_replica(cluster, now.record));
+      last_activity = Clock::now();
+    }
+    return now.is(control::State::kProtected);
+  });
+}
+
 Result<> bring_up(const Cluster& cluster, const Spec& spec, ByteView program,
                   const std::vector<HostInfo>& candidates) {
   CCR_TRY(start_primary(cluster, spec, program, candidates));
   CCR_TRY(await_gateways(cluster, spec, true));
-  const WorkloadStatus status = CCR_TRY(await_protected(cluster, spec));
+  const WorkloadStatus status = CCR_TRY(await_replicas(cluster, spec));
   CCR_TRY(check_named_hosts(status));
   say("{} is protected on port {}: primary {}, standby {}, witness {}", spec.name, spec.port,
       status.record.primary.host, status.report.standby, status.report.witness);
@@ -152,27 +144,11 @@ Result<> erase(const Cluster& cluster, const Spec& spec) {
 
 }  // namespace
 
-Result<std::vector<HostInfo>> primary_candidates(const std::vector<HostInfo>& hosts, const Spec& spec,
-                                                 uint64_t seed) {
-  std::vector<HostInfo> candidates;
-  Result<> first_problem;
-  for (const HostInfo& host :
-       CCR_TRY(hosts_for(hosts, {spec, Role::kPrimary, {}, spec.preferred_primary}, seed))) {
-    const Result<> room = check_room_for_replicas(hosts, placed_on(spec, host), host);
-    if (room) candidates.push_back(host);
-    if (first_problem) first_problem = room;
-    if (candidates.size() == kMaxCandidates) break;
-  }
-  if (candidates.empty()) return tl::unexpected(first_problem.error());
-  return candidates;
-}
-
-Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint) {
+Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, PrimaryChooser& chooser) {
   Spec spec = blueprint.spec;
   spec.id = random_id();
   CCR_TRY(check_unused(cluster, spec));
-  const std::vector<HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
-  const std::vector<HostInfo> candidates = CCR_TRY(primary_candidates(hosts, spec, random_id()));
+  const std::vector<HostInfo> candidates = CCR_TRY(chooser.choose(spec));
   const Result<> created = bring_up(cluster, spec, blueprint.program.view(), candidates);
   if (created) {
     cluster.log_event(spec.name,

@@ -29,8 +29,7 @@ struct Case {
 Result<Reports> ask_everyone(const Cluster& cluster, const std::vector<Lookup>& stored) {
   const Ticker ticker("asking every host for its copies");
   CCR_TRY(cluster.pause(kRegistrationTime));
-  std::set<std::string> unasked;
-  for (const directory::HostInfo& host : CCR_TRY(cluster.directory->hosts())) unasked.insert(host.address);
+  std::set<std::string> unasked = addresses_of(CCR_TRY(cluster.directory->hosts()));
   for (const Lookup& lookup : stored) unasked.merge(addresses_in(lookup.record));
   Reports reports;
   while (!unasked.empty()) {

@@ -118,9 +118,8 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force) {
   const Member source = CCR_TRY(most_advanced_copy(evidence));
   const std::string& doubt = replicas.error().message;
   if (!force) {
-    return fail(
-        "{}. Bring its hosts back, or use --force to go on from the copy on {}, which may lose replies",
-        doubt, source.host);
+    return fail("{}; if that cannot be mended, --force goes on from the copy on {}, which may lose replies",
+                doubt, source.host);
   }
   Record record = successor(evidence, newest, {source}, kForcedMargin);
   ++record.generation;

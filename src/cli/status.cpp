@@ -26,9 +26,7 @@ std::map<std::string, directory::HostInfo> known_hosts(const std::vector<directo
 
 HostStatus host_status(const directory::HostInfo& listed, const Result<control::HostReport>& report) {
   if (!report) return {listed, report.error().message};
-  HostStatus status{report->host};
-  status.info.draining = listed.draining;
-  return status;
+  return {with_report(listed, *report)};
 }
 
 class StatusCommand : public ClusterCommand {

@@ -72,11 +72,29 @@ Reports ask_hosts(const Cluster& cluster, const std::set<std::string>& addresses
   return reports;
 }
 
+std::vector<std::string> hosts_in(const protocol::Record& record) {
+  std::vector<std::string> names{record.primary.host};
+  for (const protocol::Member& replica : record.replicas) names.push_back(replica.host);
+  return names;
+}
+
 std::set<std::string> addresses_in(const protocol::Record& record) {
   std::set<std::string> addresses{record.primary.address};
   for (const protocol::Member& replica : record.replicas) addresses.insert(replica.address);
   addresses.erase("");
   return addresses;
+}
+
+std::set<std::string> addresses_of(const std::vector<directory::HostInfo>& hosts) {
+  std::set<std::string> addresses;
+  for (const directory::HostInfo& host : hosts) addresses.insert(host.address);
+  return addresses;
+}
+
+directory::HostInfo with_report(const directory::HostInfo& listed, const control::HostReport& report) {
+  directory::HostInfo host = report.host;
+  host.draining = listed.draining;  // which only etcd knows
+  return host;
 }
 
 WorkloadStatus assess(const protocol::Record& record, const Reports& reports) {

@@ -21,7 +21,10 @@ using Reports = std::map<std::string, Result<control::HostReport>>;  // by addre
 
 // All at once, so that any number of dead hosts costs one timeout.
 Reports ask_hosts(const Cluster& cluster, const std::set<std::string>& addresses, Duration timeout);
+std::vector<std::string> hosts_in(const protocol::Record& record);
 std::set<std::string> addresses_in(const protocol::Record& record);
+std::set<std::string> addresses_of(const std::vector<directory::HostInfo>& hosts);
+directory::HostInfo with_report(const directory::HostInfo& listed, const control::HostReport& report);
 
 // Rule R9: only a live report from the record's primary, in the record's term, says more than `down`.
 WorkloadStatus assess(const protocol::Record& record, const Reports& reports);

@@ -54,10 +54,8 @@ bool nodes_ready(const Cluster& cluster, size_t host_count,
     return std::ranges::count(earlier, gateway.id, &directory::GatewayInfo::id) == 0;
   };
   if (std::ranges::count_if(*gateways, is_new) < 2) return false;
-  std::set<std::string> addresses;
-  for (const directory::HostInfo& host : *hosts) addresses.insert(host.address);
   const auto answered = [](const auto& entry) { return entry.second.has_value(); };
-  return std::cmp_greater_equal(std::ranges::count_if(ask_hosts(cluster, addresses, 2s), answered),
+  return std::cmp_greater_equal(std::ranges::count_if(ask_hosts(cluster, addresses_of(*hosts), 2s), answered),
                                 host_count);
 }
 

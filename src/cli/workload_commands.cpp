@@ -26,7 +26,9 @@ class CreateCommand : public Command {
     if (common.after_dashes.empty())
       return fail("no program was named: end the command with -- PROGRAM [ARG...]");
     const Blueprint blueprint = CCR_TRY(BlueprintMaker().make(spec_, common.after_dashes));
-    return create_workload(CCR_TRY(Cluster::open(common)), blueprint);
+    const Cluster cluster = CCR_TRY(Cluster::open(common));
+    PrimaryChooser chooser(cluster);
+    return create_workload(cluster, blueprint, chooser);
   }
 
  private:

@@ -87,11 +87,8 @@ Result<Verification> Client::verify(protocol::WorkloadId workload) const {
   return ask<Verification>({{"request", "verify"}, {"workload", workload}}, kLongRequestLimit);
 }
 
-Result<uint64_t> Client::digest(protocol::CopyId copy, DigestStep step, uint64_t index) const {
-  const bool arm = step == DigestStep::kArm;
-  return ask<uint64_t>(
-      {{"request", "digest"}, {"copy", copy}, {"step", arm ? "arm" : "collect"}, {"index", index}},
-      arm ? kShortRequestLimit : kLongRequestLimit);
+Result<uint64_t> Client::digest(protocol::CopyId copy, uint64_t index) const {
+  return ask<uint64_t>({{"request", "digest"}, {"copy", copy}, {"index", index}}, kLongRequestLimit);
 }
 
 }  // namespace ccr::control

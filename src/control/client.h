@@ -27,7 +27,7 @@ class Client {
   Result<> switchover(protocol::WorkloadId workload) const;
   Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target) const;
   Result<Verification> verify(protocol::WorkloadId workload) const;
-  Result<uint64_t> digest(protocol::CopyId copy, DigestStep step, uint64_t index) const;
+  Result<uint64_t> digest(protocol::CopyId copy, uint64_t index) const;
 
  private:
   template <typename T>

@@ -77,8 +77,6 @@ struct Verification {
   std::vector<CopyDigest> copies;
 };
 
-enum class DigestStep : uint8_t { kArm, kCollect };
-
 struct LogText {
   std::string text;          // at most 512 KiB, and empty at the end; need not be UTF-8
   uint64_t next_offset = 0;  // counts all that the guest has written on this host

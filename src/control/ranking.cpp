@@ -15,20 +15,13 @@ using protocol::Role;
 
 constexpr double kFullLink = 0.9;
 constexpr size_t kNamesPerObstacle = 3;
-// Load is counted in copies of the role. Hosts within kJitter of each other may come in either order.
-constexpr double kJitter = 1.5;
+// Load is counted in copies of the role.
 constexpr double kWeightOfOtherCopy = 0.3;
 constexpr double kWeightOfResync = 1;
 constexpr double kWeightOfFullness = 4;
 
 double share(uint64_t used, uint64_t capacity) {
   return capacity == 0 ? 0 : static_cast<double>(used) / static_cast<double>(capacity);
-}
-
-const std::string& preferred_host(const protocol::Spec& spec, Role role) {
-  return role == Role::kPrimary   ? spec.preferred_primary
-         : role == Role::kStandby ? spec.preferred_standby
-                                  : spec.preferred_witness;
 }
 
 // Protection, or a workload that is down, matters more than what a host is meant for.
@@ -88,6 +81,13 @@ double load(const HostInfo& host, Role role) {
          kWeightOfResync * static_cast<double>(host.resyncs) + kWeightOfFullness * fullness;
 }
 
+// When a host dies, many primaries choose at once from the same stale figures, so loads that are close must
+// come in either order. New primaries are chosen from fresh figures, and only ties need breaking.
+double blurred(double exact, const Need& need, double chance) {
+  const bool is_new_workload = need.role == Role::kPrimary && !need.source;
+  return exact + chance * (is_new_workload ? 0.1 : 1.5 + exact / 4);
+}
+
 std::string describe(const std::map<std::string, std::vector<std::string>>& hosts_by_obstacle) {
   std::vector<std::string> parts;
   for (const auto& [reason, names] : hosts_by_obstacle) {
@@ -100,10 +100,16 @@ std::string describe(const std::map<std::string, std::vector<std::string>>& host
 
 }  // namespace
 
+const std::string& preferred_host(const protocol::Spec& spec, Role role) {
+  return role == Role::kPrimary   ? spec.preferred_primary
+         : role == Role::kStandby ? spec.preferred_standby
+                                  : spec.preferred_witness;
+}
+
 Ranking rank_hosts(const std::vector<HostInfo>& hosts, const Need& need, uint64_t seed) {
   const std::vector<std::string> spared = hosts_to_spare(hosts, need);
   std::mt19937_64 random(seed);
-  std::uniform_real_distribution<double> jitter(0, kJitter);
+  std::uniform_real_distribution<double> chance;
   std::multimap<std::tuple<bool, bool, bool, bool, double>, const HostInfo*> by_drawbacks;
   std::map<std::string, std::vector<std::string>> by_obstacle;
   for (const HostInfo& host : hosts) {
@@ -116,7 +122,7 @@ Ranking rank_hosts(const std::vector<HostInfo>& hosts, const Need& need, uint64_
     by_drawbacks.emplace(
         std::tuple(host.name != preferred_host(need.spec, need.role), !host.has_role(need.role),
                    in_other_rack, std::ranges::count(spared, host.name) > 0,
-                   load(host, need.role) + jitter(random)),
+                   blurred(load(host, need.role), need, chance(random))),
         &host);
   }
   Ranking ranking{.obstacles = describe(by_obstacle)};

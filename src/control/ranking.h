@@ -18,6 +18,8 @@ struct Ranking {
   std::string obstacles;  // why the others cannot, in one line
 };
 
+const std::string& preferred_host(const protocol::Spec& spec, protocol::Role role);  // or empty
+
 // `seed` orders hosts that are nearly as good as each other, so that simultaneous choosers spread out.
 Ranking rank_hosts(const std::vector<directory::HostInfo>& hosts, const Need& need, uint64_t seed);
 

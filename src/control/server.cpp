@@ -75,10 +75,7 @@ Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& req
   if (name == "replace")
     return as_json(handler.replace(workload(), request.at("role"), request.at("target")));
   if (name == "verify") return as_json(handler.verify(workload()));
-  if (name == "digest") {
-    const DigestStep step = request.at("step") == "arm" ? DigestStep::kArm : DigestStep::kCollect;
-    return as_json(handler.digest(request.at("copy"), step, request.at("index")));
-  }
+  if (name == "digest") return as_json(handler.digest(request.at("copy"), request.at("index")));
   return fail("this host does not know the request '{}'", name);
 }
 

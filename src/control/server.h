@@ -35,8 +35,8 @@ class Handler {
   virtual Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target) = 0;
   virtual Result<Verification> verify(protocol::WorkloadId workload) = 0;
 
-  // From the primary's host to a replica's. What kArm returns is ignored.
-  virtual Result<uint64_t> digest(protocol::CopyId copy, DigestStep step, uint64_t index) = 0;
+  // From the primary's host to a replica's. The hash of that copy as of the entry `index`.
+  virtual Result<uint64_t> digest(protocol::CopyId copy, uint64_t index) = 0;
 };
 
 // Answers requests until the link closes, idles or carries nonsense. The hello has been read already.

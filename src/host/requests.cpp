@@ -136,7 +136,7 @@ Result<control::Verification> Requests::verify(protocol::WorkloadId workload) {
   return verify_copies(services_, CCR_TRY(find_primary(workload)));
 }
 
-Result<uint64_t> Requests::digest(protocol::CopyId copy, control::DigestStep /*step*/, uint64_t index) {
+Result<uint64_t> Requests::digest(protocol::CopyId copy, uint64_t index) {
   const std::optional<CopyRef> replica = copies_.find(copy);
   if (!replica) return fail("host {} has no such copy", identity_.name);
   return digest_replica(*replica, index);

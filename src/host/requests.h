@@ -20,7 +20,7 @@ class Requests final : public control::Handler {
   Result<> switchover(protocol::WorkloadId workload) override;
   Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target) override;
   Result<control::Verification> verify(protocol::WorkloadId workload) override;
-  Result<uint64_t> digest(protocol::CopyId copy, control::DigestStep step, uint64_t index) override;
+  Result<uint64_t> digest(protocol::CopyId copy, uint64_t index) override;
 
   directory::HostInfo describe_host();
   void remove_unused_programs();

@@ -32,7 +32,7 @@ class MockHandler : public control::Handler {
   MOCK_METHOD(Result<>, switchover, (protocol::WorkloadId), (override));
   MOCK_METHOD(Result<>, replace, (protocol::WorkloadId, protocol::Role, const std::string&), (override));
   MOCK_METHOD(Result<control::Verification>, verify, (protocol::WorkloadId), (override));
-  MOCK_METHOD(Result<uint64_t>, digest, (protocol::CopyId, control::DigestStep, uint64_t), (override));
+  MOCK_METHOD(Result<uint64_t>, digest, (protocol::CopyId, uint64_t), (override));
 };
 
 class MockHost : public ::testing::NiceMock<MockHandler> {

@@ -83,6 +83,12 @@ TEST_F(Ranking, SimultaneousChoosersSpread) {
   for (int index = 0; index < 20; ++index) hosts.push_back(roomy_host(std::to_string(index)));
   std::map<std::string, int> chosen;
   for (uint64_t seed = 0; seed < 20; ++seed) EXPECT_LE(++chosen[order(seed)[0]], 4);
+
+  for (auto& host : hosts) host.standbys = 20;
+  hosts[0].standbys = 18;
+  int to_the_emptiest = 0;
+  for (uint64_t seed = 0; seed < 1000; ++seed) to_the_emptiest += order(seed)[0] == "0" ? 1 : 0;
+  EXPECT_THAT(to_the_emptiest, ::testing::AllOf(::testing::Gt(100), ::testing::Lt(500)));
 }
 
 }  // namespace

@@ -1,0 +1,82 @@
+#include "cli/chooser.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "cli/survey.h"
+#include "control/ranking.h"
+
+namespace ccr::cli {
+namespace {
+
+using directory::HostInfo;
+using protocol::Role;
+using protocol::Spec;
+
+constexpr size_t kMaxCandidates = 8;
+constexpr Duration kAnswerLimit = 2s;
+
+Result<> check_room_for_replicas(const std::vector<HostInfo>& hosts, const Spec& spec,
+                                 const HostInfo& primary) {
+  const HostInfo standby = CCR_TRY(hosts_with_room(hosts, spec, Role::kStandby, {primary.name}))[0];
+  CCR_TRY(hosts_with_room(hosts, spec, Role::kWitness, {primary.name, standby.name}));
+  return {};
+}
+
+}  // namespace
+
+Spec placed_on(Spec spec, const HostInfo& primary) {
+  spec.cpu_features = primary.cpu_features;
+  spec.rack = primary.rack;
+  return spec;
+}
+
+Result<std::vector<HostInfo>> hosts_with_room(const std::vector<HostInfo>& hosts, const Spec& spec, Role role,
+                                              const std::vector<std::string>& avoid) {
+  const control::Need need{spec, role, avoid, control::preferred_host(spec, role)};
+  control::Ranking ranking = control::rank_hosts(hosts, need, random_id());
+  if (!ranking.hosts.empty()) return std::move(ranking.hosts);
+  return fail("no host can take the {} of {} ({})", name_of(role), spec.name, ranking.obstacles);
+}
+
+Result<std::vector<HostInfo>> PrimaryChooser::choose(const Spec& spec) {
+  const std::lock_guard lock(mutex_);
+  std::vector<HostInfo> hosts = CCR_TRY(cluster_.directory->hosts());
+  // Where none seems to have room, any may have made some since.
+  const Result<> all_answered = refresh(hosts, candidates(hosts, spec).value_or(hosts));
+  CCR_TRY(cluster_.pause(0s));
+  Result<std::vector<HostInfo>> best = candidates(hosts, spec);
+  if (!best && !all_answered) return tl::unexpected(all_answered.error());
+  if (best) expected_primaries_[best->front().name] = best->front().primaries + 1;
+  return best;
+}
+
+Result<> PrimaryChooser::refresh(std::vector<HostInfo>& hosts, const std::vector<HostInfo>& asked) const {
+  Result<> outcome;
+  for (const auto& [address, report] : ask_hosts(cluster_, addresses_of(asked), kAnswerLimit)) {
+    const auto host = std::ranges::find(hosts, address, &HostInfo::address);
+    if (report) {
+      *host = with_report(*host, *report);
+    } else {
+      outcome = fail("the host {} does not answer: {}", host->name, report.error().message);
+      hosts.erase(host);
+    }
+  }
+  return outcome;
+}
+
+Result<std::vector<HostInfo>> PrimaryChooser::candidates(std::vector<HostInfo> hosts, const Spec& spec) {
+  for (HostInfo& host : hosts) host.primaries = std::max(host.primaries, expected_primaries_[host.name]);
+  std::vector<HostInfo> best;
+  Result<> first_problem;
+  for (const HostInfo& host : CCR_TRY(hosts_with_room(hosts, spec, Role::kPrimary, {}))) {
+    const Result<> room = check_room_for_replicas(hosts, placed_on(spec, host), host);
+    if (room) best.push_back(host);
+    if (first_problem) first_problem = room;
+    if (best.size() == kMaxCandidates) break;
+  }
+  if (best.empty()) return tl::unexpected(first_problem.error());
+  return best;
+}
+
+}  // namespace ccr::cli
