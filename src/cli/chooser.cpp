@@ -46,7 +46,9 @@ Result<std::vector<HostInfo>> PrimaryChooser::choose(const Spec& spec) {
   const Result<> all_answered = refresh(hosts, candidates(hosts, spec).value_or(hosts));
   CCR_TRY(cluster_.pause(0s));
   Result<std::vector<HostInfo>> best = candidates(hosts, spec);
-  if (!best && !all_answered) return tl::unexpected(all_answered.error());
+  if (!best && !all_answered) {
+    return fail("{}{}", all_answered.error().message, hosts.empty() ? "" : "; and " + best.error().message);
+  }
   if (best) expected_primaries_[best->front().name] = best->front().primaries + 1;
   return best;
 }
