@@ -12,13 +12,13 @@ namespace {
 ccr::Duration time_in_zstd;
 }
 
-// The linker sends every call of ZSTD_compressCCtx here.
+// The linker sends every call of ZSTD_compress2 here.
 // NOLINTBEGIN(bugprone-reserved-identifier)
-extern "C" decltype(ZSTD_compressCCtx) __real_ZSTD_compressCCtx;
-extern "C" size_t __wrap_ZSTD_compressCCtx(ZSTD_CCtx* context, void* to, size_t room, const void* from,
-                                           size_t size, int level) {
+extern "C" decltype(ZSTD_compress2) __real_ZSTD_compress2;
+extern "C" size_t __wrap_ZSTD_compress2(ZSTD_CCtx* context, void* to, size_t room, const void* from,
+                                        size_t size) {
   const ccr::Time start = ccr::Clock::now();
-  const size_t result = __real_ZSTD_compressCCtx(context, to, room, from, size, level);
+  const size_t result = __real_ZSTD_compress2(context, to, room, from, size);
   time_in_zstd += ccr::Clock::now() - start;
   return result;
 }

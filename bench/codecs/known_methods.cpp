@@ -29,8 +29,12 @@ class Lz4Pages : public PageMethod {
 };
 
 class ZstdPages : public PageMethod {
+ public:
+  ZstdPages() { ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_compressionLevel, 1); }
+
+ private:
   size_t encode_page(const ChangedPage& page, uint8_t* out) override {
-    return ZSTD_compressCCtx(compressor_.get(), out, kRoom, page.after, kPageSize, 1);
+    return ZSTD_compress2(compressor_.get(), out, kRoom, page.after, kPageSize);
   }
   bool decode_page(ByteView encoded, uint8_t* page) override {
     return ZSTD_decompressDCtx(decompressor_.get(), page, kPageSize, encoded.data(), encoded.size()) ==
@@ -66,7 +70,7 @@ struct RemusRuns {
       const auto header = reader.fixed<uint8_t>();
       const size_t size = header % kSkipped * kWord;
       if (at + size > kPageSize) return false;
-      if (header < kSkipped) std::ranges::copy(reader.raw(size), page + at);
+      if (header < kSkipped) codec::store_bytes(page + at, reader.raw(size));
       at += size;
     }
     return reader.ok();
@@ -96,7 +100,7 @@ struct XbzrleRuns {
       at += reader.varint();
       const ByteView bytes = reader.sized();
       if (at + bytes.size() > kPageSize) return false;
-      std::ranges::copy(bytes, page + at);
+      codec::store_bytes(page + at, bytes);
       at += bytes.size();
     }
     return reader.ok();

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/wire.h"
+#include "codec/bits.h"
 
 namespace ccr::codecs {
 
@@ -26,7 +27,7 @@ Result<> PageMethod::decode(ByteView encoded, Replica& replica) {
     uint8_t* const page = replica.page(number);
     if (page == nullptr) return fail("page {} did not change", number);
     if (body.size() == kPageSize) {
-      std::ranges::copy(body, page);
+      codec::store_bytes(page, body);
     } else if (!decode_page(body, page)) {
       return fail("page {} does not decode", number);
     }

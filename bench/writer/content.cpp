@@ -12,6 +12,8 @@ constexpr size_t kMaxNumberSize = 20;
 
 size_t round_up(size_t size, size_t unit) { return (size + unit - 1) / unit * unit; }
 
+char* put(char* to, std::string_view text) { return to + text.copy(to, text.size()); }
+
 std::string make_word(Random& random) {
   constexpr std::string_view kConsonants = "tnsrhldcmfpgwbvk";
   constexpr std::string_view kVowels = "eaoiu";
@@ -96,9 +98,9 @@ std::string_view TextSource::line() {
   time_us_ += random_.skewed_below(200);
   char* end = std::to_chars(line_.data(), line_.data() + kMaxNumberSize, time_us_).ptr;
   for (const std::string& part : messages_[random_.skewed_below(messages_.size())]) {
-    end = std::ranges::copy(part, end).out;
+    end = put(end, part);
     end = part.size() % 2 == 0
-              ? std::ranges::copy(word(), end).out
+              ? put(end, word())
               : std::to_chars(end, end + kMaxNumberSize, random_.skewed_below(1'000'000)).ptr;
   }
   *end++ = '\n';

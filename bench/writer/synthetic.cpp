@@ -118,7 +118,7 @@ class Text : public Workload {
 
   double step() override {
     const std::string_view line = source_.line();
-    std::ranges::copy(line, ring_.claim(line.size()));
+    std::memcpy(ring_.claim(line.size()), line.data(), line.size());
     return static_cast<double>(line.size()) / kPageSize;
   }
 

@@ -14,8 +14,8 @@ constexpr size_t kSampleSize = kSampleLines * kLineSize;
 constexpr size_t kStrideCount = (kMaxStride - kMinStride) / kStrideUnit + 1;
 constexpr size_t kCloseCall = kSampleSize / 16;
 
-constexpr size_t kTileSize = 16;
-using Row = uint8_t __attribute__((vector_size(kTileSize)));
+using Row = ByteVector;
+constexpr size_t kTileSize = sizeof(Row);
 using Tile = std::array<Row, kTileSize>;
 
 Tile interleave(const Tile& tile) {
@@ -52,7 +52,7 @@ void transpose(ByteView bytes, size_t rows, size_t columns, uint8_t* to) {
       transpose_tile(bytes.data() + row * columns + column, columns, to + column * rows + row, rows);
     }
   }
-  std::ranges::copy(bytes.subspan(rows * columns), to + rows * columns);
+  store_bytes(to + rows * columns, bytes.subspan(rows * columns));
 }
 
 }  // namespace

@@ -7,13 +7,15 @@
 namespace ccr::codec {
 namespace {
 
+constexpr size_t kSamplePages = 4;  // share one sample of their layout
+
 static_assert(sizeof(PageSet) * 8 == kPagesPerBlock, "a PageSet is written as it lies in memory");
 
 bool is_zero(const uint8_t* page) { return page[0] == 0 && std::memcmp(page, page + 1, kPageSize - 1) == 0; }
 
 }  // namespace
 
-void compress(ByteView bytes, Bytes& out) { write_stream(bytes, out); }
+void compress(ByteView bytes, Bytes& out) { write_stream(bytes, Search::kRepeats, out); }
 
 Result<> decompress(ByteView compressed, size_t max_size, Bytes& out) {
   Reader reader(compressed);
@@ -33,7 +35,7 @@ void encode_block(const uint8_t* block, const PageSet& wanted, Bytes& out) {
     const uint8_t* contents = block + page * kPageSize;
     if (!wanted[page] || is_zero(contents)) continue;
     present.set(page);
-    stride = find_layout(simd, contents, stride).stride;
+    if (pages.size() % kSamplePages == 0) stride = find_layout(simd, contents, stride).stride;
     pages.push_back({contents, stride});
   }
   Writer(out).fixed(present);

@@ -125,13 +125,14 @@ class Decoder::State {
       if (step >= Step::kLastLine) break;
     }
     store(free_, lines);
-    free_ = std::ranges::copy(values_.raw(value_count), masks).out;
+    free_ = store_bytes(masks, values_.raw(value_count));
     return true;
   }
 
   uint64_t read_mask() {
-    uint64_t mask = 0;
-    for (unsigned words = masks_.fixed<uint8_t>(); words != 0; words &= words - 1) {
+    unsigned words = masks_.fixed<uint8_t>();
+    uint64_t mask = words == 0 ? kWholeLine : 0;
+    for (; words != 0; words &= words - 1) {
       mask |= uint64_t{masks_.fixed<uint8_t>()} << 8 * std::countr_zero(words);
     }
     return mask;
@@ -162,7 +163,7 @@ Result<> Decoder::apply(const Change& change, uint8_t* page) {
       return {};
     case Change::Kind::kWhole:
       if (change.payload.size() != kPageSize) break;
-      std::ranges::copy(change.payload, page);
+      store_bytes(page, change.payload);
       return {};
     case Change::Kind::kZero:
       std::fill_n(page, kPageSize, 0);

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <optional>
 #include <utility>
 
 #include "codec/columns.h"
@@ -17,8 +18,7 @@ namespace {
 constexpr size_t kAlwaysPatchBytes = 768;
 // Compressing this few dense pages takes little time, and they may be most of a small delta.
 constexpr size_t kFewDensePages = 4;
-// A line with more changed bytes is sent whole: holes would cost mask bits, and break zstd's matches.
-constexpr size_t kNearlyWholeLine = 48;
+constexpr PageNumber kSweepSamplePages = 16;
 
 struct Record {
   RawKind kind;
@@ -88,16 +88,19 @@ class Streams {
 
   void write(Packing packing, Bytes& out) const {
     out.push_back(kDeltaVersion);
-    for (const Bytes* stream : {&places_, &steps_, &masks_, &values_}) write_stream(*stream, out);
+    write_stream(places_, Search::kFrequencies, out);
+    write_stream(steps_, Search::kFrequencies, out);
+    write_stream(masks_, Search::kRepeats, out);
+    write_stream(values_, Search::kRepeats, out);
     write_pages(pages_, packing, out);
   }
 
  private:
   void add_step(Step step, size_t plus = 0) { steps_.push_back(static_cast<uint8_t>(step) + plus); }
 
-  // Which of the line's eight words changed, and then which bytes of each of those.
+  // Which of the line's eight words changed, and then which bytes of each of those. No word means all.
   void add_mask(uint64_t mask) {
-    const uint8_t words = nonzero_bytes(mask);
+    const uint8_t words = mask == kWholeLine ? 0 : nonzero_bytes(mask);
     masks_.push_back(words);
     for (unsigned rest = words; rest != 0; rest &= rest - 1)
       masks_.push_back(mask >> 8 * std::countr_zero(rest));
@@ -118,6 +121,7 @@ class Encoder::State {
     packing_ = effort == Effort::kThorough || dense_count <= kFewDensePages ? Packing::kCompressed
                                                                             : Packing::kStored;
     stride_ = 0;
+    sweep_next_.reset();
     streams_.clear();
     for (const Record& record : records_) {
       streams_.begin_change(record.page);
@@ -147,7 +151,7 @@ class Encoder::State {
         return streams_.add_patch(body);
       case RawKind::kDense:
         if (body.size() != 2 * kPageSize) return false;
-        add_dense(body.data(), body.data() + kPageSize);
+        add_dense(record.page, body.data(), body.data() + kPageSize);
         return true;
       case RawKind::kWhole:
         if (body.size() != kPageSize) return false;
@@ -166,8 +170,11 @@ class Encoder::State {
     return false;
   }
 
-  void add_dense(const uint8_t* before, const uint8_t* after) {
+  void add_dense(PageNumber page, const uint8_t* before, const uint8_t* after) {
     Difference difference = compare_page(simd_, before, after);
+    // New data that sweeps through memory is sampled at its first page, and then only now and again.
+    const bool in_sweep = page == sweep_next_ && page % kSweepSamplePages != 0;
+    if (in_sweep && difference.byte_count > most_patch_bytes_) return add_overwritten(page, after);
     find_moves(before, after, difference, moves_);
     if (!moves_.empty()) {
       std::copy_n(before, kPageSize, moved_.data());
@@ -175,21 +182,18 @@ class Encoder::State {
       difference = compare_page(simd_, moved_.data(), after);
     }
     if (difference.byte_count > kAlwaysPatchBytes) {
-      const Layout layout = sample(after);
       // A patch pays for its masks too, so it must have clearly fewer bytes to win.
-      if (difference.byte_count * 3 > layout.novel_bytes * 2)
-        return streams_.add_whole({after, layout.stride});
+      most_patch_bytes_ = std::max(kAlwaysPatchBytes, sample(after).novel_bytes * 2 / 3);
+      if (difference.byte_count > most_patch_bytes_) return add_overwritten(page, after);
     }
     if (!moves_.empty() || difference.lines == 0) streams_.add_moves(moves_, difference.lines != 0);
-    if (difference.lines != 0) add_difference(difference, after);
+    if (difference.lines == 0) return;
+    CCR_CHECK(streams_.add_patch({patch_.data(), write_patch(simd_, difference, after, patch_.data())}));
   }
 
-  void add_difference(Difference& difference, const uint8_t* after) {
-    for (uint64_t rest = difference.lines; rest != 0; rest &= rest - 1) {
-      uint64_t& mask = difference.bytes[std::countr_zero(rest)];
-      if (count_bits(mask) > kNearlyWholeLine) mask = ~uint64_t{0};
-    }
-    CCR_CHECK(streams_.add_patch({patch_.data(), write_patch(simd_, difference, after, patch_.data())}));
+  void add_overwritten(PageNumber page, const uint8_t* contents) {
+    streams_.add_whole({contents, stride_});
+    sweep_next_ = page + 1;
   }
 
   // A page that will be stored is not looked at, and always beats a patch.
@@ -202,7 +206,9 @@ class Encoder::State {
 
   const Simd simd_ = best_simd();
   Packing packing_ = Packing::kCompressed;
-  size_t stride_ = 0;  // of the last page sampled
+  size_t stride_ = 0;                     // of the last page sampled
+  size_t most_patch_bytes_ = 0;           // for a page like the last one sampled
+  std::optional<PageNumber> sweep_next_;  // the page after the last one that was overwritten
   std::vector<Record> records_;
   Streams streams_;
   std::vector<Move> moves_;

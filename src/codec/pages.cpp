@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "codec/columns.h"
+#include "codec/narrow.h"
 #include "codec/stream.h"
 
 namespace ccr::codec {
@@ -34,6 +35,7 @@ std::vector<Batch> make_batches(ByteView stride_units) {
 struct Scratch {
   Bytes records = Bytes(kMaxBatchPages * kPageSize);
   Bytes columns = Bytes(kMaxBatchPages * kPageSize);
+  Narrowed<Bytes> parts;
 };
 
 Scratch& thread_scratch() {
@@ -41,28 +43,42 @@ Scratch& thread_scratch() {
   return scratch;
 }
 
-ByteView gather(const Batch& batch, std::span<const WholePage> pages) {
+void write_records(ByteView records, size_t stride, Bytes& out) {
   Scratch& scratch = thread_scratch();
-  uint8_t* end = scratch.records.data();
+  to_columns(records, stride, scratch.columns.data());
+  narrow({scratch.columns.data(), records.size()}, records.size() / stride, scratch.parts);
+  write_stream(scratch.parts.forms, Search::kRepeats, out);
+  write_stream(scratch.parts.planes, Search::kFrequencies, out);
+  write_stream(scratch.parts.wide, Search::kFrequencies, out);
+}
+
+void write_batch(const Batch& batch, std::span<const WholePage> pages, Packing packing, Bytes& out) {
+  uint8_t* const start = thread_scratch().records.data();
+  uint8_t* end = start;
   for (const size_t page : batch.pages) end = std::copy_n(pages[page].contents, kPageSize, end);
-  const ByteView records(scratch.records.data(), end);
-  if (batch.stride == 0) return records;
-  to_columns(records, batch.stride, scratch.columns.data());
-  return {scratch.columns.data(), records.size()};
+  if (batch.stride != 0) return write_records({start, end}, batch.stride, out);
+  write_stream({start, end}, packing == Packing::kStored ? Search::kNothing : Search::kRepeats, out);
+}
+
+Result<ByteView> read_records(Reader& reader, size_t size, size_t stride) {
+  if (stride < kMinStride || stride > kMaxStride) return fail("pages claim records of {} bytes", stride);
+  Scratch& scratch = thread_scratch();
+  Narrowed<ByteView> parts;
+  parts.forms = CCR_TRY(read_stream(reader, size, scratch.parts.forms));
+  parts.planes = CCR_TRY(read_stream(reader, size, scratch.parts.planes));
+  parts.wide = CCR_TRY(read_stream(reader, size, scratch.parts.wide));
+  const std::span columns(scratch.columns.data(), size);
+  if (!widen(parts, size / stride, columns)) return fail("the columns of a batch of pages are malformed");
+  from_columns(columns, stride, scratch.records.data());
+  return ByteView(scratch.records.data(), size);
 }
 
 Result<> read_batch(Reader& reader, const Batch& batch, std::span<uint8_t* const> destinations) {
-  if (batch.stride != 0 && (batch.stride < kMinStride || batch.stride > kMaxStride)) {
-    return fail("pages claim records of {} bytes", batch.stride);
-  }
-  Scratch& scratch = thread_scratch();
-  const ByteView bytes = CCR_TRY(read_stream(reader, batch.size(), scratch.columns));
+  const ByteView bytes =
+      CCR_TRY(batch.stride == 0 ? read_stream(reader, batch.size(), thread_scratch().records)
+                                : read_records(reader, batch.size(), batch.stride));
   if (bytes.size() != batch.size()) return fail("a batch of pages is cut short");
   const uint8_t* next = bytes.data();
-  if (batch.stride != 0) {
-    from_columns(bytes, batch.stride, scratch.records.data());
-    next = scratch.records.data();
-  }
   for (const size_t page : batch.pages) {
     std::copy_n(next, kPageSize, destinations[page]);
     next += kPageSize;
@@ -76,9 +92,8 @@ void write_pages(std::span<const WholePage> pages, Packing packing, Bytes& out) 
   if (pages.empty()) return;
   Bytes stride_units;
   for (const WholePage& page : pages) stride_units.push_back(page.stride / kStrideUnit);
-  write_stream(stride_units, out);
-  const auto write = packing == Packing::kStored ? write_stored_stream : write_stream;
-  for (const Batch& batch : make_batches(stride_units)) write(gather(batch, pages), out);
+  write_stream(stride_units, Search::kRepeats, out);
+  for (const Batch& batch : make_batches(stride_units)) write_batch(batch, pages, packing, out);
 }
 
 Result<> read_pages(Reader& reader, std::span<uint8_t* const> destinations) {

@@ -144,7 +144,8 @@ size_t write_patch(Simd simd, const Difference& difference, const uint8_t* after
     uint8_t* bytes = masks + kMaskSize * std::popcount(difference.lines);
     for (uint64_t rest = difference.lines; rest != 0; rest &= rest - 1) {
       const size_t line = std::countr_zero(rest);
-      const uint64_t mask = difference.bytes[line];
+      const uint64_t changed = difference.bytes[line];
+      const uint64_t mask = std::popcount(changed) > kNearlyWholeLine ? kWholeLine : changed;
       masks = store(masks, mask);
       isa.gather(mask, after + line * kLineSize, bytes);
       bytes += std::popcount(mask);

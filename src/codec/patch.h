@@ -2,42 +2,17 @@
 // and then the bytes. These are the vectorised loops that make and apply one. They keep no state.
 #pragma once
 
-#include <cstring>
-
+#include "codec/bits.h"
 #include "codec/diff.h"
 
 namespace ccr::codec {
 
 inline constexpr size_t kMaskSize = sizeof(uint64_t);
+inline constexpr uint64_t kWholeLine = ~uint64_t{0};
+// A line with more changed bytes is sent whole: its holes would cost mask bits, and break zstd's matches.
+inline constexpr int kNearlyWholeLine = 40;
 // Includes the room that a vector store may touch past the end.
 inline constexpr size_t kPatchRoom = kMaskSize * (1 + kLinesPerPage) + kPageSize + kLineSize;
-
-template <typename T>
-T load(const uint8_t* from) {
-  T value;
-  std::memcpy(&value, from, sizeof value);
-  return value;
-}
-
-template <typename T>
-uint8_t* store(uint8_t* to, const T& value) {
-  std::memcpy(to, &value, sizeof value);
-  return to + sizeof value;
-}
-
-// One bit for each byte of `word` that is not zero.
-inline uint8_t nonzero_bytes(uint64_t word) {
-  constexpr uint64_t kLowBits = 0x7f7f7f7f7f7f7f7f;
-  const uint64_t high_bits = (((word & kLowBits) + kLowBits) | word) & ~kLowBits;
-  return static_cast<uint8_t>((high_bits >> 7) * 0x0102040810204080 >> 56);
-}
-
-// std::popcount is a library call where the compiler may not assume the instruction.
-inline size_t count_bits(uint64_t bits) {
-  bits -= bits >> 1 & 0x5555555555555555;
-  bits = (bits & 0x3333333333333333) + (bits >> 2 & 0x3333333333333333);
-  return ((bits + (bits >> 4)) & 0x0f0f0f0f0f0f0f0f) * 0x0101010101010101 >> 56;
-}
 
 struct Difference {
   uint64_t lines = 0;

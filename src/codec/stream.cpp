@@ -1,17 +1,32 @@
 #include "codec/stream.h"
 
+#define ZSTD_STATIC_LINKING_ONLY  // for the name of one parameter
 #include <zstd.h>
 
 namespace ccr::codec {
 namespace {
 
-constexpr int kLevel = 1;
-constexpr size_t kMinCompressedSize = 96;  // below this, zstd's own headers eat the gain
+struct Tuning {
+  size_t min_size;  // a frame has a fixed cost of about 10 bytes and 5 microseconds
+  int min_match;    // each of these is 0 for the level's own value
+  int hash_log;
+  int step;
+};
 
-ZSTD_CCtx* compression_context() {
+constexpr int kLevel = 1;
+constexpr Tuning kForRepeats{.min_size = 96};
+constexpr Tuning kForFrequencies{.min_size = 512, .min_match = 7, .hash_log = 10, .step = 16};
+
+ZSTD_CCtx* compression_context(const Tuning& tuning) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
   CCR_CHECK(context != nullptr);
+  // None of these changes the format, so a library that refuses one only compresses differently.
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kLevel);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, tuning.min_match);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_hashLog, tuning.hash_log);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_targetLength, tuning.step);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_literalCompressionMode, ZSTD_ps_enable);
   return context.get();
 }
 
@@ -23,12 +38,12 @@ ZSTD_DCtx* decompression_context() {
 }
 
 // Appends one zstd frame, and returns its size.
-size_t append_frame(ByteView bytes, Bytes& out) {
+size_t append_frame(ByteView bytes, const Tuning& tuning, Bytes& out) {
   const size_t start = out.size();
   const size_t bound = ZSTD_compressBound(bytes.size());
   out.resize(start + bound);
   const size_t size =
-      ZSTD_compressCCtx(compression_context(), out.data() + start, bound, bytes.data(), bytes.size(), kLevel);
+      ZSTD_compress2(compression_context(tuning), out.data() + start, bound, bytes.data(), bytes.size());
   CCR_CHECK(ZSTD_isError(size) == 0);
   out.resize(start + size);
   return size;
@@ -36,19 +51,16 @@ size_t append_frame(ByteView bytes, Bytes& out) {
 
 }  // namespace
 
-void write_stored_stream(ByteView bytes, Bytes& out) {
-  Writer(out).varint(bytes.size() << 1);
-  append(out, bytes);
-}
-
-void write_stream(ByteView bytes, Bytes& out) {
-  if (bytes.size() >= kMinCompressedSize) {
+void write_stream(ByteView bytes, Search search, Bytes& out) {
+  const Tuning& tuning = search == Search::kRepeats ? kForRepeats : kForFrequencies;
+  if (search != Search::kNothing && bytes.size() >= tuning.min_size) {
     const size_t start = out.size();
     Writer(out).varint(bytes.size() << 1 | 1);
-    if (append_frame(bytes, out) < bytes.size()) return;
+    if (append_frame(bytes, tuning, out) < bytes.size()) return;
     out.resize(start);
   }
-  write_stored_stream(bytes, out);
+  Writer(out).varint(bytes.size() << 1);
+  append(out, bytes);
 }
 
 Result<ByteView> read_stream(Reader& reader, size_t max_size, Bytes& scratch) {

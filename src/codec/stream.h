@@ -7,9 +7,14 @@
 
 namespace ccr::codec {
 
-void write_stored_stream(ByteView bytes, Bytes& out);
-// Stores the bytes if they are few, or do not shrink.
-void write_stream(ByteView bytes, Bytes& out);
+// What zstd looks for. A stream is stored anyway if it is short, or does not shrink.
+enum class Search : uint8_t {
+  kNothing,
+  kFrequencies,  // common bytes, and only long repeats: twice as fast on bytes that rarely repeat
+  kRepeats,
+};
+
+void write_stream(ByteView bytes, Search search, Bytes& out);
 
 // The result points into the reader's bytes or into `scratch`, which only grows.
 Result<ByteView> read_stream(Reader& reader, size_t max_size, Bytes& scratch);

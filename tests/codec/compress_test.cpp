@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "codec/columns.h"
+#include "codec/narrow.h"
 #include "tests/codec/samples.h"
 
 namespace ccr::codec {
@@ -84,6 +85,27 @@ TEST(Columns, EqualTheNaiveTransposition) {
     from_columns(columns, stride, restored.data());
     ASSERT_EQ(columns, expected);
     ASSERT_EQ(restored, bytes);
+  }
+}
+
+TEST(Narrow, RoundTripsEveryWidthOfValueAndOfStep) {
+  Random random(7);
+  for (int round = 0; round < 2000; ++round) {
+    const size_t column_size = 16 + random() % 300;
+    const size_t spread = size_t{1} << random() % 9;
+    Bytes bytes(kPageSize), restored(kPageSize);
+    uint8_t base = random();
+    for (uint8_t& byte : bytes) {
+      byte = base + random() % spread;
+      if (round % 2 == 0) base = byte - 1;
+    }
+    Narrowed<Bytes> parts;
+    narrow(bytes, column_size, parts);
+    ASSERT_TRUE(widen({parts.forms, parts.planes, parts.wide}, column_size, restored));
+    ASSERT_EQ(restored, bytes);
+    ASSERT_LE(parts.planes.size() + parts.wide.size(), spread == 1 ? kPageSize / 8 : kPageSize);
+    parts.planes.push_back(0);
+    ASSERT_FALSE(widen({parts.forms, parts.planes, parts.wide}, column_size, restored));
   }
 }
 

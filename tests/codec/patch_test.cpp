@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "base/wire.h"
 #include "tests/codec/samples.h"
 
@@ -14,13 +16,14 @@ Bytes naive_patch(ByteView before, ByteView after, uint64_t wanted_lines) {
   Bytes masks, values;
   for (size_t line = 0; line < kLinesPerPage; ++line) {
     uint64_t mask = 0;
-    for (size_t byte = 0; byte < kLineSize && (wanted_lines >> line & 1) != 0; ++byte) {
-      const size_t at = line * kLineSize + byte;
-      if (before[at] == after[at]) continue;
-      mask |= uint64_t{1} << byte;
-      values.push_back(after[at]);
+    for (size_t byte = 0; byte < kLineSize; ++byte) {
+      if (before[line * kLineSize + byte] != after[line * kLineSize + byte]) mask |= uint64_t{1} << byte;
     }
-    if (mask == 0) continue;
+    if (mask == 0 || (wanted_lines >> line & 1) == 0) continue;
+    if (std::popcount(mask) > kNearlyWholeLine) mask = kWholeLine;
+    for (size_t byte = 0; byte < kLineSize; ++byte) {
+      if ((mask >> byte & 1) != 0) values.push_back(after[line * kLineSize + byte]);
+    }
     lines |= uint64_t{1} << line;
     Writer(masks).fixed(mask);
   }
@@ -54,7 +57,8 @@ TEST_P(Patch, OfAPageEqualsTheNaiveOneAndApplies) {
     const Difference difference = compare_page(GetParam(), before.data(), after.data());
     const Bytes patch = make_patch(GetParam(), difference, after);
     ASSERT_EQ(patch, naive_patch(before, after, ~uint64_t{0}));
-    ASSERT_EQ(difference.byte_count, patch.size() - kMaskSize * (1 + std::popcount(difference.lines)));
+    ASSERT_EQ(difference.byte_count, std::inner_product(before.begin(), before.end(), after.begin(),
+                                                        size_t{0}, std::plus(), std::not_equal_to()));
     ASSERT_EQ(count_differing(GetParam(), before.data(), after.data(), kLinesPerPage), difference.byte_count);
     ASSERT_TRUE(apply_patch(GetParam(), patch, before.data()));
     ASSERT_EQ(before, after);

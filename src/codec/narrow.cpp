@@ -1,0 +1,185 @@
+#include "codec/narrow.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <functional>
+
+#include "base/wire.h"
+#include "codec/bits.h"
+
+namespace ccr::codec {
+namespace {
+
+constexpr size_t kGroupSize = 64;
+using Group = std::array<uint8_t, kGroupSize>;
+using Vectors = std::array<ByteVector, kGroupSize / sizeof(ByteVector)>;
+using Planes = std::array<uint64_t, 8>;
+
+constexpr int kMaxNarrowWidth = 5;
+constexpr uint64_t kEachByte = 0x0101010101010101;
+constexpr uint8_t kWide = 8;
+constexpr uint8_t kSteps = 16;      // added to the width: the values are steps from the byte before
+constexpr uint8_t kStepBias = 128;  // so that small steps up and down are neighbours
+
+struct Range {
+  uint8_t least;
+  int width;
+};
+
+// Moves each byte up by `Places`, and fills with zeros.
+template <int Places>
+ByteVector shift_up(ByteVector bytes) {
+  constexpr int kAt = 16 - Places;
+  return __builtin_shufflevector(ByteVector{}, bytes, kAt, kAt + 1, kAt + 2, kAt + 3, kAt + 4, kAt + 5,
+                                 kAt + 6, kAt + 7, kAt + 8, kAt + 9, kAt + 10, kAt + 11, kAt + 12, kAt + 13,
+                                 kAt + 14, kAt + 15);
+}
+
+// Each byte of the result combines that byte with all those below it. Zero must leave a byte as it is.
+ByteVector scan(ByteVector bytes, auto combine) {
+  bytes = combine(bytes, shift_up<1>(bytes));
+  bytes = combine(bytes, shift_up<2>(bytes));
+  bytes = combine(bytes, shift_up<4>(bytes));
+  return combine(bytes, shift_up<8>(bytes));
+}
+
+uint8_t largest(const Vectors& parts) {
+  const auto larger = [](ByteVector left, ByteVector right) { return left > right ? left : right; };
+  return scan(larger(larger(parts[0], parts[1]), larger(parts[2], parts[3])), larger)[15];
+}
+
+Range range_of(const Group& group) {
+  const auto parts = std::bit_cast<Vectors>(group);
+  const uint8_t least = ~largest({~parts[0], ~parts[1], ~parts[2], ~parts[3]});
+  return {least, static_cast<int>(std::bit_width(static_cast<unsigned>(largest(parts) - least)))};
+}
+
+template <size_t Distance>
+void swap_bits(Planes& words, uint64_t mask) {
+#pragma GCC unroll 8
+  for (size_t low = 0; low < words.size(); ++low) {
+    if ((low & Distance) != 0) continue;
+    const uint64_t flips = (words[low] >> Distance ^ words[low + Distance]) & mask;
+    words[low] ^= flips << Distance;
+    words[low + Distance] ^= flips;
+  }
+}
+
+// Bit b of each byte of word w trades places with bit w of that byte of word b. It is its own inverse.
+Planes transpose_bits(Planes words) {
+  swap_bits<4>(words, 0x0f0f0f0f0f0f0f0f);
+  swap_bits<2>(words, 0x3333333333333333);
+  swap_bits<1>(words, 0x5555555555555555);
+  return words;
+}
+
+// Writes a whole group, of which only the planes of the width count.
+uint8_t* write_planes(Group values, Range range, uint8_t* out) {
+  if (range.width == 0) return out;
+  for (uint8_t& value : values) value -= range.least;
+  store(out, transpose_bits(std::bit_cast<Planes>(values)));
+  return out + range.width * sizeof(uint64_t);
+}
+
+void read_planes(Reader& reader, Range range, uint8_t* group) {
+  Planes words{};
+#pragma GCC unroll 8
+  for (int plane = 0; plane < kWide; ++plane) {
+    if (plane < range.width) words[plane] = reader.fixed<uint64_t>();
+  }
+  if (range.width != 0) words = transpose_bits(words);
+#pragma GCC unroll 8
+  for (const uint64_t word : words) group = store(group, word + range.least * kEachByte);
+}
+
+// A short group is filled up with its last value, which leaves its range as it is.
+Group padded(Group group, size_t size) {
+  if (size < kGroupSize) std::fill_n(&group[size], kGroupSize - size, group[size - 1]);
+  return group;
+}
+
+// The first step is from the byte before the group.
+Group steps_of(const uint8_t* group) {
+  Group steps;
+  for (size_t at = 0; at < kGroupSize; ++at) steps[at] = group[at] - group[at - 1] + kStepBias;
+  return steps;
+}
+
+void sum_steps(uint8_t* group) {
+  uint8_t before = group[-1];
+  for (size_t at = 0; at < kGroupSize; at += sizeof(ByteVector)) {
+    const ByteVector sums = scan(load<ByteVector>(group + at) - kStepBias, std::plus()) + before;
+    store(group + at, sums);
+    before = sums[15];
+  }
+}
+
+struct Form {
+  uint8_t kind;  // kWide, or a width, with or without kSteps
+  uint8_t least;
+};
+
+// Reads from one byte before the group to kGroupSize after its start. Unless it is wide, advances `planes`.
+__attribute__((flatten)) Form pack_group(const uint8_t* group, size_t size, uint8_t*& planes) {
+  Group values = padded(load<Group>(group), size);
+  Range range = range_of(values);
+  uint8_t flag = 0;
+  if (range.width > 1) {
+    const Group steps = padded(steps_of(group), size);
+    if (const Range step_range = range_of(steps); step_range.width < range.width) {
+      values = steps;
+      range = step_range;
+      flag = kSteps;
+    }
+  }
+  if (range.width * sizeof(uint64_t) * 8 > size * kMaxNarrowWidth) return {kWide, 0};
+  planes = write_planes(values, range, planes);
+  return {static_cast<uint8_t>(flag + range.width), range.least};
+}
+
+// Calls visit(start, size) for each group.
+void for_each_group(size_t total_size, size_t column_size, auto visit) {
+  for (size_t column = 0; column < total_size; column += column_size) {
+    const size_t end = std::min(column + column_size, total_size);
+    for (size_t at = column; at < end; at += kGroupSize) visit(at, std::min(kGroupSize, end - at));
+  }
+}
+
+}  // namespace
+
+void narrow(ByteView bytes, size_t column_size, Narrowed<Bytes>& out) {
+  out.forms.clear();
+  out.wide.clear();
+  out.planes.resize(bytes.size());
+  uint8_t* planes = out.planes.data();
+  for_each_group(bytes.size(), column_size, [&](size_t at, size_t size) {
+    const bool at_edge = at == 0 || at + kGroupSize > bytes.size();
+    const Form form = at_edge ? Form{kWide, 0} : pack_group(&bytes[at], size, planes);
+    out.forms.push_back(form.kind);
+    out.forms.push_back(form.least);
+    if (form.kind == kWide) append(out.wide, bytes.subspan(at, size));
+  });
+  out.planes.resize(planes - out.planes.data());
+}
+
+__attribute__((flatten)) bool widen(const Narrowed<ByteView>& parts, size_t column_size,
+                                    std::span<uint8_t> out) {
+  Reader forms(parts.forms), planes(parts.planes), wide(parts.wide);
+  for_each_group(out.size(), column_size, [&](size_t at, size_t size) {
+    const auto form = forms.fixed<Form>();
+    const Range range{form.least, form.kind & ~kSteps};
+    if (form.kind == kWide) {
+      store_bytes(&out[at], wide.raw(size));
+    } else if (range.width >= kWide || at == 0 || at + kGroupSize > out.size()) {
+      forms.reject();
+    } else {
+      // What a short group writes past its end, the next group overwrites.
+      read_planes(planes, range, &out[at]);
+      if (form.kind >= kSteps) sum_steps(&out[at]);
+    }
+  });
+  return forms.finished() && planes.finished() && wide.finished();
+}
+
+}  // namespace ccr::codec
