@@ -50,7 +50,8 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--burst-factor", settings.burst_factor)->check(positive);
   app.add_option("--burst-seconds", settings.burst_seconds)->check(positive);
   app.add_option("--threads", settings.threads, "0 chooses by the rate; a server has at most one");
-  app.add_option("--poll-us", settings.poll_us, "At high rates, how often a thread sends and reads")
+  app.add_option("--poll-us", settings.poll_us,
+                 "At high rates, send and read only this often: less CPU, more latency")
       ->check(CLI::Range(0, 10'000));
   app.add_option("--timeout", settings.timeout_seconds, "Seconds after which an answer is missing")
       ->check(positive);

@@ -91,8 +91,8 @@ Result<> Worker::serve(uint32_t index, Time now, bool ticking) {
   return {};
 }
 
-// A thread that sleeps on its sockets makes the gateway pay for waking it. So while requests are close
-// together it sleeps on a timer alone, and then takes all that has come. The delay counts as latency.
+// With a poll interval, and while requests are closer together than that, the thread sleeps on a timer and
+// not on its sockets, so that the gateway need not wake it. The delay counts as latency.
 void Worker::wait_and_read(Time until) {
   const Time began = Clock::now();
   const std::chrono::microseconds poll(settings_.poll_us);

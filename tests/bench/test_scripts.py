@@ -1,0 +1,105 @@
+"""bench/rack and the demo from end to end, scaled down, and what they leave behind."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from harness.scope import wait_for
+from harness.usage import children
+
+SMALL = "--guests 2 --memory 1GiB --resident 16MiB --rate 500 --warm-up 0.5 --sample-seconds 0.5".split()
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+
+@pytest.fixture
+def scratch(tmp_path):
+    """Where the scripts make their temporary directories."""
+    path = tmp_path / "scratch"
+    path.mkdir()
+    yield path
+    assert list(path.iterdir()) == []
+
+
+@pytest.fixture
+def start(root, binaries, scratch, scope):
+    def start_script(*command):
+        environment = {**os.environ, "TMPDIR": str(scratch), "PYTHONPATH": str(root / "bench")}
+        words = [sys.executable, *map(str, command), "--bin", str(binaries)]
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+        script = scope.enter_context(subprocess.Popen(words, env=environment, **pipes))
+        scope.callback(script.terminate)
+        return script
+
+    return start_script
+
+
+@pytest.fixture
+def rack(root, start, scratch):
+    return lambda *options: start(root / "bench" / "rack", *SMALL, "--witness-dir", scratch, *options)
+
+
+def finish(script):
+    output = script.communicate()[0]
+    assert script.returncode == 0, output
+    return output
+
+
+def descendants_once_it_prints(script, words):
+    assert any(words in line for line in script.stdout)
+    family = children(script.pid)
+    for pid in family:
+        family += children(pid)
+    return family
+
+
+def interrupt_and_see_all_end(script, family):
+    script.send_signal(signal.SIGINT)
+    assert script.wait() == 128 + signal.SIGINT
+
+    def ended(pid):
+        try:
+            return "\nState:\tZ" in Path(f"/proc/{pid}/status").read_text()
+        except OSError:
+            return True
+
+    assert family and wait_for("every process to end", lambda: all(map(ended, family)))
+
+
+@needs_root
+def test_the_floor_ends_with_the_headline_figure(rack):
+    output = finish(rack("--floor", "--seconds", 1))
+    assert float(output.splitlines()[-1].removeprefix("p99_worst_server_ms=")) > 0
+
+
+@needs_root
+def test_a_rack_survives_a_kill_and_reports_it(rack, tmp_path):
+    results_file, plot_file = tmp_path / "results.json", tmp_path / "plot.svg"
+    finish(rack("--seconds", 1, "--fault", "kill", "--json", results_file, "--plot", plot_file))
+    results = json.loads(results_file.read_text())
+    (failover,) = results["failovers"]
+    assert failover["victims"] == ["matcher0"] and failover["pause_ms"] > 0
+    assert results["link"]["bytes"] > 0
+    assert all(each["dirty_mb_s"] > each["wire_mb_s"] > 0 for each in results["matchers"].values())
+    assert {"primary_host", "primary_guest", "standby_host", "gateway"} <= set(results["roles"])
+    assert ">kill<" in plot_file.read_text()
+
+
+@needs_root
+def test_an_interrupted_rack_leaves_nothing(rack):
+    script = rack()
+    interrupt_and_see_all_end(script, descendants_once_it_prints(script, "measuring"))
+
+
+def test_the_demo_loses_no_order(start):
+    output = finish(start("-m", "harness.demo"))
+    assert all(words in output for words in ("compression:", "pause:", "no order was lost"))
+
+
+def test_an_interrupted_demo_leaves_nothing(start):
+    script = start("-m", "harness.demo")
+    interrupt_and_see_all_end(script, descendants_once_it_prints(script, "Trading"))
