@@ -1,0 +1,11 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX "(main|_test)\\.cpp$")
+add_library(ccr_simulator OBJECT ${sources})
+target_link_libraries(ccr_simulator PUBLIC ccr_options ccr_protocol)
+
+ccr_program(ccr-sim SOURCES main.cpp LINKS ccr_simulator CLI11::CLI11)
+if(CCR_SANITIZE)
+  add_test(NAME simulation COMMAND ccr-sim --seeds 0:300 --jobs 2)
+else()
+  add_test(NAME simulation COMMAND ccr-sim --seeds 0:4000 --jobs 2)
+endif()

@@ -1,0 +1,166 @@
+#include "tests/sim/cluster.h"
+
+namespace ccr::sim {
+namespace {
+
+std::string describe(const Record& record) {
+  std::string text = fmt::format("term {}, primary {} {}", record.term, record.primary.host, record.primary.id);
+  for (const Member& replica : record.replicas) {
+    text += fmt::format(", {} {} {}", name_of(replica.role), replica.host, replica.id);
+  }
+  return record.halted.empty() ? text : text + ", halted: " + record.halted;
+}
+
+}  // namespace
+
+Cluster::Cluster(World& in, const Shape& of)
+    : world(in), shape(of), observer(in), etcd(in, std::bind_front(&Cluster::on_record, this)) {
+  switchboard.latency = shape.latency;
+  while (hosts.size() < shape.hosts) {
+    Host& host = hosts.emplace_back(Host{{world, fmt::format("h{}", hosts.size())}});
+    switchboard.machines[host.machine.name()] = &host.machine;
+  }
+  const Member first{new_id(), Role::kPrimary, hosts.front().machine.name(), {}};
+  etcd.create({.primary = first});
+  observer.on_record(record());
+  observer.facts(first.id).whole = true;
+  Copy& copy = add_copy(hosts.front(), first, nullptr, record(), etcd.state().revision);
+  copy.handle([&] { copy.node().start_as_first_primary(copy.machine().clock()); });
+  while (gateways_.size() < shape.gateways) {
+    gateways_.emplace_back(*this, gateway_machines.emplace_back(world, fmt::format("g{}", gateways_.size())));
+  }
+}
+
+void Cluster::on_record(const Record& record) {
+  world.trace("etcd: {}", describe(record));
+  observer.on_record(record);
+  for (Gateway& gateway : gateways_) {  // their watches, which may stay silent
+    if (!gateway.alive() || !gateway.machine().talks_to(etcd.machine) || world.random.one_in(3)) continue;
+    gateway.post(world.random.between(1ms, 50ms), [&gateway, record] { gateway.on_record(record); });
+  }
+}
+
+Copy* Cluster::find(CopyId id) {
+  const auto found = switchboard.listeners.find(id);
+  return found == switchboard.listeners.end() ? nullptr : static_cast<Copy*>(found->second);
+}
+
+Copy* Cluster::holder(Role role) {
+  const Member* member = role == Role::kPrimary ? &record().primary : record().replica(role);
+  return member == nullptr ? nullptr : find(member->id);
+}
+
+std::vector<Machine*> Cluster::machines() {
+  std::vector<Machine*> all{&etcd.machine};
+  for (Host& host : hosts) all.push_back(&host.machine);
+  for (Machine& machine : gateway_machines) all.push_back(&machine);
+  return all;
+}
+
+Gateway* Cluster::gateway_on(const Machine& machine) {
+  const auto found = std::ranges::find_if(
+      gateways_, [&](const Gateway& gateway) { return gateway.alive() && &gateway.machine() == &machine; });
+  return found == gateways_.end() ? nullptr : &*found;
+}
+
+bool Cluster::is_protected() {
+  Copy* copy = holder(Role::kPrimary);
+  return copy != nullptr && copy->primary() != nullptr && copy->primary()->term() == record().term &&
+         copy->primary()->status(copy->machine().clock()).state == Status::State::kProtected;
+}
+
+bool Cluster::all_answered() const {
+  return std::ranges::all_of(gateways_, [](const Gateway& gateway) {
+    return !gateway.alive() || (gateway.connected() && gateway.all_answered());
+  });
+}
+
+bool Cluster::run_until(const std::function<bool()>& condition, Duration limit) {
+  for (const Time deadline = world.now() + limit; !condition(); world.run_for(20ms)) {
+    if (world.now() >= deadline) return false;
+  }
+  return true;
+}
+
+Copy& Cluster::add_copy(Host& host, const Member& member, std::shared_ptr<Disk> disk, std::optional<Record> known,
+                        int64_t revision) {
+  return copies_.emplace_back(*this, host, member, std::move(disk),
+                              std::move(known).value_or(Record{.version = 0, .term = 0}), revision);
+}
+
+Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
+  std::vector<Host*> candidates;
+  for (Host& host : hosts) {
+    const Machine& machine = host.machine;
+    const bool answers = machine.running && !machine.paused() && asker.machine().talks_to(machine);
+    const bool suits = std::ranges::count(wish.avoid, machine.name()) == 0 &&
+                       (wish.wanted.empty() || wish.wanted == machine.name());
+    if (answers && suits && !(host.disk_full && wish.role == Role::kWitness)) candidates.push_back(&host);
+  }
+  if (wish.role == Role::kPrimary && candidates.size() > 1) std::erase(candidates, &asker.host());
+  if (candidates.empty()) return fail("no host has room for a {}", name_of(wish.role));
+
+  Host& host = *world.random.pick(candidates);
+  reclaim_spares(host);
+  const Member member{new_id(), wish.role, host.machine.name(), {}};
+  std::shared_ptr<Disk> disk;
+  if (wish.role == Role::kWitness) disk = host.disks.emplace_back(std::make_shared<Disk>(observer.facts(member.id)));
+  Copy& copy = add_copy(host, member, disk, std::nullopt);
+  copy.handle([&] {
+    const Time now = host.machine.clock();
+    wish.role == Role::kPrimary ? copy.node().start_restoring(asker.node().self(), now) : copy.node().start_empty(now);
+  });
+  return member;
+}
+
+void Cluster::reclaim_spares(Host& host) {
+  for (Copy& copy : copies_) {
+    if (!copy.alive() || &copy.host() != &host) continue;
+    copy.post(0ms, [&copy] { copy.node().refresh(); });
+    copy.post(world.random.between(1ms, 200ms), [&copy, asked = host.machine.clock()] {
+      if (copy.node().is_spare(asked, copy.machine().clock())) copy.discard("a resync takes its place");
+    });
+  }
+}
+
+void Cluster::kill(Machine& machine) {
+  machine.running = false;
+  for (Copy& copy : copies_) {
+    if (&copy.machine() == &machine) copy.kill();
+  }
+  if (Gateway* gateway = gateway_on(machine)) gateway->kill();
+  machine.resume();
+}
+
+void Cluster::power_off(Machine& machine) {
+  machine.powered = false;
+  kill(machine);
+  machine.reset_clock();
+}
+
+void Cluster::start(Machine& machine) {
+  machine.powered = true;
+  if (std::exchange(machine.running, true) || &machine == &etcd.machine) return;
+  const auto host = std::ranges::find(hosts, &machine, [](Host& one) { return &one.machine; });
+  if (host == hosts.end()) return void(gateways_.emplace_back(*this, machine));
+  std::erase_if(host->disks, [](const auto& disk) { return disk->facts().destroyed; });
+  for (const std::shared_ptr<Disk>& disk : host->disks) reopen(*host, disk);
+}
+
+void Cluster::reopen(Host& host, const std::shared_ptr<Disk>& disk) {
+  const Disk::Contents& contents = disk->contents();
+  std::vector<Position> entries;
+  for (const Entry& entry : contents.log) entries.push_back(entry.position);
+  Copy& copy = add_copy(host, disk->facts().member, disk, contents.record);
+  copy.node().start_from_disk(contents.term, contents.base.checkpoint.position, entries, host.machine.clock());
+  copy.post(0ms, [] {});
+}
+
+void Cluster::reset_links(const Machine& machine) {
+  for (Copy& copy : copies_) {
+    if (&copy.machine() == &machine) copy.reset_links();
+  }
+  if (Gateway* gateway = gateway_on(machine)) gateway->reset_links();
+}
+
+}  // namespace ccr::sim

@@ -1,0 +1,80 @@
+// One workload on a few hosts, with its gateways, its clients and etcd, and the means to break them.
+#pragma once
+
+#include "tests/sim/copy.h"
+#include "tests/sim/etcd.h"
+#include "tests/sim/gateway.h"
+
+namespace ccr::sim {
+
+// What differs between runs besides their faults. Durations are upper limits.
+struct Shape {
+  size_t hosts = 5;
+  size_t gateways = 2;
+  Duration latency = 200us;
+  Duration request_gap = 60ms;
+  Duration timer_gap = 300ms;
+  Duration chunk_time = 1ms;
+  Duration sync_time = 2ms;
+  Duration transfer_time = 200ms;
+  uint64_t window_bytes = 256 * kKiB;
+  size_t ballast = 0;
+  bool fragile_images = false;  // a guest that stops may spoil its image
+};
+
+struct Host {
+  Machine machine;
+  std::vector<std::shared_ptr<Disk>> disks;
+  int disk_stalls = 0;
+  bool disk_full = false;
+};
+
+class Cluster {
+ public:
+  Cluster(World& in, const Shape& of);
+
+  const Record& record() const { return etcd.state().record; }
+  Copy* find(CopyId id);
+  Copy* holder(Role role);  // by the record; null if that copy is not running
+  std::vector<Machine*> machines();
+  bool is_protected();
+  bool all_answered() const;
+  bool run_until(const std::function<bool()>& condition, Duration limit);
+
+  uint64_t new_id() { return ++last_id_; }
+  Result<Member> place(Copy& asker, const HostWish& wish);
+
+  // Of a host or a gateway.
+  void kill(Machine& machine);
+  void power_off(Machine& machine);
+  void start(Machine& machine);
+  void reset_links(const Machine& machine);
+  Gateway* gateway_on(const Machine& machine);
+
+  World& world;
+  const Shape shape;
+  Observer observer;
+  Etcd etcd;
+  Switchboard switchboard;
+  std::deque<Host> hosts;
+  std::deque<Machine> gateway_machines;
+  bool trading = true;
+
+  Duration longest_wait{};  // for a reply
+  int resets = 0;           // of a gateway's clients
+  int guest_crashes = 0;
+  int bad_luck = 0;  // crashes that no input caused
+
+ private:
+  void on_record(const Record& record);
+  Copy& add_copy(Host& host, const Member& member, std::shared_ptr<Disk> disk, std::optional<Record> known,
+                 int64_t revision = 0);
+  void reopen(Host& host, const std::shared_ptr<Disk>& disk);
+  void reclaim_spares(Host& host);
+
+  uint64_t last_id_ = 0;
+  std::deque<Copy> copies_;  // the dead too
+  std::deque<Gateway> gateways_;
+};
+
+}  // namespace ccr::sim

@@ -1,0 +1,225 @@
+#include "tests/sim/copy.h"
+
+#include "tests/sim/cluster.h"
+
+namespace ccr::sim {
+namespace {
+
+constexpr Duration kHangLimit = 1s;
+constexpr uint64_t kMaxQueuedBytes = kMaxLogBytes + kMaxEntryBody;
+
+}  // namespace
+
+Copy::Copy(Cluster& cluster, Host& host, const Member& member, std::shared_ptr<Disk> disk, Record known,
+           int64_t revision)
+    : Endpoint(cluster.world, host.machine, cluster.switchboard, member.id),
+      cluster_(cluster),
+      observer_(cluster.observer),
+      host_(host),
+      facts_(observer_.facts(member.id)),
+      disk_(std::move(disk)) {
+  facts_.member = member;
+  Environment& environment = *this;
+  Network& network = *this;
+  node_ = std::make_unique<Node>(environment, network, member, std::move(known), revision);
+  cluster.switchboard.listeners[member.id] = this;
+}
+
+void Copy::kill() {
+  if (!alive()) return;
+  end();
+  close_links();
+  cluster_.switchboard.listeners.erase(id());
+  if (disk_) disk_->crash(world_.random);
+  facts_.destroyed = !disk_ || !facts_.whole;
+}
+
+void Copy::discard(const std::string& reason) {
+  note("discarded: " + reason);
+  if (!facts_.destroyed) observer_.check_discard(facts_);
+  kill();
+  facts_.destroyed = true;
+}
+
+void Copy::fail_storage(const std::string& reason) {
+  if (node_->replica() == nullptr) return;
+  facts_.destroyed |= !disk_;
+  node_->replica()->on_store_failed(reason);
+}
+
+Time Copy::step(Time now) {
+  if (Primary* leading = primary()) step_guest(*leading, now);
+  Time due = node_->tick(now);
+  if (Primary* leading = primary()) {
+    observe(*leading);
+    if (world_.random.one_in(4) && leading->status(now).state == Status::State::kProtected) {
+      observer_.check_protected(facts_, node_->record());
+    }
+    const bool may_run = !leading->guest_must_pause(now) && leading->has_room();
+    if (leading->stopping() || guest_->crash()) due = std::min(due, next_run_);
+    if (may_run) due = std::min(due, guest_->has_work() ? next_run_ : next_timer_);
+  }
+  check_queues();
+  if (!node_->discarded().empty()) discard(node_->discarded());
+  return due;
+}
+
+void Copy::step_guest(Primary& primary, Time now) {
+  if (now >= next_timer_) {
+    guest_->fire_timer();
+    next_timer_ = now + world_.random.between(1ms, cluster_.shape.timer_gap);
+  }
+  if (now < next_run_) return;
+  if (primary.stopping()) {
+    guest_.reset();
+    const bool intact = !cluster_.shape.fragile_images || world_.random.one_in(2);
+    facts_.destroyed = !intact || applied_.ends_epoch == 0;
+    facts_.fenced_at = primary.term();
+    return node_->on_guest_stopped(intact, now);
+  }
+  if (guest_->crash()) {
+    ++cluster_.guest_crashes;
+    return primary.on_crash(*guest_->crash(), now);
+  }
+  if (primary.guest_must_pause(now) && applied_.ends_epoch != 0) return;
+  if (!primary.has_room()) return;
+  if (const std::optional<ToyGuest::Chunk> chunk = guest_->run(primary.gateways().careful())) {
+    primary.on_chunk({chunk->pages, chunk->output, chunk->ends_epoch, chunk->events_consumed});
+    advance(primary.log().last(), chunk->pages);
+    next_run_ = now + world_.random.between(50us, cluster_.shape.chunk_time);
+  }
+  if (guest_->hangs()) next_run_ = now + kHangLimit;
+}
+
+void Copy::advance(const Position& position, ByteView pages) {
+  image_.apply(pages);
+  observer_.on_entry(applied_, position, image_.step);
+  applied_ = facts_.held = position;
+  unreleased_.push_back(position);
+}
+
+void Copy::observe(Primary& primary) {
+  while (applied_.index < primary.log().last().index) {  // the empty epochs that a primary closes by itself
+    advance(Entry::after(applied_, primary.term(), true, {}, {}).position, {});
+  }
+  require(applied_ == primary.log().last(), "promise 2: a primary's log does not match its image");
+  std::optional<Position> released;
+  for (; !unreleased_.empty() && unreleased_.front().index <= primary.released(); unreleased_.pop_front()) {
+    released = unreleased_.front();
+  }
+  if (released) observer_.on_release(facts_, *released, inherited_progress_);
+}
+
+void Copy::check_queues() {
+  const Replica* replica = node_->replica();
+  const uint64_t bytes = replica != nullptr && replica->holding() ? replica->holding()->log.bytes()
+                         : primary() != nullptr                   ? primary()->log().bytes()
+                                                                  : 0;
+  require(bytes <= 2 * kMaxQueuedBytes, "promise 4: {} queues {} bytes of entries", machine().name(), bytes);
+}
+
+void Copy::on_message(PeerId from, Lane lane, const Message& message) {
+  const auto* hello = std::get_if<Hello>(&message);
+  if (hello != nullptr && primary() != nullptr && hello->progress_term < primary()->term()) {
+    facts_.told_of = std::max(facts_.told_of, hello->progress);
+  }
+  node_->on_message(from, lane, message, now());
+}
+
+void Copy::on_link_lost(PeerId peer, Lane lane, Loss loss) { node_->on_link_lost(peer, lane, loss, now()); }
+
+void Copy::send(PeerId to, Lane lane, const Message& message) {
+  if (const auto* ack = std::get_if<Ack>(&message)) {
+    observer_.check_ack(facts_, *ack);
+    facts_.answered = world_.now();
+  } else if (const auto* output = std::get_if<Output>(&message); output != nullptr && !output->events.empty()) {
+    observe(*primary());
+    observer_.on_output(output->term);
+    ByteView events = output->events.view();
+    while (const std::optional<Event> event = take_event(events)) {
+      if (event->kind == EventKind::kData) observer_.check_reply(Reader(event->data).fixed<Reply>().step);
+    }
+  }
+  Endpoint::send(to, lane, message);
+}
+
+void Copy::on_lookup(const Result<Lookup>& lookup) {
+  if (lookup && primary() == nullptr) facts_.told_of = std::max(facts_.told_of, lookup->floor);
+  node_->on_lookup(lookup, now());
+}
+
+void Copy::lookup() { cluster_.etcd.lookup(*this, std::bind_front(&Copy::on_lookup, this)); }
+
+void Copy::swap(const Record& record, int64_t expected_revision) {
+  cluster_.etcd.swap(*this, record, expected_revision, std::bind_front(&Copy::on_lookup, this));
+}
+
+void Copy::raise_floor(uint64_t /*generation*/, uint64_t progress) { cluster_.etcd.raise_floor(*this, progress); }
+
+Ticket Copy::write(Disk::Write write) {
+  const Ticket ticket = disk_->write(std::move(write));
+  sync_soon();
+  return ticket;
+}
+
+void Copy::sync_soon() {
+  if (!disk_->dirty() || std::exchange(syncing_, true)) return;
+  post(host_.disk_stalls > 0 ? 50ms : world_.random.between(100us, cluster_.shape.sync_time), [this] {
+    syncing_ = false;
+    if (host_.disk_full) return fail_storage("its disk is full");
+    if (host_.disk_stalls == 0) node_->replica()->on_stored(disk_->sync(world_.random));
+    if (world_.random.one_in(8)) disk_->merge_through(applied_.index);
+    sync_soon();
+  });
+}
+
+void Copy::remember(const Record& record) {
+  if (disk_) write(record);
+}
+
+Ticket Copy::store_term(Term term) {
+  if (disk_) return write(Disk::Fence{term});
+  facts_.fenced_at = term;
+  return 0;
+}
+
+Ticket Copy::store_entry(const Entry& entry) {
+  if (disk_) return write(entry);
+  facts_.held = stored_.emplace_back(entry.position);
+  return 0;
+}
+
+Ticket Copy::store_truncation(Index keep_through) {
+  require(keep_through >= applied_.index, "R5: an applied entry was dropped");
+  if (disk_) return write(Disk::Truncation{keep_through});
+  stored_.resize(keep_through - applied_.index);
+  facts_.held = stored_.empty() ? applied_ : stored_.back();
+  return 0;
+}
+
+void Copy::apply(const Entry& entry) {
+  if (disk_) {
+    if (entry.position.ends_epoch != 0) applied_ = entry.position;
+    return;
+  }
+  require(entry.follows(applied_), "R5: entry {} was applied out of order", entry.position.index);
+  image_.apply(entry.pages());
+  applied_ = entry.position;
+  stored_.pop_front();
+}
+
+uint64_t Copy::window_bytes() { return cluster_.shape.window_bytes; }
+
+bool Copy::ready_to_run() { return facts_.ready = facts_.whole && (disk_ || now() >= ready_at_); }
+
+void Copy::run_guest() {
+  observer_.on_resume(facts_, applied_, image_.step, image_.seal == image_.sum());
+  guest_ = std::make_unique<ToyGuest>(world_.random, observer_, image_, cluster_.shape.ballast);
+  stored_.clear();
+  unreleased_.clear();
+  next_run_ = next_timer_ = now() + world_.random.between(1ms, 20ms);
+}
+
+void Copy::note(const std::string& event) { world_.trace("{} {}: {}", machine().name(), id(), event); }
+
+}  // namespace ccr::sim

@@ -1,0 +1,91 @@
+// The shipped protocol::Node in a simulated host: what host::Copy does with processes, disks and sockets, this
+// does in memory. copy.cpp has its loop and its storage, and transfers.cpp its dealings with other hosts.
+#pragma once
+
+#include "protocol/node.h"
+#include "tests/sim/disk.h"
+
+namespace ccr::sim {
+
+class Cluster;
+struct Host;
+
+class Copy final : public Endpoint, private Environment {
+ public:
+  // Call one of the node's start functions next, within handle(). A witness has a disk.
+  Copy(Cluster& cluster, Host& host, const Member& member, std::shared_ptr<Disk> disk, Record known,
+       int64_t revision);
+
+  Node& node() { return *node_; }
+  Primary* primary() { return alive() ? node_->primary() : nullptr; }
+  ToyGuest* guest() { return guest_.get(); }
+  Host& host() const { return host_; }
+  const Facts& facts() const { return facts_; }
+  void kill();
+  void discard(const std::string& reason);
+  void fail_storage(const std::string& reason);
+
+ private:
+  Time step(Time now) override;
+  void on_message(PeerId from, Lane lane, const Message& message) override;
+  void on_link_lost(PeerId peer, Lane lane, Loss loss) override;
+  void send(PeerId to, Lane lane, const Message& message) override;
+  void on_lookup(const Result<Lookup>& lookup);
+
+  void step_guest(Primary& primary, Time now);
+  void advance(const Position& position, ByteView pages);
+  void observe(Primary& primary);
+  void check_queues();
+  Ticket write(Disk::Write write);
+  void sync_soon();
+  // Runs `then` on the other copy once `duration` has passed and that can be reached, or else `otherwise` here.
+  void reach(CopyId other, Duration duration, const std::function<void(Copy&)>& then, const Action& otherwise);
+  void fill(CopyId target);
+  void end_resync(CopyId target, const Result<>& result);
+
+  // protocol::Environment
+  void lookup() override;
+  void swap(const Record& record, int64_t expected_revision) override;
+  void raise_floor(uint64_t generation, uint64_t progress) override;
+  void remember(const Record& record) override;
+  Ticket store_term(Term term) override;
+  Ticket store_entry(const Entry& entry) override;
+  Ticket store_truncation(Index keep_through) override;
+  void apply(const Entry& entry) override;
+  uint64_t window_bytes() override;
+  bool ready_to_run() override;
+  Blob spill(Blob bytes) override { return bytes; }
+  void run_guest() override;
+  bool push_event(const Event& event) override { return guest_ && guest_->push(event); }
+  void stop_guest() override { next_run_ = now() + world_.random.between(0ms, 3ms); }
+  void place(const HostWish& wish) override;
+  void start_resync(const Member& target, const Checkpoint& start) override;
+  void cancel_resync() override { resync_target_ = 0; }
+  void fetch(const Member& witness, Term term) override;
+  void note(const std::string& event) override;
+
+  Cluster& cluster_;
+  Observer& observer_;
+  Host& host_;
+  Facts& facts_;
+  std::shared_ptr<Disk> disk_;
+  bool syncing_ = false;
+  Time ready_at_{};
+
+  // In memory: the image, where it stands, and the entries after that.
+  Image image_;
+  Position applied_;
+  std::deque<Position> stored_;
+
+  // As a primary.
+  std::unique_ptr<ToyGuest> guest_;
+  std::deque<Position> unreleased_;
+  uint64_t inherited_progress_ = 0;
+  Time next_run_{};
+  Time next_timer_{};
+  CopyId resync_target_ = 0;
+
+  std::unique_ptr<Node> node_;
+};
+
+}  // namespace ccr::sim

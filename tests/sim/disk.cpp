@@ -1,0 +1,84 @@
+#include "tests/sim/disk.h"
+
+namespace ccr::sim {
+
+void Snapshot::apply(const Entry& entry) {
+  require(entry.follows(checkpoint.position), "R5: entry {} was applied out of order", entry.position.index);
+  require(checkpoint.streams.apply(entry.streams()).has_value(), "an entry's streams are damaged");
+  checkpoint.position = entry.position;
+  image.apply(entry.pages());
+}
+
+void Disk::seed(const Snapshot& base) {
+  contents_.base = base;
+  persist(0);
+}
+
+Ticket Disk::write(Write write) {
+  unsynced_.push_back(std::move(write));
+  return synced_ + unsynced_.size();
+}
+
+void Disk::persist(size_t count) {
+  std::deque<Entry>& log = contents_.log;
+  const Position& base = contents_.base.checkpoint.position;
+  for (; count > 0; --count, ++synced_, unsynced_.pop_front()) {
+    std::visit(Overloaded{
+                   [&](const Fence& fence) { contents_.term = fence.term; },
+                   [&](const Record& record) { contents_.record = record; },
+                   [&](const Entry& entry) {
+                     require(entry.follows(log.empty() ? base : log.back().position), "R1: a log has a gap");
+                     log.push_back(entry);
+                   },
+                   [&](const Truncation& truncation) {
+                     require(truncation.keep_through >= base.index, "R5: a merged entry was dropped");
+                     log.resize(truncation.keep_through - base.index);
+                   },
+               },
+               unsynced_.front());
+  }
+  facts_.held = log.empty() ? base : log.back().position;
+  facts_.fenced_at = contents_.term;
+}
+
+Ticket Disk::sync(Random& random) {
+  persist(random.one_in(4) ? random.below(unsynced_.size() + 1) : unsynced_.size());
+  return synced_;
+}
+
+void Disk::crash(Random& random) {
+  persist(random.below(unsynced_.size() + 1));
+  unsynced_.clear();
+  synced_ = 0;
+}
+
+void Disk::merge_through(Index index) {
+  // Until they are synced, a truncation may be waiting to replace entries that are on disk.
+  if (dirty()) return;
+  for (std::deque<Entry>& log = contents_.log; !log.empty() && log.front().position.index <= index; log.pop_front()) {
+    contents_.base.apply(log.front());
+  }
+}
+
+Snapshot Disk::read(Index index) const {
+  Snapshot snapshot = contents_.base;
+  for (const Entry& entry : contents_.log) {
+    if (entry.position.index <= index) snapshot.apply(entry);
+  }
+  require(snapshot.checkpoint.position.index == index, "R4: a restore point is not on disk");
+  return snapshot;
+}
+
+void Disk::back_up() {
+  if (facts_.whole) backup_ = contents_;
+}
+
+bool Disk::roll_back() {
+  if (!backup_) return false;
+  contents_ = *backup_;
+  facts_.rolled_back = true;
+  persist(0);
+  return true;
+}
+
+}  // namespace ccr::sim

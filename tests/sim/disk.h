@@ -1,0 +1,58 @@
+// A witness's files. Writes become durable in order, and a crash keeps any prefix of those that were not:
+// a torn write fails its checksum, and ends the log.
+#pragma once
+
+#include "tests/sim/toy_guest.h"
+
+namespace ccr::sim {
+
+struct Snapshot {
+  Checkpoint checkpoint;
+  Image image;
+
+  void apply(const Entry& entry);
+};
+
+class Disk {
+ public:
+  struct Contents {
+    Term term = 0;
+    Snapshot base;
+    std::deque<Entry> log;
+    std::optional<Record> record;
+  };
+  struct Fence {
+    Term term;
+  };
+  struct Truncation {
+    Index keep_through;
+  };
+  using Write = std::variant<Fence, Entry, Truncation, Record>;
+
+  explicit Disk(Facts& facts) : facts_(facts) {}
+
+  void seed(const Snapshot& base);
+  Ticket write(Write write);
+  bool dirty() const { return !unsynced_.empty(); }
+  Ticket sync(Random& random);  // of some writes
+  void crash(Random& random);
+  void merge_through(Index index);
+  Snapshot read(Index index) const;
+
+  void back_up();
+  bool roll_back();  // to the backup, if there is one
+
+  const Contents& contents() const { return contents_; }
+  Facts& facts() const { return facts_; }
+
+ private:
+  void persist(size_t count);
+
+  Facts& facts_;
+  Contents contents_;
+  std::optional<Contents> backup_;
+  std::deque<Write> unsynced_;
+  Ticket synced_ = 0;
+};
+
+}  // namespace ccr::sim

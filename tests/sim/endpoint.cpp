@@ -1,0 +1,142 @@
+#include "tests/sim/endpoint.h"
+
+namespace ccr::sim {
+namespace {
+
+constexpr Duration kDialTimeout = 1s;
+constexpr Duration kLinkTimeout = 4s;
+constexpr int kQuickRedials = 20;
+
+std::string describe(Message message) {
+  static constexpr std::array kNames{"Heartbeat", "Open",  "Append",  "Opened", "Ack",   "Refusal", "Ask",
+                                     "Answer",    "Hello", "Welcome", "Roster", "Input", "Output"};
+  std::string text = kNames.at(message.index());
+  const auto add = Overloaded{
+      [&](const std::integral auto& number) { text += fmt::format(" {}", number); },
+      [&](const Entry& entry) { text += fmt::format(" entry {}", entry.position.index); },
+      [&](const Blob& events) { text += fmt::format(" {} bytes", events.size()); },
+      [](const auto&) {},
+  };
+  std::visit([&](auto& body) { std::apply([&](auto&... field) { (add(field), ...); }, body.fields()); }, message);
+  return text;
+}
+
+}  // namespace
+
+void Endpoint::connect(const Member& member) { addresses_[member.id] = switchboard_.machines.at(member.host); }
+
+void Endpoint::disconnect(PeerId peer) {
+  addresses_.erase(peer);
+  for (auto line = lines_.lower_bound({peer, Lane::kData}); line != lines_.end() && line->first.first == peer;) {
+    close(line->second);
+    line = lines_.erase(line);
+  }
+}
+
+void Endpoint::close(Line& line) {
+  Socket* socket = std::exchange(line.socket, nullptr);
+  if (socket == nullptr) return;
+  socket->owner = nullptr;
+  if (machine().powered) {
+    transmit(*socket, Loss::kClosed);
+  } else {
+    for (auto& [time, packet] : socket->sent) packet = Loss::kUnknown;
+  }
+}
+
+void Endpoint::close_links() {
+  for (auto& [key, line] : lines_) close(line);
+  lines_.clear();
+  addresses_.clear();
+}
+
+void Endpoint::change_id(PeerId id) {
+  close_links();
+  id_ = id;
+}
+
+void Endpoint::reset_links() {
+  for (auto& [key, line] : lines_) {
+    if (line.socket == nullptr || world_.random.one_in(2)) continue;
+    for (Socket* socket : {line.socket, line.socket->other}) {
+      const Loss loss = world_.random.one_in(2) ? Loss::kClosed : Loss::kUnknown;
+      for (auto& [time, packet] : socket->sent) packet = loss;
+      transmit(*socket, loss);
+    }
+  }
+}
+
+void Endpoint::send(PeerId to, Lane lane, const Message& message) {
+  Line& line = lines_[{to, lane}];
+  if (line.socket == nullptr && addresses_.contains(to) && now() >= line.next_dial) line.socket = dial(to, lane);
+  if (line.socket != nullptr) transmit(*line.socket, message);
+}
+
+Endpoint::Socket* Endpoint::dial(PeerId to, Lane lane) {
+  Socket& near = sockets_.emplace_back(Socket{&machine(), this, nullptr, to, lane});
+  near.other = &sockets_.emplace_back(Socket{addresses_.at(to), nullptr, &near, id_, lane});
+  transmit(near, Dial{});
+  return &near;
+}
+
+void Endpoint::transmit(Socket& from, Packet packet) {
+  const Duration delay = world_.random.between(20us, switchboard_.latency + from.machine->lag);
+  from.sent.emplace_back(world_.now() + delay, std::move(packet));
+  if (from.sent.size() == 1) world_.after(delay, [this, &from] { carry(from); });
+}
+
+// Delivers the oldest packet, or tries again later.
+void Endpoint::carry(Socket& from) {
+  Socket& to = *from.other;
+  const bool dials = std::holds_alternative<Dial>(from.sent.front().second);
+  if (dials ? !from.machine->talks_to(*to.machine) : !from.machine->reaches(*to.machine)) {
+    if (world_.now() - from.sent.front().first < (dials ? kDialTimeout : kLinkTimeout)) {
+      return world_.after(world_.random.between(10ms, 200ms), [this, &from] { carry(from); });
+    }
+    from.sent.clear();
+    return lose(from, Loss::kUnknown);
+  }
+  const Packet packet = std::move(from.sent.front().second);
+  from.sent.pop_front();
+  if (!from.sent.empty()) {
+    world_.after(std::max(from.sent.front().first - world_.now(), 0ns), [this, &from] { carry(from); });
+  }
+  arrive(to, packet);
+}
+
+void Endpoint::arrive(Socket& at, const Packet& packet) {
+  if (at.machine->paused()) return at.machine->on_resume([this, &at, packet] { arrive(at, packet); });
+  if (std::holds_alternative<Dial>(packet)) return answer_dial(at);
+  if (const Loss* loss = std::get_if<Loss>(&packet)) return lose(at, *loss);
+  if (at.owner == nullptr) return at.sent.empty() ? transmit(at, Loss::kClosed) : void();
+
+  const auto& message = std::get<Message>(packet);
+  if (world_.traces(Trace::kMessages)) {
+    world_.trace("    {} > {} {}", at.other->machine->name(), at.machine->name(), describe(message));
+  }
+  at.owner->lines_[{at.peer, at.lane}].failures = 0;
+  at.owner->handle([&at, owner = at.owner, &message] { owner->on_message(at.peer, at.lane, message); });
+}
+
+void Endpoint::answer_dial(Socket& at) {
+  const auto listener = switchboard_.listeners.find(at.other->peer);
+  if (listener == switchboard_.listeners.end()) return transmit(at, Loss::kGone);
+  at.owner = listener->second;
+  Line& line = at.owner->lines_[{at.peer, at.lane}];
+  at.owner->close(line);
+  line.socket = &at;
+}
+
+void Endpoint::lose(Socket& socket, Loss loss) {
+  if (socket.owner == nullptr) return;
+  socket.owner->handle([&socket, loss] {
+    Endpoint* owner = std::exchange(socket.owner, nullptr);
+    if (owner == nullptr) return;
+    Line& line = owner->lines_[{socket.peer, socket.lane}];
+    line.socket = nullptr;
+    line.next_dial = owner->now() + (++line.failures < kQuickRedials ? 2ms : 100ms);
+    owner->on_link_lost(socket.peer, socket.lane, loss);
+  });
+}
+
+}  // namespace ccr::sim

@@ -1,0 +1,32 @@
+// One workload's keys in etcd. A request that times out may still apply, much later or never.
+#pragma once
+
+#include "tests/sim/endpoint.h"
+
+namespace ccr::sim {
+
+class Etcd {
+ public:
+  using Reply = std::function<void(const Result<Lookup>&)>;
+
+  Etcd(World& world, std::function<void(const Record&)> on_change)
+      : machine(world, "etcd"), world_(world), on_change_(std::move(on_change)) {}
+
+  void create(Record record) { state_ = {.record = std::move(record), .revision = 1}; }
+  void lookup(Process& client, Reply reply);
+  void swap(Process& client, const Record& record, int64_t expected_revision, Reply reply);
+  void raise_floor(Process& client, uint64_t progress);
+  const Lookup& state() const { return state_; }
+
+  Machine machine;
+  int troubles = 0;  // while not 0, half of all requests time out
+
+ private:
+  void request(Process& client, const Action& effect, Reply reply);
+
+  World& world_;
+  std::function<void(const Record&)> on_change_;
+  Lookup state_;
+};
+
+}  // namespace ccr::sim

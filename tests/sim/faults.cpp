@@ -1,0 +1,243 @@
+#include "tests/sim/faults.h"
+
+namespace ccr::sim {
+namespace {
+
+constexpr std::array kRoles{Role::kPrimary, Role::kPrimary, Role::kStandby, Role::kWitness};
+
+std::string names(const std::vector<Machine*>& machines) {
+  std::string text;
+  for (const Machine* machine : machines) text += " " + machine->name();
+  return text;
+}
+
+}  // namespace
+
+Faults::Faults(Cluster& cluster) : cluster_(cluster), world_(cluster.world), random_(world_.random) {
+  static constexpr std::array kAll{
+      &Faults::crash,       &Faults::crash,          &Faults::pause,          &Faults::isolate,
+      &Faults::cut_link,    &Faults::partition,      &Faults::reset_links,    &Faults::lag,
+      &Faults::bend_clock,  &Faults::stop_etcd,      &Faults::trouble_etcd,   &Faults::lose_power,
+      &Faults::wipe_disk,   &Faults::roll_back_disk, &Faults::stall_disk,     &Faults::fill_disk,
+      &Faults::crash_guest, &Faults::send_poison,    &Faults::starve_standby, &Faults::switch_over,
+      &Faults::replace};
+  for (uint64_t left = 2 + random_.below(7); left > 0; --left) kinds_.push_back(random_.pick(kAll));
+}
+
+void Faults::inject() {
+  for (Host& host : cluster_.hosts) {
+    for (const std::shared_ptr<Disk>& disk : host.disks) {
+      if (random_.one_in(2)) disk->back_up();
+    }
+  }
+  (this->*random_.pick(kinds_))();
+}
+
+void Faults::inject_single() {
+  static constexpr std::array kSingle{&Faults::crash,       &Faults::crash,       &Faults::pause,
+                                      &Faults::isolate,     &Faults::cut_link,    &Faults::reset_links,
+                                      &Faults::stop_etcd,   &Faults::stall_disk,  &Faults::fill_disk,
+                                      &Faults::crash_guest, &Faults::switch_over, &Faults::starve_standby,
+                                      &Faults::replace,     &Faults::wipe_disk};
+  single_ = true;
+  (this->*random_.pick(kSingle))();
+}
+
+void Faults::heal() {
+  world_.trace("FAULTS END");
+  for (Action& undo : undos_) {
+    if (undo) std::exchange(undo, nullptr)();
+  }
+}
+
+Host& Faults::victim() {
+  Copy* copy = cluster_.holder(random_.pick(kRoles));
+  return copy == nullptr || random_.one_in(5) ? random_.pick(cluster_.hosts) : copy->host();
+}
+
+Machine& Faults::party() {
+  return !single_ && random_.one_in(5) ? random_.pick(cluster_.gateway_machines) : victim().machine;
+}
+
+Duration Faults::duration() {
+  static constexpr std::array kLimits{80ms, 300ms, 1000ms, 2500ms, 8000ms};
+  return random_.between(1ms, random_.pick(kLimits));
+}
+
+void Faults::begin(const std::string& what, Action undo) {
+  world_.trace("FAULT {}", what);
+  Action& pending = undos_.emplace_back([this, what, undo = std::move(undo)] {
+    world_.trace("END OF {}", what);
+    undo();
+  });
+  world_.after(duration(), [&pending] {
+    if (pending) std::exchange(pending, nullptr)();
+  });
+}
+
+void Faults::take_down(Machine& machine) {
+  const bool loses_power = random_.one_in(2);
+  begin((loses_power ? "power off " : "kill ") + machine.name(), [this, &machine] { cluster_.start(machine); });
+  loses_power ? cluster_.power_off(machine) : cluster_.kill(machine);
+}
+
+void Faults::crash() { take_down(party()); }
+
+void Faults::lose_power() {
+  for (Machine* machine : cluster_.machines()) {
+    if (cluster_.gateway_on(*machine) != nullptr && random_.one_in(2)) continue;
+    begin("power off " + machine->name(), [this, machine] { cluster_.start(*machine); });
+    cluster_.power_off(*machine);
+  }
+}
+
+void Faults::pause() {
+  Machine& machine = party();
+  if (!machine.running) return;
+  begin("pause " + machine.name(), [&machine] { machine.resume(); });
+  machine.pause();
+}
+
+std::vector<Machine*> Faults::others(const std::vector<Machine*>& side) {
+  std::vector<Machine*> rest = cluster_.machines();
+  std::erase_if(rest, [&](Machine* machine) { return std::ranges::count(side, machine) > 0; });
+  return rest;
+}
+
+void Faults::cut(const std::vector<Machine*>& from, const std::vector<Machine*>& to, bool both_ways) {
+  std::vector<std::pair<Machine*, Machine*>> routes;
+  for (Machine* sender : from) {
+    for (Machine* receiver : to) {
+      routes.emplace_back(sender, receiver);
+      if (both_ways) routes.emplace_back(receiver, sender);
+    }
+  }
+  for (const auto& [sender, receiver] : routes) sender->cut_off.insert(receiver);
+  begin(fmt::format("cut{} {}{}", names(from), both_ways ? "<>" : ">", names(to)), [routes] {
+    for (const auto& [sender, receiver] : routes) sender->cut_off.erase(sender->cut_off.find(receiver));
+  });
+}
+
+void Faults::isolate() {
+  const std::vector<Machine*> alone{&party()};
+  random_.one_in(2) ? cut(alone, others(alone), random_.one_in(2)) : cut(others(alone), alone, random_.one_in(2));
+}
+
+void Faults::cut_link() {
+  Machine* one = &party();
+  Machine* other = random_.one_in(4) ? &cluster_.etcd.machine : &party();
+  if (one != other) cut({one}, {other}, random_.one_in(2));
+}
+
+void Faults::partition() {
+  std::vector<Machine*> side = cluster_.machines();
+  std::erase_if(side, [&](Machine*) { return random_.one_in(2); });
+  cut(side, others(side), random_.one_in(2));
+}
+
+void Faults::reset_links() {
+  const Machine& machine = party();
+  world_.trace("FAULT reset links of {}", machine.name());
+  cluster_.reset_links(machine);
+}
+
+void Faults::lag() {
+  Machine& machine = party();
+  machine.lag = random_.between(1ms, random_.one_in(2) ? 40ms : 400ms);
+  begin(fmt::format("lag {} by {} ms", machine.name(), machine.lag / 1ms), [&machine] { machine.lag = {}; });
+}
+
+void Faults::bend_clock() {
+  Machine& machine = party();
+  cluster_.observer.clocks_sane = false;
+  const Duration jump = random_.one_in(2) ? duration() : 0s;
+  const int64_t percent = 1 + random_.below(random_.one_in(2) ? 100 : 400);
+  machine.bend_clock(jump, percent);
+  begin(fmt::format("clock of {} jumps {} ms and runs at {}%", machine.name(), jump / 1ms, percent),
+        [&machine] { machine.bend_clock(0s, 100); });
+}
+
+void Faults::stop_etcd() {
+  cluster_.etcd.machine.powered = false;
+  begin("stop etcd", [this] { cluster_.etcd.machine.powered = true; });
+}
+
+void Faults::trouble_etcd() {
+  ++cluster_.etcd.troubles;
+  begin("trouble etcd", [this] { --cluster_.etcd.troubles; });
+}
+
+void Faults::wipe_disk() {
+  Host& host = victim();
+  take_down(host.machine);
+  world_.trace("FAULT wipe the disk of {}", host.machine.name());
+  for (const std::shared_ptr<Disk>& disk : host.disks) disk->facts().destroyed = true;
+}
+
+void Faults::roll_back_disk() {
+  Host& host = victim();
+  take_down(host.machine);
+  for (const std::shared_ptr<Disk>& disk : host.disks) {
+    if (disk->roll_back()) world_.trace("FAULT roll back copy {}", disk->facts().member.id);
+  }
+}
+
+void Faults::stall_disk() {
+  Host& host = victim();
+  ++host.disk_stalls;
+  begin("stall the disk of " + host.machine.name(), [&host] { --host.disk_stalls; });
+}
+
+// A witness that has failed serves again only after its host restarts, which is part of making room.
+void Faults::fill_disk() {
+  Host& host = victim();
+  host.disk_full = true;
+  begin("fill the disk of " + host.machine.name(), [this, &host] {
+    host.disk_full = false;
+    Copy* witness = cluster_.holder(Role::kWitness);
+    if (witness == nullptr || &witness->host() != &host || !witness->node().replica()->is_broken()) return;
+    cluster_.kill(host.machine);
+    cluster_.start(host.machine);
+  });
+}
+
+void Faults::starve_standby() {
+  Copy* standby = cluster_.holder(Role::kStandby);
+  if (standby == nullptr) return;
+  world_.trace("FAULT starve the standby");
+  standby->handle([standby] { standby->fail_storage("it is out of memory"); });
+}
+
+void Faults::command(const std::string& what, const std::function<void(Copy&, Primary&)>& action) {
+  Copy* copy = cluster_.holder(Role::kPrimary);
+  if (copy == nullptr) return;
+  world_.trace("FAULT {}", what);
+  copy->handle([copy, action] {
+    if (copy->primary() != nullptr) action(*copy, *copy->primary());
+  });
+}
+
+void Faults::crash_guest() {
+  ++cluster_.bad_luck;
+  command("crash the guest", [](Copy& copy, Primary&) { copy.guest()->doom(); });
+}
+
+void Faults::send_poison() {
+  Gateway* gateway = cluster_.gateway_on(random_.pick(cluster_.gateway_machines));
+  if (gateway == nullptr) return;
+  world_.trace("FAULT send poison through {}", gateway->machine().name());
+  const Request::Effect effect = random_.one_in(4) ? Request::Effect::kHang : Request::Effect::kCrash;
+  gateway->handle([gateway, effect] { gateway->send_request(effect); });
+}
+
+void Faults::switch_over() {
+  command("switch over", [](Copy& copy, Primary& primary) { (void)primary.switch_over(copy.machine().clock()); });
+}
+
+void Faults::replace() {
+  const Role role = random_.one_in(2) ? Role::kStandby : Role::kWitness;
+  command(fmt::format("replace the {}", name_of(role)),
+          [role](Copy&, Primary& primary) { (void)primary.replicas().replace(role, ""); });
+}
+
+}  // namespace ccr::sim

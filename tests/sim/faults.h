@@ -1,0 +1,60 @@
+// Random faults. Each one schedules its own end, and heal() brings all ends forward.
+#pragma once
+
+#include <list>
+
+#include "tests/sim/cluster.h"
+
+namespace ccr::sim {
+
+class Faults {
+ public:
+  // A run draws from a few kinds only, which finds more than always drawing from all of them.
+  explicit Faults(Cluster& cluster);
+
+  void inject();
+  void inject_single();  // one that clients may notice only as a pause of under a second
+  void heal();
+
+ private:
+  using Kind = void (Faults::*)();
+
+  Host& victim();  // mostly one that has a role
+  Machine& party();
+  Duration duration();
+  void begin(const std::string& what, Action undo);
+  void take_down(Machine& machine);
+  void cut(const std::vector<Machine*>& from, const std::vector<Machine*>& to, bool both_ways);
+  std::vector<Machine*> others(const std::vector<Machine*>& side);
+  void command(const std::string& what, const std::function<void(Copy&, Primary&)>& action);
+
+  void crash();
+  void pause();
+  void isolate();
+  void cut_link();
+  void partition();
+  void reset_links();
+  void lag();
+  void bend_clock();
+  void stop_etcd();
+  void trouble_etcd();
+  void lose_power();
+  void wipe_disk();
+  void roll_back_disk();
+  void stall_disk();
+  void fill_disk();
+  void starve_standby();
+  void crash_guest();
+  void send_poison();
+  void switch_over();
+  void replace();
+
+  Cluster& cluster_;
+  World& world_;
+  Random& random_;
+  std::vector<Kind> kinds_;
+  bool single_ = false;
+  std::list<Action> undos_;  // empty ones are done
+};
+
+}  // namespace ccr::sim

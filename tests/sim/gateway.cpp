@@ -1,0 +1,91 @@
+#include "tests/sim/gateway.h"
+
+#include "tests/sim/cluster.h"
+
+namespace ccr::sim {
+namespace {
+
+constexpr size_t kClients = 2;
+
+}  // namespace
+
+Gateway::Gateway(Cluster& cluster, Machine& machine)
+    : Endpoint(cluster.world, machine, cluster.switchboard, cluster.new_id()),
+      cluster_(cluster),
+      stream_(*this, *this, id(), cluster.record(), now()) {
+  keep_trading();
+}
+
+void Gateway::kill() {
+  end();
+  close_links();
+}
+
+void Gateway::keep_trading() {
+  post(world_.random.between(100us, cluster_.shape.request_gap), [this] {
+    if (cluster_.trading && stream_.has_room()) send_request();
+    keep_trading();
+  });
+}
+
+void Gateway::send_request(Request::Effect effect) {
+  if (clients_.size() < kClients) clients_[stream_.open()] = {};
+  auto& [connection, client] = *std::next(clients_.begin(), world_.random.below(clients_.size()));
+  if (client.closing) return;
+  stream_.push({EventKind::kData, connection, bytes_of(Request{++client.sent, effect})});
+  client.waiting_since.push_back(world_.now());
+  client.poisoned |= effect != Request::Effect::kNone;
+  client.closing = world_.random.one_in(40);
+  if (client.closing) stream_.push({EventKind::kClose, connection, {}});
+}
+
+bool Gateway::all_answered() const {
+  return std::ranges::all_of(clients_, [](const auto& one) {
+    return one.second.answered == one.second.sent && !one.second.closing;
+  });
+}
+
+void Gateway::on_message(PeerId from, Lane /*lane*/, const Message& message) {
+  if (const auto* output = std::get_if<Output>(&message)) output_term_ = output->term;
+  stream_.on_message(from, message, now());
+}
+
+void Gateway::deliver(const Event& event) {
+  require(output_term_ >= stream_.record().term, "R6: a gateway took output from an old term");
+  const auto found = clients_.find(event.connection);
+  if (found == clients_.end()) return;
+  Client& client = found->second;
+  if (event.kind == EventKind::kClose) {
+    const bool expected = client.poisoned || (client.closing && client.answered == client.sent);
+    require(expected || cluster_.bad_luck > 0, "R10: an innocent connection was closed");
+    clients_.erase(found);
+    return;
+  }
+  const auto reply = Reader(event.data).fixed<Reply>();
+  cluster_.observer.check_reply(reply.step);
+  if (reply.number == 0) return;
+  ++client.answered;
+  require(reply.number == client.answered, "R7: a client got reply {} in place of {}", reply.number,
+          client.answered);
+  cluster_.longest_wait = std::max(cluster_.longest_wait, world_.now() - client.waiting_since.front());
+  client.waiting_since.pop_front();
+}
+
+void Gateway::reset(GatewayId new_id, const std::string& reason) {
+  world_.trace("{} resets its clients: {}", machine().name(), reason);
+  ++cluster_.resets;
+  clients_.clear();
+  change_id(new_id);
+}
+
+void Gateway::lookup() {
+  cluster_.etcd.lookup(*this, [this](const Result<Lookup>& lookup) { stream_.on_lookup(lookup, now()); });
+}
+
+void Gateway::accepted(Term term, const Member& primary) {
+  world_.trace("{} accepts {} in term {}", machine().name(), primary.host, term);
+}
+
+uint64_t Gateway::random_id() { return cluster_.new_id(); }
+
+}  // namespace ccr::sim

@@ -1,0 +1,48 @@
+// The shipped protocol::GatewayStream, and clients that number their requests and check every reply.
+#pragma once
+
+#include "protocol/gateway_stream.h"
+#include "tests/sim/toy_guest.h"
+
+namespace ccr::sim {
+
+class Cluster;
+
+class Gateway final : public Endpoint, private GatewayEnvironment {
+ public:
+  Gateway(Cluster& cluster, Machine& machine);
+
+  void kill();
+  void on_record(const Record& record) { stream_.on_record(record, now()); }
+  void send_request(Request::Effect effect = Request::Effect::kNone);
+  bool all_answered() const;
+  bool connected() const { return stream_.connected(); }
+
+ private:
+  struct Client {
+    uint64_t sent = 0;
+    uint64_t answered = 0;
+    std::deque<Time> waiting_since;
+    bool closing = false;
+    bool poisoned = false;
+  };
+
+  Time step(Time now) override { return stream_.tick(now); }
+  void on_message(PeerId from, Lane lane, const Message& message) override;
+  void on_link_lost(PeerId peer, Lane /*lane*/, Loss /*loss*/) override { stream_.on_link_lost(peer); }
+  void keep_trading();
+
+  // protocol::GatewayEnvironment
+  void deliver(const Event& event) override;
+  void reset(GatewayId new_id, const std::string& reason) override;
+  void lookup() override;
+  void accepted(Term term, const Member& primary) override;
+  uint64_t random_id() override;
+
+  Cluster& cluster_;
+  GatewayStream stream_;
+  std::map<ConnectionId, Client> clients_;
+  Term output_term_ = 0;  // of the message being handled
+};
+
+}  // namespace ccr::sim

@@ -1,0 +1,134 @@
+#include "tests/sim/observer.h"
+
+#include "protocol/timing.h"
+
+namespace ccr::sim {
+
+bool Lineage::is_released(uint64_t id) const {
+  const size_t depth = nodes_.at(id).depth;
+  return depth < released_.size() && released_[depth] == id;
+}
+
+bool Lineage::includes_released(uint64_t id) const {
+  while (nodes_.at(id).depth >= released_.size()) id = nodes_.at(id).parent;
+  return id == released_.back();
+}
+
+bool Lineage::release(uint64_t id) {
+  if (is_released(id)) return true;
+  if (!includes_released(id)) return false;
+  const size_t known = released_.size();
+  released_.resize(nodes_.at(id).depth + 1);
+  for (size_t depth = released_.size() - 1; depth >= known; --depth) {
+    released_[depth] = std::exchange(id, nodes_.at(id).parent);
+  }
+  return true;
+}
+
+Step Observer::add_step(Step previous) {
+  steps_.add(++last_step_, previous);
+  return last_step_;
+}
+
+void Observer::on_entry(const Position& previous, const Position& position, Step step) {
+  entries_.add(position.checksum, previous.checksum);
+  const Epoch epoch = position.ends_epoch != 0 ? Epoch{position.checksum, step} : epochs_.at(previous.checksum);
+  epochs_[position.checksum] = epoch;
+}
+
+void Observer::on_record(const Record& record) {
+  const Record old = std::exchange(record_, record);
+  if (old.primary.id == 0) return;
+  const bool same_primary = record.primary.id == old.primary.id;
+  require(record.term == old.term + 1 || (same_primary && record.term == old.term), "R4: a term was reused");
+  require(same_primary || old.has_replica(record.primary.id) || !facts_.at(record.primary.id).whole,
+          "R4: an unrecorded copy took over");
+  require(!record.replicas.empty() || old.replicas.empty() || !same_primary, "R3: the set was left empty");
+  for (const Member& replica : old.replicas) {
+    if (!record.has_replica(replica.id)) removed_.insert(replica.id);
+  }
+  for (const Member& replica : record.replicas) {
+    require(!removed_.contains(replica.id), "R3: a removed replica was recorded again");
+    require(facts_.at(replica.id).whole, "promise 5: {} was recorded before its resync ended", replica.host);
+  }
+  check_recorded_copies();
+}
+
+void Observer::check_recorded_copies() const {
+  for (const Member& replica : record_.replicas) {
+    const Facts& copy = facts_.at(replica.id);
+    require(copy.rolled_back || holds_released(copy), "promise 1: recorded {} {} lacks a released epoch",
+            name_of(replica.role), replica.host);
+  }
+}
+
+void Observer::on_resume(const Facts& copy, const Position& position, Step step, bool consistent) const {
+  require(copy.whole && position.ends_epoch != 0 && consistent && epochs_.at(position.checksum).step == step,
+          "promise 2: {} resumed from a mix of epochs", copy.member.host);
+}
+
+void Observer::on_release(const Facts& primary, const Position& position, uint64_t inherited_progress) {
+  const Epoch& epoch = epochs_.at(position.checksum);
+  if (entries_.is_released(epoch.end)) return;
+  if (!entries_.release(epoch.end)) {
+    require(primary.rolled_back, "promise 1: {} rolled back past released output", primary.member.host);
+    require(primary.told_of <= inherited_progress, "R8: a disk known to be rolled back was served");
+    throw UnnoticedRollback();
+  }
+  require(steps_.release(epoch.step), "promise 1: the guest's history forked");
+  check_recorded_copies();
+  const auto backs_it = [&](const Member& member) {
+    const Facts& copy = facts_.at(member.id);
+    return member.host != primary.member.host && (copy.rolled_back || holds_released(copy));
+  };
+  require(std::ranges::any_of(record_.replicas, backs_it) || record_.term > position.term,
+          "R2: an epoch was released that one host alone holds");
+}
+
+void Observer::on_output(Term term) {
+  require(term >= releasing_term_ || !clocks_sane, "promise 3: term {} released output after term {} had", term,
+          releasing_term_);
+  releasing_term_ = std::max(releasing_term_, term);
+}
+
+void Observer::check_reply(Step step) const {
+  require(steps_.is_released(step), "promise 1: a reply left before its epoch was safe");
+}
+
+void Observer::check_ack(const Facts& replica, const Ack& ack) const {
+  require(ack.term == replica.fenced_at, "R1: {} answered in a term that it has not stored", replica.member.host);
+  require(!ack.reconciled || ack.stored <= replica.held.index, "R1: {} acknowledged what it has not stored",
+          replica.member.host);
+}
+
+void Observer::check_protected(const Facts& primary, const Record& its_record) const {
+  for (const Role role : {Role::kStandby, Role::kWitness}) {
+    const Member* member = its_record.replica(role);
+    require(member != nullptr && member->host != primary.member.host, "R9: protected with no {}", name_of(role));
+    const Facts& copy = facts_.at(member->id);
+    require(copy.whole && copy.ready, "R9: protected by a {} that is not ready", name_of(role));
+    require(!clocks_sane || world_.now() - copy.answered <= kLeaseOutwait, "R9: protected by a silent {}",
+            name_of(role));
+    require(!clocks_sane || record_.term > its_record.term || record_.replica(role) != nullptr,
+            "R9: protected by a {} that is no longer recorded", name_of(role));
+  }
+}
+
+void Observer::check_discard(const Facts& copy) const {
+  const bool recorded = record_.has_replica(copy.member.id) || record_.primary.id == copy.member.id;
+  require(!recorded || !copy.whole || copy.rolled_back, "R11: {} discarded a recorded copy", copy.member.host);
+}
+
+bool Observer::any_rolled_back() const {
+  return std::ranges::any_of(facts_, [](const auto& one) { return one.second.rolled_back; });
+}
+
+bool Observer::recoverable() const {
+  const auto survives = [&](const Member& member) {
+    const Facts& copy = facts_.at(member.id);
+    return !copy.destroyed && holds_released(copy);
+  };
+  return survives(record_.primary) || std::ranges::any_of(record_.replicas, survives);
+}
+
+}  // namespace ccr::sim

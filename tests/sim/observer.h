@@ -1,0 +1,91 @@
+// Watches a cluster from outside, and throws a Violation the moment that a promise breaks. It learns what a
+// copy holds from the copy's disk or memory, never from what the protocol says of itself.
+#pragma once
+
+#include <unordered_map>
+
+#include "protocol/primary.h"
+#include "tests/sim/endpoint.h"
+
+namespace ccr::sim {
+
+// One callback of a guest. Running the same input again makes another, so no rollback can hide.
+using Step = uint64_t;
+
+// A tree of histories, and the one path through it that has been released.
+class Lineage {
+ public:
+  Lineage() : nodes_{{0, {0, 0}}}, released_{0} {}
+
+  void add(uint64_t id, uint64_t parent) { nodes_[id] = {parent, nodes_.at(parent).depth + 1}; }
+  bool is_released(uint64_t id) const;
+  bool includes_released(uint64_t id) const;
+  bool release(uint64_t id);  // false if that forks the released path
+
+ private:
+  struct Node {
+    uint64_t parent;
+    size_t depth;
+  };
+  std::unordered_map<uint64_t, Node> nodes_;
+  std::vector<uint64_t> released_;  // by depth
+};
+
+// The truth about one copy. It outlives the copy.
+struct Facts {
+  Member member;
+  Position held;  // on a witness, what would survive a power loss
+  Term fenced_at = 0;
+  bool whole = false;
+  bool ready = false;
+  bool destroyed = false;
+  bool rolled_back = false;  // its disk, or the one that it was restored from
+  uint64_t told_of = 0;      // the highest released progress that etcd or a gateway has shown it
+  Time answered{};
+};
+
+// The run is over: a rolled-back disk was served, and nothing that it could hear remembered better.
+struct UnnoticedRollback {};
+
+class Observer {
+ public:
+  explicit Observer(World& world) : world_(world), epochs_{{0, {}}} {}
+
+  Facts& facts(CopyId id) { return facts_[id]; }
+  Step add_step(Step previous);
+  void on_entry(const Position& previous, const Position& position, Step step);
+  void on_record(const Record& record);
+  void on_resume(const Facts& copy, const Position& position, Step step, bool consistent) const;
+  void on_release(const Facts& primary, const Position& position, uint64_t inherited_progress);
+  void on_output(Term term);
+  void check_reply(Step step) const;
+  void check_ack(const Facts& replica, const Ack& ack) const;
+  void check_protected(const Facts& primary, const Record& its_record) const;
+  void check_discard(const Facts& copy) const;
+
+  // Whether a recorded copy still has all that was released. If so, the workload must come back.
+  bool recoverable() const;
+  bool any_rolled_back() const;
+
+  bool clocks_sane = true;
+
+ private:
+  struct Epoch {
+    uint64_t end = 0;  // the checksum of its last entry
+    Step step = 0;
+  };
+  bool holds_released(const Facts& copy) const { return copy.whole && entries_.includes_released(copy.held.checksum); }
+  void check_recorded_copies() const;
+
+  World& world_;
+  std::map<CopyId, Facts> facts_;
+  Record record_;
+  std::set<CopyId> removed_;
+  Lineage steps_;
+  Step last_step_ = 0;
+  Lineage entries_;
+  std::unordered_map<uint64_t, Epoch> epochs_;  // the last that had ended at each entry
+  Term releasing_term_ = 0;
+};
+
+}  // namespace ccr::sim

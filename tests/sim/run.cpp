@@ -1,0 +1,113 @@
+#include "tests/sim/run.h"
+
+#include "tests/sim/faults.h"
+
+namespace ccr::sim {
+namespace {
+
+constexpr Duration kHealWithin = 40s;
+
+Shape draw_shape(Random& random, bool stormy) {
+  const auto either = [&](auto usual, auto unusual) { return random.one_in(4) ? unusual : usual; };
+  return {.hosts = 3 + random.below(3),
+          .gateways = 1 + random.below(3),
+          .latency = either(200us, 3000us),
+          .request_gap = either(200ms, 30ms),
+          .timer_gap = either(400ms, 5000ms),
+          .chunk_time = either(1ms, 10ms),
+          .sync_time = either(2ms, 12ms),
+          .transfer_time = either(150ms, 1500ms),
+          .window_bytes = either(256 * kKiB, uint64_t{600}),
+          .ballast = stormy && random.one_in(100) ? 512 * kKiB : 0,
+          .fragile_images = stormy && random.one_in(4)};
+}
+
+bool settle(Cluster& cluster) {
+  cluster.trading = false;
+  return cluster.run_until([&] { return cluster.is_protected() && cluster.all_answered(); }, kHealWithin);
+}
+
+Ending run_quietly(Cluster& cluster) {
+  const auto falters = [&] { return !cluster.is_protected(); };
+  require(!cluster.run_until(falters, 6s), "protection lapsed with no fault");
+  require(settle(cluster) && cluster.record().term == 1 && cluster.resets == 0, "a failover had no fault");
+  return Ending::kQuiet;
+}
+
+Ending run_single_fault(Cluster& cluster, Faults& faults) {
+  faults.inject_single();
+  cluster.world.run_for(2500ms);
+  faults.heal();
+  require(settle(cluster), "one fault left the workload unprotected, or input unanswered");
+  require(cluster.longest_wait < 1s, "promise 6: one fault paused a client for {} ms", cluster.longest_wait / 1ms);
+  require(cluster.resets == 0, "promise 6: one fault reset clients");
+  return Ending::kSingleFault;
+}
+
+Ending run_storm(Cluster& cluster, Faults& faults) {
+  Random& random = cluster.world.random;
+  for (uint64_t left = 2 + random.below(10); left > 0; --left) {
+    faults.inject();
+    if (random.one_in(3)) {  // so that the next one strikes a takeover or a change of the set
+      cluster.run_until([&, version = cluster.record().version] { return cluster.record().version != version; }, 2s);
+      cluster.world.run_for(random.between(0ms, 60ms));
+    } else {
+      cluster.world.run_for(random.between(0ms, random.one_in(2) ? 100ms : 1500ms));
+    }
+  }
+  faults.heal();
+  cluster.world.run_for(300ms);
+  cluster.trading = false;
+  const auto is_back = [&] { return cluster.is_protected() && cluster.all_answered(); };
+  const auto is_halted = [&] {
+    const Record& record = cluster.record();
+    return !record.halted.empty() && record.distrusted == 0;
+  };
+  cluster.run_until([&] { return is_back() || is_halted() || !cluster.observer.recoverable(); }, kHealWithin);
+  if (is_back()) return Ending::kHealed;
+  if (is_halted()) {
+    require(cluster.bad_luck >= 2 || cluster.observer.any_rolled_back(), "halted for no cause: {}",
+            cluster.record().halted);
+    return Ending::kHalted;
+  }
+  require(!cluster.observer.recoverable(), "a recorded copy survives, but the workload did not come back");
+  cluster.world.run_for(4s);  // the observer still checks all that is released
+  return Ending::kCopiesDestroyed;
+}
+
+}  // namespace
+
+Outcome run(uint64_t seed, Trace trace) {
+  World world(seed, trace);
+  Random& random = world.random;
+  const uint64_t draw = random.below(100);
+  const bool stormy = draw >= 20;
+  Cluster cluster(world, draw_shape(random, stormy));
+  for (Machine* machine : cluster.machines()) machine->bend_clock(0s, 97 + random.below(7));
+  Faults faults(cluster);
+  Outcome outcome;
+  try {
+    if (!stormy || !random.one_in(20)) {
+      require(cluster.run_until([&] { return cluster.is_protected(); }, 10s), "it was never protected");
+    }
+    world.run_for(random.between(100ms, 300ms));
+    if (stormy) {
+      outcome.ending = run_storm(cluster, faults);
+    } else if (draw == 0) {
+      outcome.ending = run_quietly(cluster);
+    } else {
+      require(cluster.run_until([&] { return cluster.all_answered(); }, 10s), "it never caught up");
+      cluster.longest_wait = {};
+      world.run_for(random.between(0ms, 50ms));
+      outcome.ending = run_single_fault(cluster, faults);
+      outcome.pause = cluster.longest_wait;
+    }
+  } catch (const UnnoticedRollback&) {
+    outcome.ending = Ending::kRollbackUnnoticed;
+  }
+  outcome.simulated = world.now().time_since_epoch();
+  outcome.fingerprint = random.next();
+  return outcome;
+}
+
+}  // namespace ccr::sim

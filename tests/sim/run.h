@@ -1,0 +1,32 @@
+// One seed's run: it draws a cluster and its faults, heals them, and requires the workload to come back.
+#pragma once
+
+#include <array>
+
+#include "tests/sim/world.h"
+
+namespace ccr::sim {
+
+enum class Ending : uint8_t { kQuiet, kSingleFault, kHealed, kHalted, kCopiesDestroyed, kRollbackUnnoticed };
+
+inline constexpr std::array kEndingNames{
+    "had no fault, and no failover",
+    "had one fault, and paused under a second",
+    "had many faults, and were protected again",
+    "halted as they must: a timer crashed twice, or a disk was rolled back",
+    "lost every recorded copy, and served nothing more",
+    "served a rolled-back disk that nothing in reach could expose",
+};
+
+struct Outcome {
+  Ending ending = Ending::kQuiet;
+  Duration pause{};  // of a single fault
+  Duration simulated{};
+  uint64_t fingerprint = 0;  // equal in two runs only if they made the same choices
+
+  bool operator==(const Outcome&) const = default;
+};
+
+Outcome run(uint64_t seed, Trace trace);  // throws a Violation
+
+}  // namespace ccr::sim

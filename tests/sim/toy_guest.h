@@ -1,0 +1,88 @@
+// A guest whose every reply names its whole history. It counts each connection's requests, runs a timer, and
+// cuts some epochs into several chunks. Deltas are XORs, so one that is missed or applied twice shows.
+#pragma once
+
+#include <array>
+
+#include "tests/sim/observer.h"
+
+namespace ccr::sim {
+
+struct Request {
+  enum class Effect : uint64_t { kNone, kCrash, kHang };
+  uint64_t number = 0;  // on its connection, from 1
+  Effect effect = Effect::kNone;
+};
+
+struct Reply {
+  uint64_t number = 0;  // of the request, or 0 from the timer
+  Step step = 0;
+};
+
+template <typename T>
+ByteView bytes_of(const T& value) {
+  return {reinterpret_cast<const uint8_t*>(&value), sizeof value};
+}
+
+struct Image {
+  struct Connection {
+    ConnectionId id = 0;
+    uint64_t requests = 0;
+  };
+  Step step = 0;
+  std::array<Connection, 32> connections{};
+  uint64_t seal = 0;  // the sum of the rest, at the end of each epoch
+
+  uint64_t sum() const;
+  void apply(ByteView pages);
+};
+
+class ToyGuest {
+ public:
+  struct Chunk {
+    Bytes pages;
+    Bytes output;
+    bool ends_epoch = false;
+    uint64_t events_consumed = 0;
+  };
+
+  // Each chunk is padded to weigh `ballast` bytes more.
+  ToyGuest(Random& random, Observer& observer, const Image& image, size_t ballast)
+      : random_(random), observer_(observer), image_(image), ballast_(ballast) {}
+
+  bool push(const Event& event);
+  void fire_timer() { timer_due_ = true; }
+  void doom() { doomed_ = true; }  // its next callback crashes, whatever it is
+  bool has_work() const { return !crash_ && (timer_due_ || !inbox_.empty() || !chunks_.empty()); }
+  std::optional<Chunk> run(bool careful);
+  const std::optional<GuestCrash>& crash() const { return crash_; }
+  bool hangs() const { return hangs_; }
+
+ private:
+  struct Queued {
+    EventKind kind;
+    ConnectionId connection;
+    Request request;
+  };
+  void run_epoch(bool careful);
+  void handle(const Queued& event);
+  void on_timer();
+  void close(ConnectionId id);
+  Image::Connection* find(ConnectionId id);
+  void cut_into_chunks(const Image& before, uint64_t consumed_before);
+
+  Random& random_;
+  Observer& observer_;
+  Image image_;
+  size_t ballast_;
+  std::deque<Queued> inbox_;
+  uint64_t consumed_ = 0;
+  Bytes output_;
+  std::deque<Chunk> chunks_;
+  bool timer_due_ = false;
+  bool doomed_ = false;
+  bool hangs_ = false;
+  std::optional<GuestCrash> crash_;
+};
+
+}  // namespace ccr::sim

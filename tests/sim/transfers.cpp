@@ -1,0 +1,77 @@
+// A Copy's dealings with other hosts: placement, resyncs and restores.
+#include "tests/sim/cluster.h"
+
+namespace ccr::sim {
+
+void Copy::reach(CopyId other, Duration duration, const std::function<void(Copy&)>& then, const Action& otherwise) {
+  post(world_.random.between(200us, duration), [this, other, then, otherwise] {
+    Copy* copy = cluster_.find(other);
+    if (copy == nullptr) return otherwise();
+    if (!machine().talks_to(copy->machine()) || copy->machine().paused()) {
+      return post(world_.random.between(100ms, 2s), otherwise);
+    }
+    copy->handle([&] { then(*copy); });
+  });
+}
+
+void Copy::place(const HostWish& wish) {
+  // Placement reads the list of hosts from etcd.
+  cluster_.etcd.lookup(*this, [this, wish, term = node_->record().term](const Result<Lookup>& listed) {
+    const Result<Member> member = listed ? cluster_.place(*this, wish) : tl::unexpected(listed.error());
+    post(world_.random.between(1ms, 40ms), [this, wish, term, member] {
+      if (wish.role == Role::kPrimary || term == node_->record().term) node_->on_placed(member, now());
+    });
+  });
+}
+
+void Copy::start_resync(const Member& target, const Checkpoint& start) {
+  resync_target_ = target.id;
+  const auto seed = [this, snapshot = Snapshot{start, image_}](Copy& copy) {
+    if (resync_target_ != copy.id()) return;
+    copy.image_ = snapshot.image;
+    copy.applied_ = copy.facts_.held = snapshot.checkpoint.position;
+    if (copy.disk_) copy.disk_->seed(snapshot);
+    copy.node_->replica()->on_seeded(snapshot.checkpoint);
+    fill(copy.id());
+  };
+  reach(target.id, 10ms, seed, [this, id = target.id] { end_resync(id, fail("its link was lost")); });
+}
+
+void Copy::fill(CopyId target) {
+  const auto finish = [this](Copy& copy) {
+    if (resync_target_ != copy.id()) return;
+    if (copy.node_->replica()->is_broken()) {
+      return post(1ms, [this, &copy] { end_resync(copy.id(), fail("it has failed")); });
+    }
+    copy.facts_.whole = true;
+    copy.ready_at_ = copy.now() + world_.random.between(0ms, 200ms);
+    copy.node_->replica()->on_filled();
+    post(1ms, [this, &copy] { end_resync(copy.id(), {}); });
+  };
+  reach(target, cluster_.shape.transfer_time, finish, [this, target] { end_resync(target, fail("its link was lost")); });
+}
+
+void Copy::end_resync(CopyId target, const Result<>& result) {
+  if (resync_target_ == target) primary()->replicas().on_resynced(target, result, now());
+}
+
+void Copy::fetch(const Member& witness, Term term) {
+  const Action failed = [this] { node_->on_fetched(fail("its link was lost"), now()); };
+  const auto read = [this, term, failed](Copy& source) {
+    const std::optional<Index> index = source.node_->replica()->restore_point(term);
+    if (!index) return post(1ms, failed);
+    const auto arrive = [this, snapshot = source.disk_->read(*index), rolled_back = source.facts_.rolled_back] {
+      image_ = snapshot.image;
+      applied_ = facts_.held = snapshot.checkpoint.position;
+      facts_.whole = true;
+      facts_.rolled_back = rolled_back;
+      inherited_progress_ = snapshot.checkpoint.streams.progress();
+      node_->on_fetched(snapshot.checkpoint, now());
+      facts_.whole = primary() != nullptr;
+    };
+    reach(source.id(), cluster_.shape.transfer_time, [this, arrive](Copy&) { post(1ms, arrive); }, failed);
+  };
+  reach(witness.id, 10ms, read, failed);
+}
+
+}  // namespace ccr::sim
