@@ -78,6 +78,8 @@ std::string Follower::failure(Time now, Duration patience) const {
   return "";
 }
 
-bool Follower::within_lease(Time now) const { return reconciled_ && broken_.empty() && now < lease_from_ + kLease; }
+bool Follower::within_lease(Time now) const {
+  return reconciled_ && broken_.empty() && !gone_ && now < lease_from_ + kLease;
+}
 
 }  // namespace ccr::protocol

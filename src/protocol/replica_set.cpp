@@ -56,7 +56,7 @@ void ReplicaSet::follow_record(Time now) {
   for (Follower& follower : followers_) {
     const Member& member = follower.member();
     const bool was_recorded = std::exchange(follower.recorded, context_.record().has_replica(member.id));
-    follower.proposed = false;
+    follower.proposed = follower.leaving = false;
     if (follower.recorded && !was_recorded) {
       context_.environment.note(describe(member) + " is in sync");
       follower.barrier = 0;
@@ -210,6 +210,7 @@ void ReplicaSet::change_record(Time now) {
     follower->proposed = true;
     record.replicas.push_back(follower->member());
   }
+  for (Follower& follower : followers_) follower.leaving |= record.replica(follower.member().role) == nullptr;
   context_.keeper.propose(std::move(record), now);
 }
 
@@ -236,7 +237,7 @@ Index ReplicaSet::needed_after(Time now) const {
 }
 
 bool ReplicaSet::is_stuck(Time now) const {
-  const auto is_silent = [&](const Follower& follower) { return now - follower.heard() >= kStuckAfter; };
+  const auto is_silent = [&](const Follower& follower) { return now - follower.heard() >= kDropReplicaAfter; };
   const std::optional<Time>& unsettled = context_.keeper.unsettled_since();
   return std::ranges::all_of(followers_, is_silent) ||
          (unsettled && now - *unsettled >= kStuckAfter && std::ranges::any_of(followers_, [&](const Follower& one) {
@@ -266,10 +267,10 @@ std::string ReplicaSet::why_unprotected() const {
     return fmt::format("no {}{}: a failover would {}{}", name_of(role),
                        loss == losses_.end() ? "" : " (" + loss->second + ")", cost, describe_repair());
   };
+  const auto protects = [&](const Follower* one) { return one != nullptr && !one->leaving && is_elsewhere(*one); };
   const Follower* standby = recorded(Role::kStandby);
-  const Follower* witness = recorded(Role::kWitness);
-  if (standby == nullptr) return missing(Role::kStandby, "pause while the witness's image is read");
-  if (witness == nullptr || !is_elsewhere(*witness)) {
+  if (!protects(standby)) return missing(Role::kStandby, "pause while the witness's image is read");
+  if (!protects(recorded(Role::kWitness))) {
     return missing(Role::kWitness, "hold replies until a new replica is filled");
   }
   return standby->ready() ? "" : describe(standby->member()) + " is not ready to run: a failover would be slow";

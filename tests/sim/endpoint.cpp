@@ -3,8 +3,8 @@
 namespace ccr::sim {
 namespace {
 
-constexpr Duration kDialTimeout = 1s;
-constexpr Duration kLinkTimeout = 4s;
+constexpr Duration kDialTimeout = 500ms;
+constexpr Duration kLinkTimeout = 2s;
 constexpr int kQuickRedials = 20;
 
 std::string describe(Message message) {
