@@ -1,27 +1,30 @@
-"""An etcd cluster whose members share one address."""
+"""An etcd cluster on the short timeouts that `ccr up` sets."""
 
+from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
-from harness.processes import Command, Process
+from harness.network import Namespace
+from harness.processes import Process
 
 MEMBERS = 3
 
 
 class Etcd:
     def __init__(
-        self, scope: ExitStack, address: str, first_port: int, data: Path, logs: Path, enter: Command = ()
+        self, scope: ExitStack, places: Sequence[Namespace], first_port: int, data: Path, logs: Path
     ) -> None:
-        """Takes two ports for each member, and returns once all serve clients."""
-        clients = [f"http://{address}:{first_port + 2 * index}" for index in range(MEMBERS)]
-        peers = {f"etcd{index}": f"http://{address}:{first_port + 2 * index + 1}" for index in range(MEMBERS)}
+        """Starts a member in each place, with two ports of its own, and returns once all serve clients."""
+        ports = list(enumerate(range(first_port, first_port + 2 * len(places), 2)))
+        clients = [f"http://{places[index].address}:{port}" for index, port in ports]
+        peers = {f"etcd{index}": f"http://{places[index].address}:{port + 1}" for index, port in ports}
         self.urls = ",".join(clients)
         self.members = [
             Process(
                 scope,
                 name,
                 [
-                    *enter,
+                    *place.enter,
                     "etcd",
                     "--name",
                     name,
@@ -41,10 +44,11 @@ class Etcd:
                     20,
                     "--election-timeout",
                     150,
+                    "--pre-vote",
                 ],
                 logs,
             )
-            for (name, peer), client in zip(peers.items(), clients)
+            for (name, peer), client, place in zip(peers.items(), clients, places)
         ]
         for member in self.members:
             member.wait_for_output("ready to serve client requests")

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from harness.control import Control, Workload
-from harness.etcd import Etcd
+from harness.etcd import MEMBERS, Etcd
 from harness.monitor import Sample
 from harness.network import Link, Namespace
 from harness.options import Options, WriterGroup
@@ -123,7 +123,7 @@ class Rack(Bench):
         secret = in_memory / "secret"
         secret.touch(0o600)
         secret.write_bytes(os.urandom(32))
-        etcd = Etcd(scope, NEAR_ADDRESS, ETCD_PORT, in_memory, logs, self.near.enter)
+        etcd = Etcd(scope, [self.near] * MEMBERS, ETCD_PORT, in_memory, logs)
         self.processes["etcd"] = etcd.members
         self.control = Control(self._ccr, etcd.urls, secret, self.near.enter)
 

@@ -10,6 +10,7 @@ using protocol::Loss;
 // The protocol's own windows keep queues far below this. It only stops a peer that never reads.
 constexpr size_t kMaxQueuedBytes = 32 * kMiB;
 constexpr int kQuickRedials = 20;
+constexpr Duration kWarningInterval = 10s;
 
 Loss loss_of(const net::Closed& closed) {
   switch (closed.cause) {
@@ -94,11 +95,20 @@ net::Link::Handlers Peers::handlers_for(PeerId peer, Lane lane) {
           },
       .on_closed =
           [this, peer, lane](const net::Closed& closed) {
-            spdlog::debug("the link to {:016x} ended: {}", peer, closed.message);
+            log_end(peer, closed);
             lose(peer, lane, loss_of(closed));
           },
       .on_open = [this, peer, lane] { peers_[peer].lines[lane].failures = 0; },
   };
+}
+
+// Peers die and links time out, and the protocol reports what follows. Other errors need an operator.
+void Peers::log_end(PeerId peer, const net::Closed& closed) {
+  const Time now = Clock::now();
+  const bool warns = closed.cause == net::Closed::Cause::kError && now >= next_warning_;
+  if (warns) next_warning_ = now + kWarningInterval;
+  spdlog::log(warns ? spdlog::level::warn : spdlog::level::debug, "the link to {:016x} ended: {}", peer,
+              closed.message);
 }
 
 void Peers::lose(PeerId peer, Lane lane, Loss loss) {

@@ -55,6 +55,7 @@ class Peers final : public protocol::Network {
   };
 
   net::Link::Handlers handlers_for(PeerId peer, Lane lane);
+  void log_end(PeerId peer, const net::Closed& closed);
   void lose(PeerId peer, Lane lane, protocol::Loss loss);
 
   net::Loop& loop_;
@@ -63,6 +64,7 @@ class Peers final : public protocol::Network {
   Handlers handlers_;
   std::map<PeerId, Peer> peers_;
   Bytes scratch_;
+  Time next_warning_{};
 };
 
 }  // namespace ccr::peers
