@@ -55,6 +55,7 @@ void Checkpointer::spill() {
   spilled_pages_ += tracker_.added_pages();
   count_dirty_pages(monotonic_now());
   tracker_.reset(false);
+  window_ = host_window();
 }
 
 void Checkpointer::close_epoch(const EpochEnd& end) {
@@ -77,6 +78,7 @@ void Checkpointer::close_epoch(const EpochEnd& end) {
   count_dirty_pages(end.now);
   tracker_.reset(end.freed.empty());  // a kept page might be one that is about to be cleared
   for (const PageRun run : end.freed) Image::clear(run);
+  window_ = host_window();
   log.ring_position.store(shared().chunks.written.load(), std::memory_order_release);
   spilled_pages_ = 0;
   last_cleanup_ = monotonic_now() - built;
@@ -92,11 +94,23 @@ void Checkpointer::begin_chunk() {
   if (const uint32_t number = control.copy_number.load(); number != copy_number_) {
     copy_number_ = number;
     sent_whole_.clear();
+    window_ = {};
   }
-  const uint64_t window = control.copy_window.load();
-  window_first_ = static_cast<PageNumber>(window);
-  window_end_ = static_cast<PageNumber>(window >> 32);
+  widen_window();
   if (control.digest_request.load() != digest_request_) digest_request_ = 0;
+}
+
+Checkpointer::Window Checkpointer::host_window() {
+  const uint64_t window = shared().control.copy_window.load();
+  return {static_cast<PageNumber>(window), static_cast<PageNumber>(window >> 32)};
+}
+
+// A resync may have read a page with unsent writes and moved on. So the window shrinks only when all are
+// sent.
+void Checkpointer::widen_window() {
+  const Window wanted = host_window();
+  if (window_.first == window_.end) window_.first = wanted.first;
+  window_.end = std::max(window_.end, wanted.end);
 }
 
 void Checkpointer::make_room() {
@@ -110,7 +124,7 @@ void Checkpointer::publish(ChunkHeader header) {
   header.delta_size = static_cast<uint32_t>(delta_.size());
   header.output_size = static_cast<uint32_t>(output_size_);
   header.copy_number = copy_number_;
-  header.window_end = window_end_;
+  header.window_end = window_.end;
   header.events_consumed = events_consumed_;
   const uint64_t position = ring.written.load();
   std::memcpy(ring.at(position), &header, sizeof header);
@@ -178,7 +192,7 @@ void Checkpointer::write_checks(const EpochEnd& end) {
 }
 
 bool Checkpointer::must_go_whole(PageNumber page) {
-  return page >= window_first_ && page < window_end_ && sent_whole_.insert(page);
+  return page >= window_.first && page < window_.end && sent_whole_.insert(page);
 }
 
 bool Checkpointer::must_be_digested(PageNumber page) {

@@ -28,6 +28,13 @@ class Checkpointer {
   void close_epoch(const EpochEnd& end);
 
  private:
+  struct Window {
+    PageNumber first = 0;
+    PageNumber end = 0;
+  };
+  static Window host_window();
+  void widen_window();
+
   void begin_chunk();
   void make_room();
   void publish(channel::ChunkHeader header = {});
@@ -47,8 +54,7 @@ class Checkpointer {
 
   // The chunk being built.
   codec::DeltaWriter delta_{{}, simd_};
-  PageNumber window_first_ = 0;
-  PageNumber window_end_ = 0;
+  Window window_;
   uint64_t events_consumed_ = 0;
   size_t output_size_ = 0;
   uint8_t* const output_ = allocate_private<uint8_t>(channel::kMaxChunkOutput);

@@ -179,6 +179,28 @@ TEST(CopyWindow, ATouchedPageGoesWholeOnceForEachCopy) {
   }
 }
 
+TEST(CopyWindow, ADirtyPageGoesWholeThoughTheWindowHasPassedIt) {
+  for (const bool emptied : {false, true}) {
+    TestHost host;
+    const PageNumber end = host.image().page_count();
+    host.ask("there-and-back");
+    host.guest().set_pacing({.max_epoch = 1h, .fixed = true});
+    for (int epoch = 0; epoch < 100; ++epoch) host.close_epoch();
+    host.guest().begin_copy();
+    host.guest().set_copy_window(0, end);
+    host.close_epoch();
+
+    const uint64_t faults = host.guest().counters().faults;
+    host.tell("there-and-back");
+    host.run_until([&] { return host.guest().counters().faults > faults; });
+    host.guest().set_copy_window(emptied ? 0 : end - 1, emptied ? 0 : end);
+    size_t whole = 0;
+    host.on_change = [&](const Change& change) { whole += change.kind == Change::Kind::kWhole ? 1 : 0; };
+    host.close_epoch();
+    EXPECT_GT(whole, 0);
+  }
+}
+
 TEST(CopyWindow, AChunkFromAnEarlierCopyHonoursNoWindow) {
   TestHost host;
   host.guest().begin_copy();
