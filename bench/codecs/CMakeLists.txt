@@ -6,3 +6,7 @@ target_link_options(ccr_codecs INTERFACE -Wl,--wrap=ZSTD_compress2)
 add_dependencies(ccr_codecs ccr-matcher ccr-writer ccr-writer-sqlite)
 
 ccr_program(ccr-bench-codec SOURCES known_methods.cpp main.cpp LINKS ccr_codecs PkgConfig::lz4)
+
+# Every guest, method and round trip, briefly.
+add_test(NAME codec_comparison
+         COMMAND ccr-bench-codec --resident 8MiB --rate 100MB/s --epoch 5ms --warm-up 10ms --time 25ms)

@@ -101,8 +101,9 @@ Group padded(Group group, size_t size) {
 
 // The first step is from the byte before the group.
 Group steps_of(const uint8_t* group) {
+  const uint8_t* const previous = group - 1;
   Group steps;
-  for (size_t at = 0; at < kGroupSize; ++at) steps[at] = group[at] - group[at - 1] + kStepBias;
+  for (size_t at = 0; at < kGroupSize; ++at) steps[at] = group[at] - previous[at] + kStepBias;
   return steps;
 }
 
