@@ -36,6 +36,8 @@ bool Tracker::handle_fault(uintptr_t address) {
   const PageRun run{first,
                     streak < kSequentialStreak ? 1 : std::min<uint32_t>(streak, image_.page_count() - first)};
   if (log().dirty_count + run.count > kPoolPages) spill_();
+  // First, so that reading a page that is not mapped yet maps it writable, and the store faults no more.
+  image_.unprotect(run);
   for (PageNumber page = first; page < first + run.count; ++page) {
     const size_t index = touch(page);
     DirtyPage& dirty = log().dirty[index];
@@ -43,7 +45,6 @@ bool Tracker::handle_fault(uintptr_t address) {
     pre_image(index);
     dirty.streak = static_cast<uint8_t>(std::min<uint32_t>(streak + run.count, kMaxStreak));
   }
-  image_.unprotect(run);
   return true;
 }
 
