@@ -1,0 +1,71 @@
+# Write tracking
+
+A checkpoint needs the pages that a guest wrote and what they held before, at 73,000 pages a second in a 16 GiB region, with
+a pause that does not grow with the region. All figures here were taken on a 32-vCPU AMD EPYC virtual machine under Linux 6.18,
+busy with builds (load average 13 to 70). Each is one run.
+
+## The trackers
+
+`experiments/write-trackers` gives each the same random stores. It leaves out the diff. Cost is wall time a page, and the pause is the median.
+
+| 16 GiB resident | 73 pages an epoch | Pause | 1,831 pages an epoch | Pause |
+|---|---|---|---|---|
+| userfaultfd write-protect, `SIGBUS` mode | 6.9 µs | 0.06 ms | 7.3 µs | 2.2 ms |
+| userfaultfd with a handler thread | 83 µs | 0.23 ms | 84 µs | 6.6 ms |
+| `mprotect` and `SIGSEGV` | 15 µs | 0.33 ms | 22 µs | 13 ms |
+| Asynchronous protection and `PAGEMAP_SCAN` | 159 µs | 12 ms | 8.9 µs | 13 ms |
+
+The scan is the cheapest at 1 GiB with long epochs (2.2 µs a page, 1.1 ms). But its pause follows the region's size, and it
+yields no old contents. We took `SIGBUS` mode: the handler runs on the guest's own thread, copies the page and opens it.
+
+Even so, 73,000 faults a second are half a core. So `ccr_store` saves single lines and writes through a second mapping that is
+never protected. The guest's own mapping stays protected, so a store that skips it is still caught. Both kinds share one pool,
+in which a line lies at its own offset in a page-sized slot: a fault after a declared store just fills in the missing lines.
+
+The whole runtime, diff included, from `ccr-runtime-bench` (CPU time a page, and p99 pause):
+
+| | 1 GiB resident | 16 GiB resident |
+|---|---|---|
+| Plain, 73 pages an epoch | 7.7 µs, 0.20 ms | 8.5 µs, 0.22 ms |
+| Declared, 73 | 0.72 µs, 0.04 ms | 0.97 µs, 0.12 ms |
+| Plain, 1,831 | 8.4 µs, 6.2 ms | 11.3 µs, 7.5 ms |
+| Declared, 1,831 | 0.35 µs, 0.38 ms | 0.95 µs, 1.3 ms |
+| Sequential, 1,831 (up to 16 pages opened at once) | 2.2 µs, 1.4 ms | 3.1 µs, 2.5 ms |
+| Death seen, by the robust futex | 0.20 ms | 0.17 ms |
+| From then to a parked guest's first reply | 0.55 ms | 0.79 ms |
+| Parking and warming | 0.6 s | 8.4 s |
+
+## Short epochs fault hot pages again
+
+With `--stores plain` at 25,000 requests a second and epochs of about 1 ms, the matcher took 110,000 faults a second for 73,000
+distinct pages, and filled its core. So a page that comes up twice in a 25 ms window now stays open, and is compared in each
+epoch until it has been unchanged for eight.
+
+The first try kept 256 pages for 32 epochs. Faults fell to one for each distinct page, yet throughput fell too: `memcmp` topped the
+profile, and the median pause went from 0.2 to 0.46 ms. With 128 pages and 8 epochs there are a fifth fewer faults. In five runs side by side
+with none kept, CPU for each dirty megabyte ranged from 6% more to 30% less, and the median pause grew by about 0.1 ms. The
+machine was too busy to say more. Plain stores remain near a full core at this rate. `SA_NODEFER` made no difference that we could see.
+
+## The allocator
+
+An allocator that links free blocks through their memory dirties a page on every `free`. This one keeps bitmaps in records apart from the
+heap, and changes them by declared stores. The first version took 54 ns for a small `free` and `malloc`, where glibc took 22: nearly every
+call moved a slab on or off its list. We guessed that the cost was in reading through one mapping what had just been written through
+the other. Using the alias alone gave 47 against 18, so that was not it, though it made the code simpler. A cache of seven objects for each
+small size, in one line, closed the gap. From `ccr-runtime-bench --allocator`, 20 million replacements in one callback:
+
+| Live blocks, and their largest size | ccr | glibc |
+|---|---|---|
+| 10,000, 256 B | 22 ns, 1.2 MiB | 28 ns, 0.9 MiB |
+| 500,000, 1 KiB | 121 ns, 81 MiB | 384 ns, 82 MiB |
+| 200,000, 4 KiB | 51 ns, 99 MiB | 286 ns, 95 MiB |
+| 10,000, 128 KiB | 83 ns, 112 MiB | 183 ns, 107 MiB |
+
+Another run gave 27 ns against 24 for the first row. These times leave out checkpoints, which cost what any declared store does.
+
+## Getting libc into the image
+
+We did not want to depend on the layout of glibc's thread block. The linker wraps `__libc_start_main` and `_dl_early_allocate` instead, so libc
+builds its thread block, its arguments and its first allocations inside the image, and nothing has to be moved. The image is mapped over the
+globals with the heap right behind them, so an address becomes a page number by one subtraction. The kernel would still write into the thread block, for
+restartable sequences, the robust list and the thread id at exit; all three are turned off or pointed elsewhere.
