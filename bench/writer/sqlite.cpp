@@ -18,7 +18,7 @@ constexpr const char* kSchema = R"(
 constexpr uint64_t kBytesPerAccount = 325;  // measured, with its share of the payments that are kept
 constexpr uint64_t kPaymentsPerAccount = 2;
 constexpr int kPaymentsPerTransaction = 8;
-constexpr double kPagesPerPayment = 5.5;  // measured
+constexpr double kPagesPerPayment = 6;  // measured: 5.5 in 256 MiB, and 6.6 in 1 GiB
 
 class Database {
  public:
@@ -74,7 +74,7 @@ class Payments : public Workload {
     for (uint64_t account = 0; account < accounts_; ++account) {
       database_.run(open_account_, account, text_.word(), random_.below(100'000'000));
     }
-    while (payments_ < accounts_ * kPaymentsPerAccount) pay();
+    while (payments_ < accounts_ * kPaymentsPerAccount) record(draw_payment());
     database_.run(commit_);
   }
 
@@ -82,18 +82,22 @@ class Payments : public Workload {
     database_.run(begin_);
     for (int made = 0; made < kPaymentsPerTransaction; ++made) {
       database_.run(forget_, payments_ - accounts_ * kPaymentsPerAccount);
-      pay();
+      const Payment payment = draw_payment();
+      record(payment);
+      database_.run(credit_, payment.amount, payment.account);
     }
     database_.run(commit_);
     return kPaymentsPerTransaction * kPagesPerPayment;
   }
 
  private:
-  void pay() {
-    const uint64_t account = random_.below(accounts_);
-    const uint64_t amount = random_.skewed_below(1'000'000);
-    database_.run(record_, payments_++, account, amount, text_.line());
-    database_.run(credit_, amount, account);
+  struct Payment {
+    uint64_t account, amount;
+  };
+
+  Payment draw_payment() { return {random_.below(accounts_), random_.skewed_below(1'000'000)}; }
+  void record(const Payment& payment) {
+    database_.run(record_, payments_++, payment.account, payment.amount, text_.line());
   }
 
   Random random_;
