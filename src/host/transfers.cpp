@@ -65,6 +65,7 @@ OutgoingResync::OutgoingResync(Services& services, const net::Mailbox& mailbox, 
       shared_(new Shared{&driver, std::move(on_end)}),
       sender_(std::make_shared<resync::Sender>(std::move(image), std::move(start),
                                                hooks(services, mailbox, shared_, target_))) {
+  driver.begin_copy();
   services.workers.start([mailbox, shared = shared_, sender = sender_] {
     mailbox.post([shared, result = sender->run()] {
       if (shared->driver != nullptr) shared->on_end(result);
@@ -85,19 +86,13 @@ resync::SenderHooks OutgoingResync::hooks(Services& services, const net::Mailbox
       if (shared->driver != nullptr) step(*shared->driver, std::move(promise));
     });
   };
-  const auto close_window = [with_driver] { return with_driver(&GuestDriver::close_window); };
-  const auto open_window = [=](PageNumber first, PageNumber end) -> Result<Index> {
-    // Chunks that honoured an earlier resync's window must not be taken for this one's.
-    const bool is_first = !std::exchange(shared->begun, true);
-    if (is_first) CCR_TRY(close_window());
-    return with_driver([&](GuestDriver& driver, Promise<Index> as_of) {
-      if (is_first) driver.begin_copy();
-      driver.open_window(first, end, std::move(as_of));
-    });
+  const auto open_window = [with_driver](PageNumber first, PageNumber end) {
+    return with_driver(
+        [&](GuestDriver& driver, Promise<Index> as_of) { driver.open_window(first, end, std::move(as_of)); });
   };
   return {.dial = [&services, target] { return dial(services, target, {{"purpose", kResyncPurpose}}); },
           .open_window = open_window,
-          .close_window = close_window,
+          .close_window = [with_driver] { return with_driver(&GuestDriver::close_window); },
           .sent = [shared](size_t bytes) { shared->sent_bytes += bytes; }};
 }
 

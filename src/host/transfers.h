@@ -31,7 +31,6 @@ class OutgoingResync {
     GuestDriver* driver;  // null once cancelled; for the copy's thread only
     OnEnd on_end;
     std::atomic<uint64_t> sent_bytes = 0;
-    bool begun = false;
   };
   static resync::SenderHooks hooks(Services& services, const net::Mailbox& mailbox,
                                    const std::shared_ptr<Shared>& shared, const protocol::Member& target);
