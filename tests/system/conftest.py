@@ -1,0 +1,65 @@
+"""Tests of whole clusters of real processes. CCR_BIN names the built programs, if not the release build.
+
+A cluster's logs are in its test's tmp_path.
+"""
+
+import os
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+sys.path.insert(0, str(ROOT / "bench"))
+
+from fault_run.cluster import Cluster  # noqa: E402
+from fault_run.trial import Trial, scaled_rate  # noqa: E402
+
+
+@pytest.fixture
+def binaries():
+    return Path(os.environ.get("CCR_BIN", ROOT / "build" / "release" / "bin")).resolve()
+
+
+@pytest.fixture
+def scope(tmp_path):
+    """Unwinds while tmp_path is still there."""
+    with ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def start_cluster(scope, binaries, tmp_path):
+    if os.geteuid() != 0:
+        pytest.skip("network namespaces and mounts need root")
+    return lambda **options: Cluster(scope, binaries, tmp_path, **options)
+
+
+@pytest.fixture
+def start_trial(start_cluster):
+    rate = scaled_rate(int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)))
+    return lambda chain_options=None, **options: Trial(start_cluster(**options), rate, chain_options)
+
+
+@pytest.fixture
+def trial(start_trial):
+    return start_trial()
+
+
+@pytest.fixture
+def finish(record_property):
+    """Ends a trial, and returns its longest wait. The summary lists those."""
+
+    def finish_trial(trial):
+        pause = trial.finish()
+        record_property("pause", pause)
+        return pause
+
+    return finish_trial
+
+
+def pytest_terminal_summary(terminalreporter):
+    for report in sorted(terminalreporter.getreports("passed"), key=lambda report: report.nodeid):
+        if pause := dict(report.user_properties).get("pause"):
+            terminalreporter.line(f"longest wait {1000 * pause:6.0f} ms  {report.head_line}")

@@ -1,0 +1,155 @@
+"""etcd, hosts and gateways, each in a network namespace of its own, and the faults that they can suffer."""
+
+import json
+import os
+import shutil
+import signal
+import time
+import urllib.request
+from contextlib import suppress
+
+from fault_run.record import Outage
+from fault_run.sandbox import Disk, Network, mount_private_memory
+from harness.control import Control
+from harness.etcd import MEMBERS, Etcd
+from harness.processes import Process, program
+from harness.scope import Failure, wait_for
+
+HOST_PORT = 7000
+ETCD_PORT = 6000
+DISK_SIZE = "1G"
+
+
+class Cluster:
+    """It belongs to the thread that made it. Nodes are host0, gateway0, etcd0 and so on."""
+
+    def __init__(self, scope, binaries, logs, hosts=5, disks=False, flags=None, move_back=False):
+        """With `disks` each host has a file system to itself. `flags` has more flags for some hosts."""
+        self.scope = scope
+        self.binaries = binaries
+        self.logs = logs
+        self.hosts = [f"host{index}" for index in range(hosts)]
+        self.gateways = ["gateway0", "gateway1"]
+        self.etcd = [f"etcd{index}" for index in range(MEMBERS)]
+        self.processes = {}
+        self.outages = []
+        self.network = Network(scope, logs)
+        self.data = logs / "data"
+        mount_private_memory(scope, self.data)
+        secret = self.data / "secret"
+        secret.touch(0o600)
+        secret.write_bytes(os.urandom(32))
+
+        etcd = Etcd(scope, [self.network.add(name) for name in self.etcd], ETCD_PORT, self.data, logs)
+        self.processes.update(zip(self.etcd, etcd.members))
+        self.control = Control(program(binaries, "ccr"), etcd.urls, secret)
+        for name in self.gateways:
+            self._start("gateway", name, "--bind", self.network.add(name).address)
+        self.disks = {name: Disk(scope, self.data / name, DISK_SIZE) for name in self.hosts if disks}
+        for name in self.hosts:
+            self._start(
+                "host",
+                name,
+                f"--listen={self.network.add(name).address}:{HOST_PORT}",
+                f"--data={self.folder(name)}",
+                "--log-limit=16MiB",  # so that faults meet merges
+                "--overcommit",
+                *([] if move_back else ["--no-move-back"]),
+                *(flags or {}).get(name, []),
+            )
+        for disk in self.disks.values():
+            scope.callback(disk.resume)  # a process that waits for a frozen disk cannot be killed
+        self.control.wait_for_nodes(hosts, len(self.gateways))
+
+    def address(self, name):
+        return self.network.nodes[name].address
+
+    def folder(self, host):
+        return self.data / host / "ccr"
+
+    def status(self):
+        """Empty while etcd does not answer."""
+        with suppress(Failure):
+            return self.control.status()
+        return {}
+
+    def etcd_leader(self):
+        def look():
+            for name, url in zip(self.etcd, self.control.etcd.split(",")):
+                opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+                with suppress(OSError), opener.open(f"{url}/v3/maintenance/status", b"{}", 1) as reply:
+                    status = json.load(reply)
+                    if status.get("leader") == status["header"]["member_id"]:
+                        return name
+            return None
+
+        return wait_for("etcd to have a leader", look)
+
+    def kill(self, *names):
+        self._signal(names, signal.SIGKILL)
+        self._note_outages(names, forgets=True)
+
+    def freeze(self, *names):
+        self._signal(names, signal.SIGSTOP)
+        self._note_outages(names)
+
+    def isolate(self, *names):
+        """They still reach each other."""
+        self.network.cut(names, set(self.processes) - set(names))
+        self._note_outages(names)
+
+    def wipe(self, name):
+        """Empties the disk of a node that was killed."""
+        self.processes[name].kill()
+        shutil.rmtree(self.folder(name) if name in self.hosts else self.data / name)
+
+    def lose_power(self):
+        """Kills every host and etcd, and drops what the hosts had not synced. Gateways are elsewhere."""
+        self.freeze(*self.hosts, *self.etcd)
+        for disk in self.disks.values():
+            disk.lose_power()
+        self.kill(*self.hosts, *self.etcd)
+        for name, disk in self.disks.items():
+            self.processes[name].kill()
+            wait_for(f"the guests of {name} to end", lambda: succeeds(disk.power_on))
+
+    def repair(self, *names):
+        """Heals the network, and wakes or restarts the named nodes, or all."""
+        ending = [each for each in self.outages if each.end is None and (not names or each.node in names)]
+        for outage in ending:
+            outage.end = time.time()
+        self.network.heal()
+        killed = {outage.node for outage in ending if outage.forgets}
+        # A host or a gateway refuses to start without etcd.
+        for name in sorted({outage.node for outage in ending}, key=lambda name: name not in self.etcd):
+            if name not in killed:
+                self.processes[name].signal(signal.SIGCONT)
+                continue
+            if name not in self.etcd:
+                self.etcd_leader()
+            self.processes[name].restart()
+
+    def check_processes(self):
+        """Fails if any has ended that was not killed."""
+        killed = {outage.node for outage in self.outages if outage.end is None}
+        for name in self.processes.keys() - killed:
+            self.processes[name].check()
+
+    def _start(self, kind, name, *flags):
+        (self.data / name).mkdir(exist_ok=True)
+        command = [*self.network.nodes[name].enter, *self.control.command(kind, "--name", name, *flags)]
+        self.processes[name] = Process(self.scope, name, command, self.logs)
+
+    def _signal(self, names, number):
+        for name in names:
+            self.processes[name].signal(number)
+
+    def _note_outages(self, names, forgets=False):
+        self.outages += [Outage(name, time.time(), forgets) for name in names]
+
+
+def succeeds(action, *arguments):
+    with suppress(Failure):
+        action(*arguments)
+        return True
+    return False

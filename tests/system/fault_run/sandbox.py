@@ -1,0 +1,125 @@
+"""Gives the calling thread, and all that it starts, a network and disks of its own. Needs root."""
+
+import ctypes
+import fcntl
+import os
+import shutil
+import struct
+
+from harness.network import Namespace
+from harness.processes import run
+
+CLONE_NEWNS = 0x20000
+CLONE_NEWNET = 0x40000000
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+
+
+def call_libc(name, *arguments):
+    if getattr(ctypes.CDLL(None, use_errno=True), name)(*arguments) != 0:
+        raise OSError(ctypes.get_errno(), f"{name}: {os.strerror(ctypes.get_errno())}")
+
+
+class Network:
+    """Each node has a namespace and a cable to a router. The caller is the router, and is never cut off."""
+
+    def __init__(self, scope, logs):
+        self._scope = scope
+        self._logs = logs
+        self.nodes = {}
+        home = scope.enter_context(open("/proc/thread-self/ns/net", "rb"))
+        call_libc("unshare", CLONE_NEWNET)
+        scope.callback(call_libc, "setns", home.fileno(), CLONE_NEWNET)
+        run("ip link set lo up".split())
+        with open("/proc/sys/net/ipv4/ip_forward", "w") as setting:
+            setting.write("1")
+        run(
+            [
+                "nft",
+                "table ip faults { set cut { type ipv4_addr . ipv4_addr; }; chain forward { "
+                "type filter hook forward priority 0; ip saddr . ip daddr @cut drop; }; }",
+            ]
+        )
+
+    def add(self, name):
+        subnet = f"10.77.{len(self.nodes)}"
+        node = self.nodes[name] = Namespace(self._scope, name, f"{subnet}.2", self._logs)
+        run(f"ip link add {name} mtu 9000 up type veth peer name cable mtu 9000 netns {node.pid}".split())
+        run(f"ip address add {subnet}.1/24 dev {name}".split())
+        node.run(f"ip address add {node.address}/24 dev cable")
+        node.run("ip link set cable up")
+        node.run(f"ip route add default via {subnet}.1")
+        return node
+
+    def cut(self, sources, targets, one_way=False):
+        """Loses every packet between the two groups, from one moment on."""
+        pairs = {(source, target) for source in sources for target in targets if source != target}
+        if not one_way:
+            pairs |= {(target, source) for source, target in pairs}
+        elements = (f"{self.nodes[source].address} . {self.nodes[target].address}" for source, target in pairs)
+        run(["nft", f"add element ip faults cut {{ {', '.join(elements)} }}"])
+
+    def heal(self):
+        run(["nft", "flush set ip faults cut"])
+
+    def limit(self, name, bytes_per_second):
+        """Shapes what the node receives."""
+        run(f"tc qdisc replace dev {name} root tbf rate {bytes_per_second:.0f}bps burst 64kb latency 20ms".split())
+
+    def unlimit(self, name):
+        run(f"tc qdisc delete dev {name} root".split())
+
+
+def mount_private_memory(scope, folder):
+    """What is under the folder is in memory, so other users of the machine's disk cannot stall it."""
+    folder.mkdir()
+    call_libc("unshare", CLONE_NEWNS)
+    run("mount --make-rprivate /".split())
+    run(["mount", "-t", "tmpfs", "tmpfs", folder])
+    scope.callback(run, ["umount", "--lazy", folder])
+
+
+class Disk:
+    """An ext4 file system in a file, mounted on a folder under private memory."""
+
+    def __init__(self, scope, folder, size):
+        self.folder = folder
+        self._file = folder.with_suffix(".ext4")
+        self._stalled = False
+        folder.mkdir()
+        run(["mkfs.ext4", "-q", "-m0", self._file, size])
+        self._mount()
+        scope.callback(self.resume)
+
+    def fill(self):
+        """Takes all free blocks. Files may still be overwritten."""
+        with open(self.folder / "filler", "ab", buffering=0) as filler:
+            while (free := shutil.disk_usage(self.folder).free) > 0:
+                try:
+                    os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, free)
+                except OSError:
+                    return
+
+    def stall(self):
+        assert self.folder.is_mount()
+        run(["fsfreeze", "--freeze", self.folder])
+        self._stalled = True
+
+    def resume(self):
+        if self._stalled:
+            run(["fsfreeze", "--unfreeze", self.folder])
+        self._stalled = False
+
+    def lose_power(self):
+        """From now on nothing reaches the device, not even the journal. Call power_on next."""
+        assert self.folder.is_mount()
+        descriptor = os.open(self.folder, os.O_RDONLY)
+        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+        os.close(descriptor)
+
+    def power_on(self):
+        run(["umount", self.folder])
+        self._mount()
+
+    def _mount(self):
+        run(["mount", "-o", "loop", self._file, self.folder])

@@ -1,0 +1,117 @@
+"""Disks that come back wrong, fill up or stall, memory that runs short, and etcd's loss."""
+
+import os
+import shutil
+
+import pytest
+from fault_run.trial import PRIMARY, STANDBY, WITNESS
+from harness.control import Workload
+from harness.processes import run
+from harness.scope import Failure
+
+
+def back_up(cluster, host):
+    """Returns a function that puts the host's disk back as it is now."""
+    backup = cluster.data / "backup"
+    cluster.freeze(host)
+    shutil.copytree(cluster.folder(host), backup)
+    cluster.repair(host)
+
+    def roll_back():
+        cluster.wipe(host)
+        backup.rename(cluster.folder(host))
+
+    return roll_back
+
+
+def damage(folder):
+    """Flips a bit every few pages, in each file that is large enough to hold a guest's state."""
+    for path in folder.glob("witness/*/*"):
+        with path.open("r+b", buffering=0) as file:
+            for offset in range(8192, min(path.stat().st_size, 64 << 20), 65537):
+                byte = os.pread(file.fileno(), 1, offset)[0]
+                os.pwrite(file.fileno(), bytes([byte ^ 1]), offset)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old", "damaged"])
+def test_witness_returns_with_a_bad_disk(start_trial, finish, disk):
+    trial = start_trial(hosts=3)
+    cluster = trial.cluster
+    roll_back = back_up(cluster, WITNESS)
+    trial.serve_for(0.5)
+    trial.wait_until_protected()
+
+    # Without etcd the primary cannot drop it, so the bad copy is still the recorded one when it returns.
+    cluster.freeze(*cluster.etcd[1:])
+    cluster.kill(WITNESS)
+    if disk == "empty":
+        cluster.wipe(WITNESS)
+    elif disk == "old":
+        roll_back()
+    else:
+        damage(cluster.folder(WITNESS))
+    cluster.repair()
+    trial.serve_for(1)
+    trial.wait_until_protected()
+
+    cluster.kill(PRIMARY, STANDBY)
+    cluster.repair()
+    finish(trial)
+
+
+def test_a_rolled_back_disk_is_used_only_by_force(start_trial):
+    trial = start_trial(hosts=3)
+    cluster = trial.cluster
+    roll_back = back_up(cluster, WITNESS)
+    trial.serve_for(0.5)
+    cluster.kill(*cluster.hosts)
+    roll_back()
+    cluster.repair()
+    row = trial.wait_for_status("a refusal", lambda row: "rolled back" in row["reason"])
+    assert row["state"] == "down"
+    with pytest.raises(Failure, match="--force"):
+        run(cluster.control.command("recover", "chain"))
+    assert trial.lost_connections() == 0
+
+    assert "replies may be lost" in run(cluster.control.command("recover", "chain", "--force"))
+    trial.serve_for()
+    assert trial.lost_connections() >= len(trial.clients)
+    trial.wait_for_status("protection", lambda row: row["state"] == "protected")
+    cluster.control.verify("chain")
+
+
+def test_recover_after_etcd_is_lost(trial, finish):
+    cluster = trial.cluster
+    cluster.kill(*cluster.etcd)
+    for name in cluster.etcd:
+        cluster.wipe(name)
+    cluster.repair()
+    cluster.processes[PRIMARY].wait_for_output("chain: etcd has lost")
+    assert run(cluster.control.command("recover", "--all")).count("with nothing lost") == 2
+    finish(trial)
+
+
+@pytest.mark.parametrize("fault", ["fill", "stall"])
+def test_witness_disk_fails(start_trial, finish, fault):
+    trial = start_trial(disks=True, hosts=4)
+    cluster = trial.cluster
+    other = Workload("other", 9002, "64MiB", [cluster.binaries / "ccr-kv"])
+    cluster.control.create(other, {"primary": WITNESS, "standby": STANDBY, "witness": PRIMARY})
+    disk = cluster.disks[WITNESS]
+    getattr(disk, fault)()
+    trial.client().ask("noise", 4)
+    cluster.processes[PRIMARY].wait_for_output(f"chain: dropped witness {WITNESS}")
+    trial.wait_for_status("a new witness", lambda row: row["state"] == "protected" and row["witness"] != WITNESS)
+    row = trial.wait_for_status("the other", lambda row: row["state"] == "protected", "other")
+    assert row["term"] == 1
+    disk.resume()
+    (disk.folder / "filler").unlink(missing_ok=True)
+    assert finish(trial) < 1
+
+
+def test_standby_runs_short_of_memory(start_trial, finish):
+    trial = start_trial(hosts=4, flags={STANDBY: ["--memory=130MiB"]})
+    trial.client().ask("fill-heap")
+    trial.cluster.processes[PRIMARY].wait_for_output(f"chain: dropped standby {STANDBY}.*memory")
+    assert trial.wait_until_protected()["matcher"]["term"] == 1
+    finish(trial)

@@ -1,0 +1,84 @@
+"""Partitions, a slow link, and gateways that fail."""
+
+import pytest
+from fault_run.cluster import Cluster
+from fault_run.trial import PRIMARY, STANDBY, WITNESS
+
+GROUPS = {
+    "primary": [PRIMARY],
+    "standby": [STANDBY],
+    "witness": [WITNESS],
+    "spares": ["host3", "host4"],
+    "gateways": ["gateway0", "gateway1"],
+    "etcd": ["etcd0", "etcd1", "etcd2"],
+}
+
+# In each, a recorded copy and one more host still reach etcd and the gateways. `>` loses one direction.
+PARTITIONS = [
+    "primary | standby",
+    "primary > standby",
+    "standby > primary",
+    "primary | witness",
+    "witness > primary",
+    "standby | witness",
+    "primary | standby witness",
+    "standby witness > primary",
+    "primary | gateways",
+    "primary > gateways",
+    "gateways > primary",
+    "primary standby | gateways",
+    "primary | etcd",
+    "primary | standby etcd",
+    "primary | witness etcd",
+    "primary | standby witness etcd",
+    "standby | primary etcd",
+    "gateways | etcd",
+    "gateways | primary etcd",
+]
+
+
+def nodes(words):
+    return [node for word in words.split() for node in GROUPS[word]]
+
+
+@pytest.mark.parametrize("partition", PARTITIONS)
+def test_service_goes_on_through_a_partition(trial, finish, partition):
+    sources, targets = partition.replace(">", "|").split("|")
+    trial.cluster.network.cut(nodes(sources), nodes(targets), one_way=">" in partition)
+    trial.serve_for(2)
+    finish(trial)
+
+
+def test_a_primary_that_only_gateways_reach_releases_nothing(trial, finish):
+    trial.cluster.network.cut([PRIMARY, *GROUPS["gateways"]], nodes("standby witness spares etcd"))
+    trial.wait_for_status("a takeover", lambda row: row["term"] > 1)
+    answered = [client.answered_from for client in trial.clients]
+    trial.wait_until_protected(without=[PRIMARY])
+    assert [client.answered_from for client in trial.clients] == answered
+    finish(trial)
+
+
+def test_link_at_a_tenth_of_the_need(trial, finish):
+    cluster = trial.cluster
+    trial.client().ask("noise", 8)
+    trial.serve_for(2.2)  # rates are taken over whole seconds
+    need = sum(row["wire_bytes_per_second"] for row in cluster.status().values())
+    cluster.network.limit(STANDBY, need / 10)
+    with trial.memory_within(mib=300):
+        trial.serve_for(5)
+    assert [(row["term"], row["standby"]) for row in cluster.status().values()] == [(1, STANDBY)] * 2
+    cluster.network.unlimit(STANDBY)
+    trial.client().ask("noise", 0)
+    finish(trial)
+
+
+@pytest.mark.parametrize("fault", [Cluster.kill, Cluster.freeze])
+def test_gateway_fails(trial, finish, fault):
+    for client in trial.clients:
+        client.patience = 2
+    trial.serve_for()
+    fault(trial.cluster, "gateway0")
+    trial.cluster.processes[PRIMARY].wait_for_output("matcher: closing the connections of gateway")
+    trial.serve_for()
+    finish(trial)
+    assert trial.load.results()["pooled"]["reconnects"] > 0
