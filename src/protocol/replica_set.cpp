@@ -55,6 +55,7 @@ void ReplicaSet::follow_record(Time now) {
   std::vector<CopyId> removed;
   for (Follower& follower : followers_) {
     const Member& member = follower.member();
+    const std::string reason = failure(follower, now);  // judged while it is still awaited
     const bool was_recorded = std::exchange(follower.recorded, context_.record().has_replica(member.id));
     follower.proposed = follower.leaving = false;
     if (follower.recorded && !was_recorded) {
@@ -64,7 +65,6 @@ void ReplicaSet::follow_record(Time now) {
       losses_.erase(member.role);
       if (replacement_ && replacement_->role == member.role) replacement_.reset();
     } else if (was_recorded && !follower.recorded) {
-      const std::string reason = failure(follower, now);
       context_.environment.note(fmt::format("dropped {}: {}", describe(member), reason.empty() ? "replaced" : reason));
       if (!reason.empty()) {
         losses_[member.role] = fmt::format("{} was dropped: {}", member.host, reason);

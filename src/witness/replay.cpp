@@ -72,6 +72,8 @@ class Replay::StripeBuilder {
   Result<> apply(protocol::Index index, const codec::Change& change) {
     const BlockNumber block = change.page / kPagesPerBlock;
     if (index <= slot(block).as_of) return {};
+    // The fill read live memory, so until it ended a page may be ahead of the entry that checks it.
+    if (change.kind == codec::Change::Kind::kCheck && index <= manifest_.exact_from) return {};
     if (!slot(block).loaded) CCR_TRY(load(block));
     slot(block).changed |= change.kind != codec::Change::Kind::kCheck;
     uint8_t* page = contents(block) + change.page % kPagesPerBlock * kPageSize;
