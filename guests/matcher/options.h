@@ -11,7 +11,7 @@ namespace ccr::matcher {
 struct Options {
   size_t symbols = 1000;
   size_t prefill_bytes = 0;
-  size_t history_bytes = 8 << 20;
+  size_t history_bytes = 32 << 20;  // at peak, outlasts the seconds in which a frozen gateway is given up
   uint64_t seed = 1;
   StoreMode stores = StoreMode::kDeclared;
 };
