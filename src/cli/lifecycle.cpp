@@ -149,7 +149,7 @@ Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, Pri
   spec.id = random_id();
   CCR_TRY(check_unused(cluster, spec));
   const std::vector<HostInfo> candidates = CCR_TRY(chooser.choose(spec));
-  const Result<> created = bring_up(cluster, spec, blueprint.program.view(), candidates);
+  Result<> created = bring_up(cluster, spec, blueprint.program.view(), candidates);
   if (created) {
     cluster.log_event(spec.name,
                       fmt::format("created, with {} on port {}", format_size(spec.heap_bytes), spec.port));

@@ -44,7 +44,7 @@ Result<protocol::Member> place(directory::Directory& directory, const net::Secur
   std::vector<std::string> reasons;
   for (const HostInfo& host : ranking.hosts) {
     if (stop.stop_requested()) return fail("interrupted");
-    const protocol::Member member{random_id(), need.role, host.name, host.address};
+    protocol::Member member{random_id(), need.role, host.name, host.address};
     const Result<> admitted =
         Client(security, host.address, stop).admit({need.spec, member, need.source}, program);
     if (admitted) return member;
