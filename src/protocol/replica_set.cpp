@@ -227,8 +227,10 @@ std::optional<Index> ReplicaSet::releasable(Time now) const {
 }
 
 Index ReplicaSet::needed_after(Time now) const {
-  // A failed replica that cannot be removed yet must not stall the resync of its successor.
-  const bool make_way = recruit_ && log_.bytes() >= kMaxLogBytes;
+  // A failed replica that cannot be removed yet must not stall the resync of its successor. Once that has
+  // caught up the guest must wait, or the successor would pile up entries that nothing releases.
+  const bool caught_up = std::ranges::any_of(followers_, [](const Follower& one) { return one.barrier != 0; });
+  const bool make_way = recruit_ && !caught_up && log_.bytes() >= kMaxLogBytes;
   Index needed = log_.last().index;
   for (const Follower& follower : followers_) {
     if (!make_way || failure(follower, now).empty()) needed = std::min(needed, follower.held());

@@ -75,6 +75,25 @@ bool Cluster::all_answered() const {
   });
 }
 
+bool Cluster::could_serve() {
+  const auto works = [&](const Machine& machine) { return machine.running && !machine.paused(); };
+  const auto is_sound = [&](const Host& host) {
+    return works(host.machine) && host.machine.talks_to(etcd.machine) && host.disk_stalls == 0 && !host.disk_full;
+  };
+  const auto can_help = [&](const Host& first, const Host& second) {
+    const auto reaches_both = [&](const Machine& gateway) {
+      return works(gateway) && gateway.talks_to(first.machine) && gateway.talks_to(second.machine);
+    };
+    return &first != &second && is_sound(second) && first.machine.talks_to(second.machine) &&
+           std::ranges::any_of(gateway_machines, reaches_both);
+  };
+  return std::ranges::any_of(std::array{Role::kPrimary, Role::kStandby, Role::kWitness}, [&](Role role) {
+    const Copy* copy = holder(role);
+    return copy != nullptr && copy->facts().whole && !copy->facts().destroyed && is_sound(copy->host()) &&
+           std::ranges::any_of(hosts, [&](const Host& other) { return can_help(copy->host(), other); });
+  });
+}
+
 bool Cluster::run_until(const std::function<bool()>& condition, Duration limit) {
   for (const Time deadline = world.now() + limit; !condition(); world.run_for(20ms)) {
     if (world.now() >= deadline) return false;

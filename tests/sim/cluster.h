@@ -39,6 +39,8 @@ class Cluster {
   std::vector<Machine*> machines();
   bool is_protected();
   bool all_answered() const;
+  // A recorded copy, one more host, etcd and a gateway all work and reach each other.
+  bool could_serve();
   bool run_until(const std::function<bool()>& condition, Duration limit);
 
   uint64_t new_id() { return ++last_id_; }
@@ -60,6 +62,7 @@ class Cluster {
   std::deque<Machine> gateway_machines;
   bool trading = true;
 
+  Time last_reply{};
   Duration longest_wait{};  // for a reply
   int resets = 0;           // of a gateway's clients
   int guest_crashes = 0;

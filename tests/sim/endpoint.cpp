@@ -80,7 +80,11 @@ Endpoint::Socket* Endpoint::dial(PeerId to, Lane lane) {
 }
 
 void Endpoint::transmit(Socket& from, Packet packet) {
-  const Duration delay = world_.random.between(20us, switchboard_.latency + from.machine->lag);
+  Duration delay = world_.random.between(20us, switchboard_.latency + from.machine->lag);
+  if (const auto* message = std::get_if<Message>(&packet); message && std::holds_alternative<Append>(*message)) {
+    from.busy_until = std::max(from.busy_until, world_.now()) + from.other->machine->entry_time;
+    delay += from.busy_until - world_.now();
+  }
   from.sent.emplace_back(world_.now() + delay, std::move(packet));
   if (from.sent.size() == 1) world_.after(delay, [this, &from] { carry(from); });
 }

@@ -3,6 +3,7 @@
 namespace ccr::sim {
 namespace {
 
+constexpr Duration kEtcdElection = 200ms;
 constexpr std::array kRoles{Role::kPrimary, Role::kPrimary, Role::kStandby, Role::kWitness};
 
 std::string names(const std::vector<Machine*>& machines) {
@@ -19,8 +20,7 @@ Faults::Faults(Cluster& cluster) : cluster_(cluster), world_(cluster.world), ran
       &Faults::cut_link,    &Faults::partition,      &Faults::reset_links,    &Faults::lag,
       &Faults::bend_clock,  &Faults::stop_etcd,      &Faults::trouble_etcd,   &Faults::lose_power,
       &Faults::wipe_disk,   &Faults::roll_back_disk, &Faults::stall_disk,     &Faults::fill_disk,
-      &Faults::crash_guest, &Faults::send_poison,    &Faults::starve_standby, &Faults::switch_over,
-      &Faults::replace};
+      &Faults::crash_guest, &Faults::send_poison,    &Faults::starve_standby, &Faults::switch_over, &Faults::replace, &Faults::narrow_link};
   for (uint64_t left = 2 + random_.below(7); left > 0; --left) kinds_.push_back(random_.pick(kAll));
 }
 
@@ -38,9 +38,16 @@ void Faults::inject_single() {
                                       &Faults::isolate,     &Faults::cut_link,    &Faults::reset_links,
                                       &Faults::stop_etcd,   &Faults::stall_disk,  &Faults::fill_disk,
                                       &Faults::crash_guest, &Faults::switch_over, &Faults::starve_standby,
-                                      &Faults::replace,     &Faults::wipe_disk};
+                                      &Faults::replace, &Faults::wipe_disk, &Faults::kill_gateway, &Faults::crash_with_etcd_leader};
   single_ = true;
   (this->*random_.pick(kSingle))();
+}
+
+void Faults::inject_lasting() {
+  static constexpr std::array kLasting{&Faults::crash,    &Faults::pause,     &Faults::isolate,    &Faults::cut_link,
+                                       &Faults::cut_link, &Faults::partition, &Faults::stall_disk, &Faults::fill_disk};
+  lasting_ = true;
+  (this->*random_.pick(kLasting))();
 }
 
 void Faults::heal() {
@@ -70,6 +77,7 @@ void Faults::begin(const std::string& what, Action undo) {
     world_.trace("END OF {}", what);
     undo();
   });
+  if (lasting_) return;
   world_.after(duration(), [&pending] {
     if (pending) std::exchange(pending, nullptr)();
   });
@@ -145,6 +153,21 @@ void Faults::lag() {
   Machine& machine = party();
   machine.lag = random_.between(1ms, random_.one_in(2) ? 40ms : 400ms);
   begin(fmt::format("lag {} by {} ms", machine.name(), machine.lag / 1ms), [&machine] { machine.lag = {}; });
+}
+
+void Faults::narrow_link() {
+  Machine& machine = victim().machine;
+  machine.entry_time = random_.between(10ms, 300ms);
+  begin(fmt::format("narrow the link of {} to an entry in {} ms", machine.name(), machine.entry_time / 1ms),
+        [&machine] { machine.entry_time = {}; });
+}
+
+void Faults::kill_gateway() { take_down(random_.pick(cluster_.gateway_machines)); }
+
+void Faults::crash_with_etcd_leader() {
+  crash();
+  cluster_.etcd.machine.powered = false;
+  world_.after(kEtcdElection, [this] { cluster_.etcd.machine.powered = true; });
 }
 
 void Faults::bend_clock() {

@@ -14,6 +14,8 @@ class Faults {
 
   void inject();
   void inject_single();  // one that clients may notice only as a pause of under a second
+  void inject_lasting();  // one that ends only with heal()
+  void narrow_link();
   void heal();
 
  private:
@@ -35,6 +37,8 @@ class Faults {
   void partition();
   void reset_links();
   void lag();
+  void kill_gateway();
+  void crash_with_etcd_leader();
   void bend_clock();
   void stop_etcd();
   void trouble_etcd();
@@ -54,6 +58,7 @@ class Faults {
   Random& random_;
   std::vector<Kind> kinds_;
   bool single_ = false;
+  bool lasting_ = false;
   std::list<Action> undos_;  // empty ones are done
 };
 

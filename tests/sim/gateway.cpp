@@ -69,6 +69,7 @@ void Gateway::deliver(const Event& event) {
           client.answered);
   cluster_.longest_wait = std::max(cluster_.longest_wait, world_.now() - client.waiting_since.front());
   client.waiting_since.pop_front();
+  cluster_.last_reply = world_.now();
 }
 
 void Gateway::reset(GatewayId new_id, const std::string& reason) {

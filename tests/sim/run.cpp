@@ -27,6 +27,16 @@ bool settle(Cluster& cluster) {
   return cluster.run_until([&] { return cluster.is_protected() && cluster.all_answered(); }, kHealWithin);
 }
 
+Ending run_on_narrow_link(Cluster& cluster, Faults& faults) {
+  const uint64_t version = cluster.record().version;
+  faults.narrow_link();
+  cluster.world.run_for(8s);
+  faults.heal();
+  require(settle(cluster) && cluster.record().version == version && cluster.resets == 0,
+          "promise 4: a narrow link cost more than time");
+  return Ending::kQuiet;
+}
+
 Ending run_quietly(Cluster& cluster) {
   const auto falters = [&] { return !cluster.is_protected(); };
   require(!cluster.run_until(falters, 6s), "protection lapsed with no fault");
@@ -44,7 +54,19 @@ Ending run_single_fault(Cluster& cluster, Faults& faults) {
   return Ending::kSingleFault;
 }
 
-Ending run_storm(Cluster& cluster, Faults& faults) {
+void outlast_faults(Cluster& cluster, Faults& faults) {
+  World& world = cluster.world;
+  for (uint64_t left = 1 + world.random.below(4); left > 0; --left) {
+    world.run_for(world.random.between(0ms, world.random.one_in(2) ? 1ms : 1000ms));
+    faults.inject_lasting();
+  }
+  const auto serves = [&, since = world.now() + 1s] { return cluster.last_reply > since; };
+  require(!cluster.could_serve() || cluster.run_until(serves, kHealWithin),
+          "no service, though a recorded copy and one more host reach etcd and a gateway");
+  world.run_for(world.random.between(0s, 3s));
+}
+
+void weather_storm(Cluster& cluster, Faults& faults) {
   Random& random = cluster.world.random;
   for (uint64_t left = 2 + random.below(10); left > 0; --left) {
     faults.inject();
@@ -55,6 +77,10 @@ Ending run_storm(Cluster& cluster, Faults& faults) {
       cluster.world.run_for(random.between(0ms, random.one_in(2) ? 100ms : 1500ms));
     }
   }
+}
+
+Ending run_many_faults(Cluster& cluster, Faults& faults) {
+  cluster.world.random.one_in(5) ? outlast_faults(cluster, faults) : weather_storm(cluster, faults);
   faults.heal();
   cluster.world.run_for(300ms);
   cluster.trading = false;
@@ -92,7 +118,9 @@ Outcome run(uint64_t seed, Trace trace) {
     }
     world.run_for(random.between(100ms, 300ms));
     if (stormy) {
-      outcome.ending = run_storm(cluster, faults);
+      outcome.ending = run_many_faults(cluster, faults);
+    } else if (draw == 1) {
+      outcome.ending = run_on_narrow_link(cluster, faults);
     } else if (draw == 0) {
       outcome.ending = run_quietly(cluster);
     } else {

@@ -10,7 +10,7 @@ namespace ccr::sim {
 enum class Ending : uint8_t { kQuiet, kSingleFault, kHealed, kHalted, kCopiesDestroyed, kRollbackUnnoticed };
 
 inline constexpr std::array kEndingNames{
-    "had no fault, and no failover",
+    "had no fault or only a narrow link, and no failover",
     "had one fault, and paused under a second",
     "had many faults, and were protected again",
     "halted as they must: a timer crashed twice, or a disk was rolled back",
