@@ -194,18 +194,20 @@ void Node::take_over(Time now) {
   if (halted || !replica_->is_complete() || current.term < replica_->term()) return;
   std::string verdict = suspicion_->verdict(now);
   if (verdict.empty() || !keeper_.can_propose(now)) return;
+  // A host that has gone deaf can still swap, but would never learn that it had won.
+  if (suspicion_->hears_nothing() && !keeper_.read_since(suspicion_->heard())) return keeper_.refresh();
   if (self_.role == Role::kStandby) {
     takeover_cause_ = std::move(verdict);
     return keeper_.propose(taken_over(current, self_), now);
   }
-  if (placing_ || now < next_restore_) return;
-  if (!keeper_.read_since(now - kTakeOverAfter)) return keeper_.refresh();
+  if (placing_ || now < next_restore_ || !replica_->is_synced()) return;
+  if (!keeper_.read_since(std::max(next_restore_, suspicion_->heard()))) return keeper_.refresh();
   placing_ = true;
   context_.environment.place({Role::kPrimary, {}, {}});
 }
 
 bool Node::is_spare(Time read_since, Time now) const {
-  if (!replica_ || keeper_.unsettled_since() || !keeper_.fault().empty() || !keeper_.read_since(read_since)) {
+  if (!replica_ || keeper_.unsettled() || !keeper_.fault().empty() || !keeper_.read_since(read_since)) {
     return false;
   }
   const bool unused = led_term_ != 0 || replica_->is_broken() || now - suspicion_->heard() >= kAskWitnessAfter;

@@ -15,7 +15,7 @@ void RecordKeeper::propose(Record record, Time now) {
   CCR_CHECK(can_propose(now));
   record.version = record_.version + 1;
   asked_at_ = now;
-  if (!unsettled_since_) unsettled_since_ = now;
+  unsettled_ = true;
   environment_.swap(record, revision_);
 }
 
@@ -24,10 +24,12 @@ void RecordKeeper::on_lookup(const Result<Lookup>& lookup, Time now) {
   next_poll_ = now + kLookupInterval;
   if (!lookup) {
     wanted_ = true;
-    const bool urgent = unsettled_since_ && now - *unsettled_since_ < kLookupInterval;
+    if (!failing_since_) failing_since_ = asked_at;
+    const bool urgent = now - *failing_since_ < kLookupInterval;
     next_request_ = now + (urgent ? kRetryInterval : kReopenAfter * 2);
     return;
   }
+  failing_since_.reset();
   deleted_ = lookup->state == Lookup::State::kDeleted;
   if (deleted_) return;
   if (lookup->state == Lookup::State::kMissing || lookup->record.version < record_.version) {
@@ -37,7 +39,7 @@ void RecordKeeper::on_lookup(const Result<Lookup>& lookup, Time now) {
   set_fault("");
   read_at_ = asked_at;
   floor_ = lookup->floor;
-  if (lookup->revision != revision_ || lookup->record.version != record_.version) unsettled_since_.reset();
+  if (lookup->revision != revision_ || lookup->record.version != record_.version) unsettled_ = false;
   revision_ = lookup->revision;
   if (lookup->record.version == record_.version) return;
   record_ = lookup->record;
@@ -52,7 +54,7 @@ void RecordKeeper::set_fault(const std::string& fault) {
 Time RecordKeeper::tick(Time now) {
   if (asked_at_) return Time::max();
   if (now < next_request_) return next_request_;
-  if (unsettled_since_ && can_propose(now)) {
+  if (unsettled_ && can_propose(now)) {
     propose(record_, now);  // changes nothing but the revision, after which the earlier swap cannot apply
   } else if (wanted_ || now >= next_poll_ || !fault_.empty()) {
     wanted_ = false;

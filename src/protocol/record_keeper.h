@@ -21,7 +21,8 @@ class RecordKeeper {
   uint64_t floor() const { return floor_; }
   bool deleted() const { return deleted_; }
   const std::string& fault() const { return fault_; }  // if not empty, etcd has lost what it once held (R11)
-  const std::optional<Time>& unsettled_since() const { return unsettled_since_; }
+  bool unsettled() const { return unsettled_; }
+  const std::optional<Time>& failing_since() const { return failing_since_; }  // no request has succeeded since
   bool read_since(Time time) const { return read_at_ && *read_at_ >= time; }
 
  private:
@@ -33,7 +34,8 @@ class RecordKeeper {
   uint64_t floor_ = 0;
   bool deleted_ = false;
   std::string fault_;
-  std::optional<Time> unsettled_since_;
+  bool unsettled_ = false;
+  std::optional<Time> failing_since_;
   std::optional<Time> asked_at_;  // of the request under way
   std::optional<Time> read_at_;   // when the last one that succeeded was made
   bool wanted_;

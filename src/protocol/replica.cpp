@@ -133,7 +133,7 @@ Time Replica::tick(Time now) {
 }
 
 std::optional<Index> Replica::restore_point(Term term) const {
-  if (!is_complete() || term != term_ || reconciled_ || durable_ < barrier_ || !writes_.empty()) return std::nullopt;
+  if (!is_complete() || term != term_ || reconciled_ || !is_synced()) return std::nullopt;
   return holding_->log.last_epoch_end(stored_);
 }
 

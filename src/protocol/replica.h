@@ -26,6 +26,7 @@ class Replica {
   Time tick(Time now);
 
   bool is_complete() const { return holding_ && filled_ && broken_.empty(); }
+  bool is_synced() const { return durable_ >= barrier_ && writes_.empty(); }
   bool is_broken() const { return !broken_.empty(); }
   Term term() const { return term_; }
   const std::optional<Holding>& holding() const { return holding_; }

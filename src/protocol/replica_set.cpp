@@ -51,7 +51,7 @@ std::string ReplicaSet::failure(const Follower& follower, Time now) const {
 }
 
 void ReplicaSet::follow_record(Time now) {
-  if (context_.keeper.unsettled_since()) return;
+  if (context_.keeper.unsettled()) return;
   std::vector<CopyId> removed;
   for (Follower& follower : followers_) {
     const Member& member = follower.member();
@@ -79,7 +79,7 @@ void ReplicaSet::follow_record(Time now) {
 void ReplicaSet::tick(Time now) {
   if (recruit_) advance_recruit(now);
   if (context_.keeper.can_propose(now)) change_record(now);
-  if (!recruit_ && !placing_ && !context_.keeper.unsettled_since() && now >= next_placement_) seek_recruit(now);
+  if (!recruit_ && !placing_ && !context_.keeper.unsettled() && now >= next_placement_) seek_recruit(now);
 }
 
 Result<> ReplicaSet::replace(Role role, const std::string& host) {
@@ -179,9 +179,12 @@ bool ReplicaSet::wants_fresh_epoch() const {
 void ReplicaSet::change_record(Time now) {
   std::vector<Follower*> staying;
   Follower* joining = nullptr;
+  std::optional<Time> failed_at;
   for (Follower& follower : followers_) {
-    if (!follower.awaited() || !failure(follower, now).empty()) continue;
-    if (follower.recorded) {
+    if (!follower.awaited()) continue;
+    if (!failure(follower, now).empty()) {
+      failed_at = std::max(failed_at.value_or(Time()), std::min(follower.heard(), follower.progressed()));
+    } else if (follower.recorded) {
       staying.push_back(&follower);
     } else {
       joining = &follower;
@@ -202,6 +205,8 @@ void ReplicaSet::change_record(Time now) {
   }
   const auto backs_replies = [&](const Follower* one) { return is_elsewhere(*one) && one->within_lease(now); };
   if (!changes || std::ranges::none_of(staying, backs_replies)) return;
+  // A primary that has gone deaf to etcd must not drop the replica that could succeed it.
+  if (failed_at && !context_.keeper.read_since(*failed_at)) return context_.keeper.refresh();
 
   Record record = context_.record();
   record.replicas.clear();
@@ -240,9 +245,9 @@ Index ReplicaSet::needed_after(Time now) const {
 
 bool ReplicaSet::is_stuck(Time now) const {
   const auto is_silent = [&](const Follower& follower) { return now - follower.heard() >= kDropReplicaAfter; };
-  const std::optional<Time>& unsettled = context_.keeper.unsettled_since();
+  const std::optional<Time>& failing = context_.keeper.failing_since();
   return std::ranges::all_of(followers_, is_silent) ||
-         (unsettled && now - *unsettled >= kStuckAfter && std::ranges::any_of(followers_, [&](const Follower& one) {
+         (failing && now - *failing >= kStuckAfter && std::ranges::any_of(followers_, [&](const Follower& one) {
             return one.awaited() && !failure(one, now).empty();
           }));
 }
@@ -256,7 +261,7 @@ std::string ReplicaSet::why_holding(Time now) const {
   for (const Follower& follower : followers_) {
     if (!follower.awaited()) continue;
     if (!follower.within_lease(now) || now - follower.progressed() >= kDropReplicaAfter / 2) {
-      const bool blocked = context_.keeper.unsettled_since().has_value();
+      const bool blocked = context_.keeper.failing_since().has_value();
       return "waiting for " + describe(follower.member()) + (blocked ? ", and for etcd" : "") + describe_repair();
     }
   }

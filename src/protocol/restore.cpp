@@ -43,7 +43,7 @@ Time Restore::tick(Time now) {
   if (term_ == 0) campaign(now);
   const Record& record = context_.record();
   if (term_ != 0 && record.term != term_) failure_ = "another copy took over";
-  if (now - heard_ >= kRestoreAfter && !context_.keeper.unsettled_since()) {
+  if (now - heard_ >= kRestoreAfter && !context_.keeper.unsettled()) {
     failure_ = term_ == 0 ? "it was not needed" : "the witness stopped answering";
   }
   if (now < next_message_) return next_message_;

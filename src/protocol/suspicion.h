@@ -19,6 +19,7 @@ class Suspicion {
 
   std::string verdict(Time now) const;  // why the primary counts as failed, or empty
   bool hears_primary(PeerId asker, const Ask& ask, Time now) const;
+  bool hears_nothing() const { return !gone_ && !yielded_; }
   Time heard() const { return heard_; }
 
  private:

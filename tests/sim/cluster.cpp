@@ -120,7 +120,7 @@ Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
   if (candidates.empty()) return fail("no host has room for a {}", name_of(wish.role));
 
   Host& host = *world.random.pick(candidates);
-  reclaim_spares(host);
+  if (wish.role != Role::kPrimary) reclaim_spares(host);
   const Member member{new_id(), wish.role, host.machine.name(), {}};
   std::shared_ptr<Disk> disk;
   if (wish.role == Role::kWitness) disk = host.disks.emplace_back(std::make_shared<Disk>(observer.facts(member.id)));

@@ -80,11 +80,7 @@ Endpoint::Socket* Endpoint::dial(PeerId to, Lane lane) {
 }
 
 void Endpoint::transmit(Socket& from, Packet packet) {
-  Duration delay = world_.random.between(20us, switchboard_.latency + from.machine->lag);
-  if (const auto* message = std::get_if<Message>(&packet); message && std::holds_alternative<Append>(*message)) {
-    from.busy_until = std::max(from.busy_until, world_.now()) + from.other->machine->entry_time;
-    delay += from.busy_until - world_.now();
-  }
+  const Duration delay = world_.random.between(20us, switchboard_.latency + from.machine->lag);
   from.sent.emplace_back(world_.now() + delay, std::move(packet));
   if (from.sent.size() == 1) world_.after(delay, [this, &from] { carry(from); });
 }
@@ -103,7 +99,9 @@ void Endpoint::carry(Socket& from) {
   const Packet packet = std::move(from.sent.front().second);
   from.sent.pop_front();
   if (!from.sent.empty()) {
-    world_.after(std::max(from.sent.front().first - world_.now(), 0ns), [this, &from] { carry(from); });
+    const auto& [arrival, next] = from.sent.front();
+    const Duration least = std::get_if<Append>(std::get_if<Message>(&next)) != nullptr ? to.machine->entry_time : 0ns;
+    world_.after(std::max(arrival - world_.now(), least), [this, &from] { carry(from); });
   }
   arrive(to, packet);
 }

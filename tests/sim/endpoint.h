@@ -49,7 +49,6 @@ class Endpoint : public Process, protected Network {
     Socket* other = nullptr;
     PeerId peer = 0;
     Lane lane = Lane::kData;
-    Time busy_until{};
     std::deque<std::pair<Time, Packet>> sent;
   };
   struct Line {

@@ -7,10 +7,11 @@ void Etcd::lookup(Process& client, Reply reply) {
 }
 
 void Etcd::swap(Process& client, const Record& record, int64_t expected_revision, Reply reply) {
-  const auto compare_and_swap = [this, record, expected_revision] {
+  const auto compare_and_swap = [this, &client, record, expected_revision] {
     if (state_.revision != expected_revision) return;
     state_.record = record;
     ++state_.revision;
+    if (!machine.reaches(client.machine())) ++unheard_swaps;
     on_change_(record);
   };
   request(client, compare_and_swap, std::move(reply));

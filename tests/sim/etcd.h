@@ -19,6 +19,7 @@ class Etcd {
   const Lookup& state() const { return state_; }
 
   Machine machine;
+  int unheard_swaps = 0;  // that applied, though their makers could not hear the answer
   int troubles = 0;  // while not 0, half of all requests time out
 
  private:

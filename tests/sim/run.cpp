@@ -61,7 +61,10 @@ void outlast_faults(Cluster& cluster, Faults& faults) {
     faults.inject_lasting();
   }
   const auto serves = [&, since = world.now() + 1s] { return cluster.last_reply > since; };
-  require(!cluster.could_serve() || cluster.run_until(serves, kHealWithin),
+  const bool could_serve = cluster.could_serve();
+  // A swap that is under way when its maker goes deaf can leave only deaf copies in the record.
+  const auto is_excused = [&] { return !could_serve || (cluster.etcd.unheard_swaps > 0 && !cluster.could_serve()); };
+  require(cluster.run_until([&] { return serves() || is_excused(); }, kHealWithin),
           "no service, though a recorded copy and one more host reach etcd and a gateway");
   world.run_for(world.random.between(0s, 3s));
 }

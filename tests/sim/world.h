@@ -99,7 +99,7 @@ class Machine {
   bool running = true;                    // its daemon
   std::multiset<const Machine*> cut_off;  // what it sends there is lost
   Duration lag{};                         // at most this is added to what it sends
-  Duration entry_time{};                  // a narrow link takes this long to bring it each entry
+  Duration entry_time{};                  // a narrow link brings it queued entries this far apart
 
  private:
   World& world_;
