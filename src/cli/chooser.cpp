@@ -43,7 +43,11 @@ Result<std::vector<HostInfo>> PrimaryChooser::choose(const Spec& spec) {
   const std::lock_guard lock(mutex_);
   std::vector<HostInfo> hosts = CCR_TRY(cluster_.directory->hosts());
   // Where none seems to have room, any may have made some since.
-  const Result<> all_answered = refresh(hosts, candidates(hosts, spec).value_or(hosts));
+  std::vector<HostInfo> asked = candidates(hosts, spec).value_or(hosts);
+  std::ranges::copy_if(hosts, std::back_inserter(asked), [&](const HostInfo& host) {
+    return host.name == spec.preferred_standby || host.name == spec.preferred_witness;
+  });
+  const Result<> all_answered = refresh(hosts, asked);
   CCR_TRY(cluster_.pause(0s));
   Result<std::vector<HostInfo>> best = candidates(hosts, spec);
   if (!best && !all_answered) {

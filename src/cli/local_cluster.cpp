@@ -27,6 +27,7 @@ LocalNode etcd_node(const Layout& layout, size_t member) {
   const std::string name = fmt::format("etcd{}", member + 1);
   const std::string client = layout.etcd_endpoints()[member];
   std::vector<std::string> peers;
+  peers.reserve(kMembers);
   for (size_t peer = 0; peer < kMembers; ++peer)
     peers.push_back(fmt::format("etcd{}={}", peer + 1, peer_url(layout, peer)));
   return {name,
@@ -106,6 +107,7 @@ Result<> Layout::check_ports() const {
 
 std::vector<std::string> Layout::etcd_endpoints() const {
   std::vector<std::string> endpoints;
+  endpoints.reserve(kMembers);
   for (size_t member = 0; member < kMembers; ++member)
     endpoints.push_back("http://" + loopback(port + member));
   return endpoints;

@@ -125,8 +125,8 @@ Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
 
 std::string workloads_text(std::vector<WorkloadStatus> workloads, double unix_now) {
   if (workloads.empty()) return "No workloads. `ccr create` starts one.\n";
-  std::ranges::stable_sort(workloads, {}, [](const WorkloadStatus& status) {
-    return std::pair(status.report.state, status.report.throttled.empty());
+  std::ranges::sort(workloads, {}, [](const WorkloadStatus& status) {
+    return std::tuple(status.report.state, status.report.throttled.empty(), status.record.spec.name);
   });
   std::vector<Row> rows{{"NAME", "STATE", "PORT", "PRIMARY", "STANDBY", "WITNESS", "HOLD-P99", "EPOCH",
                          "DIRTY", "LINK", "RATIO"}};
@@ -149,8 +149,9 @@ Json hosts_json(const std::vector<HostStatus>& hosts) {
 
 std::string hosts_text(std::vector<HostStatus> hosts, const std::vector<directory::GatewayInfo>& gateways) {
   if (hosts.empty()) return "No host is running.\n" + gateways_text(gateways);
-  std::ranges::stable_sort(
-      hosts, {}, [](const HostStatus& host) { return std::pair(host.problem.empty(), !host.info.draining); });
+  std::ranges::sort(hosts, {}, [](const HostStatus& host) {
+    return std::tuple(host.problem.empty(), !host.info.draining, host.info.name);
+  });
   std::vector<Row> rows{{"HOST", "STATE", "ADDRESS", "RACK", "PRIMARIES", "STANDBYS", "WITNESSES", "MEMORY",
                          "DISK", "LINK", "RESYNCS"}};
   std::vector<std::vector<std::string>> problems;

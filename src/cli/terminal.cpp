@@ -19,6 +19,7 @@ constexpr std::string_view kClearLine = "\r\x1b[K";
 struct Screen {
   std::mutex mutex;
   bool shows_progress = false;
+  std::string logged_progress;
   Time next_logged_progress = Clock::now() + kLoggedProgressInterval;
 } screen;
 
@@ -46,7 +47,8 @@ void show_progress(std::string_view line) {
   if (::ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col > 1) {
     write(stderr, fmt::format("{}{}", kClearLine, text.substr(0, size.ws_col - 1)));
     screen.shows_progress = true;
-  } else if (Clock::now() >= screen.next_logged_progress) {
+  } else if (Clock::now() >= screen.next_logged_progress && text != screen.logged_progress) {
+    screen.logged_progress = text;
     write(stderr, text + "\n");
     screen.next_logged_progress = Clock::now() + kLoggedProgressInterval;
   }

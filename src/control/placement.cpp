@@ -24,8 +24,11 @@ class SilentHosts {
   void move_last(std::vector<HostInfo>& hosts) {
     const std::lock_guard lock(mutex_);
     std::erase_if(until_, [now = Clock::now()](const auto& entry) { return entry.second < now; });
-    std::ranges::stable_partition(hosts,
-                                  [&](const HostInfo& host) { return !until_.contains(host.address); });
+    const auto is_silent = [&](const HostInfo& host) { return until_.contains(host.address); };
+    std::vector<HostInfo> silent;
+    std::ranges::copy_if(hosts, std::back_inserter(silent), is_silent);
+    std::erase_if(hosts, is_silent);
+    hosts.insert(hosts.end(), silent.begin(), silent.end());
   }
 
  private:
