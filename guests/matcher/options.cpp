@@ -22,7 +22,7 @@ Options parse_options(int argc, char** argv) {
       ->transform(size)
       ->check(CLI::Range(size_t{0}, kMaxBytes));
   const CLI::Option* history = app.add_option("--history", options.history_bytes,
-                                              "Room for resends (default 1/16 of the prefill, at least 8MiB)")
+                                              "Room for resends (default 1/16 of the prefill, at least 32MiB)")
                                    ->transform(size)
                                    ->check(CLI::Range(History::kMinBytes, kMaxBytes));
   app.add_option("--seed", options.seed, "Seeds the prefill (default 1)");

@@ -34,6 +34,7 @@ Result<> create_workload(Services& services, const CopyRef& copy, const std::fun
     if (caller_gone()) return fail("`ccr create` was interrupted");
     std::this_thread::sleep_for(5ms);
   }
+  if (!services.memory.has_room(0)) return fail("too little memory for what the guest took as it started");
   const protocol::Lookup created =
       CCR_TRY(services.directory.create({.spec = copy.spec(), .primary = copy.member()}));
   return copy.call([&](Copy& leader) -> Result<> {

@@ -4,7 +4,7 @@ import os
 import shutil
 
 import pytest
-from fault_run.trial import PRIMARY, STANDBY, WITNESS
+from fault_run.trial import PRIMARY, PROMISED_PAUSE, STANDBY, WITNESS
 from harness.control import Workload
 from harness.processes import run
 from harness.scope import Failure
@@ -106,7 +106,7 @@ def test_witness_disk_fails(start_trial, finish, fault):
     assert row["term"] == 1
     disk.resume()
     (disk.folder / "filler").unlink(missing_ok=True)
-    assert finish(trial) < 1
+    assert finish(trial) < PROMISED_PAUSE
 
 
 def test_standby_runs_short_of_memory(start_trial, finish):

@@ -9,7 +9,7 @@ import time
 
 import pytest
 from fault_run.cluster import HOST_PORT
-from fault_run.trial import MATCHER_PORT, PRIMARY, STANDBY
+from fault_run.trial import MATCHER_PORT, PRIMARY, PROMISED_PAUSE, STANDBY
 from harness.control import Control
 from harness.processes import Process, run
 from harness.scope import Failure
@@ -19,7 +19,7 @@ MIB = 1 << 20
 
 
 @pytest.mark.parametrize(
-    "command, cause", [("crash", "abort"), ("hang", "hang"), ("overrun-heap", "abort")]
+    "command, cause", [("crash", "abort"), ("hang", "hung"), ("overrun-heap", "abort")]
 )
 def test_an_input_that_crashes_the_guest_costs_only_its_connection(start_trial, finish, command, cause):
     trial = start_trial(chain_options={"hang-limit": "3s"})
@@ -48,7 +48,7 @@ def test_guests_are_killed_from_outside(trial, finish):
         for guest in children(trial.cluster.processes[host].pid):
             os.kill(guest, signal.SIGKILL)
     trial.wait_for_status("a restart", lambda row: row["term"] > 1)
-    assert finish(trial) < 1
+    assert finish(trial) < PROMISED_PAUSE
 
 
 @pytest.mark.parametrize("command", ["rewrite", "fill-heap"])
@@ -110,7 +110,7 @@ def test_garbage_is_refused_on_every_port(trial, finish):
         send_until_refused(trial.cluster.address(PRIMARY), HOST_PORT, b"")
         for payload in (payloads[0], b"8=FIX.4.4\x019=999999999\x01" + bytes(MIB)):
             send_until_refused(trial.addresses[0], MATCHER_PORT, payload)
-    assert finish(trial) < 1
+    assert finish(trial) < PROMISED_PAUSE
 
 
 def test_a_wrong_secret_is_refused_and_named(trial, finish, scope):
@@ -123,4 +123,4 @@ def test_a_wrong_secret_is_refused_and_named(trial, finish, scope):
         run(stranger.command("switchover", "chain"))
     command = stranger.command("gateway", "--name=stranger", "--bind=127.0.0.1")
     Process(scope, "stranger", command, cluster.logs).wait_for_output("warn.*wrong secret")
-    assert finish(trial) < 1
+    assert finish(trial) < PROMISED_PAUSE

@@ -4,10 +4,9 @@ import time
 
 import pytest
 from fault_run.cluster import Cluster
-from fault_run.trial import PRIMARY, STANDBY, WITNESS
+from fault_run.trial import PRIMARY, PROMISED_PAUSE, STANDBY, WITNESS
 from harness.processes import run
 
-PROMISED_PAUSE = 1
 each_fault = pytest.mark.parametrize("fault", [Cluster.kill, Cluster.freeze, Cluster.isolate])
 
 

@@ -32,6 +32,9 @@ PARTITIONS = [
     "primary | witness etcd",
     "primary | standby witness etcd",
     "standby | primary etcd",
+    "primary standby | witness spares gateways etcd",
+    "primary witness | standby spares gateways etcd",
+    "standby witness | primary spares gateways etcd",
     "gateways | etcd",
     "gateways | primary etcd",
 ]

@@ -7,6 +7,8 @@ from harness.control import ROLES
 
 # A report of `protected` rests on answers that may be one lease old. This allows for a few.
 REPORT_AGE_SECONDS = 0.25
+NOTING_SECONDS = 1  # an outage is written down just after it begins
+GATEWAY_RETURN_SECONDS = 5  # for one that was given up to learn of it, and reset its clients
 
 
 def answered(record):
@@ -88,14 +90,19 @@ def was_resynced(record, sample, outage):
 
 def connections_stay_open(record):
     """Promise 6, apart from its pause: a connection ends only with its gateway."""
-    if not any(outage.node.startswith("gateway") for outage in record.outages):
-        for exchange in record.exchanges:
-            if exchange.lost:
-                yield f"the connection of request {exchange.id} was lost"
+    excused = [
+        (outage.start - NOTING_SECONDS, (outage.end or math.inf) + GATEWAY_RETURN_SECONDS)
+        for outage in record.outages
+        if outage.node.startswith("gateway")
+    ]
+    for exchange in record.exchanges:
+        if exchange.lost and not any(start < exchange.ended < end for start, end in excused):
+            yield f"the connection of request {exchange.id} was lost"
 
 
-def longest_wait(record):
-    return max(exchange.ended - exchange.sent for exchange in record.exchanges)
+def longest_wait(record, start=0, end=math.inf):
+    """Of the requests that were waiting at some time between those."""
+    return max(each.ended - each.sent for each in record.exchanges if each.ended > start and each.sent < end)
 
 
 CHECKS = (

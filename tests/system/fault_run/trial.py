@@ -14,6 +14,7 @@ from harness.scope import Failure, wait_for
 from harness.usage import read_usage
 
 PRIMARY, STANDBY, WITNESS = "host0", "host1", "host2"  # of both workloads, at first
+PROMISED_PAUSE = 1
 CHAIN_PORT = 9000
 MATCHER_PORT = 9001
 PEAK_RATE = 25_000
@@ -91,13 +92,16 @@ class Trial:
         yield
         watcher.finish()
 
+    def compare_copies(self):
+        for name in self.wait_until_protected():
+            self.cluster.control.verify(name)
+        assert self.client().ask("audit")
+
     def finish(self):
         """Repairs all, checks all, and returns the longest that any client waited, in seconds."""
         self.cluster.repair()
         self.serve_for()
-        for name in self.wait_until_protected():
-            self.cluster.control.verify(name)
-        assert self.client().ask("audit")
+        self.compare_copies()
         for thread in self._threads:
             thread.finish()
         self.load.stop()
