@@ -11,5 +11,8 @@ using Duration = std::chrono::nanoseconds;
 using namespace std::chrono_literals;
 
 inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+inline Duration from_seconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
 
 }  // namespace ccr

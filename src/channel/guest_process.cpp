@@ -168,6 +168,7 @@ Result<std::optional<Chunk>> GuestProcess::peek() {
               .ends_epoch = header.ends_epoch != 0,
               .events_consumed = header.events_consumed,
               .window_end = header.copy_number == state.copy_number ? header.window_end : 0,
+              .dirty_pages = header.dirty_pages,
               .request = header.request,
               .pause = Duration(header.pause_ns)};
   if (header.first_send_ns != 0) chunk.first_send = Time(Duration(header.first_send_ns));

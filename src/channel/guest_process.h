@@ -35,6 +35,7 @@ struct Chunk {
   uint64_t events_consumed = 0;  // in total by this process; never falls, and never passes those pushed
   PageNumber window_end = 0;     // of the copy window that this chunk and all later ones honour
   // The rest is set only where an epoch ends.
+  uint32_t dirty_pages = 0;        // as Pacing::max_dirty_pages counts them
   uint64_t request = 0;            // the last request_epoch() that it satisfies
   std::optional<Time> first_send;  // when the callback that first called ccr_send began
   Duration pause{};                // spent on building it, and on protecting the last one's pages again

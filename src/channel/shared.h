@@ -109,7 +109,8 @@ struct ChunkHeader {
   uint32_t copy_number;
   PageNumber window_end;
   uint64_t events_consumed;
-  uint64_t ends_epoch;
+  uint32_t ends_epoch;
+  uint32_t dirty_pages;
   uint64_t request;
   int64_t first_send_ns;  // 0 for none
   int64_t pause_ns;

@@ -70,6 +70,7 @@ void Checkpointer::close_epoch(const EpochEnd& end) {
   start_digest(end.request);
   const Time built = monotonic_now();
   publish({.ends_epoch = 1,
+           .dirty_pages = static_cast<uint32_t>(dirty_pages()),
            .request = end.request,
            .first_send_ns = end.first_send.value_or(Time()).time_since_epoch().count(),
            .pause_ns = (built - end.now + last_cleanup_).count()});

@@ -141,8 +141,8 @@ void Copy::begin_resync() {
 void Copy::on_message(protocol::PeerId from, protocol::Lane lane, const protocol::Message& message,
                       size_t bytes) {
   const Time now = Clock::now();
+  flow_.on_message(message, bytes, now);
   if (const auto* append = std::get_if<protocol::Append>(&message)) {
-    services_.link.on_entry(bytes);
     if (append->digest) storage_->mark_digest(append->entry.position.index, now);
   }
   node_->on_message(from, lane, message, now);

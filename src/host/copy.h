@@ -65,7 +65,7 @@ class Copy final : private protocol::Environment {
     return storage_->store_truncation(index);
   }
   void apply(const protocol::Entry& entry) override { storage_->apply(entry); }
-  uint64_t window_bytes() override;
+  protocol::Credit credit() override;
   bool ready_to_run() override { return storage_->ready_to_run(); }
   Blob spill(Blob bytes) override { return spill_.keep(bytes.view()).value_or(bytes); }
   void run_guest() override;
@@ -82,6 +82,7 @@ class Copy final : private protocol::Environment {
   const protocol::Member member_;
   net::Loop loop_;
   peers::Peers peers_;
+  SharedLink::Flow flow_{services_.link, member_.id};
   Spill spill_;
   std::unique_ptr<Storage> storage_;
   MemoryStorage* memory_ = nullptr;  // storage_, as one or the other

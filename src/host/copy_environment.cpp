@@ -31,11 +31,12 @@ void Copy::raise_floor(uint64_t generation, uint64_t progress) {
   });
 }
 
-uint64_t Copy::window_bytes() {
-  if (!storage_->backlogged()) return services_.link.window_bytes();
+protocol::Credit Copy::credit() {
+  const protocol::Credit credit = services_.link.credit(member_.role);
+  if (!storage_->backlogged()) return credit;
   const Time now = Clock::now();
   if (now >= next_trickle_ + protocol::kHeartbeatInterval * 2) next_trickle_ = now + kTrickleInterval;
-  return now >= next_trickle_ ? 1 : 0;
+  return {credit.bytes_per_second, now >= next_trickle_ ? 1U : 0U};
 }
 
 // The guest itself resumes in step(), once the image has caught up.

@@ -47,7 +47,7 @@ control::PrimaryReport Copy::report_primary(protocol::Primary& primary, Time now
       .loop_stalls = loop_stalls_,
       .last_failover = tenure_.failover};
   if (resync_) report.resync = resync_->report(now);
-  if (driver_) driver_->report(primary, report, now);
+  if (driver_) driver_->report(report, now);
   return report;
 }
 

@@ -51,11 +51,14 @@ Result<bool> GuestDriver::take_chunk(protocol::Primary& primary, Time now) {
   const std::optional<channel::Chunk> chunk = CCR_TRY(guest_->peek());
   if (!chunk) return false;
   encoded_.clear();
-  CCR_TRY(encoder_.encode(chunk->delta, image_->page_count(), pacer_.effort(), encoded_));
+  const Time began = Clock::now();
+  CCR_TRY(encoder_.encode(chunk->delta, image_->page_count(), throttle_.effort(now), encoded_));
+  const Duration encoding_time = Clock::now() - began;
   const bool digest = chunk->ends_epoch && digest_request_ != 0 && chunk->request >= digest_request_;
   if (digest) digest_request_ = 0;
   const protocol::Index index =
       primary.on_chunk({encoded_, chunk->output, chunk->ends_epoch, chunk->events_consumed}, digest);
+  throttle_.on_chunk(*chunk, primary.log().bytes_between(index - 1, index), encoding_time, now);
   guest_->pop();
 
   if (chunk->ends_epoch) {
@@ -85,7 +88,9 @@ void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
 }
 
 Time GuestDriver::settle(protocol::Primary& primary, Time now) {
-  guest_->set_pacing(pacer_.pacing(primary, epochs_closed_, now));
+  channel::Pacing pacing = pacer_.pacing(primary, epochs_closed_, now);
+  throttle_.restrain(pacing, primary, guest_->counters(), now);
+  guest_->set_pacing(pacing);
   guest_->flush();
   for (; !held_since_.empty() && held_since_.front().first <= primary.released(); held_since_.pop_front()) {
     holds_.add(now - held_since_.front().second, now);
@@ -156,13 +161,13 @@ void GuestDriver::end_digest() {
   if (std::exchange(digesting_, false)) guest_->end_digest();
 }
 
-void GuestDriver::report(protocol::Primary& primary, control::PrimaryReport& report, Time now) {
+void GuestDriver::report(control::PrimaryReport& report, Time now) {
   report.dirty_bytes = guest_->counters().dirty_bytes;
   report.dirty_bytes_per_second = dirty_rate_.per_second();
   report.epochs_per_second = epoch_rate_.per_second();
   report.hold_p99_us = holds_.p99_us(now);
   report.guest_pause_p99_us = pauses_.p99_us(now);
-  report.throttled = pacer_.throttled(primary);
+  report.throttled = throttle_.reason(now);
 }
 
 }  // namespace ccr::host

@@ -7,6 +7,7 @@
 #include "host/pacer.h"
 #include "host/recent.h"
 #include "host/services.h"
+#include "host/throttle.h"
 #include "image/digest.h"
 
 namespace ccr::host {
@@ -38,7 +39,7 @@ class GuestDriver {
   void begin_digest(const Promise<Digesting>& begun);
   void end_digest();
 
-  void report(protocol::Primary& primary, control::PrimaryReport& report, Time now);
+  void report(control::PrimaryReport& report, Time now);
 
  private:
   // Sees each chunk once it is an entry, until it returns true.
@@ -57,6 +58,7 @@ class GuestDriver {
   net::Timer log_timer_;
 
   Pacer pacer_;
+  Throttle throttle_;
   codec::Encoder encoder_;
   Bytes encoded_;
   bool garbled_ = false;

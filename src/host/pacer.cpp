@@ -18,13 +18,4 @@ channel::Pacing Pacer::pacing(protocol::Primary& primary, uint64_t epochs_closed
   return pacing;
 }
 
-std::string Pacer::throttled(protocol::Primary& primary) const {
-  if (primary.has_room()) return "";
-  for (const protocol::Follower& follower : primary.replicas().followers()) {
-    const protocol::Member& member = follower.member();
-    if (follower.out_of_credit()) return fmt::format("{} {} is behind", name_of(member.role), member.host);
-  }
-  return "its replicas are behind";
-}
-
 }  // namespace ccr::host

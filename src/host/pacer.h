@@ -1,8 +1,7 @@
-// Decides when a primary's guest closes epochs, and how hard they are compressed. It belongs to one thread.
+// Decides when a primary's guest closes epochs while nothing is short. It belongs to one thread.
 #pragma once
 
 #include "channel/guest_process.h"
-#include "codec/delta.h"
 #include "protocol/primary.h"
 
 namespace ccr::host {
@@ -12,8 +11,6 @@ class Pacer {
   explicit Pacer(const protocol::Spec& spec) : fixed_epoch_(spec.fixed_epoch_ns) {}
 
   channel::Pacing pacing(protocol::Primary& primary, uint64_t epochs_closed, Time now);
-  codec::Effort effort() const { return codec::Effort::kThorough; }
-  std::string throttled(protocol::Primary& primary) const;  // why, or empty
 
  private:
   Duration fixed_epoch_;

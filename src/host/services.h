@@ -15,7 +15,7 @@ struct Services {
   directory::Directory& directory;
   const net::Security& security;
   MemoryBudget memory{options.memory_bytes, options.overcommit};
-  SharedLink link{};
+  SharedLink link{options.uplink_bytes_per_second};
   GuestLogs logs{};
   Workers workers{};
 

@@ -33,7 +33,7 @@ class Environment {
   virtual Ticket store_truncation(Index keep_through) = 0;
   // In order, for entries that will never be dropped. A standby patches its image. A witness gets no body.
   virtual void apply(const Entry& entry) = 0;
-  virtual uint64_t window_bytes() = 0;
+  virtual Credit credit() = 0;
   virtual bool ready_to_run() = 0;
   virtual Blob spill(Blob bytes) = 0;  // the same bytes, not counted against memory
 

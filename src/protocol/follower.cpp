@@ -26,9 +26,10 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   wanted_ = ack.wanted;
   if (!ack.reconciled || ack.stored > log.last().index) return;
   reconciled_ = true;
-  window_bytes_ = ack.window_bytes;
+  allowance_.on_credit(ack.credit);
   lease_from_ = std::max(lease_from_, std::min(now, Time(Duration(ack.stamp))));
   if (ack.stored <= held_) return;
+  allowance_.on_acknowledged(log.bytes_between(held_, ack.stored), now);
   held_ = ack.stored;
   progressed_ = now;
 }
@@ -59,11 +60,16 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
     next_open_ = now + kRetryInterval;
     return network_->send(member_.id, Lane::kData, Open{heartbeat.term, log.history(), held_});
   }
-  for (; next_ <= last && log.bytes_between(held_, next_ - 1) < window_bytes_; ++next_) {
+  for (; next_ <= last; ++next_) {
+    if (!allowance_.spend(log.bytes_between(next_ - 1, next_), log.bytes_between(held_, next_ - 1), now)) return;
     network_->send(member_.id, Lane::kData,
-                   Append{heartbeat, log.bytes_between(next_, last), next_ == digest_at, log.entry(next_)});
+                   Append{heartbeat, allowance_.hungry(now), next_ == digest_at, log.entry(next_)});
   }
-  out_of_credit_ = next_ <= last;
+  allowance_.on_drained();
+}
+
+uint64_t Follower::unsent_bytes(const Log& log) const {
+  return log.bytes_between(next_ == 0 ? held_ : next_ - 1, log.last().index);
 }
 
 void Follower::send_heartbeat(const Heartbeat& heartbeat) {

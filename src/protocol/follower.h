@@ -28,7 +28,8 @@ class Follower {
   Time progressed() const { return progressed_; }
   bool ready() const { return ready_; }
   bool wanted() const { return wanted_; }
-  bool out_of_credit() const { return out_of_credit_; }
+  const Allowance& allowance() const { return allowance_; }
+  uint64_t unsent_bytes(const Log& log) const;
 
   // Its standing in the set (R3). The primary waits for it while any of these holds.
   bool recorded = false;
@@ -45,8 +46,7 @@ class Follower {
   Member member_;
   Index held_;
   Index next_ = 0;  // to send; 0 until it has answered an Open
-  uint64_t window_bytes_ = 256 * kKiB;
-  bool out_of_credit_ = false;
+  Allowance allowance_;
   bool reconciled_ = false;
   bool ready_ = false;
   bool wanted_ = false;

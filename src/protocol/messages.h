@@ -5,6 +5,7 @@
 #include <tuple>
 #include <variant>
 
+#include "protocol/credit.h"
 #include "protocol/log.h"
 
 namespace ccr::protocol {
@@ -35,10 +36,10 @@ struct Open {
 
 struct Append {
   Heartbeat heartbeat;
-  uint64_t queued_bytes = 0;  // waiting for credit behind this one
-  bool digest = false;        // `ccr verify` will ask for the digest at this entry
+  bool hungry = false;  // the primary would use a higher rate
+  bool digest = false;  // `ccr verify` will ask for the digest at this entry
   Entry entry;
-  auto fields() { return std::tie(heartbeat, queued_bytes, digest, entry); }
+  auto fields() { return std::tie(heartbeat, hungry, digest, entry); }
 };
 
 // Replica to primary.
@@ -53,10 +54,10 @@ struct Ack {
   uint64_t stamp = 0;
   bool reconciled = false;  // in this term; `stored` means nothing otherwise
   Index stored = 0;
-  uint64_t window_bytes = 0;  // credit: an entry may be sent while less than this is unacknowledged
+  Credit credit;
   bool ready = false;         // to take over
   bool wanted = false;        // a gateway has come here because it cannot reach the primary
-  auto fields() { return std::tie(term, stamp, reconciled, stored, window_bytes, ready, wanted); }
+  auto fields() { return std::tie(term, stamp, reconciled, stored, credit, ready, wanted); }
 };
 
 struct Refusal {

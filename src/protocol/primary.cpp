@@ -181,7 +181,12 @@ Time Primary::tick(Time now) {
     next_floor_ = now + kLookupInterval;
     context_.environment.raise_floor(context_.record().generation, floor_);
   }
-  return now < lease_free_ ? std::min(lease_free_, next_heartbeat_) : next_heartbeat_;
+  Time due = now < lease_free_ ? std::min(lease_free_, next_heartbeat_) : next_heartbeat_;
+  for (const Follower& follower : replicas_.followers()) {
+    // One that is past belongs to a follower that waits for something else now.
+    if (const Time credited = follower.allowance().due(); credited > now) due = std::min(due, credited);
+  }
+  return due;
 }
 
 // R2 and R6. Returns whether output may go out now.

@@ -125,7 +125,7 @@ Time Replica::tick(Time now) {
   if (now < lease_free_) return lease_free_;
   answered_ = now;
   Environment& environment = context_.environment;
-  const Ack ack{term_,   stamp_, reconciled_, stored_, environment.window_bytes(), environment.ready_to_run(),
+  const Ack ack{term_,   stamp_, reconciled_, stored_, environment.credit(), environment.ready_to_run(),
                 now < wanted_until_};
   if (std::exchange(owes_data_ack_, false)) context_.network.send(primary_, Lane::kData, ack);
   if (std::exchange(owes_control_ack_, false)) context_.network.send(primary_, Lane::kControl, ack);

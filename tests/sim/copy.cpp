@@ -208,7 +208,7 @@ void Copy::apply(const Entry& entry) {
   stored_.pop_front();
 }
 
-uint64_t Copy::window_bytes() { return cluster_.shape.window_bytes; }
+Credit Copy::credit() { return {.window_bytes = cluster_.shape.window_bytes}; }
 
 bool Copy::ready_to_run() { return facts_.ready = facts_.whole && (disk_ || now() >= ready_at_); }
 

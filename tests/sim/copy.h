@@ -52,7 +52,7 @@ class Copy final : public Endpoint, private Environment {
   Ticket store_entry(const Entry& entry) override;
   Ticket store_truncation(Index keep_through) override;
   void apply(const Entry& entry) override;
-  uint64_t window_bytes() override;
+  Credit credit() override;
   bool ready_to_run() override;
   Blob spill(Blob bytes) override { return bytes; }
   void run_guest() override;

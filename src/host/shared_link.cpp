@@ -1,0 +1,40 @@
+#include "host/shared_link.h"
+
+#include <thread>
+
+namespace ccr::host {
+namespace {
+
+constexpr Duration kReportInterval = 1ms;
+
+}  // namespace
+
+void SharedLink::Flow::on_message(const protocol::Message& message, size_t bytes, Time now) {
+  const auto* heartbeat = std::get_if<protocol::Heartbeat>(&message);
+  if (const auto* append = std::get_if<protocol::Append>(&message)) {
+    meter_.on_entry(bytes, append->hungry, now);
+    heartbeat = &append->heartbeat;
+  }
+  if (heartbeat == nullptr) return;
+  meter_.on_heartbeat(heartbeat->term, Time(Duration(heartbeat->stamp)), now);
+
+  if (now < next_report_) return;
+  const std::unique_lock lock(link_.mutex_, std::try_to_lock);
+  if (!lock) return;
+  next_report_ = now + kReportInterval;
+  const protocol::Arrivals arrivals = meter_.take(now);
+  link_.share_.report(id_, arrivals, now);
+  link_.fair_rate_ = link_.share_.fair_rate();
+  link_.received_bytes_ += arrivals.bytes;
+}
+
+size_t SharedLink::grant_resync(size_t bytes) {
+  received_bytes_ += bytes;
+  std::unique_lock lock(mutex_);
+  const auto [not_before, window_bytes] = share_.on_resync_bytes(bytes, Clock::now());
+  lock.unlock();
+  std::this_thread::sleep_until(not_before);
+  return window_bytes;
+}
+
+}  // namespace ccr::host

@@ -1,0 +1,137 @@
+#include "host/throttle.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace ccr::host {
+namespace {
+
+using protocol::Allowance;
+using protocol::Follower;
+
+// A reply waits for the queue and for its own epoch, so about for the sum of these.
+constexpr Duration kQueueTime = 10ms;
+constexpr Duration kEpochTime = 8ms;
+constexpr Duration kStretchedEpochTime = 25ms;
+constexpr double kMinQueueBytes = 32 * kKiB;
+constexpr double kMaxQueueBytes = protocol::kMaxLogBytes / 2.0;
+constexpr Duration kLongestEpoch = 100ms;
+// An epoch that fits the ring is encoded while the guest runs on.
+constexpr double kEpochRawBytes = kMiB;
+constexpr double kMinEpochPages = 16;
+constexpr double kMixMemory = 0.75;
+
+constexpr Duration kPeriod = 100ms;
+constexpr double kRepeatsWorthSaving = 1.25;
+constexpr double kMaxStretch = 64;
+constexpr double kStretchMemory = 0.95;
+
+constexpr Duration kShortFor = 1s;
+constexpr double kEncoderCores = 0.6;
+constexpr Duration kEncoderSavings = 20ms;
+
+constexpr Duration kRecruitStall = 100ms;
+constexpr double kSlowedPartToReport = 0.05;
+constexpr double kSlowedMemory = 0.8;
+constexpr Duration kReportFor = 1s;
+
+struct Backlog {
+  double drain_rate = protocol::kUnlimitedRate;  // of the slowest replica
+  bool entries_wait = false;
+  const Follower* overfull = nullptr;
+};
+
+// A replica that no reply waits for yet slows the guest only while it makes progress.
+Backlog survey(protocol::Primary& primary, Duration queue_time, Time now) {
+  Backlog backlog;
+  for (const Follower& follower : primary.replicas().followers()) {
+    if (!follower.awaited() && now - follower.progressed() >= kRecruitStall) continue;
+    const double rate = follower.allowance().drain_rate();
+    backlog.drain_rate = std::min(backlog.drain_rate, rate);
+    if (follower.allowance().limit() == Allowance::Limit::kNone) continue;
+    backlog.entries_wait |= follower.awaited();
+    const double most = std::clamp(rate * to_seconds(queue_time), kMinQueueBytes, kMaxQueueBytes);
+    if (static_cast<double>(follower.unsent_bytes(primary.log())) > most) backlog.overfull = &follower;
+  }
+  return backlog;
+}
+
+std::string blame(const Follower* follower) {
+  if (follower == nullptr) return "its replicas are behind";
+  const std::string name = fmt::format("{} {}", name_of(follower->member().role), follower->member().host);
+  if (follower->allowance().replica_is_slow()) return name + " stores epochs too slowly";
+  return fmt::format("the link to {} is full", name);
+}
+
+}  // namespace
+
+void Throttle::on_chunk(const channel::Chunk& chunk, size_t entry_bytes, Duration encoding_time, Time now) {
+  encoder_rested_ = std::max(encoder_rested_, now - kEncoderSavings) +
+                    from_seconds(to_seconds(encoding_time) / kEncoderCores);
+  open_epoch_.raw_bytes += static_cast<double>(chunk.delta.size());
+  open_epoch_.entry_bytes += static_cast<double>(entry_bytes);
+  if (!chunk.ends_epoch) return;
+  period_.pages += chunk.dirty_pages;
+  mix_ = {kMixMemory * mix_.pages + std::max(chunk.dirty_pages, 1U),
+          kMixMemory * mix_.raw_bytes + open_epoch_.raw_bytes,
+          kMixMemory * mix_.entry_bytes + open_epoch_.entry_bytes};
+  open_epoch_ = {.pages = 0};
+}
+
+void Throttle::restrain(channel::Pacing& pacing, protocol::Primary& primary,
+                        const channel::GuestCounters& counters, Time now) {
+  const Backlog backlog = survey(primary, pacing.fixed ? kQueueTime + pacing.max_epoch : kQueueTime, now);
+  entries_wait_ = backlog.entries_wait;
+  if (entries_wait_) last_short_ = now;
+
+  if (held_since_) period_.held += now - *std::exchange(held_since_, std::nullopt);
+  if (now - period_.began >= kPeriod) end_period(counters, now);
+  if (backlog.overfull != nullptr || !primary.has_room()) {
+    pacing.paused = true;
+    held_since_ = now;
+    if (cause_.empty()) cause_ = blame(backlog.overfull);
+  }
+
+  if (pacing.fixed) return;
+  pacing.max_dirty_pages = epoch_pages(backlog.drain_rate);
+  if (!entries_wait_) return;
+  // An epoch that closed now would only queue. While it stays open, further writes to its pages are free.
+  pacing.epochs_allowed = 0;
+  pacing.max_epoch = kLongestEpoch;
+}
+
+uint32_t Throttle::epoch_pages(double drain_rate) const {
+  const double pages_per_second = drain_rate * mix_.pages / (mix_.entry_bytes + 1);
+  const double plain =
+      std::min(pages_per_second * to_seconds(kEpochTime), kEpochRawBytes * mix_.pages / (mix_.raw_bytes + 1));
+  const double pages = std::min(plain * stretch_, pages_per_second * to_seconds(kStretchedEpochTime));
+  const auto whole = static_cast<uint32_t>(std::clamp<double>(pages, kMinEpochPages, INT32_MAX));
+  // Each change may wake the guest, so only the first two binary digits count.
+  return whole & std::bit_floor(whole) * 3 / 2;
+}
+
+void Throttle::end_period(const channel::GuestCounters& counters, Time now) {
+  const auto distinct_bytes = static_cast<double>(counters.dirty_bytes - period_.counters.dirty_bytes);
+  const bool repeats = static_cast<double>(period_.pages * kPageSize) > kRepeatsWorthSaving * distinct_bytes;
+  stretch_ = std::clamp(stretch_ * (repeats ? 2 : kStretchMemory), 1.0, kMaxStretch);
+
+  const Duration blocked = counters.blocked - period_.counters.blocked;
+  const double slowed = to_seconds(std::max(period_.held, blocked)) / to_seconds(now - period_.began);
+  slowed_part_ = kSlowedMemory * slowed_part_ + (1 - kSlowedMemory) * std::min(slowed, 1.0);
+  if (std::min(slowed, slowed_part_) >= kSlowedPartToReport) {
+    reason_ = cause_.empty() ? "it writes faster than its host can encode" : cause_;
+    reason_expiry_ = now + kReportFor;
+  }
+  cause_.clear();
+  period_ = {now, counters};
+}
+
+// While entries wait, compressing costs no time. Otherwise it keeps to a budget, so it is never the queue.
+codec::Effort Throttle::effort(Time now) const {
+  const bool worth_it = entries_wait_ || (now - last_short_ < kShortFor && now >= encoder_rested_);
+  return worth_it ? codec::Effort::kThorough : codec::Effort::kLight;
+}
+
+std::string Throttle::reason(Time now) const { return now < reason_expiry_ ? reason_ : ""; }
+
+}  // namespace ccr::host

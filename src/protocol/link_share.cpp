@@ -1,0 +1,144 @@
+#include "protocol/link_share.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+#include <vector>
+
+namespace ccr::protocol {
+namespace {
+
+constexpr Duration kQuickestPeriod = 1s;  // short, since clocks drift and routes change
+constexpr Duration kForgetAfter = 200ms;
+
+// A round has enough entries to tell a rate.
+constexpr Duration kShortestRound = 10ms;
+constexpr Duration kLongestRound = 100ms;
+constexpr uint64_t kRoundBytes = 512 * kKiB;
+
+constexpr double kUsablePart = 0.95;  // the rest is for headers, and lets queues empty
+constexpr double kMinCapacity = 1e6;
+constexpr Duration kQueueDelay = 500us;
+constexpr double kQueueBytes = 128 * kKiB;  // a delay that holds less than this is not of our making
+constexpr Duration kDrainTime = 40ms;
+// After a queue the estimate creeps up, and races once the link has plainly grown. Both are e-folds a second.
+constexpr Duration kCreepTime = 400ms;
+constexpr double kCreep = 0.25;
+constexpr double kRace = 6;
+
+constexpr double kResyncFloor = 0.1;
+constexpr Duration kResyncSavings = 2ms;
+constexpr Duration kLongestResyncWait = 3s;
+constexpr uint64_t kMaxResyncWindow = 4 * kMiB;
+
+uint64_t bytes_in(Duration time, double rate) { return static_cast<uint64_t>(rate * to_seconds(time)); }
+
+// The max-min fair rate. If everyone is content, it is what the busiest could have.
+double fill(double capacity, std::vector<double> demands) {
+  std::ranges::sort(demands);
+  for (size_t index = 0; index + 1 < demands.size(); ++index) {
+    const double share = capacity / static_cast<double>(demands.size() - index);
+    if (demands[index] >= share) return share;
+    capacity -= demands[index];
+  }
+  return capacity;
+}
+
+}  // namespace
+
+void ArrivalMeter::on_heartbeat(Term term, Time sent, Time now) {
+  const Duration transit = now - sent;
+  if (std::exchange(term_, term) != term) quickest_ = {transit, transit};  // another primary's clock
+  if (now - rotated_ >= kQuickestPeriod) {
+    quickest_ = {transit, quickest_[0]};
+    rotated_ = now;
+  }
+  quickest_[0] = std::min(quickest_[0], transit);
+  arrivals_.least_delay = std::min(arrivals_.least_delay, transit - std::ranges::min(quickest_));
+}
+
+void ArrivalMeter::on_entry(uint64_t bytes, bool hungry, Time now) {
+  arrivals_.bytes += bytes;
+  hungry_until_ = hungry ? now + kForgetAfter : now;
+}
+
+Arrivals ArrivalMeter::take(Time now) {
+  arrivals_.hungry = now < hungry_until_;
+  return std::exchange(arrivals_, {});
+}
+
+// A busy thread delays some messages. Only a full link delays all of them, for two rounds.
+void CapacityEstimate::update(double received_rate, Duration least_delay, Duration elapsed) {
+  if (least_delay >= kQueueDelay && received_rate * to_seconds(least_delay) >= kQueueBytes) {
+    if (const std::optional<double> earlier = std::exchange(queued_rate_, received_rate)) {
+      capacity_ =
+          std::min(capacity_, std::max(kMinCapacity, kUsablePart * std::max(*earlier, received_rate)));
+      draining_ = std::min(0.5, to_seconds(least_delay) / to_seconds(kDrainTime));
+      calm_ = {};
+    }
+    return;
+  }
+  queued_rate_.reset();
+  draining_ = 0;
+  calm_ += elapsed;
+  const double growth = (calm_ < kCreepTime ? kCreep : kRace) * to_seconds(std::min(elapsed, kLongestRound));
+  capacity_ = std::min(ceiling_, capacity_ * std::exp(growth));
+}
+
+LinkShare::LinkShare(uint64_t uplink_bytes_per_second)
+    : capacity_(uplink_bytes_per_second == 0 ? kUnlimitedRate
+                                             : kUsablePart * static_cast<double>(uplink_bytes_per_second)),
+      fair_rate_(capacity_.usable()),
+      resync_rate_(capacity_.usable()) {}
+
+void LinkShare::report(CopyId flow, const Arrivals& arrivals, Time now) {
+  Flow& known = flows_[flow];
+  known = {known.bytes + arrivals.bytes, arrivals.hungry, now};
+  round_bytes_ += arrivals.bytes;
+  round_delay_ = std::min(round_delay_, arrivals.least_delay);
+  end_round_if_due(now);
+}
+
+LinkShare::ResyncGrant LinkShare::on_resync_bytes(uint64_t bytes, Time now) {
+  round_bytes_ += bytes;
+  end_round_if_due(now);
+  const Duration cost = from_seconds(static_cast<double>(bytes) / resync_rate_);
+  resyncs_paid_ = std::min(std::max(resyncs_paid_, now - kResyncSavings) + cost, now + kLongestResyncWait);
+  return {resyncs_paid_, std::min(bytes_in(kResyncSavings, resync_rate_), kMaxResyncWindow)};
+}
+
+void LinkShare::end_round_if_due(Time now) {
+  const Duration elapsed = now - round_began_;
+  if (elapsed < (round_bytes_ >= kRoundBytes ? kShortestRound : kLongestRound)) return;
+  if (round_delay_ != Duration::max()) {
+    capacity_.update(static_cast<double>(round_bytes_) / to_seconds(elapsed), round_delay_, elapsed);
+  }
+  divide(to_seconds(elapsed), now);
+  round_began_ = now;
+  round_bytes_ = 0;
+  round_delay_ = Duration::max();
+}
+
+void LinkShare::divide(double seconds, Time now) {
+  std::erase_if(flows_, [&](const auto& flow) { return now - flow.second.heard >= kForgetAfter; });
+  const double usable = capacity_.usable();
+  std::vector<double> demands;
+  double live_rate = 0;
+  for (auto& [id, flow] : flows_) {
+    const double rate = static_cast<double>(std::exchange(flow.bytes, 0)) / seconds;
+    demands.push_back(flow.hungry ? usable : rate);
+    live_rate += rate;
+  }
+  const double floor = kResyncFloor * usable;
+  const bool resyncing = now < resyncs_paid_ + kShortestRound;
+  fair_rate_ = fill(resyncing ? usable - floor : usable, std::move(demands));
+  resync_rate_ = std::max(floor, usable - live_rate);
+}
+
+// A witness acknowledges only after its disk has, so it needs the longer window.
+Credit credit_at(uint64_t fair_rate, Role role) {
+  const uint64_t window = std::clamp(bytes_in(4ms, static_cast<double>(fair_rate)), kMinWindowBytes, kMiB);
+  return {fair_rate, role == Role::kWitness ? 4 * window : window};
+}
+
+}  // namespace ccr::protocol

@@ -1,0 +1,88 @@
+// How a receiving host divides its link. Every flow of entries gets the same rate, which is set so that
+// those that want more than it fill what the others leave. Resyncs get the rest. See docs/sizing.md.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+
+#include "protocol/credit.h"
+#include "protocol/record.h"
+
+namespace ccr::protocol {
+
+// What came from one primary since the last report.
+struct Arrivals {
+  uint64_t bytes = 0;
+  Duration least_delay = Duration::max();  // that a message spent in queues
+  bool hungry = false;
+};
+
+// Gathers one replica's Arrivals. The two clocks need not agree: a message's delay is how much longer it
+// took than the quickest of the last second or two.
+class ArrivalMeter {
+ public:
+  void on_heartbeat(Term term, Time sent, Time now);
+  void on_entry(uint64_t bytes, bool hungry, Time now);
+  Arrivals take(Time now);
+
+ private:
+  Arrivals arrivals_;
+  Time hungry_until_{};
+  Term term_ = 0;
+  std::array<Duration, 2> quickest_{};
+  Time rotated_{};
+};
+
+// Finds the rate that a link really has: a queue that stays shows that it is full.
+class CapacityEstimate {
+ public:
+  explicit CapacityEstimate(double ceiling) : ceiling_(ceiling), capacity_(ceiling) {}
+
+  void update(double received_rate, Duration least_delay, Duration elapsed);
+  double usable() const { return capacity_ * (1 - draining_); }
+
+ private:
+  double ceiling_;
+  double capacity_;
+  double draining_ = 0;                // the part that is left unused, to empty the queue
+  std::optional<double> queued_rate_;  // of the last round, if that had a queue
+  Duration calm_{};
+};
+
+class LinkShare {
+ public:
+  explicit LinkShare(uint64_t uplink_bytes_per_second);  // 0: not known
+
+  void report(CopyId flow, const Arrivals& arrivals, Time now);
+  uint64_t fair_rate() const { return static_cast<uint64_t>(fair_rate_); }
+
+  struct ResyncGrant {
+    Time not_before;
+    uint64_t window_bytes;
+  };
+  ResyncGrant on_resync_bytes(uint64_t bytes, Time now);
+
+ private:
+  struct Flow {
+    uint64_t bytes = 0;
+    bool hungry = false;
+    Time heard;
+  };
+  void end_round_if_due(Time now);
+  void divide(double seconds, Time now);
+
+  CapacityEstimate capacity_;
+  std::map<CopyId, Flow> flows_;
+  double fair_rate_;
+  double resync_rate_;
+  Time resyncs_paid_{};  // for all that they have sent
+
+  Time round_began_{};
+  uint64_t round_bytes_ = 0;
+  Duration round_delay_ = Duration::max();
+};
+
+Credit credit_at(uint64_t fair_rate, Role role);
+
+}  // namespace ccr::protocol
