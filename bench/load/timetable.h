@@ -8,10 +8,6 @@
 
 namespace ccr::load {
 
-inline Duration from_seconds(double seconds) {
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
-}
-
 // Fixed at its first use, so that a step of the wall clock disturbs no run.
 inline Time unix_epoch() {
   static const Time epoch = Clock::now() - std::chrono::system_clock::now().time_since_epoch();
