@@ -1,6 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "(main|_test)\\.cpp$")
-add_library(ccr_simulator OBJECT ${sources})
+add_library(ccr_simulator OBJECT ${sources} ${PROJECT_SOURCE_DIR}/src/cli/recovery.cpp)
 target_link_libraries(ccr_simulator PUBLIC ccr_options ccr_protocol)
 
 ccr_program(ccr-sim SOURCES main.cpp LINKS ccr_simulator CLI11::CLI11)

@@ -21,8 +21,7 @@ Cluster::Cluster(World& in, const Shape& of)
     switchboard.machines[host.machine.name()] = &host.machine;
   }
   const Member first{new_id(), Role::kPrimary, hosts.front().machine.name(), {}};
-  etcd.create({.primary = first});
-  observer.on_record(record());
+  etcd.put({.primary = first});
   observer.facts(first.id).whole = true;
   Copy& copy = add_copy(hosts.front(), first, nullptr, record(), etcd.state().revision);
   copy.handle([&] { copy.node().start_as_first_primary(copy.machine().clock()); });

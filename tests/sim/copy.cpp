@@ -154,7 +154,7 @@ void Copy::swap(const Record& record, int64_t expected_revision) {
   cluster_.etcd.swap(*this, record, expected_revision, std::bind_front(&Copy::on_lookup, this));
 }
 
-void Copy::raise_floor(uint64_t /*generation*/, uint64_t progress) { cluster_.etcd.raise_floor(*this, progress); }
+void Copy::raise_floor(uint64_t generation, uint64_t progress) { cluster_.etcd.raise_floor(*this, generation, progress); }
 
 Ticket Copy::write(Disk::Write write) {
   const Ticket ticket = disk_->write(std::move(write));

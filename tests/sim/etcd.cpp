@@ -2,23 +2,32 @@
 
 namespace ccr::sim {
 
+void Etcd::put(const Record& record) {
+  const uint64_t floor = record.generation == state_.record.generation ? state_.floor : 0;
+  state_ = {Lookup::State::kFound, record, state_.revision + 1, floor};
+  on_change_(record);
+}
+
+void Etcd::lose_everything() { state_ = {Lookup::State::kMissing, state_.record, 0, 0}; }
+
 void Etcd::lookup(Process& client, Reply reply) {
   request(client, [] {}, std::move(reply));
 }
 
 void Etcd::swap(Process& client, const Record& record, int64_t expected_revision, Reply reply) {
   const auto compare_and_swap = [this, &client, record, expected_revision] {
-    if (state_.revision != expected_revision) return;
-    state_.record = record;
-    ++state_.revision;
+    if (is_lost() || state_.revision != expected_revision || state_.record.version >= record.version) return;
     if (!machine.reaches(client.machine())) ++unheard_swaps;
-    on_change_(record);
+    put(record);
   };
   request(client, compare_and_swap, std::move(reply));
 }
 
-void Etcd::raise_floor(Process& client, uint64_t progress) {
-  request(client, [this, progress] { state_.floor = std::max(state_.floor, progress); }, [](const auto&) {});
+void Etcd::raise_floor(Process& client, uint64_t generation, uint64_t progress) {
+  const auto raise = [this, generation, progress] {
+    if (generation == state_.record.generation) state_.floor = std::max(state_.floor, progress);
+  };
+  request(client, raise, [](const auto&) {});
 }
 
 void Etcd::request(Process& client, const Action& effect, Reply reply) {

@@ -12,11 +12,13 @@ class Etcd {
   Etcd(World& world, std::function<void(const Record&)> on_change)
       : machine(world, "etcd"), world_(world), on_change_(std::move(on_change)) {}
 
-  void create(Record record) { state_ = {.record = std::move(record), .revision = 1}; }
+  void put(const Record& record);
+  void lose_everything();
   void lookup(Process& client, Reply reply);
   void swap(Process& client, const Record& record, int64_t expected_revision, Reply reply);
-  void raise_floor(Process& client, uint64_t progress);
-  const Lookup& state() const { return state_; }
+  void raise_floor(Process& client, uint64_t generation, uint64_t progress);
+  const Lookup& state() const { return state_; }  // once lost, it still shows the last record to the observer
+  bool is_lost() const { return state_.state == Lookup::State::kMissing; }
 
   Machine machine;
   int unheard_swaps = 0;  // that applied, though their makers could not hear the answer

@@ -1,5 +1,7 @@
 #include "tests/sim/faults.h"
 
+#include "tests/sim/recovery.h"
+
 namespace ccr::sim {
 namespace {
 
@@ -20,7 +22,7 @@ Faults::Faults(Cluster& cluster) : cluster_(cluster), world_(cluster.world), ran
       &Faults::cut_link,    &Faults::partition,      &Faults::reset_links,    &Faults::lag,
       &Faults::bend_clock,  &Faults::stop_etcd,      &Faults::trouble_etcd,   &Faults::lose_power,
       &Faults::wipe_disk,   &Faults::roll_back_disk, &Faults::stall_disk,     &Faults::fill_disk,
-      &Faults::crash_guest, &Faults::send_poison,    &Faults::starve_standby, &Faults::switch_over, &Faults::replace, &Faults::narrow_link};
+      &Faults::crash_guest, &Faults::send_poison,    &Faults::starve_standby, &Faults::switch_over, &Faults::replace, &Faults::narrow_link, &Faults::lose_etcd};
   for (uint64_t left = 2 + random_.below(7); left > 0; --left) kinds_.push_back(random_.pick(kAll));
 }
 
@@ -188,6 +190,11 @@ void Faults::stop_etcd() {
 void Faults::trouble_etcd() {
   ++cluster_.etcd.troubles;
   begin("trouble etcd", [this] { --cluster_.etcd.troubles; });
+}
+
+void Faults::lose_etcd() {
+  cluster_.etcd.lose_everything();
+  begin("lose etcd's data", [this] { recover(cluster_, false); });
 }
 
 void Faults::wipe_disk() {

@@ -42,6 +42,7 @@ class Faults {
   void bend_clock();
   void stop_etcd();
   void trouble_etcd();
+  void lose_etcd();
   void lose_power();
   void wipe_disk();
   void roll_back_disk();

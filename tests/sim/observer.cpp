@@ -38,7 +38,11 @@ void Observer::on_entry(const Position& previous, const Position& position, Step
 
 void Observer::on_record(const Record& record) {
   const Record old = std::exchange(record_, record);
-  if (old.primary.id == 0) return;
+  if (record.version == 1 || forced()) return;
+  if (record.primary.id == 0) {  // recovered, perhaps from copies that never heard of the last swap
+    removed_.clear();
+    return check_recorded_copies();
+  }
   const bool same_primary = record.primary.id == old.primary.id;
   require(record.term == old.term + 1 || (same_primary && record.term == old.term), "R4: a term was reused");
   require(same_primary || old.has_replica(record.primary.id) || !facts_.at(record.primary.id).whole,
@@ -69,7 +73,7 @@ void Observer::on_resume(const Facts& copy, const Position& position, Step step,
 
 void Observer::on_release(const Facts& primary, const Position& position, uint64_t inherited_progress) {
   const Epoch& epoch = epochs_.at(position.checksum);
-  if (entries_.is_released(epoch.end)) return;
+  if (forced() || entries_.is_released(epoch.end)) return;
   if (!entries_.release(epoch.end)) {
     require(primary.rolled_back, "promise 1: {} rolled back past released output", primary.member.host);
     require(primary.told_of <= inherited_progress, "R8: a disk known to be rolled back was served");
@@ -86,13 +90,13 @@ void Observer::on_release(const Facts& primary, const Position& position, uint64
 }
 
 void Observer::on_output(Term term) {
-  require(term >= releasing_term_ || !clocks_sane, "promise 3: term {} released output after term {} had", term,
+  require(term >= releasing_term_ || !clocks_sane || forced(), "promise 3: term {} released output after term {} had", term,
           releasing_term_);
   releasing_term_ = std::max(releasing_term_, term);
 }
 
 void Observer::check_reply(Step step) const {
-  require(steps_.is_released(step), "promise 1: a reply left before its epoch was safe");
+  require(forced() || steps_.is_released(step), "promise 1: a reply left before its epoch was safe");
 }
 
 void Observer::check_ack(const Facts& replica, const Ack& ack) const {
@@ -126,9 +130,9 @@ bool Observer::any_rolled_back() const {
 bool Observer::recoverable() const {
   const auto survives = [&](const Member& member) {
     const Facts& copy = facts_.at(member.id);
-    return !copy.destroyed && holds_released(copy);
+    return !copy.destroyed && (forced() ? copy.whole : holds_released(copy));
   };
-  return survives(record_.primary) || std::ranges::any_of(record_.replicas, survives);
+  return (record_.primary.id != 0 && survives(record_.primary)) || std::ranges::any_of(record_.replicas, survives);
 }
 
 }  // namespace ccr::sim

@@ -66,6 +66,7 @@ class Observer {
   // Whether a recorded copy still has all that was released. If so, the workload must come back.
   bool recoverable() const;
   bool any_rolled_back() const;
+  bool forced() const { return record_.generation > 0; }  // the operator has accepted a rollback
 
   bool clocks_sane = true;
 

@@ -1,11 +1,13 @@
 #include "tests/sim/run.h"
 
 #include "tests/sim/faults.h"
+#include "tests/sim/recovery.h"
 
 namespace ccr::sim {
 namespace {
 
 constexpr Duration kHealWithin = 40s;
+constexpr int kRecoveryAttempts = 3;
 
 Shape draw_shape(Random& random, bool stormy) {
   const auto either = [&](auto usual, auto unusual) { return random.one_in(4) ? unusual : usual; };
@@ -82,26 +84,31 @@ void weather_storm(Cluster& cluster, Faults& faults) {
   }
 }
 
+// Runs until the workload is back, which it returns, or needs an operator.
+bool comes_back(Cluster& cluster) {
+  const auto is_back = [&] { return cluster.is_protected() && cluster.all_answered(); };
+  const auto is_halted = [&] { return !cluster.record().halted.empty() && cluster.record().distrusted == 0; };
+  const auto is_down = [&] { return cluster.etcd.is_lost() || is_halted() || !cluster.observer.recoverable(); };
+  cluster.world.run_for(300ms);
+  require(cluster.run_until([&] { return is_down() || is_back(); }, kHealWithin),
+          "a recorded copy survives, but the workload did not come back");
+  require(cluster.record().halted.empty() || cluster.bad_luck >= 2 || cluster.observer.any_rolled_back(),
+          "halted for no cause: {}", cluster.record().halted);
+  return !is_down();
+}
+
 Ending run_many_faults(Cluster& cluster, Faults& faults) {
   cluster.world.random.one_in(5) ? outlast_faults(cluster, faults) : weather_storm(cluster, faults);
   faults.heal();
-  cluster.world.run_for(300ms);
   cluster.trading = false;
-  const auto is_back = [&] { return cluster.is_protected() && cluster.all_answered(); };
-  const auto is_halted = [&] {
-    const Record& record = cluster.record();
-    return !record.halted.empty() && record.distrusted == 0;
-  };
-  cluster.run_until([&] { return is_back() || is_halted() || !cluster.observer.recoverable(); }, kHealWithin);
-  if (is_back()) return Ending::kHealed;
-  if (is_halted()) {
-    require(cluster.bad_luck >= 2 || cluster.observer.any_rolled_back(), "halted for no cause: {}",
-            cluster.record().halted);
-    return Ending::kHalted;
+  if (comes_back(cluster)) return Ending::kHealed;
+  for (int attempt = 0; attempt < kRecoveryAttempts; ++attempt) {
+    cluster.world.run_for(4s);  // the observer still checks all that is released
+    const bool planned = recover(cluster, true);
+    if (comes_back(cluster)) return cluster.observer.forced() ? Ending::kForced : Ending::kRecovered;
+    if (!planned && !cluster.observer.recoverable()) return Ending::kCopiesDestroyed;
   }
-  require(!cluster.observer.recoverable(), "a recorded copy survives, but the workload did not come back");
-  cluster.world.run_for(4s);  // the observer still checks all that is released
-  return Ending::kCopiesDestroyed;
+  throw Violation("`ccr recover --force` did not bring the workload back");
 }
 
 }  // namespace

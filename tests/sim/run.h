@@ -7,14 +7,15 @@
 
 namespace ccr::sim {
 
-enum class Ending : uint8_t { kQuiet, kSingleFault, kHealed, kHalted, kCopiesDestroyed, kRollbackUnnoticed };
+enum class Ending : uint8_t { kQuiet, kSingleFault, kHealed, kRecovered, kForced, kCopiesDestroyed, kRollbackUnnoticed };
 
 inline constexpr std::array kEndingNames{
     "had no fault or only a narrow link, and no failover",
     "had one fault, and paused under a second",
     "had many faults, and were protected again",
-    "halted as they must: a timer crashed twice, or a disk was rolled back",
-    "lost every recorded copy, and served nothing more",
+    "needed `ccr recover`, which lost nothing",
+    "needed `ccr recover --force`",
+    "lost every copy, and served nothing more",
     "served a rolled-back disk that nothing in reach could expose",
 };
 
