@@ -19,7 +19,7 @@ enum class Lane : uint8_t { kData, kControl, kProbe, kGateway };
 struct Heartbeat {
   Term term = 0;
   uint64_t stamp = 0;
-  Index released = 0;
+  Index released = 0;  // the replica may apply this much
   uint64_t record_version = 0;
   bool stuck = false;  // alive, but unable to serve: counts as silence
   bool yield = false;  // take over now

@@ -174,7 +174,7 @@ Time Primary::tick(Time now) {
   gateways_.tick(release(now), now);
   gateways_.feed_guest();
   send_to_replicas(now);
-  holding_.log.drop_through(replicas_.needed_after(now));
+  holding_.log.drop_through(replicas_.needed_after(released_, now));
 
   if (now >= next_floor_ && gateways_.released_progress() > floor_) {
     floor_ = gateways_.released_progress();
@@ -205,18 +205,23 @@ bool Primary::is_out_of_reach(Time now) {
 }
 
 void Primary::send_to_replicas(Time now) {
-  Heartbeat heartbeat{term_, static_cast<uint64_t>(now.time_since_epoch().count()), released_,
-                      context_.record().version, replicas_.is_stuck(now) || is_out_of_reach(now)};
-  for (Follower& follower : replicas_.followers()) follower.send_entries(holding_.log, heartbeat, digest_at_, now);
-
   if (switching_since_ && !yielded_ && released_ == holding_.applied) {
     yielded_ = true;
     next_heartbeat_ = now;
   }
-  if (now < next_heartbeat_) return;
-  next_heartbeat_ = now + kHeartbeatInterval;
-  heartbeat.yield = yielded_;
-  for (Follower& follower : replicas_.followers()) follower.send_heartbeat(heartbeat);
+  const bool beats = now >= next_heartbeat_;
+  if (beats) next_heartbeat_ = now + kHeartbeatInterval;
+  Heartbeat heartbeat{.term = term_,
+                      .stamp = static_cast<uint64_t>(now.time_since_epoch().count()),
+                      .record_version = context_.record().version,
+                      .stuck = replicas_.is_stuck(now) || is_out_of_reach(now),
+                      .yield = yielded_};
+  for (Follower& follower : replicas_.followers()) {
+    // A recruit is recorded only once the whole set holds a later entry, so none of these is ever dropped (R5).
+    heartbeat.released = follower.awaited() ? released_ : holding_.applied;
+    follower.send_entries(holding_.log, heartbeat, digest_at_, now);
+    if (beats) follower.send_heartbeat(heartbeat);
+  }
 }
 
 Status Primary::status(Time now) const {

@@ -54,9 +54,7 @@ bool Replica::admit(PeerId from, Lane lane, Term term, Time now) {
 void Replica::on_heartbeat(Lane lane, const Heartbeat& heartbeat) {
   stamp_ = std::max(stamp_, heartbeat.stamp);
   owes_control_ack_ |= lane == Lane::kControl;
-  if (!reconciled_) return;
-  // A copy that is still being filled cannot be recorded, so nothing will ever be dropped from it.
-  apply_through(filled_ ? heartbeat.released : holding_->log.last().index);
+  if (reconciled_) apply_through(heartbeat.released);
 }
 
 std::optional<Index> Replica::common_index(const History& history) const {

@@ -231,12 +231,12 @@ std::optional<Index> ReplicaSet::releasable(Time now) const {
   return backed ? std::optional(held) : std::nullopt;
 }
 
-Index ReplicaSet::needed_after(Time now) const {
-  // A failed replica that cannot be removed yet must not stall the resync of its successor. Once that has
-  // caught up the guest must wait, or the successor would pile up entries that nothing releases.
+// Replicas keep what is unreleased, so the primary does too: its full log then stops the guest for all of them.
+// But a resync needs the guest to run, and may be what a release waits for.
+Index ReplicaSet::needed_after(Index released, Time now) const {
   const bool caught_up = std::ranges::any_of(followers_, [](const Follower& one) { return one.barrier != 0; });
   const bool make_way = recruit_ && !caught_up && log_.bytes() >= kMaxLogBytes;
-  Index needed = log_.last().index;
+  Index needed = make_way ? log_.last().index : released;
   for (const Follower& follower : followers_) {
     if (!make_way || failure(follower, now).empty()) needed = std::min(needed, follower.held());
   }

@@ -29,7 +29,7 @@ class ReplicaSet {
 
   // The index through which output may be released now. Nothing while the lease has lapsed.
   std::optional<Index> releasable(Time now) const;
-  Index needed_after(Time now) const;  // the log up to here can go
+  Index needed_after(Index released, Time now) const;  // the log up to here can go
   bool wants_fresh_epoch() const;
   bool is_stuck(Time now) const;
 

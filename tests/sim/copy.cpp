@@ -65,6 +65,7 @@ Time Copy::step(Time now) {
 }
 
 void Copy::step_guest(Primary& primary, Time now) {
+  observe(primary);
   if (now >= next_timer_) {
     guest_->fire_timer();
     next_timer_ = now + world_.random.between(1ms, cluster_.shape.timer_gap);

@@ -1,8 +1,11 @@
 #include "tests/sim/observer.h"
 
-#include "protocol/timing.h"
-
 namespace ccr::sim {
+namespace {
+
+constexpr Duration kLongestLease = 66ms;  // in true time
+
+}  // namespace
 
 bool Lineage::is_released(uint64_t id) const {
   const size_t depth = nodes_.at(id).depth;
@@ -111,7 +114,7 @@ void Observer::check_protected(const Facts& primary, const Record& its_record) c
     require(member != nullptr && member->host != primary.member.host, "R9: protected with no {}", name_of(role));
     const Facts& copy = facts_.at(member->id);
     require(copy.whole && copy.ready, "R9: protected by a {} that is not ready", name_of(role));
-    require(!clocks_sane || world_.now() - copy.answered <= kLeaseOutwait, "R9: protected by a silent {}",
+    require(!clocks_sane || world_.now() - copy.answered <= kLongestLease, "R9: protected by a silent {}",
             name_of(role));
     require(!clocks_sane || record_.term > its_record.term || record_.replica(role) != nullptr,
             "R9: protected by a {} that is no longer recorded", name_of(role));

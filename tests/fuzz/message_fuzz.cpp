@@ -1,0 +1,32 @@
+// Feeds arbitrary bytes to the protocol's parsers. What parses must survive a round trip.
+#include "protocol/messages.h"
+#include "protocol/streams.h"
+
+namespace ccr::protocol {
+namespace {
+
+Bytes encoded(const Message& message) {
+  Bytes frame;
+  encode(message, frame);
+  return frame;
+}
+
+void parse(ByteView bytes) {
+  if (const Result<Message> message = decode(bytes)) {
+    const Bytes frame = encoded(*message);
+    CCR_CHECK(encoded(decode(frame).value()) == frame);
+  }
+  if (const Result<Checkpoint> checkpoint = Checkpoint::load(bytes)) {
+    const Bytes saved = checkpoint->save();
+    CCR_CHECK(Checkpoint::load(saved).value().save() == saved);
+  }
+  if (Streams streams; streams.apply(bytes)) CCR_CHECK(Streams::load(streams.save()).has_value());
+}
+
+}  // namespace
+}  // namespace ccr::protocol
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  ccr::protocol::parse({data, size});
+  return 0;
+}

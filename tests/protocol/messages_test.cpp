@@ -1,0 +1,66 @@
+#include "protocol/messages.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/protocol/samples.h"
+
+namespace ccr::protocol {
+namespace {
+
+Bytes encoded(const Message& message) {
+  Bytes frame;
+  encode(message, frame);
+  return frame;
+}
+
+std::vector<Message> one_of_each(Random& random) {
+  const auto number = [&] { return random() >> random() % 64; };
+  const auto flag = [&] { return random() % 2 == 0; };
+  const Heartbeat heartbeat{number(), number(), number(), number(), flag(), flag()};
+  const Record record{.spec = {.id = number(), .name = "orders"},
+                      .primary = {number(), Role::kPrimary, "h1", "127.0.0.1:1"},
+                      .replicas = {{number(), Role::kWitness, "h2", "127.0.0.1:2"}},
+                      .crash = {.poisoned = {{number(), number(), flag()}}}};
+  return {heartbeat,
+          Open{number(), {{{number(), number()}, {number(), number()}}, number()}, number()},
+          Append{heartbeat, number(), flag(), Entry::after({}, 9, flag(), random_bytes(random, 99), {})},
+          Opened{number(), number()},
+          Ack{number(), number(), flag(), number(), number(), flag(), flag()},
+          Refusal{number(), Refusal::Cause::kAhead, "why"},
+          Ask{number()},
+          Answer{number(), flag()},
+          Hello{number(), number(), number(), number(), number(), number(), number()},
+          Welcome{number(), number()},
+          Roster{record},
+          Input{number(), number(), number(), Blob(random_bytes(random, 99))},
+          Output{number(), number(), number(), number(), Blob(random_bytes(random, 99))}};
+}
+
+TEST(Messages, EachKindSurvivesARoundTrip) {
+  Random random(1);
+  ASSERT_EQ(one_of_each(random).size(), std::variant_size_v<Message>);
+  for (int round = 0; round < 200; ++round) {
+    for (const Message& message : one_of_each(random)) {
+      ASSERT_EQ(encoded(decode(encoded(message)).value()), encoded(message));
+    }
+  }
+}
+
+TEST(Messages, OneThatIsTooShortOrTooLongIsRefused) {
+  Random random(2);
+  for (const Message& message : one_of_each(random)) {
+    Bytes frame = encoded(message);
+    for (size_t size = 0; size < frame.size(); ++size) ASSERT_FALSE(decode(ByteView(frame).first(size)));
+    frame.push_back(0);
+    ASSERT_FALSE(decode(frame));
+  }
+}
+
+TEST(Messages, AnUnknownKindIsRefused) { EXPECT_FALSE(decode(Bytes{std::variant_size_v<Message>, 0})); }
+
+TEST(Messages, TheBytesAreThoseOfTheDocumentedFormat) {
+  EXPECT_EQ(encoded(Output{3, 300, 1, 2, Blob(Bytes{7})}), (Bytes{12, 3, 0xac, 0x02, 1, 2, 1, 7}));
+}
+
+}  // namespace
+}  // namespace ccr::protocol

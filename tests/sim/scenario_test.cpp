@@ -1,0 +1,120 @@
+// Named failures, each as a short script. The observer checks the promises throughout, as in any run.
+#include <gtest/gtest.h>
+
+#include "tests/sim/cluster.h"
+#include "tests/sim/recovery.h"
+#include "tests/sim/run.h"
+
+namespace ccr::sim {
+namespace {
+
+class Scenario : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    expect_protected();
+    primary = &cluster.holder(Role::kPrimary)->host();
+    standby = &cluster.holder(Role::kStandby)->host();
+    witness = &cluster.holder(Role::kWitness)->host();
+    world.run_for(500ms);
+    cluster.longest_wait = {};
+  }
+
+  void expect_protected() {
+    world.run_for(1s);
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.is_protected() && cluster.all_answered(); }, 10s));
+  }
+  static void cut(Machine& one, Machine& other) {
+    one.cut_off.insert(&other);
+    other.cut_off.insert(&one);
+  }
+  const Record& record() const { return cluster.record(); }
+
+  World world{GetParam(), Trace::kNone};
+  Cluster cluster{world, {}};
+  Host* primary = nullptr;
+  Host* standby = nullptr;
+  Host* witness = nullptr;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Scenario, testing::Range<uint64_t>(0, 10));
+
+TEST_P(Scenario, AKilledPrimaryIsReplacedWithoutWaitingForSilence) {
+  cluster.kill(primary->machine);
+  expect_protected();
+  EXPECT_EQ(record().primary.host, standby->machine.name());
+  EXPECT_LT(cluster.longest_wait, kTakeOverAfter);
+}
+
+TEST_P(Scenario, AFrozenPrimaryWakesUpDeposed) {
+  Copy* deposed = cluster.holder(Role::kPrimary);
+  primary->machine.pause();
+  world.run_for(2s);
+  primary->machine.resume();
+  expect_protected();
+  EXPECT_EQ(deposed->primary(), nullptr);
+  EXPECT_LT(cluster.longest_wait, 500ms);
+}
+
+TEST_P(Scenario, ACutStandbyLinkDropsTheStandbyAndKeepsThePrimary) {
+  cut(primary->machine, standby->machine);
+  expect_protected();
+  EXPECT_EQ(record().term, 1);
+  EXPECT_NE(record().replica(Role::kStandby)->host, standby->machine.name());
+  EXPECT_LT(cluster.longest_wait, 1s);
+}
+
+TEST_P(Scenario, MinutesWithoutEtcdChangeNothing) {
+  cluster.etcd.machine.powered = false;
+  EXPECT_FALSE(cluster.run_until([&] { return !cluster.is_protected(); }, 2min));
+  EXPECT_LT(cluster.longest_wait, 50ms);
+}
+
+TEST_P(Scenario, TheWitnessOutlivesAPowerLossOfEveryHost) {
+  for (Host& host : cluster.hosts) cluster.power_off(host.machine);
+  world.run_for(1s);
+  for (Host& host : cluster.hosts) cluster.start(host.machine);
+  expect_protected();
+  EXPECT_EQ(record().term, 2);
+  EXPECT_EQ(cluster.resets, 0);
+}
+
+TEST_P(Scenario, ARolledBackDiskIsRefusedUntilTheOperatorInsists) {
+  witness->disks.back()->back_up();
+  world.run_for(1s);
+  for (Host* host : {primary, standby, witness}) cluster.power_off(host->machine);
+  witness->disks.back()->roll_back();
+  cluster.start(witness->machine);
+  world.run_for(5s);
+  EXPECT_NE(record().halted.find("rolled back"), std::string::npos);
+  EXPECT_FALSE(recover(cluster, false));
+  EXPECT_TRUE(recover(cluster, true));
+  expect_protected();
+  EXPECT_EQ(cluster.resets, 2);
+}
+
+TEST_P(Scenario, InputThatCrashesTheGuestCostsOnlyItsConnection) {
+  Gateway* gateway = cluster.gateway_on(cluster.gateway_machines.front());
+  while (cluster.guest_crashes == 0) {
+    gateway->handle([&] { gateway->send_request(Request::Effect::kCrash); });
+    world.run_for(100ms);
+  }
+  expect_protected();
+  EXPECT_EQ(record().crash.poisoned.size(), 1);
+  EXPECT_EQ(record().primary.host, primary->machine.name());
+}
+
+TEST_P(Scenario, ALostEtcdIsRebuiltFromTheCopies) {
+  cluster.etcd.lose_everything();
+  world.run_for(4s);
+  EXPECT_FALSE(cluster.is_protected());
+  EXPECT_TRUE(recover(cluster, false));
+  expect_protected();
+  EXPECT_EQ(cluster.resets, 0);
+}
+
+TEST(Simulator, ASeedReplaysExactly) {
+  for (uint64_t seed = 0; seed < 50; ++seed) EXPECT_EQ(run(seed, Trace::kNone), run(seed, Trace::kNone));
+}
+
+}  // namespace
+}  // namespace ccr::sim
