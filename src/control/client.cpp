@@ -46,7 +46,10 @@ Result<T> Client::ask(const Json& request, Duration timeout, ByteView program) c
   const Result<Json> answer = exchange(*link, request, program, timeout);
   if (!answer) return unreachable(answer.error());
   return reading_json("the answer from " + address_, [&]() -> Result<T> {
-    if (answer->contains("error")) return fail("{}", answer->at("error").get<std::string>());
+    if (answer->contains("error")) {
+      return tl::unexpected(
+          Error{answer->at("error").get<std::string>(), answer->value("busy", false) ? EBUSY : 0});
+    }
     if constexpr (std::is_void_v<T>) {
       return {};
     } else {

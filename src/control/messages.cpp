@@ -20,7 +20,7 @@ void from_json(const Json& json, State& state) {
   state = found == kStateNames.end() ? State::kDown : static_cast<State>(found - kStateNames.begin());
 }
 
-CCR_JSON_FIELDS(Admission, spec, member, source)
+CCR_JSON_FIELDS(Admission, spec, member, source, exposed)
 CCR_JSON_FIELDS(ResyncReport, role, host, done_bytes, total_bytes, seconds_left)
 CCR_JSON_FIELDS(Failover, unix_time, cause)
 CCR_JSON_FIELDS(PrimaryReport, state, reason, standby, witness, dirty_bytes, wire_bytes, witness_bytes,

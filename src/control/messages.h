@@ -11,6 +11,8 @@ struct Admission {
   protocol::Spec spec;
   protocol::Member member;
   std::optional<protocol::Member> source;
+  bool exposed =
+      false;  // as in Need. Any other standby is refused with EBUSY while several are being filled.
 };
 
 enum class State : uint8_t { kDown, kHolding, kUnprotected, kProtected };

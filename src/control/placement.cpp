@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/hash.h"
+#include "base/stop.h"
 
 namespace ccr::control {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 using directory::HostInfo;
 
 constexpr size_t kMaxRefusalsShown = 3;
+constexpr Duration kTurnInterval = 200ms;
+constexpr Duration kTurnLimit = 2s;  // by then the primary may have a more urgent need
 
 // Hosts that this process could not reach lately. They go last, so that only one chooser waits for each.
 class SilentHosts {
@@ -37,25 +40,41 @@ class SilentHosts {
   std::map<std::string, Time> until_;
 };
 
+// Asks each host in turn. After one that is busy it asks only those that are as good, and fails with EBUSY.
+Result<protocol::Member> offer(Ranking ranking, const net::Security& security, const Need& need,
+                               ByteView program, const std::stop_token& stop) {
+  static SilentHosts silent;
+  silent.move_last(ranking.hosts);
+  std::vector<std::string> reasons;
+  const HostInfo* busy = nullptr;
+  for (const HostInfo& host : ranking.hosts) {
+    if (stop.stop_requested()) return fail("interrupted");
+    if (busy != nullptr && drawbacks(host, need) != drawbacks(*busy, need)) break;
+    protocol::Member member{random_id(), need.role, host.name, host.address};
+    const Result<> admitted =
+        Client(security, host.address, stop).admit({need.spec, member, need.source, need.exposed}, program);
+    if (admitted) return member;
+    if (admitted.error().code == EBUSY) busy = &host;
+    if (admitted.error().code == EHOSTUNREACH) silent.add(host);
+    if (reasons.size() < kMaxRefusalsShown) reasons.push_back(host.name + ": " + admitted.error().message);
+  }
+  if (busy != nullptr) {
+    return tl::unexpected(Error{fmt::format("a new {} is waiting for its turn", name_of(need.role)), EBUSY});
+  }
+  if (!ranking.obstacles.empty()) reasons.push_back(ranking.obstacles);
+  return fail("no host has room for a {} ({})", name_of(need.role), fmt::join(reasons, "; "));
+}
+
 }  // namespace
 
 Result<protocol::Member> place(directory::Directory& directory, const net::Security& security,
                                const Need& need, ByteView program, const std::stop_token& stop) {
-  static SilentHosts silent;
-  Ranking ranking = rank_hosts(CCR_TRY(directory.hosts()), need, random_id());
-  silent.move_last(ranking.hosts);
-  std::vector<std::string> reasons;
-  for (const HostInfo& host : ranking.hosts) {
-    if (stop.stop_requested()) return fail("interrupted");
-    protocol::Member member{random_id(), need.role, host.name, host.address};
-    const Result<> admitted =
-        Client(security, host.address, stop).admit({need.spec, member, need.source}, program);
-    if (admitted) return member;
-    if (admitted.error().code == EHOSTUNREACH) silent.add(host);
-    if (reasons.size() < kMaxRefusalsShown) reasons.push_back(host.name + ": " + admitted.error().message);
+  const Ranking ranking = rank_hosts(CCR_TRY(directory.hosts()), need, random_id());
+  for (const Time limit = Clock::now() + kTurnLimit;;) {
+    Result<protocol::Member> placed = offer(ranking, security, need, program, stop);
+    if (placed || placed.error().code != EBUSY || Clock::now() >= limit) return placed;
+    sleep_unless_stopped(kTurnInterval, stop);
   }
-  if (!ranking.obstacles.empty()) reasons.push_back(ranking.obstacles);
-  return fail("no host has room for a {} ({})", name_of(need.role), fmt::join(reasons, "; "));
 }
 
 }  // namespace ccr::control

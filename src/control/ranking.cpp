@@ -24,9 +24,11 @@ double share(uint64_t used, uint64_t capacity) {
   return capacity == 0 ? 0 : static_cast<double>(used) / static_cast<double>(capacity);
 }
 
+Role eventual_role(const Need& need) { return need.successor ? Role::kPrimary : need.role; }
+
 // Protection, or a workload that is down, matters more than what a host is meant for.
 bool can_stand_in(const HostInfo& host, const Need& need) {
-  if (!need.wanted.empty()) return false;
+  if (!need.wanted.empty() && !need.successor) return false;
   if (need.role == Role::kStandby) return host.has_role(Role::kPrimary);
   return need.role == Role::kPrimary && need.source && host.has_role(Role::kStandby);
 }
@@ -61,7 +63,7 @@ std::string obstacle(const HostInfo& host, const Need& need) {
 std::vector<std::string> hosts_to_spare(const std::vector<HostInfo>& hosts, const Need& need) {
   std::vector<std::string> spared;
   for (const Role role : {Role::kPrimary, Role::kStandby, Role::kWitness}) {
-    if (role == need.role) continue;
+    if (role == need.role || role == eventual_role(need)) continue;
     spared.push_back(preferred_host(need.spec, role));
     const Need other{need.spec, role, need.avoid};
     const auto suits = [&](const HostInfo& host) {
@@ -106,11 +108,23 @@ const std::string& preferred_host(const protocol::Spec& spec, Role role) {
                                   : spec.preferred_witness;
 }
 
+Drawbacks drawbacks(const HostInfo& host, const Need& need) {
+  const Role role = eventual_role(need);
+  return {.unnamed = host.name != preferred_host(need.spec, role),
+          .stands_in = !host.has_role(role),
+          .in_other_rack = !need.spec.rack.empty() && host.rack != need.spec.rack};
+}
+
+bool is_in_place(const HostInfo& host, const protocol::Spec& spec, Role role) {
+  const Drawbacks least{.unnamed = preferred_host(spec, role).empty()};
+  return !drawbacks(host, {spec, role}).unnamed || drawbacks(host, {spec, role}) == least;
+}
+
 Ranking rank_hosts(const std::vector<HostInfo>& hosts, const Need& need, uint64_t seed) {
   const std::vector<std::string> spared = hosts_to_spare(hosts, need);
   std::mt19937_64 random(seed);
   std::uniform_real_distribution<double> chance;
-  std::multimap<std::tuple<bool, bool, bool, bool, double>, const HostInfo*> by_drawbacks;
+  std::multimap<std::tuple<Drawbacks, bool, double>, const HostInfo*> by_drawbacks;
   std::map<std::string, std::vector<std::string>> by_obstacle;
   for (const HostInfo& host : hosts) {
     if (!need.wanted.empty() && host.name != need.wanted) continue;
@@ -118,15 +132,12 @@ Ranking rank_hosts(const std::vector<HostInfo>& hosts, const Need& need, uint64_
       by_obstacle[reason].push_back(host.name);
       continue;
     }
-    const bool in_other_rack = !need.spec.rack.empty() && host.rack != need.spec.rack;
-    by_drawbacks.emplace(
-        std::tuple(host.name != preferred_host(need.spec, need.role), !host.has_role(need.role),
-                   in_other_rack, std::ranges::count(spared, host.name) > 0,
-                   blurred(load(host, need.role), need, chance(random))),
-        &host);
+    by_drawbacks.emplace(std::tuple(drawbacks(host, need), std::ranges::count(spared, host.name) > 0,
+                                    blurred(load(host, eventual_role(need)), need, chance(random))),
+                         &host);
   }
   Ranking ranking{.obstacles = describe(by_obstacle)};
-  for (const auto& [drawbacks, host] : by_drawbacks) ranking.hosts.push_back(*host);
+  for (const auto& [order, host] : by_drawbacks) ranking.hosts.push_back(*host);
   if (by_drawbacks.empty() && by_obstacle.empty()) {
     ranking.obstacles =
         need.wanted.empty() ? "no host is running" : need.wanted + ": no such host is running";

@@ -11,6 +11,17 @@ struct Need {
   std::vector<std::string> avoid;          // names of hosts that hold its other copies
   std::string wanted;                      // if not empty, this host or none
   std::optional<protocol::Member> source;  // the witness that a primary is restored from
+  bool successor = false;                  // a standby that is to become the primary by a switchover
+  bool exposed = false;                    // no other replica is in sync, so it waits for no turn
+};
+
+// What counts against a host, whatever its load. Less is better.
+struct Drawbacks {
+  bool unnamed = false;  // the workload does not ask for this host
+  bool stands_in = false;
+  bool in_other_rack = false;
+
+  auto operator<=>(const Drawbacks&) const = default;
 };
 
 struct Ranking {
@@ -19,6 +30,9 @@ struct Ranking {
 };
 
 const std::string& preferred_host(const protocol::Spec& spec, protocol::Role role);  // or empty
+Drawbacks drawbacks(const directory::HostInfo& host, const Need& need);
+// No host could be a better place for that role.
+bool is_in_place(const directory::HostInfo& host, const protocol::Spec& spec, protocol::Role role);
 
 // `seed` orders hosts that are nearly as good as each other, so that simultaneous choosers spread out.
 Ranking rank_hosts(const std::vector<directory::HostInfo>& hosts, const Need& need, uint64_t seed);

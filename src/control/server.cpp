@@ -85,7 +85,10 @@ void serve(net::BlockingLink& link, Handler& handler) {
   while (const Result<Json> request = link.receive_json()) {
     const Result<Json> result =
         reading_json("the request", [&] { return dispatch(link, handler, *request); });
-    if (!link.send_json(result ? Json{{"result", *result}} : Json{{"error", result.error().message}})) return;
+    const Json answer = result
+                            ? Json{{"result", *result}}
+                            : Json{{"error", result.error().message}, {"busy", result.error().code == EBUSY}};
+    if (!link.send_json(answer)) return;
   }
 }
 

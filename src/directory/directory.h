@@ -51,6 +51,7 @@ class Directory {
 
   // Those whose Registration is alive, by name.
   Result<std::vector<HostInfo>> hosts();
+  Result<std::vector<HostInfo>> hosts_of(const protocol::Record& record);  // leaves `draining` false
   Result<std::vector<GatewayInfo>> gateways();
   Result<> set_draining(const std::string& host, bool draining);  // outlives the host's registration
   Result<bool> is_draining(const std::string& host);

@@ -44,6 +44,18 @@ Result<std::vector<HostInfo>> Directory::hosts() {
   return hosts;
 }
 
+Result<std::vector<HostInfo>> Directory::hosts_of(const protocol::Record& record) {
+  std::vector<Json> reads{txn::get(keys::kHosts + record.primary.host)};
+  for (const protocol::Member& replica : record.replicas)
+    reads.push_back(txn::get(keys::kHosts + replica.host));
+  const TxnResult result = CCR_TRY(etcd_->read(std::move(reads), Urgency::kRoutine));
+  std::vector<HostInfo> hosts;
+  for (const Range& range : result.ranges) {
+    std::ranges::move(decode_readable<HostInfo>(range), std::back_inserter(hosts));
+  }
+  return hosts;
+}
+
 Result<std::vector<GatewayInfo>> Directory::gateways() {
   const TxnResult result = CCR_TRY(etcd_->read({txn::get_prefix(keys::kGateways)}));
   return decode_readable<GatewayInfo>(result.ranges[0]);

@@ -56,7 +56,7 @@ Result<> admit_witness(Services& services, Copies& copies, const control::Admiss
 
 Result<> admit(Services& services, Copies& copies, const control::Admission& admission,
                const std::function<bool()>& caller_gone) {
-  const auto& [spec, member, source] = admission;
+  const auto& [spec, member, source, exposed] = admission;
   if (member.host != services.options.name) return fail("this is host {}", services.options.name);
   std::shared_ptr<image::Image> image =
       member.role == Role::kPrimary ? nullptr : reclaim_spares(copies, admission);

@@ -3,6 +3,7 @@
 
 #include "control/placement.h"
 #include "host/copy.h"
+#include "host/homing.h"
 
 namespace ccr::host {
 namespace {
@@ -50,6 +51,8 @@ void Copy::run_guest() {
 void Copy::place(const protocol::HostWish& wish) {
   control::Need need{spec_, wish.role, wish.avoid, wish.wanted};
   if (wish.role == protocol::Role::kPrimary) need.source = member_;
+  need.successor = wish.role == protocol::Role::kStandby && hands_primaries_on(services_.options);
+  need.exposed = wish.exposed;
   in_background(
       [&services = services_, need]() -> Result<protocol::Member> {
         const Bytes program =

@@ -6,6 +6,7 @@
 
 #include "directory/registration.h"
 #include "host/admission.h"
+#include "host/homing.h"
 #include "host/requests.h"
 
 namespace ccr::host {
@@ -72,12 +73,14 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, const std
       CCR_TRY(directory::Registration::start(services.directory, requests.describe_host()));
   spdlog::info("host {} is listening on {}", services.options.name, server->address().text());
 
+  Homing homing(services, copies, requests);
   std::mutex mutex;
   std::condition_variable_any never;
   std::unique_lock lock(mutex);
   while (!never.wait_for(lock, stop, kPublishInterval, [&] { return stop.stop_requested(); })) {
     registration->update(requests.describe_host());
     requests.remove_unused_programs();
+    homing.step(Clock::now());
   }
   return {};
 }

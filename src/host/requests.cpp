@@ -15,6 +15,7 @@ namespace {
 using protocol::Role;
 
 constexpr uint64_t kLeastFreeDisk = 16 * kMiB;
+constexpr uint64_t kMaxResyncs = 4;  // more would end no sooner, and each would end later
 constexpr Duration kKeepUnusedProgram = 10min;
 
 bool is_holding(const control::CopyReport& report) {
@@ -51,6 +52,12 @@ Result<> Requests::admit(const control::Admission& admission, const std::functio
       return fail("its disk is full: {} of {} are taken", format_size(host.disk_used),
                   format_size(host.disk_capacity));
     }
+  }
+  std::unique_lock turn(turn_mutex_, std::defer_lock);
+  if (admission.member.role == Role::kStandby && !admission.exposed) {
+    turn.lock();
+    if (describe_host().resyncs >= kMaxResyncs)
+      return tl::unexpected(Error{"it is busy with resyncs", EBUSY});
   }
   return host::admit(services_, copies_, admission, caller_gone);
 }

@@ -33,6 +33,7 @@ class Requests final : public control::Handler {
   Services& services_;
   Copies& copies_;
   const directory::HostInfo identity_;
+  std::mutex turn_mutex_;  // from counting resyncs until the next one counts
   std::mutex mutex_;
   RecentRate link_rate_;
 };

@@ -15,6 +15,7 @@ struct HostWish {
   Role role = Role::kStandby;  // kPrimary: to restore from this copy
   std::vector<std::string> avoid;
   std::string wanted;  // if not empty, this host or none
+  bool exposed = false;  // no replica is in sync
 };
 
 class Environment {

@@ -109,6 +109,7 @@ void ReplicaSet::seek_recruit(Time now) {
   for (const Follower& follower : followers_) {
     if (failure(follower, now).empty()) placing_->avoid.push_back(follower.member().host);
   }
+  placing_->exposed = placing_->avoid.size() == 1;
   std::erase_if(shunned_, [&](const auto& host) { return host.second <= now; });
   if (placing_->wanted.empty()) {
     for (const auto& [host, until] : shunned_) placing_->avoid.push_back(host);

@@ -1,0 +1,77 @@
+#include "control/moves.h"
+
+#include <algorithm>
+
+namespace ccr::control {
+namespace {
+
+using directory::HostInfo;
+using protocol::Record;
+using protocol::Role;
+
+constexpr uint64_t kBusyResyncs = 2;  // a move is never urgent, so it leaves room for repairs
+
+const HostInfo* holder(const Record& record, Role role, const std::vector<HostInfo>& hosts) {
+  const protocol::Member* member = role == Role::kPrimary ? &record.primary : record.replica(role);
+  if (member == nullptr) return nullptr;
+  const auto found = std::ranges::find(hosts, member->host, &HostInfo::name);
+  return found == hosts.end() ? nullptr : &*found;
+}
+
+Need need_for(const Record& record, Role role) {
+  Need need{record.spec, role, {record.primary.host}};
+  for (const protocol::Member& replica : record.replicas) need.avoid.push_back(replica.host);
+  return need;
+}
+
+// The first host that is as good as the best, if that beats `current`.
+std::optional<Move> improve(const HostInfo& current, const Need& need, const std::vector<HostInfo>& hosts,
+                            uint64_t seed) {
+  const std::vector<HostInfo> ranked = rank_hosts(hosts, need, seed).hosts;
+  for (const HostInfo& host : ranked) {
+    if (drawbacks(host, need) > drawbacks(ranked[0], need)) break;
+    if (drawbacks(host, need) >= drawbacks(current, need)) break;
+    if (host.resyncs < kBusyResyncs) return Move{need.role, host.name};
+  }
+  return std::nullopt;
+}
+
+// The primary leaves by way of its standby, and its host then takes the standby back with a resync.
+std::optional<Move> move_primary(const Record& record, const HostInfo& primary, const HostInfo& standby,
+                                 const std::vector<HostInfo>& hosts, uint64_t seed) {
+  if (standby.has_role(Role::kPrimary) && !standby.draining) {
+    if (primary.resyncs >= kBusyResyncs) return std::nullopt;
+    return Move{Role::kPrimary, standby.name};
+  }
+  Need need = need_for(record, Role::kStandby);
+  need.successor = true;
+  std::vector<HostInfo> homes = hosts;
+  std::erase_if(homes, [](const HostInfo& host) { return !host.has_role(Role::kPrimary); });
+  return improve(standby, need, homes, seed);
+}
+
+}  // namespace
+
+bool is_out_of_place(const Record& record, const std::vector<HostInfo>& hosts) {
+  const HostInfo* primary = holder(record, Role::kPrimary, hosts);
+  if (primary == nullptr || !primary->has_role(Role::kPrimary)) return true;
+  return std::ranges::any_of(record.replicas, [&](const protocol::Member& replica) {
+    const HostInfo* host = holder(record, replica.role, hosts);
+    return host == nullptr || !is_in_place(*host, record.spec, replica.role);
+  });
+}
+
+std::optional<Move> next_move(const Record& record, const std::vector<HostInfo>& hosts, uint64_t seed) {
+  const HostInfo* primary = holder(record, Role::kPrimary, hosts);
+  const HostInfo* standby = holder(record, Role::kStandby, hosts);
+  const HostInfo* witness = holder(record, Role::kWitness, hosts);
+  if (primary == nullptr || standby == nullptr || witness == nullptr) return std::nullopt;
+  if (!primary->has_role(Role::kPrimary)) return move_primary(record, *primary, *standby, hosts, seed);
+  for (const auto& [role, host] : {std::pair(Role::kStandby, standby), std::pair(Role::kWitness, witness)}) {
+    if (is_in_place(*host, record.spec, role)) continue;
+    if (auto move = improve(*host, need_for(record, role), hosts, seed)) return move;
+  }
+  return std::nullopt;
+}
+
+}  // namespace ccr::control

@@ -1,0 +1,23 @@
+// Which copy of a protected workload is out of place, and where it should go. Pure functions.
+#pragma once
+
+#include "control/ranking.h"
+
+namespace ccr::control {
+
+struct Move {
+  protocol::Role role = protocol::Role::kPrimary;  // kPrimary: a switchover
+  std::string target;                              // the host that gets that role
+
+  bool operator==(const Move&) const = default;
+};
+
+// `hosts` need only hold those of the record. If this is false, next_move gives nothing.
+bool is_out_of_place(const protocol::Record& record, const std::vector<directory::HostInfo>& hosts);
+
+// Each move leaves a copy in a strictly better place, so none is ever undone by another. Gives nothing while
+// there is no room, or while the hosts that have room are busy with resyncs.
+std::optional<Move> next_move(const protocol::Record& record, const std::vector<directory::HostInfo>& hosts,
+                              uint64_t seed);
+
+}  // namespace ccr::control

@@ -1,0 +1,97 @@
+#include "host/homing.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hash.h"
+
+namespace ccr::host {
+namespace {
+
+using protocol::Role;
+
+constexpr Duration kLeastRest = 3s;  // doubles with each recent move
+constexpr int kMaxDoublings = 6;
+constexpr Duration kForgetMovesAfter = 10min;
+constexpr Duration kLongestLookInterval = 1min;
+constexpr int kMaxMovesUnderWay = 2;
+
+bool has_role(const Options& options, Role role) {
+  return options.roles.empty() || std::ranges::count(options.roles, role) > 0;
+}
+
+bool takes_any_role(const Options& options) {
+  return has_role(options, Role::kPrimary) && has_role(options, Role::kStandby) &&
+         has_role(options, Role::kWitness);
+}
+
+bool is_protected(const control::CopyReport& report) {
+  return report.primary->state == control::State::kProtected;
+}
+
+}  // namespace
+
+bool hands_primaries_on(const Options& options) {
+  return options.move_back && !has_role(options, Role::kPrimary);
+}
+
+Homing::Homing(Services& services, Copies& copies, Requests& requests)
+    : services_(services), copies_(copies), requests_(requests), random_(random_id()) {}
+
+void Homing::step(Time now) {
+  if (!services_.options.move_back || takes_any_role(services_.options)) return;
+  std::vector<protocol::Record> due;
+  int under_way = 0;
+  for (const CopyRef& copy : copies_.list()) {
+    const Result<control::CopyReport> report = copy.call(&Copy::report);
+    if (!report || !report->primary) continue;
+    if (is_protected(*report) && report->primary->resync) ++under_way;
+    if (is_due(*report, now)) due.push_back(report->record);
+  }
+  std::erase_if(watches_, [&](const auto& one) { return now - one.second.last_seen > kForgetMovesAfter; });
+  if (under_way >= kMaxMovesUnderWay) return;
+  for (const protocol::Record& record : due) {
+    const Result<bool> moved = look_at(record, now);
+    if (!moved) spdlog::debug("{}: cannot move it now: {}", record.spec.name, moved.error().message);
+    if (moved != false) return;
+  }
+}
+
+bool Homing::is_due(const control::CopyReport& report, Time now) {
+  Watch& watch = watches_[report.record.spec.id];
+  watch.last_seen = now;
+  if (now - watch.last_move > kForgetMovesAfter) watch.recent_moves = 0;
+  const uint64_t version = is_protected(report) && !report.primary->resync ? report.record.version : 0;
+  if (std::exchange(watch.version, version) != version) {
+    watch.at_rest_since = now;
+    watch.next_look = now + jittered(kLeastRest * (1 << std::min(watch.recent_moves, kMaxDoublings)));
+  }
+  return version != 0 && now >= watch.next_look;
+}
+
+// A workload that is in place costs one small read each time its record changes. Only the others list the
+// fleet, and less often the longer they have waited for room.
+Result<bool> Homing::look_at(const protocol::Record& record, Time now) {
+  Watch& watch = watches_[record.spec.id];
+  watch.next_look =
+      now + jittered(std::clamp<Duration>((now - watch.at_rest_since) / 8, kLeastRest, kLongestLookInterval));
+  if (!control::is_out_of_place(record, CCR_TRY(services_.directory.hosts_of(record)))) {
+    watch.next_look = Time::max();
+    return false;
+  }
+  const auto move = control::next_move(record, CCR_TRY(services_.directory.hosts()), random_());
+  if (!move) return false;
+  CCR_TRY(move->role == Role::kPrimary ? requests_.switchover(record.spec.id)
+                                       : requests_.replace(record.spec.id, move->role, move->target));
+  watch = {.recent_moves = watch.recent_moves + 1, .last_seen = now, .last_move = now};
+  const std::string event = fmt::format("moving the {} back, to {}", name_of(move->role), move->target);
+  spdlog::info("{}: {}", record.spec.name, event);
+  std::ignore = services_.directory.add_event({record.spec.name, services_.options.name, event});
+  return true;
+}
+
+// So that the primaries of a rack do not all notice a returning host in the same second.
+Duration Homing::jittered(Duration wait) {
+  return wait + Duration(std::uniform_int_distribution<Duration::rep>(0, wait.count())(random_));
+}
+
+}  // namespace ccr::host

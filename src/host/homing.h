@@ -1,0 +1,42 @@
+// Moves copies back to where they belong once a failure is over, for the workloads whose primary is on this
+// host. One thread calls it, about once a second. It blocks on etcd, and on the copies' threads.
+#pragma once
+
+#include <random>
+
+#include "control/moves.h"
+#include "host/requests.h"
+
+namespace ccr::host {
+
+// Whether this host, once a workload has failed over to it, will hand it on.
+bool hands_primaries_on(const Options& options);
+
+class Homing {
+ public:
+  Homing(Services& services, Copies& copies, Requests& requests);
+
+  void step(Time now);  // begins at most one move
+
+ private:
+  struct Watch {
+    uint64_t version = 0;  // of the record, while the workload is protected and at rest; else 0
+    Time at_rest_since{};
+    Time next_look{};
+    int recent_moves = 0;
+    Time last_seen{};
+    Time last_move{};
+  };
+
+  bool is_due(const control::CopyReport& report, Time now);
+  Result<bool> look_at(const protocol::Record& record, Time now);  // true if it began a move
+  Duration jittered(Duration wait);
+
+  Services& services_;
+  Copies& copies_;
+  Requests& requests_;
+  std::map<protocol::WorkloadId, Watch> watches_;  // outlive the copies, so that flapping is seen
+  std::mt19937_64 random_;
+};
+
+}  // namespace ccr::host

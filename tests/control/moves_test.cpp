@@ -1,0 +1,76 @@
+#include "control/moves.h"
+
+#include "tests/control/mock_host.h"
+
+namespace ccr::testing {
+namespace {
+
+using control::Move;
+using protocol::Role;
+
+// Racks a and b, each with two primary hosts and a standby host.
+class Moves : public ::testing::Test {
+ protected:
+  Moves() {
+    for (const std::string rack : {"a", "b"}) {
+      for (const char* number : {"1", "2"}) {
+        hosts.emplace_back(roomy_host(rack + number, rack)).roles = {Role::kPrimary, Role::kWitness};
+      }
+      hosts.emplace_back(roomy_host(rack + "s", rack)).roles = {Role::kStandby};
+    }
+  }
+
+  void place(const std::string& primary, const std::string& standby, const std::string& witness) {
+    record.primary = {1, Role::kPrimary, primary};
+    record.replicas = {{2, Role::kStandby, standby}, {3, Role::kWitness, witness}};
+  }
+  directory::HostInfo& host(const std::string& name) {
+    return *std::ranges::find(hosts, name, &directory::HostInfo::name);
+  }
+  std::optional<Move> next() const { return control::next_move(record, hosts, 0); }
+
+  std::vector<directory::HostInfo> hosts;
+  protocol::Record record{.spec = {.heap_bytes = kGiB, .image_bytes = kGiB, .rack = "a"}};
+};
+
+TEST_F(Moves, AWorkloadInPlaceStays) {
+  place("a1", "as", "a2");
+  EXPECT_FALSE(control::is_out_of_place(record, hosts));
+  EXPECT_EQ(next(), std::nullopt);
+}
+
+TEST_F(Moves, APrimaryLeavesAStandbyHostByWayOfItsStandby) {
+  place("as", "bs", "a2");
+  EXPECT_TRUE(control::is_out_of_place(record, hosts));
+  EXPECT_EQ(next(), (Move{Role::kStandby, "a1"}));
+  place("as", "a1", "a2");
+  EXPECT_EQ(next(), (Move{Role::kPrimary, "a1"}));
+}
+
+TEST_F(Moves, ReplicasReturnToTheirRoleAndRack) {
+  place("a1", "b1", "b2");
+  EXPECT_EQ(next(), (Move{Role::kStandby, "as"}));
+  place("a1", "as", "b2");
+  EXPECT_EQ(next(), (Move{Role::kWitness, "a2"}));
+}
+
+TEST_F(Moves, ANamedHostIsTheBestPlace) {
+  record.spec.preferred_witness = "b2";
+  place("a1", "as", "b2");
+  EXPECT_FALSE(control::is_out_of_place(record, hosts));
+  place("a1", "as", "a2");
+  EXPECT_EQ(next(), (Move{Role::kWitness, "b2"}));
+}
+
+TEST_F(Moves, ACopyWaitsForABusyHostAndDoesNotMoveSideways) {
+  place("a1", "b1", "a2");
+  host("as").resyncs = 2;
+  EXPECT_EQ(next(), std::nullopt);
+  host("as").draining = true;
+  EXPECT_EQ(next(), (Move{Role::kStandby, "bs"}));
+  place("a1", "bs", "a2");
+  EXPECT_EQ(next(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace ccr::testing
