@@ -24,30 +24,33 @@ Need need_for(const Record& record, Role role) {
   return need;
 }
 
-// The first host that is as good as the best, if that beats `current`.
-std::optional<Move> improve(const HostInfo& current, const Need& need, const std::vector<HostInfo>& hosts,
-                            uint64_t seed) {
-  const std::vector<HostInfo> ranked = rank_hosts(hosts, need, seed).hosts;
-  for (const HostInfo& host : ranked) {
-    if (drawbacks(host, need) > drawbacks(ranked[0], need)) break;
-    if (drawbacks(host, need) >= drawbacks(current, need)) break;
-    if (host.resyncs < kBusyResyncs) return Move{need.role, host.name};
-  }
-  return std::nullopt;
+// The best hosts that have the role, if they beat `current`.
+std::vector<HostInfo> better_hosts(const HostInfo& current, const Need& need,
+                                   const std::vector<HostInfo>& hosts, uint64_t seed) {
+  std::vector<HostInfo> better = rank_hosts(hosts, need, seed).hosts;
+  if (better.empty()) return {};
+  const Drawbacks least = drawbacks(better[0], need);
+  if (least.stands_in || least >= drawbacks(current, need)) return {};
+  std::erase_if(better, [&](const HostInfo& host) { return drawbacks(host, need) != least; });
+  return better;
+}
+
+std::optional<Move> move_to_any(const std::vector<HostInfo>& targets, Role role) {
+  const auto free =
+      std::ranges::find_if(targets, [](const HostInfo& host) { return host.resyncs < kBusyResyncs; });
+  return free == targets.end() ? std::nullopt : std::optional(Move{role, free->name});
 }
 
 // The primary leaves by way of its standby, and its host then takes the standby back with a resync.
 std::optional<Move> move_primary(const Record& record, const HostInfo& primary, const HostInfo& standby,
                                  const std::vector<HostInfo>& hosts, uint64_t seed) {
-  if (standby.has_role(Role::kPrimary) && !standby.draining) {
-    if (primary.resyncs >= kBusyResyncs) return std::nullopt;
-    return Move{Role::kPrimary, standby.name};
-  }
   Need need = need_for(record, Role::kStandby);
   need.successor = true;
-  std::vector<HostInfo> homes = hosts;
-  std::erase_if(homes, [](const HostInfo& host) { return !host.has_role(Role::kPrimary); });
-  return improve(standby, need, homes, seed);
+  const std::vector<HostInfo> better = better_hosts(standby, need, hosts, seed);
+  if (!better.empty()) return move_to_any(better, Role::kStandby);
+  if (!standby.has_role(Role::kPrimary) || standby.draining || primary.resyncs >= kBusyResyncs)
+    return std::nullopt;
+  return Move{Role::kPrimary, standby.name};
 }
 
 }  // namespace
@@ -69,7 +72,7 @@ std::optional<Move> next_move(const Record& record, const std::vector<HostInfo>&
   if (!primary->has_role(Role::kPrimary)) return move_primary(record, *primary, *standby, hosts, seed);
   for (const auto& [role, host] : {std::pair(Role::kStandby, standby), std::pair(Role::kWitness, witness)}) {
     if (is_in_place(*host, record.spec, role)) continue;
-    if (auto move = improve(*host, need_for(record, role), hosts, seed)) return move;
+    if (auto move = move_to_any(better_hosts(*host, need_for(record, role), hosts, seed), role)) return move;
   }
   return std::nullopt;
 }
