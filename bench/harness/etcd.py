@@ -5,50 +5,47 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from harness.network import Namespace
-from harness.processes import Process
+from harness.processes import Command, Process
 
 MEMBERS = 3
+READY = "ready to serve client requests"
+
+
+def client_urls(addresses: Sequence[str], first_port: int) -> list[str]:
+    """Each member has two ports of its own, so that members may share an address."""
+    return [f"http://{address}:{first_port + 2 * index}" for index, address in enumerate(addresses)]
+
+
+def member_command(addresses: Sequence[str], first_port: int, index: int, data: Path) -> Command:
+    client = client_urls(addresses, first_port)[index]
+    peers = client_urls(addresses, first_port + 1)
+    return [
+        "etcd",
+        f"--name=etcd{index}",
+        f"--data-dir={data}/etcd{index}",
+        f"--listen-client-urls={client}",
+        f"--advertise-client-urls={client}",
+        f"--listen-peer-urls={peers[index]}",
+        f"--initial-advertise-peer-urls={peers[index]}",
+        "--initial-cluster=" + ",".join(f"etcd{other}={url}" for other, url in enumerate(peers)),
+        "--heartbeat-interval=20",
+        "--election-timeout=150",
+        "--pre-vote",
+    ]
 
 
 class Etcd:
     def __init__(
         self, scope: ExitStack, places: Sequence[Namespace], first_port: int, data: Path, logs: Path
     ) -> None:
-        """Starts a member in each place, with two ports of its own, and returns once all serve clients."""
-        ports = list(enumerate(range(first_port, first_port + 2 * len(places), 2)))
-        clients = [f"http://{places[index].address}:{port}" for index, port in ports]
-        peers = {f"etcd{index}": f"http://{places[index].address}:{port + 1}" for index, port in ports}
-        self.urls = ",".join(clients)
+        """Starts a member in each place, and returns once all serve clients."""
+        addresses = [place.address for place in places]
+        self.urls = ",".join(client_urls(addresses, first_port))
         self.members = [
             Process(
-                scope,
-                name,
-                [
-                    *place.enter,
-                    "etcd",
-                    "--name",
-                    name,
-                    "--data-dir",
-                    data / name,
-                    "--listen-client-urls",
-                    client,
-                    "--advertise-client-urls",
-                    client,
-                    "--listen-peer-urls",
-                    peer,
-                    "--initial-advertise-peer-urls",
-                    peer,
-                    "--initial-cluster",
-                    ",".join(f"{other}={url}" for other, url in peers.items()),
-                    "--heartbeat-interval",
-                    20,
-                    "--election-timeout",
-                    150,
-                    "--pre-vote",
-                ],
-                logs,
+                scope, f"etcd{index}", [*place.enter, *member_command(addresses, first_port, index, data)], logs
             )
-            for (name, peer), client, place in zip(peers.items(), clients, places)
+            for index, place in enumerate(places)
         ]
         for member in self.members:
-            member.wait_for_output("ready to serve client requests")
+            member.wait_for_output(READY)

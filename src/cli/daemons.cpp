@@ -83,6 +83,7 @@ class GatewayCommand : public ClusterCommand {
     required(add_name(*app, "--name", options_.name, "Unique in the cluster"));
     required(
         app->add_option("--bind", options_.bind, "Where it serves every workload's port")->type_name("ADDR"));
+    app->add_option("--rack", options_.rack, "Serve only the workloads that were created in this rack");
     add_address(*app, "--metrics", metrics_, "Serve Prometheus metrics and a health check");
     return app;
   }

@@ -43,11 +43,12 @@ Result<> admit_primary(const Cluster& cluster, const Spec& spec, ByteView progra
 }
 
 // Moves on only from a host that is full: a guest that fails to start would fail anywhere.
-Result<> start_primary(const Cluster& cluster, const Spec& spec, ByteView program,
-                       const std::vector<HostInfo>& candidates) {
-  Result<> outcome;
+Result<Spec> start_primary(const Cluster& cluster, const Spec& spec, ByteView program,
+                           const std::vector<HostInfo>& candidates) {
+  Result<Spec> outcome;
   for (const HostInfo& host : candidates) {
-    outcome = admit_primary(cluster, placed_on(spec, host), program, host);
+    const Spec placed = placed_on(spec, host);
+    outcome = admit_primary(cluster, placed, program, host).map([&] { return placed; });
     if (outcome || !has_filled_up(cluster, spec, host)) break;
   }
   return outcome;
@@ -60,7 +61,10 @@ bool serves(const GatewayInfo& gateway, const Spec& spec) {
 Result<> await_gateways(const Cluster& cluster, const Spec& spec, bool serving) {
   for (const Time limit = Clock::now() + kGatewayLimit;; CCR_TRY(cluster.pause(kPollInterval))) {
     std::vector<GatewayInfo> lagging = CCR_TRY(cluster.directory->gateways());
-    if (serving && lagging.empty()) note("warning: no gateway is running, so clients cannot connect yet");
+    std::erase_if(lagging,
+                  [&](const GatewayInfo& gateway) { return serving && !gateway.is_meant_for(spec); });
+    if (serving && lagging.empty())
+      note("warning: no gateway is running for it, so clients cannot connect yet");
     std::erase_if(lagging, [&](const GatewayInfo& gateway) { return serves(gateway, spec) == serving; });
     if (lagging.empty()) return {};
     for (const GatewayInfo& gateway : lagging) {
@@ -113,8 +117,8 @@ Result<WorkloadStatus> await_replicas(const Cluster& cluster, const Spec& spec) 
 
 Result<> bring_up(const Cluster& cluster, const Spec& spec, ByteView program,
                   const std::vector<HostInfo>& candidates) {
-  CCR_TRY(start_primary(cluster, spec, program, candidates));
-  CCR_TRY(await_gateways(cluster, spec, true));
+  const Spec placed = CCR_TRY(start_primary(cluster, spec, program, candidates));
+  CCR_TRY(await_gateways(cluster, placed, true));
   const WorkloadStatus status = CCR_TRY(await_replicas(cluster, spec));
   CCR_TRY(check_named_hosts(status));
   say("{} is protected on port {}: primary {}, standby {}, witness {}", spec.name, spec.port,

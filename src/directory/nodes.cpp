@@ -18,7 +18,7 @@ CCR_JSON_FIELDS(HostInfo, name, address, roles, rack, overcommit, cpu_features, 
                 disk_capacity, disk_used, uplink_capacity, uplink_used, primaries, standbys, witnesses,
                 resyncs, draining)
 CCR_JSON_FIELDS(PortFailure, workload, reason)
-CCR_JSON_FIELDS(GatewayInfo, name, address, id, serving, failures)
+CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures)
 CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms)
 
 }  // namespace ccr::directory

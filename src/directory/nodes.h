@@ -39,10 +39,12 @@ struct PortFailure {
 struct GatewayInfo {
   std::string name;
   std::string address;  // its --bind
+  std::string rack;     // if not empty, it serves only that rack's workloads
   protocol::GatewayId id = 0;
   std::vector<protocol::WorkloadId> serving;  // whose ports it listens on; `create` and `delete` wait on this
   std::vector<PortFailure> failures;
 
+  bool is_meant_for(const protocol::Spec& spec) const { return rack.empty() || rack == spec.rack; }
   bool operator==(const GatewayInfo&) const = default;
 };
 

@@ -41,7 +41,8 @@ Result<> run(const Options& options, directory::Directory& directory, const net:
       .security = security,
       .lookup = [&](const protocol::Spec& spec) { return directory.lookup(spec.name, spec.id); },
       .descriptor_limit = descriptor_limit};
-  directory::GatewayInfo info{.name = options.name, .address = options.bind, .id = random_id()};
+  directory::GatewayInfo info{
+      .name = options.name, .address = options.bind, .rack = options.rack, .id = random_id()};
   const auto registration = CCR_TRY(directory::Registration::start(directory, info));
   spdlog::info("gateway {} serves on {}", options.name, options.bind);
 
@@ -50,7 +51,9 @@ Result<> run(const Options& options, directory::Directory& directory, const net:
   const std::stop_callback wake(stop, [&] { loop.mailbox().wake(); });
   const std::jthread follower([&](const std::stop_token& stop_following) {
     directory.follow_workloads(
-        [&](const directory::WorkloadChanges& changes) {
+        [&](directory::WorkloadChanges changes) {
+          std::erase_if(changes.changed,
+                        [&](const protocol::Record& record) { return !info.is_meant_for(record.spec); });
           loop.mailbox().post([&ports, changes] { ports.apply(changes); });
         },
         stop_following);

@@ -12,6 +12,7 @@ namespace ccr::gateway {
 struct Options {
   std::string name;
   std::string bind;  // an address of this machine, without a port
+  std::string rack;  // if not empty, it serves only that rack's workloads
   std::shared_ptr<Metrics> metrics = std::make_shared<Metrics>();
 };
 

@@ -1,0 +1,87 @@
+"""Starts one machine's share of a layout, and creates the workloads."""
+
+import json
+import urllib.request
+from collections.abc import Iterable, Sequence
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from harness.control import SLOW_SECONDS, Control
+from harness.etcd import member_command
+from harness.fleet.layout import ETCD_PORT, Book, Daemon, Layout
+from harness.processes import Command, Process, run
+from harness.scope import temporary_directory, wait_for
+
+ROLES = {"primary": "primary,witness", "standby": "standby"}
+ETCD_SECONDS = 300
+PARALLEL_CREATES = 256
+
+
+def ask_etcd(url: str) -> str:
+    """Empty if it does not answer."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with suppress(OSError), opener.open(url, timeout=2) as reply:
+        return str(reply.read().decode())
+    return ""
+
+
+def command_of(daemon: Daemon, layout: Layout, control: Control, data: Path, host_flags: Command) -> Command:
+    if daemon.kind == "etcd":
+        index = [one for one in layout.daemons if one.kind == "etcd"].index(daemon)
+        member = member_command(layout.addresses("etcd"), ETCD_PORT, index, data)
+        return [*member, "--auto-compaction-mode=periodic", "--auto-compaction-retention=5m"]
+    common = [f"--name={daemon.name}", f"--rack={daemon.rack}"]
+    if daemon.kind == "gateway":
+        return control.command("gateway", *common, f"--bind={daemon.address}")
+    where = [f"--listen={daemon.address}:{daemon.port}", f"--data={data / daemon.name}"]
+    return control.command("host", *common, *where, f"--roles={ROLES[daemon.kind]}", "--overcommit", *host_flags)
+
+
+def start(
+    scope: ExitStack,
+    daemons: Sequence[Daemon],
+    layout: Layout,
+    control: Control,
+    data: Path,
+    logs: Path,
+    host_flags: Command = (),
+) -> dict[str, Process]:
+    """Each one's log and the id of its process group go to NAME.log and NAME.pid in `logs`."""
+    processes: dict[str, Process] = {}
+
+    def launch(chosen: Iterable[Daemon]) -> None:
+        for daemon in chosen:
+            command = command_of(daemon, layout, control, data, host_flags)
+            processes[daemon.name] = Process(scope, daemon.name, command, logs)
+            (logs / f"{daemon.name}.pid").write_text(f"{processes[daemon.name].pid}\n")
+
+    def etcd_is_up() -> bool:
+        return any("true" in ask_etcd(f"{url}/health") for url in layout.etcd_urls())
+
+    launch(daemon for daemon in daemons if daemon.kind == "etcd")
+    wait_for("etcd", etcd_is_up, ETCD_SECONDS, interval=0.5)
+    launch(daemon for daemon in daemons if daemon.kind != "etcd")
+    return processes
+
+
+def matcher_arguments(book: Book, resident: str) -> list[str]:
+    return [f"--prefill={resident}", f"--seed={book.port}"]
+
+
+def create(
+    scope: ExitStack, control: Control, books: Iterable[Book], matcher: Path, resident: str, keys: dict[str, str]
+) -> None:
+    """The keys are flags of `ccr create`. Placement chooses the standbys."""
+
+    def table(name: str, fields: dict[str, object]) -> str:
+        return f"[{name}]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in fields.items())
+
+    text = table("defaults", {"program": str(matcher), **keys})
+    for book in books:
+        hosts = {"primary": book.primary, "witness": book.witness}
+        text += table(
+            f"workloads.{book.name}", {"port": book.port, "args": matcher_arguments(book, resident), **hosts}
+        )
+    file = temporary_directory(scope) / "fleet.toml"
+    file.write_text(text)
+    run(control.command("apply", file, f"--parallel={PARALLEL_CREATES}"), SLOW_SECONDS)

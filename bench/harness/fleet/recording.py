@@ -1,0 +1,114 @@
+"""What each machine records during a run, as one compressed JSON file for each command."""
+
+import gzip
+import itertools
+import json
+import os
+import re
+import time
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from harness.control import ROLES, Control
+from harness.fleet.layout import Book, Layout
+from harness.load import Buckets
+from harness.processes import Command, Process, last_line
+from harness.scope import Failure, Json, temporary_directory
+
+SUFFIX = ".json.gz"
+END_SECONDS = 300  # for the last answers and the final checks
+STATUS_INTERVAL = 0.5
+COUNTERS_INTERVAL = 5
+STATUS_FIELDS = ("state", "reason", "term", *ROLES)
+COUNTER_FIELDS = ("term", "epoch", "dirty_bytes", "wire_bytes", "witness_bytes")
+
+
+def save(path: Path, content: Json) -> None:
+    path.with_name(path.name + SUFFIX).write_bytes(gzip.compress(json.dumps(content).encode()))
+
+
+def read_all(folders: Iterable[Path], prefix: str) -> list[Json]:
+    paths = sorted(path for folder in folders for path in folder.rglob(f"{prefix}*{SUFFIX}"))
+    return [json.loads(gzip.decompress(path.read_bytes())) for path in paths]
+
+
+def add_buckets(histograms: Iterable[Buckets]) -> list[tuple[int, int]]:
+    counts: Counter[int] = Counter()
+    for greatest, count in itertools.chain(*histograms):
+        counts[greatest] += count
+    return sorted(counts.items())
+
+
+def drive(
+    scope: ExitStack, command: Command, layout: Layout, books: Sequence[Book], seconds: float, floor: bool
+) -> Json:
+    """Runs a ccr-load for each book. Keeps each one's longest waits, and their histograms by rack."""
+    folder = temporary_directory(scope)
+    clients = {}
+    for book in books:
+        targets = [layout.address_of(book.primary)] if floor else layout.gateways_of(book)
+        flags = [f"--gateways={','.join(targets)}", f"--ports={book.port}", f"--seed={book.port}"]
+        clients[book] = Process(scope, book.name, [*command, *flags, f"--json={folder / book.name}"], folder)
+    kept: Json = {"books": {}, "second_histograms": {}, "errors": []}
+    for book, client in clients.items():
+        client.wait(seconds + END_SECONDS)
+        if not (text := (folder / book.name).read_text()):
+            kept["errors"].append(f"{book.name}: {last_line(client.output())}")
+            continue
+        results = json.loads(text)
+        pooled = results["pooled"]
+        kept["errors"] += [f"{book.name}: {error}" for error in results["errors"]]
+        kept["books"][book.name] = {
+            "series": {column: pooled["series"][column] for column in ("max_ms", "answered")},
+            **{key: pooled[key] for key in ("latency", "send_lag", "reconnects")},
+        }
+        so_far = kept["second_histograms"].get(book.rack, [])
+        pairs = itertools.zip_longest(so_far, results["second_histograms"], fillvalue=[])
+        kept["second_histograms"][book.rack] = [add_buckets(pair) for pair in pairs]
+        kept["start_unix"] = results["start_unix"]
+    return kept
+
+
+def machine_counters(interface: str) -> Json:
+    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    user, nice, system, _idle, _iowait, irq, softirq, _steal = ticks
+    statistics = Path("/sys/class/net") / interface / "statistics"
+    kib = dict(re.findall(r"^(\w+):\s+(\d+)", Path("/proc/meminfo").read_text(), re.MULTILINE))
+    return {
+        "unix": time.time(),
+        "cpu_seconds": (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK"),
+        "received_bytes": int((statistics / "rx_bytes").read_text()),
+        "used_bytes": 1024 * (int(kib["MemTotal"]) - int(kib["MemAvailable"])),
+    }
+
+
+def sample_machine(address: str, interface: str, until_unix: float) -> Json:
+    samples = [machine_counters(interface)]
+    while time.time() < until_unix:
+        time.sleep(1)
+        samples.append(machine_counters(interface))
+    return {"address": address, "cores": os.cpu_count(), "samples": samples}
+
+
+def watch_status(control: Control, until_unix: float) -> Json:
+    """Keeps each workload's changes, all byte counts now and then, and how long each `ccr status` took."""
+    kept: Json = {"changes": {}, "counters": [], "status_seconds": []}
+    next_counters = 0.0
+    while (began := time.time()) < until_unix:
+        with suppress(Failure):
+            status = control.status()
+            now = time.time()
+            kept["status_seconds"].append((began, now - began))
+            for name, row in status.items():
+                changes = kept["changes"].setdefault(name, [])
+                fields = {field: row[field] for field in STATUS_FIELDS}
+                if not changes or changes[-1][1] != fields:
+                    changes.append((now, fields))
+            if now >= next_counters:
+                next_counters = now + COUNTERS_INTERVAL
+                rows = {name: {field: row[field] for field in COUNTER_FIELDS} for name, row in status.items()}
+                kept["counters"].append(((began + now) / 2, rows))
+        time.sleep(max(0.1, began + STATUS_INTERVAL - time.time()))
+    return kept

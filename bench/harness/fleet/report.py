@@ -1,0 +1,148 @@
+"""Merges what the machines recorded, phase by phase. Pure functions."""
+
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+from harness.control import ROLES
+from harness.fleet.layout import Layout
+from harness.load import Buckets, merged_quantiles, slices_between
+from harness.scope import Json
+
+Change = tuple[float, Json]  # when `ccr status` first showed a row
+
+
+@dataclass(frozen=True)
+class Phase:
+    """Seconds of the run. If it names hosts, they fail as it begins."""
+
+    name: str
+    begin: float
+    end: float
+    hosts: frozenset[str]
+
+
+def spread(values: Iterable[float]) -> str:
+    ordered = sorted(values)
+    if not ordered:
+        return "none"
+    return f"min {ordered[0]:.4g}, median {statistics.median(ordered):.4g}, max {ordered[-1]:.4g}"
+
+
+def row_at(changes: Sequence[Change], unix: float) -> Json:
+    return next((row for seen, row in reversed(changes) if seen <= unix), changes[0][1])
+
+
+def seconds_to_protection(changes: Sequence[Change], fault_unix: float) -> float:
+    """Until the first protected row that follows a sign of the fault."""
+    later = (seen for seen, row in changes if seen > fault_unix and row["state"] == "protected")
+    return next(later, math.inf) - fault_unix
+
+
+@dataclass(frozen=True)
+class Run:
+    layout: Layout
+    loads: list[Json]
+    machines: list[Json]
+    watch: Json  # empty for matchers without replication
+
+    @property
+    def start_unix(self) -> float:
+        return float(min(load["start_unix"] for load in self.loads if load["books"]))
+
+    @property
+    def books(self) -> Json:
+        return {name: book for load in self.loads for name, book in load["books"].items()}
+
+    def errors(self) -> list[str]:
+        missing = [f"{book.name}: no results" for book in self.layout.books if book.name not in self.books]
+        return [error for load in self.loads for error in load["errors"]] + missing
+
+    def describe(self, phase: Phase) -> list[str]:
+        lines = self._latency(phase) + self._machines(phase)
+        if self.watch:
+            lines += self._rates(phase) + self._waits(phase)
+        return [f"{phase.name}, from {phase.begin:g} s to {phase.end:g} s", *("  " + line for line in lines)]
+
+    def _latency(self, phase: Phase) -> list[str]:
+        by_rack: dict[str, list[Buckets]] = defaultdict(list)
+        for load in self.loads:
+            for rack, seconds in load["second_histograms"].items():
+                by_rack[rack] += seconds[int(phase.begin):int(phase.end)]
+        pooled = merged_quantiles(buckets for seconds in by_rack.values() for buckets in seconds)
+        racks = {rack: merged_quantiles(seconds)["p99_ms"] for rack, seconds in by_rack.items()}
+        answered = (
+            sum(slices_between(book["series"], "answered", phase.begin, phase.end)) / (phase.end - phase.begin)
+            for book in self.books.values()
+        )
+        return [
+            "order to reply: " + ", ".join(f"{name} {value}" for name, value in pooled.items()),
+            f"p99 ms of racks: {spread(racks.values())}; " + " ".join(f"{r}={ms:g}" for r, ms in racks.items()),
+            f"thousand replies a second, each workload: {spread(rate / 1000 for rate in answered)}",
+        ]
+
+    def _between(self, phase: Phase, unix: float) -> bool:
+        return phase.begin <= unix - self.start_unix <= phase.end
+
+    def _machines(self, phase: Phase) -> list[str]:
+        kinds = {daemon.address: daemon.kind for daemon in self.layout.daemons}
+        figures: dict[tuple[str, int], list[tuple[float, float, float]]] = defaultdict(list)
+        for machine in self.machines:
+            samples = [sample for sample in machine["samples"] if self._between(phase, sample["unix"])]
+            if len(samples) > 1:
+                grown = {key: samples[-1][key] - samples[0][key] for key in samples[0]}
+                figures[kinds.get(machine["address"], "client"), machine["cores"]].append(
+                    (
+                        grown["cpu_seconds"] / grown["unix"],
+                        grown["received_bytes"] * 8e-9 / grown["unix"],
+                        samples[-1]["used_bytes"] / 2**30,
+                    )
+                )
+        return [
+            f"{len(rows)} {kind} machines of {cores} cores: "
+            + "; ".join(
+                f"{unit} {spread(column)}" for unit, column in zip(("cores", "Gbit/s in", "GiB"), zip(*rows))
+            )
+            for (kind, cores), rows in sorted(figures.items())
+        ]
+
+    def _rates(self, phase: Phase) -> list[str]:
+        took = spread(seconds for unix, seconds in self.watch["status_seconds"] if self._between(phase, unix))
+        lines = [f"seconds for ccr status: {took}"]
+        samples = [sample for sample in self.watch["counters"] if self._between(phase, sample[0])]
+        if len(samples) < 2:
+            return lines
+        (began, first), (ended, last) = samples[0], samples[-1]
+        steady = [name for name in first if first[name]["term"] == last[name]["term"] and last[name]["epoch"]]
+        for label, field, scale in (
+            ("MB/s dirtied", "dirty_bytes", 1e6),
+            ("MB/s to the standby", "wire_bytes", 1e6),
+            ("epochs a second", "epoch", 1),
+        ):
+            rates = ((last[name][field] - first[name][field]) / scale / (ended - began) for name in steady)
+            lines.append(f"{label}, each workload: {spread(rates)}")
+        return lines
+
+    def _waits(self, phase: Phase) -> list[str]:
+        """Groups the workloads by the copies that they lost."""
+        begin_unix, end_unix = self.start_unix + phase.begin, self.start_unix + phase.end
+        groups: dict[tuple[str, ...], list[str]] = defaultdict(list)
+        changes = self.watch["changes"]
+        for name in self.books:
+            row = row_at(changes[name], begin_unix)
+            groups[tuple(role for role in ROLES if row[role] in phase.hosts)].append(name)
+        lines = []
+        for lost, names in sorted(groups.items()):
+            series = (self.books[name]["series"] for name in names)
+            waits = [max(slices_between(one, "max_ms", phase.begin, phase.end), default=math.inf) for one in series]
+            moved = sum(row_at(changes[n], begin_unix)["term"] != row_at(changes[n], end_unix)["term"] for n in names)
+            line = f"{len(names)} lost {' and '.join(lost) or 'nothing'}: longest wait in ms {spread(waits)}"
+            line += f"; {sum(wait >= 1000 for wait in waits)} over 1 s; {moved} changed term"
+            if lost:
+                seconds = (seconds_to_protection(changes[name], begin_unix) for name in names)
+                line += f"; seconds to protection {spread(seconds)}"
+            lines.append(line)
+        states = [row_at(rows, end_unix)["state"] for rows in changes.values()]
+        return [*lines, f"{states.count('protected')} of {len(states)} protected at the end"]
