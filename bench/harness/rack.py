@@ -23,8 +23,8 @@ from harness.usage import usage_by_pid
 T = TypeVar("T")
 
 # The namespaces are this run's own, so these never clash with anything.
-NEAR_ADDRESS = "10.77.0.1"
-FAR_ADDRESS = "10.77.0.2"
+NEAR_ADDRESS = "10.91.0.1"
+FAR_ADDRESS = "10.91.0.2"
 ETCD_PORT = 6000
 FIRST_HOST_PORT = 7000
 FIRST_MATCHER_PORT = 9000

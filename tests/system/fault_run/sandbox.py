@@ -42,7 +42,7 @@ class Network:
         )
 
     def add(self, name):
-        subnet = f"10.77.{len(self.nodes)}"
+        subnet = f"10.91.{len(self.nodes)}"
         node = self.nodes[name] = Namespace(self._scope, name, f"{subnet}.2", self._logs)
         run(f"ip link add {name} mtu 9000 up type veth peer name cable mtu 9000 netns {node.pid}".split())
         run(f"ip address add {subnet}.1/24 dev {name}".split())
