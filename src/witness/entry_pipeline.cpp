@@ -23,8 +23,8 @@ Result<> EntryPipeline::add(const Entry& entry) {
 
 Result<> EntryPipeline::finish() {
   CCR_TRY(hand_over());
-  for (size_t lane = 0; lane < sorting_.size(); ++lane) {
-    CCR_TRY(run_next(sorting_[lane], [&sorter = sorters_[lane]] { return sorter.finish(); }));
+  for (auto lane = sorting_.begin(); ChangeSorter & sorter : sorters_) {
+    CCR_TRY(run_next(*lane++, [&sorter] { return sorter.finish(); }));
   }
   for (Lane& lane : sorting_) CCR_TRY(lane.get());
   return folding_.get();

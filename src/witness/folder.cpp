@@ -29,7 +29,7 @@ Result<Fd> Folder::lock() const {
   const Time deadline = Clock::now() + kLockPatience;
   while (::flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return fail_errno("cannot lock {}", path.string());
-    if (Clock::now() > deadline) return fail("{} is in use", path.string());
+    if (Clock::now() > deadline) return tl::unexpected(Error{path.string() + " is in use", EBUSY});
     std::this_thread::sleep_for(1ms);
   }
   return directory;

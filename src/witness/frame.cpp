@@ -45,8 +45,11 @@ std::optional<uint64_t> frame_size(const FrameType& type, ByteView bytes) {
 Result<ByteView> open_frame(const FrameType& type, uint64_t place, ByteView bytes) {
   if (!frame_size(type, bytes)) return fail("its header is damaged");
   const auto header = Reader(bytes).fixed<Header>();
-  if (header.version != kVersion)
-    return fail("it has version {}, and this ccr reads {}", header.version, kVersion);
+  if (header.version != kVersion) {
+    const std::string message =
+        fmt::format("it has version {}, and this ccr reads {}", header.version, kVersion);
+    return tl::unexpected(Error{message, ENOTSUP});
+  }
   if (header.size > bytes.size()) return fail("it is cut short");
   const ByteView payload = bytes.first(header.size).subspan(sizeof header);
   if (checksum(payload, place) != header.checksum) return fail("it fails its checksum");
@@ -64,7 +67,10 @@ Result<> write_frame_file(const Path& path, const FrameType& type, uint64_t plac
 Result<Bytes> read_frame_file(const Path& path, const FrameType& type, uint64_t place) {
   const Bytes frame = CCR_TRY(read_file(path, type.max_size));
   const Result<ByteView> payload = open_frame(type, place, frame);
-  if (!payload) return fail("cannot use {}: {}", path.string(), payload.error().message);
+  if (!payload) {
+    const Error& error = payload.error();
+    return tl::unexpected(Error{fmt::format("cannot use {}: {}", path.string(), error.message), error.code});
+  }
   return Bytes(payload->begin(), payload->end());
 }
 

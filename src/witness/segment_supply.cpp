@@ -60,12 +60,13 @@ SegmentSupply::SegmentSupply(Folder folder, uint64_t log_limit, Background& back
       background_(background) {}
 
 void SegmentSupply::look_ahead(const Segment& current) {
-  // At the rate of the first quarter, the next segment is ready when the last quarter begins.
-  if (current.end > current.capacity / 4) order(current.number + 1, 2 * (Clock::now() - taken_at_));
+  // At the rate of its first eighth, the next segment is ready when this one is three quarters full.
+  if (!ordered_ && current.end > current.capacity / 8)
+    order(current.number + 1, 5 * (Clock::now() - taken_at_));
 }
 
 void SegmentSupply::order(SegmentNumber number, Duration time_left) {
-  if (std::exchange(ordered_, true)) return;
+  ordered_ = true;
   background_.spawn("witness-segment", [this, number, time_left]() -> Result<> {
     Result<Segment> segment = prepare(number, time_left);
     const std::scoped_lock lock(mutex_);
@@ -76,7 +77,7 @@ void SegmentSupply::order(SegmentNumber number, Duration time_left) {
 }
 
 Result<Segment> SegmentSupply::take(SegmentNumber number) {
-  order(number, 0s);
+  if (!ordered_) order(number, 0s);
   std::unique_lock lock(mutex_);
   wanted_ = true;
   changed_.notify_all();

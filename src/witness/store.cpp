@@ -69,6 +69,15 @@ struct Store::State {
     return state;
   }
 
+  static Result<std::shared_ptr<State>> make_empty(const Folder& folder, uint64_t image_bytes,
+                                                   const Options& options) {
+    Fd lock = CCR_TRY(folder.lock());
+    std::shared_ptr<ImageFile> image = CCR_TRY(ImageFile::create(folder));
+    Segment first = CCR_TRY(create_first_segment(folder));
+    LogEnd log{.segments = {SegmentSummary()}, .current = std::move(first)};
+    return make({folder, std::move(lock), std::move(image), std::move(log), image_bytes}, options);
+  }
+
   State(Parts parts, uint64_t log_limit, Fd event)
       : folder(std::move(parts.folder)),
         lock(std::move(parts.lock)),
@@ -109,14 +118,13 @@ Result<std::unique_ptr<Store>> Store::create(const Path& directory, const protoc
                                              const protocol::Spec& spec, const Options& options) {
   if (spec.image_bytes > kMaxImageBytes) return fail("an image of {} bytes is too large", spec.image_bytes);
   CCR_TRY(make_new_directory(directory));
-  const Folder folder{directory, member.id};
-  Fd lock = CCR_TRY(folder.lock());
-  const std::shared_ptr<ImageFile> image = CCR_TRY(ImageFile::create(folder));
-  LogEnd log{.segments = {SegmentSummary()}, .current = CCR_TRY(create_first_segment(folder))};
-  std::shared_ptr<State> state =
-      CCR_TRY(State::make({folder, std::move(lock), image, std::move(log), spec.image_bytes}, options));
-  state->fill.emplace(member, spec, image);
-  return std::unique_ptr<Store>(new Store(std::move(state)));
+  Result<std::shared_ptr<State>> state = State::make_empty({directory, member.id}, spec.image_bytes, options);
+  if (!state) {
+    std::ignore = destroy(directory);  // the first error is the one to report
+    return tl::unexpected(std::move(state.error()));
+  }
+  (*state)->fill.emplace(member, spec, (*state)->image);
+  return std::unique_ptr<Store>(new Store(std::move(*state)));
 }
 
 Result<Store::Opened> Store::open(const Path& directory, const Options& options) {

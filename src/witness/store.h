@@ -15,7 +15,7 @@
 namespace ccr::witness {
 
 struct Options {
-  uint64_t log_limit = kGiB;  // a merge starts once this much log is on disk
+  uint64_t log_limit = kGiB;  // a merge starts when the released log is between half of this and all
 };
 
 // What a copy held when its host stopped.
@@ -41,9 +41,10 @@ class Store final : public image::BlockSink {
     Recovered recovered;
   };
 
-  // These three block on the disk. `directory` must not exist before create. Open fails if the fill had not
-  // finished or the copy is damaged. Destroy leaves a copy that cannot be opened before it frees anything,
-  // and waits for the threads of a Store that was dropped just before. Open waits for those too.
+  // These three block on the disk, and wait for the threads of a Store that was dropped just before.
+  // `directory` must not exist before create. Open fails with code 0 or ENOENT if the fill had not finished
+  // or the copy is damaged; damage deep in a large copy comes later, through poll. Destroy makes the copy
+  // impossible to open before it frees anything.
   static Result<std::unique_ptr<Store>> create(const Path& directory, const protocol::Member& member,
                                                const protocol::Spec& spec, const Options& options);
   static Result<Opened> open(const Path& directory, const Options& options);

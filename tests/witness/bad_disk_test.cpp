@@ -96,6 +96,7 @@ TEST_F(Damage, FromALaterVersionIsNamed) {
   files_["manifest"][4] = 2;
   write_files(directory_, files_);
   EXPECT_THAT(error_of(reopen()), HasSubstr("version 2"));
+  EXPECT_EQ(reopen().error().code, ENOTSUP) << "a host keeps such a copy";
 }
 
 TEST_F(StoreTest, DamageDeepInALargeCopyIsFoundAfterItOpens) {
@@ -110,6 +111,15 @@ TEST_F(StoreTest, DamageDeepInALargeCopyIsFoundAfterItOpens) {
   ASSERT_OK(write_at(open_file(directory_ / "image", O_WRONLY)->get(), as_bytes("rot"), 2 * kBlockSize));
   ASSERT_OK(reopen());
   EXPECT_THAT(error_of(wait_for(*store_, 1)), HasSubstr("block 1 of"));
+}
+
+TEST_F(StoreTest, ACreateThatFailsLeavesNothing) {
+  const SimulatedDisk disk(directory_, [](const SimulatedDisk::Operation& operation) {
+    return SimulatedDisk::Verdict{operation.call == Call::kAllocate ? ENOSPC : 0};
+  });
+  EXPECT_THAT(error_of(Store::create(directory_, test_member(), test_spec(), {})),
+              HasSubstr("No space left"));
+  EXPECT_FALSE(std::filesystem::exists(directory_));
 }
 
 // From the chosen call on, nothing more fits.
