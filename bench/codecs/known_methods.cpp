@@ -23,7 +23,7 @@ class Lz4Pages : public PageMethod {
                                 kPageSize, kRoom);
   }
   bool decode_page(ByteView encoded, uint8_t* page) override {
-    return LZ4_decompress_safe(as_text(encoded).data(), reinterpret_cast<char*>(page),
+    return LZ4_decompress_safe(reinterpret_cast<const char*>(encoded.data()), reinterpret_cast<char*>(page),
                                static_cast<int>(encoded.size()), kPageSize) == kPageSize;
   }
 };

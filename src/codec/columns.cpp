@@ -72,7 +72,9 @@ Layout find_layout(Simd simd, const uint8_t* page, size_t likely_stride) {
   if (likely_stride != 0 && novel_at(likely_stride) <= best.novel_bytes + kCloseCall)
     best.stride = likely_stride;
   // In an array one stride stands out. A page that is mostly zeros agrees with itself at every stride.
-  const bool stands_out = best.novel_bytes * 10 < total / kStrideCount * 8;
+  // Entries of varying size can match their neighbours too, but drift apart over half a page.
+  const size_t far_novel = novel_at(kPageSize / 2 / best.stride * best.stride);
+  const bool stands_out = std::max(best.novel_bytes, far_novel) * 10 < total / kStrideCount * 8;
   return {stands_out ? best.stride : 0, best.novel_bytes * (kPageSize / kSampleSize)};
 }
 

@@ -18,6 +18,7 @@ namespace {
 constexpr size_t kAlwaysPatchBytes = 768;
 // Compressing this few dense pages takes little time, and they may be most of a small delta.
 constexpr size_t kFewDensePages = 4;
+constexpr size_t kNearlyAllLines = 56;
 constexpr PageNumber kSweepSamplePages = 16;
 
 struct Record {
@@ -120,7 +121,7 @@ class Encoder::State {
     const auto dense_count = static_cast<size_t>(std::ranges::count_if(records_, is_dense));
     packing_ = effort == Effort::kThorough || dense_count <= kFewDensePages ? Packing::kCompressed
                                                                             : Packing::kStored;
-    stride_ = 0;
+    layout_ = {};
     sweep_next_.reset();
     streams_.clear();
     for (const Record& record : records_) {
@@ -155,7 +156,8 @@ class Encoder::State {
         return true;
       case RawKind::kWhole:
         if (body.size() != kPageSize) return false;
-        streams_.add_whole({body.data(), sample(body.data()).stride});
+        sample(body.data());
+        streams_.add_whole({body.data(), layout_.stride});
         return true;
       case RawKind::kZero: {
         Reader reader(body);
@@ -174,40 +176,48 @@ class Encoder::State {
     Difference difference = compare_page(simd_, before, after);
     // New data that sweeps through memory is sampled at its first page, and then only now and again.
     const bool in_sweep = page == sweep_next_ && page % kSweepSamplePages != 0;
-    if (in_sweep && difference.byte_count > most_patch_bytes_) return add_overwritten(page, after);
-    find_moves(before, after, difference, moves_);
-    if (!moves_.empty()) {
-      std::copy_n(before, kPageSize, moved_.data());
-      apply_moves(moves_, before, moved_.data());
-      difference = compare_page(simd_, moved_.data(), after);
-    }
+    if (in_sweep && is_overwritten(difference)) return add_overwritten(page, after);
+    try_moves(before, after, difference);
     if (difference.byte_count > kAlwaysPatchBytes) {
-      // A patch pays for its masks too, so it must have clearly fewer bytes to win.
-      most_patch_bytes_ = std::max(kAlwaysPatchBytes, sample(after).novel_bytes * 2 / 3);
-      if (difference.byte_count > most_patch_bytes_) return add_overwritten(page, after);
+      sample(after);
+      if (is_overwritten(difference)) return add_overwritten(page, after);
     }
     if (!moves_.empty() || difference.lines == 0) streams_.add_moves(moves_, difference.lines != 0);
     if (difference.lines == 0) return;
     CCR_CHECK(streams_.add_patch({patch_.data(), write_patch(simd_, difference, after, patch_.data())}));
   }
 
+  // Leaves in `difference` what the moves do not repair.
+  void try_moves(const uint8_t* before, const uint8_t* after, Difference& difference) {
+    find_moves(before, after, difference, moves_);
+    if (moves_.empty()) return;
+    std::copy_n(before, kPageSize, moved_.data());
+    apply_moves(moves_, before, moved_.data());
+    difference = compare_page(simd_, moved_.data(), after);
+  }
+
+  // Whether a page like the last one sampled is better sent whole.
+  bool is_overwritten(const Difference& difference) const {
+    if (difference.byte_count <= kAlwaysPatchBytes) return false;
+    if (packing_ == Packing::kStored) return true;
+    // Without columns to gain, the lines that changed compress as well as the page does.
+    if (layout_.stride == 0 && count_bits(difference.lines) < kNearlyAllLines) return false;
+    // A patch pays for its masks too, so it must have clearly fewer bytes to win.
+    return difference.byte_count * 3 > layout_.novel_bytes * 2;
+  }
+
   void add_overwritten(PageNumber page, const uint8_t* contents) {
-    streams_.add_whole({contents, stride_});
+    streams_.add_whole({contents, layout_.stride});
     sweep_next_ = page + 1;
   }
 
-  // A page that will be stored is not looked at, and always beats a patch.
-  Layout sample(const uint8_t* page) {
-    if (packing_ == Packing::kStored) return {0, 0};
-    const Layout layout = find_layout(simd_, page, stride_);
-    stride_ = layout.stride;
-    return layout;
+  void sample(const uint8_t* page) {
+    if (packing_ == Packing::kCompressed) layout_ = find_layout(simd_, page, layout_.stride);
   }
 
   const Simd simd_ = best_simd();
   Packing packing_ = Packing::kCompressed;
-  size_t stride_ = 0;                     // of the last page sampled
-  size_t most_patch_bytes_ = 0;           // for a page like the last one sampled
+  Layout layout_{};                       // of the last page sampled
   std::optional<PageNumber> sweep_next_;  // the page after the last one that was overwritten
   std::vector<Record> records_;
   Streams streams_;

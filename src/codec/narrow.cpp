@@ -19,6 +19,7 @@ using Planes = std::array<uint64_t, 8>;
 constexpr int kMaxNarrowWidth = 5;
 constexpr uint64_t kEachByte = 0x0101010101010101;
 constexpr uint8_t kWide = 8;
+constexpr uint8_t kNoise = 9;
 constexpr uint8_t kSteps = 16;      // added to the width: the values are steps from the byte before
 constexpr uint8_t kStepBias = 128;  // so that small steps up and down are neighbours
 
@@ -116,14 +117,23 @@ void sum_steps(uint8_t* group) {
   }
 }
 
+// Of the 96 pairs compared, random bytes rarely have two that are equal, and bytes worth compressing do.
+bool looks_random(const Group& group) {
+  const auto parts = std::bit_cast<Vectors>(group);
+  const auto minus_equal = (parts[0] == parts[1]) + (parts[0] == parts[2]) + (parts[0] == parts[3]) +
+                           (parts[1] == parts[2]) + (parts[1] == parts[3]) + (parts[2] == parts[3]);
+  return scan(std::bit_cast<ByteVector>(-minus_equal), std::plus())[15] < 2;
+}
+
 struct Form {
-  uint8_t kind;  // kWide, or a width, with or without kSteps
+  uint8_t kind;  // kWide, kNoise, or a width, with or without kSteps
   uint8_t least;
 };
 
-// Reads from one byte before the group to kGroupSize after its start. Unless it is wide, advances `planes`.
+// Reads from one byte before the group to kGroupSize after its start. If it is narrow, advances `planes`.
 __attribute__((flatten)) Form pack_group(const uint8_t* group, size_t size, uint8_t*& planes) {
-  Group values = padded(load<Group>(group), size);
+  const Group bytes = padded(load<Group>(group), size);
+  Group values = bytes;
   Range range = range_of(values);
   uint8_t flag = 0;
   if (range.width > 1) {
@@ -134,7 +144,9 @@ __attribute__((flatten)) Form pack_group(const uint8_t* group, size_t size, uint
       flag = kSteps;
     }
   }
-  if (range.width * sizeof(uint64_t) * 8 > size * kMaxNarrowWidth) return {kWide, 0};
+  if (range.width * sizeof(uint64_t) * 8 > size * kMaxNarrowWidth) {
+    return {range.width == kWide && looks_random(bytes) ? kNoise : kWide, 0};
+  }
   planes = write_planes(values, range, planes);
   return {static_cast<uint8_t>(flag + range.width), range.least};
 }
@@ -151,6 +163,7 @@ void for_each_group(size_t total_size, size_t column_size, auto visit) {
 
 void narrow(ByteView bytes, size_t column_size, Narrowed<Bytes>& out) {
   out.forms.clear();
+  out.noise.clear();
   out.wide.clear();
   out.planes.resize(bytes.size());
   uint8_t* planes = out.planes.data();
@@ -159,6 +172,7 @@ void narrow(ByteView bytes, size_t column_size, Narrowed<Bytes>& out) {
     const Form form = at_edge ? Form{kWide, 0} : pack_group(&bytes[at], size, planes);
     out.forms.push_back(form.kind);
     out.forms.push_back(form.least);
+    if (form.kind == kNoise) append(out.noise, bytes.subspan(at, size));
     if (form.kind == kWide) append(out.wide, bytes.subspan(at, size));
   });
   out.planes.resize(planes - out.planes.data());
@@ -166,12 +180,12 @@ void narrow(ByteView bytes, size_t column_size, Narrowed<Bytes>& out) {
 
 __attribute__((flatten)) bool widen(const Narrowed<ByteView>& parts, size_t column_size,
                                     std::span<uint8_t> out) {
-  Reader forms(parts.forms), planes(parts.planes), wide(parts.wide);
+  Reader forms(parts.forms), planes(parts.planes), noise(parts.noise), wide(parts.wide);
   for_each_group(out.size(), column_size, [&](size_t at, size_t size) {
     const auto form = forms.fixed<Form>();
     const Range range{form.least, form.kind & ~kSteps};
-    if (form.kind == kWide) {
-      store_bytes(&out[at], wide.raw(size));
+    if (form.kind == kWide || form.kind == kNoise) {
+      store_bytes(&out[at], (form.kind == kWide ? wide : noise).raw(size));
     } else if (range.width >= kWide || at == 0 || at + kGroupSize > out.size()) {
       forms.reject();
     } else {
@@ -180,7 +194,7 @@ __attribute__((flatten)) bool widen(const Narrowed<ByteView>& parts, size_t colu
       if (form.kind >= kSteps) sum_steps(&out[at]);
     }
   });
-  return forms.finished() && planes.finished() && wide.finished();
+  return forms.finished() && planes.finished() && noise.finished() && wide.finished();
 }
 
 }  // namespace ccr::codec

@@ -10,6 +10,7 @@ template <typename Buffer>
 struct Narrowed {
   Buffer forms;   // two bytes for each group of up to 64: how it is packed, and its least value
   Buffer planes;  // eight bytes for each bit that a narrow group needs
+  Buffer noise;   // groups that nothing would shrink
   Buffer wide;    // the other groups, as they are
 };
 

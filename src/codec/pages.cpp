@@ -49,6 +49,7 @@ void write_records(ByteView records, size_t stride, Bytes& out) {
   narrow({scratch.columns.data(), records.size()}, records.size() / stride, scratch.parts);
   write_stream(scratch.parts.forms, Search::kRepeats, out);
   write_stream(scratch.parts.planes, Search::kFrequencies, out);
+  write_stream(scratch.parts.noise, Search::kNothing, out);
   write_stream(scratch.parts.wide, Search::kFrequencies, out);
 }
 
@@ -66,6 +67,7 @@ Result<ByteView> read_records(Reader& reader, size_t size, size_t stride) {
   Narrowed<ByteView> parts;
   parts.forms = CCR_TRY(read_stream(reader, size, scratch.parts.forms));
   parts.planes = CCR_TRY(read_stream(reader, size, scratch.parts.planes));
+  parts.noise = CCR_TRY(read_stream(reader, size, scratch.parts.noise));
   parts.wide = CCR_TRY(read_stream(reader, size, scratch.parts.wide));
   const std::span columns(scratch.columns.data(), size);
   if (!widen(parts, size / stride, columns)) return fail("the columns of a batch of pages are malformed");

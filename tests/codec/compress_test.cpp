@@ -74,6 +74,15 @@ TEST(Columns, FindsEveryRecordSizeAndNoneInTextOrNoise) {
   }
 }
 
+TEST(Columns, FindsNoRecordSizeWhereEntriesDrift) {
+  Random random(8);
+  const Bytes entry = noise(random, 200);
+  Bytes page;
+  // Neighbours in the sample are 192 bytes apart, and most others are not.
+  while (page.size() < kPageSize) append(page, ByteView(entry).first(page.size() < 1500 ? 181 : 192));
+  EXPECT_EQ(find_layout(best_simd(), page.data(), 0).stride, 0U);
+}
+
 TEST(Columns, EqualTheNaiveTransposition) {
   Random random(6);
   for (size_t stride = kMinStride; stride <= kMaxStride; stride += kStrideUnit) {
@@ -101,11 +110,12 @@ TEST(Narrow, RoundTripsEveryWidthOfValueAndOfStep) {
     }
     Narrowed<Bytes> parts;
     narrow(bytes, column_size, parts);
-    ASSERT_TRUE(widen({parts.forms, parts.planes, parts.wide}, column_size, restored));
+    ASSERT_TRUE(widen({parts.forms, parts.planes, parts.noise, parts.wide}, column_size, restored));
     ASSERT_EQ(restored, bytes);
-    ASSERT_LE(parts.planes.size() + parts.wide.size(), spread == 1 ? kPageSize / 8 : kPageSize);
+    ASSERT_LE(parts.planes.size() + parts.noise.size() + parts.wide.size(),
+              spread == 1 ? kPageSize / 8 : kPageSize);
     parts.planes.push_back(0);
-    ASSERT_FALSE(widen({parts.forms, parts.planes, parts.wide}, column_size, restored));
+    ASSERT_FALSE(widen({parts.forms, parts.planes, parts.noise, parts.wide}, column_size, restored));
   }
 }
 

@@ -125,6 +125,11 @@ TEST_F(Delta, AFewDensePagesAreCompressedAtAnyEffort) {
   EXPECT_LT(replicate(Effort::kLight), kPageSize / 2);
 }
 
+TEST_F(Delta, AnAppendDoesNotResendTheRestOfItsPage) {
+  std::ranges::copy(text(random, 3000), page_of(3));
+  EXPECT_LT(replicate(Effort::kThorough), 1000U);
+}
+
 TEST_F(Delta, NoiseGrowsByUnderOnePercent) {
   primary = noise(random, primary.size());
   EXPECT_LT(replicate(Effort::kThorough), primary.size() * 101 / 100);
