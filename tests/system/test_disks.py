@@ -115,3 +115,13 @@ def test_standby_runs_short_of_memory(start_trial, finish):
     trial.cluster.processes[PRIMARY].wait_for_output(f"chain: dropped standby {STANDBY}.*memory")
     assert trial.wait_until_protected()["matcher"]["term"] == 1
     finish(trial)
+
+
+def test_the_simulated_power_loss_drops_what_was_not_synced(start_cluster):
+    cluster = start_cluster(hosts=1, disks=True)
+    synced, unsynced = (cluster.disks["host0"].folder / name for name in ("synced", "unsynced"))
+    synced.write_text("kept")
+    run(["sync", synced])
+    unsynced.write_text("lost")
+    cluster.lose_power()
+    assert synced.read_text() == "kept" and not unsynced.exists()

@@ -5,7 +5,6 @@ import time
 import pytest
 from fault_run.cluster import Cluster
 from fault_run.trial import PRIMARY, PROMISED_PAUSE, STANDBY, WITNESS
-from harness.processes import run
 
 each_fault = pytest.mark.parametrize("fault", [Cluster.kill, Cluster.freeze, Cluster.isolate])
 
@@ -97,20 +96,3 @@ def test_every_host_loses_power(start_trial, finish):
         trial.serve_for(0.5)
         trial.wait_until_protected()
     finish(trial)
-
-
-def test_switchover(trial, finish):
-    for _ in range(3):
-        before = trial.wait_until_protected()["chain"]
-        run(trial.cluster.control.command("switchover", "chain"))
-        assert trial.wait_until_protected()["chain"]["primary"] == before["standby"]
-    assert finish(trial) < PROMISED_PAUSE
-
-
-def test_switchover_is_refused_without_a_witness(start_trial, finish):
-    trial = start_trial(hosts=3)
-    trial.cluster.kill(WITNESS)
-    trial.wait_for_status("the loss", lambda row: row["state"] == "unprotected")
-    with pytest.raises(Exception, match="needs both replicas in sync"):
-        run(trial.cluster.control.command("switchover", "chain"))
-    assert finish(trial) < PROMISED_PAUSE

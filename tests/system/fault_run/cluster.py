@@ -89,6 +89,13 @@ class Cluster:
         self._signal(names, signal.SIGKILL)
         self._note_outages(names, forgets=True)
 
+    def stop(self, name):
+        """Asks it to end, and returns its exit code."""
+        os.kill(self.processes[name].pid, signal.SIGTERM)
+        code = self.processes[name].wait(timeout=60)
+        self._note_outages([name], forgets=True)
+        return code
+
     def freeze(self, *names):
         self._signal(names, signal.SIGSTOP)
         self._note_outages(names)
