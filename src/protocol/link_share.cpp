@@ -26,7 +26,7 @@ constexpr Duration kCreepTime = 400ms;
 constexpr double kCreep = 0.25;
 constexpr double kRace = 6;
 
-constexpr double kResyncFloor = 0.1;
+constexpr double kResyncFloor = 0.2;
 constexpr Duration kResyncSavings = 2ms;
 constexpr Duration kLongestResyncWait = 3s;
 constexpr uint64_t kMaxResyncWindow = 4 * kMiB;
