@@ -55,6 +55,7 @@ class Experiment:
             "options": dataclasses.asdict(options),
             "machine": describe_machine(options),
             "errors": [],
+            "refills": [],
         }
         self._load_program = program(options.bin, "ccr-load")
         self._logs = log_directory(scope, options)
@@ -158,6 +159,13 @@ class Experiment:
             self._drop_link(self._rack, self._options.link_drop)
         if self._rack and self._options.fault:
             self._inject_faults(self._rack, self._options.fault)
+        if self._rack:
+            for role in self._options.refill:
+                self._refill(self._rack, role)
+
+    def _refill(self, rack: Rack, role: str) -> None:
+        self._sleep_until(time.time() - self._start_unix + 1)
+        self._results["refills"].append(faults.refill(rack.control, rack.hosts, role, rack.workloads[0].name))
 
     def _drop_link(self, rack: Rack, drop: LinkDrop) -> None:
         for at, rate in ((drop.at, drop.rate), (drop.at + drop.seconds, self._options.link)):

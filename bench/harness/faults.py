@@ -93,6 +93,22 @@ def fail_over(control: Control, hosts: Mapping[str, Process], fault: Fault, orde
     return Failover(began, chosen, victims, protected_at[0] - began, time.time() - began)
 
 
+def refill(control: Control, hosts: Mapping[str, Process], role: str, name: str) -> Json:
+    """Kills the host of one of that workload's replicas for good, and times the return of protection."""
+    before = control.wait_until_protected()
+    host = before[name][role]
+    victims = [each for each, row in before.items() if row[role] == host]
+
+    def refilled() -> bool:
+        status = control.status()
+        return not unprotected(status) and all(status[each][role] != host for each in victims)
+
+    began = time.time()
+    hosts[host].retire()
+    wait_for(f"a new {role}", refilled, SLOW_SECONDS, 0.1)
+    return {"role": role, "workloads": len(victims), "seconds": time.time() - began}
+
+
 def longest_wait_ms(series: Json, start: float, end: float) -> float:
     # A request that was sent just before the fault waits through it too.
     return max(slices_between(series, "max_ms", start - SLICE_SECONDS, end), default=0)

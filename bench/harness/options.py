@@ -62,6 +62,7 @@ class Options:
     gateway_arg: list[str]
     link_drop: LinkDrop | None
     fault: Fault | None
+    refill: list[str]
     tries: int
     sample_seconds: float
     json: Path | None
@@ -194,6 +195,13 @@ def add_fault_options(parser: Parser) -> None:
     add = group.add_mutually_exclusive_group().add_argument
     add("--link-drop", type=link_drop, metavar="RATE:AT:FOR", help="slow the link, unannounced; in seconds")
     add("--fault", type=fault, metavar="kill|freeze[:COUNT]", help="hit the hosts of COUNT primaries at once")
+    add(
+        "--refill",
+        choices=("standby", "witness"),
+        action="append",
+        default=[],
+        help="kill the first guest's replica's host, and time the resyncs; may be repeated",
+    )
     group.add_argument(
         "--tries",
         type=positive_count,
@@ -218,6 +226,8 @@ def check(options: Options) -> None:
         raise Failure("--calibrate, --burst and --closed-loop need matchers")
     if options.floor and (options.writers or options.calibrate or options.fault or options.link_drop):
         raise Failure("--floor goes with none of --writers, --calibrate, --fault and --link-drop")
+    if options.refill and (options.floor or "witness" in options.refill and options.witness_hosts < 2):
+        raise Failure("--refill needs replicas, and for a witness --witness-hosts 2 or more")
     if options.closed_loop and (options.calibrate or options.burst):
         raise Failure("--closed-loop sets its own rate, so it goes with neither --calibrate nor --burst")
     if options.link_drop and options.link_drop.at + options.link_drop.seconds >= options.seconds:

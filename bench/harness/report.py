@@ -233,6 +233,8 @@ def report_lines(results: Json) -> Iterator[str]:
             f"longest wait {drop['longest_wait_ms']:.1f} ms; seconds from the link's return "
             f"until p99 was back: {seconds_text(drop['p99_back_seconds'])}",
         )
+    for each in results["refills"]:
+        yield line("refill", f"{each['workloads']} x {each['role']}: protected after {each['seconds']:.2f} s")
     for error in results["errors"]:
         yield line("FAILED", error)
     if results["ok"]:

@@ -1,0 +1,205 @@
+"""The cases of bench/link: for each, the runs of bench/rack that it takes, and the targets that it has."""
+
+import argparse
+import json
+import math
+import shlex
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness.experiment import Experiment
+from harness.options import Parser, parse_options, positive
+from harness.report import workloads_of
+from harness.scope import Failure, Json
+
+LINK_GBIT = 25
+GIB = 1 << 30
+
+
+@dataclass(frozen=True)
+class Figure:
+    text: str
+    met: bool = True
+
+
+def at_most(label: str, value: float, limit: float, unit: str = "") -> Figure:
+    return Figure(f"{label} {value:.3g}{unit} (<={limit:.3g})", value <= limit)
+
+
+def at_least(label: str, value: float, limit: float, unit: str = "") -> Figure:
+    return Figure(f"{label} {value:.3g}{unit} (>={limit:.3g})", value >= limit)
+
+
+def column(group: Json, name: str) -> list[float]:
+    return [each[name] for each in group.values()]
+
+
+def worst_wait(group: Json, quantile: str = "p99_ms", kind: str = "latency") -> float:
+    return float(max(each[kind][quantile] for each in group.values()))
+
+
+def unthrottled(label: str, group: Json) -> Figure:
+    return at_most(f"throttled {label}", sum(bool(each["throttled"]) for each in group.values()), 0)
+
+
+def fair(results: Json) -> Figure:
+    shares = column(results["writers"], "wire_mb_s")
+    return at_most("shares differ", 100 * (max(shares) / max(min(shares), 1e-6) - 1), 10, "%")
+
+
+def protected(results: Json) -> Figure:
+    states = sorted({state for each in workloads_of(results).values() for state in each["states"]})
+    return Figure("/".join(states), states == ["protected"])
+
+
+def memory_growth_percent(results: Json) -> float:
+    """Of the hosts' and gateways' own memory, from the first half of the run to the second."""
+    totals = [
+        sum(mib["private"] for role, mib in entry["memory_mib"].items() if role.endswith(("host", "gateway")))
+        for entry in results["timeline"]
+    ]
+    half = len(totals) // 2
+    return float(100 * (max(totals[half:]) / max(totals[:half]) - 1))
+
+
+class Cases:
+    """Each public method is a case."""
+
+    def __init__(self, scope: ExitStack, arguments: argparse.Namespace, rack_words: list[str]) -> None:
+        self._scope = scope
+        self._arguments = arguments
+        self._rack_words = rack_words
+        self._half = max(1, round(10 * arguments.scale))
+        self._gbit = LINK_GBIT * self._half / 10
+
+    def _run(self, name: str, words: str) -> Json:
+        """Fails on a wrong answer, a failover or unequal copies."""
+        common = (
+            f"--link {self._gbit:g}Gbit --seconds {self._arguments.seconds} --warm-up 2 --sample-seconds 1 "
+            f"--resident 128MiB --witness-dir tmpfs --host-arg=--log-limit={self._arguments.log_limit}"
+        )
+        options = parse_options([*shlex.split(f"{common} {words}"), *self._rack_words])
+        with self._scope.enter_context(ExitStack()) as scope:
+            results = Experiment(scope, options).run()
+        if self._arguments.results:
+            (self._arguments.results / f"{name}.json").write_text(json.dumps(results, default=str) + "\n")
+        if results["errors"]:
+            raise Failure(results["errors"][0])
+        return results
+
+    def _link_used(self, results: Json) -> float:
+        return float(100 * results["link"]["gbit_s"] / self._gbit)
+
+    def records(self) -> Iterator[Figure]:
+        results = self._run("records", f"--guests 0 --writers {2 * self._half}:records")
+        writers = results["writers"]
+        yield at_least("least dirty", min(column(writers, "dirty_mb_s")), 294, " MB/s")
+        yield unthrottled("guests", writers)
+        yield at_most("encoding", max(column(writers, "encoding_cores")), 0.6, " core")
+        yield Figure(f"link {self._link_used(results):.0f}%")
+        yield protected(results)
+
+    def noise(self) -> Iterator[Figure]:
+        results = self._run("noise", f"--guests 0 --writers {2 * self._half}:noise")
+        writers = results["writers"]
+        yield at_least("link", self._link_used(results), 90, "%")
+        yield fair(results)
+        yield at_most("memory grew", memory_growth_percent(results), 10, "%")
+        yield at_most("send to reply p99", worst_wait(writers, kind="since_guest_send"), 50, " ms")
+        yield Figure(f"client's wait p99 {worst_wait(writers):.0f} max {worst_wait(writers, 'max_ms'):.0f} ms")
+        yield protected(results)
+
+    def witnesses(self) -> Iterator[Figure]:
+        words = f"--guests {self._half} --writers {self._half}:noise --witnesses-behind-link"
+        results = self._run("witnesses", words)
+        yield unthrottled("matchers", results["matchers"])
+        yield Figure(f"their p99 {worst_wait(results['matchers']):.3g} ms")
+        yield fair(results)
+        yield Figure(f"link {self._link_used(results):.0f}%")
+        yield protected(results)
+
+    def neighbours(self) -> Iterator[Figure]:
+        alone = worst_wait(self._run("alone", f"--guests {self._half}")["matchers"])
+        results = self._run("neighbours", f"--guests {self._half} --writers {self._half}:noise:625MB")
+        yield Figure(f"matchers' p99 alone {alone:.3g} ms")
+        yield at_most("beside noise", worst_wait(results["matchers"]), 2 * alone, " ms")
+        yield Figure(f"link {self._link_used(results):.0f}%")
+        yield protected(results)
+
+    def drop(self) -> Iterator[Figure]:
+        slow = f"{1000 * self._gbit / LINK_GBIT:g}Mbit"
+        words = f"--guests {self._half} --writers {self._half}:records --link-drop {slow}:2:4 --seconds 10"
+        results = self._run("drop", words + " --sample-seconds 0.5")
+        back = results["link_drop"]["p99_back_seconds"]
+        yield protected(results)
+        yield at_most("p99 back", math.inf if back is None else back, 2, " s")
+        for group in ("matchers", "writers"):
+            yield Figure(f"{group}' longest wait {worst_wait(results[group], 'max_ms'):.0f} ms")
+
+    def _refill(self, name: str, guests: int, resident_mib: int, limit: float) -> Iterator[Figure]:
+        sizes = f"--guests {guests} --resident {resident_mib}MiB --memory {max(16384, resident_mib + 2048)}MiB"
+        results = self._run(name, f"{sizes} --witness-hosts 2 --refill standby --refill witness --seconds 1")
+        standby, witness = results["refills"]
+        yield at_most(f"{guests} x {resident_mib} MiB to a standby", standby["seconds"], limit, " s")
+        yield Figure(f"{witness['workloads']} to a witness {witness['seconds']:.3g} s")
+        yield Figure(f"matchers' p99 {worst_wait(results['matchers']):.3g} ms")
+
+    def fill_one(self) -> Iterator[Figure]:
+        return self._refill("fill-one", 1, 16384 * self._half // 10, 10)
+
+    def fill_rack(self) -> Iterator[Figure]:
+        guests = 2 * self._half
+        return self._refill("fill-rack", guests, 1024, guests * GIB * 8 / (0.9 * self._gbit * 1e9))
+
+
+CASES: dict[str, Callable[[Cases], Iterable[Figure]]] = {
+    "records": Cases.records,
+    "noise": Cases.noise,
+    "witnesses": Cases.witnesses,
+    "neighbours": Cases.neighbours,
+    "drop": Cases.drop,
+    "fill-one": Cases.fill_one,
+    "fill-rack": Cases.fill_rack,
+}
+
+
+def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
+    parser = Parser(
+        prog="bench/link",
+        description="Checks how a rack shares its link. Other options go to bench/rack. Needs root.",
+        allow_abbrev=False,
+    )
+    add = parser.add_argument
+    add("--case", choices=CASES, action="append", help="only this one; may be repeated")
+    add("--scale", type=positive, default=1, help="of the link and the guests: 0.2 is 4 guests on 5Gbit")
+    add("--seconds", type=positive, default=8, help="the measured time of a steady case (default 8)")
+    add("--log-limit", default="4GiB", metavar="SIZE", help="of each witness (default 4GiB: few merges)")
+    add("--results", type=Path, metavar="DIR", help="keep each run's full results here")
+    return parser.parse_known_args()
+
+
+def judge(case: Callable[[Cases], Iterable[Figure]], cases: Cases) -> list[Figure]:
+    try:
+        return list(case(cases))
+    except Failure as failure:
+        return [Figure(str(failure), met=False)]
+
+
+def main(scope: ExitStack) -> None:
+    arguments, rack_words = parse_arguments()
+    parse_options(rack_words)  # a bad option fails now, and not once for each case
+    if arguments.results:
+        arguments.results.mkdir(parents=True, exist_ok=True)
+    cases = Cases(scope, arguments, rack_words)
+    missed = []
+    for name in arguments.case or CASES:
+        figures = judge(CASES[name], cases)
+        met = all(figure.met for figure in figures)
+        texts = (figure.text if figure.met else f"!{figure.text}" for figure in figures)
+        print(f"{name:<10} {'met' if met else 'MISSED':<6} {'; '.join(texts)}", flush=True)
+        if not met:
+            missed.append(name)
+    if missed:
+        raise Failure(f"missed: {', '.join(missed)}")
