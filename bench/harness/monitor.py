@@ -75,6 +75,7 @@ def workload_figures(samples: Sequence[Sample], name: str) -> Json:
     return {
         **{f"{kind}_mb_s": rate(f"{kind}_bytes") / 1e6 for kind in BYTE_COUNTERS},
         "epochs_per_second": rate("epoch"),
+        "encoding_cores": rate("encoding_us") / 1e6,
         "guest_pause_p99_ms": max(row.get("guest_pause_p99_us") or 0 for row in rows) / 1000,
         "hold_p99_ms": max(row.get("hold_p99_us") or 0 for row in rows) / 1000,
         "throttled": sorted({row["throttled"] for row in rows if row.get("throttled")}),

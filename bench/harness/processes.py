@@ -52,6 +52,7 @@ class Process:
         self.log = logs / f"{name}.log"
         self._command = ["setpriv", "--pdeathsig", "KILL", *map(str, command)]
         self._child = self._spawn()
+        self._retired = False
         scope.callback(self.kill)
 
     @property
@@ -66,7 +67,7 @@ class Process:
         )
 
     def check(self) -> None:
-        if not self.running():
+        if not self._retired and not self.running():
             raise Failure(f"{self.name} has ended: {last_line(self.output())}")
 
     def output(self) -> str:
@@ -81,6 +82,11 @@ class Process:
         """Ends the whole group, and returns its leader's exit code."""
         self.signal(signal.SIGKILL)
         return self._child.wait()
+
+    def retire(self) -> None:
+        """Kills it for good, without waiting. That is no failure for check()."""
+        self._retired = True
+        self.signal(signal.SIGKILL)
 
     def restart(self) -> None:
         self.kill()

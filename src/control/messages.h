@@ -39,6 +39,7 @@ struct PrimaryReport {
   uint64_t dirty_bytes = 0;  // totals since this primary started
   uint64_t wire_bytes = 0;
   uint64_t witness_bytes = 0;
+  uint64_t encoding_us = 0;
   double dirty_bytes_per_second = 0;
   double wire_bytes_per_second = 0;
   double epochs_per_second = 0;

@@ -54,6 +54,7 @@ Result<bool> GuestDriver::take_chunk(protocol::Primary& primary, Time now) {
   const Time began = Clock::now();
   CCR_TRY(encoder_.encode(chunk->delta, image_->page_count(), throttle_.effort(now), encoded_));
   const Duration encoding_time = Clock::now() - began;
+  encoding_total_ += encoding_time;
   const bool digest = chunk->ends_epoch && digest_request_ != 0 && chunk->request >= digest_request_;
   if (digest) digest_request_ = 0;
   const protocol::Index index =
@@ -163,6 +164,7 @@ void GuestDriver::end_digest() {
 
 void GuestDriver::report(control::PrimaryReport& report, Time now) {
   report.dirty_bytes = guest_->counters().dirty_bytes;
+  report.encoding_us = encoding_total_ / 1us;
   report.dirty_bytes_per_second = dirty_rate_.per_second();
   report.epochs_per_second = epoch_rate_.per_second();
   report.hold_p99_us = holds_.p99_us(now);

@@ -69,6 +69,7 @@ class GuestDriver {
   uint64_t digest_request_ = 0;
 
   std::deque<std::pair<protocol::Index, Time>> held_since_;
+  Duration encoding_total_{};
   RecentDurations holds_;
   RecentDurations pauses_;
   RecentRate dirty_rate_;

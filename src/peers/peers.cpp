@@ -80,8 +80,8 @@ void Peers::send(PeerId to, Lane lane, const protocol::Message& message) {
   }
   if (line.link.queued_bytes() > kMaxQueuedBytes) return;
   scratch_.clear();
-  protocol::encode(message, scratch_);
-  line.link.send({scratch_});
+  const ByteView body = protocol::encode_head(message, scratch_);
+  line.link.send({scratch_, body});
 }
 
 net::Link::Handlers Peers::handlers_for(PeerId peer, Lane lane) {

@@ -11,7 +11,7 @@ constexpr Duration kSavings = 2ms;
 constexpr double kMinSavingsBytes = 32 * kKiB;
 // However low the rate, an entry goes this often. So a short link never looks like a stuck replica.
 constexpr Duration kLongestWait = 150ms;
-// For the same reason, no more is unacknowledged than a slow replica stores in this time.
+// For the same reason, no more is unacknowledged than the replica has lately stored in this time.
 constexpr Duration kLongestWindow = 100ms;
 constexpr Duration kSampleTime = 20ms;
 constexpr double kRecoveryPerSample = 1.25;
@@ -23,11 +23,17 @@ double Allowance::drain_rate() const { return std::min(rate(), measured_rate_); 
 bool Allowance::replica_is_slow() const { return measured_rate_ < rate() / 2; }
 bool Allowance::hungry(Time now) const { return now < hungry_until_; }
 
+// After a quiet spell it starts small, and grows with each acknowledgement.
+uint64_t Allowance::window_bytes() const {
+  return std::min(credit_.window_bytes, std::max({kMinWindowBytes, proven_bytes_, 2 * sample_bytes_}));
+}
+
 void Allowance::on_acknowledged(uint64_t bytes, Time now) {
   sample_bytes_ += bytes;
   const Duration elapsed = now - sample_began_;
   if (elapsed < kSampleTime) return;
   const double sample = static_cast<double>(sample_bytes_) / to_seconds(elapsed);
+  proven_bytes_ = static_cast<uint64_t>(sample * to_seconds(kLongestWindow));
   // A replica that was left waiting could have taken more.
   measured_rate_ = sample_ran_dry_ ? std::min<double>(std::max(sample, measured_rate_ * kRecoveryPerSample),
                                                       kUnlimitedRate)
@@ -43,8 +49,7 @@ bool Allowance::spend(uint64_t bytes, uint64_t unacknowledged_bytes, Time now) {
                               std::max(kMinSavingsBytes, rate() * to_seconds(kSavings)));
   if (limit_ == Limit::kRate) hungry_until_ = now + 2 * kSavings;
 
-  const auto storable = static_cast<uint64_t>(measured_rate_ * to_seconds(kLongestWindow));
-  if (unacknowledged_bytes >= std::min(credit_.window_bytes, std::max(kMinWindowBytes, storable))) {
+  if (unacknowledged_bytes >= window_bytes()) {
     limit_ = Limit::kWindow;
   } else {
     limit_ = balance_bytes_ < 0 ? Limit::kRate : Limit::kNone;

@@ -39,6 +39,7 @@ class Allowance {
 
  private:
   double rate() const;
+  uint64_t window_bytes() const;
 
   Credit credit_;
   double balance_bytes_ = 0;  // negative after an entry that was larger
@@ -47,6 +48,7 @@ class Allowance {
   Time hungry_until_{};
 
   double measured_rate_ = kUnlimitedRate;
+  uint64_t proven_bytes_ = 0;
   Time sample_began_{};
   uint64_t sample_bytes_ = 0;
   bool sample_ran_dry_ = true;

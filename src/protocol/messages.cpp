@@ -14,10 +14,7 @@ void put(Writer& writer, Scalar auto value) { writer.varint(static_cast<uint64_t
 void put(Writer& writer, const std::string& text) { writer.sized(as_bytes(text)); }
 void put(Writer& writer, const Blob& blob) { writer.sized(blob.view()); }
 void put(Writer& writer, const Record& record) { put(writer, nlohmann::json(record).dump()); }
-void put(Writer& writer, const Entry& entry) {
-  write_header(writer, entry);
-  writer.raw(entry.body.view());
-}
+void put(Writer& writer, const Entry& entry) { write_header(writer, entry); }  // always the last field
 void put(Writer& writer, const std::vector<History::Run>& runs) {
   writer.varint(runs.size());
   for (const History::Run& run : runs) writer.fixed(run);
@@ -71,11 +68,15 @@ void get_kind(Reader& reader, size_t kind, Message& message) {
 
 }  // namespace
 
-void encode(const Message& message, Bytes& out) {
+ByteView encode_head(const Message& message, Bytes& out) {
   Writer writer(out);
   writer.fixed(static_cast<uint8_t>(message.index()));
   std::visit([&](const auto& body) { put(writer, body); }, message);
+  const auto* with_entry = std::get_if<Append>(&message);
+  return with_entry != nullptr ? with_entry->entry.body.view() : ByteView();
 }
+
+void encode(const Message& message, Bytes& out) { append(out, encode_head(message, out)); }
 
 Result<Message> decode(ByteView frame) {
   Reader reader(frame);

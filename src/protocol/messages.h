@@ -134,6 +134,8 @@ using Message =
     std::variant<Heartbeat, Open, Append, Opened, Ack, Refusal, Ask, Answer, Hello, Welcome, Roster, Input, Output>;
 
 void encode(const Message& message, Bytes& out);
+// The same, but an entry's body is not copied. It is returned, and goes after `out`.
+ByteView encode_head(const Message& message, Bytes& out);
 Result<Message> decode(ByteView frame);
 
 // How a link ended.

@@ -54,6 +54,7 @@ def test_latency_is_not_back_while_it_stays_high_or_nothing_is_answered():
 def test_rates_skip_the_interval_in_which_a_primary_changed():
     def sample(unix, term, dirty):
         row = {"term": term, "state": "protected", "epoch": 0, "wire_bytes": 0, "witness_bytes": 0}
+        row["encoding_us"] = 0
         return monitor.Sample(unix, {}, {"w": {**row, "dirty_bytes": dirty}})
 
     samples = [sample(0, 1, 100e6), sample(1, 1, 400e6), sample(2, 2, 50e6), sample(4, 2, 650e6)]
