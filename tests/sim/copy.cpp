@@ -52,9 +52,7 @@ Time Copy::step(Time now) {
   Time due = node_->tick(now);
   if (Primary* leading = primary()) {
     observe(*leading);
-    if (world_.random.one_in(4) && leading->status(now).state == Status::State::kProtected) {
-      observer_.check_protected(facts_, node_->record());
-    }
+    if (world_.random.one_in(4)) check_status(*leading);
     const bool may_run = !leading->guest_must_pause(now) && leading->has_room();
     if (leading->stopping() || guest_->crash()) due = std::min(due, next_run_);
     if (may_run) due = std::min(due, guest_->has_work() ? next_run_ : next_timer_);
@@ -111,6 +109,12 @@ void Copy::observe(Primary& primary) {
   if (released) observer_.on_release(facts_, *released, inherited_progress_);
 }
 
+void Copy::check_status(const Primary& primary) {
+  const Status::State state = primary.status(now()).state;
+  if (state != Status::State::kHolding) observer_.on_releasing(primary.term());
+  if (state == Status::State::kProtected) observer_.check_protected(facts_, node_->record());
+}
+
 void Copy::check_queues() {
   const Replica* replica = node_->replica();
   const uint64_t bytes = replica != nullptr && replica->holding() ? replica->holding()->log.bytes()
@@ -135,7 +139,7 @@ void Copy::send(PeerId to, Lane lane, const Message& message) {
     facts_.answered = world_.now();
   } else if (const auto* output = std::get_if<Output>(&message); output != nullptr && !output->events.empty()) {
     observe(*primary());
-    observer_.on_output(output->term);
+    observer_.on_releasing(output->term);
     ByteView events = output->events.view();
     while (const std::optional<Event> event = take_event(events)) {
       if (event->kind == EventKind::kData) observer_.check_reply(Reader(event->data).fixed<Reply>().step);

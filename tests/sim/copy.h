@@ -35,6 +35,7 @@ class Copy final : public Endpoint, private Environment {
   void step_guest(Primary& primary, Time now);
   void advance(const Position& position, ByteView pages);
   void observe(Primary& primary);
+  void check_status(const Primary& primary);
   void check_queues();
   Ticket write(Disk::Write write);
   void sync_soon();

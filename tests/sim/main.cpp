@@ -1,4 +1,4 @@
-// ccr-sim: runs the shipped protocol through seeded faults. docs/testing.md says how to use it.
+// ccr-sim: runs the shipped protocol through seeded faults. README.md says how to use it.
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <mutex>

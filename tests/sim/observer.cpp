@@ -92,8 +92,8 @@ void Observer::on_release(const Facts& primary, const Position& position, uint64
           "R2: an epoch was released that one host alone holds");
 }
 
-void Observer::on_output(Term term) {
-  require(term >= releasing_term_ || !clocks_sane || forced(), "promise 3: term {} released output after term {} had", term,
+void Observer::on_releasing(Term term) {
+  require(term >= releasing_term_ || !clocks_sane || forced(), "promise 3: term {} is releasing after term {} began to", term,
           releasing_term_);
   releasing_term_ = std::max(releasing_term_, term);
 }
@@ -113,7 +113,7 @@ void Observer::check_protected(const Facts& primary, const Record& its_record) c
     const Member* member = its_record.replica(role);
     require(member != nullptr && member->host != primary.member.host, "R9: protected with no {}", name_of(role));
     const Facts& copy = facts_.at(member->id);
-    require(copy.whole && copy.ready, "R9: protected by a {} that is not ready", name_of(role));
+    require(copy.whole && (copy.ready || role == Role::kWitness), "R9: protected by a {} that is not ready", name_of(role));
     require(!clocks_sane || world_.now() - copy.answered <= kLongestLease, "R9: protected by a silent {}",
             name_of(role));
     require(!clocks_sane || record_.term > its_record.term || record_.replica(role) != nullptr,

@@ -57,7 +57,7 @@ class Observer {
   void on_record(const Record& record);
   void on_resume(const Facts& copy, const Position& position, Step step, bool consistent) const;
   void on_release(const Facts& primary, const Position& position, uint64_t inherited_progress);
-  void on_output(Term term);
+  void on_releasing(Term term);  // it sends output, or would if it had any
   void check_reply(Step step) const;
   void check_ack(const Facts& replica, const Ack& ack) const;
   void check_protected(const Facts& primary, const Record& its_record) const;

@@ -47,6 +47,9 @@ Ending run_quietly(Cluster& cluster) {
 }
 
 Ending run_single_fault(Cluster& cluster, Faults& faults) {
+  require(cluster.run_until([&] { return cluster.all_answered(); }, 10s), "it never caught up");
+  cluster.longest_wait = {};
+  cluster.world.run_for(cluster.world.random.between(0ms, 50ms));
   faults.inject_single();
   cluster.world.run_for(2500ms);
   faults.heal();
@@ -134,9 +137,6 @@ Outcome run(uint64_t seed, Trace trace) {
     } else if (draw == 0) {
       outcome.ending = run_quietly(cluster);
     } else {
-      require(cluster.run_until([&] { return cluster.all_answered(); }, 10s), "it never caught up");
-      cluster.longest_wait = {};
-      world.run_for(random.between(0ms, 50ms));
       outcome.ending = run_single_fault(cluster, faults);
       outcome.pause = cluster.longest_wait;
     }

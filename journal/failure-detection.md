@@ -1,0 +1,45 @@
+# Failure detection
+
+## The problem
+
+The pause at a failover must stay under a second, yet a busy guest or a full link must not cause one. A wrong
+guess costs only a pause, because [fencing](fencing.md) protects the data. It is still the dearer mistake: a
+failover ends in a resync of the whole image.
+
+## What ships
+
+Heartbeats go every 25 ms on a link of their own. The times are in `src/protocol/timing.h`.
+
+| Sign | Who acts | After | Why |
+|---|---|---|---|
+| A link closes, and a redial is refused | the standby takes over | at once | The kernel says that the process is gone. |
+| Silence, and the witness hears nothing either | the standby takes over | 200 ms | Two observers rule out one bad link. |
+| A replica is silent, or stores nothing | the primary drops it | 500 ms | Cheaper than a failover when only their link is cut. |
+| Silence, and the witness disagrees or is silent | the standby takes over | 750 ms | A live primary would have dropped it by now, and its swap would fail. |
+| Silence, and no takeover is recorded | the witness asks for a restore | 1.5 s | The standby has had its turn. With no standby recorded it is 750 ms. |
+
+A process that finds its own timer more than 20 ms late does not count that time against its peers.
+
+## Primaries that are alive and useless
+
+Silence misses a primary that can send but cannot serve. Such a primary marks its heartbeats `stuck`, and
+replicas count them as silence. It does so when:
+
+- it has heard no replica for 500 ms;
+- it must drop a replica, and etcd has failed it for a second;
+- it hears no gateway, while a replica reports that a gateway is looking for it.
+
+The first of these waited a second at first. The simulator cut all traffic into a primary and none out of it,
+and clients waited 1,213 ms. At 500 ms no single fault reaches a second; [simulator.md](simulator.md) has the
+longest pause that was seen.
+
+## Candidates that are deaf
+
+A host that can send to etcd but not hear it can win a swap and never know. The simulator's one-way partitions
+showed a deaf standby deposing a healthy primary, and a deaf primary dropping the one replica that could have
+succeeded it. Service then stopped for as long as the partition lasted.
+
+Now a swap that rests on silence waits for a read of etcd that began after that silence did. That costs one
+round trip to etcd. A refused redial and a switchover skip it, since the candidate has just heard something. A
+partition that begins between the read and the swap can still do this harm. Closing that window would take a
+second swap to confirm each takeover, on every failover's path.
