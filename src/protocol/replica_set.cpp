@@ -204,7 +204,10 @@ void ReplicaSet::change_record(Time now) {
       changes = true;
     }
   }
-  const auto backs_replies = [&](const Follower* one) { return is_elsewhere(*one) && one->within_lease(now); };
+  // A witness whose disk has just stalled still answers, but is nothing to lean on.
+  const auto backs_replies = [&](const Follower* one) {
+    return is_elsewhere(*one) && one->within_lease(now) && now - one->progressed() < kHeartbeatInterval;
+  };
   if (!changes || std::ranges::none_of(staying, backs_replies)) return;
   // A primary that has gone deaf to etcd must not drop the replica that could succeed it.
   if (failed_at && !context_.keeper.read_since(*failed_at)) return context_.keeper.refresh();
@@ -235,8 +238,10 @@ std::optional<Index> ReplicaSet::releasable(Time now) const {
 // Replicas keep what is unreleased, so the primary does too: its full log then stops the guest for all of them.
 // But a resync needs the guest to run, and may be what a release waits for.
 Index ReplicaSet::needed_after(Index released, Time now) const {
-  const bool caught_up = std::ranges::any_of(followers_, [](const Follower& one) { return one.barrier != 0; });
-  const bool make_way = recruit_ && !caught_up && log_.bytes() >= kMaxLogBytes;
+  const auto can_back_replies = [&](const Follower& one) {
+    return one.awaited() && is_elsewhere(one) && failure(one, now).empty();
+  };
+  const bool make_way = recruit_ && log_.bytes() >= kMaxLogBytes && std::ranges::none_of(followers_, can_back_replies);
   Index needed = make_way ? log_.last().index : released;
   for (const Follower& follower : followers_) {
     if (!make_way || failure(follower, now).empty()) needed = std::min(needed, follower.held());

@@ -17,8 +17,9 @@ std::vector<StreamUpdate> random_updates(Random& random, const Streams& streams)
   std::vector<StreamUpdate> updates;
   for (const auto& [gateway, stream] : streams.live()) {
     if (random() % 2 == 0) continue;
-    updates.push_back({gateway, stream.slot, stream.consumed + random() % 100, random() % (stream.output.end() + 1),
-                       random() % 20 == 0, Blob(random_bytes(random, 200))});
+    updates.push_back({gateway, stream.slot, stream.consumed + random() % 100,
+                       random() % (stream.output.end() + 1), random() % 20 == 0,
+                       Blob(random_bytes(random, 200))});
   }
   if (random() % 8 == 0) updates.push_back({.gateway = random(), .slot = streams.next_slot()});
   return updates;
@@ -68,11 +69,13 @@ TEST(Checkpoint, OneThatIsCutShortIsRefused) {
   Random random(3);
   Checkpoint checkpoint{{3, 40, 20, random(), 1}, {}};
   for (int round = 0; round < 40; ++round) {
-    for (const StreamUpdate& update : random_updates(random, checkpoint.streams)) checkpoint.streams.apply(update);
+    for (const StreamUpdate& update : random_updates(random, checkpoint.streams))
+      checkpoint.streams.apply(update);
   }
   const Bytes saved = checkpoint.save();
   EXPECT_EQ(Checkpoint::load(saved).value().save(), saved);
-  for (size_t size = 0; size < saved.size(); ++size) ASSERT_FALSE(Checkpoint::load(ByteView(saved).first(size)));
+  for (size_t size = 0; size < saved.size(); ++size)
+    ASSERT_FALSE(Checkpoint::load(ByteView(saved).first(size)));
 }
 
 }  // namespace

@@ -4,7 +4,8 @@ namespace ccr::sim {
 namespace {
 
 std::string describe(const Record& record) {
-  std::string text = fmt::format("term {}, primary {} {}", record.term, record.primary.host, record.primary.id);
+  std::string text =
+      fmt::format("term {}, primary {} {}", record.term, record.primary.host, record.primary.id);
   for (const Member& replica : record.replicas) {
     text += fmt::format(", {} {} {}", name_of(replica.role), replica.host, replica.id);
   }
@@ -77,7 +78,8 @@ bool Cluster::all_answered() const {
 bool Cluster::could_serve() {
   const auto works = [&](const Machine& machine) { return machine.running && !machine.paused(); };
   const auto is_sound = [&](const Host& host) {
-    return works(host.machine) && host.machine.talks_to(etcd.machine) && host.disk_stalls == 0 && !host.disk_full;
+    return works(host.machine) && host.machine.talks_to(etcd.machine) && host.disk_stalls == 0 &&
+           !host.disk_full;
   };
   const auto can_help = [&](const Host& first, const Host& second) {
     const auto reaches_both = [&](const Machine& gateway) {
@@ -100,8 +102,8 @@ bool Cluster::run_until(const std::function<bool()>& condition, Duration limit) 
   return true;
 }
 
-Copy& Cluster::add_copy(Host& host, const Member& member, std::shared_ptr<Disk> disk, std::optional<Record> known,
-                        int64_t revision) {
+Copy& Cluster::add_copy(Host& host, const Member& member, std::shared_ptr<Disk> disk,
+                        std::optional<Record> known, int64_t revision) {
   return copies_.emplace_back(*this, host, member, std::move(disk),
                               std::move(known).value_or(Record{.version = 0, .term = 0}), revision);
 }
@@ -122,11 +124,13 @@ Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
   if (wish.role != Role::kPrimary) reclaim_spares(host);
   const Member member{new_id(), wish.role, host.machine.name(), {}};
   std::shared_ptr<Disk> disk;
-  if (wish.role == Role::kWitness) disk = host.disks.emplace_back(std::make_shared<Disk>(observer.facts(member.id)));
+  if (wish.role == Role::kWitness)
+    disk = host.disks.emplace_back(std::make_shared<Disk>(observer.facts(member.id)));
   Copy& copy = add_copy(host, member, disk, std::nullopt);
   copy.handle([&] {
     const Time now = host.machine.clock();
-    wish.role == Role::kPrimary ? copy.node().start_restoring(asker.node().self(), now) : copy.node().start_empty(now);
+    wish.role == Role::kPrimary ? copy.node().start_restoring(asker.node().self(), now)
+                                : copy.node().start_empty(now);
   });
   return member;
 }
@@ -170,7 +174,8 @@ void Cluster::reopen(Host& host, const std::shared_ptr<Disk>& disk) {
   std::vector<Position> entries;
   for (const Entry& entry : contents.log) entries.push_back(entry.position);
   Copy& copy = add_copy(host, disk->facts().member, disk, contents.record);
-  copy.node().start_from_disk(contents.term, contents.base.checkpoint.position, entries, host.machine.clock());
+  copy.node().start_from_disk(contents.term, contents.base.checkpoint.position, entries,
+                              host.machine.clock());
   copy.post(0ms, [] {});
 }
 

@@ -17,7 +17,7 @@ struct Shape {
   Duration chunk_time = 1ms;
   Duration sync_time = 2ms;
   Duration transfer_time = 200ms;
-  uint64_t window_bytes = 256 * kKiB;
+  Credit credit;
   size_t ballast = 0;
   bool fragile_images = false;  // a guest that stops may spoil its image
 };

@@ -98,6 +98,7 @@ void Copy::advance(const Position& position, ByteView pages) {
 }
 
 void Copy::observe(Primary& primary) {
+  if (!inherited_progress_) inherited_progress_ = primary.streams().progress();
   while (applied_.index < primary.log().last().index) {  // the empty epochs that a primary closes by itself
     advance(Entry::after(applied_, primary.term(), true, {}, {}).position, {});
   }
@@ -106,7 +107,7 @@ void Copy::observe(Primary& primary) {
   for (; !unreleased_.empty() && unreleased_.front().index <= primary.released(); unreleased_.pop_front()) {
     released = unreleased_.front();
   }
-  if (released) observer_.on_release(facts_, *released, inherited_progress_);
+  if (released) observer_.on_release(facts_, *released, *inherited_progress_);
 }
 
 void Copy::check_status(const Primary& primary) {
@@ -137,7 +138,8 @@ void Copy::send(PeerId to, Lane lane, const Message& message) {
   if (const auto* ack = std::get_if<Ack>(&message)) {
     observer_.check_ack(facts_, *ack);
     facts_.answered = world_.now();
-  } else if (const auto* output = std::get_if<Output>(&message); output != nullptr && !output->events.empty()) {
+  } else if (const auto* output = std::get_if<Output>(&message);
+             output != nullptr && !output->events.empty()) {
     observe(*primary());
     observer_.on_releasing(output->term);
     ByteView events = output->events.view();
@@ -159,7 +161,9 @@ void Copy::swap(const Record& record, int64_t expected_revision) {
   cluster_.etcd.swap(*this, record, expected_revision, std::bind_front(&Copy::on_lookup, this));
 }
 
-void Copy::raise_floor(uint64_t generation, uint64_t progress) { cluster_.etcd.raise_floor(*this, generation, progress); }
+void Copy::raise_floor(uint64_t generation, uint64_t progress) {
+  cluster_.etcd.raise_floor(*this, generation, progress);
+}
 
 Ticket Copy::write(Disk::Write write) {
   const Ticket ticket = disk_->write(std::move(write));
@@ -213,7 +217,7 @@ void Copy::apply(const Entry& entry) {
   stored_.pop_front();
 }
 
-Credit Copy::credit() { return {.window_bytes = cluster_.shape.window_bytes}; }
+Credit Copy::credit() { return cluster_.shape.credit; }
 
 bool Copy::ready_to_run() { return facts_.ready = facts_.whole && (disk_ || now() >= ready_at_); }
 
@@ -222,6 +226,7 @@ void Copy::run_guest() {
   guest_ = std::make_unique<ToyGuest>(world_.random, observer_, image_, cluster_.shape.ballast);
   stored_.clear();
   unreleased_.clear();
+  inherited_progress_.reset();
   next_run_ = next_timer_ = now() + world_.random.between(1ms, 20ms);
 }
 

@@ -1,5 +1,6 @@
-// The shipped protocol::Node in a simulated host: what host::Copy does with processes, disks and sockets, this
-// does in memory. copy.cpp has its loop and its storage, and transfers.cpp its dealings with other hosts.
+// The shipped protocol::Node in a simulated host: what host::Copy does with processes, disks and sockets,
+// this does in memory. copy.cpp has its loop and its storage, and transfers.cpp its dealings with other
+// hosts.
 #pragma once
 
 #include "protocol/node.h"
@@ -39,8 +40,10 @@ class Copy final : public Endpoint, private Environment {
   void check_queues();
   Ticket write(Disk::Write write);
   void sync_soon();
-  // Runs `then` on the other copy once `duration` has passed and that can be reached, or else `otherwise` here.
-  void reach(CopyId other, Duration duration, const std::function<void(Copy&)>& then, const Action& otherwise);
+  // Runs `then` on the other copy once `duration` has passed and that can be reached, or else `otherwise`
+  // here.
+  void reach(CopyId other, Duration duration, const std::function<void(Copy&)>& then,
+             const Action& otherwise);
   void fill(CopyId target);
   void end_resync(CopyId target, const Result<>& result);
 
@@ -81,7 +84,7 @@ class Copy final : public Endpoint, private Environment {
   // As a primary.
   std::unique_ptr<ToyGuest> guest_;
   std::deque<Position> unreleased_;
-  uint64_t inherited_progress_ = 0;
+  std::optional<uint64_t> inherited_progress_;
   Time next_run_{};
   Time next_timer_{};
   CopyId resync_target_ = 0;

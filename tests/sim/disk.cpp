@@ -55,7 +55,8 @@ void Disk::crash(Random& random) {
 void Disk::merge_through(Index index) {
   // Until they are synced, a truncation may be waiting to replace entries that are on disk.
   if (dirty()) return;
-  for (std::deque<Entry>& log = contents_.log; !log.empty() && log.front().position.index <= index; log.pop_front()) {
+  for (std::deque<Entry>& log = contents_.log; !log.empty() && log.front().position.index <= index;
+       log.pop_front()) {
     contents_.base.apply(log.front());
   }
 }

@@ -17,17 +17,21 @@ std::string describe(Message message) {
       [&](const Blob& events) { text += fmt::format(" {} bytes", events.size()); },
       [](const auto&) {},
   };
-  std::visit([&](auto& body) { std::apply([&](auto&... field) { (add(field), ...); }, body.fields()); }, message);
+  std::visit([&](auto& body) { std::apply([&](auto&... field) { (add(field), ...); }, body.fields()); },
+             message);
   return text;
 }
 
 }  // namespace
 
-void Endpoint::connect(const Member& member) { addresses_[member.id] = switchboard_.machines.at(member.host); }
+void Endpoint::connect(const Member& member) {
+  addresses_[member.id] = switchboard_.machines.at(member.host);
+}
 
 void Endpoint::disconnect(PeerId peer) {
   addresses_.erase(peer);
-  for (auto line = lines_.lower_bound({peer, Lane::kData}); line != lines_.end() && line->first.first == peer;) {
+  for (auto line = lines_.lower_bound({peer, Lane::kData});
+       line != lines_.end() && line->first.first == peer;) {
     close(line->second);
     line = lines_.erase(line);
   }
@@ -68,7 +72,8 @@ void Endpoint::reset_links() {
 
 void Endpoint::send(PeerId to, Lane lane, const Message& message) {
   Line& line = lines_[{to, lane}];
-  if (line.socket == nullptr && addresses_.contains(to) && now() >= line.next_dial) line.socket = dial(to, lane);
+  if (line.socket == nullptr && addresses_.contains(to) && now() >= line.next_dial)
+    line.socket = dial(to, lane);
   if (line.socket != nullptr) transmit(*line.socket, message);
 }
 
@@ -100,7 +105,8 @@ void Endpoint::carry(Socket& from) {
   from.sent.pop_front();
   if (!from.sent.empty()) {
     const auto& [arrival, next] = from.sent.front();
-    const Duration least = std::get_if<Append>(std::get_if<Message>(&next)) != nullptr ? to.machine->entry_time : 0ns;
+    const Duration least =
+        std::get_if<Append>(std::get_if<Message>(&next)) != nullptr ? to.machine->entry_time : 0ns;
     world_.after(std::max(arrival - world_.now(), least), [this, &from] { carry(from); });
   }
   arrive(to, packet);

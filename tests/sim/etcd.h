@@ -22,7 +22,7 @@ class Etcd {
 
   Machine machine;
   int unheard_swaps = 0;  // that applied, though their makers could not hear the answer
-  int troubles = 0;  // while not 0, half of all requests time out
+  int troubles = 0;       // while not 0, half of all requests time out
 
  private:
   void request(Process& client, const Action& effect, Reply reply);

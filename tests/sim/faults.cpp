@@ -22,7 +22,8 @@ Faults::Faults(Cluster& cluster) : cluster_(cluster), world_(cluster.world), ran
       &Faults::cut_link,    &Faults::partition,      &Faults::reset_links,    &Faults::lag,
       &Faults::bend_clock,  &Faults::stop_etcd,      &Faults::trouble_etcd,   &Faults::lose_power,
       &Faults::wipe_disk,   &Faults::roll_back_disk, &Faults::stall_disk,     &Faults::fill_disk,
-      &Faults::crash_guest, &Faults::send_poison,    &Faults::starve_standby, &Faults::switch_over, &Faults::replace, &Faults::narrow_link, &Faults::lose_etcd};
+      &Faults::crash_guest, &Faults::send_poison,    &Faults::starve_standby, &Faults::switch_over,
+      &Faults::replace,     &Faults::narrow_link,    &Faults::lose_etcd,      &Faults::roll_back_everything};
   for (uint64_t left = 2 + random_.below(7); left > 0; --left) kinds_.push_back(random_.pick(kAll));
 }
 
@@ -36,18 +37,19 @@ void Faults::inject() {
 }
 
 void Faults::inject_single() {
-  static constexpr std::array kSingle{&Faults::crash,       &Faults::crash,       &Faults::pause,
-                                      &Faults::isolate,     &Faults::cut_link,    &Faults::reset_links,
-                                      &Faults::stop_etcd,   &Faults::stall_disk,  &Faults::fill_disk,
-                                      &Faults::crash_guest, &Faults::switch_over, &Faults::starve_standby,
-                                      &Faults::replace, &Faults::wipe_disk, &Faults::kill_gateway, &Faults::crash_with_etcd_leader};
+  static constexpr std::array kSingle{
+      &Faults::crash,     &Faults::crash,       &Faults::pause,        &Faults::isolate,
+      &Faults::cut_link,  &Faults::reset_links, &Faults::stop_etcd,    &Faults::stall_disk,
+      &Faults::fill_disk, &Faults::crash_guest, &Faults::switch_over,  &Faults::starve_standby,
+      &Faults::replace,   &Faults::wipe_disk,   &Faults::kill_gateway, &Faults::crash_with_etcd_leader};
   single_ = true;
   (this->*random_.pick(kSingle))();
 }
 
 void Faults::inject_lasting() {
-  static constexpr std::array kLasting{&Faults::crash,    &Faults::pause,     &Faults::isolate,    &Faults::cut_link,
-                                       &Faults::cut_link, &Faults::partition, &Faults::stall_disk, &Faults::fill_disk};
+  static constexpr std::array kLasting{&Faults::crash,      &Faults::pause,    &Faults::isolate,
+                                       &Faults::cut_link,   &Faults::cut_link, &Faults::partition,
+                                       &Faults::stall_disk, &Faults::fill_disk};
   lasting_ = true;
   (this->*random_.pick(kLasting))();
 }
@@ -87,7 +89,8 @@ void Faults::begin(const std::string& what, Action undo) {
 
 void Faults::take_down(Machine& machine) {
   const bool loses_power = random_.one_in(2);
-  begin((loses_power ? "power off " : "kill ") + machine.name(), [this, &machine] { cluster_.start(machine); });
+  begin((loses_power ? "power off " : "kill ") + machine.name(),
+        [this, &machine] { cluster_.start(machine); });
   loses_power ? cluster_.power_off(machine) : cluster_.kill(machine);
 }
 
@@ -130,7 +133,8 @@ void Faults::cut(const std::vector<Machine*>& from, const std::vector<Machine*>&
 
 void Faults::isolate() {
   const std::vector<Machine*> alone{&party()};
-  random_.one_in(2) ? cut(alone, others(alone), random_.one_in(2)) : cut(others(alone), alone, random_.one_in(2));
+  random_.one_in(2) ? cut(alone, others(alone), random_.one_in(2))
+                    : cut(others(alone), alone, random_.one_in(2));
 }
 
 void Faults::cut_link() {
@@ -210,6 +214,20 @@ void Faults::wipe_disk() {
 void Faults::roll_back_disk() {
   Host& host = victim();
   take_down(host.machine);
+  roll_back(host);
+}
+
+// With the gateways gone too, only etcd's floor can tell.
+void Faults::roll_back_everything() {
+  if (!random_.one_in(4)) return;
+  for (Machine& gateway : cluster_.gateway_machines) take_down(gateway);
+  for (Host& host : cluster_.hosts) {
+    take_down(host.machine);
+    roll_back(host);
+  }
+}
+
+void Faults::roll_back(Host& host) {
   for (const std::shared_ptr<Disk>& disk : host.disks) {
     if (disk->roll_back()) world_.trace("FAULT roll back copy {}", disk->facts().member.id);
   }
@@ -264,7 +282,8 @@ void Faults::send_poison() {
 }
 
 void Faults::switch_over() {
-  command("switch over", [](Copy& copy, Primary& primary) { (void)primary.switch_over(copy.machine().clock()); });
+  command("switch over",
+          [](Copy& copy, Primary& primary) { (void)primary.switch_over(copy.machine().clock()); });
 }
 
 void Faults::replace() {

@@ -13,7 +13,7 @@ class Faults {
   explicit Faults(Cluster& cluster);
 
   void inject();
-  void inject_single();  // one that clients may notice only as a pause of under a second
+  void inject_single();   // one that clients may notice only as a pause of under a second
   void inject_lasting();  // one that ends only with heal()
   void narrow_link();
   void heal();
@@ -26,6 +26,7 @@ class Faults {
   Duration duration();
   void begin(const std::string& what, Action undo);
   void take_down(Machine& machine);
+  void roll_back(Host& host);
   void cut(const std::vector<Machine*>& from, const std::vector<Machine*>& to, bool both_ways);
   std::vector<Machine*> others(const std::vector<Machine*>& side);
   void command(const std::string& what, const std::function<void(Copy&, Primary&)>& action);
@@ -46,6 +47,7 @@ class Faults {
   void lose_power();
   void wipe_disk();
   void roll_back_disk();
+  void roll_back_everything();
   void stall_disk();
   void fill_disk();
   void starve_standby();

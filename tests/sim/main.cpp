@@ -30,7 +30,8 @@ class Tally {
       fmt::print("{:8} {}\n", endings_[ending], kEndingNames.at(ending));
     }
     fmt::print("{:8} failed\n{:.1f} hours simulated; the longest pause of one fault was {} ms, in seed {}\n",
-               failures.load(), to_seconds(simulated_) / 3600, longest_pause_.first / 1ms, longest_pause_.second);
+               failures.load(), to_seconds(simulated_) / 3600, longest_pause_.first / 1ms,
+               longest_pause_.second);
   }
 
   std::atomic<uint64_t> failures = 0;

@@ -35,7 +35,8 @@ Step Observer::add_step(Step previous) {
 
 void Observer::on_entry(const Position& previous, const Position& position, Step step) {
   entries_.add(position.checksum, previous.checksum);
-  const Epoch epoch = position.ends_epoch != 0 ? Epoch{position.checksum, step} : epochs_.at(previous.checksum);
+  const Epoch epoch =
+      position.ends_epoch != 0 ? Epoch{position.checksum, step} : epochs_.at(previous.checksum);
   epochs_[position.checksum] = epoch;
 }
 
@@ -93,8 +94,8 @@ void Observer::on_release(const Facts& primary, const Position& position, uint64
 }
 
 void Observer::on_releasing(Term term) {
-  require(term >= releasing_term_ || !clocks_sane || forced(), "promise 3: term {} is releasing after term {} began to", term,
-          releasing_term_);
+  require(term >= releasing_term_ || !clocks_sane || forced(),
+          "promise 3: term {} is releasing after term {} began to", term, releasing_term_);
   releasing_term_ = std::max(releasing_term_, term);
 }
 
@@ -103,7 +104,8 @@ void Observer::check_reply(Step step) const {
 }
 
 void Observer::check_ack(const Facts& replica, const Ack& ack) const {
-  require(ack.term == replica.fenced_at, "R1: {} answered in a term that it has not stored", replica.member.host);
+  require(ack.term == replica.fenced_at, "R1: {} answered in a term that it has not stored",
+          replica.member.host);
   require(!ack.reconciled || ack.stored <= replica.held.index, "R1: {} acknowledged what it has not stored",
           replica.member.host);
 }
@@ -111,9 +113,11 @@ void Observer::check_ack(const Facts& replica, const Ack& ack) const {
 void Observer::check_protected(const Facts& primary, const Record& its_record) const {
   for (const Role role : {Role::kStandby, Role::kWitness}) {
     const Member* member = its_record.replica(role);
-    require(member != nullptr && member->host != primary.member.host, "R9: protected with no {}", name_of(role));
+    require(member != nullptr && member->host != primary.member.host, "R9: protected with no {}",
+            name_of(role));
     const Facts& copy = facts_.at(member->id);
-    require(copy.whole && (copy.ready || role == Role::kWitness), "R9: protected by a {} that is not ready", name_of(role));
+    require(copy.whole && (copy.ready || role == Role::kWitness), "R9: protected by a {} that is not ready",
+            name_of(role));
     require(!clocks_sane || world_.now() - copy.answered <= kLongestLease, "R9: protected by a silent {}",
             name_of(role));
     require(!clocks_sane || record_.term > its_record.term || record_.replica(role) != nullptr,
@@ -123,7 +127,8 @@ void Observer::check_protected(const Facts& primary, const Record& its_record) c
 
 void Observer::check_discard(const Facts& copy) const {
   const bool recorded = record_.has_replica(copy.member.id) || record_.primary.id == copy.member.id;
-  require(!recorded || !copy.whole || copy.rolled_back, "R11: {} discarded a recorded copy", copy.member.host);
+  require(!recorded || !copy.whole || copy.rolled_back, "R11: {} discarded a recorded copy",
+          copy.member.host);
 }
 
 bool Observer::any_rolled_back() const {
@@ -135,7 +140,8 @@ bool Observer::recoverable() const {
     const Facts& copy = facts_.at(member.id);
     return !copy.destroyed && (forced() ? copy.whole : holds_released(copy));
   };
-  return (record_.primary.id != 0 && survives(record_.primary)) || std::ranges::any_of(record_.replicas, survives);
+  return (record_.primary.id != 0 && survives(record_.primary)) ||
+         std::ranges::any_of(record_.replicas, survives);
 }
 
 }  // namespace ccr::sim

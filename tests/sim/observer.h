@@ -39,7 +39,7 @@ struct Facts {
   bool whole = false;
   bool ready = false;
   bool destroyed = false;
-  bool rolled_back = false;  // its disk, or the one that it was restored from
+  bool rolled_back = false;  // its disk, or the one that it descends from
   uint64_t told_of = 0;      // the highest released progress that etcd or a gateway has shown it
   Time answered{};
 };
@@ -65,6 +65,9 @@ class Observer {
 
   // Whether a recorded copy still has all that was released. If so, the workload must come back.
   bool recoverable() const;
+  bool holds_released(const Facts& copy) const {
+    return copy.whole && entries_.includes_released(copy.held.checksum);
+  }
   bool any_rolled_back() const;
   bool forced() const { return record_.generation > 0; }  // the operator has accepted a rollback
 
@@ -75,7 +78,6 @@ class Observer {
     uint64_t end = 0;  // the checksum of its last entry
     Step step = 0;
   };
-  bool holds_released(const Facts& copy) const { return copy.whole && entries_.includes_released(copy.held.checksum); }
   void check_recorded_copies() const;
 
   World& world_;

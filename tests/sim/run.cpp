@@ -19,7 +19,7 @@ Shape draw_shape(Random& random, bool stormy) {
           .chunk_time = either(1ms, 10ms),
           .sync_time = either(2ms, 12ms),
           .transfer_time = either(150ms, 1500ms),
-          .window_bytes = either(256 * kKiB, uint64_t{600}),
+          .credit = {either(kUnlimitedRate, uint64_t{300'000}), either(256 * kKiB, uint64_t{600})},
           .ballast = stormy && random.one_in(100) ? 512 * kKiB : 0,
           .fragile_images = stormy && random.one_in(4)};
 }
@@ -54,7 +54,8 @@ Ending run_single_fault(Cluster& cluster, Faults& faults) {
   cluster.world.run_for(2500ms);
   faults.heal();
   require(settle(cluster), "one fault left the workload unprotected, or input unanswered");
-  require(cluster.longest_wait < 1s, "promise 6: one fault paused a client for {} ms", cluster.longest_wait / 1ms);
+  require(cluster.longest_wait < 1s, "promise 6: one fault paused a client for {} ms",
+          cluster.longest_wait / 1ms);
   require(cluster.resets == 0, "promise 6: one fault reset clients");
   return Ending::kSingleFault;
 }
@@ -66,9 +67,12 @@ void outlast_faults(Cluster& cluster, Faults& faults) {
     faults.inject_lasting();
   }
   const auto serves = [&, since = world.now() + 1s] { return cluster.last_reply > since; };
+  world.run_for(50ms);  // nobody can know of a fault sooner, so a swap may yet lean on its victim
   const bool could_serve = cluster.could_serve();
   // A swap that is under way when its maker goes deaf can leave only deaf copies in the record.
-  const auto is_excused = [&] { return !could_serve || (cluster.etcd.unheard_swaps > 0 && !cluster.could_serve()); };
+  const auto is_excused = [&] {
+    return !could_serve || (cluster.etcd.unheard_swaps > 0 && !cluster.could_serve());
+  };
   require(cluster.run_until([&] { return serves() || is_excused(); }, kHealWithin),
           "no service, though a recorded copy and one more host reach etcd and a gateway");
   world.run_for(world.random.between(0s, 3s));
@@ -79,7 +83,8 @@ void weather_storm(Cluster& cluster, Faults& faults) {
   for (uint64_t left = 2 + random.below(10); left > 0; --left) {
     faults.inject();
     if (random.one_in(3)) {  // so that the next one strikes a takeover or a change of the set
-      cluster.run_until([&, version = cluster.record().version] { return cluster.record().version != version; }, 2s);
+      cluster.run_until(
+          [&, version = cluster.record().version] { return cluster.record().version != version; }, 2s);
       cluster.world.run_for(random.between(0ms, 60ms));
     } else {
       cluster.world.run_for(random.between(0ms, random.one_in(2) ? 100ms : 1500ms));
@@ -91,7 +96,9 @@ void weather_storm(Cluster& cluster, Faults& faults) {
 bool comes_back(Cluster& cluster) {
   const auto is_back = [&] { return cluster.is_protected() && cluster.all_answered(); };
   const auto is_halted = [&] { return !cluster.record().halted.empty() && cluster.record().distrusted == 0; };
-  const auto is_down = [&] { return cluster.etcd.is_lost() || is_halted() || !cluster.observer.recoverable(); };
+  const auto is_down = [&] {
+    return cluster.etcd.is_lost() || is_halted() || !cluster.observer.recoverable();
+  };
   cluster.world.run_for(300ms);
   require(cluster.run_until([&] { return is_down() || is_back(); }, kHealWithin),
           "a recorded copy survives, but the workload did not come back");
@@ -127,7 +134,8 @@ Outcome run(uint64_t seed, Trace trace) {
   Outcome outcome;
   try {
     if (!stormy || !random.one_in(20)) {
-      require(cluster.run_until([&] { return cluster.is_protected(); }, 10s), "it was never protected");
+      require(cluster.run_until([&] { return cluster.is_protected(); }, kHealWithin),
+              "it was never protected");
     }
     world.run_for(random.between(100ms, 300ms));
     if (stormy) {

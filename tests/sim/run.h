@@ -7,7 +7,15 @@
 
 namespace ccr::sim {
 
-enum class Ending : uint8_t { kQuiet, kSingleFault, kHealed, kRecovered, kForced, kCopiesDestroyed, kRollbackUnnoticed };
+enum class Ending : uint8_t {
+  kQuiet,
+  kSingleFault,
+  kHealed,
+  kRecovered,
+  kForced,
+  kCopiesDestroyed,
+  kRollbackUnnoticed
+};
 
 inline constexpr std::array kEndingNames{
     "had no fault or only a narrow link, and no failover",

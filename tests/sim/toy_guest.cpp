@@ -84,7 +84,8 @@ void ToyGuest::handle(const Queued& event) {
     ++connection->requests;
     require(event.request.number == connection->requests, "R7: the guest got request {} in place of {}",
             event.request.number, connection->requests);
-    append_event(output_, {EventKind::kData, event.connection, bytes_of(Reply{connection->requests, image_.step})});
+    append_event(output_,
+                 {EventKind::kData, event.connection, bytes_of(Reply{connection->requests, image_.step})});
   } else if (event.kind == EventKind::kCloseSlot) {
     for (const Image::Connection& one : image_.connections) {
       if (one.id >> kSlotShift == event.connection >> kSlotShift) close(one.id);

@@ -3,7 +3,8 @@
 
 namespace ccr::sim {
 
-void Copy::reach(CopyId other, Duration duration, const std::function<void(Copy&)>& then, const Action& otherwise) {
+void Copy::reach(CopyId other, Duration duration, const std::function<void(Copy&)>& then,
+                 const Action& otherwise) {
   post(world_.random.between(200us, duration), [this, other, then, otherwise] {
     Copy* copy = cluster_.find(other);
     if (copy == nullptr) return otherwise();
@@ -28,6 +29,7 @@ void Copy::start_resync(const Member& target, const Checkpoint& start) {
   resync_target_ = target.id;
   const auto seed = [this, snapshot = Snapshot{start, image_}](Copy& copy) {
     if (resync_target_ != copy.id()) return;
+    copy.facts_.rolled_back = facts_.rolled_back && !observer_.holds_released(facts_);
     copy.image_ = snapshot.image;
     copy.applied_ = copy.facts_.held = snapshot.checkpoint.position;
     if (copy.disk_) copy.disk_->seed(snapshot);
@@ -48,7 +50,8 @@ void Copy::fill(CopyId target) {
     copy.node_->replica()->on_filled();
     post(1ms, [this, &copy] { end_resync(copy.id(), {}); });
   };
-  reach(target, cluster_.shape.transfer_time, finish, [this, target] { end_resync(target, fail("its link was lost")); });
+  reach(target, cluster_.shape.transfer_time, finish,
+        [this, target] { end_resync(target, fail("its link was lost")); });
 }
 
 void Copy::end_resync(CopyId target, const Result<>& result) {
@@ -60,12 +63,12 @@ void Copy::fetch(const Member& witness, Term term) {
   const auto read = [this, term, failed](Copy& source) {
     const std::optional<Index> index = source.node_->replica()->restore_point(term);
     if (!index) return post(1ms, failed);
-    const auto arrive = [this, snapshot = source.disk_->read(*index), rolled_back = source.facts_.rolled_back] {
+    const auto arrive = [this, snapshot = source.disk_->read(*index),
+                         rolled_back = source.facts_.rolled_back] {
       image_ = snapshot.image;
       applied_ = facts_.held = snapshot.checkpoint.position;
       facts_.whole = true;
       facts_.rolled_back = rolled_back;
-      inherited_progress_ = snapshot.checkpoint.streams.progress();
       node_->on_fetched(snapshot.checkpoint, now());
       facts_.whole = primary() != nullptr;
     };

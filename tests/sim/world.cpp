@@ -68,7 +68,8 @@ void Machine::resume() {
 
 void Process::end_batch() {
   if (!alive_) return;
-  if (world_.random.one_in(8)) return set_alarm(world_.random.between(1us, 200us));  // more may join the batch
+  if (world_.random.one_in(8))
+    return set_alarm(world_.random.between(1us, 200us));  // more may join the batch
   const Time due = step(now());
   due_ = Time::max();
   set_alarm(machine_.until(due) + 20us);
