@@ -43,7 +43,8 @@ Entry Entry::after(const Position& previous, Term term, bool ends_epoch, ByteVie
   CCR_CHECK(body.size() <= kMaxEntryBody && term <= UINT32_MAX);
 
   const uint64_t ended = ends_epoch ? 1 : 0;
-  Entry entry{{term, previous.index + 1, previous.epoch + ended, 0, ended}, previous.checksum, Blob(std::move(body))};
+  Entry entry{
+      {term, previous.index + 1, previous.epoch + ended, 0, ended}, previous.checksum, Blob(std::move(body))};
   entry.position.checksum = checksum_of(header_of(entry), entry.body.view());
   return entry;
 }

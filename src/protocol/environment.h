@@ -14,7 +14,7 @@ using Ticket = uint64_t;
 struct HostWish {
   Role role = Role::kStandby;  // kPrimary: to restore from this copy
   std::vector<std::string> avoid;
-  std::string wanted;  // if not empty, this host or none
+  std::string wanted;    // if not empty, this host or none
   bool exposed = false;  // no replica is in sync
 };
 

@@ -53,7 +53,8 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
   const Index last = log.last().index;
   if (held_ == last) progressed_ = now;
   if (!broken_.empty()) return;
-  const bool overdue = next_ > held_ + 1 && now - progressed_ >= kReopenAfter && now >= next_open_ + kReopenAfter;
+  const bool overdue =
+      next_ > held_ + 1 && now - progressed_ >= kReopenAfter && now >= next_open_ + kReopenAfter;
   if (overdue || next_ <= log.base().index) next_ = 0;
   if (next_ == 0) {
     if (now < next_open_) return;
@@ -61,7 +62,8 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
     return network_->send(member_.id, Lane::kData, Open{heartbeat.term, log.history(), held_});
   }
   for (; next_ <= last; ++next_) {
-    if (!allowance_.spend(log.bytes_between(next_ - 1, next_), log.bytes_between(held_, next_ - 1), now)) return;
+    if (!allowance_.spend(log.bytes_between(next_ - 1, next_), log.bytes_between(held_, next_ - 1), now))
+      return;
     network_->send(member_.id, Lane::kData,
                    Append{heartbeat, allowance_.hungry(now), next_ == digest_at, log.entry(next_)});
   }

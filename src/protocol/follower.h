@@ -35,7 +35,7 @@ class Follower {
   bool recorded = false;
   bool proposed = false;  // by a swap that is not settled
   Index barrier = 0;      // if not 0, it is joining, and is proposed once the new set holds this entry
-  bool leaving = false;  // a swap that is not settled would drop it, with no successor
+  bool leaving = false;   // a swap that is not settled would drop it, with no successor
   bool awaited() const { return recorded || proposed || barrier != 0; }
 
  private:

@@ -153,7 +153,8 @@ Time GatewayStream::tick(Time now) {
     search(now);
     return now + (now - heard_ < 1s ? kRetryInterval / 4 : kHeartbeatInterval * 2);
   }
-  return std::min(sent_ + kGatewayKeepalive, input_.size() > 0 ? waiting_since_ + kImpatientAfter : Time::max());
+  return std::min(sent_ + kGatewayKeepalive,
+                  input_.size() > 0 ? waiting_since_ + kImpatientAfter : Time::max());
 }
 
 void GatewayStream::send_input(Time now) {

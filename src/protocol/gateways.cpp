@@ -11,7 +11,9 @@ constexpr uint64_t kOutputWindow = 4 * kMiB;
 constexpr uint64_t kMaxUnconfirmedOutput = 16 * kMiB;
 constexpr uint64_t kMaxUnfedInput = 32 * kMiB;  // far more than a gateway's own window
 
-EventKind abort_kind(const Poison& poison) { return poison.skip_on_close ? EventKind::kForget : EventKind::kAbort; }
+EventKind abort_kind(const Poison& poison) {
+  return poison.skip_on_close ? EventKind::kForget : EventKind::kAbort;
+}
 
 }  // namespace
 
@@ -50,7 +52,8 @@ void Gateways::on_hello(GatewayId id, const Hello& hello, Time now) {
   if (hello.input_begin > gateway.consumed || hello.output_received > output_end(id)) {
     retire(id, gateway, "it has seen output that this copy lacks");
   }
-  if (gateway.retirement != Gateway::Retirement::kNone) return refuse(id, "this gateway's streams were retired");
+  if (gateway.retirement != Gateway::Retirement::kNone)
+    return refuse(id, "this gateway's streams were retired");
 
   if (!std::exchange(gateway.greeted, true) && after_crash_) gateway.careful_until = hello.input_end;
   gateway.connected = true;
@@ -72,7 +75,8 @@ void Gateways::on_input(GatewayId id, const Input& input, Time now) {
   gateway.retire_at = now + kRetireSilentAfter;
   gateway.accepted_term = true;
   gateway.owed_answer |= input.events.empty();
-  gateway.output_confirmed = std::max(gateway.output_confirmed, std::min(input.output_received, output_end(id)));
+  gateway.output_confirmed =
+      std::max(gateway.output_confirmed, std::min(input.output_received, output_end(id)));
   const uint64_t known = gateway.input.end() - input.offset;
   if (known < input.events.size()) gateway.input.push(input.events.slice(input.events.view().subspan(known)));
 }
@@ -102,7 +106,8 @@ void Gateways::refuse(GatewayId id, const std::string& reason) {
 
 void Gateways::retire(GatewayId id, Gateway& gateway, const std::string& reason) {
   if (gateway.retirement != Gateway::Retirement::kNone) return;
-  if (gateway.fed) context_.environment.note(fmt::format("closing the connections of gateway {:016x}: {}", id, reason));
+  if (gateway.fed)
+    context_.environment.note(fmt::format("closing the connections of gateway {:016x}: {}", id, reason));
   gateway.retirement = Gateway::Retirement::kDecided;
   gateway.connected = false;
   gateway.careful_until = 0;
@@ -131,7 +136,8 @@ void Gateways::feed_guest() {
     auto& [id, gateway] = *next;
     if (turn == 0) fed_first_ = id;
     if (gateway.retirement == Gateway::Retirement::kNone) feed_input(id, gateway);
-    if (gateway.retirement == Gateway::Retirement::kDecided && feed(id, gateway, {EventKind::kCloseSlot, 0, {}}, 0)) {
+    if (gateway.retirement == Gateway::Retirement::kDecided &&
+        feed(id, gateway, {EventKind::kCloseSlot, 0, {}}, 0)) {
       gateway.retirement = Gateway::Retirement::kFed;
     }
   }
@@ -171,25 +177,29 @@ std::vector<StreamUpdate> Gateways::take_updates(ByteView output, uint64_t event
     if (fed_.front().retires) gateway.retirement = Gateway::Retirement::kConsumed;
   }
   while (const std::optional<Event> event = take_event(output)) {
-    if (const std::optional<GatewayId> id = gateway_of(event->connection)) append_event(gateways_.at(*id).output, *event);
+    if (const std::optional<GatewayId> id = gateway_of(event->connection))
+      append_event(gateways_.at(*id).output, *event);
   }
 
   std::vector<StreamUpdate> updates;
   for (auto& [id, gateway] : gateways_) {
     const auto stream = streams_.live().find(id);
-    const bool confirms = stream != streams_.live().end() && stream->second.output.begin() < gateway.output_confirmed;
+    const bool confirms =
+        stream != streams_.live().end() && stream->second.output.begin() < gateway.output_confirmed;
     if (!std::exchange(gateway.changed, false) && gateway.output.empty() && !confirms) continue;
     updates.push_back({id, gateway.slot, gateway.consumed, gateway.output_confirmed,
                        gateway.retirement == Gateway::Retirement::kConsumed, Blob::copy_of(gateway.output)});
     gateway.output.clear();
   }
-  std::erase_if(gateways_, [](const auto& one) { return one.second.retirement == Gateway::Retirement::kConsumed; });
+  std::erase_if(gateways_,
+                [](const auto& one) { return one.second.retirement == Gateway::Retirement::kConsumed; });
   return updates;
 }
 
 void Gateways::end_epoch(Index index) {
   Mark& mark = marks_.emplace_back(Mark{index, streams_.progress(), {}});
-  for (const auto& [id, stream] : streams_.live()) mark.offsets.push_back({id, {stream.consumed, stream.output.end()}});
+  for (const auto& [id, stream] : streams_.live())
+    mark.offsets.push_back({id, {stream.consumed, stream.output.end()}});
 }
 
 void Gateways::release(Index index) {
@@ -202,7 +212,8 @@ void Gateways::release(Index index) {
 }
 
 void Gateways::tick(bool may_release, Time now) {
-  const bool record_changed = std::exchange(announced_version_, context_.record().version) != context_.record().version;
+  const bool record_changed =
+      std::exchange(announced_version_, context_.record().version) != context_.record().version;
   for (auto& [id, gateway] : gateways_) {
     if (now >= gateway.retire_at && may_release) retire(id, gateway, "it has stopped answering");
     if (!gateway.connected) continue;
@@ -216,8 +227,9 @@ void Gateways::send_output(GatewayId id, Gateway& gateway, bool may_release) {
     const uint64_t offset = std::exchange(gateway.output_sent, gateway.output_sent + events.size());
     gateway.input_reported = gateway.released.input;
     gateway.owed_answer = false;
-    context_.network.send(id, Lane::kGateway,
-                          Output{term_, offset, gateway.released.input, released_progress_, std::move(events)});
+    context_.network.send(
+        id, Lane::kGateway,
+        Output{term_, offset, gateway.released.input, released_progress_, std::move(events)});
   };
   gateway.output_sent = std::max(gateway.output_sent, gateway.output_confirmed);
   while (may_release && gateway.output_sent < gateway.released.output &&
@@ -228,12 +240,14 @@ void Gateways::send_output(GatewayId id, Gateway& gateway, bool may_release) {
 }
 
 bool Gateways::careful() const {
-  return std::ranges::any_of(gateways_, [](const auto& one) { return one.second.consumed < one.second.careful_until; });
+  return std::ranges::any_of(gateways_,
+                             [](const auto& one) { return one.second.consumed < one.second.careful_until; });
 }
 
 size_t Gateways::count_heard(Duration within, Time now) const {
-  return std::ranges::count_if(
-      gateways_, [&](const auto& one) { return one.second.accepted_term && now - one.second.heard < within; });
+  return std::ranges::count_if(gateways_, [&](const auto& one) {
+    return one.second.accepted_term && now - one.second.heard < within;
+  });
 }
 
 bool Gateways::all_greeted() const {
@@ -245,7 +259,8 @@ bool Gateways::output_backlogged(Time now) const {
     const auto& [id, gateway] = one;
     // A silent gateway delays nobody: its output is spilled until it is retired.
     const bool silent = !gateway.connected || now - gateway.heard >= kGatewayAbsentAfter / 2;
-    const uint64_t from = silent ? std::max(gateway.released.output, gateway.output_confirmed) : gateway.output_confirmed;
+    const uint64_t from =
+        silent ? std::max(gateway.released.output, gateway.output_confirmed) : gateway.output_confirmed;
     return output_end(id) - from > kMaxUnconfirmedOutput;
   });
 }

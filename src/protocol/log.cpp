@@ -36,7 +36,9 @@ void Log::truncate_after(Index index) {
   while (last().index > index) items_.pop_back();
 }
 
-const Position& Log::position(Index index) const { return index == base_.index ? base_ : entry(index).position; }
+const Position& Log::position(Index index) const {
+  return index == base_.index ? base_ : entry(index).position;
+}
 
 const Entry& Log::entry(Index index) const {
   CCR_CHECK(index > base_.index && index - base_.index <= items_.size());

@@ -55,8 +55,8 @@ struct Ack {
   bool reconciled = false;  // in this term; `stored` means nothing otherwise
   Index stored = 0;
   Credit credit;
-  bool ready = false;         // to take over
-  bool wanted = false;        // a gateway has come here because it cannot reach the primary
+  bool ready = false;   // to take over
+  bool wanted = false;  // a gateway has come here because it cannot reach the primary
   auto fields() { return std::tie(term, stamp, reconciled, stored, credit, ready, wanted); }
 };
 
@@ -130,8 +130,8 @@ struct Output {
 };
 
 // A message's first byte is its place in this list, so new ones go at the end.
-using Message =
-    std::variant<Heartbeat, Open, Append, Opened, Ack, Refusal, Ask, Answer, Hello, Welcome, Roster, Input, Output>;
+using Message = std::variant<Heartbeat, Open, Append, Opened, Ack, Refusal, Ask, Answer, Hello, Welcome,
+                             Roster, Input, Output>;
 
 void encode(const Message& message, Bytes& out);
 // The same, but an entry's body is not copied. It is returned, and goes after `out`.

@@ -40,8 +40,8 @@ void Node::become_primary(Inheritance inheritance, Time now) {
   self_.role = Role::kPrimary;
   led_term_ = record().term;
   context_.environment.note(fmt::format("became primary of term {} at epoch {}{}{}", led_term_,
-                                        inheritance.holding.log.last().epoch, takeover_cause_.empty() ? "" : ": ",
-                                        takeover_cause_));
+                                        inheritance.holding.log.last().epoch,
+                                        takeover_cause_.empty() ? "" : ": ", takeover_cause_));
   primary_ = std::make_unique<Primary>(context_, std::move(inheritance), now);
 }
 
@@ -85,7 +85,8 @@ void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Ti
                    if (replica_->admit(from, lane, open.term, now)) replica_->on_open(open);
                  },
                  [&](const Ask& ask) {
-                   const bool hears = ask.term < replica_->term() || suspicion_->hears_primary(from, ask, now);
+                   const bool hears =
+                       ask.term < replica_->term() || suspicion_->hears_primary(from, ask, now);
                    context_.network.send(from, lane, Answer{ask.term, hears});
                  },
                  [&](const Answer& answer) { suspicion_->on_answer(from, answer); },
@@ -171,7 +172,8 @@ Time Node::tick_replica(Time now) {
   } else {
     consider_discarding(now);
   }
-  return std::min(replica_->tick(now), current.has_replica(self_.id) ? suspicion_->tick(now) : now + kReopenAfter);
+  return std::min(replica_->tick(now),
+                  current.has_replica(self_.id) ? suspicion_->tick(now) : now + kReopenAfter);
 }
 
 // Records why this copy stopped as the primary. If it still can, it starts again under the next term (R10).
@@ -210,7 +212,8 @@ bool Node::is_spare(Time read_since, Time now) const {
   if (!replica_ || keeper_.unsettled() || !keeper_.fault().empty() || !keeper_.read_since(read_since)) {
     return false;
   }
-  const bool unused = led_term_ != 0 || replica_->is_broken() || now - suspicion_->heard() >= kAskWitnessAfter;
+  const bool unused =
+      led_term_ != 0 || replica_->is_broken() || now - suspicion_->heard() >= kAskWitnessAfter;
   return unused && !record().has_replica(self_.id) && record().primary.id != self_.id;
 }
 
@@ -218,7 +221,8 @@ bool Node::is_spare(Time read_since, Time now) const {
 void Node::consider_discarding(Time now) {
   if (!replica_->is_complete()) {
     const bool may_be_recorded = replica_->is_broken() && !is_spare(suspicion_->heard(), now);
-    const bool abandoned = led_term_ != 0 || replica_->is_broken() || now - suspicion_->heard() >= kDiscardAfter;
+    const bool abandoned =
+        led_term_ != 0 || replica_->is_broken() || now - suspicion_->heard() >= kDiscardAfter;
     if (abandoned && !may_be_recorded) discard("the copy is not whole, and no primary uses it");
     return;
   }

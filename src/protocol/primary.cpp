@@ -43,7 +43,8 @@ void Primary::append(ByteView pages, const std::vector<StreamUpdate>& updates, b
   holding_.log.append(Entry::after(holding_.log.last(), term_, ends_epoch, pages, Streams::encode(updates)));
   holding_.applied = holding_.log.last().index;
   Keep keep;
-  if (holding_.streams.held_bytes() > kSpillAbove) keep = std::bind_front(&Environment::spill, &context_.environment);
+  if (holding_.streams.held_bytes() > kSpillAbove)
+    keep = std::bind_front(&Environment::spill, &context_.environment);
   for (const StreamUpdate& update : updates) holding_.streams.apply(update, keep);
   if (ends_epoch) gateways_.end_epoch(holding_.applied);
 }
@@ -55,7 +56,8 @@ Index Primary::on_chunk(const GuestChunk& chunk, bool digest) {
 }
 
 void Primary::on_message(PeerId from, Lane lane, const Message& message, Time now) {
-  if (const auto* ask = std::get_if<Ask>(&message)) return context_.network.send(from, lane, Answer{ask->term, true});
+  if (const auto* ask = std::get_if<Ask>(&message))
+    return context_.network.send(from, lane, Answer{ask->term, true});
   const std::optional<Term> term = term_of(message);
   if (stopping_ || !term) return;
   if (*term > term_) return stop(fmt::format("term {} has begun", *term));
@@ -108,7 +110,8 @@ void Primary::forgive(Duration stall) {
 
 void Primary::refuse_rollback(const std::string& evidence) {
   const std::string reason = fmt::format(
-      "{} has seen replies that the copy lacks, so its disk was rolled back; `ccr recover --force` accepts the loss",
+      "{} has seen replies that the copy lacks, so its disk was rolled back; `ccr recover --force` accepts "
+      "the loss",
       evidence);
   parting_ = Parting{context_.record().crash, reason, released_ == 0 ? restored_from_ : 0};
   stop(reason);
@@ -130,7 +133,8 @@ void Primary::on_crash(const GuestCrash& crash, Time now) {
     std::vector<Poison>& poisoned = parting.crash.poisoned;
     if (poisoned.size() >= kMaxPoisoned) poisoned.erase(poisoned.begin());
     poisoned.push_back({*gateway, crash.connection & kLocalConnectionMask, in_close});
-    parting.crash.reason += fmt::format("; closed connection {}, whose input did that twice", crash.connection);
+    parting.crash.reason +=
+        fmt::format("; closed connection {}, whose input did that twice", crash.connection);
   }
   parting_ = parting;
   stop("the guest crashed: " + parting.crash.reason);
@@ -201,7 +205,8 @@ bool Primary::release(Time now) {
 
 bool Primary::is_out_of_reach(Time now) {
   return now - started_ >= kStuckAfter && gateways_.count_heard(kGatewayAbsentAfter, now) == 0 &&
-         std::ranges::any_of(replicas_.followers(), [](const Follower& one) { return one.recorded && one.wanted(); });
+         std::ranges::any_of(replicas_.followers(),
+                             [](const Follower& one) { return one.recorded && one.wanted(); });
 }
 
 void Primary::send_to_replicas(Time now) {
@@ -217,7 +222,8 @@ void Primary::send_to_replicas(Time now) {
                       .stuck = replicas_.is_stuck(now) || is_out_of_reach(now),
                       .yield = yielded_};
   for (Follower& follower : replicas_.followers()) {
-    // A recruit is recorded only once the whole set holds a later entry, so none of these is ever dropped (R5).
+    // A recruit is recorded only once the whole set holds a later entry, so none of these is ever dropped
+    // (R5).
     heartbeat.released = follower.awaited() ? released_ : holding_.applied;
     follower.send_entries(holding_.log, heartbeat, digest_at_, now);
     if (beats) follower.send_heartbeat(heartbeat);

@@ -29,20 +29,22 @@ void from_json(const nlohmann::json& json, Role& role) {
 }
 
 // The library's own macro defines inline functions, which other files could not link against.
-#define CCR_JSON_FIELDS(Type, ...)                                                   \
-  void to_json(nlohmann::json& nlohmann_json_j, const Type& nlohmann_json_t) {       \
-    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, __VA_ARGS__))         \
-  }                                                                                  \
-  void from_json(const nlohmann::json& nlohmann_json_j, Type& nlohmann_json_t) { /* NOLINT */    \
-    const Type nlohmann_json_default_obj;                                            \
-    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, __VA_ARGS__)) \
+#define CCR_JSON_FIELDS(Type, ...)                                                            \
+  void to_json(nlohmann::json& nlohmann_json_j, const Type& nlohmann_json_t) {                \
+    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, __VA_ARGS__))                  \
+  }                                                                                           \
+  void from_json(const nlohmann::json& nlohmann_json_j, Type& nlohmann_json_t) { /* NOLINT */ \
+    const Type nlohmann_json_default_obj;                                                     \
+    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, __VA_ARGS__))   \
   }
 
 CCR_JSON_FIELDS(Member, id, role, host, address)
-CCR_JSON_FIELDS(Spec, id, name, heap_bytes, image_bytes, port, program_hash, argv, cpu_features, fixed_epoch_ns,
-                hang_limit_ns, client_buffer_bytes, rack, preferred_primary, preferred_standby, preferred_witness)
+CCR_JSON_FIELDS(Spec, id, name, heap_bytes, image_bytes, port, program_hash, argv, cpu_features,
+                fixed_epoch_ns, hang_limit_ns, client_buffer_bytes, rack, preferred_primary,
+                preferred_standby, preferred_witness)
 CCR_JSON_FIELDS(Poison, gateway, connection, skip_on_close)
 CCR_JSON_FIELDS(CrashNote, count, term, reason, in_timer, poisoned)
-CCR_JSON_FIELDS(Record, spec, version, term, primary, replicas, settled, generation, crash, halted, distrusted)
+CCR_JSON_FIELDS(Record, spec, version, term, primary, replicas, settled, generation, crash, halted,
+                distrusted)
 
 }  // namespace ccr::protocol

@@ -38,7 +38,7 @@ struct Spec {
   uint16_t port = 0;
   std::string program_hash;
   std::vector<std::string> argv;
-  uint64_t cpu_features = 0;  // of the first primary
+  uint64_t cpu_features = 0;    // of the first primary
   uint64_t fixed_epoch_ns = 0;  // 0: epochs close early when replies wait
   uint64_t hang_limit_ns = Duration(10s).count();
   uint64_t client_buffer_bytes = 64 * kMiB;

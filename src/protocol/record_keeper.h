@@ -22,7 +22,9 @@ class RecordKeeper {
   bool deleted() const { return deleted_; }
   const std::string& fault() const { return fault_; }  // if not empty, etcd has lost what it once held (R11)
   bool unsettled() const { return unsettled_; }
-  const std::optional<Time>& failing_since() const { return failing_since_; }  // no request has succeeded since
+  const std::optional<Time>& failing_since() const {
+    return failing_since_;
+  }  // no request has succeeded since
   bool read_since(Time time) const { return read_at_ && *read_at_ >= time; }
 
  private:

@@ -3,7 +3,11 @@
 namespace ccr::protocol {
 
 Replica::Replica(const Context& context, std::optional<Holding> holding, Term term, Time answered)
-    : context_(context), holding_(std::move(holding)), filled_(holding_.has_value()), term_(term), answered_(answered) {
+    : context_(context),
+      holding_(std::move(holding)),
+      filled_(holding_.has_value()),
+      term_(term),
+      answered_(answered) {
   if (holding_) stored_ = holding_->log.last().index;
   lease_free_ = answered_ + kLeaseOutwait;  // a restarted witness may have answered an earlier term just now
 }
@@ -109,7 +113,8 @@ void Replica::apply_through(Index index) {
   for (const Index end = log.last_epoch_end(index); holding_->applied < end && !is_broken();) {
     const Entry& entry = log.entry(++holding_->applied);
     Keep keep;
-    if (holding_->streams.held_bytes() > kSpillAbove) keep = std::bind_front(&Environment::spill, &context_.environment);
+    if (holding_->streams.held_bytes() > kSpillAbove)
+      keep = std::bind_front(&Environment::spill, &context_.environment);
     if (const Result<> applied = holding_->streams.apply(entry.streams(), keep); !applied) {
       return on_store_failed(applied.error().message);
     }
@@ -123,7 +128,12 @@ Time Replica::tick(Time now) {
   if (now < lease_free_) return lease_free_;
   answered_ = now;
   Environment& environment = context_.environment;
-  const Ack ack{term_,   stamp_, reconciled_, stored_, environment.credit(), environment.ready_to_run(),
+  const Ack ack{term_,
+                stamp_,
+                reconciled_,
+                stored_,
+                environment.credit(),
+                environment.ready_to_run(),
                 now < wanted_until_};
   if (std::exchange(owes_data_ack_, false)) context_.network.send(primary_, Lane::kData, ack);
   if (std::exchange(owes_control_ack_, false)) context_.network.send(primary_, Lane::kControl, ack);

@@ -9,7 +9,8 @@ namespace ccr::protocol {
 
 class Replica {
  public:
-  // With no holding it is empty, and waits for on_seeded. `answered` is when it may last have renewed a lease.
+  // With no holding it is empty, and waits for on_seeded. `answered` is when it may last have renewed a
+  // lease.
   Replica(const Context& context, std::optional<Holding> holding, Term term, Time answered);
 
   void on_seeded(Checkpoint start);

@@ -29,8 +29,9 @@ Follower* ReplicaSet::find(CopyId id) {
 }
 
 const Follower* ReplicaSet::recorded(Role role) const {
-  const auto found = std::ranges::find_if(
-      followers_, [&](const Follower& follower) { return follower.recorded && follower.member().role == role; });
+  const auto found = std::ranges::find_if(followers_, [&](const Follower& follower) {
+    return follower.recorded && follower.member().role == role;
+  });
   return found == followers_.end() ? nullptr : &*found;
 }
 
@@ -46,7 +47,8 @@ void ReplicaSet::close() {
 }
 
 std::string ReplicaSet::failure(const Follower& follower, Time now) const {
-  const bool delays_guest = follower.awaited() || log_.bytes_between(follower.held(), log_.last().index) >= kMaxLogBytes;
+  const bool delays_guest =
+      follower.awaited() || log_.bytes_between(follower.held(), log_.last().index) >= kMaxLogBytes;
   return follower.failure(now, delays_guest ? kDropReplicaAfter : kDropRecruitAfter);
 }
 
@@ -65,7 +67,8 @@ void ReplicaSet::follow_record(Time now) {
       losses_.erase(member.role);
       if (replacement_ && replacement_->role == member.role) replacement_.reset();
     } else if (was_recorded && !follower.recorded) {
-      context_.environment.note(fmt::format("dropped {}: {}", describe(member), reason.empty() ? "replaced" : reason));
+      context_.environment.note(
+          fmt::format("dropped {}: {}", describe(member), reason.empty() ? "replaced" : reason));
       if (!reason.empty()) {
         losses_[member.role] = fmt::format("{} was dropped: {}", member.host, reason);
         shunned_[member.host] = now + kShunFor;
@@ -156,7 +159,8 @@ void ReplicaSet::advance_recruit(Time now) {
 
   const Follower* holder = recorded(follower.member().role);
   if (holder != nullptr && holder->ready() && holder->within_lease(now) && !follower.ready()) return;
-  const bool caught_up = follower.held() + kCaughtUpWithin >= last.index || now - *recruit_->filled >= kCatchUpLimit;
+  const bool caught_up =
+      follower.held() + kCaughtUpWithin >= last.index || now - *recruit_->filled >= kCatchUpLimit;
   if (caught_up && follower.within_lease(now)) follower.barrier = last.index + 1;
 }
 
@@ -172,7 +176,8 @@ void ReplicaSet::drop_recruit(const std::string& reason, Time now) {
 }
 
 bool ReplicaSet::wants_fresh_epoch() const {
-  return std::ranges::any_of(followers_, [&](const Follower& one) { return one.barrier > log_.last().index; });
+  return std::ranges::any_of(followers_,
+                             [&](const Follower& one) { return one.barrier > log_.last().index; });
 }
 
 // Proposes the replicas that are well, with a recruit in place of its predecessor once all of them hold the
@@ -235,13 +240,14 @@ std::optional<Index> ReplicaSet::releasable(Time now) const {
   return backed ? std::optional(held) : std::nullopt;
 }
 
-// Replicas keep what is unreleased, so the primary does too: its full log then stops the guest for all of them.
-// But a resync needs the guest to run, and may be what a release waits for.
+// Replicas keep what is unreleased, so the primary does too: its full log then stops the guest for all of
+// them. But a resync needs the guest to run, and may be what a release waits for.
 Index ReplicaSet::needed_after(Index released, Time now) const {
   const auto can_back_replies = [&](const Follower& one) {
     return one.awaited() && is_elsewhere(one) && failure(one, now).empty();
   };
-  const bool make_way = recruit_ && log_.bytes() >= kMaxLogBytes && std::ranges::none_of(followers_, can_back_replies);
+  const bool make_way =
+      recruit_ && log_.bytes() >= kMaxLogBytes && std::ranges::none_of(followers_, can_back_replies);
   Index needed = make_way ? log_.last().index : released;
   for (const Follower& follower : followers_) {
     if (!make_way || failure(follower, now).empty()) needed = std::min(needed, follower.held());
@@ -250,12 +256,14 @@ Index ReplicaSet::needed_after(Index released, Time now) const {
 }
 
 bool ReplicaSet::is_stuck(Time now) const {
-  const auto is_silent = [&](const Follower& follower) { return now - follower.heard() >= kDropReplicaAfter; };
+  const auto is_silent = [&](const Follower& follower) {
+    return now - follower.heard() >= kDropReplicaAfter;
+  };
   const std::optional<Time>& failing = context_.keeper.failing_since();
   return std::ranges::all_of(followers_, is_silent) ||
-         (failing && now - *failing >= kStuckAfter && std::ranges::any_of(followers_, [&](const Follower& one) {
-            return one.awaited() && !failure(one, now).empty();
-          }));
+         (failing && now - *failing >= kStuckAfter &&
+          std::ranges::any_of(
+              followers_, [&](const Follower& one) { return one.awaited() && !failure(one, now).empty(); }));
 }
 
 std::string ReplicaSet::describe_repair() const {
@@ -268,7 +276,8 @@ std::string ReplicaSet::why_holding(Time now) const {
     if (!follower.awaited()) continue;
     if (!follower.within_lease(now) || now - follower.progressed() >= kDropReplicaAfter / 2) {
       const bool blocked = context_.keeper.failing_since().has_value();
-      return "waiting for " + describe(follower.member()) + (blocked ? ", and for etcd" : "") + describe_repair();
+      return "waiting for " + describe(follower.member()) + (blocked ? ", and for etcd" : "") +
+             describe_repair();
     }
   }
   return releasable(now) ? "" : "no replica on another host is in sync" + describe_repair();
@@ -280,13 +289,16 @@ std::string ReplicaSet::why_unprotected() const {
     return fmt::format("no {}{}: a failover would {}{}", name_of(role),
                        loss == losses_.end() ? "" : " (" + loss->second + ")", cost, describe_repair());
   };
-  const auto protects = [&](const Follower* one) { return one != nullptr && !one->leaving && is_elsewhere(*one); };
+  const auto protects = [&](const Follower* one) {
+    return one != nullptr && !one->leaving && is_elsewhere(*one);
+  };
   const Follower* standby = recorded(Role::kStandby);
   if (!protects(standby)) return missing(Role::kStandby, "pause while the witness's image is read");
   if (!protects(recorded(Role::kWitness))) {
     return missing(Role::kWitness, "hold replies until a new replica is filled");
   }
-  return standby->ready() ? "" : describe(standby->member()) + " is not ready to run: a failover would be slow";
+  return standby->ready() ? ""
+                          : describe(standby->member()) + " is not ready to run: a failover would be slow";
 }
 
 }  // namespace ccr::protocol

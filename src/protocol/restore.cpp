@@ -50,7 +50,8 @@ Time Restore::tick(Time now) {
   next_message_ = now + kHeartbeatInterval;
   if (term_ != 0) {
     for (const Member& replica : record.replicas) {
-      context_.network.send(replica.id, Lane::kControl, Heartbeat{.term = term_, .record_version = record.version});
+      context_.network.send(replica.id, Lane::kControl,
+                            Heartbeat{.term = term_, .record_version = record.version});
     }
   } else if (record.version != 0) {
     context_.network.send(source_.id, Lane::kProbe, Ask{record.term});

@@ -18,7 +18,8 @@ class ByteQueue {
 
   void push(Blob piece);
   void drop_before(uint64_t offset);
-  Blob piece_at(uint64_t offset) const;  // from there to the end of its piece; needs begin() <= offset < end()
+  Blob piece_at(
+      uint64_t offset) const;  // from there to the end of its piece; needs begin() <= offset < end()
 
   uint64_t begin() const { return begin_; }
   uint64_t end() const { return end_; }

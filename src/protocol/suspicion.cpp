@@ -46,9 +46,10 @@ Time Suspicion::tick(Time now) {
   const Duration silence = now - heard_;
   if (silence >= kTakeOverAfter) probing_ = false;
   const Member* witness = context_.record().replica(Role::kWitness);
-  const bool consults = context_.self.role == Role::kStandby && witness != nullptr && silence >= kAskWitnessAfter &&
-                        silence < kTakeOverAloneAfter;
-  if (!probing_ && !consults) return silence < kAskWitnessAfter ? heard_ + kAskWitnessAfter : now + kReopenAfter;
+  const bool consults = context_.self.role == Role::kStandby && witness != nullptr &&
+                        silence >= kAskWitnessAfter && silence < kTakeOverAloneAfter;
+  if (!probing_ && !consults)
+    return silence < kAskWitnessAfter ? heard_ + kAskWitnessAfter : now + kReopenAfter;
   if (now >= next_question_) {
     next_question_ = now + (probing_ ? kQuestionInterval : kRetryInterval / 2);
     if (probing_) ask(context_.record().primary);
@@ -72,7 +73,8 @@ std::string Suspicion::verdict(Time now) const {
 }
 
 bool Suspicion::hears_primary(PeerId asker, const Ask& ask, Time now) const {
-  if (!context_.record().has_replica(asker)) return ask.term != context_.record().term || verdict(now).empty();
+  if (!context_.record().has_replica(asker))
+    return ask.term != context_.record().term || verdict(now).empty();
   return !gone_ && now - heard_ < kAskWitnessAfter - 2 * kHeartbeatInterval;
 }
 
