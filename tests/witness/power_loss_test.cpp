@@ -1,4 +1,4 @@
-// Cuts the power before every change to the disk, and opens what is left.
+// Cuts the power before each kind of change to the disk, and opens what is left.
 #include "tests/witness/driver.h"
 #include "tests/witness/simulated_disk.h"
 

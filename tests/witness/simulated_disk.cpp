@@ -16,8 +16,8 @@ Path path_of(int fd) { return std::filesystem::read_symlink(fmt::format("/proc/s
 
 }  // namespace
 
-SimulatedDisk::SimulatedDisk(Path directory, Observer observer)
-    : directory_(std::filesystem::weakly_canonical(std::move(directory))), observer_(std::move(observer)) {
+SimulatedDisk::SimulatedDisk(const Path& directory, Observer observer)
+    : directory_(std::filesystem::weakly_canonical(directory)), observer_(std::move(observer)) {
   for (auto& [name, contents] : read_files(directory_))
     names_[name] = std::make_shared<File>(File{std::move(contents)});
   durable_names_ = names_;

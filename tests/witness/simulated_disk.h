@@ -29,7 +29,7 @@ class SimulatedDisk {
   using Observer = std::function<Verdict(const Operation&)>;
 
   // The files that the directory has now are durable.
-  SimulatedDisk(Path directory, Observer observer);
+  SimulatedDisk(const Path& directory, Observer observer);
   ~SimulatedDisk();
 
   // What a power loss might leave: each unsynced change of a name, of a size or of 512 bytes is kept or lost.
