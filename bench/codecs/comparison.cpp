@@ -3,6 +3,8 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <numeric>
+#include <random>
 #include <set>
 
 #include "bench/codecs/recorder.h"
@@ -129,6 +131,9 @@ Result<Comparison> compare(const Scenario& scenario, const Timing& timing, const
   Comparison warming{.methods = std::vector<MethodResult>(methods.size())};
   Comparison result = warming;
   std::set<std::pair<int64_t, PageNumber>> dirty_by_window;
+  std::vector<size_t> order(methods.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::mt19937 random(scenario.seed);
   ByteView output;
   for (Duration now = -timing.warm_up; now < timing.measured; now += scenario.epoch) {
     const Bytes input = CCR_TRY(client->next_input(output));
@@ -136,9 +141,9 @@ Result<Comparison> compare(const Scenario& scenario, const Timing& timing, const
     output = epoch.output;
     Comparison& totals = now < 0s ? warming : result;
     ++totals.epochs;
-    // They take turns to go first, since that one finds the pages coldest.
-    for (size_t turn = 0; turn < methods.size(); ++turn) {
-      const size_t index = (turn + totals.epochs) % methods.size();
+    // A method finds the caches as the one before it left them, so none keeps its place.
+    std::ranges::shuffle(order, random);
+    for (const size_t index : order) {
       CCR_TRY(send_pages(epoch, methods[index], replica, totals.methods[index].cost));
     }
     CCR_TRY(send_replies(epoch.output, totals.replies));
