@@ -23,9 +23,9 @@ std::vector<Message> one_of_each(Random& random) {
                       .crash = {.poisoned = {{number(), number(), flag()}}}};
   return {heartbeat,
           Open{number(), {{{number(), number()}, {number(), number()}}, number()}, number()},
-          Append{heartbeat, number(), flag(), Entry::after({}, 9, flag(), random_bytes(random, 99), {})},
+          Append{heartbeat, flag(), flag(), Entry::after({}, 9, flag(), random_bytes(random, 99), {})},
           Opened{number(), number()},
-          Ack{number(), number(), flag(), number(), number(), flag(), flag()},
+          Ack{number(), number(), flag(), number(), {number(), number()}, flag(), flag()},
           Refusal{number(), Refusal::Cause::kAhead, "why"},
           Ask{number()},
           Answer{number(), flag()},

@@ -122,7 +122,7 @@ Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
 
   Host& host = *world.random.pick(candidates);
   if (wish.role != Role::kPrimary) reclaim_spares(host);
-  const Member member{new_id(), wish.role, host.machine.name(), {}};
+  Member member{new_id(), wish.role, host.machine.name(), {}};
   std::shared_ptr<Disk> disk;
   if (wish.role == Role::kWitness)
     disk = host.disks.emplace_back(std::make_shared<Disk>(observer.facts(member.id)));
@@ -171,8 +171,8 @@ void Cluster::start(Machine& machine) {
 
 void Cluster::reopen(Host& host, const std::shared_ptr<Disk>& disk) {
   const Disk::Contents& contents = disk->contents();
-  std::vector<Position> entries;
-  for (const Entry& entry : contents.log) entries.push_back(entry.position);
+  std::vector<Position> entries(contents.log.size());
+  std::ranges::transform(contents.log, entries.begin(), &Entry::position);
   Copy& copy = add_copy(host, disk->facts().member, disk, contents.record);
   copy.node().start_from_disk(contents.term, contents.base.checkpoint.position, entries,
                               host.machine.clock());

@@ -1,0 +1,70 @@
+# The simulator, and the bugs that it found
+
+## The problem
+
+The protocol's hard cases need two or three faults within milliseconds of each other. A run on real processes
+takes seconds for each fault and does not replay. So `ccr-sim` drives the shipped state machines in simulated
+time; [its README](../tests/sim/README.md) says what a seed does.
+
+Three choices mattered.
+
+- **The observer reads disks and memory, not the protocol's counters.** After each release and each swap, every
+  recorded replica must durably hold all that was released. So a bug shows when the danger arises, with no need
+  for the crash that would expose it. Releasing before the acknowledgement fails the first seed.
+- **Each callback of the toy guest is a new node in a tree.** Running the same input again makes a sibling, so a
+  rollback cannot hide behind an identical replay.
+- **A run draws from 2 to 8 kinds of fault**, not from all of them, so rare pairs meet often in some runs.
+
+## Bugs
+
+None lost a reply. They were false reports, long pauses, lost service and unbounded queues.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | `protected` for a moment after etcd had dropped a replica | A replica whose process was known to be gone kept its lease. And one whose removal had timed out, but applied, counted again once it answered. | A gone replica has no lease. One that an unsettled swap would drop protects nothing. |
+| 2 | `protected` with the standby on the primary's own host | A restore may land on the standby's host, and only the witness's host was compared. | Both must be elsewhere. |
+| 3 | One fault paused clients for 1,213 ms | A primary that could send but not hear kept its replicas trusting it for a second. | It gives up after 500 ms. |
+| 4 | No service in a one-way partition, with a healthy primary deposed | A standby that could not hear etcd won a swap and never learned of it. A deaf primary likewise dropped its only useful replica. | A swap that rests on silence follows a fresh read of etcd. |
+| 5 | No service after the fix of 4 | A primary cut off from etcd invited a takeover only while it had a swap unsettled, and now it never made one. | It does so when any request has failed for a second. |
+| 6 | A witness with a stalled disk deposed the primary, then could not be read | It asked for a restore without looking at its own writes. | It asks only when they are all durable. |
+| 7 | A primary dropped a good standby and kept a witness that had just stalled | The witness still answered heartbeats. | The replica that stays must also be storing entries. |
+| 8 | A new replica queued entries without limit while etcd was down | The primary frees its log so that a resync can finish, and went on doing so after it had. | It stops once the new replica has caught up. |
+| 9 | Both replicas queued without limit after etcd lost its data | The primary freed what they had acknowledged, though it released nothing, so its guest never slowed. | It keeps what is unreleased, as they do. |
+| 10 | A filled replica queued up to two seconds of entries, with no fault | It stopped applying them when its fill ended, and nothing was being released yet. | It applies them at once until the primary begins to wait for it. |
+| 11 | The standby queued without limit during a witness's resync, with etcd failing | The log was freed for a resync that no release was waiting for. | It is freed only while no replica on another host is well. |
+
+One case is left as it is. If etcd loses its data twice within a moment, with `ccr recover` between, a gateway may
+have seen a term that no copy remembers. It then refuses the next recovered record until it is restarted. The
+simulator loses etcd once a run.
+
+## Checks that were too weak
+
+`tests/mutations/run` plants one bug at a time. Two survived at first, and the simulator changed for each.
+
+- **No wait for the old lease.** The observer only compared the times of real replies, and an old primary seldom
+  has one to send. Now it also compares the times at which each primary would send one.
+- **No floor in etcd.** A gateway nearly always exposed a rolled-back disk first. A new fault takes the gateways
+  down with the hosts.
+
+## Which faults lose data
+
+A released reply is lost only if **every copy that the record names is destroyed before another is recorded**.
+The observer knows at each moment whether one survives, and if so the workload must come back.
+
+| Copy | Destroyed by |
+|---|---|
+| Primary | its host's process ending, or its power failing; a guest that stops halfway through an epoch or spoils its image |
+| Standby | its host's process ending, or its power failing; running out of memory |
+| Witness | a wiped or damaged disk, or one rolled back past a release; never a crash, a power loss, or a full or stalled disk |
+
+| The record names | Data is lost with |
+|---|---|
+| all three (`protected`) | the primary, the standby and the witness's disk |
+| primary and witness: after a failover, or with the standby dropped | the primary and the witness's disk |
+| primary and standby: with the witness dropped | both, so one power loss of the two is enough |
+| the primary alone: a takeover with no witness recorded; output is held | the primary |
+
+Even then a deposed primary or a dropped replica may be left, and `ccr recover --force` goes on from it. Loss is
+silent in one case only: the last copy is a rolled-back disk, no gateway that saw a later reply is in reach, and
+the floor in etcd, which is raised every 3 s, is no later than the disk.
+
