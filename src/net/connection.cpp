@@ -94,6 +94,7 @@ Outcome<> Connection::connect(const Result<SocketAddress>& address) {
   socket_ = std::move(*socket);
   probe_when_idle(socket_.get(), kIdleBeforeProbe);
   give_up_unanswered(socket_.get(), kUnansweredTimeout);
+  resend_quickly(socket_.get());
   return shake_hands();
 }
 

@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kAcceptsPerWakeUp = 16;
 constexpr Duration kRest = 50ms;
+constexpr Duration kShortestResendDelay = 20ms;  // two ticks of the coarsest kernel clock, the least allowed
 
 template <typename T>
 void set_option(int socket, int level, int name, const T& value) {
@@ -62,6 +63,12 @@ void probe_when_idle(int socket, std::chrono::seconds idle) {
 void give_up_unanswered(int socket, Duration after) {
   const auto milliseconds = std::min<int64_t>(after / 1ms, std::numeric_limits<int>::max());
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(milliseconds));
+}
+
+// By default a lost packet may wait 200 ms and then 400 ms, which the protocol takes for a failure.
+void resend_quickly(int socket) {
+  constexpr int kTcpRtoMinUs = 45;  // Debian 12's headers lack it
+  set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(kShortestResendDelay / 1us));
 }
 
 void reset_on_close(int socket) {

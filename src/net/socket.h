@@ -12,9 +12,10 @@ Result<Fd> start_connecting(const SocketAddress& address);
 Result<Fd> listen_on(const SocketAddress& address);
 Address local_address(int socket);
 
-// Accepted sockets inherit these two from their listener.
+// Accepted sockets inherit these three from their listener.
 void probe_when_idle(int socket, std::chrono::seconds idle);
 void give_up_unanswered(int socket, Duration after);  // also when the peer's window stays shut
+void resend_quickly(int socket);                      // Linux before 6.15 ignores it
 
 void reset_on_close(int socket);  // the peer sees an error, and not an orderly end
 
