@@ -7,13 +7,13 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 # Warnings and include paths. Guests take these alone, because a static program cannot be sanitized.
 add_library(ccr_warnings INTERFACE)
 target_compile_options(ccr_warnings INTERFACE -Wall -Wextra -Wshadow -Wno-missing-field-initializers
-                       $<$<BOOL:${PROJECT_IS_TOP_LEVEL}>:-Werror>)
+                       $<$<AND:$<BOOL:${PROJECT_IS_TOP_LEVEL}>,$<NOT:$<BOOL:${CCR_SANITIZE}>>>:-Werror>)
 target_include_directories(ccr_warnings INTERFACE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
 
 add_library(ccr_options INTERFACE)
 target_link_libraries(ccr_options INTERFACE ccr_warnings)
 if(CCR_SANITIZE)
-  target_compile_options(ccr_options INTERFACE -fsanitize=${CCR_SANITIZE} -fno-sanitize-recover=all -Wno-error)
+  target_compile_options(ccr_options INTERFACE -fsanitize=${CCR_SANITIZE} -fno-sanitize-recover=all)
   target_link_options(ccr_options INTERFACE -fsanitize=${CCR_SANITIZE})
 endif()
 

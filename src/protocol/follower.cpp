@@ -24,6 +24,7 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   gone_ = false;
   ready_ = ack.ready;
   wanted_ = ack.wanted;
+  starved_ = ack.reconciled && !ack.writing && ack.credit.window_bytes > 0;
   if (!ack.reconciled || ack.stored > log.last().index) return;
   reconciled_ = true;
   allowance_.on_credit(ack.credit);
@@ -82,8 +83,8 @@ std::string Follower::failure(Time now, Duration patience) const {
   if (!broken_.empty()) return broken_;
   if (gone_) return "its process is gone";
   if (now - heard_ >= patience) return "it stopped answering";
-  if (now - progressed_ >= patience) return "it stopped storing epochs";
-  return "";
+  if (now - progressed_ < (starved_ ? std::max(patience, kDropStarvedAfter) : patience)) return "";
+  return starved_ ? "no epoch gets through to it" : "it stopped storing epochs";
 }
 
 bool Follower::within_lease(Time now) const {

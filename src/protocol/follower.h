@@ -50,6 +50,7 @@ class Follower {
   bool reconciled_ = false;
   bool ready_ = false;
   bool wanted_ = false;
+  bool starved_ = false;  // it has stored all that reached it, so any delay is the link's
   bool gone_ = false;
   std::string broken_;
   Time lease_from_{};

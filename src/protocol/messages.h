@@ -55,9 +55,10 @@ struct Ack {
   bool reconciled = false;  // in this term; `stored` means nothing otherwise
   Index stored = 0;
   Credit credit;
-  bool ready = false;   // to take over
-  bool wanted = false;  // a gateway has come here because it cannot reach the primary
-  auto fields() { return std::tie(term, stamp, reconciled, stored, credit, ready, wanted); }
+  bool ready = false;    // to take over
+  bool wanted = false;   // a gateway has come here because it cannot reach the primary
+  bool writing = false;  // it has entries that are not stored yet
+  auto fields() { return std::tie(term, stamp, reconciled, stored, credit, ready, wanted, writing); }
 };
 
 struct Refusal {

@@ -134,7 +134,8 @@ Time Replica::tick(Time now) {
                 stored_,
                 environment.credit(),
                 environment.ready_to_run(),
-                now < wanted_until_};
+                now < wanted_until_,
+                !writes_.empty()};
   if (std::exchange(owes_data_ack_, false)) context_.network.send(primary_, Lane::kData, ack);
   if (std::exchange(owes_control_ack_, false)) context_.network.send(primary_, Lane::kControl, ack);
   return Time::max();

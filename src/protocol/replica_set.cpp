@@ -57,7 +57,8 @@ void ReplicaSet::follow_record(Time now) {
   std::vector<CopyId> removed;
   for (Follower& follower : followers_) {
     const Member& member = follower.member();
-    const std::string reason = failure(follower, now);  // judged while it is still awaited
+    std::string reason = failure(follower, now);  // judged while it is still awaited
+    if (reason.empty() && follower.leaving) reason = "it fell behind for too long";
     const bool was_recorded = std::exchange(follower.recorded, context_.record().has_replica(member.id));
     follower.proposed = follower.leaving = false;
     if (follower.recorded && !was_recorded) {

@@ -16,6 +16,7 @@ inline constexpr Duration kTakeOverAloneAfter = 750ms;  // a live primary has dr
 inline constexpr Duration kRestoreAfter = 1500ms;       // the standby has had its turn by then
 
 inline constexpr Duration kDropReplicaAfter = 500ms;
+inline constexpr Duration kDropStarvedAfter = 2s;  // it answers, but entries are slow to cross a full link
 inline constexpr Duration kDropRecruitAfter = 5s;  // while it delays nobody
 inline constexpr Duration kReopenAfter = 100ms;
 inline constexpr Duration kStuckAfter = 1s;  // a primary that cannot serve for this long invites a takeover

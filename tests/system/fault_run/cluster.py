@@ -23,7 +23,7 @@ DISK_SIZE = "1G"
 class Cluster:
     """It belongs to the thread that made it. Nodes are host0, gateway0, etcd0 and so on."""
 
-    def __init__(self, scope, binaries, logs, hosts=5, disks=False, flags=None):
+    def __init__(self, scope, binaries, logs, hosts=5, disks=False, flags=None, move_back=False):
         """With `disks` each host has a file system to itself. `flags` has more flags for some hosts."""
         self.scope = scope
         self.binaries = binaries
@@ -54,7 +54,7 @@ class Cluster:
                 f"--data={self.folder(name)}",
                 "--log-limit=16MiB",  # so that faults meet merges
                 "--overcommit",
-                "--no-move-back",
+                *([] if move_back else ["--no-move-back"]),
                 *(flags or {}).get(name, []),
             )
         for disk in self.disks.values():
