@@ -8,7 +8,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from harness.control import Control
-from harness.processes import Process
+from harness.processes import Command, Process
 from harness.scope import Failure, Json
 
 GATEWAYS = ("127.0.0.1", "127.0.0.2")
@@ -31,17 +31,20 @@ def free_ports(count: int) -> range:
 
 
 class LocalCluster:
-    def __init__(self, scope: ExitStack, ccr: Path, directory: Path) -> None:
+    def __init__(
+        self, scope: ExitStack, ccr: Path, directory: Path, flags: Command = (), enter: Command = ()
+    ) -> None:
+        """The flags are for `ccr up`, and every ccr command starts with the words of `enter`."""
         ports = free_ports(CLUSTER_PORTS + WORKLOAD_PORTS)
         self.workload_ports = ports[CLUSTER_PORTS:]
         self._file = directory / "cluster" / "cluster.json"
         self._up = Process(
-            scope, "up", [ccr, "up", "--dir", self._file.parent, "--port", ports[0]], directory
+            scope, "up", [*enter, ccr, "up", "--dir", self._file.parent, "--port", ports[0], *flags], directory
         )
         scope.callback(self._stop)
         self._up.wait_for_output("^ready$")
         description = self._description()
-        self.control = Control(ccr, description["etcd"], Path(description["secret_file"]))
+        self.control = Control(ccr, description["etcd"], Path(description["secret_file"]), enter)
 
     def process(self, name: str) -> Json:
         """Its entry in cluster.json."""

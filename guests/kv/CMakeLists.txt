@@ -5,3 +5,4 @@ target_link_libraries(ccr_kv PUBLIC ccr_warnings)
 
 add_executable(ccr-kv guest.cpp)
 target_link_libraries(ccr-kv PRIVATE ccr_kv ccr::guest)
+install(TARGETS ccr-kv)

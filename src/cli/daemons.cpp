@@ -84,7 +84,7 @@ class GatewayCommand : public ClusterCommand {
     required(
         app->add_option("--bind", options_.bind, "Where it serves every workload's port")->type_name("ADDR"));
     app->add_option("--rack", options_.rack, "Serve only the workloads that were created in this rack");
-    add_address(*app, "--metrics", metrics_, "Serve Prometheus metrics and a health check");
+    add_address(*app, "--metrics", options_.metrics_address, "Serve Prometheus metrics and a health check");
     return app;
   }
 
@@ -94,7 +94,6 @@ class GatewayCommand : public ClusterCommand {
   }
 
   gateway::Options options_;
-  std::optional<net::Address> metrics_;
 };
 
 }  // namespace

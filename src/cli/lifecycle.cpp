@@ -132,7 +132,7 @@ void await_release(const Cluster& cluster, const Spec& spec, const std::string& 
   if (!host.refresh(spec.id)) return;
   for (const Time limit = Clock::now() + kReleaseLimit; Clock::now() < limit;) {
     const Result<control::HostReport> report = host.report(spec.id);
-    if (!report || report->copies.empty() || !cluster.pause(kPollInterval)) return;
+    if (!report || !report->has_copies() || !cluster.pause(kPollInterval)) return;
   }
 }
 

@@ -24,6 +24,9 @@ Result<const control::CopyReport*> live_primary(const protocol::Record& record, 
   if (record.primary.id == 0) return fail("recovered, and waiting for a replica to take over");
   const Result<control::HostReport>& report = reports.at(record.primary.address);
   if (!report) return fail("the primary's host {} does not answer: {}", host, report.error().message);
+  if (std::ranges::count(report->stuck, record.primary.id, &control::StuckCopy::id) > 0) {
+    return fail("the primary on {} is stuck", host);
+  }
   const auto copy = std::ranges::find_if(report->copies, [&](const control::CopyReport& candidate) {
     return candidate.member.id == record.primary.id && candidate.primary;
   });

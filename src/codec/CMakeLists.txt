@@ -1,4 +1,4 @@
-# The part that guests link. It takes no sanitizer and no library.
+# The part that the guests' runtime compiles too. It takes no sanitizer and no library.
 add_library(ccr_diff STATIC diff.cpp patch.cpp)
 target_link_libraries(ccr_diff PUBLIC ccr_warnings)
 

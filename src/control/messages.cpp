@@ -27,7 +27,8 @@ CCR_JSON_FIELDS(PrimaryReport, state, reason, standby, witness, dirty_bytes, wir
                 encoding_us, dirty_bytes_per_second, wire_bytes_per_second, epochs_per_second, hold_p99_us,
                 guest_pause_p99_us, throttled, resync, gateways, loop_stalls, last_failover)
 CCR_JSON_FIELDS(CopyReport, member, record, term, index, epoch, complete, progress, primary)
-CCR_JSON_FIELDS(HostReport, host, copies)
+CCR_JSON_FIELDS(StuckCopy, id, workload)
+CCR_JSON_FIELDS(HostReport, host, copies, stuck)
 CCR_JSON_FIELDS(CopyDigest, host, role, digest, error)
 CCR_JSON_FIELDS(Verification, epoch, copies)
 CCR_JSON_FIELDS(LogText, text, next_offset)

@@ -63,9 +63,18 @@ struct CopyReport {
   std::optional<PrimaryReport> primary;  // only while it runs as one
 };
 
+// A copy whose thread did not answer in time.
+struct StuckCopy {
+  protocol::CopyId id = 0;
+  std::string workload;
+};
+
 struct HostReport {
   directory::HostInfo host;
   std::vector<CopyReport> copies;
+  std::vector<StuckCopy> stuck;
+
+  bool has_copies() const { return !copies.empty() || !stuck.empty(); }
 };
 
 struct CopyDigest {

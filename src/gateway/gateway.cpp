@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "directory/registration.h"
+#include "gateway/exporter.h"
 #include "gateway/ports.h"
 
 namespace ccr::gateway {
@@ -41,6 +42,8 @@ Result<> run(const Options& options, directory::Directory& directory, const net:
       .security = security,
       .lookup = [&](const protocol::Spec& spec) { return directory.lookup(spec.name, spec.id); },
       .descriptor_limit = descriptor_limit};
+  const auto exporter = CCR_TRY(
+      metrics::Server::start(options.metrics_address, metrics_source(options.name, *options.metrics)));
   directory::GatewayInfo info{
       .name = options.name, .address = options.bind, .rack = options.rack, .id = random_id()};
   const auto registration = CCR_TRY(directory::Registration::start(directory, info));
@@ -63,6 +66,7 @@ Result<> run(const Options& options, directory::Directory& directory, const net:
     ports.describe(info);
     registration->update(info);
     options.metrics->registered.set(registration->alive() ? 1 : 0);
+    options.metrics->last_turn = Clock::now();
     loop.run_once(Clock::now() + kRetryInterval);
   }
   return {};

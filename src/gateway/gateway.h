@@ -5,6 +5,7 @@
 
 #include "directory/directory.h"
 #include "gateway/metrics.h"
+#include "net/address.h"
 #include "net/security.h"
 
 namespace ccr::gateway {
@@ -13,11 +14,13 @@ struct Options {
   std::string name;
   std::string bind;  // an address of this machine, without a port
   std::string rack;  // if not empty, it serves only that rack's workloads
+  std::optional<net::Address> metrics_address;
   std::shared_ptr<Metrics> metrics = std::make_shared<Metrics>();
 };
 
-// Serves until `stop`, and then resets the clients. Fails, at the start only, if `bind` cannot be listened
-// on or the gateway cannot register in etcd. Raises the process's limit on open files as far as it may.
+// Serves until `stop`, and then resets the clients. Fails, at the start only, if an address cannot be
+// listened on or the gateway cannot register in etcd. Raises the process's limit on open files as far as it
+// may.
 Result<> run(const Options& options, directory::Directory& directory, const net::Security& security,
              const std::stop_token& stop);
 

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
+
 namespace ccr::gateway {
 
 // A number with one writer, so that adding takes no locked instruction.
@@ -54,7 +56,8 @@ class Metrics {
     workloads_ = std::move(workloads);
   }
 
-  Counter registered;  // in etcd: 0 or 1
+  Counter registered;                         // in etcd: 0 or 1
+  std::atomic<Time> last_turn = Time::min();  // of the loop that opens and closes ports
 
  private:
   mutable std::mutex mutex_;

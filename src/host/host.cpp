@@ -6,8 +6,10 @@
 
 #include "directory/registration.h"
 #include "host/admission.h"
+#include "host/exporter.h"
 #include "host/homing.h"
 #include "host/requests.h"
+#include "metrics/server.h"
 
 namespace ccr::host {
 namespace {
@@ -71,6 +73,9 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, const std
       }));
   const auto registration =
       CCR_TRY(directory::Registration::start(services.directory, requests.describe_host()));
+  const auto exporter = CCR_TRY(metrics::Server::start(
+      services.options.metrics, {[&] { return metrics_page(requests.survey(), registration->alive()); },
+                                 [&] { return check_health(requests.survey()); }}));
   spdlog::info("host {} is listening on {}", services.options.name, server->address().text());
 
   Homing homing(services, copies, requests);

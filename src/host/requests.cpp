@@ -62,17 +62,16 @@ Result<> Requests::admit(const control::Admission& admission, const std::functio
   return host::admit(services_, copies_, admission, caller_gone);
 }
 
-directory::HostInfo Requests::describe_host() {
+directory::HostInfo Requests::describe_host() { return describe_host(census_.take()); }
+
+directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows) {
   directory::HostInfo host = identity_;
   host.memory_used = services_.memory.used();
-  for (const CopyRef& reference : copies_.list()) {
-    (void)reference.call([&](Copy& copy) -> Result<> {
-      const Role role = copy.node() != nullptr ? copy.node()->self().role : Role::kPrimary;
-      ++(role == Role::kPrimary ? host.primaries : role == Role::kStandby ? host.standbys : host.witnesses);
-      if (role != Role::kPrimary && !copy.node()->replica()->is_complete()) ++host.resyncs;
-      host.disk_used += copy.storage().disk_bytes();
-      return {};
-    });
+  for (const Census::Row& row : rows) {
+    const Role role = row.answer.role;
+    ++(role == Role::kPrimary ? host.primaries : role == Role::kStandby ? host.standbys : host.witnesses);
+    if (row.answer.filling) ++host.resyncs;
+    host.disk_used += row.answer.disk_bytes;
   }
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(services_.options.data, error);
@@ -86,19 +85,25 @@ directory::HostInfo Requests::describe_host() {
   return host;
 }
 
-Result<control::HostReport> Requests::report(std::optional<protocol::WorkloadId> only) {
-  const auto gather = [&] {
-    control::HostReport report{describe_host(), {}};
-    for (const CopyRef& copy : copies_.list(only)) {
-      if (Result<control::CopyReport> one = copy.call(&Copy::report))
-        report.copies.push_back(std::move(*one));
+control::HostReport Requests::gather(std::optional<protocol::WorkloadId> only) {
+  const std::vector<Census::Row> rows = census_.take();
+  control::HostReport report{describe_host(rows)};
+  for (const auto& [copy, answer, stuck] : rows) {
+    if (only && copy.spec().id != *only) continue;
+    if (stuck) {
+      report.stuck.push_back({copy.member().id, copy.spec().name});
+    } else if (answer.report) {
+      report.copies.push_back(*answer.report);
     }
-    return report;
-  };
-  control::HostReport report = gather();
+  }
+  return report;
+}
+
+control::HostReport Requests::survey(std::optional<protocol::WorkloadId> only) {
+  control::HostReport report = gather(only);
   if (std::ranges::none_of(report.copies, is_holding)) return report;
   std::this_thread::sleep_for(protocol::kHeartbeatInterval);  // one late heartbeat is not worth an alarm
-  return gather();
+  return gather(only);
 }
 
 Result<> Requests::refresh(protocol::WorkloadId workload) {

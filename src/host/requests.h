@@ -2,7 +2,7 @@
 #pragma once
 
 #include "control/server.h"
-#include "host/copies.h"
+#include "host/census.h"
 
 namespace ccr::host {
 
@@ -14,7 +14,9 @@ class Requests final : public control::Handler {
   bool has_program(const std::string& hash) override;
   Result<> store_program(const std::string& hash, ByteView program) override;
   Result<> admit(const control::Admission& admission, const std::function<bool()>& caller_gone) override;
-  Result<control::HostReport> report(std::optional<protocol::WorkloadId> only) override;
+  Result<control::HostReport> report(std::optional<protocol::WorkloadId> only) override {
+    return survey(only);
+  }
   Result<> refresh(protocol::WorkloadId workload) override;
   Result<control::LogText> logs(protocol::WorkloadId workload, uint64_t offset) override;
   Result<> switchover(protocol::WorkloadId workload) override;
@@ -22,16 +24,20 @@ class Requests final : public control::Handler {
   Result<control::Verification> verify(protocol::WorkloadId workload) override;
   Result<uint64_t> digest(protocol::CopyId copy, uint64_t index) override;
 
+  control::HostReport survey(std::optional<protocol::WorkloadId> only = {});
   directory::HostInfo describe_host();
   void remove_unused_programs();
 
  private:
+  control::HostReport gather(std::optional<protocol::WorkloadId> only);
+  directory::HostInfo describe_host(const std::vector<Census::Row>& rows);
   Result<CopyRef> find_primary(protocol::WorkloadId workload);
   Result<> with_primary(protocol::WorkloadId workload,
                         const std::function<Result<>(protocol::Primary&)>& action);
 
   Services& services_;
   Copies& copies_;
+  Census census_{copies_};
   const directory::HostInfo identity_;
   std::mutex turn_mutex_;  // from counting resyncs until the next one counts
   std::mutex mutex_;

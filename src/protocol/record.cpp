@@ -1,7 +1,8 @@
 #include "protocol/record.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
+
+#include "base/json.h"
 
 namespace ccr::protocol {
 
@@ -27,16 +28,6 @@ void from_json(const nlohmann::json& json, Role& role) {
   }
   throw nlohmann::json::other_error::create(501, "unknown role " + json.dump(), &json);
 }
-
-// The library's own macro defines inline functions, which other files could not link against.
-#define CCR_JSON_FIELDS(Type, ...)                                                            \
-  void to_json(nlohmann::json& nlohmann_json_j, const Type& nlohmann_json_t) {                \
-    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, __VA_ARGS__))                  \
-  }                                                                                           \
-  void from_json(const nlohmann::json& nlohmann_json_j, Type& nlohmann_json_t) { /* NOLINT */ \
-    const Type nlohmann_json_default_obj;                                                     \
-    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, __VA_ARGS__))   \
-  }
 
 CCR_JSON_FIELDS(Member, id, role, host, address)
 CCR_JSON_FIELDS(Spec, id, name, heap_bytes, image_bytes, port, program_hash, argv, cpu_features,

@@ -1,0 +1,104 @@
+# Prometheus rules for ccr. Scrape every host and gateway, in jobs whose names start with "ccr". If one
+# Prometheus watches several clusters, give their targets a `cluster` label.
+groups:
+  - name: ccr
+    interval: 5s
+    rules:
+      # 0 down, 1 holding, 2 unprotected, 3 protected. Only a primary in the newest term is believed. A
+      # workload that a replica or a gateway knows of, and that has no such primary, is down.
+      - record: ccr:workload_state
+        expr: |
+          min by (cluster, workload) (
+            ccr_primary_state and (
+              ccr_primary_term == on (cluster, workload) group_left max by (cluster, workload) (ccr_workload_term)
+            )
+          )
+          or 0 * max by (cluster, workload) (ccr_workload_term)
+
+      - alert: CcrWorkloadDown
+        expr: ccr:workload_state == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.workload }} is down: no primary reports"}
+
+      - alert: CcrWorkloadHolding
+        expr: ccr:workload_state == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.workload }} is holding its replies"}
+
+      - alert: CcrWorkloadUnprotected
+        expr: ccr:workload_state == 2
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.workload }} has only one replica"}
+
+      - alert: CcrWorkloadUnsteady
+        expr: |
+          avg_over_time((ccr:workload_state < bool 3)[10m:5s]) > 0.2
+          and changes(ccr:workload_state[10m]) > 6
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.workload }} keeps losing its protection"}
+
+      - alert: CcrGuestThrottled
+        expr: avg_over_time(ccr_primary_throttled[1m]) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.workload }} is being slowed"}
+
+      - alert: CcrGuestCrashed
+        expr: delta((max by (cluster, workload) (ccr_primary_guest_crashes_total))[10m:5s]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The guest of {{ $labels.workload }} crashed"}
+
+      - alert: CcrLinkNearlyFull
+        expr: |
+          avg_over_time(ccr_host_link_used_bytes_per_second[1m])
+          / (ccr_host_link_capacity_bytes_per_second > 0) > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The link to {{ $labels.host }} is {{ $value | humanizePercentage }} full"}
+
+      - alert: CcrDiskNearlyFull
+        expr: |
+          ccr_host_disk_capacity_bytes - ccr_host_disk_used_bytes
+          < clamp_min(0.15 * ccr_host_disk_capacity_bytes, 2^28)
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.host }} has {{ $value | humanize1024 }}B of disk left"}
+
+      - alert: CcrCopyStuck
+        expr: ccr_host_stuck_copies > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "A copy on {{ $labels.host }} is stuck"}
+
+      - alert: CcrPortNotServed
+        expr: ccr_gateway_listening == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.gateway }} cannot listen for {{ $labels.workload }}"}
+
+      - alert: CcrGatewayCutOff
+        expr: ccr_gateway_connected == 0 and on (cluster, workload) ccr:workload_state > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.gateway }} cannot reach the primary of {{ $labels.workload }}"}
+
+      - alert: CcrEtcdUnreachable
+        expr: ccr_registered == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.host }}{{ $labels.gateway }} cannot reach etcd, which a failover needs"}
+
+      - alert: CcrProcessDown
+        expr: up{job=~"ccr.*"} == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+
+      - alert: CcrClusterSilent
+        expr: max by (cluster) (up{job=~"ccr.*"}) == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations: {summary: "No host or gateway answers"}

@@ -1,0 +1,34 @@
+// Serves /metrics and /health over HTTP, from threads of its own, until it is dropped.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "metrics/page.h"
+#include "net/address.h"
+
+struct mg_context;
+
+namespace ccr::metrics {
+
+// Several of the server's threads may call these at once.
+struct Source {
+  std::function<Page()> page;
+  std::function<Result<>()> health;
+};
+
+class Server {
+ public:
+  // Without an address it serves nothing.
+  static Result<Server> start(const std::optional<net::Address>& address, Source source);
+
+ private:
+  struct Stop {
+    void operator()(mg_context* context) const;
+  };
+  std::unique_ptr<Source> source_;
+  std::unique_ptr<mg_context, Stop> context_;
+};
+
+}  // namespace ccr::metrics

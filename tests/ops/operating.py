@@ -1,0 +1,54 @@
+"""What several of these tests do to a cluster."""
+
+import signal
+import socket
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+from harness.control import Workload
+from harness.local_cluster import GATEWAYS
+from harness.processes import signal_group
+
+ROOT = Path(__file__).resolve().parents[2]
+
+
+class Client:
+    """One connection, which speaks in lines and never reconnects."""
+
+    def __init__(self, scope, port):
+        connection = scope.enter_context(socket.create_connection((GATEWAYS[0], port), timeout=60))
+        self._stream = scope.enter_context(connection.makefile("rwb"))
+
+    def ask(self, line):
+        self._stream.write(line.encode() + b"\r\n")
+        self._stream.flush()
+        return self._stream.readline().decode().strip()
+
+
+def create(cluster, name, program, **options):
+    """Returns its port."""
+    port = cluster.workload_ports[len(cluster.control.status())]
+    cluster.control.create(Workload(name, port, "64MiB", [program]), options)
+    return port
+
+
+def signal_host(cluster, name, number=signal.SIGKILL):
+    signal_group(cluster.process(name)["pid"], number)
+
+
+def metrics_address(cluster, name):
+    words = cluster.process(name)["argv"]
+    return words[words.index("--metrics") + 1]
+
+
+def fetch(address, path):
+    """The status and the body. Nothing listening counts as status 0."""
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with direct.open(f"http://{address}{path}", timeout=30) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+    except urllib.error.URLError as error:
+        return 0, str(error)

@@ -1,0 +1,135 @@
+"""Metrics, health checks, alert rules and the dashboard."""
+
+import ctypes
+import json
+import os
+import re
+import subprocess
+import urllib.parse
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from harness.local_cluster import free_ports
+from harness.processes import Process, run
+from harness.scope import Failure, wait_for
+from operating import ROOT, Client, create, fetch, metrics_address, signal_host
+
+RULES = ROOT / "packaging" / "monitoring" / "alerts.yml"
+DASHBOARD = RULES.with_name("dashboard.json")
+NODES = ("host1", "host2", "host3", "host4", "gateway1", "gateway2")
+MANUAL = ROOT / "docs" / "operating.md"
+
+
+class Prometheus:
+    def __init__(self, scope, cluster, folder):
+        self._address = f"127.0.0.1:{free_ports(1)[0]}"
+        job = {"job_name": "ccr", "static_configs": [{"targets": [metrics_address(cluster, n) for n in NODES]}]}
+        (folder / RULES.name).write_text(RULES.read_text().replace("interval: 5s", "interval: 1s"))
+        config = {"global": {"scrape_interval": "1s"}, "rule_files": [RULES.name], "scrape_configs": [job]}
+        (folder / "prometheus.yml").write_text(json.dumps(config))
+        flags = [
+            f"--config.file={folder / 'prometheus.yml'}",
+            f"--storage.tsdb.path={folder / 'series'}",
+            f"--web.listen-address={self._address}",
+        ]
+        Process(scope, "prometheus", ["prometheus", *flags], folder)
+        wait_for("Prometheus", lambda: fetch(self._address, "/-/ready")[0] == 200)
+
+    def query(self, expression):
+        status, body = fetch(self._address, "/api/v1/query?" + urllib.parse.urlencode({"query": expression}))
+        assert status == 200, body
+        return json.loads(body)["data"]["result"]
+
+    def wait_for(self, expression):
+        return wait_for(expression, lambda: self.query(expression), 60, 0.2)
+
+
+@contextmanager
+def frozen_thread(pid, name):
+    """Stops one thread of a process, as a hung disk would."""
+    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    thread = min(int(task.name) for task in tasks if (task / "comm").read_text().strip() == name)
+    libc = ctypes.CDLL(None)
+    assert libc.ptrace(seize, thread, None, None) == 0
+    assert libc.ptrace(interrupt, thread, None, None) == 0
+    os.waitpid(thread, any_thread)
+    try:
+        yield
+    finally:
+        libc.ptrace(detach, thread, None, None)
+
+
+def test_rules_fire_when_they_should():
+    checked = subprocess.run(
+        ["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")], capture_output=True, text=True
+    )
+    assert checked.returncode == 0, checked.stdout + checked.stderr
+
+
+def test_each_alert_is_tested_and_has_advice():
+    tests = Path(__file__).with_name("alerts_test.yml").read_text()
+    for alert in re.findall(r"alert: (\w+)", RULES.read_text()):
+        assert alert in tests
+        assert f"`{alert}`" in MANUAL.read_text()
+
+
+def test_prometheus_fills_the_dashboard_and_sees_a_workload_go_down(scope, cluster, binaries, tmp_path):
+    prometheus = Prometheus(scope, cluster, tmp_path)
+    port = create(cluster, "kv", binaries / "ccr-kv", primary="host1", standby="host2", witness="host3")
+    assert Client(scope, port).ask("INCR n") == ":1"
+
+    for panel in json.loads(DASHBOARD.read_text())["panels"]:
+        for target in panel["targets"]:
+            series = prometheus.wait_for(target["expr"].replace("$workload", ".*").replace("$__rate_interval", "1m"))
+            assert set(re.findall(r"{{(\w+)}}", target["legendFormat"])) <= set(series[0]["metric"])
+    for name in set(re.findall(r"\bccr_\w+", RULES.read_text())):
+        assert prometheus.query(name), name
+    prometheus.wait_for('ccr:workload_state{workload="kv"} == 3')
+    prometheus.wait_for("sum(ccr_gateway_connections) == 1 and sum(up) == 6")
+
+    for host in ("host4", "host3", "host2", "host1"):
+        signal_host(cluster, host)
+    prometheus.wait_for('ALERTS{alertname="CcrWorkloadDown", workload="kv"}')
+
+
+def test_pages_are_valid_and_documented(cluster, binaries):
+    create(cluster, "kv", binaries / "ccr-kv", primary="host1")
+    for node in ("host1", "gateway1"):
+        address = metrics_address(cluster, node)
+        assert fetch(address, "/health") == (200, "ok\n")
+        assert fetch(address, "/secret")[0] == 404
+        page = fetch(address, "/metrics")[1]
+        subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
+        for name in re.findall(r"# TYPE ccr_(?:host_|primary_|gateway_)?(\w+)", page):
+            assert f"{name}`" in MANUAL.read_text()
+
+
+def test_a_label_stays_text_and_a_taken_port_is_refused(scope, cluster, tmp_path):
+    listen, metrics, spare = (f"127.0.0.1:{port}" for port in cluster.workload_ports[-3:])
+    rack = os.fsdecode(b'a"} 1\nccr_forged{b="\\\xff')
+
+    def host(name, address):
+        flags = ["--name", name, "--listen", address, "--data", tmp_path / name, "--metrics", metrics]
+        return cluster.control.command("host", *flags, "--rack", rack)
+
+    Process(scope, "odd", host("odd", listen), tmp_path).wait_for_output("is listening")
+    page = fetch(metrics, "/metrics")[1]
+    assert 'rack="a\\"} 1\\nccr_forged{b=\\"\\\\\ufffd"' in page
+    subprocess.run(["promtool", "check", "metrics"], input=page.encode(), check=True)
+    with pytest.raises(Failure, match="--metrics: .*Address already in use"):
+        run(host("second", spare))
+
+
+def test_a_stuck_copy_hides_no_other_workload(cluster, binaries):
+    create(cluster, "sound", binaries / "ccr-kv", primary="host1")
+    create(cluster, "stuck", binaries / "ccr-kv", primary="host2", standby="host3", witness="host1")
+    address = metrics_address(cluster, "host1")
+    with frozen_thread(cluster.process("host1")["pid"], "w:stuck"):
+        assert fetch(address, "/health") == (503, "the copy of stuck is stuck\n")
+        page = fetch(address, "/metrics")[1]
+        assert 'ccr_host_stuck_copies{host="host1"} 1' in page
+        assert 'ccr_primary_state{host="host1",workload="sound"}' in page
+        wait_for("its neighbour's report", lambda: cluster.control.status()["sound"]["state"] == "protected")
+    wait_for("health", lambda: fetch(address, "/health")[0] == 200)

@@ -1,0 +1,29 @@
+"""Redis's own clients, against ccr-kv."""
+
+import sys
+
+from harness.local_cluster import GATEWAYS
+from harness.processes import Process, run
+from harness.scope import wait_for
+from operating import ROOT, create, signal_host
+
+REQUESTS = 20_000
+
+
+def test_redis_benchmark_runs_through_a_failover(scope, cluster, binaries, tmp_path):
+    server = ["-h", GATEWAYS[0], "-p", create(cluster, "kv", binaries / "ccr-kv", primary="host1")]
+
+    def count():
+        return int(run(["redis-cli", *server, "GET", "counter:__rand_int__"]).strip() or 0)
+
+    load = Process(scope, "load", ["redis-benchmark", *server, "-t", "incr", "-n", REQUESTS, "-c", 20], tmp_path)
+    wait_for("the load to start", count)
+    signal_host(cluster, "host1")
+    assert load.running()
+    assert load.wait(120) == 0
+    assert count() == REQUESTS
+
+
+def test_the_comparison_runs(binaries):
+    table = run([sys.executable, ROOT / "bench/kv", "--bin", binaries, "--rounds", 20, "--repeats", 1], 120)
+    assert [line.split()[3] for line in table.splitlines()[1:]] == ["unreplicated", "ccr"] * 6
