@@ -39,7 +39,10 @@ class LocalCluster:
         self.workload_ports = ports[CLUSTER_PORTS:]
         self._file = directory / "cluster" / "cluster.json"
         self._up = Process(
-            scope, "up", [*enter, ccr, "up", "--dir", self._file.parent, "--port", ports[0], *flags], directory
+            scope,
+            "up",
+            [*enter, ccr, "up", "--dir", self._file.parent, "--port", ports[0], *flags],
+            directory,
         )
         scope.callback(self._stop)
         self._up.wait_for_output("^ready$")

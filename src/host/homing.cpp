@@ -34,18 +34,17 @@ bool hands_primaries_on(const Options& options) {
   return options.move_back && !has_role(options, Role::kPrimary);
 }
 
-Homing::Homing(Services& services, Copies& copies, Requests& requests)
-    : services_(services), copies_(copies), requests_(requests), random_(random_id()) {}
+Homing::Homing(Services& services, Requests& requests)
+    : services_(services), requests_(requests), random_(random_id()) {}
 
 void Homing::step(Time now) {
   if (!services_.options.move_back || takes_any_role(services_.options)) return;
   std::vector<protocol::Record> due;
   int under_way = 0;
-  for (const CopyRef& copy : copies_.list()) {
-    const Result<control::CopyReport> report = copy.call(&Copy::report);
-    if (!report || !report->primary) continue;
-    if (is_protected(*report) && report->primary->resync) ++under_way;
-    if (is_due(*report, now)) due.push_back(report->record);
+  for (const control::CopyReport& report : requests_.survey().copies) {
+    if (!report.primary) continue;
+    if (is_protected(report) && report.primary->resync) ++under_way;
+    if (is_due(report, now)) due.push_back(report.record);
   }
   std::erase_if(watches_, [&](const auto& one) { return now - one.second.last_seen > kForgetMovesAfter; });
   if (under_way >= kMaxMovesUnderWay) return;

@@ -14,7 +14,7 @@ bool hands_primaries_on(const Options& options);
 
 class Homing {
  public:
-  Homing(Services& services, Copies& copies, Requests& requests);
+  Homing(Services& services, Requests& requests);
 
   void step(Time now);  // begins at most one move
 
@@ -33,7 +33,6 @@ class Homing {
   Duration jittered(Duration wait);
 
   Services& services_;
-  Copies& copies_;
   Requests& requests_;
   std::map<protocol::WorkloadId, Watch> watches_;  // outlive the copies, so that flapping is seen
   std::mt19937_64 random_;

@@ -78,7 +78,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, const std
                                  [&] { return check_health(requests.survey()); }}));
   spdlog::info("host {} is listening on {}", services.options.name, server->address().text());
 
-  Homing homing(services, copies, requests);
+  Homing homing(services, requests);
   std::mutex mutex;
   std::condition_variable_any never;
   std::unique_lock lock(mutex);

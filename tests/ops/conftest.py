@@ -1,4 +1,4 @@
-"""Tests of what operators and guest authors use. CCR_BIN names the built programs, if not the release build."""
+"""Tests as operators and guest authors. CCR_BIN names the built programs, if not the release ones."""
 
 import os
 import sys

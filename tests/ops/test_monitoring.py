@@ -6,7 +6,7 @@ import os
 import re
 import subprocess
 import urllib.parse
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -24,7 +24,10 @@ MANUAL = ROOT / "docs" / "operating.md"
 class Prometheus:
     def __init__(self, scope, cluster, folder):
         self._address = f"127.0.0.1:{free_ports(1)[0]}"
-        job = {"job_name": "ccr", "static_configs": [{"targets": [metrics_address(cluster, n) for n in NODES]}]}
+        job = {
+            "job_name": "ccr",
+            "static_configs": [{"targets": [metrics_address(cluster, n) for n in NODES]}],
+        }
         (folder / RULES.name).write_text(RULES.read_text().replace("interval: 5s", "interval: 1s"))
         config = {"global": {"scrape_interval": "1s"}, "rule_files": [RULES.name], "scrape_configs": [job]}
         (folder / "prometheus.yml").write_text(json.dumps(config))
@@ -46,24 +49,31 @@ class Prometheus:
 
 
 @contextmanager
-def frozen_thread(pid, name):
-    """Stops one thread of a process, as a hung disk would."""
+def frozen_threads(pid, name):
+    """Stops one copy's threads, as a hung disk would."""
     seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
-    tasks = Path(f"/proc/{pid}/task").iterdir()
-    thread = min(int(task.name) for task in tasks if (task / "comm").read_text().strip() == name)
-    libc = ctypes.CDLL(None)
-    assert libc.ptrace(seize, thread, None, None) == 0
-    assert libc.ptrace(interrupt, thread, None, None) == 0
-    os.waitpid(thread, any_thread)
+    ptrace = ctypes.CDLL(None).ptrace
+    frozen = []
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):  # threads come and go
+            thread = int(task.name)
+            if (task / "comm").read_text().strip() == name and ptrace(seize, thread, None, None) == 0:
+                ptrace(interrupt, thread, None, None)
+                os.waitpid(thread, any_thread)
+                frozen.append(thread)
+    assert frozen
     try:
         yield
     finally:
-        libc.ptrace(detach, thread, None, None)
+        for thread in frozen:
+            ptrace(detach, thread, None, None)
 
 
 def test_rules_fire_when_they_should():
     checked = subprocess.run(
-        ["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")], capture_output=True, text=True
+        ["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")],
+        capture_output=True,
+        text=True,
     )
     assert checked.returncode == 0, checked.stdout + checked.stderr
 
@@ -82,7 +92,9 @@ def test_prometheus_fills_the_dashboard_and_sees_a_workload_go_down(scope, clust
 
     for panel in json.loads(DASHBOARD.read_text())["panels"]:
         for target in panel["targets"]:
-            series = prometheus.wait_for(target["expr"].replace("$workload", ".*").replace("$__rate_interval", "1m"))
+            series = prometheus.wait_for(
+                target["expr"].replace("$workload", ".*").replace("$__rate_interval", "1m")
+            )
             assert set(re.findall(r"{{(\w+)}}", target["legendFormat"])) <= set(series[0]["metric"])
     for name in set(re.findall(r"\bccr_\w+", RULES.read_text())):
         assert prometheus.query(name), name
@@ -118,7 +130,7 @@ def test_a_label_stays_text_and_a_taken_port_is_refused(scope, cluster, tmp_path
     page = fetch(metrics, "/metrics")[1]
     assert 'rack="a\\"} 1\\nccr_forged{b=\\"\\\\\ufffd"' in page
     subprocess.run(["promtool", "check", "metrics"], input=page.encode(), check=True)
-    with pytest.raises(Failure, match="--metrics: .*Address already in use"):
+    with pytest.raises(Failure, match="--metrics: .*already in use"):
         run(host("second", spare))
 
 
@@ -126,7 +138,7 @@ def test_a_stuck_copy_hides_no_other_workload(cluster, binaries):
     create(cluster, "sound", binaries / "ccr-kv", primary="host1")
     create(cluster, "stuck", binaries / "ccr-kv", primary="host2", standby="host3", witness="host1")
     address = metrics_address(cluster, "host1")
-    with frozen_thread(cluster.process("host1")["pid"], "w:stuck"):
+    with frozen_threads(cluster.process("host1")["pid"], "w:stuck"):
         assert fetch(address, "/health") == (503, "the copy of stuck is stuck\n")
         page = fetch(address, "/metrics")[1]
         assert 'ccr_host_stuck_copies{host="host1"} 1' in page

@@ -27,12 +27,19 @@ def unpacked(binaries):
 
 
 def test_it_has_what_an_operator_needs(unpacked):
-    for name in ("ccr/alerts.yml", "ccr/dashboard.json", "doc/ccr/operating.md", "doc/ccr/examples/tickets.c"):
+    for name in (
+        "ccr/alerts.yml",
+        "ccr/dashboard.json",
+        "doc/ccr/operating.md",
+        "doc/ccr/examples/tickets.c",
+    ):
         assert (unpacked / "usr/share" / name).is_file()
     assert sorted(os.listdir(unpacked / "usr/bin")) == ["ccr", "ccr-kv", "ccr-matcher"]
     assert "libzstd1" in (unpacked / "DEBIAN/control").read_text()
     assert (unpacked / (unpacked / "DEBIAN/conffiles").read_text().strip("/\n")).is_file()
-    assert "Creating user 'ccr'" in subprocess.getoutput(f"systemd-sysusers --dry-run --root {unpacked} ccr.conf")
+    assert "Creating user 'ccr'" in subprocess.getoutput(
+        f"systemd-sysusers --dry-run --root {unpacked} ccr.conf"
+    )
 
 
 @pytest.mark.parametrize("daemon", ["host", "gateway"])

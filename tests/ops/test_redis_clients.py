@@ -16,7 +16,9 @@ def test_redis_benchmark_runs_through_a_failover(scope, cluster, binaries, tmp_p
     def count():
         return int(run(["redis-cli", *server, "GET", "counter:__rand_int__"]).strip() or 0)
 
-    load = Process(scope, "load", ["redis-benchmark", *server, "-t", "incr", "-n", REQUESTS, "-c", 20], tmp_path)
+    load = Process(
+        scope, "load", ["redis-benchmark", *server, "-t", "incr", "-n", REQUESTS, "-c", 20], tmp_path
+    )
     wait_for("the load to start", count)
     signal_host(cluster, "host1")
     assert load.running()

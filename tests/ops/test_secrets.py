@@ -17,7 +17,9 @@ from operating import Client, create, fetch, metrics_address, signal_host
 
 
 def children(pid):
-    return [child for task in Path(f"/proc/{pid}/task").glob("*/children") for child in task.read_text().split()]
+    return [
+        child for task in Path(f"/proc/{pid}/task").glob("*/children") for child in task.read_text().split()
+    ]
 
 
 def resident_memory(pid):
@@ -57,7 +59,9 @@ def test_files_are_private_and_the_secret_goes_nowhere(scope, binaries, tmp_path
     assert b"what-the-guest-was-told" in seen["guest"]
     for words in (["status", "--hosts", "--json"], ["events"], ["logs", "kv"]):
         seen[words[0]] = run(control.command(*words)).encode()
-    seen["etcd"] = run(["env", "ETCDCTL_API=3", "etcdctl", "--endpoints", control.etcd, "get", "--prefix", "/"]).encode()
+    seen["etcd"] = run(
+        ["env", "ETCDCTL_API=3", "etcdctl", "--endpoints", control.etcd, "get", "--prefix", "/"]
+    ).encode()
     seen["metrics"] = fetch(metrics_address(cluster, "host1"), "/metrics")[1].encode()
     seen |= {path: path.read_bytes() for path in [*tmp_path.rglob("*.log"), folder / "cluster.json"]}
 
