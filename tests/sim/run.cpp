@@ -100,8 +100,11 @@ bool comes_back(Cluster& cluster) {
     return cluster.etcd.is_lost() || is_halted() || !cluster.observer.recoverable();
   };
   cluster.world.run_for(300ms);
-  require(cluster.run_until([&] { return is_down() || is_back(); }, kHealWithin),
-          "a recorded copy survives, but the workload did not come back");
+  // Clients have stopped asking, so replies end. A backlog on a narrow link may take long to get there.
+  while (!cluster.run_until([&] { return is_down() || is_back(); }, kHealWithin)) {
+    require(cluster.world.now() - cluster.last_reply < kHealWithin,
+            "a recorded copy survives, but the workload did not come back");
+  }
   require(cluster.record().halted.empty() || cluster.bad_luck >= 2 || cluster.observer.any_rolled_back(),
           "halted for no cause: {}", cluster.record().halted);
   return !is_down();
