@@ -6,8 +6,10 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 # Warnings and include paths. Guests take these alone, because a static program cannot be sanitized.
 add_library(ccr_warnings INTERFACE)
-target_compile_options(ccr_warnings INTERFACE -Wall -Wextra -Wshadow -Wno-missing-field-initializers
-                       $<$<AND:$<BOOL:${PROJECT_IS_TOP_LEVEL}>,$<NOT:$<BOOL:${CCR_SANITIZE}>>>:-Werror>)
+target_compile_options(ccr_warnings INTERFACE -Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+if(PROJECT_IS_TOP_LEVEL AND NOT CCR_SANITIZE)  # sanitizers make GCC warn of the standard library's own code
+  target_compile_options(ccr_warnings INTERFACE -Werror)
+endif()
 target_include_directories(ccr_warnings INTERFACE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
 
 add_library(ccr_options INTERFACE)
