@@ -67,14 +67,19 @@ decompressing held replies. Moving that to its own thread, with larger reads, ga
 A merge that only says "behind" or "not behind" would stop a dense guest for a whole merge at a time. Instead it
 earns room for the log as it advances, so the guest is slowed in small steps, to the rate that the disk can merge.
 
-With 20 stores that all merge often (`--log-limit 64MiB`, six runs of 22 s), the p99 was 4,110 µs (3,320-7,768),
-against 2,421 µs (2,273-3,520) in runs of 8 s without merges. One dense guest with 1 GiB resident was held to
-183 MB/s of log on this disk, and 547 MB/s on tmpfs (one run each, on a busy machine).
+The final store, by `ccr-witness-bench`, three runs each:
+
+| Options | Result (range) |
+|---|---|
+| `--seconds 22` | p50 961 µs, p99 2,517 µs (2,350-2,864) |
+| The same with `--log-limit 64MiB`, so that all 20 merge often | p50 936 µs, p99 3,579 µs (3,322-3,726) |
+| `--processes 1 --dense --rate 2500 --resident 1GiB --seconds 25` | Held to 1,429 entries of 240 KiB a second (1,392-1,459), or 350 MB/s |
 
 ## Opening
 
 Reading a whole log before answering would hold a restart up for seconds. Each batch carries the witness's whole
-state, so opening reads back only to the release mark, and a background pass checks the rest.
+state, so opening reads back only to the release mark, and a background pass checks the rest. With 994 MiB of
+log and 1 GiB resident, opening took 15 ms. A restore then spent 4.0 s on the log and 1.4 s on the image.
 
 ## Testing
 
