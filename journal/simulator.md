@@ -32,6 +32,7 @@ None lost a reply. They were false reports, long pauses, lost service and unboun
 | 9 | Both replicas queued without limit after etcd lost its data | The primary freed what they had acknowledged, though it released nothing, so its guest never slowed. | It keeps what is unreleased, as they do. |
 | 10 | A filled replica queued up to two seconds of entries, with no fault | It stopped applying them when its fill ended, and nothing was being released yet. | It applies them at once until the primary begins to wait for it. |
 | 11 | The standby queued without limit during a witness's resync, with etcd failing | The log was freed for a resync that no release was waiting for. | It is freed only while no replica on another host is well. |
+| 12 | A witness whose disk had just filled deposed the primary, then failed | It had written nothing since, so the fix of 6 saw no trouble. One seed in 600,000. | It writes its term again, and waits for that, before it asks. |
 
 One case is left as it is. If etcd loses its data twice within a moment, with `ccr recover` between, a gateway may
 have seen a term that no copy remembers. It then refuses the next recovered record until it is restarted. The
@@ -45,6 +46,10 @@ simulator loses etcd once a run.
   has one to send. Now it also compares the times at which each primary would send one.
 - **No floor in etcd.** A gateway nearly always exposed a rolled-back disk first. A new fault takes the gateways
   down with the hosts.
+
+Two checks were wrong the other way. Three seeds whose load far exceeded their link were still draining it after
+40 s, so the limit for coming back now runs from the last reply. And a standby that is filled from a rolled-back
+disk now counts as rolled back itself.
 
 ## Which faults lose data
 

@@ -202,8 +202,12 @@ void Node::take_over(Time now) {
     takeover_cause_ = std::move(verdict);
     return keeper_.propose(taken_over(current, self_), now);
   }
-  if (placing_ || now < next_restore_ || !replica_->is_synced()) return;
-  if (!keeper_.read_since(std::max(next_restore_, suspicion_->heard()))) return keeper_.refresh();
+  if (placing_ || now < next_restore_) return;
+  // A restore deposes a primary that may be well, so first see that this disk and etcd still work.
+  const Time attempt = std::max(next_restore_, suspicion_->heard());
+  if (std::exchange(disk_tested_for_, attempt) != attempt) replica_->test_storage();
+  if (!replica_->is_synced()) return;
+  if (!keeper_.read_since(attempt)) return keeper_.refresh();
   placing_ = true;
   context_.environment.place({Role::kPrimary, {}, {}});
 }

@@ -70,6 +70,7 @@ class Node {
   std::optional<Parting> parting_;
   bool placing_ = false;
   Time next_restore_{};
+  Time disk_tested_for_{};
   Time next_check_{};
   std::optional<Time> due_;
   std::string takeover_cause_;

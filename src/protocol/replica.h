@@ -27,6 +27,7 @@ class Replica {
   Time tick(Time now);
 
   bool is_complete() const { return holding_ && filled_ && broken_.empty(); }
+  void test_storage() { barrier_ = context_.environment.store_term(term_); }  // then see is_synced
   bool is_synced() const { return durable_ >= barrier_ && writes_.empty(); }
   bool is_broken() const { return !broken_.empty(); }
   Term term() const { return term_; }
