@@ -168,7 +168,7 @@ Finding check_hosts(const Cluster& cluster) {
   for (const directory::HostInfo& host : *hosts) {
     if (const auto& report = reports.at(host.address); !report) {
       return failure(host.name + " does not answer: " + report.error().message,
-                     "check its --advertise, the firewall, and that it has this secret");
+                     "start it, or check its --advertise, the firewall, and that it has this secret");
     }
   }
   const std::string text = fmt::format("{} running, and all answer", hosts->size());
