@@ -29,4 +29,5 @@ empty list to mean that the copies are gone.
 
 prometheus-cpp's own exposer has no way to add `/health`. cpp-httplib 0.11 sets `SO_REUSEPORT` by default, so two
 hosts given one port would share it silently. CivetWeb is what that exposer uses, so it is called directly, with
-prometheus-cpp writing the text.
+prometheus-cpp writing the text. Debian builds it without IPv6, which showed only when it was tried, so `--metrics`
+refuses such an address by name. Stopping it takes up to two seconds.

@@ -34,9 +34,11 @@ int on_request(mg_connection* connection) {
   return response.status;
 }
 
-// The library takes only numbers, and would not say why it cannot listen.
+// Debian's build of the library takes only IPv4 addresses, and would not say why it cannot listen.
 Result<std::string> check_address(const net::Address& address) {
-  const Fd probe = CCR_TRY(net::resolve(address).and_then(net::listen_on));
+  const net::SocketAddress resolved = CCR_TRY(net::resolve(address));
+  if (resolved.get()->sa_family != AF_INET) return fail("{} is not an IPv4 address", address.text());
+  const Fd probe = CCR_TRY(net::listen_on(resolved));
   return net::local_address(probe.get()).text();
 }
 

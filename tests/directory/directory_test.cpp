@@ -117,8 +117,10 @@ TEST_F(DirectoryTest, ARegistrationHoldsItsNameAndWritesOnlyRealChanges) {
 }
 
 TEST_F(DirectoryTest, ARestartTakesOverItsOwnRegistration) {
-  const auto before = must(Registration::start(directory, directory::GatewayInfo{"g", "10.0.0.1", 1}));
-  const auto after = must(Registration::start(directory, directory::GatewayInfo{"g", "10.0.0.1", 2}));
+  const auto before = must(
+      Registration::start(directory, directory::GatewayInfo{.name = "g", .address = "10.0.0.1", .id = 1}));
+  const auto after = must(
+      Registration::start(directory, directory::GatewayInfo{.name = "g", .address = "10.0.0.1", .id = 2}));
   EXPECT_EQ(must(directory.gateways()).at(0).id, 2);
 }
 

@@ -118,7 +118,7 @@ def test_pages_are_valid_and_documented(cluster, binaries):
             assert f"{name}`" in MANUAL.read_text()
 
 
-def test_a_label_stays_text_and_a_taken_port_is_refused(scope, cluster, tmp_path):
+def test_a_label_stays_text_and_a_bad_address_is_refused(scope, cluster, tmp_path):
     listen, metrics, spare = (f"127.0.0.1:{port}" for port in cluster.workload_ports[-3:])
     rack = os.fsdecode(b'a"} 1\nccr_forged{b="\\\xff')
 
@@ -132,6 +132,8 @@ def test_a_label_stays_text_and_a_taken_port_is_refused(scope, cluster, tmp_path
     subprocess.run(["promtool", "check", "metrics"], input=page.encode(), check=True)
     with pytest.raises(Failure, match="--metrics: .*already in use"):
         run(host("second", spare))
+    with pytest.raises(Failure, match="not an IPv4 address"):
+        run(cluster.control.command("gateway", "--name", "g", "--bind", "127.0.0.3", "--metrics", "[::1]:1"))
 
 
 def test_a_stuck_copy_hides_no_other_workload(cluster, binaries):
