@@ -27,4 +27,4 @@ def scope(tmp_path):
 
 @pytest.fixture
 def cluster(scope, binaries, tmp_path):
-    return LocalCluster(scope, binaries / "ccr", tmp_path, ["--hosts", 4, "--with-metrics"])
+    return LocalCluster(scope, binaries / "ccr", tmp_path, ["--hosts", 4])

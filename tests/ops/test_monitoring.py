@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
-from harness.local_cluster import free_ports
+from harness.local_cluster import LocalCluster, free_ports
 from harness.processes import Process, run
 from harness.scope import Failure, wait_for
 from operating import ROOT, Client, create, fetch, metrics_address, signal_host
@@ -19,6 +19,11 @@ RULES = ROOT / "packaging" / "monitoring" / "alerts.yml"
 DASHBOARD = RULES.with_name("dashboard.json")
 NODES = ("host1", "host2", "host3", "host4", "gateway1", "gateway2")
 MANUAL = ROOT / "docs" / "operating.md"
+
+
+@pytest.fixture
+def cluster(scope, binaries, tmp_path):
+    return LocalCluster(scope, binaries / "ccr", tmp_path, ["--hosts", 4, "--with-metrics"])
 
 
 class Prometheus:
