@@ -121,7 +121,7 @@ struct ChunkHeader {
 };
 
 using InputRing = Ring<kMiB, kEventHeaderSize + kMaxEventData>;
-using ChunkRing = Ring<2 * kMiB, kLineSize + kMaxChunkDelta + kMaxChunkOutput>;
+using ChunkRing = Ring<4 * kMiB, kLineSize + kMaxChunkDelta + kMaxChunkOutput>;
 static_assert(sizeof(ChunkHeader) <= kLineSize && ChunkRing::kMaxRecord % kLineSize == 0);
 
 // A host that found the input ring full is woken once this little of it is in use.

@@ -95,7 +95,10 @@ Time Copy::step(Time now) {
       replica->on_store_failed(stored.error().message);
     }
   }
-  if (GuestDriver* running = driver()) running->take_chunks(*primary(), now);
+  if (GuestDriver* running = driver()) {
+    running->take_chunks(*primary(), now);
+    now = Clock::now();  // replicas tell the queue on their link from the time on an entry
+  }
   Time due = node_->tick(now);
   if (protocol::Primary* leading = primary()) due = std::min(due, step_guest(*leading, now));
   peers_.flush();

@@ -27,11 +27,10 @@ constexpr double kMaxStretch = 64;
 constexpr double kStretchMemory = 0.95;
 
 constexpr Duration kShortFor = 1s;
-constexpr double kEncoderCores = 0.6;
+constexpr double kEncoderCores = 0.55;
 constexpr Duration kEncoderSavings = 20ms;
 
-constexpr Duration kRecruitStall = 100ms;
-constexpr double kSlowedPartToReport = 0.05;
+constexpr double kSlowedPartToReport = 0.1;
 constexpr double kSlowedMemory = 0.8;
 constexpr Duration kReportFor = 1s;
 
@@ -41,15 +40,15 @@ struct Backlog {
   const Follower* overfull = nullptr;
 };
 
-// A replica that no reply waits for yet slows the guest only while it makes progress.
-Backlog survey(protocol::Primary& primary, Duration queue_time, Time now) {
+// A replica that no reply waits for yet slows the guest only once the log is full.
+Backlog survey(protocol::Primary& primary, Duration queue_time) {
   Backlog backlog;
   for (const Follower& follower : primary.replicas().followers()) {
-    if (!follower.awaited() && now - follower.progressed() >= kRecruitStall) continue;
+    if (!follower.awaited()) continue;
     const double rate = follower.allowance().drain_rate();
     backlog.drain_rate = std::min(backlog.drain_rate, rate);
     if (follower.allowance().limit() == Allowance::Limit::kNone) continue;
-    backlog.entries_wait |= follower.awaited();
+    backlog.entries_wait = true;
     const double most = std::clamp(rate * to_seconds(queue_time), kMinQueueBytes, kMaxQueueBytes);
     if (static_cast<double>(follower.unsent_bytes(primary.log())) > most) backlog.overfull = &follower;
   }
@@ -57,7 +56,7 @@ Backlog survey(protocol::Primary& primary, Duration queue_time, Time now) {
 }
 
 std::string blame(const Follower* follower) {
-  if (follower == nullptr) return "its replicas are behind";
+  if (follower == nullptr) return "a new replica is catching up";
   const std::string name = fmt::format("{} {}", name_of(follower->member().role), follower->member().host);
   if (follower->allowance().replica_is_slow()) return name + " stores epochs too slowly";
   return fmt::format("the link to {} is full", name);
@@ -80,9 +79,9 @@ void Throttle::on_chunk(const channel::Chunk& chunk, size_t entry_bytes, Duratio
 
 void Throttle::restrain(channel::Pacing& pacing, protocol::Primary& primary,
                         const channel::GuestCounters& counters, Time now) {
-  const Backlog backlog = survey(primary, pacing.fixed ? kQueueTime + pacing.max_epoch : kQueueTime, now);
+  const Backlog backlog = survey(primary, pacing.fixed ? kQueueTime + pacing.max_epoch : kQueueTime);
   entries_wait_ = backlog.entries_wait;
-  if (entries_wait_) last_short_ = now;
+  if (entries_wait_ || !primary.has_room()) last_short_ = now;
 
   if (held_since_) period_.held += now - *std::exchange(held_since_, std::nullopt);
   if (now - period_.began >= kPeriod) end_period(counters, now);

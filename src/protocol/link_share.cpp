@@ -18,7 +18,13 @@ constexpr uint64_t kRoundBytes = 512 * kKiB;
 
 constexpr double kUsablePart = 0.95;  // the rest is for headers, and lets queues empty
 constexpr double kMinCapacity = 1e6;
-constexpr Duration kQueueDelay = 500us;
+struct Evidence {  // of a queue
+  Duration delay;
+  int rounds;
+};
+constexpr Evidence kEvidence{500us, 2};
+constexpr Evidence kEvidenceOfSurprise{2ms, 4};  // on a link that was not thought to be nearly full
+constexpr double kNearlyFull = 0.75;
 constexpr double kQueueBytes = 128 * kKiB;  // a delay that holds less than this is not of our making
 constexpr Duration kDrainTime = 40ms;
 // After a queue the estimate creeps up, and races once the link has plainly grown. Both are e-folds a second.
@@ -67,18 +73,20 @@ Arrivals ArrivalMeter::take(Time now) {
   return std::exchange(arrivals_, {});
 }
 
-// A busy thread delays some messages. Only a full link delays all of them, for two rounds.
+// A busy thread delays some messages. Only a full link delays all of them, round after round.
 void CapacityEstimate::update(double received_rate, Duration least_delay, Duration elapsed) {
-  if (least_delay >= kQueueDelay && received_rate * to_seconds(least_delay) >= kQueueBytes) {
-    if (const std::optional<double> earlier = std::exchange(queued_rate_, received_rate)) {
-      capacity_ =
-          std::min(capacity_, std::max(kMinCapacity, kUsablePart * std::max(*earlier, received_rate)));
-      draining_ = std::min(0.5, to_seconds(least_delay) / to_seconds(kDrainTime));
-      calm_ = {};
-    }
-    return;
-  }
-  queued_rate_.reset();
+  const double rate = std::max(received_rate, std::exchange(last_rate_, received_rate));
+  const bool expected = rate >= kNearlyFull * capacity_;
+  const Evidence& enough = expected ? kEvidence : kEvidenceOfSurprise;
+  if (least_delay < enough.delay || rate * to_seconds(least_delay) < kQueueBytes) return grow(elapsed);
+  if (++queued_rounds_ < enough.rounds) return;
+  capacity_ = std::min(capacity_, std::max(kMinCapacity, kUsablePart * rate));
+  draining_ = std::min(0.5, to_seconds(least_delay) / to_seconds(kDrainTime));
+  calm_ = expected ? 0ns : kCreepTime;  // a surprise is put to the test at once
+}
+
+void CapacityEstimate::grow(Duration elapsed) {
+  queued_rounds_ = 0;
   draining_ = 0;
   calm_ += elapsed;
   const double growth = (calm_ < kCreepTime ? kCreep : kRace) * to_seconds(std::min(elapsed, kLongestRound));

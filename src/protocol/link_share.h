@@ -4,7 +4,6 @@
 
 #include <array>
 #include <map>
-#include <optional>
 
 #include "protocol/credit.h"
 #include "protocol/record.h"
@@ -43,10 +42,13 @@ class CapacityEstimate {
   double usable() const { return capacity_ * (1 - draining_); }
 
  private:
+  void grow(Duration elapsed);
+
   double ceiling_;
   double capacity_;
-  double draining_ = 0;                // the part that is left unused, to empty the queue
-  std::optional<double> queued_rate_;  // of the last round, if that had a queue
+  double draining_ = 0;  // the part that is left unused, to empty the queue
+  double last_rate_ = 0;
+  int queued_rounds_ = 0;
   Duration calm_{};
 };
 
