@@ -94,6 +94,8 @@ Time Copy::step(Time now) {
     } else {
       replica->on_store_failed(stored.error().message);
     }
+    const bool was_backlogged = std::exchange(backlogged_, storage_->backlogged());
+    if (was_backlogged && !backlogged_) replica->on_more_credit();
   }
   if (GuestDriver* running = driver()) {
     running->take_chunks(*primary(), now);

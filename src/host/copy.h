@@ -93,6 +93,7 @@ class Copy final : private protocol::Environment {
   std::unique_ptr<protocol::Node> node_;
   bool leaving_ = false;
   std::string discarded_;
+  bool backlogged_ = false;  // the storage, at this step
   Time next_trickle_{};
 
   // Since it last became the primary.

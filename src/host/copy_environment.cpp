@@ -33,8 +33,8 @@ void Copy::raise_floor(uint64_t generation, uint64_t progress) {
 }
 
 protocol::Credit Copy::credit() {
-  const protocol::Credit credit = services_.link.credit(member_.role);
-  if (!storage_->backlogged()) return credit;
+  const protocol::Credit credit = flow_.credit(member_.role);
+  if (!backlogged_) return credit;
   const Time now = Clock::now();
   if (now >= next_trickle_ + protocol::kHeartbeatInterval * 2) next_trickle_ = now + kTrickleInterval;
   return {credit.bytes_per_second, now >= next_trickle_ ? 1U : 0U};

@@ -6,6 +6,7 @@ namespace ccr::host {
 namespace {
 
 constexpr Duration kReportInterval = 1ms;
+constexpr uint64_t kDiskWindows = 4;  // a witness acknowledges only after its disk has
 
 }  // namespace
 
@@ -24,8 +25,12 @@ void SharedLink::Flow::on_message(const protocol::Message& message, size_t bytes
   next_report_ = now + kReportInterval;
   const protocol::Arrivals arrivals = meter_.take(now);
   link_.share_.report(id_, arrivals, now);
-  link_.fair_rate_ = link_.share_.fair_rate();
+  credit_ = link_.share_.credit(now);
   link_.received_bytes_ += arrivals.bytes;
+}
+
+protocol::Credit SharedLink::Flow::credit(protocol::Role role) const {
+  return {credit_.bytes_per_second, credit_.window_bytes * (role == protocol::Role::kWitness ? kDiskWindows : 1)};
 }
 
 size_t SharedLink::grant_resync(size_t bytes) {

@@ -12,29 +12,29 @@ namespace ccr::host {
 class SharedLink {
  public:
   explicit SharedLink(uint64_t uplink_bytes_per_second)
-      : share_(uplink_bytes_per_second), fair_rate_(share_.fair_rate()) {}
+      : share_(uplink_bytes_per_second) {}
 
   // One replica's use of the link. It belongs to that copy's thread, and never makes it wait for another.
   class Flow {
    public:
     Flow(SharedLink& link, protocol::CopyId id) : link_(link), id_(id) {}
     void on_message(const protocol::Message& message, size_t bytes, Time now);
+    protocol::Credit credit(protocol::Role role) const;
 
    private:
     SharedLink& link_;
     protocol::CopyId id_;
     protocol::ArrivalMeter meter_;
+    protocol::Credit credit_;
     Time next_report_{};
   };
 
-  protocol::Credit credit(protocol::Role role) const { return protocol::credit_at(fair_rate_, role); }
   size_t grant_resync(size_t bytes);  // a resync::Grant: it sleeps
   uint64_t received_bytes() const { return received_bytes_; }
 
  private:
   std::mutex mutex_;
   protocol::LinkShare share_;
-  std::atomic<uint64_t> fair_rate_;
   std::atomic<uint64_t> received_bytes_ = 0;
 };
 

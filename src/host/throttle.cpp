@@ -22,6 +22,7 @@ constexpr double kMinEpochPages = 16;
 constexpr double kMixMemory = 0.75;
 
 constexpr Duration kPeriod = 100ms;
+constexpr double kPeriodMemory = 0.8;
 constexpr double kRepeatsWorthSaving = 1.25;
 constexpr double kMaxStretch = 64;
 constexpr double kStretchMemory = 0.95;
@@ -31,7 +32,6 @@ constexpr double kEncoderCores = 0.55;
 constexpr Duration kEncoderSavings = 20ms;
 
 constexpr double kSlowedPartToReport = 0.1;
-constexpr double kSlowedMemory = 0.8;
 constexpr Duration kReportFor = 1s;
 
 struct Backlog {
@@ -110,13 +110,16 @@ uint32_t Throttle::epoch_pages(double drain_rate) const {
 }
 
 void Throttle::end_period(const channel::GuestCounters& counters, Time now) {
+  // The guest counts an epoch before its host does, so one period alone may be an epoch out.
   const auto distinct_bytes = static_cast<double>(counters.dirty_bytes - period_.counters.dirty_bytes);
-  const bool repeats = static_cast<double>(period_.pages * kPageSize) > kRepeatsWorthSaving * distinct_bytes;
+  const auto closed_bytes = static_cast<double>(period_.pages * kPageSize);
+  repeated_bytes_ = kPeriodMemory * repeated_bytes_ + closed_bytes - kRepeatsWorthSaving * distinct_bytes;
+  const bool repeats = repeated_bytes_ > 0;
   stretch_ = std::clamp(stretch_ * (repeats ? 2 : kStretchMemory), 1.0, kMaxStretch);
 
   const Duration blocked = counters.blocked - period_.counters.blocked;
   const double slowed = to_seconds(std::max(period_.held, blocked)) / to_seconds(now - period_.began);
-  slowed_part_ = kSlowedMemory * slowed_part_ + (1 - kSlowedMemory) * std::min(slowed, 1.0);
+  slowed_part_ = kPeriodMemory * slowed_part_ + (1 - kPeriodMemory) * std::min(slowed, 1.0);
   if (std::min(slowed, slowed_part_) >= kSlowedPartToReport) {
     reason_ = cause_.empty() ? "it writes faster than its host can encode" : cause_;
     reason_expiry_ = now + kReportFor;

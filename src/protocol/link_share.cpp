@@ -32,6 +32,11 @@ constexpr Duration kCreepTime = 400ms;
 constexpr double kCreep = 0.25;
 constexpr double kRace = 6;
 
+constexpr Duration kWindowTime = 4ms;
+constexpr Duration kLull = 10ms;
+constexpr uint64_t kLullWindowBytes = 48 * kKiB;
+constexpr double kDemandMemory = 0.75;  // a round may hold only an entry or two of a flow's
+
 constexpr double kResyncFloor = 0.2;
 constexpr Duration kResyncSavings = 2ms;
 constexpr Duration kLongestResyncWait = 3s;
@@ -101,7 +106,7 @@ LinkShare::LinkShare(uint64_t uplink_bytes_per_second)
 
 void LinkShare::report(CopyId flow, const Arrivals& arrivals, Time now) {
   Flow& known = flows_[flow];
-  known = {known.bytes + arrivals.bytes, arrivals.hungry, now};
+  known = {known.bytes + arrivals.bytes, known.rate, arrivals.hungry, now};
   round_bytes_ += arrivals.bytes;
   round_delay_ = std::min(round_delay_, arrivals.least_delay);
   end_round_if_due(now);
@@ -134,7 +139,8 @@ void LinkShare::divide(double seconds, Time now) {
   double live_rate = 0;
   for (auto& [id, flow] : flows_) {
     const double rate = static_cast<double>(std::exchange(flow.bytes, 0)) / seconds;
-    demands.push_back(flow.hungry ? usable : rate);
+    flow.rate = kDemandMemory * flow.rate + (1 - kDemandMemory) * rate;
+    demands.push_back(flow.hungry ? usable : flow.rate);
     live_rate += rate;
   }
   const double floor = kResyncFloor * usable;
@@ -143,10 +149,12 @@ void LinkShare::divide(double seconds, Time now) {
   resync_rate_ = std::max(floor, usable - live_rate);
 }
 
-// A witness acknowledges only after its disk has, so it needs the longer window.
-Credit credit_at(uint64_t fair_rate, Role role) {
-  const uint64_t window = std::clamp(bytes_in(4ms, static_cast<double>(fair_rate)), kMinWindowBytes, kMiB);
-  return {fair_rate, role == Role::kWitness ? 4 * window : window};
+// A queue that never empties would pass for the length of the route. So once in each period of the meters,
+// windows are for a moment too small for any queue, though still more than a quiet guest uses.
+Credit LinkShare::credit(Time now) const {
+  const auto rate = static_cast<uint64_t>(fair_rate_);
+  if (now.time_since_epoch() % kQuickestPeriod < kLull) return {rate, kLullWindowBytes};
+  return {rate, std::clamp(bytes_in(kWindowTime, fair_rate_), kMinWindowBytes, kMiB)};
 }
 
 }  // namespace ccr::protocol

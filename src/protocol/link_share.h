@@ -57,7 +57,7 @@ class LinkShare {
   explicit LinkShare(uint64_t uplink_bytes_per_second);  // 0: not known
 
   void report(CopyId flow, const Arrivals& arrivals, Time now);
-  uint64_t fair_rate() const { return static_cast<uint64_t>(fair_rate_); }
+  Credit credit(Time now) const;  // for every flow
 
   struct ResyncGrant {
     Time not_before;
@@ -67,7 +67,8 @@ class LinkShare {
 
  private:
   struct Flow {
-    uint64_t bytes = 0;
+    uint64_t bytes = 0;  // in this round
+    double rate = 0;
     bool hungry = false;
     Time heard;
   };
@@ -84,7 +85,5 @@ class LinkShare {
   uint64_t round_bytes_ = 0;
   Duration round_delay_ = Duration::max();
 };
-
-Credit credit_at(uint64_t fair_rate, Role role);
 
 }  // namespace ccr::protocol

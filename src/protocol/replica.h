@@ -16,6 +16,7 @@ class Replica {
   void on_seeded(Checkpoint start);
   void on_filled() { filled_ = true; }
   void on_stored(Ticket ticket);
+  void on_more_credit() { owes_data_ack_ |= reconciled_; }
   void on_store_failed(const std::string& reason);
 
   // Of a primary's message. False if it was refused.

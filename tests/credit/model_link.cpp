@@ -86,7 +86,7 @@ void ModelLink::acknowledge(size_t sender, uint64_t bytes) {
   Flow& flow = flows_[sender];
   const Duration writing = from_seconds(static_cast<double>(bytes) / shape_.senders[sender].disk_rate);
   flow.disk_free = std::max(flow.disk_free, now_) + writing;
-  const Credit credit = credit_at(share_.fair_rate(), Role::kStandby);
+  const Credit credit = shape_.fixed_credit.value_or(share_.credit(now_));
   events_.emplace(flow.disk_free + shape_.round_trip / 2, [this, &flow, bytes, credit] {
     flow.allowance.on_credit(credit);
     if (bytes == 0) return;

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <random>
 #include <vector>
 
@@ -25,6 +26,7 @@ class ModelLink {
     Duration round_trip = 200us;
     std::vector<ModelSender> senders;
     size_t resyncs = 0;
+    std::optional<Credit> fixed_credit;  // in place of the receiver's
   };
   struct Figures {
     std::vector<double> rates;  // by sender
