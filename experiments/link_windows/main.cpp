@@ -20,8 +20,7 @@ void measure(const Scheme& scheme, uint64_t rate, Duration round_trip) {
   ModelLink::Shape shape{static_cast<double>(rate), scheme.knows_rate ? rate : 0, round_trip};
   shape.senders.assign(kEach, {.offered_rate = 625e6});
   shape.senders.insert(shape.senders.end(), kEach, {.offered_rate = 4e6, .entry_bytes = 2 * kKiB});
-  if (scheme.fixed_window != 0)
-    shape.fixed_credit = Credit{kUnlimitedRate, scheme.fixed_window};
+  if (scheme.fixed_window != 0) shape.fixed_credit = Credit{kUnlimitedRate, scheme.fixed_window};
   ModelLink link(shape, 1);
   link.run(2s);
   const ModelLink::Figures figures = link.run(5s);

@@ -53,7 +53,9 @@ std::string obstacle(const HostInfo& host, const Need& need) {
   if (!has_room(host, host.memory_used, host.memory_capacity, need.spec.heap_bytes)) {
     return fmt::format("less than {} of memory free", format_size(need.spec.heap_bytes));
   }
-  if (need.role == Role::kStandby && share(host.uplink_used, host.uplink_capacity) > kFullLink) {
+  // A full link is shared fairly, so whoever names the host may have a part of it.
+  const bool named = preferred_host(need.spec, need.role) == host.name;
+  if (need.role == Role::kStandby && !named && share(host.uplink_used, host.uplink_capacity) > kFullLink) {
     return "the link is full";
   }
   return {};

@@ -30,11 +30,11 @@ void SharedLink::Flow::on_message(const protocol::Message& message, size_t bytes
 }
 
 protocol::Credit SharedLink::Flow::credit(protocol::Role role) const {
-  return {credit_.bytes_per_second, credit_.window_bytes * (role == protocol::Role::kWitness ? kDiskWindows : 1)};
+  return {credit_.bytes_per_second,
+          credit_.window_bytes * (role == protocol::Role::kWitness ? kDiskWindows : 1)};
 }
 
 size_t SharedLink::grant_resync(size_t bytes) {
-  received_bytes_ += bytes;
   std::unique_lock lock(mutex_);
   const auto [not_before, window_bytes] = share_.on_resync_bytes(bytes, Clock::now());
   lock.unlock();

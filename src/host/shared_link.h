@@ -11,8 +11,7 @@ namespace ccr::host {
 
 class SharedLink {
  public:
-  explicit SharedLink(uint64_t uplink_bytes_per_second)
-      : share_(uplink_bytes_per_second) {}
+  explicit SharedLink(uint64_t uplink_bytes_per_second) : share_(uplink_bytes_per_second) {}
 
   // One replica's use of the link. It belongs to that copy's thread, and never makes it wait for another.
   class Flow {
@@ -29,8 +28,8 @@ class SharedLink {
     Time next_report_{};
   };
 
-  size_t grant_resync(size_t bytes);  // a resync::Grant: it sleeps
-  uint64_t received_bytes() const { return received_bytes_; }
+  size_t grant_resync(size_t bytes);                           // a resync::Grant: it sleeps
+  uint64_t received_bytes() const { return received_bytes_; }  // of entries: resyncs only use what is spare
 
  private:
   std::mutex mutex_;

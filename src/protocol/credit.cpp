@@ -45,8 +45,10 @@ void Allowance::on_acknowledged(uint64_t bytes, Time now) {
 
 bool Allowance::spend(uint64_t bytes, uint64_t unacknowledged_bytes, Time now) {
   const double earned = rate() * to_seconds(now - std::exchange(balanced_, now));
+  // Small windows may open for all at once, and must not let out a burst of savings.
+  const double savings = std::min(rate() * to_seconds(kSavings), static_cast<double>(credit_.window_bytes));
   balance_bytes_ = std::clamp(balance_bytes_ + earned, -rate() * to_seconds(kLongestWait),
-                              std::max(kMinSavingsBytes, rate() * to_seconds(kSavings)));
+                              std::max(kMinSavingsBytes, savings));
   if (limit_ == Limit::kRate) hungry_until_ = now + 2 * kSavings;
 
   if (unacknowledged_bytes >= window_bytes()) {

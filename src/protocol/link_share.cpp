@@ -18,12 +18,11 @@ constexpr uint64_t kRoundBytes = 512 * kKiB;
 
 constexpr double kUsablePart = 0.95;  // the rest is for headers, and lets queues empty
 constexpr double kMinCapacity = 1e6;
-struct Evidence {  // of a queue
-  Duration delay;
-  int rounds;
-};
-constexpr Evidence kEvidence{500us, 2};
-constexpr Evidence kEvidenceOfSurprise{2ms, 4};  // on a link that was not thought to be nearly full
+constexpr Duration kQueueDelay = 500us;
+constexpr int kQueuedRounds = 2;
+// On a link that was not thought to be nearly full, a queue must be deeper or last longer to be believed.
+constexpr int kSurprisingRounds = 4;
+constexpr Duration kSurprisingDelaySum = 10ms;
 constexpr double kNearlyFull = 0.75;
 constexpr double kQueueBytes = 128 * kKiB;  // a delay that holds less than this is not of our making
 constexpr Duration kDrainTime = 40ms;
@@ -43,6 +42,8 @@ constexpr Duration kLongestResyncWait = 3s;
 constexpr uint64_t kMaxResyncWindow = 4 * kMiB;
 
 uint64_t bytes_in(Duration time, double rate) { return static_cast<uint64_t>(rate * to_seconds(time)); }
+
+Duration since_lull_began(Time now) { return now.time_since_epoch() % kQuickestPeriod; }
 
 // The max-min fair rate. If everyone is content, it is what the busiest could have.
 double fill(double capacity, std::vector<double> demands) {
@@ -81,10 +82,12 @@ Arrivals ArrivalMeter::take(Time now) {
 // A busy thread delays some messages. Only a full link delays all of them, round after round.
 void CapacityEstimate::update(double received_rate, Duration least_delay, Duration elapsed) {
   const double rate = std::max(received_rate, std::exchange(last_rate_, received_rate));
+  if (least_delay < kQueueDelay || rate * to_seconds(least_delay) < kQueueBytes) return grow(elapsed);
+  ++queued_rounds_;
+  delay_sum_ += least_delay;
   const bool expected = rate >= kNearlyFull * capacity_;
-  const Evidence& enough = expected ? kEvidence : kEvidenceOfSurprise;
-  if (least_delay < enough.delay || rate * to_seconds(least_delay) < kQueueBytes) return grow(elapsed);
-  if (++queued_rounds_ < enough.rounds) return;
+  if (queued_rounds_ < (expected ? kQueuedRounds : kSurprisingRounds)) return;
+  if (!expected && delay_sum_ < kSurprisingDelaySum) return;
   capacity_ = std::min(capacity_, std::max(kMinCapacity, kUsablePart * rate));
   draining_ = std::min(0.5, to_seconds(least_delay) / to_seconds(kDrainTime));
   calm_ = expected ? 0ns : kCreepTime;  // a surprise is put to the test at once
@@ -92,6 +95,7 @@ void CapacityEstimate::update(double received_rate, Duration least_delay, Durati
 
 void CapacityEstimate::grow(Duration elapsed) {
   queued_rounds_ = 0;
+  delay_sum_ = {};
   draining_ = 0;
   calm_ += elapsed;
   const double growth = (calm_ < kCreepTime ? kCreep : kRace) * to_seconds(std::min(elapsed, kLongestRound));
@@ -123,10 +127,14 @@ LinkShare::ResyncGrant LinkShare::on_resync_bytes(uint64_t bytes, Time now) {
 void LinkShare::end_round_if_due(Time now) {
   const Duration elapsed = now - round_began_;
   if (elapsed < (round_bytes_ >= kRoundBytes ? kShortestRound : kLongestRound)) return;
-  if (round_delay_ != Duration::max()) {
-    capacity_.update(static_cast<double>(round_bytes_) / to_seconds(elapsed), round_delay_, elapsed);
+  // A short round with a lull in it would show too little demand.
+  if (elapsed >= kLongestRound || since_lull_began(now) >= kLull + elapsed) {
+    if (round_delay_ != Duration::max()) {
+      capacity_.update(static_cast<double>(round_bytes_) / to_seconds(elapsed), round_delay_, elapsed);
+    }
+    divide(to_seconds(elapsed), now);
   }
-  divide(to_seconds(elapsed), now);
+  for (auto& [id, flow] : flows_) flow.bytes = 0;
   round_began_ = now;
   round_bytes_ = 0;
   round_delay_ = Duration::max();
@@ -138,7 +146,7 @@ void LinkShare::divide(double seconds, Time now) {
   std::vector<double> demands;
   double live_rate = 0;
   for (auto& [id, flow] : flows_) {
-    const double rate = static_cast<double>(std::exchange(flow.bytes, 0)) / seconds;
+    const double rate = static_cast<double>(flow.bytes) / seconds;
     flow.rate = kDemandMemory * flow.rate + (1 - kDemandMemory) * rate;
     demands.push_back(flow.hungry ? usable : flow.rate);
     live_rate += rate;
@@ -153,7 +161,7 @@ void LinkShare::divide(double seconds, Time now) {
 // windows are for a moment too small for any queue, though still more than a quiet guest uses.
 Credit LinkShare::credit(Time now) const {
   const auto rate = static_cast<uint64_t>(fair_rate_);
-  if (now.time_since_epoch() % kQuickestPeriod < kLull) return {rate, kLullWindowBytes};
+  if (since_lull_began(now) < kLull) return {rate, kLullWindowBytes};
   return {rate, std::clamp(bytes_in(kWindowTime, fair_rate_), kMinWindowBytes, kMiB)};
 }
 

@@ -48,7 +48,8 @@ class CapacityEstimate {
   double capacity_;
   double draining_ = 0;  // the part that is left unused, to empty the queue
   double last_rate_ = 0;
-  int queued_rounds_ = 0;
+  int queued_rounds_ = 0;  // in a row
+  Duration delay_sum_{};   // of those
   Duration calm_{};
 };
 

@@ -30,7 +30,7 @@ class CreditTest : public testing::TestWithParam<uint64_t> {
  protected:
   ModelLink::Figures settled(ModelLink::Shape shape) {
     link_.emplace(std::move(shape), GetParam());
-    link_->run(1s);
+    link_->run(2s);
     return link_->run(2s);
   }
 
@@ -50,7 +50,7 @@ TEST_P(CreditTest, FindsTheRateOfALinkThatIsUnknownOrSlowerThanConfigured) {
     const auto figures = settled({kFullLink, configured, 1ms, senders(10, 10)});
     EXPECT_GT(figures.total_rate, 0.9 * kFullLink);
     EXPECT_LT(spread(std::span(figures.rates).first(10)), 1.05);
-    EXPECT_LT(milliseconds(figures.queue_p99), 2.5);
+    EXPECT_LT(milliseconds(figures.queue_p99), 1.5);
   }
 }
 
