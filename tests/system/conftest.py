@@ -1,7 +1,4 @@
-"""Tests of whole clusters of real processes. CCR_BIN names the built programs, if not the release build.
-
-A cluster's logs are in its test's tmp_path.
-"""
+"""Tests of whole clusters of real processes. See README.md."""
 
 import os
 import sys
@@ -39,7 +36,11 @@ def start_cluster(scope, binaries, tmp_path):
 @pytest.fixture
 def start_trial(start_cluster):
     rate = scaled_rate(int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)))
-    return lambda chain_options=None, **options: Trial(start_cluster(**options), rate, chain_options)
+
+    def start(chain_options=None, gateways_fail=False, **cluster_options):
+        return Trial(start_cluster(**cluster_options), rate, chain_options, gateways_fail)
+
+    return start
 
 
 @pytest.fixture

@@ -12,7 +12,8 @@ def sample(at, term, primary, standby, witness="c"):
 
 def sound_record():
     """Host a dies at 10, b takes over, and a returns at 20 and becomes the standby at 25."""
-    replies = [Reply(n, n, 100 + n - 1, 100 + n, 1000 + n, 100 + n - 1 if n > 1 else 0, 0, "-") for n in (1, 2, 3)]
+    links = [0, 101, 102, 103]
+    replies = [Reply(n, n, links[n - 1], links[n], 1000 + n, links[n - 1], 0, "-") for n in (1, 2, 3)]
     return Record(
         exchanges=[Exchange(reply.id, reply.id - 1, reply.id, reply.id + 0.1, reply) for reply in replies],
         samples=[sample(5, 1, "a", "b"), sample(30, 2, "b", "a")],

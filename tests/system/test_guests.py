@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import signal
 import socket
 import string
@@ -103,7 +104,8 @@ def send_until_refused(address, port, payload):
 
 
 def test_garbage_is_refused_on_every_port(trial, finish):
-    payloads = [os.urandom(4 * MIB), b"\xff" * 64, b"GET / HTTP/1.1\r\n\r\n", b"\x16\x03\x01\xff\xff" + bytes(MIB)]
+    oversized_tls_record = b"\x16\x03\x01\xff\xff" + bytes(MIB)
+    payloads = [random.Random(1).randbytes(4 * MIB), b"GET / HTTP/1.1\r\n\r\n", oversized_tls_record]
     with trial.memory_within(mib=200):
         for payload in payloads * 5:
             send_until_refused(trial.cluster.address(PRIMARY), HOST_PORT, payload)

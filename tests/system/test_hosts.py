@@ -46,6 +46,17 @@ def test_replica_fails_during_its_resync(start_trial, finish, fault, host):
     assert finish(trial) < PROMISED_PAUSE
 
 
+@each_fault
+def test_replies_are_held_while_no_replica_is_left(start_trial, finish, fault):
+    trial = start_trial(hosts=3)
+    fault(trial.cluster, STANDBY, WITNESS)
+    since = time.time()
+    trial.wait_for_status("a hold", lambda row: row["state"] == "holding")
+    time.sleep(2)
+    assert all(client.answered_from < since for client in trial.clients)
+    finish(trial)
+
+
 def test_each_failover_ends_protected(trial, finish):
     for fault in [Cluster.kill, Cluster.freeze] * 3:
         primary = trial.wait_until_protected()["chain"]["primary"]

@@ -15,7 +15,7 @@ from harness.processes import Process, program, run, signal_group
 from harness.scope import temporary_directory, wait_for
 from harness.usage import children
 
-AS_NOBODY = "setpriv --reuid=65534 --regid=65534 --clear-groups --pdeathsig keep"
+AS_NOBODY = "setpriv --reuid=65534 --regid=65534 --clear-groups --pdeathsig keep" if os.geteuid() == 0 else ""
 
 
 @pytest.fixture
@@ -26,7 +26,7 @@ def home(scope, binaries):
     for name in ("ccr-kv", "ccr-matcher"):
         shutil.copy(program(binaries, name), folder)
     shutil.copy(program(binaries, "ccr"), folder / "ccr-itself")
-    (folder / "ccr").write_text(f'#!/bin/sh\nexec {AS_NOBODY if os.geteuid() == 0 else ""} "$0-itself" "$@"\n')
+    (folder / "ccr").write_text(f'#!/bin/sh\nexec {AS_NOBODY} "$0-itself" "$@"\n')
     (folder / "ccr").chmod(0o755)
     return folder
 
@@ -64,7 +64,7 @@ def test_quickfix_trades_through_a_failover(local, home, scope, binaries):
 
 def test_redis_cli_counts_through_two_failovers(local, home, scope):
     port = create(local, home, "ccr-kv")
-    command = ["stdbuf", "-oL", "redis-cli", "-h", GATEWAYS[0], "-p", port, "-r", -1, "-i", 0.002, "incr", "n"]
+    command = f"stdbuf -oL redis-cli -h {GATEWAYS[0]} -p {port} -r -1 -i 0.002 incr n".split()
     counter = Process(scope, "counter", command, home)
     counter.wait_for_output("^10$")
     for _ in range(2):
@@ -120,8 +120,8 @@ def test_a_bad_create_says_why_and_leaves_nothing(local, home):
 def test_a_workload_that_fits_no_host_is_refused(start_cluster):
     cluster = start_cluster(hosts=3, flags={"host0": ["--memory=16MiB"]})
     guest = cluster.binaries / "ccr-chain-guest"
-    command = cluster.control.command("create", "app", "--memory=1GiB", "--port=9000", "--primary=host0", "--", guest)
-    assert_fails_in_one_line(command, "memory")
+    flags = ["--memory=1GiB", "--port=9000", "--primary=host0"]
+    assert_fails_in_one_line(cluster.control.command("create", "app", *flags, "--", guest), "memory")
     assert cluster.status() == {}
 
 
@@ -140,7 +140,8 @@ def test_an_unreachable_etcd(home, command):
     with socket.socket() as deaf:
         deaf.bind((GATEWAYS[0], 0))
         flags = [f"--etcd=http://{GATEWAYS[0]}:{deaf.getsockname()[1]}", f"--secret-file={secret}"]
-        assert_fails_in_one_line([home / "ccr-itself", *flags, *command.split()], "cannot reach etcd", cwd=home)
+        words = [home / "ccr-itself", *flags, *command.split()]
+        assert_fails_in_one_line(words, "cannot reach etcd", cwd=home)
 
 
 def test_a_kernel_without_userfaultfd(home):

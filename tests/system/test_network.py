@@ -76,7 +76,8 @@ def test_link_at_a_tenth_of_the_need(trial, finish):
 
 
 @pytest.mark.parametrize("fault", [Cluster.kill, Cluster.freeze])
-def test_gateway_fails(trial, finish, fault):
+def test_gateway_fails(start_trial, finish, fault):
+    trial = start_trial(gateways_fail=True)
     for client in trial.clients:
         client.patience = 2
     trial.serve_for()

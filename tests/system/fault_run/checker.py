@@ -63,7 +63,7 @@ def each_request_is_answered_once(record):
 
 
 def protection_is_real(record):
-    """Promise 5: `protected` names three hosts that are up, and a standby that lost its memory was resynced."""
+    """Promise 5: `protected` names three live hosts, and a standby that lost its memory was resynced."""
     for sample in record.samples:
         row = sample.row
         if row["state"] != "protected":
@@ -76,12 +76,12 @@ def protection_is_real(record):
                 continue
             if sample.ended < (outage.end or math.inf):
                 yield f"{row['name']} was called protected while {outage.node} was down"
-            elif outage.forgets and outage.node == row["standby"] and not was_resynced(record, sample, outage):
+            elif outage.node == row["standby"] and not has_its_copy(record, sample, outage):
                 yield f"{row['name']} was called protected before {outage.node} was resynced"
 
 
-def was_resynced(record, sample, outage):
-    return any(
+def has_its_copy(record, sample, outage):
+    return not outage.forgets or any(
         (resync.workload, resync.host) == (sample.row["name"], outage.node)
         and outage.start < resync.ended < sample.ended
         for resync in record.resyncs

@@ -56,7 +56,7 @@ class Network:
         pairs = {(source, target) for source in sources for target in targets if source != target}
         if not one_way:
             pairs |= {(target, source) for source, target in pairs}
-        elements = (f"{self.nodes[source].address} . {self.nodes[target].address}" for source, target in pairs)
+        elements = (" . ".join(self.nodes[name].address for name in pair) for pair in pairs)
         run(["nft", f"add element ip faults cut {{ {', '.join(elements)} }}"])
 
     def heal(self):
@@ -64,7 +64,8 @@ class Network:
 
     def limit(self, name, bytes_per_second):
         """Shapes what the node receives."""
-        run(f"tc qdisc replace dev {name} root tbf rate {bytes_per_second:.0f}bps burst 64kb latency 20ms".split())
+        shape = f"tbf rate {bytes_per_second:.0f}bps burst 64kb latency 20ms"
+        run(f"tc qdisc replace dev {name} root {shape}".split())
 
     def unlimit(self, name):
         run(f"tc qdisc delete dev {name} root".split())

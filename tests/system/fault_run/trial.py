@@ -25,13 +25,14 @@ RECOVERY_SECONDS = 90
 
 def scaled_rate(clusters):
     """Requests a second for the matcher, when that many clusters share the machine."""
-    return min(PEAK_RATE, RATE_PER_CORE * len(os.sched_getaffinity(0)) // clusters)
+    share = RATE_PER_CORE * len(os.sched_getaffinity(0)) // clusters
+    return int(os.environ.get("CCR_RATE", min(PEAK_RATE, share)))
 
 
 class Trial:
     """It belongs to the cluster's thread."""
 
-    def __init__(self, cluster, rate, chain_options=None):
+    def __init__(self, cluster, rate, chain_options=None, gateways_fail=False):
         self.cluster = cluster
         self.record = Record(outages=cluster.outages)
         self.addresses = [cluster.address(name) for name in cluster.gateways]
@@ -39,7 +40,8 @@ class Trial:
 
         scope = cluster.scope
         load = [program(cluster.binaries, "ccr-load"), f"--rate={rate}", "--sessions=20", "--warm-up=0"]
-        load += [f"--seconds={UNTIL_STOPPED}", f"--timeout={PATIENCE_SECONDS}", "--reconnect"]
+        load += [f"--seconds={UNTIL_STOPPED}", f"--timeout={PATIENCE_SECONDS}"]
+        load += ["--reconnect"] if gateways_fail else []
         self.load = Load(scope, load, self.addresses, [MATCHER_PORT], cluster.logs)
         self.clients = [self.client(first) for first in (0, 1, 0, 1)]
         self._threads = [Repeater(scope, each.step, THINK_SECONDS, each.interrupt) for each in self.clients]
@@ -108,12 +110,12 @@ class Trial:
         results = self.load.results()
         self.cluster.check_processes()
         for name in self.cluster.hosts + self.cluster.gateways:
-            self.record.read_log(name, self.cluster.processes[name].output())
+            log = self.cluster.processes[name].output()
+            assert "Sanitizer" not in log, f"a sanitizer has reported in the log of {name}"
+            self.record.read_log(name, log)
         assert self.record.acceptances and self.record.resyncs, "the logs have changed their form"
         if problems := results["errors"] + checker.breaches(self.record):
             raise Failure("; ".join(problems))
-        if results["pooled"]["reconnects"] and not self.lost_connections():
-            raise Failure("a trader's connection was lost")
         return max(checker.longest_wait(self.record), results["longest_wait_ms"] / 1000)
 
     def _create(self, hosts, chain_options):
