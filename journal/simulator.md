@@ -73,3 +73,22 @@ Even then a deposed primary or a dropped replica may be left, and `ccr recover -
 silent in one case only: the last copy is a rolled-back disk, no gateway that saw a later reply is in reach, and
 the floor in etcd, which is raised every 3 s, is no later than the disk.
 
+## The long run
+
+Seeds 0 to 999,999, in batches of 100,000 with `--jobs 8`, took about 50 s a batch on a busy machine. They cover
+1,479 simulated hours. The longest pause of a single fault was 830 ms.
+
+| Seeds | Ending |
+|---|---|
+| 20,060 | had no fault or only a narrow link, and no failover |
+| 179,496 | had one fault, and paused under a second |
+| 750,547 | had many faults, and were protected again |
+| 2,706 | needed `ccr recover`, which lost nothing |
+| 26,793 | needed `ccr recover --force` |
+| 15,604 | lost every copy, and served nothing more |
+| 4,793 | served a rolled-back disk that nothing in reach could expose |
+| 1 | failed |
+
+Seed 792191 failed, and no reply was lost in it. Its only gateway lost etcd, and the primary froze, just before
+the first standby was recorded. So the gateway knew of no copy that could name the new primary, and served nobody
+until the faults ended. A gateway needs etcd, or one living copy of the last record that it saw.
