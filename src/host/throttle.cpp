@@ -58,7 +58,7 @@ Backlog survey(protocol::Primary& primary, Duration queue_time) {
 std::string blame(const Follower* follower) {
   if (follower == nullptr) return "a new replica is catching up";
   const std::string name = fmt::format("{} {}", name_of(follower->member().role), follower->member().host);
-  if (follower->allowance().replica_is_slow()) return name + " stores epochs too slowly";
+  if (follower->allowance().replica_is_slow()) return name + " takes epochs too slowly";
   return fmt::format("the link to {} is full", name);
 }
 

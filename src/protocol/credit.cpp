@@ -20,7 +20,7 @@ constexpr double kRecoveryPerSample = 1.25;
 
 double Allowance::rate() const { return std::max(1.0, static_cast<double>(credit_.bytes_per_second)); }
 double Allowance::drain_rate() const { return std::min(rate(), measured_rate_); }
-bool Allowance::replica_is_slow() const { return measured_rate_ < rate() / 2; }
+bool Allowance::replica_is_slow() const { return limit_ == Limit::kWindow && measured_rate_ < rate() / 2; }
 bool Allowance::hungry(Time now) const { return now < hungry_until_; }
 
 // After a quiet spell it starts small, and grows with each acknowledgement.

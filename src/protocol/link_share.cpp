@@ -88,7 +88,10 @@ void CapacityEstimate::update(double received_rate, Duration least_delay, Durati
   const bool expected = rate >= kNearlyFull * capacity_;
   if (queued_rounds_ < (expected ? kQueuedRounds : kSurprisingRounds)) return;
   if (!expected && delay_sum_ < kSurprisingDelaySum) return;
-  capacity_ = std::min(capacity_, std::max(kMinCapacity, kUsablePart * rate));
+  // While it drains, less arrives only because less is allowed, and that says nothing new about the link.
+  if (draining_ == 0 || rate < kNearlyFull * usable()) {
+    capacity_ = std::min(capacity_, std::max(kMinCapacity, kUsablePart * rate));
+  }
   draining_ = std::min(0.5, to_seconds(least_delay) / to_seconds(kDrainTime));
   calm_ = expected ? 0ns : kCreepTime;  // a surprise is put to the test at once
 }
@@ -130,7 +133,10 @@ void LinkShare::end_round_if_due(Time now) {
   // A short round with a lull in it would show too little demand.
   if (elapsed >= kLongestRound || since_lull_began(now) >= kLull + elapsed) {
     if (round_delay_ != Duration::max()) {
-      capacity_.update(static_cast<double>(round_bytes_) / to_seconds(elapsed), round_delay_, elapsed);
+      // A queue hurts only the neighbours, and one flow alone cannot tell it from a busy thread.
+      const bool shared = flows_.size() > 1 || resyncing(now);
+      capacity_.update(static_cast<double>(round_bytes_) / to_seconds(elapsed), shared ? round_delay_ : 0ns,
+                       elapsed);
     }
     divide(to_seconds(elapsed), now);
   }
@@ -139,6 +145,8 @@ void LinkShare::end_round_if_due(Time now) {
   round_bytes_ = 0;
   round_delay_ = Duration::max();
 }
+
+bool LinkShare::resyncing(Time now) const { return now < resyncs_paid_ + kShortestRound; }
 
 void LinkShare::divide(double seconds, Time now) {
   std::erase_if(flows_, [&](const auto& flow) { return now - flow.second.heard >= kForgetAfter; });
@@ -152,8 +160,7 @@ void LinkShare::divide(double seconds, Time now) {
     live_rate += rate;
   }
   const double floor = kResyncFloor * usable;
-  const bool resyncing = now < resyncs_paid_ + kShortestRound;
-  fair_rate_ = fill(resyncing ? usable - floor : usable, std::move(demands));
+  fair_rate_ = fill(resyncing(now) ? usable - floor : usable, std::move(demands));
   resync_rate_ = std::max(floor, usable - live_rate);
 }
 

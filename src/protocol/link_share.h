@@ -74,6 +74,7 @@ class LinkShare {
     Time heard;
   };
   void end_round_if_due(Time now);
+  bool resyncing(Time now) const;
   void divide(double seconds, Time now);
 
   CapacityEstimate capacity_;
