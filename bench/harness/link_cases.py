@@ -108,7 +108,8 @@ class Cases:
         yield fair(results)
         yield at_most("memory grew", memory_growth_percent(results), 10, "%")
         yield at_most("send to reply p99", worst_wait(writers, kind="since_guest_send"), 50, " ms")
-        yield Figure(f"client's wait p99 {worst_wait(writers):.0f} max {worst_wait(writers, 'max_ms'):.0f} ms")
+        longest = worst_wait(writers, "max_ms")
+        yield Figure(f"client's wait p99 {worst_wait(writers):.0f} ms, longest {longest:.0f} ms")
         yield protected(results)
 
     def witnesses(self) -> Iterator[Figure]:
@@ -139,7 +140,8 @@ class Cases:
             yield Figure(f"{group}' longest wait {worst_wait(results[group], 'max_ms'):.0f} ms")
 
     def _refill(self, name: str, guests: int, resident_mib: int, limit: float) -> Iterator[Figure]:
-        sizes = f"--guests {guests} --resident {resident_mib}MiB --memory {max(16384, resident_mib + 2048)}MiB"
+        memory_mib = max(16384, resident_mib + 2048)
+        sizes = f"--guests {guests} --resident {resident_mib}MiB --memory {memory_mib}MiB"
         results = self._run(name, f"{sizes} --witness-hosts 2 --refill standby --refill witness --seconds 1")
         standby, witness = results["refills"]
         yield at_most(f"{guests} x {resident_mib} MiB to a standby", standby["seconds"], limit, " s")

@@ -90,6 +90,16 @@ def test_a_rack_survives_a_kill_and_reports_it(rack, tmp_path):
 
 
 @needs_root
+def test_guests_that_outrun_the_link_are_throttled_and_keep_their_replicas(rack, tmp_path):
+    results_file = tmp_path / "results.json"
+    shortage = "--guests 0 --writers 2:noise --resident 2MiB --link 100Mbit --seconds 3".split()
+    finish(rack(*shortage, "--json", results_file))
+    for writer in json.loads(results_file.read_text())["writers"].values():
+        assert "the link to standby standby is full" in writer["throttled"]
+        assert "unprotected" not in writer["states"]
+
+
+@needs_root
 def test_an_interrupted_rack_leaves_nothing(rack):
     script = rack()
     interrupt_and_see_all_end(script, descendants_once_it_prints(script, "measuring"))

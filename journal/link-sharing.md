@@ -1,0 +1,77 @@
+# Sharing the link
+
+The first version gave every replica a fixed window of 1 MiB, always compressed, and slowed a guest only when 16 MiB of log
+and then its ring were full. At a share of 156 MB/s that log alone is 107 ms of waiting, and twenty windows are 6.7 ms of queue
+in front of every quiet guest.
+
+## Rates, not windows alone
+
+A window needs no timer and follows a link by itself, so it was the first idea. But the right window depends on the rate,
+the round trip and the number of busy guests, and windows fill a link only by keeping a queue on it. We compared on the model link of
+`tests/credit`, with `experiments/link_windows`: ten senders that offer 625 MB/s each, ten quiet ones, clocks that differ and
+threads that are sometimes 3 ms late. These are simulated figures: link used, and the p99 of the queue.
+
+| Credit | 25 Gbit/s, 0.2 ms round trip | 25 Gbit/s, 1 ms | 1 Gbit/s, 1 ms |
+|---|---|---|---|
+| Window of 1 MiB | 100%, 3.1 ms | 100%, 2.3 ms | 100%, 128 ms |
+| Window of 256 KiB | 100%, 0.55 ms | 66%, 0.15 ms | 100%, 30 ms |
+| One fair rate, link known | 94%, 0.39 ms | 93%, 0.42 ms | 95%, 4.9 ms |
+| One fair rate, link unknown | 97%, 1.1 ms | 97%, 1.1 ms | 98%, 5.7 ms |
+
+Rates give up a twentieth of the link for a queue that a matcher hardly feels. At 1 Gbit/s the queue is ten entries of 64 KiB
+that happen to meet. A window stays as the bound on what is in flight when a link shrinks. It starts at 128 KiB and
+grows with what is acknowledged: without that, twenty guests starting on a 100 Mbit/s link kept a replica silent for 1.6 s in
+the model, and it would have been dropped.
+
+The cost for each entry is a few multiplications at the primary. A replica adds up its arrivals on its own thread, and reports
+them at most once a millisecond, and only if the host's lock is free.
+
+## Finding the real rate
+
+Each message carries its primary's clock. Its delay is how much longer it took than the quickest of the last second or two,
+and the link has a queue if *every* message of a round was late. What went wrong on the way:
+
+- **A queue that never empties looks like the route.** The model showed an unknown link 100% used with 3.1 ms of queue,
+  exactly as with windows alone. Our test had passed, since its limit was loose. Now windows shrink for 10 ms in every second.
+- **That lull upset the rest.** Rounds that held it showed little demand, and credit saved during it came out in one
+  burst: the p99 of the queue on a known link rose from 0.4 to 1.8 ms. Such rounds are now skipped, and savings are capped by the window.
+- **Busy threads look like a queue.** At a load average of 50, four guests were told that their link was full when it
+  was 48% used. So entries are stamped after encoding, a large cut needs more evidence and is tested again at once, and a
+  host with a single flow makes no cuts. This is reduced and not cured: at load averages of 60 to 280 on 32 cores, links were 40 to 90% used, and we could not
+  tell how much of that was the lack of CPU itself. The kernel's timestamps would remove the receiver's part of the noise. We did not try them.
+
+## Throttling by time
+
+A reply waits for the queue before it and for its own epoch, so both are bounded as times at the slowest replica's rate: 10 and
+8 ms. Blocking the guest on its ring would bound only bytes, and the ring's 2 MiB of noise is a third of a second at
+6 MB/s. So the host pauses the guest between callbacks.
+
+Longer epochs save bytes only if the guest writes the same pages again. The runtime counts distinct pages in each 25 ms, so
+epochs stretch when their pages add up to a quarter more than that. Judging each 100 ms alone failed: the two counts may be an epoch apart,
+long epochs made that a large error, and noise guests stayed at 40 epochs a second in place of 135.
+
+At first a replica that was being filled throttled the guest like any other. No reply waits for it, yet on a busy machine its
+stalls paused the matchers. Now it slows a guest only when the log is full.
+
+Resyncs had a floor of a tenth of the link. Four noise guests of 256 MiB then took 18 s to become protected on 5 Gbit/s, so it is a fifth.
+
+## Effort
+
+Compressing only while entries wait uses the least CPU at the primary, but keeps every link full and leaves nothing for
+neighbours. So a guest that was short of credit in the last second compresses on a budget of 0.55 core, and beyond it while
+entries wait. We chose this by reasoning, and did not measure the other.
+
+## Measured
+
+All on 32 vCPUs of AMD EPYC that were busy with other work, scaled down, with witnesses on tmpfs, one run each.
+
+| Case | Load average | Result |
+|---|---|---|
+| 4 noise guests, 5 Gbit/s | 24 | 95.7% used; 148.0 to 148.4 MB/s each; send to release p99 22.5 ms; clients' p99 34 ms |
+| 2 matchers and 2 noise guests, witnesses behind 5 Gbit/s | 60 | 93% used; shares within 1.4%; no matcher throttled |
+| 2 matchers and 2 record guests, 5 Gbit/s to 200 Mbit/s and back | 45 | Protected throughout; latency back after 0.9 s; the matchers' longest wait 98 ms |
+| 1 matcher and 3 noise guests, 2 Gbit/s to 20 Mbit/s and back | 45 | No replica dropped and no failover; `holding` at times; waits of up to 5 s |
+| 4 record guests, 5 Gbit/s | 50 | 0.46 to 0.56 core of encoding each; two reached 300 MB/s, and two only 249 and 278 |
+
+In a profile of noise, the primary's thread spent 19% in encryption and 9% in copies, and no other item of ours stood out.
+We removed one copy for each replica. Witnesses' merges, with a log limit of 256 MiB, took more CPU than the primaries' threads did.
