@@ -1,4 +1,5 @@
 // The ccr command. It exits with 0, with 1 after a failure, or with 2 if it was called wrongly.
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -56,6 +57,7 @@ int run(std::vector<std::string> arguments) {
   if (*command == nullptr) return 0;
 
   raise_open_file_limit();
+  spdlog::default_logger();  // made before any thread, since TSan cannot see the library guard its first use
   common.stop = stop_on_signal();
   if (const Result<> done = (*command)->run(common); !done) return report(done.error(), 1);
   return (*command)->exit_code();

@@ -13,9 +13,9 @@ from harness.scope import Failure
 def back_up(cluster, host):
     """Returns a function that puts the host's disk back as it is now."""
     backup = cluster.data / "backup"
-    cluster.freeze(host)
+    cluster.freeze(*cluster.hosts)  # all, so that none is missed and replaced meanwhile
     shutil.copytree(cluster.folder(host), backup)
-    cluster.repair(host)
+    cluster.repair()
 
     def roll_back():
         cluster.wipe(host)
