@@ -146,7 +146,7 @@ class Cases:
         standby, witness = results["refills"]
         yield at_most(f"{guests} x {resident_mib} MiB to a standby", standby["seconds"], limit, " s")
         yield Figure(f"{witness['workloads']} to a witness {witness['seconds']:.3g} s")
-        yield Figure(f"matchers' p99 {worst_wait(results['matchers']):.3g} ms")
+        yield Figure(f"longest wait {worst_wait(results['matchers'], 'max_ms'):.0f} ms")
 
     def fill_one(self) -> Iterator[Figure]:
         return self._refill("fill-one", 1, 16384 * self._half // 10, 10)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace ccr::host {
 namespace {
@@ -27,6 +28,7 @@ constexpr double kRepeatsWorthSaving = 1.25;
 constexpr double kMaxStretch = 64;
 constexpr double kStretchMemory = 0.95;
 
+constexpr Duration kLongWait = 25ms;  // for a window: shorter ones come with every burst
 constexpr Duration kShortFor = 1s;
 constexpr double kEncoderCores = 0.55;
 constexpr Duration kEncoderSavings = 20ms;
@@ -37,6 +39,7 @@ constexpr Duration kReportFor = 1s;
 struct Backlog {
   double drain_rate = protocol::kUnlimitedRate;  // of the slowest replica
   bool entries_wait = false;
+  bool for_rate = false;
   const Follower* overfull = nullptr;
 };
 
@@ -49,6 +52,7 @@ Backlog survey(protocol::Primary& primary, Duration queue_time) {
     backlog.drain_rate = std::min(backlog.drain_rate, rate);
     if (follower.allowance().limit() == Allowance::Limit::kNone) continue;
     backlog.entries_wait = true;
+    backlog.for_rate |= follower.allowance().limit() == Allowance::Limit::kRate;
     const double most = std::clamp(rate * to_seconds(queue_time), kMinQueueBytes, kMaxQueueBytes);
     if (static_cast<double>(follower.unsent_bytes(primary.log())) > most) backlog.overfull = &follower;
   }
@@ -80,8 +84,8 @@ void Throttle::on_chunk(const channel::Chunk& chunk, size_t entry_bytes, Duratio
 void Throttle::restrain(channel::Pacing& pacing, protocol::Primary& primary,
                         const channel::GuestCounters& counters, Time now) {
   const Backlog backlog = survey(primary, pacing.fixed ? kQueueTime + pacing.max_epoch : kQueueTime);
-  entries_wait_ = backlog.entries_wait;
-  if (entries_wait_ || !primary.has_room()) last_short_ = now;
+  if (!std::exchange(entries_wait_, backlog.entries_wait)) waiting_since_ = now;
+  if (backlog.for_rate || now - waiting_since_ >= kLongWait || !primary.has_room()) last_short_ = now;
 
   if (held_since_) period_.held += now - *std::exchange(held_since_, std::nullopt);
   if (now - period_.began >= kPeriod) end_period(counters, now);

@@ -43,6 +43,7 @@ class Throttle {
   Period period_;
 
   bool entries_wait_ = false;
+  Time waiting_since_{};
   Time last_short_{};
   Time encoder_rested_{};
 
