@@ -86,6 +86,9 @@ void Throttle::restrain(channel::Pacing& pacing, protocol::Primary& primary,
   const Backlog backlog = survey(primary, pacing.fixed ? kQueueTime + pacing.max_epoch : kQueueTime);
   if (!std::exchange(entries_wait_, backlog.entries_wait)) waiting_since_ = now;
   if (backlog.for_rate || now - waiting_since_ >= kLongWait || !primary.has_room()) last_short_ = now;
+  // On a host that is short of CPU, even the budget may be too much, and then the guest waits for its ring.
+  const Duration blocked = counters.blocked - std::exchange(blocked_, counters.blocked);
+  if (blocked > 0ns) encoder_rested_ = std::max(encoder_rested_, now + std::min(blocked, kEncoderSavings));
 
   if (held_since_) period_.held += now - *std::exchange(held_since_, std::nullopt);
   if (now - period_.began >= kPeriod) end_period(counters, now);

@@ -46,6 +46,7 @@ class Throttle {
   Time waiting_since_{};
   Time last_short_{};
   Time encoder_rested_{};
+  Duration blocked_{};  // the guest's total, as last seen
 
   std::optional<Time> held_since_;
   std::string cause_;  // of a hold in this period
