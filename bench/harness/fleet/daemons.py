@@ -64,24 +64,22 @@ def start(
     return processes
 
 
-def matcher_arguments(book: Book, resident: str) -> list[str]:
-    return [f"--prefill={resident}", f"--seed={book.port}"]
+def matcher_arguments(book: Book, flags: Sequence[str]) -> list[str]:
+    return [*flags, f"--seed={book.port}"]
 
 
 def create(
-    scope: ExitStack, control: Control, books: Iterable[Book], matcher: Path, resident: str, keys: dict[str, str]
+    scope: ExitStack, control: Control, books: Iterable[Book], matcher: Sequence[str], keys: dict[str, str]
 ) -> None:
-    """The keys are flags of `ccr create`. Placement chooses the standbys."""
+    """`matcher` is its program and flags. The keys are flags of `ccr create`. Placement chooses the standbys."""
 
     def table(name: str, fields: dict[str, object]) -> str:
         return f"[{name}]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in fields.items())
 
-    text = table("defaults", {"program": str(matcher), **keys})
+    text = table("defaults", {"program": matcher[0], **keys})
     for book in books:
-        hosts = {"primary": book.primary, "witness": book.witness}
-        text += table(
-            f"workloads.{book.name}", {"port": book.port, "args": matcher_arguments(book, resident), **hosts}
-        )
+        fields = {"port": book.port, "primary": book.primary, "witness": book.witness}
+        text += table(f"workloads.{book.name}", {**fields, "args": matcher_arguments(book, matcher[1:])})
     file = temporary_directory(scope) / "fleet.toml"
     file.write_text(text)
     run(control.command("apply", file, f"--parallel={PARALLEL_CREATES}"), SLOW_SECONDS)
