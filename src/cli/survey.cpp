@@ -14,6 +14,7 @@ using protocol::Role;
 constexpr size_t kMaxHostsAtOnce = 1024;
 constexpr Duration kReportLimit = 2s;
 constexpr Duration kPollInterval = 50ms;
+constexpr Duration kLongestPollInterval = 1s;  // hundreds may be waiting at once
 constexpr Duration kIdleLimit = 30s;
 constexpr Duration kQueuedResyncLimit = 3min;  // it may be waiting behind others
 constexpr Duration kRestoreLimit = 5min;       // a takeover from disk shows no progress
@@ -130,6 +131,7 @@ std::string describe_resync(const control::ResyncReport& resync) {
 Result<WorkloadStatus> await(const Cluster& cluster, const protocol::Spec& spec, std::string_view goal,
                              const Step& step) {
   Headway headway;
+  const Time began = Clock::now();
   while (true) {
     WorkloadStatus status = CCR_TRY(status_of(cluster, spec));
     if (cluster.stop.stop_requested()) return fail("interrupted");
@@ -138,7 +140,8 @@ Result<WorkloadStatus> await(const Cluster& cluster, const protocol::Spec& spec,
       return fail("{} is not yet {}, and is getting no further ({})", spec.name, goal, describe(status));
     }
     show_progress(spec.name + ": " + describe(status));
-    CCR_TRY(cluster.pause(kPollInterval));
+    CCR_TRY(
+        cluster.pause(std::clamp<Duration>((Clock::now() - began) / 8, kPollInterval, kLongestPollInterval)));
   }
 }
 

@@ -65,16 +65,37 @@ Result<protocol::Member> offer(Ranking ranking, const net::Security& security, c
   return fail("no host has room for a {} ({})", name_of(need.role), fmt::join(reasons, "; "));
 }
 
-}  // namespace
-
-Result<protocol::Member> place(directory::Directory& directory, const net::Security& security,
-                               const Need& need, ByteView program, const std::stop_token& stop) {
-  const Ranking ranking = rank_hosts(CCR_TRY(directory.hosts()), need, random_id());
+Result<protocol::Member> offer_until_its_turn(const Ranking& ranking, const net::Security& security,
+                                              const Need& need, ByteView program,
+                                              const std::stop_token& stop) {
   for (const Time limit = Clock::now() + kTurnLimit;;) {
     Result<protocol::Member> placed = offer(ranking, security, need, program, stop);
     if (placed || placed.error().code != EBUSY || Clock::now() >= limit) return placed;
     sleep_unless_stopped(kTurnInterval, stop);
   }
+}
+
+// The hosts of the workload's rack that no host elsewhere could beat.
+Result<Ranking> rank_rack(directory::Directory& directory, const Need& need) {
+  if (need.spec.rack.empty()) return Ranking{};
+  const std::vector<HostInfo> hosts = CCR_TRY(directory.hosts(need.spec.rack));
+  const std::string& named = preferred_host(need.spec, eventual_role(need));
+  if (!named.empty() && std::ranges::count(hosts, named, &HostInfo::name) == 0) return Ranking{};
+  Ranking ranking = rank_hosts(hosts, need, random_id());
+  std::erase_if(ranking.hosts, [&](const HostInfo& host) { return drawbacks(host, need).stands_in; });
+  return ranking;
+}
+
+}  // namespace
+
+// Reading the whole fleet is the last resort, so that the cost of a repair does not grow with it.
+Result<protocol::Member> place(directory::Directory& directory, const net::Security& security,
+                               const Need& need, ByteView program, const std::stop_token& stop) {
+  Result<protocol::Member> placed =
+      offer_until_its_turn(CCR_TRY(rank_rack(directory, need)), security, need, program, stop);
+  if (placed || placed.error().code == EBUSY) return placed;
+  const Ranking everywhere = rank_hosts(CCR_TRY(directory.hosts()), need, random_id());
+  return offer_until_its_turn(everywhere, security, need, program, stop);
 }
 
 }  // namespace ccr::control

@@ -24,8 +24,6 @@ double share(uint64_t used, uint64_t capacity) {
   return capacity == 0 ? 0 : static_cast<double>(used) / static_cast<double>(capacity);
 }
 
-Role eventual_role(const Need& need) { return need.successor ? Role::kPrimary : need.role; }
-
 // Protection, or a workload that is down, matters more than what a host is meant for.
 bool can_stand_in(const HostInfo& host, const Need& need) {
   if (!need.wanted.empty() && !need.successor) return false;
@@ -103,6 +101,8 @@ std::string describe(const std::map<std::string, std::vector<std::string>>& host
 }
 
 }  // namespace
+
+Role eventual_role(const Need& need) { return need.successor ? Role::kPrimary : need.role; }
 
 const std::string& preferred_host(const protocol::Spec& spec, Role role) {
   return role == Role::kPrimary   ? spec.preferred_primary

@@ -29,6 +29,7 @@ struct Ranking {
   std::string obstacles;  // why the others cannot, in one line
 };
 
+protocol::Role eventual_role(const Need& need);
 const std::string& preferred_host(const protocol::Spec& spec, protocol::Role role);  // or empty
 Drawbacks drawbacks(const directory::HostInfo& host, const Need& need);
 // No host could be a better place for that role.

@@ -50,7 +50,7 @@ class Directory {
                         const std::stop_token& stop);
 
   // Those whose Registration is alive, by name.
-  Result<std::vector<HostInfo>> hosts();
+  Result<std::vector<HostInfo>> hosts(const std::string& rack = "");       // all, unless a rack is given
   Result<std::vector<HostInfo>> hosts_of(const protocol::Record& record);  // leaves `draining` false
   Result<std::vector<GatewayInfo>> gateways();
   Result<> set_draining(const std::string& host, bool draining);  // outlives the host's registration

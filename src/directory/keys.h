@@ -17,6 +17,7 @@ inline const std::string kGateways = "/ccr/gateways/";
 inline const std::string kDraining = "/ccr/draining/";
 inline const std::string kEvents = "/ccr/events/";
 
+inline std::string rack(const std::string& name) { return fmt::format("/ccr/racks/{}/", name); }
 inline std::string port(uint16_t number) { return fmt::format("/ccr/ports/{}", number); }
 inline std::string tombstone(protocol::WorkloadId id) { return fmt::format("/ccr/tombstones/{:016x}", id); }
 inline std::string floors(protocol::WorkloadId id) { return fmt::format("/ccr/floors/{:016x}/", id); }

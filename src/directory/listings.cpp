@@ -33,9 +33,10 @@ std::vector<T> decode_readable(const Range& range) {
 
 }  // namespace
 
-Result<std::vector<HostInfo>> Directory::hosts() {
-  const TxnResult result = CCR_TRY(
-      etcd_->read({txn::get_prefix(keys::kHosts), txn::get_prefix(keys::kDraining)}, Urgency::kRoutine));
+Result<std::vector<HostInfo>> Directory::hosts(const std::string& rack) {
+  const std::string prefix = rack.empty() ? keys::kHosts : keys::rack(rack);
+  const TxnResult result =
+      CCR_TRY(etcd_->read({txn::get_prefix(prefix), txn::get_prefix(keys::kDraining)}, Urgency::kRoutine));
   std::vector<HostInfo> hosts = decode_readable<HostInfo>(result.ranges[0]);
   for (HostInfo& host : hosts) {
     host.draining =

@@ -29,6 +29,7 @@ uint64_t round_use(uint64_t used, uint64_t capacity) {
 
 std::string published(HostInfo host) {
   host.memory_used = round_use(host.memory_used, host.memory_capacity);
+  host.disk_capacity = round_use(host.disk_capacity, host.disk_capacity);  // it moves with every file
   host.disk_used = round_use(host.disk_used, host.disk_capacity);
   host.uplink_used = round_use(host.uplink_used, host.uplink_capacity);
   host.draining = false;
@@ -39,8 +40,13 @@ std::string published(HostInfo host) {
 
 class Registration::Keeper {
  public:
-  Keeper(Etcd& etcd, std::string key, std::string address, std::string value)
-      : etcd_(etcd), key_(std::move(key)), address_(std::move(address)), wanted_(std::move(value)) {}
+  // `second_key`, unless it is empty, gets the same value and lease.
+  Keeper(Etcd& etcd, std::string key, std::string second_key, std::string address, std::string value)
+      : etcd_(etcd),
+        key_(std::move(key)),
+        second_key_(std::move(second_key)),
+        address_(std::move(address)),
+        wanted_(std::move(value)) {}
 
   ~Keeper() {
     thread_ = {};
@@ -111,10 +117,11 @@ class Registration::Keeper {
     Range stored = CCR_TRY(etcd_.read({txn::get(key_)})).ranges[0];
     if (is_current(stored, value)) return {};
     CCR_TRY(check_owner(stored));
-    stored = CCR_TRY(etcd_.commit({{txn::revision_is(key_, stored.revision())},
-                                   {txn::put(key_, value, lease_), txn::get(key_)},
-                                   {txn::get(key_)}}))
-                 .ranges[0];
+    Txn write{{txn::revision_is(key_, stored.revision())},
+              {txn::put(key_, value, lease_), txn::get(key_)},
+              {txn::get(key_)}};
+    if (!second_key_.empty()) write.then.push_back(txn::put(second_key_, value, lease_));
+    stored = CCR_TRY(etcd_.commit(write)).ranges[0];
     if (!is_current(stored, value)) return fail("{} was written by another process", key_);
     return {};
   }
@@ -135,6 +142,7 @@ class Registration::Keeper {
 
   Etcd& etcd_;
   const std::string key_;
+  const std::string second_key_;
   const std::string address_;
   std::atomic<bool> alive_ = false;
 
@@ -151,12 +159,13 @@ class Registration::Keeper {
 };
 
 Result<std::unique_ptr<Registration>> Registration::start(Directory& directory, const HostInfo& host) {
-  return Keeper::start(
-      std::make_unique<Keeper>(directory.etcd(), keys::kHosts + host.name, host.address, published(host)));
+  const std::string in_rack = host.rack.empty() ? "" : keys::rack(host.rack) + host.name;
+  return Keeper::start(std::make_unique<Keeper>(directory.etcd(), keys::kHosts + host.name, in_rack,
+                                                host.address, published(host)));
 }
 
 Result<std::unique_ptr<Registration>> Registration::start(Directory& directory, const GatewayInfo& gateway) {
-  return Keeper::start(std::make_unique<Keeper>(directory.etcd(), keys::kGateways + gateway.name,
+  return Keeper::start(std::make_unique<Keeper>(directory.etcd(), keys::kGateways + gateway.name, "",
                                                 gateway.address, encode_value(gateway)));
 }
 

@@ -42,4 +42,4 @@ def test_a_small_fleet_survives_a_primary(scope, root, binaries, tmp_path):
     report = run([*fleet, "report", layout, tmp_path, "--phase=kill:2:6:r0-host0"])
     for expected in ("2 lost nothing", "1 lost primary", "1 lost witness", "every answer of 4 workloads"):
         assert expected in report
-    assert "r0-book" not in (tmp_path / "r1-gateway0.log").read_text()
+    assert "book0-r0" not in (tmp_path / "r1-gateway0.log").read_text()

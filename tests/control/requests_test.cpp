@@ -101,5 +101,23 @@ TEST_F(Requests, PlacementGoesPastDeadAndFullHosts) {
               AllOf(HasSubstr("(full: no memory; dead: "), HasSubstr("a: another copy is there")));
 }
 
+TEST_F(Requests, AStandbyWaitsForABusyHostInItsRackButLeavesAFullOne) {
+  const TestEtcd etcd;
+  MockHost far(security, "far");
+  host.info.rack = admission.spec.rack = "1";
+  far.info.rack = "2";
+  const auto near_listing = must(directory::Registration::start(*etcd.directory, host.info));
+  const auto far_listing = must(directory::Registration::start(*etcd.directory, far.info));
+  EXPECT_THAT(must(etcd.directory->hosts("1")), SizeIs(1));
+  EXPECT_CALL(host, admit)
+      .WillOnce(Return(tl::unexpected(Error{"busy", EBUSY})))
+      .WillOnce(Return(Result<>()))
+      .WillRepeatedly(Return(fail("no memory")));
+
+  const control::Need need{admission.spec, Role::kStandby};
+  EXPECT_EQ(must(control::place(*etcd.directory, security, need, program)).host, "a");
+  EXPECT_EQ(must(control::place(*etcd.directory, security, need, program)).host, "far");
+}
+
 }  // namespace
 }  // namespace ccr::testing

@@ -14,7 +14,6 @@ from harness.scope import temporary_directory, wait_for
 
 ROLES = {"primary": "primary,witness", "standby": "standby"}
 ETCD_SECONDS = 300
-PARALLEL_CREATES = 256
 
 
 def ask_etcd(url: str) -> str:
@@ -23,6 +22,13 @@ def ask_etcd(url: str) -> str:
     with suppress(OSError), opener.open(url, timeout=2) as reply:
         return str(reply.read().decode())
     return ""
+
+
+def wait_for_etcd(layout: Layout) -> None:
+    def is_up() -> bool:
+        return any("true" in ask_etcd(f"{url}/health") for url in layout.etcd_urls())
+
+    wait_for("etcd", is_up, ETCD_SECONDS, interval=0.5)
 
 
 def command_of(daemon: Daemon, layout: Layout, control: Control, data: Path, host_flags: Command) -> Command:
@@ -55,11 +61,8 @@ def start(
             processes[daemon.name] = Process(scope, daemon.name, command, logs)
             (logs / f"{daemon.name}.pid").write_text(f"{processes[daemon.name].pid}\n")
 
-    def etcd_is_up() -> bool:
-        return any("true" in ask_etcd(f"{url}/health") for url in layout.etcd_urls())
-
     launch(daemon for daemon in daemons if daemon.kind == "etcd")
-    wait_for("etcd", etcd_is_up, ETCD_SECONDS, interval=0.5)
+    wait_for_etcd(layout)
     launch(daemon for daemon in daemons if daemon.kind != "etcd")
     return processes
 
@@ -69,7 +72,12 @@ def matcher_arguments(book: Book, flags: Sequence[str]) -> list[str]:
 
 
 def create(
-    scope: ExitStack, control: Control, books: Iterable[Book], matcher: Sequence[str], keys: dict[str, str]
+    scope: ExitStack,
+    control: Control,
+    books: Iterable[Book],
+    matcher: Sequence[str],
+    keys: dict[str, str],
+    parallel: int = 16,
 ) -> None:
     """`matcher` is its program and flags. The keys are flags of `ccr create`. Placement chooses the standbys."""
 
@@ -82,4 +90,4 @@ def create(
         text += table(f"workloads.{book.name}", {**fields, "args": matcher_arguments(book, matcher[1:])})
     file = temporary_directory(scope) / "fleet.toml"
     file.write_text(text)
-    run(control.command("apply", file, f"--parallel={PARALLEL_CREATES}"), SLOW_SECONDS)
+    run(control.command("apply", file, f"--parallel={parallel}"), SLOW_SECONDS)

@@ -101,7 +101,8 @@ def deal(
             witness = hosts[(index + 1) % max(books_per_rack, 2)]
             client = own_clients[index % len(own_clients)]
             port = FIRST_WORKLOAD_PORT + len(books)
-            books.append(Book(f"{rack}-book{index}", port, rack, hosts[index], witness, client))
+            # `ccr apply` goes by name, so it fills all racks side by side.
+            books.append(Book(f"book{index}-{rack}", port, rack, hosts[index], witness, client))
     for index, address in enumerate(spare_standbys):
         add("standby", f"spare{index}", address, SPARE_RACK)
     return Layout(daemons, books)
