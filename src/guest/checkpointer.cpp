@@ -17,6 +17,7 @@ constexpr Duration kDirtyWindow = 25ms;
 constexpr Duration kTimePerCheck = 500us;
 constexpr int64_t kMinChecks = 4;  // share the cost of finding resident pages
 constexpr int64_t kMaxChecks = 64;
+constexpr size_t kPrefetchPages = 8;
 
 void wait_for_room() {
   ChunkRing& ring = shared().chunks;
@@ -136,9 +137,12 @@ void Checkpointer::publish(ChunkHeader header) {
 }
 
 void Checkpointer::write_dirty_pages() {
-  for (const uint64_t entry : tracker_.sort_dirty()) {
-    const auto page = static_cast<PageNumber>(entry >> 32);
-    const auto index = static_cast<uint32_t>(entry);
+  const std::span<const uint64_t> order = tracker_.sort_dirty();
+  for (size_t place = 0; place < order.size(); ++place) {
+    if (place + kPrefetchPages < order.size())
+      tracker_.prefetch(static_cast<uint32_t>(order[place + kPrefetchPages]));
+    const auto page = static_cast<PageNumber>(order[place] >> 32);
+    const auto index = static_cast<uint32_t>(order[place]);
     make_room();
     if (must_be_digested(page)) {
       std::atomic_ref(shared().digest()[page]).store(codec::hash_page(tracker_.pre_image(index)));
@@ -183,13 +187,17 @@ void Checkpointer::write_checks(const EpochEnd& end) {
   last_check_ = end.now;
   if (next_check_ >= end.pages_in_use) next_check_ = 0;
   uint8_t flags[kPagesPerBlock];
-  const std::span resident(flags, std::min<size_t>(kPagesPerBlock, end.pages_in_use - next_check_));
+  const size_t wanted =
+      checks_among_holes_ ? kPagesPerBlock : checks;  // each page asked about is a cache miss
+  const std::span resident(flags, std::min<size_t>(wanted, end.pages_in_use - next_check_));
+  const PageNumber end_without_holes = next_check_ + checks;
   Image::find_resident(next_check_, resident);
   for (size_t index = 0; index < resident.size() && checks > 0 && delta_.has_room(); ++index, ++next_check_) {
     if ((resident[index] & 1) == 0) continue;
     delta_.check(next_check_, codec::hash_page(image_.page(next_check_)));
     --checks;
   }
+  checks_among_holes_ = checks > 0 || next_check_ > end_without_holes;
 }
 
 bool Checkpointer::must_go_whole(PageNumber page) {
@@ -210,20 +218,15 @@ void Checkpointer::start_digest(uint64_t request) {
           "clear its digest table");
 }
 
-// Pages count in the window in which they are sent. So an epoch longer than a window counts too few. A page
-// that comes up twice in one window is hot.
+// Pages count in the window in which they are sent. So an epoch longer than a window counts too few.
 void Checkpointer::count_dirty_pages(Time now) {
   if (const int64_t window = now.time_since_epoch() / kDirtyWindow; window != dirty_window_) {
     dirty_window_ = window;
     dirty_in_window_.clear();
   }
   uint64_t distinct = 0;
-  for (size_t index = 0; index < tracker_.dirty().size(); ++index) {
-    const DirtyPage& dirty = tracker_.dirty()[index];
-    if (dirty.guessed) continue;
-    const bool is_first = dirty_in_window_.insert(dirty.page);
-    if (is_first) ++distinct;
-    if (!is_first || dirty.lease != 0) tracker_.keep_open(index);
+  for (const DirtyPage& dirty : tracker_.dirty()) {
+    if (!dirty.guessed && dirty_in_window_.insert(dirty.page)) ++distinct;
   }
   count(shared().status.dirty_pages, distinct);
 }

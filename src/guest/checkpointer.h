@@ -69,6 +69,7 @@ class Checkpointer {
   int64_t dirty_window_ = 0;
   PageSet dirty_in_window_;
   PageNumber next_check_ = 0;
+  bool checks_among_holes_ = true;
   Time last_check_;
 };
 

@@ -127,9 +127,15 @@ long refuse(int call, long first, long second, long third) {
 void on_signal(int signal, siginfo_t* info, void* context) {
   const bool from_kernel = info->si_code > 0;
   const auto address = from_kernel ? reinterpret_cast<uintptr_t>(info->si_addr) : 0;
-  if (signal == SIGBUS && runtime().tracker().handle_fault(address)) return;
+  ucontext_t& interrupted = *static_cast<ucontext_t*>(context);
+  mcontext_t& machine = interrupted.uc_mcontext;
+  const bool is_nested =
+      machine.gregs[REG_RSP] - reinterpret_cast<uintptr_t>(interrupted.uc_stack.ss_sp) < kSignalStackSize;
+  if (signal == SIGBUS && !is_nested && runtime().tracker().handle_fault(address, machine)) {
+    return resume_from_signal(machine);
+  }
   if (signal != SIGSYS || !from_kernel) die(Cause::kSignal, signal, address);
-  greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+  greg_t* registers = machine.gregs;
   registers[REG_RAX] = refuse(info->si_syscall, registers[REG_RDI], registers[REG_RSI], registers[REG_RDX]);
 }
 
@@ -140,7 +146,7 @@ void handle_signals() {
   require(system_call(SYS_sigaltstack, &stack, nullptr), "set its signal stack");
   struct sigaction action{};
   action.sa_sigaction = on_signal;
-  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER;
   for (const int signal : {SIGBUS, SIGSYS, SIGSEGV, SIGILL, SIGFPE, SIGTRAP, SIGABRT}) {
     ::sigaction(signal, &action, nullptr);
   }

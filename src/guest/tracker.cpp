@@ -4,6 +4,8 @@
 #include <bit>
 #include <utility>
 
+#include "guest/store_decoder.h"
+
 namespace ccr::guest {
 namespace {
 
@@ -23,15 +25,50 @@ constexpr size_t kMaxKeptPages = 128;
 // The process can be killed between any two instructions, and the host then reads the undo log.
 void keep_order() { std::atomic_signal_fence(std::memory_order_seq_cst); }
 
+// Not __builtin_prefetch: GCC takes a function that does nothing else for pure, and drops calls to it.
+void prefetch_line(const uint8_t* line) { asm volatile("prefetcht0 %0" : : "m"(*line)); }
+
 }  // namespace
 
-bool Tracker::handle_fault(uintptr_t address) {
+bool Tracker::handle_fault(uintptr_t address, mcontext_t& context) {
   const uintptr_t offset = address - base_;
   if (offset >= tracked_size_) return false;
-  const auto first = static_cast<PageNumber>(offset / kPageSize);
-  if (streak_of(first) != 0) return false;
+  const auto page = static_cast<PageNumber>(offset / kPageSize);
+  if (streak_of(page) != 0) return false;
   count(shared().status.faults);
 
+  // A page that is written again and again is cheaper to compare in each epoch than to fault on.
+  const bool hot = hot_pages_.note_fault(page);
+  if (!hot && finish_store(page, context)) return true;
+  open(page);
+  if (hot) log().dirty[touch(page)].lease = kLeaseEpochs;
+  return true;
+}
+
+// Opening a page, copying it, comparing it and protecting it again cost more than the fault itself. So a
+// store that is likely to be the page's only one is made here, as a declared store, and the page stays
+// protected.
+bool Tracker::finish_store(PageNumber page, mcontext_t& context) {
+  if (const uint16_t entry = table_[find_slot(page)]; entry != 0) {
+    sites_.note_wrong(finished_by_[entry - 1]);
+    return false;
+  }
+  const bool may_be_sweep = table_[find_slot(page - 1)] != 0;  // which open() serves many pages at a time
+  const StoreSites::Site site = StoreSites::site_of(context.gregs[REG_RIP]);
+  if (may_be_sweep || !sites_.predict_alone(site)) return false;
+  const std::optional<DecodedStore> decoded = decode_store(context);
+  const auto start = reinterpret_cast<uintptr_t>(image_.page(page));
+  if (!decoded || decoded->address - start > kPageSize - decoded->size) return false;
+
+  store(reinterpret_cast<void*>(decoded->address), decoded->bytes, decoded->size);
+  context.gregs[REG_RIP] = static_cast<greg_t>(decoded->next_instruction);
+  finished_by_[touch(page)] = site;
+  return true;
+}
+
+void Tracker::open(PageNumber first) {
+  // The lines arrive while the kernel works.
+  for (size_t offset = 0; offset < kPageSize; offset += kLineSize) prefetch_line(image_.page(first) + offset);
   const uint8_t streak = streak_of(first - 1);
   const PageRun run{first,
                     streak < kSequentialStreak ? 1 : std::min<uint32_t>(streak, image_.page_count() - first)};
@@ -45,7 +82,6 @@ bool Tracker::handle_fault(uintptr_t address) {
     pre_image(index);
     dirty.streak = static_cast<uint8_t>(std::min<uint32_t>(streak + run.count, kMaxStreak));
   }
-  return true;
 }
 
 void Tracker::store(void* to, const void* from, size_t size) {
@@ -92,6 +128,7 @@ size_t Tracker::add(PageNumber page, size_t slot) {
   }
   const uint32_t index = log().dirty_count;
   log().dirty[index] = {.page = page, .table_slot = static_cast<uint16_t>(slot)};
+  finished_by_[index] = StoreSites::kNone;
   keep_order();
   log().dirty_count = index + 1;
   table_[slot] = static_cast<uint16_t>(index + 1);
@@ -126,8 +163,11 @@ bool Tracker::confirm_written(size_t index) {
   return !dirty.guessed;
 }
 
-void Tracker::keep_open(size_t index) {
-  if (log().dirty[index].streak != 0) log().dirty[index].lease = kLeaseEpochs;
+void Tracker::prefetch(size_t index) const {
+  const DirtyPage& dirty = log().dirty[index];
+  const size_t offset = std::countr_zero(dirty.saved_lines) * kLineSize;
+  prefetch_line(saved(index) + offset);
+  prefetch_line((dirty.streak == 0 ? Image::alias(dirty.page) : image_.page(dirty.page)) + offset);
 }
 
 uint8_t Tracker::streak_of(PageNumber page) const {
@@ -145,8 +185,10 @@ std::span<const uint64_t> Tracker::sort_dirty() {
 
 void Tracker::reset(bool may_keep) {
   kept_count_ = 0;
+  hot_pages_.next_epoch();
   for (DirtyPage& dirty : std::span(log().dirty, log().dirty_count)) {
     table_[dirty.table_slot] = 0;
+    if (dirty.lease != 0 && !dirty.guessed) dirty.lease = kLeaseEpochs;
     if (!may_keep || kept_count_ == kMaxKeptPages) dirty.lease = 0;
     if (dirty.lease != 0) ++kept_count_;
   }

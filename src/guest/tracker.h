@@ -1,12 +1,16 @@
 // Saves the old contents of whatever the guest writes, at its first write since the last checkpoint. A plain
 // store faults, which saves the page and opens it. A declared store saves only its lines, and goes through
-// the alias, so the page stays protected. The pre-images are in the channel, where the host can undo them.
+// the alias, so the page stays protected; the fault handler does the same for a plain store that comes alone.
+// The pre-images are in the channel, where the host can undo them.
 #pragma once
+
+#include <ucontext.h>
 
 #include <algorithm>
 #include <bit>
 #include <cstring>
 
+#include "guest/fault_history.h"
 #include "guest/image.h"
 
 namespace ccr::guest {
@@ -24,8 +28,8 @@ class Tracker {
 
   void start() { tracked_size_ = image_.layout().size; }  // once the image is protected
 
-  // False if it was no first store to a protected page.
-  bool handle_fault(uintptr_t address);
+  // False if it was no store to a protected page. May move `context` on to the next instruction.
+  bool handle_fault(uintptr_t address, mcontext_t& context);
 
   // memmove. `to` need not be state.
   void store(void* to, const void* from, size_t size);
@@ -48,8 +52,9 @@ class Tracker {
   bool confirm_written(size_t index);  // settles it for a page that was opened on a guess
   size_t added_pages() const { return log().dirty_count - kept_count_; }  // since reset()
 
-  // A page that is written again and again is cheaper to compare in each epoch than to fault on.
-  void keep_open(size_t index);
+  // Starts to fetch the first saved line and its new contents, so that the misses of many pages overlap.
+  void prefetch(size_t index) const;
+
   // After sort_dirty(): protects the open pages again and empties the pool, all but the kept if `may_keep`.
   void reset(bool may_keep);
 
@@ -78,6 +83,8 @@ class Tracker {
     return log().dirty[index];
   }
 
+  bool finish_store(PageNumber page, mcontext_t& context);
+  void open(PageNumber first);
   size_t add(PageNumber page, size_t slot);
   void save(size_t index, uint64_t lines, const uint8_t* contents);
   void protect_unleased();
@@ -92,6 +99,9 @@ class Tracker {
   void (*const spill_)();
   size_t kept_count_ = 0;
   uint16_t table_[kTableSize] = {};  // 1 + an index in dirty(), by open addressing
+  HotPages hot_pages_;
+  StoreSites sites_;
+  StoreSites::Site finished_by_[channel::kPoolPages];  // by index in dirty(), while the page is protected
   uint64_t sorted_[channel::kPoolPages];
 };
 

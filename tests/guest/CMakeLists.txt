@@ -7,5 +7,5 @@ ccr_library(ccr_test_host SOURCES test_host.cpp LINKS ccr_channel ccr_codec)
 target_compile_definitions(ccr_test_host PRIVATE CCR_PROGRAMS="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
 
 file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
-ccr_test(guest_test SOURCES ${sources} LINKS ccr_test_host)
+ccr_test(guest_test SOURCES ${sources} ${PROJECT_SOURCE_DIR}/src/guest/store_decoder.cpp LINKS ccr_test_host)
 add_dependencies(guest_test ccr-probe-guest ccr-ordinary-guest)

@@ -119,6 +119,12 @@ TEST(Checkpoint, BothKindsOfStoreCountAsDirty) {
   }
 }
 
+TEST(Checkpoint, LoneStoresAreExactAndKeepTheRegisters) {
+  TestHost host;
+  for (int seed = 0; seed < 100; ++seed) host.ask(fmt::format("dot {} {}", seed, seed % 10 == 9 ? 1000 : 20));
+  EXPECT_THAT(differences_at_rest(host), IsEmpty());
+}
+
 TEST(Checkpoint, HotPagesStayOpenUntilTheyCool) {
   TestHost host;
   const auto faults_in = [&](std::string_view command) {

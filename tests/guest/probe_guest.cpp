@@ -120,6 +120,25 @@ void stripe(uint64_t pages, uint64_t declared) {
   }
 }
 
+// Stores one word to each of some random pages, between a comparison and the use of its flag, and with a
+// value waiting in a vector register. Some words cross into the next page.
+void dot(uint64_t seed, uint64_t steps) {
+  std::mt19937_64 random(seed);
+  while (steps-- > 0) {
+    const size_t to = random() % (kArenaSize - 2 * kPage) | (random() % 4 == 0 ? kPage - 8 : 0);
+    const uint64_t word = random(), other = random();
+    uint64_t kept = 0;
+    bool below = false;
+    asm volatile("movq %[other], %%xmm9; cmp %[other], %[word]; mov %[word], (%[to]); movq %%xmm9, %[kept]"
+                 : [kept] "=r"(kept), "=@ccb"(below)
+                 : [word] "r"(word), [other] "r"(other), [to] "r"(arena + to)
+                 : "xmm9", "memory");
+    assert(kept == other && below == (word < other));
+    std::memmove(&twin[to], &word, sizeof word);
+  }
+  assert(std::memcmp(arena, twin.data(), kArenaSize) == 0);
+}
+
 void send_pattern(uint64_t size) {
   std::string text(size, '\0');
   for (size_t index = 0; index < size; ++index) text[index] = static_cast<char>('a' + index % 23);
@@ -141,6 +160,7 @@ using Number = uint64_t;
 const std::map<std::string, void (*)(Number, Number)> kCommands = {
     {"nothing", [](Number, Number) {}},
     {"scribble", scribble},
+    {"dot", dot},
     {"churn", churn},
     {"take", take},
     {"release", [](Number, Number) { release_hoard(); }},
