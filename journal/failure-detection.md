@@ -15,6 +15,7 @@ Heartbeats go every 25 ms on a link of their own. The times are in `src/protocol
 | A link closes, and a redial is refused | the standby takes over | at once | The kernel says that the process is gone. |
 | Silence, and the witness hears nothing either | the standby takes over | 200 ms | Two observers rule out one bad link. |
 | A replica is silent, or stores nothing | the primary drops it | 500 ms | Cheaper than a failover when only their link is cut. |
+| A replica answers and has stored all that reached it, but no entry gets through | the primary drops it | 2 s | A full link loses packets; see [fault-runs.md](fault-runs.md). |
 | Silence, and the witness disagrees or is silent | the standby takes over | 750 ms | A live primary would have dropped it by now, and its swap would fail. |
 | Silence, and no takeover is recorded | the witness asks for a restore | 1.5 s | The standby has had its turn. With no standby recorded it is 750 ms. |
 

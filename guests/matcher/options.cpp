@@ -21,10 +21,11 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--prefill", options.prefill_bytes, "Start with this much of orders, accounts and history")
       ->transform(size)
       ->check(CLI::Range(size_t{0}, kMaxBytes));
-  const CLI::Option* history = app.add_option("--history", options.history_bytes,
-                                              "Room for resends (default 1/16 of the prefill, at least 32MiB)")
-                                   ->transform(size)
-                                   ->check(CLI::Range(History::kMinBytes, kMaxBytes));
+  const CLI::Option* history =
+      app.add_option("--history", options.history_bytes,
+                     "Room for resends (default 1/16 of the prefill, at least 32MiB)")
+          ->transform(size)
+          ->check(CLI::Range(History::kMinBytes, kMaxBytes));
   app.add_option("--seed", options.seed, "Seeds the prefill (default 1)");
   app.add_option("--stores", stores, "Write state with ccr_store (default) or with plain stores")
       ->check(CLI::IsMember({"declared", "plain"}));

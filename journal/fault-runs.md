@@ -1,0 +1,83 @@
+# Faults on real processes
+
+## The problem
+
+The [simulator](simulator.md) drives the protocol, but not the guest runtime, the resync, the witness's files or
+TCP. Each of those had tests against a model of its neighbours. No failure path had run with the real neighbours.
+
+## What runs
+
+`tests/system` starts etcd, five hosts and two gateways, each in a network namespace of its own behind one
+router. One nftables set on the router loses packets between any two nodes, one way or both. Disks are ext4 on
+loop devices, so they can fill, freeze and lose power.
+
+A matcher alone cannot show a rollback, since it answers the same input the same way. So a second guest runs beside
+it. Each of its replies is a link in a hash chain that takes in the clock and memory read back, and each request
+asks it to recall an earlier link. It keeps every page's checksum on another page, so a mix of two epochs shows.
+A checker holds the clients' record, the gateways' logs and samples of `ccr status` against each promise. Its own
+test doctors a sound record in thirteen ways.
+
+Every run ends with `ccr verify`. That found the worst bug below, in tests whose clients had noticed nothing.
+
+## Bugs
+
+**A witness that was filled under load could not be read.**
+- Symptom: after a witness was replaced, `ccr verify` said `page 10692 differs from the primary's`. When primary
+  and standby then failed together, every restore ended the same way and the workload stayed down. It hit 8 of
+  the first 53 tests.
+- Cause: a fill reads live memory, so a page may be ahead of the log until the fill ends. Epochs carry hashes of a
+  few pages. The standby ignored those until its copy was exact, and the witness's replay did not. The data was
+  right, and the check was wrong.
+- Fix: the replay skips checks up to the entry from which the copy is exact.
+
+**A resync could copy a page that no epoch ever held.** This one was found by reading.
+- Cause: a page that the guest touches inside the resync's window goes out whole, which repairs whatever the
+  sender read. The guest took up the host's new window before it sent its dirty pages. A page that was written,
+  read and passed within one epoch went out as a patch, or not at all.
+- Fix: the window only grows until every write is sent. `CopyWindow.ADirtyPageGoesWholeThoughTheWindowHasPassedIt`
+  fails without that.
+
+**A link at a tenth of the need cost the standby.**
+- Symptom: `dropped standby: it stopped storing epochs`, and then a resync over the same full link.
+- Cause: `ss` showed about half of the packets in flight lost, and resend timers backing off. One entry could take
+  more than the 500 ms that a replica is allowed without progress.
+- Fix, in two steps. Links ask Linux for a least resend delay of 20 ms, not 200 ms. And an acknowledgement says
+  whether the replica has anything left to store. If it answers and has nothing, the link is to blame, and it gets
+  2 s. A stalled disk and a silent replica still get 500 ms.
+
+| | Runs that lost the standby |
+|---|---|
+| With credit alone | 4 of 6 |
+| And the shorter resend delay | 7 of 30 |
+| And 2 s for a starved replica | 0 of 24, and one more as the limit was lifted |
+
+**A silent replica was logged as "replaced".**
+- Cause: the primary asked why a replica had failed after it had stopped waiting for it, and so judged it by a
+  recruit's longer patience. Status gave no cause, and placement tried the dead host first.
+- Fix: it asks first.
+
+**Reports were lost behind a frozen gateway.**
+- Symptom: a trader that reconnected got a gap fill in place of an answer.
+- Cause: a silent gateway keeps its sessions for 5 s. The other sessions overwrote the matcher's 8 MiB of history
+  in less than that.
+- Fix: the least history is 32 MiB. Any guest must keep enough to resend for well over 5 s at its peak.
+
+**A guest larger than its host was created.** With `--overcommit`, only standbys checked for room as they grew.
+`ccr create` now fails if the guest's start takes the host past `--memory`.
+
+**A wrong secret was logged only at debug level** by the side that dialed. It is now a warning, once in 10 s.
+
+## Wrong guesses
+
+- Traders lost their connections whenever replies were held for some seconds. That looked like the gateway's
+  back-pressure. It was `ccr-load --reconnect`, which sets `TCP_USER_TIMEOUT`, and that also fires on a window
+  that stays shut. Only the tests that hit a gateway now pass the flag.
+- ThreadSanitizer's one report was spdlog's first use, whose guard is in a library that it cannot see into.
+
+## What this does not show
+
+- The simulated power loss drops what is in the page cache and the journal. A direct write that was never flushed
+  survives it. `tests/witness` covers that with a simulated disk.
+- etcd is down for 12 s, not minutes. That is longer than every lease and timeout that a reply depends on.
+- The pause depends on the hosts getting a CPU. With four or five runnable threads for each core, a resync of
+  32 MiB took seconds in place of 0.15 s, hosts were silent for long enough to be failed over, and pauses passed 1 s.
