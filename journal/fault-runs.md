@@ -70,8 +70,9 @@ Every run ends with `ccr verify`. That found the worst bug below, in tests whose
 ## Wrong guesses
 
 - Traders lost their connections whenever replies were held for some seconds. That looked like the gateway's
-  back-pressure. It was `ccr-load --reconnect`, which sets `TCP_USER_TIMEOUT`, and that also fires on a window
-  that stays shut. Only the tests that hit a gateway now pass the flag.
+  back-pressure. It was `ccr-load --reconnect`, which set `TCP_USER_TIMEOUT`, and that also fires on a window that
+  stays shut. It ended one soak after 199 faults: on an overloaded machine the traders left live connections for
+  so long that their reports fell out of the history. The client now counts unanswered resends.
 - ThreadSanitizer's one report was spdlog's first use, whose guard is in a library that it cannot see into.
 
 ## What this does not show

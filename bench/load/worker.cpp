@@ -14,12 +14,20 @@ namespace ccr::load {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
-constexpr int kDeadGatewayMs = 2000;  // when reconnecting: how long sent bytes may go unacknowledged
+constexpr int kTriesOfADeadGateway = 4;  // about three seconds of resends
 constexpr size_t kEventsAtOnce = 256;
 
 Result<> set_tcp_option(const Fd& socket, int option, int value) {
   if (::setsockopt(socket.get(), IPPROTO_TCP, option, &value, sizeof value) == 0) return {};
   return fail_errno("set TCP option {}", option);
+}
+
+// Not TCP_USER_TIMEOUT, which also gives up on a live gateway that has only stopped reading.
+bool is_unanswered(const Fd& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return socket && ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         std::max(info.tcpi_retransmits, info.tcpi_probes) >= kTriesOfADeadGateway;
 }
 
 }  // namespace
@@ -81,6 +89,9 @@ Result<> Worker::serve(uint32_t index, Time now, bool ticking) {
   if (ticking) {
     CCR_TRY(server.traders.tick(now));
     for (uint32_t session = 0; session < server.connections.size(); ++session) {
+      if (settings_.reconnect && is_unanswered(server.connections[session].socket)) {
+        CCR_TRY(drop(server, session, ETIMEDOUT));
+      }
       if (server.connections[session].wanted) CCR_TRY(open(index, session, now));
     }
   }
@@ -123,7 +134,6 @@ Result<> Worker::open(uint32_t index, uint32_t session, Time now) {
   connection.socket = Fd(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!connection.socket) return fail_errno("open a socket");
   CCR_TRY(set_tcp_option(connection.socket, TCP_NODELAY, 1));
-  if (settings_.reconnect) CCR_TRY(set_tcp_option(connection.socket, TCP_USER_TIMEOUT, kDeadGatewayMs));
   server.traders.connected(session, now);
 
   const int fd = connection.socket.get();

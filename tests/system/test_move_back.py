@@ -41,5 +41,6 @@ def test_an_operator_can_turn_it_off(start_trial, finish):
     trial.wait_until_protected(without=[PRIMARY])
     trial.cluster.repair()
     trial.serve_for(8)
-    assert {(row["primary"], row["standby"]) for row in trial.cluster.status().values()} == {(STANDBY, "host4")}
+    rows = trial.cluster.status().values()
+    assert {(row["primary"], row["standby"]) for row in rows} == {(STANDBY, "host4")}
     finish(trial)

@@ -86,3 +86,16 @@ def test_gateway_fails(start_trial, finish, fault):
     trial.serve_for()
     finish(trial)
     assert trial.load.results()["pooled"]["reconnects"] > 0
+
+
+def test_a_gateways_machine_goes_silent(start_trial, finish):
+    trial = start_trial(gateways_fail=True)
+    for client in trial.clients:
+        client.patience = 2
+    trial.serve_for()
+    trial.cluster.isolate("gateway0")
+    trial.cluster.network.silence("gateway0")
+    trial.serve_for(7)
+    trial.addresses.pop(0)
+    finish(trial)
+    assert trial.load.results()["pooled"]["reconnects"] > 0

@@ -59,6 +59,11 @@ class Network:
         elements = (" . ".join(self.nodes[name].address for name in pair) for pair in pairs)
         run(["nft", f"add element ip faults cut {{ {', '.join(elements)} }}"])
 
+    def silence(self, name):
+        """The node hears nothing any more, not even the caller. heal() does not undo it."""
+        rule = "table ip deaf { chain input { type filter hook input priority 0; policy drop; }; }"
+        run([*self.nodes[name].enter, "nft", rule])
+
     def heal(self):
         run(["nft", "flush set ip faults cut"])
 
