@@ -2,9 +2,11 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <future>
 #include <mutex>
 #include <stop_token>
+#include <thread>
 
 #include "base/error.h"
 #include "net/loop.h"
@@ -19,10 +21,16 @@ class Workers {
   void stop_and_wait();  // for all of them, and for any that they start
 
  private:
+  void spawn(const std::stop_token& stop);
+
   std::stop_source stop_;
   std::mutex mutex_;
-  std::condition_variable idle_;
-  size_t running_ = 0;
+  std::condition_variable_any changed_;
+  std::deque<net::Task> waiting_;
+  size_t unfinished_ = 0;
+  // Making a thread takes the process's mmap lock, which a resync may hold for long. No event loop waits for
+  // it.
+  std::jthread spawner_{std::bind_front(&Workers::spawn, this)};
 };
 
 // A result that a Loop's thread gives later. Dropping every copy of it unset gives an error instead.

@@ -1,8 +1,6 @@
 #include "image/threads.h"
 
 #include <sched.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -12,13 +10,13 @@
 #include <thread>
 #include <vector>
 
+#include "base/priority.h"
+
 namespace ccr::image {
 namespace {
 
 constexpr size_t kMinWorkers = 2;
 constexpr size_t kMaxWorkers = 16;
-// Not the lowest: these threads take kernel locks that an event loop also needs.
-constexpr int kLowNiceness = 10;
 
 class Disposer {
  public:
@@ -55,9 +53,6 @@ size_t worker_count() {
   CCR_CHECK(::sched_getaffinity(0, sizeof cores, &cores) == 0);
   return std::clamp<size_t>(CPU_COUNT(&cores) / 2, kMinWorkers, kMaxWorkers);
 }
-
-// It fails only for a thread that is lower already.
-void lower_priority() { ::setpriority(PRIO_PROCESS, ::gettid(), kLowNiceness); }
 
 Result<> repeat_in_parallel(Priority priority, const std::function<Result<bool>()>& step) {
   Result<> outcome;

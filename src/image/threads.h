@@ -11,9 +11,6 @@ namespace ccr::image {
 // How many threads one pass over an image gets: half of the cores that this process may use, from 2 to 16.
 size_t worker_count();
 
-// Lets guests and event loops go first, for the rest of the calling thread's life.
-void lower_priority();
-
 enum class Priority : uint8_t { kNormal, kLow };
 
 // Calls `step` over and over on each of worker_count() new threads, until it returns false there, or fails

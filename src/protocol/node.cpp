@@ -185,7 +185,7 @@ void Node::part(Time now) {
   next.crash = parting_->crash;
   next.halted = parting_->halted;
   next.distrusted = parting_->distrusted;
-  takeover_cause_ = "the guest crashed: " + next.crash.reason;
+  takeover_cause_ = next.crash.reason;
   keeper_.propose(std::move(next), now);
 }
 

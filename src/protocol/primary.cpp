@@ -137,7 +137,7 @@ void Primary::on_crash(const GuestCrash& crash, Time now) {
         fmt::format("; closed connection {}, whose input did that twice", crash.connection);
   }
   parting_ = parting;
-  stop("the guest crashed: " + parting.crash.reason);
+  stop(parting.crash.reason);
 }
 
 void Primary::stop(const std::string& reason) {

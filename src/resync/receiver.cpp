@@ -1,5 +1,6 @@
 #include "resync/receiver.h"
 
+#include "base/priority.h"
 #include "image/threads.h"
 #include "resync/messages.h"
 
@@ -75,7 +76,7 @@ class Receiver {
 
 Result<bool> receive(net::BlockingLink& link, image::BlockSink& sink, PageNumber page_count,
                      const Grant& grant) {
-  image::lower_priority();
+  lower_priority();
   Result<bool> finished = Receiver(link, sink, page_count / kPagesPerBlock, grant).serve();
   if (!finished) report_failure(link, finished.error());
   return finished;

@@ -1,8 +1,10 @@
 #include "resync/sender.h"
 
 #include <algorithm>
+#include <cmath>
 #include <thread>
 
+#include "base/priority.h"
 #include "image/pages.h"
 #include "image/threads.h"
 #include "resync/lane.h"
@@ -10,7 +12,8 @@
 namespace ccr::resync {
 namespace {
 
-constexpr uint64_t kBytesWorthALane = 8 * kMiB;
+// Lanes grow with the square root of the size, so that a rack of small images does not swamp its standby.
+constexpr uint64_t kBytesWorthALane = 32 * kMiB;
 // The window is a few steps long, so that the lanes have work while it moves.
 constexpr size_t kMinStepBlocks = 4;
 constexpr size_t kStepsPerWindow = 4;
@@ -26,8 +29,8 @@ Sender::~Sender() = default;
 
 Result<> Sender::run() {
   Schedule& schedule = transfer_->schedule;
-  std::vector<std::jthread> lanes(
-      std::clamp<size_t>(transfer_->total_bytes / kBytesWorthALane, 1, image::worker_count()));
+  std::vector<std::jthread> lanes(std::clamp<size_t>(
+      std::lround(std::sqrt(transfer_->total_bytes / kBytesWorthALane)), 1, image::worker_count()));
   for (std::jthread& lane : lanes) {
     lane = std::jthread([&] {
       if (const Result<> ran = run_lane(); !ran) schedule.abort(ran.error());
@@ -50,7 +53,7 @@ Progress Sender::progress() const {
 }
 
 Result<> Sender::run_lane() {
-  image::lower_priority();
+  lower_priority();
   return Lane(*transfer_, CCR_TRY(transfer_->hooks.dial())).run();
 }
 

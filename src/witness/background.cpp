@@ -1,9 +1,7 @@
 #include "witness/background.h"
 
 #include <pthread.h>
-#include <sched.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
 
 #include <thread>
 
@@ -34,14 +32,6 @@ void Background::wake() const { ::eventfd_write(event_.get(), 1); }
 void Background::clear_wake() const {
   eventfd_t count = 0;
   ::eventfd_read(event_.get(), &count);
-}
-
-void lower_priority() {
-  constexpr int kNiceness = 10;
-  const sched_param no_priority{};
-  // On Linux both apply to one thread. They are refused only if its priority is lower already.
-  ::sched_setscheduler(0, SCHED_BATCH, &no_priority);
-  ::setpriority(PRIO_PROCESS, 0, kNiceness);
 }
 
 }  // namespace ccr::witness

@@ -38,7 +38,4 @@ class Background {
   std::atomic<bool> stopped_ = false;
 };
 
-// The calling thread, and those that it starts, give way to threads that a reply may be waiting for.
-void lower_priority();
-
 }  // namespace ccr::witness

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/hash.h"
+#include "base/priority.h"
 #include "codec/compress.h"
 
 namespace ccr::witness {

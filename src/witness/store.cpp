@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 #include <sys/stat.h>
 
+#include "base/priority.h"
 #include "witness/fill.h"
 #include "witness/log_writer.h"
 #include "witness/record_file.h"
