@@ -37,6 +37,12 @@ Every run ends with `ccr verify`. That found the worst bug below, in tests whose
 - Fix: the window only grows until every write is sent. `CopyWindow.ADirtyPageGoesWholeThoughTheWindowHasPassedIt`
   fails without that.
 
+**A standby and a witness on one host were called protected.**
+- Symptom: the checker's `chain was called protected on ['host0', 'host2']`, after both replicas had frozen.
+- Cause: a new standby was placed on the witness's host, since a failed replica's host is not avoided. The
+  witness then recovered, and stayed. A failover would have held replies.
+- Fix: such a witness does not count, and is replaced. The simulator now checks this too.
+
 **A link at a tenth of the need cost the standby.**
 - Symptom: `dropped standby: it stopped storing epochs`, and then a resync over the same full link.
 - Cause: `ss` showed about half of the packets in flight lost, and resend timers backing off. One entry could take

@@ -95,10 +95,18 @@ Result<> ReplicaSet::replace(Role role, const std::string& host) {
   return {};
 }
 
+// A standby may be placed beside a witness that had failed, and then recovers. It is the witness that moves.
+bool ReplicaSet::has_own_host(const Follower& follower) const {
+  const Follower* standby = recorded(Role::kStandby);
+  const bool beside_standby =
+      standby != nullptr && standby != &follower && standby->member().host == follower.member().host;
+  return is_elsewhere(follower) && !beside_standby;
+}
+
 std::optional<HostWish> ReplicaSet::vacancy(Time now) const {
   const auto is_vacant = [&](Role role) {
     const Follower* holder = recorded(role);
-    return holder == nullptr || !failure(*holder, now).empty() || !is_elsewhere(*holder);
+    return holder == nullptr || !failure(*holder, now).empty() || !has_own_host(*holder);
   };
   const bool standby = is_vacant(Role::kStandby);
   const bool witness = is_vacant(Role::kWitness);
@@ -291,7 +299,7 @@ std::string ReplicaSet::why_unprotected() const {
                        loss == losses_.end() ? "" : " (" + loss->second + ")", cost, describe_repair());
   };
   const auto protects = [&](const Follower* one) {
-    return one != nullptr && !one->leaving && is_elsewhere(*one);
+    return one != nullptr && !one->leaving && has_own_host(*one);
   };
   const Follower* standby = recorded(Role::kStandby);
   if (!protects(standby)) return missing(Role::kStandby, "pause while the witness's image is read");

@@ -45,6 +45,7 @@ class ReplicaSet {
 
   std::string failure(const Follower& follower, Time now) const;
   bool is_elsewhere(const Follower& follower) const { return follower.member().host != context_.self.host; }
+  bool has_own_host(const Follower& follower) const;
   std::optional<HostWish> vacancy(Time now) const;
   void seek_recruit(Time now);
   void advance_recruit(Time now);

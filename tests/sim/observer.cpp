@@ -123,6 +123,8 @@ void Observer::check_protected(const Facts& primary, const Record& its_record) c
     require(!clocks_sane || record_.term > its_record.term || record_.replica(role) != nullptr,
             "R9: protected by a {} that is no longer recorded", name_of(role));
   }
+  require(its_record.replicas[0].host != its_record.replicas[1].host, "R9: protected by two replicas on {}",
+          its_record.replicas[0].host);
 }
 
 void Observer::check_discard(const Facts& copy) const {
