@@ -11,28 +11,27 @@
 namespace ccr {
 namespace {
 
-constexpr uint64_t kShortSliceNs = 300'000;
+// Since Linux 6.12, a thread that wakes preempts one with a longer slice at once.
+constexpr uint64_t kLongSliceNs = 6'000'000;
 constexpr int kLowNiceness = 10;  // not the lowest: these threads take kernel locks that others need
 
 // The first version of struct sched_attr, whose header clashes with libc's.
 struct Attributes {
   uint32_t size = sizeof(Attributes);
-  uint32_t policy = SCHED_NORMAL;
+  uint32_t policy = SCHED_BATCH;
   uint64_t flags = 0;
   int32_t niceness = 0;
   uint32_t priority = 0;
-  uint64_t slice_ns = 0;  // 0 for the default
+  uint64_t slice_ns = kLongSliceNs;
   uint64_t deadline_ns = 0;
   uint64_t period_ns = 0;
 };
 
-int niceness() { return ::getpriority(PRIO_PROCESS, 0); }
-void apply(Attributes attributes) { ::syscall(SYS_sched_setattr, 0, &attributes, 0); }
-
 }  // namespace
 
-void hasten_this_thread() { apply({.niceness = niceness(), .slice_ns = kShortSliceNs}); }
-
-void lower_priority() { apply({.policy = SCHED_BATCH, .niceness = std::max(niceness(), kLowNiceness)}); }
+void lower_priority() {
+  Attributes attributes{.niceness = std::max(::getpriority(PRIO_PROCESS, 0), kLowNiceness)};
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);  // a refusal only costs time
+}
 
 }  // namespace ccr

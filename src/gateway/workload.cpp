@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
-#include "base/priority.h"
 
 namespace ccr::gateway {
 namespace {
@@ -60,7 +59,6 @@ void Workload::update(const protocol::Record& record) {
 
 void Workload::run(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), counters_.workload.substr(0, 15).c_str());
-  hasten_this_thread();
   const std::stop_callback wake(stop, [this] { loop_->mailbox().wake(); });
   for (Time deadline = Time::min(); !stop.stop_requested(); deadline = step()) loop_->run_once(deadline);
 }

@@ -3,8 +3,6 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include "base/priority.h"
-
 namespace ccr::host {
 
 Result<CopyRef> Copies::add(const protocol::Spec& spec, const protocol::Member& member,
@@ -22,7 +20,6 @@ void Copies::live(const protocol::Spec& spec, const protocol::Member& member,
                   const std::function<Result<>(Copy&)>& start, std::promise<Result<CopyRef>> started) {
   ::pthread_setname_np(::pthread_self(),
                        fmt::format("{:.1}:{:.13}", name_of(member.role), spec.name).c_str());
-  hasten_this_thread();
   std::optional<std::string> discarded;
   {
     Copy copy(services_, spec, member);
