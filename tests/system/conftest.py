@@ -1,29 +1,10 @@
 """Tests of whole clusters of real processes. See README.md."""
 
 import os
-import sys
-from contextlib import ExitStack
-from pathlib import Path
 
 import pytest
-
-ROOT = Path(__file__).resolve().parents[2]
-sys.path.insert(0, str(ROOT / "bench"))
-
-from fault_run.cluster import Cluster  # noqa: E402
-from fault_run.trial import Trial, scaled_rate  # noqa: E402
-
-
-@pytest.fixture
-def binaries():
-    return Path(os.environ.get("CCR_BIN", ROOT / "build" / "release" / "bin")).resolve()
-
-
-@pytest.fixture
-def scope(tmp_path):
-    """Unwinds while tmp_path is still there."""
-    with ExitStack() as stack:
-        yield stack
+from fault_run.cluster import Cluster
+from fault_run.trial import Trial, scaled_rate
 
 
 @pytest.fixture

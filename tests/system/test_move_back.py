@@ -1,10 +1,9 @@
 """Copies return to their own hosts after a failure. host1 and host4 are the standby hosts."""
 
 import pytest
-from fault_run.trial import PRIMARY, STANDBY, WITNESS
+from fault_run.trial import PRIMARY, PROMISED_PAUSE, STANDBY, WITNESS
 from harness.control import ROLES
 
-PROMISED_PAUSE = 1
 HOME = dict(zip(ROLES, (PRIMARY, STANDBY, WITNESS)))
 FLAGS = {
     f"host{index}": ["--roles=" + ("standby" if index in (1, 4) else "primary,witness")] for index in range(5)

@@ -1,4 +1,4 @@
-"""Tests of the benchmarks' own parts. CCR_BIN names the built programs, if they are not the release build."""
+"""What all Python tests share. CCR_BIN names the built programs, if they are not the release build."""
 
 import os
 import sys
@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-ROOT = Path(__file__).resolve().parents[2]
+ROOT = Path(__file__).resolve().parents[1]
 sys.path.insert(0, str(ROOT / "bench"))
 
 
@@ -16,9 +16,9 @@ def root():
     return ROOT
 
 
-@pytest.fixture
+@pytest.fixture(scope="session")
 def binaries():
-    return Path(os.environ.get("CCR_BIN", ROOT / "build" / "release" / "bin"))
+    return Path(os.environ.get("CCR_BIN", ROOT / "build" / "release" / "bin")).resolve()
 
 
 @pytest.fixture
