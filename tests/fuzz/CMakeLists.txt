@@ -1,16 +1,20 @@
-# Each *_fuzz.cpp is a libFuzzer target, built only by the fuzz preset. Its test runs it for a moment.
+# Each NAME_fuzz.cpp is a libFuzzer target, built only by the fuzz preset. Its test runs it for a moment.
+set(fuzzers delta_fuzz fix_fuzz frame_fuzz message_fuzz witness_fuzz)
+set(subjects ccr_matcher ccr_net ccr_witness)
+
 if(NOT CCR_SANITIZE MATCHES fuzzer)
-  file(GLOB sources CONFIGURE_DEPENDS *_fuzz.cpp)
-  add_library(fuzz_targets OBJECT ${sources})  # so that they are compiled and linted with the rest
-  target_link_libraries(fuzz_targets PRIVATE ccr_host ccr_matcher)
+  list(TRANSFORM fuzzers APPEND .cpp)
+  add_library(fuzz_targets OBJECT ${fuzzers})  # so that they are compiled and linted with the rest
+  target_link_libraries(fuzz_targets PRIVATE ${subjects})
   return()
 endif()
 
-add_custom_target(fuzzers)
-file(GLOB sources CONFIGURE_DEPENDS *_fuzz.cpp)
-foreach(source ${sources})
-  cmake_path(GET source STEM name)
-  ccr_program(${name} SOURCES ${source} LINKS ccr_host ccr_matcher -fsanitize=fuzzer)
-  add_dependencies(fuzzers ${name})
+# This preset links no guest, so their libraries can take the sanitizers and report their coverage.
+target_link_libraries(ccr_fix PRIVATE ccr_options)
+target_link_libraries(ccr_matcher PRIVATE ccr_options)
+
+foreach(name ${fuzzers})
+  ccr_program(${name} SOURCES ${name}.cpp LINKS ${subjects} -fsanitize=fuzzer)
   add_test(NAME ${name} COMMAND ${name} -seed=1 -max_total_time=15 -max_len=20000)
 endforeach()
+add_custom_target(fuzzers DEPENDS ${fuzzers})
