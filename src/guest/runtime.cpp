@@ -21,6 +21,9 @@ constexpr Duration kTrimInterval = 2ms;
 constexpr uint32_t kTrimPages = 256;
 constexpr uint32_t kTrimPagesInFixedEpoch = 2048;
 
+// A wake-up costs as much as a small request. So input may gather for this long while no epoch can close.
+constexpr Duration kGatherTime = 150us;
+
 bool is_resumed() { return shared().control.resumed.load(); }
 
 void report_ready() {
@@ -135,6 +138,7 @@ void Runtime::run_event() {
   end_work();
 
   epoch_.awaited = true;
+  ran_input_ = true;
   checkpointer_.count_event();
   ring.read.store(position + event->encoded_size());
   if (ring.written.load() - ring.read.load() <= channel::kInputLowWater) wake_host(channel::kForRoom);
@@ -219,6 +223,7 @@ void Runtime::close_epoch() {
   checkpointer_.close_epoch({now_, request_, first_send_, freed, heap_.pages().pages_in_use()});
   satisfied_request_ = request_;
   first_send_.reset();
+  ran_input_ = false;
   epoch_ = {.first_tick = epoch_.first_tick, .last_close = now_, .closed = epoch_.closed + 1};
 }
 
@@ -226,7 +231,11 @@ void Runtime::sleep(Time close_time) {
   uint32_t reasons = channel::kForNews;
   Time deadline = close_time;
   if (!pacing_.paused) {
-    reasons |= channel::kForRecords;
+    if (std::exchange(ran_input_, false) && close_time - now_ > 2 * kGatherTime) {
+      deadline = now_ + kGatherTime;
+    } else {
+      reasons |= channel::kForRecords;
+    }
     deadline = std::min(deadline, clock_.timer_due());
     if (!epoch_.opened && heap_.pages().has_excess()) deadline = std::min(deadline, next_trim_);
   }

@@ -83,6 +83,7 @@ class Runtime {
   std::optional<Time> first_send_;
   Time next_trim_;
   bool timer_ran_last_ = false;
+  bool ran_input_ = false;  // in this epoch, since the last sleep
 };
 
 // What is at kPrivateAddress.
