@@ -38,13 +38,61 @@ The whole runtime, diff included, from `ccr-runtime-bench` (CPU time a page, and
 ## Short epochs fault hot pages again
 
 With `--stores plain` at 25,000 requests a second and epochs of about 1 ms, the matcher took 110,000 faults a second for 73,000
-distinct pages, and filled its core. So a page that comes up twice in a 25 ms window now stays open, and is compared in each
-epoch until it has been unchanged for eight.
+distinct pages, and filled its core. So a page that came up twice in a 25 ms window stayed open, and was compared in each
+epoch until it had been unchanged for eight.
 
 The first try kept 256 pages for 32 epochs. Faults fell to one for each distinct page, yet throughput fell too: `memcmp` topped the
 profile, and the median pause went from 0.2 to 0.46 ms. With 128 pages and 8 epochs there are a fifth fewer faults. In five runs side by side
 with none kept, CPU for each dirty megabyte ranged from 6% more to 30% less, and the median pause grew by about 0.1 ms. The
 machine was too busy to say more. Plain stores remain near a full core at this rate. `SA_NODEFER` made no difference that we could see.
+
+## The matcher's faults, again
+
+With plain stores the matcher took about 40 µs a request, and could not serve 25,000 a second. The figures in this section are the
+guest's CPU time from `ccr-guest-cost` with `--prefill 1GiB`, builds side by side, at a load average of 50 to 290. Single runs vary by 15%.
+
+The profile held `wp_page_reuse`, which the fault that ends in `SIGBUS` never reaches. `experiments/fault-paths` confirmed it: after
+unprotecting, every store faults a second time, although the page is dirty. We had believed that only clean pages did.
+
+| Way past the protection, without the copy and the diff | Wall time a store | Second faults |
+|---|---|---|
+| Unprotect, and protect again later | 10.3 µs | 1.00 |
+| The same, with `MADV_POPULATE_WRITE` in the handler | 11.4 µs | 1.00, inside that call |
+| Make the store in the handler, through the alias | 4.8 µs | 0 |
+
+Sampling the faulting instructions showed that nearly half are a page's only store: an index bucket, or a neighbour's link. So the handler
+now decodes a simple `mov` and makes it as a declared store. The page stays protected, and the MMU still catches every store. A second
+fault opens the page, and counts against the instruction that came first, so one that starts a burst soon stops being tried.
+
+| Medians of four, `--closed-loop 25` | µs a request | Faults a request |
+|---|---|---|
+| Before | 44.9 | 3.46 |
+| All the changes here but gathering | 33.3 | 3.68 |
+| Without stores in the handler | 39.5 | 3.58 |
+| With up to two such stores a page | 33.1 | 4.03 |
+| Leaving the handler by `rt_sigreturn`, not by `xrstor` and `iretq` | 36.1 | 3.69 |
+| Without prefetching for the copy and the diff | 34.3 | 3.69 |
+
+The rule for hot pages changed too. Two writes in 25 ms happen by chance to many of the 1,000 books, and comparing those was 5% of the
+profile, all of it before the hand-over. A page is now hot after faulting in three epochs, each within four of the last, and comparing is 1 to 2%.
+`mincore` was asked about 512 pages in order to check four, and now is only among holes.
+
+With declared stores and free cores, a third of the profile was waking up, once for each request. So while an epoch cannot close,
+input now gathers for 150 µs. That took 17.9 µs a request to 13.5 at `--rate 25000`. Under `bench/rack` the gateway already batches, and it took
+a guest from 0.21 cores to 0.20. The machine was too busy to show what it does to the reply time; it can hold a request for those 150 µs.
+
+In all, at `--rate 25000` (medians of five), plain stores went from 40 µs to 26 and declared ones from 15.6 to 13.1. The aim of well under 25
+is missed. In a profile of the plain case, faults are 22%, raising and delivering the signal 20%, the protection calls 15% and user code 37%.
+Three pages a request need three signals, and an order's slot and its book get many stores each.
+
+These made no difference beyond the noise, and were taken out:
+
+- Other limits for hot pages (two to four epochs, leases of 4 to 16), and protecting across gaps of 4 pages. Gaps of 64 were 6% worse.
+- A small first-choice table in front of the tracker's hash table.
+- Prefetching the book, and a cancelled order's neighbours, with hash bits in the index's bucket pointers so that a new
+  ClOrdID reads no record. Three sets of runs gave 9.7 µs against 9.9, 6.0 against 6.2, and 8.9 against 7.9.
+
+The seccomp filter is under 1% of the profile, and was left alone. A guest that moves between CPUs spent 3% on flushing the others' TLBs.
 
 ## The allocator
 
