@@ -18,8 +18,6 @@ enum : Tag {
   kAvgPx = 6,
   kBeginSeqNo = 7,
   kBeginString = 8,
-  kBodyLength = 9,
-  kCheckSum = 10,
   kClOrdId = 11,
   kCumQty = 14,
   kEndSeqNo = 16,
