@@ -61,6 +61,7 @@ Result<> check_is_last(const Evidence& evidence, const Record& record, bool is_s
 }
 
 Result<std::vector<Member>> safe_replicas(const Evidence& evidence, const Record& record, bool is_stored) {
+  if (record.replies_lost) return fail("its copies stem from a disk that was rolled back");
   CCR_TRY(check_is_last(evidence, record, is_stored));
   std::vector<Member> replicas;
   for (const Member& member : record.replicas) {
@@ -124,6 +125,7 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force) {
   Record record = successor(evidence, newest, {source}, kForcedMargin);
   ++record.generation;
   record.distrusted = 0;
+  record.replies_lost = false;
   return Recovery{Recovery::Kind::kForced, std::move(record), doubt};
 }
 

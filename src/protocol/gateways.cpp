@@ -250,8 +250,11 @@ size_t Gateways::count_heard(Duration within, Time now) const {
   });
 }
 
-bool Gateways::all_greeted() const {
-  return std::ranges::all_of(gateways_, [](const auto& one) { return one.second.greeted; });
+bool Gateways::awaits_greeting(Time now) const {
+  return std::ranges::any_of(gateways_, [&](const auto& one) {
+    const Gateway& gateway = one.second;
+    return !gateway.greeted && gateway.retirement == Gateway::Retirement::kNone && now < gateway.retire_at;
+  });
 }
 
 bool Gateways::output_backlogged(Time now) const {

@@ -28,7 +28,7 @@ class Gateways {
   std::optional<GatewayId> gateway_of(ConnectionId connection) const;
 
   size_t count_heard(Duration within, Time now) const;
-  bool all_greeted() const;
+  bool awaits_greeting(Time now) const;    // from a gateway that is not yet due to be retired
   bool output_backlogged(Time now) const;  // the guest must wait for a release, or for a slow gateway
   size_t unreleased_epochs() const { return marks_.size(); }
   uint64_t released_progress() const { return released_progress_; }

@@ -161,7 +161,9 @@ Time Node::tick_replica(Time now) {
   const Record& current = record();
   const bool is_named = current.primary.id == self_.id;
   if (is_named && current.term > led_term_ && current.term >= replica_->term() && replica_->is_complete()) {
-    become_primary(replica_->bequeath(), now);
+    Inheritance inheritance = replica_->bequeath();
+    if (parting_) inheritance.restored_from = parting_->unvetted;
+    become_primary(std::move(inheritance), now);
     return now;
   }
   if (parting_ && (!is_named || current.term != led_term_)) parting_.reset();
@@ -185,6 +187,7 @@ void Node::part(Time now) {
   next.crash = parting_->crash;
   next.halted = parting_->halted;
   next.distrusted = parting_->distrusted;
+  next.replies_lost = parting_->replies_lost;
   takeover_cause_ = next.crash.reason;
   keeper_.propose(std::move(next), now);
 }

@@ -7,7 +7,6 @@
 namespace ccr::protocol {
 namespace {
 
-constexpr Duration kVettingLimit = 500ms;
 constexpr size_t kMaxPoisoned = 64;
 
 std::optional<Term> term_of(const Message& message) {
@@ -114,6 +113,7 @@ void Primary::refuse_rollback(const std::string& evidence) {
       "the loss",
       evidence);
   parting_ = Parting{context_.record().crash, reason, released_ == 0 ? restored_from_ : 0};
+  parting_->replies_lost = parting_->distrusted == 0;
   stop(reason);
 }
 
@@ -136,6 +136,7 @@ void Primary::on_crash(const GuestCrash& crash, Time now) {
     parting.crash.reason +=
         fmt::format("; closed connection {}, whose input did that twice", crash.connection);
   }
+  if (is_vetting(now)) parting.unvetted = restored_from_;
   parting_ = parting;
   stop(parting.crash.reason);
 }
@@ -156,10 +157,9 @@ Result<> Primary::switch_over(Time now) {
   return {};
 }
 
-// A copy from disk may have been rolled back. Gateways get a moment to say so, before anything else happens.
-bool Primary::is_vetting(Time now) const {
-  return restored_from_ != 0 && now - started_ < kVettingLimit && !gateways_.all_greeted();
-}
+// A copy from disk may have been rolled back, and one gateway may be all that knows. So nothing else happens
+// until each has had its say, or has been silent for so long that its clients are reset anyway.
+bool Primary::is_vetting(Time now) const { return restored_from_ != 0 && gateways_.awaits_greeting(now); }
 
 bool Primary::guest_must_pause(Time now) const {
   return stopping_ || switching_since_ || is_vetting(now) || gateways_.output_backlogged(now);
@@ -233,6 +233,7 @@ void Primary::send_to_replicas(Time now) {
 Status Primary::status(Time now) const {
   std::string reason = stopping_ ? "the primary is stopping" : context_.keeper.fault();
   if (reason.empty()) reason = replicas_.why_holding(now);
+  if (reason.empty() && is_vetting(now)) reason = "restored from disk, and waiting for a silent gateway";
   if (reason.empty() && released_ == 0) reason = "the replicas are reconciling";
   if (!reason.empty()) return {Status::State::kHolding, reason};
   reason = replicas_.why_unprotected();

@@ -35,6 +35,8 @@ struct Parting {
   CrashNote crash;
   std::string halted;
   CopyId distrusted = 0;
+  bool replies_lost = false;
+  CopyId unvetted = 0;  // not for the record: a restart inherits this as `restored_from`
 };
 
 struct Inheritance {

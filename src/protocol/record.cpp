@@ -36,6 +36,6 @@ CCR_JSON_FIELDS(Spec, id, name, heap_bytes, image_bytes, port, program_hash, arg
 CCR_JSON_FIELDS(Poison, gateway, connection, skip_on_close)
 CCR_JSON_FIELDS(CrashNote, count, term, reason, in_timer, poisoned)
 CCR_JSON_FIELDS(Record, spec, version, term, primary, replicas, settled, generation, crash, halted,
-                distrusted)
+                distrusted, replies_lost)
 
 }  // namespace ccr::protocol

@@ -78,8 +78,9 @@ struct Record {
   bool settled = false;          // the primary made the last swap, so these replicas had answered it
   uint64_t generation = 0;       // counts forced recoveries, each of which resets all clients
   CrashNote crash;
-  std::string halted;     // if not empty, why no copy may take over
-  CopyId distrusted = 0;  // a witness whose disk was found rolled back
+  std::string halted;         // if not empty, why no copy may take over
+  CopyId distrusted = 0;      // a witness whose disk was found rolled back
+  bool replies_lost = false;  // halted, and every recorded copy stems from such a disk
 
   const Member* replica(Role role) const;
   bool has_replica(CopyId id) const;

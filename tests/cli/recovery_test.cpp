@@ -95,6 +95,17 @@ TEST_F(Recovery, ADistrustedWitnessNeedsForce) {
   EXPECT_EQ(plan(true).record.distrusted, 0);
 }
 
+TEST_F(Recovery, CopiesOfARolledBackDiskNeedForce) {
+  record.halted = "a gateway has seen replies that the copy lacks";
+  record.replies_lost = true;
+  evidence.stored = record;
+  add(standby);
+  add(witness);
+  EXPECT_THAT(refusal(), HasSubstr("rolled back"));
+  EXPECT_EQ(plan(true).kind, Kind::kForced);
+  EXPECT_FALSE(plan(true).record.replies_lost);
+}
+
 TEST_F(Recovery, ForcePrefersALaterTermToALongerLog) {
   add({8, Role::kStandby, "deposed"}, 900);
   ++record.term;

@@ -69,9 +69,11 @@ class Observer {
     return copy.whole && entries_.includes_released(copy.held.checksum);
   }
   bool any_rolled_back() const;
-  bool forced() const { return record_.generation > 0; }  // the operator has accepted a rollback
+  // The operator, or a scenario that looks at what follows, has accepted a rollback.
+  bool forced() const { return record_.generation > 0 || tolerates_rollback; }
 
   bool clocks_sane = true;
+  bool tolerates_rollback = false;
 
  private:
   struct Epoch {

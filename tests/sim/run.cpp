@@ -110,6 +110,15 @@ bool comes_back(Cluster& cluster) {
   return !is_down();
 }
 
+// As the command does. A primary that is restored from disk may first wait for a dead gateway.
+void await_service(Cluster& cluster) {
+  const auto has_ended = [&, version = cluster.record().version] {
+    const bool halted = cluster.record().version != version && !cluster.record().halted.empty();
+    return halted || cluster.is_protected();
+  };
+  cluster.run_until(has_ended, kHealWithin);
+}
+
 Ending run_many_faults(Cluster& cluster, Faults& faults) {
   cluster.world.random.one_in(5) ? outlast_faults(cluster, faults) : weather_storm(cluster, faults);
   faults.heal();
@@ -118,6 +127,7 @@ Ending run_many_faults(Cluster& cluster, Faults& faults) {
   for (int attempt = 0; attempt < kRecoveryAttempts; ++attempt) {
     cluster.world.run_for(4s);  // the observer still checks all that is released
     const bool planned = recover(cluster, true);
+    if (planned) await_service(cluster);
     if (comes_back(cluster)) return cluster.observer.forced() ? Ending::kForced : Ending::kRecovered;
     if (!planned && !cluster.observer.recoverable()) return Ending::kCopiesDestroyed;
   }

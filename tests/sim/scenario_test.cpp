@@ -27,6 +27,21 @@ class Scenario : public testing::TestWithParam<uint64_t> {
     one.cut_off.insert(&other);
     other.cut_off.insert(&one);
   }
+  // Only the first gateway, which is left frozen, remembers the replies that the witness's disk loses.
+  Machine& roll_back_behind_a_frozen_gateway() {
+    cluster.etcd.machine.powered = false;
+    witness->disks.back()->back_up();
+    world.run_for(1s);
+    Machine& restarted = cluster.gateway_machines.back();
+    for (Machine* machine : {&primary->machine, &standby->machine, &witness->machine, &restarted})
+      cluster.power_off(*machine);
+    world.run_for(100ms);
+    witness->disks.back()->roll_back();
+    cluster.gateway_machines.front().pause();
+    cluster.etcd.machine.powered = true;
+    for (Machine* machine : {&witness->machine, &restarted}) cluster.start(*machine);
+    return cluster.gateway_machines.front();
+  }
   const Record& record() const { return cluster.record(); }
 
   World world{GetParam(), Trace::kNone};
@@ -90,6 +105,29 @@ TEST_P(Scenario, ARolledBackDiskIsRefusedUntilTheOperatorInsists) {
   EXPECT_TRUE(recover(cluster, true));
   expect_protected();
   EXPECT_EQ(cluster.resets, 2);
+}
+
+TEST_P(Scenario, ARestoredPrimaryWaitsForAFrozenGateway) {
+  Machine& gateway = roll_back_behind_a_frozen_gateway();
+  const Time last_reply = cluster.last_reply;
+  world.run_for(kRetireSilentAfter);
+  EXPECT_EQ(record().term, 2);
+  gateway.resume();
+  world.run_for(2s);
+  EXPECT_EQ(cluster.last_reply, last_reply);
+  EXPECT_NE(record().halted.find("rolled back"), std::string::npos);
+}
+
+TEST_P(Scenario, AGatewayThatComesTooLateStillHaltsARollbackUntilTheOperatorInsists) {
+  cluster.observer.tolerates_rollback = true;
+  Machine& gateway = roll_back_behind_a_frozen_gateway();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.is_protected(); }, 20s));
+  gateway.resume();
+  world.run_for(2s);
+  EXPECT_NE(record().halted.find("rolled back"), std::string::npos);
+  EXPECT_FALSE(recover(cluster, false));
+  EXPECT_TRUE(recover(cluster, true));
+  expect_protected();
 }
 
 TEST_P(Scenario, InputThatCrashesTheGuestCostsOnlyItsConnection) {

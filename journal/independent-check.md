@@ -1,0 +1,19 @@
+# An independent check
+
+A black-box check was written from the manual alone, and run against an installed tree on a busy machine. These are
+the faults that it found, which neither the simulator nor the fault runs had.
+
+## A rolled-back disk was served
+
+A witness's disk was put back by 94 replies, every host was killed, and the one gateway that remembered those
+replies was frozen for 3 s. The restored primary waited 500 ms for gateways, and then gave 118 replies from a forked
+history. The simulator had counted such runs as "nothing that it could hear remembered better", so it agreed with
+the code and not with the manual.
+
+A restored primary now waits until each gateway in its streams has greeted it or is due to be retired. The price is
+5 s more after a restore when a gateway has died too, as after a power loss of every machine. No shorter wait is
+right: until then the silent gateway's clients are promised their connections.
+
+Plain `ccr recover` then said "with nothing lost". The halt had named no disk to distrust, because by then there
+were new replicas, and the forked history had passed the floor. The record now says `replies_lost`, and only
+`--force` clears that.
