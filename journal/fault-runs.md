@@ -19,6 +19,34 @@ test doctors a sound record in thirteen ways.
 
 Every run ends with `ccr verify`. That found the worst bug below, in tests whose clients had noticed nothing.
 
+## 500 random faults
+
+`tests/system/soak 500 --clusters 8 --seed 100` ran eight clusters at once on 32 vCPUs, each matcher at 10,000
+requests a second. The machine was busy with other work too. No promise broke, and every copy was equal. The wait is
+the longest that a client of the chain guest saw, from the fault until the workloads were protected again.
+
+| Fault | Count | Median wait, ms | Longest, ms |
+|---|---|---|---|
+| `disk_stalls` | 20 | 534 | 606 |
+| `etcd_fails` | 33 | 36 | 81 |
+| `gateway_fails` | 26 | 1,657 | 7,322 |
+| `guests_are_killed` | 36 | 58 | 239 |
+| `host_loses_its_disk` | 29 | 187 | 602 |
+| `hosts_are_split` | 21 | 516 | 3,815 |
+| `input_crashes_the_guest` | 28 | 136 | 3,695 |
+| `link_is_slow` | 23 | 464 | 1,791 |
+| `links_are_cut` | 26 | 252 | 2,314 |
+| `power_loss` | 25 | 3,494 | 5,033 |
+| `primary_and_etcd_leader_die` | 23 | 302 | 554 |
+| `primary_fails` | 78 | 271 | 680 |
+| `primary_fails_in_a_huge_epoch` | 30 | 1,322 | 4,434 |
+| `replica_fails` | 42 | 512 | 638 |
+| `second_fault_during_recovery` | 23 | 539 | 2,668 |
+| `switchover` | 17 | 70 | 152 |
+| `two_hosts_fail` | 20 | 1,311 | 4,591 |
+
+That run missed the bug of two replicas on one host, which needs both to fail and return with no host to spare.
+
 ## Bugs
 
 **A witness that was filled under load could not be read.**
