@@ -47,6 +47,10 @@ the longest that a client of the chain guest saw, from the fault until the workl
 
 That run missed the bug of two replicas on one host, which needs both to fail and return with no host to spare.
 
+A second run of 500 (`--seed 200`), after that fix, shared the machine with compilers, at a load average of 100 to
+190. It lost nothing and ended with every copy equal, but it failed: one of its 74 primary failures paused clients
+for 1.20 s. That pause was not traced.
+
 ## Bugs
 
 **A witness that was filled under load could not be read.**
