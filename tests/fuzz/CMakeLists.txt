@@ -15,6 +15,6 @@ target_link_libraries(ccr_matcher PRIVATE ccr_options)
 
 foreach(name ${fuzzers})
   ccr_program(${name} SOURCES ${name}.cpp LINKS ${subjects} -fsanitize=fuzzer)
-  add_test(NAME ${name} COMMAND ${name} -seed=1 -max_total_time=15 -max_len=20000)
+  add_test(NAME ${name} COMMAND ${name} -seed=1 -max_total_time=15 -max_len=20000 -len_control=0)
 endforeach()
 add_custom_target(fuzzers DEPENDS ${fuzzers})
