@@ -43,7 +43,10 @@ class Etcd:
         self.urls = ",".join(client_urls(addresses, first_port))
         self.members = [
             Process(
-                scope, f"etcd{index}", [*place.enter, *member_command(addresses, first_port, index, data)], logs
+                scope,
+                f"etcd{index}",
+                [*place.enter, *member_command(addresses, first_port, index, data)],
+                logs,
             )
             for index, place in enumerate(places)
         ]

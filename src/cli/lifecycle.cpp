@@ -47,8 +47,8 @@ Result<Spec> start_primary(const Cluster& cluster, const Spec& spec, ByteView pr
                            const std::vector<HostInfo>& candidates) {
   Result<Spec> outcome;
   for (const HostInfo& host : candidates) {
-    const Spec placed = placed_on(spec, host);
-    outcome = admit_primary(cluster, placed, program, host).map([&] { return placed; });
+    Spec placed = placed_on(spec, host);
+    outcome = admit_primary(cluster, placed, program, host).map([&] { return std::move(placed); });
     if (outcome || !has_filled_up(cluster, spec, host)) break;
   }
   return outcome;

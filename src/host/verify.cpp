@@ -35,8 +35,7 @@ Result<control::Verification> verify_copies(Services& services, const CopyRef& p
   for (const protocol::Member& replica : digesting.replicas) {
     replicas.push_back(std::async(std::launch::async, [&] {
       const control::Client client(services.security, replica.address, services.workers.stop_token());
-      return describe(replica.host, replica.role,
-                      client.digest(replica.id, digesting.position.index));
+      return describe(replica.host, replica.role, client.digest(replica.id, digesting.position.index));
     }));
   }
   const Result<uint64_t> own = digest_primary(primary, *digesting.scan);

@@ -40,7 +40,9 @@ def command_of(daemon: Daemon, layout: Layout, control: Control, data: Path, hos
     if daemon.kind == "gateway":
         return control.command("gateway", *common, f"--bind={daemon.address}")
     where = [f"--listen={daemon.address}:{daemon.port}", f"--data={data / daemon.name}"]
-    return control.command("host", *common, *where, f"--roles={ROLES[daemon.kind]}", "--overcommit", *host_flags)
+    return control.command(
+        "host", *common, *where, f"--roles={ROLES[daemon.kind]}", "--overcommit", *host_flags
+    )
 
 
 def start(
@@ -79,7 +81,7 @@ def create(
     keys: dict[str, str],
     parallel: int = 16,
 ) -> None:
-    """`matcher` is its program and flags. The keys are flags of `ccr create`. Placement chooses the standbys."""
+    """`matcher` is its program and flags. The keys are flags of `ccr create`. Standbys are placed."""
 
     def table(name: str, fields: dict[str, object]) -> str:
         return f"[{name}]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in fields.items())

@@ -44,7 +44,9 @@ class Layout:
     def read(path: Path) -> "Layout":
         try:
             fields = json.loads(path.read_text())
-            return Layout([Daemon(**one) for one in fields["daemons"]], [Book(**one) for one in fields["books"]])
+            return Layout(
+                [Daemon(**one) for one in fields["daemons"]], [Book(**one) for one in fields["books"]]
+            )
         except (OSError, ValueError, KeyError, TypeError) as error:
             raise Failure(f"{path} is not a layout: {error}") from error
 

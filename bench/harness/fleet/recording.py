@@ -65,7 +65,7 @@ def drive(
             **{key: pooled[key] for key in ("latency", "send_lag", "reconnects")},
         }
         so_far = kept["second_histograms"].get(book.rack, [])
-        pairs = itertools.zip_longest(so_far, results["second_histograms"], fillvalue=[])
+        pairs = itertools.zip_longest(so_far, results["second_histograms"], fillvalue=())
         kept["second_histograms"][book.rack] = [add_buckets(pair) for pair in pairs]
         kept["start_unix"] = results["start_unix"]
     return kept

@@ -74,12 +74,14 @@ class Run:
         pooled = merged_quantiles(buckets for seconds in by_rack.values() for buckets in seconds)
         racks = {rack: merged_quantiles(seconds)["p99_ms"] for rack, seconds in by_rack.items()}
         answered = (
-            sum(slices_between(book["series"], "answered", phase.begin, phase.end)) / (phase.end - phase.begin)
+            sum(slices_between(book["series"], "answered", phase.begin, phase.end))
+            / (phase.end - phase.begin)
             for book in self.books.values()
         )
         return [
             "order to reply: " + ", ".join(f"{name} {value}" for name, value in pooled.items()),
-            f"p99 ms of racks: {spread(racks.values())}; " + " ".join(f"{r}={ms:g}" for r, ms in racks.items()),
+            f"p99 ms of racks: {spread(racks.values())}; "
+            + " ".join(f"{r}={ms:g}" for r, ms in racks.items()),
             f"thousand replies a second, each workload: {spread(rate / 1000 for rate in answered)}",
         ]
 
@@ -136,8 +138,12 @@ class Run:
         lines = []
         for lost, names in sorted(groups.items()):
             series = (self.books[name]["series"] for name in names)
-            waits = [max(slices_between(one, "max_ms", phase.begin, phase.end), default=math.inf) for one in series]
-            moved = sum(row_at(changes[n], begin_unix)["term"] != row_at(changes[n], end_unix)["term"] for n in names)
+            waits = [
+                max(slices_between(one, "max_ms", phase.begin, phase.end), default=math.inf) for one in series
+            ]
+            moved = sum(
+                row_at(changes[n], begin_unix)["term"] != row_at(changes[n], end_unix)["term"] for n in names
+            )
             line = f"{len(names)} lost {' and '.join(lost) or 'nothing'}: longest wait in ms {spread(waits)}"
             line += f"; {sum(wait >= 1000 for wait in waits)} over 1 s; {moved} changed term"
             if lost:
