@@ -17,3 +17,9 @@ right: until then the silent gateway's clients are promised their connections.
 Plain `ccr recover` then said "with nothing lost". The halt had named no disk to distrust, because by then there
 were new replicas, and the forked history had passed the floor. The record now says `replies_lost`, and only
 `--force` clears that.
+
+## A wrong secret deleted a workload
+
+`ccr delete` and `ccr drain` write to etcd, which knows nothing of the secret, so a command meant for another
+cluster took effect. Every command that writes now asks a host first, and the rest of them only if that one does
+not accept. It goes on if no host answers at all, so that a workload whose hosts are dead can be deleted.

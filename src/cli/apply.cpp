@@ -4,6 +4,7 @@
 #include "cli/flags.h"
 #include "cli/fleet.h"
 #include "cli/lifecycle.h"
+#include "cli/survey.h"
 #include "cli/terminal.h"
 
 namespace ccr::cli {
@@ -67,6 +68,7 @@ class ApplyCommand : public Command {
   }
 
   Result<> carry_out(const Cluster& cluster, const FleetPlan& plan) const {
+    CCR_TRY(check_secret(cluster));
     if (prune_ && !plan.unlisted.empty()) CCR_TRY(prune(cluster, plan.unlisted));
     PrimaryChooser chooser(cluster);
     return run_jobs(plan.missing.size(), parallel_, cluster.stop, [&](size_t index) -> Result<> {

@@ -90,6 +90,7 @@ class DrainCommand : public ClusterCommand {
         std::ranges::count(hosts, host_, &directory::HostInfo::name) == 0) {
       return fail("no host named {} is running", host_);
     }
+    CCR_TRY(check_secret(cluster, addresses_of(hosts)));
     if (!undo_) {
       for (const Record& record : records) CCR_TRY(check_room(hosts, record, *role_on(record, host_)));
     }

@@ -153,6 +153,7 @@ Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, Pri
   spec.id = random_id();
   CCR_TRY(check_unused(cluster, spec));
   const std::vector<HostInfo> candidates = CCR_TRY(chooser.choose(spec));
+  CCR_TRY(check_secret(cluster, addresses_of(candidates)));
   Result<> created = bring_up(cluster, spec, blueprint.program.view(), candidates);
   if (created) {
     cluster.log_event(spec.name,

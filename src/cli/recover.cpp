@@ -108,6 +108,7 @@ class RecoverCommand : public ClusterCommand {
  private:
   Result<> run_on(const Cluster& cluster) override {
     if (all_ != name_.empty()) return fail("name one workload, or give --all");
+    CCR_TRY(check_secret(cluster));
     if (force_ && !yes_ && !dry_run_ && is_interactive()) {
       CCR_TRY(confirm("--force may lose replies that clients have received, and resets them. Go on?",
                       cluster.stop));

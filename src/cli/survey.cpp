@@ -101,6 +101,22 @@ directory::HostInfo with_report(const directory::HostInfo& listed, const control
   return host;
 }
 
+Result<> check_secret(const Cluster& cluster, const std::set<std::string>& addresses) {
+  if (addresses.empty() || cluster.host(*addresses.begin()).report({}, kReportLimit)) return {};
+  Result<> verdict = {};
+  for (const auto& [address, report] : ask_hosts(cluster, addresses, kReportLimit)) {
+    if (report) return {};
+    if (report.error().code == EKEYREJECTED)
+      verdict = fail("{}; nothing was changed", report.error().message);
+  }
+  CCR_TRY(cluster.pause(0s));  // an interrupted request says nothing about its host
+  return verdict;
+}
+
+Result<> check_secret(const Cluster& cluster) {
+  return check_secret(cluster, addresses_of(CCR_TRY(cluster.directory->hosts())));
+}
+
 WorkloadStatus assess(const protocol::Record& record, const Reports& reports) {
   const Result<const control::CopyReport*> primary = live_primary(record, reports);
   if (primary) return {record, *(*primary)->primary, (*primary)->epoch};

@@ -26,6 +26,11 @@ std::set<std::string> addresses_in(const protocol::Record& record);
 std::set<std::string> addresses_of(const std::vector<directory::HostInfo>& hosts);
 directory::HostInfo with_report(const directory::HostInfo& listed, const control::HostReport& report);
 
+// etcd takes a command's word, so one that changes it asks first whether hosts would. Fails if one of them
+// rejects the secret and none accepts it. Dead hosts say nothing.
+Result<> check_secret(const Cluster& cluster, const std::set<std::string>& addresses);
+Result<> check_secret(const Cluster& cluster);  // with the registered hosts
+
 // Rule R9: only a live report from the record's primary, in the record's term, says more than `down`.
 WorkloadStatus assess(const protocol::Record& record, const Reports& reports);
 Result<WorkloadStatus> status_of(const Cluster& cluster, const protocol::Spec& spec);

@@ -47,10 +47,13 @@ class DeleteCommand : public ClusterCommand {
 
  private:
   Result<> run_on(const Cluster& cluster) override {
-    const protocol::Spec spec = CCR_TRY(cluster.find(name_)).spec;
+    const protocol::Record record = CCR_TRY(cluster.find(name_));
+    std::set<std::string> addresses = addresses_of(CCR_TRY(cluster.directory->hosts()));
+    addresses.merge(addresses_in(record));
+    CCR_TRY(check_secret(cluster, addresses));
     if (!yes_ && is_interactive())
       CCR_TRY(confirm("Destroy " + name_ + " and all of its state?", cluster.stop));
-    return delete_workload(cluster, spec);
+    return delete_workload(cluster, record.spec);
   }
 
   std::string name_;

@@ -14,7 +14,7 @@ constexpr Duration kShortRequestLimit = 10s;
 constexpr Duration kLongRequestLimit = 30min;  // starting or hashing a large guest
 
 tl::unexpected<Error> unreachable(const Error& cause) {
-  return tl::unexpected(Error{cause.message, EHOSTUNREACH});
+  return tl::unexpected(Error{cause.message, cause.code == EKEYREJECTED ? EKEYREJECTED : EHOSTUNREACH});
 }
 
 // Returns the frame that ends the request.

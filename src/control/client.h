@@ -1,5 +1,6 @@
 // Requests to one host; server.h says what each does. Each call makes a link of its own and blocks, so any
-// thread may call. An error's code is EHOSTUNREACH if the host did not answer, and 0 if it refused.
+// thread may call. An error's code is EHOSTUNREACH if the host did not answer, EKEYREJECTED if it has another
+// secret, and 0 if it refused.
 #pragma once
 
 #include <stop_token>

@@ -16,11 +16,9 @@ constexpr size_t kLargeChunk = 256 * kKiB;
 
 Error error_of(const Closed& why) {
   using enum Closed::Cause;
-  static const std::map<Closed::Cause, int> codes = {{kRefused, ECONNREFUSED},
-                                                     {kRejected, EACCES},
-                                                     {kPeerClosed, ECONNRESET},
-                                                     {kTimeout, ETIMEDOUT},
-                                                     {kError, EPROTO}};
+  static const std::map<Closed::Cause, int> codes = {{kRefused, ECONNREFUSED},     {kRejected, EACCES},
+                                                     {kPeerClosed, ECONNRESET},    {kTimeout, ETIMEDOUT},
+                                                     {kWrongSecret, EKEYREJECTED}, {kError, EPROTO}};
   return {why.message, codes.at(why.cause)};
 }
 

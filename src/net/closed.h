@@ -11,7 +11,8 @@ struct Closed {
     kRejected,    // the peer answered, and refused the hello; the message is its reason
     kPeerClosed,  // end of file, or a reset
     kTimeout,
-    kError,  // no route, a wrong secret, a malformed frame and so on
+    kWrongSecret,
+    kError,  // no route, a malformed frame and so on
   };
 
   Cause cause = Cause::kError;

@@ -35,7 +35,7 @@ Closed tls_failure() {
   // An acceptor that does not know the offered key looks for a certificate, and has none.
   const int reason = ERR_GET_REASON(error);
   if (reason == SSL_R_NO_SUITABLE_SIGNATURE_ALGORITHM || reason == SSL_R_SSLV3_ALERT_HANDSHAKE_FAILURE) {
-    return {Cause::kError, "wrong secret: the two ends do not have the same secret file"};
+    return {Cause::kWrongSecret, "wrong secret: the two ends do not have the same secret file"};
   }
   const char* text = ERR_reason_error_string(error);
   return {Cause::kError, fmt::format("not a valid ccr link (TLS: {})", text != nullptr ? text : "closed")};

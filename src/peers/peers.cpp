@@ -105,7 +105,8 @@ net::Link::Handlers Peers::handlers_for(PeerId peer, Lane lane) {
 // Peers die and links time out, and the protocol reports what follows. Other errors need an operator.
 void Peers::log_end(PeerId peer, const net::Closed& closed) {
   const Time now = Clock::now();
-  const bool warns = closed.cause == net::Closed::Cause::kError && now >= next_warning_;
+  using enum net::Closed::Cause;
+  const bool warns = (closed.cause == kError || closed.cause == kWrongSecret) && now >= next_warning_;
   if (warns) next_warning_ = now + kWarningInterval;
   spdlog::log(warns ? spdlog::level::warn : spdlog::level::debug, "the link to {:016x} ended: {}", peer,
               closed.message);

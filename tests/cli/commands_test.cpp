@@ -41,9 +41,10 @@ class Commands : public ::testing::Test {
   }
 
   // Both outputs, after "failed: " unless it exited with 0.
-  std::string ccr(const std::string& arguments) const {
+  std::string ccr(const std::string& arguments) const { return ccr(arguments, manifest().secret_file); }
+  std::string ccr(const std::string& arguments, const std::string& secret_file) const {
     const std::string command = fmt::format("'{}' --etcd {} --secret-file '{}' {} 2>&1 </dev/null",
-                                            CCR_PROGRAM, manifest().etcd, manifest().secret_file, arguments);
+                                            CCR_PROGRAM, manifest().etcd, secret_file, arguments);
     std::FILE* pipe = ::popen(command.c_str(), "r");
     std::string output;
     for (int letter = 0; (letter = std::fgetc(pipe)) != EOF;) output += static_cast<char>(letter);
@@ -105,6 +106,20 @@ TEST_F(Commands, AFailedCreateLeavesNothing) {
       return host["memory_used"] == 0 && host["witnesses"] == 0;
     });
   }));
+}
+
+TEST_F(Commands, AWrongSecretChangesNothingButDeadHostsDoNotBlockADelete) {
+  ASSERT_THAT(create("book", 15), HasSubstr("book is protected"));
+  const Path wrong = folder.write("wrong", std::string(32, 'x'));
+  const std::string prune =
+      "apply --prune --yes '" + folder.write("empty.toml", "[workloads]").string() + "'";
+  for (const char* command : {"delete book --yes", "drain host1", "recover book --force", prune.c_str()}) {
+    EXPECT_THAT(ccr(command, wrong), AllOf(StartsWith("failed"), HasSubstr("wrong secret"))) << command;
+  }
+  EXPECT_EQ(workloads().size(), 1);
+  EXPECT_EQ(ccr("status --hosts").find("draining"), std::string::npos);
+  kill_all("host");
+  EXPECT_THAT(ccr("delete book --yes"), HasSubstr("book is deleted"));
 }
 
 TEST_F(Commands, ApplyIsRepeatableAndDeletesOnlyWhenAsked) {
