@@ -23,3 +23,8 @@ were new replicas, and the forked history had passed the floor. The record now s
 `ccr delete` and `ccr drain` write to etcd, which knows nothing of the secret, so a command meant for another
 cluster took effect. Every command that writes now asks a host first, and the rest of them only if that one does
 not accept. It goes on if no host answers at all, so that a workload whose hosts are dead can be deleted.
+
+## After etcd was wiped, status said "No workloads"
+
+Registrations count a host's copies, so `ccr status` compares those counts with the records, and asks only the
+hosts that have more. In a cluster that is well, that adds one read of etcd and no request to a host.

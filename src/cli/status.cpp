@@ -67,8 +67,11 @@ class StatusCommand : public ClusterCommand {
   }
 
   Result<std::vector<protocol::Record>> chosen_records(const Cluster& cluster) const {
-    if (!name_.empty()) return std::vector{CCR_TRY(cluster.find(name_))};
     std::vector<protocol::Record> records;
+    if (!name_.empty()) {
+      if (const auto found = CCR_TRY(cluster.directory->find(name_))) records.push_back(found->record);
+      return records;
+    }
     for (protocol::Lookup& lookup : CCR_TRY(cluster.directory->list()))
       records.push_back(std::move(lookup.record));
     return records;
@@ -77,17 +80,23 @@ class StatusCommand : public ClusterCommand {
   Result<std::string> look(const Cluster& cluster) {
     code_ = kUnknown;
     const std::vector<protocol::Record> records = CCR_TRY(chosen_records(cluster));
+    const bool seeks_lost = name_.empty() || records.empty();
+    std::vector<directory::HostInfo> registered;
+    if (hosts_ || seeks_lost) registered = CCR_TRY(cluster.directory->hosts());
     std::map<std::string, directory::HostInfo> listed;
-    if (hosts_) listed = known_hosts(CCR_TRY(cluster.directory->hosts()), records);
+    if (hosts_) listed = known_hosts(registered, records);
 
     std::set<std::string> addresses;
+    if (seeks_lost) addresses = hosts_with_unrecorded_copies(registered, records);
     for (const protocol::Record& record : records) addresses.insert(record.primary.address);
     for (const auto& [name, host] : listed) addresses.insert(host.address);
     const Reports reports = ask_hosts(cluster, addresses, kAnswerLimit);
     if (cluster.stop.stop_requested()) return fail("interrupted");
 
     std::vector<WorkloadStatus> workloads;
-    workloads.reserve(records.size());
+    if (seeks_lost) workloads = CCR_TRY(lost_workloads(cluster, records, reports, name_));
+    if (!name_.empty() && records.empty() && workloads.empty())
+      return fail("there is no workload named {}", name_);
     for (const protocol::Record& record : records) workloads.push_back(assess(record, reports));
     std::vector<HostStatus> hosts;
     hosts.reserve(listed.size());

@@ -38,6 +38,29 @@ Result<const control::CopyReport*> live_primary(const protocol::Record& record, 
   return &*copy;
 }
 
+WorkloadStatus without_primary(const protocol::Record& record, std::string reason) {
+  WorkloadStatus status{record, {.reason = std::move(reason)}};
+  if (const auto* standby = record.replica(Role::kStandby)) status.report.standby = standby->host;
+  if (const auto* witness = record.replica(Role::kWitness)) status.report.witness = witness->host;
+  return status;
+}
+
+// For each workload, its primary if one runs, or else the copy with the latest record.
+std::map<protocol::WorkloadId, const control::CopyReport*> best_informed_copies(const Reports& reports) {
+  const auto rank = [](const control::CopyReport& copy) {
+    return std::pair(copy.primary.has_value(), copy.record.version);
+  };
+  std::map<protocol::WorkloadId, const control::CopyReport*> best;
+  for (const auto& [address, report] : reports) {
+    if (!report) continue;
+    for (const control::CopyReport& copy : report->copies) {
+      const control::CopyReport*& known = best[copy.record.spec.id];
+      if (known == nullptr || rank(copy) > rank(*known)) known = &copy;
+    }
+  }
+  return best;
+}
+
 // Tells whether a workload is still getting anywhere.
 class Headway {
  public:
@@ -120,10 +143,7 @@ Result<> check_secret(const Cluster& cluster) {
 WorkloadStatus assess(const protocol::Record& record, const Reports& reports) {
   const Result<const control::CopyReport*> primary = live_primary(record, reports);
   if (primary) return {record, *(*primary)->primary, (*primary)->epoch};
-  WorkloadStatus status{record, {.reason = primary.error().message}};
-  if (const auto* standby = record.replica(Role::kStandby)) status.report.standby = standby->host;
-  if (const auto* witness = record.replica(Role::kWitness)) status.report.witness = witness->host;
-  return status;
+  return without_primary(record, primary.error().message);
 }
 
 Result<WorkloadStatus> status_of(const Cluster& cluster, const protocol::Spec& spec) {
@@ -133,6 +153,38 @@ Result<WorkloadStatus> status_of(const Cluster& cluster, const protocol::Spec& s
     return fail("etcd has lost the record of {}", spec.name);
   const std::string& address = lookup.record.primary.address;
   return assess(lookup.record, {{address, cluster.host(address).report(spec.id, kReportLimit)}});
+}
+
+std::set<std::string> hosts_with_unrecorded_copies(const std::vector<directory::HostInfo>& hosts,
+                                                   const std::vector<protocol::Record>& records) {
+  std::map<std::string, uint64_t> recorded;
+  for (const protocol::Record& record : records) {
+    for (const std::string& host : hosts_in(record)) ++recorded[host];
+  }
+  std::set<std::string> addresses;
+  for (const directory::HostInfo& host : hosts) {
+    if (host.primaries + host.standbys + host.witnesses > recorded[host.name]) addresses.insert(host.address);
+  }
+  return addresses;
+}
+
+Result<std::vector<WorkloadStatus>> lost_workloads(const Cluster& cluster,
+                                                   const std::vector<protocol::Record>& records,
+                                                   const Reports& reports, const std::string& name) {
+  std::map<protocol::WorkloadId, const control::CopyReport*> unlisted = best_informed_copies(reports);
+  for (const protocol::Record& record : records) unlisted.erase(record.spec.id);
+  std::vector<WorkloadStatus> lost;
+  for (const auto& [id, copy] : unlisted) {
+    if (!name.empty() && copy->record.spec.name != name) continue;
+    // It may have been created just now, or deleted while this host was away.
+    const protocol::Lookup lookup = CCR_TRY(cluster.directory->lookup(copy->record.spec.name, id));
+    if (lookup.state != protocol::Lookup::State::kMissing) continue;
+    WorkloadStatus status = without_primary(
+        copy->record, fmt::format("etcd has lost its record: run `ccr recover {}`", copy->record.spec.name));
+    if (copy->primary) status.report.state = State::kHolding;
+    lost.push_back(std::move(status));
+  }
+  return lost;
 }
 
 std::string describe_resync(const control::ResyncReport& resync) {

@@ -35,6 +35,14 @@ Result<> check_secret(const Cluster& cluster);  // with the registered hosts
 WorkloadStatus assess(const protocol::Record& record, const Reports& reports);
 Result<WorkloadStatus> status_of(const Cluster& cluster, const protocol::Spec& spec);
 
+// Those with more copies than `records` give them. In a cluster that is well there are none, or a few spares.
+std::set<std::string> hosts_with_unrecorded_copies(const std::vector<directory::HostInfo>& hosts,
+                                                   const std::vector<protocol::Record>& records);
+// The workloads that hosts report and etcd has lost; only those of that name, unless it is empty.
+Result<std::vector<WorkloadStatus>> lost_workloads(const Cluster& cluster,
+                                                   const std::vector<protocol::Record>& records,
+                                                   const Reports& reports, const std::string& name);
+
 std::string describe_resync(const control::ResyncReport& resync);
 
 // Shows progress, and calls `step` with each new status until it returns true. Gives up on a workload that

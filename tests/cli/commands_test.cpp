@@ -148,7 +148,9 @@ TEST_F(Commands, RecoverOutlivesTheLossOfEtcdAndUpFollowsRestarts) {
     restarted[node.name] = must(cli::Process::spawn(node.argv, folder.path / "restarted.log"));
   }
   EXPECT_TRUE(eventually([&] { return manifest().processes[2].pid == restarted["etcd3"].pid(); }));
-  ASSERT_TRUE(eventually([&] { return ccr("status").starts_with("No workloads"); }));
+  ASSERT_TRUE(eventually([&] { return ccr("status").find("1 holding") != std::string::npos; }));
+  EXPECT_THAT(ccr("status --check book"), AllOf(StartsWith("failed"), HasSubstr("run `ccr recover book`")));
+  EXPECT_THAT(ccr("status other"), HasSubstr("no workload named other"));
   EXPECT_THAT(ccr("recover --all"), AllOf(StartsWith("book is recovered"), HasSubstr("nothing lost")));
   EXPECT_TRUE(becomes_protected());
   stop();
