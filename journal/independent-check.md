@@ -28,3 +28,13 @@ not accept. It goes on if no host answers at all, so that a workload whose hosts
 
 Registrations count a host's copies, so `ccr status` compares those counts with the records, and asks only the
 hosts that have more. In a cluster that is well, that adds one read of etcd and no request to a host.
+
+## A failover on a full link silenced one gateway's clients
+
+With 32 Mbit/s offered to a 16 Mbit/s link, replies came every 0.2 s, but seconds late. After a failover some
+clients heard nothing for up to 4.6 s. Each gateway resends its backlog in one go, and the guest's ring took all of
+the first before any of the second.
+
+A new primary now gathers the backlogs, for 100 ms at most, and feeds them in proportion, which is close to the
+order in which they first came. It could release nothing for up to 66 ms anyway. Taking turns by event would not
+do: a short backlog would end early, and that gateway's next request would wait behind all of the long one.

@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kOutputWindow = 4 * kMiB;
 constexpr uint64_t kMaxUnconfirmedOutput = 16 * kMiB;
 constexpr uint64_t kMaxUnfedInput = 32 * kMiB;  // far more than a gateway's own window
+constexpr Duration kGatherLimit = 100ms;  // most of it passes anyway while the old primary's lease runs out
+constexpr uint64_t kBacklogParts = 256;
 
 EventKind abort_kind(const Poison& poison) {
   return poison.skip_on_close ? EventKind::kForget : EventKind::kAbort;
@@ -22,6 +24,7 @@ Gateways::Gateways(const Context& context, Term term, const Streams& streams, Ti
       term_(term),
       streams_(streams),
       after_crash_(context.record().crash.count > 0 && context.record().crash.term + 1 == term),
+      gather_until_(now + kGatherLimit),
       unsent_aborts_(context.record().crash.poisoned),
       next_slot_(streams.next_slot()) {
   for (const auto& [id, stream] : streams.live()) {
@@ -55,7 +58,7 @@ void Gateways::on_hello(GatewayId id, const Hello& hello, Time now) {
   if (gateway.retirement != Gateway::Retirement::kNone)
     return refuse(id, "this gateway's streams were retired");
 
-  if (!std::exchange(gateway.greeted, true) && after_crash_) gateway.careful_until = hello.input_end;
+  if (!std::exchange(gateway.greeted, true)) gateway.resent_until = hello.input_end;
   gateway.connected = true;
   gateway.output_confirmed = std::max(gateway.output_confirmed, hello.output_received);
   gateway.output_sent = gateway.output_confirmed;
@@ -110,7 +113,7 @@ void Gateways::retire(GatewayId id, Gateway& gateway, const std::string& reason)
     context_.environment.note(fmt::format("closing the connections of gateway {:016x}: {}", id, reason));
   gateway.retirement = Gateway::Retirement::kDecided;
   gateway.connected = false;
-  gateway.careful_until = 0;
+  gateway.resent_until = 0;
 }
 
 bool Gateways::feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_size) {
@@ -122,43 +125,75 @@ bool Gateways::feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_
   return true;
 }
 
-void Gateways::feed_guest() {
+void Gateways::feed_guest(Time now) {
   for (; !unsent_aborts_.empty(); unsent_aborts_.pop_back()) {
     const Poison& poison = unsent_aborts_.back();
     const auto found = gateways_.find(poison.gateway);
     if (found == gateways_.end() || found->second.retirement >= Gateway::Retirement::kFed) continue;
     if (!feed(poison.gateway, found->second, {abort_kind(poison), poison.connection, {}}, 0)) return;
   }
+  // After a takeover each gateway resends its backlog in one go. Fed as it came, one's clients would hear
+  // nothing until another's had all been answered. So the backlogs are gathered, and then mixed in
+  // proportion.
+  if (awaits_resent_input(now)) return;
+  bool resending = false;
+  for (auto& [id, gateway] : gateways_) {
+    gateway.backlog = gateway.input.size();
+    resending |= gateway.backlog > 0 && gateway.input.begin() < gateway.resent_until;
+  }
+  for (uint64_t parts_left = resending ? kBacklogParts : 1; parts_left > 0;) {
+    if (!feed_all_but(--parts_left)) return;
+  }
+}
+
+bool Gateways::awaits_resent_input(Time now) const {
+  return now < gather_until_ && std::ranges::any_of(
+                                    gateways_,
+                                    [](const auto& one) {
+                                      return !one.second.greeted ||
+                                             one.second.input.end() < one.second.resent_until;
+                                    });
+}
+
+// Leaves that many parts of each backlog. False if the ring is full.
+bool Gateways::feed_all_but(uint64_t parts) {
+  bool has_room = true;
   // Gateways take turns to go first, so that a full ring starves none.
   auto next = gateways_.upper_bound(fed_first_);
   for (size_t turn = 0; turn < gateways_.size(); ++turn, ++next) {
     if (next == gateways_.end()) next = gateways_.begin();
     auto& [id, gateway] = *next;
     if (turn == 0) fed_first_ = id;
-    if (gateway.retirement == Gateway::Retirement::kNone) feed_input(id, gateway);
+    const uint64_t until = gateway.input.end() - gateway.backlog * parts / kBacklogParts;
+    if (gateway.retirement == Gateway::Retirement::kNone) has_room &= feed_input(id, gateway, until);
     if (gateway.retirement == Gateway::Retirement::kDecided &&
         feed(id, gateway, {EventKind::kCloseSlot, 0, {}}, 0)) {
       gateway.retirement = Gateway::Retirement::kFed;
     }
   }
+  return has_room;
 }
 
-void Gateways::feed_input(GatewayId id, Gateway& gateway) {
+bool Gateways::feed_input(GatewayId id, Gateway& gateway, uint64_t until) {
   const std::vector<Poison>& poisoned = context_.record().crash.poisoned;
-  while (gateway.input.size() > 0) {
+  while (gateway.input.begin() < until) {
     const Blob piece = gateway.input.piece_at(gateway.input.begin());
-    for (ByteView events = piece.view(); !events.empty();) {
+    for (ByteView events = piece.view(); !events.empty() && gateway.input.begin() < until;) {
       std::optional<Event> event = take_event(events);
-      if (!event || event->kind > EventKind::kClose) return retire(id, gateway, "its input is malformed");
+      if (!event || event->kind > EventKind::kClose) {
+        retire(id, gateway, "its input is malformed");
+        return true;
+      }
       const uint64_t size = event->encoded_size();
       for (const Poison& poison : poisoned) {
         if (poison.gateway == id && poison.connection == event->connection) {
           event = Event{abort_kind(poison), poison.connection, {}};
         }
       }
-      if (!feed(id, gateway, *event, size)) return;
+      if (!feed(id, gateway, *event, size)) return false;
     }
   }
+  return true;
 }
 
 std::optional<GatewayId> Gateways::gateway_of(ConnectionId connection) const {
@@ -240,8 +275,9 @@ void Gateways::send_output(GatewayId id, Gateway& gateway, bool may_release) {
 }
 
 bool Gateways::careful() const {
-  return std::ranges::any_of(gateways_,
-                             [](const auto& one) { return one.second.consumed < one.second.careful_until; });
+  return after_crash_ && std::ranges::any_of(gateways_, [](const auto& one) {
+           return one.second.consumed < one.second.resent_until;
+         });
 }
 
 size_t Gateways::count_heard(Duration within, Time now) const {

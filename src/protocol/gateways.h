@@ -17,7 +17,7 @@ class Gateways {
   void forgive(Duration stall);
   void close();
 
-  void feed_guest();
+  void feed_guest(Time now);
   std::vector<StreamUpdate> take_updates(ByteView output, uint64_t events_consumed);
   void end_epoch(Index index);  // after its updates are applied
   void release(Index index);
@@ -40,10 +40,11 @@ class Gateways {
   };
   struct Gateway {
     uint64_t slot = 0;
-    ByteQueue input;  // not yet fed
+    ByteQueue input;       // not yet fed
+    uint64_t backlog = 0;  // its size when feed_guest began
     uint64_t consumed = 0;
-    uint64_t careful_until = 0;
-    Bytes output;  // of the chunk being taken
+    uint64_t resent_until = 0;  // the end of what it had when it greeted this primary
+    Bytes output;               // of the chunk being taken
     bool changed = false;
     bool fed = false;
     Offsets released;
@@ -70,7 +71,9 @@ class Gateways {
   };
 
   bool feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_size);
-  void feed_input(GatewayId id, Gateway& gateway);
+  bool awaits_resent_input(Time now) const;
+  bool feed_all_but(uint64_t parts);
+  bool feed_input(GatewayId id, Gateway& gateway, uint64_t until);
   void send_output(GatewayId id, Gateway& gateway, bool may_release);
   void retire(GatewayId id, Gateway& gateway, const std::string& reason);
   void refuse(GatewayId id, const std::string& reason);
@@ -80,6 +83,7 @@ class Gateways {
   Term term_;
   const Streams& streams_;
   bool after_crash_;
+  Time gather_until_;
   std::vector<Poison> unsent_aborts_;
   std::map<GatewayId, Gateway> gateways_;
   uint64_t next_slot_;

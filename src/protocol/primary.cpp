@@ -176,7 +176,7 @@ Time Primary::tick(Time now) {
   if (replicas_.wants_fresh_epoch()) append({}, {}, true);
 
   gateways_.tick(release(now), now);
-  gateways_.feed_guest();
+  gateways_.feed_guest(now);
   send_to_replicas(now);
   holding_.log.drop_through(replicas_.needed_after(released_, now));
 

@@ -17,6 +17,7 @@ class Gateway final : public Endpoint, private GatewayEnvironment {
   void send_request(Request::Effect effect = Request::Effect::kNone);
   bool all_answered() const;
   bool connected() const { return stream_.connected(); }
+  Step last_answer() const { return last_answer_; }
 
  private:
   struct Client {
@@ -42,6 +43,7 @@ class Gateway final : public Endpoint, private GatewayEnvironment {
   Cluster& cluster_;
   GatewayStream stream_;
   std::map<ConnectionId, Client> clients_;
+  Step last_answer_ = 0;
   Term output_term_ = 0;  // of the message being handled
 };
 

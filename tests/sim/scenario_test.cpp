@@ -60,6 +60,22 @@ TEST_P(Scenario, AKilledPrimaryIsReplacedWithoutWaitingForSilence) {
   EXPECT_LT(cluster.longest_wait, kTakeOverAfter);
 }
 
+TEST_P(Scenario, BacklogsThatAreResentAfterAFailoverAreServedSideBySide) {
+  cluster.trading = false;
+  expect_protected();
+  cluster.kill(primary->machine);
+  Gateway* first = cluster.gateway_on(cluster.gateway_machines.front());
+  Gateway* second = cluster.gateway_on(cluster.gateway_machines.back());
+  for (Gateway* gateway : {first, second}) {
+    gateway->handle([&] {
+      for (int sent = 0; sent < 10; ++sent) gateway->send_request();
+    });
+  }
+  expect_protected();
+  const auto [earlier, later] = std::minmax({first->last_answer(), second->last_answer()});
+  EXPECT_LE(later - earlier, 4);
+}
+
 TEST_P(Scenario, AFrozenPrimaryWakesUpDeposed) {
   Copy* deposed = cluster.holder(Role::kPrimary);
   primary->machine.pause();
