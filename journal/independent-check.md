@@ -38,3 +38,15 @@ the first before any of the second.
 A new primary now gathers the backlogs, for 100 ms at most, and feeds them in proportion, which is close to the
 order in which they first came. It could release nothing for up to 66 ms anyway. Taking turns by event would not
 do: a short backlog would end early, and that gateway's next request would wait behind all of the long one.
+
+## `protected` was claimed where a failover took over a second
+
+| The standby | Longest wait in the check | Now |
+|---|---|---|
+| was cut from the witness | 1.27 s | It asks the witness every second, and says when no answer comes. |
+| was cut from etcd | 1.69 s | It says when its look-ups have failed for a second. |
+| had its parked guest stopped by a signal | 2.32 s | A guest is sent `SIGCONT` as it resumes. |
+
+The reason travels in the acknowledgement's old `ready` flag. A standby cannot tell whether etcd is down for
+everyone, and need not: no failover would work then either, so `unprotected` is true. That changes no record and
+holds no reply.

@@ -125,6 +125,7 @@ Child::~Child() {
 
 // The process is reaped only after this object is gone, so its id cannot have been reused.
 void Child::kill() const { ::kill(pid_, SIGKILL); }
+void Child::undo_stop() const { ::kill(pid_, SIGCONT); }
 
 void Child::wake(uint32_t reasons) const {
   if (claim_wake(shared().guest_sleeps, reasons)) ::syscall(SYS_futex, &shared().guest_sleeps, FUTEX_WAKE, 1);

@@ -27,6 +27,7 @@ class Child {
   const std::shared_ptr<Mapping>& channel() const { return channel_; }
 
   void kill() const;
+  void undo_stop() const;             // that a signal from outside may have caused
   void wake(uint32_t reasons) const;  // if it sleeps for one of them
 
   // True from the moment that it runs no more code. Makes no system call.

@@ -105,6 +105,7 @@ void GuestProcess::resume() {
   state_->parked = false;
   state_->shared.control.resumed.store(true);
   state_->announce(kForNews);
+  state_->child->undo_stop();
 }
 
 void GuestProcess::set_pacing(const Pacing& pacing) {

@@ -22,7 +22,7 @@ void Follower::on_message(const Message& message, const Log& log, Time now) {
 void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   heard_ = now;
   gone_ = false;
-  ready_ = ack.ready;
+  readiness_ = ack.readiness;
   wanted_ = ack.wanted;
   starved_ = ack.reconciled && !ack.writing && ack.credit.window_bytes > 0;
   if (!ack.reconciled || ack.stored > log.last().index) return;

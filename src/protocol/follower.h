@@ -26,7 +26,8 @@ class Follower {
   Index held() const { return held_; }
   Time heard() const { return heard_; }
   Time progressed() const { return progressed_; }
-  bool ready() const { return ready_; }
+  Readiness readiness() const { return readiness_; }
+  bool ready() const { return readiness_ == Readiness::kReady; }
   bool wanted() const { return wanted_; }
   const Allowance& allowance() const { return allowance_; }
   uint64_t unsent_bytes(const Log& log) const;
@@ -48,7 +49,7 @@ class Follower {
   Index next_ = 0;  // to send; 0 until it has answered an Open
   Allowance allowance_;
   bool reconciled_ = false;
-  bool ready_ = false;
+  Readiness readiness_ = Readiness::kNoGuest;
   bool wanted_ = false;
   bool starved_ = false;  // it has stored all that reached it, so any delay is the link's
   bool gone_ = false;

@@ -49,16 +49,19 @@ struct Opened {
   auto fields() { return std::tie(term, last); }
 };
 
+// Whether a standby could take over at once, or else why not.
+enum class Readiness : uint8_t { kNoGuest, kReady, kNoEtcd, kNoWitness };
+
 struct Ack {
   Term term = 0;
   uint64_t stamp = 0;
   bool reconciled = false;  // in this term; `stored` means nothing otherwise
   Index stored = 0;
   Credit credit;
-  bool ready = false;    // to take over
+  Readiness readiness = Readiness::kNoGuest;
   bool wanted = false;   // a gateway has come here because it cannot reach the primary
   bool writing = false;  // it has entries that are not stored yet
-  auto fields() { return std::tie(term, stamp, reconciled, stored, credit, ready, wanted, writing); }
+  auto fields() { return std::tie(term, stamp, reconciled, stored, credit, readiness, wanted, writing); }
 };
 
 struct Refusal {

@@ -174,7 +174,7 @@ Time Node::tick_replica(Time now) {
   } else {
     consider_discarding(now);
   }
-  return std::min(replica_->tick(now),
+  return std::min(replica_->tick(suspicion_->reach(now), now),
                   current.has_replica(self_.id) ? suspicion_->tick(now) : now + kReopenAfter);
 }
 

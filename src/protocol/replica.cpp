@@ -123,7 +123,7 @@ void Replica::apply_through(Index index) {
   if (reconciled_) log.drop_through(holding_->applied);
 }
 
-Time Replica::tick(Time now) {
+Time Replica::tick(Readiness reach, Time now) {
   if ((!owes_data_ack_ && !owes_control_ack_) || durable_ < barrier_ || is_broken()) return Time::max();
   if (now < lease_free_) return lease_free_;
   answered_ = now;
@@ -133,7 +133,7 @@ Time Replica::tick(Time now) {
                 reconciled_,
                 stored_,
                 environment.credit(),
-                environment.ready_to_run(),
+                environment.ready_to_run() ? reach : Readiness::kNoGuest,
                 now < wanted_until_,
                 !writes_.empty()};
   if (std::exchange(owes_data_ack_, false)) context_.network.send(primary_, Lane::kData, ack);

@@ -25,7 +25,7 @@ class Replica {
   void on_open(const Open& open);
   void on_append(const Append& append);
   void on_gateway(Time now) { wanted_until_ = now + 4 * kReopenAfter; }
-  Time tick(Time now);
+  Time tick(Readiness reach, Time now);  // as from Suspicion::reach
 
   bool is_complete() const { return holding_ && filled_ && broken_.empty(); }
   void test_storage() { barrier_ = context_.environment.store_term(term_); }  // then see is_synced

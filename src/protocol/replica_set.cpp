@@ -14,6 +14,13 @@ constexpr Index kCaughtUpWithin = 8;  // entries
 
 std::string describe(const Member& member) { return fmt::format("{} {}", name_of(member.role), member.host); }
 
+std::string_view describe(Readiness lack) {
+  if (lack == Readiness::kNoEtcd)
+    return "cannot use etcd: a failover would wait for the witness, or for etcd";
+  if (lack == Readiness::kNoWitness) return "cannot reach the witness: a failover would be slow";
+  return "is not ready to run: a failover would be slow";
+}
+
 }  // namespace
 
 ReplicaSet::ReplicaSet(const Context& context, const Log& log, const Streams& streams, Time now)
@@ -307,7 +314,7 @@ std::string ReplicaSet::why_unprotected() const {
     return missing(Role::kWitness, "hold replies until a new replica is filled");
   }
   return standby->ready() ? ""
-                          : describe(standby->member()) + " is not ready to run: a failover would be slow";
+                          : fmt::format("{} {}", describe(standby->member()), describe(standby->readiness()));
 }
 
 }  // namespace ccr::protocol

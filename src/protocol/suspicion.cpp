@@ -6,6 +6,7 @@ namespace ccr::protocol {
 namespace {
 
 constexpr Duration kQuestionInterval = 3ms;
+constexpr Duration kWitnessCheckInterval = 1s;
 
 }  // namespace
 
@@ -23,6 +24,7 @@ void Suspicion::on_new_term(Time now) {
 
 void Suspicion::on_answer(PeerId from, const Answer& answer) {
   const Record& record = context_.record();
+  if (from == checked_witness_) unanswered_since_.reset();
   if (answer.term != record.term) return;
   if (from == record.primary.id) {
     probing_ = false;
@@ -37,17 +39,49 @@ void Suspicion::on_link_lost(PeerId peer, Lane lane, Loss loss) {
   probing_ = !gone_ && (probing_ || loss == Loss::kClosed);
 }
 
+void Suspicion::forgive(Duration stall) {
+  heard_ += stall;
+  if (unanswered_since_) *unanswered_since_ += stall;
+}
+
 void Suspicion::ask(const Member& member) {
   context_.network.connect(member);
   context_.network.send(member.id, Lane::kProbe, Ask{context_.record().term});
+}
+
+// While all is well nothing else uses this link, so its loss would show only during a failover.
+void Suspicion::check_witness(const Member& witness, Time now) {
+  if (witness.id != checked_witness_) {
+    context_.network.disconnect(std::exchange(checked_witness_, witness.id));
+    unanswered_since_.reset();
+  } else if (now < next_witness_check_) {
+    return;
+  }
+  const bool repeats = unanswered_since_.has_value();
+  if (!repeats) unanswered_since_ = now;
+  next_witness_check_ = now + (repeats ? kReopenAfter : kWitnessCheckInterval);
+  ask(witness);
+}
+
+Readiness Suspicion::reach(Time now) const {
+  const auto lasts = [&](const std::optional<Time>& since, Duration patience) {
+    return since && now - *since >= patience;
+  };
+  if (lasts(context_.keeper.failing_since(), kStuckAfter)) return Readiness::kNoEtcd;
+  const Member* witness = context_.record().replica(Role::kWitness);
+  const bool is_checked = witness != nullptr && witness->id == checked_witness_;
+  return is_checked && lasts(unanswered_since_, kWitnessCheckInterval + kTakeOverAfter)
+             ? Readiness::kNoWitness
+             : Readiness::kReady;
 }
 
 Time Suspicion::tick(Time now) {
   const Duration silence = now - heard_;
   if (silence >= kTakeOverAfter) probing_ = false;
   const Member* witness = context_.record().replica(Role::kWitness);
-  const bool consults = context_.self.role == Role::kStandby && witness != nullptr &&
-                        silence >= kAskWitnessAfter && silence < kTakeOverAloneAfter;
+  const bool relies_on_witness = context_.self.role == Role::kStandby && witness != nullptr;
+  if (relies_on_witness) check_witness(*witness, now);
+  const bool consults = relies_on_witness && silence >= kAskWitnessAfter && silence < kTakeOverAloneAfter;
   if (!probing_ && !consults)
     return silence < kAskWitnessAfter ? heard_ + kAskWitnessAfter : now + kReopenAfter;
   if (now >= next_question_) {

@@ -14,16 +14,19 @@ class Suspicion {
   void on_new_term(Time now);
   void on_answer(PeerId from, const Answer& answer);
   void on_link_lost(PeerId peer, Lane lane, Loss loss);
-  void forgive(Duration stall) { heard_ += stall; }
+  void forgive(Duration stall);
   Time tick(Time now);
 
   std::string verdict(Time now) const;  // why the primary counts as failed, or empty
   bool hears_primary(PeerId asker, const Ask& ask, Time now) const;
   bool hears_nothing() const { return !gone_ && !yielded_; }
+  // kReady, unless a standby has lately failed to reach what a quick takeover needs.
+  Readiness reach(Time now) const;
   Time heard() const { return heard_; }
 
  private:
   void ask(const Member& member);
+  void check_witness(const Member& witness, Time now);
 
   Context context_;
   Time heard_;
@@ -32,6 +35,10 @@ class Suspicion {
   bool gone_ = false;
   bool yielded_ = false;
   bool witness_agrees_ = false;
+
+  CopyId checked_witness_ = 0;
+  Time next_witness_check_{};
+  std::optional<Time> unanswered_since_;
 };
 
 }  // namespace ccr::protocol

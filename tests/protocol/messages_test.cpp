@@ -25,7 +25,7 @@ std::vector<Message> one_of_each(Random& random) {
           Open{number(), {{{number(), number()}, {number(), number()}}, number()}, number()},
           Append{heartbeat, flag(), flag(), Entry::after({}, 9, flag(), random_bytes(random, 99), {})},
           Opened{number(), number()},
-          Ack{number(), number(), flag(), number(), {number(), number()}, flag(), flag()},
+          Ack{number(), number(), flag(), number(), {number(), number()}, Readiness::kNoWitness, flag()},
           Refusal{number(), Refusal::Cause::kAhead, "why"},
           Ask{number()},
           Answer{number(), flag()},

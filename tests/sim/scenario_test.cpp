@@ -42,6 +42,7 @@ class Scenario : public testing::TestWithParam<uint64_t> {
     for (Machine* machine : {&witness->machine, &restarted}) cluster.start(*machine);
     return cluster.gateway_machines.front();
   }
+  Status status() { return cluster.holder(Role::kPrimary)->primary()->status(primary->machine.clock()); }
   const Record& record() const { return cluster.record(); }
 
   World world{GetParam(), Trace::kNone};
@@ -94,10 +95,31 @@ TEST_P(Scenario, ACutStandbyLinkDropsTheStandbyAndKeepsThePrimary) {
   EXPECT_LT(cluster.longest_wait, 1s);
 }
 
-TEST_P(Scenario, MinutesWithoutEtcdChangeNothing) {
+TEST_P(Scenario, MinutesWithoutEtcdChangeNothingForClients) {
   cluster.etcd.machine.powered = false;
-  EXPECT_FALSE(cluster.run_until([&] { return !cluster.is_protected(); }, 2min));
+  EXPECT_FALSE(cluster.run_until([&] { return status().state == Status::State::kHolding; }, 2min));
   EXPECT_LT(cluster.longest_wait, 50ms);
+  EXPECT_NE(status().reason.find("cannot use etcd"), std::string::npos);
+  cluster.etcd.machine.powered = true;
+  expect_protected();
+  EXPECT_EQ(record().term, 1);
+}
+
+TEST_P(Scenario, AStandbyThatIsCutFromEtcdDoesNotProtect) {
+  cut(standby->machine, cluster.etcd.machine);
+  world.run_for(6s);
+  EXPECT_NE(status().reason.find("cannot use etcd"), std::string::npos);
+  EXPECT_LT(cluster.longest_wait, 50ms);
+}
+
+TEST_P(Scenario, AStandbyThatIsCutFromTheWitnessDoesNotProtect) {
+  cut(standby->machine, witness->machine);
+  world.run_for(2500ms);
+  EXPECT_NE(status().reason.find("cannot reach the witness"), std::string::npos);
+  EXPECT_LT(cluster.longest_wait, 50ms);
+  standby->machine.cut_off.clear();
+  witness->machine.cut_off.clear();
+  expect_protected();
 }
 
 TEST_P(Scenario, TheWitnessOutlivesAPowerLossOfEveryHost) {

@@ -1,6 +1,7 @@
 """Commands and planned changes, under load and in the middle of faults."""
 
 import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -66,6 +67,16 @@ def test_a_standby_whose_memory_goes_bad_is_reported_and_replaced(trial, finish)
 def test_a_host_that_is_told_to_stop_exits_cleanly(trial, finish, host):
     assert trial.cluster.stop(host) == 0
     trial.wait_until_protected(without=[host])
+    assert finish(trial) < PROMISED_PAUSE
+
+
+def test_a_parked_guest_that_was_stopped_still_takes_over(trial, finish):
+    parked = children(trial.cluster.processes[STANDBY].pid)
+    assert parked
+    for pid in parked:
+        os.kill(pid, signal.SIGSTOP)
+    trial.cluster.kill(PRIMARY)
+    trial.wait_until_protected(without=[PRIMARY])
     assert finish(trial) < PROMISED_PAUSE
 
 
