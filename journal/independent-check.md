@@ -50,3 +50,15 @@ do: a short backlog would end early, and that gateway's next request would wait 
 The reason travels in the acknowledgement's old `ready` flag. A standby cannot tell whether etcd is down for
 everyone, and need not: no failover would work then either, so `unprotected` is true. That changes no record and
 holds no reply.
+
+## Smaller things
+
+- A workload that was `down` said only "the primary is not running". Status now asks its replicas' hosts too.
+- `recover --force` called a halted primary's copy "the standby". It now names only the host.
+- `recover` with no name and `create` with no program exited with 1, not 2.
+- A witness whose disk filled is of use again only after a restart of its host. That is documented, not changed:
+  after a failed write, only reading the files again shows what they hold.
+- Simulator seed 792191 failed, and the promises do not cover it. The only gateway was cut from etcd before the
+  first replica was recorded, and then the primary froze, so the gateway knew no copy that could tell it of the
+  takeover. The workload had never been `protected`, and nothing was lost. The simulator's rule that service must
+  go on asks for more than that, and stays as it is.

@@ -16,6 +16,7 @@ class Command {
   virtual ~Command() = default;
   // Adds the subcommand, with flags that store into this object.
   virtual CLI::App* declare(CLI::App& parent) = 0;
+  virtual Result<> check_usage(const Common& /*common*/) const { return {}; }  // what flags alone cannot say
   virtual Result<> run(const Common& common) = 0;
 
   virtual bool joins_cluster() const { return true; }  // if not, the environment's cluster is not its own

@@ -129,6 +129,7 @@ Result<Command*> parse_command_line(std::vector<std::string> arguments,
   if (const CLI::Option* missing = first_missing(chosen)) {
     return fail("{} is required; see ccr {} --help", missing->get_name(), chosen.get_name());
   }
+  CCR_TRY(command->check_usage(common));
   return command;
 }
 

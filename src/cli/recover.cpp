@@ -105,9 +105,13 @@ class RecoverCommand : public ClusterCommand {
     return app;
   }
 
+  Result<> check_usage(const Common& /*common*/) const override {
+    if (all_ != name_.empty()) return fail("name one workload, or give --all");
+    return {};
+  }
+
  private:
   Result<> run_on(const Cluster& cluster) override {
-    if (all_ != name_.empty()) return fail("name one workload, or give --all");
     CCR_TRY(check_secret(cluster));
     if (force_ && !yes_ && !dry_run_ && is_interactive()) {
       CCR_TRY(confirm("--force may lose replies that clients have received, and resets them. Go on?",
@@ -155,14 +159,16 @@ class RecoverCommand : public ClusterCommand {
   }
 
   static std::string describe(const Recovery& plan) {
+    if (plan.kind == Recovery::Kind::kForced) {
+      return fmt::format(
+          "recovered by force from the copy on {}: replies may be lost, and all clients are reset ({})",
+          plan.record.replicas[0].host, plan.doubt);
+    }
     std::vector<std::string> sources;
     sources.reserve(plan.record.replicas.size());
     for (const auto& replica : plan.record.replicas)
       sources.push_back(fmt::format("the {} on {}", name_of(replica.role), replica.host));
-    if (plan.kind == Recovery::Kind::kSafe)
-      return fmt::format("recovered from {}, with nothing lost", fmt::join(sources, " and "));
-    return fmt::format("recovered by force from {}: replies may be lost, and all clients are reset ({})",
-                       sources[0], plan.doubt);
+    return fmt::format("recovered from {}, with nothing lost", fmt::join(sources, " and "));
   }
 
   std::string name_;

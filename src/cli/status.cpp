@@ -29,6 +29,21 @@ HostStatus host_status(const directory::HostInfo& listed, const Result<control::
   return {with_report(listed, *report)};
 }
 
+// Asks those hosts, and in the time that is left the replicas of workloads that are down, which may know why.
+Reports ask_about(const Cluster& cluster, const std::vector<protocol::Record>& records,
+                  const std::set<std::string>& addresses) {
+  const Time deadline = Clock::now() + kAnswerLimit;
+  Reports reports = ask_hosts(cluster, addresses, kAnswerLimit);
+  std::set<std::string> further;
+  for (const protocol::Record& record : records) {
+    if (assess(record, reports).is(control::State::kDown)) further.merge(addresses_in(record));
+  }
+  std::erase_if(further, [&](const std::string& address) { return reports.contains(address); });
+  if (const Duration left = deadline - Clock::now(); left > kAnswerLimit / 2)
+    reports.merge(ask_hosts(cluster, further, left));
+  return reports;
+}
+
 class StatusCommand : public ClusterCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
@@ -90,7 +105,7 @@ class StatusCommand : public ClusterCommand {
     if (seeks_lost) addresses = hosts_with_unrecorded_copies(registered, records);
     for (const protocol::Record& record : records) addresses.insert(record.primary.address);
     for (const auto& [name, host] : listed) addresses.insert(host.address);
-    const Reports reports = ask_hosts(cluster, addresses, kAnswerLimit);
+    const Reports reports = ask_about(cluster, records, addresses);
     if (cluster.stop.stop_requested()) return fail("interrupted");
 
     std::vector<WorkloadStatus> workloads;

@@ -38,6 +38,28 @@ Result<const control::CopyReport*> live_primary(const protocol::Record& record, 
   return &*copy;
 }
 
+std::string problem_of(const protocol::Member& replica, const Result<control::HostReport>& report) {
+  if (!report) return "its host does not answer";
+  if (std::ranges::count(report->stuck, replica.id, &control::StuckCopy::id) > 0) return "its copy is stuck";
+  const auto copy = std::ranges::find(report->copies, replica.id,
+                                      [](const control::CopyReport& one) { return one.member.id; });
+  if (copy != report->copies.end()) return copy->problem;
+  return replica.role == Role::kWitness ? "its copy is gone or damaged, see that host's log"
+                                        : "its copy is gone";
+}
+
+// What each replica's host, if it was asked, knows of why nothing has taken over.
+std::string describe_replicas(const protocol::Record& record, const Reports& reports) {
+  std::string text;
+  for (const protocol::Member& replica : record.replicas) {
+    const auto asked = reports.find(replica.address);
+    if (asked == reports.end()) continue;
+    const std::string problem = problem_of(replica, asked->second);
+    if (!problem.empty()) text += fmt::format("; {} {}: {}", name_of(replica.role), replica.host, problem);
+  }
+  return text;
+}
+
 WorkloadStatus without_primary(const protocol::Record& record, std::string reason) {
   WorkloadStatus status{record, {.reason = std::move(reason)}};
   if (const auto* standby = record.replica(Role::kStandby)) status.report.standby = standby->host;
@@ -143,7 +165,8 @@ Result<> check_secret(const Cluster& cluster) {
 WorkloadStatus assess(const protocol::Record& record, const Reports& reports) {
   const Result<const control::CopyReport*> primary = live_primary(record, reports);
   if (primary) return {record, *(*primary)->primary, (*primary)->epoch};
-  return without_primary(record, primary.error().message);
+  const std::string details = record.halted.empty() ? describe_replicas(record, reports) : "";
+  return without_primary(record, primary.error().message + details);
 }
 
 Result<WorkloadStatus> status_of(const Cluster& cluster, const protocol::Spec& spec) {

@@ -22,9 +22,12 @@ class CreateCommand : public Command {
 
   bool takes_program() const override { return true; }
 
+  Result<> check_usage(const Common& common) const override {
+    if (!common.after_dashes.empty()) return {};
+    return fail("no program was named: end the command with -- PROGRAM [ARG...]");
+  }
+
   Result<> run(const Common& common) override {
-    if (common.after_dashes.empty())
-      return fail("no program was named: end the command with -- PROGRAM [ARG...]");
     const Blueprint blueprint = CCR_TRY(BlueprintMaker().make(spec_, common.after_dashes));
     const Cluster cluster = CCR_TRY(Cluster::open(common));
     PrimaryChooser chooser(cluster);

@@ -26,7 +26,7 @@ CCR_JSON_FIELDS(Failover, unix_time, cause)
 CCR_JSON_FIELDS(PrimaryReport, state, reason, standby, witness, dirty_bytes, wire_bytes, witness_bytes,
                 encoding_us, dirty_bytes_per_second, wire_bytes_per_second, epochs_per_second, hold_p99_us,
                 guest_pause_p99_us, throttled, resync, gateways, loop_stalls, last_failover)
-CCR_JSON_FIELDS(CopyReport, member, record, term, index, epoch, complete, progress, primary)
+CCR_JSON_FIELDS(CopyReport, member, record, term, index, epoch, complete, progress, primary, problem)
 CCR_JSON_FIELDS(StuckCopy, id, workload)
 CCR_JSON_FIELDS(HostReport, host, copies, stuck)
 CCR_JSON_FIELDS(CopyDigest, host, role, digest, error)

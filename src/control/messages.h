@@ -61,6 +61,7 @@ struct CopyReport {
   bool complete = false;                 // it holds a whole checkpoint
   uint64_t progress = 0;                 // Streams::progress of that checkpoint
   std::optional<PrimaryReport> primary;  // only while it runs as one
+  std::string problem;                   // if not empty, what keeps it from taking over
 };
 
 // A copy whose thread did not answer in time.

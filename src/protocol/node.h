@@ -40,6 +40,10 @@ class Node {
 
   const Member& self() const { return self_; }
   const Record& record() const { return keeper_.record(); }
+  // If not empty, what an operator must mend before this copy is of use.
+  std::string problem() const {
+    return replica_ && replica_->is_broken() ? replica_->failure() : keeper_.fault();
+  }
   const std::string& takeover_cause() const { return takeover_cause_; }
   // No primary counts on it, as of a record read since then: a resync may take its place (R11).
   bool is_spare(Time read_since, Time now) const;

@@ -31,6 +31,7 @@ class Replica {
   void test_storage() { barrier_ = context_.environment.store_term(term_); }  // then see is_synced
   bool is_synced() const { return durable_ >= barrier_ && writes_.empty(); }
   bool is_broken() const { return !broken_.empty(); }
+  const std::string& failure() const { return broken_; }
   Term term() const { return term_; }
   const std::optional<Holding>& holding() const { return holding_; }
   // The last epoch end that a witness holds, once `term` has fenced it.

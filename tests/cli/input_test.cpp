@@ -32,7 +32,8 @@ class CommandLine : public ::testing::Test {
  protected:
   CommandLine() {
     commands.push_back(std::make_unique<Probe>());
-    commands.push_back(cli::status_command());
+    for (const auto make : {cli::status_command, cli::create_command, cli::recover_command})
+      commands.push_back(make());
     for (const char* name : {"CCR_ETCD", "CCR_SECRET_FILE", "CCR_CONFIG"}) ::unsetenv(name);
   }
 
@@ -46,6 +47,11 @@ class CommandLine : public ::testing::Test {
   std::vector<std::unique_ptr<cli::Command>> commands;
   cli::Common common;
 };
+
+TEST_F(CommandLine, AMissingNameOrProgramIsAWrongCall) {
+  EXPECT_THAT(parse({"recover"}), HasSubstr("name one workload"));
+  EXPECT_THAT(parse({"create", "book", "--memory", "1G", "--port", "9000"}), HasSubstr("no program"));
+}
 
 TEST_F(CommandLine, AFlagBeatsTheEnvironmentWhichBeatsTheFile) {
   ::setenv("CCR_ETCD", "a:1,b:1", 1);

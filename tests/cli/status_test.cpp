@@ -33,6 +33,20 @@ TEST_F(Status, ComesOnlyFromTheRecordsPrimaryInItsTerm) {
   EXPECT_EQ(status().report.reason, record.halted);
 }
 
+TEST_F(Status, SaysWhatTheReplicasOfAWorkloadThatIsDownKnow) {
+  Reports reports{{"p:1", control::HostReport{}}, {"w:1", control::HostReport{}}};
+  EXPECT_THAT(assess(record, reports).report.reason, HasSubstr("witness w: its copy is gone or damaged"));
+  reports["w:1"]->copies.push_back({.member = record.replicas[0], .problem = "No space left on device"});
+  EXPECT_THAT(assess(record, reports).report.reason, HasSubstr("witness w: No space left"));
+}
+
+TEST_F(Status, LooksForLostWorkloadsOnlyOnHostsWithCopiesThatNoRecordNames) {
+  const std::vector<directory::HostInfo> hosts{{.name = "p", .address = "p:1", .primaries = 1},
+                                               {.name = "w", .address = "w:1", .witnesses = 2},
+                                               {.name = "idle", .address = "idle:1"}};
+  EXPECT_EQ(hosts_with_unrecorded_copies(hosts, {record}), std::set<std::string>{"w:1"});
+}
+
 TEST_F(Status, JsonHasThePublicKeys) {
   copy.primary = {.state = State::kUnprotected,
                   .reason = "no standby",
