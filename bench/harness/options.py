@@ -152,7 +152,7 @@ def add_load_options(parser: Parser) -> None:
         help="first raise the rate until each matcher dirties this many MB/s (default 300)",
     )
     add("--seconds", type=positive, default=60, help="the measured time (default 60)")
-    add("--warm-up", type=number, default=3, metavar="SECONDS", help="the time before it (default 3)")
+    add("--warm-up", type=number, default=7, metavar="SECONDS", help="the time before it (default 7)")
     add("--seed", type=count, default=1)
     add("--burst", action="store_true", help="all matchers get 4x for 200 ms, at 2 s and every 5 s after")
     add(

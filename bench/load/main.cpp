@@ -14,7 +14,7 @@
 namespace ccr::load {
 namespace {
 
-constexpr double kRatePerThread = 50'000;
+constexpr double kRatePerThread = 25'000;
 
 Timetable timetable;  // global for the signal handler's sake
 

@@ -25,7 +25,7 @@ struct Settings {
   double burst_seconds = 0.2;
 
   uint32_t threads = 0;  // 0 chooses by the total rate
-  uint32_t poll_us = 0;
+  uint32_t poll_us = 200;
   double timeout_seconds = 20;
   bool reconnect = false;
   std::string json_path;

@@ -20,12 +20,16 @@ class Intake {
  private:
   size_t poll();
   void on_readable();
-  void on_tick();
+  void on_tick(Time due);
+  void adapt(Duration lateness);
   void await_tick();
 
   net::Loop& loop_;
   const std::unique_ptr<net::Loop> sockets_;
   const Duration phase_;
+  Duration period_;
+  uint64_t ticks_ = 0;
+  Duration total_lateness_{};
   net::Watch readable_;
   net::Timer tick_;
   size_t events_ = 0;
