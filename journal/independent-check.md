@@ -37,7 +37,10 @@ the first before any of the second.
 
 A new primary now gathers the backlogs, for 100 ms at most, and feeds them in proportion, which is close to the
 order in which they first came. It could release nothing for up to 66 ms anyway. Taking turns by event would not
-do: a short backlog would end early, and that gateway's next request would wait behind all of the long one.
+do: a short backlog would end early, and that gateway's next request would wait behind all of the long one. The
+first try took the proportion of bytes, and the check still saw 1.57 s, because requests of 10 and 3,000 bytes cost
+the guest the same. It is now of the gateway's batches, which follow the time of arrival. Three runs on a busy
+machine then had silences of 0.34 to 0.70 s.
 
 ## `protected` was claimed where a failover took over a second
 

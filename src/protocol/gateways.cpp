@@ -138,7 +138,7 @@ void Gateways::feed_guest(Time now) {
   if (awaits_resent_input(now)) return;
   bool resending = false;
   for (auto& [id, gateway] : gateways_) {
-    gateway.backlog = gateway.input.size();
+    gateway.backlog = gateway.input.piece_count();
     resending |= gateway.backlog > 0 && gateway.input.begin() < gateway.resent_until;
   }
   for (uint64_t parts_left = resending ? kBacklogParts : 1; parts_left > 0;) {
@@ -164,8 +164,8 @@ bool Gateways::feed_all_but(uint64_t parts) {
     if (next == gateways_.end()) next = gateways_.begin();
     auto& [id, gateway] = *next;
     if (turn == 0) fed_first_ = id;
-    const uint64_t until = gateway.input.end() - gateway.backlog * parts / kBacklogParts;
-    if (gateway.retirement == Gateway::Retirement::kNone) has_room &= feed_input(id, gateway, until);
+    const size_t to_leave = gateway.backlog * parts / kBacklogParts;
+    if (gateway.retirement == Gateway::Retirement::kNone) has_room &= feed_input(id, gateway, to_leave);
     if (gateway.retirement == Gateway::Retirement::kDecided &&
         feed(id, gateway, {EventKind::kCloseSlot, 0, {}}, 0)) {
       gateway.retirement = Gateway::Retirement::kFed;
@@ -174,11 +174,11 @@ bool Gateways::feed_all_but(uint64_t parts) {
   return has_room;
 }
 
-bool Gateways::feed_input(GatewayId id, Gateway& gateway, uint64_t until) {
+bool Gateways::feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave) {
   const std::vector<Poison>& poisoned = context_.record().crash.poisoned;
-  while (gateway.input.begin() < until) {
+  while (gateway.input.piece_count() > pieces_to_leave) {
     const Blob piece = gateway.input.piece_at(gateway.input.begin());
-    for (ByteView events = piece.view(); !events.empty() && gateway.input.begin() < until;) {
+    for (ByteView events = piece.view(); !events.empty();) {
       std::optional<Event> event = take_event(events);
       if (!event || event->kind > EventKind::kClose) {
         retire(id, gateway, "its input is malformed");

@@ -40,8 +40,8 @@ class Gateways {
   };
   struct Gateway {
     uint64_t slot = 0;
-    ByteQueue input;       // not yet fed
-    uint64_t backlog = 0;  // its size when feed_guest began
+    ByteQueue input;     // not yet fed
+    size_t backlog = 0;  // its pieces when feed_guest began; each is one of the gateway's batches
     uint64_t consumed = 0;
     uint64_t resent_until = 0;  // the end of what it had when it greeted this primary
     Bytes output;               // of the chunk being taken
@@ -73,7 +73,7 @@ class Gateways {
   bool feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_size);
   bool awaits_resent_input(Time now) const;
   bool feed_all_but(uint64_t parts);
-  bool feed_input(GatewayId id, Gateway& gateway, uint64_t until);
+  bool feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave);
   void send_output(GatewayId id, Gateway& gateway, bool may_release);
   void retire(GatewayId id, Gateway& gateway, const std::string& reason);
   void refuse(GatewayId id, const std::string& reason);

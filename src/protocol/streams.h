@@ -24,6 +24,7 @@ class ByteQueue {
   uint64_t begin() const { return begin_; }
   uint64_t end() const { return end_; }
   uint64_t size() const { return end_ - begin_; }
+  size_t piece_count() const { return pieces_.size(); }
 
  private:
   struct Piece {

@@ -64,13 +64,12 @@ TEST_P(Scenario, AKilledPrimaryIsReplacedWithoutWaitingForSilence) {
 TEST_P(Scenario, BacklogsThatAreResentAfterAFailoverAreServedSideBySide) {
   cluster.trading = false;
   expect_protected();
-  cluster.kill(primary->machine);
+  primary->machine.pause();
   Gateway* first = cluster.gateway_on(cluster.gateway_machines.front());
   Gateway* second = cluster.gateway_on(cluster.gateway_machines.back());
-  for (Gateway* gateway : {first, second}) {
-    gateway->handle([&] {
-      for (int sent = 0; sent < 10; ++sent) gateway->send_request();
-    });
+  for (int sent = 0; sent < 10; ++sent) {
+    for (Gateway* gateway : {first, second}) gateway->handle([&] { gateway->send_request(); });
+    world.run_for(5ms);
   }
   expect_protected();
   const auto [earlier, later] = std::minmax({first->last_answer(), second->last_answer()});
