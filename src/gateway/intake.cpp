@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kTick = 1000us;
 // Ticks that come late show a machine short of cores. Doubling the tick then halves the work of epochs, and
 // gateways that choose differently still tick together.
-constexpr Duration kLongestTick = 4 * kTick;
+constexpr Duration kLongestTick = 8 * kTick;
 constexpr Duration kLengthenAbove = 300us;  // mean lateness
 constexpr Duration kShortenBelow = 120us;
 constexpr int kTicksToJudge = 64;

@@ -4,11 +4,14 @@ namespace ccr::host {
 namespace {
 
 constexpr uint64_t kEpochsInFlight = 2;
+// A guest that cannot drain its input is short of CPU, and longer epochs take less of it.
+constexpr Duration kBusyEpoch = 4ms;
 
 }  // namespace
 
 channel::Pacing Pacer::pacing(protocol::Primary& primary, uint64_t epochs_closed, Time now) {
   channel::Pacing pacing;
+  pacing.busy_epoch = kBusyEpoch;
   pacing.paused = primary.guest_must_pause(now);
   pacing.one_event_per_epoch = primary.gateways().careful();
   pacing.fixed = fixed_epoch_ != 0ns;
