@@ -65,3 +65,10 @@ holds no reply.
   first replica was recorded, and then the primary froze, so the gateway knew no copy that could tell it of the
   takeover. The workload had never been `protected`, and nothing was lost. The simulator's rule that service must
   go on asks for more than that, and stays as it is.
+
+## A witness was dropped too quickly
+
+The second check killed the witness's host, and the primary's and the standby's 30 ms later. The primary had seen the
+witness's port close and dropped it in between, so the record named only two copies in memory, and the workload needed
+`recover --force`. The rules allow that, but it is how a cluster that is shut down by a script ends. A witness whose
+process is gone now stays recorded for 250 ms. The price is a pause of that length, where it was about 20 ms.

@@ -130,6 +130,16 @@ TEST_P(Scenario, TheWitnessOutlivesAPowerLossOfEveryHost) {
   EXPECT_EQ(cluster.resets, 0);
 }
 
+TEST_P(Scenario, AWitnessThatEndsJustBeforeTheOthersIsStillRecorded) {
+  cluster.kill(witness->machine);
+  world.run_for(100ms);
+  for (Host* host : {primary, standby}) cluster.kill(host->machine);
+  world.run_for(1s);
+  for (Host* host : {primary, standby, witness}) cluster.start(host->machine);
+  expect_protected();
+  EXPECT_EQ(record().generation, 0);
+}
+
 TEST_P(Scenario, ARolledBackDiskIsRefusedUntilTheOperatorInsists) {
   witness->disks.back()->back_up();
   world.run_for(1s);
