@@ -13,6 +13,7 @@ namespace {
 using directory::HostInfo;
 
 constexpr size_t kMaxRefusalsShown = 3;
+constexpr uint64_t kSimilarStandbys = 4;
 constexpr Duration kTurnInterval = 200ms;
 constexpr Duration kTurnLimit = 2s;  // by then the primary may have a more urgent need
 
@@ -40,6 +41,11 @@ class SilentHosts {
   std::map<std::string, Time> until_;
 };
 
+// A short wait for a spare is better than a lasting load on a host that has its own rack to carry.
+bool is_as_good(const HostInfo& host, const HostInfo& busy, const Need& need) {
+  return drawbacks(host, need) == drawbacks(busy, need) && host.standbys <= busy.standbys + kSimilarStandbys;
+}
+
 // Asks each host in turn. After one that is busy it asks only those that are as good, and fails with EBUSY.
 Result<protocol::Member> offer(Ranking ranking, const net::Security& security, const Need& need,
                                ByteView program, const std::stop_token& stop) {
@@ -49,12 +55,12 @@ Result<protocol::Member> offer(Ranking ranking, const net::Security& security, c
   const HostInfo* busy = nullptr;
   for (const HostInfo& host : ranking.hosts) {
     if (stop.stop_requested()) return fail("interrupted");
-    if (busy != nullptr && drawbacks(host, need) != drawbacks(*busy, need)) break;
+    if (busy != nullptr && !is_as_good(host, *busy, need)) continue;
     protocol::Member member{random_id(), need.role, host.name, host.address};
     const Result<> admitted =
         Client(security, host.address, stop).admit({need.spec, member, need.source, need.exposed}, program);
     if (admitted) return member;
-    if (admitted.error().code == EBUSY) busy = &host;
+    if (admitted.error().code == EBUSY && busy == nullptr) busy = &host;
     if (admitted.error().code == EHOSTUNREACH) silent.add(host);
     if (reasons.size() < kMaxRefusalsShown) reasons.push_back(host.name + ": " + admitted.error().message);
   }

@@ -101,6 +101,20 @@ TEST_F(Requests, PlacementGoesPastDeadAndFullHosts) {
               AllOf(HasSubstr("(full: no memory; dead: "), HasSubstr("a: another copy is there")));
 }
 
+TEST_F(Requests, AStandbyWaitsForABusySpareRatherThanBurdenALoadedHost) {
+  const TestEtcd etcd;
+  MockHost loaded(security, "loaded");
+  loaded.info.standbys = 20;
+  const auto spare_listing = must(directory::Registration::start(*etcd.directory, host.info));
+  const auto loaded_listing = must(directory::Registration::start(*etcd.directory, loaded.info));
+  EXPECT_CALL(loaded, admit).Times(0);
+  EXPECT_CALL(host, admit)
+      .WillOnce(Return(tl::unexpected(Error{"busy", EBUSY})))
+      .WillOnce(Return(Result<>()));
+  EXPECT_EQ(must(control::place(*etcd.directory, security, {admission.spec, Role::kStandby}, program)).host,
+            "a");
+}
+
 TEST_F(Requests, AStandbyWaitsForABusyHostInItsRackButLeavesAFullOne) {
   const TestEtcd etcd;
   MockHost far(security, "far");
