@@ -64,7 +64,7 @@ Result<> admit(Services& services, Copies& copies, const control::Admission& adm
 
   if ((spec.cpu_features & ~channel::cpu_features()) != 0)
     return fail("its CPU lacks features that the guest may use");
-  if (!image) image = CCR_TRY(services.memory.create_image(spec.image_bytes));
+  if (!image) image = CCR_TRY(services.memory.create_image(spec));
   const CopyRef added = CCR_TRY(copies.add(spec, member, [&](Copy& copy) {
     if (admission.member.role == Role::kStandby) return copy.start_standby(std::move(image));
     return admission.source ? copy.start_restore(std::move(image), *admission.source)

@@ -94,6 +94,7 @@ Time Copy::step(Time now) {
     } else {
       replica->on_store_failed(stored.error().message);
     }
+    if (!spill_failure_.empty()) replica->on_store_failed(spill_failure_);
     const bool was_backlogged = std::exchange(backlogged_, storage_->backlogged());
     if (was_backlogged && !backlogged_) replica->on_more_credit();
   }

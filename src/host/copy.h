@@ -67,7 +67,7 @@ class Copy final : private protocol::Environment {
   void apply(const protocol::Entry& entry) override { storage_->apply(entry); }
   protocol::Credit credit() override;
   bool ready_to_run() override { return storage_->ready_to_run(); }
-  Blob spill(Blob bytes) override { return spill_.keep(bytes.view()).value_or(bytes); }
+  Blob spill(Blob bytes) override;
   void run_guest() override;
   bool push_event(const Event& event) override { return driver_ && driver_->push(event); }
   void stop_guest() override {}  // step() sees that the primary is stopping
@@ -84,6 +84,7 @@ class Copy final : private protocol::Environment {
   peers::Peers peers_;
   SharedLink::Flow flow_{services_.link, member_.id};
   Spill spill_;
+  std::string spill_failure_;
   std::unique_ptr<Storage> storage_;
   MemoryStorage* memory_ = nullptr;  // storage_, as one or the other
   DiskStorage* disk_ = nullptr;

@@ -40,9 +40,19 @@ protocol::Credit Copy::credit() {
   return {credit.bytes_per_second, now >= next_trickle_ ? 1U : 0U};
 }
 
+// If the disk refuses, a replica fails in step(). A primary keeps the bytes, and its guest waits for their
+// release.
+Blob Copy::spill(Blob bytes) {
+  const Result<Blob> kept = spill_.keep(bytes.view());
+  if (!kept && node_->replica() != nullptr)
+    spill_failure_ = "no room for a large epoch: " + kept.error().message;
+  return kept.value_or(std::move(bytes));
+}
+
 // The guest itself resumes in step(), once the image has caught up.
 void Copy::run_guest() {
   tenure_ = {};
+  spill_failure_.clear();
   if (node_->takeover_cause().empty()) return;
   tenure_.failover = {to_seconds(std::chrono::system_clock::now().time_since_epoch()),
                       node_->takeover_cause()};
