@@ -125,6 +125,15 @@ def test_a_workload_that_fits_no_host_is_refused(start_cluster):
     assert cluster.status() == {}
 
 
+def test_a_workload_may_take_all_of_a_hosts_memory(start_cluster):
+    cluster = start_cluster(hosts=3, flags={"host0": ["--memory=64MiB"]})
+    guest = cluster.binaries / "ccr-chain-guest"
+    cluster.control.create(Workload("app", 9000, "64MiB", [guest]), {"primary": "host0"})
+    assert cluster.status()["app"]["primary"] == "host0"
+    flags = ["--memory=1MiB", "--port=9001", "--primary=host0"]
+    assert_fails_in_one_line(cluster.control.command("create", "more", *flags, "--", guest), "memory")
+
+
 def test_up_on_a_port_in_use(home):
     port = free_ports(100)[0]
     with socket.create_server((GATEWAYS[0], port)):
