@@ -1,5 +1,6 @@
 """Merges what the machines recorded, phase by phase. Pure functions."""
 
+import itertools
 import math
 import statistics
 from collections import defaultdict
@@ -70,7 +71,7 @@ class Run:
         by_rack: dict[str, list[Buckets]] = defaultdict(list)
         for load in self.loads:
             for rack, seconds in load["second_histograms"].items():
-                by_rack[rack] += seconds[int(phase.begin):int(phase.end)]
+                by_rack[rack] += itertools.islice(seconds, int(phase.begin), int(phase.end))
         pooled = merged_quantiles(buckets for seconds in by_rack.values() for buckets in seconds)
         racks = {rack: merged_quantiles(seconds)["p99_ms"] for rack, seconds in by_rack.items()}
         answered = (

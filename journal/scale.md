@@ -1,0 +1,58 @@
+# What scale taught
+
+The figures are in docs/fleet.md. Separate machines here are virtual ones, joined by tunnels that use their cores.
+
+## Nothing but a last resort may read the whole fleet
+
+The first try at 400 workloads on 1,000 hosts, on one busy machine, collapsed: 51 of 200 parallel creates failed. Each
+placement read every host's entry, and each waiting create polled every 50 ms. Hosts now publish under their rack too, placement
+reads that first, and waits poll less often as they last. The next try passed, though with 16 creates at a time; 128 at a time
+passed on 442 separate hosts. A cache of the list in each process was rejected unmeasured, since the readers are hundreds
+of different processes.
+
+The same run showed 2,900 etcd requests a second from 1,000 empty hosts, where leases explain 670. Use was rounded before it was
+published, but disk capacity was not, and it follows the file system's free space. Rounding it left 990, and etcd went from 4.6
+cores to 2.6.
+
+Gateways got `--rack` before the first large run: 80 of them, each serving 400 workloads, would be 32,000 threads and links.
+
+## Moving back
+
+A promoted standby places its own new standby as if it were a primary, so the way home takes two resyncs, not three. The second
+lands on the copy that it just left: 11 s for 16 GiB, against 31 s for a fresh one. Each move must strictly improve a fixed order
+(named host, role, rack) in which load plays no part, so no two moves can undo each other. Only a failing host can cause
+flapping, and the doubling wait is for that.
+
+A workload that names its primary does pay three resyncs when that host is slow to return. Waiting for it would save one, at the
+price of staying unprotected, so protection goes first.
+
+## Turns at a standby host
+
+A host admits four fills at once. The first rule sent the rest to any other standby host. In 20 racks that protected all
+20 within 9 to 20 s, but put 12 on hosts that had their own rack to carry while two spares stood nearly empty. A minute later
+the host with 23 standbys made all of them wait 4 s. Its counters were not collected, so the cause is a guess: its tunnel, or its
+memory, which was 81% full. Now a standby passes a busy host only for one with at most four more. In three racks all
+20 went to the spares, within 7 to 21 s: waiting cost almost nothing.
+
+## A power cut is not an instant
+
+Every earlier test of power loss stopped all hosts together. On 444 machines the cut took seconds to reach them all, and 21
+workloads saw their witness die, dropped it after 500 ms as they must, went on replying, and then lost both copies in memory. No
+rule was broken, and they stayed `down` rather than go on silently, but released replies were gone.
+
+A pause under a second when a witness dies, and a disk behind every reply, cannot both hold with one witness. A second witness, or a
+standby that logs to its own disk while no witness is recorded, would close the gap; neither is built. What works today is to
+stop etcd first, since no replica can be dropped without it. Three racks lost nothing that way, with one host going 3 s before the rest.
+
+## Wrong guesses
+
+- The first power cut of one rack ended with four clients reporting impossible fills, which looked like a rollback. All four came in
+  resends of reports made after the restore. A backlog of 25 s is more than the matcher's 64 MiB of history; with 384 MiB the run was clean.
+- The first rack had a p99 of 48 ms. The two machines of gateways and clients were at 7 of 8 cores; four gave 11.5 ms.
+- Matchers without replication were meant to be the floor. Twenty of them timed out, because a gateway batches and they do not.
+
+## Idle cost
+
+An idle workload takes 2.2% of a core on one busy machine, and about 2.7% on separate ones, against a target of 1%. Its
+three threads wake about 290 times a second between them, at over 100 µs each on virtual machines, nearly all for heartbeats. Reaching 1% takes
+an interval of about 75 ms. That is longer than the lease, so the lease would have to grow, and every failover outwaits it. The pause matters more.
