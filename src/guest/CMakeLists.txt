@@ -1,7 +1,7 @@
 # The runtime that guests link, as ccr::guest. It takes no sanitizer, and no library but the diff.
 add_library(ccr_guest STATIC checkpointer.cpp connection_set.cpp heap.cpp image.cpp malloc.cpp page_heap.cpp
-                             runtime.cpp sandbox.cpp startup.cpp store_decoder.cpp system.cpp tracker.cpp
-                             ../codec/diff.cpp ../codec/patch.cpp)
+                             runtime.cpp sandbox.cpp signal_return.cpp startup.cpp store_decoder.cpp system.cpp
+                             tracker.cpp ../codec/diff.cpp ../codec/patch.cpp)
 add_library(ccr::guest ALIAS ccr_guest)
 set_target_properties(ccr_guest PROPERTIES OUTPUT_NAME ccr-guest EXPORT_NAME guest)
 target_link_libraries(ccr_guest PRIVATE $<BUILD_INTERFACE:ccr_warnings> INTERFACE stdc++ m)

@@ -12,6 +12,7 @@
 #include <csignal>
 
 #include "guest/runtime.h"
+#include "guest/signal_return.h"
 
 namespace ccr::guest {
 namespace {
@@ -132,7 +133,7 @@ void on_signal(int signal, siginfo_t* info, void* context) {
   const bool is_nested =
       machine.gregs[REG_RSP] - reinterpret_cast<uintptr_t>(interrupted.uc_stack.ss_sp) < kSignalStackSize;
   if (signal == SIGBUS && !is_nested && runtime().tracker().handle_fault(address, machine)) {
-    return resume_from_signal(machine);
+    return resume_from_signal(interrupted);
   }
   if (signal != SIGSYS || !from_kernel) die(Cause::kSignal, signal, address);
   greg_t* registers = machine.gregs;

@@ -3,9 +3,6 @@
 #include <linux/futex.h>
 #include <unistd.h>
 
-#include <csignal>
-#include <cstring>
-
 #include "channel/pacing.h"
 
 namespace ccr::guest {
@@ -35,29 +32,6 @@ void die(channel::LastWords::Cause cause, int number, uint64_t address) {
 void die(std::initializer_list<const char*> parts, int error) {
   join(parts, shared().status.last_words.text);
   die(channel::LastWords::Cause::kRuntime, error);
-}
-
-// The signal stack is in use only while the stack pointer is on it, so the registers are all there is to
-// restore.
-void resume_from_signal(const mcontext_t& context) {
-  _fpx_sw_bytes saved{};  // the kernel's note of what it saved, which ends the legacy area
-  std::memcpy(&saved, reinterpret_cast<const char*>(context.fpregs + 1) - sizeof saved, sizeof saved);
-  if (saved.magic1 != FP_XSTATE_MAGIC1) return;
-
-  const greg_t* registers = context.gregs;
-  greg_t frame[] = {registers[REG_RIP], 0, registers[REG_EFL], registers[REG_RSP], 0};  // as iretq pops it
-  asm("mov %%cs, %0; mov %%ss, %1" : "=r"(frame[1]), "=r"(frame[4]));
-  static_assert(REG_R8 == 0 && REG_RDI == 8 && REG_RCX == 14);
-  asm volatile(
-      "xrstor64 (%[vectors]); mov %[registers], %%rsp;"
-      "pop %%r8; pop %%r9; pop %%r10; pop %%r11; pop %%r12; pop %%r13; pop %%r14; pop %%r15;"
-      "pop %%rdi; pop %%rsi; pop %%rbp; pop %%rbx; pop %%rdx; pop %%rax;"
-      "xchg %%rcx, %%rsp; mov (%%rcx), %%rcx; iretq"
-      :
-      : [vectors] "D"(context.fpregs), [registers] "S"(registers), "c"(frame), "a"(saved.xstate_bv),
-        "d"(saved.xstate_bv >> 32)
-      : "memory");
-  __builtin_unreachable();
 }
 
 void print(std::initializer_list<const char*> parts) {

@@ -4,7 +4,6 @@
 
 #include <sys/mman.h>
 #include <sys/syscall.h>
-#include <ucontext.h>
 
 #include <cerrno>
 #include <ctime>
@@ -43,9 +42,6 @@ inline long require(long result, const char* step) {
   if (result < 0) die({"could not ", step}, static_cast<int>(-result));
   return result;
 }
-
-// Leaves a handler that blocks no signal, without entering the kernel. Returns on a CPU that has no XSAVE.
-void resume_from_signal(const mcontext_t& context);
 
 // Writes to the host's log.
 void print(std::initializer_list<const char*> parts);

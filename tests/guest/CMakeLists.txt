@@ -7,5 +7,10 @@ ccr_library(ccr_test_host SOURCES test_host.cpp LINKS ccr_channel ccr_codec)
 target_compile_definitions(ccr_test_host PRIVATE CCR_PROGRAMS="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
 
 file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
-ccr_test(guest_test SOURCES ${sources} ${PROJECT_SOURCE_DIR}/src/guest/store_decoder.cpp LINKS ccr_test_host)
+if(CCR_SANITIZE) # a sanitizer needs every signal handler to return
+  list(FILTER sources EXCLUDE REGEX single_step_test)
+endif()
+set(runtime ${PROJECT_SOURCE_DIR}/src/guest)
+ccr_test(guest_test SOURCES ${sources} ${runtime}/signal_return.cpp ${runtime}/store_decoder.cpp
+         LINKS ccr_test_host)
 add_dependencies(guest_test ccr-probe-guest ccr-ordinary-guest)

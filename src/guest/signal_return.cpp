@@ -1,0 +1,45 @@
+#include "guest/signal_return.h"
+
+#include <csignal>
+#include <cstdint>
+#include <cstring>
+
+namespace ccr::guest {
+namespace {
+
+// UC_FP_XSTATE, whose header clashes with libc's. FP_XSTATE_MAGIC1 does not tell: Linux always writes it.
+constexpr unsigned long kSavedByXsave = 1;
+
+bool has_shadow_stack() {
+  uint64_t pointer = 0;
+  asm volatile("rdsspq %0" : "+r"(pointer));  // does nothing without one, on any CPU
+  return pointer != 0;
+}
+
+}  // namespace
+
+// The signal stack is in use only while the stack pointer is on it, so the registers are all there is to
+// restore.
+void resume_from_signal(const ucontext_t& context) {
+  if ((context.uc_flags & kSavedByXsave) == 0 || has_shadow_stack()) return;
+  const mcontext_t& machine = context.uc_mcontext;
+  _fpx_sw_bytes saved{};  // the kernel's note of what it saved, which ends the legacy area
+  std::memcpy(&saved, reinterpret_cast<const char*>(machine.fpregs + 1) - sizeof saved, sizeof saved);
+
+  const greg_t* registers = machine.gregs;
+  greg_t frame[] = {registers[REG_RIP], 0, registers[REG_EFL], registers[REG_RSP], 0};  // as iretq pops it
+  asm("mov %%cs, %0; mov %%ss, %1" : "=r"(frame[1]), "=r"(frame[4]));
+  static_assert(REG_R8 == 0 && REG_RDI == 8 && REG_RCX == 14);
+  asm volatile(
+      "xrstor64 (%[vectors]); mov %[registers], %%rsp;"
+      "pop %%r8; pop %%r9; pop %%r10; pop %%r11; pop %%r12; pop %%r13; pop %%r14; pop %%r15;"
+      "pop %%rdi; pop %%rsi; pop %%rbp; pop %%rbx; pop %%rdx; pop %%rax;"
+      "xchg %%rcx, %%rsp; mov (%%rcx), %%rcx; iretq"
+      :
+      : [vectors] "D"(machine.fpregs), [registers] "S"(registers), "c"(frame), "a"(saved.xstate_bv),
+        "d"(saved.xstate_bv >> 32)
+      : "memory");
+  __builtin_unreachable();
+}
+
+}  // namespace ccr::guest
