@@ -15,9 +15,11 @@ void Etcd::lookup(Process& client, Reply reply) {
 }
 
 void Etcd::swap(Process& client, const Record& record, int64_t expected_revision, Reply reply) {
-  const auto compare_and_swap = [this, &client, record, expected_revision] {
+  const bool could_not_know =
+      machine.reaches(client.machine()) || world_.now() - last_answered_[&client] < kTimeToKnow;
+  const auto compare_and_swap = [this, &client, record, expected_revision, could_not_know] {
     if (is_lost() || state_.revision != expected_revision || state_.record.version >= record.version) return;
-    if (!machine.reaches(client.machine())) ++unheard_swaps;
+    if (could_not_know && !machine.reaches(client.machine())) ++unheard_swaps;
     put(record);
   };
   request(client, compare_and_swap, std::move(reply));
@@ -37,6 +39,7 @@ void Etcd::request(Process& client, const Action& effect, Reply reply) {
     const bool arrives = client.machine().reaches(machine);
     if (arrives && machine.reaches(client.machine()) && (troubles == 0 || random.one_in(2))) {
       effect();
+      last_answered_[&client] = world_.now();
       return client.post(way_back, [reply, state = state_] { reply(state); });
     }
     if (arrives && !random.one_in(3)) world_.after(random.between(0s, random.one_in(2) ? 50ms : 3s), effect);

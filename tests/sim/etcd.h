@@ -5,6 +5,8 @@
 
 namespace ccr::sim {
 
+inline constexpr Duration kTimeToKnow = 50ms;  // nobody can know of a fault sooner
+
 class Etcd {
  public:
   using Reply = std::function<void(const Result<Lookup>&)>;
@@ -21,7 +23,7 @@ class Etcd {
   bool is_lost() const { return state_.state == Lookup::State::kMissing; }
 
   Machine machine;
-  int unheard_swaps = 0;  // that applied, though their makers could not hear the answer
+  int unheard_swaps = 0;  // that applied, and whose makers went deaf too late to know of it
   int troubles = 0;       // while not 0, half of all requests time out
 
  private:
@@ -29,6 +31,7 @@ class Etcd {
 
   World& world_;
   std::function<void(const Record&)> on_change_;
+  std::map<const Process*, Time> last_answered_;
   Lookup state_;
 };
 

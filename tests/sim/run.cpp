@@ -6,6 +6,7 @@
 namespace ccr::sim {
 namespace {
 
+constexpr Duration kProtectWithin = 10s;
 constexpr Duration kHealWithin = 40s;
 constexpr int kRecoveryAttempts = 3;
 
@@ -22,6 +23,11 @@ Shape draw_shape(Random& random, bool stormy) {
           .credit = {either(kUnlimitedRate, uint64_t{300'000}), either(256 * kKiB, uint64_t{600})},
           .ballast = stormy && random.one_in(100) ? 512 * kKiB : 0,
           .fragile_images = stormy && random.one_in(4)};
+}
+
+// Its guest may dirty more than its link carries, so replies queue with no fault.
+bool is_overloaded(const Shape& shape) {
+  return shape.ballast != 0 && shape.credit.bytes_per_second != kUnlimitedRate;
 }
 
 bool settle(Cluster& cluster) {
@@ -67,7 +73,7 @@ void outlast_faults(Cluster& cluster, Faults& faults) {
     faults.inject_lasting();
   }
   const auto serves = [&, since = world.now() + 1s] { return cluster.last_reply > since; };
-  world.run_for(50ms);  // nobody can know of a fault sooner, so a swap may yet lean on its victim
+  world.run_for(kTimeToKnow);  // a swap may yet lean on the last fault's victim
   const bool could_serve = cluster.could_serve();
   // A swap that is under way when its maker goes deaf can leave only deaf copies in the record.
   const auto is_excused = [&] {
@@ -92,18 +98,21 @@ void weather_storm(Cluster& cluster, Faults& faults) {
   }
 }
 
-// Runs until the workload is back, which it returns, or needs an operator.
-bool comes_back(Cluster& cluster) {
+// Runs until the workload is back, which it returns, or needs an operator. Its time runs from `since`.
+bool comes_back(Cluster& cluster, Time since) {
   const auto is_back = [&] { return cluster.is_protected() && cluster.all_answered(); };
   const auto is_halted = [&] { return !cluster.record().halted.empty() && cluster.record().distrusted == 0; };
   const auto is_down = [&] {
     return cluster.etcd.is_lost() || is_halted() || !cluster.observer.recoverable();
   };
   cluster.world.run_for(300ms);
-  // Clients have stopped asking, so replies end. A backlog on a narrow link may take long to get there.
-  while (!cluster.run_until([&] { return is_down() || is_back(); }, kHealWithin)) {
-    require(cluster.world.now() - cluster.last_reply < kHealWithin,
-            "a recorded copy survives, but the workload did not come back");
+  // Clients have stopped asking, so replies end. Only an overloaded link is given the time to drain.
+  const auto is_late = [&] {
+    const Time start = is_overloaded(cluster.shape) ? std::max(since, cluster.last_reply) : since;
+    return cluster.world.now() - start > kHealWithin;
+  };
+  for (; !is_down() && !is_back(); cluster.world.run_for(20ms)) {
+    require(!is_late(), "a recorded copy survives, but the workload did not come back");
   }
   require(cluster.record().halted.empty() || cluster.bad_luck >= 2 || cluster.observer.any_rolled_back(),
           "halted for no cause: {}", cluster.record().halted);
@@ -123,12 +132,13 @@ Ending run_many_faults(Cluster& cluster, Faults& faults) {
   cluster.world.random.one_in(5) ? outlast_faults(cluster, faults) : weather_storm(cluster, faults);
   faults.heal();
   cluster.trading = false;
-  if (comes_back(cluster)) return Ending::kHealed;
+  if (comes_back(cluster, cluster.world.now())) return Ending::kHealed;
   for (int attempt = 0; attempt < kRecoveryAttempts; ++attempt) {
     cluster.world.run_for(4s);  // the observer still checks all that is released
+    const Time asked = cluster.world.now();
     const bool planned = recover(cluster, true);
     if (planned) await_service(cluster);
-    if (comes_back(cluster)) return cluster.observer.forced() ? Ending::kForced : Ending::kRecovered;
+    if (comes_back(cluster, asked)) return cluster.observer.forced() ? Ending::kForced : Ending::kRecovered;
     if (!planned && !cluster.observer.recoverable()) return Ending::kCopiesDestroyed;
   }
   throw Violation("`ccr recover --force` did not bring the workload back");
@@ -147,8 +157,8 @@ Outcome run(uint64_t seed, Trace trace) {
   Outcome outcome;
   try {
     if (!stormy || !random.one_in(20)) {
-      require(cluster.run_until([&] { return cluster.is_protected(); }, kHealWithin),
-              "it was never protected");
+      const Duration limit = is_overloaded(cluster.shape) ? kHealWithin : kProtectWithin;
+      require(cluster.run_until([&] { return cluster.is_protected(); }, limit), "it was never protected");
     }
     world.run_for(random.between(100ms, 300ms));
     if (stormy) {

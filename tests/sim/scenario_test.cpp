@@ -95,13 +95,19 @@ TEST_P(Scenario, ACutStandbyLinkDropsTheStandbyAndKeepsThePrimary) {
 }
 
 TEST_P(Scenario, MinutesWithoutEtcdChangeNothingForClients) {
+  const uint64_t version = record().version;
   cluster.etcd.machine.powered = false;
-  EXPECT_FALSE(cluster.run_until([&] { return status().state == Status::State::kHolding; }, 2min));
+  const auto has_other_trouble = [&] {
+    const Status now = status();
+    return now.state == Status::State::kHolding || (now.state != Status::State::kProtected &&
+                                                    now.reason.find("cannot use etcd") == std::string::npos);
+  };
+  EXPECT_FALSE(cluster.run_until(has_other_trouble, 2min));
   EXPECT_LT(cluster.longest_wait, 50ms);
   EXPECT_NE(status().reason.find("cannot use etcd"), std::string::npos);
   cluster.etcd.machine.powered = true;
   expect_protected();
-  EXPECT_EQ(record().term, 1);
+  EXPECT_EQ(record().version, version);
 }
 
 TEST_P(Scenario, AStandbyThatIsCutFromEtcdDoesNotProtect) {
