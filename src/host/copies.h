@@ -25,7 +25,7 @@ class CopyRef {
   }
   template <typename T, typename Function>
   Result<T> wait(Function function) const {
-    return wait_on<T>(mailbox_, [&](Promise<T> promise) { function(*copy_, std::move(promise)); });
+    return wait_on<T>(mailbox_, [&](const Promise<T>& promise) { function(*copy_, promise); });
   }
 
  private:

@@ -32,6 +32,7 @@ Result<control::Verification> verify_copies(Services& services, const CopyRef& p
         copy.driver()->begin_digest(begun);
       }));
   std::vector<std::future<control::CopyDigest>> replicas;
+  replicas.reserve(digesting.replicas.size());
   for (const protocol::Member& replica : digesting.replicas) {
     replicas.push_back(std::async(std::launch::async, [&] {
       const control::Client client(services.security, replica.address, services.workers.stop_token());
