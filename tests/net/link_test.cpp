@@ -105,8 +105,9 @@ TEST_F(LinkTest, OutlastsAChangeOfTrafficKey) {
 }
 
 TEST_F(LinkTest, ARefusalIsHeardDespitePipelinedBulk) {
+  const Bytes frame(kMaxFrameSize);
   Link out = dial(reception.address());
-  for (int i = 0; i < 4; ++i) out.send({Bytes(kMaxFrameSize)});
+  for (int i = 0; i < 4; ++i) out.send({frame});
   reception.next().incoming.refuse("no such workload");
   EXPECT_EQ(ending(dialer).cause, Cause::kRejected);
   EXPECT_EQ(dialer.closed->message, "no such workload");
