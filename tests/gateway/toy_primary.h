@@ -4,6 +4,7 @@
 
 #include <future>
 #include <set>
+#include <vector>
 
 #include "gateway/workload.h"
 #include "tests/net/support.h"
@@ -52,10 +53,10 @@ class ToyPrimary {
  private:
   void on_message(protocol::PeerId from, const protocol::Message& message) {
     gateway_ = from;
-    if (std::holds_alternative<protocol::Hello>(message))
-      return send(protocol::Welcome{term_, state_.input_taken});
+    if (const auto* hello = std::get_if<protocol::Hello>(&message)) return welcome(hello->output_received);
     if (state_.retiring) {
       state_ = {};
+      outputs_.clear();
       send(protocol::Refusal{term_, protocol::Refusal::Cause::kRetired, "retired"});
       return peers_.disconnect(from);
     }
@@ -66,6 +67,14 @@ class ToyPrimary {
       while (const std::optional<Event> event = take_event(events)) run_guest(*event);
     }
     release({});
+  }
+
+  // A gateway that has heard nothing for a while greets again, and ignores output until it is welcomed.
+  void welcome(uint64_t output_received) {
+    send(protocol::Welcome{term_, state_.input_taken});
+    for (const protocol::Output& output : outputs_) {
+      if (output.offset >= output_received) send(output);
+    }
   }
 
   void run_guest(const Event& event) {
@@ -93,7 +102,8 @@ class ToyPrimary {
     release(Blob(std::move(bytes)));
   }
   void release(const Blob& events) {
-    send(protocol::Output{term_, state_.output_sent, state_.input_taken, 0, events});
+    outputs_.push_back({term_, state_.output_sent, state_.input_taken, 0, events});
+    send(outputs_.back());
     state_.output_sent += events.size();
   }
   void send(const protocol::Message& message) { peers_.send(gateway_, protocol::Lane::kGateway, message); }
@@ -101,6 +111,7 @@ class ToyPrimary {
   const net::Security security_;
   const protocol::Term term_;
   State state_;
+  std::vector<protocol::Output> outputs_;  // all that this term has released
   protocol::PeerId gateway_ = 0;
   net::Loop loop_;
   peers::Peers peers_{
