@@ -126,7 +126,7 @@ def test_a_workload_that_fits_no_host_is_refused(start_cluster):
 
 
 def test_a_workload_may_take_all_of_a_hosts_memory(start_cluster):
-    cluster = start_cluster(hosts=3, flags={"host0": ["--memory=64MiB"]})
+    cluster = start_cluster(hosts=3, flags={"host0": ["--memory=64MiB", "--overcommit=false"]})
     guest = cluster.binaries / "ccr-chain-guest"
     cluster.control.create(Workload("app", 9000, "64MiB", [guest]), {"primary": "host0"})
     assert cluster.status()["app"]["primary"] == "host0"
