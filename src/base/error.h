@@ -37,7 +37,8 @@ tl::unexpected<Error> fail_errno(fmt::format_string<Args...> format, Args&&... a
 
 #define CCR_CHECK(condition) ((condition) ? void() : ::ccr::check_failed(#condition, __FILE__, __LINE__))
 
-// Returns the error of a Result, or yields its value.
+// Returns the error of a Result, or yields its value. The return leaks whatever a surrounding `new` or braced
+// list has made so far, so keep it out of those.
 #define CCR_TRY(...)                                                     \
   ({                                                                     \
     auto&& ccr_tried = (__VA_ARGS__);                                    \

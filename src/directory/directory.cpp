@@ -70,7 +70,8 @@ Result<> check_port(const Spec& spec, const Range& port) {
 }  // namespace
 
 Result<std::unique_ptr<Directory>> Directory::open(const Config& config) {
-  return std::unique_ptr<Directory>(new Directory(CCR_TRY(Etcd::open(config))));
+  std::unique_ptr<Etcd> etcd = CCR_TRY(Etcd::open(config));
+  return std::unique_ptr<Directory>(new Directory(std::move(etcd)));
 }
 
 Directory::Directory(std::unique_ptr<Etcd> etcd) : etcd_(std::move(etcd)) {}

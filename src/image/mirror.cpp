@@ -32,7 +32,10 @@ Mirror::Mirror(std::unique_ptr<MappedImage> target, std::unique_ptr<Fill> fill, 
 Mirror::~Mirror() { cancel(); }
 
 Result<bool> Mirror::apply(const protocol::Entry& entry) {
-  if (!cursor_) cursor_ = Cursor{entry.body, CCR_TRY(decoder_.decode(entry.pages(), image()->page_count()))};
+  if (!cursor_) {
+    const auto changes = CCR_TRY(decoder_.decode(entry.pages(), image()->page_count()));
+    cursor_ = Cursor{entry.body, changes};
+  }
   if (!CCR_TRY(apply_changes(*cursor_, digest_.lock().get()))) return false;
   cursor_.reset();
   if (!exact_) {
