@@ -71,7 +71,7 @@ Result<> ChangeSorter::add_change(protocol::Index index, const Change& change) {
 }
 
 Result<> ChangeSorter::finish() {
-  if (!file_) staged_.reserve(arena_used_);
+  if (!file_ && arena_used_ > 0) in_memory_ = CCR_TRY(Mapping::map(-1, arena_used_));
   CCR_TRY(empty_arena());
   arena_ = Mapping();
   return write_staged(staged_.size());
@@ -113,8 +113,14 @@ Result<> ChangeSorter::empty_arena() {
 }
 
 Result<> ChangeSorter::add_piece(Stripe& stripe, ByteView changes) {
+  if (!file_) {
+    std::ranges::copy(changes, in_memory_.data() + file_size_);
+    stripe.pieces.push_back({.offset = file_size_, .size = static_cast<uint32_t>(changes.size())});
+    file_size_ += changes.size();
+    return {};
+  }
   const size_t start = staged_.size();
-  const bool compressed = file_ && (!pace_.is_urgent() || file_size_ > kMaxExpansion * encoded_bytes_);
+  const bool compressed = !pace_.is_urgent() || file_size_ > kMaxExpansion * encoded_bytes_;
   if (compressed) {
     codec::compress(changes, staged_);
   } else {
@@ -156,7 +162,7 @@ Result<> ChangeSorter::Cursor::advance() {
 Result<> ChangeSorter::Cursor::load_next_piece() {
   const Piece& piece = sorter_->stripes_[stripe_].pieces[next_piece_++];
   if (!sorter_->file_) {
-    piece_ = Reader(ByteView(sorter_->staged_).subspan(piece.offset, piece.size));
+    piece_ = Reader({sorter_->in_memory_.data() + piece.offset, piece.size});
     return {};
   }
   const size_t lead = piece.offset % kSectorSize;

@@ -75,6 +75,7 @@ class ChangeSorter {
   uint64_t encoded_bytes_ = 0;
 
   std::optional<DirectFile> file_;  // none, if all fitted in the arena
+  Mapping in_memory_;  // then in its place; not from malloc, which would keep as much for each thread
   uint64_t file_size_ = 0;
   Bytes staged_;  // what follows the file's end
   AlignedBuffer write_buffer_;
