@@ -101,7 +101,7 @@ def test_witness_disk_fails(start_trial, finish, fault):
     getattr(disk, fault)()
     trial.client().ask("noise", 4)
     cluster.processes[PRIMARY].wait_for_output(f"chain: dropped witness {WITNESS}")
-    trial.wait_for_status("a new witness", lambda row: row["witness"] not in (None, WITNESS))
+    trial.wait_for_status("protection", lambda row: row["state"] == "protected" and row["witness"] != WITNESS)
     row = trial.wait_for_status("the other", lambda row: row["state"] == "protected", "other")
     assert row["term"] == 1
     disk.resume()

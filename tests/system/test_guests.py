@@ -104,9 +104,9 @@ def send_until_refused(address, port, payload):
 
 
 def test_garbage_is_refused_on_every_port(trial, finish):
-    oversized_tls_record = b"\x16\x03\x01\xff\xff" + bytes(MIB)
-    payloads = [random.Random(1).randbytes(4 * MIB), b"GET / HTTP/1.1\r\n\r\n", oversized_tls_record]
-    with trial.memory_within(mib=200, nodes=[PRIMARY, "gateway0"]):
+    payloads = [random.Random(1).randbytes(4 * MIB), b"\xff" * 64, b"GET / HTTP/1.1\r\n\r\n"]
+    payloads.append(b"\x16\x03\x01\xff\xff" + bytes(MIB))  # a TLS record that is too large
+    with trial.memory_within(mib=200):
         for payload in payloads * 5:
             send_until_refused(trial.cluster.address(PRIMARY), HOST_PORT, payload)
         send_until_refused(trial.cluster.address(PRIMARY), HOST_PORT, b"")

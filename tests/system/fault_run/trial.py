@@ -82,11 +82,11 @@ class Trial:
         return sum(exchange.lost for exchange in self.record.exchanges)
 
     @contextmanager
-    def memory_within(self, mib, nodes=None):
+    def memory_within(self, mib):
         """Fails if a host or a gateway takes more than that meanwhile. Guests' images do not count."""
 
         def check():
-            for name in nodes or self.cluster.hosts + self.cluster.gateways:
+            for name in self.cluster.hosts + self.cluster.gateways:
                 used = read_usage(self.cluster.processes[name].pid, name).memory_mib["private"]
                 assert used < mib, f"{name} took {used:.0f} MiB"
 
