@@ -121,6 +121,7 @@ void Node::on_placed(const Result<Member>& member, Time now) {
   notice_stall(now);
   if (primary_ && !primary_->stopping()) primary_->replicas().on_placed(member, now);
   if (!std::exchange(placing_, false)) return;
+  restored_on_ = member ? member->host : "";
   next_restore_ = now + (member ? kRestoreAfter : kTakeOverAfter);
 }
 
@@ -212,7 +213,10 @@ void Node::take_over(Time now) {
   if (!replica_->is_synced()) return;
   if (!keeper_.read_since(attempt)) return keeper_.refresh();
   placing_ = true;
-  context_.environment.place({Role::kPrimary, {}, {}});
+  // A host that was restored on, and failed in its turn, may be the cause. It gets the next try but one.
+  HostWish wish{Role::kPrimary};
+  if (restored_on_ == current.primary.host) wish.avoid.push_back(restored_on_);
+  context_.environment.place(wish);
 }
 
 bool Node::is_spare(Time read_since, Time now) const {

@@ -73,6 +73,7 @@ class Node {
   Term led_term_ = 0;  // the last in which it was the primary
   std::optional<Parting> parting_;
   bool placing_ = false;
+  std::string restored_on_;  // the host that took the last restore
   Time next_restore_{};
   Time disk_tested_for_{};
   Time next_check_{};
