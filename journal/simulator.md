@@ -33,10 +33,8 @@ None lost a reply. They were false reports, long pauses, lost service and unboun
 | 10 | A filled replica queued up to two seconds of entries, with no fault | It stopped applying them when its fill ended, and nothing was being released yet. | It applies them at once until the primary begins to wait for it. |
 | 11 | The standby queued without limit during a witness's resync, with etcd failing | The log was freed for a resync that no release was waiting for. | It is freed only while no replica on another host is well. |
 | 12 | A witness whose disk had just filled deposed the primary, then failed | It had written nothing since, so the fix of 6 saw no trouble. One seed in 600,000. | It writes its term again, and waits for that, before it asks. |
-
-One case is left as it is. If etcd loses its data twice within a moment, with `ccr recover` between, a gateway may
-have seen a term that no copy remembers. It then refuses the next recovered record until it is restarted. The
-simulator loses etcd once a run.
+| 13 | After etcd lost its data twice, a gateway refused the recovered record | It had taken up an earlier recovered record, of which no copy ever heard. For a while the simulator hid this by losing etcd once a run. | A gateway takes up no record that lacks a primary. |
+| 14 | No service, with the primary cut from the gateway and the standby from etcd | Every restore landed on the primary's host again. | A restore avoids the host of the last one, if that is the primary that failed. |
 
 ## Checks that were too weak
 
@@ -48,8 +46,10 @@ simulator loses etcd once a run.
   down with the hosts.
 
 Two checks were wrong the other way. Three seeds whose load far exceeded their link were still draining it after
-40 s, so the limit for coming back now runs from the last reply. And a standby that is filled from a rolled-back
-disk now counts as rolled back itself.
+40 s, so for such seeds the limit for coming back runs from the last reply. And a standby that is filled from a
+rolled-back disk now counts as rolled back itself.
+
+A [review](test-review.md) then found that some allowances were wider than their reasons.
 
 ## Which faults lose data
 

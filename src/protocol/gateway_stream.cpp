@@ -114,6 +114,8 @@ void GatewayStream::on_lookup(const Result<Lookup>& lookup, Time now) {
 
 void GatewayStream::on_record(const Record& record, Time now) {
   if (record.spec.id != record_.spec.id || record.version <= record_.version || record.term < term_) return;
+  // Until a copy takes up a recovered record, none may know of it, and a second recovery could not exceed it.
+  if (record.primary.id == 0) return;
   const Record old = std::exchange(record_, record);
   if (member(old.primary.id) == nullptr) network_.disconnect(old.primary.id);
   for (const Member& replica : old.replicas) {

@@ -196,10 +196,7 @@ void Faults::trouble_etcd() {
   begin("trouble etcd", [this] { --cluster_.etcd.troubles; });
 }
 
-// Once a run: a second loss can take a recovered record that only a gateway has seen, and then that gateway
-// needs a restart.
 void Faults::lose_etcd() {
-  if (std::exchange(lost_etcd_, true)) return;
   cluster_.etcd.lose_everything();
   begin("lose etcd's data", [this] { recover(cluster_, false); });
 }

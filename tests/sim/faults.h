@@ -62,7 +62,6 @@ class Faults {
   std::vector<Kind> kinds_;
   bool single_ = false;
   bool lasting_ = false;
-  bool lost_etcd_ = false;
   std::list<Action> undos_;  // empty ones are done
 };
 
