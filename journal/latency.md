@@ -70,6 +70,20 @@ again, which kept it behind: five guests had a p99 of 211 ms. At 4 ms it was 32.
   because the hypervisor had yet to back the memory. That spoiled the comparisons of a 4 ms limit and of short slices,
   which were first runs.
 
+## On separate machines
+
+One rack on machines joined by tunnels had a p50 / p99 of 6.5 / 21.8 ms before the tick could grow, and 9.3 / 25.3 ms
+after, with half the epochs. The guess was that late timers on those machines lengthen the tick though cores are free.
+Three builds then ran once each on one new set of machines, whose round trip was 2 ms:
+
+| Build | p50 / p99, ms | Epochs a second, median |
+|---|---|---|
+| As it is | 9.9 / 26.9 | 486 |
+| The tick grows only while `/proc/stat` shows the machine over 75% busy | 9.2 / 63.5 | 501 |
+| That, and four epochs in flight | 11.3 / 38.9 | 530 |
+
+Neither brought the epochs back, and the tails are noise. So neither is kept, and the difference is unexplained.
+
 ## Twenty resyncs at once
 
 Creating twenty workloads together failed in most runs, because primaries dropped a standby that had "stopped
