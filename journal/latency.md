@@ -97,3 +97,9 @@ threads grow with the square root of its size. The failure has not come back. Th
 2. One link between two hosts for all their workloads, so that one wake-up serves many. It helps the standby and the
    gateways, which are shared.
 3. A cheaper path to clients than a TCP send and receive for each request.
+
+## Half an hour without a fault
+
+Three guests ran at peak for 30 minutes on a machine that builds and other tests kept at load averages of 50 to 120. No
+term changed, every sample said `protected`, all 135 million answers were right, and the copies were equal. The longest
+wait was 9.3 s. The load client itself was 2.2 s late then, so starvation is the likely cause, but it was not traced.
