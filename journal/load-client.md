@@ -45,3 +45,10 @@ Raising the client's priority, and Reno in place of BBR, changed nothing that st
 At first each answer was replaced by a request at once. The client then filled a core with tiny writes, so nobody could tell
 whether it or the server was the limit. It now waits until half of the window is answered. The unreplicated matcher's rate stayed
 between 190,000 and 260,000 a second with 4,096 in flight, and the client dropped to 72% busy while the matcher stayed at a full core.
+
+## A planned move taken for a false failover
+
+`bench/rack --fault freeze --tries 20` stopped after a few tries with "went from term 4 to 5 without a fault". On a second
+run, the hosts' logs gave that term's cause as a switchover: the workload had moved back to a primary's host other than its
+first, which was all that the check allowed. It now allows one switchover after each fault, by the cause that status reports.
+So it also catches a false failover that lands on the first host, which it used to excuse.

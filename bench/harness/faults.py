@@ -31,18 +31,22 @@ class Terms:
     """Knows which changes of primary have a cause: a fault, or the planned move back that follows one."""
 
     def __init__(self, status: Status) -> None:
-        self._homes = {name: row["primary"] for name, row in status.items()}
         self._known = dict(status)
+        self._displaced: set[str] = set()  # by a fault, and not moved back since
 
     def excuse(self, status: Status, victims: Sequence[str]) -> None:
         self._known.update({name: status[name] for name in victims})
+        self._displaced.update(victims)
 
     def check(self, status: Status) -> None:
         for name, row in status.items():
             known = self._known[name]
-            moved_back = known["primary"] != self._homes[name] == row["primary"]
-            if row["term"] != known["term"] + moved_back:
+            if row["term"] == known["term"]:
+                continue
+            planned = "switchover" in (row["last_failover"] or {}).get("cause", "")
+            if row["term"] != known["term"] + 1 or not planned or name not in self._displaced:
                 raise Failure(f"{name} went from term {known['term']} to {row['term']} without a fault")
+            self._displaced.remove(name)
         self._known = dict(status)
 
 

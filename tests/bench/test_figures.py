@@ -25,14 +25,16 @@ def test_faults_spare_each_workload_two_of_its_copies():
 
 
 def test_only_a_fault_or_the_move_back_after_it_excuses_a_new_term():
-    def at(primary, term):
-        return {"w": {"primary": primary, "term": term}}
+    def at(primary, term, cause="a switchover was asked for"):
+        return {"w": {"primary": primary, "term": term, "last_failover": {"cause": cause}}}
 
     terms = faults.Terms(at("home", 1))
     with pytest.raises(Failure, match="from term 1 to 2 without a fault"):
         terms.check(at("standby", 2))
     terms.excuse(at("standby", 2), ["w"])
-    terms.check(at("home", 3))
+    with pytest.raises(Failure, match="from term 2 to 3 without a fault"):
+        terms.check(at("home", 3, "primary standby was silent for 205 ms"))
+    terms.check(at("another home", 3))
     with pytest.raises(Failure, match="from term 3 to 4 without a fault"):
         terms.check(at("home", 4))
 
