@@ -63,7 +63,7 @@ std::shared_ptr<Image> image_of_records(BlockNumber resident_blocks) {
 
 std::shared_ptr<Mirror> time_resync(std::string_view name, const std::shared_ptr<Image>& from,
                                     const std::shared_ptr<Image>& to) {
-  auto mirror = must(Mirror::to_fill(to, image::always_room, [](const auto&) { return Result<>(); }));
+  auto mirror = must(Mirror::to_fill(to, image::always_room));
   const Loopback loopback([&](net::BlockingLink& link) {
     must(receive(link, *mirror, to->page_count(), [](size_t) { return 8 * kMiB; }));
   });
@@ -88,7 +88,7 @@ void time_fill(BlockNumber resident_blocks) {
   const auto mirror = time_resync("reused", from, to);
   image::Digest digest = 0;
   report("digest", [&] { digest = must(must(mirror->begin_digest())->finish()); });
-  const auto source = must(Mirror::over_exact(from, image::always_room));
+  const auto source = image::mirror_of(from);
   CCR_CHECK(digest == must(must(source->begin_digest())->finish()));
 }
 

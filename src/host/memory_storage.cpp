@@ -20,8 +20,7 @@ MemoryStorage::~MemoryStorage() {
 
 Result<> MemoryStorage::prepare_to_fill() {
   mirror_ =
-      CCR_TRY(image::Mirror::to_fill(image_, std::bind_front(&MemoryBudget::has_room, &services_.memory),
-                                     [](const protocol::Checkpoint&) { return Result<>(); }));
+      CCR_TRY(image::Mirror::to_fill(image_, std::bind_front(&MemoryBudget::has_room, &services_.memory)));
   return {};
 }
 

@@ -14,20 +14,14 @@ constexpr size_t kPrefetchDistance = 16;
 
 }  // namespace
 
-Result<std::shared_ptr<Mirror>> Mirror::to_fill(std::shared_ptr<Image> image, Room room, OnSeed on_seed) {
+Result<std::shared_ptr<Mirror>> Mirror::to_fill(std::shared_ptr<Image> image, Room room) {
   Mapping states = CCR_TRY(Mapping::map(-1, image->page_count()));
   auto target = CCR_TRY(MappedImage::map(std::move(image), std::move(room)));
-  auto fill = std::make_unique<Fill>(*target, std::move(states));
-  return std::shared_ptr<Mirror>(new Mirror(std::move(target), std::move(fill), std::move(on_seed)));
+  return std::shared_ptr<Mirror>(new Mirror(std::move(target), std::move(states)));
 }
 
-Result<std::shared_ptr<Mirror>> Mirror::over_exact(std::shared_ptr<Image> image, Room room) {
-  auto target = CCR_TRY(MappedImage::map(std::move(image), std::move(room)));
-  return std::shared_ptr<Mirror>(new Mirror(std::move(target), nullptr, {}));
-}
-
-Mirror::Mirror(std::unique_ptr<MappedImage> target, std::unique_ptr<Fill> fill, OnSeed on_seed)
-    : target_(std::move(target)), fill_(std::move(fill)), on_seed_(std::move(on_seed)), exact_(!fill_) {}
+Mirror::Mirror(std::unique_ptr<MappedImage> target, Mapping page_states)
+    : target_(std::move(target)), fill_(*target_, std::move(page_states)) {}
 
 Mirror::~Mirror() { cancel(); }
 
@@ -39,8 +33,8 @@ Result<bool> Mirror::apply(const protocol::Entry& entry) {
   if (!CCR_TRY(apply_changes(*cursor_, digest_.lock().get()))) return false;
   cursor_.reset();
   if (!exact_) {
-    exact_ = fill_->finished() && entry.position.ends_epoch != 0;
-    fill_->note_applied(entry.position.index);
+    exact_ = fill_.finished() && entry.position.ends_epoch != 0;
+    fill_.note_applied(entry.position.index);
   }
   return true;
 }
@@ -69,8 +63,8 @@ Result<bool> Mirror::apply_changes(Cursor& cursor, DigestScan* digest) {
 
 Result<bool> Mirror::write_page(const codec::Change& change, DigestScan* digest) {
   if (!exact_) {
-    if (change.kind == Kind::kPatch && fill_->state_of(change.page) == Fill::PageState::kMissing) return true;
-    if (!fill_->settle(change.page)) return false;
+    if (change.kind == Kind::kPatch && fill_.state_of(change.page) == Fill::PageState::kMissing) return true;
+    if (!fill_.settle(change.page)) return false;
   }
   if (digest != nullptr) CCR_TRY(digest->preserve(change.page, 1));
   if (!target_->is_mapped(change.page)) CCR_TRY(target_->populate(change.page, 1));
@@ -83,7 +77,7 @@ Result<bool> Mirror::zero_some(const codec::Change& change, uint32_t& zeroed, Di
   const PageNumber first = change.page + zeroed;
   const uint32_t limit = std::min<uint32_t>(change.count - zeroed, kPagesPerBlock);
   uint32_t count = exact_ ? limit : 0;
-  while (count < limit && fill_->settle(first + count)) ++count;
+  while (count < limit && fill_.settle(first + count)) ++count;
   if (count > 0) {
     if (digest != nullptr) CCR_TRY(digest->preserve(first, count));
     CCR_TRY(target_->clear(first, count));
@@ -122,10 +116,10 @@ Result<std::shared_ptr<DigestScan>> Mirror::begin_digest() {
   return digest;
 }
 
-bool Mirror::filled() const { return !fill_ || fill_->finished(); }
+bool Mirror::filled() const { return fill_.finished(); }
 
 void Mirror::cancel() {
-  if (fill_) fill_->cancel();
+  fill_.cancel();
   const std::lock_guard lock(digest_mutex_);
   cancelled_ = true;
   if (const auto digest = digest_.lock()) digest->cancel();
@@ -133,13 +127,11 @@ void Mirror::cancel() {
 
 Result<Fill*> Mirror::fill() {
   if (filled()) return fail("the copy is complete already");
-  return fill_.get();
+  return &fill_;
 }
 
 Result<> Mirror::seed(const protocol::Checkpoint& start) {
-  Fill* running = CCR_TRY(fill());
-  CCR_TRY(running->seed(start.position.index));
-  return on_seed_(start);
+  return CCR_TRY(fill())->seed(start.position.index);
 }
 
 Result<> Mirror::put(const BlockRun& run) { return CCR_TRY(fill())->put(run); }
@@ -148,7 +140,7 @@ Result<> Mirror::catch_up(protocol::Index index) { return CCR_TRY(fill())->await
 
 Result<> Mirror::finish() { return CCR_TRY(fill())->finish(); }
 
-bool Mirror::has_old_pages() const { return fill_ && fill_->has_old_pages(); }
+bool Mirror::has_old_pages() const { return fill_.has_old_pages(); }
 
 Result<PageHashes> Mirror::hash_old_pages(BlockNumber block, uint64_t key) {
   return CCR_TRY(fill())->hash_old_pages(block, key);

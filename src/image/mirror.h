@@ -12,19 +12,14 @@ namespace ccr::image {
 
 class Mirror final : public BlockSink {
  public:
-  // Runs on the thread that calls seed. The first apply must come after it.
-  using OnSeed = std::function<Result<>(const protocol::Checkpoint&)>;
-
-  // One to be filled. The image is empty, or an old copy that no guest and no other Mirror's apply will
-  // write.
-  static Result<std::shared_ptr<Mirror>> to_fill(std::shared_ptr<Image> image, Room room, OnSeed on_seed);
-  // Over an image that is already an exact checkpoint.
-  static Result<std::shared_ptr<Mirror>> over_exact(std::shared_ptr<Image> image, Room room);
+  // The image is empty, or an old copy that no guest and no other Mirror's apply will write.
+  static Result<std::shared_ptr<Mirror>> to_fill(std::shared_ptr<Image> image, Room room);
 
   ~Mirror() override;  // never blocks, and leaves the image as it is
 
-  // From the event loop, for each entry in order. It stops after about half a millisecond and returns false:
-  // call it again with the same entry. An error is final: the copy is wrong, or memory ran out.
+  // From the event loop, after seed, for each entry in order. It stops after about half a millisecond and
+  // returns false: call it again with the same entry. An error is final: the copy is wrong, or memory ran
+  // out.
   Result<bool> apply(const protocol::Entry& entry);
   // From the event loop, between entries, once filled(). Call finish() on the result from another thread.
   // Dropping the result ends the digest, and so does beginning another.
@@ -53,7 +48,7 @@ class Mirror final : public BlockSink {
     uint32_t zeroed = 0;  // pages of the first change
   };
 
-  Mirror(std::unique_ptr<MappedImage> target, std::unique_ptr<Fill> fill, OnSeed on_seed);
+  Mirror(std::unique_ptr<MappedImage> target, Mapping page_states);
 
   // These return false where they must be called again.
   Result<bool> apply_changes(Cursor& cursor, DigestScan* digest);
@@ -64,13 +59,12 @@ class Mirror final : public BlockSink {
   Result<Fill*> fill();
 
   const std::unique_ptr<MappedImage> target_;
-  const std::unique_ptr<Fill> fill_;  // none over an exact image
-  const OnSeed on_seed_;
+  Fill fill_;
 
   // The event loop's.
   codec::Decoder decoder_;
   std::optional<Cursor> cursor_;
-  bool exact_;  // an epoch has ended since the fill finished
+  bool exact_ = false;  // an epoch has ended since the fill finished
 
   std::mutex digest_mutex_;  // only the event loop sets digest_, so it reads without this
   std::weak_ptr<DigestScan> digest_;

@@ -77,7 +77,7 @@ Result<protocol::Checkpoint> receive_all(net::BlockingLink& link, const std::sha
                                          const image::Room& room) {
   const Message seed = CCR_TRY(expect(link, Kind::kSeed));
   protocol::Checkpoint checkpoint = CCR_TRY(receive_checkpoint(link, seed));
-  const auto mirror = CCR_TRY(image::Mirror::to_fill(image, room, [](const auto&) { return Result<>(); }));
+  const auto mirror = CCR_TRY(image::Mirror::to_fill(image, room));
   CCR_TRY(mirror->seed(checkpoint));
   BlockSource source(link, image->block_count());
   const auto put_next = [&]() -> Result<bool> {

@@ -49,7 +49,7 @@ TEST(Digest, OfALiveGuestIsThatOfTheEpochWhenItBegan) {
 
 TEST(Digest, OfAMirrorIsThatOfTheEntryWhenItBegan) {
   ToyGuest guest(3, kBlocks);
-  const auto mirror = must(Mirror::over_exact(copy_of(*guest.image()), always_room));
+  const auto mirror = mirror_of(copy_of(*guest.image()));
   for (int round = 0; round < 3; ++round) {
     const Digest expected = digest_of_bytes(contents_of(*guest.image()));
     const auto digest = must(mirror->begin_digest());
@@ -62,7 +62,7 @@ TEST(Digest, OfAMirrorIsThatOfTheEntryWhenItBegan) {
 }
 
 TEST(Digest, FailsOnceNoMirrorPreservesPagesForIt) {
-  auto mirror = must(Mirror::over_exact(must(Image::create(kBlockSize)), always_room));
+  auto mirror = mirror_of(must(Image::create(kBlockSize)));
   const auto first = must(mirror->begin_digest());
   const auto second = must(mirror->begin_digest());
   EXPECT_FALSE(first->finish());
@@ -71,7 +71,7 @@ TEST(Digest, FailsOnceNoMirrorPreservesPagesForIt) {
 }
 
 TEST(Digest, IsRefusedDuringAFill) {
-  EXPECT_FALSE(must(Mirror::to_fill(must(Image::create(kBlockSize)), always_room, {}))->begin_digest());
+  EXPECT_FALSE(must(Mirror::to_fill(must(Image::create(kBlockSize)), always_room))->begin_digest());
 }
 
 }  // namespace

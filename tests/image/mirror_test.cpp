@@ -27,7 +27,7 @@ BlockRun block_of(BlockNumber block, uint8_t value, protocol::Index as_of) {
 class MirrorTest : public testing::Test {
  protected:
   void begin_fill(const Room& room = always_room) {
-    mirror_ = must(Mirror::to_fill(image_, room, [](const auto&) { return Result<>(); }));
+    mirror_ = must(Mirror::to_fill(image_, room));
     must(mirror_->seed({position_}));
   }
 
@@ -52,14 +52,14 @@ class MirrorTest : public testing::Test {
   }
 
   std::shared_ptr<Image> image_ = must(Image::create(4 * kBlockSize));
-  std::shared_ptr<Mirror> mirror_ = must(Mirror::over_exact(image_, always_room));
+  std::shared_ptr<Mirror> mirror_ = mirror_of(image_);
   protocol::Position position_;
 };
 
 TEST_F(MirrorTest, FollowsAGuestAndLeavesTheImageWhenDropped) {
   ToyGuest guest(1, 8);
   image_ = copy_of(*guest.image());
-  mirror_ = must(Mirror::over_exact(image_, always_room));
+  mirror_ = mirror_of(image_);
   for (int epoch = 0; epoch < 200; ++epoch) must(apply_whole(*mirror_, guest.run_epoch()));
   mirror_.reset();
   EXPECT_TRUE(contents_of(*image_) == contents_of(*guest.image()));
@@ -76,7 +76,7 @@ TEST_F(MirrorTest, RefusesAPageOutsideTheImage) { EXPECT_FALSE(patch(image_->pag
 TEST_F(MirrorTest, FreesAHugeRangeInSteps) {
   image_ = must(Image::create(16 * kGiB));
   must(write_at(image_->fd(), Bytes(32 * kMiB, 1), 0));
-  mirror_ = must(Mirror::over_exact(image_, always_room));
+  mirror_ = mirror_of(image_);
   const auto entry = entry_after({}, [&](auto& delta) {
     delta.zero(1, image_->page_count() - 1);
     delta.whole(2, page_of(2).data());
@@ -91,7 +91,7 @@ TEST_F(MirrorTest, FreesAHugeRangeInSteps) {
 
 TEST_F(MirrorTest, AsksForRoomOnlyToGrow) {
   must(write_at(image_->fd(), page_of(1), 0));
-  mirror_ = must(Mirror::over_exact(image_, [](uint64_t) { return false; }));
+  mirror_ = mirror_of(image_, [](uint64_t) { return false; });
   EXPECT_TRUE(patch(0, page_of(1)));
   EXPECT_EQ(patch(1, page_of(0)).error().code, ENOMEM);
 }

@@ -42,6 +42,19 @@ Result<> apply_whole(Mirror& mirror, const protocol::Entry& entry) {
   return {};
 }
 
+std::shared_ptr<Mirror> mirror_of(const std::shared_ptr<Image>& image, const Room& room) {
+  auto mirror = must(Mirror::to_fill(image, room));
+  must(mirror->seed({}));
+  for (BlockNumber block = 0; block < image->block_count(); ++block) {
+    BlockRun run{.first = block};
+    if (image->next_resident_block(block) == block) run.kept = must(mirror->hash_old_pages(block, 0)).pages;
+    must(mirror->put(run));
+  }
+  must(mirror->finish());
+  must(apply_whole(*mirror, entry_after({}, [](codec::DeltaWriter&) {})));  // it is exact from an epoch's end
+  return mirror;
+}
+
 ToyGuest::ToyGuest(uint64_t seed, BlockNumber block_count)
     : random_(seed), image_(must(Image::create(block_count * kBlockSize))) {
   for (BlockNumber block = 0; block < block_count; ++block) {

@@ -26,6 +26,8 @@ std::shared_ptr<Image> copy_of(const Image& image);  // stores its zeros as page
 protocol::Entry entry_after(const protocol::Position& previous,
                             const std::function<void(codec::DeltaWriter&)>& write);
 Result<> apply_whole(Mirror& mirror, const protocol::Entry& entry);
+// One that has been filled with what the image holds already.
+std::shared_ptr<Mirror> mirror_of(const std::shared_ptr<Image>& image, const Room& room = always_room);
 
 class ToyGuest {
  public:

@@ -20,21 +20,31 @@ using testing::HasSubstr;
 constexpr BlockNumber kBlocks = 64;
 
 // A mirror that is waiting to be filled, and the links that lead to it.
-struct Standby {
+struct Standby final : image::BlockSink {
   explicit Standby(std::shared_ptr<Image> image, const image::Room& room = image::always_room)
-      : mirror(must(image::Mirror::to_fill(std::move(image), room, [this](const protocol::Checkpoint& start) {
-          seeded_at = start.position;
-          seeded = true;
-          return Result<>();
-        }))) {}
-  ~Standby() { mirror->cancel(); }
+      : mirror(must(image::Mirror::to_fill(std::move(image), room))) {}
+  ~Standby() override { mirror->cancel(); }
+
+  Result<> seed(const protocol::Checkpoint& start) override {
+    CCR_TRY(mirror->seed(start));
+    seeded_at = start.position;
+    seeded = true;
+    return {};
+  }
+  Result<> put(const image::BlockRun& run) override { return mirror->put(run); }
+  Result<> catch_up(protocol::Index index) override { return mirror->catch_up(index); }
+  Result<> finish() override { return mirror->finish(); }
+  bool has_old_pages() const override { return mirror->has_old_pages(); }
+  Result<image::PageHashes> hash_old_pages(BlockNumber block, uint64_t key) override {
+    return mirror->hash_old_pages(block, key);
+  }
 
   protocol::Position seeded_at;
   std::atomic<bool> seeded = false;
   std::shared_ptr<image::Mirror> mirror;
   Grant grant = [](size_t) { return 8 * kMiB; };
   Loopback loopback{[this](net::BlockingLink& link) {
-    std::ignore = receive(link, *mirror, mirror->image()->page_count(), grant);
+    std::ignore = receive(link, *this, mirror->image()->page_count(), grant);
   }};
 };
 
