@@ -82,6 +82,7 @@ void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
       primary.on_crash({"it overwrote the runtime's memory: " + taken.error().message}, now);
     }
     if (!taken.value_or(false) || (!primary.stopping() && Clock::now() - now >= kChunkSlice)) break;
+    if (primary.replicas().awaits_epoch_end() && primary.log().last().ends_epoch != 0) break;
   }
   if (const std::optional<channel::Crash> crash = guest_->check(now)) {
     primary.on_crash({crash->reason, crash->in_timer, crash->event, crash->connection}, now);

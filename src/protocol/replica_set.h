@@ -31,6 +31,8 @@ class ReplicaSet {
   std::optional<Index> releasable(Time now) const;
   Index needed_after(Index released, Time now) const;  // the log up to here can go
   bool wants_fresh_epoch() const;
+  // A recruit starts and joins only in a tick that finds the log at the end of an epoch.
+  bool awaits_epoch_end() const { return recruit_ && (!recruit_->started || recruit_->filled); }
   bool is_stuck(Time now) const;
 
   std::string why_holding(Time now) const;
