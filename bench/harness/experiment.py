@@ -177,11 +177,10 @@ class Experiment:
         names = [workload.name for workload in rack.workloads]
         self._sleep_until(SETTLE_SECONDS)
         for attempt in range(self._options.tries):
-            self._terms.check(rack.control.wait_until_protected())
             first = attempt * fault.count % len(names)
-            failover = faults.fail_over(rack.control, rack.hosts, fault, names[first:] + names[:first])
+            order = names[first:] + names[:first]
+            failover = faults.fail_over(rack.control, rack.hosts, fault, order, self._terms)
             self._failovers.append(failover)
-            self._terms.excuse(rack.control.status(), failover.victims)
             progress(
                 f"{fault.kind} {', '.join(failover.hosts)}: "
                 f"all protected after {failover.all_protected_seconds:.1f} s"

@@ -31,23 +31,25 @@ class Terms:
     """Knows which changes of primary have a cause: a fault, or the planned move back that follows one."""
 
     def __init__(self, status: Status) -> None:
-        self._known = dict(status)
+        self._known: dict[str, int] = {name: row["term"] for name, row in status.items()}
         self._displaced: set[str] = set()  # by a fault, and not moved back since
 
-    def excuse(self, status: Status, victims: Sequence[str]) -> None:
-        self._known.update({name: status[name] for name in victims})
+    def excuse(self, victims: Sequence[str]) -> None:
+        """A fault gives each of its victims one new term."""
+        for name in victims:
+            self._known[name] += 1
         self._displaced.update(victims)
 
     def check(self, status: Status) -> None:
         for name, row in status.items():
             known = self._known[name]
-            if row["term"] == known["term"]:
+            if row["term"] == known:
                 continue
             planned = "switchover" in (row["last_failover"] or {}).get("cause", "")
-            if row["term"] != known["term"] + 1 or not planned or name not in self._displaced:
-                raise Failure(f"{name} went from term {known['term']} to {row['term']} without a fault")
+            if row["term"] != known + 1 or not planned or name not in self._displaced:
+                raise Failure(f"{name} went from term {known} to {row['term']} without a fault")
             self._displaced.remove(name)
-        self._known = dict(status)
+            self._known[name] += 1
 
 
 def choose_hosts(status: Status, order: Sequence[str], count: int) -> list[str]:
@@ -62,9 +64,12 @@ def choose_hosts(status: Status, order: Sequence[str], count: int) -> list[str]:
     raise Failure(f"no {count} primaries can fail without their replicas: add --guests or --witness-hosts")
 
 
-def fail_over(control: Control, hosts: Mapping[str, Process], fault: Fault, order: Sequence[str]) -> Failover:
+def fail_over(
+    control: Control, hosts: Mapping[str, Process], fault: Fault, order: Sequence[str], terms: Terms
+) -> Failover:
     """Hits the hosts, brings them back once their workloads have moved, and waits for full protection."""
     before = control.wait_until_protected()
+    terms.check(before)
     chosen = choose_hosts(before, order, fault.count)
     victims = [name for name, row in before.items() if row["primary"] in chosen]
     protected_at: list[float] = []
@@ -94,6 +99,7 @@ def fail_over(control: Control, hosts: Mapping[str, Process], fault: Fault, orde
         else:
             hosts[name].signal(signal.SIGCONT)
     wait_for("protection after a failover", lambda: not unprotected(look()), SLOW_SECONDS, 0.2)
+    terms.excuse(victims)
     return Failover(began, chosen, victims, protected_at[0] - began, time.time() - began)
 
 

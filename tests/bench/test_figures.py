@@ -24,14 +24,24 @@ def test_faults_spare_each_workload_two_of_its_copies():
         faults.choose_hosts(status, list(status), 4)
 
 
-def test_only_a_fault_or_the_move_back_after_it_excuses_a_new_term():
-    def at(primary, term, cause="a switchover was asked for"):
-        return {"w": {"primary": primary, "term": term, "last_failover": {"cause": cause}}}
+def at(primary, term, cause="a switchover was asked for"):
+    return {"w": {"primary": primary, "term": term, "last_failover": {"cause": cause}}}
 
+
+def test_a_fault_excuses_one_new_term_of_its_victim():
+    for term, cause in ((3, "primary standby was silent for 205 ms"), (4, "a switchover was asked for")):
+        terms = faults.Terms(at("home", 1))
+        terms.excuse(["w"])
+        with pytest.raises(Failure, match=f"from term 2 to {term} without a fault"):
+            terms.check(at("home", term, cause))
+
+
+def test_only_a_fault_or_the_move_back_after_it_excuses_a_new_term():
     terms = faults.Terms(at("home", 1))
     with pytest.raises(Failure, match="from term 1 to 2 without a fault"):
         terms.check(at("standby", 2))
-    terms.excuse(at("standby", 2), ["w"])
+    terms.excuse(["w"])
+    terms.check(at("standby", 2, "primary home was silent for 205 ms"))
     with pytest.raises(Failure, match="from term 2 to 3 without a fault"):
         terms.check(at("home", 3, "primary standby was silent for 205 ms"))
     terms.check(at("another home", 3))
