@@ -1,4 +1,4 @@
-// `ccr create`, `delete`, `switchover` and `verify`.
+// `ccr create`, `delete` and `switchover`.
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/lifecycle.h"
@@ -7,6 +7,8 @@
 
 namespace ccr::cli {
 namespace {
+
+constexpr Duration kTakeoverLimit = 5s;  // the primary itself gives up after protocol::kSwitchoverLimit
 
 class CreateCommand : public Command {
  public:
@@ -80,9 +82,14 @@ class SwitchoverCommand : public ClusterCommand {
     if (const Result<> asked = cluster.host(before.primary.address).switchover(before.spec.id); !asked) {
       return fail("cannot switch {} over from {}: {}", name_, before.primary.host, asked.error().message);
     }
-    const WorkloadStatus moved = CCR_TRY(await(cluster, before.spec, "moved", [&](const WorkloadStatus& now) {
-      return now.record.primary.host != before.primary.host && now.is_releasing();
-    }));
+    const Time limit = Clock::now() + kTakeoverLimit;
+    const auto has_moved = [&](const WorkloadStatus& now) -> Result<bool> {
+      if (now.record.primary.host != before.primary.host) return now.is_releasing();
+      if (Clock::now() < limit || !now.is_releasing()) return false;
+      return fail("{0} stays on {1}: its standby did not take over; see `ccr events {0}`", name_,
+                  before.primary.host);
+    };
+    const WorkloadStatus moved = CCR_TRY(await(cluster, before.spec, "moved", has_moved));
     say("{} has moved from {} to {}", name_, before.primary.host, moved.record.primary.host);
     if (no_wait_) return {};
     if (const Result<WorkloadStatus> safe = await_protected(cluster, before.spec); !safe) {
@@ -97,56 +104,10 @@ class SwitchoverCommand : public ClusterCommand {
   bool no_wait_ = false;
 };
 
-class VerifyCommand : public ClusterCommand {
- public:
-  CLI::App* declare(CLI::App& parent) override {
-    CLI::App* app = add_command(parent, "verify", "Compare all copies of a workload at one epoch",
-                                "  ccr verify book && echo equal");
-    required(add_name(*app, "WORKLOAD", name_, "Its name"));
-    return app;
-  }
-
- private:
-  Result<> run_on(const Cluster& cluster) override {
-    const protocol::Record record = CCR_TRY(cluster.find(name_));
-    if (record.primary.id == 0) return fail("{} is down", name_);
-    const Result<control::Verification> verification = [&] {
-      const Ticker ticker(name_ + ": hashing every copy");
-      return cluster.host(record.primary.address).verify(record.spec.id);
-    }();
-    if (!verification)
-      return fail("cannot verify {} on {}: {}", name_, record.primary.host, verification.error().message);
-    std::vector<Row> rows;
-    for (const control::CopyDigest& copy : verification->copies) {
-      rows.push_back({std::string(name_of(copy.role)), copy.host,
-                      copy.error.empty() ? fmt::format("{:016x}", copy.digest) : copy.error});
-    }
-    for (const std::string& line : align(rows)) say("{}", line);
-    return judge(*verification);
-  }
-
-  Result<> judge(const control::Verification& verification) const {
-    const auto& copies = verification.copies;
-    if (copies.size() < 2) return fail("{} has no replica to compare with", name_);
-    for (const control::CopyDigest& copy : copies) {
-      if (!copy.error.empty())
-        return fail("the copy of {} on {} was not compared: {}", name_, copy.host, copy.error);
-    }
-    if (std::ranges::count(copies, copies[0].digest, &control::CopyDigest::digest) != std::ssize(copies)) {
-      return fail("the copies of {} differ at epoch {}", name_, verification.epoch);
-    }
-    say("all {} copies of {} are equal at epoch {}", copies.size(), name_, verification.epoch);
-    return {};
-  }
-
-  std::string name_;
-};
-
 }  // namespace
 
 std::unique_ptr<Command> create_command() { return std::make_unique<CreateCommand>(); }
 std::unique_ptr<Command> delete_command() { return std::make_unique<DeleteCommand>(); }
 std::unique_ptr<Command> switchover_command() { return std::make_unique<SwitchoverCommand>(); }
-std::unique_ptr<Command> verify_command() { return std::make_unique<VerifyCommand>(); }
 
 }  // namespace ccr::cli

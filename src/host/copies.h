@@ -5,6 +5,8 @@
 
 namespace ccr::host {
 
+inline constexpr Duration kCallLimit = 5s;  // for a call that does not block on the copy's thread
+
 // A way to a Copy that stays safe after the copy has gone.
 class CopyRef {
  public:
@@ -21,11 +23,11 @@ class CopyRef {
   }
   template <typename Function>
   auto call(Function function) const {
-    return call_on(mailbox_, [&] { return std::invoke(function, *copy_); });
+    return call_on(mailbox_, [&] { return std::invoke(function, *copy_); }, kCallLimit);
   }
   template <typename T, typename Function>
-  Result<T> wait(Function function) const {
-    return wait_on<T>(mailbox_, [&](const Promise<T>& promise) { function(*copy_, promise); });
+  Result<T> wait(Duration limit, Function function) const {
+    return wait_on<T>(mailbox_, [&](const Promise<T>& promise) { function(*copy_, promise); }, limit);
   }
 
  private:

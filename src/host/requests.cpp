@@ -120,11 +120,14 @@ Result<control::LogText> Requests::logs(protocol::WorkloadId workload, uint64_t 
 }
 
 Result<CopyRef> Requests::find_primary(protocol::WorkloadId workload) {
+  Result<CopyRef> none = fail("host {} is not its primary", identity_.name);
   for (const CopyRef& reference : copies_.list(workload)) {
-    if (reference.call([](Copy& copy) -> Result<bool> { return copy.primary() != nullptr; }) == true)
-      return reference;
+    const Result<bool> leads =
+        reference.call([](Copy& copy) -> Result<bool> { return copy.primary() != nullptr; });
+    if (leads == true) return reference;
+    if (!leads && leads.error().code == ETIMEDOUT) none = tl::unexpected(leads.error());
   }
-  return fail("host {} is not its primary", identity_.name);
+  return none;
 }
 
 Result<> Requests::with_primary(protocol::WorkloadId workload,

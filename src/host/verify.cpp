@@ -7,17 +7,69 @@
 namespace ccr::host {
 namespace {
 
+constexpr Duration kReplicaCheckInterval = 100ms;
+
 control::CopyDigest describe(const std::string& host, protocol::Role role, const Result<uint64_t>& digest) {
   return {host, role, digest.value_or(0), digest ? "" : digest.error().message};
+}
+
+// A replica's host hashes its copy on a thread here, until this is collected or destroyed.
+class ReplicaDigest {
+ public:
+  ReplicaDigest(Services& services, const protocol::Member& replica, protocol::Index index)
+      : replica_(replica) {
+    std::promise<Result<uint64_t>> answer;
+    digest_ = answer.get_future();
+    thread_ =
+        std::jthread([&services, replica, index, answer = std::move(answer)](std::stop_token stop) mutable {
+          answer.set_value(
+              control::Client(services.security, replica.address, std::move(stop)).digest(replica.id, index));
+        });
+  }
+
+  // One whose disk hangs may never answer, but its primary drops it.
+  control::CopyDigest collect(const CopyRef& primary) {
+    const auto is_recorded = [&](Copy& copy) -> Result<> {
+      const auto& replicas = copy.node()->record().replicas;
+      if (std::ranges::count(replicas, replica_.id, &protocol::Member::id) > 0) return {};
+      return fail("it is no longer a replica");
+    };
+    while (digest_.wait_for(kReplicaCheckInterval) == std::future_status::timeout) {
+      if (const Result<> recorded = primary.call(is_recorded); !recorded)
+        return describe(replica_.host, replica_.role, tl::unexpected(recorded.error()));
+    }
+    return describe(replica_.host, replica_.role, digest_.get());
+  }
+
+ private:
+  protocol::Member replica_;
+  std::future<Result<uint64_t>> digest_;
+  std::jthread thread_;
+};
+
+// An epoch ends once the guest's callback has returned and its replicas have made room.
+Duration epoch_limit(const CopyRef& primary) {
+  return Duration(primary.spec().hang_limit_ns) + kCollectWithin;
 }
 
 Result<uint64_t> digest_primary(const CopyRef& primary, image::DigestScan& scan) {
   CCR_TRY(scan.scan());
   // The guest corrects the hashes of pages that it wrote during the scan by the time that their epoch ends.
-  CCR_TRY(primary.wait<protocol::Index>([&](Copy& copy, Promise<protocol::Index> ended) {
-    if (copy.driver() != nullptr) copy.driver()->await_epoch(std::move(ended));
-  }));
+  CCR_TRY(
+      primary.wait<protocol::Index>(epoch_limit(primary), [&](Copy& copy, Promise<protocol::Index> ended) {
+        if (copy.driver() != nullptr) copy.driver()->await_epoch(std::move(ended));
+      }));
   return scan.sum();
+}
+
+bool leads_in(Copy& copy, protocol::Term term) {
+  return copy.driver() != nullptr && copy.primary()->term() == term;
+}
+
+void end_digest(const CopyRef& primary, protocol::Term term) {
+  primary.post([term](Copy& copy) {
+    if (leads_in(copy, term)) copy.driver()->end_digest();
+  });
 }
 
 }  // namespace
@@ -25,31 +77,28 @@ Result<uint64_t> digest_primary(const CopyRef& primary, image::DigestScan& scan)
 Result<control::Verification> verify_copies(Services& services, const CopyRef& primary) {
   using Digesting = GuestDriver::Digesting;
   protocol::Term term = 0;
-  const Digesting digesting =
-      CCR_TRY(primary.wait<Digesting>([&](Copy& copy, const Promise<Digesting>& begun) {
+  const Result<Digesting> digesting =
+      primary.wait<Digesting>(epoch_limit(primary), [&](Copy& copy, const Promise<Digesting>& begun) {
         if (copy.driver() == nullptr) return;
         term = copy.primary()->term();
         copy.driver()->begin_digest(begun);
-      }));
-  std::vector<std::future<control::CopyDigest>> replicas;
-  replicas.reserve(digesting.replicas.size());
-  for (const protocol::Member& replica : digesting.replicas) {
-    replicas.push_back(std::async(std::launch::async, [&] {
-      const control::Client client(services.security, replica.address, services.workers.stop_token());
-      return describe(replica.host, replica.role, client.digest(replica.id, digesting.position.index));
-    }));
+      });
+  if (!digesting) {
+    if (digesting.error().code == ETIMEDOUT) end_digest(primary, term);
+    return tl::unexpected(digesting.error());
   }
-  const Result<uint64_t> own = digest_primary(primary, *digesting.scan);
-  const Result<> ended = primary.call([&](Copy& copy) -> Result<> {
-    if (copy.driver() == nullptr || copy.primary()->term() != term)
-      return fail("the primary changed meanwhile");
-    copy.driver()->end_digest();
-    return {};
-  });
-  control::Verification verification{digesting.position.epoch,
+  std::vector<ReplicaDigest> replicas;
+  replicas.reserve(digesting->replicas.size());
+  for (const protocol::Member& replica : digesting->replicas)
+    replicas.emplace_back(services, replica, digesting->position.index);
+  const Result<uint64_t> own = digest_primary(primary, *digesting->scan);
+  end_digest(primary, term);
+  if (!CCR_TRY(primary.call([&](Copy& copy) -> Result<bool> { return leads_in(copy, term); })))
+    return fail("the primary changed meanwhile");
+  control::Verification verification{digesting->position.epoch,
                                      {describe(primary.member().host, protocol::Role::kPrimary, own)}};
-  for (auto& replica : replicas) verification.copies.push_back(replica.get());
-  return ended.map([&] { return verification; });
+  for (ReplicaDigest& replica : replicas) verification.copies.push_back(replica.collect(primary));
+  return verification;
 }
 
 Result<uint64_t> digest_replica(const CopyRef& replica, protocol::Index index) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <future>
 #include <mutex>
+#include <optional>
 #include <stop_token>
 #include <thread>
 
@@ -37,13 +38,26 @@ class Workers {
 template <typename T>
 using Promise = std::shared_ptr<std::promise<Result<T>>>;
 
-// Runs `begin` with a Promise on the loop's thread, and blocks until that is set or dropped.
+// Runs `begin` with a Promise on the loop's thread, and blocks until that is set or dropped. After `limit` it
+// fails with ETIMEDOUT, and `begin` does not run later.
 template <typename T, typename Begin>
-Result<T> wait_on(const net::Mailbox& mailbox, Begin begin) {
+Result<T> wait_on(const net::Mailbox& mailbox, Begin begin, std::optional<Duration> limit = {}) {
+  struct Request {
+    std::mutex mutex;
+    bool withdrawn = false;
+  };
+  const auto request = std::make_shared<Request>();
   auto promise = std::make_shared<std::promise<Result<T>>>();
   std::future<Result<T>> future = promise->get_future();
-  mailbox.post(
-      [begin = std::move(begin), promise = std::move(promise)]() mutable { begin(std::move(promise)); });
+  mailbox.post([request, begin = std::move(begin), promise = std::move(promise)]() mutable {
+    const std::lock_guard lock(request->mutex);
+    if (!request->withdrawn) begin(std::move(promise));
+  });
+  if (limit && future.wait_for(*limit) == std::future_status::timeout) {
+    const std::lock_guard lock(request->mutex);
+    request->withdrawn = future.wait_for(0s) == std::future_status::timeout;
+    if (request->withdrawn) return tl::unexpected(Error{"the copy is stuck", ETIMEDOUT});
+  }
   try {
     return future.get();
   } catch (const std::future_error&) {
@@ -53,9 +67,9 @@ Result<T> wait_on(const net::Mailbox& mailbox, Begin begin) {
 
 // Runs a function that returns a Result on the loop's thread, and blocks until it has.
 template <typename Function>
-auto call_on(const net::Mailbox& mailbox, Function function) {
+auto call_on(const net::Mailbox& mailbox, Function function, std::optional<Duration> limit = {}) {
   using T = typename std::invoke_result_t<Function>::value_type;
-  return wait_on<T>(mailbox, [&](const Promise<T>& promise) { promise->set_value(function()); });
+  return wait_on<T>(mailbox, [&](const Promise<T>& promise) { promise->set_value(function()); }, limit);
 }
 
 }  // namespace ccr::host

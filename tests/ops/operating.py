@@ -1,9 +1,12 @@
 """What several of these tests do to a cluster."""
 
+import ctypes
+import os
 import signal
 import socket
 import urllib.error
 import urllib.request
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from harness.control import Workload
@@ -35,6 +38,27 @@ def create(cluster, name, program, **options):
 
 def signal_host(cluster, name, number=signal.SIGKILL):
     signal_group(cluster.process(name)["pid"], number)
+
+
+@contextmanager
+def frozen_threads(pid, name):
+    """Stops one copy's threads, as a hung disk would."""
+    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
+    ptrace = ctypes.CDLL(None).ptrace
+    frozen = []
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):  # threads come and go
+            thread = int(task.name)
+            if (task / "comm").read_text().strip() == name and ptrace(seize, thread, None, None) == 0:
+                ptrace(interrupt, thread, None, None)
+                os.waitpid(thread, any_thread)
+                frozen.append(thread)
+    assert frozen
+    try:
+        yield
+    finally:
+        for thread in frozen:
+            ptrace(detach, thread, None, None)
 
 
 def metrics_address(cluster, name):

@@ -1,19 +1,17 @@
 """Metrics, health checks, alert rules and the dashboard."""
 
-import ctypes
 import json
 import os
 import re
 import subprocess
 import urllib.parse
-from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 from harness.local_cluster import LocalCluster, free_ports
 from harness.processes import Process, run
 from harness.scope import Failure, wait_for
-from operating import ROOT, Client, create, fetch, metrics_address, signal_host
+from operating import ROOT, Client, create, fetch, frozen_threads, metrics_address, signal_host
 
 RULES = ROOT / "packaging" / "monitoring" / "alerts.yml"
 DASHBOARD = RULES.with_name("dashboard.json")
@@ -51,27 +49,6 @@ class Prometheus:
 
     def wait_for(self, expression):
         return wait_for(expression, lambda: self.query(expression), 60, 0.2)
-
-
-@contextmanager
-def frozen_threads(pid, name):
-    """Stops one copy's threads, as a hung disk would."""
-    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
-    ptrace = ctypes.CDLL(None).ptrace
-    frozen = []
-    for task in Path(f"/proc/{pid}/task").iterdir():
-        with suppress(FileNotFoundError, ProcessLookupError):  # threads come and go
-            thread = int(task.name)
-            if (task / "comm").read_text().strip() == name and ptrace(seize, thread, None, None) == 0:
-                ptrace(interrupt, thread, None, None)
-                os.waitpid(thread, any_thread)
-                frozen.append(thread)
-    assert frozen
-    try:
-        yield
-    finally:
-        for thread in frozen:
-            ptrace(detach, thread, None, None)
 
 
 def test_rules_fire_when_they_should():

@@ -1,0 +1,90 @@
+// Commands that meet a move, against a real etcd and hosts that are mocks.
+#include "cli/command.h"
+#include "cli/command_line.h"
+#include "tests/control/mock_host.h"
+#include "tests/directory/records.h"
+
+namespace ccr::testing {
+namespace {
+
+using control::Verification;
+using protocol::Role;
+using ::testing::HasSubstr;
+using ::testing::Return;
+
+class Moving : public ::testing::Test {
+ protected:
+  Moving() {
+    record.primary = {.id = 1, .host = "first", .address = first.info.address};
+    revision = must(etcd.directory->create(record)).revision;
+    for (MockHost* host : {&first, &second}) {
+      ON_CALL(*host, report).WillByDefault([this](auto) {
+        const protocol::Record now = must(etcd.directory->find("book"))->record;
+        const control::PrimaryReport report{.state = control::State::kProtected};
+        return control::HostReport{.copies = {{.member = now.primary, .term = now.term, .primary = report}}};
+      });
+    }
+  }
+
+  void move_to_second() {
+    protocol::Record moved = next_version(record);
+    moved.primary = {.id = 2, .host = "second", .address = second.info.address};
+    ++moved.term;
+    must(etcd.directory->swap(moved, revision));
+  }
+
+  std::string error_from(std::unique_ptr<cli::Command> command, const std::string& name) const {
+    std::vector<std::unique_ptr<cli::Command>> commands;
+    commands.push_back(std::move(command));
+    cli::Common common;
+    const std::vector<std::string> words{name,  "book", "--etcd", etcd.config.endpoints[0], "--secret-file",
+                                         secret};
+    return error_of(must(cli::parse_command_line(words, commands, "", common))->run(common));
+  }
+  std::string verify() const { return error_from(cli::verify_command(), "verify"); }
+
+  static Verification with_witness(uint64_t digest, const std::string& standby_error = "") {
+    return {
+        1,
+        {{"a", Role::kPrimary, 7}, {"b", Role::kStandby, 7, standby_error}, {"c", Role::kWitness, digest}}};
+  }
+
+  const TestEtcd etcd;
+  const Path secret = etcd.folder.write("secret", std::string(32, 's'));
+  const net::Security security = must(net::Security::load(secret));
+  protocol::Record record = record_of("book", 1, 9000);
+  int64_t revision = 0;
+  MockHost first{security, "first"};
+  MockHost second{security, "second"};
+};
+
+TEST_F(Moving, VerifyFollowsASwitchover) {
+  EXPECT_CALL(first, verify).WillOnce([this](auto) -> Result<Verification> {
+    move_to_second();
+    return fail("the primary changed meanwhile");
+  });
+  EXPECT_CALL(second, verify).WillOnce(Return(with_witness(7)));
+  EXPECT_EQ(verify(), "");
+}
+
+TEST_F(Moving, AMoveHidesNoDifference) {
+  EXPECT_CALL(first, verify).WillOnce([this](auto) {
+    move_to_second();
+    return with_witness(8, "it is no longer a replica");
+  });
+  EXPECT_CALL(second, verify).Times(0);
+  EXPECT_THAT(verify(), HasSubstr("differ"));
+}
+
+TEST_F(Moving, VerifyIsNotRepeatedWithoutAMove) {
+  EXPECT_CALL(first, verify).WillOnce(Return(with_witness(7, "no answer")));
+  EXPECT_THAT(verify(), HasSubstr("on b was not compared: no answer"));
+}
+
+TEST_F(Moving, ASwitchoverThatIsGivenUpIsReported) {
+  EXPECT_CALL(first, switchover).WillOnce(Return(Result<>()));
+  EXPECT_THAT(error_from(cli::switchover_command(), "switchover"), HasSubstr("book stays on first"));
+}
+
+}  // namespace
+}  // namespace ccr::testing
