@@ -67,6 +67,7 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
       return;
     network_->send(member_.id, Lane::kData,
                    Append{heartbeat, allowance_.hungry(now), next_ == digest_at, log.entry(next_)});
+    stamped_ = now;
   }
   allowance_.on_drained();
 }
@@ -75,8 +76,13 @@ uint64_t Follower::unsent_bytes(const Log& log) const {
   return log.bytes_between(next_ == 0 ? held_ : next_ - 1, log.last().index);
 }
 
-void Follower::send_heartbeat(const Heartbeat& heartbeat) {
+void Follower::send_heartbeat(const Heartbeat& heartbeat, Time now) {
   if (broken_.empty()) network_->send(member_.id, Lane::kControl, heartbeat);
+  stamped_ = now;
+}
+
+Time Follower::hurried_heartbeat_due() const {
+  return next_ > held_ + 1 ? stamped_ + kHurriedHeartbeatInterval : Time::max();
 }
 
 std::string Follower::failure(Time now, Duration patience) const {

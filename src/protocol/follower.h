@@ -16,7 +16,8 @@ class Follower {
   void forgive(Duration stall);
 
   void send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now);
-  void send_heartbeat(const Heartbeat& heartbeat);
+  void send_heartbeat(const Heartbeat& heartbeat, Time now);
+  Time hurried_heartbeat_due() const;
 
   // Why it should be dropped, or empty. One that is only slow or silent may yet recover.
   std::string failure(Time now, Duration patience) const;
@@ -58,6 +59,7 @@ class Follower {
   Time heard_;
   Time progressed_;
   Time next_open_{};
+  Time stamped_{};  // when it was last sent a heartbeat, alone or on an entry
 };
 
 }  // namespace ccr::protocol

@@ -187,6 +187,7 @@ Time Primary::tick(Time now) {
   }
   Time due = now < lease_free_ ? std::min(lease_free_, next_heartbeat_) : next_heartbeat_;
   for (const Follower& follower : replicas_.followers()) {
+    due = std::min(due, follower.hurried_heartbeat_due());
     // One that is past belongs to a follower that waits for something else now.
     if (const Time credited = follower.allowance().due(); credited > now) due = std::min(due, credited);
   }
@@ -226,7 +227,7 @@ void Primary::send_to_replicas(Time now) {
     // (R5).
     heartbeat.released = follower.awaited() ? released_ : holding_.applied;
     follower.send_entries(holding_.log, heartbeat, digest_at_, now);
-    if (beats) follower.send_heartbeat(heartbeat);
+    if (beats || now >= follower.hurried_heartbeat_due()) follower.send_heartbeat(heartbeat, now);
   }
 }
 

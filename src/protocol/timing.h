@@ -6,6 +6,8 @@
 namespace ccr::protocol {
 
 inline constexpr Duration kHeartbeatInterval = 25ms;
+// While entries are unacknowledged. The lease then survives a longer queue, or a few lost packets.
+inline constexpr Duration kHurriedHeartbeatInterval = 5ms;
 inline constexpr Duration kLease = 60ms;
 inline constexpr Duration kLeaseOutwait = 66ms;  // allows for clocks that run at different rates
 
