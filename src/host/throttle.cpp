@@ -16,6 +16,8 @@ constexpr Duration kEpochTime = 8ms;
 constexpr Duration kStretchedEpochTime = 25ms;
 constexpr double kMinQueueBytes = 32 * kKiB;
 constexpr double kMaxQueueBytes = protocol::kMaxLogBytes / 2.0;
+// A window that stays shut may mean a link that has just shrunk, whose rate is not known yet.
+constexpr double kMaxStalledQueueBytes = 512 * kKiB;
 constexpr Duration kLongestEpoch = 100ms;
 // An epoch that fits the ring is encoded while the guest runs on.
 constexpr double kEpochRawBytes = kMiB;
@@ -44,7 +46,7 @@ struct Backlog {
 };
 
 // A replica that no reply waits for yet slows the guest only once the log is full.
-Backlog survey(protocol::Primary& primary, Duration queue_time) {
+Backlog survey(protocol::Primary& primary, Duration queue_time, Duration waited) {
   Backlog backlog;
   for (const Follower& follower : primary.replicas().followers()) {
     if (!follower.awaited()) continue;
@@ -52,8 +54,10 @@ Backlog survey(protocol::Primary& primary, Duration queue_time) {
     backlog.drain_rate = std::min(backlog.drain_rate, rate);
     if (follower.allowance().limit() == Allowance::Limit::kNone) continue;
     backlog.entries_wait = true;
-    backlog.for_rate |= follower.allowance().limit() == Allowance::Limit::kRate;
-    const double most = std::clamp(rate * to_seconds(queue_time), kMinQueueBytes, kMaxQueueBytes);
+    const bool for_rate = follower.allowance().limit() == Allowance::Limit::kRate;
+    backlog.for_rate |= for_rate;
+    const double most = std::clamp(rate * to_seconds(queue_time), kMinQueueBytes,
+                                   for_rate || waited < queue_time ? kMaxQueueBytes : kMaxStalledQueueBytes);
     if (static_cast<double>(follower.unsent_bytes(primary.log())) > most) backlog.overfull = &follower;
   }
   return backlog;
@@ -83,7 +87,8 @@ void Throttle::on_chunk(const channel::Chunk& chunk, size_t entry_bytes, Duratio
 
 void Throttle::restrain(channel::Pacing& pacing, protocol::Primary& primary,
                         const channel::GuestCounters& counters, Time now) {
-  const Backlog backlog = survey(primary, pacing.fixed ? kQueueTime + pacing.max_epoch : kQueueTime);
+  const Backlog backlog = survey(primary, pacing.fixed ? kQueueTime + pacing.max_epoch : kQueueTime,
+                                 entries_wait_ ? now - waiting_since_ : 0ns);
   if (!std::exchange(entries_wait_, backlog.entries_wait)) waiting_since_ = now;
   if (backlog.for_rate || now - waiting_since_ >= kLongWait || !primary.has_room()) last_short_ = now;
   // On a host that is short of CPU, even the budget may be too much, and then the guest waits for its ring.

@@ -40,6 +40,7 @@ class Allowance {
  private:
   double rate() const;
   uint64_t window_bytes() const;
+  void set_in_flight(uint64_t bytes, Time now);
 
   Credit credit_;
   double balance_bytes_ = 0;  // negative after an entry that was larger
@@ -47,8 +48,12 @@ class Allowance {
   Limit limit_ = Limit::kNone;
   Time hungry_until_{};
 
+  uint64_t in_flight_bytes_ = 0;
+  Time in_flight_since_{};
+  double usual_in_flight_bytes_ = 0;  // the mean over time
+
   double measured_rate_ = kUnlimitedRate;
-  uint64_t proven_bytes_ = 0;
+  double last_sample_ = 0;  // bytes a second
   Time sample_began_{};
   uint64_t sample_bytes_ = 0;
   bool sample_ran_dry_ = true;

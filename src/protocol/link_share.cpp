@@ -23,13 +23,16 @@ constexpr int kQueuedRounds = 2;
 // On a link that was not thought to be nearly full, a queue must be deeper or last longer to be believed.
 constexpr int kSurprisingRounds = 4;
 constexpr Duration kSurprisingDelaySum = 10ms;
+constexpr Duration kPlainQueueDelay = 8ms;
 constexpr double kNearlyFull = 0.75;
 constexpr double kQueueBytes = 128 * kKiB;  // a delay that holds less than this is not of our making
 constexpr Duration kDrainTime = 40ms;
-// After a queue the estimate creeps up, and races once the link has plainly grown. Both are e-folds a second.
-constexpr Duration kCreepTime = 400ms;
+// After a queue the estimate creeps up, and then gathers speed. So it passes a link that has not grown
+// slowly, and the queue that shows this is short. Speeds are in e-folds a second.
+constexpr Duration kCreepTime = 350ms;
 constexpr double kCreep = 0.25;
-constexpr double kRace = 6;
+constexpr double kAcceleration = 16;  // each second
+constexpr double kRace = 8;
 
 constexpr Duration kWindowTime = 4ms;
 constexpr Duration kLull = 10ms;
@@ -85,12 +88,15 @@ void CapacityEstimate::update(double received_rate, Duration least_delay, Durati
   if (least_delay < kQueueDelay || rate * to_seconds(least_delay) < kQueueBytes) return grow(elapsed);
   ++queued_rounds_;
   delay_sum_ += least_delay;
-  const bool expected = rate >= kNearlyFull * capacity_;
-  if (queued_rounds_ < (expected ? kQueuedRounds : kSurprisingRounds)) return;
-  if (!expected && delay_sum_ < kSurprisingDelaySum) return;
+  const bool as_before = rate >= kNearlyFull * full_rate_ && kNearlyFull * rate <= full_rate_;
+  const bool expected = as_before || rate >= kNearlyFull * capacity_;
+  const bool plain = expected || least_delay >= kPlainQueueDelay;
+  if (queued_rounds_ < (plain ? kQueuedRounds : kSurprisingRounds)) return;
+  if (!plain && delay_sum_ < kSurprisingDelaySum) return;
   // While it drains, less arrives only because less is allowed, and that says nothing new about the link.
   if (draining_ == 0 || rate < kNearlyFull * usable()) {
     capacity_ = std::min(capacity_, std::max(kMinCapacity, kUsablePart * rate));
+    full_rate_ = rate;
   }
   draining_ = std::min(0.5, to_seconds(least_delay) / to_seconds(kDrainTime));
   calm_ = expected ? 0ns : kCreepTime;  // a surprise is put to the test at once
@@ -101,7 +107,8 @@ void CapacityEstimate::grow(Duration elapsed) {
   delay_sum_ = {};
   draining_ = 0;
   calm_ += elapsed;
-  const double growth = (calm_ < kCreepTime ? kCreep : kRace) * to_seconds(std::min(elapsed, kLongestRound));
+  const double speed = std::clamp(kCreep + kAcceleration * to_seconds(calm_ - kCreepTime), kCreep, kRace);
+  const double growth = speed * to_seconds(std::min(elapsed, kLongestRound));
   capacity_ = std::min(ceiling_, capacity_ * std::exp(growth));
 }
 

@@ -48,6 +48,7 @@ class CapacityEstimate {
   double capacity_;
   double draining_ = 0;  // the part that is left unused, to empty the queue
   double last_rate_ = 0;
+  double full_rate_ = 0;   // at which it last had a queue
   int queued_rounds_ = 0;  // in a row
   Duration delay_sum_{};   // of those
   Duration calm_{};

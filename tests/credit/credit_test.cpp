@@ -75,6 +75,17 @@ TEST_P(CreditTest, FollowsALinkThatShrinksAndReturns) {
   EXPECT_GT(link_->run(500ms).total_rate, 0.93 * kFullLink);
 }
 
+// This link never drops a packet, so all that is in flight when it shrinks queues before the heartbeats.
+TEST_P(CreditTest, KeepsLeasesWhileALinkShrinksAndStaysSmall) {
+  for (const uint64_t entry_bytes : {100 * kKiB, 252 * kKiB}) {
+    std::vector<ModelSender> all(10, {.offered_rate = 280e6, .entry_bytes = entry_bytes});
+    all.insert(all.end(), 10, kQuiet);
+    settled({kFullLink, 25 * kGbit, 200us, all});
+    link_->set_rate(kGbit);
+    EXPECT_LT(milliseconds(link_->run(4s).longest_queue), milliseconds(kLease - kHurriedHeartbeatInterval));
+  }
+}
+
 TEST_P(CreditTest, KeepsEveryReplicaOnAVerySlowLink) {
   const auto figures = settled({0.1 * kGbit, 0, 1ms, senders(20, 0)});
   EXPECT_GT(figures.total_rate, 0.08 * kGbit);

@@ -39,6 +39,7 @@ ModelLink::Figures ModelLink::run(Duration time) {
   for (Flow& flow : flows_) figures.total_rate += figures.rates.emplace_back(take_rate(flow.stored_bytes));
   std::ranges::sort(queue_delays_);
   figures.queue_p99 = queue_delays_.at(queue_delays_.size() * 99 / 100);
+  figures.longest_queue = queue_delays_.back();
   return figures;
 }
 

@@ -33,6 +33,7 @@ class ModelLink {
     double resync_rate = 0;
     double total_rate = 0;
     Duration queue_p99{};
+    Duration longest_queue{};
     Duration longest_silence{};  // between two acknowledgements of entries to one sender
   };
 
