@@ -40,6 +40,7 @@ class Options:
     guests: int
     memory: str
     resident: str
+    first_resident: str | None
     stores: str
     epoch: str | None
     floor: bool
@@ -127,6 +128,7 @@ def add_guest_options(parser: Parser) -> None:
     add("--guests", type=count, default=20, metavar="N", help="matchers (default 20)")
     add("--memory", default="16GiB", metavar="SIZE", help="each guest's region (default 16GiB)")
     add("--resident", default="1GiB", metavar="SIZE", help="how much of it is filled (default 1GiB)")
+    add("--first-resident", metavar="SIZE", help="the same, for the first matcher alone")
     add("--stores", choices=("declared", "plain"), default="declared")
     add("--epoch", metavar="fixed:25ms", help="classic Remus epochs")
     add("--floor", action="store_true", help="run the matchers with no replication")

@@ -36,7 +36,7 @@ START_SECONDS = 600
 def matchers(options: Options, name: str) -> list[Workload]:
     def matcher(index: int) -> Workload:
         flags = [
-            f"--prefill={options.resident}",
+            f"--prefill={index == 0 and options.first_resident or options.resident}",
             f"--stores={options.stores}",
             f"--seed={options.seed + index}",
         ]
