@@ -4,12 +4,14 @@ import argparse
 import json
 import math
 import shlex
+import statistics
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
 from harness.experiment import Experiment
+from harness.load import slices_between
 from harness.options import Parser, parse_options, positive
 from harness.report import workloads_of
 from harness.scope import Failure, Json
@@ -52,6 +54,13 @@ def fair(results: Json) -> Figure:
 def protected(results: Json) -> Figure:
     states = sorted({state for each in workloads_of(results).values() for state in each["states"]})
     return Figure("/".join(states), states == ["protected"])
+
+
+def refill_times(what: str, results: Json, limit: float) -> Iterator[Figure]:
+    standby, witness = results["refills"]
+    yield at_most(f"{what} to a standby", standby["seconds"], limit, " s")
+    yield Figure(f"{witness['workloads']} to a witness {witness['seconds']:.3g} s")
+    yield Figure(f"longest wait {worst_wait(results['matchers'], 'max_ms'):.0f} ms")
 
 
 def memory_growth_percent(results: Json) -> float:
@@ -139,21 +148,22 @@ class Cases:
         for group in ("matchers", "writers"):
             yield Figure(f"{group}' longest wait {worst_wait(results[group], 'max_ms'):.0f} ms")
 
-    def _refill(self, name: str, guests: int, resident_mib: int, limit: float) -> Iterator[Figure]:
-        memory_mib = max(16384, resident_mib + 2048)
-        sizes = f"--guests {guests} --resident {resident_mib}MiB --memory {memory_mib}MiB"
-        results = self._run(name, f"{sizes} --witness-hosts 2 --refill standby --refill witness --seconds 1")
-        standby, witness = results["refills"]
-        yield at_most(f"{guests} x {resident_mib} MiB to a standby", standby["seconds"], limit, " s")
-        yield Figure(f"{witness['workloads']} to a witness {witness['seconds']:.3g} s")
-        yield Figure(f"longest wait {worst_wait(results['matchers'], 'max_ms'):.0f} ms")
+    def _refill(self, name: str, sizes: str) -> Json:
+        return self._run(name, f"{sizes} --witness-hosts 2 --refill standby --refill witness --seconds 1")
 
     def fill_one(self) -> Iterator[Figure]:
-        return self._refill("fill-one", 1, 16384 * self._half // 10, 10)
+        """The neighbour shares the link and the standby, and then the witness's host too."""
+        mib = 16384 * self._half // 10
+        results = self._refill("fill-one", f"--guests 2 --first-resident {mib}MiB --memory {mib + 2048}MiB")
+        yield from refill_times(f"{mib} MiB", results, 10)
+        neighbour = results["matchers"]["matcher1"]
+        usual = statistics.median(slices_between(neighbour["series"], "p99_ms", 0, 1))
+        yield at_most("a neighbour's p99", neighbour["latency"]["p99_ms"], 2 * usual, " ms")
 
     def fill_rack(self) -> Iterator[Figure]:
         guests = 2 * self._half
-        return self._refill("fill-rack", guests, 1024, guests * GIB * 8 / (0.9 * self._gbit * 1e9))
+        results = self._refill("fill-rack", f"--guests {guests} --resident 1GiB")
+        return refill_times(f"{guests} x 1 GiB", results, guests * GIB * 8 / (0.9 * self._gbit * 1e9))
 
 
 CASES: dict[str, Callable[[Cases], Iterable[Figure]]] = {
