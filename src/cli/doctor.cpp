@@ -147,6 +147,10 @@ Finding check_etcd_member(directory::Config config, const std::string& endpoint)
   const Time start = Clock::now();
   const Result<std::chrono::seconds> lease = shortest_lease(**etcd);
   const Duration took = Clock::now() - start;
+  if (!lease && lease.error().code == ENOSPC) {
+    return failure(endpoint + " is out of space, so nothing can fail over",
+                   "etcdctl compact, defrag and alarm disarm; start etcd with --auto-compaction-retention 1");
+  }
   if (!lease)
     return failure(lease.error().message,
                    "start that member and a majority of the others, or correct --etcd");

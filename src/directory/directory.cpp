@@ -78,6 +78,7 @@ Directory::Directory(std::unique_ptr<Etcd> etcd) : etcd_(std::move(etcd)) {}
 Directory::~Directory() = default;
 
 Result<Lookup> Directory::lookup(const std::string& name, WorkloadId id) {
+  CCR_TRY(etcd_->check_space());
   return decode_lookup(CCR_TRY(etcd_->read(lookup_reads(name, id), Urgency::kFailover)), id);
 }
 

@@ -26,7 +26,9 @@ class Directory {
   static Result<std::unique_ptr<Directory>> open(const Config& config);
   ~Directory();
 
-  // Linearizable. If the name now belongs to another id, this one is kDeleted or kMissing.
+  // Linearizable. If the name now belongs to another id, this one is kDeleted or kMissing. In a process with
+  // a Registration, it fails while etcd is full, so that a standby that could not take over does not count as
+  // ready.
   Result<protocol::Lookup> lookup(const std::string& name, protocol::WorkloadId id);
   // Writes `record` if the stored one has that revision, the same id and a lower version. Won or lost, it
   // returns what is there afterwards. After an error the swap may still apply.

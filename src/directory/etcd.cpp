@@ -17,10 +17,6 @@ constexpr Duration kPauseAfterRound = 25ms;  // in which every member failed
 constexpr size_t kMaxIdleSessions = 4;
 constexpr size_t kMaxPemSize = 4 * kMiB;
 
-// gRPC status codes.
-constexpr int kNotFound = 5;
-constexpr int kFailedPrecondition = 9;
-
 Result<std::string> normal_endpoint(const std::string& text) {
   static const std::regex kForm(R"(\s*(https?://)?((?:[\w.-]+|\[[0-9a-fA-F:.]+\])(?::\d{1,5})?)/?\s*)");
   std::smatch parts;
@@ -30,6 +26,16 @@ Result<std::string> normal_endpoint(const std::string& text) {
   return (parts[1].matched ? parts[1].str() : "http://") + parts[2].str();
 }
 
+// Only the text tells etcd's errors apart: a gRPC code, or an HTTP status, stands for several.
+int code_of(std::string_view message, long status) {
+  if (message.ends_with("requested lease not found")) return ENOENT;
+  if (message.ends_with("lease already exists")) return EALREADY;
+  if (message.ends_with("database space exceeded")) return ENOSPC;
+  if (message.ends_with("not leader")) return EAGAIN;
+  const bool may_pass = status < 400 || status >= 500 || status == 408 || status == 429 || status == 499;
+  return may_pass ? EAGAIN : EINVAL;
+}
+
 // An error's code is EAGAIN if another try may go better, and 0 if this member is no use.
 Result<Json> interpret(const HttpReply& reply) {
   if (!reply.status) return tl::unexpected(reply.status.error());
@@ -37,14 +43,12 @@ Result<Json> interpret(const HttpReply& reply) {
   if (*reply.status == 200 && (body.contains("header") || body.contains("result"))) return body;
   if (!body.contains("message") && !body.contains("error")) {
     const std::string_view line = std::string_view(reply.body).substr(0, reply.body.find('\n'));
-    return fail("not etcd's v3 API (HTTP {}: {:.80})", *reply.status, line);
+    return fail("not etcd's v3 API (HTTP {}: {:.80}){}", *reply.status, line,
+                *reply.status == 404 ? "; an etcd needs enable-grpc-gateway" : "");
   }
   const Json& message = body.contains("message") ? body["message"] : body["error"];
-  Error error{message.is_string() ? message.get<std::string>() : json_text(message), EAGAIN};
-  if (*reply.status >= 400 && *reply.status < 500 && *reply.status != 408 && *reply.status != 499) {
-    error.code = body["code"] == kNotFound ? ENOENT : body["code"] == kFailedPrecondition ? EALREADY : EINVAL;
-  }
-  return tl::unexpected(error);
+  const std::string text = message.is_string() ? message.get<std::string>() : json_text(message);
+  return tl::unexpected(Error{text, code_of(text, *reply.status)});
 }
 
 Json lease_request(int64_t id) { return {{"ID", std::to_string(id)}}; }
@@ -164,6 +168,18 @@ Result<> Etcd::revoke_lease(int64_t id) {
   const Result<Json> reply = call("lease/revoke", lease_request(id));
   if (!reply && reply.error().code != ENOENT) return tl::unexpected(reply.error());
   return {};
+}
+
+// A member that does not answer is no evidence either way.
+void Etcd::refresh_alarm() {
+  const Result<Json> status = call("maintenance/status", Json::object());
+  if (status) full_ = json_text(status->value("errors", Json())).find("NOSPACE") != std::string::npos;
+}
+
+Result<> Etcd::check_space() const {
+  if (!full_) return {};
+  return tl::unexpected(
+      Error{"etcd is out of space: compact and defragment it, and disarm its alarm", ENOSPC});
 }
 
 Doorbell::Doorbell(Etcd& etcd, std::string key)

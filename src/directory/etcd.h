@@ -18,8 +18,8 @@ class Etcd {
  public:
   static Result<std::unique_ptr<Etcd>> open(Config config);
 
-  // An error's code is ENOENT or EALREADY where etcd says that a lease is missing or exists, and
-  // EHOSTUNREACH if no member answered.
+  // An error's code is ENOENT or EALREADY where etcd says that a lease is missing or exists, ENOSPC
+  // if it is full, and EHOSTUNREACH if no member answered.
   Result<Json> call(std::string_view method, const Json& request, Urgency urgency = Urgency::kRoutine);
   Result<TxnResult> commit(const Txn& transaction, Urgency urgency = Urgency::kRoutine);
   Result<TxnResult> read(std::vector<Json> gets, Urgency urgency = Urgency::kRoutine);  // linearizable
@@ -27,6 +27,10 @@ class Etcd {
   Result<> grant_lease(int64_t id, std::chrono::seconds life);  // succeeds too if it exists
   Result<bool> renew_lease(int64_t id);                         // false if it has expired
   Result<> revoke_lease(int64_t id);
+
+  // An etcd that is over its quota answers reads as ever, and refuses the write that a failover needs.
+  void refresh_alarm();
+  Result<> check_space() const;  // as of the last refresh; does not block
 
   const Config& config() const { return config_; }
   size_t preferred_member() const { return preferred_; }  // the last to answer
@@ -41,6 +45,7 @@ class Etcd {
   const Config config_;
   std::atomic<size_t> preferred_;
   std::atomic<Duration> usual_latency_{};
+  std::atomic<bool> full_ = false;
   std::mutex mutex_;
   std::vector<std::unique_ptr<HttpSession>> idle_;
 };

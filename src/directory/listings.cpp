@@ -31,6 +31,8 @@ std::vector<T> decode_readable(const Range& range) {
   return values;
 }
 
+std::string events_at(int64_t unix_ms) { return fmt::format("{}{:015}", keys::kEvents, unix_ms); }
+
 }  // namespace
 
 Result<std::vector<HostInfo>> Directory::hosts(const std::string& rack) {
@@ -79,10 +81,13 @@ Result<> Directory::add_event(LoggedEvent event) {
   if (event.unix_ms == 0) event.unix_ms = floor<std::chrono::milliseconds>(now).count();
   event.text.resize(std::min(event.text.size(), kMaxEventText));
   const int64_t lease = kEventLeases + floor<std::chrono::days>(now).count();
-  const std::string key = fmt::format("{}{:015}-{:016x}", keys::kEvents, event.unix_ms, random_id());
+  const std::string key = fmt::format("{}-{:016x}", events_at(event.unix_ms), random_id());
   const Txn write{.then = {txn::put(key, encode_value(event), lease)}};
   Result<TxnResult> written = etcd_->commit(write);
   if (!written && written.error().code == ENOENT) {
+    // Each election starts every lease afresh, so one this long may never run out.
+    CCR_TRY(
+        etcd_->commit({.then = {txn::erase_between(keys::kEvents, events_at((now - kEventLife) / 1ms))}}));
     CCR_TRY(etcd_->grant_lease(lease, kEventLife));
     written = etcd_->commit(write);
   }

@@ -93,6 +93,7 @@ class Registration::Keeper {
   Result<> keep(const std::string& value) {
     const Time now = Clock::now();
     const bool doubtful = !alive_ || now >= next_audit_;
+    if (doubtful) etcd_.refresh_alarm();
     if (doubtful || now >= next_renewal_) {
       CCR_TRY(renew());
       next_renewal_ = now + kRenewalInterval;
@@ -100,9 +101,9 @@ class Registration::Keeper {
     if (doubtful || value != written_) {
       CCR_TRY(publish(value));
       written_ = value;
-      next_audit_ = now + kAuditInterval;
+      if (doubtful) next_audit_ = now + kAuditInterval;
     }
-    return {};
+    return etcd_.check_space();
   }
 
   Result<> renew() {

@@ -84,6 +84,9 @@ Json put(std::string_view key, std::string_view value, int64_t lease) {
 
 Json erase(std::string_view key) { return {{"request_delete_range", {{"key", to_base64(key)}}}}; }
 Json erase_prefix(std::string_view prefix) { return {{"request_delete_range", prefix_range(prefix)}}; }
+Json erase_between(std::string_view first, std::string_view end) {
+  return {{"request_delete_range", {{"key", to_base64(first)}, {"range_end", to_base64(end)}}}};
+}
 Json nested(const Txn& inner) { return {{"request_txn", encode(inner)}}; }
 Json watch_request(std::string_view key) { return {{"create_request", {{"key", to_base64(key)}}}}; }
 

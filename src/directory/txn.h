@@ -49,6 +49,7 @@ Json get_last(std::string_view prefix, std::string_view before, size_t limit);  
 Json put(std::string_view key, std::string_view value, int64_t lease = 0);
 Json erase(std::string_view key);
 Json erase_prefix(std::string_view prefix);
+Json erase_between(std::string_view first, std::string_view end);
 Json nested(const Txn& inner);
 
 Json watch_request(std::string_view key);

@@ -1,3 +1,4 @@
 ccr_library(ccr_test_etcd SOURCES test_etcd.cpp LINKS ccr_cli)
-ccr_test(directory_test SOURCES directory_test.cpp faults_test.cpp sample_test.cpp LINKS ccr_test_etcd)
+ccr_test(directory_test SOURCES api_test.cpp directory_test.cpp faults_test.cpp sample_test.cpp
+         LINKS ccr_test_etcd civetweb::civetweb)
 target_compile_definitions(directory_test PRIVATE CCR_SAMPLES="${PROJECT_SOURCE_DIR}/tests/samples")

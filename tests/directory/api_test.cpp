@@ -1,0 +1,125 @@
+// What etcd's API documents and a healthy cluster never shows: its errors, its quota and its leases.
+#include <civetweb.h>
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "directory/etcd.h"
+#include "directory/keys.h"
+#include "directory/registration.h"
+#include "tests/directory/records.h"
+#include "tests/directory/test_etcd.h"
+
+namespace ccr::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+struct Reply {
+  int status;
+  std::string body;
+};
+
+// Gives its replies in turn, and then the last one again.
+class ScriptedMember {
+ public:
+  explicit ScriptedMember(std::deque<Reply> replies) : replies_(std::move(replies)) {
+    const mg_callbacks callbacks{.begin_request = answer};
+    std::array<const char*, 5> options{"listening_ports", "127.0.0.1:0", "num_threads", "1", nullptr};
+    server_.reset(mg_start(&callbacks, this, options.data()));
+    mg_server_port listening{};
+    CCR_CHECK(mg_get_server_ports(server_.get(), 1, &listening) == 1);
+    etcd = must(directory::Etcd::open({{fmt::format("127.0.0.1:{}", listening.port)}}));
+  }
+
+  std::unique_ptr<directory::Etcd> etcd;
+
+ private:
+  static int answer(mg_connection* connection) {
+    auto& replies = static_cast<ScriptedMember*>(mg_get_request_info(connection)->user_data)->replies_;
+    const Reply reply = replies.front();
+    if (replies.size() > 1) replies.pop_front();
+    std::array<char, 4096> request{};
+    mg_read(connection, request.data(), request.size());
+    const std::string text = fmt::format("HTTP/1.1 {} -\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}",
+                                         reply.status, reply.body.size(), reply.body);
+    mg_write(connection, text.data(), text.size());
+    return reply.status;
+  }
+
+  std::deque<Reply> replies_;
+  std::unique_ptr<mg_context, decltype(&mg_stop)> server_{nullptr, mg_stop};
+};
+
+// Whether errors have the field "error", as they do before etcd 3.6.
+class EtcdError : public ::testing::TestWithParam<bool> {
+ protected:
+  static Reply error(int status, int code, const std::string& text) {
+    Json body{{"code", code}, {"message", "etcdserver: " + text}};
+    if (GetParam()) body["error"] = body["message"];
+    return {status, body.dump()};
+  }
+};
+
+TEST_P(EtcdError, OneThatPassesIsTriedAgain) {
+  for (const Reply& first :
+       {error(429, 8, "too many requests"), error(400, 9, "not leader"), error(503, 14, "leader changed")}) {
+    const ScriptedMember member({first, {200, R"({"header":{"revision":"7"},"succeeded":true})"}});
+    EXPECT_EQ(member.etcd->commit({}).value_or(directory::TxnResult{}).revision, 7) << first.body;
+  }
+}
+
+TEST_P(EtcdError, OnlyALeasesOwnErrorsCountAsSuccess) {
+  EXPECT_TRUE(ScriptedMember({error(400, 9, "lease already exists")}).etcd->grant_lease(1, 5s));
+  EXPECT_TRUE(ScriptedMember({error(404, 5, "requested lease not found")}).etcd->revoke_lease(1));
+  EXPECT_FALSE(ScriptedMember({error(400, 9, "user name not found")}).etcd->grant_lease(1, 5s));
+  EXPECT_FALSE(ScriptedMember({error(404, 5, "member not found")}).etcd->revoke_lease(1));
+}
+
+INSTANTIATE_TEST_SUITE_P(BothForms, EtcdError, ::testing::Bool());
+
+TEST(EtcdGateway, ItsAbsenceIsNamed) {
+  EXPECT_THAT(error_of(ScriptedMember({{404, "404 page not found\n"}}).etcd->commit({})),
+              HasSubstr("enable-grpc-gateway"));
+}
+
+TEST(EtcdQuota, AFullEtcdCountsAsUnusableUntilItsAlarmIsDisarmed) {
+  const TestEtcd etcd;
+  directory::Directory& directory = *etcd.directory;
+  const protocol::Lookup book = must(directory.create(record_of("book", 1, 9000)));
+  const auto registration = must(directory::Registration::start(directory, directory::HostInfo{"a", "a:1"}));
+  const Json member =
+      must(directory.etcd().call("maintenance/status", Json::object()))["header"]["member_id"];
+  const auto set_alarm = [&](const char* action) {
+    // etcd 3.4 answers this without the header that a call expects.
+    std::ignore = directory.etcd().call("maintenance/alarm",
+                                        {{"action", action}, {"memberID", member}, {"alarm", "NOSPACE"}});
+  };
+
+  set_alarm("ACTIVATE");
+  EXPECT_THAT(error_of(directory.swap(next_version(book.record), book.revision)),
+              HasSubstr("space exceeded"));
+  ASSERT_TRUE(eventually([&] { return !registration->alive(); }));
+  EXPECT_THAT(error_of(directory.lookup("book", 1)), HasSubstr("out of space"));
+  EXPECT_EQ(must(directory.hosts()).size(), 1);
+
+  set_alarm("DEACTIVATE");
+  EXPECT_TRUE(eventually([&] { return registration->alive() && directory.lookup("book", 1).has_value(); }));
+}
+
+TEST(EtcdLeases, OldEventsGoEvenIfTheirLeaseNeverRunsOut) {
+  const TestEtcd etcd;
+  for (const int age : {9, 6}) {
+    const int64_t unix_ms =
+        (std::chrono::system_clock::now().time_since_epoch() - std::chrono::days(age)) / 1ms;
+    const std::string value = directory::encode_value(directory::LoggedEvent{.text = std::to_string(age)});
+    must(etcd.directory->etcd().commit(
+        {.then = {directory::txn::put(fmt::format("/ccr/events/{:015}-0", unix_ms), value)}}));
+  }
+  must(etcd.directory->add_event({.text = "today"}));
+  const auto says = [](const char* text) { return ::testing::Field(&directory::LoggedEvent::text, text); };
+  EXPECT_THAT(must(etcd.directory->events("", 9)), ::testing::ElementsAre(says("6"), says("today")));
+}
+
+}  // namespace
+}  // namespace ccr::testing
