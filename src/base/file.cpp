@@ -6,6 +6,22 @@
 #include "base/hash.h"
 
 namespace ccr {
+namespace {
+
+// A new folder outlives a power loss only once its parent has been synced, and so on upwards.
+Result<> make_directory(const Path& path, mode_t mode) {
+  std::error_code ignored;
+  if (std::filesystem::is_directory(path, ignored)) return {};
+  const Path parent = path.parent_path();
+  if (!path.has_filename() || path.filename() == ".") return make_directory(parent, mode);
+  CCR_TRY(make_directory(parent, ACCESSPERMS));
+  if (::mkdir(path.c_str(), mode) != 0 && errno != EEXIST)
+    return fail_errno("cannot create {}", path.string());
+  if (!std::filesystem::is_directory(path, ignored)) return fail("{} is not a folder", path.string());
+  return sync_directory(parent);
+}
+
+}  // namespace
 
 Result<Fd> open_file(const Path& path, int flags, mode_t mode) {
   Fd fd(::open(path.c_str(), flags | O_CLOEXEC, mode));
@@ -70,12 +86,7 @@ Result<> sync_directory(const Path& path) {
 }
 
 Result<> make_private_directory(const Path& path) {
-  std::error_code error;
-  if (std::filesystem::create_directories(path, error)) {
-    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
-  }
-  if (error) return fail("cannot create {}: {}", path.string(), error.message());
-  return {};
+  return make_directory(std::filesystem::absolute(path), S_IRWXU);
 }
 
 }  // namespace ccr

@@ -21,6 +21,7 @@ Result<Bytes> read_file(const Path& path, size_t max_size);
 // After a crash the file is either as it was or whole. Durable on return.
 Result<> replace_file(const Path& path, ByteView bytes, mode_t mode = 0600);
 Result<> sync_directory(const Path& path);
-Result<> make_private_directory(const Path& path);  // with its parents; a new one is its owner's alone
+// With its parents, durably. A new one is its owner's alone.
+Result<> make_private_directory(const Path& path);
 
 }  // namespace ccr
