@@ -7,6 +7,9 @@
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
+#include <sys/sysinfo.h>
+#include <sys/time.h>
+#include <sys/utsname.h>
 #include <ucontext.h>
 
 #include <csignal>
@@ -35,9 +38,9 @@ class Filter {
   constexpr void allow_with(uint32_t call, uint32_t argument, uint32_t value) {
     allow_if(call, offsetof(seccomp_data, args) + 8 * argument, BPF_JEQ, value);
   }
-  // Only where its first argument points above the guest's own view of its image.
-  constexpr void allow_outside_state(uint32_t call) {
-    allow_if(call, offsetof(seccomp_data, args) + 4, BPF_JGE, kAliasAddress >> 32);
+  // Only where that argument points above the guest's own view of its image.
+  constexpr void allow_outside_state(uint32_t call, uint32_t argument = 0) {
+    allow_if(call, offsetof(seccomp_data, args) + 8 * argument + 4, BPF_JGE, kAliasAddress >> 32);
   }
   constexpr void refuse_the_rest() { answer(SECCOMP_RET_TRAP); }
 
@@ -81,12 +84,13 @@ constexpr Filter kFilter = [] {
   for (const int call : {SYS_write, SYS_writev}) {
     for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) filter.allow_with(call, 0, fd);
   }
-  for (const int call :
-       {SYS_clock_gettime, SYS_clock_getres, SYS_gettimeofday, SYS_time, SYS_clock_nanosleep, SYS_nanosleep,
-        SYS_sched_yield, SYS_sched_getaffinity, SYS_getcpu, SYS_getpid, SYS_gettid, SYS_getuid, SYS_geteuid,
-        SYS_getgid, SYS_getegid, SYS_sysinfo, SYS_uname}) {
+  for (const int call : {SYS_clock_getres, SYS_time, SYS_clock_nanosleep, SYS_nanosleep, SYS_sched_yield,
+                         SYS_sched_getaffinity, SYS_getcpu, SYS_getpid, SYS_gettid, SYS_getuid, SYS_geteuid,
+                         SYS_getgid, SYS_getegid}) {
     filter.allow(call);
   }
+  filter.allow_outside_state(SYS_clock_gettime, 1);
+  for (const int call : {SYS_gettimeofday, SYS_sysinfo, SYS_uname}) filter.allow_outside_state(call);
 
   // Libraries ask these in passing, and carry on without an answer.
   filter.fail(SYS_ioctl, ENOTTY);
@@ -111,9 +115,24 @@ long fill_with_random(uint8_t* to, size_t size, long flags) {
   return static_cast<long>(size);
 }
 
+// The same for a call that fills one structure. `call` makes it with another address.
+template <typename Answer, typename Call>
+long fill_through_stack(long to, Call call) {
+  Answer answer{};
+  const long result = call(&answer);
+  if (result == 0 && to != 0) runtime().tracker().store(reinterpret_cast<void*>(to), &answer, sizeof answer);
+  return result;
+}
+
 // Returns the call's result, for the few that need not end the guest.
 long refuse(int call, long first, long second, long third) {
   if (call == SYS_getrandom) return fill_with_random(reinterpret_cast<uint8_t*>(first), second, third);
+  const auto as_first = [&](void* to) { return system_call(call, to, second); };
+  const auto as_second = [&](void* to) { return system_call(call, first, to); };
+  if (call == SYS_clock_gettime) return fill_through_stack<timespec>(second, as_second);
+  if (call == SYS_gettimeofday) return fill_through_stack<timeval>(first, as_first);
+  if (call == SYS_sysinfo) return fill_through_stack<struct sysinfo>(first, as_first);
+  if (call == SYS_uname) return fill_through_stack<utsname>(first, as_first);
   // Libraries look for /dev/urandom, locales and the like, and do without.
   if (call == SYS_openat && (third & (O_ACCMODE | O_CREAT)) == O_RDONLY) {
     print({"ccr: refused the system call openat, because files cannot be replicated: ",

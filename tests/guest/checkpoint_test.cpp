@@ -106,6 +106,12 @@ TEST(Checkpoint, RandomBytesReachProtectedMemory) {
   EXPECT_THAT(host.differences(), IsEmpty());
 }
 
+TEST(Checkpoint, TheKernelsAnswersReachProtectedMemory) {
+  TestHost host;
+  EXPECT_EQ(host.ask("ask-kernel"), "Linux");
+  EXPECT_THAT(host.differences(), IsEmpty());
+}
+
 TEST(Checkpoint, BothKindsOfStoreCountAsDirty) {
   for (const bool declared : {false, true}) {
     TestHost host;

@@ -7,6 +7,10 @@
 #include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/sysinfo.h>
+#include <sys/time.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -156,6 +160,19 @@ void free_twice() {
   std::free(memory);
 }
 
+// Each answer goes to a page that nothing has written.
+void ask_kernel() {
+  auto* used = reinterpret_cast<timespec*>(arena + 2 * kPage);
+  auto* now = reinterpret_cast<timeval*>(arena + 4 * kPage);
+  auto* machine = reinterpret_cast<struct sysinfo*>(arena + 6 * kPage);
+  auto* names = reinterpret_cast<utsname*>(arena + 8 * kPage);
+  const bool answered = clock_gettime(CLOCK_PROCESS_CPUTIME_ID, used) == 0 &&
+                        used->tv_sec + used->tv_nsec > 0 && syscall(SYS_gettimeofday, now, nullptr) == 0 &&
+                        now->tv_sec > 0 && sysinfo(machine) == 0 && machine->totalram > 0 &&
+                        uname(names) == 0;
+  reply(answered ? names->sysname : "no answer");
+}
+
 using Number = uint64_t;
 const std::map<std::string, void (*)(Number, Number)> kCommands = {
     {"nothing", [](Number, Number) {}},
@@ -175,6 +192,7 @@ const std::map<std::string, void (*)(Number, Number)> kCommands = {
     {"history", [](Number, Number) { reply(std::exchange(history, {})); }},
     {"now", [](Number, Number) { reply(std::to_string(ccr_now_ns())); }},
     {"random", [](Number size, Number) { reply(std::to_string(getrandom(arena + 100, size, 0))); }},
+    {"ask-kernel", [](Number, Number) { ask_kernel(); }},
     {"print", [](Number number, Number) { std::printf("number %lu\n", number); }},
     {"read-file", [](Number, Number) { reply(std::to_string(open("/dev/null", O_RDONLY))); }},
     {"write-file", [](Number, Number) { open("/dev/null", O_WRONLY); }},
