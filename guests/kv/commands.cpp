@@ -28,7 +28,41 @@ double score(std::string_view text) {
   throw CommandError("ERR value is not a valid float");
 }
 
-// One run of one command. Each method is named after the command that it serves.
+// Moves the entries whose keys are new into the table: all or, if the heap is full, none.
+template <typename Table>
+void take_new(Table& table, Table& entries) {
+  const size_t size = table.size() + entries.size();
+  if (size >= table.bucket_count()) table.reserve(2 * size);
+  table.merge(entries);
+}
+
+// Sets keys to values, all or none.
+template <typename Table>
+void assign_pairs(Table& table, Arguments pairs) {
+  if (pairs.size() == 2) return void(table.insert_or_assign(pairs[0], pairs[1]));
+  Table entries;
+  for (size_t pair = 0; pair < pairs.size(); pair += 2)
+    entries.insert_or_assign(pairs[pair], pairs[pair + 1]);
+  take_new(table, entries);
+  for (auto& [key, value] : entries) table.at(key) = std::move(value);
+}
+
+void set_scores(SortedSet& set, std::unordered_map<std::string, double> scores) {
+  decltype(set.by_score) added;
+  std::vector<decltype(added)::iterator> outdated;
+  for (const auto& [member, value] : scores) {
+    added.emplace(value, member);
+    const auto held = set.scores.find(member);
+    if (held != set.scores.end()) outdated.push_back(set.by_score.find({held->second, member}));
+  }
+  take_new(set.scores, scores);
+  for (const auto& [member, value] : scores) set.scores.at(member) = value;
+  for (const auto place : outdated) set.by_score.erase(place);
+  set.by_score.merge(added);
+}
+
+// One run of one command. Each method is named after the command that it serves. A command takes all the
+// memory that it needs before it changes anything, and a reply as short as a count needs none.
 struct Call {
   Database& database;
   Arguments arguments;
@@ -36,6 +70,7 @@ struct Call {
 
   const std::string& key() const { return arguments[0]; }
   Arguments after_key() const { return arguments.subspan(1); }
+  void reply_count(size_t count) { replies.integer(static_cast<int64_t>(count)); }
   void bulk_or_null(const std::string* value) { value != nullptr ? replies.bulk(*value) : replies.null(); }
 
   void ok() { replies.status("OK"); }
@@ -86,12 +121,12 @@ struct Call {
     }
   }
   void mset() {
-    for (size_t pair = 0; pair < arguments.size(); pair += 2) {
-      database.values.insert_or_assign(arguments[pair], arguments[pair + 1]);
-    }
+    assign_pairs(database.values, arguments);
     ok();
   }
-  void append() { replies.integer(std::ssize(database.find_or_add<std::string>(key()) += arguments[1])); }
+  void append() {
+    reply_count(database.grow<std::string>(key(), [&](std::string& text) { text += arguments[1]; }));
+  }
   void incr() { add(1); }
   void decr() { add(-1); }
   void incrby() { add(integer(arguments[1])); }
@@ -101,8 +136,8 @@ struct Call {
     if (__builtin_add_overflow(text != nullptr ? integer(*text) : 0, amount, &sum)) {
       throw CommandError("ERR increment or decrement would overflow");
     }
-    database.values.insert_or_assign(key(), std::to_string(sum));
     replies.integer(sum);
+    database.values.insert_or_assign(key(), std::to_string(sum));
   }
 
   template <typename Collection>
@@ -113,13 +148,19 @@ struct Call {
   void contains() {
     replies.integer(database.read<Collection>(key()).contains(arguments[1]) ? 1 : 0);
   }
+  // Replies with how many members are new.
+  template <typename Collection, typename Add>
+  void add_members(Add add_to) {
+    const size_t before = database.read<Collection>(key()).size();
+    reply_count(database.grow<Collection>(key(), add_to) - before);
+  }
   template <typename Collection>
   void remove() {
     size_t removed = 0;
     database.shrink<Collection>(key(), [&](Collection& collection) {
       for (const std::string& member : after_key()) removed += collection.erase(member);
     });
-    replies.integer(static_cast<int64_t>(removed));
+    reply_count(removed);
   }
   template <typename Collection, bool kFront = true>
   void pop() {
@@ -134,9 +175,15 @@ struct Call {
 
   template <bool kFront>
   void push() {
-    List& list = database.find_or_add<List>(key());
-    for (const std::string& item : after_key()) kFront ? list.push_front(item) : list.push_back(item);
-    replies.integer(std::ssize(list));
+    reply_count(database.grow<List>(key(), [&](List& list) {
+      const size_t before = list.size();
+      try {
+        for (const std::string& item : after_key()) kFront ? list.push_front(item) : list.push_back(item);
+      } catch (const std::bad_alloc&) {
+        while (list.size() > before) kFront ? list.pop_front() : list.pop_back();
+        throw;
+      }
+    }));
   }
   void lrange() {
     const List& list = database.read<List>(key());
@@ -148,9 +195,8 @@ struct Call {
   }
 
   void sadd() {
-    Set& set = database.find_or_add<Set>(key());
-    replies.integer(
-        std::ranges::count_if(after_key(), [&](const auto& member) { return set.insert(member).second; }));
+    Set members(after_key().begin(), after_key().end());
+    add_members<Set>([&](Set& set) { take_new(set, members); });
   }
   void smembers() {
     const Set& set = database.read<Set>(key());
@@ -159,11 +205,7 @@ struct Call {
   }
 
   void hset() {
-    Hash& hash = database.find_or_add<Hash>(key());
-    const int64_t before = std::ssize(hash);
-    for (size_t pair = 1; pair < arguments.size(); pair += 2)
-      hash.insert_or_assign(arguments[pair], arguments[pair + 1]);
-    replies.integer(std::ssize(hash) - before);
+    add_members<Hash>([&](Hash& hash) { assign_pairs(hash, after_key()); });
   }
   void hget() {
     const Hash& hash = database.read<Hash>(key());
@@ -180,28 +222,21 @@ struct Call {
   }
 
   void zadd() {
-    std::vector<std::pair<double, std::string>> entries;
+    std::unordered_map<std::string, double> scores;
     for (size_t pair = 1; pair < arguments.size(); pair += 2)
-      entries.emplace_back(score(arguments[pair]), arguments[pair + 1]);
-    SortedSet& set = database.find_or_add<SortedSet>(key());
-    const int64_t before = std::ssize(set);
-    for (const auto& entry : entries) {
-      double& held = set.scores[entry.second];
-      set.by_score.erase({held, entry.second});
-      held = entry.first;
-      set.by_score.insert(entry);
-    }
-    replies.integer(std::ssize(set) - before);
+      scores[arguments[pair + 1]] = score(arguments[pair]);
+    add_members<SortedSet>([&](SortedSet& set) { set_scores(set, std::move(scores)); });
   }
   void zpopmin() {
     if (database.read<SortedSet>(key()).by_score.empty()) return replies.array(0);
     database.shrink<SortedSet>(key(), [&](SortedSet& set) {
-      const auto [lowest, member] = std::move(set.by_score.extract(set.by_score.begin()).value());
-      set.scores.erase(member);
+      const auto& [lowest, member] = *set.by_score.begin();
       std::array<char, 32> text{};
       replies.array(2);
       replies.bulk(member);
       replies.bulk({text.begin(), std::to_chars(text.begin(), text.end(), lowest).ptr});
+      set.scores.erase(member);
+      set.by_score.erase(set.by_score.begin());
     });
   }
 };

@@ -37,10 +37,17 @@ struct Database {
     throw CommandError("WRONGTYPE Operation against a key holding the wrong kind of value");
   }
 
-  template <typename Type>
-  Type& find_or_add(const std::string& key) {
-    if (Type* value = find<Type>(key)) return *value;
-    return std::get<Type>(values.emplace(key, Type()).first->second);
+  // Calls `add` on the key's value, which starts empty if there is none, and returns the size after that.
+  // If `add` throws, it must have changed nothing.
+  template <typename Type, typename Add>
+  size_t grow(const std::string& key, Add add) {
+    if (Type* value = find<Type>(key)) {
+      add(*value);
+      return value->size();
+    }
+    Type value;
+    add(value);
+    return std::get<Type>(values.emplace(key, std::move(value)).first->second).size();
   }
 
   // A missing key reads as an empty value.
