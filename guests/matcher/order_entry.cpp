@@ -11,6 +11,8 @@ constexpr Refusal kUnknownSymbol{1, "Unknown symbol"};
 constexpr Refusal kUnsupportedSide{11, "Side must be Buy or Sell"};
 constexpr Refusal kUnsupportedType{11, "OrdType must be Market or Limit"};
 constexpr Refusal kUnsupportedTimeInForce{11, "TimeInForce must be Day, IOC or FOK"};
+constexpr Refusal kUnsupportedCondition{
+    11, "ExecInst, MinQty, MaxFloor, MaxShow, EffectiveTime, pegs and discretion are not supported"};
 constexpr Refusal kBadQuantity{13, "OrderQty must be whole, from 1 to 1000000000"};
 constexpr Refusal kBadPrice{kOtherCode, "Price must be from 0.0001 to 1000000000, with at most 4 decimals"};
 constexpr Refusal kLongName{kOtherCode, "ClOrdID and Account must be at most 64 bytes"};
@@ -26,6 +28,14 @@ constexpr Refusal kAlreadyFilled{kOtherCode, "OrderQty must be above CumQty"};
 template <typename Enum>
 bool is_one_of(Enum value, std::initializer_list<Enum> allowed) {
   return std::find(allowed.begin(), allowed.end(), value) != allowed.end();
+}
+
+// To ignore one of these would trade the order in a way that its owner has ruled out.
+bool has_condition(const Message& request) {
+  constexpr std::array<Tag, 7> kConditions{tag::kExecInst,      tag::kMinQty,  tag::kMaxFloor,
+                                           tag::kEffectiveTime, tag::kMaxShow, tag::kPegOffsetValue,
+                                           tag::kDiscretionInst};
+  return std::ranges::any_of(kConditions, [&](Tag condition) { return request.has(condition); });
 }
 
 // `namesake` is the order that has the request's ClOrdID already, if any.
@@ -128,6 +138,7 @@ OrderEntry::Verdict OrderEntry::read_terms(const Message& request, Terms& terms)
                  {TimeInForce::kDay, TimeInForce::kImmediateOrCancel, TimeInForce::kFillOrKill})) {
     return kUnsupportedTimeInForce;
   }
+  if (has_condition(request)) return kUnsupportedCondition;
 
   const int64_t scaled = request.price(tag::kOrderQty).value_or(0);  // a Qty is a float: "100.0" is whole
   if (scaled <= 0 || scaled % kPriceScale != 0 || scaled / kPriceScale > kMaxQuantity) return kBadQuantity;

@@ -22,12 +22,13 @@ class Outbox {
     commit(session, type, message);
   }
 
-  // Sends the numbers `first` to `last` again, with gap fills for those that the history does not hold.
-  // False, with nothing sent, if the heap is exhausted.
+  // Sends the numbers `first` to `last` again, with gap fills for those that the history does not hold,
+  // and then a News if reports may have been among them. False, with nothing sent, if the heap is exhausted.
   bool resend(Session& session, uint64_t first, uint64_t last);
 
  private:
   void commit(Session& session, char type, fix::Builder& message);
+  void announce_loss(Session& session, uint64_t first, uint64_t last);
   void fill_gap(const Session& session, uint64_t first, uint64_t next) const;
 
   History& history_;

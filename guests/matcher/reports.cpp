@@ -113,7 +113,8 @@ void Reports::send_without_order(Session& session, const Message& request, char 
     report.text(tag::kOrderId, kNoOrderId);
     add_execution(report, exec_type, OrderStatus::kRejected);
     echo(report, request,
-         {tag::kClOrdId, tag::kAccount, tag::kSymbol, tag::kSide, tag::kOrderQty, tag::kOrdStatusReqId});
+         {tag::kClOrdId, tag::kAccount, tag::kSymbol, tag::kSide, tag::kOrderQty, tag::kPrice,
+          tag::kTimeInForce, tag::kOrdStatusReqId});
     report.number(tag::kLeavesQty, 0).number(tag::kCumQty, 0).number(tag::kAvgPx, 0);
     report.number(tag::kOrdRejReason, refusal.code).text(tag::kText, refusal.text);
   });
@@ -127,6 +128,8 @@ void Reports::add_order(Builder& report, const Order& order, char exec_type, std
   report.text(tag::kSymbol, ShortText("S", terms.symbol).view());
   report.character(tag::kSide, static_cast<char>(terms.side)).number(tag::kOrderQty, terms.quantity);
   if (terms.type == OrderType::kLimit) report.price(tag::kPrice, terms.price);
+  if (terms.time_in_force != TimeInForce::kDay)  // which is what its absence means
+    report.character(tag::kTimeInForce, static_cast<char>(terms.time_in_force));
   report.number(tag::kLeavesQty, order.leaves()).number(tag::kCumQty, order.filled);
   report.price(tag::kAvgPx, average_price(order));
 }

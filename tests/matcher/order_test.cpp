@@ -44,6 +44,23 @@ TEST_F(Orders, BadTermsAreRejectedWithAReason) {
   }
 }
 
+TEST_F(Orders, AConditionIsRefusedAndNeverIgnored) {
+  trader.request(resting_buy(1));
+  for (const std::string& condition : std::vector<std::string>{
+           "18=G", "110=5", "111=1", "168=" + timestamp(1h), "210=1", "211=1", "388=0"}) {
+    EXPECT_THAT(trader.request("35=D|11=a|55=S1|54=2|38=9|40=2|44=20|" + condition), Are("150=8|103=11"))
+        << condition;
+    EXPECT_THAT(trader.request("35=G|11=a|41=1|55=S1|54=1|38=9|40=2|44=20|" + condition), Are("35=9"))
+        << condition;
+  }
+}
+
+TEST_F(Orders, OnlyADayOrdersReportsLackTimeInForce) {
+  EXPECT_THAT(trader.request(resting_buy(1)), Are("150=0|59="));
+  EXPECT_THAT(trader.request(resting_buy(2) + "|59=3"), Are("150=0|59=3", "150=4|59=3"));
+  EXPECT_THAT(trader.request(resting_buy(3) + "|59=1"), Are("150=8|59=1|44=20"));
+}
+
 TEST_F(Orders, TheLargestOrdersDoNotOverflow) {
   const std::string terms = "|55=S1|38=1000000000|40=2|44=1000000000";
   trader.request("35=D|54=1|11=" + std::string(64, 'a') + terms);

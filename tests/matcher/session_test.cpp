@@ -164,11 +164,16 @@ TEST_F(Session, AResendRepeatsReportsAndRejectsAndFillsTheRest) {
   EXPECT_THAT(trader.send("35=2|7=3|16=2"), Are("35=3|371=16|373=5"));
 }
 
-TEST_F(Session, WhatTheHistoryHasLostGetsAGapFill) {
+TEST_F(Session, WhatTheHistoryHasLostGetsAGapFillAndIsAnnounced) {
   for (int order = 0; order < 1000; ++order) trader.request(kOrder + "|59=3");
-  const Replies resent = trader.send("35=2|7=2|16=0");
+  Replies resent = trader.send("35=2|7=2|16=0");
   ASSERT_GT(resent.size(), 400);
+  const Fields news = resent.back();
+  resent.pop_back();
   const size_t oldest = 2002 - (resent.size() - 1);
+  EXPECT_THAT(news, Has("35=B|34=2002|43=|148=Reports from 2 to " + std::to_string(oldest - 1) +
+                        " are no longer held"));
+  EXPECT_THAT(trader.send("35=2|7=2001|16=2001"), Are("35=8|34=2001"));
   EXPECT_THAT(resent[0], Has("35=4|34=2|36=" + std::to_string(oldest)));
   for (size_t index = 1; index < resent.size(); ++index) {
     ASSERT_THAT(resent[index], Has("35=8|11=a|34=" + std::to_string(oldest + index - 1)));
