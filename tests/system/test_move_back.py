@@ -34,6 +34,20 @@ def test_a_workload_leaves_the_standby_host_for_a_spare(start_trial, finish):
     assert finish(trial) < PROMISED_PAUSE
 
 
+def test_verify_outlasts_a_move_back(start_trial, finish):
+    trial = start_trial(flags=FLAGS, move_back=True)
+    trial.cluster.kill(PRIMARY)
+    trial.wait_until_protected(without=[PRIMARY])
+
+    def verify_and_look(row):
+        for _ in range(5):
+            trial.cluster.control.verify("matcher")
+        return row["term"] > 2 and row["state"] == "protected"
+
+    trial.wait_for_status("the move", verify_and_look, "matcher")
+    assert finish(trial) < PROMISED_PAUSE
+
+
 def test_an_operator_can_turn_it_off(start_trial, finish):
     trial = start_trial(flags=FLAGS, move_back=False)
     trial.cluster.kill(PRIMARY)
