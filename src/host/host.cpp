@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
+#include "base/stop.h"
 #include "directory/registration.h"
 #include "host/admission.h"
 #include "host/exporter.h"
@@ -79,10 +80,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, const std
   spdlog::info("host {} is listening on {}", services.options.name, server->address().text());
 
   Homing homing(services, requests);
-  std::mutex mutex;
-  std::condition_variable_any never;
-  std::unique_lock lock(mutex);
-  while (!never.wait_for(lock, stop, kPublishInterval, [&] { return stop.stop_requested(); })) {
+  while (sleep_unless_stopped(kPublishInterval, stop)) {
     registration->update(requests.describe_host());
     requests.remove_unused_programs();
     homing.step(Clock::now());
