@@ -1,0 +1,70 @@
+# The code against the documents that it relies on
+
+Tests meet only a healthy etcd 3.4, one kernel and our own FIX client. So the code was read beside the documents of each, looking
+for what they allow and the tests never show.
+
+## etcd
+
+Read: the configuration and maintenance guides of 3.6, its changelog (a copy from before the release), `rpctypes/error.go`,
+`embed/serve.go`, the maintenance server's `Status`, the comment on `RangeResponse.count`, and etcd's issues 9395, 9888 and 21100.
+
+**Only 3.4.23 was run.** Debian 12 has that version, and the newest conda-forge build to be had was 3.4.16. For 3.5 and 3.6 there
+is this reading, and `tests/directory/api_test.cpp`, which plays errors in both versions' forms from a scripted member.
+
+| The documents say | The code did | Now |
+|---|---|---|
+| Over its quota, etcd takes only reads and deletes. Compaction is off by default. | A standby proved that it reached etcd by a read. With the alarm raised, `ccr status` said `protected` though no swap could succeed. | Hosts read the alarm every 10 s, and treat it as etcd being down. In a `ccr up` cluster `unprotected` showed after 12 s, and replies flowed. |
+| An election starts every lease afresh. | Events hung on 8-day leases, so one election a week would keep them for ever. | Each day's first event deletes the old ones. |
+| "too many requests" is `ResourceExhausted` (HTTP 429), and "not leader" is `FailedPrecondition`. | Neither was tried again. Any `FailedPrecondition` counted as "the lease exists", and any `NotFound` as "it is gone". | Errors are told apart by their text. |
+| The JSON gateway can be off. | "HTTP 404" | The message names the setting. |
+| 3.6 drops `error` from error bodies. | Read `message` first. | Unchanged, and tested |
+| `count` ignores filters; 128 operations a transaction; every flag of `ccr up` and the harness is in 3.6's list. | Agreed | |
+
+For the quota, a trial write in every look-up would have been exact, but it turns each standby's poll into a raft write. Compacting
+from ccr would take history from others who share that etcd. A check in `ccr status` alone would have left the metrics wrong.
+
+## Linux
+
+Read: `ioctl_userfaultfd(2)`, `mincore(2)`, `fsync(2)` and the `O_DIRECT` notes of `open(2)`, from man-pages 6.03.
+
+| The documents say | Found |
+|---|---|
+| A new name is durable only once its folder is synced. | A `--data` folder with several new levels had only the last synced into its parent. Fixed. Segments, manifests and programs were right. |
+| A system call cannot write to a protected page. | The manual told authors to avoid it, but whether `uname`, `sysinfo` or `clock_gettime` failed depended on whether the page had been written in that epoch, and few check those calls. They and `gettimeofday` now go through the stack. `sched_getaffinity`, `clock_getres` and a sleep's remainder can still get `EFAULT`. |
+| Direct I/O must be aligned, and not run during a `fork`. | Buffers are aligned, and guests start by `posix_spawn`. |
+| `mincore` tells residence in RAM, which a swapped page lacks. | It only picks pages to warm or spot-check. Holes are found by `SEEK_DATA`. |
+| `DONTWAKE` only without `WP`. `UFFDIO_WRITEPROTECT` may give `EAGAIN`. | The first holds. An `EAGAIN` would end the guest, which restarts from its last epoch. None has been seen, so there is no retry. |
+
+## OpenSSL 3.0
+
+Read: `SSL_CTX_set_psk_use_session_callback`, `SSL_key_update` and `SSL_get_error`. Each call of a PSK callback gives a new session
+with key, cipher and version. Keys are updated only after the handshake and between whole writes. The error queue is cleared before
+both calls whose result goes to `SSL_get_error`. It is not cleared before a write, where a stale entry could only change the text of
+a failure. The page leaves the identity's memory with the caller until the handshake ends, and the code reuses one buffer a thread,
+relying on OpenSSL's copying it at once.
+
+## FIX 4.4
+
+Read: the field notes of ExecutionReport and NewOrderSingle as others reproduce them, and QuickFIX 1.15's FIX 4.4 headers. The
+session rules were compared with the names of QuickFIX's 59 acceptance cases, and not with the standard's own text.
+
+A script compared the dictionary with those headers. The fields of all 11 messages and of the header agree, and so do the groups,
+except that ours also lets NoUnderlyings hold its two nested groups.
+
+| The standard says | The matcher did | Now |
+|---|---|---|
+| A report without TimeInForce is of a Day order. | Never sent it, so IOC and FOK orders read as Day. | Sent, also on a rejection, with Price |
+| ExecInst, MinQty, MaxFloor and the like restrict how an order trades. | Accepted and ignored them: an all-or-none order could be filled in part. | Rejected, with OrdRejReason 11 |
+| A gap fill stands for messages that need not be sent again. | Covered fills that the ring had overwritten, with no sign. | A News follows. Keeping every report would need unbounded memory. |
+
+Left as they are, and in `docs/matcher.md`: a canceled order keeps its ClOrdID, a Logout beyond a gap is answered at once (the next
+Logon finds the gap), and a PossResend is recognised only while its order is remembered. Routing fields such as OnBehalfOfCompID are
+accepted and not reversed.
+
+## The manual's own caveats
+
+`ccr-kv` warned that a command which found the heap full might be partly applied. A sorted set could be left with its two indexes
+disagreeing. Commands now take their memory first, and a test fails each allocation of each in turn.
+
+`ccr.toml` and a fleet's file were each written again in some 25 ways, as people and editors do. None was misread. Five of each were
+refused, naming the line or what was missing.
