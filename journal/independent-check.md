@@ -71,4 +71,4 @@ holds no reply.
 The second check killed the witness's host, and the primary's and the standby's 30 ms later. The primary had seen the
 witness's port close and dropped it in between, so the record named only two copies in memory, and the workload needed
 `recover --force`. The rules allow that, but it is how a cluster that is shut down by a script ends. A witness whose
-process is gone now stays recorded for 250 ms. The price is a pause of that length, where it was about 20 ms.
+process is gone then stayed recorded for 250 ms, at the price of a pause of that length, until [bridges](power-loss.md) made that needless.

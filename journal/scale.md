@@ -40,8 +40,8 @@ Every earlier test of power loss stopped all hosts together. On 444 machines the
 workloads saw their witness die, dropped it after 500 ms as they must, went on replying, and then lost both copies in memory. No
 rule was broken, and they stayed `down` rather than go on silently, but released replies were gone.
 
-A pause under a second when a witness dies, and a disk behind every reply, cannot both hold with one witness. A second witness, or a
-standby that logs to its own disk while no witness is recorded, would close the gap; neither is built. What works today is to
+A pause under a second when a witness dies, and a disk behind every reply, cannot both hold with one witness. [A bridge](power-loss.md)
+on the primary's disk has since closed the gap. What worked then was to
 stop etcd first, since no replica can be dropped without it. Three racks lost nothing that way, with one host going 3 s before the rest.
 
 ## Wrong guesses

@@ -162,12 +162,13 @@ class RecoverCommand : public ClusterCommand {
     if (plan.kind == Recovery::Kind::kForced) {
       return fmt::format(
           "recovered by force from the copy on {}: replies may be lost, and all clients are reset ({})",
-          plan.record.replicas[0].host, plan.doubt);
+          plan.record.bridge ? plan.record.bridge->log.host : plan.record.replicas[0].host, plan.doubt);
     }
     std::vector<std::string> sources;
     sources.reserve(plan.record.replicas.size());
     for (const auto& replica : plan.record.replicas)
       sources.push_back(fmt::format("the {} on {}", name_of(replica.role), replica.host));
+    if (sources.empty()) sources.push_back("the bridge on " + plan.record.bridge->log.host);
     return fmt::format("recovered from {}, with nothing lost", fmt::join(sources, " and "));
   }
 

@@ -14,7 +14,7 @@ struct Evidence {
 struct Recovery {
   enum class Kind : uint8_t {
     kNotNeeded,  // its primary runs, under the record that etcd has
-    kSafe,       // every released reply is in the replicas of `record`
+    kSafe,       // every released reply is in the replicas of `record`, or in its bridge
     kForced,     // replies may be lost, and clients are reset
   };
   Kind kind = Kind::kNotNeeded;

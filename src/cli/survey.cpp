@@ -51,11 +51,16 @@ std::string problem_of(const protocol::Member& replica, const Result<control::Ho
 // What each replica's host, if it was asked, knows of why nothing has taken over.
 std::string describe_replicas(const protocol::Record& record, const Reports& reports) {
   std::string text;
-  for (const protocol::Member& replica : record.replicas) {
+  const auto add = [&](std::string_view part, const protocol::Member& replica) {
     const auto asked = reports.find(replica.address);
-    if (asked == reports.end()) continue;
+    if (asked == reports.end()) return;
     const std::string problem = problem_of(replica, asked->second);
-    if (!problem.empty()) text += fmt::format("; {} {}: {}", name_of(replica.role), replica.host, problem);
+    if (!problem.empty()) text += fmt::format("; {} {}: {}", part, replica.host, problem);
+  };
+  for (const protocol::Member& replica : record.replicas) add(name_of(replica.role), replica);
+  if (record.bridge) {
+    add("bridge on", record.bridge->log);
+    add("lapsed witness", record.bridge->witness);
   }
   return text;
 }
@@ -130,6 +135,7 @@ std::vector<std::string> hosts_in(const protocol::Record& record) {
 std::set<std::string> addresses_in(const protocol::Record& record) {
   std::set<std::string> addresses{record.primary.address};
   for (const protocol::Member& replica : record.replicas) addresses.insert(replica.address);
+  if (record.bridge) addresses.insert({record.bridge->log.address, record.bridge->witness.address});
   addresses.erase("");
   return addresses;
 }

@@ -52,6 +52,12 @@ Result<> admit_witness(Services& services, Copies& copies, const control::Admiss
   return {};
 }
 
+void give_up(std::string_view what, const Path& path, const Error& error) {
+  spdlog::warn("cannot use the {} in {}: {}", what, path.string(), error.message);
+  // An error from the system may pass, and the copy may be the last one.
+  if (error.code == 0 || error.code == ENOENT) (void)witness::Store::destroy(path);
+}
+
 }  // namespace
 
 Result<> admit(Services& services, Copies& copies, const control::Admission& admission,
@@ -88,11 +94,27 @@ void reopen_witnesses(Services& services, Copies& copies) {
                          [&](Copy& copy) { return copy.start_witness(std::move(opened->store), recovered); });
         return;
       }
-      spdlog::warn("cannot use the witness copy in {}: {}", path.string(), opened.error().message);
-      // An error from the system may pass, and the copy may be the last one.
-      if (opened.error().code == 0 || opened.error().code == ENOENT) (void)witness::Store::destroy(path);
+      give_up("witness copy", path, opened.error());
     });
   }
+}
+
+void reopen_bridge(Services& services, Copies& copies, const Path& path) {
+  while (!services.workers.stop_token().stop_requested()) {
+    const Result<witness::OpenedBridge> opened = witness::open_bridge(path);
+    if (!opened && opened.error().code == EBUSY) continue;  // its last writer still waits for the disk
+    if (!opened) return give_up("bridge", path, opened.error());
+    const witness::Recovered& recovered = opened->recovered;
+    spdlog::info("{}: reopened bridge {:016x}", recovered.spec.name, recovered.member.id);
+    (void)copies.add(recovered.spec, recovered.member,
+                     [&](Copy& copy) { return copy.start_handback(*opened); });
+    return;
+  }
+}
+
+void reopen_bridges(Services& services) {
+  for (const auto& folder : std::filesystem::directory_iterator(services.bridges_folder()))
+    services.workers.start(std::bind_front(services.hand_back, folder.path()));
 }
 
 }  // namespace ccr::host

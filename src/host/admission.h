@@ -1,4 +1,4 @@
-// How copies come to a host: by request, or from its own disk at start. Both calls block.
+// How copies come to a host: by request, or from its own disk at start. The calls block.
 #pragma once
 
 #include "host/copies.h"
@@ -11,5 +11,9 @@ Result<> admit(Services& services, Copies& copies, const control::Admission& adm
 
 // R8: opens the witness copies on disk, and removes those that are damaged or were never whole.
 void reopen_witnesses(Services& services, Copies& copies);
+
+// R12: the same for one bridge, and, on other threads, for all.
+void reopen_bridge(Services& services, Copies& copies, const Path& path);
+void reopen_bridges(Services& services);
 
 }  // namespace ccr::host

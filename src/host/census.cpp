@@ -6,9 +6,10 @@ namespace {
 constexpr Duration kAnswerLimit = 500ms;  // `ccr status` waits 750 ms for the whole host
 
 Census::Answer describe(Copy& copy) {
-  Census::Answer answer{.disk_bytes = copy.storage().disk_bytes()};
+  Census::Answer answer{.disk_bytes = copy.disk_bytes()};
   if (copy.node() != nullptr) answer.role = copy.node()->self().role;
-  answer.filling = answer.role != protocol::Role::kPrimary && !copy.node()->replica()->is_complete();
+  answer.filling =
+      answer.role != protocol::Role::kPrimary && !copy.is_bridge() && !copy.node()->replica()->is_complete();
   if (Result<control::CopyReport> report = copy.report()) answer.report = std::move(*report);
   return answer;
 }

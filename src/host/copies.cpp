@@ -21,6 +21,7 @@ void Copies::live(const protocol::Spec& spec, const protocol::Member& member,
   ::pthread_setname_np(::pthread_self(),
                        fmt::format("{:.1}:{:.13}", name_of(member.role), spec.name).c_str());
   std::optional<std::string> discarded;
+  Path files;
   {
     Copy copy(services_, spec, member);
     if (const Result<> result = start(copy); !result)
@@ -34,6 +35,7 @@ void Copies::live(const protocol::Spec& spec, const protocol::Member& member,
     const std::stop_callback on_stop(services_.workers.stop_token(),
                                      [&] { reference.post([](Copy& stopping) { stopping.leave(); }); });
     discarded = copy.run();
+    files = copy.is_bridge() ? services_.bridge_path(member.id) : services_.witness_path(member.id);
     const std::lock_guard lock(mutex_);
     copies_.erase(member.id);
   }
@@ -41,7 +43,7 @@ void Copies::live(const protocol::Spec& spec, const protocol::Member& member,
   spdlog::info("{}: discarded copy {:016x}: {}", spec.name, member.id, *discarded);
   if (list(spec.id).empty()) services_.logs.forget(spec.id);
   if (member.role != protocol::Role::kWitness) return;
-  const Result<> destroyed = witness::Store::destroy(services_.witness_path(member.id));
+  const Result<> destroyed = witness::Store::destroy(files);
   if (!destroyed) spdlog::warn("{}: {}", spec.name, destroyed.error().message);
 }
 

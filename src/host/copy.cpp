@@ -74,6 +74,14 @@ Result<> Copy::start_witness(std::shared_ptr<witness::Store> store,
   return {};
 }
 
+Result<> Copy::start_handback(const witness::OpenedBridge& bridge) {
+  storage_ = std::make_unique<DiskStorage>(loop_, bridge.store, false);
+  bridge_reader_ = bridge.reader;
+  make_node(bridge.recovered.record);
+  node_->start_handing_back(bridge.summary, Clock::now());
+  return {};
+}
+
 std::optional<std::string> Copy::run() {
   for (Time due = Clock::now(); !leaving_;) {
     loop_.run_once(due);
@@ -98,6 +106,7 @@ Time Copy::step(Time now) {
     const bool was_backlogged = std::exchange(backlogged_, storage_->backlogged());
     if (was_backlogged && !backlogged_) replica->on_more_credit();
   }
+  if (const auto stored = bridge_ ? bridge_->stored() : std::nullopt) node_->on_bridge_stored(*stored, now);
   if (GuestDriver* running = driver()) {
     running->take_chunks(*primary(), now);
     now = Clock::now();  // replicas tell the queue on their link from the time on an entry
@@ -105,6 +114,7 @@ Time Copy::step(Time now) {
   Time due = node_->tick(now);
   if (protocol::Primary* leading = primary()) due = std::min(due, step_guest(*leading, now));
   peers_.flush();
+  if (bridge_) bridge_->flush();
   return std::min(due, storage_->work(now));
 }
 

@@ -2,11 +2,13 @@
 // It lives on a thread of its own, and other threads reach it only through its mailbox.
 #pragma once
 
+#include "host/bridge_writer.h"
 #include "host/disk_storage.h"
 #include "host/memory_storage.h"
 #include "host/spill.h"
 #include "host/transfers.h"
 #include "peers/peers.h"
+#include "witness/bridge_log.h"
 
 namespace ccr::host {
 
@@ -21,6 +23,7 @@ class Copy final : private protocol::Environment {
   Result<> start_restore(std::shared_ptr<image::Image> image, const protocol::Member& source);
   Result<> start_witness(std::shared_ptr<witness::Store> store,
                          const std::optional<witness::Recovered>& recovered);
+  Result<> start_handback(const witness::OpenedBridge& bridge);
   Result<bool> guest_started() { return driver_->started(); }
   void lead(const protocol::Lookup& created);
 
@@ -37,6 +40,8 @@ class Copy final : private protocol::Environment {
   protocol::Primary* primary() { return node_ ? node_->primary() : nullptr; }
   GuestDriver* driver() { return primary() != nullptr ? driver_.get() : nullptr; }
   Storage& storage() { return *storage_; }
+  uint64_t disk_bytes() const { return storage_->disk_bytes() + (bridge_ ? bridge_->disk_bytes() : 0); }
+  bool is_bridge() const { return bridge_reader_ != nullptr; }
   std::shared_ptr<image::Image> image() const { return memory_ != nullptr ? memory_->image() : nullptr; }
 
  private:
@@ -58,7 +63,7 @@ class Copy final : private protocol::Environment {
   void lookup() override;
   void swap(const protocol::Record& record, int64_t expected_revision) override;
   void raise_floor(uint64_t generation, uint64_t progress) override;
-  void remember(const protocol::Record& record) override { storage_->remember(record); }
+  void remember(const protocol::Record& record) override;
   protocol::Ticket store_term(protocol::Term term) override { return storage_->store_term(term); }
   protocol::Ticket store_entry(const protocol::Entry& entry) override { return storage_->store_entry(entry); }
   protocol::Ticket store_truncation(protocol::Index index) override {
@@ -68,9 +73,14 @@ class Copy final : private protocol::Environment {
   protocol::Credit credit() override;
   bool ready_to_run() override { return storage_->ready_to_run(); }
   Blob spill(Blob bytes) override;
+  protocol::Member open_bridge(const protocol::Position& base) override;
+  void extend_bridge(const protocol::Entry& entry, protocol::Index released) override {
+    bridge_->append(entry, released);
+  }
+  void close_bridge(protocol::BridgeEnd end) override;
+  void read_bridge(protocol::Index after) override;
   void run_guest() override;
   bool push_event(const Event& event) override { return driver_ && driver_->push(event); }
-  void stop_guest() override {}  // step() sees that the primary is stopping
   void place(const protocol::HostWish& wish) override;
   void start_resync(const protocol::Member& target, const protocol::Checkpoint& start) override;
   void cancel_resync() override;
@@ -88,6 +98,8 @@ class Copy final : private protocol::Environment {
   std::unique_ptr<Storage> storage_;
   MemoryStorage* memory_ = nullptr;  // storage_, as one or the other
   DiskStorage* disk_ = nullptr;
+  std::optional<BridgeWriter> bridge_;                    // the one that it writes as a primary
+  std::shared_ptr<witness::BridgeReader> bridge_reader_;  // the one that it is
   std::unique_ptr<GuestDriver> driver_;
   std::optional<std::pair<protocol::Member, protocol::Checkpoint>> next_resync_;
   std::unique_ptr<OutgoingResync> resync_;

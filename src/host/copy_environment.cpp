@@ -1,6 +1,7 @@
 // How a Copy carries out its node's commands.
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
 #include "control/placement.h"
 #include "host/copy.h"
 #include "host/homing.h"
@@ -10,6 +11,18 @@ namespace {
 
 // A backlogged copy still takes an entry this often, so that its primary can tell slow from stuck.
 constexpr Duration kTrickleInterval = 100ms;
+
+// Asks neither for roles nor for etcd, so that it fails only if this host's disk will not do.
+Result<protocol::Member> place_witness_here(Services& services, const protocol::Spec& spec,
+                                            const protocol::Member& primary, uint64_t image_bytes) {
+  std::error_code error;
+  if (std::filesystem::space(services.options.data, error).available < image_bytes)
+    return fail("no host has room for a witness, not even the primary's");
+  protocol::Member member{random_id(), protocol::Role::kWitness, primary.host, primary.address};
+  const control::Client client(services.security, member.address, services.workers.stop_token());
+  CCR_TRY(client.admit({spec, member}, {}));  // it has the program
+  return member;
+}
 
 }  // namespace
 
@@ -32,6 +45,11 @@ void Copy::raise_floor(uint64_t generation, uint64_t progress) {
   });
 }
 
+void Copy::remember(const protocol::Record& record) {
+  storage_->remember(record);
+  if (bridge_) bridge_->remember(record);
+}
+
 protocol::Credit Copy::credit() {
   const protocol::Credit credit = flow_.credit(member_.role);
   if (!backlogged_) return credit;
@@ -49,6 +67,25 @@ Blob Copy::spill(Blob bytes) {
   return kept.value_or(std::move(bytes));
 }
 
+protocol::Member Copy::open_bridge(const protocol::Position& base) {
+  protocol::Member member{random_id(), protocol::Role::kWitness, member_.host, member_.address};
+  bridge_.emplace(services_, loop_, member, node_->record(), base);
+  return member;
+}
+
+void Copy::close_bridge(protocol::BridgeEnd end) {
+  if (end == protocol::BridgeEnd::kDiscard) bridge_->discard();
+  bridge_.reset();
+}
+
+void Copy::read_bridge(protocol::Index after) {
+  in_background([reader = bridge_reader_, after,
+                 last = node_->handback()->summary().history.last] { return reader->read(after, last); },
+                [this](const Result<std::vector<protocol::Entry>>& entries) {
+                  node_->on_bridge_read(entries, Clock::now());
+                });
+}
+
 // The guest itself resumes in step(), once the image has caught up.
 void Copy::run_guest() {
   tenure_ = {};
@@ -64,7 +101,9 @@ void Copy::place(const protocol::HostWish& wish) {
   need.successor = wish.role == protocol::Role::kStandby && hands_primaries_on(services_.options);
   need.exposed = wish.exposed;
   in_background(
-      [&services = services_, need]() -> Result<protocol::Member> {
+      [&services = services_, need, self = member_,
+       image = wish.here ? image() : nullptr]() -> Result<protocol::Member> {
+        if (image) return place_witness_here(services, need.spec, self, image->resident_bytes());
         const Bytes program =
             CCR_TRY(read_file(services.program_path(need.spec.program_hash), control::kMaxProgramSize));
         return control::place(services.directory, services.security, need, program,

@@ -29,6 +29,7 @@ Result<Fd> claim_data_folder(const Services& services) {
   }
   CCR_TRY(make_private_directory(services.programs_folder()));
   CCR_TRY(make_private_directory(services.witness_folder()));
+  CCR_TRY(make_private_directory(services.bridges_folder()));
   CCR_TRY(sync_directory(services.options.data));
   CCR_TRY(sync_directory(services.options.data / ".."));
   return lock;
@@ -68,6 +69,7 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
 
 Result<> serve(Services& services, Copies& copies, Requests& requests, const std::stop_token& stop) {
   reopen_witnesses(services, copies);  // before listening: a refusal tells a primary that the copy is gone
+  reopen_bridges(services);
   const auto server = CCR_TRY(net::Server::start(
       services.options.listen, services.security, [&](const nlohmann::json& hello, net::Incoming incoming) {
         route(services, copies, requests, hello, std::move(incoming));
@@ -94,6 +96,7 @@ Result<> run(const Options& options, directory::Directory& directory, const net:
              const std::stop_token& stop) {
   Services services{options, directory, security};
   Copies copies(services);
+  services.hand_back = std::bind_front(reopen_bridge, std::ref(services), std::ref(copies));
   Requests requests(services, copies, CCR_TRY(identify(services)));
   const Fd lock = CCR_TRY(claim_data_folder(services));
   Result<> served = serve(services, copies, requests, stop);

@@ -17,12 +17,15 @@ struct Services {
   MemoryBudget memory{options.memory_bytes, options.overcommit};
   SharedLink link{options.uplink_bytes_per_second};
   GuestLogs logs{};
+  std::function<void(const Path&)> hand_back{};  // makes a copy of a bridge that no primary writes; blocks
   Workers workers{};
 
   Path programs_folder() const { return options.data / "programs"; }
   Path witness_folder() const { return options.data / "witness"; }
+  Path bridges_folder() const { return options.data / "bridges"; }
   Path program_path(const std::string& hash) const { return programs_folder() / hash; }
   Path witness_path(protocol::CopyId id) const { return witness_folder() / fmt::format("{:016x}", id); }
+  Path bridge_path(protocol::CopyId id) const { return bridges_folder() / fmt::format("{:016x}", id); }
   witness::Options witness_options() const { return {.log_limit = options.log_limit_bytes}; }
 };
 

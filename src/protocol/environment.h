@@ -16,6 +16,12 @@ struct HostWish {
   std::vector<std::string> avoid;
   std::string wanted;    // if not empty, this host or none
   bool exposed = false;  // no replica is in sync
+  bool here = false;     // a witness on the primary's own host, whatever that host's roles
+};
+
+enum class BridgeEnd : uint8_t {
+  kDiscard,
+  kHandBack,  // the record may name it: it becomes a Node of its own, as after a restart of the host
 };
 
 class Environment {
@@ -38,10 +44,16 @@ class Environment {
   virtual bool ready_to_run() = 0;
   virtual Blob spill(Blob bytes) = 0;  // the same bytes, not counted against memory
 
-  // A primary's guest. It runs on the image once all that was given to apply is in it.
+  // A primary's bridge, one at a time; on_bridge_stored. It gets a new id, and its entries follow `base`.
+  virtual Member open_bridge(const Position& base) = 0;
+  virtual void extend_bridge(const Entry& entry, Index released) = 0;
+  virtual void close_bridge(BridgeEnd end) = 0;
+  virtual void read_bridge(Index after) = 0;  // for a Handback: one or more entries; on_bridge_read
+
+  // A primary's guest. It runs on the image once all that was given to apply is in it. When the primary is
+  // stopping, pass on its last chunks, and then call on_guest_stopped.
   virtual void run_guest() = 0;
   virtual bool push_event(const Event& event) = 0;  // false if there is no room now
-  virtual void stop_guest() = 0;                    // its last chunks, then on_guest_stopped
 
   // Other hosts.
   virtual void place(const HostWish& wish) = 0;  // on_placed; one at a time

@@ -87,8 +87,7 @@ Time Follower::hurried_heartbeat_due() const {
 
 std::string Follower::failure(Time now, Duration patience) const {
   if (!broken_.empty()) return broken_;
-  const Duration grace = member_.role == Role::kWitness ? kDropGoneWitnessAfter : 0ms;
-  if (gone_ && now - heard_ >= grace) return "its process is gone";
+  if (gone_) return "its process is gone";
   if (now - heard_ >= patience) return "it stopped answering";
   if (now - progressed_ < (starved_ ? std::max(patience, kDropStarvedAfter) : patience)) return "";
   return starved_ ? "no epoch gets through to it" : "it stopped storing epochs";

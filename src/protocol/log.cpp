@@ -17,6 +17,11 @@ std::optional<Term> History::term_at(Index index) const {
   return term;
 }
 
+void History::extend(const Position& next) {
+  if (next.term != runs.back().term) runs.push_back({next.term, next.index});
+  last = next.index;
+}
+
 void Log::append(Entry entry) {
   CCR_CHECK(entry.follows(last()));
   const uint64_t total = total_bytes(last().index) + entry.body.size() + kEntryOverhead;
@@ -60,11 +65,8 @@ uint64_t Log::bytes_between(Index after, Index through) const {
 }
 
 History Log::history() const {
-  History history{{{base_.term, base_.index}}, last().index};
-  for (const Item& item : items_) {
-    const Position& position = item.entry.position;
-    if (position.term != history.runs.back().term) history.runs.push_back({position.term, position.index});
-  }
+  History history{{{base_.term, base_.index}}, base_.index};
+  for (const Item& item : items_) history.extend(item.entry.position);
   return history;
 }
 

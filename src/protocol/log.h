@@ -18,6 +18,7 @@ struct History {
   Index last = 0;
 
   std::optional<Term> term_at(Index index) const;
+  void extend(const Position& next);
 };
 
 class Log {

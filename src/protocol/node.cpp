@@ -26,6 +26,15 @@ void Node::start_restoring(const Member& source, Time now) {
   restore_ = std::make_unique<Restore>(context_, source, now);
 }
 
+void Node::start_handing_back(BridgeSummary summary, Time now) {
+  handback_ = std::make_unique<Handback>(context_, std::move(summary), now);
+}
+
+std::string Node::problem() const {
+  if (replica_ && replica_->is_broken()) return replica_->failure();
+  return handback_ && !handback_->problem().empty() ? handback_->problem() : keeper_.fault();
+}
+
 void Node::become_replica(std::optional<Holding> holding, Term term, Time answered, Time now) {
   primary_.reset();
   replica_ = std::make_unique<Replica>(context_, std::move(holding), term, answered);
@@ -42,7 +51,7 @@ void Node::become_primary(Inheritance inheritance, Time now) {
   context_.environment.note(fmt::format("became primary of term {} at epoch {}{}{}", led_term_,
                                         inheritance.holding.log.last().epoch,
                                         takeover_cause_.empty() ? "" : ": ", takeover_cause_));
-  primary_ = std::make_unique<Primary>(context_, std::move(inheritance), now);
+  primary_ = std::make_unique<Primary>(context_, bridge_, std::move(inheritance), now);
 }
 
 void Node::discard(const std::string& reason) {
@@ -55,12 +64,14 @@ void Node::notice_stall(Time now) {
   if (!due || now - *due < kStallAbove) return;
   if (primary_) primary_->forgive(now - *due);
   if (suspicion_) suspicion_->forgive(now - *due);
+  bridge_.forgive(now - *due);
 }
 
 void Node::on_message(PeerId from, Lane lane, const Message& message, Time now) {
   notice_stall(now);
   if (primary_) return primary_->on_message(from, lane, message, now);
   if (restore_) return restore_->on_message(from, message, now);
+  if (handback_) return handback_->on_message(from, message, now);
   on_replica_message(from, lane, message, now);
 }
 
@@ -103,6 +114,7 @@ void Node::on_link_lost(PeerId peer, Lane lane, Loss loss, Time now) {
   notice_stall(now);
   if (primary_) primary_->on_link_lost(peer, lane, loss, now);
   if (suspicion_) suspicion_->on_link_lost(peer, lane, loss);
+  if (handback_) handback_->on_link_lost(lane);
 }
 
 void Node::on_lookup(const Result<Lookup>& lookup, Time now) {
@@ -134,6 +146,11 @@ void Node::on_fetched(Result<Checkpoint> checkpoint, Time now) {
   become_primary({std::move(holding), now, source.id}, now);
 }
 
+void Node::on_bridge_stored(const Result<Index>& held, Time now) {
+  notice_stall(now);
+  bridge_.on_stored(held, now);
+}
+
 void Node::on_guest_stopped(bool intact, Time now) {
   CCR_CHECK(primary_ && primary_->stopping());
   parting_ = primary_->parting();
@@ -152,6 +169,10 @@ Time Node::tick(Time now) {
     due = restore_->tick(now);
     if (!restore_->failure().empty()) discard("the restore ended: " + restore_->failure());
   }
+  if (handback_) {
+    due = handback_->tick(now);
+    if (handback_->is_over()) discard("the record does not name this bridge");
+  }
   if (primary_) due = primary_->tick(now);
   due = std::min({due, keeper_.tick(now), now + kLookupInterval});
   due_ = due;
@@ -168,6 +189,8 @@ Time Node::tick_replica(Time now) {
     return now;
   }
   if (parting_ && (!is_named || current.term != led_term_)) parting_.reset();
+  if (!parting_ || !replica_->is_complete())
+    bridge_.close(BridgeEnd::kHandBack);  // the guest will not restart
   if (parting_) {
     part(now);
   } else if (current.has_replica(self_.id)) {
@@ -225,7 +248,7 @@ bool Node::is_spare(Time read_since, Time now) const {
   }
   const bool unused =
       led_term_ != 0 || replica_->is_broken() || now - suspicion_->heard() >= kAskWitnessAfter;
-  return unused && !record().has_replica(self_.id) && record().primary.id != self_.id;
+  return unused && !record().names(self_.id);
 }
 
 // R11: an unrecorded copy that is whole stays until the workload is protected again.

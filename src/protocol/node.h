@@ -4,8 +4,10 @@
 //
 //     empty -> Replica -> Primary -> Replica (a spare, or the same guest again after a crash)
 //              Restore -> Primary
+//              Handback (a bridge whose primary has ended)
 #pragma once
 
+#include "protocol/handback.h"
 #include "protocol/replica.h"
 #include "protocol/restore.h"
 #include "protocol/suspicion.h"
@@ -23,12 +25,17 @@ class Node {
   void start_empty(Time now);
   void start_from_disk(Term term, const Position& base, const std::vector<Position>& entries, Time now);
   void start_restoring(const Member& source, Time now);
+  void start_handing_back(BridgeSummary summary, Time now);
 
   void on_message(PeerId from, Lane lane, const Message& message, Time now);
   void on_link_lost(PeerId peer, Lane lane, Loss loss, Time now);
   void on_lookup(const Result<Lookup>& lookup, Time now);
   void on_placed(const Result<Member>& member, Time now);
   void on_fetched(Result<Checkpoint> checkpoint, Time now);
+  void on_bridge_stored(const Result<Index>& held, Time now);
+  void on_bridge_read(const Result<std::vector<Entry>>& entries, Time now) {
+    handback_->on_read(entries, now);
+  }
   // `intact`: the image is as it was after the last chunk, and that ended an epoch.
   void on_guest_stopped(bool intact, Time now);
   void refresh() { keeper_.refresh(); }
@@ -37,13 +44,12 @@ class Node {
   // For the events of one role. Null in any other, and good until the next call to the Node.
   Primary* primary() { return primary_.get(); }
   Replica* replica() { return replica_.get(); }
+  const Handback* handback() const { return handback_.get(); }
 
   const Member& self() const { return self_; }
   const Record& record() const { return keeper_.record(); }
   // If not empty, what an operator must mend before this copy is of use.
-  std::string problem() const {
-    return replica_ && replica_->is_broken() ? replica_->failure() : keeper_.fault();
-  }
+  std::string problem() const;
   const std::string& takeover_cause() const { return takeover_cause_; }
   // No primary counts on it, as of a record read since then: a resync may take its place (R11).
   bool is_spare(Time read_since, Time now) const;
@@ -64,9 +70,11 @@ class Node {
   Member self_;
   RecordKeeper keeper_;
   Context context_;
+  BridgeKeeper bridge_{context_};
 
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<Restore> restore_;
+  std::unique_ptr<Handback> handback_;
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<Suspicion> suspicion_;  // with replica_
 

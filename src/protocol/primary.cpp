@@ -21,8 +21,13 @@ std::optional<Term> term_of(const Message& message) {
 
 }  // namespace
 
-Primary::Primary(const Context& context, Inheritance inheritance, Time now)
+Keep Holding::keep(Environment& environment) const {
+  return streams.held_bytes() > kSpillAbove ? std::bind_front(&Environment::spill, &environment) : Keep();
+}
+
+Primary::Primary(const Context& context, BridgeKeeper& bridge, Inheritance inheritance, Time now)
     : context_(context),
+      bridge_(bridge),
       term_(context.record().term),
       holding_(std::move(inheritance.holding)),
       started_(now),
@@ -30,7 +35,7 @@ Primary::Primary(const Context& context, Inheritance inheritance, Time now)
       restored_from_(inheritance.restored_from),
       inherited_progress_(holding_.streams.progress()),
       gateways_(context, term_, holding_.streams, now),
-      replicas_(context, holding_.log, holding_.streams, now) {
+      replicas_(context, bridge, holding_.log, holding_.streams, now) {
   // Once every replica has this entry it has reconciled, and all that was inherited may be released (R5).
   append({}, {}, true);
   first_index_ = holding_.applied;
@@ -41,9 +46,7 @@ Primary::Primary(const Context& context, Inheritance inheritance, Time now)
 void Primary::append(ByteView pages, const std::vector<StreamUpdate>& updates, bool ends_epoch) {
   holding_.log.append(Entry::after(holding_.log.last(), term_, ends_epoch, pages, Streams::encode(updates)));
   holding_.applied = holding_.log.last().index;
-  Keep keep;
-  if (holding_.streams.held_bytes() > kSpillAbove)
-    keep = std::bind_front(&Environment::spill, &context_.environment);
+  const Keep keep = holding_.keep(context_.environment);
   for (const StreamUpdate& update : updates) holding_.streams.apply(update, keep);
   if (ends_epoch) gateways_.end_epoch(holding_.applied);
 }
@@ -146,7 +149,6 @@ void Primary::stop(const std::string& reason) {
   stopping_ = true;
   replicas_.close();
   gateways_.close();
-  context_.environment.stop_guest();
 }
 
 Result<> Primary::switch_over(Time now) {
@@ -174,6 +176,7 @@ Time Primary::tick(Time now) {
   }
   if (!is_vetting(now)) replicas_.tick(now);
   if (replicas_.wants_fresh_epoch()) append({}, {}, true);
+  bridge_.extend(holding_.log, released_, now);
 
   gateways_.tick(release(now), now);
   gateways_.feed_guest(now);

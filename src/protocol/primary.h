@@ -11,6 +11,8 @@ struct Holding {
   Log log;
   Streams streams;
   Index applied = 0;
+
+  Keep keep(Environment& environment) const;  // for the next update of `streams`
 };
 
 // Beyond this, a copy's entries or output go to Environment::spill.
@@ -52,7 +54,7 @@ struct Status {
 
 class Primary {
  public:
-  Primary(const Context& context, Inheritance inheritance, Time now);
+  Primary(const Context& context, BridgeKeeper& bridge, Inheritance inheritance, Time now);
 
   void on_message(PeerId from, Lane lane, const Message& message, Time now);
   void on_link_lost(PeerId peer, Lane lane, Loss loss, Time now);
@@ -60,7 +62,7 @@ class Primary {
   void forgive(Duration stall);
   Time tick(Time now);
 
-  // The guest. Pass on chunks while there is room, and all that remain once stop_guest was called.
+  // The guest. Pass on chunks while there is room, and all that remain once it is stopping.
   bool has_room() const { return holding_.log.bytes() < kMaxLogBytes; }
   Index on_chunk(const GuestChunk& chunk, bool digest = false);
   void on_crash(const GuestCrash& crash, Time now);
@@ -93,6 +95,7 @@ class Primary {
   bool is_out_of_reach(Time now);
 
   Context context_;
+  BridgeKeeper& bridge_;
   Term term_;
   Holding holding_;
   Time started_;

@@ -19,6 +19,11 @@ bool Record::has_replica(CopyId id) const {
   return std::ranges::find(replicas, id, &Member::id) != replicas.end();
 }
 
+bool Record::names(CopyId id) const {
+  return primary.id == id || has_replica(id) ||
+         (bridge && (bridge->log.id == id || bridge->witness.id == id));
+}
+
 void to_json(nlohmann::json& json, Role role) { json = name_of(role); }
 
 void from_json(const nlohmann::json& json, Role& role) {
@@ -35,7 +40,8 @@ CCR_JSON_FIELDS(Spec, id, name, heap_bytes, image_bytes, port, program_hash, arg
                 preferred_standby, preferred_witness)
 CCR_JSON_FIELDS(Poison, gateway, connection, skip_on_close)
 CCR_JSON_FIELDS(CrashNote, count, term, reason, in_timer, poisoned)
+CCR_JSON_FIELDS(Bridge, log, witness)
 CCR_JSON_FIELDS(Record, spec, version, term, primary, replicas, settled, generation, crash, halted,
-                distrusted, replies_lost)
+                distrusted, replies_lost, bridge)
 
 }  // namespace ccr::protocol

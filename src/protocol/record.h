@@ -69,6 +69,14 @@ struct CrashNote {
   bool operator==(const CrashNote&) const = default;
 };
 
+// Together these two disks hold all that was released, while no witness is recorded (R12).
+struct Bridge {
+  Member log;      // on the host of the primary that dropped the witness; it goes on where the witness's ends
+  Member witness;  // the lapsed one
+
+  bool operator==(const Bridge&) const = default;
+};
+
 struct Record {
   Spec spec;
   uint64_t version = 1;  // counts swaps, and unlike a revision outlives the loss of etcd
@@ -81,9 +89,11 @@ struct Record {
   std::string halted;         // if not empty, why no copy may take over
   CopyId distrusted = 0;      // a witness whose disk was found rolled back
   bool replies_lost = false;  // halted, and every recorded copy stems from such a disk
+  std::optional<Bridge> bridge;
 
   const Member* replica(Role role) const;
   bool has_replica(CopyId id) const;
+  bool names(CopyId id) const;  // in any part
   bool operator==(const Record&) const = default;
 };
 

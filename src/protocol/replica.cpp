@@ -112,9 +112,7 @@ void Replica::apply_through(Index index) {
   if (index >= log.last().index && log.last().ends_epoch == 0 && log.last().epoch == log.base().epoch) return;
   for (const Index end = log.last_epoch_end(index); holding_->applied < end && !is_broken();) {
     const Entry& entry = log.entry(++holding_->applied);
-    Keep keep;
-    if (holding_->streams.held_bytes() > kSpillAbove)
-      keep = std::bind_front(&Environment::spill, &context_.environment);
+    const Keep keep = holding_->keep(context_.environment);
     if (const Result<> applied = holding_->streams.apply(entry.streams(), keep); !applied) {
       return on_store_failed(applied.error().message);
     }

@@ -23,8 +23,9 @@ std::string_view describe(Readiness lack) {
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(const Context& context, const Log& log, const Streams& streams, Time now)
-    : context_(context), log_(log), streams_(streams) {
+ReplicaSet::ReplicaSet(const Context& context, BridgeKeeper& bridge, const Log& log, const Streams& streams,
+                       Time now)
+    : context_(context), bridge_(bridge), log_(log), streams_(streams), first_index_(log.last().index + 1) {
   for (const Member& replica : context_.record().replicas) {
     followers_.emplace_back(context_.network, replica, 0, now).recorded = true;
   }
@@ -87,7 +88,29 @@ void ReplicaSet::follow_record(Time now) {
   for (const CopyId id : removed) remove(id);
 }
 
+bool ReplicaSet::is_well(Role role, Time now) const {
+  const Follower* holder = recorded(role);
+  return holder != nullptr && failure(*holder, now).empty();
+}
+
+// The bridge opens before the log can drop an entry that the witness lacks, and stays while that is so.
+void ReplicaSet::tend_bridge(Time now) {
+  const Follower* witness = recorded(Role::kWitness);
+  const bool falters = witness != nullptr && !witness->failure(now, kOpenBridgeAfter).empty();
+  if (bridge_.bridge() && !bridge_.is_named() && !context_.keeper.unsettled()) {
+    const bool follows_it = witness != nullptr && witness->member() == bridge_.bridge()->witness;
+    if (!follows_it || (!falters && witness->held() >= log_.base().index)) bridge_.close(BridgeEnd::kDiscard);
+  }
+  if (falters && !bridge_.bridge()) bridge_.open(witness->member(), witness->held(), log_, now);
+}
+
+// Like a replica, it is awaited before the record names it, and until its removal is recorded.
+bool ReplicaSet::awaits_bridge() const {
+  return bridge_.is_sound() || bridge_.is_named() || (bridge_.bridge() && context_.keeper.unsettled());
+}
+
 void ReplicaSet::tick(Time now) {
+  tend_bridge(now);
   if (recruit_) advance_recruit(now);
   if (context_.keeper.can_propose(now)) change_record(now);
   if (!recruit_ && !placing_ && !context_.keeper.unsettled() && now >= next_placement_) seek_recruit(now);
@@ -111,17 +134,28 @@ bool ReplicaSet::has_own_host(const Follower& follower) const {
 }
 
 std::optional<HostWish> ReplicaSet::vacancy(Time now) const {
-  const auto is_vacant = [&](Role role) {
-    const Follower* holder = recorded(role);
-    return holder == nullptr || !failure(*holder, now).empty() || !has_own_host(*holder);
-  };
+  const auto is_vacant = [&](Role role) { return !is_well(role, now) || !has_own_host(*recorded(role)); };
   const bool standby = is_vacant(Role::kStandby);
   const bool witness = is_vacant(Role::kWitness);
   if (!standby && !witness) return replacement_;
-  return HostWish{standby && (!witness || unplaceable_ != Role::kStandby) ? Role::kStandby : Role::kWitness};
+  if (!standby || !witness) return HostWish{standby ? Role::kStandby : Role::kWitness};
+  const bool standby_first = has_disk(now) ? unplaceable_ != Role::kStandby : unplaceable_ == Role::kWitness;
+  return HostWish{standby_first ? Role::kStandby : Role::kWitness};
+}
+
+// Whether a witness on this host must come next, because no other host takes one, and a standby backs replies
+// or is about to.
+bool ReplicaSet::needs_own_disk(const HostWish& wish, bool placed, Time now) const {
+  if (now < own_disk_shunned_until_ || is_well(Role::kWitness, now)) return false;
+  if (wish.role == Role::kStandby) return placed && context_.record().replicas.empty();
+  return !placed && is_well(Role::kStandby, now) && (!bridge_.is_sound() || bridge_.is_long(now));
 }
 
 void ReplicaSet::seek_recruit(Time now) {
+  if (std::exchange(own_disk_is_next_, false)) {
+    placing_ = HostWish{.role = Role::kWitness, .here = true};
+    return context_.environment.place(*placing_);
+  }
   placing_ = vacancy(now);
   if (!placing_) return;
   placing_->avoid = {context_.self.host};
@@ -139,6 +173,9 @@ void ReplicaSet::seek_recruit(Time now) {
 void ReplicaSet::on_placed(const Result<Member>& member, Time now) {
   const std::optional<HostWish> wish = std::exchange(placing_, std::nullopt);
   if (!wish) return;
+  if (wish->here && !member) own_disk_shunned_until_ = now + kShunFor;
+  own_disk_is_next_ = needs_own_disk(*wish, member.has_value(), now);
+  if (member && own_disk_is_next_) return;  // that standby stays empty, and soon discards itself
   if (member) {
     recruit_ = Recruit{*member};
     unplaceable_.reset();
@@ -171,6 +208,9 @@ void ReplicaSet::advance_recruit(Time now) {
   Follower& follower = *find(recruit_->member.id);
   if (follower.proposed) return;
   if (const std::string reason = failure(follower, now); !reason.empty()) return drop_recruit(reason, now);
+  if (!is_elsewhere(follower) && !context_.record().replicas.empty() && !is_well(Role::kStandby, now)) {
+    return drop_recruit("a replica on another host is needed first", now);
+  }
   if (!recruit_->filled || follower.barrier != 0 || last.ends_epoch == 0) return;
 
   const Follower* holder = recorded(follower.member().role);
@@ -185,7 +225,7 @@ void ReplicaSet::drop_recruit(const std::string& reason, Time now) {
   obstacle_ = fmt::format("the resync of {} failed: {}", describe(member), reason);
   context_.environment.note(obstacle_);
   context_.environment.cancel_resync();
-  shunned_[member.host] = now + kShunFor;
+  (member.host == context_.self.host ? own_disk_shunned_until_ : shunned_[member.host]) = now + kShunFor;
   unplaceable_ = member.role;
   replacement_.reset();
   remove(member.id);
@@ -212,7 +252,9 @@ void ReplicaSet::change_record(Time now) {
       joining = &follower;
     }
   }
-  bool changes = staying.size() < context_.record().replicas.size();
+  const Record& record = context_.record();
+  bool changes = staying.size() < record.replicas.size() || (record.bridge && !bridge_.is_sound());
+  Index fresh = first_index_;
   if (joining != nullptr) {
     std::vector<Follower*> joined = staying;
     std::erase_if(joined, [&](const Follower* one) { return one->member().role == joining->member().role; });
@@ -222,6 +264,7 @@ void ReplicaSet::change_record(Time now) {
     };
     if (std::ranges::all_of(joined, holds_fresh_epoch)) {
       staying = joined;
+      fresh = joining->barrier;
       changes = true;
     }
   }
@@ -229,11 +272,18 @@ void ReplicaSet::change_record(Time now) {
   const auto backs_replies = [&](const Follower* one) {
     return is_elsewhere(*one) && one->within_lease(now) && now - one->progressed() < kHeartbeatInterval;
   };
-  if (!changes || std::ranges::none_of(staying, backs_replies)) return;
+  const bool only_adds = record.replicas.empty() && !staying.empty();
+  if (!changes || (!only_adds && std::ranges::none_of(staying, backs_replies))) return;
   // A primary that has gone deaf to etcd must not drop the replica that could succeed it.
   if (failed_at && !context_.keeper.read_since(*failed_at)) return context_.keeper.refresh();
+  const auto is_witness = [](const Follower* one) { return one->member().role == Role::kWitness; };
+  const bool bridged = bridge_.is_sound() && std::ranges::none_of(staying, is_witness);
+  if (!bridged || bridge_.holds(fresh)) propose(staying, bridged, now);
+}
 
+void ReplicaSet::propose(const std::vector<Follower*>& staying, bool bridged, Time now) {
   Record record = context_.record();
+  record.bridge = bridged ? bridge_.bridge() : std::nullopt;
   record.replicas.clear();
   record.settled = true;
   for (Follower* follower : staying) {
@@ -245,7 +295,8 @@ void ReplicaSet::change_record(Time now) {
 }
 
 std::optional<Index> ReplicaSet::releasable(Time now) const {
-  Index held = log_.last().index;
+  if (context_.record().bridge && !bridge_.is_named()) return std::nullopt;  // an earlier primary's
+  Index held = awaits_bridge() ? bridge_.held() : log_.last().index;
   bool backed = false;
   for (const Follower& follower : followers_) {
     if (!follower.awaited()) continue;
@@ -265,6 +316,7 @@ Index ReplicaSet::needed_after(Index released, Time now) const {
   const bool make_way =
       recruit_ && log_.bytes() >= kMaxLogBytes && std::ranges::none_of(followers_, can_back_replies);
   Index needed = make_way ? log_.last().index : released;
+  if (bridge_.is_sound()) needed = std::min(needed, bridge_.held());
   for (const Follower& follower : followers_) {
     if (!make_way || failure(follower, now).empty()) needed = std::min(needed, follower.held());
   }
@@ -276,15 +328,24 @@ bool ReplicaSet::is_stuck(Time now) const {
     return now - follower.heard() >= kDropReplicaAfter;
   };
   const std::optional<Time>& failing = context_.keeper.failing_since();
+  const auto has_failed = [&](const Follower& one) { return one.awaited() && !failure(one, now).empty(); };
+  const bool needs_swap =
+      std::ranges::any_of(followers_, has_failed) || (bridge_.has_failed() && awaits_bridge());
   return std::ranges::all_of(followers_, is_silent) ||
-         (failing && now - *failing >= kStuckAfter &&
-          std::ranges::any_of(
-              followers_, [&](const Follower& one) { return one.awaited() && !failure(one, now).empty(); }));
+         (needs_swap && failing && now - *failing >= kStuckAfter);
 }
 
 std::string ReplicaSet::describe_repair() const {
   if (recruit_) return "; resyncing " + describe(recruit_->member);
   return obstacle_.empty() ? "" : "; " + obstacle_;
+}
+
+std::string ReplicaSet::describe_disks() const {
+  if (recorded(Role::kWitness) != nullptr) return "";
+  if (bridge_.is_named()) return "; a bridge on the primary's disk backs replies";
+  const std::string& failure = bridge_.failure();
+  return "; replies rest on memory alone, and a power loss would lose them" +
+         (failure.empty() ? "" : " (the bridge failed: " + failure + ")");
 }
 
 std::string ReplicaSet::why_holding(Time now) const {
@@ -296,14 +357,16 @@ std::string ReplicaSet::why_holding(Time now) const {
              describe_repair();
     }
   }
-  return releasable(now) ? "" : "no replica on another host is in sync" + describe_repair();
+  if (!releasable(now)) return "no replica on another host is in sync" + describe_repair();
+  return bridge_.has_failed() && bridge_.is_named() ? "dropping the bridge: " + bridge_.failure() : "";
 }
 
 std::string ReplicaSet::why_unprotected() const {
   const auto missing = [&](Role role, std::string_view cost) {
     const auto loss = losses_.find(role);
-    return fmt::format("no {}{}: a failover would {}{}", name_of(role),
-                       loss == losses_.end() ? "" : " (" + loss->second + ")", cost, describe_repair());
+    return fmt::format("no {}{}: a failover would {}{}{}", name_of(role),
+                       loss == losses_.end() ? "" : " (" + loss->second + ")", cost, describe_disks(),
+                       describe_repair());
   };
   const auto protects = [&](const Follower* one) {
     return one != nullptr && !one->leaving && has_own_host(*one);

@@ -1,10 +1,11 @@
-// A primary's replicas: which it waits for (R2), and how it drops, recruits and records them (R3).
+// A primary's replicas: which it waits for (R2), and how it drops, recruits and records them (R3), so that
+// a disk backs every reply (R12).
 #pragma once
 
 #include <list>
 
+#include "protocol/bridge_keeper.h"
 #include "protocol/follower.h"
-#include "protocol/record_keeper.h"
 
 namespace ccr::protocol {
 
@@ -13,7 +14,7 @@ inline constexpr uint64_t kMaxLogBytes = 16 * kMiB;
 
 class ReplicaSet {
  public:
-  ReplicaSet(const Context& context, const Log& log, const Streams& streams, Time now);
+  ReplicaSet(const Context& context, BridgeKeeper& bridge, const Log& log, const Streams& streams, Time now);
 
   Follower* find(CopyId id);
   std::list<Follower>& followers() { return followers_; }
@@ -48,17 +49,26 @@ class ReplicaSet {
   std::string failure(const Follower& follower, Time now) const;
   bool is_elsewhere(const Follower& follower) const { return follower.member().host != context_.self.host; }
   bool has_own_host(const Follower& follower) const;
+  bool is_well(Role role, Time now) const;
+  bool has_disk(Time now) const { return is_well(Role::kWitness, now) || bridge_.is_sound(); }
+  bool needs_own_disk(const HostWish& wish, bool placed, Time now) const;
+  void tend_bridge(Time now);
+  bool awaits_bridge() const;
   std::optional<HostWish> vacancy(Time now) const;
   void seek_recruit(Time now);
   void advance_recruit(Time now);
   void drop_recruit(const std::string& reason, Time now);
   void change_record(Time now);
+  void propose(const std::vector<Follower*>& staying, bool bridged, Time now);
   void remove(CopyId id);
   std::string describe_repair() const;
+  std::string describe_disks() const;
 
   Context context_;
+  BridgeKeeper& bridge_;
   const Log& log_;
   const Streams& streams_;
+  Index first_index_;  // of this term
   std::list<Follower> followers_;
 
   std::optional<Recruit> recruit_;
@@ -67,6 +77,8 @@ class ReplicaSet {
   std::map<std::string, Time> shunned_;  // hosts that failed lately, and until when
   std::optional<Role> unplaceable_;      // so that the other role gets its turn
   Time next_placement_{};
+  bool own_disk_is_next_ = false;  // the next recruit is a witness on this host
+  Time own_disk_shunned_until_{};
   std::string obstacle_;
   std::map<Role, std::string> losses_;
 };

@@ -18,11 +18,10 @@ inline constexpr Duration kTakeOverAloneAfter = 750ms;  // a live primary has dr
 inline constexpr Duration kRestoreAfter = 1500ms;       // the standby has had its turn by then
 
 inline constexpr Duration kDropReplicaAfter = 500ms;
-// Hosts that go down together never do so in the same instant. If the witness is first, it must still be
-// recorded when the others follow, because its copy is the only one that comes back.
-inline constexpr Duration kDropGoneWitnessAfter = 250ms;
-inline constexpr Duration kDropStarvedAfter = 2s;  // it answers, but entries are slow to cross a full link
-inline constexpr Duration kDropRecruitAfter = 5s;  // while it delays nobody
+inline constexpr Duration kOpenBridgeAfter = 250ms;  // so that it is ready, or soon given up, by the drop
+inline constexpr Duration kBridgeLongAfter = 30s;    // then a witness on the primary's own host will do
+inline constexpr Duration kDropStarvedAfter = 2s;    // it answers, but entries are slow to cross a full link
+inline constexpr Duration kDropRecruitAfter = 5s;    // while it delays nobody
 inline constexpr Duration kReopenAfter = 100ms;
 inline constexpr Duration kStuckAfter = 1s;  // a primary that cannot serve for this long invites a takeover
 inline constexpr Duration kDiscardAfter = 3s;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/handback.h"
 #include "tests/directory/test_etcd.h"
 
 namespace ccr::testing {
@@ -59,6 +60,21 @@ TEST_F(Recovery, NeitherABackupNorAStaleCopyBringsBackARemovedReplica) {
   add(primary).primary = {.state = control::State::kUnprotected};
   add(witness);
   EXPECT_THAT(plan().record.replicas, ElementsAre(witness));
+}
+
+TEST_F(Recovery, ABridgeCountsOnlyWithItsWitness) {
+  record.replicas = {standby};
+  record.bridge = {{4, Role::kWitness, "p", "p:1"}, witness};
+  evidence.stored = record;
+  add(record.bridge->log).complete = false;
+  EXPECT_THAT(refusal(true), HasSubstr("no running host has a whole copy"));
+  add(witness, 50);
+  EXPECT_EQ(plan().kind, Kind::kSafe);
+  EXPECT_EQ(plan().record.bridge, record.bridge);
+
+  evidence.copies[0].problem = protocol::kHandbackFailed;
+  EXPECT_THAT(plan(true).record.replicas, ElementsAre(witness));
+  EXPECT_FALSE(plan(true).record.bridge);
 }
 
 TEST_F(Recovery, AMissingMemberMayHaveMovedOn) {

@@ -9,6 +9,10 @@ std::string describe(const Record& record) {
   for (const Member& replica : record.replicas) {
     text += fmt::format(", {} {} {}", name_of(replica.role), replica.host, replica.id);
   }
+  if (const std::optional<Bridge>& bridge = record.bridge) {
+    text += fmt::format(", bridge {} {} from {} {}", bridge->log.host, bridge->log.id, bridge->witness.host,
+                        bridge->witness.id);
+  }
   return record.halted.empty() ? text : text + ", halted: " + record.halted;
 }
 
@@ -115,7 +119,9 @@ Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
     const bool answers = machine.running && !machine.paused() && asker.machine().talks_to(machine);
     const bool suits = std::ranges::count(wish.avoid, machine.name()) == 0 &&
                        (wish.wanted.empty() || wish.wanted == machine.name());
-    if (answers && suits && !(host.disk_full && wish.role == Role::kWitness)) candidates.push_back(&host);
+    const bool has_role = wish.here ? &host == &asker.host() : host.takes_witnesses;
+    if (answers && suits && (wish.role != Role::kWitness || (has_role && !host.disk_full)))
+      candidates.push_back(&host);
   }
   if (wish.role == Role::kPrimary && candidates.size() > 1) std::erase(candidates, &asker.host());
   if (candidates.empty()) return fail("no host has room for a {}", name_of(wish.role));
@@ -171,11 +177,17 @@ void Cluster::start(Machine& machine) {
 
 void Cluster::reopen(Host& host, const std::shared_ptr<Disk>& disk) {
   const Disk::Contents& contents = disk->contents();
+  const Position& base = contents.base.checkpoint.position;
   std::vector<Position> entries(contents.log.size());
   std::ranges::transform(contents.log, entries.begin(), &Entry::position);
   Copy& copy = add_copy(host, disk->facts().member, disk, contents.record);
-  copy.node().start_from_disk(contents.term, contents.base.checkpoint.position, entries,
-                              host.machine.clock());
+  if (disk->facts().bridge_base) {
+    BridgeSummary summary{Log(base).history(), contents.released};
+    for (const Position& entry : entries) summary.history.extend(entry);
+    copy.node().start_handing_back(std::move(summary), host.machine.clock());
+  } else {
+    copy.node().start_from_disk(contents.term, base, entries, host.machine.clock());
+  }
   copy.post(0ms, [] {});
 }
 

@@ -27,6 +27,7 @@ struct Host {
   std::vector<std::shared_ptr<Disk>> disks;
   int disk_stalls = 0;
   bool disk_full = false;
+  bool takes_witnesses = true;  // of other hosts
 };
 
 class Cluster {
@@ -45,6 +46,7 @@ class Cluster {
 
   uint64_t new_id() { return ++last_id_; }
   Result<Member> place(Copy& asker, const HostWish& wish);
+  void reopen(Host& host, const std::shared_ptr<Disk>& disk);
 
   // Of a host or a gateway.
   void kill(Machine& machine);
@@ -72,7 +74,6 @@ class Cluster {
   void on_record(const Record& record);
   Copy& add_copy(Host& host, const Member& member, std::shared_ptr<Disk> disk, std::optional<Record> known,
                  int64_t revision = 0);
-  void reopen(Host& host, const std::shared_ptr<Disk>& disk);
   void reclaim_spares(Host& host);
 
   uint64_t last_id_ = 0;

@@ -31,12 +31,14 @@ void Copy::kill() {
   close_links();
   cluster_.switchboard.listeners.erase(id());
   if (disk_) disk_->crash(world_.random);
+  if (bridge_) abandon_bridge();
   facts_.destroyed = !disk_ || !facts_.whole;
 }
 
 void Copy::discard(const std::string& reason) {
   note("discarded: " + reason);
   if (!facts_.destroyed) observer_.check_discard(facts_);
+  if (bridge_) close_bridge(BridgeEnd::kHandBack);
   kill();
   facts_.destroyed = true;
 }
@@ -54,7 +56,8 @@ Time Copy::step(Time now) {
     observe(*leading);
     if (world_.random.one_in(4)) check_status(*leading);
     const bool may_run = !leading->guest_must_pause(now) && leading->has_room();
-    if (leading->stopping() || guest_->crash()) due = std::min(due, next_run_);
+    if (leading->stopping() || guest_->crash())
+      due = std::min(due, leading->stopping() && !stopping_ ? now : next_run_);
     if (may_run) due = std::min(due, guest_->has_work() ? next_run_ : next_timer_);
   }
   check_queues();
@@ -68,6 +71,8 @@ void Copy::step_guest(Primary& primary, Time now) {
     guest_->fire_timer();
     next_timer_ = now + world_.random.between(1ms, cluster_.shape.timer_gap);
   }
+  if (primary.stopping() && !std::exchange(stopping_, true))
+    next_run_ = now + world_.random.between(0ms, 3ms);
   if (now < next_run_) return;
   if (primary.stopping()) {
     guest_.reset();
@@ -125,6 +130,9 @@ void Copy::check_queues() {
 }
 
 void Copy::on_message(PeerId from, Lane lane, const Message& message) {
+  if (const Facts& sender = observer_.facts(from);
+      sender.bridge_base && std::holds_alternative<Open>(message))
+    facts_.rolled_back |= sender.rolled_back;
   const auto* hello = std::get_if<Hello>(&message);
   if (hello != nullptr && primary() != nullptr && hello->progress_term < primary()->term()) {
     facts_.told_of = std::max(facts_.told_of, hello->progress);
@@ -171,12 +179,19 @@ Ticket Copy::write(Disk::Write write) {
   return ticket;
 }
 
+Duration Copy::sync_time() {
+  return host_.disk_stalls > 0 ? 50ms : world_.random.between(100us, cluster_.shape.sync_time);
+}
+
 void Copy::sync_soon() {
   if (!disk_->dirty() || std::exchange(syncing_, true)) return;
-  post(host_.disk_stalls > 0 ? 50ms : world_.random.between(100us, cluster_.shape.sync_time), [this] {
+  post(sync_time(), [this] {
     syncing_ = false;
     if (host_.disk_full) return fail_storage("its disk is full");
-    if (host_.disk_stalls == 0) node_->replica()->on_stored(disk_->sync(world_.random));
+    if (host_.disk_stalls == 0) {
+      const Ticket durable = disk_->sync(world_.random);
+      if (Replica* replica = node_->replica()) replica->on_stored(durable);
+    }
     if (world_.random.one_in(8)) disk_->merge_through(applied_.index);
     sync_soon();
   });
@@ -184,6 +199,9 @@ void Copy::sync_soon() {
 
 void Copy::remember(const Record& record) {
   if (disk_) write(record);
+  if (!bridge_) return;
+  bridge_->write(record);
+  sync_bridge_soon();
 }
 
 Ticket Copy::store_term(Term term) {
@@ -227,6 +245,7 @@ void Copy::run_guest() {
   stored_.clear();
   unreleased_.clear();
   inherited_progress_.reset();
+  stopping_ = false;
   next_run_ = next_timer_ = now() + world_.random.between(1ms, 20ms);
 }
 

@@ -1,6 +1,6 @@
 // The shipped protocol::Node in a simulated host: what host::Copy does with processes, disks and sockets,
-// this does in memory. copy.cpp has its loop and its storage, and transfers.cpp its dealings with other
-// hosts.
+// this does in memory. copy.cpp has its loop and its storage, bridges.cpp its bridge, and transfers.cpp its
+// dealings with other hosts.
 #pragma once
 
 #include "protocol/node.h"
@@ -39,7 +39,10 @@ class Copy final : public Endpoint, private Environment {
   void check_status(const Primary& primary);
   void check_queues();
   Ticket write(Disk::Write write);
+  Duration sync_time();
   void sync_soon();
+  void sync_bridge_soon();
+  std::shared_ptr<Disk> abandon_bridge();
   // Runs `then` on the other copy once `duration` has passed and that can be reached, or else `otherwise`
   // here.
   void reach(CopyId other, Duration duration, const std::function<void(Copy&)>& then,
@@ -59,9 +62,12 @@ class Copy final : public Endpoint, private Environment {
   Credit credit() override;
   bool ready_to_run() override;
   Blob spill(Blob bytes) override { return bytes; }
+  Member open_bridge(const Position& base) override;
+  void extend_bridge(const Entry& entry, Index released) override;
+  void close_bridge(BridgeEnd end) override;
+  void read_bridge(Index after) override;
   void run_guest() override;
   bool push_event(const Event& event) override { return guest_ && guest_->push(event); }
-  void stop_guest() override { next_run_ = now() + world_.random.between(0ms, 3ms); }
   void place(const HostWish& wish) override;
   void start_resync(const Member& target, const Checkpoint& start) override;
   void cancel_resync() override { resync_target_ = 0; }
@@ -85,6 +91,9 @@ class Copy final : public Endpoint, private Environment {
   std::unique_ptr<ToyGuest> guest_;
   std::deque<Position> unreleased_;
   std::optional<uint64_t> inherited_progress_;
+  std::shared_ptr<Disk> bridge_;
+  bool bridge_syncing_ = false;
+  bool stopping_ = false;
   Time next_run_{};
   Time next_timer_{};
   CopyId resync_target_ = 0;

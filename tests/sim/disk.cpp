@@ -25,6 +25,7 @@ void Disk::persist(size_t count) {
   for (; count > 0; --count, ++synced_, unsynced_.pop_front()) {
     std::visit(Overloaded{
                    [&](const Fence& fence) { contents_.term = fence.term; },
+                   [&](const ReleaseMark& mark) { contents_.released = mark.index; },
                    [&](const Record& record) { contents_.record = record; },
                    [&](const Entry& entry) {
                      require(entry.follows(log.empty() ? base : log.back().position), "R1: a log has a gap");

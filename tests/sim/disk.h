@@ -1,5 +1,5 @@
-// A witness's files. Writes become durable in order, and a crash keeps any prefix of those that were not:
-// a torn write fails its checksum, and ends the log.
+// A witness's files, or a bridge's. Writes become durable in order, and a crash keeps any prefix of those
+// that were not: a torn write fails its checksum, and ends the log.
 #pragma once
 
 #include "tests/sim/toy_guest.h"
@@ -20,6 +20,7 @@ class Disk {
     Snapshot base;
     std::deque<Entry> log;
     std::optional<Record> record;
+    Index released = 0;  // of a bridge
   };
   struct Fence {
     Term term;
@@ -27,7 +28,10 @@ class Disk {
   struct Truncation {
     Index keep_through;
   };
-  using Write = std::variant<Fence, Entry, Truncation, Record>;
+  struct ReleaseMark {
+    Index index;
+  };
+  using Write = std::variant<Fence, Entry, Truncation, ReleaseMark, Record>;
 
   explicit Disk(Facts& facts) : facts_(facts) {}
 

@@ -1,5 +1,7 @@
 #include "tests/sim/faults.h"
 
+#include <ranges>
+
 #include "tests/sim/recovery.h"
 
 namespace ccr::sim {
@@ -23,7 +25,8 @@ Faults::Faults(Cluster& cluster) : cluster_(cluster), world_(cluster.world), ran
       &Faults::bend_clock,  &Faults::stop_etcd,      &Faults::trouble_etcd,   &Faults::lose_power,
       &Faults::wipe_disk,   &Faults::roll_back_disk, &Faults::stall_disk,     &Faults::fill_disk,
       &Faults::crash_guest, &Faults::send_poison,    &Faults::starve_standby, &Faults::switch_over,
-      &Faults::replace,     &Faults::narrow_link,    &Faults::lose_etcd,      &Faults::roll_back_everything};
+      &Faults::replace,     &Faults::narrow_link,    &Faults::lose_etcd,      &Faults::roll_back_everything,
+      &Faults::lose_witness};
   for (uint64_t left = 2 + random_.below(7); left > 0; --left) kinds_.push_back(random_.pick(kAll));
 }
 
@@ -81,8 +84,11 @@ void Faults::begin(const std::string& what, Action undo) {
     world_.trace("END OF {}", what);
     undo();
   });
-  if (lasting_) return;
-  world_.after(duration(), [&pending] {
+  if (!lasting_) end_after(duration(), pending);
+}
+
+void Faults::end_after(Duration delay, Action& pending) {
+  world_.after(delay, [&pending] {
     if (pending) std::exchange(pending, nullptr)();
   });
 }
@@ -102,6 +108,33 @@ void Faults::lose_power() {
     begin("power off " + machine->name(), [this, machine] { cluster_.start(*machine); });
     cluster_.power_off(*machine);
   }
+}
+
+// The fault after this one meets a bridge.
+void Faults::lose_witness() {
+  if (Copy* witness = cluster_.holder(Role::kWitness)) take_down(witness->machine());
+  world_.run_for(random_.between(0ms, 600ms));
+  if (const Kind next = random_.pick(kinds_); next != &Faults::lose_witness) (this->*next)();
+}
+
+// Every host and perhaps etcd, in any order and at any spacing. They return in the same way, and the next
+// round may begin before all have.
+void Faults::cut_power_in_turns() {
+  std::vector<Machine*> left = cluster_.machines();
+  std::erase_if(left, [&](const Machine* machine) {
+    return machine == &cluster_.etcd.machine ? random_.one_in(2) : cluster_.gateway_on(*machine) != nullptr;
+  });
+  Copy* witness = cluster_.holder(Role::kWitness);
+  Machine* next = witness != nullptr && random_.one_in(2) ? &witness->machine() : random_.pick(left);
+  lasting_ = true;
+  const size_t earlier = undos_.size();
+  for (; next != nullptr; next = left.empty() ? nullptr : random_.pick(left)) {
+    begin("power off " + next->name(), [this, next] { cluster_.start(*next); });
+    cluster_.power_off(*next);
+    std::erase(left, next);
+    world_.run_for(duration() / 4);
+  }
+  for (Action& undo : undos_ | std::views::drop(earlier)) end_after(duration() / 2, undo);
 }
 
 void Faults::pause() {
@@ -233,6 +266,7 @@ void Faults::roll_back(Host& host) {
 void Faults::stall_disk() {
   Host& host = victim();
   ++host.disk_stalls;
+  cluster_.observer.disks_sound = false;
   begin("stall the disk of " + host.machine.name(), [&host] { --host.disk_stalls; });
 }
 
@@ -240,9 +274,11 @@ void Faults::stall_disk() {
 void Faults::fill_disk() {
   Host& host = victim();
   host.disk_full = true;
+  cluster_.observer.disks_sound = false;
   begin("fill the disk of " + host.machine.name(), [this, &host] {
     host.disk_full = false;
-    Copy* witness = cluster_.holder(Role::kWitness);
+    const std::optional<Bridge>& bridge = cluster_.record().bridge;
+    Copy* witness = bridge ? cluster_.find(bridge->witness.id) : cluster_.holder(Role::kWitness);
     if (witness == nullptr || &witness->host() != &host || !witness->node().replica()->is_broken()) return;
     cluster_.kill(host.machine);
     cluster_.start(host.machine);

@@ -13,8 +13,9 @@ class Faults {
   explicit Faults(Cluster& cluster);
 
   void inject();
-  void inject_single();   // one that clients may notice only as a pause of under a second
-  void inject_lasting();  // one that ends only with heal()
+  void inject_single();       // one that clients may notice only as a pause of under a second
+  void inject_lasting();      // one that ends only with heal()
+  void cut_power_in_turns();  // and nothing else, so every disk survives
   void narrow_link();
   void heal();
 
@@ -25,6 +26,7 @@ class Faults {
   Machine& party();
   Duration duration();
   void begin(const std::string& what, Action undo);
+  void end_after(Duration delay, Action& pending);
   void take_down(Machine& machine);
   void roll_back(Host& host);
   void cut(const std::vector<Machine*>& from, const std::vector<Machine*>& to, bool both_ways);
@@ -45,6 +47,7 @@ class Faults {
   void trouble_etcd();
   void lose_etcd();
   void lose_power();
+  void lose_witness();
   void wipe_disk();
   void roll_back_disk();
   void roll_back_everything();

@@ -17,6 +17,11 @@ bool Lineage::includes_released(uint64_t id) const {
   return id == released_.back();
 }
 
+bool Lineage::includes(uint64_t id, uint64_t ancestor) const {
+  while (nodes_.at(id).depth > nodes_.at(ancestor).depth) id = nodes_.at(id).parent;
+  return id == ancestor;
+}
+
 bool Lineage::release(uint64_t id) {
   if (is_released(id)) return true;
   if (!includes_released(id)) return false;
@@ -49,8 +54,10 @@ void Observer::on_record(const Record& record) {
   }
   const bool same_primary = record.primary.id == old.primary.id;
   require(record.term == old.term + 1 || (same_primary && record.term == old.term), "R4: a term was reused");
-  require(same_primary || old.has_replica(record.primary.id) || !facts_.at(record.primary.id).whole,
-          "R4: an unrecorded copy took over");
+  const bool is_bridge = old.bridge && old.bridge->log.id == record.primary.id;
+  require(
+      same_primary || is_bridge || old.has_replica(record.primary.id) || !facts_.at(record.primary.id).whole,
+      "R4: an unrecorded copy took over");
   require(!record.replicas.empty() || old.replicas.empty() || !same_primary, "R3: the set was left empty");
   for (const Member& replica : old.replicas) {
     if (!record.has_replica(replica.id)) removed_.insert(replica.id);
@@ -68,6 +75,17 @@ void Observer::check_recorded_copies() const {
     require(copy.rolled_back || holds_released(copy), "promise 1: recorded {} {} lacks a released epoch",
             name_of(replica.role), replica.host);
   }
+  if (!record_.bridge) return;
+  const Facts& log = facts_.at(record_.bridge->log.id);
+  require(log.rolled_back || holds_released(log), "R12: the bridge on {} lacks a released epoch",
+          log.member.host);
+  require(log.rolled_back || facts_.at(record_.bridge->witness.id).rolled_back || joins_up(*record_.bridge),
+          "R12: the bridge on {} does not start within its witness's log", log.member.host);
+}
+
+bool Observer::joins_up(const Bridge& bridge) const {
+  return entries_.includes(facts_.at(bridge.witness.id).held.checksum,
+                           facts_.at(bridge.log.id).bridge_base->checksum);
 }
 
 void Observer::on_resume(const Facts& copy, const Position& position, Step step, bool consistent) const {
@@ -91,6 +109,9 @@ void Observer::on_release(const Facts& primary, const Position& position, uint64
   };
   require(std::ranges::any_of(record_.replicas, backs_it) || record_.term > position.term,
           "R2: an epoch was released that one host alone holds");
+  const bool is_on_disk = record_.replica(Role::kWitness) != nullptr || record_.bridge;
+  require(is_on_disk || !disks_sound || !clocks_sane || record_.term > position.term,
+          "R12: an epoch was released that no disk holds");
 }
 
 void Observer::on_releasing(Term term) {
@@ -128,9 +149,8 @@ void Observer::check_protected(const Facts& primary, const Record& its_record) c
 }
 
 void Observer::check_discard(const Facts& copy) const {
-  const bool recorded = record_.has_replica(copy.member.id) || record_.primary.id == copy.member.id;
-  require(!recorded || !copy.whole || copy.rolled_back, "R11: {} discarded a recorded copy",
-          copy.member.host);
+  require(!record_.names(copy.member.id) || !copy.whole || copy.rolled_back,
+          "R11: {} discarded a recorded copy", copy.member.host);
 }
 
 bool Observer::any_rolled_back() const {
@@ -142,8 +162,10 @@ bool Observer::recoverable() const {
     const Facts& copy = facts_.at(member.id);
     return !copy.destroyed && (forced() ? copy.whole : holds_released(copy));
   };
-  return (record_.primary.id != 0 && survives(record_.primary)) ||
-         std::ranges::any_of(record_.replicas, survives);
+  const std::optional<Bridge>& bridge = record_.bridge;
+  const bool has_primary = record_.primary.id != 0 && !facts_.at(record_.primary.id).bridge_base;
+  return (has_primary && survives(record_.primary)) || std::ranges::any_of(record_.replicas, survives) ||
+         (bridge && survives(bridge->log) && !facts_.at(bridge->witness.id).destroyed && joins_up(*bridge));
 }
 
 }  // namespace ccr::sim

@@ -20,6 +20,7 @@ class Lineage {
   void add(uint64_t id, uint64_t parent) { nodes_[id] = {parent, nodes_.at(parent).depth + 1}; }
   bool is_released(uint64_t id) const;
   bool includes_released(uint64_t id) const;
+  bool includes(uint64_t id, uint64_t ancestor) const;
   bool release(uint64_t id);  // false if that forks the released path
 
  private:
@@ -34,7 +35,8 @@ class Lineage {
 // The truth about one copy. It outlives the copy.
 struct Facts {
   Member member;
-  Position held;  // on a witness, what would survive a power loss
+  Position held;                        // on a witness, what would survive a power loss
+  std::optional<Position> bridge_base;  // only a bridge has one
   Term fenced_at = 0;
   bool whole = false;
   bool ready = false;
@@ -63,7 +65,7 @@ class Observer {
   void check_protected(const Facts& primary, const Record& its_record) const;
   void check_discard(const Facts& copy) const;
 
-  // Whether a recorded copy still has all that was released. If so, the workload must come back.
+  // Whether a recorded copy or bridge still has all that was released. If so, the workload must come back.
   bool recoverable() const;
   bool holds_released(const Facts& copy) const {
     return copy.whole && entries_.includes_released(copy.held.checksum);
@@ -73,6 +75,7 @@ class Observer {
   bool forced() const { return record_.generation > 0 || tolerates_rollback; }
 
   bool clocks_sane = true;
+  bool disks_sound = true;  // none has been full or stalled, so each reply must be on one
   bool tolerates_rollback = false;
 
  private:
@@ -81,6 +84,7 @@ class Observer {
     Step step = 0;
   };
   void check_recorded_copies() const;
+  bool joins_up(const Bridge& bridge) const;
 
   World& world_;
   std::map<CopyId, Facts> facts_;

@@ -7,7 +7,7 @@ namespace {
 
 control::CopyReport report_of(Copy& copy) {
   Node& node = copy.node();
-  control::CopyReport report{.member = node.self(), .record = node.record()};
+  control::CopyReport report{.member = node.self(), .record = node.record(), .problem = node.problem()};
   if (const Primary* primary = node.primary()) {
     const bool holds = primary->status(copy.machine().clock()).state == Status::State::kHolding;
     report.index = primary->log().last().index;
@@ -18,6 +18,9 @@ control::CopyReport report_of(Copy& copy) {
     if (replica->holding()) report.index = replica->holding()->log.last().index;
     report.term = replica->term();
     report.complete = replica->is_complete();
+  } else if (const Handback* handback = node.handback()) {
+    report.term = handback->summary().term();
+    report.index = handback->summary().history.last;
   }
   return report;
 }

@@ -144,24 +144,45 @@ Ending run_many_faults(Cluster& cluster, Faults& faults) {
   throw Violation("`ccr recover --force` did not bring the workload back");
 }
 
+Ending run_power_cuts(Cluster& cluster, Faults& faults) {
+  Random& random = cluster.world.random;
+  // Until a first replica is recorded, nothing is released and `ccr create` has not returned.
+  cluster.run_until([&] { return !cluster.record().replicas.empty(); }, kProtectWithin);
+  // Three that take witnesses are enough for `protected`, wherever the primary and the standby are.
+  for (size_t index = 3; index < cluster.hosts.size(); ++index)
+    cluster.hosts[index].takes_witnesses = random.one_in(2);
+  for (uint64_t left = 1 + random.below(4); left > 0; --left) {
+    faults.cut_power_in_turns();
+    cluster.run_until([&, version = cluster.record().version] { return cluster.record().version != version; },
+                      8s);
+    cluster.world.run_for(random.between(0ms, random.one_in(2) ? 30ms : 4000ms));
+  }
+  faults.heal();
+  require(settle(cluster), "R12: every disk survived, but the workload did not come back");
+  require(cluster.resets == 0, "promise 6: a power cut reset the clients of a gateway that lived");
+  return Ending::kPowerCuts;
+}
+
 }  // namespace
 
 Outcome run(uint64_t seed, Trace trace) {
   World world(seed, trace);
   Random& random = world.random;
-  const uint64_t draw = random.below(100);
-  const bool stormy = draw >= 20;
+  const uint64_t draw = random.below(110);
+  const bool stormy = draw >= 20 && draw < 100;
   Cluster cluster(world, draw_shape(random, stormy));
   for (Machine* machine : cluster.machines()) machine->bend_clock(0s, 97 + random.below(7));
   Faults faults(cluster);
   Outcome outcome;
   try {
-    if (!stormy || !random.one_in(20)) {
+    if (draw < 20 || !random.one_in(20)) {
       const Duration limit = is_overloaded(cluster.shape) ? kHealWithin : kProtectWithin;
       require(cluster.run_until([&] { return cluster.is_protected(); }, limit), "it was never protected");
     }
     world.run_for(random.between(100ms, 300ms));
-    if (stormy) {
+    if (draw >= 100) {
+      outcome.ending = run_power_cuts(cluster, faults);
+    } else if (stormy) {
       outcome.ending = run_many_faults(cluster, faults);
     } else if (draw == 1) {
       outcome.ending = run_on_narrow_link(cluster, faults);

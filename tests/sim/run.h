@@ -10,6 +10,7 @@ namespace ccr::sim {
 enum class Ending : uint8_t {
   kQuiet,
   kSingleFault,
+  kPowerCuts,
   kHealed,
   kRecovered,
   kForced,
@@ -20,6 +21,7 @@ enum class Ending : uint8_t {
 inline constexpr std::array kEndingNames{
     "had no fault or only a narrow link, and no failover",
     "had one fault, and paused under a second",
+    "lost power host by host, and came back unaided with nothing lost",
     "had many faults, and were protected again",
     "needed `ccr recover`, which lost nothing",
     "needed `ccr recover --force`",

@@ -42,6 +42,24 @@ class Scenario : public testing::TestWithParam<uint64_t> {
     for (Machine* machine : {&witness->machine, &restarted}) cluster.start(*machine);
     return cluster.gateway_machines.front();
   }
+  // No host is left for another witness.
+  void bridge() {
+    for (Host& host : cluster.hosts) {
+      if (&host != primary && &host != standby) cluster.power_off(host.machine);
+    }
+    world.run_for(2s);
+    EXPECT_TRUE(record().bridge);
+  }
+  void restart_all() {
+    for (Host& host : cluster.hosts) cluster.power_off(host.machine);
+    world.run_for(1s);
+    for (Host& host : cluster.hosts) cluster.start(host.machine);
+  }
+  void expect_back_unaided() {
+    expect_protected();
+    EXPECT_EQ(record().generation, 0);
+    EXPECT_EQ(cluster.resets, 0);
+  }
   Status status() { return cluster.holder(Role::kPrimary)->primary()->status(primary->machine.clock()); }
   const Record& record() const { return cluster.record(); }
 
@@ -128,15 +146,13 @@ TEST_P(Scenario, AStandbyThatIsCutFromTheWitnessDoesNotProtect) {
 }
 
 TEST_P(Scenario, TheWitnessOutlivesAPowerLossOfEveryHost) {
-  for (Host& host : cluster.hosts) cluster.power_off(host.machine);
-  world.run_for(1s);
-  for (Host& host : cluster.hosts) cluster.start(host.machine);
+  restart_all();
   expect_protected();
   EXPECT_EQ(record().term, 2);
   EXPECT_EQ(cluster.resets, 0);
 }
 
-TEST_P(Scenario, AWitnessThatEndsJustBeforeTheOthersIsStillRecorded) {
+TEST_P(Scenario, AWitnessThatEndsJustBeforeTheOthersLosesNothing) {
   cluster.kill(witness->machine);
   world.run_for(100ms);
   for (Host* host : {primary, standby}) cluster.kill(host->machine);
@@ -144,6 +160,98 @@ TEST_P(Scenario, AWitnessThatEndsJustBeforeTheOthersIsStillRecorded) {
   for (Host* host : {primary, standby, witness}) cluster.start(host->machine);
   expect_protected();
   EXPECT_EQ(record().generation, 0);
+}
+
+TEST_P(Scenario, AKilledWitnessIsDroppedWithoutWaitingForSilence) {
+  cluster.kill(witness->machine);
+  expect_protected();
+  EXPECT_LT(cluster.longest_wait, 100ms);
+}
+
+TEST_P(Scenario, ABridgeOutlivesAPowerLossThatTookTheWitnessFirst) {
+  bridge();
+  EXPECT_LT(cluster.longest_wait, 1s);
+  restart_all();
+  expect_back_unaided();
+}
+
+TEST_P(Scenario, ABridgeOutlivesACrashOfTheGuest) {
+  bridge();
+  const std::optional<Bridge> before = record().bridge;
+  cluster.holder(Role::kPrimary)->guest()->doom();
+  world.run_for(2s);
+  EXPECT_EQ(record().term, 2);
+  EXPECT_EQ(record().bridge, before);
+  EXPECT_LT(cluster.longest_wait, 1s);
+  restart_all();
+  expect_back_unaided();
+}
+
+TEST_P(Scenario, ADeposedPrimaryHandsItsBridgeBackWithoutARestart) {
+  bridge();
+  primary->machine.pause();
+  world.run_for(2s);
+  EXPECT_EQ(record().primary.host, standby->machine.name());
+  cluster.power_off(standby->machine);
+  primary->machine.resume();
+  for (Host& host : cluster.hosts) cluster.start(host.machine);
+  expect_back_unaided();
+}
+
+TEST_P(Scenario, AStandbyThatFindsNoHostForAWitnessUsesItsOwnDisk) {
+  bridge();
+  cluster.power_off(primary->machine);
+  world.run_for(1s);
+  for (Host& host : cluster.hosts) host.takes_witnesses = false;
+  cluster.start(witness->machine);
+  const Time since = world.now();
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.last_reply > since; }, 10s));
+  EXPECT_EQ(&cluster.holder(Role::kWitness)->host(), standby);
+}
+
+TEST_P(Scenario, ALongBridgeGivesWayToAWitnessBesideThePrimary) {
+  bridge();
+  world.run_for(kBridgeLongAfter);
+  EXPECT_FALSE(record().bridge);
+  EXPECT_EQ(&cluster.holder(Role::kWitness)->host(), primary);
+  EXPECT_LT(cluster.longest_wait, 1s);
+  restart_all();
+  expect_back_unaided();
+}
+
+TEST_P(Scenario, ABridgeOnAStalledDiskIsDroppedAndReported) {
+  bridge();
+  cluster.observer.disks_sound = false;
+  ++primary->disk_stalls;
+  world.run_for(2s);
+  EXPECT_NE(status().reason.find("memory alone"), std::string::npos);
+  EXPECT_LT(cluster.longest_wait, 1s);
+  --primary->disk_stalls;
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.holder(Role::kWitness) != nullptr; }, 20s));
+}
+
+TEST_P(Scenario, ABridgeIsPartOfAForcedRecoveryAfterEtcdIsLost) {
+  bridge();
+  const Facts& log = cluster.observer.facts(record().bridge->log.id);
+  cluster.etcd.lose_everything();
+  restart_all();
+  world.run_for(1s);
+  EXPECT_FALSE(recover(cluster, false));
+  EXPECT_TRUE(recover(cluster, true));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.holder(Role::kWitness) != nullptr; }, 10s));
+  EXPECT_GE(cluster.holder(Role::kWitness)->facts().held.index, log.held.index);
+  expect_protected();
+}
+
+TEST_P(Scenario, ARolledBackBridgeIsRefused) {
+  bridge();
+  primary->disks.back()->back_up();
+  world.run_for(1s);
+  for (Host* host : {primary, standby}) cluster.power_off(host->machine);
+  primary->disks.back()->roll_back();
+  restart_all();
+  world.run_for(8s);
+  EXPECT_NE(record().halted.find("rolled back"), std::string::npos);
 }
 
 TEST_P(Scenario, ARolledBackDiskIsRefusedUntilTheOperatorInsists) {

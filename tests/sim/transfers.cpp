@@ -16,13 +16,14 @@ void Copy::reach(CopyId other, Duration duration, const std::function<void(Copy&
 }
 
 void Copy::place(const HostWish& wish) {
-  // Placement reads the list of hosts from etcd.
-  cluster_.etcd.lookup(*this, [this, wish, term = node_->record().term](const Result<Lookup>& listed) {
+  const auto choose = [this, wish, term = node_->record().term](const Result<Lookup>& listed) {
     const Result<Member> member = listed ? cluster_.place(*this, wish) : tl::unexpected(listed.error());
     post(world_.random.between(1ms, 40ms), [this, wish, term, member] {
       if (wish.role == Role::kPrimary || term == node_->record().term) node_->on_placed(member, now());
     });
-  });
+  };
+  if (wish.here) return post(1ms, [choose] { choose(Lookup()); });
+  cluster_.etcd.lookup(*this, choose);  // placement reads the list of hosts there
 }
 
 void Copy::start_resync(const Member& target, const Checkpoint& start) {

@@ -112,11 +112,16 @@ class Cluster:
 
     def lose_power(self):
         """Kills every host and etcd, and drops what the hosts had not synced. Gateways are elsewhere."""
-        self.freeze(*self.hosts, *self.etcd)
-        for disk in self.disks.values():
+        self.cut_power(*self.hosts, *self.etcd)
+
+    def cut_power(self, *names):
+        """Kills those nodes at one moment, and drops what the hosts among them had not synced."""
+        disks = {name: disk for name, disk in self.disks.items() if name in names}
+        self.freeze(*names)
+        for disk in disks.values():
             disk.lose_power()
-        self.kill(*self.hosts, *self.etcd)
-        for name, disk in self.disks.items():
+        self.kill(*names)
+        for name, disk in disks.items():
             self.processes[name].kill()
             wait_for(f"the guests of {name} to end", lambda: succeeds(disk.power_on))
 

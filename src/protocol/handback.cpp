@@ -1,0 +1,126 @@
+#include "protocol/handback.h"
+
+#include "protocol/timing.h"
+
+namespace ccr::protocol {
+
+// A swap that names a bridge follows that bridge's first entry of the term, and cannot apply in a later one.
+bool Handback::is_over() const {
+  const RecordKeeper& keeper = context_.keeper;
+  return keeper.read_since(started_) && keeper.fault().empty() && !is_named() &&
+         context_.record().term > summary_.term();
+}
+
+void Handback::on_message(PeerId from, const Message& message, Time now) {
+  if (!is_named()) return;
+  if (from == witness().id) return on_witness_message(message, now);
+  if (const auto* answer = std::get_if<Answer>(&message); answer != nullptr && answer->hears_primary)
+    heard_ = now;
+}
+
+void Handback::on_witness_message(const Message& message, Time now) {
+  witness_heard_ = now;
+  std::visit(Overloaded{
+                 [&](const Opened& opened) {
+                   if (opened.term != term_ || sent_) return;
+                   sent_ = opened.last;
+                   next_open_ = now + kDropReplicaAfter;
+                 },
+                 [&](const Ack& ack) {
+                   if (ack.term != term_ || !ack.reconciled || ack.stored <= stored_) return;
+                   stored_ = ack.stored;
+                   next_open_ = now + kDropReplicaAfter;
+                 },
+                 [&](const Refusal& refusal) {
+                   if (refusal.cause == Refusal::Cause::kNewerTerm) return context_.keeper.refresh();
+                   const bool ahead = refusal.cause == Refusal::Cause::kAhead;
+                   report(ahead ? "it was rolled back" : "the witness cannot go on: " + refusal.reason);
+                 },
+                 [](const auto&) {},
+             },
+             message);
+}
+
+void Handback::on_link_lost(Lane lane) {
+  if (lane == Lane::kData)
+    next_open_ = std::min(next_open_, witness_heard_.value_or(Time()) + kRetryInterval);
+}
+
+void Handback::on_read(const Result<std::vector<Entry>>& entries, Time now) {
+  reading_ = false;
+  if (!entries) {
+    sent_.reset();
+    return report(entries.error().message);
+  }
+  if (!leads() || !sent_ || entries->front().position.index != *sent_ + 1) return;
+  const Heartbeat heartbeat{.term = term_,
+                            .stamp = static_cast<uint64_t>(now.time_since_epoch().count()),
+                            .released = summary_.released,
+                            .record_version = context_.record().version};
+  for (const Entry& entry : *entries)
+    context_.network.send(witness().id, Lane::kData, Append{.heartbeat = heartbeat, .entry = entry});
+  sent_ = entries->back().position.index;
+  next_open_ = now + kDropReplicaAfter;
+}
+
+void Handback::report(const std::string& cause) {
+  const std::string problem = std::string(kHandbackFailed) + cause;
+  if (std::exchange(problem_, problem) != problem) context_.environment.note(problem);
+}
+
+Time Handback::tick(Time now) {
+  if (is_named() && context_.keeper.read_since(started_) && context_.record().halted.empty()) {
+    leads() ? feed(now) : campaign(now);
+  }
+  return now + kHeartbeatInterval;
+}
+
+// A live primary or standby is the better source. Deposing one costs only time: while the record names this
+// bridge, nothing is released that it lacks.
+void Handback::campaign(Time now) {
+  const Record& record = context_.record();
+  if (now >= next_question_) {
+    next_question_ = now + kReopenAfter;
+    std::vector<Member> asked = record.replicas;
+    asked.push_back(witness());
+    if (record.primary.id != 0) asked.push_back(record.primary);
+    for (const Member& member : asked) {
+      context_.network.connect(member);
+      context_.network.send(member.id, Lane::kProbe, Ask{record.term});
+    }
+  }
+  if (record.term != std::exchange(term_, record.term)) heard_ = now;
+  const Time given_up = heard_ + kTakeOverAloneAfter;
+  const bool has_witness = witness_heard_ && now - *witness_heard_ < 2 * kReopenAfter;
+  if (now < given_up || !has_witness || !context_.keeper.can_propose(now)) return;
+  if (!context_.keeper.read_since(given_up)) return context_.keeper.refresh();
+  context_.keeper.propose(taken_over(record, context_.self), now);
+}
+
+// One read's worth of entries is under way at a time. Whenever the witness stalls, it is asked where it
+// stands.
+void Handback::feed(Time now) {
+  const Term term = context_.record().term;
+  const bool is_new_term = std::exchange(term_, term) != term;
+  if (is_new_term) context_.environment.note("handing the bridge back to witness " + witness().host);
+  if (is_new_term || (now >= next_open_ && !reading_)) {
+    sent_ = stored_ = std::nullopt;
+    next_open_ = now + kReopenAfter;
+    context_.network.connect(witness());
+    context_.network.send(witness().id, Lane::kData, Open{term_, summary_.history});
+  }
+  if (stored_ >= summary_.history.last) return record_witness(now);
+  if (sent_ && stored_ >= sent_ && !std::exchange(reading_, true)) context_.environment.read_bridge(*sent_);
+}
+
+void Handback::record_witness(Time now) {
+  if (!context_.keeper.can_propose(now)) return;
+  Record record = context_.record();
+  record.replicas.push_back(witness());
+  record.bridge.reset();
+  record.primary = {};
+  record.term += 1;
+  context_.keeper.propose(std::move(record), now);
+}
+
+}  // namespace ccr::protocol

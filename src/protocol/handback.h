@@ -1,0 +1,62 @@
+// The role of a bridge whose primary has ended (R12). If no other copy goes on, it takes a term, brings the
+// lapsed witness up to its own last entry, and records that witness again. An ordinary restore follows. The
+// bridge never changes, so all of this may start over at any point.
+#pragma once
+
+#include "protocol/record_keeper.h"
+
+namespace ccr::protocol {
+
+inline constexpr std::string_view kHandbackFailed = "cannot hand the bridge back: ";  // begins every problem
+
+// What a bridge's files hold.
+struct BridgeSummary {
+  History history;     // from the entry that it follows
+  Index released = 0;  // no more than was, and 0 if none of its own is known to have been
+
+  Term term() const { return history.runs.back().term; }
+};
+
+class Handback {
+ public:
+  Handback(const Context& context, BridgeSummary summary, Time now)
+      : context_(context), summary_(std::move(summary)), started_(now), heard_(now) {}
+
+  void on_message(PeerId from, const Message& message, Time now);
+  void on_link_lost(Lane lane);
+  void on_read(const Result<std::vector<Entry>>& entries, Time now);
+  Time tick(Time now);
+
+  const BridgeSummary& summary() const { return summary_; }
+  const std::string& problem() const { return problem_; }  // why the witness could not be brought up to date
+  bool is_over() const;                                    // no record names this bridge, and none ever will
+
+ private:
+  const Member& witness() const { return context_.record().bridge->witness; }
+  bool is_named() const {
+    return context_.record().bridge && context_.record().bridge->log.id == context_.self.id;
+  }
+  bool leads() const { return is_named() && context_.record().primary.id == context_.self.id; }
+  void on_witness_message(const Message& message, Time now);
+  void campaign(Time now);
+  void feed(Time now);
+  void record_witness(Time now);
+  void report(const std::string& cause);
+
+  Context context_;
+  BridgeSummary summary_;
+  Time started_;
+  std::string problem_;
+
+  Time heard_;  // that a primary lives
+  std::optional<Time> witness_heard_;
+  Time next_question_{};
+
+  Term term_ = 0;              // that the rest is about
+  std::optional<Index> sent_;  // nothing until the witness has answered an Open
+  std::optional<Index> stored_;
+  bool reading_ = false;
+  Time next_open_{};
+};
+
+}  // namespace ccr::protocol

@@ -1,0 +1,84 @@
+"""Power goes host by host, and every disk survives."""
+
+import pytest
+from fault_run.trial import PRIMARY, PROMISED_PAUSE, STANDBY, WITNESS
+from harness.processes import run
+from harness.scope import wait_for
+
+
+@pytest.fixture
+def trial(start_trial):
+    """No host is left for another witness."""
+    return start_trial(disks=True, hosts=3)
+
+
+def bridges(cluster):
+    return [path for host in cluster.hosts for path in cluster.folder(host).glob("bridges/*")]
+
+
+def wait_for_reason(trial, text):
+    return trial.wait_for_status(text, lambda row: row["state"] == "unprotected" and text in row["reason"])
+
+
+@pytest.mark.parametrize("standby_takes_over", [False, True])
+def test_the_witness_goes_first(trial, finish, standby_takes_over):
+    cluster = trial.cluster
+    cluster.cut_power(WITNESS)
+    trial.serve_for(2)
+    if standby_takes_over:
+        cluster.cut_power(PRIMARY)
+        cluster.processes[STANDBY].wait_for_output("became primary")
+        cluster.cut_power(STANDBY)
+    else:
+        cluster.cut_power(PRIMARY, STANDBY)
+    finish(trial)
+    wait_for("the bridges to be removed", lambda: not bridges(cluster))
+
+
+def test_power_fails_again_during_the_handback(trial, finish):
+    cluster = trial.cluster
+    cluster.cut_power(WITNESS)
+    trial.serve_for(2)
+    cluster.cut_power(PRIMARY, STANDBY)
+    cluster.network.limit(WITNESS, 1e6)
+    cluster.repair()
+    cluster.processes[PRIMARY].wait_for_output("matcher: handing the bridge back")
+    cluster.cut_power(*cluster.hosts)
+    cluster.network.unlimit(WITNESS)
+    finish(trial)
+
+
+def test_a_long_bridge_gives_way_to_a_witness_beside_the_primary(trial, finish):
+    cluster = trial.cluster
+    cluster.cut_power(WITNESS)
+    for name in ("chain", "matcher"):
+        trial.wait_for_status("a witness", lambda row: row["witness"] == PRIMARY, name)
+    wait_for("the bridges to be removed", lambda: not bridges(cluster))
+    cluster.cut_power(PRIMARY, STANDBY)
+    cluster.repair(PRIMARY, STANDBY)
+    trial.serve_for()
+    finish(trial)
+
+
+@pytest.mark.parametrize("fault", ["fill", "stall"])
+def test_the_disk_of_the_bridge_fails(trial, finish, fault):
+    cluster = trial.cluster
+    cluster.cut_power(WITNESS)
+    wait_for_reason(trial, "a bridge on the primary's disk")
+    trial.serve_for(0.5)
+    disk = cluster.disks[PRIMARY]
+    getattr(disk, fault)()
+    trial.client().ask("noise", 4)
+    wait_for_reason(trial, "replies rest on memory alone")
+    trial.serve_for(0.5)
+    disk.resume()
+    (disk.folder / "filler").unlink(missing_ok=True)
+    assert finish(trial) < PROMISED_PAUSE
+    wait_for("the bridges to be removed", lambda: not bridges(cluster))
+
+
+def test_a_delete_removes_the_bridge(trial):
+    trial.cluster.cut_power(WITNESS)
+    wait_for("both bridges", lambda: len(bridges(trial.cluster)) == 2)
+    run(trial.cluster.control.command("delete", "chain"))
+    wait_for("one bridge to be removed", lambda: len(bridges(trial.cluster)) == 1)
