@@ -223,8 +223,10 @@ void Node::take_over(Time now) {
   if (halted || !replica_->is_complete() || current.term < replica_->term()) return;
   std::string verdict = suspicion_->verdict(now);
   if (verdict.empty() || !keeper_.can_propose(now)) return;
-  // A host that has gone deaf can still swap, but would never learn that it had won.
-  if (suspicion_->hears_nothing() && !keeper_.read_since(suspicion_->heard())) return keeper_.refresh();
+  // A host that has gone deaf can still swap, but would never learn that it had won. A read from the
+  // first moments of the silence may be from before the fault.
+  const Time suspected = suspicion_->heard() + (current.primary.id == 0 ? 0ms : kAskWitnessAfter);
+  if (suspicion_->hears_nothing() && !keeper_.read_since(suspected)) return keeper_.refresh();
   if (self_.role == Role::kStandby) {
     takeover_cause_ = std::move(verdict);
     return keeper_.propose(taken_over(current, self_), now);
