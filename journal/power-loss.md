@@ -33,7 +33,11 @@ with no recorded replica, whose state is on no single disk. It needs memory on t
 Instead the bridge sends its entries to the lapsed witness, with the messages that a primary uses, and records that witness again.
 Then the workload is in a state that was already handled: a recorded witness and no primary. Placement, fencing and the checks
 for a rolled-back disk are the restore's own. The bridge is never written again, so a second power loss only starts it over.
-The price is two more swaps, and a wait for the standby before each of the two steps.
+The price is one more swap, and a wait for the standby before each of the two steps.
+
+At first the bridge took a term and then sent its entries. The simulator showed it deposing a new primary that it could not hear, and then
+finding the lapsed witness's disk still full or stalled, which left no usable copy in the record. No primary uses that witness, so the entries need
+no term of their own. The swap now comes last, when the witness has proved its disk by storing them.
 
 ## A primary that cannot have a bridge
 

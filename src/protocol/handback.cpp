@@ -19,8 +19,8 @@ void Handback::on_message(PeerId from, const Message& message, Time now) {
 }
 
 void Handback::on_witness_message(const Message& message, Time now) {
-  witness_heard_ = now;
   std::visit(Overloaded{
+                 [&](const Answer& answer) { invited_ |= answer.term == term_ && !answer.hears_primary; },
                  [&](const Opened& opened) {
                    if (opened.term != term_ || sent_) return;
                    sent_ = opened.last;
@@ -41,18 +41,13 @@ void Handback::on_witness_message(const Message& message, Time now) {
              message);
 }
 
-void Handback::on_link_lost(Lane lane) {
-  if (lane == Lane::kData)
-    next_open_ = std::min(next_open_, witness_heard_.value_or(Time()) + kRetryInterval);
-}
-
 void Handback::on_read(const Result<std::vector<Entry>>& entries, Time now) {
   reading_ = false;
   if (!entries) {
     sent_.reset();
     return report(entries.error().message);
   }
-  if (!leads() || !sent_ || entries->front().position.index != *sent_ + 1) return;
+  if (!feeding_ || !is_named() || !sent_ || entries->front().position.index != *sent_ + 1) return;
   const Heartbeat heartbeat{.term = term_,
                             .stamp = static_cast<uint64_t>(now.time_since_epoch().count()),
                             .released = summary_.released,
@@ -68,45 +63,44 @@ void Handback::report(const std::string& cause) {
   if (std::exchange(problem_, problem) != problem) context_.environment.note(problem);
 }
 
+// A live primary or standby is the better source. Deposing one costs only time: while the record names this
+// bridge, nothing is released that it lacks.
 Time Handback::tick(Time now) {
-  if (is_named() && context_.keeper.read_since(started_) && context_.record().halted.empty()) {
-    leads() ? feed(now) : campaign(now);
+  const Record& record = context_.record();
+  if (!is_named() || !context_.keeper.read_since(started_) || !record.halted.empty())
+    return now + kReopenAfter;
+  if (std::exchange(term_, record.term) != record.term) {
+    heard_ = now;
+    invited_ = false;
+  }
+  if (now >= next_question_) ask_around(now);
+  if (invited_ && now - heard_ >= kTakeOverAloneAfter) {
+    feed(now);
+  } else {
+    feeding_ = false;
   }
   return now + kHeartbeatInterval;
 }
 
-// A live primary or standby is the better source. Deposing one costs only time: while the record names this
-// bridge, nothing is released that it lacks.
-void Handback::campaign(Time now) {
+void Handback::ask_around(Time now) {
   const Record& record = context_.record();
-  if (now >= next_question_) {
-    next_question_ = now + kReopenAfter;
-    std::vector<Member> asked = record.replicas;
-    asked.push_back(witness());
-    if (record.primary.id != 0) asked.push_back(record.primary);
-    for (const Member& member : asked) {
-      context_.network.connect(member);
-      context_.network.send(member.id, Lane::kProbe, Ask{record.term});
-    }
+  next_question_ = now + kReopenAfter;
+  std::vector<Member> asked = record.replicas;
+  asked.push_back(witness());
+  if (record.primary.id != 0) asked.push_back(record.primary);
+  for (const Member& member : asked) {
+    context_.network.connect(member);
+    context_.network.send(member.id, Lane::kProbe, Ask{term_});
   }
-  if (record.term != std::exchange(term_, record.term)) heard_ = now;
-  const Time given_up = heard_ + kTakeOverAloneAfter;
-  const bool has_witness = witness_heard_ && now - *witness_heard_ < 2 * kReopenAfter;
-  if (now < given_up || !has_witness || !context_.keeper.can_propose(now)) return;
-  if (!context_.keeper.read_since(given_up)) return context_.keeper.refresh();
-  context_.keeper.propose(taken_over(record, context_.self), now);
 }
 
-// One read's worth of entries is under way at a time. Whenever the witness stalls, it is asked where it
-// stands.
+// One read's worth of entries is under way at a time. A witness that stalls is asked where it stands.
 void Handback::feed(Time now) {
-  const Term term = context_.record().term;
-  const bool is_new_term = std::exchange(term_, term) != term;
-  if (is_new_term) context_.environment.note("handing the bridge back to witness " + witness().host);
-  if (is_new_term || (now >= next_open_ && !reading_)) {
+  const bool begins = !std::exchange(feeding_, true);
+  if (begins) context_.environment.note("handing the bridge back to witness " + witness().host);
+  if (begins || (now >= next_open_ && !reading_)) {
     sent_ = stored_ = std::nullopt;
     next_open_ = now + kReopenAfter;
-    context_.network.connect(witness());
     context_.network.send(witness().id, Lane::kData, Open{term_, summary_.history});
   }
   if (stored_ >= summary_.history.last) return record_witness(now);
@@ -120,6 +114,7 @@ void Handback::record_witness(Time now) {
   record.bridge.reset();
   record.primary = {};
   record.term += 1;
+  record.settled = false;
   context_.keeper.propose(std::move(record), now);
 }
 

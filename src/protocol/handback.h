@@ -1,6 +1,6 @@
-// The role of a bridge whose primary has ended (R12). If no other copy goes on, it takes a term, brings the
-// lapsed witness up to its own last entry, and records that witness again. An ordinary restore follows. The
-// bridge never changes, so all of this may start over at any point.
+// The role of a bridge whose primary has ended (R12). If no other copy goes on, it brings the lapsed witness
+// up to its own last entry, and records that witness again under the next term. An ordinary restore follows.
+// The bridge never changes and no primary uses that witness, so all but the swap may start over at any point.
 #pragma once
 
 #include "protocol/record_keeper.h"
@@ -23,7 +23,6 @@ class Handback {
       : context_(context), summary_(std::move(summary)), started_(now), heard_(now) {}
 
   void on_message(PeerId from, const Message& message, Time now);
-  void on_link_lost(Lane lane);
   void on_read(const Result<std::vector<Entry>>& entries, Time now);
   Time tick(Time now);
 
@@ -36,9 +35,8 @@ class Handback {
   bool is_named() const {
     return context_.record().bridge && context_.record().bridge->log.id == context_.self.id;
   }
-  bool leads() const { return is_named() && context_.record().primary.id == context_.self.id; }
   void on_witness_message(const Message& message, Time now);
-  void campaign(Time now);
+  void ask_around(Time now);
   void feed(Time now);
   void record_witness(Time now);
   void report(const std::string& cause);
@@ -48,11 +46,12 @@ class Handback {
   Time started_;
   std::string problem_;
 
-  Time heard_;  // that a primary lives
-  std::optional<Time> witness_heard_;
+  Term term_ = 0;  // the record's, which all below is about
+  Time heard_;     // that a primary lives
   Time next_question_{};
+  bool invited_ = false;  // the witness knows of this term, and hears no primary either
 
-  Term term_ = 0;              // that the rest is about
+  bool feeding_ = false;
   std::optional<Index> sent_;  // nothing until the witness has answered an Open
   std::optional<Index> stored_;
   bool reading_ = false;

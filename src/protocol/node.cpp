@@ -114,7 +114,6 @@ void Node::on_link_lost(PeerId peer, Lane lane, Loss loss, Time now) {
   notice_stall(now);
   if (primary_) primary_->on_link_lost(peer, lane, loss, now);
   if (suspicion_) suspicion_->on_link_lost(peer, lane, loss);
-  if (handback_) handback_->on_link_lost(lane);
 }
 
 void Node::on_lookup(const Result<Lookup>& lookup, Time now) {

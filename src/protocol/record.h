@@ -81,7 +81,7 @@ struct Record {
   Spec spec;
   uint64_t version = 1;  // counts swaps, and unlike a revision outlives the loss of etcd
   Term term = 1;
-  Member primary;                // id 0 after `ccr recover`, until a replica takes over
+  Member primary;                // id 0 after `ccr recover` or a handback, until a replica takes over
   std::vector<Member> replicas;  // in sync: at most one standby and one witness
   bool settled = false;          // the primary made the last swap, so these replicas had answered it
   uint64_t generation = 0;       // counts forced recoveries, each of which resets all clients

@@ -48,16 +48,14 @@ void Observer::on_entry(const Position& previous, const Position& position, Step
 void Observer::on_record(const Record& record) {
   const Record old = std::exchange(record_, record);
   if (record.version == 1 || forced()) return;
-  if (record.primary.id == 0) {  // recovered, perhaps from copies that never heard of the last swap
+  if (record.primary.id == 0) {  // handed back, or recovered from copies that may have missed the last swap
     removed_.clear();
     return check_recorded_copies();
   }
   const bool same_primary = record.primary.id == old.primary.id;
   require(record.term == old.term + 1 || (same_primary && record.term == old.term), "R4: a term was reused");
-  const bool is_bridge = old.bridge && old.bridge->log.id == record.primary.id;
-  require(
-      same_primary || is_bridge || old.has_replica(record.primary.id) || !facts_.at(record.primary.id).whole,
-      "R4: an unrecorded copy took over");
+  require(same_primary || old.has_replica(record.primary.id) || !facts_.at(record.primary.id).whole,
+          "R4: an unrecorded copy took over");
   require(!record.replicas.empty() || old.replicas.empty() || !same_primary, "R3: the set was left empty");
   for (const Member& replica : old.replicas) {
     if (!record.has_replica(replica.id)) removed_.insert(replica.id);
@@ -163,8 +161,8 @@ bool Observer::recoverable() const {
     return !copy.destroyed && (forced() ? copy.whole : holds_released(copy));
   };
   const std::optional<Bridge>& bridge = record_.bridge;
-  const bool has_primary = record_.primary.id != 0 && !facts_.at(record_.primary.id).bridge_base;
-  return (has_primary && survives(record_.primary)) || std::ranges::any_of(record_.replicas, survives) ||
+  return (record_.primary.id != 0 && survives(record_.primary)) ||
+         std::ranges::any_of(record_.replicas, survives) ||
          (bridge && survives(bridge->log) && !facts_.at(bridge->witness.id).destroyed && joins_up(*bridge));
 }
 
