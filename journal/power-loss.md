@@ -52,6 +52,15 @@ both attempts at a witness, end in time for the standby's, and leave replies on 
 
 It is not made while no standby can be had: it would replace two disks on other hosts with one on this host, and release nothing.
 
+## Two older bugs
+
+The new faults moved every seed of the simulator, and two of them met bugs that have nothing to do with bridges.
+
+- A standby read the record in the last moment before it went deaf to etcd, took that as proof that it could hear, and won a swap
+  that it never learnt of. The read must now be from 150 ms into the primary's silence.
+- A witness lost power and was back within 100 ms, while the primary's log was full and so had nothing to send. The witness answered
+  heartbeats for ever without being asked to reconcile. Such an answer now reopens its log.
+
 ## What is left
 
 With the witness lost and the primary's disk full or stalled, no disk is at hand. The choice is between a pause without end and

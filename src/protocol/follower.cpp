@@ -25,6 +25,7 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   readiness_ = ack.readiness;
   wanted_ = ack.wanted;
   starved_ = ack.reconciled && !ack.writing && ack.credit.window_bytes > 0;
+  if (!ack.reconciled && reconciled_) next_ = 0;  // it has restarted, which an idle link would never show
   if (!ack.reconciled || ack.stored > log.last().index) return;
   reconciled_ = true;
   allowance_.on_credit(ack.credit);
