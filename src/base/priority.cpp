@@ -1,12 +1,15 @@
 #include "base/priority.h"
 
+#include <fcntl.h>
 #include <linux/sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
+#include <cstdio>
 
 namespace ccr {
 namespace {
@@ -32,6 +35,17 @@ struct Attributes {
 void lower_priority() {
   Attributes attributes{.niceness = std::max(::getpriority(PRIO_PROCESS, 0), kLowNiceness)};
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);  // a refusal only costs time
+}
+
+CpuWait::CpuWait() : statistics_(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
+
+// The file has the time on a core, the time waiting for one, and a count.
+Duration CpuWait::total() const {
+  std::array<char, 64> text{};
+  int64_t waited_ns = 0;
+  if (::pread(statistics_.get(), text.data(), text.size() - 1, 0) > 0)
+    std::sscanf(text.data(), "%*d %ld", &waited_ns);
+  return Duration(waited_ns);
 }
 
 }  // namespace ccr

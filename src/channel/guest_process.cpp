@@ -205,8 +205,10 @@ bool GuestProcess::arm(bool want_chunks) {
   return state.killed || !state.child->is_dying();
 }
 
+void GuestProcess::stay_awake() { state_->shared.host_sleeps.store(0, std::memory_order_relaxed); }
+
 void GuestProcess::disarm() {
-  state_->shared.host_sleeps.store(0, std::memory_order_relaxed);
+  stay_awake();
   eventfd_t count = 0;
   ::eventfd_read(wake_fd(), &count);
 }

@@ -95,7 +95,8 @@ class GuestProcess {
   int wake_fd() const;
   // False if there is work already. A host that is throttling passes false, and is not woken for chunks.
   bool arm(bool want_chunks = true);
-  void disarm();  // also clears wake_fd()
+  void disarm();      // also clears wake_fd()
+  void stay_awake();  // does not, so it suits a watch that is edge-triggered
 
   // A resync reads the pages of a window from live memory. Each page in it that the guest touches, changed
   // or not, goes out whole, once after each begin_copy().

@@ -2,7 +2,7 @@
 // whole while other clients wait.
 #pragma once
 
-#include <deque>
+#include <list>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -25,7 +25,8 @@ class Backlog {
  private:
   void pop(size_t count);
 
-  std::deque<Bytes> chunks_;
+  std::list<Bytes> full_;
+  Bytes last_;  // all that there is for a client that keeps up
   size_t sent_of_first_ = 0;
   size_t size_ = 0;
 };

@@ -1,12 +1,14 @@
 // Decides when a workload's client sockets are looked at. It belongs to that workload's thread.
 //
 // A request that comes alone is taken at once. Waking a gateway, a host, a guest and two replicas costs far
-// more than serving a request does, so while requests come thick they are taken together, on a tick. Every
-// gateway derives the tick from the wall clock and the workload's port: one workload's batches then meet in
-// one epoch, and those of neighbours take turns at the link and the disk. A wrong clock only costs that.
+// more than serving a request does, so while requests come thick they are taken together, on a tick. The
+// primary sets the tick on its own clock, so that all its gateways' batches meet in one epoch.
 #pragma once
 
+#include <array>
+
 #include "net/loop.h"
+#include "protocol/messages.h"
 
 namespace ccr::gateway {
 
@@ -17,20 +19,25 @@ class Intake {
 
   [[nodiscard]] net::Watch watch(int fd, uint32_t events, std::function<void(uint32_t)> callback);
 
+  void on_cadence(protocol::PeerId primary, const protocol::Cadence& cadence, Time now);
+
  private:
   size_t poll();
+  void await_request();
   void on_readable();
-  void on_tick(Time due);
-  void adapt(Duration lateness);
   void await_tick();
+  void on_tick();
 
   net::Loop& loop_;
   const std::unique_ptr<net::Loop> sockets_;
-  const Duration phase_;
-  Duration period_;
-  uint64_t ticks_ = 0;
-  Duration total_lateness_{};
-  net::Watch readable_;
+  const double phase_;  // a part of the period, so that neighbours take turns at the link and the disk
+  Duration period_ = 1ms;
+  protocol::PeerId primary_ = 0;
+  // This clock less the primary's, by its last few messages. The least was delayed the least.
+  std::array<Duration, 8> clock_offsets_{};
+  size_t cadences_ = 0;
+
+  net::Watch readable_;  // while it does not tick
   net::Timer tick_;
   size_t events_ = 0;
   Time counting_since_{};

@@ -47,8 +47,12 @@ Workload::Workload(const Surroundings& surroundings, std::unique_ptr<net::Loop> 
       clients_(*loop_, intake_, std::move(listener), surroundings.descriptor_limit, stream_, counters) {}
 
 peers::Peers::Handlers Workload::link_handlers() {
-  return {.on_message = [this](protocol::PeerId from, protocol::Lane, const protocol::Message& message,
-                               size_t) { stream_.on_message(from, message, loop_->woke_at()); },
+  return {.on_message =
+              [this](protocol::PeerId from, protocol::Lane, const protocol::Message& message, size_t) {
+                const auto* cadence = std::get_if<protocol::Cadence>(&message);
+                if (cadence != nullptr) return intake_.on_cadence(from, *cadence, loop_->woke_at());
+                stream_.on_message(from, message, loop_->woke_at());
+              },
           .on_lost = [this](protocol::PeerId peer, protocol::Lane,
                             protocol::Loss) { stream_.on_link_lost(peer); }};
 }

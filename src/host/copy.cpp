@@ -161,6 +161,9 @@ void Copy::on_message(protocol::PeerId from, protocol::Lane lane, const protocol
   if (const auto* append = std::get_if<protocol::Append>(&message)) {
     if (append->digest) storage_->mark_digest(append->entry.position.index, now);
   }
+  if (const auto* input = std::get_if<protocol::Input>(&message); input != nullptr && driver() != nullptr) {
+    if (const auto cadence = driver_->on_input(from, *input, now)) peers_.send(from, lane, *cadence);
+  }
   node_->on_message(from, lane, message, now);
 }
 

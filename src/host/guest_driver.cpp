@@ -19,7 +19,7 @@ GuestDriver::GuestDriver(Services& services, net::Loop& loop, const protocol::Sp
       image_(std::move(image)),
       guest_(std::move(guest)),
       pacer_(spec) {
-  wake_watch_ = loop.watch(guest_->wake_fd(), EPOLLIN, [this](uint32_t) { guest_->disarm(); });
+  wake_watch_ = loop.watch(guest_->wake_fd(), EPOLLIN | EPOLLET, [](uint32_t) {});
   log_watch_ = loop.watch(guest_->log_fd(), EPOLLIN, [this](uint32_t) {
     if (!read_log()) return void(log_watch_ = {});
     log_watch_.set_events(0);
@@ -74,7 +74,7 @@ Result<bool> GuestDriver::take_chunk(protocol::Primary& primary, Time now) {
 }
 
 void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
-  guest_->disarm();
+  guest_->stay_awake();
   while (!garbled_ && (primary.has_room() || primary.stopping())) {
     const Result<bool> taken = take_chunk(primary, now);
     if (!taken) {
@@ -91,6 +91,8 @@ void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
 
 Time GuestDriver::settle(protocol::Primary& primary, Time now) {
   channel::Pacing pacing = pacer_.pacing(primary, epochs_closed_, now);
+  const std::optional<Time> batch_due = pacing.fixed ? std::nullopt : metronome_.awaited_until(now);
+  if (batch_due) pacing.epochs_allowed = 0;
   throttle_.restrain(pacing, primary, guest_->counters(), now);
   guest_->set_pacing(pacing);
   guest_->flush();
@@ -99,7 +101,8 @@ Time GuestDriver::settle(protocol::Primary& primary, Time now) {
   }
   dirty_rate_.sample(guest_->counters().dirty_bytes, now);
   epoch_rate_.sample(epochs_closed_, now);
-  return guest_->arm(primary.has_room()) ? Time::max() : now;
+  if (metronome_.wants_sample(now)) metronome_.sample(cpu_wait_.total(), now);
+  return guest_->arm(primary.has_room()) ? batch_due.value_or(Time::max()) : now;
 }
 
 std::optional<bool> GuestDriver::finish(protocol::Primary& primary, Time now) {

@@ -4,6 +4,8 @@
 
 #include <list>
 
+#include "base/priority.h"
+#include "host/metronome.h"
 #include "host/pacer.h"
 #include "host/recent.h"
 #include "host/services.h"
@@ -19,6 +21,10 @@ class GuestDriver {
 
   Result<bool> started();  // a new guest has returned from ccr_on_start
   bool push(const Event& event) { return guest_->push(event); }
+  // Returns what to tell that gateway, if anything.
+  std::optional<protocol::Cadence> on_input(protocol::GatewayId id, const protocol::Input& input, Time now) {
+    return input.events.empty() ? std::nullopt : metronome_.on_batch(id, now);
+  }
   void take_chunks(protocol::Primary& primary, Time now);
   Time settle(protocol::Primary& primary, Time now);
   // For a primary that is stopping. Nothing until the guest has ended, and then whether the image is intact.
@@ -57,6 +63,8 @@ class GuestDriver {
   net::Watch log_watch_;
   net::Timer log_timer_;
 
+  Metronome metronome_;
+  CpuWait cpu_wait_;
   Pacer pacer_;
   Throttle throttle_;
   codec::Encoder encoder_;

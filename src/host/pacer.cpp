@@ -3,7 +3,7 @@
 namespace ccr::host {
 namespace {
 
-constexpr uint64_t kEpochsInFlight = 2;
+constexpr uint64_t kEpochsInFlight = 4;
 // A guest that cannot drain its input is short of CPU, and longer epochs take less of it.
 constexpr Duration kBusyEpoch = 4ms;
 

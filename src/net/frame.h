@@ -21,7 +21,7 @@ struct VersionRange {
   Version lowest = 0;
   Version highest = 0;
 };
-inline constexpr VersionRange kSpokenVersions{1, 1};
+inline constexpr VersionRange kSpokenVersions{1, 2};
 
 struct Hello {
   VersionRange versions;

@@ -133,9 +133,16 @@ struct Output {
   auto fields() { return std::tie(term, offset, input_released, progress, events); }
 };
 
+// Primary to gateway: while requests come thick, read them at this interval. `stamp` is the primary's clock.
+struct Cadence {
+  uint64_t stamp = 0;
+  uint64_t period_ns = 0;
+  auto fields() { return std::tie(stamp, period_ns); }
+};
+
 // A message's first byte is its place in this list, so new ones go at the end.
 using Message = std::variant<Heartbeat, Open, Append, Opened, Ack, Refusal, Ask, Answer, Hello, Welcome,
-                             Roster, Input, Output>;
+                             Roster, Input, Output, Cadence>;
 
 void encode(const Message& message, Bytes& out);
 // The same, but an entry's body is not copied. It is returned, and goes after `out`.

@@ -33,7 +33,8 @@ std::vector<Message> one_of_each(Random& random) {
           Welcome{number(), number()},
           Roster{record},
           Input{number(), number(), number(), Blob(random_bytes(random, 99))},
-          Output{number(), number(), number(), number(), Blob(random_bytes(random, 99))}};
+          Output{number(), number(), number(), number(), Blob(random_bytes(random, 99))},
+          Cadence{number(), number()}};
 }
 
 TEST(Messages, EachKindSurvivesARoundTrip) {

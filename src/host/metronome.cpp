@@ -1,0 +1,62 @@
+#include "host/metronome.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ccr::host {
+namespace {
+
+constexpr Duration kSampleInterval = 100ms;
+constexpr double kWaitingPart = 0.07;  // of its time, that the thread may spend waiting for a core
+// Waiting grows with about the fourth power of the rate of epochs as cores run out, so steps are that gentle.
+constexpr double kGain = 0.2;
+constexpr double kSmallestStep = 0.75;
+constexpr double kLargestStep = 1.25;
+
+constexpr Duration kRetellAfter = 250ms;  // so that the gateway follows this clock's drift
+constexpr Duration kForgetAfter = 1s;
+constexpr int kPunctualBatches = 4;  // tell a gateway that ticks from requests that come by chance
+
+Duration leeway(Duration period) { return std::min<Duration>(period / 3, 400us); }
+
+}  // namespace
+
+std::optional<protocol::Cadence> Metronome::on_batch(protocol::GatewayId id, Time now) {
+  Gateway& gateway = gateways_[id];
+  const bool punctual = std::chrono::abs(now - gateway.last_batch - period_) < leeway(period_);
+  gateway.punctual_batches =
+      std::clamp(gateway.punctual_batches + (punctual ? 1 : -2), 0, 2 * kPunctualBatches);
+  gateway.last_batch = last_batch_ = now;
+
+  if (gateway.told_period == period_ && now - gateway.told < kRetellAfter) return std::nullopt;
+  gateway.told = now;
+  gateway.told_period = period_;
+  return protocol::Cadence{static_cast<uint64_t>(now.time_since_epoch().count()),
+                           static_cast<uint64_t>(period_.count())};
+}
+
+void Metronome::sample(Duration waited_for_cpu, Time now) {
+  const Duration waited = waited_for_cpu - std::exchange(waited_, waited_for_cpu);
+  const Duration elapsed = now - std::exchange(sampled_, now);
+  next_sample_ = now + kSampleInterval;
+  std::erase_if(gateways_, [&](const auto& one) { return now - one.second.last_batch > kForgetAfter; });
+
+  const double excess = to_seconds(waited) / to_seconds(elapsed) / kWaitingPart;
+  const double step = std::clamp(std::pow(excess, kGain), kSmallestStep, kLargestStep);
+  ideal_ = std::clamp(from_seconds(to_seconds(ideal_) * step), kShortest, kLongest);
+  // Each change upsets a tick or two.
+  if (std::chrono::abs(ideal_ - period_) > period_ / 12 || ideal_ == kShortest) period_ = ideal_;
+}
+
+std::optional<Time> Metronome::awaited_until(Time now) const {
+  std::optional<Time> until;
+  for (const auto& [id, gateway] : gateways_) {
+    const Time due = gateway.last_batch + period_;
+    if (gateway.punctual_batches >= kPunctualBatches && std::chrono::abs(now - due) < leeway(period_)) {
+      until = std::max(until.value_or(now), due + leeway(period_));
+    }
+  }
+  return until;
+}
+
+}  // namespace ccr::host

@@ -1,0 +1,78 @@
+#include "host/metronome.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <functional>
+#include <random>
+
+namespace ccr::host {
+namespace {
+
+class MetronomeTest : public testing::Test {
+ protected:
+  // Two gateways that obey the tick, on a machine where the thread waits for `waiting_part(period)` of its
+  // time.
+  void run_for(Duration time, const std::function<double(Duration)>& waiting_part) {
+    for (const Time end = now_ + time; now_ < end;) {
+      now_ += told_;
+      waited_ += from_seconds(to_seconds(told_) * waiting_part(told_));
+      for (const protocol::GatewayId id : {1, 2}) {
+        if (const auto cadence = metronome_.on_batch(id, now_)) told_ = Duration(cadence->period_ns);
+      }
+      if (metronome_.wants_sample(now_)) metronome_.sample(waited_, now_);
+    }
+  }
+  static double free_cores(Duration /*period*/) { return 0; }
+
+  Metronome metronome_;
+  Time now_ = Time() + 1h;
+  Duration told_ = 1ms;
+  Duration waited_{};
+};
+
+TEST_F(MetronomeTest, FollowsTheSupplyOfCores) {
+  run_for(2s, free_cores);
+  EXPECT_EQ(told_, Metronome::kShortest);
+
+  run_for(3s, [](Duration period) { return std::min(0.5, 0.05 * std::pow(2e-3 / to_seconds(period), 4)); });
+  EXPECT_GT(told_, 1600us);
+  EXPECT_LT(told_, 2400us);
+
+  run_for(2s, [](Duration) { return 0.9; });
+  EXPECT_GT(told_, Metronome::kLongest * 9 / 10);
+  EXPECT_LE(told_, Metronome::kLongest);
+
+  run_for(1s, free_cores);
+  EXPECT_EQ(told_, Metronome::kShortest);
+}
+
+TEST_F(MetronomeTest, AnEpochWaitsForEveryGatewayThatTicks) {
+  run_for(2s, free_cores);
+  EXPECT_FALSE(metronome_.awaited_until(now_));
+
+  now_ += told_;
+  metronome_.on_batch(1, now_);
+  const std::optional<Time> until = metronome_.awaited_until(now_);
+  ASSERT_TRUE(until);
+  EXPECT_LT(*until, now_ + told_ / 2);
+  EXPECT_FALSE(metronome_.awaited_until(*until));
+
+  metronome_.on_batch(2, now_ + 20us);
+  EXPECT_FALSE(metronome_.awaited_until(now_ + 20us));
+}
+
+TEST_F(MetronomeTest, RequestsThatComeByChanceHardlyWait) {
+  std::mt19937_64 random(1);
+  std::exponential_distribution<double> gap_seconds(1000);
+  int waits = 0;
+  for (int request = 0; request < 10'000; ++request) {
+    now_ += from_seconds(gap_seconds(random));
+    metronome_.on_batch(1 + random() % 2, now_);
+    if (metronome_.awaited_until(now_)) ++waits;
+  }
+  EXPECT_LT(waits, 50);
+}
+
+}  // namespace
+}  // namespace ccr::host
