@@ -31,8 +31,10 @@ control::LogText GuestLogs::read(protocol::WorkloadId workload, uint64_t offset)
   const auto found = tails_.find(workload);
   if (found == tails_.end()) return {};
   const Tail& tail = found->second;
-  const uint64_t end = tail.offset + tail.text.size();
-  return {tail.text.substr(std::clamp(offset, tail.offset, end) - tail.offset), end};
+  const uint64_t start = std::clamp(offset, tail.offset, tail.offset + tail.text.size());
+  std::string text = tail.text.substr(start - tail.offset, kKeptBytes);  // JSON may make six bytes of one
+  const uint64_t next = start + text.size();
+  return {std::move(text), next};
 }
 
 void GuestLogs::forget(protocol::WorkloadId workload) {

@@ -1,1 +1,2 @@
-ccr_test(control_test SOURCES moves_test.cpp ranking_test.cpp requests_test.cpp LINKS ccr_test_etcd)
+ccr_test(control_test SOURCES guest_logs_test.cpp moves_test.cpp ranking_test.cpp requests_test.cpp
+         LINKS ccr_host ccr_test_etcd)

@@ -1,0 +1,27 @@
+#include "host/guest_logs.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "base/json.h"
+#include "net/frame.h"
+
+namespace ccr::testing {
+namespace {
+
+TEST(GuestLogs, BinaryOutputIsReadInPiecesThatFitAFrame) {
+  const std::string written(1000 * kKiB, '\1');
+  host::GuestLogs logs;
+  spdlog::set_level(spdlog::level::warn);
+  logs.add({.id = 1}, written);
+  std::string read;
+  for (control::LogText piece = logs.read(1, 0); !piece.text.empty();
+       piece = logs.read(1, piece.next_offset)) {
+    EXPECT_LT(json_text(piece).size(), net::kMaxFrameSize);
+    read += piece.text;
+  }
+  EXPECT_TRUE(read == written);
+}
+
+}  // namespace
+}  // namespace ccr::testing
