@@ -111,6 +111,7 @@ Result<Fd> Child::make_channel(const GuestOptions& options, bool parked) {
   }
   channel_ = std::make_shared<Mapping>(CCR_TRY(Mapping::map(memory.get(), size)));
   shared().setup = {kChannelMagic, options.heap_bytes, ::getpid(), parked};
+  shared().control.unfilled_blocks.store(options.unfilled_blocks);
   return memory;
 }
 

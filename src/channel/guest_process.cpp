@@ -108,6 +108,10 @@ void GuestProcess::resume() {
   state_->child->undo_stop();
 }
 
+void GuestProcess::set_unfilled_blocks(BlockNumber count) {
+  if (state_->shared.control.unfilled_blocks.exchange(count) != count) state_->announce(kForNews);
+}
+
 void GuestProcess::set_pacing(const Pacing& pacing) {
   Control& control = state_->shared.control;
   uint32_t reasons = 0;

@@ -24,6 +24,7 @@ struct GuestOptions {
   int image_fd = -1;  // borrowed for the call; a memfd of image_size() bytes
   uint64_t heap_bytes = 0;
   Duration hang_limit = 10s;
+  BlockNumber unfilled_blocks = 0;  // at the image's end; a parked guest warms them as they arrive
 };
 
 // An epoch is one or more chunks. The views point into shared memory and last until pop(). The guest could
@@ -78,6 +79,7 @@ class GuestProcess {
 
   bool ready() const;  // wake_fd() tells when this turns true
   void resume();       // of a parked guest, ready or not, from what the image holds now
+  void set_unfilled_blocks(BlockNumber count);  // it never rises
   int pid() const;
   int log_fd() const;  // its standard output and error; non-blocking
 

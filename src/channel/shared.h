@@ -50,6 +50,7 @@ struct alignas(64) Control {
   alignas(64) std::atomic<uint64_t> digest_request;  // 0 for none
   std::atomic<uint64_t> copy_window;                 // the first page, and the end in the upper half
   std::atomic<uint32_t> copy_number;
+  std::atomic<uint32_t> unfilled_blocks;  // at the end of a parked guest's image
 };
 
 // Why the guest ended itself.

@@ -55,9 +55,10 @@ void Image::set_protection(PageRun run, uint64_t mode) const {
   require(system_call(SYS_ioctl, faults_fd_, UFFDIO_WRITEPROTECT, &change), "change a page's protection");
 }
 
-void Image::warm(bool (*is_wanted)()) const {
+void Image::warm(BlockNumber first, BlockNumber end, bool (*is_wanted)()) const {
   const auto next_data = [](long from) { return system_call(SYS_lseek, kImageFd, from, SEEK_DATA); };
-  for (long offset = next_data(0); offset >= 0 && is_wanted();) {
+  long offset = next_data(static_cast<long>(first * kBlockSize));
+  while (offset >= 0 && offset / kBlockSize < end && is_wanted()) {
     const PageRun block{static_cast<PageNumber>(offset / kBlockSize * kPagesPerBlock), kPagesPerBlock};
     // Only an entry made by a write is writable as soon as it is unprotected; any other costs a second fault.
     unprotect(block);

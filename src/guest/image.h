@@ -38,9 +38,9 @@ class Image {
   void protect(channel::PageRun run) const;
   void unprotect(channel::PageRun run) const;
 
-  // Fills both views' page tables for the resident pages, block by block, until `is_wanted` turns false.
-  // The host may be writing the image and punching holes in it.
-  void warm(bool (*is_wanted)()) const;
+  // Fills both views' page tables for the resident pages, from block `first` to `end`, until `is_wanted`
+  // turns false. The host may be writing the image and punching holes in it.
+  void warm(BlockNumber first, BlockNumber end, bool (*is_wanted)()) const;
 
   // Bit 0 of each byte tells whether that page has memory. Reading one that has none would allocate it.
   static void find_resident(PageNumber first, std::span<uint8_t> resident);

@@ -26,6 +26,17 @@ constexpr Duration kGatherTime = 150us;
 
 bool is_resumed() { return shared().control.resumed.load(); }
 
+// Warming a large image takes as long as filling it, so the two overlap.
+void warm_behind_fill(const Image& image) {
+  const BlockNumber count = image.page_count() / kPagesPerBlock;
+  const auto filled = [count] { return count - shared().control.unfilled_blocks.load(); };
+  for (BlockNumber warmed = 0; warmed < count && !is_resumed();) {
+    sleep_unless([&] { return filled() > warmed || is_resumed(); }, channel::kForNews, kNever);
+    const BlockNumber end = filled();
+    image.warm(std::exchange(warmed, end), end, [] { return !is_resumed(); });
+  }
+}
+
 void report_ready() {
   shared().status.ready.store(1);
   wake_host(channel::kForNews);
@@ -47,7 +58,7 @@ void Runtime::start(int argc, char** argv) {
   save_float_control();
   tracker_.edit(state_.magic) = channel::kChannelMagic;
   image_.protect({0, image_.page_count()});
-  image_.warm([] { return true; });
+  image_.warm(0, image_.page_count() / kPagesPerBlock, [] { return true; });
   report_ready();
   serve();
 }
@@ -55,7 +66,7 @@ void Runtime::start(int argc, char** argv) {
 // The host is still writing the image, libc's own data included, so nothing calls libc until it is resumed.
 void Runtime::park() {
   image_.protect({0, image_.page_count()});
-  image_.warm([] { return !is_resumed(); });
+  warm_behind_fill(image_);
   report_ready();
   while (!is_resumed()) sleep_unless(is_resumed, channel::kForNews, kNever);
 

@@ -26,7 +26,7 @@ Result<> MemoryStorage::prepare_to_fill() {
 
 channel::GuestOptions MemoryStorage::guest_options() const {
   return {services_.program_path(spec_.program_hash), image_->fd(), spec_.heap_bytes,
-          Duration(spec_.hang_limit_ns)};
+          Duration(spec_.hang_limit_ns), mirror_ ? mirror_->unfilled_blocks() : 0};
 }
 
 void MemoryStorage::apply(const protocol::Entry& entry) {
@@ -57,11 +57,20 @@ Time MemoryStorage::work(Time now) {
     return now;
   }
   if (digest_ && now >= digest_expiry_) digest_.reset();
-  if (mirror_ && now >= next_parking_check_ && mirror_->filled()) keep_guest_parked(now);
+  if (mirror_) keep_guest_parked(now);
   return backlog_.empty() ? Time::max() : now;
 }
 
 void MemoryStorage::keep_guest_parked(Time now) {
+  const BlockNumber unfilled = mirror_->unfilled_blocks();
+  if (parked_) parked_->set_unfilled_blocks(unfilled);
+  if (parked_ && unfilled > 0 && parked_->ready()) {  // one that was linked with ccr 0.1 does not wait
+    guest_follows_fill_ = false;
+    parked_.reset();
+    next_parking_check_ = now;
+  }
+  const bool wanted = unfilled == 0 || (guest_follows_fill_ && unfilled < image_->block_count());
+  if (!wanted || now < next_parking_check_) return;
   next_parking_check_ = now + 200ms;
   if (parked_) {
     const std::optional<channel::Crash> crash = parked_->check(now);

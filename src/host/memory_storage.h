@@ -49,6 +49,7 @@ class MemoryStorage final : public Storage {
 
   std::unique_ptr<channel::GuestProcess> parked_;
   Time next_parking_check_{};
+  bool guest_follows_fill_ = true;
 
   protocol::Index digest_at_ = 0;
   std::shared_ptr<image::DigestScan> digest_;

@@ -35,6 +35,14 @@ void Fill::note_applied(protocol::Index index) {
   advanced_.notify_all();
 }
 
+BlockNumber Fill::first_missing_block() {
+  if (finished_) return image_.block_count();
+  while (first_missing_ + 1 < image_.block_count() && block_states_[first_missing_] == BlockState::kArrived) {
+    ++first_missing_;
+  }
+  return first_missing_;
+}
+
 Result<> Fill::seed(protocol::Index index) {
   const std::lock_guard outwait_earlier_fill(image_.fill_mutex());
   if (seeded_) return fail("the copy was seeded twice");

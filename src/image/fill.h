@@ -27,6 +27,7 @@ class Fill {
   PageState state_of(PageNumber page) const;
   bool settle(PageNumber page);  // before replacing it; false while it is arriving
   void note_applied(protocol::Index index);
+  BlockNumber first_missing_block();  // the last block counts as missing until the fill has finished
 
   // From any thread. BlockSink describes them.
   Result<> seed(protocol::Index index);
@@ -56,6 +57,8 @@ class Fill {
   Mapping page_states_;  // overruled once the block has arrived, so that holes never touch it
   std::vector<std::atomic<BlockState>> block_states_;
   std::atomic<BlockNumber> blocks_arrived_ = 0;
+
+  BlockNumber first_missing_ = 0;  // the event loop's
 
   std::atomic<bool> seeded_ = false;
   std::atomic<bool> has_old_pages_ = false;

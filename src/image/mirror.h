@@ -24,6 +24,8 @@ class Mirror final : public BlockSink {
   // From the event loop, between entries, once filled(). Call finish() on the result from another thread.
   // Dropping the result ends the digest, and so does beginning another.
   Result<std::shared_ptr<DigestScan>> begin_digest();
+  // From the event loop. All blocks before this many at the end have arrived. It is 0 only once filled().
+  BlockNumber unfilled_blocks() { return image()->block_count() - fill_.first_missing_block(); }
 
   // From any thread.
   const std::shared_ptr<Image>& image() const { return target_->image(); }

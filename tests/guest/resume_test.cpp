@@ -44,6 +44,23 @@ TEST(Resume, AStandbyTracksPagesThatWereWrittenAndFreedWhileItWasParked) {
   EXPECT_THAT(host.differences(), IsEmpty());
 }
 
+TEST(Resume, AStandbyThatIsParkedDuringAFillIsReadyOnlyAfterIt) {
+  TestHost host;
+  host.ask("take 1000000 50");
+  const BlockNumber blocks = host.mirror().page_count() / kPagesPerBlock;
+  auto standby = host.park(host.mirror(), blocks);
+  for (const BlockNumber unfilled : {blocks - 2, blocks / 2, 1U}) {
+    standby->set_unfilled_blocks(unfilled);
+    host.run_for(50ms);
+    EXPECT_FALSE(standby->ready());
+  }
+  standby->set_unfilled_blocks(0);
+  host.run_until([&] { return standby->ready(); });
+  host.fail_over(std::move(standby));
+  host.ask("scribble 2 500");
+  EXPECT_THAT(host.differences(), IsEmpty());
+}
+
 TEST(Resume, ParkingAllocatesNothing) {
   TestHost host;
   const std::vector<PageNumber> resident = host.mirror().resident_pages();

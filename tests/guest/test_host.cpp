@@ -147,8 +147,10 @@ std::string TestHost::read_log() {
   return log;
 }
 
-std::unique_ptr<GuestProcess> TestHost::park(const TestImage& image) const {
-  return must(GuestProcess::park(options_for(image)));
+std::unique_ptr<GuestProcess> TestHost::park(const TestImage& image, BlockNumber unfilled_blocks) const {
+  channel::GuestOptions options = options_for(image);
+  options.unfilled_blocks = unfilled_blocks;
+  return must(GuestProcess::park(options));
 }
 
 void TestHost::fail_over(std::unique_ptr<GuestProcess> standby) {

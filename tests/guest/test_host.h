@@ -69,7 +69,7 @@ class TestHost {
   void drain();
   std::string read_log();
 
-  std::unique_ptr<channel::GuestProcess> park(const TestImage& image) const;
+  std::unique_ptr<channel::GuestProcess> park(const TestImage& image, BlockNumber unfilled_blocks = 0) const;
   // Resumes `standby`, which is parked on the mirror. The old image becomes the new mirror.
   void fail_over(std::unique_ptr<channel::GuestProcess> standby);
   void fail_over() { fail_over(park(*mirror_)); }

@@ -102,6 +102,16 @@ TEST_F(MirrorTest, AFillStopsWhenRoomRunsOut) {
   EXPECT_FALSE(mirror_->put(block_of(1, 1, 0)) && mirror_->put(block_of(2, 1, 0)));
 }
 
+TEST_F(MirrorTest, CountsBlocksAsUnfilledFromTheFirstGapAndUntilTheFinish) {
+  begin_fill();
+  for (const auto& [block, unfilled] : {std::pair{1, 4}, {0, 2}, {3, 2}, {2, 1}}) {
+    must(mirror_->put(block_of(block, 1, 0)));
+    EXPECT_EQ(mirror_->unfilled_blocks(), unfilled);
+  }
+  must(mirror_->finish());
+  EXPECT_EQ(mirror_->unfilled_blocks(), 0);
+}
+
 TEST_F(MirrorTest, ABlockFillsOnlyPagesThatAreMissing) {
   begin_fill();
   must(patch(0, page_of(9)));
