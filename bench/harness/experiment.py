@@ -165,7 +165,9 @@ class Experiment:
 
     def _refill(self, rack: Rack, role: str) -> None:
         self._sleep_until(time.time() - self._start_unix + 1)
-        self._results["refills"].append(faults.refill(rack.control, rack.hosts, role, rack.workloads[0].name))
+        began = {"at_seconds": time.time() - self._start_unix}
+        refill = faults.refill(rack.control, rack.hosts, role, rack.workloads[0].name)
+        self._results["refills"].append(began | refill)
 
     def _drop_link(self, rack: Rack, drop: LinkDrop) -> None:
         for at, rate in ((drop.at, drop.rate), (drop.at + drop.seconds, self._options.link)):

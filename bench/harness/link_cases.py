@@ -18,6 +18,7 @@ from harness.scope import Failure, Json
 
 LINK_GBIT = 25
 GIB = 1 << 30
+DROP_SECONDS = 0.7  # replies wait this long at most for a replica that is lost
 
 
 @dataclass(frozen=True)
@@ -152,13 +153,18 @@ class Cases:
         return self._run(name, f"{sizes} --witness-hosts 2 --refill standby --refill witness --seconds 1")
 
     def fill_one(self) -> Iterator[Figure]:
-        """The neighbour shares the link and the standby, and then the witness's host too."""
+        """A neighbour shares the link and the new replica's host. Its p99 is that of 9 in 10 slices."""
         mib = 16384 * self._half // 10
         results = self._refill("fill-one", f"--guests 2 --first-resident {mib}MiB --memory {mib + 2048}MiB")
         yield from refill_times(f"{mib} MiB", results, 10)
-        neighbour = results["matchers"]["matcher1"]
-        usual = statistics.median(slices_between(neighbour["series"], "p99_ms", 0, 1))
-        yield at_most("a neighbour's p99", neighbour["latency"]["p99_ms"], 2 * usual, " ms")
+        series = results["matchers"]["matcher1"]["series"]
+        usual = statistics.median(slices_between(series, "p99_ms", 0, results["refills"][0]["at_seconds"]))
+        for refill in results["refills"]:
+            began = refill["at_seconds"]
+            p99s = slices_between(series, "p99_ms", began + DROP_SECONDS, began + refill["seconds"]) or [0]
+            label = f"beside the {refill['role']}'s, a neighbour's p99"
+            yield at_most(label, sorted(p99s)[len(p99s) * 9 // 10], 2 * usual, " ms")
+            yield Figure(f"in its worst 100 ms {max(p99s):.3g} ms")
 
     def fill_rack(self) -> Iterator[Figure]:
         guests = 2 * self._half
