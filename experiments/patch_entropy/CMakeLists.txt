@@ -1,0 +1,1 @@
+ccr_program(experiment-patch-entropy SOURCES main.cpp LINKS ccr_codecs)
