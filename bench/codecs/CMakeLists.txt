@@ -2,7 +2,9 @@ pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET liblz4)
 
 ccr_library(ccr_codecs SOURCES ccr_method.cpp clients.cpp command.cpp comparison.cpp method.cpp recorder.cpp
             LINKS ccr_channel ccr_codec ccr_load CLI11::CLI11)
-target_link_options(ccr_codecs INTERFACE -Wl,--wrap=ZSTD_compress2,--undefined=__wrap_ZSTD_compress2)
+foreach(timed ZSTD_compress2 ZSTD_compressStream2)
+  target_link_options(ccr_codecs INTERFACE -Wl,--wrap=${timed},--undefined=__wrap_${timed})
+endforeach()
 add_dependencies(ccr_codecs ccr-matcher ccr-writer ccr-writer-sqlite)
 
 ccr_program(ccr-bench-codec SOURCES known_methods.cpp main.cpp LINKS ccr_codecs PkgConfig::lz4)

@@ -11,18 +11,29 @@
 #include "codec/compress.h"
 
 namespace {
+
 ccr::Duration time_in_zstd;
+
+size_t timed(auto compress, auto... arguments) {
+  const ccr::Time start = ccr::Clock::now();
+  const size_t result = compress(arguments...);
+  time_in_zstd += ccr::Clock::now() - start;
+  return result;
 }
 
-// The linker sends every call of ZSTD_compress2 here.
+}  // namespace
+
+// The linker sends every call of these two here.
 // NOLINTBEGIN(bugprone-reserved-identifier)
 extern "C" decltype(ZSTD_compress2) __real_ZSTD_compress2;
 extern "C" size_t __wrap_ZSTD_compress2(ZSTD_CCtx* context, void* to, size_t room, const void* from,
                                         size_t size) {
-  const ccr::Time start = ccr::Clock::now();
-  const size_t result = __real_ZSTD_compress2(context, to, room, from, size);
-  time_in_zstd += ccr::Clock::now() - start;
-  return result;
+  return timed(__real_ZSTD_compress2, context, to, room, from, size);
+}
+extern "C" decltype(ZSTD_compressStream2) __real_ZSTD_compressStream2;
+extern "C" size_t __wrap_ZSTD_compressStream2(ZSTD_CCtx* context, ZSTD_outBuffer* to, ZSTD_inBuffer* from,
+                                              ZSTD_EndDirective end) {
+  return timed(__real_ZSTD_compressStream2, context, to, from, end);
 }
 // NOLINTEND(bugprone-reserved-identifier)
 

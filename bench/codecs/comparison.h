@@ -10,7 +10,7 @@ struct Cost {
   uint64_t bytes_in = 0;
   uint64_t bytes_out = 0;
   Duration encoding{};
-  Duration in_zstd{};  // the part of encoding that ZSTD_compress2 took
+  Duration in_zstd{};  // the part of encoding that zstd took
   Duration decoding{};
 };
 

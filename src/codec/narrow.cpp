@@ -16,7 +16,7 @@ using Group = std::array<uint8_t, kGroupSize>;
 using Vectors = std::array<ByteVector, kGroupSize / sizeof(ByteVector)>;
 using Planes = std::array<uint64_t, 8>;
 
-constexpr int kMaxNarrowWidth = 5;
+constexpr int kMaxNarrowWidth = 6;
 constexpr uint64_t kEachByte = 0x0101010101010101;
 constexpr uint8_t kWide = 8;
 constexpr uint8_t kNoise = 9;
@@ -117,12 +117,12 @@ void sum_steps(uint8_t* group) {
   }
 }
 
-// Of the 96 pairs compared, random bytes rarely have two that are equal, and bytes worth compressing do.
+// Of the 96 pairs compared, random bytes rarely have three that are equal, and bytes worth compressing do.
 bool looks_random(const Group& group) {
   const auto parts = std::bit_cast<Vectors>(group);
   const auto minus_equal = (parts[0] == parts[1]) + (parts[0] == parts[2]) + (parts[0] == parts[3]) +
                            (parts[1] == parts[2]) + (parts[1] == parts[3]) + (parts[2] == parts[3]);
-  return scan(std::bit_cast<ByteVector>(-minus_equal), std::plus())[15] < 2;
+  return scan(std::bit_cast<ByteVector>(-minus_equal), std::plus())[15] < 3;
 }
 
 struct Form {

@@ -3,6 +3,8 @@
 #define ZSTD_STATIC_LINKING_ONLY  // for the name of one parameter
 #include <zstd.h>
 
+#include <numeric>
+
 namespace ccr::codec {
 namespace {
 
@@ -11,11 +13,15 @@ struct Tuning {
   int min_match;    // each of these is 0 for the level's own value
   int hash_log;
   int step;
+  size_t min_size_to_split = SIZE_MAX;
 };
 
 constexpr int kLevel = 1;
 constexpr Tuning kForRepeats{.min_size = 96};
-constexpr Tuning kForFrequencies{.min_size = 512, .min_match = 7, .hash_log = 10, .step = 16};
+constexpr Tuning kForFrequencies{
+    .min_size = 512, .min_match = 7, .hash_log = 10, .step = 16, .min_size_to_split = 16 * kKiB};
+constexpr size_t kMinBlockSize = kKiB;
+constexpr size_t kSampleSize = 128;
 
 ZSTD_CCtx* compression_context(const Tuning& tuning) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
@@ -37,16 +43,36 @@ ZSTD_DCtx* decompression_context() {
   return context.get();
 }
 
-// Appends one zstd frame, and returns its size.
-size_t append_frame(ByteView bytes, const Tuning& tuning, Bytes& out) {
+bool has_high_bytes(ByteView sample) {
+  return std::reduce(sample.begin(), sample.end(), uint8_t{0}, std::bit_or<uint8_t>()) >= 0x80;
+}
+
+// Each block has its own Huffman table. Columns of letters or of small numbers have no high bytes, and shrink
+// more apart from the columns that do.
+size_t end_of_block(ByteView bytes, size_t start) {
+  const auto is_high = [&](size_t at) { return has_high_bytes(bytes.subspan(at, kSampleSize)); };
+  const bool high = is_high(start);
+  for (size_t at = start + kMinBlockSize; at + kMinBlockSize <= bytes.size(); at += kSampleSize) {
+    if (is_high(at) != high) return at;
+  }
+  return bytes.size();
+}
+
+// Appends one zstd frame, and returns whether it is smaller than `bytes`.
+bool append_frame(ByteView bytes, const Tuning& tuning, Bytes& out) {
   const size_t start = out.size();
   const size_t bound = ZSTD_compressBound(bytes.size());
   out.resize(start + bound);
-  const size_t size =
-      ZSTD_compress2(compression_context(tuning), out.data() + start, bound, bytes.data(), bytes.size());
-  CCR_CHECK(ZSTD_isError(size) == 0);
-  out.resize(start + size);
-  return size;
+  ZSTD_CCtx* const context = compression_context(tuning);
+  ZSTD_CCtx_setPledgedSrcSize(context, bytes.size());
+  ZSTD_outBuffer frame{out.data() + start, bound, 0};
+  for (ZSTD_inBuffer in{bytes.data(), 0, 0}; in.pos < bytes.size();) {
+    in.size = bytes.size() >= tuning.min_size_to_split ? end_of_block(bytes, in.pos) : bytes.size();
+    const auto end = in.size == bytes.size() ? ZSTD_e_end : ZSTD_e_flush;
+    CCR_CHECK(ZSTD_compressStream2(context, &frame, &in, end) == 0);  // the bound allows 1/256 for headers
+  }
+  out.resize(start + frame.pos);
+  return frame.pos < bytes.size();
 }
 
 }  // namespace
@@ -56,7 +82,7 @@ void write_stream(ByteView bytes, Search search, Bytes& out) {
   if (search != Search::kNothing && bytes.size() >= tuning.min_size) {
     const size_t start = out.size();
     Writer(out).varint(bytes.size() << 1 | 1);
-    if (append_frame(bytes, tuning, out) < bytes.size()) return;
+    if (append_frame(bytes, tuning, out)) return;
     out.resize(start);
   }
   Writer(out).varint(bytes.size() << 1);
