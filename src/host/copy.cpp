@@ -2,11 +2,6 @@
 #include "host/copy.h"
 
 namespace ccr::host {
-namespace {
-
-constexpr Duration kStallAbove = 10ms;
-
-}  // namespace
 
 Copy::Copy(Services& services, protocol::Spec spec, protocol::Member member)
     : services_(services),
@@ -85,9 +80,8 @@ Result<> Copy::start_handback(const witness::OpenedBridge& bridge) {
 std::optional<std::string> Copy::run() {
   for (Time due = Clock::now(); !leaving_;) {
     loop_.run_once(due);
-    const Time now = Clock::now();
-    if (due != Time::max() && now - due > kStallAbove) ++loop_stalls_;
-    due = node_ ? step(now) : Time::max();
+    const Time was_due = std::exchange(due, node_ ? step(Clock::now()) : Time::max());
+    stalls_.on_turn(spec_.name, was_due, loop_.woke_at(), Clock::now());
     if (node_ && discarded_.empty()) discarded_ = node_->discarded();
     if (!discarded_.empty()) return discarded_;
   }

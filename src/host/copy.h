@@ -6,6 +6,7 @@
 #include "host/disk_storage.h"
 #include "host/memory_storage.h"
 #include "host/spill.h"
+#include "host/stalls.h"
 #include "host/transfers.h"
 #include "peers/peers.h"
 #include "witness/bridge_log.h"
@@ -117,7 +118,7 @@ class Copy final : private protocol::Environment {
     RecentRate wire_rate;
     Time next_count{};
   } tenure_;
-  uint64_t loop_stalls_ = 0;
+  Stalls stalls_;
 };
 
 template <typename Work, typename Then>

@@ -44,7 +44,7 @@ control::PrimaryReport Copy::report_primary(protocol::Primary& primary, Time now
       .witness_bytes = tenure_.sent_bytes[protocol::Role::kWitness],
       .wire_bytes_per_second = tenure_.wire_rate.per_second(),
       .gateways = primary.gateways().count_heard(protocol::kGatewayAbsentAfter, now),
-      .loop_stalls = loop_stalls_,
+      .loop_stalls = stalls_.count(),
       .last_failover = tenure_.failover};
   if (resync_) report.resync = resync_->report(now);
   if (driver_) driver_->report(report, now);

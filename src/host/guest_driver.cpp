@@ -90,16 +90,17 @@ void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
 }
 
 Time GuestDriver::settle(protocol::Primary& primary, Time now) {
-  channel::Pacing pacing = pacer_.pacing(primary, epochs_closed_, now);
+  const channel::GuestCounters counters = guest_->counters();
+  channel::Pacing pacing = pacer_.pacing(primary, epochs_closed_, counters.faults, now);
   const std::optional<Time> batch_due = pacing.fixed ? std::nullopt : metronome_.awaited_until(now);
   if (batch_due) pacing.epochs_allowed = 0;
-  throttle_.restrain(pacing, primary, guest_->counters(), now);
+  throttle_.restrain(pacing, primary, counters, now);
   guest_->set_pacing(pacing);
   guest_->flush();
   for (; !held_since_.empty() && held_since_.front().first <= primary.released(); held_since_.pop_front()) {
     holds_.add(now - held_since_.front().second, now);
   }
-  dirty_rate_.sample(guest_->counters().dirty_bytes, now);
+  dirty_rate_.sample(counters.dirty_bytes, now);
   epoch_rate_.sample(epochs_closed_, now);
   if (metronome_.wants_sample(now)) metronome_.sample(cpu_wait_.total(), now);
   return guest_->arm(primary.has_room()) ? batch_due.value_or(Time::max()) : now;

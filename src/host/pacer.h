@@ -10,10 +10,13 @@ class Pacer {
  public:
   explicit Pacer(const protocol::Spec& spec) : fixed_epoch_(spec.fixed_epoch_ns) {}
 
-  channel::Pacing pacing(protocol::Primary& primary, uint64_t epochs_closed, Time now);
+  channel::Pacing pacing(protocol::Primary& primary, uint64_t epochs_closed, uint64_t faults, Time now);
 
  private:
   Duration fixed_epoch_;
+  Time counted_{};
+  uint64_t faults_ = 0;  // the guest's total, when last counted
+  bool faulting_ = false;
 };
 
 }  // namespace ccr::host
