@@ -98,7 +98,8 @@ class Headway {
       best_ = mark;
       since_ = Clock::now();
     }
-    const bool restoring = status.is(State::kDown) && status.record.replica(Role::kWitness) != nullptr;
+    const bool is_on_disk = status.record.replica(Role::kWitness) != nullptr || status.record.bridge;
+    const bool restoring = status.is(State::kDown) && is_on_disk;
     return Clock::now() - since_ > (resync ? kQueuedResyncLimit : restoring ? kRestoreLimit : kIdleLimit);
   }
 

@@ -77,6 +77,20 @@ def test_the_disk_of_the_bridge_fails(trial, finish, fault):
     wait_for("the bridges to be removed", lambda: not bridges(cluster))
 
 
+def test_recover_after_etcd_is_lost_too(trial):
+    cluster = trial.cluster
+    cluster.cut_power(WITNESS)
+    trial.serve_for(2)
+    last = trial.client().ask("audit").number
+    cluster.cut_power(PRIMARY, STANDBY, *cluster.etcd)
+    for name in cluster.etcd:
+        cluster.wipe(name)
+    cluster.repair()
+    assert f"from the copy on {PRIMARY}" in run(cluster.control.command("recover", "chain", "--force"))
+    wait_for("the reset of all clients", lambda: trial.lost_connections() >= len(trial.clients))
+    assert trial.client().ask("audit").number > last
+
+
 def test_a_delete_removes_the_bridge(trial):
     trial.cluster.cut_power(WITNESS)
     wait_for("both bridges", lambda: len(bridges(trial.cluster)) == 2)
