@@ -7,7 +7,7 @@ namespace ccr::host {
 namespace {
 
 constexpr Duration kSampleInterval = 100ms;
-constexpr double kWaitingPart = 0.07;  // of its time, that the thread may spend waiting for a core
+constexpr double kWaitingPart = 0.10;  // of its time, that the thread may spend waiting for a core
 // Waiting grows with about the fourth power of the rate of epochs as cores run out, so steps are that gentle.
 constexpr double kGain = 0.2;
 constexpr double kSmallestStep = 0.75;
