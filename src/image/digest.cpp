@@ -54,13 +54,14 @@ Result<> DigestScan::scan() {
     unclaimed = block + 1;
     return block;
   };
-  return repeat_in_parallel(Priority::kLow, [&]() -> Result<bool> {
+  const auto hash_next = [&]() -> Result<bool> {
     if (cancelled_) return cancelled();
     const BlockNumber block = claim();
     if (block == image_->block_count()) return false;
     CCR_TRY(preserve(first_page(block), kPagesPerBlock));
     return true;
-  });
+  };
+  return repeat_in_parallel(Priority::kLow, hash_next, worker_count(image_->resident_bytes()));
 }
 
 Result<Digest> DigestScan::sum() const {

@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/priority.h"
 
 namespace ccr::image {
@@ -17,6 +19,7 @@ namespace {
 
 constexpr size_t kMinWorkers = 2;
 constexpr size_t kMaxWorkers = 16;
+constexpr uint64_t kBytesWorthAWorker = 32 * kMiB;  // more grow with the square root of the size
 
 class Disposer {
  public:
@@ -54,7 +57,11 @@ size_t worker_count() {
   return std::clamp<size_t>(CPU_COUNT(&cores) / 2, kMinWorkers, kMaxWorkers);
 }
 
-Result<> repeat_in_parallel(Priority priority, const std::function<Result<bool>()>& step) {
+size_t worker_count(uint64_t resident_bytes) {
+  return std::clamp<size_t>(std::lround(std::sqrt(resident_bytes / kBytesWorthAWorker)), 1, worker_count());
+}
+
+Result<> repeat_in_parallel(Priority priority, const std::function<Result<bool>()>& step, size_t count) {
   Result<> outcome;
   std::atomic<bool> failed = false;
   const auto work = [&] {
@@ -63,7 +70,7 @@ Result<> repeat_in_parallel(Priority priority, const std::function<Result<bool>(
     while (more && *more && !failed) more = step();
     if (!more && !failed.exchange(true)) outcome = tl::unexpected(more.error());
   };
-  std::vector<std::jthread> threads(worker_count());
+  std::vector<std::jthread> threads(count);
   for (std::jthread& thread : threads) thread = std::jthread(work);
   threads.clear();
   return outcome;

@@ -1,7 +1,6 @@
 #include "resync/sender.h"
 
 #include <algorithm>
-#include <cmath>
 #include <thread>
 
 #include "base/priority.h"
@@ -12,8 +11,6 @@
 namespace ccr::resync {
 namespace {
 
-// Lanes grow with the square root of the size, so that a rack of small images does not swamp its standby.
-constexpr uint64_t kBytesWorthALane = 32 * kMiB;
 // The window is a few steps long, so that the lanes have work while it moves.
 constexpr size_t kMinStepBlocks = 4;
 constexpr size_t kStepsPerWindow = 4;
@@ -29,8 +26,7 @@ Sender::~Sender() = default;
 
 Result<> Sender::run() {
   Schedule& schedule = transfer_->schedule;
-  std::vector<std::jthread> lanes(std::clamp<size_t>(
-      std::lround(std::sqrt(transfer_->total_bytes / kBytesWorthALane)), 1, image::worker_count()));
+  std::vector<std::jthread> lanes(image::worker_count(transfer_->total_bytes));
   for (std::jthread& lane : lanes) {
     lane = std::jthread([&] {
       if (const Result<> ran = run_lane(); !ran) schedule.abort(ran.error());
