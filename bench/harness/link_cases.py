@@ -3,6 +3,7 @@
 import argparse
 import json
 import math
+import os
 import shlex
 import statistics
 from collections.abc import Callable, Iterable, Iterator
@@ -74,6 +75,12 @@ def memory_growth_percent(results: Json) -> float:
     return float(100 * (max(totals[half:]) / max(totals[:half]) - 1))
 
 
+def fitting_log_limit(witnesses: int) -> str:
+    """Long logs mean few merges. But they are in memory, and each may reach about twice its limit."""
+    memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return f"{min(4 * GIB, memory // 4 // witnesses) >> 20}MiB"
+
+
 class Cases:
     """Each public method is a case."""
 
@@ -83,12 +90,13 @@ class Cases:
         self._rack_words = rack_words
         self._half = max(1, round(10 * arguments.scale))
         self._gbit = LINK_GBIT * self._half / 10
+        self._log_limit = arguments.log_limit or fitting_log_limit(2 * self._half)
 
     def _run(self, name: str, words: str) -> Json:
         """Fails on a wrong answer, a failover or unequal copies."""
         common = (
             f"--link {self._gbit:g}Gbit --seconds {self._arguments.seconds} --warm-up 2 --sample-seconds 1 "
-            f"--resident 128MiB --witness-dir tmpfs --host-arg=--log-limit={self._arguments.log_limit}"
+            f"--resident 128MiB --witness-dir tmpfs --host-arg=--log-limit={self._log_limit}"
         )
         options = parse_options([*shlex.split(f"{common} {words}"), *self._rack_words])
         with self._scope.enter_context(ExitStack()) as scope:
@@ -193,7 +201,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     add("--case", choices=CASES, action="append", help="only this one; may be repeated")
     add("--scale", type=positive, default=1, help="of the link and the guests: 0.2 is 4 guests on 5Gbit")
     add("--seconds", type=positive, default=8, help="the measured time of a steady case (default 8)")
-    add("--log-limit", default="4GiB", metavar="SIZE", help="of each witness (default 4GiB: few merges)")
+    add("--log-limit", metavar="SIZE", help="of each witness (default: what memory allows, up to 4GiB)")
     add("--results", type=Path, metavar="DIR", help="keep each run's full results here")
     return parser.parse_known_args()
 
