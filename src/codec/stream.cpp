@@ -3,7 +3,7 @@
 #define ZSTD_STATIC_LINKING_ONLY  // for the name of one parameter
 #include <zstd.h>
 
-#include <numeric>
+#include "codec/bits.h"
 
 namespace ccr::codec {
 namespace {
@@ -21,7 +21,7 @@ constexpr Tuning kForRepeats{.min_size = 96};
 constexpr Tuning kForFrequencies{
     .min_size = 512, .min_match = 7, .hash_log = 10, .step = 16, .min_size_to_split = 16 * kKiB};
 constexpr size_t kMinBlockSize = kKiB;
-constexpr size_t kSampleSize = 128;
+constexpr size_t kSearchStep = 32;
 
 ZSTD_CCtx* compression_context(const Tuning& tuning) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
@@ -43,17 +43,24 @@ ZSTD_DCtx* decompression_context() {
   return context.get();
 }
 
-bool has_high_bytes(ByteView sample) {
-  return std::reduce(sample.begin(), sample.end(), uint8_t{0}, std::bit_or<uint8_t>()) >= 0x80;
+size_t next_high_byte(ByteView bytes, size_t at) {
+  constexpr uint64_t kHighBits = 0x8080808080808080;
+  while (at + sizeof kHighBits <= bytes.size() && (load<uint64_t>(&bytes[at]) & kHighBits) == 0) {
+    at += sizeof kHighBits;
+  }
+  return at;  // or a little before it
 }
 
-// Each block has its own Huffman table. Columns of letters or of small numbers have no high bytes, and shrink
-// more apart from the columns that do.
+// Each block has its own Huffman table. Columns of letters or of small numbers are long runs with no high
+// byte, and shrink more apart from the other columns.
 size_t end_of_block(ByteView bytes, size_t start) {
-  const auto is_high = [&](size_t at) { return has_high_bytes(bytes.subspan(at, kSampleSize)); };
-  const bool high = is_high(start);
-  for (size_t at = start + kMinBlockSize; at + kMinBlockSize <= bytes.size(); at += kSampleSize) {
-    if (is_high(at) != high) return at;
+  for (size_t at = start; at + kMinBlockSize <= bytes.size();) {
+    const size_t high = next_high_byte(bytes, at);
+    if (high - at >= kMinBlockSize) {
+      const size_t end = at - start >= kMinBlockSize ? at : high;
+      return end + kMinBlockSize <= bytes.size() ? end : bytes.size();
+    }
+    at = high + kSearchStep;
   }
   return bytes.size();
 }
