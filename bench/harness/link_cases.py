@@ -76,9 +76,9 @@ def memory_growth_percent(results: Json) -> float:
 
 
 def fitting_log_limit(witnesses: int) -> str:
-    """Long logs mean few merges. But they are in memory, and each may reach about twice its limit."""
+    """Long logs mean few merges. But a witness in memory may take four times its limit."""
     memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return f"{min(4 * GIB, memory // 4 // witnesses) >> 20}MiB"
+    return f"{min(4 * GIB, memory // 8 // witnesses) >> 20}MiB"
 
 
 class Cases:
