@@ -100,6 +100,11 @@ def test_guests_that_outrun_the_link_are_throttled_and_keep_their_replicas(rack,
 
 
 @needs_root
+def test_replicas_join_guests_whose_rings_are_never_empty(rack):
+    finish(rack(*"--guests 0 --writers 2:noise:625MB --link 2Gbit --witness-dir tmpfs --seconds 0.5".split()))
+
+
+@needs_root
 def test_an_interrupted_rack_leaves_nothing(rack):
     script = rack()
     interrupt_and_see_all_end(script, descendants_once_it_prints(script, "measuring"))
