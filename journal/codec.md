@@ -2,7 +2,7 @@
 
 Each guest's share of the link is 156 MB/s, and it may dirty 300 MB/s of anything. The matcher's deltas are also on every reply's
 path, a thousand times a second. [remus.md](remus.md) says why the published methods fall short, and
-[docs/compression.md](../docs/compression.md) has the current figures. Tuning used seeds 1 to 3. Seed 41 was meant for the report, but it
+[docs/compression.md](../docs/compression.md) has the current figures. Tuning used seeds 1 to 8. Seed 41 was meant for the report, but it
 showed a fault (see "False records"), so the report moved to seed 57. Times here were taken on a busy machine, and
 compare only within a table.
 
@@ -46,21 +46,35 @@ That took the matcher to 0.46, its resync from 8.0 to 11.3 times, and SQLite fro
 A zstd frame costs 5 to 10 microseconds however short it is. In a 1 ms matcher epoch, 297 bytes of page numbers did not shrink at all, so short streams of
 that kind are stored. Sending a line whole once more than 40 of its bytes have changed removes the chance holes from new text. Limits from 24 to 48 were within 1% of each other.
 
-## Targets
+## A table for each kind of column
 
-| Target | Result on seed 57 |
-|---|---|
-| Matcher: at most 1/2 of unlimited XBZRLE | met: 0.37 at 25 ms, 0.46 at 1 ms. At light effort and 25 ms it is 0.81. |
-| Matcher: at most 1/100 of XBZRLE with 64 MiB | **missed**: 1/67 at 25 ms, 1/49 at 1 ms |
-| Others: within 5% of the best known method | met; smaller on all but noise, which is equal |
-| Records, text and shifted pages: at most 1/2 of unlimited XBZRLE | text 0.32 and B-tree 0.04. Records are on the line: 0.498 at 25 ms and 0.502 at 1 ms. Seeds 58 to 62 give 0.31 to 0.40. |
-| Noise grows by under 1% | met: no more than its framing |
-| Sparse pages: no more CPU than XBZRLE, before zstd | met against XBZRLE with its cache: 0.41 against 1.42 microseconds a page for the matcher at 1 ms, and 1.17 against 1.43 at 25 ms. Handed the old page, XBZRLE takes 0.38 and 1.25. |
-| Records: at most 0.6 core | **missed on this seed**, on a machine with every core busy: 0.67 at 25 ms and 0.75 at 1 ms, with the guest's comparison. zstd on the wide columns is over half of it. Seeds 58 to 62 took 0.36 to 0.76. |
+Records on seed 57 sat at half of unlimited XBZRLE's bytes, which is the target. Seeds 71 to 76 were kept unseen to judge the change. All wide columns shared one Huffman table, so letters diluted integers.
+Ending a zstd block gives a new table, and needs no new format. MB/s on seeds 1, 2, 5 and 7, with 1 ms epochs:
 
-The miss of 1/100 has two causes. With 1 GiB of state nearly half of the matcher's dirty pages hit a 64 MiB LRU cache, so the target is 1.6 MB/s, or 63 bytes
-a request. (With 12 GiB, XBZRLE needs 206 MB/s.) And a request changes about four pages and appends a FIX report to the history. In a 1 ms epoch of 25 requests,
-page numbers, lines and masks took 0.9 KB and the values 2.5 KB. The same reports cost 1.3 KB as replies.
-Compressing the history against the replies could save part of that, but a delta would no longer stand alone. That was not tried.
+| Wide columns | 1 | 2 | 5 | 7 | Why not |
+|---|--:|--:|--:|--:|---|
+| One table | 91.4 | 104.4 | 53.1 | 99.5 | |
+| A table for each column | 92.0 | 105.2 | 48.8 | | Half as much CPU again |
+| A new one when a sample gains or loses high bytes | 90.3 | 99.4 | 52.8 | 93.5 | Data that alternates quickly resynced at half the speed |
+| The same, only around runs of 1 KiB: what ships | 90.3 | 100.0 | 52.8 | 93.7 | |
 
-Text costs more than a core at any setting tried: zstd's level -1 saved 15% of the time, and sent 39% more bytes.
+The last two rows also pack groups of six bits, not only five. A longer step in zstd's search saved time here, but cost the matcher's resync 7% more bytes.
+
+## The matcher's floor
+
+The target is 1/100 of XBZRLE with a 64 MiB cache. With 1 GiB of state nearly half of the dirty pages hit that cache, so the target is 1.6 MB/s, or 64 bytes a request.
+`experiment-patch-entropy` gives the same streams to stronger coders. MB/s on seed 71:
+
+| Coder | 25 ms epochs | Cores | 1 ms epochs | Cores |
+|---|--:|--:|--:|--:|
+| None | 5.87 | | 6.51 | |
+| What ships | 2.35 | 0.02 | 3.19 | 0.02 |
+| zstd 19 | 2.10 | 1.2 | 2.93 | 0.95 |
+| zstd 1 that remembers earlier epochs | 2.34 | 0.04 | 3.03 | 0.12 |
+| Context mixing that remembers earlier epochs | 1.71 | 12 | 2.13 | 16 |
+
+Even the last misses, at 500 times the CPU, and with deltas that no longer stand alone, which a witness needs. It leaves 58 to 69 bytes of new values for each request:
+a FIX report for the history, an order, its hash and its links. Places and masks are only 10 to 16. That is no proof of a bound, since no coder here sees the old bytes or the
+replies, which repeat the reports. But a coder that gains much from those would be fitted to this guest. So we left the target missed.
+
+Text costs about a core at any setting tried: zstd's level -1 saved 15% of the time, and sent 39% more bytes.

@@ -40,6 +40,31 @@ and the link has a queue if *every* message of a round was late. What went wrong
   host with a single flow makes no cuts. This is reduced and not cured: at load averages of 60 to 280 on 32 cores, links were 40 to 90% used, and we could not
   tell how much of that was the lack of CPU itself. The kernel's timestamps would remove the receiver's part of the noise. We did not try them.
 
+## Keeping the lease when the link shrinks
+
+After a drop to 1 Gbit/s, status showed `holding`. Samples twice a second caught it only now and then, so we logged every lapse at the
+primaries. With 20 guests there were 23, of up to 57 ms: eleven in the 200 ms after the drop, and the rest through the slow seconds.
+A lease of 60 ms with a heartbeat every 25 ms survives a queue of 35 ms. There were two causes.
+
+- **Windows were sized for the link, not for the flow.** While all are content, each is granted what the busiest could have, so ten dense guests had
+  1 MiB each. The model link queued for 100 ms. Now a window is twice the flow's mean bytes in flight, which follows a long route or a slow disk with
+  no need to time round trips. The model queues for 31 ms with entries of 100 KiB, and 48 ms with the largest. A factor of 2.5 gave 39 and 49.
+  A fixed small window would do as well here, but the table above shows what it costs at a round trip of 1 ms.
+- **The search for a faster link overshot.** It went from a creep to six e-folds a second at once. The shaper's burst hid the excess, and the queue then came as a surprise
+  that needed four rounds of evidence: matchers waited 30 ms every 0.7 s. Now the search gathers speed, and a queue at the rate of the last one is believed in two rounds.
+
+48 ms is still more than 35. Smaller entries would cost every dense guest CPU, and a longer lease would lengthen every failover. So heartbeats go every 5 ms
+while entries are unacknowledged, which costs nothing when acknowledgements come sooner. Smaller windows lost half a percent of a full link to late threads; keeping unused
+credit for 3 ms, not 2, won it back. After these changes, two runs with 20 guests and one with 10 logged no lapse between the drop and the end of the load.
+
+A guest also pauses once its window has been shut for 10 ms with 512 KiB waiting. Before, it filled 8 MiB by the old rate, and its clients waited up to 780 ms, not about 220.
+
+## A recruit that never joined
+
+The case of matchers beside noise had been counted as a miss of latency. In fact it never started: its noise guests had no replica after 30 s. We guessed that the
+resyncs were starved, but they had ended. A recruit joins only when the log stands at the end of an epoch. With a full log, the host took each epoch's small last chunk
+and the next epoch's first together, every time. It now stops at an epoch's end while a recruit waits for one. The latency had never been the problem.
+
 ## Throttling by time
 
 A reply waits for the queue before it and for its own epoch, so both are bounded as times at the slowest replica's rate: 10 and
@@ -61,17 +86,11 @@ Compressing only while entries wait uses the least CPU at the primary, but keeps
 neighbours. So a guest that was short of credit in the last second compresses on a budget of 0.55 core, and beyond it while
 entries wait. We chose this by reasoning, and did not measure the other.
 
-## Measured
+## What binds on one machine
 
-All on 32 vCPUs of AMD EPYC that were busy with other work, scaled down, with witnesses on tmpfs, one run each.
-
-| Case | Load average | Result |
-|---|---|---|
-| 4 noise guests, 5 Gbit/s | 24 | 95.7% used; 148.0 to 148.4 MB/s each; send to release p99 22.5 ms; clients' p99 34 ms |
-| 2 matchers and 2 noise guests, witnesses behind 5 Gbit/s | 60 | 93% used; shares within 1.4%; no matcher throttled |
-| 2 matchers and 2 record guests, 5 Gbit/s to 200 Mbit/s and back | 45 | Protected throughout; latency back after 0.9 s; the matchers' longest wait 98 ms |
-| 1 matcher and 3 noise guests, 2 Gbit/s to 20 Mbit/s and back | 45 | No replica dropped and no failover; `holding` at times; waits of up to 5 s |
-| 4 record guests, 5 Gbit/s | 50 | 0.46 to 0.56 core of encoding each; two reached 300 MB/s, and two only 249 and 278 |
+[docs/compression.md](../docs/compression.md#a-full-link) has the figures. Record guests had been reported as throttled on a machine that was busy with other
+work. On a quiet one, ten are not. Twenty need all 32 vCPUs, and then they are.
 
 In a profile of noise, the primary's thread spent 19% in encryption and 9% in copies, and no other item of ours stood out.
-We removed one copy for each replica. Witnesses' merges, with a log limit of 256 MiB, took more CPU than the primaries' threads did.
+We removed one copy for each replica. Witnesses' merges take more CPU than the primaries' threads do. Longer logs put them off, but
+on tmpfs twenty dense witnesses then ran the machine out of memory, so the benchmark sizes logs by the memory.

@@ -1,6 +1,6 @@
 # Resync, the standby's image, and digests
 
-All figures come from `ccr-bench-resync` (`bench/resync`): both ends in one process, loopback TLS, no guest running,
+Unless said, figures come from `ccr-bench-resync` (`bench/resync`): both ends in one process, loopback TLS, no guest running,
 and a 1 ms sleep for each move of the window. The machine was a 32-vCPU virtual one, busy with builds (load average
 8 to 28). Each figure is one run unless a range is given.
 
@@ -45,6 +45,14 @@ lock, so threads would take turns, and a plain page fault can report a lack of m
 thread owns a page only while it copies or frees it. An event loop that meets such a page returns at the end of its
 time slice, and never sleeps on a low-priority thread's lock for it.
 
+## Warming behind the fill
+
+These figures are from `bench/link --case fill-one` on a quiet machine, with a real matcher of 16 GiB at peak load. It was `protected` 10.8 and 11.0 s after its standby
+was killed. The link was busy for only 5.4 s of that. The last 5 s were the parked guest, which maps every page on its one thread, and began once the fill had ended.
+
+We could have called a cold guest ready, since it still takes over in time. But a planned move would then hand a busy workload to a guest that faults on every first touch.
+So the guest is parked when the first block arrives, and warms the image up to the first missing one. That took the time to 8.2 s.
+
 ## Applying entries
 
 A rack dirties 1.5 million pages a second, so one core allows 0.67 µs a page. We timed 3 million patches of two
@@ -66,3 +74,6 @@ wait for that thread. `apply` instead stops after half a millisecond, and is cal
 
 A sum over pages needs no order, so the writer and the scanning threads can each hash whichever pages they reach
 first. A full 16 GiB copy took 0.6 s, and 7 to 10 s of CPU. A nearly empty one took 21 ms.
+
+Each scan used to get 16 threads. Twenty small workloads, verified at once on a full machine, put 320 on the standby, which missed its heartbeats and was dropped.
+A scan now gets as many threads as a resync of that size gets links.
