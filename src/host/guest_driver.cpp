@@ -98,7 +98,9 @@ Time GuestDriver::settle(protocol::Primary& primary, Time now) {
   guest_->set_pacing(pacing);
   guest_->flush();
   for (; !held_since_.empty() && held_since_.front().first <= primary.released(); held_since_.pop_front()) {
-    holds_.add(now - held_since_.front().second, now);
+    const Duration held = now - held_since_.front().second;
+    holds_.add(held, now);
+    metronome_.on_release(held);
   }
   dirty_rate_.sample(counters.dirty_bytes, now);
   epoch_rate_.sample(epochs_closed_, now);

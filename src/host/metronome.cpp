@@ -13,6 +13,11 @@ constexpr double kGain = 0.2;
 constexpr double kSmallestStep = 0.75;
 constexpr double kLargestStep = 1.25;
 
+// Where even the quickest epoch is held this long, a shorter tick would double the packets and gain little.
+constexpr Duration kFarAbove = 1000us;
+constexpr Duration kNearBelow = 800us;
+constexpr Duration kShortestIfFar = 1ms;
+
 constexpr Duration kRetellAfter = 250ms;  // so that the gateway follows this clock's drift
 constexpr Duration kForgetAfter = 1s;
 constexpr int kPunctualBatches = 4;  // tell a gateway that ticks from requests that come by chance
@@ -43,9 +48,12 @@ void Metronome::sample(Duration waited_for_cpu, Time now) {
 
   const double excess = to_seconds(waited) / to_seconds(elapsed) / kWaitingPart;
   const double step = std::clamp(std::pow(excess, kGain), kSmallestStep, kLargestStep);
-  ideal_ = std::clamp(from_seconds(to_seconds(ideal_) * step), kShortest, kLongest);
+  const bool is_far =
+      std::exchange(quickest_hold_, Duration::max()) > (shortest_ == kShortest ? kFarAbove : kNearBelow);
+  shortest_ = is_far ? kShortestIfFar : kShortest;
+  ideal_ = std::clamp(from_seconds(to_seconds(ideal_) * step), shortest_, kLongest);
   // Each change upsets a tick or two.
-  if (std::chrono::abs(ideal_ - period_) > period_ / 12 || ideal_ == kShortest) period_ = ideal_;
+  if (std::chrono::abs(ideal_ - period_) > period_ / 12 || ideal_ == shortest_) period_ = ideal_;
 }
 
 std::optional<Time> Metronome::awaited_until(Time now) const {

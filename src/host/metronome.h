@@ -20,6 +20,10 @@ class Metronome {
   // A batch of input has come. Returns what to tell that gateway, if it is time to.
   std::optional<protocol::Cadence> on_batch(protocol::GatewayId id, Time now);
 
+  void on_release(Duration held) {
+    quickest_hold_ = std::min(quickest_hold_, held);
+  }  // of an epoch's replies
+
   bool wants_sample(Time now) const { return last_batch_ >= next_sample_ && now >= next_sample_; }
   void sample(Duration waited_for_cpu, Time now);  // by this thread, in all
 
@@ -34,6 +38,7 @@ class Metronome {
     Duration told_period{};
   };
 
+  Duration shortest_ = kShortest;
   Duration ideal_ = 1ms;
   Duration period_ = ideal_;
   std::map<protocol::GatewayId, Gateway> gateways_;
@@ -41,6 +46,7 @@ class Metronome {
   Time sampled_{};
   Time next_sample_{};
   Duration waited_{};
+  Duration quickest_hold_ = Duration::max();  // since the last sample
 };
 
 }  // namespace ccr::host

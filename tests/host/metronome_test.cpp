@@ -20,6 +20,7 @@ class MetronomeTest : public testing::Test {
       for (const protocol::GatewayId id : {1, 2}) {
         if (const auto cadence = metronome_.on_batch(id, now_)) told_ = Duration(cadence->period_ns);
       }
+      metronome_.on_release(hold_);
       if (metronome_.wants_sample(now_)) metronome_.sample(waited_, now_);
     }
   }
@@ -29,6 +30,7 @@ class MetronomeTest : public testing::Test {
   Time now_ = Time() + 1h;
   Duration told_ = 1ms;
   Duration waited_{};
+  Duration hold_ = 600us;
 };
 
 TEST_F(MetronomeTest, FollowsTheSupplyOfCores) {
@@ -43,6 +45,15 @@ TEST_F(MetronomeTest, FollowsTheSupplyOfCores) {
   EXPECT_GT(told_, Metronome::kLongest * 9 / 10);
   EXPECT_LE(told_, Metronome::kLongest);
 
+  run_for(1s, free_cores);
+  EXPECT_EQ(told_, Metronome::kShortest);
+}
+
+TEST_F(MetronomeTest, TicksLessOftenWhileReplicasAreFar) {
+  hold_ = 2ms;
+  run_for(2s, free_cores);
+  EXPECT_EQ(told_, 1ms);
+  hold_ = 600us;
   run_for(1s, free_cores);
   EXPECT_EQ(told_, Metronome::kShortest);
 }
