@@ -1,6 +1,7 @@
 #include "base/file.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include "base/hash.h"
@@ -87,6 +88,19 @@ Result<> sync_directory(const Path& path) {
 
 Result<> make_private_directory(const Path& path) {
   return make_directory(std::filesystem::absolute(path), S_IRWXU);
+}
+
+Result<int> prepare_descriptors() {
+  constexpr int kPresized = 16'384;
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return fail_errno("cannot read the limit on open files");
+  limit.rlim_cur = limit.rlim_max;
+  if (::setrlimit(RLIMIT_NOFILE, &limit) != 0) return fail_errno("cannot raise the limit on open files");
+  const auto count = static_cast<int>(limit.rlim_cur);
+  // Each time the kernel grows a threaded process's table, all who open anything wait for an RCU grace
+  // period, which is hundreds of milliseconds on a busy machine. So grow it now.
+  const Fd last(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(count, kPresized) - 1));
+  return count;
 }
 
 }  // namespace ccr

@@ -24,4 +24,8 @@ Result<> sync_directory(const Path& path);
 // With its parents, durably. A new one is its owner's alone.
 Result<> make_private_directory(const Path& path);
 
+// Raises the process's limit on open files as far as it may, and returns it. Call it before any event loop
+// runs.
+Result<int> prepare_descriptors();
+
 }  // namespace ccr

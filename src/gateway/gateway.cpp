@@ -1,9 +1,8 @@
 #include "gateway/gateway.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
+#include "base/file.h"
 #include "base/hash.h"
 #include "directory/registration.h"
 #include "gateway/exporter.h"
@@ -13,19 +12,6 @@ namespace ccr::gateway {
 namespace {
 
 constexpr Duration kRetryInterval = 500ms;
-constexpr int kPresizedDescriptors = 16'384;
-
-// Returns how many descriptors clients may fill. The rest are kept, so that a failover can always dial.
-Result<int> prepare_descriptors() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return fail_errno("cannot read the limit on open files");
-  limit.rlim_cur = limit.rlim_max;
-  if (::setrlimit(RLIMIT_NOFILE, &limit) != 0) return fail_errno("cannot raise the limit on open files");
-  const auto count = static_cast<int>(limit.rlim_cur);
-  // The kernel waits for an RCU grace period each time it grows a threaded process's table. Grow it now.
-  const Fd last(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(count, kPresizedDescriptors) - 1));
-  return count - count / 4;
-}
 
 Result<std::string> check_bind_address(const std::string& bind) {
   const Fd probe = CCR_TRY(net::resolve({bind, 0}).and_then(net::listen_on));
@@ -37,7 +23,9 @@ Result<std::string> check_bind_address(const std::string& bind) {
 Result<> run(const Options& options, directory::Directory& directory, const net::Security& security,
              const std::stop_token& stop) {
   const std::string bind = CCR_TRY(check_bind_address(options.bind));
-  const int descriptor_limit = CCR_TRY(prepare_descriptors());
+  // Clients may fill three quarters. The rest are kept, so that a failover can always dial.
+  const int descriptors = CCR_TRY(prepare_descriptors());
+  const int descriptor_limit = descriptors - descriptors / 4;
   const Surroundings surroundings{
       .security = security,
       .lookup = [&](const protocol::Spec& spec) { return directory.lookup(spec.name, spec.id); },

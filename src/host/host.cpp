@@ -94,6 +94,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, const std
 
 Result<> run(const Options& options, directory::Directory& directory, const net::Security& security,
              const std::stop_token& stop) {
+  CCR_TRY(prepare_descriptors());
   Services services{options, directory, security};
   Copies copies(services);
   services.hand_back = std::bind_front(reopen_bridge, std::ref(services), std::ref(copies));
