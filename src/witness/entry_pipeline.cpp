@@ -47,7 +47,8 @@ Result<> EntryPipeline::hand_over() {
 
 size_t EntryPipeline::wait_for_idle_sorter() const {
   for (Duration patience = 0s;; patience = 500us) {
-    for (size_t lane = 0; lane < sorting_.size(); ++lane) {
+    const size_t lanes = pace_.is_urgent() ? sorting_.size() : 1;  // each has an arena
+    for (size_t lane = 0; lane < lanes; ++lane) {
       if (!sorting_[lane].valid() || sorting_[lane].wait_for(patience) == std::future_status::ready)
         return lane;
     }

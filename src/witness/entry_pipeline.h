@@ -14,8 +14,8 @@ namespace ccr::witness {
 class EntryPipeline {
  public:
   // The sorters and the streams belong to the pipeline's threads until finish returns, or it is destroyed.
-  EntryPipeline(std::deque<ChangeSorter>& sorters, protocol::Streams& streams)
-      : sorters_(sorters), streams_(streams), sorting_(sorters.size()) {}
+  EntryPipeline(std::deque<ChangeSorter>& sorters, protocol::Streams& streams, const Pace& pace)
+      : sorters_(sorters), streams_(streams), pace_(pace), sorting_(sorters.size()) {}
 
   Result<> add(const protocol::Entry& entry);
   Result<> finish();
@@ -28,6 +28,7 @@ class EntryPipeline {
 
   std::deque<ChangeSorter>& sorters_;
   protocol::Streams& streams_;
+  const Pace& pace_;
   std::vector<protocol::Entry> group_;
   size_t group_bytes_ = 0;
   std::vector<Lane> sorting_;

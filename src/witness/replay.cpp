@@ -16,6 +16,7 @@ using protocol::Entry;
 
 constexpr size_t kSorters = 3;
 
+constexpr Duration kHurryCheckInterval = 10ms;
 constexpr double kFirstPassShare = 0.5;  // of the whole work, roughly
 
 bool is_zero(const uint8_t* block) {
@@ -118,7 +119,7 @@ Replay::Replay(Folder folder, std::shared_ptr<const ImageFile> image, ReplayPlan
 Result<> Replay::read_log() {
   const LogRange range = plan_.range();
   const double share_per_entry = kFirstPassShare / std::max<double>(range.through - range.after.index, 1);
-  EntryPipeline pipeline(sorters_, checkpoint_.streams);
+  EntryPipeline pipeline(sorters_, checkpoint_.streams, pace_);
   const auto take_in = [&](const Entry& entry) -> Result<> {
     checkpoint_.position = entry.position;
 
@@ -142,13 +143,18 @@ Result<> Replay::read_blocks(Blocks which, size_t thread_count, const Visit& vis
     }
     return {};
   };
-  std::vector<std::future<Result<>>> workers(std::min(thread_count, stripes.size()));
-  for (auto& worker : workers) {
-    worker = std::async(std::launch::async, [&] {
+  // Each thread holds a stripe in memory, so the others start only once there is a hurry.
+  std::vector<std::future<Result<>>> workers;
+  while (workers.size() < std::min(thread_count, stripes.size()) && taken < stripes.size()) {
+    if (!workers.empty() && !pace_.is_urgent()) {
+      workers.front().wait_for(kHurryCheckInterval);
+      continue;
+    }
+    workers.push_back(std::async(std::launch::async, [&] {
       Result<> built = build_stripes();
       if (!built) taken = stripes.size();
       return built;
-    });
+    }));
   }
   for (auto& worker : workers) CCR_TRY(worker.get());
   return {};
