@@ -12,7 +12,9 @@
 #include <sys/utsname.h>
 #include <ucontext.h>
 
+#include <array>
 #include <csignal>
+#include <utility>
 
 #include "guest/runtime.h"
 #include "guest/signal_return.h"
@@ -42,11 +44,18 @@ class Filter {
   constexpr void allow_outside_state(uint32_t call, uint32_t argument = 0) {
     allow_if(call, offsetof(seccomp_data, args) + 8 * argument + 4, BPF_JGE, kAliasAddress >> 32);
   }
+  constexpr void allow_both_outside_state(uint32_t call) {  // its first two arguments
+    load(offsetof(seccomp_data, args) + 8 + 4);
+    skip_unless(BPF_JGE, kAliasAddress >> 32, kStepsOfAllowIf);
+    allow_outside_state(call);
+  }
   constexpr void refuse_the_rest() { answer(SECCOMP_RET_TRAP); }
 
   sock_fprog program() const { return {size_, const_cast<sock_filter*>(steps_)}; }
 
  private:
+  static constexpr uint8_t kStepsOfAllowIf = 5;
+
   constexpr void add(sock_filter step) { steps_[size_++] = step; }
   constexpr void load(uint32_t offset) { add(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset)); }
   constexpr void answer(uint32_t action) { add(BPF_STMT(BPF_RET | BPF_K, action)); }
@@ -66,7 +75,7 @@ class Filter {
     answer(SECCOMP_RET_ALLOW);
   }
 
-  sock_filter steps_[192] = {};
+  sock_filter steps_[224] = {};
   uint16_t size_ = 0;
 };
 
@@ -84,13 +93,16 @@ constexpr Filter kFilter = [] {
   for (const int call : {SYS_write, SYS_writev}) {
     for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) filter.allow_with(call, 0, fd);
   }
-  for (const int call : {SYS_clock_getres, SYS_time, SYS_clock_nanosleep, SYS_nanosleep, SYS_sched_yield,
-                         SYS_sched_getaffinity, SYS_getcpu, SYS_getpid, SYS_gettid, SYS_getuid, SYS_geteuid,
-                         SYS_getgid, SYS_getegid}) {
+  for (const int call :
+       {SYS_sched_yield, SYS_getpid, SYS_gettid, SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid}) {
     filter.allow(call);
   }
-  filter.allow_outside_state(SYS_clock_gettime, 1);
-  for (const int call : {SYS_gettimeofday, SYS_sysinfo, SYS_uname}) filter.allow_outside_state(call);
+  for (const int call : {SYS_clock_gettime, SYS_clock_getres, SYS_nanosleep})
+    filter.allow_outside_state(call, 1);
+  for (const int call : {SYS_time, SYS_sysinfo, SYS_uname}) filter.allow_outside_state(call);
+  for (const int call : {SYS_gettimeofday, SYS_getcpu}) filter.allow_both_outside_state(call);
+  filter.allow_outside_state(SYS_sched_getaffinity, 2);
+  filter.allow_outside_state(SYS_clock_nanosleep, 3);
 
   // Libraries ask these in passing, and carry on without an answer.
   filter.fail(SYS_ioctl, ENOTTY);
@@ -115,24 +127,77 @@ long fill_with_random(uint8_t* to, size_t size, long flags) {
   return static_cast<long>(size);
 }
 
-// The same for a call that fills one structure. `call` makes it with another address.
-template <typename Answer, typename Call>
-long fill_through_stack(long to, Call call) {
-  Answer answer{};
-  const long result = call(&answer);
-  if (result == 0 && to != 0) runtime().tracker().store(reinterpret_cast<void*>(to), &answer, sizeof answer);
+using Arguments = std::array<long, 4>;
+
+// The same for an argument that points at one structure, or is null. The call gets a copy in its place.
+template <typename Answer>
+class ThroughStack {
+ public:
+  explicit ThroughStack(long& argument)
+      : to_(reinterpret_cast<void*>(std::exchange(argument, reinterpret_cast<long>(&answer_)))) {}
+
+  void deliver(size_t size = sizeof(Answer)) const {
+    if (to_ != nullptr) runtime().tracker().store(to_, &answer_, size);
+  }
+
+ private:
+  Answer answer_{};
+  void* to_;
+};
+
+long call_with(int call, const Arguments& with) {
+  return system_call(call, with[0], with[1], with[2], with[3]);
+}
+
+template <typename Answer>
+long fill_one(int call, Arguments with, size_t argument) {
+  ThroughStack<Answer> answer(with[argument]);
+  const long result = call_with(call, with);
+  if (result >= 0) answer.deliver();
+  return result;
+}
+
+template <typename First, typename Second>
+long fill_two(int call, Arguments with) {
+  ThroughStack<First> first(with[0]);
+  ThroughStack<Second> second(with[1]);
+  const long result = call_with(call, with);
+  if (result < 0) return result;
+  first.deliver();
+  second.deliver();
+  return result;
+}
+
+long fill_affinity(Arguments with) {
+  using Mask = std::array<uint8_t, 1024>;  // for the most CPUs that a kernel can have
+  ThroughStack<Mask> mask(with[2]);
+  with[1] = static_cast<long>(std::min<size_t>(with[1], sizeof(Mask)));
+  const long size = call_with(SYS_sched_getaffinity, with);
+  if (size > 0) mask.deliver(size);
+  return size;
+}
+
+// The kernel writes the remainder whenever the process is stopped, also if the sleep then goes on.
+long sleep_through(int call, Arguments with, size_t argument) {
+  ThroughStack<timespec> remainder(with[argument]);
+  const long result = call_with(call, with);
+  if (result == -EINTR) remainder.deliver();
   return result;
 }
 
 // Returns the call's result, for the few that need not end the guest.
-long refuse(int call, long first, long second, long third) {
+long refuse(int call, const Arguments& with) {
+  const auto [first, second, third, fourth] = with;
   if (call == SYS_getrandom) return fill_with_random(reinterpret_cast<uint8_t*>(first), second, third);
-  const auto as_first = [&](void* to) { return system_call(call, to, second); };
-  const auto as_second = [&](void* to) { return system_call(call, first, to); };
-  if (call == SYS_clock_gettime) return fill_through_stack<timespec>(second, as_second);
-  if (call == SYS_gettimeofday) return fill_through_stack<timeval>(first, as_first);
-  if (call == SYS_sysinfo) return fill_through_stack<struct sysinfo>(first, as_first);
-  if (call == SYS_uname) return fill_through_stack<utsname>(first, as_first);
+  if (call == SYS_clock_gettime || call == SYS_clock_getres) return fill_one<timespec>(call, with, 1);
+  if (call == SYS_time) return fill_one<time_t>(call, with, 0);
+  if (call == SYS_sysinfo) return fill_one<struct sysinfo>(call, with, 0);
+  if (call == SYS_uname) return fill_one<utsname>(call, with, 0);
+  if (call == SYS_gettimeofday) return fill_two<timeval, struct timezone>(call, with);
+  if (call == SYS_getcpu) return fill_two<unsigned, unsigned>(call, with);
+  if (call == SYS_sched_getaffinity) return fill_affinity(with);
+  if (call == SYS_nanosleep) return sleep_through(call, with, 1);
+  if (call == SYS_clock_nanosleep) return sleep_through(call, with, 3);
   // Libraries look for /dev/urandom, locales and the like, and do without.
   if (call == SYS_openat && (third & (O_ACCMODE | O_CREAT)) == O_RDONLY) {
     print({"ccr: refused the system call openat, because files cannot be replicated: ",
@@ -156,7 +221,8 @@ void on_signal(int signal, siginfo_t* info, void* context) {
   }
   if (signal != SIGSYS || !from_kernel) die(Cause::kSignal, signal, address);
   greg_t* registers = machine.gregs;
-  registers[REG_RAX] = refuse(info->si_syscall, registers[REG_RDI], registers[REG_RSI], registers[REG_RDX]);
+  registers[REG_RAX] = refuse(
+      info->si_syscall, {registers[REG_RDI], registers[REG_RSI], registers[REG_RDX], registers[REG_R10]});
 }
 
 }  // namespace

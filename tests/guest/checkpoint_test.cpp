@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
 
+#include <csignal>
 #include <set>
 
 #include "channel/shared.h"
@@ -110,6 +112,27 @@ TEST(Checkpoint, TheKernelsAnswersReachProtectedMemory) {
   TestHost host;
   EXPECT_EQ(host.ask("ask-kernel"), "Linux");
   EXPECT_THAT(host.differences(), IsEmpty());
+}
+
+TEST(Checkpoint, TheKernelsOtherAnswersReachProtectedMemory) {
+  TestHost host;
+  EXPECT_EQ(host.ask("ask-kernel-more"), "failed:");
+  EXPECT_THAT(host.differences(), IsEmpty());
+}
+
+// The kernel writes the remainder when the process is stopped.
+TEST(Checkpoint, ASleepWithItsRemainderInProtectedMemoryOutlastsAStop) {
+  for (const int call : {SYS_nanosleep, SYS_clock_nanosleep}) {
+    TestHost host;
+    host.tell(fmt::format("sleep {}", call));
+    for (const int signal : {SIGSTOP, SIGCONT}) {
+      host.run_for(50ms);
+      ::kill(host.guest().pid(), signal);
+    }
+    host.settle();
+    EXPECT_EQ(host.received[TestHost::kClient], "0");
+    EXPECT_THAT(host.differences(), IsEmpty());
+  }
 }
 
 TEST(Checkpoint, BothKindsOfStoreCountAsDirty) {

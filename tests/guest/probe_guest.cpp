@@ -4,6 +4,7 @@
 #include <ccr/guest.h>
 #include <fcntl.h>
 #include <malloc.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/socket.h>
@@ -173,6 +174,31 @@ void ask_kernel() {
   reply(answered ? names->sysname : "no answer");
 }
 
+// The same for the calls that libc usually answers by itself, or whose answers vary in size.
+void ask_kernel_more() {
+  auto* resolution = reinterpret_cast<timespec*>(arena + 2 * kPage);
+  auto* now = reinterpret_cast<time_t*>(arena + 4 * kPage);
+  auto* cpu = reinterpret_cast<unsigned*>(arena + 6 * kPage);
+  auto* allowed = reinterpret_cast<cpu_set_t*>(arena + 8 * kPage);
+  unsigned same_cpu = 0;
+  std::string failed;
+  if (syscall(SYS_clock_getres, CLOCK_MONOTONIC, resolution) != 0 || resolution->tv_nsec == 0)
+    failed += " clock_getres";
+  if (const long seconds = syscall(SYS_time, now); seconds <= 0 || seconds != *now) failed += " time";
+  if (syscall(SYS_getcpu, cpu, nullptr, nullptr) != 0) failed += " getcpu";
+  if (syscall(SYS_getcpu, &same_cpu, arena + 10 * kPage, nullptr) != 0) failed += " getcpu's node";
+  if (sched_getaffinity(0, sizeof *allowed, allowed) != 0 || CPU_COUNT(allowed) == 0)
+    failed += " sched_getaffinity";
+  reply("failed:" + failed);
+}
+
+void sleep_with_remainder(long call) {
+  const timespec length{.tv_sec = 0, .tv_nsec = 200'000'000};
+  void* remainder = arena + 2 * kPage;
+  reply(std::to_string(call == SYS_nanosleep ? syscall(call, &length, remainder)
+                                             : syscall(call, CLOCK_MONOTONIC, 0, &length, remainder)));
+}
+
 using Number = uint64_t;
 const std::map<std::string, void (*)(Number, Number)> kCommands = {
     {"nothing", [](Number, Number) {}},
@@ -193,6 +219,8 @@ const std::map<std::string, void (*)(Number, Number)> kCommands = {
     {"now", [](Number, Number) { reply(std::to_string(ccr_now_ns())); }},
     {"random", [](Number size, Number) { reply(std::to_string(getrandom(arena + 100, size, 0))); }},
     {"ask-kernel", [](Number, Number) { ask_kernel(); }},
+    {"ask-kernel-more", [](Number, Number) { ask_kernel_more(); }},
+    {"sleep", [](Number call, Number) { sleep_with_remainder(static_cast<long>(call)); }},
     {"print", [](Number number, Number) { std::printf("number %lu\n", number); }},
     {"read-file", [](Number, Number) { reply(std::to_string(open("/dev/null", O_RDONLY))); }},
     {"write-file", [](Number, Number) { open("/dev/null", O_WRONLY); }},
