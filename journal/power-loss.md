@@ -66,6 +66,7 @@ The new faults moved every seed of the simulator, and two of them met bugs that 
 With the witness lost and the primary's disk full or stalled, no disk is at hand. The choice is between a pause without end and
 replies that two memories hold. The bridge leaves the record, replies go on, and `ccr status` says so.
 
-Seeds 0 to 249,999 (`ccr-sim --seeds 0:250000`) include 22,558 that cut the power in turns, and each of those came back unaided with nothing lost. One
-other seed, 200,256, fails with no bridge in it: etcd loses its data again 24 ms after a second `ccr recover`, whose term only a gateway has seen. The
-next recovery picks a lower term, and that gateway refuses it. No reply is lost.
+Seeds 0 to 249,999 (`ccr-sim --seeds 0:250000`) include 22,558 that cut the power in turns, and each of those came back unaided with nothing lost.
+
+A witness whose disk had filled stayed broken until its host restarted, because a store's error is final. With a bridge that witness is half of
+the last copy. It now starts again from its files once there is room, by the path that a restart takes, so there is no second recovery to get right.

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "base/stop.h"
+
 namespace ccr::host {
 namespace {
 
@@ -52,7 +54,14 @@ Result<> admit_witness(Services& services, Copies& copies, const control::Admiss
   return {};
 }
 
-void give_up(std::string_view what, const Path& path, const Error& error) {
+void retry_or_give_up(Services& services, const std::function<void(const Path&)>& reopen,
+                      std::string_view what, const Path& path, const Error& error) {
+  if (error.code == EBUSY || is_lack_of_room(error)) {  // busy: its last writer still waits for the disk
+    spdlog::debug("cannot open the {} in {} yet: {}", what, path.string(), error.message);
+    return services.workers.start([&services, &reopen, path] {
+      if (sleep_unless_stopped(kAwaitRoomInterval, services.workers.stop_token())) reopen(path);
+    });
+  }
   spdlog::warn("cannot use the {} in {}: {}", what, path.string(), error.message);
   // An error from the system may pass, and the copy may be the last one.
   if (error.code == 0 || error.code == ENOENT) (void)witness::Store::destroy(path);
@@ -82,34 +91,29 @@ Result<> admit(Services& services, Copies& copies, const control::Admission& adm
   return created;
 }
 
+void reopen_witness(Services& services, Copies& copies, const Path& path) {
+  Result<witness::Store::Opened> opened = witness::Store::open(path, services.witness_options());
+  if (!opened)
+    return retry_or_give_up(services, services.reopen_witness, "witness copy", path, opened.error());
+  const witness::Recovered& recovered = opened->recovered;
+  spdlog::info("{}: reopened witness copy {:016x}", recovered.spec.name, recovered.member.id);
+  (void)copies.add(recovered.spec, recovered.member,
+                   [&](Copy& copy) { return copy.start_witness(std::move(opened->store), recovered); });
+}
+
 void reopen_witnesses(Services& services, Copies& copies) {
   std::vector<std::jthread> openers;
-  for (const auto& folder : std::filesystem::directory_iterator(services.witness_folder())) {
-    openers.emplace_back([&, path = folder.path()] {
-      Result<witness::Store::Opened> opened = witness::Store::open(path, services.witness_options());
-      if (opened) {
-        const witness::Recovered& recovered = opened->recovered;
-        spdlog::info("{}: reopened witness copy {:016x}", recovered.spec.name, recovered.member.id);
-        (void)copies.add(recovered.spec, recovered.member,
-                         [&](Copy& copy) { return copy.start_witness(std::move(opened->store), recovered); });
-        return;
-      }
-      give_up("witness copy", path, opened.error());
-    });
-  }
+  for (const auto& folder : std::filesystem::directory_iterator(services.witness_folder()))
+    openers.emplace_back([&, path = folder.path()] { reopen_witness(services, copies, path); });
 }
 
 void reopen_bridge(Services& services, Copies& copies, const Path& path) {
-  while (!services.workers.stop_token().stop_requested()) {
-    const Result<witness::OpenedBridge> opened = witness::open_bridge(path);
-    if (!opened && opened.error().code == EBUSY) continue;  // its last writer still waits for the disk
-    if (!opened) return give_up("bridge", path, opened.error());
-    const witness::Recovered& recovered = opened->recovered;
-    spdlog::info("{}: reopened bridge {:016x}", recovered.spec.name, recovered.member.id);
-    (void)copies.add(recovered.spec, recovered.member,
-                     [&](Copy& copy) { return copy.start_handback(*opened); });
-    return;
-  }
+  const Result<witness::OpenedBridge> opened = witness::open_bridge(path);
+  if (!opened) return retry_or_give_up(services, services.hand_back, "bridge", path, opened.error());
+  const witness::Recovered& recovered = opened->recovered;
+  spdlog::info("{}: reopened bridge {:016x}", recovered.spec.name, recovered.member.id);
+  (void)copies.add(recovered.spec, recovered.member,
+                   [&](Copy& copy) { return copy.start_handback(*opened); });
 }
 
 void reopen_bridges(Services& services) {

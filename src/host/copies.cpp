@@ -22,6 +22,7 @@ void Copies::live(const protocol::Spec& spec, const protocol::Member& member,
                        fmt::format("{:.1}:{:.13}", name_of(member.role), spec.name).c_str());
   std::optional<std::string> discarded;
   Path files;
+  bool must_reopen = false;
   {
     Copy copy(services_, spec, member);
     if (const Result<> result = start(copy); !result)
@@ -35,11 +36,12 @@ void Copies::live(const protocol::Spec& spec, const protocol::Member& member,
     const std::stop_callback on_stop(services_.workers.stop_token(),
                                      [&] { reference.post([](Copy& stopping) { stopping.leave(); }); });
     discarded = copy.run();
+    must_reopen = copy.must_reopen();
     files = copy.is_bridge() ? services_.bridge_path(member.id) : services_.witness_path(member.id);
     const std::lock_guard lock(mutex_);
     copies_.erase(member.id);
   }
-  if (!discarded) return;
+  if (!discarded) return must_reopen ? services_.reopen_witness(files) : void();
   spdlog::info("{}: discarded copy {:016x}: {}", spec.name, member.id, *discarded);
   if (list(spec.id).empty()) services_.logs.forget(spec.id);
   if (member.role != protocol::Role::kWitness) return;

@@ -109,7 +109,16 @@ Time Copy::step(Time now) {
   if (protocol::Primary* leading = primary()) due = std::min(due, step_guest(*leading, now));
   peers_.flush();
   if (bridge_) bridge_->flush();
-  return std::min(due, storage_->work(now));
+  return std::min({due, storage_->work(now), await_room(now)});
+}
+
+// A store's error is final, so a witness whose disk filled starts again from its files, as after a crash
+// (R8).
+Time Copy::await_room(Time now) {
+  if (disk_ == nullptr || disk_->stored() || !is_lack_of_room(disk_->stored().error())) return Time::max();
+  if (next_room_check_ && now < *next_room_check_) return *next_room_check_;
+  if (next_room_check_ && services_.disk_has(kLeastFreeDisk)) leaving_ = must_reopen_ = true;
+  return next_room_check_.emplace(now + kAwaitRoomInterval);
 }
 
 Time Copy::step_guest(protocol::Primary& primary, Time now) {

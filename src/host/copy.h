@@ -42,6 +42,7 @@ class Copy final : private protocol::Environment {
   GuestDriver* driver() { return primary() != nullptr ? driver_.get() : nullptr; }
   Storage& storage() { return *storage_; }
   uint64_t disk_bytes() const { return storage_->disk_bytes() + (bridge_ ? bridge_->disk_bytes() : 0); }
+  bool must_reopen() const { return must_reopen_; }  // why it left: its full disk has room again
   bool is_bridge() const { return bridge_reader_ != nullptr; }
   std::shared_ptr<image::Image> image() const { return memory_ != nullptr ? memory_->image() : nullptr; }
 
@@ -50,6 +51,7 @@ class Copy final : private protocol::Environment {
   void use_memory(std::shared_ptr<image::Image> image);
   Time step(Time now);
   Time step_guest(protocol::Primary& primary, Time now);
+  Time await_room(Time now);
   void begin_resync();
   void on_message(protocol::PeerId from, protocol::Lane lane, const protocol::Message& message, size_t bytes);
   void accept_resync(net::Incoming incoming);
@@ -106,6 +108,8 @@ class Copy final : private protocol::Environment {
   std::unique_ptr<OutgoingResync> resync_;
   std::unique_ptr<protocol::Node> node_;
   bool leaving_ = false;
+  bool must_reopen_ = false;
+  std::optional<Time> next_room_check_;
   std::string discarded_;
   bool backlogged_ = false;  // the storage, at this step
   Time next_trickle_{};

@@ -15,9 +15,7 @@ constexpr Duration kTrickleInterval = 100ms;
 // Asks neither for roles nor for etcd, so that it fails only if this host's disk will not do.
 Result<protocol::Member> place_witness_here(Services& services, const protocol::Spec& spec,
                                             const protocol::Member& primary, uint64_t image_bytes) {
-  std::error_code error;
-  if (std::filesystem::space(services.options.data, error).available < image_bytes)
-    return fail("no host has room for a witness, not even the primary's");
+  if (!services.disk_has(image_bytes)) return fail("no host has room for a witness, not even the primary's");
   protocol::Member member{random_id(), protocol::Role::kWitness, primary.host, primary.address};
   const control::Client client(services.security, member.address, services.workers.stop_token());
   CCR_TRY(client.admit({spec, member}, {}));  // it has the program

@@ -6,6 +6,10 @@
 
 namespace ccr::host {
 
+inline constexpr Duration kAwaitRoomInterval = 1s;
+
+inline bool is_lack_of_room(const Error& error) { return error.code == ENOSPC || error.code == EDQUOT; }
+
 class DiskStorage final : public Storage {
  public:
   DiskStorage(net::Loop& loop, std::shared_ptr<witness::Store> store, bool to_fill);

@@ -98,6 +98,7 @@ Result<> run(const Options& options, directory::Directory& directory, const net:
   Services services{options, directory, security};
   Copies copies(services);
   services.hand_back = std::bind_front(reopen_bridge, std::ref(services), std::ref(copies));
+  services.reopen_witness = std::bind_front(reopen_witness, std::ref(services), std::ref(copies));
   Requests requests(services, copies, CCR_TRY(identify(services)));
   const Fd lock = CCR_TRY(claim_data_folder(services));
   Result<> served = serve(services, copies, requests, stop);

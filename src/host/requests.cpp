@@ -14,7 +14,6 @@ namespace {
 
 using protocol::Role;
 
-constexpr uint64_t kLeastFreeDisk = 16 * kMiB;
 constexpr uint64_t kMaxResyncs = 4;  // more would end no sooner, and each would end later
 constexpr Duration kKeepUnusedProgram = 10min;
 

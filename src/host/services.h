@@ -10,6 +10,8 @@
 
 namespace ccr::host {
 
+inline constexpr uint64_t kLeastFreeDisk = 16 * kMiB;  // for a witness to start, or to start again
+
 struct Services {
   const Options& options;
   directory::Directory& directory;
@@ -18,8 +20,13 @@ struct Services {
   SharedLink link{options.uplink_bytes_per_second};
   GuestLogs logs{};
   std::function<void(const Path&)> hand_back{};  // makes a copy of a bridge that no primary writes; blocks
+  std::function<void(const Path&)> reopen_witness{};  // the same for a witness whose disk was full
   Workers workers{};
 
+  bool disk_has(uint64_t bytes) const {
+    std::error_code error;
+    return std::filesystem::space(options.data, error).available >= bytes;
+  }
   Path programs_folder() const { return options.data / "programs"; }
   Path witness_folder() const { return options.data / "witness"; }
   Path bridges_folder() const { return options.data / "bridges"; }

@@ -77,6 +77,18 @@ def test_the_disk_of_the_bridge_fails(trial, finish, fault):
     wait_for("the bridges to be removed", lambda: not bridges(cluster))
 
 
+def test_a_witness_whose_disk_filled_serves_again_without_a_restart(trial, finish):
+    cluster = trial.cluster
+    disk = cluster.disks[WITNESS]
+    disk.fill()
+    trial.client().ask("noise", 4)
+    cluster.processes[PRIMARY].wait_for_output(f"chain: dropped witness {WITNESS}")
+    cluster.cut_power(PRIMARY, STANDBY)
+    (disk.folder / "filler").unlink()
+    cluster.processes[WITNESS].wait_for_output("chain: reopened witness copy")
+    finish(trial)
+
+
 def test_recover_after_etcd_is_lost_too(trial):
     cluster = trial.cluster
     cluster.cut_power(WITNESS)
