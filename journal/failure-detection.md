@@ -8,7 +8,7 @@ failover ends in a resync of the whole image.
 
 ## What ships
 
-Heartbeats go every 25 ms on a link of their own. The times are in `src/protocol/timing.h`.
+Heartbeats go every 25 ms on a link of their own, or every 35 ms while the guest is [idle](scale.md#idle-cost). The times are in `src/protocol/timing.h`.
 
 | Sign | Who acts | After | Why |
 |---|---|---|---|

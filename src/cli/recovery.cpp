@@ -135,7 +135,7 @@ Record successor(const Evidence& evidence, Record record, std::vector<Member> re
 
 Result<Recovery> plan_recovery(const Evidence& evidence, bool force) {
   const Record& newest = newest_record(evidence);
-  const bool is_stored = evidence.stored && &newest == &*evidence.stored;
+  const bool is_stored = evidence.stored && &newest == &*evidence.stored && !newest.is_objection();
   const auto good_enough = force ? control::State::kUnprotected : control::State::kHolding;
   if (is_stored && newest.halted.empty() && is_running(evidence, newest, good_enough))
     return Recovery{.record = newest};

@@ -62,7 +62,7 @@ class Follower {
       if (!record) continue;
       vanished.erase(record->spec.id);
       const auto known = announced_.find(record->spec.id);
-      if (known == announced_.end() || known->second < record->version) changes.changed.push_back(*record);
+      if (known == announced_.end() || known->second != record->version) changes.changed.push_back(*record);
     }
     changes.removed = CCR_TRY(deleted_among(vanished));
     for (const WorkloadId id : changes.removed) announced_.erase(id);

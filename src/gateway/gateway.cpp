@@ -29,6 +29,7 @@ Result<> run(const Options& options, directory::Directory& directory, const net:
   const Surroundings surroundings{
       .security = security,
       .lookup = [&](const protocol::Spec& spec) { return directory.lookup(spec.name, spec.id); },
+      .swap = std::bind_front(&directory::Directory::swap, &directory),
       .descriptor_limit = descriptor_limit};
   const auto exporter = CCR_TRY(
       metrics::Server::start(options.metrics_address, metrics_source(options.name, *options.metrics)));

@@ -86,12 +86,17 @@ void Workload::reset(protocol::GatewayId new_id, const std::string& reason) {
   peers_.change_id(new_id);
 }
 
-void Workload::lookup() {
+void Workload::lookup() { ask_etcd(std::bind_front(surroundings_.lookup, stream_.record().spec)); }
+
+void Workload::swap(const protocol::Record& objection, int64_t expected_revision) {
+  ask_etcd(std::bind_front(surroundings_.swap, objection, expected_revision));
+}
+
+void Workload::ask_etcd(std::function<Result<protocol::Lookup>()> request) {
   const auto answer = [this](Result<protocol::Lookup> found) {
     loop_->mailbox().post([this, found = std::move(found)] { stream_.on_lookup(found, loop_->woke_at()); });
   };
-  Result<std::jthread> thread =
-      start_thread([this, answer, spec = stream_.record().spec] { answer(surroundings_.lookup(spec)); });
+  Result<std::jthread> thread = start_thread([answer, request = std::move(request)] { answer(request()); });
   if (!thread) return answer(tl::unexpected(thread.error()));
   lookup_thread_ = std::move(*thread);  // the one before has answered already
 }

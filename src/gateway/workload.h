@@ -13,7 +13,8 @@ namespace ccr::gateway {
 struct Surroundings {
   net::Security security;
   std::function<Result<protocol::Lookup>(const protocol::Spec&)> lookup;  // blocks; any thread calls it
-  int descriptor_limit = 0;                                               // see Clients
+  std::function<Result<protocol::Lookup>(const protocol::Record&, int64_t)> swap;  // the same
+  int descriptor_limit = 0;                                                        // see Clients
 };
 
 class Workload final : private protocol::GatewayEnvironment {
@@ -36,7 +37,9 @@ class Workload final : private protocol::GatewayEnvironment {
 
   void deliver(const Event& event) override { clients_.deliver(event); }
   void reset(protocol::GatewayId new_id, const std::string& reason) override;
+  void ask_etcd(std::function<Result<protocol::Lookup>()> request);
   void lookup() override;
+  void swap(const protocol::Record& objection, int64_t expected_revision) override;
   void accepted(protocol::Term term, const protocol::Member& primary) override;
   uint64_t random_id() override;
 

@@ -13,6 +13,9 @@ constexpr uint64_t kConfirmEvery = 256 * kKiB;
 constexpr Duration kImpatientAfter = 100ms;  // with input unanswered
 constexpr Duration kComplainAfter = 300ms;
 
+// Until a copy takes up a recovered record, none may know of it, and a second recovery could not exceed it.
+bool is_in_use(const Record& record) { return record.primary.id != 0 && !record.is_objection(); }
+
 }  // namespace
 
 GatewayStream::GatewayStream(GatewayEnvironment& environment, Network& network, GatewayId id, Record record,
@@ -23,7 +26,9 @@ GatewayStream::GatewayStream(GatewayEnvironment& environment, Network& network, 
       record_(std::move(record)),
       term_(record_.term),
       heard_(now),
-      waiting_since_(now) {}
+      waiting_since_(now) {
+  if (!is_in_use(record_)) term_ = record_.term = record_.version = 0;
+}
 
 bool GatewayStream::has_room() const { return unreleased_bytes() < kInputWindow; }
 
@@ -109,13 +114,22 @@ void GatewayStream::on_lookup(const Result<Lookup>& lookup, Time now) {
   looking_up_ = false;
   // A long outage must not have every gateway poll etcd at full speed.
   next_lookup_ = now + std::clamp<Duration>((now - waiting_since_) / 16, kRetryInterval, 1s);
-  if (lookup && lookup->state == Lookup::State::kFound) on_record(lookup->record, now);
+  if (lookup) saw_older_record_ = false;
+  if (!lookup || lookup->state != Lookup::State::kFound) return;
+  // This gateway may be all that remembers a record that etcd has lost (R11).
+  const bool read_is_later = version_at_lookup_ == record_.version;
+  if (const std::optional<Record> record = objection(record_, lookup->record); record && read_is_later) {
+    looking_up_ = true;
+    return environment_.swap(*record, lookup->revision);
+  }
+  on_record(lookup->record, now);
 }
 
 void GatewayStream::on_record(const Record& record, Time now) {
-  if (record.spec.id != record_.spec.id || record.version <= record_.version || record.term < term_) return;
-  // Until a copy takes up a recovered record, none may know of it, and a second recovery could not exceed it.
-  if (record.primary.id == 0) return;
+  if (record.spec.id != record_.spec.id) return;
+  saw_older_record_ |= record.version < record_.version;
+  if (record.version <= record_.version || record.term < term_) return;
+  if (!is_in_use(record)) return;
   const Record old = std::exchange(record_, record);
   if (member(old.primary.id) == nullptr) network_.disconnect(old.primary.id);
   for (const Member& replica : old.replicas) {
@@ -137,7 +151,7 @@ void GatewayStream::start_over(const std::string& reason, Time now) {
   for (const Member& replica : record_.replicas) network_.disconnect(replica.id);
   id_ = environment_.random_id();
   batch_.clear();
-  input_ = ByteQueue();
+  input_ = StreamBuffer();
   input_sent_ = output_received_ = output_confirmed_ = 0;
   connected_ = false;
   next_hello_ = heard_ = waiting_since_ = now;
@@ -149,6 +163,7 @@ Time GatewayStream::tick(Time now) {
   seal_batch();
   if (now - heard_ > kGatewayAbsentAfter) connected_ = false;
   if (connected_) send_input(now);
+  if (saw_older_record_) look_up(now);
 
   const bool impatient = !connected_ || now - waiting_since_ >= kImpatientAfter;
   if (impatient) {
@@ -172,13 +187,17 @@ void GatewayStream::send_input(Time now) {
   }
 }
 
+void GatewayStream::look_up(Time now) {
+  if (looking_up_ || now < next_lookup_) return;
+  looking_up_ = true;
+  version_at_lookup_ = record_.version;
+  environment_.lookup();
+}
+
 // Asks etcd who the primary is, greets it, and after a while the replicas too, one of which may have
 // taken over.
 void GatewayStream::search(Time now) {
-  if (!looking_up_ && now >= next_lookup_) {
-    looking_up_ = true;
-    environment_.lookup();
-  }
+  look_up(now);
   const auto greet = [&](const Member& copy) {
     if (copy.id == 0) return;
     network_.connect(copy);

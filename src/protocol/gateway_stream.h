@@ -20,6 +20,7 @@ class GatewayEnvironment {
   virtual void reset(GatewayId new_id, const std::string& reason) = 0;
   // Read the record from etcd, off this thread, and answer with on_lookup. One is asked for at a time.
   virtual void lookup() = 0;
+  virtual void swap(const Record& objection, int64_t expected_revision) = 0;  // in place of a lookup
   virtual void accepted(Term term, const Member& primary) = 0;  // its output is taken from now on
   virtual uint64_t random_id() = 0;
 };
@@ -52,6 +53,7 @@ class GatewayStream {
   void start_over(const std::string& reason, Time now);
   void seal_batch();
   void send_input(Time now);
+  void look_up(Time now);
   void search(Time now);
   const Member* member(PeerId id) const;
 
@@ -65,7 +67,7 @@ class GatewayStream {
   ConnectionId next_connection_ = 1;
 
   Bytes batch_;
-  ByteQueue input_;
+  StreamBuffer input_;
   uint64_t input_sent_ = 0;
   uint64_t output_received_ = 0;
   uint64_t output_confirmed_ = 0;
@@ -79,6 +81,8 @@ class GatewayStream {
   Time next_complaint_{};
   Time next_lookup_{};
   bool looking_up_ = false;
+  bool saw_older_record_ = false;  // which is late news, unless etcd has gone back
+  uint64_t version_at_lookup_ = 0;
 };
 
 }  // namespace ccr::protocol

@@ -29,7 +29,7 @@ Gateways::Gateways(const Context& context, Term term, const Streams& streams, Ti
       next_slot_(streams.next_slot()) {
   for (const auto& [id, stream] : streams.live()) {
     gateways_[id] = {.slot = stream.slot,
-                     .input = ByteQueue(stream.consumed),
+                     .input = StreamBuffer(stream.consumed),
                      .consumed = stream.consumed,
                      .fed = true,
                      .output_confirmed = stream.output.begin(),

@@ -40,7 +40,7 @@ class Gateways {
   };
   struct Gateway {
     uint64_t slot = 0;
-    ByteQueue input;     // not yet fed
+    StreamBuffer input;  // not yet fed
     size_t backlog = 0;  // its pieces when feed_guest began; each is one of the gateway's batches
     uint64_t consumed = 0;
     uint64_t resent_until = 0;  // the end of what it had when it greeted this primary

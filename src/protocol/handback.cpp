@@ -83,12 +83,8 @@ Time Handback::tick(Time now) {
 }
 
 void Handback::ask_around(Time now) {
-  const Record& record = context_.record();
   next_question_ = now + kReopenAfter;
-  std::vector<Member> asked = record.replicas;
-  asked.push_back(witness());
-  if (record.primary.id != 0) asked.push_back(record.primary);
-  for (const Member& member : asked) {
+  for (const Member& member : context_.record().members()) {
     context_.network.connect(member);
     context_.network.send(member.id, Lane::kProbe, Ask{term_});
   }

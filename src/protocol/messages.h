@@ -19,10 +19,10 @@ enum class Lane : uint8_t { kData, kControl, kProbe, kGateway };
 struct Heartbeat {
   Term term = 0;
   uint64_t stamp = 0;
-  Index released = 0;  // the replica may apply this much
-  uint64_t record_version = 0;
-  bool stuck = false;  // alive, but unable to serve: counts as silence
-  bool yield = false;  // take over now
+  Index released = 0;           // the replica may apply this much
+  uint64_t record_version = 0;  // 0 while the sender doubts its record
+  bool stuck = false;           // alive, but unable to serve: counts as silence
+  bool yield = false;           // take over now
   auto fields() { return std::tie(term, stamp, released, record_version, stuck, yield); }
 };
 
@@ -109,7 +109,8 @@ struct Welcome {
   auto fields() { return std::tie(term, input_offset); }
 };
 
-// Copy to gateway, so that a gateway that cannot reach etcd still follows a failover.
+// Copy to gateway, so that a gateway that cannot reach etcd still follows a failover. Also between copies,
+// of which one doubts its record (R11).
 struct Roster {
   Record record;
   auto fields() { return std::tie(record); }

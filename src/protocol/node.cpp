@@ -12,9 +12,15 @@ Node::Node(Environment& environment, Network& network, Member self, Record known
       keeper_(environment, std::move(known), revision),
       context_{environment, network, keeper_, self_} {}
 
-void Node::start_as_first_primary(Time now) { become_primary({{Log(Position{.term = record().term})}}, now); }
+void Node::start_as_first_primary(Time now) {
+  keeper_.confirm(now);
+  become_primary({{Log(Position{.term = record().term})}}, now);
+}
 
-void Node::start_empty(Time now) { become_replica(std::nullopt, 0, now - kLeaseOutwait, now); }
+void Node::start_empty(Time now) {
+  keeper_.confirm(now);
+  become_replica(std::nullopt, 0, now - kLeaseOutwait, now);
+}
 
 void Node::start_from_disk(Term term, const Position& base, const std::vector<Position>& entries, Time now) {
   Holding holding{Log(base), {}, base.index};
@@ -23,6 +29,7 @@ void Node::start_from_disk(Term term, const Position& base, const std::vector<Po
 }
 
 void Node::start_restoring(const Member& source, Time now) {
+  keeper_.confirm(now);  // the witness that asks for it is in no doubt
   restore_ = std::make_unique<Restore>(context_, source, now);
 }
 
@@ -69,16 +76,34 @@ void Node::notice_stall(Time now) {
 
 void Node::on_message(PeerId from, Lane lane, const Message& message, Time now) {
   notice_stall(now);
+  if (const auto* roster = std::get_if<Roster>(&message)) return on_roster(from, roster->record, now);
   if (primary_) return primary_->on_message(from, lane, message, now);
   if (restore_) return restore_->on_message(from, message, now);
   if (handback_) return handback_->on_message(from, message, now);
   on_replica_message(from, lane, message, now);
 }
 
+void Node::on_roster(PeerId from, const Record& theirs, Time now) {
+  if (theirs.version < record().version) context_.network.send(from, Lane::kProbe, Roster{record()});
+  keeper_.hear_of(theirs, now);
+}
+
+// A copy that knows a later record may be cut off from etcd, and then cannot object by itself (R11).
+void Node::compare_records(Time now) {
+  if (!keeper_.is_in_doubt(now) || now < next_comparison_ || !record().names(self_.id)) return;
+  next_comparison_ = now + kObjectionTime / 8;
+  for (const Member& member : record().members()) {
+    if (member.id == self_.id) continue;
+    context_.network.connect(member);
+    context_.network.send(member.id, Lane::kProbe, Roster{record()});
+  }
+}
+
 void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Time now) {
   const auto admit = [&](const Heartbeat& heartbeat) {
     if (!replica_->admit(from, lane, heartbeat.term, now)) return false;
     suspicion_->on_heartbeat(heartbeat, now);
+    keeper_.on_heartbeat(heartbeat, now);
     if (heartbeat.record_version > record().version && now >= next_check_) {
       next_check_ = now + kRetryInterval;
       keeper_.refresh();
@@ -173,6 +198,8 @@ Time Node::tick(Time now) {
     if (handback_->is_over()) discard("the record does not name this bridge");
   }
   if (primary_) due = primary_->tick(now);
+  compare_records(now);
+  if (keeper_.is_in_doubt(now)) due = std::min(due, now + kReopenAfter);
   due = std::min({due, keeper_.tick(now), now + kLookupInterval});
   due_ = due;
   return due;

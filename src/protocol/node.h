@@ -62,6 +62,8 @@ class Node {
   void discard(const std::string& reason);
   void notice_stall(Time now);
   void on_replica_message(PeerId from, Lane lane, const Message& message, Time now);
+  void on_roster(PeerId from, const Record& theirs, Time now);
+  void compare_records(Time now);
   Time tick_replica(Time now);
   void part(Time now);
   void take_over(Time now);
@@ -85,6 +87,7 @@ class Node {
   Time next_restore_{};
   Time disk_tested_for_{};
   Time next_check_{};
+  Time next_comparison_{};
   std::optional<Time> due_;
   std::string takeover_cause_;
   std::string discarded_;

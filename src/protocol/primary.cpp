@@ -174,6 +174,7 @@ Time Primary::tick(Time now) {
     switching_since_.reset();
     yielded_ = false;
   }
+  if (replicas_.all_answer(now)) context_.keeper.confirm(now);
   if (!is_vetting(now)) replicas_.tick(now);
   if (replicas_.wants_fresh_epoch()) append({}, {}, true);
   bridge_.extend(holding_.log, released_, now);
@@ -219,10 +220,13 @@ void Primary::send_to_replicas(Time now) {
     next_heartbeat_ = now;
   }
   const bool beats = now >= next_heartbeat_;
-  if (beats) next_heartbeat_ = now + kHeartbeatInterval;
+  if (beats) {
+    const bool idle = std::exchange(released_at_heartbeat_, released_) == holding_.applied;
+    next_heartbeat_ = now + (idle ? kIdleHeartbeatInterval : kHeartbeatInterval);
+  }
   Heartbeat heartbeat{.term = term_,
                       .stamp = static_cast<uint64_t>(now.time_since_epoch().count()),
-                      .record_version = context_.record().version,
+                      .record_version = context_.keeper.is_in_doubt(now) ? 0 : context_.record().version,
                       .stuck = replicas_.is_stuck(now) || is_out_of_reach(now),
                       .yield = yielded_};
   for (Follower& follower : replicas_.followers()) {

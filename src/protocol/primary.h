@@ -108,6 +108,7 @@ class Primary {
   Index first_index_ = 0;  // of this term
   Index released_ = 0;
   Index digest_at_ = 0;
+  Index released_at_heartbeat_ = 0;
   Time next_heartbeat_{};
   Time next_floor_{};
   uint64_t floor_ = 0;

@@ -5,6 +5,11 @@
 #include "base/json.h"
 
 namespace ccr::protocol {
+namespace {
+
+constexpr std::string_view kObjection = "etcd has gone back to an old record: run `ccr recover`";
+
+}  // namespace
 
 std::string_view name_of(Role role) {
   return role == Role::kPrimary ? "primary" : role == Role::kStandby ? "standby" : "witness";
@@ -22,6 +27,26 @@ bool Record::has_replica(CopyId id) const {
 bool Record::names(CopyId id) const {
   return primary.id == id || has_replica(id) ||
          (bridge && (bridge->log.id == id || bridge->witness.id == id));
+}
+
+std::vector<Member> Record::members() const {
+  std::vector<Member> all = replicas;
+  if (primary.id != 0) all.push_back(primary);
+  if (bridge) all.push_back(bridge->witness);
+  return all;
+}
+
+bool Record::is_objection() const { return halted == kObjection; }
+
+// It keeps the later record, so that a recovery starts from that even if its last holder has gone by then.
+std::optional<Record> objection(const Record& known, const Record& stored) {
+  const bool forks = known.version == stored.version && !stored.is_objection() && known != stored;
+  if (known.version <= stored.version && known.term <= stored.term && !forks) return std::nullopt;
+  Record record = known;
+  record.version = std::max(known.version, stored.version + 1);
+  record.term = std::max(known.term, stored.term);
+  record.halted = kObjection;
+  return record;
 }
 
 void to_json(nlohmann::json& json, Role role) { json = name_of(role); }

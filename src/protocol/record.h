@@ -94,8 +94,14 @@ struct Record {
   const Member* replica(Role role) const;
   bool has_replica(CopyId id) const;
   bool names(CopyId id) const;  // in any part
+  std::vector<Member> members() const;
+  bool is_objection() const;  // not to be acted on: only `ccr recover` may replace it
   bool operator==(const Record&) const = default;
 };
+
+// What to swap for `stored`, if `known` was seen before that was read, and shows that etcd has gone back
+// (R11).
+std::optional<Record> objection(const Record& known, const Record& stored);
 
 // What a linearizable read of etcd returns.
 struct Lookup {

@@ -7,8 +7,32 @@ namespace ccr::protocol {
 RecordKeeper::RecordKeeper(Environment& environment, Record known, int64_t revision)
     : environment_(environment), record_(std::move(known)), revision_(revision), wanted_(revision == 0) {}
 
+void RecordKeeper::confirm(Time now) {
+  in_touch_at_ = now;
+  doubted_until_ = {};
+}
+
+// Heartbeats that waited in a socket come in one burst, so only a steady run of them says anything about now.
+void RecordKeeper::on_heartbeat(const Heartbeat& heartbeat, Time now) {
+  if (heartbeat.stuck || heartbeat.record_version != record_.version) return;
+  if (now - std::exchange(vouched_at_, now) >= kAskWitnessAfter) vouched_since_ = now;
+  if (now - vouched_since_ >= kAskWitnessAfter) confirm(now);
+}
+
+void RecordKeeper::hear_of(const Record& record, Time now) {
+  if (record.version <= (hearsay_ ? *hearsay_ : record_).version) return;
+  hearsay_ = record;
+  heard_at_ = now;
+  wanted_ = true;
+}
+
+bool RecordKeeper::is_in_doubt(Time now) const {
+  return !in_touch_at_ || now - *in_touch_at_ > kOutOfTouchAfter || now < doubted_until_;
+}
+
 bool RecordKeeper::can_propose(Time now) const {
-  return !asked_at_ && now >= next_request_ && revision_ != 0 && fault_.empty() && !deleted_;
+  return !asked_at_ && now >= next_request_ && revision_ != 0 && fault_.empty() && !deleted_ && !hearsay_ &&
+         !is_in_doubt(now);
 }
 
 void RecordKeeper::propose(Record record, Time now) {
@@ -32,11 +56,14 @@ void RecordKeeper::on_lookup(const Result<Lookup>& lookup, Time now) {
   failing_since_.reset();
   deleted_ = lookup->state == Lookup::State::kDeleted;
   if (deleted_) return;
-  if (lookup->state == Lookup::State::kMissing || lookup->record.version < record_.version) {
+  note_touch(*lookup, asked_at, now);
+  if (hearsay_ && asked_at <= heard_at_) return refresh();  // the read may be older than the news
+  if (lookup->state == Lookup::State::kMissing || object_to(*lookup, now) || lookup->record.is_objection()) {
     next_request_ = now + kReopenAfter * 5;
     return set_fault("etcd has lost this workload's record or holds an old one: run `ccr recover`");
   }
   set_fault("");
+  hearsay_.reset();
   read_at_ = asked_at;
   floor_ = lookup->floor;
   if (lookup->revision != revision_ || lookup->record.version != record_.version) unsettled_ = false;
@@ -44,6 +71,28 @@ void RecordKeeper::on_lookup(const Result<Lookup>& lookup, Time now) {
   if (lookup->record.version == record_.version) return;
   record_ = lookup->record;
   environment_.remember(record_);
+}
+
+void RecordKeeper::note_touch(const Lookup& lookup, Time asked_at, Time now) {
+  const bool was_away = !in_touch_at_ || now - *in_touch_at_ > kOutOfTouchAfter;
+  // Unless a recovery has brought the record back, a restore has.
+  const bool reappears = !fault_.empty() && lookup.state == Lookup::State::kFound &&
+                         !lookup.record.is_objection() && lookup.record.version <= record_.version;
+  if (was_away || reappears) doubted_until_ = now + kObjectionTime;
+  in_touch_at_ = std::max(in_touch_at_.value_or(asked_at), asked_at);
+}
+
+bool RecordKeeper::object_to(const Lookup& lookup, Time now) {
+  const std::optional<Record> record = objection(hearsay_ ? *hearsay_ : record_, lookup.record);
+  if (!record) return false;
+  asked_at_ = now;
+  environment_.swap(*record, lookup.revision);
+  return true;
+}
+
+// Without word from its peers, only etcd keeps this copy in touch.
+Time RecordKeeper::next_poll() const {
+  return std::min(next_poll_, in_touch_at_.value_or(Time()) + kOutOfTouchAfter / 2);
 }
 
 void RecordKeeper::set_fault(const std::string& fault) {
@@ -56,12 +105,12 @@ Time RecordKeeper::tick(Time now) {
   if (now < next_request_) return next_request_;
   if (unsettled_ && can_propose(now)) {
     propose(record_, now);  // changes nothing but the revision, after which the earlier swap cannot apply
-  } else if (wanted_ || now >= next_poll_ || !fault_.empty()) {
+  } else if (wanted_ || now >= next_poll() || !fault_.empty()) {
     wanted_ = false;
     asked_at_ = now;
     environment_.lookup();
   }
-  return asked_at_ ? Time::max() : next_poll_;
+  return asked_at_ ? Time::max() : next_poll();
 }
 
 Record taken_over(Record record, Member successor) {

@@ -1,5 +1,9 @@
 // One copy's view of its record in etcd, and its swaps. A swap that failed may still apply, so it stays
 // unsettled until the record is seen at another revision (R3, R4).
+//
+// etcd may have been restored from a backup (R11). A copy that knows a later record swaps in an objection.
+// One that has been out of touch cannot tell, so it proposes nothing until all others have had time to
+// object.
 #pragma once
 
 #include "protocol/environment.h"
@@ -12,6 +16,10 @@ class RecordKeeper {
   RecordKeeper(Environment& environment, Record known, int64_t revision);
 
   void refresh() { wanted_ = true; }
+  void confirm(Time now);  // its peers show that no swap has passed this copy by
+  void on_heartbeat(const Heartbeat& heartbeat, Time now);
+  void hear_of(const Record& record, Time now);  // from another copy
+  bool is_in_doubt(Time now) const;
   bool can_propose(Time now) const;
   void propose(Record record, Time now);  // needs can_propose
   void on_lookup(const Result<Lookup>& lookup, Time now);
@@ -29,6 +37,9 @@ class RecordKeeper {
 
  private:
   void set_fault(const std::string& fault);
+  void note_touch(const Lookup& lookup, Time asked_at, Time now);
+  bool object_to(const Lookup& lookup, Time now);
+  Time next_poll() const;
 
   Environment& environment_;
   Record record_;
@@ -38,8 +49,14 @@ class RecordKeeper {
   std::string fault_;
   bool unsettled_ = false;
   std::optional<Time> failing_since_;
-  std::optional<Time> asked_at_;  // of the request under way
-  std::optional<Time> read_at_;   // when the last one that succeeded was made
+  std::optional<Time> asked_at_;     // of the request under way
+  std::optional<Time> read_at_;      // when the last one that succeeded was made
+  std::optional<Time> in_touch_at_;  // when etcd or its peers last vouched for the record
+  Time doubted_until_{};
+  Time vouched_since_{};  // by heartbeats, without a gap
+  Time vouched_at_{};
+  std::optional<Record> hearsay_;  // later than record_
+  Time heard_at_{};
   bool wanted_;
   Time next_request_{};
   Time next_poll_{};

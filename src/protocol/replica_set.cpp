@@ -323,6 +323,11 @@ Index ReplicaSet::needed_after(Index released, Time now) const {
   return needed;
 }
 
+bool ReplicaSet::all_answer(Time now) const {
+  const auto is_silent = [&](const Follower& one) { return one.recorded && !one.within_lease(now); };
+  return !context_.record().replicas.empty() && std::ranges::none_of(followers_, is_silent);
+}
+
 bool ReplicaSet::is_stuck(Time now) const {
   const auto is_silent = [&](const Follower& follower) {
     return now - follower.heard() >= kDropReplicaAfter;

@@ -35,6 +35,7 @@ class ReplicaSet {
   // A recruit starts and joins only in a tick that finds the log at the end of an epoch.
   bool awaits_epoch_end() const { return recruit_ && (!recruit_->started || recruit_->filled); }
   bool is_stuck(Time now) const;
+  bool all_answer(Time now) const;  // so no recorded replica has taken over
 
   std::string why_holding(Time now) const;
   std::string why_unprotected() const;  // empty if it is protected, given that it is releasing

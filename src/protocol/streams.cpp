@@ -11,18 +11,18 @@ constexpr size_t kMaxUpdateSize = 4 * kMiB;
 
 }  // namespace
 
-void ByteQueue::push(Blob piece) {
+void StreamBuffer::push(Blob piece) {
   if (piece.empty()) return;
   end_ += piece.size();
   pieces_.push_back({end_, std::move(piece)});
 }
 
-void ByteQueue::drop_before(uint64_t offset) {
+void StreamBuffer::drop_before(uint64_t offset) {
   begin_ = std::clamp(offset, begin_, end_);
   while (!pieces_.empty() && pieces_.front().end <= begin_) pieces_.pop_front();
 }
 
-Blob ByteQueue::piece_at(uint64_t offset) const {
+Blob StreamBuffer::piece_at(uint64_t offset) const {
   CCR_CHECK(offset >= begin_ && offset < end_);
   const Piece& piece = *std::ranges::upper_bound(pieces_, offset, {}, &Piece::end);
   return piece.bytes.slice(piece.bytes.view().last(piece.end - offset));
@@ -112,7 +112,7 @@ Result<Streams> Streams::load(ByteView saved) {
   }
   for (uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
     Stream& stream = streams.live_[reader.fixed<GatewayId>()];
-    stream = {reader.varint(), reader.varint(), ByteQueue(reader.varint())};
+    stream = {reader.varint(), reader.varint(), StreamBuffer(reader.varint())};
     for (ByteView piece = reader.sized(); !piece.empty(); piece = reader.sized()) {
       stream.output.push(Blob::copy_of(piece));
     }

@@ -12,9 +12,9 @@
 namespace ccr::protocol {
 
 // A window onto an endless stream of bytes, kept in the pieces in which it arrived.
-class ByteQueue {
+class StreamBuffer {
  public:
-  explicit ByteQueue(uint64_t offset = 0) : begin_(offset), end_(offset) {}
+  explicit StreamBuffer(uint64_t offset = 0) : begin_(offset), end_(offset) {}
 
   void push(Blob piece);
   void drop_before(uint64_t offset);
@@ -39,7 +39,7 @@ class ByteQueue {
 struct Stream {
   uint64_t slot = 0;
   uint64_t consumed = 0;  // input offset
-  ByteQueue output;       // events
+  StreamBuffer output;    // events
 };
 
 // One gateway's share of an entry.

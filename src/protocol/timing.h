@@ -6,6 +6,8 @@
 namespace ccr::protocol {
 
 inline constexpr Duration kHeartbeatInterval = 25ms;
+// While the guest writes nothing. It must leave an answer time to come within the lease, for R9.
+inline constexpr Duration kIdleHeartbeatInterval = 35ms;
 // While entries are unacknowledged. The lease then survives a longer queue, or a few lost packets.
 inline constexpr Duration kHurriedHeartbeatInterval = 5ms;
 inline constexpr Duration kLease = 60ms;
@@ -33,6 +35,8 @@ inline constexpr Duration kRetireClosedAfter = 1500ms;
 inline constexpr Duration kRetireSilentAfter = 5s;
 
 inline constexpr Duration kLookupInterval = 3s;
+inline constexpr Duration kOutOfTouchAfter = 2s;  // time enough to miss a swap, and then a restore of etcd
+inline constexpr Duration kObjectionTime = kLookupInterval + 1s;
 inline constexpr Duration kRetryInterval = 20ms;
 
 }  // namespace ccr::protocol

@@ -126,8 +126,8 @@ class ToyPrimary {
 };
 
 inline Surroundings without_etcd(const net::Security& security) {
-  return {security, [](const protocol::Spec&) -> Result<protocol::Lookup> { return fail("no etcd"); },
-          INT_MAX};
+  const auto unreachable = [](const auto&...) -> Result<protocol::Lookup> { return fail("no etcd"); };
+  return {security, unreachable, unreachable, INT_MAX};
 }
 
 inline void send_all(const Fd& socket, ByteView bytes) {

@@ -7,7 +7,7 @@
 namespace ccr::protocol {
 namespace {
 
-Bytes contents(const ByteQueue& queue) {
+Bytes contents(const StreamBuffer& queue) {
   Bytes all;
   while (all.size() < queue.size()) append(all, queue.piece_at(queue.begin() + all.size()).view());
   return all;
@@ -25,9 +25,9 @@ std::vector<StreamUpdate> random_updates(Random& random, const Streams& streams)
   return updates;
 }
 
-TEST(ByteQueue, ActsAsAWindowOntoOneLongString) {
+TEST(StreamBuffer, ActsAsAWindowOntoOneLongString) {
   Random random(1);
-  ByteQueue queue;
+  StreamBuffer queue;
   Bytes whole;
   uint64_t begin = 0;
   for (int round = 0; round < 2000; ++round) {

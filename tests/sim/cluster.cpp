@@ -38,6 +38,17 @@ Cluster::Cluster(World& in, const Shape& of)
 void Cluster::on_record(const Record& record) {
   world.trace("etcd: {}", describe(record));
   observer.on_record(record);
+  announce(record);
+}
+
+void Cluster::restore_etcd(const Lookup& backup) {
+  world.trace("etcd is restored: {}", describe(backup.record));
+  etcd.restore(backup);
+  etcd.machine.powered = true;
+  announce(backup.record);
+}
+
+void Cluster::announce(const Record& record) {
   for (Gateway& gateway : gateways_) {  // their watches, which may stay silent
     if (!gateway.alive() || !gateway.machine().talks_to(etcd.machine) || world.random.one_in(3)) continue;
     gateway.post(world.random.between(1ms, 50ms), [&gateway, record] { gateway.on_record(record); });
@@ -77,6 +88,11 @@ bool Cluster::all_answered() const {
   return std::ranges::all_of(gateways_, [](const Gateway& gateway) {
     return !gateway.alive() || (gateway.connected() && gateway.all_answered());
   });
+}
+
+bool Cluster::remembers_version(uint64_t version) {
+  return std::ranges::any_of(
+      copies_, [&](Copy& copy) { return copy.alive() && copy.node().record().version >= version; });
 }
 
 bool Cluster::could_serve() {

@@ -40,6 +40,7 @@ class Cluster {
   std::vector<Machine*> machines();
   bool is_protected();
   bool all_answered() const;
+  bool remembers_version(uint64_t version);  // or a later one: some running copy does
   // A recorded copy, one more host, etcd and a gateway all work and reach each other.
   bool could_serve();
   bool run_until(const std::function<bool()>& condition, Duration limit);
@@ -47,6 +48,8 @@ class Cluster {
   uint64_t new_id() { return ++last_id_; }
   Result<Member> place(Copy& asker, const HostWish& wish);
   void reopen(Host& host, const std::shared_ptr<Disk>& disk);
+
+  void restore_etcd(const Lookup& backup);
 
   // Of a host or a gateway.
   void kill(Machine& machine);
@@ -72,6 +75,7 @@ class Cluster {
 
  private:
   void on_record(const Record& record);
+  void announce(const Record& record);
   Copy& add_copy(Host& host, const Member& member, std::shared_ptr<Disk> disk, std::optional<Record> known,
                  int64_t revision = 0);
   void reclaim_spares(Host& host);

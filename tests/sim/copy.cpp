@@ -186,14 +186,25 @@ Duration Copy::sync_time() {
 void Copy::sync_soon() {
   if (!disk_->dirty() || std::exchange(syncing_, true)) return;
   post(sync_time(), [this] {
+    if (host_.disk_full) {
+      fail_storage("its disk is full");
+      return reopen_once_there_is_room();
+    }
     syncing_ = false;
-    if (host_.disk_full) return fail_storage("its disk is full");
     if (host_.disk_stalls == 0) {
       const Ticket durable = disk_->sync(world_.random);
       if (Replica* replica = node_->replica()) replica->on_stored(durable);
     }
     if (world_.random.one_in(8)) disk_->merge_through(applied_.index);
     sync_soon();
+  });
+}
+
+void Copy::reopen_once_there_is_room() {
+  post(1s, [this] {
+    if (host_.disk_full) return reopen_once_there_is_room();
+    kill();
+    if (!facts_.destroyed) cluster_.reopen(host_, disk_);
   });
 }
 

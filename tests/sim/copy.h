@@ -41,6 +41,7 @@ class Copy final : public Endpoint, private Environment {
   Ticket write(Disk::Write write);
   Duration sync_time();
   void sync_soon();
+  void reopen_once_there_is_room();
   void sync_bridge_soon();
   std::shared_ptr<Disk> abandon_bridge();
   // Runs `then` on the other copy once `duration` has passed and that can be reached, or else `otherwise`

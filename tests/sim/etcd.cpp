@@ -5,10 +5,17 @@ namespace ccr::sim {
 void Etcd::put(const Record& record) {
   const uint64_t floor = record.generation == state_.record.generation ? state_.floor : 0;
   state_ = {Lookup::State::kFound, record, state_.revision + 1, floor};
+  if (record.is_objection()) return world_.trace("etcd: an objection at version {}", record.version);
+  forgotten_ = 0;
   on_change_(record);
 }
 
 void Etcd::lose_everything() { state_ = {Lookup::State::kMissing, state_.record, 0, 0}; }
+
+void Etcd::restore(const Lookup& backup) {
+  forgotten_ = state_.record.version;
+  state_ = backup;
+}
 
 void Etcd::lookup(Process& client, Reply reply) {
   request(client, [] {}, std::move(reply));
@@ -19,6 +26,8 @@ void Etcd::swap(Process& client, const Record& record, int64_t expected_revision
       machine.reaches(client.machine()) || world_.now() - last_answered_[&client] < kTimeToKnow;
   const auto compare_and_swap = [this, &client, record, expected_revision, could_not_know] {
     if (is_lost() || state_.revision != expected_revision || state_.record.version >= record.version) return;
+    require(record.version > forgotten_ || record.is_objection(),
+            "R11: a swap built on a record from etcd's backup");
     if (could_not_know && !machine.reaches(client.machine())) ++unheard_swaps;
     put(record);
   };

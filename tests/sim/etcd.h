@@ -16,10 +16,12 @@ class Etcd {
 
   void put(const Record& record);
   void lose_everything();
+  void restore(const Lookup& backup);
   void lookup(Process& client, Reply reply);
   void swap(Process& client, const Record& record, int64_t expected_revision, Reply reply);
   void raise_floor(Process& client, uint64_t generation, uint64_t progress);
   const Lookup& state() const { return state_; }  // once lost, it still shows the last record to the observer
+  bool is_behind() const { return forgotten_ != 0; }
   bool is_lost() const { return state_.state == Lookup::State::kMissing; }
 
   Machine machine;
@@ -33,6 +35,7 @@ class Etcd {
   std::function<void(const Record&)> on_change_;
   std::map<const Process*, Time> last_answered_;
   Lookup state_;
+  uint64_t forgotten_ = 0;  // the last version before a restore, until a later one is written
 };
 
 }  // namespace ccr::sim

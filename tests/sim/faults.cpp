@@ -234,6 +234,20 @@ void Faults::lose_etcd() {
   begin("lose etcd's data", [this] { recover(cluster_, false); });
 }
 
+bool Faults::restore_etcd() {
+  const Lookup backup = cluster_.etcd.state();
+  for (uint64_t left = 1 + random_.below(3); left > 0; --left) {
+    inject_lasting();
+    world_.run_for(random_.between(0ms, 3s));
+  }
+  cluster_.etcd.machine.powered = false;
+  world_.run_for(kOutOfTouchAfter + random_.between(1s, 3s));
+  cluster_.etcd.machine.powered = true;
+  if (!cluster_.remembers_version(backup.record.version + 1)) return false;
+  cluster_.restore_etcd(backup);
+  return true;
+}
+
 void Faults::wipe_disk() {
   Host& host = victim();
   take_down(host.machine);
@@ -270,19 +284,11 @@ void Faults::stall_disk() {
   begin("stall the disk of " + host.machine.name(), [&host] { --host.disk_stalls; });
 }
 
-// A witness that has failed serves again only after its host restarts, which is part of making room.
 void Faults::fill_disk() {
   Host& host = victim();
   host.disk_full = true;
   cluster_.observer.disks_sound = false;
-  begin("fill the disk of " + host.machine.name(), [this, &host] {
-    host.disk_full = false;
-    const std::optional<Bridge>& bridge = cluster_.record().bridge;
-    Copy* witness = bridge ? cluster_.find(bridge->witness.id) : cluster_.holder(Role::kWitness);
-    if (witness == nullptr || &witness->host() != &host || !witness->node().replica()->is_broken()) return;
-    cluster_.kill(host.machine);
-    cluster_.start(host.machine);
-  });
+  begin("fill the disk of " + host.machine.name(), [&host] { host.disk_full = false; });
 }
 
 void Faults::starve_standby() {

@@ -17,6 +17,7 @@ class Faults {
   void inject_lasting();      // one that ends only with heal()
   void cut_power_in_turns();  // and nothing else, so every disk survives
   void narrow_link();
+  bool restore_etcd();  // from before some lasting faults; false if nothing that runs could tell
   void heal();
 
  private:

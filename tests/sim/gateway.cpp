@@ -84,6 +84,11 @@ void Gateway::lookup() {
   cluster_.etcd.lookup(*this, [this](const Result<Lookup>& lookup) { stream_.on_lookup(lookup, now()); });
 }
 
+void Gateway::swap(const Record& objection, int64_t expected_revision) {
+  cluster_.etcd.swap(*this, objection, expected_revision,
+                     [this](const Result<Lookup>& lookup) { stream_.on_lookup(lookup, now()); });
+}
+
 void Gateway::accepted(Term term, const Member& primary) {
   world_.trace("{} accepts {} in term {}", machine().name(), primary.host, term);
 }

@@ -37,6 +37,7 @@ class Gateway final : public Endpoint, private GatewayEnvironment {
   void deliver(const Event& event) override;
   void reset(GatewayId new_id, const std::string& reason) override;
   void lookup() override;
+  void swap(const Record& objection, int64_t expected_revision) override;
   void accepted(Term term, const Member& primary) override;
   uint64_t random_id() override;
 

@@ -163,6 +163,19 @@ Ending run_power_cuts(Cluster& cluster, Faults& faults) {
   return Ending::kPowerCuts;
 }
 
+// Nothing may be swapped or lost before an operator comes, and then the workload must come back.
+void restore_etcd_under_running_hosts(Cluster& cluster, Faults& faults) {
+  cluster.trading = true;
+  const bool restored = faults.restore_etcd();
+  faults.heal();
+  if (!restored) return;
+  cluster.world.run_for(2 * kObjectionTime);
+  require(cluster.record().is_objection() || !cluster.etcd.is_behind(),
+          "R11: nobody objected to a record from etcd's backup");
+  if (recover(cluster, false) || recover(cluster, true))
+    require(settle(cluster), "`ccr recover` did not bring the workload back after a restore of etcd");
+}
+
 }  // namespace
 
 Outcome run(uint64_t seed, Trace trace) {
@@ -191,6 +204,7 @@ Outcome run(uint64_t seed, Trace trace) {
     } else {
       outcome.ending = run_single_fault(cluster, faults);
       outcome.pause = cluster.longest_wait;
+      if (random.one_in(2)) restore_etcd_under_running_hosts(cluster, faults);
     }
   } catch (const UnnoticedRollback&) {
     outcome.ending = Ending::kRollbackUnnoticed;

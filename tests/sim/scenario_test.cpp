@@ -55,6 +55,21 @@ class Scenario : public testing::TestWithParam<uint64_t> {
     world.run_for(1s);
     for (Host& host : cluster.hosts) cluster.start(host.machine);
   }
+  // The frozen standby misses its own removal, and etcd then forgets that too.
+  void restore_etcd_behind_a_frozen_standby() {
+    const Lookup backup = cluster.etcd.state();
+    standby->machine.pause();
+    world.run_for(1s);
+    expect_protected();
+    cluster.etcd.machine.powered = false;
+    world.run_for(1s);
+    cluster.restore_etcd(backup);
+  }
+  void expect_objection_once_the_standby_wakes() {
+    standby->machine.resume();
+    world.run_for(10s);
+    EXPECT_TRUE(record().is_objection());
+  }
   void expect_back_unaided() {
     expect_protected();
     EXPECT_EQ(record().generation, 0);
@@ -309,6 +324,76 @@ TEST_P(Scenario, ALostEtcdIsRebuiltFromTheCopies) {
   EXPECT_TRUE(recover(cluster, false));
   expect_protected();
   EXPECT_EQ(cluster.resets, 0);
+}
+
+TEST_P(Scenario, ADroppedStandbyDoesNotTakeOverFromARestoredEtcd) {
+  restore_etcd_behind_a_frozen_standby();
+  expect_objection_once_the_standby_wakes();
+  EXPECT_TRUE(recover(cluster, false));
+  expect_back_unaided();
+}
+
+TEST_P(Scenario, ACopyThatCannotReachARestoredEtcdObjectsThroughAnother) {
+  restore_etcd_behind_a_frozen_standby();
+  for (Machine* machine : cluster.machines()) {
+    if (machine != &standby->machine) cut(*machine, cluster.etcd.machine);
+  }
+  expect_objection_once_the_standby_wakes();
+}
+
+TEST_P(Scenario, AGatewayAloneObjectsToARestoredEtcd) {
+  restore_etcd_behind_a_frozen_standby();
+  for (Host& host : cluster.hosts) {
+    if (&host != standby) cluster.power_off(host.machine);
+  }
+  expect_objection_once_the_standby_wakes();
+  EXPECT_FALSE(recover(cluster, false));
+}
+
+TEST_P(Scenario, AGatewayThatIsBeingServedObjectsToARestoredEtcd) {
+  const Record old = record();
+  restore_etcd_behind_a_frozen_standby();
+  for (Host& host : cluster.hosts) {
+    if (&host == standby) continue;
+    cut(host.machine, cluster.etcd.machine);
+    cut(host.machine, standby->machine);
+  }
+  Gateway* gateway = cluster.gateway_on(cluster.gateway_machines.front());
+  gateway->handle([&] { gateway->on_record(old); });  // a real watch is not silent for long
+  expect_objection_once_the_standby_wakes();
+}
+
+TEST_P(Scenario, AnIdleWorkloadStaysProtectedAndFailsOverAsFast) {
+  Cluster idle(world, {.timer_gap = 1h});
+  idle.trading = false;
+  ASSERT_TRUE(idle.run_until([&] { return idle.is_protected(); }, 10s));
+  EXPECT_FALSE(idle.run_until([&] { return !idle.is_protected(); }, 10s));
+  idle.holder(Role::kPrimary)->machine().pause();
+  world.run_for(kTakeOverAfter + 20ms);
+  EXPECT_EQ(idle.record().term, 2);
+}
+
+TEST_P(Scenario, AFailoverJustAfterAnOutageOfEtcdIsQuick) {
+  cluster.etcd.machine.powered = false;
+  world.run_for(20s);
+  cluster.etcd.machine.powered = true;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.is_protected(); }, 1s));
+  cluster.power_off(primary->machine);
+  expect_protected();
+  EXPECT_LT(cluster.longest_wait, 500ms);
+}
+
+TEST_P(Scenario, AGatewayThatStartsFromARecoveredRecordSurvivesItsLoss) {
+  Machine& gateway = cluster.gateway_machines.front();
+  cluster.kill(gateway);
+  Record recovered = record();
+  recovered.primary = {};
+  recovered.term = recovered.version += 4;
+  cluster.etcd.put(recovered);
+  cluster.start(gateway);
+  cluster.etcd.lose_everything();
+  EXPECT_TRUE(recover(cluster, false));
+  expect_protected();
 }
 
 TEST(Simulator, ASeedReplaysExactly) {

@@ -91,6 +91,30 @@ def test_recover_after_etcd_is_lost(trial, finish):
     finish(trial)
 
 
+def test_a_dropped_standby_does_not_take_over_from_a_restored_etcd(start_trial, finish):
+    trial = start_trial(hosts=4)
+    cluster = trial.cluster
+    cluster.freeze(*cluster.etcd)
+    for name in cluster.etcd:
+        shutil.copytree(cluster.data / name, cluster.data / f"{name}.backup")
+    cluster.repair()
+    trial.wait_until_protected()
+    cluster.freeze(STANDBY)
+    trial.wait_until_protected(without=[STANDBY])
+    trial.serve_for(2)
+
+    cluster.kill(*cluster.etcd)
+    for name in cluster.etcd:
+        cluster.wipe(name)
+        (cluster.data / f"{name}.backup").rename(cluster.data / name)
+    cluster.repair()
+    for name in ("chain", "matcher"):
+        row = trial.wait_for_status("an objection", lambda row: "gone back" in row["reason"], name)
+        assert row["term"] == 1
+    assert run(cluster.control.command("recover", "--all")).count("with nothing lost") == 2
+    finish(trial)
+
+
 @pytest.mark.parametrize("fault", ["fill", "stall"])
 def test_witness_disk_fails(start_trial, finish, fault):
     trial = start_trial(disks=True, hosts=4)
