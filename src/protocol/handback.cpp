@@ -104,6 +104,7 @@ void Handback::feed(Time now) {
 }
 
 void Handback::record_witness(Time now) {
+  problem_.clear();
   if (!context_.keeper.can_propose(now)) return;
   Record record = context_.record();
   record.replicas.push_back(witness());

@@ -258,6 +258,23 @@ TEST_P(Scenario, ABridgeIsPartOfAForcedRecoveryAfterEtcdIsLost) {
   expect_protected();
 }
 
+TEST_P(Scenario, ABridgeIsOfUseAgainOnceItsWitnessHasRoom) {
+  cluster.observer.disks_sound = false;
+  for (Host& host : cluster.hosts) host.disk_full = &host != primary;
+  ASSERT_TRUE(cluster.run_until([&] { return record().bridge.has_value(); }, 2s));
+  const CopyId log = record().bridge->log.id;
+  for (Host* host : {primary, standby}) cluster.power_off(host->machine);
+  cluster.start(primary->machine);
+  const Node& handback = cluster.find(log)->node();
+  ASSERT_TRUE(cluster.run_until([&] { return !handback.problem().empty(); }, 5s));
+  cluster.etcd.lose_everything();
+  witness->disk_full = false;
+  world.run_for(5s);
+  EXPECT_TRUE(recover(cluster, true));
+  world.run_for(20ms);
+  EXPECT_TRUE(record().bridge);
+}
+
 TEST_P(Scenario, ARolledBackBridgeIsRefused) {
   bridge();
   primary->disks.back()->back_up();
