@@ -6,12 +6,15 @@
 namespace ccr::host {
 namespace {
 
-constexpr Duration kSampleInterval = 100ms;
+constexpr Duration kSampleInterval = 20ms;
 constexpr double kWaitingPart = 0.10;  // of its time, that the thread may spend waiting for a core
-// Waiting grows with about the fourth power of the rate of epochs as cores run out, so steps are that gentle.
-constexpr double kGain = 0.2;
-constexpr double kSmallestStep = 0.75;
-constexpr double kLargestStep = 1.25;
+// The p99 follows the longest ticks, so near that aim the tick hardly moves. It moves quickly only when two
+// samples in a row are far off, as when a spike begins or ends.
+constexpr double kFarOver = 2.5;
+constexpr double kFarUnder = 0.3;
+constexpr double kQuickRise = 1.15;
+constexpr double kQuickFall = 0.95;
+constexpr double kGain = 0.02;
 
 // Where even the quickest epoch is held this long, a shorter tick would double the packets and gain little.
 constexpr Duration kFarAbove = 1000us;
@@ -21,6 +24,13 @@ constexpr Duration kShortestIfFar = 1ms;
 constexpr Duration kRetellAfter = 250ms;  // so that the gateway follows this clock's drift
 constexpr Duration kForgetAfter = 1s;
 constexpr int kPunctualBatches = 4;  // tell a gateway that ticks from requests that come by chance
+
+// Both are the waiting in a sample, over the aim.
+double step_for(double latest, double before) {
+  if (std::min(latest, before) > kFarOver) return kQuickRise;
+  if (std::max(latest, before) < kFarUnder) return kQuickFall;
+  return std::pow(std::clamp(latest, kFarUnder, kFarOver), kGain);
+}
 
 Duration leeway(Duration period) { return std::min<Duration>(period / 3, 400us); }
 
@@ -47,7 +57,7 @@ void Metronome::sample(Duration waited_for_cpu, Time now) {
   std::erase_if(gateways_, [&](const auto& one) { return now - one.second.last_batch > kForgetAfter; });
 
   const double excess = to_seconds(waited) / to_seconds(elapsed) / kWaitingPart;
-  const double step = std::clamp(std::pow(excess, kGain), kSmallestStep, kLargestStep);
+  const double step = step_for(excess, std::exchange(last_excess_, excess));
   const bool is_far =
       std::exchange(quickest_hold_, Duration::max()) > (shortest_ == kShortest ? kFarAbove : kNearBelow);
   shortest_ = is_far ? kShortestIfFar : kShortest;

@@ -46,6 +46,7 @@ class Metronome {
   Time sampled_{};
   Time next_sample_{};
   Duration waited_{};
+  double last_excess_ = 1;
   Duration quickest_hold_ = Duration::max();  // since the last sample
 };
 

@@ -45,7 +45,7 @@ TEST_F(MetronomeTest, FollowsTheSupplyOfCores) {
   EXPECT_GT(told_, Metronome::kLongest * 9 / 10);
   EXPECT_LE(told_, Metronome::kLongest);
 
-  run_for(1s, free_cores);
+  run_for(2s, free_cores);
   EXPECT_EQ(told_, Metronome::kShortest);
 }
 
@@ -54,7 +54,7 @@ TEST_F(MetronomeTest, TicksLessOftenWhileReplicasAreFar) {
   run_for(2s, free_cores);
   EXPECT_EQ(told_, 1ms);
   hold_ = 600us;
-  run_for(1s, free_cores);
+  run_for(2s, free_cores);
   EXPECT_EQ(told_, Metronome::kShortest);
 }
 
