@@ -134,6 +134,21 @@ class ThreadLog final : public RawLog {
   std::vector<std::jthread> threads_;
 };
 
+// The event loop writes and syncs. That saves two wake-ups, and leaves it deaf while the disk stalls.
+class InlineLog final : public RawLog {
+ public:
+  using RawLog::RawLog;
+
+  void flush() override {
+    for (flushed_ = staged_; can_start();) {
+      Write& write = start();
+      perform(write);
+      complete(write);
+      ::eventfd_write(event_.get(), 1);
+    }
+  }
+};
+
 // The event loop submits, and the kernel completes through the eventfd.
 class AioLog final : public RawLog {
  public:
@@ -185,7 +200,7 @@ int main(int argc, char** argv) {
   AppendLoad load;
   Way way;
   load.add_options(app);
-  app.add_option("--submit", way.submit)->check(CLI::IsMember({"thread", "aio"}));
+  app.add_option("--submit", way.submit)->check(CLI::IsMember({"thread", "inline", "aio"}));
   app.add_option("--file", way.file)->check(CLI::IsMember({"prewritten", "allocated", "buffered"}));
   app.add_option("--sync", way.sync, "none is not durable, and shows what the flush costs")
       ->check(CLI::IsMember({"fdatasync", "dsync", "bystander", "none"}));
@@ -196,6 +211,8 @@ int main(int argc, char** argv) {
     std::unique_ptr<RawLog> log;
     if (way.submit == "aio") {
       log = std::make_unique<AioLog>(way);
+    } else if (way.submit == "inline") {
+      log = std::make_unique<InlineLog>(way);
     } else {
       log = std::make_unique<ThreadLog>(way);
     }

@@ -37,7 +37,7 @@ TEST_F(MetronomeTest, FollowsTheSupplyOfCores) {
   run_for(2s, free_cores);
   EXPECT_EQ(told_, Metronome::kShortest);
 
-  run_for(3s, [](Duration period) { return std::min(0.5, 0.05 * std::pow(2e-3 / to_seconds(period), 4)); });
+  run_for(3s, [](Duration period) { return std::min(0.5, 0.1 * std::pow(2e-3 / to_seconds(period), 4)); });
   EXPECT_GT(told_, 1600us);
   EXPECT_LT(told_, 2400us);
 
