@@ -53,6 +53,9 @@ stop etcd first, since no replica can be dropped without it. Three racks lost no
 
 ## Idle cost
 
-An idle workload takes 2.2% of a core on one busy machine, and about 2.7% on separate ones, against a target of 1%. Its
-three threads wake about 290 times a second between them, at over 100 µs each on virtual machines, nearly all for heartbeats. Reaching 1% takes
-an interval of about 75 ms. That is longer than the lease, so the lease would have to grow, and every failover outwaits it. The pause matters more.
+Nearly all that an idle workload costs is wake-ups for heartbeats. In the fleet's runs it took 2.2% of a core on one busy machine, and about 2.7% on
+separate ones, against a target of 1%. On one quiet machine (`ccr up`, 20 idle matchers against none, the CPU time of all processes over 10 s) it took 1.04%.
+
+An entry's own acknowledgement renews the lease, so an idle primary needs heartbeats only to report `protected`, and to be heard. They now go every 35 ms
+while the guest writes nothing, which gives 0.84% to 0.96% in three runs. An answer then has 25 ms to come within the lease, and a primary may stall for 165 ms, not 175,
+before it is replaced. A longer interval would need a longer lease, which every failover outwaits. The pause matters more.

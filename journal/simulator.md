@@ -92,3 +92,8 @@ Seeds 0 to 999,999, in batches of 100,000 with `--jobs 8`, took about 50 s a bat
 Seed 792191 failed, and no reply was lost in it. Its only gateway lost etcd, and the primary froze, just before
 the first standby was recorded. So the gateway knew of no copy that could name the new primary, and served nobody
 until the faults ended. A gateway needs etcd, or one living copy of the last record that it saw.
+
+## A spare that had just been recorded
+
+A new witness read the record while it was being filled, was recorded, and froze. On waking it counted the freeze as its primary's silence, took the old read as proof that
+no record named it, and gave way to a resync. Its primary had died meanwhile, so it was the last copy. The read must now be from 150 ms into the silence.

@@ -20,7 +20,7 @@ std::shared_ptr<image::Image> reclaim_spares(Copies& copies, const control::Admi
     const auto take = [&](Copy& copy) -> Result<bool> {
       if (copy.node() == nullptr) return fail("it is starting");
       copy.node()->refresh();
-      if (!copy.node()->is_spare(asked, Clock::now())) return false;
+      if (!copy.node()->is_spare(asked)) return false;
       copy.discard("a resync takes its place");
       reclaimed = copy.image();
       return true;

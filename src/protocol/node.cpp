@@ -270,26 +270,27 @@ void Node::take_over(Time now) {
   context_.environment.place(wish);
 }
 
-bool Node::is_spare(Time read_since, Time now) const {
+bool Node::is_spare(Time read_since) const {
   if (!replica_ || keeper_.unsettled() || !keeper_.fault().empty() || !keeper_.read_since(read_since)) {
     return false;
   }
+  // A recruit may be recorded for as long as a primary speaks to it, so the read must be from after that.
   const bool unused =
-      led_term_ != 0 || replica_->is_broken() || now - suspicion_->heard() >= kAskWitnessAfter;
+      led_term_ != 0 || replica_->is_broken() || keeper_.read_since(suspicion_->heard() + kAskWitnessAfter);
   return unused && !record().names(self_.id);
 }
 
 // R11: an unrecorded copy that is whole stays until the workload is protected again.
 void Node::consider_discarding(Time now) {
   if (!replica_->is_complete()) {
-    const bool may_be_recorded = replica_->is_broken() && !is_spare(suspicion_->heard(), now);
+    const bool may_be_recorded = replica_->is_broken() && !is_spare(suspicion_->heard());
     const bool abandoned =
         led_term_ != 0 || replica_->is_broken() || now - suspicion_->heard() >= kDiscardAfter;
     if (abandoned && !may_be_recorded) discard("the copy is not whole, and no primary uses it");
     return;
   }
   const bool is_protected = record().settled && record().replicas.size() == 2;
-  if (is_protected && now - suspicion_->heard() >= kDiscardAfter && is_spare(suspicion_->heard() + 1s, now)) {
+  if (is_protected && now - suspicion_->heard() >= kDiscardAfter && is_spare(suspicion_->heard() + 1s)) {
     discard("the workload is protected without this copy");
   }
 }

@@ -52,7 +52,7 @@ class Node {
   std::string problem() const;
   const std::string& takeover_cause() const { return takeover_cause_; }
   // No primary counts on it, as of a record read since then: a resync may take its place (R11).
-  bool is_spare(Time read_since, Time now) const;
+  bool is_spare(Time read_since) const;
   // If not empty, why the owner must now drop the node and its copy.
   const std::string& discarded() const { return discarded_; }
 

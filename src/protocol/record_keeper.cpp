@@ -30,9 +30,10 @@ bool RecordKeeper::is_in_doubt(Time now) const {
   return !in_touch_at_ || now - *in_touch_at_ > kOutOfTouchAfter || now < doubted_until_;
 }
 
+// After a failure it reads first: if etcd was restored meanwhile, the revision could match by chance.
 bool RecordKeeper::can_propose(Time now) const {
-  return !asked_at_ && now >= next_request_ && revision_ != 0 && fault_.empty() && !deleted_ && !hearsay_ &&
-         !is_in_doubt(now);
+  return !asked_at_ && !failing_since_ && now >= next_request_ && revision_ != 0 && fault_.empty() &&
+         !deleted_ && !hearsay_ && !is_in_doubt(now);
 }
 
 void RecordKeeper::propose(Record record, Time now) {

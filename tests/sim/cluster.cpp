@@ -162,7 +162,7 @@ void Cluster::reclaim_spares(Host& host) {
     if (!copy.alive() || &copy.host() != &host) continue;
     copy.post(0ms, [&copy] { copy.node().refresh(); });
     copy.post(world.random.between(1ms, 200ms), [&copy, asked = host.machine.clock()] {
-      if (copy.node().is_spare(asked, copy.machine().clock())) copy.discard("a resync takes its place");
+      if (copy.node().is_spare(asked)) copy.discard("a resync takes its place");
     });
   }
 }

@@ -413,6 +413,22 @@ TEST_P(Scenario, AGatewayThatStartsFromARecoveredRecordSurvivesItsLoss) {
   expect_protected();
 }
 
+TEST_P(Scenario, ARecruitThatFreezesAsItIsRecordedIsNoSpare) {
+  const CopyId before = record().replica(Role::kWitness)->id;
+  const Time began = world.now();
+  cluster.kill(witness->machine);
+  const auto is_replaced = [&] {
+    const Member* now = record().replica(Role::kWitness);
+    return now != nullptr && now->id != before;
+  };
+  while (!is_replaced() && world.now() - began < 5s) world.run_for(100us);
+  Copy* recruit = cluster.holder(Role::kWitness);
+  ASSERT_NE(recruit, nullptr);
+  recruit->machine().pause();
+  world.run_for(400ms);
+  EXPECT_FALSE(recruit->node().is_spare(Time()));
+}
+
 TEST(Simulator, ASeedReplaysExactly) {
   for (uint64_t seed = 0; seed < 50; ++seed) EXPECT_EQ(run(seed, Trace::kNone), run(seed, Trace::kNone));
 }
