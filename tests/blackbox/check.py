@@ -1,0 +1,108 @@
+"""Runs fault scenarios against an installed ccr on this machine, and judges their records. Needs root."""
+
+import argparse
+import fnmatch
+import ipaddress
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import doctored
+import evidence
+from judge import judge_folder, summary
+from lab import GATEWAYS, Lab, run
+from scenarios import SCENARIOS
+
+
+def parse_options():
+    def path(text):
+        return Path(text).resolve()
+
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("programs", type=path, help="the bin folder of an installed tree")
+    parser.add_argument("--released", type=path, help="the same of an earlier version, to upgrade from")
+    parser.add_argument("--out", type=path, required=True, help="a new folder for records and logs")
+    parser.add_argument("--scratch", type=path, default="/dev/shm", help="where the nodes' disks go")
+    parser.add_argument("--only", nargs="+", default=["*"], metavar="GLOB", help=" ".join(SCENARIOS))
+    parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="clusters at once")
+    parser.add_argument("--subnet", type=ipaddress.ip_network, default="192.0.2.0/24", help="for the nodes")
+    parser.add_argument("--patience", type=float, default=30, help="seconds for a command or a recovery")
+    parser.add_argument("--rate", type=float, default=1000, help="requests a second to each cluster")
+    parser.add_argument("--seed", type=int, default=0, help="for chaos")
+    parser.add_argument("--inside", nargs=2, help=argparse.SUPPRESS)
+    return parser.parse_args()
+
+
+def build_guest(programs, target):
+    os.environ["PKG_CONFIG_PATH"] = str(programs.parent / "lib/pkgconfig")
+    flags = run("pkg-config", "--cflags", "--libs", "ccr-guest").split()
+    run("cc", "-O2", Path(__file__).with_name("chain.c"), "-o", target, *flags)
+
+
+def play(options, name, scratch):
+    """Runs in the scenario's own namespaces."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    scenario, out = SCENARIOS[name], options.out / name
+    programs = options.released if scenario.released else options.programs
+    build_guest(programs, scratch / "chain")
+    lab = Lab(options, out, scratch, scenario.hosts, programs)
+    lab.program = str(programs / "ccr")
+    lab.create(scratch / "chain", scenario.placements)
+    lab.program = str(options.programs / "ccr")
+    lab.observe("machine", "--disk", scratch)
+    lab.start_load({gateway: lab.address[gateway] for gateway in GATEWAYS},
+                   options.rate / 4 / len(scenario.placements), scenario.noise)
+    try:
+        scenario.play(lab)
+        lab.settle()
+    except Exception:
+        lab.mark.expect("the scenario ends", False, traceback.format_exc(limit=-1)[-1500:])
+    lab.stop_load()
+    ended = [node for node, process in lab.processes.items() if process.poll() is not None]
+    lab.mark.expect("no daemon ends by itself", not ended, ended)
+    (out / "events.txt").write_text(lab.ccr("events", "--limit=1000").stdout)
+    judge_folder(out)
+    (out / "pauses.txt").write_text("\n".join(evidence.trace(out)))
+
+
+def launch(options, name):
+    out = options.out / name
+    out.mkdir()
+    with tempfile.TemporaryDirectory(dir=options.scratch) as scratch:
+        done = subprocess.run(["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child",
+                               sys.executable, *sys.argv, "--inside", name, scratch],
+                              env={**os.environ, "TZ": "UTC", "ETCDCTL_API": "3", "no_proxy": "*"})
+    if done.returncode:
+        print(f"{name}: FAILED to run", flush=True)
+        return False
+    verdict = json.loads((out / "verdict.json").read_text())
+    print(f"{name}: {summary(verdict)}", flush=True)
+    if name == "calm":
+        missed = doctored.missed(out)
+        print(f"forged records: {len(doctored.FORGERIES)} tried, missed: {missed}", flush=True)
+        return not missed and not verdict["broken"]
+    return not verdict["broken"]
+
+
+def main():
+    options = parse_options()
+    if options.inside:
+        return play(options, options.inside[0], Path(options.inside[1]))
+    names = [name for name in SCENARIOS if any(fnmatch.fnmatch(name, glob) for glob in options.only)]
+    skipped = [name for name in names if SCENARIOS[name].released and not options.released]
+    names = [name for name in names if name not in skipped]
+    options.out.mkdir(parents=True)
+    with ThreadPoolExecutor(options.jobs) as pool:
+        passed = list(pool.map(lambda name: launch(options, name), names))
+    print(f"{sum(passed)} of {len(names)} scenarios passed" + f"; {skipped} need --released" * bool(skipped))
+    return 0 if names and all(passed) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

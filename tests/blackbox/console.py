@@ -1,0 +1,83 @@
+"""What an operator does with the `ccr` command, with each outcome marked in the record."""
+
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from judge import ROLES
+from record import Marks
+
+FIRST_PORT = 9000
+
+
+class Console:
+    """Needs CCR_ETCD and CCR_SECRET_FILE."""
+
+    def __init__(self, program, out, patience):
+        self.program, self.out, self.patience = str(program), out, patience
+        self.mark = Marks(out / "marks.jsonl")
+        self.workloads = {}
+        self.recorders = []
+
+    def ccr(self, *words):
+        try:
+            return subprocess.run([self.program, *map(str, words)], capture_output=True, text=True,
+                                  timeout=self.patience)
+        except subprocess.TimeoutExpired:
+            return subprocess.CompletedProcess(words, -1, "", "timed out")
+
+    def must(self, *words):
+        done = self.ccr(*words)
+        self.mark.expect(f"ccr {words[0]} succeeds", done.returncode == 0, done.stdout + done.stderr)
+        return done.returncode == 0
+
+    def create(self, guest, placements):
+        for number, hosts in enumerate(placements):
+            name, port = f"w{number}", FIRST_PORT + number
+            places = [f"--{role}={host}" for role, host in zip(ROLES, hosts)]
+            if not self.must("create", name, "--memory=128MiB", f"--port={port}", "--hang-limit=2s", *places,
+                             "--", guest):
+                raise RuntimeError(f"{name} was not created")
+            self.workloads[name] = port
+
+    def status(self):
+        return json.loads(self.ccr("status", "--json").stdout or "{}").get("workloads", [])
+
+    def await_protected(self):
+        """Returns the first workload's primary, standby and witness."""
+        deadline = time.time() + self.patience
+        while time.time() < deadline:
+            reports = self.status()
+            if [each["state"] for each in reports] == ["protected"] * len(self.workloads):
+                return [reports[0][role] for role in ROLES]
+            time.sleep(0.03)
+        raise RuntimeError(f"not protected again: {[(r['name'], r['state'], r['reason']) for r in reports]}")
+
+    def settle(self):
+        """Every workload must become protected, with equal copies."""
+        self.await_protected()
+        for name in self.workloads:
+            self.must("verify", name)
+        return self.await_protected()
+
+    def observe(self, *words):
+        script = Path(__file__).with_name("observe.py")
+        self.recorders.append(subprocess.Popen([sys.executable, script, "--out", self.out, *map(str, words)]))
+
+    def start_load(self, gateways, rate, noise):
+        self.mark.phase("calm")
+        self.observe("status", "--ccr", self.program)
+        self.observe("clients", "--rate", rate, "--noise", noise,
+                     "--gateway", *(f"{name}={address}" for name, address in gateways.items()),
+                     "--workload", *(f"{name}={port}" for name, port in self.workloads.items()))
+        time.sleep(1)
+
+    def stop_load(self):
+        self.mark.phase("calm")
+        time.sleep(1)
+        for recorder in self.recorders:
+            recorder.terminate()
+        for recorder in self.recorders:
+            self.mark.expect("the recorders work", recorder.wait() == 0)

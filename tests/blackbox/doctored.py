@@ -1,0 +1,140 @@
+"""Shows that the judge can fail: each forgery of a good record must break the promise that it aims at."""
+
+import record
+from judge import Judge
+
+FORGERIES = []
+
+
+def breaks(promise):
+    return lambda forge: FORGERIES.append((promise, forge))
+
+
+def answers(lines):
+    return [line for line in lines["clients"] if line["event"] == "got"]
+
+
+def middle(items):
+    return items[len(items) // 2]
+
+
+def rewrite(line, column, change):
+    fields = line["text"].split(" ")
+    fields[column] = str(change(fields[column]))
+    line["text"] = " ".join(fields)
+
+
+def later_reports(lines):
+    return [line["workloads"][0] for line in lines["status"][len(lines["status"]) // 2:]]
+
+
+@breaks("once and in order")
+def reply_lost(lines):
+    lines["clients"].remove(middle(answers(lines)))
+
+
+@breaks("once and in order")
+def reply_repeated(lines):
+    lines["clients"].append(answers(lines)[-1])
+
+
+@breaks("once and in order")
+def replies_swapped(lines):
+    first, second = [line for line in answers(lines) if line["conn"] == 0][10:12]
+    first["text"], second["text"] = second["text"], first["text"]
+
+
+@breaks("once and in order")
+def request_run_twice(lines):
+    for line in answers(lines):
+        rewrite(line, 0, lambda serial: int(serial) + (int(serial) > 500))
+
+
+@breaks("one history")
+def one_reply_rolled_back(lines):
+    for line in answers(lines):
+        rewrite(line, 0, lambda serial: int(serial) - (int(serial) > 500))
+
+
+@breaks("one history")
+def reply_from_a_fork(lines):
+    rewrite(middle(answers(lines)), 4, lambda link: link + "0")
+
+
+@breaks("no rollback")
+def later_request_ran_earlier(lines):
+    middle([line for line in lines["clients"] if line["event"] == "sent"])["t"] += 2
+
+
+@breaks("memory intact")
+def page_from_another_epoch(lines):
+    rewrite(middle(answers(lines)), 7, lambda found: found + "1")
+
+
+@breaks("clock and timer")
+def clock_went_back(lines):
+    rewrite(middle(answers(lines)), 1, lambda clock: int(clock) - 10**9)
+
+
+@breaks("clock and timer")
+def timer_stopped(lines):
+    for line in answers(lines):
+        rewrite(line, 2, lambda ticks: min(int(ticks), 100))
+
+
+@breaks("pause")
+def late_reply(lines):
+    middle(answers(lines))["t"] += 1
+
+
+@breaks("same connection")
+def connection_reset(lines):
+    lines["clients"].append({**answers(lines)[-1], "event": "closed"})
+
+
+@breaks("protected is true")
+def protected_by_a_dead_standby(lines):
+    lines["marks"].append({"t": middle(lines["status"])["t"], "event": "down", "node": "h2"})
+
+
+@breaks("protected is true")
+def protected_without_a_witness(lines):
+    later_reports(lines)[0]["witness"] = None
+
+
+@breaks("protected again")
+def never_protected_again(lines):
+    for report in later_reports(lines):
+        report["state"] = "unprotected"
+
+
+@breaks("no false failover")
+def failover_without_a_fault(lines):
+    for report in later_reports(lines):
+        report["term"] += 1
+
+
+@breaks("one primary")
+def two_primaries_in_a_term(lines):
+    later_reports(lines)[0]["primary"] = "h5"
+
+
+@breaks("ccr verify succeeds")
+def copies_differ(lines):
+    next(mark for mark in lines["marks"] if mark.get("what") == "ccr verify succeeds")["held"] = False
+
+
+@breaks("served")
+def no_clients(lines):
+    lines["clients"].clear()
+
+
+def missed(folder):
+    """The forgeries that pass, given the record of the scenario `calm`."""
+    names = []
+    for promise, forge in FORGERIES:
+        lines = record.load(folder)
+        forge(lines)
+        if promise not in Judge(lines).verdict()["broken"]:
+            names.append(forge.__name__)
+    return names

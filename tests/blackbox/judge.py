@@ -1,0 +1,180 @@
+"""Holds a record against the promises. Writes verdict.json beside it, and exits with 1 if one is broken."""
+
+import argparse
+import json
+import math
+import sys
+from collections import Counter, defaultdict, namedtuple
+from pathlib import Path
+
+import record
+
+ROLES = ("primary", "standby", "witness")
+NOTICE_S = 0.25  # `protected` may outlive a host by this much
+LONG_S = 1.0  # each longer wait is listed, allowed or not
+
+Reply = namedtuple("Reply", "serial clock ticks previous link block writer found left sent got")
+
+
+class Judge:
+    def __init__(self, lines):
+        self.lines = lines
+        self.broken = defaultdict(list)
+        self.phases = [dict(mark) for mark in lines["marks"] if mark["event"] == "phase"]
+        for phase, end in zip(self.phases, [later["t"] for later in self.phases[1:]] + [math.inf]):
+            phase.update(end=end, longest=0)
+        self.replies = defaultdict(list)
+        self.unanswered = Counter()
+        self.pauses = {}
+
+    def require(self, held, promise, detail):
+        if not held:
+            self.broken[promise].append(detail)
+
+    def during(self, start, end):
+        return [phase for phase in self.phases if phase["t"] <= end and start < phase["end"]]
+
+    def allowed(self, key, name, start, end):
+        return any(name in phase[key] or "*" in phase[key] for phase in self.during(start, end))
+
+    def connections(self):
+        by_conn = defaultdict(lambda: defaultdict(list))
+        for line in self.lines["clients"]:
+            by_conn[line["conn"]][line["event"]].append(line)
+        for conn, events in by_conn.items():
+            self.connection(conn, events["open"][0], events["sent"], events["got"], events["closed"])
+
+    def connection(self, conn, opened, sent, got, closed):
+        workload, gateway = opened["workload"], opened["gateway"]
+        for line in closed:
+            excused = self.allowed("drops", gateway, line["t"], line["t"])
+            self.require(excused, "same connection", f"{conn} on {gateway}: {line}")
+            if len(got) < len(sent):
+                self.wait(workload, sent[len(got)]["t"], line["t"])
+        complete = len(got) == len(sent) or (closed and len(got) < len(sent))
+        self.require(complete, "once and in order", f"{conn}: {len(sent)} sent, {len(got)} answered")
+        self.unanswered[workload] += len(sent) - len(got)
+        last = 0
+        for request, answer in zip(sent, got):
+            fields = answer["text"].split(" ", 9)
+            if fields[9:] != [request["text"]] or int(fields[0]) <= last:
+                return self.require(False, "once and in order", f"{request} was answered by {answer}")
+            serial, clock, ticks, previous, link, block, writer, found, left = fields[:9]
+            last = int(serial)
+            reply = (last, int(clock), int(ticks), previous, link, block, int(writer), found, left)
+            self.replies[workload].append(Reply(*reply, request["t"], answer["t"]))
+            self.wait(workload, request["t"], answer["t"])
+
+    def wait(self, workload, start, end):
+        seconds = round(end - start, 3)
+        if seconds < 0.02:
+            return
+        phase = max(reversed(self.during(start, end)), key=lambda each: each["limit"])
+        phase["longest"] = max(phase["longest"], seconds)
+        self.require(seconds < phase["limit"], "pause", f"{workload} waited {seconds} s in '{phase['what']}'")
+        key = (workload, phase["t"])
+        if seconds >= LONG_S and seconds > self.pauses.get(key, {"seconds": 0})["seconds"]:
+            self.pauses[key] = {"workload": workload, "start": start, "seconds": seconds, "phase": phase["what"],
+                                "limit": phase["limit"]}
+
+    def history(self, workload):
+        """All replies lie on one chain, and its gaps are requests that were lost with their connections."""
+        replies = sorted(self.replies[workload])
+        serials = {reply.serial for reply in replies}
+        gaps = replies[-1].serial - len(serials)
+        self.require(gaps <= self.unanswered[workload], "once and in order", f"{workload} ran {gaps} unseen")
+        latest_sent = 0
+        for before, reply in zip(replies, replies[1:]):
+            pair = (workload, before, reply)
+            self.require(reply.serial != before.serial, "one history", pair)
+            self.require(reply.serial != before.serial + 1 or reply.previous == before.link, "one history", pair)
+            latest_sent = max(latest_sent, before.sent)
+            self.require(latest_sent <= reply.got, "no rollback", pair)
+            self.require(before.clock <= reply.clock and before.ticks <= reply.ticks, "clock and timer", pair)
+        self.require(replies[-1].ticks > replies[-min(200, len(replies))].ticks, "clock and timer", workload)
+
+        last_writes = {}
+        for reply in replies:
+            writer, left = last_writes.get(reply.block, (0, "0"))
+            unseen = writer < reply.writer < reply.serial and reply.writer not in serials
+            intact = unseen or (reply.writer, reply.found) == (writer, left)
+            self.require(intact, "memory intact", (workload, reply, writer, left))
+            last_writes[reply.block] = (reply.serial, reply.left)
+
+    def outages(self):
+        since = {}
+        for mark in self.lines["marks"]:
+            if mark["event"] == "down":
+                since.setdefault(mark["node"], mark["t"])
+            elif mark["event"] == "up" and mark["node"] in since:
+                yield mark["node"], since.pop(mark["node"]), mark["t"]
+        yield from ((node, start, math.inf) for node, start in since.items())
+
+    def reports(self, workload):
+        reports = [{**each, "asked": line["asked"], "t": line["t"]} for line in self.lines["status"]
+                   for each in line["workloads"] if each["name"] == workload]
+        self.require(reports and reports[-1]["state"] == "protected", "protected again", reports[-1:])
+        outages = list(self.outages())
+        newest, primaries = None, {}
+        for report in sorted(reports, key=lambda each: each["t"]):
+            if report["state"] == "protected":
+                hosts = {report[role] for role in ROLES} - {None}
+                lost = [node for node, start, end in outages
+                        if node in hosts and start + NOTICE_S < report["asked"] and report["t"] < end]
+                self.require(len(hosts) == 3 and not lost, "protected is true", (lost, report))
+            if report["state"] not in ("protected", "unprotected"):
+                continue
+            self.require(primaries.setdefault(report["term"], report["primary"]) == report["primary"],
+                         "one primary", report)
+            if newest and report["term"] < newest["term"]:
+                self.require(report["asked"] < newest["first"], "one primary", (newest, report))
+                continue
+            changed = newest is None or report["term"] > newest["term"]
+            if newest and changed:
+                excused = self.allowed("moves", newest["primary"], newest["asked"], report["t"])
+                self.require(excused, "no false failover", report)
+            newest = {**report, "first": report["t"] if changed else newest["first"]}
+
+    def verdict(self):
+        self.connections()
+        for mark in self.lines["marks"]:
+            if mark["event"] == "expect":
+                self.require(mark["held"], mark["what"], f"at {mark['t']:.3f}: {mark['detail']}")
+        workloads = {each["name"] for line in self.lines["status"] for each in line["workloads"]}
+        self.require(workloads, "served", "no workload was seen")
+        for workload in sorted(workloads | set(self.replies)):
+            self.reports(workload)
+            served = any(reply.sent > self.phases[-1]["t"] for reply in self.replies[workload])
+            self.require(served, "served", f"{workload} answered nothing in the last phase")
+            if self.replies[workload]:
+                self.history(workload)
+        return {
+            "replies": sum(map(len, self.replies.values())),
+            "broken": {promise: {"count": len(all), "first": str(all[0])} for promise, all in self.broken.items()},
+            "pauses": list(self.pauses.values()),
+            "phases": [{key: phase[key] for key in ("t", "what", "limit", "longest")} for phase in self.phases],
+        }
+
+
+def judge_folder(folder):
+    verdict = Judge(record.load(folder)).verdict()
+    (folder / "verdict.json").write_text(json.dumps(verdict, indent=1))
+    return verdict
+
+
+def summary(verdict):
+    strict = max((phase["longest"] for phase in verdict["phases"] if phase["limit"] <= LONG_S), default=0)
+    longest = max(phase["longest"] for phase in verdict["phases"])
+    lines = [f"{'FAILED' if verdict['broken'] else 'ok'}: {verdict['replies']} replies; longest wait "
+             f"{strict:.2f} s where 1 s is promised, {longest:.2f} s in all"]
+    lines += [f"    {promise} ({each['count']}): {each['first'][:600]}"
+              for promise, each in verdict["broken"].items()]
+    return "\n".join(lines)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path)
+    result = judge_folder(parser.parse_args().folder)
+    print(summary(result))
+    sys.exit(bool(result["broken"]))

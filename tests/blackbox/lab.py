@@ -1,0 +1,247 @@
+"""A cluster on one machine, and the faults that can be done to it.
+
+Each node has a network namespace, and each host a file system of its own on a loop device. The caller must be
+root, in network, mount and process namespaces of its own: their end removes everything.
+"""
+
+import contextlib
+import fcntl
+import json
+import os
+import signal
+import struct
+import subprocess
+import time
+
+from console import Console
+
+ETCD = ["e1", "e2", "e3"]
+GATEWAYS = ["g1", "g2"]
+HOST_PORT = 7000
+FIFREEZE, FITHAW, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0xC0045877, 0xC0045878, 0x8004587D, 2
+
+
+def run(*words, text=None):
+    return subprocess.run(list(map(str, words)), input=text, text=True, check=True, stdout=subprocess.PIPE).stdout
+
+
+class Lab(Console):
+    def __init__(self, options, out, scratch, host_count, programs):
+        super().__init__(options.programs / "ccr", out, options.patience)
+        self.options, self.scratch = options, scratch
+        self.hosts = [f"h{number + 1}" for number in range(host_count)]
+        self.nodes = ETCD + self.hosts + GATEWAYS
+        self.address = {node: str(options.subnet[2 + index]) for index, node in enumerate(self.nodes)}
+        self.programs = dict.fromkeys(self.nodes, programs)
+        self.members = ",".join(f"{node}=http://{self.address[node]}:2380" for node in ETCD)
+        self.processes = {}
+        self.cuts = set()
+        self.unpowered = set()
+        (scratch / "secret").touch(0o600)
+        (scratch / "secret").write_bytes(os.urandom(32))
+        os.environ["CCR_SECRET_FILE"] = str(scratch / "secret")
+        os.environ["CCR_ETCD"] = ",".join(map(self.url, ETCD))
+
+        self.wire()
+        for host in self.hosts:
+            (scratch / host).mkdir()
+            self.format_disk(host)
+            self.mount(host)
+        self.start(*self.nodes)
+        self.await_nodes()
+
+    def url(self, member):
+        return f"http://{self.address[member]}:2379"
+
+    def await_nodes(self):
+        deadline = time.time() + self.patience
+        while time.time() < deadline:
+            seen = json.loads(self.ccr("status", "--json", "--hosts").stdout or "{}")
+            if len(seen.get("hosts", []) + seen.get("gateways", [])) == len(self.hosts + GATEWAYS):
+                return
+            time.sleep(0.1)
+        raise RuntimeError("not every node has registered")
+
+    # Processes
+
+    def command(self, node):
+        address, data = self.address[node], self.scratch / node
+        if node in ETCD:
+            return ["etcd", f"--name={node}", f"--data-dir={data}", f"--initial-cluster={self.members}",
+                    f"--listen-client-urls={self.url(node)}", f"--advertise-client-urls={self.url(node)}",
+                    f"--listen-peer-urls=http://{address}:2380",
+                    f"--initial-advertise-peer-urls=http://{address}:2380",
+                    "--heartbeat-interval=20", "--election-timeout=150", "--pre-vote"]
+        ccr = self.programs[node] / "ccr"
+        if node in GATEWAYS:
+            return [ccr, "gateway", f"--name={node}", f"--bind={address}"]
+        return [ccr, "host", f"--name={node}", f"--listen={address}:{HOST_PORT}", f"--data={data}/ccr",
+                "--log-limit=8MiB"]
+
+    def start(self, *nodes):
+        for node in nodes:
+            self.mark("up", node=node)
+            if node in self.unpowered:
+                self.unpowered.remove(node)
+                self.unmount(node)
+                self.mount(node)
+            with open(self.out / f"{node}.log", "a") as log:
+                self.processes[node] = subprocess.Popen(["nsenter", f"--net=/run/netns/{node}", *self.command(node)],
+                                                        stdout=log, stderr=log, start_new_session=True)
+
+    def signal(self, nodes, number, event):
+        for node in nodes:
+            os.killpg(self.processes[node].pid, number)
+        for node in nodes:
+            self.mark(event, node=node)
+
+    def kill(self, *nodes):
+        self.signal(nodes, signal.SIGKILL, "down")
+        for node in nodes:
+            self.processes.pop(node).wait()
+
+    def stop(self, node):
+        self.processes[node].terminate()
+        self.processes.pop(node).wait(self.patience)
+        self.mark("down", node=node)
+
+    def freeze(self, *nodes):
+        self.signal(nodes, signal.SIGSTOP, "down")
+
+    def wake(self, *nodes):
+        self.signal(nodes, signal.SIGCONT, "up")
+
+    def power_off(self, *nodes, silent=True):
+        """Kills the nodes, and drops what the hosts among them have not synced. `restore` undoes it."""
+        if silent:
+            self.isolate(*nodes)
+        self.freeze(*nodes)
+        for host in set(nodes) & set(self.hosts):
+            self.control_disk(host, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
+            self.unpowered.add(host)
+        self.kill(*nodes)
+
+    def restore(self):
+        """Heals the network, and wakes or starts every node."""
+        self.heal()
+        self.wake(*self.processes)
+        self.start(*(node for node in self.nodes if node not in self.processes))
+
+    def peak_memory_mib(self, node):
+        with open(f"/proc/{self.processes[node].pid}/status") as file:
+            return next(int(line.split()[1]) for line in file if line.startswith("VmHWM")) // 1024
+
+    # The network. Clients and commands sit on the switch, and no cut affects them.
+
+    def wire(self):
+        subnet = self.options.subnet
+        run("mount", "-t", "tmpfs", "none", "/run")
+        run("ip", "-batch", "-", text="link set lo up\nlink add name switch up type bridge\n"
+            f"address add {subnet[1]}/{subnet.prefixlen} dev switch\n" + "".join(
+                f"netns add {node}\nlink add name to-{node} up master switch type veth peer name eth0 netns {node}\n"
+                for node in self.nodes))
+        for node, address in self.address.items():
+            run("ip", "-n", node, "-batch", "-",
+                text=f"link set lo up\nlink set eth0 up\naddress add {address}/{subnet.prefixlen} dev eth0\n")
+
+    def apply_cuts(self):
+        rules = "".join(f"ip saddr {self.address[a]} ip daddr {self.address[b]} drop\n" for a, b in self.cuts)
+        run("nft", "-f", "-", text="table bridge cuts\ndelete table bridge cuts\ntable bridge cuts {\n"
+            f"chain forward {{\ntype filter hook forward priority 0\n{rules}}}\n}}\n")
+
+    def cut(self, senders, receivers, both_ways=True):
+        self.cuts |= {(a, b) for a in senders for b in receivers if a != b}
+        if both_ways:
+            self.cuts |= {(b, a) for a in senders for b in receivers if a != b}
+        self.apply_cuts()
+        self.mark("cut", senders=list(senders), receivers=list(receivers), both_ways=both_ways)
+
+    def isolate(self, *nodes):
+        self.cut(nodes, self.nodes)
+        for node in nodes:
+            self.mark("down", node=node)
+
+    def heal(self):
+        for node in self.processes:
+            self.mark("up", node=node)
+        self.cuts.clear()
+        self.apply_cuts()
+
+    def narrow(self, node, rate):
+        run("tc", "qdisc", "replace", "dev", f"to-{node}", "root", "tbf", "rate", rate, "burst", "32kb",
+            "latency", "20ms")
+
+    def widen(self, node):
+        run("tc", "qdisc", "delete", "dev", f"to-{node}", "root")
+
+    # Disks
+
+    def image(self, host):
+        return self.scratch / f"{host}.img"
+
+    def format_disk(self, host):
+        self.image(host).unlink(missing_ok=True)
+        run("truncate", "--size=2G", self.image(host))
+        run("mkfs.ext4", "-q", "-m0", "-Elazy_journal_init=1", self.image(host))
+
+    def mount(self, host):
+        run("mount", "-o", "loop,noinit_itable", self.image(host), self.scratch / host)
+
+    def unmount(self, host):
+        deadline = time.time() + self.patience
+        while subprocess.run(["umount", self.scratch / host], stderr=subprocess.DEVNULL).returncode:
+            if time.time() > deadline:
+                raise RuntimeError(f"the disk of {host} is still in use")
+            time.sleep(0.05)
+
+    def control_disk(self, host, request, argument=0):
+        if not os.path.ismount(self.scratch / host):
+            raise RuntimeError(f"{host} has no file system of its own")
+        folder = os.open(self.scratch / host, os.O_RDONLY)
+        try:
+            fcntl.ioctl(folder, request, struct.pack("I", argument))
+        finally:
+            os.close(folder)
+
+    @contextlib.contextmanager
+    def stalled_disk(self, host):
+        self.control_disk(host, FIFREEZE)
+        try:
+            yield
+        finally:
+            self.control_disk(host, FITHAW)
+
+    @contextlib.contextmanager
+    def full_disk(self, host):
+        filler = self.scratch / host / "filler"
+        with open(filler, "wb") as file:
+            for size in (1 << 26, 1 << 20, 1 << 12):
+                with contextlib.suppress(OSError):
+                    while True:
+                        os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, size)
+        yield
+        filler.unlink()
+
+    # etcd
+
+    def etcd_leader(self):
+        members = json.loads(run("etcdctl", "--endpoints", os.environ["CCR_ETCD"], "endpoint", "status", "-wjson"))
+        return next(name for name in ETCD for each in members if each["Endpoint"] == self.url(name)
+                    and each["Status"]["leader"] == each["Status"]["header"]["member_id"])
+
+    def etcdctl(self, *words):
+        with open(self.out / "etcdctl.log", "a") as log:
+            subprocess.run(["etcdctl", *map(str, words)], check=True, stdout=log, stderr=log)
+
+    def back_up_etcd(self):
+        self.etcdctl("--endpoints", self.url(ETCD[0]), "snapshot", "save", self.scratch / "backup")
+
+    def replace_etcd(self, from_backup):
+        self.kill(*ETCD)
+        for node in ETCD:
+            run("rm", "-r", self.scratch / node)
+            if from_backup:
+                self.etcdctl("snapshot", "restore", self.scratch / "backup", f"--name={node}",
+                             f"--data-dir={self.scratch / node}", f"--initial-cluster={self.members}",
+                             f"--initial-advertise-peer-urls=http://{self.address[node]}:2380")
+        self.start(*ETCD)

@@ -1,0 +1,147 @@
+"""The recorders: of clients, of `ccr status`, and of a machine's own stalls. Each runs until SIGTERM."""
+
+import argparse
+import asyncio
+import itertools
+import json
+import os
+import random
+import signal
+import socket
+import threading
+import time
+from pathlib import Path
+
+from record import Writer
+
+STALL_S = 0.05
+
+
+async def converse(options, write, stop, conn, reader, writer):
+    """Sends at a steady rate whatever comes back, until the connection closes or all is answered."""
+    waiting = 0
+
+    async def send():
+        nonlocal waiting
+        for number in itertools.count():
+            if stop.is_set():
+                break
+            padding = "x" * (random.randrange(3000) if number % 100 == 0 else 0)
+            text = f"step {options.noise} {conn}.{number}{padding}"
+            write("sent", conn=conn, text=text)
+            writer.write(text.encode() + b"\n")
+            waiting += 1
+            await asyncio.sleep(random.uniform(0, 2 / options.rate))
+        deadline = time.time() + options.drain
+        while waiting > 0 and time.time() < deadline:
+            await asyncio.sleep(0.02)
+
+    async def receive():
+        nonlocal waiting
+        try:
+            while (line := await reader.readline()).endswith(b"\n"):
+                write("got", conn=conn, text=line[:-1].decode(errors="replace"))
+                waiting -= 1
+            write("closed", conn=conn, why="end of file")
+        except OSError as error:
+            write("closed", conn=conn, why=str(error))
+
+    tasks = [asyncio.create_task(send()), asyncio.create_task(receive())]
+    await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    for task in tasks:
+        task.cancel()
+    writer.close()
+
+
+async def record_clients(options, stop):
+    write = Writer(options.out / "clients.jsonl", buffering=-1)
+    ids = itertools.count()
+
+    async def client(workload, port, first):
+        for gateway, address in itertools.islice(itertools.cycle(options.gateway), first, None):
+            if stop.is_set():
+                return
+            try:
+                streams = await asyncio.wait_for(asyncio.open_connection(address, int(port)), 1)
+            except (OSError, asyncio.TimeoutError):
+                await asyncio.sleep(0.1)
+                continue
+            conn = next(ids)
+            write("open", conn=conn, workload=workload, gateway=gateway)
+            await converse(options, write, stop, conn, *streams)
+            await asyncio.sleep(0.1)
+
+    await asyncio.gather(*(client(*each, n) for each in options.workload for n in range(options.clients)))
+    write.file.close()
+
+
+async def record_status(options, stop):
+    write = Writer(options.out / "status.jsonl")
+
+    async def ask():
+        asked = time.time()
+        pipe = asyncio.subprocess.PIPE
+        process = await asyncio.create_subprocess_exec(options.ccr, "status", "--json", stdout=pipe, stderr=pipe)
+        output, error = await process.communicate()
+        workloads = json.loads(output)["workloads"] if output else []
+        write("status", asked=asked, workloads=workloads, error=error.decode())
+
+    async with asyncio.TaskGroup() as group:
+        while not stop.is_set():
+            group.create_task(ask())
+            await asyncio.sleep(options.every)
+
+
+async def record_machine(options, stop):
+    write = Writer(options.out / f"machine-{socket.gethostname()}.jsonl")
+
+    def watch(event, action, rest):
+        while not stop.is_set():
+            began = time.monotonic()
+            action()
+            if (took := time.monotonic() - began) > STALL_S:
+                write(event, seconds=round(took, 3))
+            time.sleep(rest)
+
+    def sync():
+        os.pwrite(probe, os.urandom(4096), 0)
+        os.fdatasync(probe)
+
+    threading.Thread(target=watch, args=("late wake-up", lambda: time.sleep(0.005), 0), daemon=True).start()
+    if options.disk:
+        probe = os.open(options.disk / "probe", os.O_WRONLY | os.O_CREAT, 0o600)
+        threading.Thread(target=watch, args=("slow sync", sync, 0.1), daemon=True).start()
+    await stop.wait()
+
+
+async def main():
+    def pair(text):
+        return text.split("=")
+
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--out", type=Path, required=True, help="the record's folder")
+    recorders = parser.add_subparsers(required=True)
+    clients = recorders.add_parser("clients")
+    clients.add_argument("--gateway", type=pair, nargs="+", required=True, metavar="NAME=ADDRESS")
+    clients.add_argument("--workload", type=pair, nargs="+", required=True, metavar="NAME=PORT")
+    clients.add_argument("--clients", type=int, default=4, help="connections to each workload")
+    clients.add_argument("--rate", type=float, default=250, help="requests a second on each")
+    clients.add_argument("--noise", type=int, default=512, help="random bytes that each request writes")
+    clients.add_argument("--drain", type=float, default=10, help="seconds to wait for the last replies")
+    clients.set_defaults(run=record_clients)
+    status = recorders.add_parser("status", description="Set CCR_ETCD and CCR_SECRET_FILE.")
+    status.add_argument("--ccr", required=True)
+    status.add_argument("--every", type=float, default=0.15, help="seconds")
+    status.set_defaults(run=record_status)
+    machine = recorders.add_parser("machine")
+    machine.add_argument("--disk", type=Path, help="a folder in which to time syncs")
+    machine.set_defaults(run=record_machine)
+    options = parser.parse_args()
+
+    stop = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
+    await options.run(options, stop)
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

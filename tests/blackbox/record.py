@@ -1,0 +1,39 @@
+"""A record is a folder of files of JSON lines, each line stamped with Unix time in `t`.
+
+clients.jsonl        each connection's `open`, `sent`, `got` and `closed`
+status.jsonl         each `ccr status`: when it was `asked`, and its `workloads`
+marks.jsonl          what the scenario did, what the promises allow meanwhile, and what it expected
+machine-NAME.jsonl   a machine's own stalls
+"""
+
+import json
+import time
+from pathlib import Path
+
+
+class Writer:
+    def __init__(self, path, buffering=1):
+        self.file = open(path, "a", buffering=buffering)
+
+    def __call__(self, event, **fields):
+        self.file.write(json.dumps({"t": time.time(), "event": event, **fields}) + "\n")
+
+
+def read(path):
+    """The file's whole lines. A power cut may leave a torn one."""
+    with open(path) as file:
+        return [json.loads(line) for line in file if line.endswith("}\n")]
+
+
+def load(folder):
+    return {name: read(Path(folder) / f"{name}.jsonl") for name in ("clients", "status", "marks")}
+
+
+class Marks(Writer):
+    def phase(self, what, limit=1.0, moves=(), drops=()):
+        """Until the next phase, a reply may take `limit` seconds, only the primaries on the hosts in `moves`
+        may change term, and only the gateways in `drops` may close connections. "*" stands for all."""
+        self("phase", what=what, limit=limit, moves=list(moves), drops=list(drops))
+
+    def expect(self, what, held, detail=""):
+        self("expect", what=what, held=bool(held), detail=detail)

@@ -1,0 +1,386 @@
+"""Faults under load. Each phase states what the manual allows while it lasts."""
+
+import contextlib
+import itertools
+import os
+import random
+import socket
+from collections import namedtuple
+from time import sleep
+
+from judge import ROLES
+from lab import ETCD, GATEWAYS, HOST_PORT, Lab, run
+
+Scenario = namedtuple("Scenario", "play hosts placements noise released")
+SCENARIOS = {}
+
+ONE = [("h1", "h2", "h3")]
+EVERY_ORDER = list(itertools.permutations(*ONE))
+LONGER_S = 15  # where the manual promises a pause but no bound: it lists waits of 4 and 5 s
+OUTLAST_S = 1.5  # a fault that ended sooner could hide a pause of a second
+WAYS = {"killed": Lab.kill, "frozen": Lab.freeze, "cut off": Lab.isolate, "without power": Lab.power_off}
+
+
+def scenario(*cases, hosts=5, placements=ONE, noise=512, released=False):
+    def register(play):
+        for case in cases or [()]:
+            name = "-".join([play.__name__, *map(str, case)]).replace("_", "-")
+            SCENARIOS[name] = Scenario(lambda lab, case=case: play(lab, *case), hosts, placements, noise, released)
+    return register
+
+
+def holders(lab, roles):
+    return [lab.await_protected()[ROLES.index(role)] for role in roles]
+
+
+def come_back(lab):
+    """The workload must be protected again without the lost nodes, and their return must not disturb it."""
+    sleep(OUTLAST_S)
+    lab.settle()
+    lab.mark.phase("the lost nodes return")
+    lab.restore()
+    sleep(OUTLAST_S)
+    lab.settle()
+
+
+@scenario(*[(seed,) for seed in range(3)], placements=EVERY_ORDER[::2])
+def chaos(lab, seed):
+    dice = random.Random(lab.options.seed + seed)
+    for _ in range(3):
+        lab.mark.phase("chaos", limit=2 * LONGER_S, moves="*", drops="*")
+        for _ in range(10):
+            node, other = dice.sample(list(lab.processes), 2)
+            roll = dice.random()
+            if roll < 0.3 or len(lab.processes) < 6:
+                lab.restore()
+            elif roll < 0.5:
+                lab.cut([node], [other], both_ways=dice.random() < 0.5)
+            else:
+                dice.choice(list(WAYS.values()))(lab, dice.choice([n for n in lab.processes if n[0] == "h"] + [node]))
+            sleep(dice.choice([0, 0.05, 0.2, 0.5, 1.5]))
+        lab.restore()
+        sleep(OUTLAST_S)
+        lab.settle()
+    sleep(6)
+
+
+@scenario(*itertools.product([3, 4], [0, 0.03, 0.3, 1.2]), hosts=4, placements=EVERY_ORDER)
+def power_cut(lab, host_count, gap):
+    """Six workloads, placed so that one cut takes the three roles in every order."""
+    spare = lab.hosts[host_count:]
+    lab.mark.phase("fewer hosts")
+    lab.kill(*spare)
+    lab.nodes = [node for node in lab.nodes if node not in spare]
+    for silent, others in ((False, []), (True, ETCD + GATEWAYS)):
+        lab.mark.phase(f"power cut, {'of everything' if others else 'of the hosts'}", limit=LONGER_S + 4 * gap,
+                       moves="*", drops=others)
+        hosts = lab.hosts[:host_count]
+        for group in [[host] for host in hosts] if gap else [hosts]:
+            lab.power_off(*group, silent=silent)
+            sleep(gap)
+        lab.power_off(*others)
+        lab.restore()
+        lab.settle()
+        sleep(OUTLAST_S)
+
+
+@scenario(("drained",), ("killed",), released=True, placements=EVERY_ORDER[::2], hosts=4)
+def upgrade(lab, way):
+    for host in lab.hosts:
+        lab.mark.phase(f"{host} is {way} and upgraded", moves=[host])
+        if way == "drained":
+            lab.must("drain", host)
+            lab.stop(host)
+        else:
+            lab.kill(host)
+            sleep(OUTLAST_S)
+        lab.programs[host] = lab.options.programs
+        lab.start(host)
+        sleep(1)
+        if way == "drained":
+            lab.must("drain", host, "--undo")
+        lab.settle()
+    for gateway in GATEWAYS:
+        lab.mark.phase(f"{gateway} is upgraded", drops=[gateway])
+        lab.stop(gateway)
+        lab.programs[gateway] = lab.options.programs
+        lab.start(gateway)
+        sleep(OUTLAST_S)
+    lab.mark.phase("power cut after the upgrade", limit=LONGER_S, moves="*")
+    lab.power_off(*lab.hosts)
+    lab.restore()
+
+
+@scenario(*[(role,) for role in ROLES])
+def lose(lab, role):
+    for way, fault in WAYS.items():
+        hosts = holders(lab, [role])
+        lab.mark.phase(f"{role} {way}", moves=hosts)
+        fault(lab, *hosts)
+        come_back(lab)
+
+
+@scenario(*itertools.combinations(ROLES, 2))
+def lose_both(lab, *roles):
+    for way in ("killed", "without power"):
+        hosts = holders(lab, roles)
+        lab.mark.phase(f"{' and '.join(roles)} {way}", limit=LONGER_S, moves=hosts)
+        WAYS[way](lab, *hosts)
+        come_back(lab)
+
+
+@scenario(*[(role,) for role in ROLES[1:]])
+def second_fault(lab, role):
+    for gap in (0.05, 0.22, 0.3):
+        first, second = holders(lab, ["primary", role])
+        lab.mark.phase(f"primary without power, and {role} {gap} s later", limit=LONGER_S, moves="*")
+        lab.power_off(first)
+        sleep(gap)
+        lab.power_off(second)
+        sleep(OUTLAST_S)
+        lab.restore()
+        lab.settle()
+        sleep(0.5)
+
+
+@scenario()
+def primary_dies_as_soon_as_protected(lab):
+    for way in ["killed", "without power"] * 6:
+        primary = lab.await_protected()[0]
+        lab.mark.phase(f"primary {way}", moves=[primary])
+        WAYS[way](lab, primary)
+        sleep(0.3)
+        lab.await_protected()
+        lab.restore()
+
+
+@scenario(*itertools.combinations(ROLES, 2))
+def cut_link(lab, *roles):
+    for order, both_ways in ((roles, True), (roles, False), (roles[::-1], False)):
+        sender, receiver = holders(lab, order)
+        lab.mark.phase(f"{order[0]} cut from {order[1]}, {'both ways' if both_ways else 'one way'}")
+        lab.cut([sender], [receiver], both_ways)
+        sleep(3)
+        lab.heal()
+        sleep(1)
+        lab.settle()
+
+
+@scenario(("etcd",), ("gateways",), ("replicas",))
+def primary_cut_from(lab, whom):
+    """The fault outlasts the limit, so service must return while it holds."""
+    for both_ways in (True, False):
+        primary, *replicas = lab.settle()
+        others, limit = {"etcd": (ETCD, 1), "gateways": (GATEWAYS, 8), "replicas": (replicas, 1)}[whom]
+        lab.mark.phase(f"primary cut from {whom}", limit=limit, moves=[] if whom == "etcd" else [primary],
+                       drops=GATEWAYS if whom == "gateways" else [])
+        lab.cut([primary], others, both_ways)
+        sleep(max(limit + 1, 6))
+        lab.heal()
+        sleep(1)
+
+
+@scenario(("full",), ("stalled",))
+def witness_disk(lab, way):
+    fault = lab.full_disk if way == "full" else lab.stalled_disk
+    witness = lab.await_protected()[2]
+    lab.mark.phase(f"witness's disk {way}")
+    with fault(witness):
+        sleep(8)
+        lab.mark.expect("a witness without a disk is replaced", lab.settle()[2] != witness)
+    primary, _, witness = lab.settle()
+    lab.mark.phase(f"witness killed while the primary's disk is {way}")
+    with fault(primary):
+        lab.kill(witness)
+        come_back(lab)
+
+
+@scenario(hosts=3, noise=4096)
+def every_disk_full(lab):
+    lab.mark.phase("every disk full")
+    with contextlib.ExitStack() as stack:
+        for host in lab.hosts:
+            stack.enter_context(lab.full_disk(host))
+        sleep(8)
+        lab.mark.expect("full disks are reported", lab.status()[0]["state"] == "unprotected", lab.status())
+    lab.settle()
+    lab.mark.phase("power cut once there is room", limit=LONGER_S, moves="*")
+    lab.power_off(*lab.hosts)
+    lab.restore()
+
+
+@scenario(hosts=3)
+def witness_returns_with_bad_disk(lab):
+    for way in ("empty", "old", "damaged"):
+        witness = lab.settle()[2]
+        image, old = lab.image(witness), lab.scratch / "old.img"
+        lab.mark.phase(f"witness returns with its disk {way}")
+        with lab.stalled_disk(witness):
+            run("cp", "--sparse=always", image, old)
+        sleep(1)
+        lab.settle()
+        lab.kill(witness)
+        if way == "damaged":
+            for path in (lab.scratch / witness).rglob("*"):
+                if path.is_file() and path.name.startswith(("image", "log-")):
+                    with open(path, "r+b") as file:
+                        file.seek(path.stat().st_size // 3)
+                        file.write(os.urandom(8192))
+        else:
+            lab.unmount(witness)
+            old.replace(image) if way == "old" else lab.format_disk(witness)
+            lab.mount(witness)
+        lab.start(witness)
+        sleep(0.5)
+        lab.settle()
+    lab.mark.phase("only that disk is left", limit=LONGER_S, moves="*")
+    lab.power_off(*lab.hosts)
+    lab.restore()
+
+
+@scenario()
+def etcd_down(lab):
+    lab.mark.phase("etcd down")
+    lab.kill(*ETCD)
+    sleep(12)
+    lab.restore()
+    sleep(2)
+    primary = lab.settle()[0]
+    lab.mark.phase("primary killed while etcd is down for 3 s", limit=3 + 1 + 4, moves=[primary])
+    lab.kill(*ETCD, primary)
+    sleep(3)
+    lab.start(*ETCD)
+    come_back(lab)
+
+
+@scenario()
+def primary_and_etcd_leader(lab):
+    for way in WAYS:
+        primary, leader = lab.settle()[0], lab.etcd_leader()
+        lab.mark.phase(f"primary and etcd's leader {way}", moves=[primary])
+        WAYS[way](lab, primary, leader)
+        come_back(lab)
+
+
+@scenario(("restored",), ("restored_in_a_power_cut",), ("wiped",))
+def etcd(lab, way):
+    """The backup names a primary and a witness that have since been replaced, and whose hosts come back."""
+    lab.back_up_etcd()
+    for role in ("witness", "primary"):
+        hosts = holders(lab, [role])
+        lab.mark.phase(f"{role} killed after the backup", moves=hosts)
+        lab.kill(*hosts)
+        sleep(OUTLAST_S)
+        lab.settle()
+    lab.mark.phase(f"etcd {way}", limit=2 * LONGER_S, moves="*")
+    if "power" in way:
+        lab.power_off(*(host for host in lab.hosts if host in lab.processes))
+    lab.replace_etcd(from_backup=way != "wiped")
+    lab.restore()
+    sleep(7)
+    lab.await_nodes()
+    lab.must("recover", "--all")
+    lab.settle()
+    sleep(OUTLAST_S)
+
+
+@scenario()
+def gateway_lost(lab):
+    lab.mark.phase("a gateway frozen for 2 s", limit=3)
+    lab.freeze("g1")
+    sleep(2)
+    lab.wake("g1")
+    sleep(1)
+    lab.mark.phase("a gateway frozen for 7 s", limit=8, drops=["g1"])
+    lab.freeze("g1")
+    sleep(7)
+    lab.wake("g1")
+    sleep(2)
+    lab.mark.phase("a gateway killed", drops=["g2"])
+    lab.kill("g2")
+    come_back(lab)
+    primary = lab.settle()[0]
+    lab.mark.phase("a gateway and the primary killed", moves=[primary], drops=["g1"])
+    lab.kill("g1", primary)
+    come_back(lab)
+
+
+@scenario()
+def switchover(lab):
+    for _ in range(15):
+        lab.mark.phase("switchover", moves=holders(lab, ["primary"]))
+        lab.must("switchover", "w0")
+
+
+def connect(lab, node="g1", port=None):
+    return socket.create_connection((lab.address[node], port or lab.workloads["w0"]), timeout=lab.patience)
+
+
+def answer_to(connection, request):
+    with connection, contextlib.suppress(ConnectionError):
+        connection.sendall(request)
+        return connection.recv(100)
+    return b""
+
+
+@scenario()
+def guest_misbehaves(lab):
+    for request, limit, answer in (("crash", 1, b""), ("hang", 2 * 2 + 1.5, b""), ("dirty", 1, b"done\n"),
+                                   ("heap", 1, b"done\n"), ("crash", 1, b"")):
+        lab.mark.phase(f"guest: {request}", limit=limit, moves=[] if answer else "*")
+        got = answer_to(connect(lab), request.encode() + b"\n")
+        lab.mark.expect("only a fatal request closes its connection", got == answer, f"{request}: {got}")
+        sleep(OUTLAST_S)
+        lab.settle()
+        lab.mark.expect("a crash is reported", answer or lab.status()[0]["crash"], request)
+
+
+@scenario()
+def bad_clients(lab):
+    lab.mark.phase("garbage on the hosts' ports")
+    for host, garbage in itertools.product(lab.hosts, (os.urandom(1 << 16), b"\xff" * 4096, b"GET / HTTP/1.0\r\n" * 9)):
+        with connect(lab, host, HOST_PORT) as connection, contextlib.suppress(ConnectionError):
+            connection.sendall(garbage)
+            while connection.recv(4096):
+                pass
+    wrong = lab.scratch / "wrong-secret"
+    wrong.write_bytes(os.urandom(32))
+    done = lab.ccr("delete", "w0", "--yes", "--secret-file", wrong)
+    lab.mark.expect("a wrong secret is refused", done.returncode == 1, done.stderr)
+    lab.mark.phase("a client never reads")
+    dropped = False
+    with connect(lab) as connection:
+        try:
+            for _ in range(300):
+                connection.sendall(b"flood\n")
+                sleep(0.03)
+        except ConnectionError:
+            dropped = True
+    lab.mark.expect("a client that never reads is dropped", dropped)
+    lab.mark.expect("bounded memory", lab.peak_memory_mib("g1") < 256, lab.peak_memory_mib("g1"))
+
+
+@scenario(("standby",), ("witness",), noise=8192, hosts=3)
+def narrow_link(lab, role):
+    """The guest writes about 60 Mbit/s of noise."""
+    primary, replica = holders(lab, ["primary", role])
+    lab.mark.phase(f"the {role}'s link at a tenth of the need", limit=LONGER_S)
+    lab.narrow(replica, "6mbit")
+    sleep(10)
+    lab.widen(replica)
+    sleep(3)
+    lab.mark.expect("bounded memory", lab.peak_memory_mib(primary) < 512, lab.peak_memory_mib(primary))
+    primary, replica = holders(lab, ["primary", role])
+    lab.mark.phase("primary killed behind that link", limit=LONGER_S, moves=[primary])
+    lab.narrow(replica, "6mbit")
+    sleep(2)
+    lab.kill(primary)
+    sleep(3)
+    lab.widen(replica)
+    lab.restore()
+    sleep(3)
+
+
+@scenario()
+def calm(lab):
+    sleep(10)
