@@ -20,12 +20,13 @@ def happenings(folder):
     """The logs' times are taken as UTC."""
     for path in [*folder.rglob("machine-*.jsonl"), *folder.rglob("marks.jsonl")]:
         for line in record.read(path):
-            yield line.pop("t"), f"{path.stem}: {json.dumps(line)}"
+            if line["event"] != "expect":
+                yield line.pop("t"), f"{path.stem}: {json.dumps(line)}"
     for path in folder.rglob("*.log"):
         for line in path.read_text(errors="replace").splitlines():
             if stamp := STAMP.search(line):
                 when = datetime.fromisoformat(stamp[0]).replace(tzinfo=timezone.utc)
-                yield when.timestamp(), f"{path.stem}: {line[stamp.end():]}"
+                yield when.timestamp(), f"{path.stem}: {line[stamp.end():].lstrip('] ')}"
 
 
 def trace(folder):

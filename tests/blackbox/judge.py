@@ -50,7 +50,7 @@ class Judge:
             excused = self.allowed("drops", gateway, line["t"], line["t"])
             self.require(excused, "same connection", f"{conn} on {gateway}: {line}")
             if len(got) < len(sent):
-                self.wait(workload, sent[len(got)]["t"], line["t"])
+                self.wait(workload, gateway, sent[len(got)]["t"], line["t"])
         complete = len(got) == len(sent) or (closed and len(got) < len(sent))
         self.require(complete, "once and in order", f"{conn}: {len(sent)} sent, {len(got)} answered")
         self.unanswered[workload] += len(sent) - len(got)
@@ -63,19 +63,20 @@ class Judge:
             last = int(serial)
             reply = (last, int(clock), int(ticks), previous, link, block, int(writer), found, left)
             self.replies[workload].append(Reply(*reply, request["t"], answer["t"]))
-            self.wait(workload, request["t"], answer["t"])
+            self.wait(workload, gateway, request["t"], answer["t"])
 
-    def wait(self, workload, start, end):
+    def wait(self, workload, gateway, start, end):
         seconds = round(end - start, 3)
         if seconds < 0.02:
             return
         phase = max(reversed(self.during(start, end)), key=lambda each: each["limit"])
         phase["longest"] = max(phase["longest"], seconds)
-        self.require(seconds < phase["limit"], "pause", f"{workload} waited {seconds} s in '{phase['what']}'")
+        limit = phase["limit"] if self.allowed("slow", gateway, phase["t"], phase["t"]) else LONG_S
+        self.require(seconds < limit, "pause", f"{workload} waited {seconds} s in '{phase['what']}'")
         key = (workload, phase["t"])
         if seconds >= LONG_S and seconds > self.pauses.get(key, {"seconds": 0})["seconds"]:
             self.pauses[key] = {"workload": workload, "start": start, "seconds": seconds, "phase": phase["what"],
-                                "limit": phase["limit"]}
+                                "limit": limit}
 
     def history(self, workload):
         """All replies lie on one chain, and its gaps are requests that were lost with their connections."""

@@ -12,6 +12,7 @@ import signal
 import struct
 import subprocess
 import time
+from pathlib import Path
 
 from console import Console
 
@@ -36,6 +37,7 @@ class Lab(Console):
         self.members = ",".join(f"{node}=http://{self.address[node]}:2380" for node in ETCD)
         self.processes = {}
         self.cuts = set()
+        self.frozen = set()
         self.unpowered = set()
         (scratch / "secret").touch(0o600)
         (scratch / "secret").write_bytes(os.urandom(32))
@@ -89,14 +91,15 @@ class Lab(Console):
                 self.processes[node] = subprocess.Popen(["nsenter", f"--net=/run/netns/{node}", *self.command(node)],
                                                         stdout=log, stderr=log, start_new_session=True)
 
-    def signal(self, nodes, number, event):
+    def halt(self, nodes, number):
         for node in nodes:
             os.killpg(self.processes[node].pid, number)
         for node in nodes:
-            self.mark(event, node=node)
+            self.mark("down", node=node)
 
     def kill(self, *nodes):
-        self.signal(nodes, signal.SIGKILL, "down")
+        self.halt(nodes, signal.SIGKILL)
+        self.frozen -= set(nodes)
         for node in nodes:
             self.processes.pop(node).wait()
 
@@ -106,10 +109,14 @@ class Lab(Console):
         self.mark("down", node=node)
 
     def freeze(self, *nodes):
-        self.signal(nodes, signal.SIGSTOP, "down")
+        self.frozen |= set(nodes)
+        self.halt(nodes, signal.SIGSTOP)
 
     def wake(self, *nodes):
-        self.signal(nodes, signal.SIGCONT, "up")
+        for node in nodes:
+            self.frozen.remove(node)
+            self.mark("up", node=node)
+            os.killpg(self.processes[node].pid, signal.SIGCONT)
 
     def power_off(self, *nodes, silent=True):
         """Kills the nodes, and drops what the hosts among them have not synced. `restore` undoes it."""
@@ -124,8 +131,14 @@ class Lab(Console):
     def restore(self):
         """Heals the network, and wakes or starts every node."""
         self.heal()
-        self.wake(*self.processes)
+        self.wake(*self.frozen)
         self.start(*(node for node in self.nodes if node not in self.processes))
+
+    def kill_guests(self, host):
+        for children in Path(f"/proc/{self.processes[host].pid}/task").glob("*/children"):
+            for pid in children.read_text().split():
+                os.kill(int(pid), signal.SIGKILL)
+                self.mark("guest killed", node=host)
 
     def peak_memory_mib(self, node):
         with open(f"/proc/{self.processes[node].pid}/status") as file:
@@ -162,7 +175,7 @@ class Lab(Console):
             self.mark("down", node=node)
 
     def heal(self):
-        for node in self.processes:
+        for node in {sender for sender, _ in self.cuts} & set(self.processes) - self.frozen:
             self.mark("up", node=node)
         self.cuts.clear()
         self.apply_cuts()
@@ -193,6 +206,18 @@ class Lab(Console):
             if time.time() > deadline:
                 raise RuntimeError(f"the disk of {host} is still in use")
             time.sleep(0.05)
+
+    def copy_disk(self, host, name):
+        with self.stalled_disk(host):
+            run("cp", "--sparse=always", self.image(host), self.scratch / name)
+
+    def swap_disk(self, host, name):
+        """Exchanges a stopped host's disk with the one kept under that name."""
+        self.unmount(host)
+        self.image(host).rename(self.scratch / "swapped")
+        (self.scratch / name).rename(self.image(host))
+        (self.scratch / "swapped").rename(self.scratch / name)
+        self.mount(host)
 
     def control_disk(self, host, request, argument=0):
         if not os.path.ismount(self.scratch / host):

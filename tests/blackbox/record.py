@@ -30,10 +30,11 @@ def load(folder):
 
 
 class Marks(Writer):
-    def phase(self, what, limit=1.0, moves=(), drops=()):
-        """Until the next phase, a reply may take `limit` seconds, only the primaries on the hosts in `moves`
-        may change term, and only the gateways in `drops` may close connections. "*" stands for all."""
-        self("phase", what=what, limit=limit, moves=list(moves), drops=list(drops))
+    def phase(self, what, limit=1.0, moves=(), drops=(), slow="*"):
+        """Until the next phase, a reply may take `limit` seconds through the gateways in `slow`, and one
+        second through others. Only the primaries on the hosts in `moves` may change term, and only the
+        gateways in `drops` may close connections. "*" stands for all."""
+        self("phase", what=what, limit=limit, moves=list(moves), drops=list(drops), slow=list(slow))
 
     def expect(self, what, held, detail=""):
         self("expect", what=what, held=bool(held), detail=detail)

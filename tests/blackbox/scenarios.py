@@ -6,10 +6,11 @@ import os
 import random
 import socket
 from collections import namedtuple
+from concurrent.futures import ThreadPoolExecutor
 from time import sleep
 
 from judge import ROLES
-from lab import ETCD, GATEWAYS, HOST_PORT, Lab, run
+from lab import ETCD, GATEWAYS, HOST_PORT, Lab
 
 Scenario = namedtuple("Scenario", "play hosts placements noise released")
 SCENARIOS = {}
@@ -84,6 +85,52 @@ def power_cut(lab, host_count, gap):
         sleep(OUTLAST_S)
 
 
+@scenario(*[(seed,) for seed in range(3)], hosts=3, placements=EVERY_ORDER)
+def power_flickers(lab, seed):
+    """Each cut comes in a random order, before the cluster has recovered from the last."""
+    dice = random.Random(lab.options.seed + seed)
+    lab.mark.phase("power flickers", limit=4 * LONGER_S, moves="*")
+    for _ in range(5):
+        for host in dice.sample(lab.hosts, len(lab.hosts)):
+            lab.power_off(host, silent=dice.random() < 0.3)
+            sleep(dice.choice([0, 0.02, 0.1, 0.7]))
+        lab.heal()
+        for host in dice.sample(lab.hosts, len(lab.hosts)):
+            lab.start(host)
+            sleep(dice.choice([0, 0, 0.5]))
+        sleep(dice.uniform(3, 5))
+
+
+@scenario((2,), (10,), hosts=3, noise=8192)
+def power_cut_long_after_the_witness(lab, seconds):
+    """In 10 s the bridge passes 64 MiB, and the primary's own host takes a witness."""
+    for last in ROLES[:2]:
+        primary, standby, witness = lab.settle()
+        lab.mark.phase("witness without power")
+        lab.power_off(witness)
+        sleep(seconds)
+        lab.mark.phase(f"the others follow, the {last} last", limit=LONGER_S, moves="*")
+        for host in (standby, primary) if last == "primary" else (primary, standby):
+            lab.power_off(host)
+            sleep(1)
+        lab.restore()
+
+
+@scenario(*[(seed,) for seed in range(2)], placements=EVERY_ORDER[::2], noise=4096)
+def blips(lab, seed):
+    """One fault at a time, each about as long as the timeouts."""
+    dice = random.Random(lab.options.seed + seed)
+    for _ in range(20):
+        lab.settle()
+        host = dice.choice([each[role] for each in lab.status() for role in ROLES])
+        way, seconds = dice.choice(list(WAYS)), round(dice.uniform(0.1, 0.7), 2)
+        lab.mark.phase(f"{host} {way} for {seconds} s", moves=[host])
+        WAYS[way](lab, host)
+        sleep(seconds)
+        lab.restore()
+        sleep(0.7)
+
+
 @scenario(("drained",), ("killed",), released=True, placements=EVERY_ORDER[::2], hosts=4)
 def upgrade(lab, way):
     for host in lab.hosts:
@@ -154,6 +201,66 @@ def primary_dies_as_soon_as_protected(lab):
         lab.restore()
 
 
+@scenario(*itertools.permutations(ROLES, 2), hosts=4)
+def during_resync(lab, lost, then):
+    """A narrow link to the spare host makes the resync last. Then one of the other two loses power."""
+    sleep(2)
+    first, second = holders(lab, [lost, then])
+    spare, = set(lab.hosts) - set(lab.await_protected())
+    lab.narrow(spare, "20mbit")
+    lab.mark.phase(f"{lost} killed", moves=[first])
+    lab.kill(first)
+    sleep(1)
+    lab.mark.expect("a resync is reported", lab.status()[0]["resync"], lab.status())
+    lab.mark.phase(f"{then} without power during the resync", limit=LONGER_S, moves="*")
+    lab.power_off(second)
+    sleep(0.5)
+    lab.widen(spare)
+    sleep(2)
+    lab.restore()
+
+
+@scenario(("standby",), ("witness",), hosts=4)
+def lose_during_its_resync(lab, role):
+    sleep(2)
+    for way in ("killed", "without power"):
+        old, = holders(lab, [role])
+        spare, = set(lab.hosts) - set(lab.await_protected())
+        lab.mark.phase(f"the new {role} {way} during its resync")
+        lab.narrow(spare, "20mbit")
+        lab.kill(old)
+        sleep(1)
+        WAYS[way](lab, spare)
+        sleep(OUTLAST_S)
+        lab.widen(spare)
+        lab.restore()
+        lab.settle()
+
+
+@scenario(*itertools.product(["standby", "witness", "gateway"], ["etcd"]), ("standby", "witness"),
+          ("standby", "gateways"), ("standby", "gateway"), ("standby", "disk"), ("standby", "guest"))
+def primary_dies_after_losing(lab, who, what):
+    """If `protected` is still claimed after a quiet fault, the primary's death must be invisible."""
+    primary, standby, witness = lab.await_protected()
+    node = {"standby": standby, "witness": witness, "gateway": "g1"}[who]
+    lab.mark.phase(f"{who} loses its {what}")
+    with contextlib.ExitStack() as stack:
+        if what == "disk":
+            stack.enter_context(lab.stalled_disk(node))
+        elif what == "guest":
+            lab.kill_guests(node)
+        else:
+            lab.cut([node], {"etcd": ETCD, "witness": [witness], "gateways": GATEWAYS, "gateway": ["g1"]}[what])
+        sleep(7 if what == "etcd" else 3)
+        state = lab.status()[0]["state"]
+        allowed = {} if state == "protected" else {"limit": LONGER_S}
+        lab.mark.phase(f"primary without power while {state}", moves="*", **allowed)
+        lab.power_off(primary)
+        sleep(4)
+    lab.restore()
+    sleep(1)
+
+
 @scenario(*itertools.combinations(ROLES, 2))
 def cut_link(lab, *roles):
     for order, both_ways in ((roles, True), (roles, False), (roles[::-1], False)):
@@ -213,10 +320,8 @@ def every_disk_full(lab):
 def witness_returns_with_bad_disk(lab):
     for way in ("empty", "old", "damaged"):
         witness = lab.settle()[2]
-        image, old = lab.image(witness), lab.scratch / "old.img"
         lab.mark.phase(f"witness returns with its disk {way}")
-        with lab.stalled_disk(witness):
-            run("cp", "--sparse=always", image, old)
+        lab.copy_disk(witness, "old")
         sleep(1)
         lab.settle()
         lab.kill(witness)
@@ -226,9 +331,11 @@ def witness_returns_with_bad_disk(lab):
                     with open(path, "r+b") as file:
                         file.seek(path.stat().st_size // 3)
                         file.write(os.urandom(8192))
+        elif way == "old":
+            lab.swap_disk(witness, "old")
         else:
             lab.unmount(witness)
-            old.replace(image) if way == "old" else lab.format_disk(witness)
+            lab.format_disk(witness)
             lab.mount(witness)
         lab.start(witness)
         sleep(0.5)
@@ -236,6 +343,27 @@ def witness_returns_with_bad_disk(lab):
     lab.mark.phase("only that disk is left", limit=LONGER_S, moves="*")
     lab.power_off(*lab.hosts)
     lab.restore()
+
+
+@scenario(hosts=3)
+def only_a_rolled_back_disk_is_left(lab):
+    witness = lab.settle()[2]
+    lab.copy_disk(witness, "other")
+    sleep(0.3)
+    lab.mark.phase("every host killed, and the witness's disk put back", limit=2 * LONGER_S, moves="*", drops="*")
+    lab.freeze(*lab.hosts)
+    lab.kill(*lab.hosts)
+    lab.swap_disk(witness, "other")
+    lab.restore()
+    sleep(8)
+    lab.mark.expect("a rolled-back disk is refused", lab.status()[0]["state"] == "down", lab.status())
+    lab.kill(*lab.hosts)
+    lab.swap_disk(witness, "other")
+    lab.restore()
+    sleep(1)
+    lab.must("recover", "w0", "--force", "--yes")
+    lab.settle()
+    sleep(OUTLAST_S)
 
 
 @scenario()
@@ -279,19 +407,24 @@ def etcd(lab, way):
     lab.restore()
     sleep(7)
     lab.await_nodes()
-    lab.must("recover", "--all")
+    if "power" not in way:
+        lab.must("recover", "--all")
+    elif lab.ccr("recover", "--all").returncode:
+        # The manual lets it refuse, since the copies in memory are gone. The newest disk still has every reply.
+        lab.mark.phase("recovery by force", limit=2 * LONGER_S, moves="*", drops="*")
+        lab.must("recover", "--all", "--force", "--yes")
     lab.settle()
     sleep(OUTLAST_S)
 
 
 @scenario()
 def gateway_lost(lab):
-    lab.mark.phase("a gateway frozen for 2 s", limit=3)
+    lab.mark.phase("a gateway frozen for 2 s", limit=3, slow=["g1"])
     lab.freeze("g1")
     sleep(2)
     lab.wake("g1")
     sleep(1)
-    lab.mark.phase("a gateway frozen for 7 s", limit=8, drops=["g1"])
+    lab.mark.phase("a gateway frozen for 7 s", limit=8, drops=["g1"], slow=["g1"])
     lab.freeze("g1")
     sleep(7)
     lab.wake("g1")
@@ -303,13 +436,33 @@ def gateway_lost(lab):
     lab.mark.phase("a gateway and the primary killed", moves=[primary], drops=["g1"])
     lab.kill("g1", primary)
     come_back(lab)
+    primary = lab.settle()[0]
+    lab.mark.phase("a gateway and the primary frozen", limit=4, moves=[primary], slow=["g2"])
+    lab.freeze("g2", primary)
+    sleep(2)
+    lab.restore()
+    sleep(1)
 
 
 @scenario()
 def switchover(lab):
-    for _ in range(15):
+    for _ in range(60):
         lab.mark.phase("switchover", moves=holders(lab, ["primary"]))
         lab.must("switchover", "w0")
+
+
+@scenario(*[(role,) for role in ROLES])
+def killed_during_switchover(lab, role):
+    for gap in (0.02, 0.03, 0.04, 0.06, 0.09):
+        lab.settle()
+        host, = holders(lab, [role])
+        lab.mark.phase(f"{role} killed {gap} s into a switchover", limit=LONGER_S, moves="*")
+        with ThreadPoolExecutor() as pool:
+            pool.submit(lab.ccr, "switchover", "w0")
+            sleep(gap)
+            lab.kill(host)
+            sleep(0.5)
+        lab.restore()
 
 
 def connect(lab, node="g1", port=None):
