@@ -133,7 +133,7 @@ class Judge:
             changed = newest is None or report["term"] > newest["term"]
             if newest and changed:
                 excused = self.allowed("moves", newest["primary"], newest["asked"], report["t"])
-                self.require(excused, "no false failover", report)
+                self.require(excused, "no false failover", (workload, report["last_failover"]))
             newest = {**report, "first": report["t"] if changed else newest["first"]}
 
     def verdict(self):

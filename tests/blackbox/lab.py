@@ -180,12 +180,15 @@ class Lab(Console):
         self.cuts.clear()
         self.apply_cuts()
 
-    def narrow(self, node, rate):
-        run("tc", "qdisc", "replace", "dev", f"to-{node}", "root", "tbf", "rate", rate, "burst", "32kb",
-            "latency", "20ms")
+    def shape(self, node, verb, *how):
+        run("tc", "qdisc", verb, "dev", f"to-{node}", "root", *how)
+        run("tc", "-n", node, "qdisc", verb, "dev", "eth0", "root", *how)
+
+    def narrow(self, node, rate, queue="20ms"):
+        self.shape(node, "replace", "tbf", "rate", rate, "burst", "32kb", "latency", queue)
 
     def widen(self, node):
-        run("tc", "qdisc", "delete", "dev", f"to-{node}", "root")
+        self.shape(node, "delete")
 
     # Disks
 

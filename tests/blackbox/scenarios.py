@@ -256,7 +256,7 @@ def primary_dies_after_losing(lab, who, what):
         allowed = {} if state == "protected" else {"limit": LONGER_S}
         lab.mark.phase(f"primary without power while {state}", moves="*", **allowed)
         lab.power_off(primary)
-        sleep(4)
+        sleep(8)
     lab.restore()
     sleep(1)
 
@@ -513,24 +513,34 @@ def bad_clients(lab):
     lab.mark.expect("bounded memory", lab.peak_memory_mib("g1") < 256, lab.peak_memory_mib("g1"))
 
 
-@scenario(("standby",), ("witness",), noise=8192, hosts=3)
-def narrow_link(lab, role):
+@scenario(*itertools.product(ROLES, ["20ms", "500ms"]), noise=8192, hosts=3)
+def narrow_link(lab, role, queue):
     """The guest writes about 60 Mbit/s of noise."""
-    primary, replica = holders(lab, ["primary", role])
+    primary, host = holders(lab, ["primary", role])
     lab.mark.phase(f"the {role}'s link at a tenth of the need", limit=LONGER_S)
-    lab.narrow(replica, "6mbit")
+    lab.narrow(host, "6mbit", queue)
     sleep(10)
-    lab.widen(replica)
+    lab.widen(host)
     sleep(3)
     lab.mark.expect("bounded memory", lab.peak_memory_mib(primary) < 512, lab.peak_memory_mib(primary))
-    primary, replica = holders(lab, ["primary", role])
+    primary, host = holders(lab, ["primary", role])
     lab.mark.phase("primary killed behind that link", limit=LONGER_S, moves=[primary])
-    lab.narrow(replica, "6mbit")
+    lab.narrow(host, "6mbit", queue)
     sleep(2)
     lab.kill(primary)
     sleep(3)
-    lab.widen(replica)
+    lab.widen(host)
     lab.restore()
+    sleep(3)
+
+
+@scenario(("20ms",), ("500ms",), noise=4096, hosts=4, placements=EVERY_ORDER)
+def narrow_shared_link(lab, queue):
+    """The host has two copies in each role, which need about 25 Mbit/s each way."""
+    lab.mark.phase("a host's link at a tenth of the need", limit=LONGER_S)
+    lab.narrow("h1", "2500kbit", queue)
+    sleep(10)
+    lab.widen("h1")
     sleep(3)
 
 
