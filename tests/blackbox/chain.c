@@ -1,7 +1,8 @@
 // A guest whose history cannot be replayed: each reply chains the clock, fresh random bits and a hash of
 // memory read back.
 //
-// A line "step BYTES TEXT" checks and changes one block of the heap, writes BYTES of noise, and is answered by
+// A line "step BYTES TEXT" checks and changes one block of the heap, writes BYTES of noise, and is answered
+// by
 //   SERIAL CLOCK TICKS PREVIOUS LINK BLOCK WRITER FOUND LEFT LINE
 // WRITER is the serial that last changed the block. FOUND and LEFT are its hashes before and after.
 // Other lines make the guest misbehave, and are no part of the chain.
@@ -87,8 +88,8 @@ static void step(ccr_conn conn, const char* line, size_t noise_bytes) {
 
   char reply[kLongestLine + 256];
   const int size = snprintf(reply, sizeof reply,
-                            "%" PRIu64 " %" PRIu64 " %" PRIu64 " %" PRIx64 " %" PRIx64 " %td %" PRIu64 " %" PRIx64
-                            " %" PRIx64 " %s\n",
+                            "%" PRIu64 " %" PRIu64 " %" PRIu64 " %" PRIx64 " %" PRIx64 " %td %" PRIu64
+                            " %" PRIx64 " %" PRIx64 " %s\n",
                             ++serial, clock, ticks, last_link, link, block - blocks, block->writer, found,
                             hash_of(block), line);
   ccr_send(conn, reply, (size_t)size);

@@ -24,7 +24,9 @@ def parse_options():
     def path(text):
         return Path(text).resolve()
 
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
     parser.add_argument("programs", type=path, help="the bin folder of an installed tree")
     parser.add_argument("--released", type=path, help="the same of an earlier version, to upgrade from")
     parser.add_argument("--out", type=path, required=True, help="a new folder for records and logs")
@@ -56,12 +58,15 @@ def play(options, name, scratch):
     lab.create(scratch / "chain", scenario.placements)
     lab.program = str(options.programs / "ccr")
     lab.observe("machine", "--disk", scratch)
-    lab.start_load({gateway: lab.address[gateway] for gateway in GATEWAYS},
-                   options.rate / 4 / len(scenario.placements), scenario.noise)
+    lab.start_load(
+        {gateway: lab.address[gateway] for gateway in GATEWAYS},
+        options.rate / 4 / len(scenario.placements),
+        scenario.noise,
+    )
     try:
         scenario.play(lab)
         lab.settle()
-    except Exception:
+    except (RuntimeError, OSError, subprocess.SubprocessError):
         lab.mark.expect("the scenario ends", False, traceback.format_exc(limit=-1)[-1500:])
     lab.stop_load()
     ended = [node for node, process in lab.processes.items() if process.poll() is not None]
@@ -75,13 +80,22 @@ def launch(options, name):
     out = options.out / name
     out.mkdir()
     with tempfile.TemporaryDirectory(dir=options.scratch) as scratch:
-        done = subprocess.run(["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child",
-                               sys.executable, *sys.argv, "--inside", name, scratch],
-                              env={**os.environ, "TZ": "UTC", "ETCDCTL_API": "3", "no_proxy": "*"})
-    if done.returncode:
+        apart = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
+        environment = {**os.environ, "TZ": "UTC", "ETCDCTL_API": "3", "no_proxy": "*"}
+        code = subprocess.call(
+            [*apart, sys.executable, *sys.argv, "--inside", name, scratch], env=environment
+        )
+    if code:
         print(f"{name}: FAILED to run", flush=True)
         return False
     verdict = json.loads((out / "verdict.json").read_text())
+    if name == "rolled-back-disk-and-the-good-one-lost":
+        caught = set(verdict["broken"]) - {"memory intact", "clock and timer"} == {
+            "one history",
+            "no rollback",
+        }
+        print(f"{name}: {'ok: the judge sees the forced loss' if caught else 'FAILED'}", flush=True)
+        return caught
     print(f"{name}: {summary(verdict)}", flush=True)
     if name == "calm":
         missed = doctored.missed(out)

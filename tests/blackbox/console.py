@@ -23,8 +23,13 @@ class Console:
 
     def ccr(self, *words):
         try:
-            return subprocess.run([self.program, *map(str, words)], capture_output=True, text=True,
-                                  timeout=self.patience)
+            return subprocess.run(
+                [self.program, *map(str, words)],
+                capture_output=True,
+                text=True,
+                timeout=self.patience,
+                check=False,
+            )
         except subprocess.TimeoutExpired:
             return subprocess.CompletedProcess(words, -1, "", "timed out")
 
@@ -37,8 +42,9 @@ class Console:
         for number, hosts in enumerate(placements):
             name, port = f"w{number}", FIRST_PORT + number
             places = [f"--{role}={host}" for role, host in zip(ROLES, hosts)]
-            if not self.must("create", name, "--memory=128MiB", f"--port={port}", "--hang-limit=2s", *places,
-                             "--", guest):
+            if not self.must(
+                "create", name, "--memory=128MiB", f"--port={port}", "--hang-limit=2s", *places, "--", guest
+            ):
                 raise RuntimeError(f"{name} was not created")
             self.workloads[name] = port
 
@@ -69,9 +75,17 @@ class Console:
     def start_load(self, gateways, rate, noise):
         self.mark.phase("calm")
         self.observe("status", "--ccr", self.program)
-        self.observe("clients", "--rate", rate, "--noise", noise,
-                     "--gateway", *(f"{name}={address}" for name, address in gateways.items()),
-                     "--workload", *(f"{name}={port}" for name, port in self.workloads.items()))
+        self.observe(
+            "clients",
+            "--rate",
+            rate,
+            "--noise",
+            noise,
+            "--gateway",
+            *(f"{name}={address}" for name, address in gateways.items()),
+            "--workload",
+            *(f"{name}={port}" for name, port in self.workloads.items()),
+        )
         time.sleep(1)
 
     def stop_load(self):

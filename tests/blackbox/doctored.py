@@ -25,7 +25,8 @@ def rewrite(line, column, change):
 
 
 def later_reports(lines):
-    return [line["workloads"][0] for line in lines["status"][len(lines["status"]) // 2:]]
+    half = len(lines["status"]) // 2
+    return [line["workloads"][0] for line in lines["status"][half:]]
 
 
 @breaks("once and in order")

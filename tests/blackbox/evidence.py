@@ -1,4 +1,4 @@
-"""Prints each pause of a second or more in a judged record, with the machines' stalls and the logs around it."""
+"""Prints each pause of a second or more, with the machines' stalls and the logs around it."""
 
 import argparse
 import json
@@ -26,7 +26,7 @@ def happenings(folder):
         for line in path.read_text(errors="replace").splitlines():
             if stamp := STAMP.search(line):
                 when = datetime.fromisoformat(stamp[0]).replace(tzinfo=timezone.utc)
-                yield when.timestamp(), f"{path.stem}: {line[stamp.end():].lstrip('] ')}"
+                yield when.timestamp(), f"{path.stem}: {line[stamp.end() :].lstrip('] ')}"
 
 
 def trace(folder):
@@ -34,10 +34,13 @@ def trace(folder):
     for path in folder.rglob("verdict.json"):
         for pause in json.loads(path.read_text())["pauses"]:
             start, end = pause["start"], pause["start"] + pause["seconds"]
-            yield (f"== {pause['workload']} waited {pause['seconds']} s from {clock(start)} in '{pause['phase']}', "
-                   f"which allows {pause['limit']} s")
-            yield from (f"{clock(when)} {text[:240]}" for when, text in everything
-                        if start - MARGIN_S <= when <= end + MARGIN_S)
+            heading = "== {workload} waited {seconds} s from {when} in '{phase}', which allows {limit} s"
+            yield heading.format(when=clock(start), **pause)
+            yield from (
+                f"{clock(when)} {text[:240]}"
+                for when, text in everything
+                if start - MARGIN_S <= when <= end + MARGIN_S
+            )
 
 
 if __name__ == "__main__":

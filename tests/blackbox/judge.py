@@ -5,6 +5,7 @@ import json
 import math
 import sys
 from collections import Counter, defaultdict, namedtuple
+from itertools import pairwise
 from pathlib import Path
 
 import record
@@ -75,8 +76,13 @@ class Judge:
         self.require(seconds < limit, "pause", f"{workload} waited {seconds} s in '{phase['what']}'")
         key = (workload, phase["t"])
         if seconds >= LONG_S and seconds > self.pauses.get(key, {"seconds": 0})["seconds"]:
-            self.pauses[key] = {"workload": workload, "start": start, "seconds": seconds, "phase": phase["what"],
-                                "limit": limit}
+            self.pauses[key] = {
+                "workload": workload,
+                "start": start,
+                "seconds": seconds,
+                "phase": phase["what"],
+                "limit": limit,
+            }
 
     def history(self, workload):
         """All replies lie on one chain, and its gaps are requests that were lost with their connections."""
@@ -85,10 +91,12 @@ class Judge:
         gaps = replies[-1].serial - len(serials)
         self.require(gaps <= self.unanswered[workload], "once and in order", f"{workload} ran {gaps} unseen")
         latest_sent = 0
-        for before, reply in zip(replies, replies[1:]):
+        for before, reply in pairwise(replies):
             pair = (workload, before, reply)
             self.require(reply.serial != before.serial, "one history", pair)
-            self.require(reply.serial != before.serial + 1 or reply.previous == before.link, "one history", pair)
+            self.require(
+                reply.serial != before.serial + 1 or reply.previous == before.link, "one history", pair
+            )
             latest_sent = max(latest_sent, before.sent)
             self.require(latest_sent <= reply.got, "no rollback", pair)
             self.require(before.clock <= reply.clock and before.ticks <= reply.ticks, "clock and timer", pair)
@@ -112,21 +120,31 @@ class Judge:
         yield from ((node, start, math.inf) for node, start in since.items())
 
     def reports(self, workload):
-        reports = [{**each, "asked": line["asked"], "t": line["t"]} for line in self.lines["status"]
-                   for each in line["workloads"] if each["name"] == workload]
+        reports = [
+            {**each, "asked": line["asked"], "t": line["t"]}
+            for line in self.lines["status"]
+            for each in line["workloads"]
+            if each["name"] == workload
+        ]
         self.require(reports and reports[-1]["state"] == "protected", "protected again", reports[-1:])
         outages = list(self.outages())
         newest, primaries = None, {}
         for report in sorted(reports, key=lambda each: each["t"]):
             if report["state"] == "protected":
                 hosts = {report[role] for role in ROLES} - {None}
-                lost = [node for node, start, end in outages
-                        if node in hosts and start + NOTICE_S < report["asked"] and report["t"] < end]
+                lost = [
+                    node
+                    for node, start, end in outages
+                    if node in hosts and start + NOTICE_S < report["asked"] and report["t"] < end
+                ]
                 self.require(len(hosts) == 3 and not lost, "protected is true", (lost, report))
             if report["state"] not in ("protected", "unprotected"):
                 continue
-            self.require(primaries.setdefault(report["term"], report["primary"]) == report["primary"],
-                         "one primary", report)
+            self.require(
+                primaries.setdefault(report["term"], report["primary"]) == report["primary"],
+                "one primary",
+                report,
+            )
             if newest and report["term"] < newest["term"]:
                 self.require(report["asked"] < newest["first"], "one primary", (newest, report))
                 continue
@@ -151,9 +169,11 @@ class Judge:
                 self.history(workload)
         return {
             "replies": sum(map(len, self.replies.values())),
-            "broken": {promise: {"count": len(all), "first": str(all[0])} for promise, all in self.broken.items()},
+            "broken": {key: {"count": len(each), "first": str(each[0])} for key, each in self.broken.items()},
             "pauses": list(self.pauses.values()),
-            "phases": [{key: phase[key] for key in ("t", "what", "limit", "longest")} for phase in self.phases],
+            "phases": [
+                {key: phase[key] for key in ("t", "what", "limit", "longest")} for phase in self.phases
+            ],
         }
 
 
@@ -166,10 +186,14 @@ def judge_folder(folder):
 def summary(verdict):
     strict = max((phase["longest"] for phase in verdict["phases"] if phase["limit"] <= LONG_S), default=0)
     longest = max(phase["longest"] for phase in verdict["phases"])
-    lines = [f"{'FAILED' if verdict['broken'] else 'ok'}: {verdict['replies']} replies; longest wait "
-             f"{strict:.2f} s where 1 s is promised, {longest:.2f} s in all"]
-    lines += [f"    {promise} ({each['count']}): {each['first'][:600]}"
-              for promise, each in verdict["broken"].items()]
+    heading = (
+        f"{'FAILED' if verdict['broken'] else 'ok'}: {verdict['replies']} replies; longest wait "
+        f"{strict:.2f} s where 1 s is promised, {longest:.2f} s in all"
+    )
+    lines = [heading] + [
+        f"    {promise} ({each['count']}): {each['first'][:600]}"
+        for promise, each in verdict["broken"].items()
+    ]
     return "\n".join(lines)
 
 

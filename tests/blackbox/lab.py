@@ -23,7 +23,13 @@ FIFREEZE, FITHAW, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0xC0045877, 0xC0045878, 
 
 
 def run(*words, text=None):
-    return subprocess.run(list(map(str, words)), input=text, text=True, check=True, stdout=subprocess.PIPE).stdout
+    return subprocess.run(
+        list(map(str, words)), input=text, text=True, check=True, stdout=subprocess.PIPE
+    ).stdout
+
+
+def ip(words):
+    run("ip", *words.split())
 
 
 class Lab(Console):
@@ -69,27 +75,35 @@ class Lab(Console):
     def command(self, node):
         address, data = self.address[node], self.scratch / node
         if node in ETCD:
-            return ["etcd", f"--name={node}", f"--data-dir={data}", f"--initial-cluster={self.members}",
-                    f"--listen-client-urls={self.url(node)}", f"--advertise-client-urls={self.url(node)}",
-                    f"--listen-peer-urls=http://{address}:2380",
-                    f"--initial-advertise-peer-urls=http://{address}:2380",
-                    "--heartbeat-interval=20", "--election-timeout=150", "--pre-vote"]
+            clients = [f"--{flag}-client-urls={self.url(node)}" for flag in ("listen", "advertise")]
+            timing = ["--heartbeat-interval=20", "--election-timeout=150", "--pre-vote"]
+            return [
+                "etcd",
+                *self.member(node),
+                f"--listen-peer-urls=http://{address}:2380",
+                *clients,
+                *timing,
+            ]
         ccr = self.programs[node] / "ccr"
         if node in GATEWAYS:
             return [ccr, "gateway", f"--name={node}", f"--bind={address}"]
-        return [ccr, "host", f"--name={node}", f"--listen={address}:{HOST_PORT}", f"--data={data}/ccr",
-                "--log-limit=8MiB"]
+        return [
+            ccr,
+            "host",
+            f"--name={node}",
+            f"--listen={address}:{HOST_PORT}",
+            f"--data={data}/ccr",
+            "--log-limit=8MiB",
+        ]
 
     def start(self, *nodes):
         for node in nodes:
             self.mark("up", node=node)
             if node in self.unpowered:
-                self.unpowered.remove(node)
-                self.unmount(node)
-                self.mount(node)
+                self.power_on(node)
+            words = ["nsenter", f"--net=/run/netns/{node}", *self.command(node)]
             with open(self.out / f"{node}.log", "a") as log:
-                self.processes[node] = subprocess.Popen(["nsenter", f"--net=/run/netns/{node}", *self.command(node)],
-                                                        stdout=log, stderr=log, start_new_session=True)
+                self.processes[node] = subprocess.Popen(words, stdout=log, stderr=log, start_new_session=True)
 
     def halt(self, nodes, number):
         for node in nodes:
@@ -124,9 +138,18 @@ class Lab(Console):
             self.isolate(*nodes)
         self.freeze(*nodes)
         for host in set(nodes) & set(self.hosts):
+            (self.scratch / host / "unsynced").write_text("kept")
             self.control_disk(host, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
             self.unpowered.add(host)
         self.kill(*nodes)
+
+    def power_on(self, host):
+        self.unpowered.remove(host)
+        self.unmount(host)
+        self.mount(host)
+        unsynced = self.scratch / host / "unsynced"
+        kept = unsynced.exists() and unsynced.read_text() == "kept"
+        self.mark.expect("a power cut drops unsynced writes", not kept, host)
 
     def restore(self):
         """Heals the network, and wakes or starts every node."""
@@ -149,18 +172,20 @@ class Lab(Console):
     def wire(self):
         subnet = self.options.subnet
         run("mount", "-t", "tmpfs", "none", "/run")
-        run("ip", "-batch", "-", text="link set lo up\nlink add name switch up type bridge\n"
-            f"address add {subnet[1]}/{subnet.prefixlen} dev switch\n" + "".join(
-                f"netns add {node}\nlink add name to-{node} up master switch type veth peer name eth0 netns {node}\n"
-                for node in self.nodes))
+        ip("link set lo up")
+        ip("link add name switch up type bridge")
+        ip(f"address add {subnet[1]}/{subnet.prefixlen} dev switch")
         for node, address in self.address.items():
-            run("ip", "-n", node, "-batch", "-",
-                text=f"link set lo up\nlink set eth0 up\naddress add {address}/{subnet.prefixlen} dev eth0\n")
+            ip(f"netns add {node}")
+            ip(f"link add name to-{node} up master switch type veth peer name eth0 netns {node}")
+            ip(f"-n {node} link set lo up")
+            ip(f"-n {node} link set eth0 up")
+            ip(f"-n {node} address add {address}/{subnet.prefixlen} dev eth0")
 
     def apply_cuts(self):
         rules = "".join(f"ip saddr {self.address[a]} ip daddr {self.address[b]} drop\n" for a, b in self.cuts)
-        run("nft", "-f", "-", text="table bridge cuts\ndelete table bridge cuts\ntable bridge cuts {\n"
-            f"chain forward {{\ntype filter hook forward priority 0\n{rules}}}\n}}\n")
+        chain = f"chain forward {{\ntype filter hook forward priority 0\n{rules}}}"
+        run("nft", "-f", "-", text=f"flush ruleset bridge\ntable bridge cuts {{\n{chain}\n}}\n")
 
     def cut(self, senders, receivers, both_ways=True):
         self.cuts |= {(a, b) for a in senders for b in receivers if a != b}
@@ -205,7 +230,7 @@ class Lab(Console):
 
     def unmount(self, host):
         deadline = time.time() + self.patience
-        while subprocess.run(["umount", self.scratch / host], stderr=subprocess.DEVNULL).returncode:
+        while subprocess.call(["umount", self.scratch / host], stderr=subprocess.DEVNULL):
             if time.time() > deadline:
                 raise RuntimeError(f"the disk of {host} is still in use")
             time.sleep(0.05)
@@ -252,10 +277,25 @@ class Lab(Console):
 
     # etcd
 
+    def member(self, node):
+        return [
+            f"--name={node}",
+            f"--data-dir={self.scratch / node}",
+            f"--initial-cluster={self.members}",
+            f"--initial-advertise-peer-urls=http://{self.address[node]}:2380",
+        ]
+
     def etcd_leader(self):
-        members = json.loads(run("etcdctl", "--endpoints", os.environ["CCR_ETCD"], "endpoint", "status", "-wjson"))
-        return next(name for name in ETCD for each in members if each["Endpoint"] == self.url(name)
-                    and each["Status"]["leader"] == each["Status"]["header"]["member_id"])
+        members = json.loads(
+            run("etcdctl", "--endpoints", os.environ["CCR_ETCD"], "endpoint", "status", "-wjson")
+        )
+        return next(
+            name
+            for name in ETCD
+            for each in members
+            if each["Endpoint"] == self.url(name)
+            and each["Status"]["leader"] == each["Status"]["header"]["member_id"]
+        )
 
     def etcdctl(self, *words):
         with open(self.out / "etcdctl.log", "a") as log:
@@ -269,7 +309,5 @@ class Lab(Console):
         for node in ETCD:
             run("rm", "-r", self.scratch / node)
             if from_backup:
-                self.etcdctl("snapshot", "restore", self.scratch / "backup", f"--name={node}",
-                             f"--data-dir={self.scratch / node}", f"--initial-cluster={self.members}",
-                             f"--initial-advertise-peer-urls=http://{self.address[node]}:2380")
+                self.etcdctl("snapshot", "restore", self.scratch / "backup", *self.member(node))
         self.start(*ETCD)

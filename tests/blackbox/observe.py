@@ -81,7 +81,9 @@ async def record_status(options, stop):
     async def ask():
         asked = time.time()
         pipe = asyncio.subprocess.PIPE
-        process = await asyncio.create_subprocess_exec(options.ccr, "status", "--json", stdout=pipe, stderr=pipe)
+        process = await asyncio.create_subprocess_exec(
+            options.ccr, "status", "--json", stdout=pipe, stderr=pipe
+        )
         output, error = await process.communicate()
         workloads = json.loads(output)["workloads"] if output else []
         write("status", asked=asked, workloads=workloads, error=error.decode())

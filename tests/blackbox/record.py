@@ -13,7 +13,7 @@ from pathlib import Path
 
 class Writer:
     def __init__(self, path, buffering=1):
-        self.file = open(path, "a", buffering=buffering)
+        self.file = open(path, "a", buffering=buffering)  # noqa: SIM115
 
     def __call__(self, event, **fields):
         self.file.write(json.dumps({"t": time.time(), "event": event, **fields}) + "\n")

@@ -26,7 +26,10 @@ def scenario(*cases, hosts=5, placements=ONE, noise=512, released=False):
     def register(play):
         for case in cases or [()]:
             name = "-".join([play.__name__, *map(str, case)]).replace("_", "-")
-            SCENARIOS[name] = Scenario(lambda lab, case=case: play(lab, *case), hosts, placements, noise, released)
+            SCENARIOS[name] = Scenario(
+                lambda lab, case=case: play(lab, *case), hosts, placements, noise, released
+            )
+
     return register
 
 
@@ -57,7 +60,8 @@ def chaos(lab, seed):
             elif roll < 0.5:
                 lab.cut([node], [other], both_ways=dice.random() < 0.5)
             else:
-                dice.choice(list(WAYS.values()))(lab, dice.choice([n for n in lab.processes if n[0] == "h"] + [node]))
+                fault = dice.choice(list(WAYS.values()))
+                fault(lab, dice.choice([host for host in lab.hosts if host in lab.processes] + [node]))
             sleep(dice.choice([0, 0.05, 0.2, 0.5, 1.5]))
         lab.restore()
         sleep(OUTLAST_S)
@@ -73,8 +77,12 @@ def power_cut(lab, host_count, gap):
     lab.kill(*spare)
     lab.nodes = [node for node in lab.nodes if node not in spare]
     for silent, others in ((False, []), (True, ETCD + GATEWAYS)):
-        lab.mark.phase(f"power cut, {'of everything' if others else 'of the hosts'}", limit=LONGER_S + 4 * gap,
-                       moves="*", drops=others)
+        lab.mark.phase(
+            f"power cut, {'of everything' if others else 'of the hosts'}",
+            limit=LONGER_S + 4 * gap,
+            moves="*",
+            drops=others,
+        )
         hosts = lab.hosts[:host_count]
         for group in [[host] for host in hosts] if gap else [hosts]:
             lab.power_off(*group, silent=silent)
@@ -206,7 +214,7 @@ def during_resync(lab, lost, then):
     """A narrow link to the spare host makes the resync last. Then one of the other two loses power."""
     sleep(2)
     first, second = holders(lab, [lost, then])
-    spare, = set(lab.hosts) - set(lab.await_protected())
+    (spare,) = set(lab.hosts) - set(lab.await_protected())
     lab.narrow(spare, "20mbit")
     lab.mark.phase(f"{lost} killed", moves=[first])
     lab.kill(first)
@@ -224,8 +232,8 @@ def during_resync(lab, lost, then):
 def lose_during_its_resync(lab, role):
     sleep(2)
     for way in ("killed", "without power"):
-        old, = holders(lab, [role])
-        spare, = set(lab.hosts) - set(lab.await_protected())
+        (old,) = holders(lab, [role])
+        (spare,) = set(lab.hosts) - set(lab.await_protected())
         lab.mark.phase(f"the new {role} {way} during its resync")
         lab.narrow(spare, "20mbit")
         lab.kill(old)
@@ -237,8 +245,14 @@ def lose_during_its_resync(lab, role):
         lab.settle()
 
 
-@scenario(*itertools.product(["standby", "witness", "gateway"], ["etcd"]), ("standby", "witness"),
-          ("standby", "gateways"), ("standby", "gateway"), ("standby", "disk"), ("standby", "guest"))
+@scenario(
+    *itertools.product(["standby", "witness", "gateway"], ["etcd"]),
+    ("standby", "witness"),
+    ("standby", "gateways"),
+    ("standby", "gateway"),
+    ("standby", "disk"),
+    ("standby", "guest"),
+)
 def primary_dies_after_losing(lab, who, what):
     """If `protected` is still claimed after a quiet fault, the primary's death must be invisible."""
     primary, standby, witness = lab.await_protected()
@@ -250,7 +264,9 @@ def primary_dies_after_losing(lab, who, what):
         elif what == "guest":
             lab.kill_guests(node)
         else:
-            lab.cut([node], {"etcd": ETCD, "witness": [witness], "gateways": GATEWAYS, "gateway": ["g1"]}[what])
+            lab.cut(
+                [node], {"etcd": ETCD, "witness": [witness], "gateways": GATEWAYS, "gateway": ["g1"]}[what]
+            )
         sleep(7 if what == "etcd" else 3)
         state = lab.status()[0]["state"]
         allowed = {} if state == "protected" else {"limit": LONGER_S}
@@ -279,8 +295,12 @@ def primary_cut_from(lab, whom):
     for both_ways in (True, False):
         primary, *replicas = lab.settle()
         others, limit = {"etcd": (ETCD, 1), "gateways": (GATEWAYS, 8), "replicas": (replicas, 1)}[whom]
-        lab.mark.phase(f"primary cut from {whom}", limit=limit, moves=[] if whom == "etcd" else [primary],
-                       drops=GATEWAYS if whom == "gateways" else [])
+        lab.mark.phase(
+            f"primary cut from {whom}",
+            limit=limit,
+            moves=[] if whom == "etcd" else [primary],
+            drops=GATEWAYS if whom == "gateways" else [],
+        )
         lab.cut([primary], others, both_ways)
         sleep(max(limit + 1, 6))
         lab.heal()
@@ -345,22 +365,26 @@ def witness_returns_with_bad_disk(lab):
     lab.restore()
 
 
-@scenario(hosts=3)
-def only_a_rolled_back_disk_is_left(lab):
+@scenario(("found",), ("lost",), hosts=3)
+def rolled_back_disk_and_the_good_one(lab, fate):
+    """With the good disk lost, `--force` forks the history, and the judge must say so."""
     witness = lab.settle()[2]
     lab.copy_disk(witness, "other")
     sleep(0.3)
-    lab.mark.phase("every host killed, and the witness's disk put back", limit=2 * LONGER_S, moves="*", drops="*")
+    lab.mark.phase(
+        "every host killed, and the witness's disk put back", limit=2 * LONGER_S, moves="*", drops="*"
+    )
     lab.freeze(*lab.hosts)
     lab.kill(*lab.hosts)
     lab.swap_disk(witness, "other")
     lab.restore()
     sleep(8)
     lab.mark.expect("a rolled-back disk is refused", lab.status()[0]["state"] == "down", lab.status())
-    lab.kill(*lab.hosts)
-    lab.swap_disk(witness, "other")
-    lab.restore()
-    sleep(1)
+    if fate == "found":
+        lab.kill(*lab.hosts)
+        lab.swap_disk(witness, "other")
+        lab.restore()
+        sleep(1)
     lab.must("recover", "w0", "--force", "--yes")
     lab.settle()
     sleep(OUTLAST_S)
@@ -383,10 +407,10 @@ def etcd_down(lab):
 
 @scenario()
 def primary_and_etcd_leader(lab):
-    for way in WAYS:
+    for way, fault in WAYS.items():
         primary, leader = lab.settle()[0], lab.etcd_leader()
         lab.mark.phase(f"primary and etcd's leader {way}", moves=[primary])
-        WAYS[way](lab, primary, leader)
+        fault(lab, primary, leader)
         come_back(lab)
 
 
@@ -410,7 +434,7 @@ def etcd(lab, way):
     if "power" not in way:
         lab.must("recover", "--all")
     elif lab.ccr("recover", "--all").returncode:
-        # The manual lets it refuse, since the copies in memory are gone. The newest disk still has every reply.
+        # The manual lets it refuse, as the copies in memory are gone. The newest disk has every reply.
         lab.mark.phase("recovery by force", limit=2 * LONGER_S, moves="*", drops="*")
         lab.must("recover", "--all", "--force", "--yes")
     lab.settle()
@@ -455,7 +479,7 @@ def switchover(lab):
 def killed_during_switchover(lab, role):
     for gap in (0.02, 0.03, 0.04, 0.06, 0.09):
         lab.settle()
-        host, = holders(lab, [role])
+        (host,) = holders(lab, [role])
         lab.mark.phase(f"{role} killed {gap} s into a switchover", limit=LONGER_S, moves="*")
         with ThreadPoolExecutor() as pool:
             pool.submit(lab.ccr, "switchover", "w0")
@@ -478,8 +502,13 @@ def answer_to(connection, request):
 
 @scenario()
 def guest_misbehaves(lab):
-    for request, limit, answer in (("crash", 1, b""), ("hang", 2 * 2 + 1.5, b""), ("dirty", 1, b"done\n"),
-                                   ("heap", 1, b"done\n"), ("crash", 1, b"")):
+    for request, limit, answer in (
+        ("crash", 1, b""),
+        ("hang", 2 * 2 + 1.5, b""),
+        ("dirty", 1, b"done\n"),
+        ("heap", 1, b"done\n"),
+        ("crash", 1, b""),
+    ):
         lab.mark.phase(f"guest: {request}", limit=limit, moves=[] if answer else "*")
         got = answer_to(connect(lab), request.encode() + b"\n")
         lab.mark.expect("only a fatal request closes its connection", got == answer, f"{request}: {got}")
@@ -491,7 +520,9 @@ def guest_misbehaves(lab):
 @scenario()
 def bad_clients(lab):
     lab.mark.phase("garbage on the hosts' ports")
-    for host, garbage in itertools.product(lab.hosts, (os.urandom(1 << 16), b"\xff" * 4096, b"GET / HTTP/1.0\r\n" * 9)):
+    for host, garbage in itertools.product(
+        lab.hosts, (os.urandom(1 << 16), b"\xff" * 4096, b"GET / HTTP/1.0\r\n" * 9)
+    ):
         with connect(lab, host, HOST_PORT) as connection, contextlib.suppress(ConnectionError):
             connection.sendall(garbage)
             while connection.recv(4096):
