@@ -15,7 +15,7 @@ namespace ccr::host {
 class Metronome {
  public:
   static constexpr Duration kShortest = 500us;
-  static constexpr Duration kLongest = 4ms;
+  static constexpr Duration kLongest = 16ms;
 
   // A batch of input has come. Returns what to tell that gateway, if it is time to.
   std::optional<protocol::Cadence> on_batch(protocol::GatewayId id, Time now);
