@@ -53,7 +53,8 @@ control::PrimaryReport Copy::report_primary(protocol::Primary& primary, Time now
 
 Result<control::CopyReport> Copy::report() {
   if (!node_) return fail("the guest is starting");
-  control::CopyReport report{.member = node_->self(), .record = node_->record(), .problem = node_->problem()};
+  control::CopyReport report{
+      .member = node_->self(), .record = node_->latest_record(), .problem = node_->problem()};
   const auto describe = [&](const protocol::Log& log, const protocol::Streams& streams) {
     report.index = log.last().index;
     report.epoch = log.last().epoch;

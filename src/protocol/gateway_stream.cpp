@@ -26,7 +26,8 @@ GatewayStream::GatewayStream(GatewayEnvironment& environment, Network& network, 
       record_(std::move(record)),
       term_(record_.term),
       heard_(now),
-      waiting_since_(now) {
+      waiting_since_(now),
+      served_(now) {
   if (!is_in_use(record_)) term_ = record_.term = record_.version = 0;
 }
 
@@ -50,10 +51,11 @@ void GatewayStream::seal_batch() {
   batch_.clear();
 }
 
-const Member* GatewayStream::member(PeerId id) const {
-  if (record_.primary.id == id) return &record_.primary;
-  const auto found = std::ranges::find(record_.replicas, id, &Member::id);
-  return found == record_.replicas.end() ? nullptr : &*found;
+// The copies that could name the primary's successor.
+std::vector<Member> GatewayStream::bystanders() const {
+  std::vector<Member> members = record_.members();
+  std::erase(members, record_.primary);
+  return members;
 }
 
 void GatewayStream::on_message(PeerId from, const Message& message, Time now) {
@@ -77,7 +79,7 @@ void GatewayStream::on_welcome(PeerId from, const Welcome& welcome, Time now) {
   // A primary sends its record first, so the term is known by now.
   if (welcome.term != term_ || from != record_.primary.id || connected_) return;
   if (welcome.input_offset < input_.begin() || welcome.input_offset > input_.end()) return;
-  for (const Member& replica : record_.replicas) network_.disconnect(replica.id);
+  on_served(now);
   environment_.accepted(term_, record_.primary);
   connected_ = true;
   primary_ = from;
@@ -92,6 +94,7 @@ void GatewayStream::on_output(const Output& output, Time now) {
     return;
   }
   heard_ = waiting_since_ = now;
+  if (output.input_released > input_.begin()) on_served(now);
   input_.drop_before(std::min(output.input_released, input_sent_));
   if (output.progress > progress_) {
     progress_ = output.progress;
@@ -104,6 +107,12 @@ void GatewayStream::on_output(const Output& output, Time now) {
     event->connection &= kLocalConnectionMask;
     environment_.deliver(*event);
   }
+}
+
+void GatewayStream::on_served(Time now) {
+  served_ = now;
+  if (!std::exchange(has_complained_, false)) return;
+  for (const Member& copy : bystanders()) network_.disconnect(copy.id);
 }
 
 void GatewayStream::on_link_lost(PeerId peer) {
@@ -131,9 +140,8 @@ void GatewayStream::on_record(const Record& record, Time now) {
   if (record.version <= record_.version || record.term < term_) return;
   if (!is_in_use(record)) return;
   const Record old = std::exchange(record_, record);
-  if (member(old.primary.id) == nullptr) network_.disconnect(old.primary.id);
-  for (const Member& replica : old.replicas) {
-    if (member(replica.id) == nullptr) network_.disconnect(replica.id);
+  for (const Member& copy : old.members()) {
+    if (!record_.names(copy.id)) network_.disconnect(copy.id);
   }
   if (record.term > term_) {
     term_ = record.term;
@@ -147,8 +155,7 @@ void GatewayStream::on_record(const Record& record, Time now) {
 }
 
 void GatewayStream::start_over(const std::string& reason, Time now) {
-  network_.disconnect(record_.primary.id);
-  for (const Member& replica : record_.replicas) network_.disconnect(replica.id);
+  for (const Member& copy : record_.members()) network_.disconnect(copy.id);
   id_ = environment_.random_id();
   batch_.clear();
   input_ = StreamBuffer();
@@ -159,7 +166,7 @@ void GatewayStream::start_over(const std::string& reason, Time now) {
 }
 
 Time GatewayStream::tick(Time now) {
-  if (input_.size() == 0 && connected_) waiting_since_ = now;
+  if (input_.size() == 0 && connected_) waiting_since_ = served_ = now;
   seal_batch();
   if (now - heard_ > kGatewayAbsentAfter) connected_ = false;
   if (connected_) send_input(now);
@@ -209,8 +216,11 @@ void GatewayStream::search(Time now) {
     greet(record_.primary);
     next_hello_ = now + (now - heard_ < 1s ? kRetryInterval / 2 : kReopenAfter);
   }
-  if (now - heard_ >= kComplainAfter && now >= next_complaint_) {
-    std::ranges::for_each(record_.replicas, greet);
+  // A primary that answers, but releases nothing, may not know that it has been deposed.
+  const bool complains = now - heard_ >= kComplainAfter || now - served_ >= kStuckAfter;
+  if (complains && now >= next_complaint_) {
+    has_complained_ = true;
+    std::ranges::for_each(bystanders(), greet);
     next_complaint_ = now + kReopenAfter;
   }
 }

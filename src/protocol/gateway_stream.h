@@ -53,9 +53,10 @@ class GatewayStream {
   void start_over(const std::string& reason, Time now);
   void seal_batch();
   void send_input(Time now);
+  void on_served(Time now);
   void look_up(Time now);
   void search(Time now);
-  const Member* member(PeerId id) const;
+  std::vector<Member> bystanders() const;
 
   GatewayEnvironment& environment_;
   Network& network_;
@@ -75,7 +76,9 @@ class GatewayStream {
   bool connected_ = false;
   PeerId primary_ = 0;  // the copy that welcomed this gateway last
   Time heard_;
-  Time waiting_since_;  // the later of heard_ and the arrival of the oldest unreleased input
+  Time waiting_since_;           // the later of heard_ and the arrival of the oldest unreleased input
+  Time served_;                  // when input was last released, or none waited
+  bool has_complained_ = false;  // to the bystanders, so it has links to them
   Time sent_{};
   Time next_hello_{};
   Time next_complaint_{};

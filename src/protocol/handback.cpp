@@ -107,6 +107,7 @@ void Handback::record_witness(Time now) {
   problem_.clear();
   if (!context_.keeper.can_propose(now)) return;
   Record record = context_.record();
+  std::erase_if(record.replicas, [](const Member& replica) { return replica.role == Role::kWitness; });
   record.replicas.push_back(witness());
   record.bridge.reset();
   record.primary = {};

@@ -67,11 +67,12 @@ void Node::discard(const std::string& reason) {
 
 // Time for which this process did not run says nothing about its peers.
 void Node::notice_stall(Time now) {
-  const std::optional<Time> due = std::exchange(due_, std::nullopt);
-  if (!due || now - *due < kStallAbove) return;
-  if (primary_) primary_->forgive(now - *due);
-  if (suspicion_) suspicion_->forgive(now - *due);
-  bridge_.forgive(now - *due);
+  if (!due_ || now < *due_) return;
+  const Duration stall = now - *std::exchange(due_, now);  // another may come before the tick
+  if (stall < kStallAbove) return;
+  if (primary_) primary_->forgive(stall);
+  if (suspicion_) suspicion_->forgive(stall);
+  bridge_.forgive(stall);
 }
 
 void Node::on_message(PeerId from, Lane lane, const Message& message, Time now) {
@@ -101,6 +102,7 @@ void Node::compare_records(Time now) {
 
 void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Time now) {
   const auto admit = [&](const Heartbeat& heartbeat) {
+    if (heartbeat.term >= record().term) suspicion_->on_addressed(now);
     if (!replica_->admit(from, lane, heartbeat.term, now)) return false;
     suspicion_->on_heartbeat(heartbeat, now);
     keeper_.on_heartbeat(heartbeat, now);
@@ -208,6 +210,7 @@ Time Node::tick(Time now) {
 Time Node::tick_replica(Time now) {
   const Record& current = record();
   const bool is_named = current.primary.id == self_.id;
+  was_named_ |= current.names(self_.id);
   if (is_named && current.term > led_term_ && current.term >= replica_->term() && replica_->is_complete()) {
     Inheritance inheritance = replica_->bequeath();
     if (parting_) inheritance.restored_from = parting_->unvetted;
@@ -264,9 +267,9 @@ void Node::take_over(Time now) {
   if (!replica_->is_synced()) return;
   if (!keeper_.read_since(attempt)) return keeper_.refresh();
   placing_ = true;
-  // A host that was restored on, and failed in its turn, may be the cause. It gets the next try but one.
+  // The host that took the last restore may be why another is needed. It gets the next try but one.
   HostWish wish{Role::kPrimary};
-  if (restored_on_ == current.primary.host) wish.avoid.push_back(restored_on_);
+  if (!restored_on_.empty()) wish.avoid.push_back(restored_on_);
   context_.environment.place(wish);
 }
 
@@ -274,23 +277,25 @@ bool Node::is_spare(Time read_since) const {
   if (!replica_ || keeper_.unsettled() || !keeper_.fault().empty() || !keeper_.read_since(read_since)) {
     return false;
   }
-  // A recruit may be recorded for as long as a primary speaks to it, so the read must be from after that.
-  const bool unused =
-      led_term_ != 0 || replica_->is_broken() || keeper_.read_since(suspicion_->heard() + kAskWitnessAfter);
+  // A recruit may be recorded for as long as a primary speaks to it, and then by a swap that is slow to land.
+  const bool may_be_proposed = replica_->is_filled() && !was_named_ && record().term <= replica_->term();
+  const Duration patience = may_be_proposed ? kDiscardAfter + kAskWitnessAfter : kAskWitnessAfter;
+  const bool unused = led_term_ != 0 || keeper_.read_since(suspicion_->addressed() + patience);
   return unused && !record().names(self_.id);
 }
 
 // R11: an unrecorded copy that is whole stays until the workload is protected again.
 void Node::consider_discarding(Time now) {
+  const Time addressed = suspicion_->addressed();
   if (!replica_->is_complete()) {
-    const bool may_be_recorded = replica_->is_broken() && !is_spare(suspicion_->heard());
-    const bool abandoned =
-        led_term_ != 0 || replica_->is_broken() || now - suspicion_->heard() >= kDiscardAfter;
+    const bool may_be_recorded = replica_->is_broken() && !is_spare(addressed);
+    const bool abandoned = led_term_ != 0 || replica_->is_broken() || now - addressed >= kDiscardAfter;
     if (abandoned && !may_be_recorded) discard("the copy is not whole, and no primary uses it");
     return;
   }
-  const bool is_protected = record().settled && record().replicas.size() == 2;
-  if (is_protected && now - suspicion_->heard() >= kDiscardAfter && is_spare(suspicion_->heard() + 1s)) {
+  if (!record().is_full() || keeper_.is_in_doubt(now) || now - addressed < kDiscardAfter) {
+    needed_at_ = now;
+  } else if (is_spare(needed_at_)) {
     discard("the workload is protected without this copy");
   }
 }

@@ -48,6 +48,7 @@ class Node {
 
   const Member& self() const { return self_; }
   const Record& record() const { return keeper_.record(); }
+  const Record& latest_record() const { return keeper_.latest(); }  // `ccr recover` must exceed this one
   // If not empty, what an operator must mend before this copy is of use.
   std::string problem() const;
   const std::string& takeover_cause() const { return takeover_cause_; }
@@ -82,6 +83,8 @@ class Node {
 
   Term led_term_ = 0;  // the last in which it was the primary
   std::optional<Parting> parting_;
+  bool was_named_ = false;  // by a record, so no swap can add it any more
+  Time needed_at_{};        // as a last resort; only a read from after that lets it go
   bool placing_ = false;
   std::string restored_on_;  // the host that took the last restore
   Time next_restore_{};

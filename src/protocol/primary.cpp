@@ -59,7 +59,7 @@ Index Primary::on_chunk(const GuestChunk& chunk, bool digest) {
 
 void Primary::on_message(PeerId from, Lane lane, const Message& message, Time now) {
   if (const auto* ask = std::get_if<Ask>(&message))
-    return context_.network.send(from, lane, Answer{ask->term, true});
+    return context_.network.send(from, lane, Answer{ask->term, !replicas_.is_stranded(now)});
   const std::optional<Term> term = term_of(message);
   if (stopping_ || !term) return;
   if (*term > term_) return stop(fmt::format("term {} has begun", *term));

@@ -36,6 +36,11 @@ std::vector<Member> Record::members() const {
   return all;
 }
 
+bool Record::is_full() const {
+  return settled && replicas.size() == 2 && replicas[0].host != replicas[1].host &&
+         std::ranges::count(replicas, primary.host, &Member::host) == 0;
+}
+
 bool Record::is_objection() const { return halted == kObjection; }
 
 // It keeps the later record, so that a recovery starts from that even if its last holder has gone by then.

@@ -69,7 +69,7 @@ struct CrashNote {
   bool operator==(const CrashNote&) const = default;
 };
 
-// Together these two disks hold all that was released, while no witness is recorded (R12).
+// Together these two disks hold all that was released, until a witness takes their place (R12).
 struct Bridge {
   Member log;      // on the host of the primary that dropped the witness; it goes on where the witness's ends
   Member witness;  // the lapsed one
@@ -95,6 +95,7 @@ struct Record {
   bool has_replica(CopyId id) const;
   bool names(CopyId id) const;  // in any part
   std::vector<Member> members() const;
+  bool is_full() const;       // its primary has recorded both replicas, and each copy has a host of its own
   bool is_objection() const;  // not to be acted on: only `ccr recover` may replace it
   bool operator==(const Record&) const = default;
 };

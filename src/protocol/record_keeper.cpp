@@ -20,7 +20,7 @@ void RecordKeeper::on_heartbeat(const Heartbeat& heartbeat, Time now) {
 }
 
 void RecordKeeper::hear_of(const Record& record, Time now) {
-  if (record.version <= (hearsay_ ? *hearsay_ : record_).version) return;
+  if (record.version <= latest().version) return;
   hearsay_ = record;
   heard_at_ = now;
   wanted_ = true;
@@ -30,16 +30,21 @@ bool RecordKeeper::is_in_doubt(Time now) const {
   return !in_touch_at_ || now - *in_touch_at_ > kOutOfTouchAfter || now < doubted_until_;
 }
 
+bool RecordKeeper::is_cut_off(Time now) const {
+  return failing_since_ && now - *failing_since_ >= kStuckAfter;
+}
+
 // After a failure it reads first: if etcd was restored meanwhile, the revision could match by chance.
 bool RecordKeeper::can_propose(Time now) const {
   return !asked_at_ && !failing_since_ && now >= next_request_ && revision_ != 0 && fault_.empty() &&
-         !deleted_ && !hearsay_ && !is_in_doubt(now);
+         !deleted_ && !hearsay_ && !is_in_doubt(now) && (!unsettled_ || now >= settle_from_);
 }
 
 void RecordKeeper::propose(Record record, Time now) {
   CCR_CHECK(can_propose(now));
   record.version = record_.version + 1;
-  asked_at_ = now;
+  settle_from_ = {};
+  asked_at_ = proposed_at_ = now;
   unsettled_ = true;
   environment_.swap(record, revision_);
 }
@@ -80,11 +85,14 @@ void RecordKeeper::note_touch(const Lookup& lookup, Time asked_at, Time now) {
   const bool reappears = !fault_.empty() && lookup.state == Lookup::State::kFound &&
                          !lookup.record.is_objection() && lookup.record.version <= record_.version;
   if (was_away || reappears) doubted_until_ = now + kObjectionTime;
+  // A swap that seems not to have applied may have, before a restore. Peers cannot vouch for that.
+  if (unsettled_ && !read_since(proposed_at_) && now - proposed_at_ > kOutOfTouchAfter)
+    settle_from_ = now + kObjectionTime;
   in_touch_at_ = std::max(in_touch_at_.value_or(asked_at), asked_at);
 }
 
 bool RecordKeeper::object_to(const Lookup& lookup, Time now) {
-  const std::optional<Record> record = objection(hearsay_ ? *hearsay_ : record_, lookup.record);
+  const std::optional<Record> record = objection(latest(), lookup.record);
   if (!record) return false;
   asked_at_ = now;
   environment_.swap(*record, lookup.revision);
@@ -111,7 +119,8 @@ Time RecordKeeper::tick(Time now) {
     asked_at_ = now;
     environment_.lookup();
   }
-  return asked_at_ ? Time::max() : next_poll();
+  if (asked_at_) return Time::max();
+  return unsettled_ && now < settle_from_ ? std::min(settle_from_, next_poll()) : next_poll();
 }
 
 Record taken_over(Record record, Member successor) {

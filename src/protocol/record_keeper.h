@@ -26,13 +26,13 @@ class RecordKeeper {
   Time tick(Time now);  // after whoever might propose
 
   const Record& record() const { return record_; }
+  const Record& latest() const { return hearsay_ ? *hearsay_ : record_; }  // perhaps only heard of
   uint64_t floor() const { return floor_; }
   bool deleted() const { return deleted_; }
   const std::string& fault() const { return fault_; }  // if not empty, etcd has lost what it once held (R11)
   bool unsettled() const { return unsettled_; }
-  const std::optional<Time>& failing_since() const {
-    return failing_since_;
-  }  // no request has succeeded since
+  bool is_failing() const { return failing_since_.has_value(); }  // the last request did
+  bool is_cut_off(Time now) const;  // all have, for so long that others must act
   bool read_since(Time time) const { return read_at_ && *read_at_ >= time; }
 
  private:
@@ -48,6 +48,8 @@ class RecordKeeper {
   bool deleted_ = false;
   std::string fault_;
   bool unsettled_ = false;
+  Time proposed_at_{};
+  Time settle_from_{};
   std::optional<Time> failing_since_;
   std::optional<Time> asked_at_;     // of the request under way
   std::optional<Time> read_at_;      // when the last one that succeeded was made

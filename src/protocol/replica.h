@@ -27,6 +27,7 @@ class Replica {
   void on_gateway(Time now) { wanted_until_ = now + 4 * kReopenAfter; }
   Time tick(Readiness reach, Time now);  // as from Suspicion::reach
 
+  bool is_filled() const { return filled_; }
   bool is_complete() const { return holding_ && filled_ && broken_.empty(); }
   void test_storage() { barrier_ = context_.environment.store_term(term_); }  // then see is_synced
   bool is_synced() const { return durable_ >= barrier_ && writes_.empty(); }

@@ -160,7 +160,11 @@ void ReplicaSet::seek_recruit(Time now) {
   if (!placing_) return;
   placing_->avoid = {context_.self.host};
   for (const Follower& follower : followers_) {
-    if (failure(follower, now).empty()) placing_->avoid.push_back(follower.member().host);
+    if (failure(follower, now).empty()) {
+      placing_->avoid.push_back(follower.member().host);
+    } else if (!unplaceable_) {
+      shunned_[follower.member().host] = now + kShunFor;  // its removal may not be recorded yet
+    }
   }
   placing_->exposed = placing_->avoid.size() == 1;
   std::erase_if(shunned_, [&](const auto& host) { return host.second <= now; });
@@ -283,7 +287,9 @@ void ReplicaSet::change_record(Time now) {
 
 void ReplicaSet::propose(const std::vector<Follower*>& staying, bool bridged, Time now) {
   Record record = context_.record();
-  record.bridge = bridged ? bridge_.bridge() : std::nullopt;
+  // An inherited bridge is all that other hosts hold, until one of them has a replica.
+  if (std::ranges::any_of(staying, [&](const Follower* one) { return is_elsewhere(*one); }))
+    record.bridge = bridged ? bridge_.bridge() : std::nullopt;
   record.replicas.clear();
   record.settled = true;
   for (Follower* follower : staying) {
@@ -295,7 +301,7 @@ void ReplicaSet::propose(const std::vector<Follower*>& staying, bool bridged, Ti
 }
 
 std::optional<Index> ReplicaSet::releasable(Time now) const {
-  if (context_.record().bridge && !bridge_.is_named()) return std::nullopt;  // an earlier primary's
+  if (inherits_bridge()) return std::nullopt;
   Index held = awaits_bridge() ? bridge_.held() : log_.last().index;
   bool backed = false;
   for (const Follower& follower : followers_) {
@@ -318,13 +324,18 @@ Index ReplicaSet::needed_after(Index released, Time now) const {
   Index needed = make_way ? log_.last().index : released;
   if (bridge_.is_sound()) needed = std::min(needed, bridge_.held());
   for (const Follower& follower : followers_) {
-    if (!make_way || failure(follower, now).empty()) needed = std::min(needed, follower.held());
+    // A recruit that the record may name by now may need a bridge next, from where it stopped.
+    const bool may_have_joined = follower.proposed && !follower.recorded;
+    if (!make_way || may_have_joined || failure(follower, now).empty())
+      needed = std::min(needed, follower.held());
   }
   return needed;
 }
 
 bool ReplicaSet::all_answer(Time now) const {
-  const auto is_silent = [&](const Follower& one) { return one.recorded && !one.within_lease(now); };
+  const auto is_silent = [&](const Follower& one) {
+    return (one.recorded || one.proposed) && !one.within_lease(now);
+  };
   return !context_.record().replicas.empty() && std::ranges::none_of(followers_, is_silent);
 }
 
@@ -332,13 +343,14 @@ bool ReplicaSet::is_stuck(Time now) const {
   const auto is_silent = [&](const Follower& follower) {
     return now - follower.heard() >= kDropReplicaAfter;
   };
-  const std::optional<Time>& failing = context_.keeper.failing_since();
   const auto has_failed = [&](const Follower& one) { return one.awaited() && !failure(one, now).empty(); };
   const bool needs_swap =
       std::ranges::any_of(followers_, has_failed) || (bridge_.has_failed() && awaits_bridge());
-  return std::ranges::all_of(followers_, is_silent) ||
-         (needs_swap && failing && now - *failing >= kStuckAfter);
+  return std::ranges::all_of(followers_, is_silent) || (needs_swap && context_.keeper.is_cut_off(now)) ||
+         is_stranded(now);
 }
+
+bool ReplicaSet::is_stranded(Time now) const { return inherits_bridge() && context_.keeper.is_cut_off(now); }
 
 std::string ReplicaSet::describe_repair() const {
   if (recruit_) return "; resyncing " + describe(recruit_->member);
@@ -357,9 +369,8 @@ std::string ReplicaSet::why_holding(Time now) const {
   for (const Follower& follower : followers_) {
     if (!follower.awaited()) continue;
     if (!follower.within_lease(now) || now - follower.progressed() >= kDropReplicaAfter / 2) {
-      const bool blocked = context_.keeper.failing_since().has_value();
-      return "waiting for " + describe(follower.member()) + (blocked ? ", and for etcd" : "") +
-             describe_repair();
+      return "waiting for " + describe(follower.member()) +
+             (context_.keeper.is_failing() ? ", and for etcd" : "") + describe_repair();
     }
   }
   if (!releasable(now)) return "no replica on another host is in sync" + describe_repair();

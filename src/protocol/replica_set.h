@@ -35,7 +35,9 @@ class ReplicaSet {
   // A recruit starts and joins only in a tick that finds the log at the end of an epoch.
   bool awaits_epoch_end() const { return recruit_ && (!recruit_->started || recruit_->filled); }
   bool is_stuck(Time now) const;
-  bool all_answer(Time now) const;  // so no recorded replica has taken over
+  bool is_stranded(
+      Time now) const;  // it can release nothing without etcd, and an earlier primary's bridge could
+  bool all_answer(Time now) const;  // so none that the record may name has taken over
 
   std::string why_holding(Time now) const;
   std::string why_unprotected() const;  // empty if it is protected, given that it is releasing
@@ -55,6 +57,7 @@ class ReplicaSet {
   bool needs_own_disk(const HostWish& wish, bool placed, Time now) const;
   void tend_bridge(Time now);
   bool awaits_bridge() const;
+  bool inherits_bridge() const { return context_.record().bridge && !bridge_.is_named(); }
   std::optional<HostWish> vacancy(Time now) const;
   void seek_recruit(Time now);
   void advance_recruit(Time now);

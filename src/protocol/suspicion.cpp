@@ -41,6 +41,7 @@ void Suspicion::on_link_lost(PeerId peer, Lane lane, Loss loss) {
 
 void Suspicion::forgive(Duration stall) {
   heard_ += stall;
+  addressed_ += stall;
   if (unanswered_since_) *unanswered_since_ += stall;
 }
 
@@ -64,15 +65,12 @@ void Suspicion::check_witness(const Member& witness, Time now) {
 }
 
 Readiness Suspicion::reach(Time now) const {
-  const auto lasts = [&](const std::optional<Time>& since, Duration patience) {
-    return since && now - *since >= patience;
-  };
-  if (lasts(context_.keeper.failing_since(), kStuckAfter)) return Readiness::kNoEtcd;
+  if (context_.keeper.is_cut_off(now)) return Readiness::kNoEtcd;
   const Member* witness = context_.record().replica(Role::kWitness);
   const bool is_checked = witness != nullptr && witness->id == checked_witness_;
-  return is_checked && lasts(unanswered_since_, kWitnessCheckInterval + kTakeOverAfter)
-             ? Readiness::kNoWitness
-             : Readiness::kReady;
+  const bool is_silent =
+      unanswered_since_ && now - *unanswered_since_ >= kWitnessCheckInterval + kTakeOverAfter;
+  return is_checked && is_silent ? Readiness::kNoWitness : Readiness::kReady;
 }
 
 Time Suspicion::tick(Time now) {
@@ -107,9 +105,12 @@ std::string Suspicion::verdict(Time now) const {
 }
 
 bool Suspicion::hears_primary(PeerId asker, const Ask& ask, Time now) const {
-  if (!context_.record().has_replica(asker))
-    return ask.term != context_.record().term || verdict(now).empty();
-  return !gone_ && now - heard_ < kAskWitnessAfter - 2 * kHeartbeatInterval;
+  const Record& record = context_.record();
+  if (record.has_replica(asker)) return !gone_ && now - heard_ < kAskWitnessAfter - 2 * kHeartbeatInterval;
+  // A witness's "no" is an invitation, so it must know the term. A standby's only gives way, which one that
+  // cannot read the record must do too.
+  const bool is_behind = context_.self.role == Role::kWitness && ask.term > record.term;
+  return is_behind || ask.term < record.term || verdict(now).empty();
 }
 
 }  // namespace ccr::protocol

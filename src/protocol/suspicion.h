@@ -10,6 +10,7 @@ class Suspicion {
  public:
   Suspicion(const Context& context, Time now) : context_(context), heard_(now) {}
 
+  void on_addressed(Time now) { addressed_ = now; }
   void on_heartbeat(const Heartbeat& heartbeat, Time now);
   void on_new_term(Time now);
   void on_answer(PeerId from, const Answer& answer);
@@ -23,6 +24,7 @@ class Suspicion {
   // kReady, unless a standby has lately failed to reach what a quick takeover needs.
   Readiness reach(Time now) const;
   Time heard() const { return heard_; }
+  Time addressed() const { return std::max(heard_, addressed_); }  // even by a primary that is stuck
 
  private:
   void ask(const Member& member);
@@ -30,6 +32,7 @@ class Suspicion {
 
   Context context_;
   Time heard_;
+  Time addressed_{};
   Time next_question_{};
   bool probing_ = false;  // a link from the primary closed, and redialing will show whether it is gone
   bool gone_ = false;

@@ -108,11 +108,20 @@ bool Cluster::could_serve() {
     return &first != &second && is_sound(second) && first.machine.talks_to(second.machine) &&
            std::ranges::any_of(gateway_machines, reaches_both);
   };
-  return std::ranges::any_of(std::array{Role::kPrimary, Role::kStandby, Role::kWitness}, [&](Role role) {
-    const Copy* copy = holder(role);
-    return copy != nullptr && copy->facts().whole && !copy->facts().destroyed && is_sound(copy->host()) &&
+  const auto is_usable = [&](const Copy* copy) {
+    return copy != nullptr && copy->facts().whole && !copy->facts().destroyed && is_sound(copy->host());
+  };
+  const auto can_go_on = [&](const Copy* copy) {
+    return is_usable(copy) &&
            std::ranges::any_of(hosts, [&](const Host& other) { return can_help(copy->host(), other); });
-  });
+  };
+  if (const std::optional<Bridge>& bridge = record().bridge) {
+    const Copy* log = find(bridge->log.id);
+    const Copy* lapsed = find(bridge->witness.id);
+    if (is_usable(log) && can_go_on(lapsed) && log->machine().talks_to(lapsed->machine())) return true;
+  }
+  return std::ranges::any_of(std::array{Role::kPrimary, Role::kStandby, Role::kWitness},
+                             [&](Role role) { return can_go_on(holder(role)); });
 }
 
 bool Cluster::run_until(const std::function<bool()>& condition, Duration limit) {

@@ -37,7 +37,8 @@ void Copy::kill() {
 
 void Copy::discard(const std::string& reason) {
   note("discarded: " + reason);
-  if (!facts_.destroyed) observer_.check_discard(facts_);
+  facts_.discarded = !facts_.destroyed;
+  if (facts_.discarded) observer_.check_discard(facts_);
   if (bridge_) close_bridge(BridgeEnd::kHandBack);
   kill();
   facts_.destroyed = true;
@@ -51,6 +52,7 @@ void Copy::fail_storage(const std::string& reason) {
 
 Time Copy::step(Time now) {
   if (Primary* leading = primary()) step_guest(*leading, now);
+  facts_.own_disk_failed |= primary() != nullptr && (host_.disk_full || host_.disk_stalls > 0);
   Time due = node_->tick(now);
   if (Primary* leading = primary()) {
     observe(*leading);

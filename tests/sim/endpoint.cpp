@@ -85,7 +85,8 @@ Endpoint::Socket* Endpoint::dial(PeerId to, Lane lane) {
 }
 
 void Endpoint::transmit(Socket& from, Packet packet) {
-  const Duration delay = world_.random.between(20us, switchboard_.latency + from.machine->lag);
+  const Duration lag = from.other != nullptr && from.other->machine == from.machine ? 0ns : from.machine->lag;
+  const Duration delay = world_.random.between(20us, switchboard_.latency + lag);
   from.sent.emplace_back(world_.now() + delay, std::move(packet));
   if (from.sent.size() == 1) world_.after(delay, [this, &from] { carry(from); });
 }

@@ -50,9 +50,9 @@ void Faults::inject_single() {
 }
 
 void Faults::inject_lasting() {
-  static constexpr std::array kLasting{&Faults::crash,      &Faults::pause,    &Faults::isolate,
-                                       &Faults::cut_link,   &Faults::cut_link, &Faults::partition,
-                                       &Faults::stall_disk, &Faults::fill_disk};
+  static constexpr std::array kLasting{&Faults::crash,      &Faults::pause,     &Faults::isolate,
+                                       &Faults::cut_link,   &Faults::cut_link,  &Faults::partition,
+                                       &Faults::stall_disk, &Faults::fill_disk, &Faults::restart};
   lasting_ = true;
   (this->*random_.pick(kLasting))();
 }
@@ -102,6 +102,14 @@ void Faults::take_down(Machine& machine) {
 
 void Faults::crash() { take_down(party()); }
 
+void Faults::restart() {
+  Machine& machine = victim().machine;
+  if (!machine.running) return;
+  world_.trace("FAULT restart {}", machine.name());
+  cluster_.power_off(machine);
+  cluster_.start(machine);
+}
+
 void Faults::lose_power() {
   for (Machine* machine : cluster_.machines()) {
     if (cluster_.gateway_on(*machine) != nullptr && random_.one_in(2)) continue;
@@ -115,6 +123,19 @@ void Faults::lose_witness() {
   if (Copy* witness = cluster_.holder(Role::kWitness)) take_down(witness->machine());
   world_.run_for(random_.between(0ms, 600ms));
   if (const Kind next = random_.pick(kinds_); next != &Faults::lose_witness) (this->*next)();
+}
+
+void Faults::force_bridge() {
+  Copy* witness = cluster_.holder(Role::kWitness);
+  if (witness == nullptr) return;
+  world_.trace("FAULT no host takes a witness");
+  for (Host& host : cluster_.hosts) host.takes_witnesses = false;
+  undos_.emplace_back([this] {
+    for (Host& host : cluster_.hosts) host.takes_witnesses = true;
+  });
+  cluster_.kill(witness->machine());
+  world_.run_for(random_.between(100ms, 300ms));
+  cluster_.start(witness->machine());
 }
 
 // Every host and perhaps etcd, in any order and at any spacing. They return in the same way, and the next
@@ -280,14 +301,12 @@ void Faults::roll_back(Host& host) {
 void Faults::stall_disk() {
   Host& host = victim();
   ++host.disk_stalls;
-  cluster_.observer.disks_sound = false;
   begin("stall the disk of " + host.machine.name(), [&host] { --host.disk_stalls; });
 }
 
 void Faults::fill_disk() {
   Host& host = victim();
   host.disk_full = true;
-  cluster_.observer.disks_sound = false;
   begin("fill the disk of " + host.machine.name(), [&host] { host.disk_full = false; });
 }
 

@@ -16,6 +16,7 @@ class Faults {
   void inject_single();       // one that clients may notice only as a pause of under a second
   void inject_lasting();      // one that ends only with heal()
   void cut_power_in_turns();  // and nothing else, so every disk survives
+  void force_bridge();        // until heal(), only the primary's own host takes a witness
   void narrow_link();
   bool restore_etcd();  // from before some lasting faults; false if nothing that runs could tell
   void heal();
@@ -47,6 +48,7 @@ class Faults {
   void stop_etcd();
   void trouble_etcd();
   void lose_etcd();
+  void restart();
   void lose_power();
   void lose_witness();
   void wipe_disk();

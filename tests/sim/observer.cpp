@@ -62,6 +62,8 @@ void Observer::on_record(const Record& record) {
   }
   for (const Member& replica : record.replicas) {
     require(!removed_.contains(replica.id), "R3: a removed replica was recorded again");
+    require(!facts_.at(replica.id).discarded || old.has_replica(replica.id),
+            "R11: {} discarded a copy that was about to be recorded", replica.host);
     require(facts_.at(replica.id).whole, "promise 5: {} was recorded before its resync ended", replica.host);
   }
   check_recorded_copies();
@@ -108,7 +110,7 @@ void Observer::on_release(const Facts& primary, const Position& position, uint64
   require(std::ranges::any_of(record_.replicas, backs_it) || record_.term > position.term,
           "R2: an epoch was released that one host alone holds");
   const bool is_on_disk = record_.replica(Role::kWitness) != nullptr || record_.bridge;
-  require(is_on_disk || !disks_sound || !clocks_sane || record_.term > position.term,
+  require(is_on_disk || primary.own_disk_failed || !clocks_sane || record_.term > position.term,
           "R12: an epoch was released that no disk holds");
 }
 

@@ -38,6 +38,8 @@ struct Facts {
   Position held;                        // on a witness, what would survive a power loss
   std::optional<Position> bridge_base;  // only a bridge has one
   Term fenced_at = 0;
+  bool own_disk_failed = false;  // while it led, so that it may have had no disk for its replies
+  bool discarded = false;        // by its own choice, though it had not been destroyed
   bool whole = false;
   bool ready = false;
   bool destroyed = false;
@@ -75,7 +77,6 @@ class Observer {
   bool forced() const { return record_.generation > 0 || tolerates_rollback; }
 
   bool clocks_sane = true;
-  bool disks_sound = true;  // none has been full or stalled, so each reply must be on one
   bool tolerates_rollback = false;
 
  private:

@@ -7,7 +7,8 @@ namespace {
 
 control::CopyReport report_of(Copy& copy) {
   Node& node = copy.node();
-  control::CopyReport report{.member = node.self(), .record = node.record(), .problem = node.problem()};
+  control::CopyReport report{
+      .member = node.self(), .record = node.latest_record(), .problem = node.problem()};
   if (const Primary* primary = node.primary()) {
     const bool holds = primary->status(copy.machine().clock()).state == Status::State::kHolding;
     report.index = primary->log().last().index;

@@ -129,6 +129,7 @@ void await_service(Cluster& cluster) {
 }
 
 Ending run_many_faults(Cluster& cluster, Faults& faults) {
+  if (cluster.world.random.one_in(4)) faults.force_bridge();
   cluster.world.random.one_in(5) ? outlast_faults(cluster, faults) : weather_storm(cluster, faults);
   faults.heal();
   cluster.trading = false;
@@ -147,7 +148,8 @@ Ending run_many_faults(Cluster& cluster, Faults& faults) {
 Ending run_power_cuts(Cluster& cluster, Faults& faults) {
   Random& random = cluster.world.random;
   // Until a first replica is recorded, nothing is released and `ccr create` has not returned.
-  cluster.run_until([&] { return !cluster.record().replicas.empty(); }, kProtectWithin);
+  require(cluster.run_until([&] { return !cluster.record().replicas.empty(); }, kProtectWithin),
+          "it never had a replica");
   // Three that take witnesses are enough for `protected`, wherever the primary and the standby are.
   for (size_t index = 3; index < cluster.hosts.size(); ++index)
     cluster.hosts[index].takes_witnesses = random.one_in(2);
@@ -166,9 +168,10 @@ Ending run_power_cuts(Cluster& cluster, Faults& faults) {
 // Nothing may be swapped or lost before an operator comes, and then the workload must come back.
 void restore_etcd_under_running_hosts(Cluster& cluster, Faults& faults) {
   cluster.trading = true;
+  if (cluster.world.random.one_in(4)) faults.force_bridge();
   const bool restored = faults.restore_etcd();
   faults.heal();
-  if (!restored) return;
+  if (!restored) return void(comes_back(cluster, cluster.world.now()));
   cluster.world.run_for(2 * kObjectionTime);
   require(cluster.record().is_objection() || !cluster.etcd.is_behind(),
           "R11: nobody objected to a record from etcd's backup");

@@ -98,7 +98,7 @@ class Machine {
   bool powered = true;
   bool running = true;                    // its daemon
   std::multiset<const Machine*> cut_off;  // what it sends there is lost
-  Duration lag{};                         // at most this is added to what it sends
+  Duration lag{};                         // at most this is added to what it sends to others
   Duration entry_time{};                  // a narrow link brings it queued entries this far apart
 
  private:

@@ -1,0 +1,138 @@
+// Named failures of etcd: an outage, a loss, and a restore from a backup (R11).
+#include "tests/sim/scenario.h"
+
+namespace ccr::sim {
+namespace {
+
+class EtcdTrouble : public Scenario {
+ protected:
+  // The frozen standby misses its own removal, and etcd then forgets that too.
+  void restore_etcd_behind_a_frozen_standby() {
+    const Lookup backup = cluster.etcd.state();
+    standby->machine.pause();
+    world.run_for(1s);
+    expect_protected();
+    cluster.etcd.machine.powered = false;
+    world.run_for(1s);
+    cluster.restore_etcd(backup);
+  }
+  void expect_objection_once_the_standby_wakes() {
+    standby->machine.resume();
+    world.run_for(10s);
+    EXPECT_TRUE(record().is_objection());
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, EtcdTrouble, kScenarioSeeds);
+
+TEST_P(EtcdTrouble, ALostEtcdIsRebuiltFromTheCopies) {
+  cluster.etcd.lose_everything();
+  world.run_for(4s);
+  EXPECT_FALSE(cluster.is_protected());
+  EXPECT_TRUE(recover(cluster, false));
+  expect_protected();
+  EXPECT_EQ(cluster.resets, 0);
+}
+
+TEST_P(EtcdTrouble, ADroppedStandbyDoesNotTakeOverFromARestoredEtcd) {
+  restore_etcd_behind_a_frozen_standby();
+  expect_objection_once_the_standby_wakes();
+  EXPECT_TRUE(recover(cluster, false));
+  expect_back_unaided();
+}
+
+TEST_P(EtcdTrouble, ACopyThatCannotReachARestoredEtcdObjectsThroughAnother) {
+  restore_etcd_behind_a_frozen_standby();
+  for (Machine* machine : cluster.machines()) {
+    if (machine != &standby->machine) cut(*machine, cluster.etcd.machine);
+  }
+  expect_objection_once_the_standby_wakes();
+}
+
+TEST_P(EtcdTrouble, AGatewayAloneObjectsToARestoredEtcd) {
+  restore_etcd_behind_a_frozen_standby();
+  for (Host& host : cluster.hosts) {
+    if (&host != standby) cluster.power_off(host.machine);
+  }
+  expect_objection_once_the_standby_wakes();
+  EXPECT_FALSE(recover(cluster, false));
+}
+
+TEST_P(EtcdTrouble, AGatewayThatIsBeingServedObjectsToARestoredEtcd) {
+  const Record old = record();
+  restore_etcd_behind_a_frozen_standby();
+  for (Host& host : cluster.hosts) {
+    if (&host == standby) continue;
+    cut(host.machine, cluster.etcd.machine);
+    cut(host.machine, standby->machine);
+  }
+  Gateway* gateway = cluster.gateway_on(cluster.gateway_machines.front());
+  gateway->handle([&] { gateway->on_record(old); });  // a real watch is not silent for long
+  expect_objection_once_the_standby_wakes();
+}
+
+TEST_P(EtcdTrouble, AFailoverJustAfterAnOutageOfEtcdIsQuick) {
+  cluster.etcd.machine.powered = false;
+  world.run_for(20s);
+  cluster.etcd.machine.powered = true;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.is_protected(); }, 1s));
+  cluster.power_off(primary->machine);
+  expect_protected();
+  EXPECT_LT(cluster.longest_wait, 500ms);
+}
+
+TEST_P(EtcdTrouble, AGatewayThatStartsFromARecoveredRecordSurvivesItsLoss) {
+  Machine& gateway = cluster.gateway_machines.front();
+  cluster.kill(gateway);
+  Record recovered = record();
+  recovered.primary = {};
+  recovered.term = recovered.version += 4;
+  cluster.etcd.put(recovered);
+  cluster.start(gateway);
+  cluster.etcd.lose_everything();
+  EXPECT_TRUE(recover(cluster, false));
+  expect_protected();
+}
+
+TEST_P(EtcdTrouble, AWitnessThatNeverReadItsRecordOutwaitsARestoredEtcd) {
+  const Lookup backup = cluster.etcd.state();
+  for (Host& host : cluster.hosts) {
+    if (&host != primary) cut(host.machine, cluster.etcd.machine);
+  }
+  cluster.power_off(witness->machine);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.holder(Role::kWitness) != nullptr; }, 5s));
+  const Copy& recruit = *cluster.holder(Role::kWitness);
+  for (Host* host : {primary, standby}) cluster.power_off(host->machine);
+  for (Machine& gateway : cluster.gateway_machines) gateway.pause();
+  world.run_for(5s);
+  cluster.restore_etcd(backup);
+  cluster.etcd.machine.cut_off.clear();
+  recruit.machine().cut_off.clear();
+  world.run_for(kObjectionTime / 2);
+  for (Machine& gateway : cluster.gateway_machines) gateway.resume();
+  world.run_for(10s);
+  EXPECT_TRUE(record().is_objection());
+  EXPECT_TRUE(recruit.alive());
+}
+
+// Its old replicas still answer it, and know no more than it does.
+TEST_P(EtcdTrouble, APrimaryThatNeverLearntOfItsLastSwapOutwaitsARestoredEtcd) {
+  const Lookup backup = cluster.etcd.state();
+  ReplicaSet& replicas = cluster.holder(Role::kPrimary)->primary()->replicas();
+  ASSERT_TRUE(replicas.replace(Role::kStandby, ""));
+  step_until([&] { return replicas.followers().back().proposed; });
+  Machine& recruit = cluster.find(replicas.followers().back().member().id)->machine();
+  for (Host* host : {primary, standby, witness}) {
+    cluster.etcd.machine.cut_off.insert(&host->machine);
+    cut(host->machine, recruit);
+  }
+  world.run_for(5s);
+  const bool applied = record().version > backup.record.version;
+  cluster.restore_etcd(backup);
+  cluster.etcd.machine.cut_off.clear();
+  world.run_for(10s);
+  EXPECT_EQ(record().is_objection(), applied);
+}
+
+}  // namespace
+}  // namespace ccr::sim

@@ -1,0 +1,230 @@
+// Named failures of hosts, disks, links and guests, each as a short script.
+#include "tests/sim/run.h"
+#include "tests/sim/scenario.h"
+
+namespace ccr::sim {
+namespace {
+
+class Failover : public Scenario {
+ protected:
+  // Only the first gateway, which is left frozen, remembers the replies that the witness's disk loses.
+  Machine& roll_back_behind_a_frozen_gateway() {
+    cluster.etcd.machine.powered = false;
+    witness->disks.back()->back_up();
+    world.run_for(1s);
+    Machine& restarted = cluster.gateway_machines.back();
+    for (Machine* machine : {&primary->machine, &standby->machine, &witness->machine, &restarted})
+      cluster.power_off(*machine);
+    world.run_for(100ms);
+    witness->disks.back()->roll_back();
+    cluster.gateway_machines.front().pause();
+    cluster.etcd.machine.powered = true;
+    for (Machine* machine : {&witness->machine, &restarted}) cluster.start(*machine);
+    return cluster.gateway_machines.front();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Failover, kScenarioSeeds);
+
+TEST_P(Failover, AKilledPrimaryIsReplacedWithoutWaitingForSilence) {
+  cluster.kill(primary->machine);
+  expect_protected();
+  EXPECT_EQ(record().primary.host, standby->machine.name());
+  EXPECT_LT(cluster.longest_wait, kTakeOverAfter);
+}
+
+TEST_P(Failover, BacklogsThatAreResentAfterAFailoverAreServedSideBySide) {
+  cluster.trading = false;
+  expect_protected();
+  primary->machine.pause();
+  Gateway* first = cluster.gateway_on(cluster.gateway_machines.front());
+  Gateway* second = cluster.gateway_on(cluster.gateway_machines.back());
+  for (int sent = 0; sent < 10; ++sent) {
+    for (Gateway* gateway : {first, second}) gateway->handle([&] { gateway->send_request(); });
+    world.run_for(5ms);
+  }
+  expect_protected();
+  const auto [earlier, later] = std::minmax({first->last_answer(), second->last_answer()});
+  EXPECT_LE(later - earlier, 4);
+}
+
+TEST_P(Failover, AFrozenPrimaryWakesUpDeposed) {
+  Copy* deposed = cluster.holder(Role::kPrimary);
+  primary->machine.pause();
+  world.run_for(2s);
+  primary->machine.resume();
+  expect_protected();
+  EXPECT_EQ(deposed->primary(), nullptr);
+  EXPECT_LT(cluster.longest_wait, 500ms);
+}
+
+TEST_P(Failover, ACutStandbyLinkDropsTheStandbyAndKeepsThePrimary) {
+  cut(primary->machine, standby->machine);
+  expect_protected();
+  EXPECT_EQ(record().term, 1);
+  EXPECT_NE(record().replica(Role::kStandby)->host, standby->machine.name());
+  EXPECT_LT(cluster.longest_wait, 1s);
+}
+
+TEST_P(Failover, MinutesWithoutEtcdChangeNothingForClients) {
+  const uint64_t version = record().version;
+  cluster.etcd.machine.powered = false;
+  const auto has_other_trouble = [&] {
+    const Status now = status();
+    return now.state == Status::State::kHolding || (now.state != Status::State::kProtected &&
+                                                    now.reason.find("cannot use etcd") == std::string::npos);
+  };
+  EXPECT_FALSE(cluster.run_until(has_other_trouble, 2min));
+  EXPECT_LT(cluster.longest_wait, 50ms);
+  EXPECT_NE(status().reason.find("cannot use etcd"), std::string::npos);
+  cluster.etcd.machine.powered = true;
+  expect_protected();
+  EXPECT_EQ(record().version, version);
+}
+
+TEST_P(Failover, AStandbyThatIsCutFromEtcdDoesNotProtect) {
+  cut(standby->machine, cluster.etcd.machine);
+  world.run_for(6s);
+  EXPECT_NE(status().reason.find("cannot use etcd"), std::string::npos);
+  EXPECT_LT(cluster.longest_wait, 50ms);
+}
+
+TEST_P(Failover, AStandbyThatIsCutFromTheWitnessDoesNotProtect) {
+  cut(standby->machine, witness->machine);
+  world.run_for(2500ms);
+  EXPECT_NE(status().reason.find("cannot reach the witness"), std::string::npos);
+  EXPECT_LT(cluster.longest_wait, 50ms);
+  standby->machine.cut_off.clear();
+  witness->machine.cut_off.clear();
+  expect_protected();
+}
+
+TEST_P(Failover, TheWitnessOutlivesAPowerLossOfEveryHost) {
+  restart_all();
+  expect_protected();
+  EXPECT_EQ(record().term, 2);
+  EXPECT_EQ(cluster.resets, 0);
+}
+
+TEST_P(Failover, AWitnessThatEndsJustBeforeTheOthersLosesNothing) {
+  cluster.kill(witness->machine);
+  world.run_for(100ms);
+  for (Host* host : {primary, standby}) cluster.kill(host->machine);
+  world.run_for(1s);
+  for (Host* host : {primary, standby, witness}) cluster.start(host->machine);
+  expect_protected();
+  EXPECT_EQ(record().generation, 0);
+}
+
+TEST_P(Failover, AKilledWitnessIsDroppedWithoutWaitingForSilence) {
+  cluster.kill(witness->machine);
+  expect_protected();
+  EXPECT_LT(cluster.longest_wait, 100ms);
+}
+
+TEST_P(Failover, AHostWhoseReplicaHasJustFailedIsNotAskedForTheNext) {
+  ++witness->disk_stalls;
+  world.run_for(1500ms);
+  EXPECT_TRUE(cluster.is_protected());
+  EXPECT_EQ(witness->disks.size(), 1);
+}
+
+TEST_P(Failover, AGatewayWithoutEtcdLeavesAPrimaryThatDoesNotKnowItIsDeposed) {
+  for (Machine& gateway : cluster.gateway_machines) cut(gateway, cluster.etcd.machine);
+  for (Machine* machine : cluster.machines()) {
+    if (cluster.gateway_on(*machine) == nullptr && machine != &primary->machine)
+      cut(primary->machine, *machine);
+  }
+  expect_service();
+}
+
+TEST_P(Failover, ARolledBackDiskIsRefusedUntilTheOperatorInsists) {
+  witness->disks.back()->back_up();
+  world.run_for(1s);
+  for (Host* host : {primary, standby, witness}) cluster.power_off(host->machine);
+  witness->disks.back()->roll_back();
+  cluster.start(witness->machine);
+  world.run_for(5s);
+  EXPECT_NE(record().halted.find("rolled back"), std::string::npos);
+  EXPECT_FALSE(recover(cluster, false));
+  EXPECT_TRUE(recover(cluster, true));
+  expect_protected();
+  EXPECT_EQ(cluster.resets, 2);
+}
+
+TEST_P(Failover, ARestoredPrimaryWaitsForAFrozenGateway) {
+  Machine& gateway = roll_back_behind_a_frozen_gateway();
+  const Time last_reply = cluster.last_reply;
+  world.run_for(kRetireSilentAfter);
+  EXPECT_EQ(record().term, 2);
+  gateway.resume();
+  world.run_for(2s);
+  EXPECT_EQ(cluster.last_reply, last_reply);
+  EXPECT_NE(record().halted.find("rolled back"), std::string::npos);
+}
+
+TEST_P(Failover, AGatewayThatComesTooLateStillHaltsARollbackUntilTheOperatorInsists) {
+  cluster.observer.tolerates_rollback = true;
+  Machine& gateway = roll_back_behind_a_frozen_gateway();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.is_protected(); }, 20s));
+  gateway.resume();
+  world.run_for(2s);
+  EXPECT_NE(record().halted.find("rolled back"), std::string::npos);
+  EXPECT_FALSE(recover(cluster, false));
+  EXPECT_TRUE(recover(cluster, true));
+  expect_protected();
+}
+
+TEST_P(Failover, InputThatCrashesTheGuestCostsOnlyItsConnection) {
+  Gateway* gateway = cluster.gateway_on(cluster.gateway_machines.front());
+  while (cluster.guest_crashes == 0) {
+    gateway->handle([&] { gateway->send_request(Request::Effect::kCrash); });
+    world.run_for(100ms);
+  }
+  expect_protected();
+  EXPECT_EQ(record().crash.poisoned.size(), 1);
+  EXPECT_EQ(record().primary.host, primary->machine.name());
+}
+
+TEST_P(Failover, AnIdleWorkloadStaysProtectedAndFailsOverAsFast) {
+  Cluster idle(world, {.timer_gap = 1h});
+  idle.trading = false;
+  ASSERT_TRUE(idle.run_until([&] { return idle.is_protected(); }, 10s));
+  EXPECT_FALSE(idle.run_until([&] { return !idle.is_protected(); }, 10s));
+  idle.holder(Role::kPrimary)->machine().pause();
+  world.run_for(kTakeOverAfter + 20ms);
+  EXPECT_EQ(idle.record().term, 2);
+}
+
+TEST_P(Failover, ARecruitThatFreezesAsItIsRecordedIsNoSpare) {
+  const CopyId before = record().replica(Role::kWitness)->id;
+  cluster.kill(witness->machine);
+  const auto is_replaced = [&] {
+    const Member* now = record().replica(Role::kWitness);
+    return now != nullptr && now->id != before;
+  };
+  step_until(is_replaced);
+  Copy* recruit = cluster.holder(Role::kWitness);
+  ASSERT_NE(recruit, nullptr);
+  recruit->machine().pause();
+  world.run_for(400ms);
+  EXPECT_FALSE(recruit->node().is_spare(Time()));
+}
+
+TEST_P(Failover, ARecruitOfAPrimaryThatIsStuckIsNoSpare) {
+  ReplicaSet& replicas = cluster.holder(Role::kPrimary)->primary()->replicas();
+  ASSERT_TRUE(replicas.replace(Role::kWitness, ""));
+  step_until([&] { return replicas.followers().back().barrier != 0; });
+  const Copy& recruit = *cluster.find(replicas.followers().back().member().id);
+  cut(primary->machine, cluster.etcd.machine);
+  for (Host* host : {standby, witness}) host->machine.pause();
+  world.run_for(8s);
+  EXPECT_TRUE(recruit.alive());
+}
+
+TEST(Simulator, ASeedReplaysExactly) {
+  for (uint64_t seed = 0; seed < 50; ++seed) EXPECT_EQ(run(seed, Trace::kNone), run(seed, Trace::kNone));
+}
+
+}  // namespace
+}  // namespace ccr::sim

@@ -1,0 +1,62 @@
+// What a named failure starts from: a protected workload. The observer checks the promises throughout, as in
+// any run.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "tests/sim/cluster.h"
+#include "tests/sim/recovery.h"
+
+namespace ccr::sim {
+
+inline const auto kScenarioSeeds = testing::Range<uint64_t>(0, 10);
+
+class Scenario : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    expect_protected();
+    primary = &cluster.holder(Role::kPrimary)->host();
+    standby = &cluster.holder(Role::kStandby)->host();
+    witness = &cluster.holder(Role::kWitness)->host();
+    world.run_for(500ms);
+    cluster.longest_wait = {};
+  }
+
+  void expect_protected() {
+    world.run_for(1s);
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.is_protected() && cluster.all_answered(); }, 10s));
+  }
+  void expect_service() {
+    world.run_for(100ms);
+    ASSERT_TRUE(cluster.run_until([&, since = world.now()] { return cluster.last_reply > since; }, 9900ms));
+  }
+  // For states that last under a millisecond.
+  void step_until(const std::function<bool()>& condition) {
+    for (const Time limit = world.now() + 5s; !condition(); world.run_for(100us))
+      require(world.now() < limit, "the scenario's next state never came");
+  }
+  static void cut(Machine& one, Machine& other) {
+    one.cut_off.insert(&other);
+    other.cut_off.insert(&one);
+  }
+  void restart_all() {
+    for (Host& host : cluster.hosts) cluster.power_off(host.machine);
+    world.run_for(1s);
+    for (Host& host : cluster.hosts) cluster.start(host.machine);
+  }
+  void expect_back_unaided() {
+    expect_protected();
+    EXPECT_EQ(record().generation, 0);
+    EXPECT_EQ(cluster.resets, 0);
+  }
+  Status status() { return cluster.holder(Role::kPrimary)->primary()->status(primary->machine.clock()); }
+  const Record& record() const { return cluster.record(); }
+
+  World world{GetParam(), Trace::kNone};
+  Cluster cluster{world, {}};
+  Host* primary = nullptr;
+  Host* standby = nullptr;
+  Host* witness = nullptr;
+};
+
+}  // namespace ccr::sim
