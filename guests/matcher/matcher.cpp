@@ -79,6 +79,7 @@ size_t Matcher::consume(Connection& connection, std::string_view input) {
         OrderEntry entry(market_, outbox, *connection.session);
         entry.prefetch(message, Prefetch::kBucket);
         if (rules.receive(message)) entry.handle(message);
+        rules.confirm_logout_if_gap_is_closed();
       }
     }
     used += frame.size;

@@ -14,12 +14,15 @@ inline constexpr std::string_view kCompId = "TIDEWATER";
 // Owned by the Matcher, from ccr_on_open to ccr_on_close.
 struct alignas(64) Connection {
   ccr_conn id = 0;
-  struct Session* session = nullptr;  // while logged on
+  struct Session* session = nullptr;  // from its Logon on
   Connection* next_in_bucket = nullptr;
   uint32_t hash = 0;
   bool closing = false;
-  int64_t heartbeat_ms = 0;  // 0 turns heartbeats off
-  int64_t waited_ms = 0;     // for a Logon, or for any answer to a TestRequest
+  bool logged_out = false;        // the session has let go of it, and the trader is to disconnect
+  uint8_t repeated_requests = 0;  // for one gap
+  uint64_t logout_ahead = 0;      // the number of a Logout that waits for a gap to close
+  int64_t heartbeat_ms = 0;       // 0 turns heartbeats off
+  int64_t waited_ms = 0;          // for whatever the trader owes
   size_t partial_bytes = 0;
   std::array<char, fix::kMaxMessageBytes> partial;  // the start of a message whose end has not come
 
@@ -50,7 +53,7 @@ struct alignas(64) Session {
 
 inline void Connection::release_session() {
   if (session == nullptr) return;
-  store(session->connection, nullptr);
+  if (session->connection == this) store(session->connection, nullptr);
   store(session, nullptr);
 }
 

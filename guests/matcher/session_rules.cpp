@@ -17,6 +17,14 @@ bool is_reset(const Message& message) {
   return message.type() == msg_type::kSequenceReset && !message.flag(tag::kGapFillFlag);
 }
 
+// Such a message should have been covered by a gap fill, and counts only for its number.
+bool is_stale_session_message(const Message& message) {
+  using namespace msg_type;
+  const char type = message.type();
+  return (type == kLogon || type == kLogout || type == kResendRequest || type == kTestRequest) &&
+         message.flag(tag::kPossDupFlag);
+}
+
 // Why a Logon that names a session cannot start it, or nothing.
 std::optional<ShortText> logon_refusal(const Message& logon, int64_t now_ms) {
   if (logon.text(tag::kBeginString) != kVersion) return ShortText("Incorrect BeginString");
@@ -40,6 +48,10 @@ std::optional<ShortText> logon_refusal(const Message& logon, int64_t now_ms) {
 }  // namespace
 
 bool SessionRules::receive(const Message& message) {
+  if (connection_.logged_out) {
+    receive_after_logout(message);
+    return false;
+  }
   if (connection_.waited_ms != 0) store(connection_.waited_ms, 0);
   if (!check_header(message)) return false;
 
@@ -150,15 +162,21 @@ void SessionRules::receive_behind(const Message& message) {
 // The message is dropped, since the resend that is asked for has no end and brings it again. The two that a
 // peer never resends are acted on now.
 void SessionRules::receive_ahead(const Message& message) {
-  if (message.type() == msg_type::kLogout) return log_out({});
-  if (message.type() == msg_type::kResendRequest && !validate(message)) answer_resend_request(message);
-  if (!connection_.closing) request_resend(sequence_of(message));
+  const auto is = [&](char type) {
+    return message.type() == type && !is_stale_session_message(message) && !validate(message);
+  };
+  if (is(msg_type::kLogout)) store(connection_.logout_ahead, sequence_of(message));
+  // A peer that has a gap of its own may have dropped our request, and our answer covers it with a gap fill.
+  const bool asks_too = is(msg_type::kResendRequest);
+  if (asks_too) answer_resend_request(message);
+  if (!connection_.closing) request_resend(sequence_of(message), asks_too);
 }
 
 bool SessionRules::receive_in_sequence(const Message& message) {
   store(session().in.next_sequence, sequence_of(message) + 1);
   if (session().in.last_ahead != 0) store(session().in.last_ahead, 0);
-  if (!check_valid(message) || !check_duplicate_times(message)) return false;
+  if (!check_valid(message) || !check_duplicate_times(message) || is_stale_session_message(message))
+    return false;
 
   switch (message.type()) {
     case msg_type::kHeartbeat:
@@ -176,7 +194,7 @@ bool SessionRules::receive_in_sequence(const Message& message) {
       move_sequence(message);
       break;
     case msg_type::kLogout:
-      log_out({});
+      confirm_logout();
       break;
     case msg_type::kLogon:
       reject(message, {RejectReason::kOther}, "Already logged on");
@@ -185,6 +203,30 @@ bool SessionRules::receive_in_sequence(const Message& message) {
       return true;
   }
   return false;
+}
+
+void SessionRules::confirm_logout_if_gap_is_closed() {
+  const uint64_t logout = connection_.logout_ahead;
+  if (logout == 0 || connection_.closing || session().in.next_sequence < logout) return;
+  store(session().in.next_sequence, std::max(session().in.next_sequence, logout + 1));
+  confirm_logout();
+}
+
+// It is for the trader to disconnect, since our Logout may show it a gap. But it may log on again at once.
+void SessionRules::confirm_logout() {
+  outbox_.send(session(), msg_type::kLogout, [](Builder&) {});
+  store(session().connection, nullptr);
+  store(connection_.logout_ahead, 0);
+  store(connection_.logged_out, true);
+}
+
+void SessionRules::receive_after_logout(const Message& message) {
+  Session& ended = session();
+  if (ended.connection != nullptr) return close();
+  if (message.type() != msg_type::kResendRequest || sequence_of(message) != ended.in.next_sequence) return;
+  store(ended.connection, &connection_);
+  if (check_header(message)) receive_in_sequence(message);
+  store(ended.connection, nullptr);
 }
 
 void SessionRules::answer_resend_request(const Message& request) {
@@ -211,10 +253,12 @@ void SessionRules::move_sequence(const Message& reset) {
 }
 
 // Asks once for each gap. Numbers that start over show that the resend itself has a gap.
-void SessionRules::request_resend(uint64_t seen) {
-  const bool already_asked = session().in.last_ahead != 0 && seen > session().in.last_ahead;
+void SessionRules::request_resend(uint64_t seen, bool again) {
+  const uint64_t seen_before = session().in.last_ahead;
   store(session().in.last_ahead, seen);
-  if (already_asked) return;
+  if (seen_before != 0 && seen > seen_before && !again) return;
+  store(connection_.repeated_requests, seen_before == 0 ? 0 : connection_.repeated_requests + 1);
+  if (connection_.repeated_requests > kMaxRepeatedRequests) return log_out("Resends do not close the gap");
   outbox_.send(session(), msg_type::kResendRequest, [&](Builder& request) {
     request.number(tag::kBeginSeqNo, session().in.next_sequence).number(tag::kEndSeqNo, 0);
   });
@@ -223,6 +267,8 @@ void SessionRules::request_resend(uint64_t seen) {
 void SessionRules::tick() {
   if (connection_.closing) return;
   if (connection_.session == nullptr) return wait_at_most(kLogonTimeoutMs, "No Logon");
+  if (connection_.logged_out) return wait_at_most(kDisconnectTimeoutMs, {});
+  if (connection_.logout_ahead != 0) return wait_at_most(kResendTimeoutMs, "No answer to a ResendRequest");
   const int64_t interval_ms = connection_.heartbeat_ms;
   if (interval_ms == 0) return;
 
@@ -274,7 +320,7 @@ void SessionRules::log_out_as_too_low(uint64_t received) {
 }
 
 void SessionRules::log_out(std::string_view reason) {
-  if (connection_.session != nullptr) {
+  if (connection_.session != nullptr && !connection_.logged_out) {
     outbox_.send(session(), msg_type::kLogout, [&](Builder& logout) {
       if (!reason.empty()) logout.text(tag::kText, reason);
     });

@@ -11,6 +11,9 @@ namespace ccr::matcher {
 // against a trader whose answer is still on its way.
 inline constexpr int64_t kTickMs = 200;
 inline constexpr int64_t kLogonTimeoutMs = 10'000;
+inline constexpr int64_t kResendTimeoutMs = 10'000;     // before a Logout is confirmed
+inline constexpr int64_t kDisconnectTimeoutMs = 2'000;  // after that
+inline constexpr uint8_t kMaxRepeatedRequests = 3;
 inline constexpr int64_t kMinTestRequestTimeoutMs = 3'000;
 inline constexpr int64_t kSendingTimeToleranceMs = 120'000;
 inline constexpr uint64_t kMaxHeartbeatSeconds = 86'400;
@@ -25,6 +28,9 @@ class SessionRules {
 
   // Takes the rest. True if the message is the session's next request, valid and for the application.
   bool receive(const fix::Message& message);
+
+  // Once that message has been handled.
+  void confirm_logout_if_gap_is_closed();
 
   void tick();
 
@@ -42,9 +48,11 @@ class SessionRules {
   void receive_behind(const fix::Message& message);
   void receive_ahead(const fix::Message& message);
   bool receive_in_sequence(const fix::Message& message);
+  void receive_after_logout(const fix::Message& message);
+  void confirm_logout();
   void answer_resend_request(const fix::Message& request);
   void move_sequence(const fix::Message& reset);
-  void request_resend(uint64_t seen);
+  void request_resend(uint64_t seen, bool again = false);
 
   bool check_valid(const fix::Message& message);
   void reject(const fix::Message& message, fix::Violation violation, std::string_view text = {});

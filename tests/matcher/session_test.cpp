@@ -74,7 +74,6 @@ TEST_F(Session, ASecondConnectionDoesNotDisturbTheFirst) {
 
 TEST_F(Session, NumbersOutliveTheConnectionUnlessReset) {
   EXPECT_THAT(trader.send("35=5"), Are("35=5|34=2"));
-  EXPECT_TRUE(trader.closed());
   trader.reconnect();
   EXPECT_THAT(trader.log_on("34=1|108=30"),
               Are("35=5|34=3|58=MsgSeqNum too low, expecting 3 but received 1"));
@@ -112,9 +111,64 @@ TEST_F(Session, AGapInTheResendIsAskedForAgain) {
   EXPECT_THAT(trader.send(duplicate("35=4|34=3|123=Y|36=6")), Are("35=2|7=2"));
 }
 
-TEST_F(Session, AResendRequestOrLogoutBeyondAGapIsServed) {
+TEST_F(Session, AGapThatResendsNeverCloseEndsTheSession) {
+  for (int round = 0; round < 4; ++round) EXPECT_THAT(trader.send(duplicate("35=0|34=3")), Are("35=2|7=2"));
+  EXPECT_THAT(trader.send(duplicate("35=0|34=3")), Are("35=5|58=Resends do not close the gap"));
+  EXPECT_TRUE(trader.closed());
+}
+
+TEST_F(Session, AResendRequestBeyondAGapIsServedAndOursRepeated) {
   EXPECT_THAT(trader.send("35=2|34=9|7=1|16=0"), Are("35=4|34=1|36=2", "35=2|34=2|7=2"));
-  EXPECT_THAT(trader.send("35=5|34=10"), Are("35=5"));
+  EXPECT_THAT(trader.send("35=2|34=10|7=2|16=0"), Are("35=4|34=2|36=3", "35=2|34=3|7=2"));
+}
+
+TEST_F(Session, ALogoutBeyondAGapIsConfirmedOnceTheGapIsClosed) {
+  EXPECT_THAT(trader.send("35=5|34=3"), Are("35=2|7=2|16=0"));
+  EXPECT_THAT(trader.request(duplicate(kOrder + "|34=2")), Are("35=8|150=0", "35=5|58="));
+  EXPECT_THAT(trader.send(duplicate("35=4|34=3|123=Y|36=4")), Are());
+  trader.reconnect();
+  EXPECT_THAT(trader.log_on("34=4|108=30"), Are("35=A"));
+}
+
+TEST_F(Session, ALogoutBeyondAGapThatStaysIsConfirmedAfterTenSeconds) {
+  EXPECT_THAT(trader.send("35=5|34=3"), Are("35=2"));
+  venue.run_for(9s);
+  EXPECT_THAT(trader.replies(), Are());
+  venue.run_for(2s);
+  EXPECT_THAT(trader.replies(), Are("35=5"));
+  EXPECT_TRUE(trader.closed());
+}
+
+TEST_F(Session, AfterALogoutOnlyResendsAreSentUntilTheTraderGoes) {
+  trader.request(kOrder);
+  EXPECT_THAT(trader.send("35=5"), Are("35=5|34=3"));
+  Trader seller(venue, "B");
+  seller.log_on();
+  seller.request("35=D|11=b|55=S1|54=2|38=4|40=1");
+  EXPECT_THAT(trader.send("35=2|7=2|16=2"), Are("35=8|34=2|43=Y"));
+  venue.run_for(1s);
+  EXPECT_FALSE(trader.closed());
+  venue.run_for(2s);
+  EXPECT_TRUE(trader.closed());
+  EXPECT_THAT(trader.replies(), Are());
+}
+
+TEST_F(Session, AConnectionThatHasLoggedOutIsNotInTheWayOfTheNext) {
+  trader.send("35=5");
+  Trader next(venue, "A");
+  next.next_sequence = trader.next_sequence;
+  EXPECT_THAT(next.log_on(), Are("35=A|34=3"));
+  EXPECT_THAT(trader.send("35=2|34=4|7=1|16=0"), Are());
+  EXPECT_TRUE(trader.closed());
+  trader.reconnect();
+  EXPECT_THAT(next.send("35=1|112=x"), Are("35=0|34=4"));
+}
+
+TEST_F(Session, AResentSessionMessageCountsOnlyForItsNumber) {
+  for (const std::string fields : {"35=1|112=x", "35=2|7=1|16=0", "35=5", "35=A|98=0|108=30"})
+    EXPECT_THAT(trader.send(duplicate(fields)), Are()) << fields;
+  expect_in_step();
+  EXPECT_THAT(trader.send(duplicate("35=2|34=20|7=1|16=0")), Are("35=2|7=7"));
 }
 
 TEST_F(Session, APossibleDuplicateNeedsASaneOrigSendingTime) {
