@@ -134,7 +134,7 @@ void Copy::check_queues() {
 void Copy::on_message(PeerId from, Lane lane, const Message& message) {
   if (const Facts& sender = observer_.facts(from);
       sender.bridge_base && std::holds_alternative<Open>(message))
-    facts_.rolled_back |= sender.rolled_back;
+    facts_.rolled_back |= sender.rolled_back && !observer_.holds_released(sender);
   const auto* hello = std::get_if<Hello>(&message);
   if (hello != nullptr && primary() != nullptr && hello->progress_term < primary()->term()) {
     facts_.told_of = std::max(facts_.told_of, hello->progress);

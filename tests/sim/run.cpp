@@ -175,9 +175,11 @@ void restore_etcd_under_running_hosts(Cluster& cluster, Faults& faults) {
   cluster.world.run_for(2 * kObjectionTime);
   require(cluster.record().is_objection() || !cluster.etcd.is_behind(),
           "R11: nobody objected to a record from etcd's backup");
+  if (recover(cluster, false))
+    return require(settle(cluster), "`ccr recover` found a safe way after a restore of etcd, which failed");
   // A forced recovery from a primary that stops within an epoch finds no whole copy there.
   for (int attempt = 0; attempt < kRecoveryAttempts; ++attempt) {
-    if (!recover(cluster, false) && !recover(cluster, true) && !cluster.observer.recoverable()) return;
+    if (!recover(cluster, true) && !cluster.observer.recoverable()) return;
     if (settle(cluster)) return;
   }
   throw Violation("`ccr recover` did not bring the workload back after a restore of etcd");
