@@ -7,8 +7,6 @@
 namespace ccr::protocol {
 namespace {
 
-constexpr Duration kShunFor = 10s;
-constexpr Duration kPlaceAgainAfter = 300ms;
 constexpr Duration kCatchUpLimit = 2s;
 constexpr Index kCaughtUpWithin = 8;  // entries
 
@@ -74,13 +72,13 @@ void ReplicaSet::follow_record(Time now) {
       follower.barrier = 0;
       recruit_.reset();
       losses_.erase(member.role);
-      if (replacement_ && replacement_->role == member.role) replacement_.reset();
+      search_.on_recorded(member.role);
     } else if (was_recorded && !follower.recorded) {
       context_.environment.note(
           fmt::format("dropped {}: {}", describe(member), reason.empty() ? "replaced" : reason));
       if (!reason.empty()) {
         losses_[member.role] = fmt::format("{} was dropped: {}", member.host, reason);
-        shunned_[member.host] = now + kShunFor;
+        search_.shun(member.host, now);
       }
       removed.push_back(member.id);
     }
@@ -113,16 +111,7 @@ void ReplicaSet::tick(Time now) {
   tend_bridge(now);
   if (recruit_) advance_recruit(now);
   if (context_.keeper.can_propose(now)) change_record(now);
-  if (!recruit_ && !placing_ && !context_.keeper.unsettled() && now >= next_placement_) seek_recruit(now);
-}
-
-Result<> ReplicaSet::replace(Role role, const std::string& host) {
-  if (role == Role::kPrimary) return fail("a primary moves by a switchover");
-  if (replacement_ && replacement_->role != role) {
-    return fail("its {} is being replaced already", name_of(replacement_->role));
-  }
-  replacement_ = HostWish{role, {}, host};
-  return {};
+  if (!recruit_ && !context_.keeper.unsettled()) seek_recruit(now);
 }
 
 // A standby may be placed beside a witness that had failed, and then recovers. It is the witness that moves.
@@ -133,65 +122,27 @@ bool ReplicaSet::has_own_host(const Follower& follower) const {
   return is_elsewhere(follower) && !beside_standby;
 }
 
-std::optional<HostWish> ReplicaSet::vacancy(Time now) const {
-  const auto is_vacant = [&](Role role) { return !is_well(role, now) || !has_own_host(*recorded(role)); };
-  const bool standby = is_vacant(Role::kStandby);
-  const bool witness = is_vacant(Role::kWitness);
-  if (!standby && !witness) return replacement_;
-  if (!standby || !witness) return HostWish{standby ? Role::kStandby : Role::kWitness};
-  const bool standby_first = has_disk(now) ? unplaceable_ != Role::kStandby : unplaceable_ == Role::kWitness;
-  return HostWish{standby_first ? Role::kStandby : Role::kWitness};
-}
-
-// Whether a witness on this host must come next, because no other host takes one, and a standby backs replies
-// or is about to.
-bool ReplicaSet::needs_own_disk(const HostWish& wish, bool placed, Time now) const {
-  if (now < own_disk_shunned_until_ || is_well(Role::kWitness, now)) return false;
-  if (wish.role == Role::kStandby) return placed && context_.record().replicas.empty();
-  return !placed && is_well(Role::kStandby, now) && (!bridge_.is_sound() || bridge_.is_long(now));
+Cover ReplicaSet::cover(Time now) const {
+  const auto holder = [&](Role role) {
+    const bool well = is_well(role, now);
+    return Cover::Holder{well, !well || !has_own_host(*recorded(role))};
+  };
+  return {holder(Role::kStandby), holder(Role::kWitness), bridge_.is_sound(), bridge_.is_long(now)};
 }
 
 void ReplicaSet::seek_recruit(Time now) {
-  if (std::exchange(own_disk_is_next_, false)) {
-    placing_ = HostWish{.role = Role::kWitness, .here = true};
-    return context_.environment.place(*placing_);
-  }
-  placing_ = vacancy(now);
-  if (!placing_) return;
-  placing_->avoid = {context_.self.host};
-  for (const Follower& follower : followers_) {
-    if (failure(follower, now).empty()) {
-      placing_->avoid.push_back(follower.member().host);
-    } else if (!unplaceable_) {
-      shunned_[follower.member().host] = now + kShunFor;  // its removal may not be recorded yet
-    }
-  }
-  placing_->exposed = placing_->avoid.size() == 1;
-  std::erase_if(shunned_, [&](const auto& host) { return host.second <= now; });
-  if (placing_->wanted.empty()) {
-    for (const auto& [host, until] : shunned_) placing_->avoid.push_back(host);
-  }
-  context_.environment.place(*placing_);
+  const Cover current = cover(now);
+  if (!search_.is_due(current, now)) return;
+  std::vector<std::string> taken;
+  std::vector<std::string> failing;
+  for (const Follower& follower : followers_)
+    (failure(follower, now).empty() ? taken : failing).push_back(follower.member().host);
+  search_.begin(current, std::move(taken), failing, now);
 }
 
 void ReplicaSet::on_placed(const Result<Member>& member, Time now) {
-  const std::optional<HostWish> wish = std::exchange(placing_, std::nullopt);
-  if (!wish) return;
-  if (wish->here && !member) own_disk_shunned_until_ = now + kShunFor;
-  own_disk_is_next_ = needs_own_disk(*wish, member.has_value(), now);
-  if (member && own_disk_is_next_) return;  // that standby stays empty, and soon discards itself
-  if (member) {
-    recruit_ = Recruit{*member};
-    unplaceable_.reset();
-    obstacle_.clear();
-    return;
-  }
-  if (member.error().message != obstacle_) context_.environment.note(member.error().message);
-  obstacle_ = member.error().message;
-  unplaceable_ = wish->role;
-  replacement_.reset();
-  shunned_.clear();
-  next_placement_ = now + kPlaceAgainAfter;
+  if (std::optional<Member> found = search_.on_placed(member, cover(now), now))
+    recruit_ = Recruit{std::move(*found)};
 }
 
 void ReplicaSet::on_resynced(CopyId target, const Result<>& result, Time now) {
@@ -226,12 +177,10 @@ void ReplicaSet::advance_recruit(Time now) {
 
 void ReplicaSet::drop_recruit(const std::string& reason, Time now) {
   const Member member = std::exchange(recruit_, std::nullopt)->member;
-  obstacle_ = fmt::format("the resync of {} failed: {}", describe(member), reason);
-  context_.environment.note(obstacle_);
+  std::string obstacle = fmt::format("the resync of {} failed: {}", describe(member), reason);
+  context_.environment.note(obstacle);
   context_.environment.cancel_resync();
-  (member.host == context_.self.host ? own_disk_shunned_until_ : shunned_[member.host]) = now + kShunFor;
-  unplaceable_ = member.role;
-  replacement_.reset();
+  search_.on_resync_failed(member, std::move(obstacle), now);
   remove(member.id);
 }
 
@@ -354,7 +303,7 @@ bool ReplicaSet::is_stranded(Time now) const { return inherits_bridge() && conte
 
 std::string ReplicaSet::describe_repair() const {
   if (recruit_) return "; resyncing " + describe(recruit_->member);
-  return obstacle_.empty() ? "" : "; " + obstacle_;
+  return search_.obstacle().empty() ? "" : "; " + search_.obstacle();
 }
 
 std::string ReplicaSet::describe_disks() const {

@@ -1,4 +1,4 @@
-// A primary's replicas: which it waits for (R2), and how it drops, recruits and records them (R3), so that
+// A primary's replicas: which it waits for (R2), and how it drops, fills and records them (R3), so that
 // a disk backs every reply (R12).
 #pragma once
 
@@ -6,6 +6,7 @@
 
 #include "protocol/bridge_keeper.h"
 #include "protocol/follower.h"
+#include "protocol/host_search.h"
 
 namespace ccr::protocol {
 
@@ -22,7 +23,7 @@ class ReplicaSet {
 
   void on_placed(const Result<Member>& member, Time now);
   void on_resynced(CopyId target, const Result<>& result, Time now);
-  Result<> replace(Role role, const std::string& host);
+  Result<> replace(Role role, const std::string& host) { return search_.replace(role, host); }
   void close();
 
   void follow_record(Time now);  // after each lookup
@@ -53,12 +54,10 @@ class ReplicaSet {
   bool is_elsewhere(const Follower& follower) const { return follower.member().host != context_.self.host; }
   bool has_own_host(const Follower& follower) const;
   bool is_well(Role role, Time now) const;
-  bool has_disk(Time now) const { return is_well(Role::kWitness, now) || bridge_.is_sound(); }
-  bool needs_own_disk(const HostWish& wish, bool placed, Time now) const;
   void tend_bridge(Time now);
   bool awaits_bridge() const;
   bool inherits_bridge() const { return context_.record().bridge && !bridge_.is_named(); }
-  std::optional<HostWish> vacancy(Time now) const;
+  Cover cover(Time now) const;
   void seek_recruit(Time now);
   void advance_recruit(Time now);
   void drop_recruit(const std::string& reason, Time now);
@@ -76,14 +75,7 @@ class ReplicaSet {
   std::list<Follower> followers_;
 
   std::optional<Recruit> recruit_;
-  std::optional<HostWish> placing_;
-  std::optional<HostWish> replacement_;  // of a replica that is well
-  std::map<std::string, Time> shunned_;  // hosts that failed lately, and until when
-  std::optional<Role> unplaceable_;      // so that the other role gets its turn
-  Time next_placement_{};
-  bool own_disk_is_next_ = false;  // the next recruit is a witness on this host
-  Time own_disk_shunned_until_{};
-  std::string obstacle_;
+  HostSearch search_{context_};
   std::map<Role, std::string> losses_;
 };
 
