@@ -1,6 +1,6 @@
 # The code against the documents that it relies on
 
-Tests meet only a healthy etcd 3.4, one kernel and our own FIX client. So the code was read beside the documents of each, looking
+Tests meet only a healthy etcd, one kernel and our own FIX client. So the code was read beside the documents of each, looking
 for what they allow and the tests never show.
 
 ## etcd
@@ -8,7 +8,8 @@ for what they allow and the tests never show.
 Read: the configuration and maintenance guides of 3.6, its changelog (a copy from before the release), `rpctypes/error.go`,
 `embed/serve.go`, the maintenance server's `Status`, the comment on `RangeResponse.count`, and etcd's issues 9395, 9888 and 21100.
 
-**Only 3.4.23 was run.** Debian 12 has that version, and the newest conda-forge build to be had was 3.4.16. For 3.5 and 3.6 there
+Debian 12 has 3.4.23. The unit, system, operations and benchmark tests also passed, unchanged, on 3.5.16 from Debian 13 and on 3.5.30 from
+Debian unstable, each unpacked with `dpkg -x` and put first in `PATH`. **3.6 was not run**: neither Debian nor conda-forge had it. For that there
 is this reading, and `tests/directory/api_test.cpp`, which plays errors in both versions' forms from a scripted member.
 
 | The documents say | The code did | Now |
@@ -45,8 +46,9 @@ relying on OpenSSL's copying it at once.
 
 ## FIX 4.4
 
-Read: the field notes of ExecutionReport and NewOrderSingle as others reproduce them, and QuickFIX 1.15's FIX 4.4 headers. The
-session rules were compared with the names of QuickFIX's 59 acceptance cases, and not with the standard's own text.
+Read: the field notes of ExecutionReport and NewOrderSingle as others reproduce them, and QuickFIX 1.15's FIX 4.4 headers. For the
+session rules, public copies of two of the standard's texts: volume 2 of FIX 4.4 with the errata of 2003, from message delivery to the start of
+Reject, and all 20 scenarios of the session layer's test cases.
 
 A script compared the dictionary with those headers. The fields of all 11 messages and of the header agree, and so do the groups,
 except that ours also lets NoUnderlyings hold its two nested groups.
@@ -56,10 +58,18 @@ except that ours also lets NoUnderlyings hold its two nested groups.
 | A report without TimeInForce is of a Day order. | Never sent it, so IOC and FOK orders read as Day. | Sent, also on a rejection, with Price |
 | ExecInst, MinQty, MaxFloor and the like restrict how an order trades. | Accepted and ignored them: an all-or-none order could be filled in part. | Rejected, with OrdRejReason 11 |
 | A gap fill stands for messages that need not be sent again. | Covered fills that the ring had overwritten, with no sign. | A News follows. Keeping every report would need unbounded memory. |
+| A Logout beyond a gap gets a ResendRequest, and is confirmed after the resend. | Confirmed it at once, so orders in the gap waited for the next Logon. | As the standard says, with a limit of 10 s |
+| Whoever began a Logout disconnects, and may first ask for a resend (scenario 13). | Closed at once. | Serves resends for 2 s of the 10 that are allowed. A new Logon need not wait for that. |
+| A session message that is resent counts only for its number. | Obeyed a resent ResendRequest, TestRequest or Logout. | Skipped |
+| When two ResendRequests cross, answer and ask again (scenario 20). | Asked only once, and its gap fill could cover that request. | Asks again |
+| An engine should notice an endless loop of resends. | Asked for ever. | Logout after four requests with no progress |
 
-Left as they are, and in `docs/matcher.md`: a canceled order keeps its ClOrdID, a Logout beyond a gap is answered at once (the next
-Logon finds the gap), and a PossResend is recognised only while its order is remembered. Routing fields such as OnBehalfOfCompID are
-accepted and not reversed.
+Left as they are: a canceled order keeps its ClOrdID, and a PossResend is recognised only while its order is remembered. NextExpectedMsgSeqNum,
+routing and encryption are optional, and not supported. In three places the matcher departs from the test cases:
+
+- A known PossResend gets the order's status, not silence (19), since its sender is waiting for an answer.
+- A limit order with no Price gets a rejecting ExecutionReport, not a BusinessMessageReject (14m), like any other bad order.
+- Any message answers a TestRequest (6), since after a failover the Heartbeat may stand behind a backlog.
 
 ## The manual's own caveats
 

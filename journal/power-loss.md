@@ -50,7 +50,8 @@ If no other host takes a witness, the primary's own host does, whatever its role
 ends the dependence on a lapsed disk that may never return. That witness is placed without etcd. Otherwise an outage of etcd could fail
 both attempts at a witness, end in time for the standby's, and leave replies on memory alone with every disk well.
 
-It is not made while no standby can be had: it would replace two disks on other hosts with one on this host, and release nothing.
+It is not made while no standby can be had, since it would release nothing. Nor does it end a bridge that this primary inherited: those two disks on other
+hosts stay in the record until a standby joins, and a handback before then replaces that witness.
 
 ## Two older bugs
 

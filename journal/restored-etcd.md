@@ -27,6 +27,8 @@ Copies read etcd every 3 s, so the wait is 4 s. The copy in doubt also compares 
 A copy waits if neither etcd nor its peers have vouched for its record for 2 s. An ordinary failover is over well before that, and heartbeats
 vouch while etcd is down, so neither pauses longer. The price is 4 s on a restore after a restart, when a backup is also most likely.
 
+Peers cannot vouch for a swap that was never answered: it may have applied, and been undone by the restore. Its maker waits the 4 s before it settles it.
+
 At first one heartbeat vouched. A frozen standby woke to a socket full of old ones, and took over. Now it takes a steady run of 150 ms.
 
 ## A gateway that knew too much

@@ -17,7 +17,7 @@ Three choices mattered.
 
 ## Bugs
 
-None lost a reply. They were false reports, long pauses, lost service and unbounded queues.
+None of the first 14 lost a reply. They were false reports, long pauses, lost service and unbounded queues.
 
 | # | Symptom | Cause | Fix |
 |---|---|---|---|
@@ -66,7 +66,8 @@ The observer knows at each moment whether one survives, and if so the workload m
 |---|---|
 | all three (`protected`) | the primary, the standby and the witness's disk |
 | primary and witness: after a failover, or with the standby dropped | the primary and the witness's disk |
-| primary and standby: with the witness dropped | both, so one power loss of the two is enough |
+| primary, standby and a [bridge](power-loss.md): with the witness dropped | both, and the disk of the bridge or of the lapsed witness |
+| primary and standby: with the bridge failed too | both, so one power loss of the two is enough |
 | the primary alone: a takeover with no witness recorded; output is held | the primary |
 
 Even then a deposed primary or a dropped replica may be left, and `ccr recover --force` goes on from it. Loss is
@@ -97,3 +98,30 @@ until the faults ended. A gateway needs etcd, or one living copy of the last rec
 
 A new witness read the record while it was being filled, was recorded, and froze. On waking it counted the freeze as its primary's silence, took the old read as proof that
 no record named it, and gave way to a resync. Its primary had died meanwhile, so it was the last copy. The read must now be from 150 ms into the silence.
+
+## A review of bridges, spares and objections
+
+The code was read for sequences that the seeds seldom make. Then the simulator was made to force bridges and to restart hosts among its lasting faults, and was
+run for a while with a far larger share of them. Bugs 16 and 19 to 21 came from reading, 27 from a test of `ccr verify`, and the rest from seeds.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 15 | A witness discarded itself as it was recorded | It took the heartbeats of a stuck primary for silence. A slow swap could also land after a short silence. | Any word from a primary counts, and a filled recruit waits 3 s. |
+| 16 | A bridge began past its witness's end, so a power cut would have lost replies | The new witness failed while its swap was unanswered, and the full log made way for a resync. | The log keeps what a proposed recruit lacks. |
+| 17 | A primary that had been paused dropped its bridge, and replied from memory alone | A stall between an event and its tick was not forgiven. | It is. |
+| 18 | Every recorded copy was on one host | A witness on the primary's own host ended the bridge that it had inherited. | Only a replica on another host does. |
+| 19 | The only disk with the last replies discarded itself | It had never read its record, and believed a restored etcd. | A spare waits for objections too, and stays while two recorded copies share a host. |
+| 20 | A handback waited for ever | The new primary had lost etcd, so it could release nothing, but said that it was well. | It says that it is not. |
+| 21 | The same | A standby without etcd had missed a term, and answered that it heard a primary. | Only a witness must know the term. |
+| 22 | A gateway without etcd never found the restored primary | It did not ask the lapsed witness. | It does. |
+| 23 | A gateway without etcd stayed with a deposed primary | That primary did not know, and answered keepalives. | After a second with no release, it asks the replicas. |
+| 24 | A primary built on a restored record | Its last swap had applied unanswered, and its old replicas vouched for the old record. | Proposed replicas must answer too, and it waits for objections before it settles such a swap. |
+| 25 | `ccr recover` was met by an objection | A copy had heard of a later record from a peer, and did not report it. | It does. |
+| 26 | Restores went to a host without etcd again and again | Only a host that had won was avoided. | The last one is, whatever came of it. |
+| 27 | A new witness took 5.5 s, not 0.05 s | The search began before the drop was recorded, and asked the host whose witness was stuck. | A failing replica's host is shunned at once. |
+
+All but 25 and 26 have a scenario of their own. With the larger share of bridges, two more kinds of seed ended without service, and both remain. Neither loses a reply.
+
+- With no witness recorded, a standby takes over on its own judgement. If it reaches etcd but no other host, and the lapsed witness is out of reach too, it holds
+  output where the old primary could have served.
+- A primary that no gateway reaches is replaced only if a gateway reaches one of its replicas.

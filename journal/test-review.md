@@ -25,6 +25,29 @@ and someone else checks that. This is that check, over the history of `tests/sys
 The mutations `take-over-while-deaf` and `drop-a-replica-while-deaf` both survived 20,000 seeds under the wide
 excuse. Under the narrow one they failed seeds 4,528 and 3,145.
 
+## The changes since 7bc92bc
+
+This second check also covers `tests/bench`, `tests/witness`, `tests/gateway`, `tests/host` and `bench/harness`. No limit, load or assertion of a system
+test that 7bc92bc had was changed.
+
+| Change | Verdict | Now |
+|---|---|---|
+| One full or stalled disk anywhere excused replies that no disk held, for the rest of a run | Wider than R12 | Only the releasing primary's own disk does |
+| A recovery after a restore of etcd got three tries, not one | Right for a forced one, whose source may stop within an epoch. But it also let force cover for a safe one that failed. | A safe one gets one try |
+| A rolled-back bridge tainted its witness | Right, but only if it lacks a released epoch | Narrowed to that |
+| Service under lasting faults was not required of a bridge and its lapsed witness | A gap, which hid hangs of the handback | Required |
+| Power cuts waited for a first replica without requiring one, and a seed that could not restore etcd ended unchecked | Gaps | Both are required |
+| A handback clears the set of removed replicas | Right: it records a removed witness on purpose, and what that witness holds is still checked | As it is |
+| A disk that has room again no longer restarts its host; a bridge's copies count as recorded; a fault excuses one term, not any number | Stricter | As they are |
+| Seeds are drawn from 110, not 100 | The older kinds keep their limits, and get 9% fewer seeds | As it is |
+| A witness that ends just before the others need not stay recorded | Only the scenario's name changed | As it is |
+| Two mutations' texts | They follow the code | As they are |
+| `bench/link` fits its log limit to the machine's memory | More merges, so no easier | As it is |
+| `bench/link`'s new check of a neighbour went from the whole run's p99 to that of 9 in 10 slices, from 0.7 s after the loss | The first counted the wait for the lost replica, so it was wrong. The second is weaker than a p99, and passes a resync that ends within 0.7 s unmeasured. | Open. It prints the worst slice too. |
+| The tick's model got 2 s to settle, not 1 s, and twice the waiting | Not a fault test. It follows a deliberate change of the controller. | As it is |
+
+The check changed the simulator's model in one place itself: a machine's lag no longer delays its messages to itself, which cross no network.
+
 ## The witness's memory
 
 With `--log-limit=16MiB`, a witness's private memory rose to 228 MiB in a minute, and was still rising. Each merge
