@@ -72,3 +72,70 @@ The second check killed the witness's host, and the primary's and the standby's 
 witness's port close and dropped it in between, so the record named only two copies in memory, and the workload needed
 `recover --force`. The rules allow that, but it is how a cluster that is shut down by a script ends. A witness whose
 process is gone then stayed recorded for 250 ms, at the price of a pause of that length, until [bridges](power-loss.md) made that needless.
+
+## The check in `tests/blackbox`
+
+A model wrote it from the promises and the manual, without reading the code. Its [README](../tests/blackbox/README.md) lists
+what the judge holds a record against. Three controls show that it can fail: it catches 19 forgeries of a good record, and a real
+fork made by `recover --force` from a rolled-back disk, and each power cut must drop a write that was not synced.
+
+| Where | Commit | Run | Failed |
+|---|---|---|---|
+| One 32-vCPU machine, 8 clusters at once, disks in memory | fc56159 | 78 scenarios, 1.2 million replies, 205 s | 5 |
+| The same | e9588e9 | The same, with another seed | 3 |
+| The same, 6 at once, on a real disk at three times the load | fc56159 | 17 of the scenarios | 0 |
+| Ten virtual machines and eight workloads, with an MTU of 60,000 and of 1,500 | fc56159 | 19 and 20 faults, 1.15 million replies | 1 fault in each |
+
+The scenarios lose each role and each pair in several ways, also during takeovers, resyncs and switchovers. They cut links one way
+and both, cut power in all six orders at spacings of 0 to 1.2 s and during a recovery, spoil disks, stop, wipe and restore etcd, lose
+gateways, crash the guest, narrow links, and upgrade from 7bc92bc. The separate machines had partitions, frozen hosts, power cuts that
+drop unsynced writes (together, and 0.4 to 3 s apart), a slow disk, a narrow link, a clock that jumped, and a host destroyed.
+
+No reply was lost, repeated or wrong, and every `ccr verify` found equal copies. The failures are the first two findings below.
+Not covered: FIX resend, a standby short of memory, images over 128 MiB, and etcd down for over 15 s.
+
+| Fault | Longest wait |
+|---|---|
+| The primary falls silent; with etcd's leader | 0.24 s; 0.27 s |
+| A replica falls silent | 0.54 s |
+| A replica is cut off for 0.42 to 0.48 s | 0.86 s: it is kept, and the wait fits TCP's doubling retransmissions |
+| Two of the three hosts fall silent | 1.8 to 3.3 s |
+| Every host loses power and is back at once; with the gateways | 4.5 s; 9.3 s |
+
+An earlier check, with 16 clusters at once, saw three pause for 2 s together. With 8 that never happened, and probes saw no wake-up or
+sync late by 50 ms. It also saw a switchover refused; 900 in these runs were not.
+
+### `protected` was claimed by a standby that could not reach the gateways
+
+Scenarios `primary-dies-after-losing-standby-gateway` and `-gateways`, in every run. The standby was cut from one gateway, status
+said `protected` 3 s later, and the primary lost power. The standby took over and stayed, since the other gateway reached it. The first
+gateway's clients heard nothing until the cut healed 8 s later, and were then reset. Cut from both gateways, the standby passed the
+workload on, and clients waited 1.5 s.
+
+    06:26:17.876 h2: w0: became primary of term 2 at epoch 2495: primary h1 was silent for 206 ms
+    06:26:22.878 h2: w0: closing the connections of gateway 4febcf0933ef3736: it has stopped answering
+    06:26:26.125 g1: w0: resetting all clients: this gateway was silent for too long
+
+### A narrow link failed a live primary over
+
+A primary's host had its link cut to about a tenth of the need, and its standby logged `primary h1 was silent for 201 ms`. Nothing was lost.
+
+| Link | Runs with a failover |
+|---|---|
+| Six workloads, a queue of 500 ms (`narrow-shared-link-500ms`) | 4 of 4 |
+| One workload, 500 ms (`narrow-link-primary-500ms`) | 2 of 4 |
+| Six workloads, 20 ms (`narrow-shared-link-20ms`) | 1 of 4, after 9 s and a silence of 752 ms |
+| One workload, 20 ms | 0 of 4 |
+| Separate machines, 2 Mbit/s | 2 of 2 |
+
+### A power cut with a restored etcd needs `--force`
+
+With every host back, `ccr recover --all` said "the standby on h5 is missing, and may have gone on without the others". That host
+was up, and had lost only its memory. The manual's table allows the refusal, so `etcd-restored-in-a-power-cut`, which first required plain
+`recover` to work, now goes on with `--force`. That resets the clients, and the judge still requires that no reply is lost. None was.
+
+### A host aborts when it cannot start a thread
+
+Seen once, as a finished scenario's process namespace was being removed: `terminate called after throwing an instance of
+'std::system_error'`, `Resource temporarily unavailable`. A limit on tasks would probably end a host and all its copies in the same way.
+That was not tried.
