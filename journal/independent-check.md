@@ -100,10 +100,10 @@ Not covered: FIX resend, a standby short of memory, images over 128 MiB, and etc
 | A replica falls silent | 0.54 s |
 | A replica is cut off for 0.42 to 0.48 s | 0.86 s: it is kept, and the wait fits TCP's doubling retransmissions |
 | Two of the three hosts fall silent | 1.8 to 3.3 s |
-| Every host loses power and is back at once; with the gateways | 4.5 s; 9.3 s |
+| Every host loses power and is back at once; with the gateways | 4.5 s; 9.4 s |
 
 An earlier check, with 16 clusters at once, saw three pause for 2 s together. With 8 that never happened, and probes saw no wake-up or
-sync late by 50 ms. It also saw a switchover refused; 900 in these runs were not.
+sync late by 50 ms. It also saw a switchover refused; over 900 in these runs were not.
 
 ### `protected` was claimed by a standby that could not reach the gateways
 
