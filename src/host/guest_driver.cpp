@@ -94,6 +94,7 @@ Time GuestDriver::settle(protocol::Primary& primary, Time now) {
   channel::Pacing pacing = pacer_.pacing(primary, epochs_closed_, counters.faults, now);
   const std::optional<Time> batch_due = pacing.fixed ? std::nullopt : metronome_.awaited_until(now);
   if (batch_due) pacing.epochs_allowed = 0;
+  pacing.busy_epoch = std::max(pacing.busy_epoch, metronome_.period());  // one epoch takes a whole batch
   throttle_.restrain(pacing, primary, counters, now);
   guest_->set_pacing(pacing);
   guest_->flush();

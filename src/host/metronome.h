@@ -20,12 +20,13 @@ class Metronome {
   // A batch of input has come. Returns what to tell that gateway, if it is time to.
   std::optional<protocol::Cadence> on_batch(protocol::GatewayId id, Time now);
 
-  void on_release(Duration held) {
-    quickest_hold_ = std::min(quickest_hold_, held);
-  }  // of an epoch's replies
+  // An epoch's replies were held for that long.
+  void on_release(Duration held) { quickest_hold_ = std::min(quickest_hold_, held); }
 
   bool wants_sample(Time now) const { return last_batch_ >= next_sample_ && now >= next_sample_; }
   void sample(Duration waited_for_cpu, Time now);  // by this thread, in all
+
+  Duration period() const { return period_; }
 
   // If a gateway's batch is about to come, until when the open epoch should wait for it.
   std::optional<Time> awaited_until(Time now) const;
