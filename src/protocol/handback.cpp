@@ -19,26 +19,27 @@ void Handback::on_message(PeerId from, const Message& message, Time now) {
 }
 
 void Handback::on_witness_message(const Message& message, Time now) {
-  std::visit(Overloaded{
-                 [&](const Answer& answer) { invited_ |= answer.term == term_ && !answer.hears_primary; },
-                 [&](const Opened& opened) {
-                   if (opened.term != term_ || sent_) return;
-                   sent_ = opened.last;
-                   next_open_ = now + kDropReplicaAfter;
-                 },
-                 [&](const Ack& ack) {
-                   if (ack.term != term_ || !ack.reconciled || ack.stored <= stored_) return;
-                   stored_ = ack.stored;
-                   next_open_ = now + kDropReplicaAfter;
-                 },
-                 [&](const Refusal& refusal) {
-                   if (refusal.cause == Refusal::Cause::kNewerTerm) return context_.keeper.refresh();
-                   const bool ahead = refusal.cause == Refusal::Cause::kAhead;
-                   report(ahead ? "it was rolled back" : "the witness cannot go on: " + refusal.reason);
-                 },
-                 [](const auto&) {},
-             },
-             message);
+  std::visit(
+      Overloaded{
+          [&](const Answer& answer) { invited_ |= answer.term == term_ && !answer.hears_primary; },
+          [&](const Opened& opened) {
+            if (opened.term != term_ || sent_) return;
+            sent_ = opened.last;
+            next_open_ = now + kDropReplicaAfter;
+          },
+          [&](const Ack& ack) {
+            if (ack.term != term_ || !ack.reconciled || ack.stored <= stored_) return;
+            stored_ = ack.stored;
+            next_open_ = now + kDropReplicaAfter;
+          },
+          [&](const Refusal& refusal) {
+            if (refusal.cause == Refusal::Cause::kNewerTerm) return context_.keeper.refresh();
+            rolled_back_ |= refusal.cause == Refusal::Cause::kAhead;
+            report(rolled_back_ ? "it was rolled back" : "the witness cannot go on: " + refusal.reason);
+          },
+          [](const auto&) {},
+      },
+      message);
 }
 
 void Handback::on_read(const Result<std::vector<Entry>>& entries, Time now) {
@@ -73,6 +74,7 @@ Time Handback::tick(Time now) {
     heard_ = now;
     invited_ = false;
   }
+  if (rolled_back_ && record.primary.id == 0 && record.replicas.empty()) halt(now);
   if (now >= next_question_) ask_around(now);
   if (invited_ && now - heard_ >= kTakeOverAloneAfter) {
     feed(now);
@@ -80,6 +82,15 @@ Time Handback::tick(Time now) {
     feeding_ = false;
   }
   return now + kHeartbeatInterval;
+}
+
+// A recovery has staked all on this bridge, and must be told to choose again.
+void Handback::halt(Time now) {
+  if (!context_.keeper.can_propose(now)) return;
+  Record record = context_.record();
+  record.halted = "the disk of the bridge was rolled back; `ccr recover --force` accepts the loss";
+  record.replies_lost = true;
+  context_.keeper.propose(std::move(record), now);
 }
 
 void Handback::ask_around(Time now) {

@@ -36,6 +36,7 @@ class Handback {
     return context_.record().bridge && context_.record().bridge->log.id == context_.self.id;
   }
   void on_witness_message(const Message& message, Time now);
+  void halt(Time now);
   void ask_around(Time now);
   void feed(Time now);
   void record_witness(Time now);
@@ -45,6 +46,7 @@ class Handback {
   BridgeSummary summary_;
   Time started_;
   std::string problem_;
+  bool rolled_back_ = false;  // its witness holds released entries that it lacks
 
   Term term_ = 0;  // the record's, which all below is about
   Time heard_;     // that a primary lives

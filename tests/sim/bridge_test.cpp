@@ -180,6 +180,25 @@ TEST_P(Bridging, ABridgeIsOfUseAgainOnceItsWitnessHasRoom) {
   EXPECT_TRUE(record().bridge);
 }
 
+TEST_P(Bridging, ARecoveryThatChoseARolledBackBridgeHalts) {
+  bridge();
+  const std::shared_ptr<Disk> log = primary->disks.back();
+  const Facts& lapsed = cluster.observer.facts(record().bridge->witness.id);
+  log->back_up();
+  world.run_for(1s);
+  restart_all();
+  step_until([&] { return lapsed.held == log->facts().held; });
+  cluster.power_off(primary->machine);
+  log->roll_back();
+  cluster.etcd.lose_everything();
+  cluster.start(primary->machine);
+  world.run_for(1s);
+  EXPECT_TRUE(recover(cluster, true));
+  EXPECT_TRUE(cluster.run_until([&] { return record().replies_lost; }, 10s));
+  EXPECT_TRUE(recover(cluster, true));
+  expect_protected();
+}
+
 TEST_P(Bridging, ARolledBackBridgeIsRefused) {
   bridge();
   primary->disks.back()->back_up();
