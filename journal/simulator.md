@@ -76,23 +76,23 @@ the floor in etcd, which is raised every 3 s, is no later than the disk.
 
 ## The long run
 
-Seeds 0 to 999,999, in batches of 100,000 with `--jobs 8`, took about 50 s a batch on a busy machine. They cover
-1,479 simulated hours. The longest pause of a single fault was 830 ms.
+Seeds 0 to 999,999, in batches of 100,000 with `--jobs 16`, cover 2,480 simulated hours. The longest pause of a single fault was 811 ms.
 
 | Seeds | Ending |
 |---|---|
-| 20,060 | had no fault or only a narrow link, and no failover |
-| 179,496 | had one fault, and paused under a second |
-| 750,547 | had many faults, and were protected again |
-| 2,706 | needed `ccr recover`, which lost nothing |
-| 26,793 | needed `ccr recover --force` |
-| 15,604 | lost every copy, and served nothing more |
-| 4,793 | served a rolled-back disk that nothing in reach could expose |
-| 1 | failed |
+| 18,333 | had no fault or only a narrow link, and no failover |
+| 163,960 | had one fault, and paused under a second |
+| 90,427 | lost power host by host, and came back unaided with nothing lost |
+| 678,224 | had many faults, and were protected again |
+| 3,165 | needed `ccr recover`, which lost nothing |
+| 29,152 | needed `ccr recover --force` |
+| 12,956 | lost every copy, and served nothing more |
+| 3,783 | served a rolled-back disk that nothing in reach could expose |
+| 0 | failed |
 
-Seed 792191 failed, and no reply was lost in it. Its only gateway lost etcd, and the primary froze, just before
-the first standby was recorded. So the gateway knew of no copy that could name the new primary, and served nobody
-until the faults ended. A gateway needs etcd, or one living copy of the last record that it saw.
+The run before it failed seed 961021, which is bug 28 below. A run before there were bridges failed one seed too, with no reply lost. Its only gateway
+lost etcd, and the primary froze, just before the first standby was recorded. So the gateway knew of no copy that could name the new primary, and served nobody
+until the faults ended. That limit remains: a gateway needs etcd, or one living copy of the last record that it saw.
 
 ## A spare that had just been recorded
 
@@ -119,6 +119,7 @@ run for a while with a far larger share of them. Bugs 16 and 19 to 21 came from 
 | 25 | `ccr recover` was met by an objection | A copy had heard of a later record from a peer, and did not report it. | It does. |
 | 26 | Restores went to a host without etcd again and again | Only a host that had won was avoided. | The last one is, whatever came of it. |
 | 27 | A new witness took 5.5 s, not 0.05 s | The search began before the drop was recorded, and asked the host whose witness was stuck. | A failing replica's host is shunned at once. |
+| 28 | A forced recovery never ended | It chose a bridge whose disk had been rolled back, which only the handback found out. | The handback halts the workload, and the next `--force` passes over that bridge. |
 
 All but 25 and 26 have a scenario of their own. With the larger share of bridges, two more kinds of seed ended without service, and both remain. Neither loses a reply.
 

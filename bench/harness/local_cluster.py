@@ -14,16 +14,20 @@ from harness.scope import Failure, Json
 GATEWAYS = ("127.0.0.1", "127.0.0.2")
 CLUSTER_PORTS = 100
 WORKLOAD_PORTS = 20
+BLOCK_PORTS = CLUSTER_PORTS + WORKLOAD_PORTS + 1
 
 
-def free_ports(count: int) -> range:
-    """Consecutive ports that are free now, below those that the kernel gives to outgoing connections."""
+def free_ports(scope: ExitStack, count: int) -> range:
+    """Consecutive free ports, below those that the kernel gives to outgoing connections. The last port of
+    their block stays bound, so that no other cluster takes the same ones before they are in use."""
+    claim = scope.enter_context(socket.socket())
     for _ in range(100):
-        first = random.SystemRandom().randrange(10_000, 32_000 - count)
+        first = random.SystemRandom().randrange(10_000, 32_000 - BLOCK_PORTS, BLOCK_PORTS)
         try:
             for port in range(first, first + count):
                 with socket.socket() as probe:
                     probe.bind((GATEWAYS[0], port))
+            claim.bind((GATEWAYS[0], first + BLOCK_PORTS - 1))
         except OSError:
             continue
         return range(first, first + count)
@@ -35,7 +39,7 @@ class LocalCluster:
         self, scope: ExitStack, ccr: Path, directory: Path, flags: Command = (), enter: Command = ()
     ) -> None:
         """The flags are for `ccr up`, and every ccr command starts with the words of `enter`."""
-        ports = free_ports(CLUSTER_PORTS + WORKLOAD_PORTS)
+        ports = free_ports(scope, CLUSTER_PORTS + WORKLOAD_PORTS)
         self.workload_ports = ports[CLUSTER_PORTS:]
         self._file = directory / "cluster" / "cluster.json"
         self._up = Process(

@@ -18,7 +18,7 @@ SMALL = ["--rate", 2000, "--sessions", 4, "--warm-up", 0, "--seconds", 1]
 
 @pytest.fixture
 def port(scope, binaries, tmp_path):
-    (port,) = free_ports(1)
+    (port,) = free_ports(scope, 1)
     command = [program(binaries, "ccr-matcher-floor"), "--listen", f"127.0.0.1:{port}"]
     Process(scope, "matcher", command, tmp_path).wait_for_listener("127.0.0.1", port)
     return port
@@ -128,8 +128,8 @@ def test_a_reconnect_recovers_what_was_lost_on_the_way(scope, port, trade):
     assert results["pooled"]["reconnects"] == 2
 
 
-def test_a_refused_connection_is_one_line(binaries):
-    command = [program(binaries, "ccr-load"), "--ports", str(free_ports(1)[0])]
+def test_a_refused_connection_is_one_line(scope, binaries):
+    command = [program(binaries, "ccr-load"), "--ports", str(free_ports(scope, 1)[0])]
     done = subprocess.run(command, capture_output=True, text=True, check=False)
     assert done.returncode == 1
     assert re.fullmatch(r"ccr-load: port \d+: .*Connection refused\n", done.stderr)

@@ -26,7 +26,7 @@ def cluster(scope, binaries, tmp_path):
 
 class Prometheus:
     def __init__(self, scope, cluster, folder):
-        self._address = f"127.0.0.1:{free_ports(1)[0]}"
+        self._address = f"127.0.0.1:{free_ports(scope, 1)[0]}"
         job = {
             "job_name": "ccr",
             "static_configs": [{"targets": [metrics_address(cluster, n) for n in NODES]}],

@@ -134,8 +134,8 @@ def test_a_workload_may_take_all_of_a_hosts_memory(start_cluster):
     assert_fails_in_one_line(cluster.control.command("create", "more", *flags, "--", guest), "memory")
 
 
-def test_up_on_a_port_in_use(home):
-    port = free_ports(100)[0]
+def test_up_on_a_port_in_use(scope, home):
+    port = free_ports(scope, 100)[0]
     with socket.create_server((GATEWAYS[0], port)):
         assert_fails_in_one_line([home / "ccr", "up", "--dir", home / "cluster", "--port", port], "in use")
     assert not (home / "cluster").exists()
@@ -153,13 +153,13 @@ def test_an_unreachable_etcd(home, command):
         assert_fails_in_one_line(words, "cannot reach etcd", cwd=home)
 
 
-def test_a_kernel_without_userfaultfd(home):
+def test_a_kernel_without_userfaultfd(scope, home):
     seccomp = ctypes.CDLL("libseccomp.so.2")
     seccomp.seccomp_init.restype = ctypes.c_void_p
     allow, fail_with = 0x7FFF0000, 0x00050000
     rules = ctypes.c_void_p(seccomp.seccomp_init(allow))
     call = seccomp.seccomp_syscall_resolve_name(b"userfaultfd")
     assert seccomp.seccomp_rule_add(rules, fail_with | errno.ENOSYS, call, 0) == 0
-    command = [home / "ccr", "up", "--dir", home / "cluster", "--port", free_ports(100)[0]]
+    command = [home / "ccr", "up", "--dir", home / "cluster", "--port", free_ports(scope, 100)[0]]
     assert_fails_in_one_line(command, "userfaultfd", preexec_fn=lambda: seccomp.seccomp_load(rules))
     assert not (home / "cluster").exists()
