@@ -73,6 +73,10 @@ Time Workload::step() {
   const Time now = Clock::now();
   const Time next_tick = stream_.tick(now);
 
+  if (!std::exchange(missed_standby_, stream_.misses_standby()) && missed_standby_) {
+    spdlog::warn("{}: cannot reach the standby, so a failover would cut off this gateway's clients",
+                 counters_.workload);
+  }
   counters_.connected.set(stream_.connected() ? 1 : 0);
   counters_.unreleased_bytes.set(stream_.unreleased_bytes());
   if (now - loop_->woke_at() > kStall) counters_.loop_stalls.add();

@@ -51,6 +51,7 @@ class Workload final : private protocol::GatewayEnvironment {
   protocol::GatewayStream stream_;
   Intake intake_;
   Clients clients_;
+  bool missed_standby_ = false;
   std::jthread thread_;
 };
 

@@ -9,9 +9,14 @@ using protocol::Loss;
 
 // The protocol's own windows keep queues far below this. It only stops a peer that never reads.
 constexpr size_t kMaxQueuedBytes = 32 * kMiB;
-constexpr net::Version kCadenceVersion = 2;  // hosts and gateways are upgraded one by one
 constexpr int kQuickRedials = 20;
 constexpr Duration kWarningInterval = 10s;
+
+// Hosts and gateways are upgraded one by one.
+bool is_of_version_2(const protocol::Message& message) {
+  return std::holds_alternative<protocol::Cadence>(message) ||
+         std::holds_alternative<protocol::Unreachable>(message);
+}
 
 Loss loss_of(const net::Closed& closed) {
   switch (closed.cause) {
@@ -80,7 +85,7 @@ void Peers::send(PeerId to, Lane lane, const protocol::Message& message) {
         net::Link::dial(loop_, security_, *peer->second.address, greeting.to_json(), handlers_for(to, lane));
   }
   if (line.link.queued_bytes() > kMaxQueuedBytes) return;
-  if (std::holds_alternative<protocol::Cadence>(message) && line.link.version() < kCadenceVersion) return;
+  if (is_of_version_2(message) && line.link.version() < 2) return;
   scratch_.clear();
   const ByteView body = protocol::encode_head(message, scratch_);
   line.link.send({scratch_, body});

@@ -1,7 +1,5 @@
 #include "protocol/follower.h"
 
-#include "protocol/timing.h"
-
 namespace ccr::protocol {
 
 Follower::Follower(Network& network, Member member, Index held, Time now)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/messages.h"
+#include "protocol/timing.h"
 
 namespace ccr::protocol {
 
@@ -29,6 +30,8 @@ class Follower {
   Time progressed() const { return progressed_; }
   Readiness readiness() const { return readiness_; }
   bool ready() const { return readiness_ == Readiness::kReady; }
+  void on_missed_by_gateway(Time now) { missed_until_ = now + kGatewayAbsentAfter; }
+  bool is_missed_by_gateway(Time now) const { return now < missed_until_; }
   bool wanted() const { return wanted_; }
   const Allowance& allowance() const { return allowance_; }
   uint64_t unsent_bytes(const Log& log) const;
@@ -52,6 +55,7 @@ class Follower {
   bool reconciled_ = false;
   Readiness readiness_ = Readiness::kNoGuest;
   bool wanted_ = false;
+  Time missed_until_{};
   bool starved_ = false;  // it has stored all that reached it, so any delay is the link's
   bool gone_ = false;
   std::string broken_;

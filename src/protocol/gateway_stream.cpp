@@ -62,6 +62,7 @@ void GatewayStream::on_message(PeerId from, const Message& message, Time now) {
   std::visit(Overloaded{
                  [&](const Roster& roster) { on_record(roster.record, now); },
                  [&](const Welcome& welcome) { on_welcome(from, welcome, now); },
+                 [&](const Answer&) { standby_check_.on_answer(from); },
                  [&](const Output& output) {
                    if (connected_ && from == primary_ && output.term == term_) on_output(output, now);
                  },
@@ -171,14 +172,15 @@ Time GatewayStream::tick(Time now) {
   if (now - heard_ > kGatewayAbsentAfter) connected_ = false;
   if (connected_) send_input(now);
   if (saw_older_record_) look_up(now);
+  const Time next_check = standby_check_.tick(network_, record_, now);
 
   const bool impatient = !connected_ || now - waiting_since_ >= kImpatientAfter;
   if (impatient) {
     search(now);
     return now + (now - heard_ < 1s ? kRetryInterval / 4 : kHeartbeatInterval * 2);
   }
-  return std::min(sent_ + kGatewayKeepalive,
-                  input_.size() > 0 ? waiting_since_ + kImpatientAfter : Time::max());
+  return std::min({sent_ + kGatewayKeepalive, next_check,
+                   input_.size() > 0 ? waiting_since_ + kImpatientAfter : Time::max()});
 }
 
 void GatewayStream::send_input(Time now) {
@@ -191,6 +193,8 @@ void GatewayStream::send_input(Time now) {
   if (now - sent_ >= kGatewayKeepalive || output_received_ - output_confirmed_ >= kConfirmEvery) {
     send({});
     sent_ = now;
+    if (misses_standby())
+      network_.send(primary_, Lane::kGateway, Unreachable{term_, standby_check_.unreachable()});
   }
 }
 

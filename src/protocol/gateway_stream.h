@@ -6,6 +6,7 @@
 #pragma once
 
 #include "protocol/messages.h"
+#include "protocol/standby_check.h"
 #include "protocol/streams.h"
 
 namespace ccr::protocol {
@@ -45,6 +46,7 @@ class GatewayStream {
 
   const Record& record() const { return record_; }
   bool connected() const { return connected_; }
+  bool misses_standby() const { return standby_check_.unreachable() != 0; }
   uint64_t unreleased_bytes() const { return input_.size() + batch_.size(); }
 
  private:
@@ -72,6 +74,8 @@ class GatewayStream {
   uint64_t input_sent_ = 0;
   uint64_t output_received_ = 0;
   uint64_t output_confirmed_ = 0;
+
+  StandbyCheck standby_check_;
 
   bool connected_ = false;
   PeerId primary_ = 0;  // the copy that welcomed this gateway last

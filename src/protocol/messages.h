@@ -77,7 +77,7 @@ struct Refusal {
   auto fields() { return std::tie(term, cause, reason); }
 };
 
-// Would-be primary to any copy: do you hear a primary in this term or a later one?
+// Would-be primary to any copy: do you hear a primary in this term or a later one? It also tests a link.
 struct Ask {
   Term term = 0;
   auto fields() { return std::tie(term); }
@@ -141,9 +141,16 @@ struct Cadence {
   auto fields() { return std::tie(stamp, period_ns); }
 };
 
+// Gateway to primary, for as long as it holds: this gateway could not follow a failover to that standby.
+struct Unreachable {
+  Term term = 0;
+  CopyId standby = 0;
+  auto fields() { return std::tie(term, standby); }
+};
+
 // A message's first byte is its place in this list, so new ones go at the end.
 using Message = std::variant<Heartbeat, Open, Append, Opened, Ack, Refusal, Ask, Answer, Hello, Welcome,
-                             Roster, Input, Output, Cadence>;
+                             Roster, Input, Output, Cadence, Unreachable>;
 
 void encode(const Message& message, Bytes& out);
 // The same, but an entry's body is not copied. It is returned, and goes after `out`.

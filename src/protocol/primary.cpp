@@ -66,6 +66,10 @@ void Primary::on_message(PeerId from, Lane lane, const Message& message, Time no
 
   if (const auto* input = std::get_if<Input>(&message)) return gateways_.on_input(from, *input, now);
   if (const auto* hello = std::get_if<Hello>(&message)) return on_hello(from, *hello, now);
+  if (const auto* unreachable = std::get_if<Unreachable>(&message)) {
+    if (Follower* standby = replicas_.find(unreachable->standby)) standby->on_missed_by_gateway(now);
+    return;
+  }
   if (std::holds_alternative<Heartbeat>(message) && *term < term_) {
     return context_.network.send(from, lane, Refusal{term_, Refusal::Cause::kNewerTerm, {}});
   }
@@ -244,7 +248,7 @@ Status Primary::status(Time now) const {
   if (reason.empty() && is_vetting(now)) reason = "restored from disk, and waiting for a silent gateway";
   if (reason.empty() && released_ == 0) reason = "the replicas are reconciling";
   if (!reason.empty()) return {Status::State::kHolding, reason};
-  reason = replicas_.why_unprotected();
+  reason = replicas_.why_unprotected(now);
   return {reason.empty() ? Status::State::kProtected : Status::State::kUnprotected, reason};
 }
 

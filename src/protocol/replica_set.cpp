@@ -326,7 +326,7 @@ std::string ReplicaSet::why_holding(Time now) const {
   return bridge_.has_failed() && bridge_.is_named() ? "dropping the bridge: " + bridge_.failure() : "";
 }
 
-std::string ReplicaSet::why_unprotected() const {
+std::string ReplicaSet::why_unprotected(Time now) const {
   const auto missing = [&](Role role, std::string_view cost) {
     const auto loss = losses_.find(role);
     return fmt::format("no {}{}: a failover would {}{}{}", name_of(role),
@@ -340,6 +340,10 @@ std::string ReplicaSet::why_unprotected() const {
   if (!protects(standby)) return missing(Role::kStandby, "pause while the witness's image is read");
   if (!protects(recorded(Role::kWitness))) {
     return missing(Role::kWitness, "hold replies until a new replica is filled");
+  }
+  if (standby->is_missed_by_gateway(now)) {
+    return fmt::format("a gateway cannot reach {}: a failover would cut off its clients",
+                       describe(standby->member()));
   }
   return standby->ready() ? ""
                           : fmt::format("{} {}", describe(standby->member()), describe(standby->readiness()));

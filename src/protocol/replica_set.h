@@ -41,7 +41,7 @@ class ReplicaSet {
   bool all_answer(Time now) const;  // so none that the record may name has taken over
 
   std::string why_holding(Time now) const;
-  std::string why_unprotected() const;  // empty if it is protected, given that it is releasing
+  std::string why_unprotected(Time now) const;  // empty if it is protected, given that it is releasing
 
  private:
   struct Recruit {

@@ -6,11 +6,11 @@ namespace ccr::protocol {
 namespace {
 
 constexpr Duration kQuestionInterval = 3ms;
-constexpr Duration kWitnessCheckInterval = 1s;
 
 }  // namespace
 
 void Suspicion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
+  congestion_.on_heartbeat(Time(Duration(heartbeat.stamp)), now);
   if (heartbeat.stuck) return;
   heard_ = now;
   gone_ = witness_agrees_ = false;
@@ -19,6 +19,7 @@ void Suspicion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
 
 void Suspicion::on_new_term(Time now) {
   heard_ = now;
+  congestion_ = {};
   probing_ = gone_ = yielded_ = witness_agrees_ = false;
 }
 
@@ -60,7 +61,7 @@ void Suspicion::check_witness(const Member& witness, Time now) {
   }
   const bool repeats = unanswered_since_.has_value();
   if (!repeats) unanswered_since_ = now;
-  next_witness_check_ = now + (repeats ? kReopenAfter : kWitnessCheckInterval);
+  next_witness_check_ = now + (repeats ? kReopenAfter : kReachCheckInterval);
   ask(witness);
 }
 
@@ -69,7 +70,7 @@ Readiness Suspicion::reach(Time now) const {
   const Member* witness = context_.record().replica(Role::kWitness);
   const bool is_checked = witness != nullptr && witness->id == checked_witness_;
   const bool is_silent =
-      unanswered_since_ && now - *unanswered_since_ >= kWitnessCheckInterval + kTakeOverAfter;
+      unanswered_since_ && now - *unanswered_since_ >= kReachCheckInterval + kTakeOverAfter;
   return is_checked && is_silent ? Readiness::kNoWitness : Readiness::kReady;
 }
 
@@ -100,7 +101,8 @@ std::string Suspicion::verdict(Time now) const {
   if (is_standby && yielded_) return "a switchover was asked for";
 
   const bool confirmed = is_standby && (witness_agrees_ || record.replica(Role::kWitness) == nullptr);
-  if (silence < (confirmed ? kTakeOverAfter : goes_first ? kTakeOverAloneAfter : kRestoreAfter)) return "";
+  const Duration patience = std::min(kTakeOverAfter + congestion_.extra_patience(), kTakeOverAloneAfter);
+  if (silence < (confirmed ? patience : goes_first ? kTakeOverAloneAfter : kRestoreAfter)) return "";
   return fmt::format("primary {} was silent for {} ms", record.primary.host, silence / 1ms);
 }
 

@@ -2,6 +2,7 @@
 // guess costs a pause, and the swap and the fence keep it from costing more.
 #pragma once
 
+#include "protocol/congestion.h"
 #include "protocol/record_keeper.h"
 
 namespace ccr::protocol {
@@ -34,6 +35,7 @@ class Suspicion {
   Time heard_;
   Time addressed_{};
   Time next_question_{};
+  Congestion congestion_;
   bool probing_ = false;  // a link from the primary closed, and redialing will show whether it is gone
   bool gone_ = false;
   bool yielded_ = false;

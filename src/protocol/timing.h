@@ -34,6 +34,7 @@ inline constexpr Duration kGatewayAbsentAfter = 700ms;
 inline constexpr Duration kRetireClosedAfter = 1500ms;
 inline constexpr Duration kRetireSilentAfter = 5s;
 
+inline constexpr Duration kReachCheckInterval = 1s;  // of the links that only a failover needs
 inline constexpr Duration kLookupInterval = 3s;
 inline constexpr Duration kOutOfTouchAfter = 2s;  // time enough to miss a swap, and then a restore of etcd
 inline constexpr Duration kObjectionTime = kLookupInterval + 1s;

@@ -34,7 +34,8 @@ std::vector<Message> one_of_each(Random& random) {
           Roster{record},
           Input{number(), number(), number(), Blob(random_bytes(random, 99))},
           Output{number(), number(), number(), number(), Blob(random_bytes(random, 99))},
-          Cadence{number(), number()}};
+          Cadence{number(), number()},
+          Unreachable{number(), number()}};
 }
 
 TEST(Messages, EachKindSurvivesARoundTrip) {

@@ -99,6 +99,29 @@ TEST_P(Failover, AStandbyThatIsCutFromTheWitnessDoesNotProtect) {
   expect_protected();
 }
 
+TEST_P(Failover, AStandbyThatIsCutFromAGatewayDoesNotProtect) {
+  Machine& gateway = cluster.gateway_machines.front();
+  cut(standby->machine, gateway);
+  world.run_for(3s);
+  EXPECT_EQ(status().state, Status::State::kUnprotected);
+  EXPECT_NE(status().reason.find("a gateway cannot reach standby"), std::string::npos);
+  EXPECT_LT(cluster.longest_wait, 50ms);
+  standby->machine.cut_off.clear();
+  gateway.cut_off.clear();
+  expect_protected();
+}
+
+TEST_P(Failover, AQueueThatGrowsAtThePrimaryIsNoDeath) {
+  for (const Duration lag : {50ms, 100ms, 200ms, 400ms}) {
+    primary->machine.lag = lag;
+    world.run_for(2 * lag);
+  }
+  world.run_for(5s);
+  primary->machine.lag = {};
+  expect_protected();
+  EXPECT_EQ(record().term, 1);
+}
+
 TEST_P(Failover, TheWitnessOutlivesAPowerLossOfEveryHost) {
   restart_all();
   expect_protected();
