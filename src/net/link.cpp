@@ -1,6 +1,7 @@
 #include "net/link.h"
 
 #include "net/connection.h"
+#include "net/socket.h"
 
 namespace ccr::net {
 namespace {
@@ -165,6 +166,9 @@ void Link::flush() {
 
 size_t Link::queued_bytes() const { return state_ ? state_->connection().queued_bytes() : 0; }
 uint64_t Link::sent_bytes() const { return state_ ? state_->connection().sent_bytes() : 0; }
+uint64_t Link::arrived_packets() const {
+  return state_ ? net::arrived_packets(state_->connection().socket()) : 0;
+}
 bool Link::is_open() const { return state_ && state_->is_open(); }
 Version Link::version() const { return state_ ? state_->connection().version() : 0; }
 

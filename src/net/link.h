@@ -38,10 +38,11 @@ class Link {
   void send(std::initializer_list<ByteView> parts);
   void flush();  // now, without waiting for the loop
 
-  size_t queued_bytes() const;  // not yet taken by the socket
-  uint64_t sent_bytes() const;  // taken by the socket, TLS's own included
-  bool is_open() const;         // accepted, and not closed
-  Version version() const;      // 0 until accepted
+  size_t queued_bytes() const;       // not yet taken by the socket
+  uint64_t sent_bytes() const;       // taken by the socket, TLS's own included
+  uint64_t arrived_packets() const;  // with data, repeated ones too
+  bool is_open() const;              // accepted, and not closed
+  Version version() const;           // 0 until accepted
   explicit operator bool() const { return state_ != nullptr; }
 
  private:

@@ -1,7 +1,7 @@
 #include "net/socket.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include <limits>
 
@@ -69,6 +69,13 @@ void give_up_unanswered(int socket, Duration after) {
 void resend_quickly(int socket) {
   constexpr int kTcpRtoMinUs = 45;  // Debian 12's headers lack it
   set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(kShortestResendDelay / 1us));
+}
+
+uint64_t arrived_packets(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_data_segs_in;
 }
 
 void reset_on_close(int socket) {

@@ -17,6 +17,8 @@ void probe_when_idle(int socket, std::chrono::seconds idle);
 void give_up_unanswered(int socket, Duration after);  // also when the peer's window stays shut
 void resend_quickly(int socket);                      // Linux before 6.15 ignores it
 
+uint64_t arrived_packets(int socket);  // with data, repeated ones too
+
 void reset_on_close(int socket);  // the peer sees an error, and not an orderly end
 
 // Accepts connections on a Loop, a few at each wake-up. While descriptors or memory have run out it

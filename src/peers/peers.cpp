@@ -67,6 +67,16 @@ uint64_t Peers::sent_bytes(PeerId peer) const {
   return total;
 }
 
+uint64_t Peers::arrived_packets(PeerId peer) const {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end()) return 0;
+  uint64_t total = 0;
+  for (const auto& [lane, line] : found->second.lines) {
+    if (lane != Lane::kProbe) total += line.link.arrived_packets();
+  }
+  return total;
+}
+
 void Peers::connect(const protocol::Member& member) {
   if (Result<net::Address> address = net::Address::parse(member.address))
     peers_[member.id].address = *address;

@@ -38,6 +38,7 @@ class Peers final : public protocol::Network {
   void flush();
   uint64_t sent_bytes(PeerId peer) const;  // since it was connected
 
+  uint64_t arrived_packets(PeerId peer) const override;
   void connect(const protocol::Member& member) override;
   void disconnect(PeerId peer) override;
   void send(PeerId to, Lane lane, const protocol::Message& message) override;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/timing.h"
+
 namespace ccr::protocol {
 namespace {
 
@@ -11,7 +13,12 @@ constexpr int kGrowth = 10;  // from one heartbeat to the next, on a link that h
 
 }  // namespace
 
-void Congestion::on_heartbeat(Time sent, Time now) {
+void Congestion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
+  stuck_ = heartbeat.stuck;
+  packets_.reset();
+  still_sends_ = false;
+
+  const Time sent{Duration(heartbeat.stamp)};
   if (last_sent_ && sent <= *last_sent_) return;  // a quicker lane has brought later news
   const Duration sent_apart = sent - last_sent_.value_or(sent);
   const Duration received_apart = last_sent_ ? now - last_received_ : 0ns;
@@ -24,6 +31,15 @@ void Congestion::on_heartbeat(Time sent, Time now) {
   peaked_ = now;
 }
 
-Duration Congestion::extra_patience() const { return kGrowth * std::max(0ns, peak_delay_ - kUsualDelay); }
+void Congestion::on_silence(uint64_t arrived_packets) {
+  still_sends_ |= !stuck_ && packets_ && arrived_packets > *packets_;
+  packets_ = arrived_packets;
+}
+
+Duration Congestion::patience() const {
+  if (still_sends_) return kTakeOverAloneAfter;
+  return std::clamp(kTakeOverAfter + kGrowth * (peak_delay_ - kUsualDelay), kTakeOverAfter,
+                    kTakeOverAloneAfter);
+}
 
 }  // namespace ccr::protocol

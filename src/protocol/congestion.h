@@ -1,25 +1,32 @@
-// Tells from a primary's heartbeats how long they have lately stood in queues. A link that has just become
-// full delivers in fits, and a gap of the usual length then says nothing about the primary.
+// The signs that a primary is behind a full link. Such a link delivers in fits, and a silence of the usual
+// length then says nothing about the primary.
 #pragma once
 
 #include <optional>
 
-#include "base/time.h"
+#include "protocol/messages.h"
 
 namespace ccr::protocol {
 
 class Congestion {
  public:
-  void on_heartbeat(Time sent, Time now);  // each by its own machine's clock
+  void on_heartbeat(const Heartbeat& heartbeat, Time now);
+  // Call now and then during a silence. A primary whose acknowledgements stand in a queue can send nothing
+  // new, but its machine repeats the old. That of a dead or frozen one does not.
+  void on_silence(uint64_t arrived_packets);
 
-  Duration extra_patience() const;
+  Duration patience() const;  // how long a silence must last, if the witness hears nothing either
 
  private:
-  std::optional<Time> last_sent_;
+  std::optional<Time> last_sent_;  // by the primary's clock
   Time last_received_{};
   Duration delay_{};  // of the last heartbeat, beyond the quickest of late
   Duration peak_delay_{};
   Time peaked_{};
+
+  bool stuck_ = false;               // then the packets are heartbeats, and count as silence
+  std::optional<uint64_t> packets_;  // when last counted in this silence
+  bool still_sends_ = false;
 };
 
 }  // namespace ccr::protocol

@@ -173,6 +173,9 @@ class Network {
   virtual void disconnect(PeerId peer) = 0;
   // Dropped if there is no link and none can be dialed yet.
   virtual void send(PeerId to, Lane lane, const Message& message) = 0;
+  // Grows whenever a primary's machine gets data through to this replica, even data that completes no
+  // message.
+  virtual uint64_t arrived_packets(PeerId /*primary*/) const { return 0; }
 };
 
 template <typename... Handlers>

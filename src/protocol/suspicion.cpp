@@ -6,11 +6,12 @@ namespace ccr::protocol {
 namespace {
 
 constexpr Duration kQuestionInterval = 3ms;
+constexpr Duration kCountPacketsAfter = 2 * kHeartbeatInterval;
 
 }  // namespace
 
 void Suspicion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
-  congestion_.on_heartbeat(Time(Duration(heartbeat.stamp)), now);
+  congestion_.on_heartbeat(heartbeat, now);
   if (heartbeat.stuck) return;
   heard_ = now;
   gone_ = witness_agrees_ = false;
@@ -80,9 +81,14 @@ Time Suspicion::tick(Time now) {
   const Member* witness = context_.record().replica(Role::kWitness);
   const bool relies_on_witness = context_.self.role == Role::kStandby && witness != nullptr;
   if (relies_on_witness) check_witness(*witness, now);
+  if (silence >= kCountPacketsAfter && silence < kTakeOverAloneAfter) {
+    congestion_.on_silence(context_.network.arrived_packets(context_.record().primary.id));
+  }
   const bool consults = relies_on_witness && silence >= kAskWitnessAfter && silence < kTakeOverAloneAfter;
-  if (!probing_ && !consults)
+  if (!probing_ && !consults) {
+    if (silence < kCountPacketsAfter) return heard_ + kCountPacketsAfter;
     return silence < kAskWitnessAfter ? heard_ + kAskWitnessAfter : now + kReopenAfter;
+  }
   if (now >= next_question_) {
     next_question_ = now + (probing_ ? kQuestionInterval : kRetryInterval / 2);
     if (probing_) ask(context_.record().primary);
@@ -101,8 +107,8 @@ std::string Suspicion::verdict(Time now) const {
   if (is_standby && yielded_) return "a switchover was asked for";
 
   const bool confirmed = is_standby && (witness_agrees_ || record.replica(Role::kWitness) == nullptr);
-  const Duration patience = std::min(kTakeOverAfter + congestion_.extra_patience(), kTakeOverAloneAfter);
-  if (silence < (confirmed ? patience : goes_first ? kTakeOverAloneAfter : kRestoreAfter)) return "";
+  if (silence < (confirmed ? congestion_.patience() : goes_first ? kTakeOverAloneAfter : kRestoreAfter))
+    return "";
   return fmt::format("primary {} was silent for {} ms", record.primary.host, silence / 1ms);
 }
 
