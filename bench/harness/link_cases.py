@@ -169,7 +169,10 @@ class Cases:
         usual = statistics.median(slices_between(series, "p99_ms", 0, results["refills"][0]["at_seconds"]))
         for refill in results["refills"]:
             began = refill["at_seconds"]
-            p99s = slices_between(series, "p99_ms", began + DROP_SECONDS, began + refill["seconds"]) or [0]
+            p99s = slices_between(series, "p99_ms", began + DROP_SECONDS, began + refill["seconds"])
+            if not p99s:
+                yield Figure(f"the {refill['role']}'s resync was too short to judge a neighbour by")
+                continue
             label = f"beside the {refill['role']}'s, a neighbour's p99"
             yield at_most(label, sorted(p99s)[len(p99s) * 9 // 10], 2 * usual, " ms")
             yield Figure(f"in its worst 100 ms {max(p99s):.3g} ms")

@@ -1,6 +1,13 @@
 #include "protocol/follower.h"
 
 namespace ccr::protocol {
+namespace {
+
+// While the lease has lapsed nothing can be released, and more entries would only lengthen the queue that
+// the heartbeats stand in.
+constexpr uint64_t kLapsedWindowBytes = 8 * kKiB;
+
+}  // namespace
 
 Follower::Follower(Network& network, Member member, Index held, Time now)
     : network_(&network), member_(std::move(member)), held_(held), heard_(now), progressed_(now) {
@@ -62,8 +69,9 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
     return network_->send(member_.id, Lane::kData, Open{heartbeat.term, log.history(), held_});
   }
   for (; next_ <= last; ++next_) {
-    if (!allowance_.spend(log.bytes_between(next_ - 1, next_), log.bytes_between(held_, next_ - 1), now))
-      return;
+    const uint64_t in_flight = log.bytes_between(held_, next_ - 1);
+    if (awaited() && !within_lease(now) && in_flight >= kLapsedWindowBytes) return;
+    if (!allowance_.spend(log.bytes_between(next_ - 1, next_), in_flight, now)) return;
     network_->send(member_.id, Lane::kData,
                    Append{heartbeat, allowance_.hungry(now), next_ == digest_at, log.entry(next_)});
     stamped_ = now;
@@ -81,7 +89,8 @@ void Follower::send_heartbeat(const Heartbeat& heartbeat, Time now) {
 }
 
 Time Follower::hurried_heartbeat_due() const {
-  return next_ > held_ + 1 ? stamped_ + kHurriedHeartbeatInterval : Time::max();
+  const bool can_save_lease = stamped_ < lease_from_ + kLease;
+  return next_ > held_ + 1 && can_save_lease ? stamped_ + kHurriedHeartbeatInterval : Time::max();
 }
 
 std::string Follower::failure(Time now, Duration patience) const {
