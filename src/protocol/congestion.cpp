@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kUsualDelay = 25ms;  // a busy machine adds this much
 constexpr Duration kRememberFor = 2s;
+constexpr Duration kReprieve = 2s;
 constexpr int kGrowth = 10;  // from one heartbeat to the next, on a link that has a tenth of the need
 
 }  // namespace
@@ -41,5 +42,7 @@ Duration Congestion::patience() const {
   return std::clamp(kTakeOverAfter + kGrowth * (peak_delay_ - kUsualDelay), kTakeOverAfter,
                     kTakeOverAloneAfter);
 }
+
+Duration Congestion::reprieve() const { return delay_ > kLeaseOutwait ? kReprieve : 0ns; }
 
 }  // namespace ccr::protocol

@@ -15,7 +15,12 @@ class Congestion {
   // new, but its machine repeats the old. That of a dead or frozen one does not.
   void on_silence(uint64_t arrived_packets);
 
+  void forgive(Duration stall) { last_received_ += stall; }
+
   Duration patience() const;  // how long a silence must last, if the witness hears nothing either
+  // To be added to any such time. It is 0 unless the last heartbeat came too late to renew the lease, so
+  // that the workload is not `protected`, and no quick failover is promised.
+  Duration reprieve() const;
 
  private:
   std::optional<Time> last_sent_;  // by the primary's clock

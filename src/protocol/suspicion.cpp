@@ -44,6 +44,7 @@ void Suspicion::on_link_lost(PeerId peer, Lane lane, Loss loss) {
 void Suspicion::forgive(Duration stall) {
   heard_ += stall;
   addressed_ += stall;
+  congestion_.forgive(stall);
   if (unanswered_since_) *unanswered_since_ += stall;
 }
 
@@ -107,8 +108,10 @@ std::string Suspicion::verdict(Time now) const {
   if (is_standby && yielded_) return "a switchover was asked for";
 
   const bool confirmed = is_standby && (witness_agrees_ || record.replica(Role::kWitness) == nullptr);
-  if (silence < (confirmed ? congestion_.patience() : goes_first ? kTakeOverAloneAfter : kRestoreAfter))
-    return "";
+  const Duration patience = confirmed    ? congestion_.patience()
+                            : goes_first ? kTakeOverAloneAfter
+                                         : kRestoreAfter;
+  if (silence < patience + congestion_.reprieve()) return "";
   return fmt::format("primary {} was silent for {} ms", record.primary.host, silence / 1ms);
 }
 

@@ -38,6 +38,18 @@ TEST_F(CongestionTest, ALateHeartbeatEarnsPatienceForAWhile) {
   EXPECT_EQ(congestion_.patience(), kTakeOverAfter);
 }
 
+TEST_F(CongestionTest, AReprieveLastsOnlyWhileHeartbeatsAreTooLateForTheLease) {
+  beat(kHeartbeatInterval);
+  beat(5 * kHeartbeatInterval);
+  EXPECT_GT(congestion_.reprieve(), 0ns);
+  for (int queued = 0; queued < 2; ++queued) beat(0ms);
+  EXPECT_EQ(congestion_.reprieve(), 0ns);
+
+  congestion_.forgive(1s);
+  beat(1s + kHeartbeatInterval);
+  EXPECT_EQ(congestion_.reprieve(), 0ns);
+}
+
 TEST_F(CongestionTest, PacketsDuringASilenceEarnPatienceUntilItEnds) {
   beat(kHeartbeatInterval);
   congestion_.on_silence(7);
