@@ -6,7 +6,7 @@ A failover is one read and one swap, and the machine that failed may have held e
 refuses connections. A frozen one says nothing, and a write that a follower has passed on to it is lost until
 etcd's own timeout of several seconds. So the client has to repeat requests, and the question is when.
 
-`experiments/etcd_retries` (`etcd-retries`) times a read and a write straight after the leader's failure: three
+`experiments/etcd_retries` (`experiment-etcd-retries`) times a read and a write straight after the leader's failure: three
 members on loopback, 20 ms heartbeats, 150 ms elections, 9 runs each, on a 32-core machine that was busy with
 other work.
 

@@ -44,3 +44,30 @@ Now a swap that rests on silence waits for a read of etcd that began after that 
 round trip to etcd. A refused redial and a switchover skip it, since the candidate has just heard something. A
 partition that begins between the read and the swap can still do this harm. Closing that window would take a
 second swap to confirm each takeover, on every failover's path.
+
+## A primary behind a full link
+
+The [black-box check](independent-check.md) cut a primary's own link to a tenth of its need, 2.5 Mbit/s for six workloads. Standby and witness
+then both heard nothing for 200 ms, so two observers were no help. Each row adds to those above it.
+
+| The standby, or the primary | Runs with a failover, 20 ms queue | 500 ms queue |
+|---|---|---|
+| As it was | 1 of 4 | 4 of 4 |
+| Waits up to 750 ms if heartbeats have lately come late | 0 of 12, but one lost a gateway | 8 of 12 |
+| Also if packets arrive during the silence | 1 of 12 | 4 of 12, and one lost a gateway |
+| The primary sends 8 KiB at most, and no hurried heartbeats, while its lease has lapsed | 0 of 16 | 6 of 16 |
+| Waits 2 s more if the last heartbeat was too late for the lease | | 3 of 24 |
+
+I expected a growing queue to show as late heartbeats first. Often it does not. If the queue is on the way *to* the primary, TCP's acknowledgements
+stand in it, the primary's TCP times out within 25 ms, and it sends nothing new. The standby's process sees a clean stop, but its kernel sees the
+repeats, and `TCP_INFO` counts them. A dead or frozen primary repeats nothing, so those failovers are as quick as before.
+
+What is left is a silence of 750 ms straight after a punctual heartbeat, and more rarely one of 200 ms with no sign at all. The workload was
+`protected` a moment before, so a failover within a second is promised, and nothing tells this from a cut. Heartbeats over UDP would escape TCP's
+timeouts, though not the queue. They were not built: they would need their own encryption, and another open port.
+
+## A standby that a gateway cannot reach
+
+That check also found `protected` claimed while a gateway was cut from the standby. The failover then left that gateway's clients without replies, and
+reset them. Each gateway now asks the standby every second, and tells the primary when five questions in a row go unanswered. The standby could
+have checked instead, but it does not know the gateways' addresses, and they dial it anyway.

@@ -91,15 +91,12 @@ answering". Each resync started 16 threads there, which fill memory at low prior
 that starts a thread needs that lock for writing. Loops now hand that to a thread that does nothing else, and a resync's
 threads grow with the square root of its size. The failure has not come back. The cause was inferred, not traced.
 
-## What would help next
-
-1. Fewer wake-ups for an epoch. The witness takes five; submitting its write from the event loop would leave two or three.
-2. One link between two hosts for all their workloads, so that one wake-up serves many. It helps the standby and the
-   gateways, which are shared.
-3. A cheaper path to clients than a TCP send and receive for each request.
-
-## Half an hour without a fault
+## Half an hour without a fault, in version 0.1.0
 
 Three guests ran at peak for 30 minutes on a machine that builds and other tests kept at load averages of 50 to 120. No
 term changed, every sample said `protected`, all 135 million answers were right, and the copies were equal. The longest
 wait was 9.3 s. The load client itself was 2.2 s late then, so starvation is the likely cause, but it was not traced.
+
+## What came next
+
+[One tick for all gateways](tick.md) took up the trail from here.

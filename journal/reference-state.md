@@ -3,7 +3,7 @@
 A delta needs the page as the replicas hold it. Remus-style compression and QEMU's XBZRLE keep an LRU cache of pages that were sent, and
 send a page whole when it misses. Writes that are spread over a large heap mostly miss.
 
-`experiments/reference-cache` runs one synthetic load through both designs and the same codec: 300 MB/s of dirty pages in 25 ms epochs, a fifth
+`experiments/reference_cache` runs one synthetic load through both designs and the same codec: 300 MB/s of dirty pages in 25 ms epochs, a fifth
 of them from 8 MiB of hot pages, with 16 bytes of one 64-byte record changed in each.
 
 | Reference | Memory | Has a reference, 1 / 16 GiB resident | On the wire |

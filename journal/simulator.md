@@ -126,3 +126,10 @@ All but 25 and 26 have a scenario of their own. With the larger share of bridges
 - With no witness recorded, a standby takes over on its own judgement. If it reaches etcd but no other host, and the lapsed witness is out of reach too, it holds
   output where the old primary could have served.
 - A primary that no gateway reaches is replaced only if a gateway reaches one of its replicas.
+
+## After the changes for full links
+
+Those changes shift every seed's timing. Seed 39359 then showed the first of the two limits above in another form: three lasting cuts left the standby with etcd and a
+gateway but no other host, and silenced the witness. The primary needed a new replica before it could drop either, and the standby won the race at 750 ms.
+A standby could first prove that it reaches some host, by placing an empty copy there. That was not built: the copy would stand in the way of the real
+placement, on the path of every failover that has also lost its witness.

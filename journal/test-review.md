@@ -66,3 +66,12 @@ Reading found two faults. Neither could corrupt data, and neither could be run o
 - Linux writes `FP_XSTATE_MAGIC1` on a CPU without XSAVE too, so there the first write fault would have ended the
   guest with `SIGILL`. The handler now asks `uc_flags`.
 - `iretq` would fail under a shadow stack. The handler then returns through the kernel.
+
+## Checks of that review's own changes
+
+| Change | Was the test wrong? |
+|---|---|
+| A simulated machine's lag no longer delays what it sends to itself | Yes. Lag stands for its link, which a bridge's or witness's messages on the same host never cross. |
+| Two matcher tests expect a resend before a Logout, and a later close | Yes. They now follow the standard's text, and assert more. |
+| The black-box check accepts `recover --force` after a power cut with a restored etcd | Yes. The manual's table says that plain `recover` refuses when a recorded copy is gone. The check still allows no loss. |
+| `bench/link` passed a neighbour that it had no slice to judge by | It now says so, and gives no verdict. |

@@ -6,7 +6,7 @@ busy with builds (load average 13 to 70). Each is one run.
 
 ## The trackers
 
-`experiments/write-trackers` gives each the same random stores. It leaves out the diff. Cost is wall time a page, and the pause is the median.
+`experiments/write_trackers` gives each the same random stores. It leaves out the diff. Cost is wall time a page, and the pause is the median.
 
 | 16 GiB resident | 73 pages an epoch | Pause | 1,831 pages an epoch | Pause |
 |---|---|---|---|---|
@@ -51,7 +51,7 @@ machine was too busy to say more. Plain stores remain near a full core at this r
 With plain stores the matcher took about 40 µs a request, and could not serve 25,000 a second. The figures in this section are the
 guest's CPU time from `ccr-guest-cost` with `--prefill 1GiB`, builds side by side, at a load average of 50 to 290. Single runs vary by 15%.
 
-The profile held `wp_page_reuse`, which the fault that ends in `SIGBUS` never reaches. `experiments/fault-paths` confirmed it: after
+The profile held `wp_page_reuse`, which the fault that ends in `SIGBUS` never reaches. `experiments/fault_paths` confirmed it: after
 unprotecting, every store faults a second time, although the page is dirty. We had believed that only clean pages did.
 
 | Way past the protection, without the copy and the diff | Wall time a store | Second faults |

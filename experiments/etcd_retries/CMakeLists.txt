@@ -1,1 +1,1 @@
-ccr_program(etcd-retries SOURCES main.cpp LINKS ccr_test_etcd)
+ccr_program(experiment-etcd-retries SOURCES main.cpp LINKS ccr_test_etcd)

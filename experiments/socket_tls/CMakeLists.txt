@@ -1,1 +1,1 @@
-ccr_program(socket_tls SOURCES socket_tls.cpp LINKS ccr_net)
+ccr_program(experiment-socket-tls SOURCES main.cpp LINKS ccr_net)

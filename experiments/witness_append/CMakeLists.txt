@@ -1,1 +1,1 @@
-ccr_program(ccr-append-ways SOURCES main.cpp LINKS ccr_append_load)
+ccr_program(experiment-witness-append SOURCES main.cpp LINKS ccr_append_load)

@@ -1,7 +1,7 @@
 // Compares net::Link with the usual way to use OpenSSL, which is to hand it the socket. Two threads on
 // loopback, each with a Loop. See journal/transport.md.
 //
-//     socket_tls SECRET_FILE
+//     experiment-socket-tls SECRET_FILE
 #include <openssl/ssl.h>
 #include <poll.h>
 
@@ -143,7 +143,7 @@ int main(int argc, char** argv) {
   using namespace ccr;
   using namespace ccr::net;
   const Result<Security> security =
-      argc == 2 ? Security::load(argv[1]) : fail("usage: socket_tls SECRET_FILE");
+      argc == 2 ? Security::load(argv[1]) : fail("usage: experiment-socket-tls SECRET_FILE");
   if (!security) {
     fmt::print(stderr, "{}\n", security.error().message);
     return 1;

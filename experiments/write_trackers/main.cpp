@@ -1,5 +1,5 @@
 // Ways to learn which pages a process wrote, timed on the same random stores. journal/write-tracking.md has
-// the results. The runtime uses the first. Usage: ccr-write-trackers [GIB]
+// the results. The runtime uses the first. Usage: experiment-write-trackers [GIB]
 #include <fcntl.h>
 #include <linux/userfaultfd.h>
 #include <poll.h>

@@ -1,1 +1,0 @@
-ccr_program(ccr-fault-paths SOURCES main.cpp LINKS ccr_base)

@@ -1,0 +1,1 @@
+ccr_program(experiment-reference-cache SOURCES main.cpp LINKS ccr_codec)

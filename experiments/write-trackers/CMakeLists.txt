@@ -1,1 +1,0 @@
-ccr_program(ccr-write-trackers SOURCES main.cpp LINKS ccr_base)

@@ -1,0 +1,92 @@
+# One tick for all gateways
+
+This goes on from [latency.md](latency.md). Unless a row says otherwise, each figure is one run of `bench/rack` for 6 to 10 s, on 32 vCPUs of AMD EPYC
+(family 26) under Linux 7.3. That machine's speed drifted by 15% within an hour, and by more between days.
+
+## The problem
+
+Twenty guests had a p99 of 18.7 ms, and 0.46 ms with no replication. With witnesses on tmpfs it was 3.7. That pointed at the disk, but the disk
+took under 1 ms. What tmpfs mostly saved was CPU, and the machine stands at a cliff: a thread waits 17 µs for a core after each wake-up while 20 cores are busy,
+and about 100 µs from 24, though a quarter of the time is idle. A reply passes some fourteen wake-ups.
+
+Each gateway also chose its own tick, by doubling, so a rack swung between too short and too long, and two gateways' batches often made two epochs.
+
+## Every microsecond
+
+From a temporary build that stamped each batch at each stage. Mean / p99 in µs, after the wait for the tick, which averages half of it.
+
+| Stage | 5 guests, tick 500 µs | 20 guests, tick about 1,500 µs |
+|---|---|---|
+| The gateway wakes | 31 / 84 | 72 / 347 |
+| It reads its clients | 19 / 72 | 43 / 210 |
+| To the primary | 34 / 86 | 62 / 315 |
+| The guest runs, and closes the epoch | 124 / 252 | 319 / 820 |
+| Encoding | 45 / 94 | 143 / 364 |
+| To the witness | 49 / 113 | 94 / 373 |
+| Its disk | 212 / 382 | 391 / 869 |
+| The acknowledgement | 47 / 129 | 78 / 362 |
+| To the gateway | 58 / 126 | 71 / 355 |
+| It writes to its clients | 36 / 87 | 111 / 349 |
+| In all | 660 / 1,007 | 1,389 / 2,621 |
+
+The load client adds 0.33 to 0.5 ms, which the floor has too. No stage is large. The largest part is the tick itself, and the cores set that.
+
+| Cores, of 23.4 busy | | Of which |
+|---|---|---|
+| Load client | 5.7 | 3.8 in `send` and `recv` |
+| Gateways | 5.0 | 3.5 in `send` and `recv` |
+| Primaries' threads | 4.7 | 1.6 zstd, 0.9 `send`, 0.5 TLS |
+| Guests | 3.1 | |
+| Standby | 1.9 | 0.5 zstd |
+| Witnesses | 1.9 | |
+
+So 14 cores go to requests whatever an epoch costs, and the 9 that are left below the cliff buy about 550 epochs a second for each guest.
+
+## What ships
+
+- The primary sets one tick for all its gateways, on its own clock, and keeps the epoch open for a gateway that is usually punctual.
+- The tick aims at the primary's thread waiting for a core for a tenth of its time, which `/proc/thread-self/schedstat` tells. It moves by 2% in 20 ms near
+  that aim, and by 15% when two samples in a row are far off. One late wake-up used to add a quarter, and the p99 follows the longest ticks.
+- Four epochs may be in flight, and a busy guest's epoch lasts 1 ms or one tick, unless its stores fault. With 4 ms the highest rate was 293,000 a second, and with 1 ms 464,000.
+- Where the quickest epoch is held over 1 ms, the tick is at least 1 ms. On separate machines 0.5 ms doubled the packets and gained nothing.
+
+## What lost
+
+| Option | Twenty guests' p99, ms |
+|---|---|
+| A fixed tick of 1.25, 1.5, 2 or 3 ms | 12, 5.3, 4.0, 5.2 (pooled). The best moves with the machine and the day. |
+| An aim of 4%, 7%, 10%, 12% or 14% | 5.4, 5.1 to 5.6, 3.6 to 4.6, 4.4, 3.8 to 5.0 |
+| An aim that rises with the tick | No better here. On slower cores 40 to 1,540, against 22 to 104. |
+| Each workload's whole chain pinned | 8 to 16, on only 17 cores. Some vCPUs are slower than others, and their workloads are the worst. |
+| Only primary and guest pinned together; with the witness; with the gateways | 14.8; 9.1; 15.1, between unpinned runs of 7.4 and 5.8 |
+| `SCHED_FIFO`; `SCHED_BATCH` | 11 to 115; 26 |
+| A spinning idle task on every core, so that none halts | 160 to 350, against 77 to 162, on slower cores |
+| No zstd | 1.5 cores less, and 4.1 where the same fixed tick gave 8 to 18. But 2.0 Gbit/s for 0.77, and the bytes are an aim too. |
+| zstd's fastest level for replies | 0.15 core less |
+| The witness writes from its event loop | About 0.3 ms less. A stalled disk would then silence its heartbeats. `experiments/witness_append` has it as `--submit inline`. |
+| Link-time optimisation; half the client's threads | No change |
+
+## The mistake that one machine hid
+
+All of that was tuned with a longest tick of 4 ms. The first alternating run on another machine, with older cores (family 25, Linux 6.18), gave 77 to 162 ms, against 17
+to 19 for version 0.1.0. Those cores cannot do 250 epochs a second for twenty guests, and some workloads fell a second behind. Taking cores away showed the same here:
+
+| Cores | Longest tick 4 ms | 16 ms |
+|---|---|---|
+| 20 | 84 | 14 |
+| 16 | 549 | 63 |
+
+The slower machine was then still at 22 to 25 ms, because a long tick's batch took more than the 1 ms of a busy epoch, and was split. An epoch now lasts a tick at least.
+
+## A stall of the whole host
+
+Ten standbys on one host sometimes stalled together for 100 to 225 ms. The process's table of descriptors was growing, and with threads that waits for an RCU grace period.
+A host now grows it before it serves, and logs any stall over 100 ms. That may be what the untraced pauses of version 0.1.0 were, but it is not proven.
+
+Twenty `ccr verify` at once can still hold a standby's thread in `mmap` for about 100 ms.
+
+## What would help next
+
+1. One link between two hosts for all their workloads, so that one wake-up serves many. It helps the standby and the gateways, which are shared.
+2. Submitting the witness's write from the event loop without blocking, through io_uring.
+3. A cheaper path to clients than a TCP send and receive for each request.
