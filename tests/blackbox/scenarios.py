@@ -19,6 +19,7 @@ ONE = [("h1", "h2", "h3")]
 EVERY_ORDER = list(itertools.permutations(*ONE))
 LONGER_S = 15  # where the manual promises a pause but no bound: it lists waits of 4 and 5 s
 OUTLAST_S = 1.5  # a fault that ended sooner could hide a pause of a second
+SILENCE_S = 5  # a gateway that is silent for this long loses its connections
 WAYS = {"killed": Lab.kill, "frozen": Lab.freeze, "cut off": Lab.isolate, "without power": Lab.power_off}
 
 
@@ -249,7 +250,6 @@ def lose_during_its_resync(lab, role):
     *itertools.product(["standby", "witness", "gateway"], ["etcd"]),
     ("standby", "witness"),
     ("standby", "gateways"),
-    ("standby", "gateway"),
     ("standby", "disk"),
     ("standby", "guest"),
 )
@@ -264,9 +264,7 @@ def primary_dies_after_losing(lab, who, what):
         elif what == "guest":
             lab.kill_guests(node)
         else:
-            lab.cut(
-                [node], {"etcd": ETCD, "witness": [witness], "gateways": GATEWAYS, "gateway": ["g1"]}[what]
-            )
+            lab.cut([node], {"etcd": ETCD, "witness": [witness], "gateways": GATEWAYS}[what])
         sleep(7 if what == "etcd" else 3)
         state = lab.status()[0]["state"]
         allowed = {} if state == "protected" else {"limit": LONGER_S}
@@ -275,6 +273,29 @@ def primary_dies_after_losing(lab, who, what):
         sleep(8)
     lab.restore()
     sleep(1)
+
+
+@scenario((), ("briefly",))
+def primary_dies_after_losing_standby_gateway(lab, briefly=False):
+    """If `protected` is still claimed, the death must be invisible. If status warns of the gateway instead,
+    only that gateway's clients may wait, and they may be reset only once it has been silent for 5 s."""
+    primary, standby, _ = lab.await_protected()
+    lab.mark.phase("standby loses its gateway")
+    lab.cut([standby], ["g1"])
+    sleep(3)
+    report = lab.status()[0]
+    warning = f"gateway cannot reach standby {standby}"
+    warned = report["state"] == "unprotected" and warning in report["reason"]
+    cut_s = 3 if briefly else 8
+    allowed = {"limit": LONGER_S, "slow": ["g1"]} if warned else {}
+    lab.mark.phase(f"primary without power while {report['state']}", moves="*", **allowed)
+    lab.power_off(primary)
+    sleep(min(cut_s, SILENCE_S))
+    if warned and cut_s > SILENCE_S:
+        lab.mark.phase("the gateway has been silent for 5 s", moves="*", drops=["g1"], **allowed)
+    sleep(max(cut_s - SILENCE_S, 0))
+    lab.restore()
+    sleep(4)
 
 
 @scenario(*itertools.combinations(ROLES, 2))
