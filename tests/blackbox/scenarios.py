@@ -328,6 +328,19 @@ def primary_cut_from(lab, whom):
         sleep(1)
 
 
+@scenario(("alone", 0), ("dies", 0.2), ("leader", 0.7))
+def deaf(lab, then, gap):
+    """The primary hears nothing, which looks like a full link. Then it, or etcd's leader, may lose power."""
+    for _ in range(3):
+        primary, leader = lab.settle()[0], lab.etcd_leader()
+        lab.mark.phase(f"primary hears nothing, {then} {gap}", moves=[primary])
+        lab.cut(lab.nodes, [primary], both_ways=False)
+        sleep(gap)
+        if then != "alone":
+            lab.power_off(primary if then == "dies" else leader)
+        come_back(lab)
+
+
 @scenario(("full",), ("stalled",))
 def witness_disk(lab, way):
     fault = lab.full_disk if way == "full" else lab.stalled_disk
