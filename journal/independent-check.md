@@ -139,3 +139,63 @@ was up, and had lost only its memory. The manual's table allows the refusal, so 
 Seen once, as a finished scenario's process namespace was being removed: `terminate called after throwing an instance of
 'std::system_error'`, `Resource temporarily unavailable`. A limit on tasks would probably end a host and all its copies in the same way.
 That was not tried.
+
+## The check again, after the work on the gateways and the narrow link
+
+The tree was built between 99d5de2 and 8b27ea7. No reply was lost, repeated or wrong, and every `ccr verify` found equal copies.
+
+| Where | Run | Failed |
+|---|---|---|
+| One 32-vCPU machine, 8 clusters at once | 79 scenarios with seed 70722, 1.2 million replies, 207 s | 0 |
+| The same | `narrow-shared-link-500ms` 8 more times | 0 |
+| The same | `deaf`, in 8 variants of 3 faults each. Three variants are kept. | 0 |
+| Ten virtual machines, with an MTU of 1,500 | 20 faults, 550,000 replies | 1 fault, the narrow link, in two ways |
+
+### One scenario asked for more than the promises
+
+Status now warns of a standby that a gateway cannot reach. `primary-dies-after-losing-standby-gateway` still failed on "same connection",
+and the scenario was wrong. Promise 6 holds while a workload is `protected`, and this one was `unprotected`, with a reason that named
+the very cost. The gateway was then silent to the new primary for 8 s, and the manual and R7 close its connections after 5. In a partition,
+service is due through a gateway that can be reached, and the other one had it.
+
+Without that warning, its replacement allows no reset and no wait of a second, whatever the state. With it:
+
+| | Before | Now |
+|---|---|---|
+| The cut gateway's clients may be reset | Never | From 5 s after the primary's death |
+| They may wait | 15 s | 15 s |
+| The other gateway's clients may wait | 15 s | 1 s |
+| The cut heals 3 s after the death (`-briefly`) | Not tried | No reset is allowed |
+
+Both forms fail on 7bc92bc, which claims `protected` there. Three things remain:
+
+- The warning came 2.5 s after the cut. Until then status says `protected`, so a death in that time would break promise 6 as it is worded.
+- After the takeover status said `protected` for 8 s, while that gateway could not reach the primary and its clients heard nothing.
+- In `-gateways` the host that no gateway reached passed the workload on and became its standby. Status said `protected` for 1.5 s before it warned again.
+
+### The narrow link still fails on separate machines
+
+One host's link was held to 2 Mbit/s from 07:25:01.1 to 07:25:11.1. One of its two primaries was failed over, where both had been before:
+
+    07:25:05.169 h0: w3: became primary of term 17 at epoch 46961: primary h3 was silent for 761 ms
+
+The other stayed, and a client of it waited 16.6 s, of the 15 that the check allows. The longest wait in this fault had been 3.1 and 4.8 s,
+when both primaries left the link. The wait ended 6.6 s after the link was whole again, and status said `protected` for the last 4 of them.
+One gateway seems to have connected again and again. The cause is not known, and one machine did not show it.
+
+    07:25:08.423 h3: w7: dropped witness h0: no epoch gets through to it
+    07:25:08.498 g7: w7: accepting output of term 15 from h3
+    07:25:12.915 g7: w7: accepting output of term 15 from h3
+    07:25:13.553 h3: w7: witness h1 is in sync
+    07:25:15.009 g7: w7: accepting output of term 15 from h3
+    07:25:17.718 g7: w7: accepting output of term 15 from h3
+
+### A primary that hears nothing is taken for congested
+
+Its standby now waits about 755 ms. That keeps promise 6, with little to spare.
+
+| Fault | Longest wait |
+|---|---|
+| Separate machines | 0.87 s; it was 0.53 s |
+| One machine, also if the primary dies 0.1 to 0.4 s later | 0.85 s |
+| One machine, and etcd's leader dies 0 to 0.7 s later | 0.93 s |
