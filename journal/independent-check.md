@@ -169,7 +169,7 @@ Without that warning, its replacement allows no reset and no wait of a second, w
 
 Both forms fail on 7bc92bc, which claims `protected` there. Three things remain:
 
-- The warning came 2.5 s after the cut. Until then status says `protected`, so a death in that time would break promise 6 as it is worded.
+- The warning came 2.5 s after the cut, as the manual says. Until then status says `protected`, so a death in that time would break promise 6 as it is worded.
 - After the takeover status said `protected` for 8 s, while that gateway could not reach the primary and its clients heard nothing.
 - In `-gateways` the host that no gateway reached passed the workload on and became its standby. Status said `protected` for 1.5 s before it warned again.
 
