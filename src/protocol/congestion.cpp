@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kUsualDelay = 25ms;  // a busy machine adds this much
 constexpr Duration kRememberFor = 2s;
+// A primary that is cut off one way repeats packets too, and its failover must stay well within a second.
+constexpr Duration kLongestPatience = 600ms;
 constexpr Duration kReprieve = 2s;
 constexpr int kGrowth = 10;  // from one heartbeat to the next, on a link that has a tenth of the need
 
@@ -38,9 +40,8 @@ void Congestion::on_silence(uint64_t arrived_packets) {
 }
 
 Duration Congestion::patience() const {
-  if (still_sends_) return kTakeOverAloneAfter;
-  return std::clamp(kTakeOverAfter + kGrowth * (peak_delay_ - kUsualDelay), kTakeOverAfter,
-                    kTakeOverAloneAfter);
+  if (still_sends_) return kLongestPatience;
+  return std::clamp(kTakeOverAfter + kGrowth * (peak_delay_ - kUsualDelay), kTakeOverAfter, kLongestPatience);
 }
 
 Duration Congestion::reprieve() const { return delay_ > kLeaseOutwait ? kReprieve : 0ns; }

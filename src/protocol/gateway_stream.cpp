@@ -12,6 +12,8 @@ constexpr size_t kMaxBatch = 128 * kKiB;
 constexpr uint64_t kConfirmEvery = 256 * kKiB;
 constexpr Duration kImpatientAfter = 100ms;  // with input unanswered
 constexpr Duration kComplainAfter = 300ms;
+// Each Hello has the primary resend its unconfirmed output, which a full link cannot bear often.
+constexpr Duration kRepeatHelloAfter = 2s;
 
 // Until a copy takes up a recovered record, none may know of it, and a second recovery could not exceed it.
 bool is_in_use(const Record& record) { return record.primary.id != 0 && !record.is_objection(); }
@@ -82,7 +84,8 @@ void GatewayStream::on_welcome(PeerId from, const Welcome& welcome, Time now) {
   if (welcome.input_offset < input_.begin() || welcome.input_offset > input_.end()) return;
   on_served(now);
   environment_.accepted(term_, record_.primary);
-  connected_ = true;
+  connected_ = link_holds_ = true;
+  next_hello_ = now;
   primary_ = from;
   input_sent_ = welcome.input_offset;
   heard_ = waiting_since_ = now;
@@ -117,7 +120,9 @@ void GatewayStream::on_served(Time now) {
 }
 
 void GatewayStream::on_link_lost(PeerId peer) {
-  if (peer == primary_) connected_ = false;
+  if (peer != primary_) return;
+  connected_ = false;
+  if (std::exchange(link_holds_, false)) next_hello_ = {};
 }
 
 void GatewayStream::on_lookup(const Result<Lookup>& lookup, Time now) {
@@ -146,7 +151,7 @@ void GatewayStream::on_record(const Record& record, Time now) {
   }
   if (record.term > term_) {
     term_ = record.term;
-    connected_ = false;
+    connected_ = link_holds_ = false;
     next_hello_ = now;
   }
   if (record.generation != old.generation) {
@@ -161,7 +166,7 @@ void GatewayStream::start_over(const std::string& reason, Time now) {
   batch_.clear();
   input_ = StreamBuffer();
   input_sent_ = output_received_ = output_confirmed_ = 0;
-  connected_ = false;
+  connected_ = link_holds_ = false;
   next_hello_ = heard_ = waiting_since_ = now;
   environment_.reset(id_, reason);
 }
@@ -218,7 +223,8 @@ void GatewayStream::search(Time now) {
   };
   if (!connected_ && now >= next_hello_) {
     greet(record_.primary);
-    next_hello_ = now + (now - heard_ < 1s ? kRetryInterval / 2 : kReopenAfter);
+    const Duration retry = now - heard_ < 1s ? kRetryInterval / 2 : kReopenAfter;
+    next_hello_ = now + (link_holds_ ? kRepeatHelloAfter : retry);
   }
   // A primary that answers, but releases nothing, may not know that it has been deposed.
   const bool complains = now - heard_ >= kComplainAfter || now - served_ >= kStuckAfter;

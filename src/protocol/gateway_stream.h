@@ -78,7 +78,8 @@ class GatewayStream {
   StandbyCheck standby_check_;
 
   bool connected_ = false;
-  PeerId primary_ = 0;  // the copy that welcomed this gateway last
+  bool link_holds_ = false;  // since the last Welcome, so a Hello will arrive, however late
+  PeerId primary_ = 0;       // the copy that welcomed this gateway last
   Time heard_;
   Time waiting_since_;           // the later of heard_ and the arrival of the oldest unreleased input
   Time served_;                  // when input was last released, or none waited

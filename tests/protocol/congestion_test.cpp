@@ -33,7 +33,7 @@ TEST_F(CongestionTest, ALateHeartbeatEarnsPatienceForAWhile) {
   beat(5 * kHeartbeatInterval);
   for (int queued = 0; queued < 4; ++queued) beat(0ms);
   beat_for(1s, kHeartbeatInterval);
-  EXPECT_EQ(congestion_.patience(), kTakeOverAloneAfter);
+  EXPECT_EQ(congestion_.patience(), 600ms);
   beat_for(2s, kHeartbeatInterval);
   EXPECT_EQ(congestion_.patience(), kTakeOverAfter);
 }
@@ -56,7 +56,7 @@ TEST_F(CongestionTest, PacketsDuringASilenceEarnPatienceUntilItEnds) {
   congestion_.on_silence(7);
   EXPECT_EQ(congestion_.patience(), kTakeOverAfter);
   congestion_.on_silence(8);
-  EXPECT_EQ(congestion_.patience(), kTakeOverAloneAfter);
+  EXPECT_EQ(congestion_.patience(), 600ms);
   beat(kHeartbeatInterval);
   congestion_.on_silence(9);
   EXPECT_EQ(congestion_.patience(), kTakeOverAfter);
