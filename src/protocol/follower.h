@@ -17,6 +17,7 @@ class Follower {
   void forgive(Duration stall);
 
   void send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now);
+  void keep_waiting(Time now) { progressed_ = now; }  // in place of that, and not its fault
   void send_heartbeat(const Heartbeat& heartbeat, Time now);
   Time hurried_heartbeat_due() const;
 

@@ -237,7 +237,12 @@ void Primary::send_to_replicas(Time now) {
     // A recruit is recorded only once the whole set holds a later entry, so none of these is ever dropped
     // (R5).
     heartbeat.released = follower.awaited() ? released_ : holding_.applied;
-    follower.send_entries(holding_.log, heartbeat, digest_at_, now);
+    // To reconcile with a disk that was rolled back, a standby would drop the last copy of those replies.
+    if (follower.member().role == Role::kStandby && is_vetting(now)) {
+      follower.keep_waiting(now);
+    } else {
+      follower.send_entries(holding_.log, heartbeat, digest_at_, now);
+    }
     if (beats || now >= follower.hurried_heartbeat_due()) follower.send_heartbeat(heartbeat, now);
   }
 }

@@ -175,6 +175,24 @@ TEST_P(Failover, ARolledBackDiskIsRefusedUntilTheOperatorInsists) {
   EXPECT_EQ(cluster.resets, 2);
 }
 
+TEST_P(Failover, AStandbyKeepsWhatARolledBackWitnessLacks) {
+  const std::shared_ptr<Disk> disk = witness->disks.back();
+  step_until([&] { return cluster.all_answered(); });
+  disk->back_up();
+  step_until([&, since = world.now()] { return cluster.last_reply > since; });
+  cut(standby->machine, cluster.etcd.machine);  // so that the witness goes first
+  for (Host* host : {primary, witness}) cluster.power_off(host->machine);
+  disk->roll_back();
+  for (Machine& gateway : cluster.gateway_machines) gateway.pause();
+  for (Host* host : {primary, witness}) cluster.start(host->machine);
+  ASSERT_TRUE(cluster.run_until([&] { return record().term > 1; }, 20s));
+  world.run_for(2s);
+  for (Machine& gateway : cluster.gateway_machines) gateway.resume();
+  for (Machine* machine : {&standby->machine, &cluster.etcd.machine}) machine->cut_off.clear();
+  expect_protected();
+  EXPECT_EQ(record().generation, 0);
+}
+
 TEST_P(Failover, ARestoredPrimaryWaitsForAFrozenGateway) {
   Machine& gateway = roll_back_behind_a_frozen_gateway();
   const Time last_reply = cluster.last_reply;
