@@ -129,7 +129,12 @@ All but 25 and 26 have a scenario of their own. With the larger share of bridges
 
 ## After the changes for full links
 
-Those changes shift every seed's timing. Seed 39359 then showed the first of the two limits above in another form: three lasting cuts left the standby with etcd and a
-gateway but no other host, and silenced the witness. The primary needed a new replica before it could drop either, and the standby won the race at 750 ms.
-A standby could first prove that it reaches some host, by placing an empty copy there. That was not built: the copy would stand in the way of the real
-placement, on the path of every failover that has also lost its witness.
+Those changes shift every seed's timing, and two seeds then failed.
+
+**Seed 85771 lost replies.** A primary lost power and its bridge was rolled back, while the standby was deaf. A primary was restored from the short history, and
+waited for the gateways as it must. But it reconciled the standby meanwhile, which dropped the last entries: it held them, and had not heard that they were released.
+A gateway then halted the workload, too late. A restored primary now sends its standby no entries until the gateways have had their say. The standby then takes over, with nothing lost.
+
+**Seed 39359 lost service**, in the first of the two ways above. Three lasting cuts left the standby with etcd and a gateway but no other host, and silenced the witness. The primary
+needed a new replica before it could drop either, and the standby won that race at 750 ms. A standby whose witness does not answer now asks up to four hosts for a report first, and
+takes over only if one gives it. Placing an empty copy would have proved more, but that copy would stand in the way of the real placement.

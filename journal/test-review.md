@@ -75,3 +75,4 @@ Reading found two faults. Neither could corrupt data, and neither could be run o
 | Two matcher tests expect a resend before a Logout, and a later close | Yes. They now follow the standard's text, and assert more. |
 | The black-box check accepts `recover --force` after a power cut with a restored etcd | Yes. The manual's table says that plain `recover` refuses when a recorded copy is gone. The check still allows no loss. |
 | `bench/link` passed a neighbour that it had no slice to judge by | It now says so, and gives no verdict. |
+| The black-box check lets a gateway be reset after status has warned of that cut | Yes. Promise 6 holds only while `protected`. The new form holds the other gateway to 1 s, and fails on version 0.1.0. |

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
+#include <random>
 
 #include "base/hash.h"
 #include "base/stop.h"
@@ -13,6 +14,8 @@ namespace {
 using directory::HostInfo;
 
 constexpr size_t kMaxRefusalsShown = 3;
+constexpr size_t kMaxHostsAsked = 4;
+constexpr Duration kAnswerTime = 300ms;
 constexpr uint64_t kSimilarStandbys = 4;
 constexpr Duration kTurnInterval = 200ms;
 constexpr Duration kTurnLimit = 2s;  // by then the primary may have a more urgent need
@@ -102,6 +105,21 @@ Result<protocol::Member> place(directory::Directory& directory, const net::Secur
   if (placed || placed.error().code == EBUSY) return placed;
   const Ranking everywhere = rank_hosts(CCR_TRY(directory.hosts()), need, random_id());
   return offer_until_its_turn(everywhere, security, need, program, stop);
+}
+
+bool any_host_answers(directory::Directory& directory, const net::Security& security,
+                      const protocol::Record& record, const std::string& self, const std::stop_token& stop) {
+  std::vector<HostInfo> hosts = directory.hosts().value_or(std::vector<HostInfo>());
+  std::erase_if(hosts, [&](const HostInfo& host) { return host.name == self; });
+  std::ranges::shuffle(hosts, std::mt19937_64(random_id()));
+  const std::vector<protocol::Member> members = record.members();
+  std::ranges::partition(hosts, [&](const HostInfo& host) {
+    return std::ranges::count(members, host.name, &protocol::Member::host) == 0;
+  });
+  hosts.resize(std::min(hosts.size(), kMaxHostsAsked));
+  return std::ranges::any_of(hosts, [&](const HostInfo& host) {
+    return Client(security, host.address, stop).report(record.spec.id, kAnswerTime).has_value();
+  });
 }
 
 }  // namespace ccr::control

@@ -85,6 +85,7 @@ class Copy final : private protocol::Environment {
   void run_guest() override;
   bool push_event(const Event& event) override { return driver_ && driver_->push(event); }
   void place(const protocol::HostWish& wish) override;
+  void seek_company() override;
   void start_resync(const protocol::Member& target, const protocol::Checkpoint& start) override;
   void cancel_resync() override;
   void fetch(const protocol::Member& witness, protocol::Term term) override;

@@ -114,6 +114,15 @@ void Copy::place(const protocol::HostWish& wish) {
       });
 }
 
+void Copy::seek_company() {
+  in_background(
+      [&services = services_, record = node_->record(), self = member_.host] {
+        return control::any_host_answers(services.directory, services.security, record, self,
+                                         services.workers.stop_token());
+      },
+      [this](bool found) { node_->on_company(found, Clock::now()); });
+}
+
 void Copy::start_resync(const protocol::Member& target, const protocol::Checkpoint& start) {
   next_resync_.emplace(target, start);
 }

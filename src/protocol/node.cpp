@@ -163,6 +163,12 @@ void Node::on_placed(const Result<Member>& member, Time now) {
   next_restore_ = now + (member ? kRestoreAfter : kTakeOverAfter);
 }
 
+void Node::on_company(bool found, Time now) {
+  seeking_company_ = false;
+  next_company_search_ = now + kReopenAfter;
+  if (found) company_found_ = now;
+}
+
 void Node::on_fetched(Result<Checkpoint> checkpoint, Time now) {
   if (!restore_ || !restore_->failure().empty() || record().term != restore_->term()) return;
   if (!checkpoint) return discard("the restore failed: " + checkpoint.error().message);
@@ -257,6 +263,7 @@ void Node::take_over(Time now) {
   const Time suspected = suspicion_->heard() + (current.primary.id == 0 ? 0ms : kAskWitnessAfter);
   if (suspicion_->hears_nothing() && !keeper_.read_since(suspected)) return keeper_.refresh();
   if (self_.role == Role::kStandby) {
+    if (suspicion_->hears_nothing() && current.primary.id != 0 && !has_company(now)) return;
     takeover_cause_ = std::move(verdict);
     return keeper_.propose(taken_over(current, self_), now);
   }
@@ -271,6 +278,14 @@ void Node::take_over(Time now) {
   HostWish wish{Role::kPrimary};
   if (!restored_on_.empty()) wish.avoid.push_back(restored_on_);
   context_.environment.place(wish);
+}
+
+// A standby that reaches no other host could release nothing, and would depose a primary that may.
+bool Node::has_company(Time now) {
+  if (suspicion_->hears_witness() || now - company_found_ < kReopenAfter) return true;
+  if (now >= next_company_search_ && !std::exchange(seeking_company_, true))
+    context_.environment.seek_company();
+  return false;
 }
 
 bool Node::is_spare(Time read_since) const {

@@ -31,6 +31,7 @@ class Node {
   void on_link_lost(PeerId peer, Lane lane, Loss loss, Time now);
   void on_lookup(const Result<Lookup>& lookup, Time now);
   void on_placed(const Result<Member>& member, Time now);
+  void on_company(bool found, Time now);
   void on_fetched(Result<Checkpoint> checkpoint, Time now);
   void on_bridge_stored(const Result<Index>& held, Time now);
   void on_bridge_read(const Result<std::vector<Entry>>& entries, Time now) {
@@ -68,6 +69,7 @@ class Node {
   Time tick_replica(Time now);
   void part(Time now);
   void take_over(Time now);
+  bool has_company(Time now);
   void consider_discarding(Time now);
 
   Member self_;
@@ -86,6 +88,9 @@ class Node {
   bool was_named_ = false;  // by a record, so no swap can add it any more
   Time needed_at_{};        // as a last resort; only a read from after that lets it go
   bool placing_ = false;
+  bool seeking_company_ = false;
+  Time next_company_search_{};
+  Time company_found_{};
   std::string restored_on_;  // the host that took the last restore
   Time next_restore_{};
   Time disk_tested_for_{};

@@ -14,14 +14,14 @@ void Suspicion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
   congestion_.on_heartbeat(heartbeat, now);
   if (heartbeat.stuck) return;
   heard_ = now;
-  gone_ = witness_agrees_ = false;
+  gone_ = witness_agrees_ = witness_answered_ = false;
   yielded_ = heartbeat.yield;
 }
 
 void Suspicion::on_new_term(Time now) {
   heard_ = now;
   congestion_ = {};
-  probing_ = gone_ = yielded_ = witness_agrees_ = false;
+  probing_ = gone_ = yielded_ = witness_agrees_ = witness_answered_ = false;
 }
 
 void Suspicion::on_answer(PeerId from, const Answer& answer) {
@@ -31,6 +31,7 @@ void Suspicion::on_answer(PeerId from, const Answer& answer) {
   if (from == record.primary.id) {
     probing_ = false;
   } else {
+    witness_answered_ = true;
     witness_agrees_ = !answer.hears_primary;
   }
 }

@@ -22,6 +22,7 @@ class Suspicion {
   std::string verdict(Time now) const;  // why the primary counts as failed, or empty
   bool hears_primary(PeerId asker, const Ask& ask, Time now) const;
   bool hears_nothing() const { return !gone_ && !yielded_; }
+  bool hears_witness() const { return witness_answered_; }  // since the primary fell silent
   // kReady, unless a standby has lately failed to reach what a quick takeover needs.
   Readiness reach(Time now) const;
   Time heard() const { return heard_; }
@@ -40,6 +41,7 @@ class Suspicion {
   bool gone_ = false;
   bool yielded_ = false;
   bool witness_agrees_ = false;
+  bool witness_answered_ = false;
 
   CopyId checked_witness_ = 0;
   Time next_witness_check_{};

@@ -40,7 +40,11 @@ TEST_P(Bridging, ABridgeOutlivesACrashOfTheGuest) {
 TEST_P(Bridging, ADeposedPrimaryHandsItsBridgeBackWithoutARestart) {
   bridge();
   primary->machine.pause();
+  cluster.start(witness->machine);  // for a moment, since a standby that is alone does not take over
+  step_until([&] { return record().term == 2; });
+  cluster.power_off(witness->machine);
   world.run_for(2s);
+  EXPECT_TRUE(record().bridge);
   EXPECT_EQ(record().primary.host, standby->machine.name());
   cluster.power_off(standby->machine);
   primary->machine.resume();

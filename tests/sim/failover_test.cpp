@@ -111,6 +111,19 @@ TEST_P(Failover, AStandbyThatIsCutFromAGatewayDoesNotProtect) {
   expect_protected();
 }
 
+TEST_P(Failover, AStandbyThatReachesNoHostLeavesThePrimaryAlone) {
+  for (Host& host : cluster.hosts) {
+    if (&host != standby) cut(standby->machine, host.machine);
+  }
+  for (Host& host : cluster.hosts) {
+    if (&host != primary && &host != standby) cluster.power_off(host.machine);
+  }
+  world.run_for(3s);
+  cluster.start(witness->machine);
+  expect_service();
+  EXPECT_EQ(record().term, 1);
+}
+
 TEST_P(Failover, AQueueThatGrowsAtThePrimaryIsNoDeath) {
   for (const Duration lag : {50ms, 100ms, 200ms, 400ms}) {
     primary->machine.lag = lag;

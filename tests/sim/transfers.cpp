@@ -26,6 +26,16 @@ void Copy::place(const HostWish& wish) {
   cluster_.etcd.lookup(*this, choose);  // placement reads the list of hosts there
 }
 
+void Copy::seek_company() {
+  cluster_.etcd.lookup(*this, [this](const Result<Lookup>& listed) {
+    const bool found = listed && std::ranges::any_of(cluster_.hosts, [&](const Host& other) {
+                         return &other != &host() && other.machine.running && !other.machine.paused() &&
+                                machine().talks_to(other.machine);
+                       });
+    post(world_.random.between(1ms, 40ms), [this, found] { node_->on_company(found, now()); });
+  });
+}
+
 void Copy::start_resync(const Member& target, const Checkpoint& start) {
   resync_target_ = target.id;
   const auto seed = [this, snapshot = Snapshot{start, image_}](Copy& copy) {
