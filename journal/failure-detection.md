@@ -57,12 +57,16 @@ then both heard nothing for 200 ms, so two observers were no help. Each row adds
 | Also if packets arrive during the silence | 1 of 12 | 4 of 12, and one lost a gateway |
 | The primary sends 8 KiB at most, and no hurried heartbeats, while its lease has lapsed | 0 of 16 | 6 of 16 |
 | Waits 2 s more if the last heartbeat was too late for the lease | | 3 of 24 |
+| The longer waits end at 600 ms, and a gateway repeats its Hello every 2 s, not 10 ms, on a link that holds | | 6 of 24 |
 
 I expected a growing queue to show as late heartbeats first. Often it does not. If the queue is on the way *to* the primary, TCP's acknowledgements
 stand in it, the primary's TCP times out within 25 ms, and it sends nothing new. The standby's process sees a clean stop, but its kernel sees the
 repeats, and `TCP_INFO` counts them. A dead or frozen primary repeats nothing, so those failovers are as quick as before.
 
-What is left is a silence of 750 ms straight after a punctual heartbeat, and more rarely one of 200 ms with no sign at all. The workload was
+The last row gives some of that back. A primary that is cut off one way repeats packets too, and at 750 ms its failover took 0.85 to 0.93 s, too near the promised second.
+The Hellos came from separate machines, where a client waited 6.6 s after the link was restored: each queued Hello had made the primary resend its output.
+
+What is left is a silence of 600 ms straight after a punctual heartbeat, and more rarely one of 200 ms with no sign at all. The workload was
 `protected` a moment before, so a failover within a second is promised, and nothing tells this from a cut. Heartbeats over UDP would escape TCP's
 timeouts, though not the queue. They were not built: they would need their own encryption, and another open port.
 

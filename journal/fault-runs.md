@@ -120,3 +120,8 @@ for 1.20 s. That pause was not traced.
 - etcd is down for 12 s, not minutes. That is longer than every lease and timeout that a reply depends on.
 - The pause depends on the hosts getting a CPU. With four or five runnable threads for each core, a resync of
   32 MiB took seconds in place of 0.15 s, hosts were silent for long enough to be failed over, and pauses passed 1 s.
+
+## A woken gateway took clients that it had to reset
+
+`test_gateway_fails[freeze]` failed once: its last client connected to the woken gateway, and was reset. The primary had retired that gateway's id, but said so only in
+answer to a Hello, which came after 700 ms of silence. It now says so as it retires the id, so the word is waiting in the socket.

@@ -12,6 +12,7 @@ constexpr uint64_t kMaxUnconfirmedOutput = 16 * kMiB;
 constexpr uint64_t kMaxUnfedInput = 32 * kMiB;  // far more than a gateway's own window
 constexpr Duration kGatherLimit = 100ms;  // most of it passes anyway while the old primary's lease runs out
 constexpr uint64_t kBacklogParts = 256;
+constexpr const char* kSilentTooLong = "this gateway was silent for too long";
 
 EventKind abort_kind(const Poison& poison) {
   return poison.skip_on_close ? EventKind::kForget : EventKind::kAbort;
@@ -46,7 +47,7 @@ uint64_t Gateways::output_end(GatewayId id) const {
 void Gateways::on_hello(GatewayId id, const Hello& hello, Time now) {
   context_.network.send(id, Lane::kGateway, Roster{context_.record()});
   if (hello.generation != context_.record().generation) return;
-  if (streams_.is_retired(id)) return refuse(id, "this gateway was silent for too long");
+  if (streams_.is_retired(id)) return refuse(id, kSilentTooLong);
   const auto [place, is_new] = gateways_.try_emplace(id);
   Gateway& gateway = place->second;
   if (is_new) gateway.slot = next_slot_++;
@@ -250,7 +251,10 @@ void Gateways::tick(bool may_release, Time now) {
   const bool record_changed =
       std::exchange(announced_version_, context_.record().version) != context_.record().version;
   for (auto& [id, gateway] : gateways_) {
-    if (now >= gateway.retire_at && may_release) retire(id, gateway, "it has stopped answering");
+    if (now >= gateway.retire_at && may_release && gateway.retirement == Gateway::Retirement::kNone) {
+      retire(id, gateway, "it has stopped answering");
+      refuse(id, kSilentTooLong);  // a frozen gateway finds this as it wakes, before it takes new clients
+    }
     if (!gateway.connected) continue;
     if (record_changed) context_.network.send(id, Lane::kGateway, Roster{context_.record()});
     if (gateway.accepted_term) send_output(id, gateway, may_release);

@@ -124,6 +124,15 @@ TEST_P(Failover, AStandbyThatReachesNoHostLeavesThePrimaryAlone) {
   EXPECT_EQ(record().term, 1);
 }
 
+TEST_P(Failover, AGatewayLearnsOfItsRetirementAsItWakes) {
+  Machine& gateway = cluster.gateway_machines.front();
+  gateway.pause();
+  world.run_for(kRetireSilentAfter + 1s);
+  gateway.resume();
+  world.run_for(1ms);
+  EXPECT_EQ(cluster.resets, 1);
+}
+
 TEST_P(Failover, AQueueThatGrowsAtThePrimaryIsNoDeath) {
   for (const Duration lag : {50ms, 100ms, 200ms, 400ms}) {
     primary->machine.lag = lag;
