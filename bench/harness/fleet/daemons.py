@@ -70,7 +70,7 @@ def start(
 
 
 def matcher_arguments(book: Book, flags: Sequence[str]) -> list[str]:
-    return [*flags, f"--seed={book.port}"]
+    return [*flags, f"--seed={book.seed}"]
 
 
 def create(

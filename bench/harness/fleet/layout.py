@@ -33,6 +33,7 @@ class Book:
     primary: str
     witness: str
     client: str  # an address
+    seed: int
 
 
 @dataclass(frozen=True)
@@ -76,6 +77,7 @@ def deal(
     primaries: Sequence[str],
     gateways: Sequence[str],
     clients: Sequence[str],
+    first_seed: int = 1,
 ) -> Layout:
     """Each standby heads a rack, and the other lists are dealt out to the racks like cards."""
     racks = len(standbys)
@@ -102,9 +104,9 @@ def deal(
         for index in range(books_per_rack):
             witness = hosts[(index + 1) % max(books_per_rack, 2)]
             client = own_clients[index % len(own_clients)]
-            port = FIRST_WORKLOAD_PORT + len(books)
+            port, seed = FIRST_WORKLOAD_PORT + len(books), first_seed + len(books)
             # `ccr apply` goes by name, so it fills all racks side by side.
-            books.append(Book(f"book{index}-{rack}", port, rack, hosts[index], witness, client))
+            books.append(Book(f"book{index}-{rack}", port, rack, hosts[index], witness, client, seed))
     for index, address in enumerate(spare_standbys):
         add("standby", f"spare{index}", address, SPARE_RACK)
     return Layout(daemons, books)

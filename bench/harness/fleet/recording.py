@@ -49,7 +49,7 @@ def drive(
     clients = {}
     for book in books:
         targets = [layout.address_of(book.primary)] if floor else layout.gateways_of(book)
-        flags = [f"--gateways={','.join(targets)}", f"--ports={book.port}", f"--seed={book.port}"]
+        flags = [f"--gateways={','.join(targets)}", f"--ports={book.port}", f"--seed={book.seed}"]
         clients[book] = Process(scope, book.name, [*command, *flags, f"--json={folder / book.name}"], folder)
     kept: Json = {"books": {}, "second_histograms": {}, "errors": []}
     for book, client in clients.items():
@@ -62,7 +62,7 @@ def drive(
         kept["errors"] += [f"{book.name}: {error}" for error in results["errors"]]
         kept["books"][book.name] = {
             "series": {column: pooled["series"][column] for column in ("max_ms", "answered")},
-            **{key: pooled[key] for key in ("latency", "send_lag", "reconnects")},
+            **{key: pooled[key] for key in ("latency", "worst_second", "send_lag", "reconnects")},
         }
         so_far = kept["second_histograms"].get(book.rack, [])
         pairs = itertools.zip_longest(so_far, results["second_histograms"], fillvalue=())

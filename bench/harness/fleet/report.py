@@ -67,6 +67,20 @@ class Run:
             lines += self._rates(phase) + self._waits(phase)
         return [f"{phase.name}, from {phase.begin:g} s to {phase.end:g} s", *("  " + line for line in lines)]
 
+    def describe_servers(self) -> list[str]:
+        """The spread of each server's own figures, which are kept only for the whole run."""
+        figures = {
+            "p50": ("latency", "p50_ms"),
+            "p99": ("latency", "p99_ms"),
+            "p99.9": ("latency", "p999_ms"),
+            "worst second's p99": ("worst_second", "p99_ms"),
+            "p99 of the client's lag in sending": ("send_lag", "p99_ms"),
+        }
+        return ["each server, over the whole run, in ms"] + [
+            f"  {label}: {spread(book[group][key] for book in self.books.values())}"
+            for label, (group, key) in figures.items()
+        ]
+
     def _latency(self, phase: Phase) -> list[str]:
         by_rack: dict[str, list[Buckets]] = defaultdict(list)
         for load in self.loads:
