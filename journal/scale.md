@@ -38,7 +38,8 @@ memory, which was 81% full. Now a standby passes a busy host only for one with a
 
 Every earlier test of power loss stopped all hosts together. On 444 machines the cut took seconds to reach them all, and 21
 workloads saw their witness die, dropped it after 500 ms as they must, went on replying, and then lost both copies in memory. No
-rule was broken, and they stayed `down` rather than go on silently, but released replies were gone.
+rule was broken, and they stayed `down` rather than go on silently, but released replies were gone. The other 379 lost nothing and paused for
+up to 37 s, and `ccr recover --all --force` had all 400 protected within 25 s.
 
 A pause under a second when a witness dies, and a disk behind every reply, cannot both hold with one witness. [A bridge](power-loss.md)
 on the primary's disk has since closed the gap. What worked then was to
@@ -59,3 +60,29 @@ separate ones, against a target of 1%. On one quiet machine (`ccr up`, 20 idle m
 An entry's own acknowledgement renews the lease, so an idle primary needs heartbeats only to report `protected`, and to be heard. They now go every 35 ms
 while the guest writes nothing, which gives 0.84% to 0.96% in three runs. An answer then has 25 ms to come within the lease, and a primary may stall for 165 ms, not 175,
 before it is replaced. A longer interval would need a longer lease, which every failover outwaits. The pause matters more.
+
+## One rack again, for 0.2.0
+
+The rack's p99 was 12.3 ms at commit 877c018, and 22 ms on another set of machines, where 5b2c861 gave 25 ms. Now it is 5.6 to 6.6 ms. That is
+no gain of 0.2.0: version 0.1.0, run in turn with it on the same machines, gave 6.2 to 6.8 ms. The primaries had 4 cores this time, against 2 in the
+fleet, and the machines were others. Figures from two sets cannot be compared.
+
+One difference did show. Creating all 20 took 29 to 31 s, against 19 to 21 s on 0.1.0, with etcd's start included in both. The witness is now filled
+before the standby, which explains about 2.5 s. The rest was not traced.
+
+A request crosses the network four times, to the primary and back and to the replicas and back, which is 2.4 ms of the median's 3.9. Matchers
+with no replication cross it twice, and their p99 of 3.6 ms is already over a tenth of 34 ms. Twenty of them failed again: the tunnel
+took a whole core on a client's machine, a plain TCP round trip took up to 1.8 s, and six clients timed out.
+
+### Whose stall
+
+Every machine ran a TCP ping-pong beside the load, 50 times a second. Two protected runs had a p99 of 295 ms, one with 4 matchers and one with 10.
+In both, the probes to the standby host stalled for up to 209 ms at the moments when replies did, about every 2.3 s, and no others did. Two runs with
+no replication, in which that machine was idle, showed the same stalls. All four came just after it had freed 10 GiB or more and not taken it
+again, so the guess is that the hypervisor was reclaiming memory. A run with 10 on a settled machine had 6.3 ms.
+
+The worst servers of the runs with bursts and plain stores have no such excuse: no probe took more than 15 ms. Each had one bad
+stretch of 200 to 300 ms, and the cause was not found.
+
+With 40 and 60 guests on one standby host, the longest waits (155 and 177 ms) hit just the guests of one primary machine, whose probes stalled
+at the same moment. The standby's cost grows more slowly than its guests, since epochs lengthen: from 1,000 a second with 20 to 500 with 80.
