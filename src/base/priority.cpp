@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/sched.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -10,6 +11,7 @@
 #include <array>
 #include <cstdint>
 #include <cstdio>
+#include <utility>
 
 namespace ccr {
 namespace {
@@ -30,6 +32,12 @@ struct Attributes {
   uint64_t period_ns = 0;
 };
 
+int count_usable_cores() {
+  cpu_set_t cores{};
+  ::sched_getaffinity(0, sizeof cores, &cores);
+  return std::max(1, CPU_COUNT(&cores));
+}
+
 }  // namespace
 
 void lower_priority() {
@@ -46,6 +54,22 @@ Duration CpuWait::total() const {
   if (::pread(statistics_.get(), text.data(), text.size() - 1, 0) > 0)
     std::sscanf(text.data(), "%*d %ld", &waited_ns);
   return Duration(waited_ns);
+}
+
+CoreUse::CoreUse()
+    : uptime_(::open("/proc/uptime", O_RDONLY | O_CLOEXEC)),
+      all_cores_(static_cast<double>(::sysconf(_SC_NPROCESSORS_ONLN))),
+      usable_cores_(count_usable_cores()) {}
+
+// The file's second number is all cores' idle time. /proc/stat has more, and can take a millisecond to read.
+double CoreUse::since_last_call(Time now) {
+  std::array<char, 64> text{};
+  double idle_seconds = 0;
+  if (::pread(uptime_.get(), text.data(), text.size() - 1, 0) > 0)
+    std::sscanf(text.data(), "%*f %lf", &idle_seconds);
+  const double idle_cores = (idle_seconds - std::exchange(idle_seconds_, idle_seconds)) /
+                            to_seconds(now - std::exchange(called_, now));
+  return (all_cores_ - idle_cores) / usable_cores_;
 }
 
 }  // namespace ccr

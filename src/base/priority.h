@@ -20,4 +20,19 @@ class CpuWait {
   Fd statistics_;
 };
 
+// How busy the machine is, as a part of the cores that this process may use.
+class CoreUse {
+ public:
+  CoreUse();
+
+  double since_last_call(Time now);
+
+ private:
+  Fd uptime_;
+  double all_cores_;
+  double usable_cores_;
+  Time called_{};
+  double idle_seconds_ = 0;
+};
+
 }  // namespace ccr

@@ -105,7 +105,7 @@ Time GuestDriver::settle(protocol::Primary& primary, Time now) {
   }
   dirty_rate_.sample(counters.dirty_bytes, now);
   epoch_rate_.sample(epochs_closed_, now);
-  if (metronome_.wants_sample(now)) metronome_.sample(cpu_wait_.total(), now);
+  if (metronome_.wants_sample(now)) metronome_.sample(cpu_wait_.total(), core_use_.since_last_call(now), now);
   return guest_->arm(primary.has_room()) ? batch_due.value_or(Time::max()) : now;
 }
 

@@ -65,6 +65,7 @@ class GuestDriver {
 
   Metronome metronome_;
   CpuWait cpu_wait_;
+  CoreUse core_use_;
   Pacer pacer_;
   Throttle throttle_;
   codec::Encoder encoder_;

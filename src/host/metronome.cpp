@@ -8,6 +8,10 @@ namespace {
 
 constexpr Duration kSampleInterval = 20ms;
 constexpr double kWaitingPart = 0.10;  // of its time, that the thread may spend waiting for a core
+// Some machines are slow to wake a thread even with most cores free. Fewer epochs would gain little there.
+constexpr double kWaitingPartIfFree = 0.35;
+constexpr double kFreeBelow = 0.5;
+constexpr double kBusyAbove = 0.65;
 // The p99 follows the longest ticks, so near that aim the tick hardly moves. It moves quickly only when two
 // samples in a row are far off, as when a spike begins or ends.
 constexpr double kFarOver = 2.5;
@@ -24,6 +28,11 @@ constexpr Duration kShortestIfFar = 1ms;
 constexpr Duration kRetellAfter = 250ms;  // so that the gateway follows this clock's drift
 constexpr Duration kForgetAfter = 1s;
 constexpr int kPunctualBatches = 4;  // tell a gateway that ticks from requests that come by chance
+
+double waiting_aim(double core_use) {
+  const double shortage = std::clamp((core_use - kFreeBelow) / (kBusyAbove - kFreeBelow), 0.0, 1.0);
+  return std::lerp(kWaitingPartIfFree, kWaitingPart, shortage);
+}
 
 // Both are the waiting in a sample, over the aim.
 double step_for(double latest, double before) {
@@ -50,13 +59,13 @@ std::optional<protocol::Cadence> Metronome::on_batch(protocol::GatewayId id, Tim
                            static_cast<uint64_t>(period_.count())};
 }
 
-void Metronome::sample(Duration waited_for_cpu, Time now) {
+void Metronome::sample(Duration waited_for_cpu, double core_use, Time now) {
   const Duration waited = waited_for_cpu - std::exchange(waited_, waited_for_cpu);
   const Duration elapsed = now - std::exchange(sampled_, now);
   next_sample_ = now + kSampleInterval;
   std::erase_if(gateways_, [&](const auto& one) { return now - one.second.last_batch > kForgetAfter; });
 
-  const double excess = to_seconds(waited) / to_seconds(elapsed) / kWaitingPart;
+  const double excess = to_seconds(waited) / to_seconds(elapsed) / waiting_aim(core_use);
   const double step = step_for(excess, std::exchange(last_excess_, excess));
   const bool is_far =
       std::exchange(quickest_hold_, Duration::max()) > (shortest_ == kShortest ? kFarAbove : kNearBelow);

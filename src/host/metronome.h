@@ -24,7 +24,9 @@ class Metronome {
   void on_release(Duration held) { quickest_hold_ = std::min(quickest_hold_, held); }
 
   bool wants_sample(Time now) const { return last_batch_ >= next_sample_ && now >= next_sample_; }
-  void sample(Duration waited_for_cpu, Time now);  // by this thread, in all
+  // `waited_for_cpu` is this thread's total, and `core_use` the busy part of the machine since the last
+  // sample.
+  void sample(Duration waited_for_cpu, double core_use, Time now);
 
   Duration period() const { return period_; }
 

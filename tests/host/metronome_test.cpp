@@ -21,7 +21,7 @@ class MetronomeTest : public testing::Test {
         if (const auto cadence = metronome_.on_batch(id, now_)) told_ = Duration(cadence->period_ns);
       }
       metronome_.on_release(hold_);
-      if (metronome_.wants_sample(now_)) metronome_.sample(waited_, now_);
+      if (metronome_.wants_sample(now_)) metronome_.sample(waited_, core_use_, now_);
     }
   }
   static double free_cores(Duration /*period*/) { return 0; }
@@ -31,6 +31,7 @@ class MetronomeTest : public testing::Test {
   Duration told_ = 1ms;
   Duration waited_{};
   Duration hold_ = 600us;
+  double core_use_ = 0.8;
 };
 
 TEST_F(MetronomeTest, FollowsTheSupplyOfCores) {
@@ -47,6 +48,16 @@ TEST_F(MetronomeTest, FollowsTheSupplyOfCores) {
 
   run_for(2s, free_cores);
   EXPECT_EQ(told_, Metronome::kShortest);
+}
+
+TEST_F(MetronomeTest, SlowWakeUpsOnAFreeMachineAreNoShortage) {
+  const auto slow_wake_ups = [](Duration period) { return 150e-6 / to_seconds(period); };
+  core_use_ = 0.3;
+  run_for(5s, slow_wake_ups);
+  EXPECT_LT(told_, 600us);
+  core_use_ = 0.8;
+  run_for(5s, slow_wake_ups);
+  EXPECT_GT(told_, 1200us);
 }
 
 TEST_F(MetronomeTest, TicksLessOftenWhileReplicasAreFar) {
