@@ -78,10 +78,17 @@ to 19 for version 0.1.0. Those cores cannot do 250 epochs a second for twenty gu
 
 The slower machine was then still at 22 to 25 ms, because a long tick's batch took more than the 1 ms of a busy epoch, and was split. An epoch now lasts a tick at least.
 
+That machine had one more lesson. With five guests it gave 6.0 ms, where the baseline gave 3.7, and the tick stood near 3 ms with two thirds of the cores idle. Its threads
+wait a tenth of their time even then, so waiting alone does not show a shortage. The aim is now 35% while less than half of the machine is busy, and 10% from 65%. The tick there went back to 0.5 ms, and the
+p50 from 3.8 ms to 2.1. The measure is `/proc/uptime`'s idle time, since `/proc/stat` is far longer and is read on the path of replies.
+
 ## A stall of the whole host
 
 Ten standbys on one host sometimes stalled together for 100 to 225 ms. The process's table of descriptors was growing, and with threads that waits for an RCU grace period.
 A host now grows it before it serves, and logs any stall over 100 ms. That may be what the untraced pauses of version 0.1.0 were, but it is not proven.
+
+With twenty guests each workload also stalls for 10 to 30 ms every ten seconds or so, which sets the p99.9. With witnesses on tmpfs the longest wait is 14 ms, so the shared
+disk has a part in it. It was not traced further.
 
 Twenty `ccr verify` at once can still hold a standby's thread in `mmap` for about 100 ms.
 
