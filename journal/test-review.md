@@ -76,3 +76,4 @@ Reading found two faults. Neither could corrupt data, and neither could be run o
 | The black-box check accepts `recover --force` after a power cut with a restored etcd | Yes. The manual's table says that plain `recover` refuses when a recorded copy is gone. The check still allows no loss. |
 | `bench/link` passed a neighbour that it had no slice to judge by | It now says so, and gives no verdict. |
 | The black-box check lets a gateway be reset after status has warned of that cut | Yes. Promise 6 holds only while `protected`. The new form holds the other gateway to 1 s, and fails on version 0.1.0. |
+| `ADeposedPrimaryHandsItsBridgeBackWithoutARestart` starts a third host until the standby has taken over | Yes. It needed a takeover by a standby that reached no host, which R4 now forbids. That standby could release nothing, and under the old faults service returns with either host. The new form keeps every assertion and limit, and adds that the bridge is still recorded. With the handback removed it fails 8 of 10 seeds, where the old form under the old rule failed 7. With the bridge discarded, both fail all 10. |
