@@ -199,3 +199,12 @@ Its standby now waits about 755 ms. That keeps promise 6, with little to spare.
 | Separate machines | 0.87 s; it was 0.53 s |
 | One machine, also if the primary dies 0.1 to 0.4 s later | 0.85 s |
 | One machine, and etcd's leader dies 0 to 0.7 s later | 0.93 s |
+
+## The check on 0b420f4
+
+| Where | Run | Failed |
+|---|---|---|
+| 30 vCPUs of a busy machine, 8 clusters at once | 82 scenarios with seed 80417, once: 1.2 million replies, 217 s | 0 |
+
+No reply was lost, repeated or wrong, and the judge caught all 19 forgeries. Where a second is promised, the longest wait was 0.81 s, in `blips-0`.
+A primary that hears nothing cost 0.68 to 0.71 s.
