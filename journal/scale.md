@@ -86,3 +86,20 @@ stretch of 200 to 300 ms, and the cause was not found.
 
 With 40 and 60 guests on one standby host, the longest waits (155 and 177 ms) hit just the guests of one primary machine, whose probes stalled
 at the same moment. The standby's cost grows more slowly than its guests, since epochs lengthen: from 1,000 a second with 20 to 500 with 80.
+
+### Thirty minutes
+
+No failover, and no host or gateway logged a line. The median went from 3.9 to 5.1 ms, back to 4.2, and up again. The standby's `ccr host` moved with it, between 1.6
+and 2.8 cores for the same work, while the gateways' use stayed level. Since it came back down, a neighbour of that virtual machine is likelier than
+growth, but that is a guess. The primaries' hosts went from 0.35 to 0.47 core after two minutes and stayed there, which was not traced.
+Short runs flatter both. The machines of the capacity runs were at work during the first seven minutes, which were among the fastest.
+
+Three moments had waits over 50 ms, and the probes of the network, the disk and a sleeping thread saw none of them:
+
+| At | Longest wait | Who waited |
+|---|---|---|
+| 269 s | 155 and 133 ms | Two workloads, one with its witness and one with its primary on the same host |
+| 846 s | 75 and 69 ms | Two of one gateway's five |
+| 1,488 s | 142 ms | One workload |
+
+The first points at that host's process. If all of it stalled, it came near the 175 ms after which a busy primary is replaced.
