@@ -125,3 +125,7 @@ for 1.20 s. That pause was not traced.
 
 `test_gateway_fails[freeze]` failed once: its last client connected to the woken gateway, and was reset. The primary had retired that gateway's id, but said so only in
 answer to a Hello, which came after 700 ms of silence. It now says so as it retires the id, so the word is waiting in the socket.
+
+## The soak of version 0.2.0
+
+`tests/system/soak 500 --clusters 7 --seed 8123` broke no promise, and every copy was equal. Where a second is promised, the nearest was 929 ms, for a primary that failed in a huge epoch.
