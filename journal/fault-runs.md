@@ -128,4 +128,4 @@ answer to a Hello, which came after 700 ms of silence. It now says so as it reti
 
 ## The soak of version 0.2.0
 
-`tests/system/soak 500 --clusters 7 --seed 8123` broke no promise, and every copy was equal. Where a second is promised, the nearest was 929 ms, for a primary that failed in a huge epoch.
+`tests/system/soak 500 --clusters 7 --seed 8123` broke no promise, and every copy was equal. The longest wait was 523 ms for the faults that it holds to a second, and 929 ms for a primary that failed in a huge epoch.
