@@ -19,7 +19,7 @@ list(JOIN link_options " " link_line)
 configure_file(ccr-guest.pc.in ccr-guest.pc @ONLY)
 include(CMakePackageConfigHelpers)
 write_basic_package_version_file(${CMAKE_CURRENT_BINARY_DIR}/ccr-config-version.cmake
-                                 COMPATIBILITY SameMinorVersion)
+                                 COMPATIBILITY SameMajorVersion)
 
 install(TARGETS ccr_guest EXPORT ccr ARCHIVE DESTINATION lib)
 install(EXPORT ccr NAMESPACE ccr:: FILE ccr-config.cmake DESTINATION lib/cmake/ccr)
