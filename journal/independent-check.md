@@ -202,9 +202,26 @@ Its standby now waits about 755 ms. That keeps promise 6, with little to spare.
 
 ## The check on 0b420f4
 
+Each was run once, with no scenario changed. No reply was lost, repeated or wrong, and every `ccr verify` found equal copies.
+
 | Where | Run | Failed |
 |---|---|---|
-| 30 vCPUs of a busy machine, 8 clusters at once | 82 scenarios with seed 80417, once: 1.2 million replies, 217 s | 0 |
+| 30 vCPUs of a busy machine, 8 clusters at once | 82 scenarios with seed 80417, 1.2 million replies, 217 s | 0 |
+| Ten virtual machines, with an MTU of 1,500 | 20 faults, 549,000 replies | 1 fault: the narrow link failed a live primary over |
 
-No reply was lost, repeated or wrong, and the judge caught all 19 forgeries. Where a second is promised, the longest wait was 0.81 s, in `blips-0`.
-A primary that hears nothing cost 0.68 to 0.71 s.
+The judge caught all 19 forgeries. Where a second is promised, the longest wait was 0.81 s on one machine (`blips-0`), and 0.72 s on separate ones.
+That was for a primary that hears nothing, which had cost 0.87 s. Power cuts of every host cost 9.1 to 13.5 s there, with the time that they were off.
+
+### The narrow link still fails one primary over
+
+One host's link was held to 2 Mbit/s from 08:23:17.2 to 08:23:27.2, and one of its two primaries was failed over:
+
+    08:23:20.271 h2: w7: became primary of term 16 at epoch 46399: primary h3 was silent for 670 ms
+    08:23:20.673 h3: w7: stopped as primary of term 15: term 16 has begun
+
+The manual says that such a link counts as cut after 600 ms of silence. The check allows no failover of a live primary, so this stays a failure.
+That workload's clients waited 3.1 s, and kept their connections.
+
+The primary that stayed had the longest wait: 11.0 s of the 15 allowed, where it had been 16.6 s. It ended 1.7 s after the link was whole again, not 6.6 s.
+Each gateway still logged `accepting output of term 15 from h3` twice while the link was narrow, but not afterwards. A workload whose standby
+was behind that link waited 8.3 s.
