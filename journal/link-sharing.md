@@ -94,3 +94,8 @@ work. On a quiet one, ten are not. Twenty need all 32 vCPUs, and then they are.
 In a profile of noise, the primary's thread spent 19% in encryption and 9% in copies, and no other item of ours stood out.
 We removed one copy for each replica. Witnesses' merges take more CPU than the primaries' threads do. Longer logs put them off, but
 on tmpfs twenty dense witnesses then ran the machine out of memory, so the benchmark sizes logs by the memory.
+
+## The neighbours' one good run
+
+The first figure for `neighbours` at half scale, 1.9 times, was one run. Six more on 30 cores gave 2.3 to 3.5 times. I suspected the [tick's](tick.md) last change, but the build before it gave 2.0 and 3.6
+in turn with two of those. So the target is missed on this machine. That was not profiled at half scale; at full scale the cores bind.

@@ -138,3 +138,5 @@ A gateway then halted the workload, too late. A restored primary now sends its s
 **Seed 39359 lost service**, in the first of the two ways above. Three lasting cuts left the standby with etcd and a gateway but no other host, and silenced the witness. The primary
 needed a new replica before it could drop either, and the standby won that race at 750 ms. A standby whose witness does not answer now asks up to four hosts for a report first, and
 takes over only if one gives it. Placing an empty copy would have proved more, but that copy would stand in the way of the real placement.
+
+On version 0.2.0's protocol, seeds 0 to 999,999 then all passed: 2,481 simulated hours, in which the longest pause of one fault was 799 ms.
