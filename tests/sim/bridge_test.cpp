@@ -14,6 +14,13 @@ class Bridging : public Scenario {
     world.run_for(2s);
     EXPECT_TRUE(record().bridge);
   }
+  void lose_primary_where_no_host_takes_a_witness() {
+    bridge();
+    cluster.power_off(primary->machine);
+    world.run_for(1s);
+    for (Host& host : cluster.hosts) host.takes_witnesses = false;
+    cluster.start(witness->machine);
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Bridging, kScenarioSeeds);
@@ -80,11 +87,7 @@ TEST_P(Bridging, AGatewayWithoutEtcdFollowsAHandbackThroughTheLapsedWitness) {
 }
 
 TEST_P(Bridging, AWitnessBesideAPrimaryWithNoReplicaDoesNotEndABridge) {
-  bridge();
-  cluster.power_off(primary->machine);
-  world.run_for(1s);
-  for (Host& host : cluster.hosts) host.takes_witnesses = false;
-  cluster.start(witness->machine);
+  lose_primary_where_no_host_takes_a_witness();
   step_until([&] { return !record().replicas.empty(); });
   cluster.power_off(standby->machine);
   cluster.start(primary->machine);
@@ -126,11 +129,7 @@ TEST_P(Bridging, AWitnessThatFailsAsItIsRecordedCanBeBridged) {
 }
 
 TEST_P(Bridging, AStandbyThatFindsNoHostForAWitnessUsesItsOwnDisk) {
-  bridge();
-  cluster.power_off(primary->machine);
-  world.run_for(1s);
-  for (Host& host : cluster.hosts) host.takes_witnesses = false;
-  cluster.start(witness->machine);
+  lose_primary_where_no_host_takes_a_witness();
   ASSERT_NO_FATAL_FAILURE(expect_service());
   EXPECT_EQ(&cluster.holder(Role::kWitness)->host(), standby);
 }
