@@ -8,7 +8,8 @@ failover ends in a resync of the whole image.
 
 ## What ships
 
-Heartbeats go every 25 ms on a link of their own, or every 35 ms while the guest is [idle](scale.md#idle-cost). The times are in `src/protocol/timing.h`.
+Heartbeats go every 25 ms on a link of their own, or every 35 ms while the guest is [idle](scale.md#idle-cost). The times are in `src/protocol/timing.h`. Signs of
+[a full link](#a-primary-behind-a-full-link) lengthen them.
 
 | Sign | Who acts | After | Why |
 |---|---|---|---|
@@ -62,6 +63,8 @@ then both heard nothing for 200 ms, so two observers were no help. Each row adds
 I expected a growing queue to show as late heartbeats first. Often it does not. If the queue is on the way *to* the primary, TCP's acknowledgements
 stand in it, the primary's TCP times out within 25 ms, and it sends nothing new. The standby's process sees a clean stop, but its kernel sees the
 repeats, and `TCP_INFO` counts them. A dead or frozen primary repeats nothing, so those failovers are as quick as before.
+
+I also blamed a later failover on a standing queue that the estimate had forgotten. The log put it 0.37 s after the link shrank, so that was wrong.
 
 The last row gives some of that back. A primary that is cut off one way repeats packets too, and at 750 ms its failover took 0.85 to 0.93 s, too near the promised second.
 The Hellos came from separate machines, where a client waited 6.6 s after the link was restored: each queued Hello had made the primary resend its output.

@@ -77,3 +77,7 @@ Reading found two faults. Neither could corrupt data, and neither could be run o
 | `bench/link` passed a neighbour that it had no slice to judge by | It now says so, and gives no verdict. |
 | The black-box check lets a gateway be reset after status has warned of that cut | Yes. Promise 6 holds only while `protected`. The new form holds the other gateway to 1 s, and fails on version 0.1.0. |
 | `ADeposedPrimaryHandsItsBridgeBackWithoutARestart` starts a third host until the standby has taken over | Yes. It needed a takeover by a standby that reached no host, which R4 now forbids. That standby could release nothing, and under the old faults service returns with either host. The new form keeps every assertion and limit, and adds that the bridge is still recorded. With the handback removed it fails 8 of 10 seeds, where the old form under the old rule failed 7. With the bridge discarded, both fail all 10. |
+
+A last reading covered the simulator's changes since fc56159. No limit or count of seeds changed, and only the lag above is looser. Lag therefore no longer slows a bridge beside its
+primary. The new draws (a forced bridge, a restart among the lasting faults) make each older lasting fault about 11% rarer, and old seed numbers replay other runs.
+The simulated search for another host answers within 40 ms, where the real one may wait 300 ms for each of four, so the simulator does not see that delay.

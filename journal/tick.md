@@ -64,6 +64,8 @@ So 14 cores go to requests whatever an epoch costs, and the 9 that are left belo
 | No zstd | 1.5 cores less, and 4.1 where the same fixed tick gave 8 to 18. But 2.0 Gbit/s for 0.77, and the bytes are an aim too. |
 | zstd's fastest level for replies | 0.15 core less |
 | The witness writes from its event loop | About 0.3 ms less. A stalled disk would then silence its heartbeats. `experiments/witness_append` has it as `--submit inline`. |
+| Waiting up to 1.5 ms for a late gateway, not 0.4 | 5.1 against 5.8 and 6.3 here, but 40 to 393 against 40 to 95 on slower cores. |
+| Two epochs in flight, on slower cores | 23 to 25, against 22 to 25 with four |
 | Link-time optimisation; half the client's threads | No change |
 
 ## The mistake that one machine hid
