@@ -38,6 +38,14 @@ int count_usable_cores() {
   return std::max(1, CPU_COUNT(&cores));
 }
 
+// Of a short file in /proc, read afresh. It is 0 if there is none.
+double second_number_in(const Fd& file) {
+  std::array<char, 64> text{};
+  double number = 0;
+  if (::pread(file.get(), text.data(), text.size() - 1, 0) > 0) std::sscanf(text.data(), "%*f %lf", &number);
+  return number;
+}
+
 }  // namespace
 
 void lower_priority() {
@@ -48,13 +56,7 @@ void lower_priority() {
 CpuWait::CpuWait() : statistics_(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
 
 // The file has the time on a core, the time waiting for one, and a count.
-Duration CpuWait::total() const {
-  std::array<char, 64> text{};
-  int64_t waited_ns = 0;
-  if (::pread(statistics_.get(), text.data(), text.size() - 1, 0) > 0)
-    std::sscanf(text.data(), "%*d %ld", &waited_ns);
-  return Duration(waited_ns);
-}
+Duration CpuWait::total() const { return Duration(static_cast<int64_t>(second_number_in(statistics_))); }
 
 CoreUse::CoreUse()
     : uptime_(::open("/proc/uptime", O_RDONLY | O_CLOEXEC)),
@@ -63,10 +65,7 @@ CoreUse::CoreUse()
 
 // The file's second number is all cores' idle time. /proc/stat has more, and can take a millisecond to read.
 double CoreUse::since_last_call(Time now) {
-  std::array<char, 64> text{};
-  double idle_seconds = 0;
-  if (::pread(uptime_.get(), text.data(), text.size() - 1, 0) > 0)
-    std::sscanf(text.data(), "%*f %lf", &idle_seconds);
+  const double idle_seconds = second_number_in(uptime_);
   const double idle_cores = (idle_seconds - std::exchange(idle_seconds_, idle_seconds)) /
                             to_seconds(now - std::exchange(called_, now));
   return (all_cores_ - idle_cores) / usable_cores_;
