@@ -23,7 +23,8 @@ constexpr Duration kTurnLimit = 2s;  // by then the primary may have a more urge
 // Hosts that this process could not reach lately. They go last, so that only one chooser waits for each.
 class SilentHosts {
  public:
-  void add(const HostInfo& host) {
+  void note(const HostInfo& host, const Error& error) {
+    if (error.code != EHOSTUNREACH) return;
     const std::lock_guard lock(mutex_);
     until_[host.address] = Clock::now() + kMemory;
   }
@@ -44,6 +45,11 @@ class SilentHosts {
   std::map<std::string, Time> until_;
 };
 
+SilentHosts& silent_hosts() {
+  static SilentHosts silent;
+  return silent;
+}
+
 // A short wait for a spare is better than a lasting load on a host that has its own rack to carry.
 bool is_as_good(const HostInfo& host, const HostInfo& busy, const Need& need) {
   return drawbacks(host, need) == drawbacks(busy, need) && host.standbys <= busy.standbys + kSimilarStandbys;
@@ -52,8 +58,7 @@ bool is_as_good(const HostInfo& host, const HostInfo& busy, const Need& need) {
 // Asks each host in turn. After one that is busy it asks only those that are as good, and fails with EBUSY.
 Result<protocol::Member> offer(Ranking ranking, const net::Security& security, const Need& need,
                                ByteView program, const std::stop_token& stop) {
-  static SilentHosts silent;
-  silent.move_last(ranking.hosts);
+  silent_hosts().move_last(ranking.hosts);
   std::vector<std::string> reasons;
   const HostInfo* busy = nullptr;
   for (const HostInfo& host : ranking.hosts) {
@@ -64,7 +69,7 @@ Result<protocol::Member> offer(Ranking ranking, const net::Security& security, c
         Client(security, host.address, stop).admit({need.spec, member, need.source, need.exposed}, program);
     if (admitted) return member;
     if (admitted.error().code == EBUSY && busy == nullptr) busy = &host;
-    if (admitted.error().code == EHOSTUNREACH) silent.add(host);
+    silent_hosts().note(host, admitted.error());
     if (reasons.size() < kMaxRefusalsShown) reasons.push_back(host.name + ": " + admitted.error().message);
   }
   if (busy != nullptr) {
@@ -95,6 +100,19 @@ Result<Ranking> rank_rack(directory::Directory& directory, const Need& need) {
   return ranking;
 }
 
+// The hosts other than `self`, by how likely they are to answer.
+std::vector<HostInfo> likeliest_first(std::vector<HostInfo> hosts, const protocol::Record& record,
+                                      const std::string& self) {
+  std::erase_if(hosts, [&](const HostInfo& host) { return host.name == self; });
+  std::ranges::shuffle(hosts, std::mt19937_64(random_id()));
+  const std::vector<protocol::Member> members = record.members();
+  std::ranges::partition(hosts, [&](const HostInfo& host) {
+    return std::ranges::count(members, host.name, &protocol::Member::host) == 0;
+  });
+  silent_hosts().move_last(hosts);
+  return hosts;
+}
+
 }  // namespace
 
 // Reading the whole fleet is the last resort, so that the cost of a repair does not grow with it.
@@ -107,19 +125,23 @@ Result<protocol::Member> place(directory::Directory& directory, const net::Secur
   return offer_until_its_turn(everywhere, security, need, program, stop);
 }
 
+// Only one host of the rack is asked before the whole fleet is read, since the rack may have failed as one.
 bool any_host_answers(directory::Directory& directory, const net::Security& security,
                       const protocol::Record& record, const std::string& self, const std::stop_token& stop) {
-  std::vector<HostInfo> hosts = directory.hosts().value_or(std::vector<HostInfo>());
-  std::erase_if(hosts, [&](const HostInfo& host) { return host.name == self; });
-  std::ranges::shuffle(hosts, std::mt19937_64(random_id()));
-  const std::vector<protocol::Member> members = record.members();
-  std::ranges::partition(hosts, [&](const HostInfo& host) {
-    return std::ranges::count(members, host.name, &protocol::Member::host) == 0;
-  });
-  hosts.resize(std::min(hosts.size(), kMaxHostsAsked));
-  return std::ranges::any_of(hosts, [&](const HostInfo& host) {
-    return Client(security, host.address, stop).report(record.spec.id, kAnswerTime).has_value();
-  });
+  const auto answers = [&](const HostInfo& host) {
+    const Result<HostReport> report =
+        Client(security, host.address, stop).report(record.spec.id, kAnswerTime);
+    if (!report) silent_hosts().note(host, report.error());
+    return report.has_value();
+  };
+  const auto any_answers_in = [&](const std::string& rack, size_t count) {
+    std::vector<HostInfo> hosts =
+        likeliest_first(directory.hosts(rack).value_or(std::vector<HostInfo>()), record, self);
+    hosts.resize(std::min(hosts.size(), count));
+    return std::ranges::any_of(hosts, answers);
+  };
+  return (!record.spec.rack.empty() && any_answers_in(record.spec.rack, 1)) ||
+         any_answers_in("", kMaxHostsAsked);
 }
 
 }  // namespace ccr::control

@@ -11,7 +11,8 @@ namespace ccr::control {
 Result<protocol::Member> place(directory::Directory& directory, const net::Security& security,
                                const Need& need, ByteView program, const std::stop_token& stop = {});
 
-// Whether any of a few hosts other than `self` answers. Those that the record names are asked last.
+// Whether any of a few hosts other than `self` answers. Those that the record names are asked late, and those
+// that were silent lately last.
 bool any_host_answers(directory::Directory& directory, const net::Security& security,
                       const protocol::Record& record, const std::string& self, const std::stop_token& stop);
 

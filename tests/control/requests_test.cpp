@@ -133,5 +133,39 @@ TEST_F(Requests, AStandbyWaitsForABusyHostInItsRackButLeavesAFullOne) {
   EXPECT_EQ(must(control::place(*etcd.directory, security, need, program)).host, "far");
 }
 
+TEST_F(Requests, CompanyIsSoughtInTheRackAndThenInTheFleet) {
+  const TestEtcd etcd;
+  MockHost far(security, "far");
+  host.info.rack = admission.spec.rack = "1";
+  far.info.rack = "2";
+  const auto near_listing = must(directory::Registration::start(*etcd.directory, host.info));
+  const auto far_listing = must(directory::Registration::start(*etcd.directory, far.info));
+  const auto has_company = [&] {
+    return control::any_host_answers(*etcd.directory, security, {.spec = admission.spec}, "self", {});
+  };
+  EXPECT_CALL(host, report).Times(10);
+  EXPECT_CALL(far, report).Times(1);
+  for (int search = 0; search < 10; ++search) EXPECT_TRUE(has_company());
+  host.close();
+  EXPECT_TRUE(has_company());
+  far.close();
+  EXPECT_FALSE(has_company());
+}
+
+TEST_F(Requests, CompanyIsNotSoughtAmongHostsThatWereSilent) {
+  const TestEtcd etcd;
+  std::list<MockHost> dead;
+  std::list<std::unique_ptr<directory::Registration>> listings;
+  for (int index = 0; index < 12; ++index) {
+    listings.push_back(must(directory::Registration::start(
+        *etcd.directory, dead.emplace_back(security, fmt::format("dead{}", index)).info)));
+  }
+  for (MockHost& each : dead) each.close();
+  ASSERT_FALSE(control::place(*etcd.directory, security, {admission.spec, Role::kStandby}, program));
+  listings.push_back(must(directory::Registration::start(*etcd.directory, host.info)));
+  for (int search = 0; search < 10; ++search)
+    EXPECT_TRUE(control::any_host_answers(*etcd.directory, security, {}, "self", {}));
+}
+
 }  // namespace
 }  // namespace ccr::testing
