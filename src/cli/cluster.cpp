@@ -1,9 +1,9 @@
 #include "cli/cluster.h"
 
 #include <atomic>
-#include <thread>
 
 #include "base/stop.h"
+#include "base/thread.h"
 #include "cli/terminal.h"
 
 namespace ccr::cli {
@@ -36,12 +36,10 @@ void Cluster::log_event(const std::string& workload, const std::string& text) co
 
 void in_parallel(size_t count, size_t width, const std::function<void(size_t)>& work) {
   std::atomic<size_t> next = 0;
-  std::vector<std::jthread> threads(std::min(count, width));
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
-      for (size_t index = next++; index < count; index = next++) work(index);
-    });
-  }
+  const auto take_turns = [&] {
+    for (size_t index = next++; index < count; index = next++) work(index);
+  };
+  if (!start_threads(std::min(count, width), take_turns)) take_turns();
 }
 
 Result<> run_jobs(size_t count, size_t width, const std::stop_token& stop,

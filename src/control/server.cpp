@@ -1,10 +1,9 @@
 #include "control/server.h"
 
-#include <thread>
-
 #include "base/hash.h"
 #include "base/json.h"
 #include "base/stop.h"
+#include "base/thread.h"
 #include "control/client.h"
 #include "net/blocking_link.h"
 
@@ -28,17 +27,20 @@ Result<Json> as_json(const Result<T>& result) {
 class Pulse {
  public:
   explicit Pulse(net::BlockingLink& link)
-      : thread_([this, &link](const std::stop_token& stop) {
+      : thread_(start_thread([this, &link](const std::stop_token& stop) {
           while (!caller_gone_ && sleep_unless_stopped(kPulseInterval, stop)) {
             caller_gone_ = !link.send_json({{"working", true}});
           }
-        }) {}
+        })) {}
 
+  Result<> started() const {
+    return thread_.map([](const std::jthread&) {});
+  }
   bool caller_gone() const { return caller_gone_; }
 
  private:
   std::atomic<bool> caller_gone_ = false;
-  std::jthread thread_;
+  Result<std::jthread> thread_;
 };
 
 bool is_hash(const std::string& text) {
@@ -52,12 +54,14 @@ Result<> fetch_program(net::BlockingLink& link, Handler& handler, const std::str
   const Bytes program = CCR_TRY(link.receive_large(kMaxProgramSize));
   if (sha256_hex(program) != hash) return fail("the program does not match its hash");
   const Pulse pulse(link);
+  CCR_TRY(pulse.started());
   return handler.store_program(hash, program);
 }
 
 Result<> admit(net::BlockingLink& link, Handler& handler, const Admission& admission) {
   CCR_TRY(fetch_program(link, handler, admission.spec.program_hash));
   const Pulse pulse(link);
+  CCR_TRY(pulse.started());
   return handler.admit(admission, [&] { return pulse.caller_gone(); });
 }
 
@@ -66,6 +70,7 @@ Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& req
   const auto workload = [&] { return request.at("workload").get<protocol::WorkloadId>(); };
   if (name == "admit") return as_json(admit(link, handler, request.at("admission")));
   const Pulse pulse(link);
+  CCR_TRY(pulse.started());
   if (name == "report") {
     return as_json(handler.report(request.at("workload").get<std::optional<protocol::WorkloadId>>()));
   }

@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "base/stop.h"
+#include "base/thread.h"
 #include "directory/etcd.h"
 #include "directory/keys.h"
 
@@ -62,7 +63,8 @@ class Registration::Keeper {
       std::this_thread::sleep_for(kRetryInterval);
     }
     keeper->alive_ = true;
-    keeper->thread_ = std::jthread([raw = keeper.get()](const std::stop_token& stop) { raw->run(stop); });
+    keeper->thread_ =
+        CCR_TRY(start_thread([raw = keeper.get()](const std::stop_token& stop) { raw->run(stop); }));
     return std::unique_ptr<Registration>(new Registration(std::move(keeper)));
   }
 

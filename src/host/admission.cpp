@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/stop.h"
+#include "base/thread.h"
 
 namespace ccr::host {
 namespace {
@@ -56,7 +57,8 @@ Result<> admit_witness(Services& services, Copies& copies, const control::Admiss
 
 void retry_or_give_up(Services& services, const std::function<void(const Path&)>& reopen,
                       std::string_view what, const Path& path, const Error& error) {
-  if (error.code == EBUSY || is_lack_of_room(error)) {  // busy: its last writer still waits for the disk
+  // Busy: its last writer still waits for the disk. Again: there was no thread for it.
+  if (error.code == EBUSY || error.code == EAGAIN || is_lack_of_room(error)) {
     spdlog::debug("cannot open the {} in {} yet: {}", what, path.string(), error.message);
     return services.workers.start([&services, &reopen, path] {
       if (sleep_unless_stopped(kAwaitRoomInterval, services.workers.stop_token())) reopen(path);
@@ -97,14 +99,23 @@ void reopen_witness(Services& services, Copies& copies, const Path& path) {
     return retry_or_give_up(services, services.reopen_witness, "witness copy", path, opened.error());
   const witness::Recovered& recovered = opened->recovered;
   spdlog::info("{}: reopened witness copy {:016x}", recovered.spec.name, recovered.member.id);
-  (void)copies.add(recovered.spec, recovered.member,
-                   [&](Copy& copy) { return copy.start_witness(std::move(opened->store), recovered); });
+  const Result<CopyRef> added = copies.add(recovered.spec, recovered.member, [&](Copy& copy) {
+    return copy.start_witness(std::move(opened->store), recovered);
+  });
+  if (!added && added.error().code == EAGAIN)
+    retry_or_give_up(services, services.reopen_witness, "witness copy", path, added.error());
 }
 
 void reopen_witnesses(Services& services, Copies& copies) {
   std::vector<std::jthread> openers;
-  for (const auto& folder : std::filesystem::directory_iterator(services.witness_folder()))
-    openers.emplace_back([&, path = folder.path()] { reopen_witness(services, copies, path); });
+  for (const auto& folder : std::filesystem::directory_iterator(services.witness_folder())) {
+    const auto open = [&, path = folder.path()] { reopen_witness(services, copies, path); };
+    if (Result<std::jthread> opener = start_thread(open)) {
+      openers.push_back(std::move(*opener));
+    } else {
+      open();
+    }
+  }
 }
 
 void reopen_bridge(Services& services, Copies& copies, const Path& path) {
@@ -112,8 +123,10 @@ void reopen_bridge(Services& services, Copies& copies, const Path& path) {
   if (!opened) return retry_or_give_up(services, services.hand_back, "bridge", path, opened.error());
   const witness::Recovered& recovered = opened->recovered;
   spdlog::info("{}: reopened bridge {:016x}", recovered.spec.name, recovered.member.id);
-  (void)copies.add(recovered.spec, recovered.member,
-                   [&](Copy& copy) { return copy.start_handback(*opened); });
+  const Result<CopyRef> added =
+      copies.add(recovered.spec, recovered.member, [&](Copy& copy) { return copy.start_handback(*opened); });
+  if (!added && added.error().code == EAGAIN)
+    retry_or_give_up(services, services.hand_back, "bridge", path, added.error());
 }
 
 void reopen_bridges(Services& services) {

@@ -10,9 +10,11 @@ Result<CopyRef> Copies::add(const protocol::Spec& spec, const protocol::Member& 
   if (find(member.id)) return fail("copy {:016x} is here already", member.id);
   std::promise<Result<CopyRef>> started;
   std::future<Result<CopyRef>> result = started.get_future();
-  services_.workers.start([this, spec, member, &start, started = std::move(started)]() mutable {
-    live(spec, member, start, std::move(started));
-  });
+  services_.workers.try_start(
+      [this, spec, member, &start, started = std::move(started)](const Result<>& thread) mutable {
+        if (!thread) return started.set_value(tl::unexpected(thread.error()));
+        live(spec, member, start, std::move(started));
+      });
   return result.get();
 }
 

@@ -37,10 +37,11 @@ void Copy::swap(const protocol::Record& record, int64_t expected_revision) {
 }
 
 void Copy::raise_floor(uint64_t generation, uint64_t progress) {
-  services_.workers.start([&directory = services_.directory, id = spec_.id, generation, progress] {
-    const Result<> raised = directory.raise_floor(id, generation, progress);
-    if (!raised) spdlog::debug("could not raise a floor: {}", raised.error().message);
-  });
+  services_.workers.try_start(
+      [&directory = services_.directory, id = spec_.id, generation, progress](const Result<>& thread) {
+        const Result<> raised = thread ? directory.raise_floor(id, generation, progress) : thread;
+        if (!raised) spdlog::debug("could not raise a floor: {}", raised.error().message);
+      });
 }
 
 void Copy::remember(const protocol::Record& record) {
@@ -144,11 +145,12 @@ void Copy::fetch(const protocol::Member& witness, protocol::Term term) {
 void Copy::note(const std::string& event) {
   spdlog::info("{}: {}", spec_.name, event);
   const auto unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-  services_.workers.start([&directory = services_.directory,
-                           logged = directory::LoggedEvent{spec_.name, member_.host, event, unix_ms}] {
-    const Result<> added = directory.add_event(logged);
-    if (!added) spdlog::debug("could not log an event in etcd: {}", added.error().message);
-  });
+  services_.workers.try_start(
+      [&directory = services_.directory,
+       logged = directory::LoggedEvent{spec_.name, member_.host, event, unix_ms}](const Result<>& thread) {
+        const Result<> added = thread ? directory.add_event(logged) : thread;
+        if (!added) spdlog::debug("could not log an event in etcd: {}", added.error().message);
+      });
 }
 
 }  // namespace ccr::host

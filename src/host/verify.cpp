@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/thread.h"
 #include "control/client.h"
 
 namespace ccr::host {
@@ -21,7 +22,7 @@ class ReplicaDigest {
     std::promise<Result<uint64_t>> answer;
     digest_ = answer.get_future();
     thread_ =
-        std::jthread([&services, replica, index, answer = std::move(answer)](std::stop_token stop) mutable {
+        start_thread([&services, replica, index, answer = std::move(answer)](std::stop_token stop) mutable {
           answer.set_value(
               control::Client(services.security, replica.address, std::move(stop)).digest(replica.id, index));
         });
@@ -29,6 +30,7 @@ class ReplicaDigest {
 
   // One whose disk hangs may never answer, but its primary drops it.
   control::CopyDigest collect(const CopyRef& primary) {
+    if (!thread_) return describe(replica_.host, replica_.role, tl::unexpected(thread_.error()));
     const auto is_recorded = [&](Copy& copy) -> Result<> {
       const auto& replicas = copy.node()->record().replicas;
       if (std::ranges::count(replicas, replica_.id, &protocol::Member::id) > 0) return {};
@@ -44,7 +46,7 @@ class ReplicaDigest {
  private:
   protocol::Member replica_;
   std::future<Result<uint64_t>> digest_;
-  std::jthread thread_;
+  Result<std::jthread> thread_;
 };
 
 // An epoch ends once the guest's callback has returned and its replicas have made room.

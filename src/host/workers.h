@@ -2,12 +2,12 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 #include <future>
 #include <mutex>
 #include <optional>
 #include <stop_token>
 #include <thread>
+#include <vector>
 
 #include "base/error.h"
 #include "net/loop.h"
@@ -17,18 +17,36 @@ namespace ccr::host {
 // Any thread may call.
 class Workers {
  public:
-  void start(net::Task work);  // on a new thread
+  void start(net::Task work);  // on a new thread, as soon as the system gives one
+
+  // For work that must not pile up, or that another thread waits for. `work` takes a Result<>. If that is an
+  // error, it got no thread of its own, and must not block.
+  template <typename Work>
+  void try_start(Work work) {
+    add({[held = std::make_shared<Work>(std::move(work))](const Result<>& started) { (*held)(started); }});
+  }
+
   std::stop_token stop_token() const { return stop_.get_token(); }
   void stop_and_wait();  // for all of them, and for any that they start
 
  private:
+  struct Job {
+    std::function<void(const Result<>&)> work;
+    bool can_wait = false;
+  };
+  using Jobs = std::vector<std::shared_ptr<Job>>;
+
+  void add(Job job);
   void spawn(const std::stop_token& stop);
+  bool launch(const std::shared_ptr<Job>& job);
+  void retire(Job& job);
 
   std::stop_source stop_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::deque<net::Task> waiting_;
+  Jobs waiting_;
   size_t unfinished_ = 0;
+  Time next_complaint_{};  // the spawner's own
   // Making a thread takes the process's mmap lock, which a resync may hold for long. No event loop waits for
   // it.
   std::jthread spawner_{std::bind_front(&Workers::spawn, this)};

@@ -13,6 +13,7 @@ Result<std::shared_ptr<Image>> Image::create(uint64_t size) {
   if (size == 0 || size % kBlockSize != 0 || size / kPageSize > UINT32_MAX) {
     return fail("an image cannot have {} bytes", size);
   }
+  CCR_TRY(prepare_disposal());
   Fd fd(::memfd_create("ccr-image", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!fd) return fail_errno("create an image");
   if (::ftruncate(fd.get(), static_cast<off_t>(size)) != 0) return fail_errno("size an image");

@@ -8,11 +8,10 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <thread>
-#include <vector>
 
 #include "base/bytes.h"
 #include "base/priority.h"
+#include "base/thread.h"
 
 namespace ccr::image {
 namespace {
@@ -23,10 +22,21 @@ constexpr uint64_t kBytesWorthAWorker = 32 * kMiB;  // more grow with the square
 
 class Disposer {
  public:
-  Disposer() { std::thread(&Disposer::run, this).detach(); }
+  static Disposer& instance() {
+    static auto* const disposer = new Disposer;  // never destroyed, so that an exit does not wait for it
+    return *disposer;
+  }
+
+  Result<> start() {
+    const std::lock_guard lock(mutex_);
+    if (!started_) CCR_TRY(start_detached_thread([this] { run(); }));
+    started_ = true;
+    return {};
+  }
 
   void add(std::shared_ptr<const void> owner) {
     const std::lock_guard lock(mutex_);
+    CCR_CHECK(started_);
     waiting_.push_back(std::move(owner));
     added_.notify_one();
   }
@@ -45,6 +55,7 @@ class Disposer {
   }
 
   std::mutex mutex_;
+  bool started_ = false;
   std::condition_variable added_;
   std::deque<std::shared_ptr<const void>> waiting_;
 };
@@ -70,15 +81,12 @@ Result<> repeat_in_parallel(Priority priority, const std::function<Result<bool>(
     while (more && *more && !failed) more = step();
     if (!more && !failed.exchange(true)) outcome = tl::unexpected(more.error());
   };
-  std::vector<std::jthread> threads(count);
-  for (std::jthread& thread : threads) thread = std::jthread(work);
-  threads.clear();
+  for (std::jthread& thread : CCR_TRY(start_threads(count, work))) thread.join();
   return outcome;
 }
 
-void dispose(std::shared_ptr<const void> owner) {
-  static auto* const disposer = new Disposer;  // never destroyed, so that an exit does not wait for it
-  disposer->add(std::move(owner));
-}
+Result<> prepare_disposal() { return Disposer::instance().start(); }
+
+void dispose(std::shared_ptr<const void> owner) { Disposer::instance().add(std::move(owner)); }
 
 }  // namespace ccr::image

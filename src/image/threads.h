@@ -15,12 +15,14 @@ size_t worker_count(uint64_t resident_bytes);
 
 enum class Priority : uint8_t { kNormal, kLow };
 
-// Calls `step` over and over on each of `count` new threads, until it returns false there, or fails
+// Calls `step` over and over on each of up to `count` new threads, until it returns false there, or fails
 // anywhere. Returns the first error.
 Result<> repeat_in_parallel(Priority priority, const std::function<Result<bool>()>& step,
                             size_t count = worker_count());
 
-// Drops a reference on the process's disposal thread, because its destructor may block for seconds.
+// Starts the process's disposal thread, unless it runs. Image::create calls it, so that no destructor has to.
+Result<> prepare_disposal();
+// Drops a reference on that thread, because its destructor may block for seconds.
 void dispose(std::shared_ptr<const void> owner);
 
 }  // namespace ccr::image

@@ -1,9 +1,9 @@
 #include "resync/sender.h"
 
 #include <algorithm>
-#include <thread>
 
 #include "base/priority.h"
+#include "base/thread.h"
 #include "image/pages.h"
 #include "image/threads.h"
 #include "resync/lane.h"
@@ -26,12 +26,11 @@ Sender::~Sender() = default;
 
 Result<> Sender::run() {
   Schedule& schedule = transfer_->schedule;
-  std::vector<std::jthread> lanes(image::worker_count(transfer_->total_bytes));
-  for (std::jthread& lane : lanes) {
-    lane = std::jthread([&] {
-      if (const Result<> ran = run_lane(); !ran) schedule.abort(ran.error());
-    });
-  }
+  const auto lane = [&] {
+    if (const Result<> ran = run_lane(); !ran) schedule.abort(ran.error());
+  };
+  const std::vector<std::jthread> lanes =
+      CCR_TRY(start_threads(image::worker_count(transfer_->total_bytes), lane));
   Result<> planned = plan(lanes.size());
   if (planned) {
     transfer_->done_bytes = transfer_->total_bytes;
