@@ -55,7 +55,9 @@ Result<directory::HostInfo> identify(const Services& services) {
 void route(Services& services, Copies& copies, Requests& requests, const nlohmann::json& hello,
            net::Incoming incoming) {
   if (hello.at("purpose") == control::kPurpose) {
-    return services.workers.start([&, link = net::BlockingLink::accept(std::move(incoming))]() mutable {
+    return services.workers.try_start([&, incoming = std::move(incoming)](const Result<>& thread) mutable {
+      if (!thread) return incoming.refuse(thread.error().message);
+      net::BlockingLink link = net::BlockingLink::accept(std::move(incoming));
       const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
       control::serve(link, requests);
     });

@@ -3,16 +3,18 @@
 import ctypes
 import errno
 import os
+import resource
 import shutil
 import signal
 import socket
 import subprocess
+import time
 
 import pytest
-from harness.control import Workload
+from harness.control import ROLES, Workload
 from harness.local_cluster import GATEWAYS, LocalCluster, free_ports
 from harness.processes import Process, program, run, signal_group
-from harness.scope import temporary_directory, wait_for
+from harness.scope import Failure, temporary_directory, wait_for
 from harness.usage import children
 
 AS_NOBODY = "setpriv --reuid=65534 --regid=65534 --clear-groups --pdeathsig keep" if os.geteuid() == 0 else ""
@@ -90,6 +92,30 @@ def test_delete_frees_the_name_the_port_and_the_copies(local, home):
     with pytest.raises(ConnectionRefusedError):
         socket.create_connection((GATEWAYS[0], port))
     assert redis(create(local, home, "ccr-kv"), "get", "key") == ""
+
+
+@pytest.mark.parametrize("role", ["primary", "standby"])
+def test_a_host_outlives_a_limit_on_tasks(local, home, role):
+    port = create(local, home, "ccr-kv")
+    before = local.control.status()["app"]
+    host = local.process(before[role])["pid"]
+    usual = resource.getrlimit(resource.RLIMIT_NPROC)[0]
+
+    def limit_tasks(count):
+        run([*AS_NOBODY.split(), "prlimit", f"--pid={host}", f"--nproc={count}:"])
+
+    limit_tasks(1)
+    with pytest.raises(Failure, match="cannot start a thread"):
+        local.control.verify("app")
+    for count in range(1, 31):  # for long enough that the host has errands of its own
+        assert redis(port, "incr", "n") == str(count)
+        time.sleep(0.2)
+    limit_tasks("unlimited" if usual == resource.RLIM_INFINITY else usual)
+
+    after = local.control.wait_until_protected(60)["app"]
+    assert [after[key] for key in ("term", *ROLES)] == [before[key] for key in ("term", *ROLES)]
+    fail_over(local)
+    assert redis(port, "get", "n") == "30"
 
 
 def assert_fails_in_one_line(command, words, **options):
