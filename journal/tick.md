@@ -92,7 +92,25 @@ A host now grows it before it serves, and logs any stall over 100 ms. That may b
 With twenty guests each workload also stalls for 10 to 30 ms every ten seconds or so, which sets the p99.9. With witnesses on tmpfs the longest wait is 14 ms, so the shared
 disk has a part in it. It was not traced further.
 
-Twenty `ccr verify` at once can still hold a standby's thread in `mmap` for about 100 ms.
+## Twenty verifies at once
+
+They held a standby's threads in `mmap`, and the first suspect was the table of hashes that a copy's thread maps. But `perf trace` showed the same waits in
+`madvise` for a new page, and in `mprotect` under `malloc`. By the `mmap_lock` tracepoints, the process's mmap lock was in use for 0.2 s in three rounds,
+while threads waited 60 s for it. Half of that was page faults, mostly of threads without a name of their own, such as the eighty that hash. Those have a low priority. The likely
+account is that the lock passes to one that is asleep, and all behind it wait until it gets a core.
+
+Each row is five rounds of twenty verifies, with 512 MiB resident, 15,000 requests a second and witnesses on tmpfs. The waits are the copies' threads' calls of over 3 ms.
+
+| The threads that hash | Longest wait, ms | Sum of waits, s | A round takes, s |
+|---|---|---|---|
+| Four new ones for each copy, all at once | 399 | 17.2 | 0.7 |
+| The same, with the table touched first | 410 | 12.0 | 0.75 |
+| The same, at normal priority | 100 | 3.0 | 0.6 |
+| A lasting pool of sixteen; with the table touched first | 305; 194 | 5.9; 2.6 | 0.8 |
+| **One copy at a time**, twice | 102, 49 | 1.7, 0.8 | 1.0 |
+| The same, with the table touched first | 40 | 0.7 | 0.95 |
+
+Taking turns is two lines, and ships. The wait is shorter, not gone: a copy's thread still shares that lock with every other.
 
 ## What would help next
 

@@ -45,7 +45,11 @@ DigestScan::DigestScan(std::shared_ptr<const Image> image, std::span<uint64_t> t
 
 DigestScan::~DigestScan() { dispose(std::move(owner_)); }
 
+// A process's scans take turns. Their threads queue for its mmap lock as they start, fault and end, and each
+// is slow to get a core when the lock comes to it. An event loop that allocates waits behind all of them.
 Result<> DigestScan::scan() {
+  static std::mutex one_at_a_time;
+  const std::lock_guard turn(one_at_a_time);
   std::mutex mutex;
   BlockNumber unclaimed = 0;
   const auto claim = [&] {
