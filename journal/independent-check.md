@@ -137,8 +137,9 @@ was up, and had lost only its memory. The manual's table allows the refusal, so 
 ### A host aborts when it cannot start a thread
 
 Seen once, as a finished scenario's process namespace was being removed: `terminate called after throwing an instance of
-'std::system_error'`, `Resource temporarily unavailable`. A limit on tasks would probably end a host and all its copies in the same way.
-That was not tried.
+'std::system_error'`, `Resource temporarily unavailable`. A limit on tasks ended a host and all its copies in the same way.
+`test_a_host_outlives_a_limit_on_tasks` now sets one. Waiting for a thread everywhere would deadlock, since a request holds one while it
+needs more. So only work that holds none waits, and the rest fails.
 
 ## The check again, after the work on the gateways and the narrow link
 

@@ -68,7 +68,13 @@ no gain of 0.2.0: version 0.1.0, run in turn with it on the same machines, gave 
 fleet, and the machines were others. Figures from two sets cannot be compared.
 
 One difference did show. Creating all 20 took 29 to 31 s, against 19 to 21 s on 0.1.0, with etcd's start included in both. The witness is now filled
-before the standby, which explains about 2.5 s. The rest was not traced.
+before the standby, which explains about 2.5 s.
+
+That order has a second effect. A standby host fills four copies at a time, except for workloads with no replica at all. In 0.1.0 a new workload had none,
+so all twenty went at once. Now it has a witness, and waits its turn. Where the senders are the limit, four do not keep the standby busy. On one machine, with one core for each
+primary's host, eight for the standby and 512 MiB resident, the standbys took 2.4 to 2.5 s in 0.1.0 and 3.5 s in five rounds in 0.2.0, and all of the creating 4.7 to 4.8 s
+against 5.7 to 6.3. A lone `ccr create` is no slower: 0.2 s with 16 MiB resident, and 2.3 s with 1 GiB, in both. The turns were kept, since they also bound what new workloads do to the
+live copies on that host. This was not tried again on separate machines.
 
 A request crosses the network four times, to the primary and back and to the replicas and back, which is 2.4 ms of the median's 3.9. Matchers
 with no replication cross it twice, and their p99 of 3.6 ms is already over a tenth of 34 ms. Twenty of them failed again: the tunnel

@@ -14,7 +14,7 @@ namespace {
 
 using protocol::Role;
 
-constexpr uint64_t kMaxResyncs = 4;  // more would end no sooner, and each would end later
+constexpr uint64_t kMaxResyncs = 4;  // the first end sooner, and the live copies here are disturbed less
 constexpr Duration kKeepUnusedProgram = 10min;
 
 bool is_holding(const control::CopyReport& report) {
