@@ -12,8 +12,9 @@ from harness import faults, monitor
 from harness.load import UNTIL_STOPPED, Load
 from harness.options import Fault, LinkDrop, Options
 from harness.probe import Probe
-from harness.processes import program, run
+from harness.processes import program
 from harness.rack import Bench, Floor, Rack, split_all
+from harness.room import file_system
 from harness.scope import Failure, Json, progress, temporary_directory
 
 FIRST_BURST_SECONDS = 2
@@ -34,7 +35,7 @@ def describe_machine(options: Options) -> Json:
         "cores": len(os.sched_getaffinity(0)),
         "kernel": os.uname().release,
         "load_average_before": os.getloadavg()[0],
-        "witness_filesystem": run(["findmnt", "-nfo", "FSTYPE", "-T", options.witness_dir]).strip(),
+        "witness_filesystem": file_system(options.witness_dir),
     }
 
 

@@ -15,10 +15,10 @@ from harness.experiment import Experiment
 from harness.load import slices_between
 from harness.options import Parser, parse_options, positive
 from harness.report import workloads_of
+from harness.room import GIB
 from harness.scope import Failure, Json
 
 LINK_GBIT = 25
-GIB = 1 << 30
 DROP_SECONDS = 0.7  # replies wait this long at most for a replica that is lost
 
 

@@ -234,6 +234,8 @@ def check(options: Options) -> None:
         raise Failure("--closed-loop sets its own rate, so it goes with neither --calibrate nor --burst")
     if options.link_drop and options.link_drop.at + options.link_drop.seconds >= options.seconds:
         raise Failure("--link-drop must end before --seconds does")
+    if not options.witness_dir.is_dir():
+        raise Failure(f"there is no directory {options.witness_dir}")
     for path in (options.json, options.plot):
         if path and not path.parent.is_dir():
             raise Failure(f"there is no directory {path.parent}")

@@ -104,6 +104,12 @@ def test_replicas_join_guests_whose_rings_are_never_empty(rack):
     finish(rack(*"--guests 0 --writers 2:noise:625MB --link 2Gbit --witness-dir tmpfs --seconds 0.5".split()))
 
 
+def test_a_rack_that_cannot_fit_is_refused_before_anything_starts(rack):
+    script = rack("--resident", "1000TiB")
+    (line,) = script.communicate()[0].splitlines()
+    assert script.returncode == 1 and "will need over" in line
+
+
 @needs_root
 def test_an_interrupted_rack_leaves_nothing(rack):
     script = rack()
