@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/fleet.h"
+#include "cli/jobs.h"
 #include "cli/lifecycle.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"

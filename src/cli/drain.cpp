@@ -1,6 +1,8 @@
 // `ccr drain`. A replica is replaced before it is given up, and a primary moves only while both are in sync.
+#include "cli/await.h"
 #include "cli/command.h"
 #include "cli/flags.h"
+#include "cli/jobs.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
 #include "control/ranking.h"

@@ -4,6 +4,8 @@
 
 #include "base/hash.h"
 #include "base/units.h"
+#include "cli/await.h"
+#include "cli/jobs.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
 

@@ -1,6 +1,8 @@
 // `ccr recover`: gathers the evidence, and carries out what recovery.h makes of it.
+#include "cli/await.h"
 #include "cli/command.h"
 #include "cli/flags.h"
+#include "cli/jobs.h"
 #include "cli/recovery.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "cli/await.h"
 #include "cli/terminal.h"
 
 namespace ccr::cli {

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "base/units.h"
-#include "cli/terminal.h"
+#include "cli/jobs.h"
 
 namespace ccr::cli {
 namespace {
@@ -13,11 +12,6 @@ using protocol::Role;
 
 constexpr size_t kMaxHostsAtOnce = 1024;
 constexpr Duration kReportLimit = 2s;
-constexpr Duration kPollInterval = 50ms;
-constexpr Duration kLongestPollInterval = 1s;  // hundreds may be waiting at once
-constexpr Duration kIdleLimit = 30s;
-constexpr Duration kQueuedResyncLimit = 3min;  // it may be waiting behind others
-constexpr Duration kRestoreLimit = 5min;       // a takeover from disk shows no progress
 
 Result<const control::CopyReport*> live_primary(const protocol::Record& record, const Reports& reports) {
   const std::string& host = record.primary.host;
@@ -86,32 +80,6 @@ std::map<protocol::WorkloadId, const control::CopyReport*> best_informed_copies(
     }
   }
   return best;
-}
-
-// Tells whether a workload is still getting anywhere.
-class Headway {
- public:
-  bool has_stalled(const WorkloadStatus& status) {
-    const auto& resync = status.report.resync;
-    const std::pair mark(status.record.version, resync ? resync->done_bytes : 0);
-    if (mark > best_) {
-      best_ = mark;
-      since_ = Clock::now();
-    }
-    const bool is_on_disk = status.record.replica(Role::kWitness) != nullptr || status.record.bridge;
-    const bool restoring = status.is(State::kDown) && is_on_disk;
-    return Clock::now() - since_ > (resync ? kQueuedResyncLimit : restoring ? kRestoreLimit : kIdleLimit);
-  }
-
- private:
-  std::pair<uint64_t, uint64_t> best_;
-  Time since_ = Clock::now();
-};
-
-std::string describe(const WorkloadStatus& status) {
-  const control::PrimaryReport& report = status.report;
-  if (report.resync) return describe_resync(*report.resync);
-  return fmt::format("{}{}{}", name_of(report.state), report.reason.empty() ? "" : ": ", report.reason);
 }
 
 }  // namespace
@@ -215,37 +183,6 @@ Result<std::vector<WorkloadStatus>> lost_workloads(const Cluster& cluster,
     lost.push_back(std::move(status));
   }
   return lost;
-}
-
-std::string describe_resync(const control::ResyncReport& resync) {
-  const uint64_t percent = resync.done_bytes * 100 / std::max<uint64_t>(resync.total_bytes, 1);
-  std::string text = fmt::format("copying to the {} on {}: {}% of {}", name_of(resync.role), resync.host,
-                                 std::min<uint64_t>(percent, 100), format_size(resync.total_bytes));
-  if (resync.seconds_left <= 0 || resync.seconds_left > 1e6) return text;
-  const std::chrono::seconds left(static_cast<int64_t>(std::ceil(resync.seconds_left)));
-  return fmt::format("{}, {} left", text, format_duration(left));
-}
-
-Result<WorkloadStatus> await(const Cluster& cluster, const protocol::Spec& spec, std::string_view goal,
-                             const Step& step) {
-  Headway headway;
-  const Time began = Clock::now();
-  while (true) {
-    WorkloadStatus status = CCR_TRY(status_of(cluster, spec));
-    if (cluster.stop.stop_requested()) return fail("interrupted");
-    if (CCR_TRY(step(status))) return status;
-    if (!status.record.halted.empty() || headway.has_stalled(status)) {
-      return fail("{} is not yet {}, and is getting no further ({})", spec.name, goal, describe(status));
-    }
-    show_progress(spec.name + ": " + describe(status));
-    CCR_TRY(
-        cluster.pause(std::clamp<Duration>((Clock::now() - began) / 8, kPollInterval, kLongestPollInterval)));
-  }
-}
-
-Result<WorkloadStatus> await_protected(const Cluster& cluster, const protocol::Spec& spec) {
-  return await(cluster, spec, "protected",
-               [](const WorkloadStatus& now) { return now.is(State::kProtected); });
 }
 
 }  // namespace ccr::cli

@@ -43,13 +43,4 @@ Result<std::vector<WorkloadStatus>> lost_workloads(const Cluster& cluster,
                                                    const std::vector<protocol::Record>& records,
                                                    const Reports& reports, const std::string& name);
 
-std::string describe_resync(const control::ResyncReport& resync);
-
-// Shows progress, and calls `step` with each new status until it returns true. Gives up on a workload that
-// is halted or has stopped getting anywhere; `goal` completes the sentence "NAME is not yet ...".
-using Step = std::function<Result<bool>(const WorkloadStatus&)>;
-Result<WorkloadStatus> await(const Cluster& cluster, const protocol::Spec& spec, std::string_view goal,
-                             const Step& step);
-Result<WorkloadStatus> await_protected(const Cluster& cluster, const protocol::Spec& spec);
-
 }  // namespace ccr::cli

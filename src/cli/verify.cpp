@@ -1,4 +1,5 @@
 // `ccr verify`.
+#include "cli/await.h"
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/survey.h"

@@ -1,4 +1,5 @@
 // `ccr create`, `delete` and `switchover`.
+#include "cli/await.h"
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/lifecycle.h"

@@ -1,0 +1,17 @@
+// Does the same for many hosts or workloads at once. Blocks; any thread may call.
+#pragma once
+
+#include <functional>
+#include <stop_token>
+
+#include "base/error.h"
+
+namespace ccr::cli {
+
+// Calls `work` with each number below `count`, on up to `width` threads.
+void in_parallel(size_t count, size_t width, const std::function<void(size_t)>& work);
+// The same, until interrupted. One failure is the result; several are shown as they happen, and counted.
+Result<> run_jobs(size_t count, size_t width, const std::stop_token& stop,
+                  const std::function<Result<>(size_t)>& job);
+
+}  // namespace ccr::cli
