@@ -72,7 +72,7 @@ before the standby, which explains about 2.5 s.
 
 That order has a second effect. A standby host fills four copies at a time, except for workloads with no replica at all. In 0.1.0 a new workload had none,
 so all twenty went at once. Now it has a witness, and waits its turn. Where the senders are the limit, four do not keep the standby busy. On one machine, with one core for each
-primary's host, eight for the standby and 512 MiB resident, the standbys took 2.4 to 2.5 s in 0.1.0 and 3.5 s in five rounds in 0.2.0, and all of the creating 4.7 to 4.8 s
+primary's host, eight for the standby and 512 MiB resident, the standbys took 2.4 to 2.5 s in 0.1.0 and 3.5 to 3.6 s in five rounds in 0.2.0, and all of the creating 4.7 to 4.8 s
 against 5.7 to 6.3. A lone `ccr create` is no slower: 0.2 s with 16 MiB resident, and 2.3 s with 1 GiB, in both. The turns were kept, since they also bound what new workloads do to the
 live copies on that host. This was not tried again on separate machines.
 
