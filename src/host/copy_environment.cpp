@@ -5,6 +5,7 @@
 #include "control/placement.h"
 #include "host/copy.h"
 #include "host/homing.h"
+#include "peers/pulses.h"
 
 namespace ccr::host {
 namespace {
@@ -92,6 +93,12 @@ void Copy::run_guest() {
   if (node_->takeover_cause().empty()) return;
   tenure_.failover = {to_seconds(std::chrono::system_clock::now().time_since_epoch()),
                       node_->takeover_cause()};
+}
+
+void Copy::send_pulse(const protocol::Member& to, const protocol::Pulse& pulse) {
+  if (const Result<net::Address> address = net::Address::parse(to.address)) {
+    services_.datagrams->send(*address, peers::encode({member_.id, to.id, pulse}));
+  }
 }
 
 void Copy::place(const protocol::HostWish& wish) {

@@ -1,6 +1,7 @@
 #include "host/host.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
@@ -11,6 +12,7 @@
 #include "host/homing.h"
 #include "host/requests.h"
 #include "metrics/server.h"
+#include "peers/pulses.h"
 
 namespace ccr::host {
 namespace {
@@ -69,7 +71,21 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
   });
 }
 
+void route_pulse(Copies& copies, ByteView datagram) {
+  const std::optional<peers::AddressedPulse> arrived = peers::decode_pulse(datagram);
+  const std::optional<CopyRef> target = arrived ? copies.find(arrived->to) : std::nullopt;
+  if (!target) return;
+  target->post([addressed = *arrived](Copy& copy) {
+    if (protocol::Node* node = copy.node()) node->on_pulse(addressed.from, addressed.pulse, Clock::now());
+  });
+}
+
 Result<> serve(Services& services, Copies& copies, Requests& requests, const std::stop_token& stop) {
+  services.datagrams = CCR_TRY(net::Datagrams::open(services.options.listen, services.security));
+  const std::jthread pulses([&](const std::stop_token& end) {
+    ::pthread_setname_np(::pthread_self(), "pulses");
+    services.datagrams->receive(std::bind_front(route_pulse, std::ref(copies)), end);
+  });
   reopen_witnesses(services, copies);  // before listening: a refusal tells a primary that the copy is gone
   reopen_bridges(services);
   const auto server = CCR_TRY(net::Server::start(

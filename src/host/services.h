@@ -6,6 +6,7 @@
 #include "host/memory_budget.h"
 #include "host/shared_link.h"
 #include "host/workers.h"
+#include "net/datagrams.h"
 #include "witness/store.h"
 
 namespace ccr::host {
@@ -18,6 +19,7 @@ struct Services {
   const net::Security& security;
   MemoryBudget memory{options.memory_bytes, options.overcommit};
   SharedLink link{options.uplink_bytes_per_second};
+  std::optional<net::Datagrams> datagrams{};  // from before the first copy
   GuestLogs logs{};
   std::function<void(const Path&)> hand_back{};  // makes a copy of a bridge that no primary writes; blocks
   std::function<void(const Path&)> reopen_witness{};  // the same for a witness whose disk was full

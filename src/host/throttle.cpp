@@ -21,7 +21,7 @@ constexpr double kMaxStalledQueueBytes = 512 * kKiB;
 constexpr Duration kLongestEpoch = 100ms;
 // An epoch that fits the ring is encoded while the guest runs on.
 constexpr double kEpochRawBytes = kMiB;
-constexpr double kMinEpochPages = 16;
+constexpr double kMinEpochPages = 4;
 constexpr double kMixMemory = 0.75;
 
 constexpr Duration kPeriod = 100ms;

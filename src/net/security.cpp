@@ -21,6 +21,7 @@ using Digest = std::array<uint8_t, 32>;
 struct Key {
   Digest identity;  // sent in the clear, so that the acceptor knows which of its secrets is meant
   Digest secret;
+  Digest signer;
 };
 
 Digest derive(ByteView secret, std::string_view label) {
@@ -36,9 +37,16 @@ Result<Key> read_key(const Path& file) {
     return fail("the secret file {} is too short: it has {} bytes, and needs at least {} random ones",
                 file.string(), secret.size(), kMinSecretSize);
   }
-  const Key key{derive(secret, "ccr link identity"), derive(secret, "ccr link key")};
+  const Key key{derive(secret, "ccr link identity"), derive(secret, "ccr link key"),
+                derive(secret, "ccr datagram key")};
   OPENSSL_cleanse(secret.data(), secret.size());
   return key;
+}
+
+Signature signature_of(const Key& key, ByteView message) {
+  Signature signature;
+  std::copy_n(derive(key.signer, as_text(message)).begin(), signature.size(), signature.begin());
+  return signature;
 }
 
 // OpenSSL takes an external pre-shared key in the form of a session to resume.
@@ -75,6 +83,24 @@ class Security::Context {
     return tls;
   }
 
+  // While the file is missing or unreadable, its last contents stand.
+  Key current_key() {
+    const Result<Key> key = read_key(file_);
+    const std::lock_guard lock(mutex_);
+    if (key) last_key_ = *key;
+    return last_key_;
+  }
+
+  // A secret moves from F.next to F to F.old. Reading in that order cannot miss one that is moving.
+  std::optional<Key> accepted_key(const std::predicate<Key> auto& matches) {
+    const std::array<Result<Key>, 3> keys = {read_key(file_.string() + ".next"), current_key(),
+                                             read_key(file_.string() + ".old")};
+    for (const Result<Key>& key : keys) {
+      if (key && matches(*key)) return *key;
+    }
+    return std::nullopt;
+  }
+
  private:
   static Context& of(SSL* tls) { return *static_cast<Context*>(SSL_get_app_data(tls)); }
 
@@ -90,27 +116,10 @@ class Security::Context {
   }
 
   static int find_key(SSL* tls, const uint8_t* identity, size_t size, SSL_SESSION** session) {
-    const std::optional<Key> key = of(tls).accepted_key({identity, size});
+    const std::optional<Key> key = of(tls).accepted_key(
+        [&](const Key& one) { return std::ranges::equal(one.identity, ByteView(identity, size)); });
     *session = key ? session_for(tls, *key) : nullptr;
     return 1;
-  }
-
-  // While the file is missing or unreadable, its last contents stand.
-  Key current_key() {
-    const Result<Key> key = read_key(file_);
-    const std::lock_guard lock(mutex_);
-    if (key) last_key_ = *key;
-    return last_key_;
-  }
-
-  // A secret moves from F.next to F to F.old. Reading in that order cannot miss one that is moving.
-  std::optional<Key> accepted_key(ByteView identity) {
-    const std::array<Result<Key>, 3> keys = {read_key(file_.string() + ".next"), current_key(),
-                                             read_key(file_.string() + ".old")};
-    for (const Result<Key>& key : keys) {
-      if (key && std::ranges::equal(key->identity, identity)) return *key;
-    }
-    return std::nullopt;
   }
 
   const Path file_;
@@ -127,5 +136,14 @@ Result<Security> Security::load(const Path& secret_file) {
 }
 
 Tls Security::new_tls() const { return context_->new_tls(); }
+
+Signature Security::sign(ByteView message) const { return signature_of(context_->current_key(), message); }
+
+bool Security::accepts(ByteView message, ByteView signature) const {
+  const auto matches = [&](const Key& key) {
+    return CRYPTO_memcmp(signature_of(key, message).data(), signature.data(), signature.size()) == 0;
+  };
+  return signature.size() == sizeof(Signature) && context_->accepted_key(matches);
+}
 
 }  // namespace ccr::net

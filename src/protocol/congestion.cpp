@@ -7,11 +7,9 @@
 namespace ccr::protocol {
 namespace {
 
-constexpr Duration kUsualDelay = 25ms;  // a busy machine adds this much
 constexpr Duration kRememberFor = 2s;
 // A primary that is cut off one way repeats packets too, and its failover must stay well within a second.
 constexpr Duration kLongestPatience = 600ms;
-constexpr Duration kReprieve = 2s;
 constexpr int kGrowth = 10;  // from one heartbeat to the next, on a link that has a tenth of the need
 
 }  // namespace

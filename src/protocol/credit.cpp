@@ -62,7 +62,7 @@ void Allowance::on_acknowledged(uint64_t bytes, Time now) {
   sample_ran_dry_ = limit_ == Limit::kNone;
 }
 
-bool Allowance::spend(uint64_t bytes, uint64_t unacknowledged_bytes, Time now) {
+bool Allowance::spend(uint64_t bytes, uint64_t unacknowledged_bytes, Time now, uint64_t max_window_bytes) {
   const double earned = rate() * to_seconds(now - std::exchange(balanced_, now));
   // Small windows may open for all at once, and must not let out a burst of savings.
   const double savings = std::min(rate() * to_seconds(kSavings), static_cast<double>(credit_.window_bytes));
@@ -70,7 +70,7 @@ bool Allowance::spend(uint64_t bytes, uint64_t unacknowledged_bytes, Time now) {
                               std::max(kMinSavingsBytes, savings));
   if (limit_ == Limit::kRate) hungry_until_ = now + 2 * kSavings;
 
-  if (unacknowledged_bytes >= window_bytes()) {
+  if (unacknowledged_bytes >= std::min(window_bytes(), max_window_bytes)) {
     limit_ = Limit::kWindow;
   } else {
     limit_ = balance_bytes_ < 0 ? Limit::kRate : Limit::kNone;

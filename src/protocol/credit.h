@@ -27,7 +27,7 @@ class Allowance {
   void on_acknowledged(uint64_t bytes, Time now);
 
   // Takes the credit for the next entry, unless that must wait.
-  bool spend(uint64_t bytes, uint64_t unacknowledged_bytes, Time now);
+  bool spend(uint64_t bytes, uint64_t unacknowledged_bytes, Time now, uint64_t max_window_bytes = UINT64_MAX);
   void on_drained();  // no entry waits
 
   Limit limit() const { return limit_; }  // that the next entry waits for

@@ -56,8 +56,9 @@ class Environment {
   virtual bool push_event(const Event& event) = 0;  // false if there is no room now
 
   // Other hosts.
-  virtual void place(const HostWish& wish) = 0;  // on_placed; one at a time
-  virtual void seek_company() = 0;               // does any other host answer? Tell on_company.
+  virtual void send_pulse(const Member& to, const Pulse& pulse) = 0;  // its on_pulse, unless that is lost
+  virtual void place(const HostWish& wish) = 0;                       // on_placed; one at a time
+  virtual void seek_company() = 0;  // does any other host answer? Tell on_company.
   // The target gets on_seeded and on_filled, and then this end on_resynced. One at a time.
   virtual void start_resync(const Member& target, const Checkpoint& start) = 0;
   virtual void cancel_resync() = 0;

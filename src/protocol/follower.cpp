@@ -1,13 +1,6 @@
 #include "protocol/follower.h"
 
 namespace ccr::protocol {
-namespace {
-
-// While the lease has lapsed nothing can be released, and more entries would only lengthen the queue that
-// the heartbeats stand in.
-constexpr uint64_t kLapsedWindowBytes = 8 * kKiB;
-
-}  // namespace
 
 Follower::Follower(Network& network, Member member, Index held, Time now)
     : network_(&network), member_(std::move(member)), held_(held), heard_(now), progressed_(now) {
@@ -29,14 +22,19 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   gone_ = false;
   readiness_ = ack.readiness;
   wanted_ = ack.wanted;
-  starved_ = ack.reconciled && !ack.writing && ack.credit.window_bytes > 0;
+  const bool starved = ack.reconciled && !ack.writing && ack.credit.window_bytes > 0;
+  if (std::exchange(starved_, starved) && !starved && gauge_.is_full(now)) fed_ = now;
+  const Time sent = std::min(now, Time(Duration(ack.stamp)));
+  gauge_.on_ack(sent, now);
   if (!ack.reconciled && reconciled_) next_ = 0;  // it has restarted, which an idle link would never show
   if (!ack.reconciled || ack.stored > log.last().index) return;
   reconciled_ = true;
   allowance_.on_credit(ack.credit);
-  lease_from_ = std::max(lease_from_, std::min(now, Time(Duration(ack.stamp))));
+  lease_from_ = std::max(lease_from_, sent);
   if (ack.stored <= held_) return;
-  allowance_.on_acknowledged(log.bytes_between(held_, ack.stored), now);
+  const uint64_t bytes = log.bytes_between(held_, ack.stored);
+  allowance_.on_acknowledged(bytes, now);
+  gauge_.on_stored(bytes);
   held_ = ack.stored;
   progressed_ = now;
 }
@@ -44,6 +42,10 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
 void Follower::on_opened(const Opened& opened, const Log& log) {
   // An answer to an earlier Open may be out of date. Then entries are sent twice, which is harmless.
   if (next_ == 0 && opened.last <= log.last().index) next_ = std::max(opened.last, held_) + 1;
+}
+
+void Follower::on_echo(uint64_t stamp, Time now) {
+  if (gauge_.on_echo(Time(Duration(stamp)), now)) heard_ = now;
 }
 
 void Follower::on_link_lost(Lane lane, Loss loss) {
@@ -68,10 +70,10 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
     next_open_ = now + kRetryInterval;
     return network_->send(member_.id, Lane::kData, Open{heartbeat.term, log.history(), held_});
   }
+  const uint64_t window = gauge_.window_bytes(awaited() && !within_lease(now));
   for (; next_ <= last; ++next_) {
     const uint64_t in_flight = log.bytes_between(held_, next_ - 1);
-    if (awaited() && !within_lease(now) && in_flight >= kLapsedWindowBytes) return;
-    if (!allowance_.spend(log.bytes_between(next_ - 1, next_), in_flight, now)) return;
+    if (!allowance_.spend(log.bytes_between(next_ - 1, next_), in_flight, now, window)) return;
     network_->send(member_.id, Lane::kData,
                    Append{heartbeat, allowance_.hungry(now), next_ == digest_at, log.entry(next_)});
     stamped_ = now;
@@ -96,9 +98,13 @@ Time Follower::hurried_heartbeat_due() const {
 std::string Follower::failure(Time now, Duration patience) const {
   if (!broken_.empty()) return broken_;
   if (gone_) return "its process is gone";
-  if (now - heard_ >= patience) return "it stopped answering";
-  if (now - progressed_ < (starved_ ? std::max(patience, kDropStarvedAfter) : patience)) return "";
-  return starved_ ? "no epoch gets through to it" : "it stopped storing epochs";
+  if (is_silent(now, patience)) return "it stopped answering";
+  const bool queued = gauge_.is_full(now);
+  if (!starved_ && (!queued || within_lease(now))) {
+    return now - std::max(progressed_, fed_) < patience ? "" : "it stopped storing epochs";
+  }
+  const Duration limit = std::max(patience, queued ? kDropQueuedAfter : kDropStarvedAfter);
+  return now - progressed_ < limit ? "" : "no epoch gets through to it";
 }
 
 bool Follower::within_lease(Time now) const {

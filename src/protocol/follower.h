@@ -1,8 +1,8 @@
 // What a primary knows of one replica, and the flow of entries to it.
 #pragma once
 
+#include "protocol/link_gauge.h"
 #include "protocol/messages.h"
-#include "protocol/timing.h"
 
 namespace ccr::protocol {
 
@@ -12,6 +12,7 @@ class Follower {
   Follower(Network& network, Member member, Index held, Time now);
 
   void on_message(const Message& message, const Log& log, Time now);  // of the primary's term
+  void on_echo(uint64_t stamp, Time now);
   void on_link_lost(Lane lane, Loss loss);
   void give_up(std::string reason) { broken_ = std::move(reason); }
   void forgive(Duration stall);
@@ -20,9 +21,13 @@ class Follower {
   void keep_waiting(Time now) { progressed_ = now; }  // in place of that, and not its fault
   void send_heartbeat(const Heartbeat& heartbeat, Time now);
   Time hurried_heartbeat_due() const;
+  Time pulse_due() const { return awaited() && broken_.empty() ? gauge_.pulse_due() : Time::max(); }
+  void on_pulse_sent(Time now) { gauge_.on_pulse(now); }
 
   // Why it should be dropped, or empty. One that is only slow or silent may yet recover.
   std::string failure(Time now, Duration patience) const;
+  bool is_silent(Time now, Duration patience) const { return now - heard_ >= gauge_.patience(patience); }
+  bool is_behind_queue(Time now) const { return gauge_.is_full(now); }
   bool within_lease(Time now) const;  // it has reconciled, and answered something sent that recently
 
   const Member& member() const { return member_; }
@@ -53,6 +58,7 @@ class Follower {
   Index held_;
   Index next_ = 0;  // to send; 0 until it has answered an Open
   Allowance allowance_;
+  LinkGauge gauge_;
   bool reconciled_ = false;
   Readiness readiness_ = Readiness::kNoGuest;
   bool wanted_ = false;
@@ -63,6 +69,7 @@ class Follower {
   Time lease_from_{};
   Time heard_;
   Time progressed_;
+  Time fed_{};  // when it last stopped being starved
   Time next_open_{};
   Time stamped_{};  // when it was last sent a heartbeat, alone or on an entry
 };

@@ -157,6 +157,16 @@ void encode(const Message& message, Bytes& out);
 ByteView encode_head(const Message& message, Bytes& out);
 Result<Message> decode(ByteView frame);
 
+// A primary's sign of life while a replica's answers are overdue, or that replica's echo of it. It goes
+// outside the links, because TCP stops sending when its acknowledgements stand in a queue. It renews no
+// lease.
+struct Pulse {
+  enum class Kind : uint8_t { kWell, kStuck, kEcho };
+  Kind kind = Kind::kWell;
+  Term term = 0;
+  uint64_t stamp = 0;  // as in a Heartbeat
+};
+
 // How a link ended.
 enum class Loss : uint8_t {
   kUnknown,

@@ -28,6 +28,7 @@ class Node {
   void start_handing_back(BridgeSummary summary, Time now);
 
   void on_message(PeerId from, Lane lane, const Message& message, Time now);
+  void on_pulse(CopyId from, const Pulse& pulse, Time now);
   void on_link_lost(PeerId peer, Lane lane, Loss loss, Time now);
   void on_lookup(const Result<Lookup>& lookup, Time now);
   void on_placed(const Result<Member>& member, Time now);

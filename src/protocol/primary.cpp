@@ -86,6 +86,12 @@ void Primary::on_replica_message(Follower& follower, const Message& message, Tim
   follower.on_message(message, holding_.log, now);
 }
 
+void Primary::on_echo(CopyId from, const Pulse& echo, Time now) {
+  if (Follower* follower = replicas_.find(from); follower != nullptr && echo.term == term_) {
+    follower->on_echo(echo.stamp, now);
+  }
+}
+
 void Primary::on_hello(GatewayId id, const Hello& hello, Time now) {
   const uint64_t generation = context_.record().generation;
   if (hello.generation == generation && hello.progress_term < term_ && hello.progress > inherited_progress_) {
@@ -195,7 +201,7 @@ Time Primary::tick(Time now) {
   }
   Time due = now < lease_free_ ? std::min(lease_free_, next_heartbeat_) : next_heartbeat_;
   for (const Follower& follower : replicas_.followers()) {
-    due = std::min(due, follower.hurried_heartbeat_due());
+    due = std::min({due, follower.hurried_heartbeat_due(), follower.pulse_due()});
     // One that is past belongs to a follower that waits for something else now.
     if (const Time credited = follower.allowance().due(); credited > now) due = std::min(due, credited);
   }
@@ -213,7 +219,8 @@ bool Primary::release(Time now) {
 }
 
 bool Primary::is_out_of_reach(Time now) {
-  return now - started_ >= kStuckAfter && gateways_.count_heard(kGatewayAbsentAfter, now) == 0 &&
+  return now - started_ >= kStuckAfter && gateways_.count_heard(kOutOfReachAfter, now) == 0 &&
+         !replicas_.is_behind_queue(now) &&
          std::ranges::any_of(replicas_.followers(),
                              [](const Follower& one) { return one.recorded && one.wanted(); });
 }
@@ -244,6 +251,11 @@ void Primary::send_to_replicas(Time now) {
       follower.send_entries(holding_.log, heartbeat, digest_at_, now);
     }
     if (beats || now >= follower.hurried_heartbeat_due()) follower.send_heartbeat(heartbeat, now);
+    if (now >= follower.pulse_due()) {
+      const Pulse::Kind kind = heartbeat.stuck ? Pulse::Kind::kStuck : Pulse::Kind::kWell;
+      context_.environment.send_pulse(follower.member(), {kind, term_, heartbeat.stamp});
+      follower.on_pulse_sent(now);
+    }
   }
 }
 

@@ -289,14 +289,20 @@ bool ReplicaSet::all_answer(Time now) const {
 }
 
 bool ReplicaSet::is_stuck(Time now) const {
-  const auto is_silent = [&](const Follower& follower) {
-    return now - follower.heard() >= kDropReplicaAfter;
-  };
+  const auto is_silent = [&](const Follower& one) { return one.is_silent(now, kDeafAfter); };
   const auto has_failed = [&](const Follower& one) { return one.awaited() && !failure(one, now).empty(); };
   const bool needs_swap =
       std::ranges::any_of(followers_, has_failed) || (bridge_.has_failed() && awaits_bridge());
-  return std::ranges::all_of(followers_, is_silent) || (needs_swap && context_.keeper.is_cut_off(now)) ||
-         is_stranded(now);
+  const bool lacks_etcd = needs_swap && context_.keeper.is_cut_off(now) && !is_behind_queue(now);
+  return std::ranges::all_of(followers_, is_silent) || lacks_etcd || is_stranded(now);
+}
+
+bool ReplicaSet::is_behind_queue(Time now) const {
+  const auto is_clear = [&](const Follower& one) {
+    return one.recorded && is_elsewhere(one) && !one.is_behind_queue(now) && !one.is_silent(now, kDeafAfter);
+  };
+  const auto is_queued = [&](const Follower& one) { return one.is_behind_queue(now); };
+  return std::ranges::any_of(followers_, is_queued) && std::ranges::none_of(followers_, is_clear);
 }
 
 bool ReplicaSet::is_stranded(Time now) const { return inherits_bridge() && context_.keeper.is_cut_off(now); }

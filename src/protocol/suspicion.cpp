@@ -18,7 +18,17 @@ void Suspicion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
   yielded_ = heartbeat.yield;
 }
 
+bool Suspicion::on_pulse(const Pulse& pulse, Time now) {
+  if (pulse.stamp <= pulse_stamp_) return false;
+  pulse_stamp_ = pulse.stamp;
+  // It may have been overtaken by the news that its sender is gone.
+  if (!gone_)
+    on_heartbeat({.stamp = pulse.stamp, .stuck = pulse.kind == Pulse::Kind::kStuck, .yield = yielded_}, now);
+  return true;
+}
+
 void Suspicion::on_new_term(Time now) {
+  pulse_stamp_ = 0;
   heard_ = now;
   congestion_ = {};
   probing_ = gone_ = yielded_ = witness_agrees_ = witness_answered_ = false;

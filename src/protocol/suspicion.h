@@ -13,6 +13,7 @@ class Suspicion {
 
   void on_addressed(Time now) { addressed_ = now; }
   void on_heartbeat(const Heartbeat& heartbeat, Time now);
+  bool on_pulse(const Pulse& pulse, Time now);  // false if a later one has come, or this one already
   void on_new_term(Time now);
   void on_answer(PeerId from, const Answer& answer);
   void on_link_lost(PeerId peer, Lane lane, Loss loss);
@@ -35,6 +36,7 @@ class Suspicion {
   Context context_;
   Time heard_;
   Time addressed_{};
+  uint64_t pulse_stamp_ = 0;
   Time next_question_{};
   Congestion congestion_;
   bool probing_ = false;  // a link from the primary closed, and redialing will show whether it is gone

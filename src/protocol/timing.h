@@ -19,13 +19,19 @@ inline constexpr Duration kTakeOverAfter = 200ms;       // if the witness hears 
 inline constexpr Duration kTakeOverAloneAfter = 750ms;  // a live primary has dropped its standby by then
 inline constexpr Duration kRestoreAfter = 1500ms;       // the standby has had its turn by then
 
+inline constexpr Duration kUsualDelay = 25ms;  // a busy machine adds this much to a message
+inline constexpr Duration kReprieve = 2s;  // more silence is allowed after a message too late for the lease
+
 inline constexpr Duration kDropReplicaAfter = 500ms;
 inline constexpr Duration kOpenBridgeAfter = 250ms;  // so that it is ready, or soon given up, by the drop
 inline constexpr Duration kBridgeLongAfter = 30s;    // then a witness on the primary's own host will do
 inline constexpr Duration kDropStarvedAfter = 2s;    // it answers, but entries are slow to cross a full link
+inline constexpr Duration kDropQueuedAfter = 5s;     // the same, and echoes show a queue on that link
 inline constexpr Duration kDropRecruitAfter = 5s;    // while it delays nobody
 inline constexpr Duration kReopenAfter = 100ms;
-inline constexpr Duration kStuckAfter = 1s;  // a primary that cannot serve for this long invites a takeover
+inline constexpr Duration kStuckAfter = 1s;    // a primary that cannot serve for this long invites a takeover
+inline constexpr Duration kDeafAfter = 400ms;  // so does one that hears no replica
+inline constexpr Duration kOutOfReachAfter = 600ms;  // or no gateway, while one is looking for it
 inline constexpr Duration kDiscardAfter = 3s;
 inline constexpr Duration kSwitchoverLimit = 500ms;
 

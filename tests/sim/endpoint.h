@@ -18,7 +18,8 @@ class Endpoint;
 struct Switchboard {
   std::map<std::string, Machine*> machines;
   std::map<PeerId, Endpoint*> listeners;
-  Duration latency = 200us;  // at most
+  Duration latency = 200us;    // at most
+  bool carries_pulses = true;  // or a firewall drops them
 };
 
 class Endpoint : public Process, protected Network {

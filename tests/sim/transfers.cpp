@@ -26,6 +26,19 @@ void Copy::place(const HostWish& wish) {
   cluster_.etcd.lookup(*this, choose);  // placement reads the list of hosts there
 }
 
+// It may be lost, repeated or overtaken.
+void Copy::send_pulse(const Member& to, const Pulse& pulse) {
+  const Machine* target = cluster_.switchboard.machines.at(to.host);
+  if (!cluster_.switchboard.carries_pulses || !machine().reaches(*target)) return;
+  const Duration longest = cluster_.switchboard.latency + (target == &machine() ? 0ns : machine().lag);
+  for (uint64_t left = world_.random.one_in(16) ? world_.random.below(3) : 1; left > 0; --left) {
+    world_.after(world_.random.between(20us, longest), [&cluster = cluster_, from = id(), to = to.id, pulse] {
+      if (Copy* copy = cluster.find(to))
+        copy->handle([=] { copy->node_->on_pulse(from, pulse, copy->now()); });
+    });
+  }
+}
+
 void Copy::seek_company() {
   cluster_.etcd.lookup(*this, [this](const Result<Lookup>& listed) {
     const bool found = listed && std::ranges::any_of(cluster_.hosts, [&](const Host& other) {

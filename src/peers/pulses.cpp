@@ -1,0 +1,38 @@
+#include "peers/pulses.h"
+
+#include "base/wire.h"
+
+namespace ccr::peers {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+
+}  // namespace
+
+Bytes encode(const AddressedPulse& addressed) {
+  Bytes bytes;
+  Writer writer(bytes);
+  writer.fixed(kVersion);
+  writer.fixed(addressed.pulse.kind);
+  writer.fixed(addressed.from);
+  writer.fixed(addressed.to);
+  writer.varint(addressed.pulse.term);
+  writer.varint(addressed.pulse.stamp);
+  return bytes;
+}
+
+std::optional<AddressedPulse> decode_pulse(ByteView bytes) {
+  using Kind = protocol::Pulse::Kind;
+  Reader reader(bytes);
+  const auto version = reader.fixed<uint8_t>();
+  AddressedPulse addressed;
+  addressed.pulse.kind = reader.fixed<Kind>();
+  addressed.from = reader.fixed<protocol::CopyId>();
+  addressed.to = reader.fixed<protocol::CopyId>();
+  addressed.pulse.term = reader.varint();
+  addressed.pulse.stamp = reader.varint();
+  if (!reader.finished() || version != kVersion || addressed.pulse.kind > Kind::kEcho) return std::nullopt;
+  return addressed;
+}
+
+}  // namespace ccr::peers

@@ -1,0 +1,48 @@
+#include "protocol/link_gauge.h"
+
+#include <algorithm>
+
+namespace ccr::protocol {
+namespace {
+
+constexpr Duration kPulseAfter = kIdleHeartbeatInterval + 10ms;
+// TCP may still be backing off when the queue has long drained.
+constexpr Duration kFullFor = 3s;
+// While the lease has lapsed nothing can be released, and more entries would only lengthen the queue that
+// the heartbeats stand in.
+constexpr uint64_t kLeastWindowBytes = 8 * kKiB;
+constexpr uint64_t kGrowthDivisor = 4;  // a quarter each round trip, so that the next queue forms slowly
+
+}  // namespace
+
+void LinkGauge::on_ack(Time sent, Time now) {
+  if (sent <= acknowledged_) return;
+  acknowledged_ = sent;
+  quickest_ = std::min(quickest_, now - sent);
+  if (now - sent < kLease) too_late_ = false;
+}
+
+bool LinkGauge::on_echo(Time sent, Time now) {
+  if (sent <= echoed_ || sent > pulsed_) return false;
+  echoed_ = sent;
+  if (now - sent > quickest_ + kUsualDelay) full_until_ = now + kFullFor;
+  if (sent > acknowledged_) too_late_ = now - sent >= kLease;
+  if (too_late_) window_bytes_ = kLeastWindowBytes;
+  return is_full(now);
+}
+
+void LinkGauge::on_stored(uint64_t bytes) {
+  window_bytes_ = std::min<uint64_t>(window_bytes_ + bytes / kGrowthDivisor, kGiB);
+}
+
+Time LinkGauge::pulse_due() const {
+  return std::max(acknowledged_ + kPulseAfter, pulsed_ + kHeartbeatInterval);
+}
+
+Duration LinkGauge::patience(Duration usual) const { return too_late_ ? usual + kReprieve : usual; }
+
+uint64_t LinkGauge::window_bytes(bool lease_lapsed) const {
+  return lease_lapsed ? kLeastWindowBytes : window_bytes_;
+}
+
+}  // namespace ccr::protocol

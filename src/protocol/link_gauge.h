@@ -1,0 +1,36 @@
+// What a primary knows of the queue on its way to one replica and back. When answers are overdue it sends
+// pulses, and an echo that comes late shows that the link is full and not cut.
+#pragma once
+
+#include "base/bytes.h"
+#include "protocol/timing.h"
+
+namespace ccr::protocol {
+
+class LinkGauge {
+ public:
+  // Each takes the stamp of what was answered.
+  void on_ack(Time sent, Time now);
+  bool on_echo(Time sent, Time now);  // whether it excuses the silence of the replica's links
+  void on_stored(uint64_t bytes);
+
+  Time pulse_due() const;
+  void on_pulse(Time now) { pulsed_ = now; }
+
+  bool is_full(Time now) const { return now < full_until_; }
+  // How long the replica may be silent, given the usual time. It is longer only if its last answer was an
+  // echo too late for the lease, so that the workload is not `protected`.
+  Duration patience(Duration usual) const;
+  uint64_t window_bytes(bool lease_lapsed) const;  // the most that should be unacknowledged
+
+ private:
+  Time acknowledged_{};  // the latest stamps that came back
+  Time echoed_{};
+  Time pulsed_{};
+  Duration quickest_ = kLease;  // round trip
+  Time full_until_{};
+  bool too_late_ = false;
+  uint64_t window_bytes_ = kGiB;
+};
+
+}  // namespace ccr::protocol
