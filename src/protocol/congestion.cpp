@@ -32,6 +32,12 @@ void Congestion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
   peaked_ = now;
 }
 
+void Congestion::on_queued_pulse(uint64_t stamp, Time now) {
+  reprieved_until_ = Time(Duration(stamp)) + kQueuedPulseLasts;
+  peak_delay_ = std::max(peak_delay_, kLeaseOutwait);
+  peaked_ = now;
+}
+
 void Congestion::on_silence(uint64_t arrived_packets) {
   still_sends_ |= !stuck_ && packets_ && arrived_packets > *packets_;
   packets_ = arrived_packets;
@@ -42,6 +48,9 @@ Duration Congestion::patience() const {
   return std::clamp(kTakeOverAfter + kGrowth * (peak_delay_ - kUsualDelay), kTakeOverAfter, kLongestPatience);
 }
 
-Duration Congestion::reprieve() const { return delay_ > kLeaseOutwait ? kReprieve : 0ns; }
+Duration Congestion::reprieve() const {
+  const bool was_asked = last_sent_ && *last_sent_ < reprieved_until_;
+  return was_asked || delay_ > kLeaseOutwait ? kReprieve : 0ns;
+}
 
 }  // namespace ccr::protocol

@@ -11,6 +11,7 @@ namespace ccr::protocol {
 class Congestion {
  public:
   void on_heartbeat(const Heartbeat& heartbeat, Time now);
+  void on_queued_pulse(uint64_t stamp, Time now);  // the primary has seen a queue, perhaps on the way back
   // Call now and then during a silence. A primary whose acknowledgements stand in a queue can send nothing
   // new, but its machine repeats the old. That of a dead or frozen one does not.
   void on_silence(uint64_t arrived_packets);
@@ -18,8 +19,9 @@ class Congestion {
   void forgive(Duration stall) { last_received_ += stall; }
 
   Duration patience() const;  // how long a silence must last, if the witness hears nothing either
-  // To be added to any such time. It is 0 unless the last heartbeat came too late to renew the lease, so
-  // that the workload is not `protected`, and no quick failover is promised.
+  // To be added to any such time. It is 0 unless the last heartbeat came too late to renew the lease, or the
+  // primary said that it had lapsed, so that the workload is not `protected`, and no quick failover is
+  // promised.
   Duration reprieve() const;
 
  private:
@@ -28,6 +30,7 @@ class Congestion {
   Duration delay_{};  // of the last heartbeat, beyond the quickest of late
   Duration peak_delay_{};
   Time peaked_{};
+  Time reprieved_until_{};  // by the primary's clock
 
   bool stuck_ = false;               // then the packets are heartbeats, and count as silence
   std::optional<uint64_t> packets_;  // when last counted in this silence

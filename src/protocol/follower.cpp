@@ -62,12 +62,14 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
   const Index last = log.last().index;
   if (held_ == last) progressed_ = now;
   if (!broken_.empty()) return;
+  // Behind a queue, an answer to each Open would have the same entries sent again, and so keep it full.
+  const bool queued = gauge_.is_full(now);
   const bool overdue =
-      next_ > held_ + 1 && now - progressed_ >= kReopenAfter && now >= next_open_ + kReopenAfter;
+      !queued && next_ > held_ + 1 && now - progressed_ >= kReopenAfter && now >= next_open_ + kReopenAfter;
   if (overdue || next_ <= log.base().index) next_ = 0;
   if (next_ == 0) {
     if (now < next_open_) return;
-    next_open_ = now + kRetryInterval;
+    next_open_ = now + (queued ? 2 * kReopenAfter : kRetryInterval);
     return network_->send(member_.id, Lane::kData, Open{heartbeat.term, log.history(), held_});
   }
   const uint64_t window = gauge_.window_bytes(awaited() && !within_lease(now));
@@ -88,6 +90,13 @@ uint64_t Follower::unsent_bytes(const Log& log) const {
 void Follower::send_heartbeat(const Heartbeat& heartbeat, Time now) {
   if (broken_.empty()) network_->send(member_.id, Lane::kControl, heartbeat);
   stamped_ = now;
+}
+
+Pulse Follower::take_pulse(const Heartbeat& heartbeat, Time now) {
+  const bool queued = gauge_.is_full(now) && !within_lease(now);
+  gauge_.on_pulse(queued, now);
+  using enum Pulse::Kind;
+  return {heartbeat.stuck ? kStuck : queued ? kQueued : kWell, heartbeat.term, heartbeat.stamp};
 }
 
 Time Follower::hurried_heartbeat_due() const {

@@ -22,12 +22,13 @@ class Follower {
   void send_heartbeat(const Heartbeat& heartbeat, Time now);
   Time hurried_heartbeat_due() const;
   Time pulse_due() const { return awaited() && broken_.empty() ? gauge_.pulse_due() : Time::max(); }
-  void on_pulse_sent(Time now) { gauge_.on_pulse(now); }
+  Pulse take_pulse(const Heartbeat& heartbeat, Time now);
 
   // Why it should be dropped, or empty. One that is only slow or silent may yet recover.
   std::string failure(Time now, Duration patience) const;
   bool is_silent(Time now, Duration patience) const { return now - heard_ >= gauge_.patience(patience); }
   bool is_behind_queue(Time now) const { return gauge_.is_full(now); }
+  bool grants_reprieve() const { return gauge_.grants_reprieve(); }
   bool within_lease(Time now) const;  // it has reconciled, and answered something sent that recently
 
   const Member& member() const { return member_; }

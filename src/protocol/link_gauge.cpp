@@ -39,6 +39,11 @@ Time LinkGauge::pulse_due() const {
   return std::max(acknowledged_ + kPulseAfter, pulsed_ + kHeartbeatInterval);
 }
 
+void LinkGauge::on_pulse(bool says_queued, Time now) {
+  pulsed_ = now;
+  if (says_queued) reprieved_until_ = now + kQueuedPulseLasts;
+}
+
 Duration LinkGauge::patience(Duration usual) const { return too_late_ ? usual + kReprieve : usual; }
 
 uint64_t LinkGauge::window_bytes(bool lease_lapsed) const {

@@ -15,7 +15,9 @@ class LinkGauge {
   void on_stored(uint64_t bytes);
 
   Time pulse_due() const;
-  void on_pulse(Time now) { pulsed_ = now; }
+  void on_pulse(bool says_queued, Time now);
+  // Whether the replica may still be as patient as such a pulse asked it to be.
+  bool grants_reprieve() const { return acknowledged_ < reprieved_until_; }
 
   bool is_full(Time now) const { return now < full_until_; }
   // How long the replica may be silent, given the usual time. It is longer only if its last answer was an
@@ -27,6 +29,7 @@ class LinkGauge {
   Time acknowledged_{};  // the latest stamps that came back
   Time echoed_{};
   Time pulsed_{};
+  Time reprieved_until_{};
   Duration quickest_ = kLease;  // round trip
   Time full_until_{};
   bool too_late_ = false;

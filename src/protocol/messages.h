@@ -161,7 +161,12 @@ Result<Message> decode(ByteView frame);
 // outside the links, because TCP stops sending when its acknowledgements stand in a queue. It renews no
 // lease.
 struct Pulse {
-  enum class Kind : uint8_t { kWell, kStuck, kEcho };
+  enum class Kind : uint8_t {
+    kWell,
+    kQueued,  // the link is full and output is held, so a long silence may follow
+    kStuck,
+    kEcho,
+  };
   Kind kind = Kind::kWell;
   Term term = 0;
   uint64_t stamp = 0;  // as in a Heartbeat

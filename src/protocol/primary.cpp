@@ -251,11 +251,8 @@ void Primary::send_to_replicas(Time now) {
       follower.send_entries(holding_.log, heartbeat, digest_at_, now);
     }
     if (beats || now >= follower.hurried_heartbeat_due()) follower.send_heartbeat(heartbeat, now);
-    if (now >= follower.pulse_due()) {
-      const Pulse::Kind kind = heartbeat.stuck ? Pulse::Kind::kStuck : Pulse::Kind::kWell;
-      context_.environment.send_pulse(follower.member(), {kind, term_, heartbeat.stamp});
-      follower.on_pulse_sent(now);
-    }
+    if (now >= follower.pulse_due())
+      context_.environment.send_pulse(follower.member(), follower.take_pulse(heartbeat, now));
   }
 }
 

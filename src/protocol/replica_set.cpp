@@ -351,6 +351,9 @@ std::string ReplicaSet::why_unprotected(Time now) const {
     return fmt::format("a gateway cannot reach {}: a failover would cut off its clients",
                        describe(standby->member()));
   }
+  if (standby->grants_reprieve()) {
+    return fmt::format("the link to {} is full: a failover would be slow", describe(standby->member()));
+  }
   return standby->ready() ? ""
                           : fmt::format("{} {}", describe(standby->member()), describe(standby->readiness()));
 }

@@ -21,6 +21,7 @@ void Suspicion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
 bool Suspicion::on_pulse(const Pulse& pulse, Time now) {
   if (pulse.stamp <= pulse_stamp_) return false;
   pulse_stamp_ = pulse.stamp;
+  if (pulse.kind == Pulse::Kind::kQueued) congestion_.on_queued_pulse(pulse.stamp, now);
   // It may have been overtaken by the news that its sender is gone.
   if (!gone_)
     on_heartbeat({.stamp = pulse.stamp, .stuck = pulse.kind == Pulse::Kind::kStuck, .yield = yielded_}, now);
