@@ -7,6 +7,7 @@
 #include "host/shared_link.h"
 #include "host/workers.h"
 #include "net/datagrams.h"
+#include "protocol/late_arrivals.h"
 #include "witness/store.h"
 
 namespace ccr::host {
@@ -20,6 +21,7 @@ struct Services {
   MemoryBudget memory{options.memory_bytes, options.overcommit};
   SharedLink link{options.uplink_bytes_per_second};
   std::optional<net::Datagrams> datagrams{};  // from before the first copy
+  protocol::LateArrivals late_arrivals{};
   GuestLogs logs{};
   std::function<void(const Path&)> hand_back{};  // makes a copy of a bridge that no primary writes; blocks
   std::function<void(const Path&)> reopen_witness{};  // the same for a witness whose disk was full

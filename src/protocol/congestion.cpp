@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/timing.h"
-
 namespace ccr::protocol {
 namespace {
 
@@ -34,6 +32,10 @@ void Congestion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
 
 void Congestion::on_queued_pulse(uint64_t stamp, Time now) {
   reprieved_until_ = Time(Duration(stamp)) + kQueuedPulseLasts;
+  on_queue_seen(now);
+}
+
+void Congestion::on_queue_seen(Time now) {
   peak_delay_ = std::max(peak_delay_, kLeaseOutwait);
   peaked_ = now;
 }
@@ -50,7 +52,7 @@ Duration Congestion::patience() const {
 
 Duration Congestion::reprieve() const {
   const bool was_asked = last_sent_ && *last_sent_ < reprieved_until_;
-  return was_asked || delay_ > kLeaseOutwait ? kReprieve : 0ns;
+  return was_asked || is_late() ? kReprieve : 0ns;
 }
 
 }  // namespace ccr::protocol

@@ -5,12 +5,14 @@
 #include <optional>
 
 #include "protocol/messages.h"
+#include "protocol/timing.h"
 
 namespace ccr::protocol {
 
 class Congestion {
  public:
   void on_heartbeat(const Heartbeat& heartbeat, Time now);
+  void on_queue_seen(Time now);                    // by another copy on this host
   void on_queued_pulse(uint64_t stamp, Time now);  // the primary has seen a queue, perhaps on the way back
   // Call now and then during a silence. A primary whose acknowledgements stand in a queue can send nothing
   // new, but its machine repeats the old. That of a dead or frozen one does not.
@@ -18,6 +20,7 @@ class Congestion {
 
   void forgive(Duration stall) { last_received_ += stall; }
 
+  bool is_late() const { return delay_ > kLeaseOutwait; }  // the last heartbeat
   Duration patience() const;  // how long a silence must last, if the witness hears nothing either
   // To be added to any such time. It is 0 unless the last heartbeat came too late to renew the lease, or the
   // primary said that it had lapsed, so that the workload is not `protected`, and no quick failover is

@@ -3,6 +3,7 @@
 // through the Node method that each comment names.
 #pragma once
 
+#include "protocol/late_arrivals.h"
 #include "protocol/messages.h"
 #include "protocol/streams.h"
 
@@ -56,6 +57,7 @@ class Environment {
   virtual bool push_event(const Event& event) = 0;  // false if there is no room now
 
   // Other hosts.
+  virtual LateArrivals& late_arrivals() = 0;
   virtual void send_pulse(const Member& to, const Pulse& pulse) = 0;  // its on_pulse, unless that is lost
   virtual void place(const HostWish& wish) = 0;                       // on_placed; one at a time
   virtual void seek_company() = 0;  // does any other host answer? Tell on_company.

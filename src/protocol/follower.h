@@ -27,8 +27,6 @@ class Follower {
   // Why it should be dropped, or empty. One that is only slow or silent may yet recover.
   std::string failure(Time now, Duration patience) const;
   bool is_silent(Time now, Duration patience) const { return now - heard_ >= gauge_.patience(patience); }
-  bool is_behind_queue(Time now) const { return gauge_.is_full(now); }
-  bool grants_reprieve() const { return gauge_.grants_reprieve(); }
   bool within_lease(Time now) const;  // it has reconciled, and answered something sent that recently
 
   const Member& member() const { return member_; }
@@ -41,6 +39,8 @@ class Follower {
   bool is_missed_by_gateway(Time now) const { return now < missed_until_; }
   bool wanted() const { return wanted_; }
   const Allowance& allowance() const { return allowance_; }
+  LinkGauge& gauge() { return gauge_; }
+  const LinkGauge& gauge() const { return gauge_; }
   uint64_t unsent_bytes(const Log& log) const;
 
   // Its standing in the set (R3). The primary waits for it while any of these holds.

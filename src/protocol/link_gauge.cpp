@@ -19,7 +19,7 @@ void LinkGauge::on_ack(Time sent, Time now) {
   if (sent <= acknowledged_) return;
   acknowledged_ = sent;
   quickest_ = std::min(quickest_, now - sent);
-  if (now - sent < kLease) too_late_ = false;
+  if (now - sent < kLease) too_late_ = seems_late_ = false;
 }
 
 bool LinkGauge::on_echo(Time sent, Time now) {
@@ -29,6 +29,11 @@ bool LinkGauge::on_echo(Time sent, Time now) {
   if (sent > acknowledged_) too_late_ = now - sent >= kLease;
   if (too_late_) window_bytes_ = kLeastWindowBytes;
   return is_full(now);
+}
+
+void LinkGauge::on_queue_seen(Time now) {
+  full_until_ = now + kFullFor;
+  seems_late_ = true;
 }
 
 void LinkGauge::on_stored(uint64_t bytes) {
@@ -44,10 +49,13 @@ void LinkGauge::on_pulse(bool says_queued, Time now) {
   if (says_queued) reprieved_until_ = now + kQueuedPulseLasts;
 }
 
-Duration LinkGauge::patience(Duration usual) const { return too_late_ ? usual + kReprieve : usual; }
+Duration LinkGauge::patience(Duration usual) const {
+  return too_late_ || seems_late_ ? usual + kReprieve : usual;
+}
 
 uint64_t LinkGauge::window_bytes(bool lease_lapsed) const {
-  return lease_lapsed ? kLeastWindowBytes : window_bytes_;
+  if (!lease_lapsed) return window_bytes_;
+  return too_late_ || seems_late_ ? 0 : kLeastWindowBytes;
 }
 
 }  // namespace ccr::protocol

@@ -12,6 +12,8 @@ class LinkGauge {
   // Each takes the stamp of what was answered.
   void on_ack(Time sent, Time now);
   bool on_echo(Time sent, Time now);  // whether it excuses the silence of the replica's links
+  void on_queue_seen(Time now);       // by another copy on this host, while no replica answers
+  void on_other_answers() { seems_late_ = false; }
   void on_stored(uint64_t bytes);
 
   Time pulse_due() const;
@@ -20,8 +22,8 @@ class LinkGauge {
   bool grants_reprieve() const { return acknowledged_ < reprieved_until_; }
 
   bool is_full(Time now) const { return now < full_until_; }
-  // How long the replica may be silent, given the usual time. It is longer only if its last answer was an
-  // echo too late for the lease, so that the workload is not `protected`.
+  // How long the replica may be silent, given the usual time. It is longer only while a queue
+  // keeps the lease from being renewed, so that the workload is not `protected`.
   Duration patience(Duration usual) const;
   uint64_t window_bytes(bool lease_lapsed) const;  // the most that should be unacknowledged
 
@@ -33,6 +35,7 @@ class LinkGauge {
   Duration quickest_ = kLease;  // round trip
   Time full_until_{};
   bool too_late_ = false;
+  bool seems_late_ = false;
   uint64_t window_bytes_ = kGiB;
 };
 

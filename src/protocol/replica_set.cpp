@@ -107,7 +107,18 @@ bool ReplicaSet::awaits_bridge() const {
   return bridge_.is_sound() || bridge_.is_named() || (bridge_.bridge() && context_.keeper.unsettled());
 }
 
+// An echo may take longer to come than a primary that hears nothing has.
+void ReplicaSet::look_for_queue(Time now) {
+  const auto answers = [&](const Follower& one) { return is_elsewhere(one) && one.within_lease(now); };
+  if (std::ranges::any_of(followers_, answers)) {
+    for (Follower& follower : followers_) follower.gauge().on_other_answers();
+  } else if (context_.environment.late_arrivals().any(now)) {
+    for (Follower& follower : followers_) follower.gauge().on_queue_seen(now);
+  }
+}
+
 void ReplicaSet::tick(Time now) {
+  look_for_queue(now);
   tend_bridge(now);
   if (recruit_) advance_recruit(now);
   if (context_.keeper.can_propose(now)) change_record(now);
@@ -299,9 +310,9 @@ bool ReplicaSet::is_stuck(Time now) const {
 
 bool ReplicaSet::is_behind_queue(Time now) const {
   const auto is_clear = [&](const Follower& one) {
-    return one.recorded && is_elsewhere(one) && !one.is_behind_queue(now) && !one.is_silent(now, kDeafAfter);
+    return one.recorded && is_elsewhere(one) && !one.gauge().is_full(now) && !one.is_silent(now, kDeafAfter);
   };
-  const auto is_queued = [&](const Follower& one) { return one.is_behind_queue(now); };
+  const auto is_queued = [&](const Follower& one) { return one.gauge().is_full(now); };
   return std::ranges::any_of(followers_, is_queued) && std::ranges::none_of(followers_, is_clear);
 }
 
@@ -351,7 +362,7 @@ std::string ReplicaSet::why_unprotected(Time now) const {
     return fmt::format("a gateway cannot reach {}: a failover would cut off its clients",
                        describe(standby->member()));
   }
-  if (standby->grants_reprieve()) {
+  if (standby->gauge().grants_reprieve()) {
     return fmt::format("the link to {} is full: a failover would be slow", describe(standby->member()));
   }
   return standby->ready() ? ""

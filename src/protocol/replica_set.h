@@ -56,6 +56,7 @@ class ReplicaSet {
   bool is_elsewhere(const Follower& follower) const { return follower.member().host != context_.self.host; }
   bool has_own_host(const Follower& follower) const;
   bool is_well(Role role, Time now) const;
+  void look_for_queue(Time now);
   void tend_bridge(Time now);
   bool awaits_bridge() const;
   bool inherits_bridge() const { return context_.record().bridge && !bridge_.is_named(); }

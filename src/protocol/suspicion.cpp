@@ -12,6 +12,7 @@ constexpr Duration kCountPacketsAfter = 2 * kHeartbeatInterval;
 
 void Suspicion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
   congestion_.on_heartbeat(heartbeat, now);
+  if (congestion_.is_late()) context_.environment.late_arrivals().add(context_.record().primary.host, now);
   if (heartbeat.stuck) return;
   heard_ = now;
   gone_ = witness_agrees_ = witness_answered_ = false;
@@ -95,7 +96,9 @@ Time Suspicion::tick(Time now) {
   const bool relies_on_witness = context_.self.role == Role::kStandby && witness != nullptr;
   if (relies_on_witness) check_witness(*witness, now);
   if (silence >= kCountPacketsAfter && silence < kTakeOverAloneAfter) {
-    congestion_.on_silence(context_.network.arrived_packets(context_.record().primary.id));
+    const Member& primary = context_.record().primary;
+    congestion_.on_silence(context_.network.arrived_packets(primary.id));
+    if (context_.environment.late_arrivals().any_from(primary.host, now)) congestion_.on_queue_seen(now);
   }
   const bool consults = relies_on_witness && silence >= kAskWitnessAfter && silence < kTakeOverAloneAfter;
   if (!probing_ && !consults) {

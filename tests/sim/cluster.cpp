@@ -196,6 +196,7 @@ void Cluster::start(Machine& machine) {
   if (std::exchange(machine.running, true) || &machine == &etcd.machine) return;
   const auto host = std::ranges::find(hosts, &machine, [](Host& one) { return &one.machine; });
   if (host == hosts.end()) return void(gateways_.emplace_back(*this, machine));
+  host->late_arrivals = std::make_shared<LateArrivals>();
   std::erase_if(host->disks, [](const auto& disk) { return disk->facts().destroyed; });
   for (const std::shared_ptr<Disk>& disk : host->disks) reopen(*host, disk);
 }

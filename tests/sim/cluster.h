@@ -28,6 +28,7 @@ struct Host {
   int disk_stalls = 0;
   bool disk_full = false;
   bool takes_witnesses = true;  // of other hosts
+  std::shared_ptr<LateArrivals> late_arrivals = std::make_shared<LateArrivals>();
 };
 
 class Cluster {

@@ -70,6 +70,7 @@ class Copy final : public Endpoint, private Environment {
   void run_guest() override;
   bool push_event(const Event& event) override { return guest_ && guest_->push(event); }
   void place(const HostWish& wish) override;
+  LateArrivals& late_arrivals() override;
   void send_pulse(const Member& to, const Pulse& pulse) override;
   void seek_company() override;
   void start_resync(const Member& target, const Checkpoint& start) override;

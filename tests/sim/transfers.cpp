@@ -26,6 +26,8 @@ void Copy::place(const HostWish& wish) {
   cluster_.etcd.lookup(*this, choose);  // placement reads the list of hosts there
 }
 
+LateArrivals& Copy::late_arrivals() { return *host_.late_arrivals; }
+
 // It may be lost, repeated or overtaken.
 void Copy::send_pulse(const Member& to, const Pulse& pulse) {
   const Machine* target = cluster_.switchboard.machines.at(to.host);
