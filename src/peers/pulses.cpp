@@ -31,7 +31,7 @@ std::optional<AddressedPulse> decode_pulse(ByteView bytes) {
   addressed.to = reader.fixed<protocol::CopyId>();
   addressed.pulse.term = reader.varint();
   addressed.pulse.stamp = reader.varint();
-  if (!reader.finished() || version != kVersion || addressed.pulse.kind > Kind::kEcho) return std::nullopt;
+  if (!reader.finished() || version != kVersion || addressed.pulse.kind > Kind::kSwamped) return std::nullopt;
   return addressed;
 }
 

@@ -44,8 +44,10 @@ void Follower::on_opened(const Opened& opened, const Log& log) {
   if (next_ == 0 && opened.last <= log.last().index) next_ = std::max(opened.last, held_) + 1;
 }
 
-void Follower::on_echo(uint64_t stamp, Time now) {
-  if (gauge_.on_echo(Time(Duration(stamp)), now)) heard_ = now;
+void Follower::on_pulse(const Pulse& pulse, Time now) {
+  const bool counts = pulse.kind == Pulse::Kind::kEcho ? gauge_.on_echo(Time(Duration(pulse.stamp)), now)
+                                                       : gauge_.on_swamped(pulse.stamp, now);
+  if (counts) heard_ = now;
 }
 
 void Follower::on_link_lost(Lane lane, Loss loss) {

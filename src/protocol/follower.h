@@ -12,7 +12,7 @@ class Follower {
   Follower(Network& network, Member member, Index held, Time now);
 
   void on_message(const Message& message, const Log& log, Time now);  // of the primary's term
-  void on_echo(uint64_t stamp, Time now);
+  void on_pulse(const Pulse& pulse, Time now);
   void on_link_lost(Lane lane, Loss loss);
   void give_up(std::string reason) { broken_ = std::move(reason); }
   void forgive(Duration stall);

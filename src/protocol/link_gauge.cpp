@@ -16,19 +16,33 @@ constexpr uint64_t kGrowthDivisor = 4;  // a quarter each round trip, so that th
 }  // namespace
 
 void LinkGauge::on_ack(Time sent, Time now) {
-  if (sent <= acknowledged_) return;
-  acknowledged_ = sent;
   quickest_ = std::min(quickest_, now - sent);
-  if (now - sent < kLease) too_late_ = seems_late_ = false;
+  // A late one may only have waited for TCP to recover from a short cut.
+  if (now - sent < kLease || is_full(now)) on_answer(sent, now);
+  acknowledged_ = std::max(acknowledged_, sent);
 }
 
 bool LinkGauge::on_echo(Time sent, Time now) {
   if (sent <= echoed_ || sent > pulsed_) return false;
   echoed_ = sent;
   if (now - sent > quickest_ + kUsualDelay) full_until_ = now + kFullFor;
-  if (sent > acknowledged_) too_late_ = now - sent >= kLease;
-  if (too_late_) window_bytes_ = kLeastWindowBytes;
+  on_answer(sent, now);
   return is_full(now);
+}
+
+void LinkGauge::on_answer(Time sent, Time now) {
+  if (sent < std::max(acknowledged_, echoed_)) return;
+  too_late_ = now - sent >= kLease;
+  seems_late_ = false;
+  if (too_late_) window_bytes_ = kLeastWindowBytes;
+}
+
+bool LinkGauge::on_swamped(uint64_t stamp, Time now) {
+  if (stamp <= swamped_stamp_) return false;
+  swamped_stamp_ = stamp;
+  full_until_ = now + kFullFor;
+  window_bytes_ = kLeastWindowBytes;
+  return true;
 }
 
 void LinkGauge::on_queue_seen(Time now) {

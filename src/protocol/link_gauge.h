@@ -11,8 +11,9 @@ class LinkGauge {
  public:
   // Each takes the stamp of what was answered.
   void on_ack(Time sent, Time now);
-  bool on_echo(Time sent, Time now);  // whether it excuses the silence of the replica's links
-  void on_queue_seen(Time now);       // by another copy on this host, while no replica answers
+  bool on_echo(Time sent, Time now);          // whether it excuses the silence of the replica's links
+  bool on_swamped(uint64_t stamp, Time now);  // the same
+  void on_queue_seen(Time now);               // by another copy on this host, while no replica answers
   void on_other_answers() { seems_late_ = false; }
   void on_stored(uint64_t bytes);
 
@@ -28,9 +29,12 @@ class LinkGauge {
   uint64_t window_bytes(bool lease_lapsed) const;  // the most that should be unacknowledged
 
  private:
+  void on_answer(Time sent, Time now);
+
   Time acknowledged_{};  // the latest stamps that came back
   Time echoed_{};
   Time pulsed_{};
+  uint64_t swamped_stamp_ = 0;
   Time reprieved_until_{};
   Duration quickest_ = kLease;  // round trip
   Time full_until_{};

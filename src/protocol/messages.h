@@ -15,6 +15,8 @@ using PeerId = uint64_t;  // a CopyId or a GatewayId
 // Each lane is a connection of its own, so that entries never delay a heartbeat.
 enum class Lane : uint8_t { kData, kControl, kProbe, kGateway };
 
+inline uint64_t stamp_of(Time time) { return time.time_since_epoch().count(); }
+
 // Primary to replica. `stamp` is the primary's clock, and comes back in an Ack to renew the lease.
 struct Heartbeat {
   Term term = 0;
@@ -157,19 +159,21 @@ void encode(const Message& message, Bytes& out);
 ByteView encode_head(const Message& message, Bytes& out);
 Result<Message> decode(ByteView frame);
 
-// A primary's sign of life while a replica's answers are overdue, or that replica's echo of it. It goes
-// outside the links, because TCP stops sending when its acknowledgements stand in a queue. It renews no
-// lease.
+// A sign of life between a primary and a replica whose link has gone quiet. It goes outside the links,
+// because TCP stops sending when its acknowledgements stand in a queue. It renews no lease.
 struct Pulse {
   enum class Kind : uint8_t {
+    // From a primary.
     kWell,
     kQueued,  // the link is full and output is held, so a long silence may follow
-    kStuck,
+    kStuck,   // as in a Heartbeat
+    // From a replica.
     kEcho,
+    kSwamped,  // it hears nothing, but its host's link is full of what others send
   };
   Kind kind = Kind::kWell;
   Term term = 0;
-  uint64_t stamp = 0;  // as in a Heartbeat
+  uint64_t stamp = 0;  // the sender's clock; in an echo, that of the pulse
 };
 
 // How a link ended.

@@ -139,7 +139,7 @@ void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Ti
 
 void Node::on_pulse(CopyId from, const Pulse& pulse, Time now) {
   notice_stall(now);
-  if (pulse.kind == Pulse::Kind::kEcho) return primary_ ? primary_->on_echo(from, pulse, now) : void();
+  if (pulse.kind >= Pulse::Kind::kEcho) return primary_ ? primary_->on_pulse(from, pulse, now) : void();
   const bool is_current = from == record().primary.id && pulse.term == record().term;
   if (!replica_ || !is_current || pulse.term < replica_->term() || !suspicion_->on_pulse(pulse, now)) return;
   context_.environment.send_pulse(record().primary, {Pulse::Kind::kEcho, pulse.term, pulse.stamp});

@@ -86,9 +86,9 @@ void Primary::on_replica_message(Follower& follower, const Message& message, Tim
   follower.on_message(message, holding_.log, now);
 }
 
-void Primary::on_echo(CopyId from, const Pulse& echo, Time now) {
-  if (Follower* follower = replicas_.find(from); follower != nullptr && echo.term == term_) {
-    follower->on_echo(echo.stamp, now);
+void Primary::on_pulse(CopyId from, const Pulse& pulse, Time now) {
+  if (Follower* follower = replicas_.find(from); follower != nullptr && pulse.term == term_) {
+    follower->on_pulse(pulse, now);
   }
 }
 
@@ -236,7 +236,7 @@ void Primary::send_to_replicas(Time now) {
     next_heartbeat_ = now + (idle ? kIdleHeartbeatInterval : kHeartbeatInterval);
   }
   Heartbeat heartbeat{.term = term_,
-                      .stamp = static_cast<uint64_t>(now.time_since_epoch().count()),
+                      .stamp = stamp_of(now),
                       .record_version = context_.keeper.is_in_doubt(now) ? 0 : context_.record().version,
                       .stuck = replicas_.is_stuck(now) || is_out_of_reach(now),
                       .yield = yielded_};

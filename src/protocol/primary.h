@@ -57,7 +57,7 @@ class Primary {
   Primary(const Context& context, BridgeKeeper& bridge, Inheritance inheritance, Time now);
 
   void on_message(PeerId from, Lane lane, const Message& message, Time now);
-  void on_echo(CopyId from, const Pulse& echo, Time now);
+  void on_pulse(CopyId from, const Pulse& pulse, Time now);
   void on_link_lost(PeerId peer, Lane lane, Loss loss, Time now);
   void on_record(Time now);
   void forgive(Duration stall);

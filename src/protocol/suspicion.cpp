@@ -80,6 +80,15 @@ void Suspicion::check_witness(const Member& witness, Time now) {
   ask(witness);
 }
 
+// The primary would drop this replica before its first pulse had come through the queue.
+void Suspicion::excuse_itself(Time now) {
+  const Record& record = context_.record();
+  if (record.primary.id == 0 || now < swamped_ + kReopenAfter) return;
+  if (!context_.environment.late_arrivals().any(now)) return;
+  swamped_ = now;
+  context_.environment.send_pulse(record.primary, {Pulse::Kind::kSwamped, record.term, stamp_of(now)});
+}
+
 Readiness Suspicion::reach(Time now) const {
   if (context_.keeper.is_cut_off(now)) return Readiness::kNoEtcd;
   const Member* witness = context_.record().replica(Role::kWitness);
@@ -100,7 +109,9 @@ Time Suspicion::tick(Time now) {
     congestion_.on_silence(context_.network.arrived_packets(primary.id));
     if (context_.environment.late_arrivals().any_from(primary.host, now)) congestion_.on_queue_seen(now);
   }
-  const bool consults = relies_on_witness && silence >= kAskWitnessAfter && silence < kTakeOverAloneAfter;
+  const bool is_overdue = silence >= kAskWitnessAfter && silence < kTakeOverAloneAfter;
+  if (is_overdue) excuse_itself(now);
+  const bool consults = relies_on_witness && is_overdue;
   if (!probing_ && !consults) {
     if (silence < kCountPacketsAfter) return heard_ + kCountPacketsAfter;
     return silence < kAskWitnessAfter ? heard_ + kAskWitnessAfter : now + kReopenAfter;
@@ -126,7 +137,9 @@ std::string Suspicion::verdict(Time now) const {
   const Duration patience = confirmed    ? congestion_.patience()
                             : goes_first ? kTakeOverAloneAfter
                                          : kRestoreAfter;
-  if (silence < patience + congestion_.reprieve()) return "";
+  // A primary that was told of a queue has not dropped this replica.
+  const bool has_excused_itself = !confirmed && swamped_ > heard_;
+  if (silence < patience + (has_excused_itself ? kReprieve : congestion_.reprieve())) return "";
   return fmt::format("primary {} was silent for {} ms", record.primary.host, silence / 1ms);
 }
 

@@ -31,12 +31,14 @@ class Suspicion {
 
  private:
   void ask(const Member& member);
+  void excuse_itself(Time now);
   void check_witness(const Member& witness, Time now);
 
   Context context_;
   Time heard_;
   Time addressed_{};
   uint64_t pulse_stamp_ = 0;
+  Time swamped_{};  // when it last said so
   Time next_question_{};
   Congestion congestion_;
   bool probing_ = false;  // a link from the primary closed, and redialing will show whether it is gone
