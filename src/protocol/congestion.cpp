@@ -17,7 +17,7 @@ void Congestion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
   packets_.reset();
   still_sends_ = false;
 
-  const Time sent{Duration(heartbeat.stamp)};
+  const Time sent = time_of(heartbeat.stamp);
   if (last_sent_ && sent <= *last_sent_) return;  // a quicker lane has brought later news
   const Duration sent_apart = sent - last_sent_.value_or(sent);
   const Duration received_apart = last_sent_ ? now - last_received_ : 0ns;
@@ -31,7 +31,7 @@ void Congestion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
 }
 
 void Congestion::on_queued_pulse(uint64_t stamp, Time now) {
-  reprieved_until_ = Time(Duration(stamp)) + kQueuedPulseLasts;
+  reprieved_until_ = time_of(stamp) + kQueuedPulseLasts;
   on_queue_seen(now);
 }
 

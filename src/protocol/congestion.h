@@ -23,8 +23,7 @@ class Congestion {
   bool is_late() const { return delay_ > kLeaseOutwait; }  // the last heartbeat
   Duration patience() const;  // how long a silence must last, if the witness hears nothing either
   // To be added to any such time. It is 0 unless the last heartbeat came too late to renew the lease, or the
-  // primary said that it had lapsed, so that the workload is not `protected`, and no quick failover is
-  // promised.
+  // primary asked for it. The workload is then not `protected`, and no quick failover is promised.
   Duration reprieve() const;
 
  private:

@@ -24,7 +24,7 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   wanted_ = ack.wanted;
   const bool starved = ack.reconciled && !ack.writing && ack.credit.window_bytes > 0;
   if (std::exchange(starved_, starved) && !starved && gauge_.is_full(now)) fed_ = now;
-  const Time sent = std::min(now, Time(Duration(ack.stamp)));
+  const Time sent = std::min(now, time_of(ack.stamp));
   gauge_.on_ack(sent, now);
   if (!ack.reconciled && reconciled_) next_ = 0;  // it has restarted, which an idle link would never show
   if (!ack.reconciled || ack.stored > log.last().index) return;
@@ -45,9 +45,7 @@ void Follower::on_opened(const Opened& opened, const Log& log) {
 }
 
 void Follower::on_pulse(const Pulse& pulse, Time now) {
-  const bool counts = pulse.kind == Pulse::Kind::kEcho ? gauge_.on_echo(Time(Duration(pulse.stamp)), now)
-                                                       : gauge_.on_swamped(pulse.stamp, now);
-  if (counts) heard_ = now;
+  if (gauge_.on_pulse(pulse, now)) heard_ = now;
 }
 
 void Follower::on_link_lost(Lane lane, Loss loss) {
@@ -92,13 +90,6 @@ uint64_t Follower::unsent_bytes(const Log& log) const {
 void Follower::send_heartbeat(const Heartbeat& heartbeat, Time now) {
   if (broken_.empty()) network_->send(member_.id, Lane::kControl, heartbeat);
   stamped_ = now;
-}
-
-Pulse Follower::take_pulse(const Heartbeat& heartbeat, Time now) {
-  const bool queued = gauge_.is_full(now) && !within_lease(now);
-  gauge_.on_pulse(queued, now);
-  using enum Pulse::Kind;
-  return {heartbeat.stuck ? kStuck : queued ? kQueued : kWell, heartbeat.term, heartbeat.stamp};
 }
 
 Time Follower::hurried_heartbeat_due() const {

@@ -21,12 +21,16 @@ class Follower {
   void keep_waiting(Time now) { progressed_ = now; }  // in place of that, and not its fault
   void send_heartbeat(const Heartbeat& heartbeat, Time now);
   Time hurried_heartbeat_due() const;
-  Time pulse_due() const { return awaited() && broken_.empty() ? gauge_.pulse_due() : Time::max(); }
-  Pulse take_pulse(const Heartbeat& heartbeat, Time now);
+  Time pulse_due(Time now) const {
+    return awaited() && broken_.empty() ? gauge_.pulse_due(now) : Time::max();
+  }
+  Pulse take_pulse(const Heartbeat& heartbeat, Time now) {
+    return gauge_.take_pulse(heartbeat, !within_lease(now), now);
+  }
 
   // Why it should be dropped, or empty. One that is only slow or silent may yet recover.
   std::string failure(Time now, Duration patience) const;
-  bool is_silent(Time now, Duration patience) const { return now - heard_ >= gauge_.patience(patience); }
+  bool is_silent(Time now, Duration patience) const { return now - heard_ >= gauge_.patience(patience, now); }
   bool within_lease(Time now) const;  // it has reconciled, and answered something sent that recently
 
   const Member& member() const { return member_; }

@@ -6,10 +6,8 @@ namespace ccr::protocol {
 namespace {
 
 constexpr Duration kPulseAfter = kIdleHeartbeatInterval + 10ms;
-// TCP may still be backing off when the queue has long drained.
-constexpr Duration kFullFor = 3s;
-// While the lease has lapsed nothing can be released, and more entries would only lengthen the queue that
-// the heartbeats stand in.
+constexpr Duration kFullFor = 3s;    // TCP may still be backing off when the queue has long drained
+constexpr Duration kJammedFor = 2s;  // one entry can fill such a queue again, without warning
 constexpr uint64_t kLeastWindowBytes = 8 * kKiB;
 constexpr uint64_t kGrowthDivisor = 4;  // a quarter each round trip, so that the next queue forms slowly
 
@@ -22,7 +20,14 @@ void LinkGauge::on_ack(Time sent, Time now) {
   acknowledged_ = std::max(acknowledged_, sent);
 }
 
-bool LinkGauge::on_echo(Time sent, Time now) {
+bool LinkGauge::on_pulse(const Pulse& pulse, Time now) {
+  if (pulse.kind == Pulse::Kind::kSwamped) {
+    if (pulse.stamp <= swamped_stamp_) return false;
+    swamped_stamp_ = pulse.stamp;
+    full_until_ = now + kFullFor;
+    return true;
+  }
+  const Time sent = time_of(pulse.stamp);
   if (sent <= echoed_ || sent > pulsed_) return false;
   echoed_ = sent;
   if (now - sent > quickest_ + kUsualDelay) full_until_ = now + kFullFor;
@@ -32,17 +37,15 @@ bool LinkGauge::on_echo(Time sent, Time now) {
 
 void LinkGauge::on_answer(Time sent, Time now) {
   if (sent < std::max(acknowledged_, echoed_)) return;
-  too_late_ = now - sent >= kLease;
   seems_late_ = false;
-  if (too_late_) window_bytes_ = kLeastWindowBytes;
+  if (now - sent < kLease) return late_since_.reset();
+  window_bytes_ = kLeastWindowBytes;
+  late_since_ = late_since_.value_or(now);
+  if (sent > *late_since_) jammed_until_ = now + kJammedFor;
 }
 
-bool LinkGauge::on_swamped(uint64_t stamp, Time now) {
-  if (stamp <= swamped_stamp_) return false;
-  swamped_stamp_ = stamp;
-  full_until_ = now + kFullFor;
-  window_bytes_ = kLeastWindowBytes;
-  return true;
+void LinkGauge::on_stored(uint64_t bytes) {
+  window_bytes_ = std::min<uint64_t>(window_bytes_ + bytes / kGrowthDivisor, kGiB);
 }
 
 void LinkGauge::on_queue_seen(Time now) {
@@ -50,26 +53,28 @@ void LinkGauge::on_queue_seen(Time now) {
   seems_late_ = true;
 }
 
-void LinkGauge::on_stored(uint64_t bytes) {
-  window_bytes_ = std::min<uint64_t>(window_bytes_ + bytes / kGrowthDivisor, kGiB);
+Time LinkGauge::pulse_due(Time now) const {
+  const Time next = pulsed_ + kHeartbeatInterval;
+  return now < jammed_until_ ? next : std::max(next, acknowledged_ + kPulseAfter);
 }
 
-Time LinkGauge::pulse_due() const {
-  return std::max(acknowledged_ + kPulseAfter, pulsed_ + kHeartbeatInterval);
-}
-
-void LinkGauge::on_pulse(bool says_queued, Time now) {
+Pulse LinkGauge::take_pulse(const Heartbeat& heartbeat, bool lease_lapsed, Time now) {
   pulsed_ = now;
-  if (says_queued) reprieved_until_ = now + kQueuedPulseLasts;
+  if (heartbeat.stuck) return {Pulse::Kind::kStuck, heartbeat.term, heartbeat.stamp};
+  const bool queued = now < jammed_until_ || (is_full(now) && lease_lapsed);
+  if (queued) reprieved_until_ = now + kQueuedPulseLasts;
+  return {queued ? Pulse::Kind::kQueued : Pulse::Kind::kWell, heartbeat.term, heartbeat.stamp};
 }
 
-Duration LinkGauge::patience(Duration usual) const {
-  return too_late_ || seems_late_ ? usual + kReprieve : usual;
+Duration LinkGauge::patience(Duration usual, Time now) const {
+  return is_late() || now < jammed_until_ ? usual + kReprieve : usual;
 }
 
+// While the lease has lapsed nothing can be released, and more entries would only lengthen the queue that
+// the heartbeats stand in.
 uint64_t LinkGauge::window_bytes(bool lease_lapsed) const {
   if (!lease_lapsed) return window_bytes_;
-  return too_late_ || seems_late_ ? 0 : kLeastWindowBytes;
+  return is_late() ? 0 : kLeastWindowBytes;
 }
 
 }  // namespace ccr::protocol

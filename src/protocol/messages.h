@@ -16,6 +16,7 @@ using PeerId = uint64_t;  // a CopyId or a GatewayId
 enum class Lane : uint8_t { kData, kControl, kProbe, kGateway };
 
 inline uint64_t stamp_of(Time time) { return time.time_since_epoch().count(); }
+inline Time time_of(uint64_t stamp) { return Time(Duration(stamp)); }
 
 // Primary to replica. `stamp` is the primary's clock, and comes back in an Ack to renew the lease.
 struct Heartbeat {
@@ -165,7 +166,7 @@ struct Pulse {
   enum class Kind : uint8_t {
     // From a primary.
     kWell,
-    kQueued,  // the link is full and output is held, so a long silence may follow
+    kQueued,  // the link is full and the workload is not `protected`: a long silence may follow
     kStuck,   // as in a Heartbeat
     // From a replica.
     kEcho,

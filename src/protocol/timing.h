@@ -21,7 +21,7 @@ inline constexpr Duration kRestoreAfter = 1500ms;       // the standby has had i
 
 inline constexpr Duration kUsualDelay = 25ms;  // a busy machine adds this much to a message
 inline constexpr Duration kReprieve = 2s;  // more silence is allowed after a message too late for the lease
-inline constexpr Duration kQueuedPulseLasts = 2 * kHeartbeatInterval;  // by the stamps of later heartbeats
+inline constexpr Duration kQueuedPulseLasts = 4 * kHeartbeatInterval;  // by the stamps of later heartbeats
 
 inline constexpr Duration kDropReplicaAfter = 500ms;
 inline constexpr Duration kOpenBridgeAfter = 250ms;  // so that it is ready, or soon given up, by the drop
