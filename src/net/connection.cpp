@@ -95,6 +95,7 @@ Outcome<> Connection::connect(const Result<SocketAddress>& address) {
   probe_when_idle(socket_.get(), kIdleBeforeProbe);
   give_up_unanswered(socket_.get(), kUnansweredTimeout);
   resend_quickly(socket_.get());
+  send_unpaced(socket_.get());
   return shake_hands();
 }
 

@@ -119,6 +119,7 @@ Result<std::unique_ptr<Server>> Server::start(const Address& address, const Secu
   probe_when_idle(listener.get(), kIdleBeforeProbe);
   give_up_unanswered(listener.get(), kUnansweredTimeout);
   resend_quickly(listener.get());
+  send_unpaced(listener.get());
   Address bound{address.host, local_address(listener.get()).port};
   std::unique_ptr<Loop> loop = CCR_TRY(Loop::create());
   return std::make_unique<ListeningServer>(std::move(loop), std::move(listener), std::move(bound), security,
