@@ -251,9 +251,16 @@ void Primary::send_to_replicas(Time now) {
       follower.send_entries(holding_.log, heartbeat, digest_at_, now);
     }
     if (beats || now >= follower.hurried_heartbeat_due()) follower.send_heartbeat(heartbeat, now);
-    if (now >= follower.pulse_due(now))
-      context_.environment.send_pulse(follower.member(), follower.take_pulse(heartbeat, now));
+    if (now >= follower.pulse_due(now)) send_pulse(follower, heartbeat, now);
   }
+}
+
+// A recruit that answers is no reason to hold off a standby that could take over long before it is filled.
+void Primary::send_pulse(Follower& follower, Heartbeat heartbeat, Time now) {
+  heartbeat.stuck |= std::ranges::all_of(replicas_.followers(), [&](const Follower& one) {
+    return !one.awaited() || one.is_silent(now, kDeafAfter);
+  });
+  context_.environment.send_pulse(follower.member(), follower.take_pulse(heartbeat, now));
 }
 
 Status Primary::status(Time now) const {

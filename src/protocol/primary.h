@@ -93,6 +93,7 @@ class Primary {
   bool is_vetting(Time now) const;
   bool release(Time now);
   void send_to_replicas(Time now);
+  void send_pulse(Follower& follower, Heartbeat heartbeat, Time now);
   bool is_out_of_reach(Time now);
 
   Context context_;

@@ -1,4 +1,5 @@
 // Feeds arbitrary bytes to the protocol's parsers. What parses must survive a round trip.
+#include "peers/pulses.h"
 #include "protocol/messages.h"
 #include "protocol/streams.h"
 
@@ -16,6 +17,8 @@ void parse(ByteView bytes) {
     const Bytes frame = encoded(*message);
     CCR_CHECK(encoded(decode(frame).value()) == frame);
   }
+  if (const auto pulse = peers::decode_pulse(bytes))
+    CCR_CHECK(peers::decode_pulse(peers::encode(*pulse)).has_value());
   if (const Result<Checkpoint> checkpoint = Checkpoint::load(bytes)) {
     const Bytes saved = checkpoint->save();
     CCR_CHECK(Checkpoint::load(saved).value().save() == saved);

@@ -1,1 +1,1 @@
-ccr_test(net_test SOURCES format_test.cpp link_test.cpp loop_test.cpp server_test.cpp LINKS ccr_net)
+ccr_test(net_test SOURCES datagrams_test.cpp format_test.cpp link_test.cpp loop_test.cpp server_test.cpp LINKS ccr_peers)

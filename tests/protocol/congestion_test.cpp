@@ -50,6 +50,16 @@ TEST_F(CongestionTest, AReprieveLastsOnlyWhileHeartbeatsAreTooLateForTheLease) {
   EXPECT_EQ(congestion_.reprieve(), 0ns);
 }
 
+TEST_F(CongestionTest, AReprieveThatWasAskedForEndsWithLaterHeartbeats) {
+  beat(kHeartbeatInterval);
+  congestion_.on_queued_pulse(stamp_, now_);
+  beat(kHeartbeatInterval);
+  EXPECT_GT(congestion_.reprieve(), 0ns);
+  beat_for(kQueuedPulseLasts, kHeartbeatInterval);
+  EXPECT_EQ(congestion_.reprieve(), 0ns);
+  EXPECT_EQ(congestion_.patience(), 600ms);
+}
+
 TEST_F(CongestionTest, PacketsDuringASilenceEarnPatienceUntilItEnds) {
   beat(kHeartbeatInterval);
   congestion_.on_silence(7);

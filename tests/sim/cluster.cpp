@@ -21,6 +21,7 @@ std::string describe(const Record& record) {
 Cluster::Cluster(World& in, const Shape& of)
     : world(in), shape(of), observer(in), etcd(in, std::bind_front(&Cluster::on_record, this)) {
   switchboard.latency = shape.latency;
+  switchboard.carries_pulses = shape.carries_pulses;
   while (hosts.size() < shape.hosts) {
     Host& host = hosts.emplace_back(Host{{world, fmt::format("h{}", hosts.size())}});
     switchboard.machines[host.machine.name()] = &host.machine;

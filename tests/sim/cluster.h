@@ -20,6 +20,7 @@ struct Shape {
   Credit credit;
   size_t ballast = 0;
   bool fragile_images = false;  // a guest that stops may spoil its image
+  bool carries_pulses = true;
 };
 
 struct Host {

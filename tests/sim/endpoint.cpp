@@ -95,7 +95,8 @@ void Endpoint::transmit(Socket& from, Packet packet) {
 void Endpoint::carry(Socket& from) {
   Socket& to = *from.other;
   const bool dials = std::holds_alternative<Dial>(from.sent.front().second);
-  if (dials ? !from.machine->talks_to(*to.machine) : !from.machine->reaches(*to.machine)) {
+  const bool reaches = dials ? from.machine->talks_to(*to.machine) : from.machine->reaches(*to.machine);
+  if (!reaches || from.machine->queue || to.machine->queue) {
     if (world_.now() - from.sent.front().first < (dials ? kDialTimeout : kLinkTimeout)) {
       return world_.after(world_.random.between(10ms, 200ms), [this, &from] { carry(from); });
     }

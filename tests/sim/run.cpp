@@ -22,7 +22,8 @@ Shape draw_shape(Random& random, bool stormy) {
           .transfer_time = either(150ms, 1500ms),
           .credit = {either(kUnlimitedRate, uint64_t{300'000}), either(256 * kKiB, uint64_t{600})},
           .ballast = stormy && random.one_in(100) ? 512 * kKiB : 0,
-          .fragile_images = stormy && random.one_in(4)};
+          .fragile_images = stormy && random.one_in(4),
+          .carries_pulses = either(true, false)};
 }
 
 // Its guest may dirty more than its link carries, so replies queue with no fault.

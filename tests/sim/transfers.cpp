@@ -34,7 +34,8 @@ void Copy::send_pulse(const Member& to, const Pulse& pulse) {
   if (!cluster_.switchboard.carries_pulses || !machine().reaches(*target)) return;
   const Duration longest = cluster_.switchboard.latency + (target == &machine() ? 0ns : machine().lag);
   for (uint64_t left = world_.random.one_in(16) ? world_.random.below(3) : 1; left > 0; --left) {
-    world_.after(world_.random.between(20us, longest), [&cluster = cluster_, from = id(), to = to.id, pulse] {
+    const Duration delay = target->queue.value_or(0ns) + world_.random.between(20us, longest);
+    world_.after(delay, [&cluster = cluster_, from = id(), to = to.id, pulse] {
       if (Copy* copy = cluster.find(to))
         copy->handle([=] { copy->node_->on_pulse(from, pulse, copy->now()); });
     });

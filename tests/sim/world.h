@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <set>
 #include <stdexcept>
 
@@ -100,6 +101,7 @@ class Machine {
   std::multiset<const Machine*> cut_off;  // what it sends there is lost
   Duration lag{};                         // at most this is added to what it sends to others
   Duration entry_time{};                  // a narrow link brings it queued entries this far apart
+  std::optional<Duration> queue;          // pulses to it wait this long, and its links carry nothing
 
  private:
   World& world_;

@@ -1,0 +1,90 @@
+#include "protocol/link_gauge.h"
+
+#include <gtest/gtest.h>
+
+namespace ccr::protocol {
+namespace {
+
+class LinkGaugeTest : public testing::Test {
+ protected:
+  void SetUp() override { ack(); }
+
+  void ack() {
+    now_ += 1ms;
+    gauge_.on_ack(now_ - 1ms, now_);
+  }
+  Pulse pulse() {
+    now_ += kHeartbeatInterval;
+    return gauge_.take_pulse({.stamp = stamp_of(now_)}, true, now_);
+  }
+  bool echo(const Pulse& of, Duration after) {
+    now_ += after;
+    return gauge_.on_pulse({Pulse::Kind::kEcho, of.term, of.stamp}, now_);
+  }
+  Duration patience() const { return gauge_.patience(kDropReplicaAfter, now_); }
+
+  LinkGauge gauge_;
+  Time now_ = Time() + 1h;
+};
+
+TEST_F(LinkGaugeTest, AnIdleLinkThatAnswersNeedsNoPulse) {
+  EXPECT_GT(gauge_.pulse_due(now_), now_ + kIdleHeartbeatInterval);
+  EXPECT_LT(gauge_.pulse_due(now_), now_ + kLease);
+}
+
+TEST_F(LinkGaugeTest, OnlyALateEchoExcusesSilenceAndOnlyOnce) {
+  EXPECT_FALSE(echo(pulse(), 2ms));
+  const Pulse late = pulse();
+  EXPECT_TRUE(echo(late, 40ms));
+  EXPECT_FALSE(echo(late, 1ms));
+  EXPECT_FALSE(echo({.stamp = stamp_of(now_)}, 40ms));  // of no pulse
+}
+
+TEST_F(LinkGaugeTest, OneStallOfTheReplicaIsForgottenOnceItAnswers) {
+  const Pulse first = pulse();
+  const Pulse second = pulse();
+  echo(first, 300ms);
+  echo(second, 0ms);
+  EXPECT_GT(patience(), kDropReplicaAfter);
+  ack();
+  EXPECT_EQ(patience(), kDropReplicaAfter);
+  EXPECT_FALSE(gauge_.grants_reprieve());
+}
+
+TEST_F(LinkGaugeTest, AQueueThatStandsIsRememberedForAWhile) {
+  for (int round = 0; round < 2; ++round) echo(pulse(), 300ms);
+  ack();
+  EXPECT_GT(patience(), kDropReplicaAfter);
+  EXPECT_EQ(pulse().kind, Pulse::Kind::kQueued);
+  ack();
+  EXPECT_TRUE(gauge_.grants_reprieve());
+  now_ += 2s;
+  ack();
+  EXPECT_EQ(patience(), kDropReplicaAfter);
+  EXPECT_FALSE(gauge_.grants_reprieve());
+}
+
+TEST_F(LinkGaugeTest, TheWindowShutsBehindAQueueAndOpensByDegrees) {
+  echo(pulse(), 300ms);
+  EXPECT_EQ(gauge_.window_bytes(true), 0);
+  ack();
+  int round_trips = 0;
+  for (; gauge_.window_bytes(false) < kMiB; ++round_trips) gauge_.on_stored(gauge_.window_bytes(false));
+  EXPECT_GT(round_trips, 10);
+  EXPECT_LT(round_trips, 30);
+}
+
+TEST_F(LinkGaugeTest, AnotherCopysWordCountsOnlyWhileNoReplicaAnswers) {
+  gauge_.on_queue_seen(now_);
+  EXPECT_GT(patience(), kDropReplicaAfter);
+  gauge_.on_other_answers();
+  EXPECT_EQ(patience(), kDropReplicaAfter);
+}
+
+TEST_F(LinkGaugeTest, AReplicasExcuseCannotBeRepeated) {
+  EXPECT_TRUE(gauge_.on_pulse({Pulse::Kind::kSwamped, 1, 7}, now_));
+  EXPECT_FALSE(gauge_.on_pulse({Pulse::Kind::kSwamped, 1, 7}, now_));
+}
+
+}  // namespace
+}  // namespace ccr::protocol

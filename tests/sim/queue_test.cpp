@@ -1,0 +1,63 @@
+// A link whose queue has stopped TCP, while pulses still get through.
+#include "tests/sim/scenario.h"
+
+namespace ccr::sim {
+namespace {
+
+class Queue : public Scenario {
+ protected:
+  void jam(Host& host, Duration time) {
+    host.machine.queue = 300ms;
+    world.run_for(time);
+    host.machine.queue.reset();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Queue, kScenarioSeeds);
+
+TEST_P(Queue, ChangesNoRole) {
+  const uint64_t version = record().version;
+  for (Host* host : {primary, standby, witness}) {
+    jam(*host, 3s);
+    expect_protected();
+    EXPECT_EQ(record().version, version);
+  }
+}
+
+TEST_P(Queue, WithoutPulsesLooksLikeACut) {
+  cluster.switchboard.carries_pulses = false;
+  jam(*primary, 3s);
+  EXPECT_GT(record().term, 1);
+}
+
+TEST_P(Queue, APrimaryThatDiesBehindOneIsStillReplaced) {
+  jam(*primary, 1s);
+  cluster.power_off(primary->machine);
+  world.run_for(3s);
+  EXPECT_EQ(record().term, 2);
+}
+
+TEST_P(Queue, AFailoverIsQuickAsSoonAsProtectionIsClaimed) {
+  jam(*primary, 1500ms);
+  step_until([&] { return status().state == Status::State::kProtected; });
+  primary->machine.pause();
+  world.run_for(700ms);
+  EXPECT_EQ(record().term, 2);
+}
+
+TEST_P(Queue, PunctualPulsesDoNotSaveAPrimaryWhoseLinksAreCut) {
+  primary->machine.queue = 0ms;
+  world.run_for(700ms);
+  EXPECT_EQ(record().term, 2);
+}
+
+TEST_P(Queue, PunctualPulsesDoNotSaveAReplicaWhoseLinksAreCut) {
+  const CopyId dropped = cluster.holder(Role::kStandby)->id();
+  standby->machine.queue = 0ms;
+  world.run_for(600ms);
+  EXPECT_EQ(record().term, 1);
+  EXPECT_FALSE(record().names(dropped));
+}
+
+}  // namespace
+}  // namespace ccr::sim
