@@ -71,8 +71,8 @@ void resend_quickly(int socket) {
   set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(kShortestResendDelay / 1us));
 }
 
-// The machine's default may be BBR, which slows a flow to four packets a round trip every 10 s, and holds on
-// to a low rate for seconds after a shortage. Any user may choose Reno.
+// The machine's default may be BBR, which can hold on to a low rate for seconds after a shortage has ended.
+// Any user may choose Reno.
 void send_unpaced(int socket) { set_option(socket, IPPROTO_TCP, TCP_CONGESTION, "reno"); }
 
 uint64_t arrived_packets(int socket) {
