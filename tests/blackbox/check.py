@@ -15,6 +15,7 @@ from pathlib import Path
 
 import doctored
 import evidence
+import shortages  # noqa: F401 (it adds to SCENARIOS)
 from judge import judge_folder, summary
 from lab import GATEWAYS, Lab, run
 from scenarios import SCENARIOS
@@ -62,6 +63,7 @@ def play(options, name, scratch):
         {gateway: lab.address[gateway] for gateway in GATEWAYS},
         options.rate / 4 / len(scenario.placements),
         scenario.noise,
+        scenario.idle,
     )
     try:
         scenario.play(lab)

@@ -72,7 +72,7 @@ class Console:
         script = Path(__file__).with_name("observe.py")
         self.recorders.append(subprocess.Popen([sys.executable, script, "--out", self.out, *map(str, words)]))
 
-    def start_load(self, gateways, rate, noise):
+    def start_load(self, gateways, rate, noise, idle=()):
         self.mark.phase("calm")
         self.observe("status", "--ccr", self.program)
         self.observe(
@@ -81,6 +81,8 @@ class Console:
             rate,
             "--noise",
             noise,
+            "--idle",
+            *idle,
             "--gateway",
             *(f"{name}={address}" for name, address in gateways.items()),
             "--workload",

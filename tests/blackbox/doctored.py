@@ -125,6 +125,38 @@ def copies_differ(lines):
     next(mark for mark in lines["marks"] if mark.get("what") == "ccr verify succeeds")["held"] = False
 
 
+def demand(lines, **more):
+    """Lets replies be late, but demands something else."""
+    phase = next(mark for mark in lines["marks"] if mark["event"] == "phase")
+    phase["limit"] = 15
+    lines["marks"].append({**phase, "event": "demand", "silence": None, "kept": False, "prompt": [], **more})
+
+
+def hold_replies(lines):
+    start = middle(answers(lines))["t"]
+    for line in answers(lines):
+        if start < line["t"] < start + 1.2:
+            line["t"] = start + 1.2
+
+
+@breaks("replies keep coming")
+def silence_in_a_shortage(lines):
+    demand(lines, silence=1)
+    hold_replies(lines)
+
+
+@breaks("pause")
+def idle_workload_waits(lines):
+    demand(lines, prompt=["w0"])
+    hold_replies(lines)
+
+
+@breaks("replicas are kept")
+def replica_replaced(lines):
+    demand(lines, kept=True)
+    later_reports(lines)[0]["witness"] = "h5"
+
+
 @breaks("served")
 def no_clients(lines):
     lines["clients"].clear()

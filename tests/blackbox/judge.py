@@ -23,7 +23,11 @@ class Judge:
         self.broken = defaultdict(list)
         self.phases = [dict(mark) for mark in lines["marks"] if mark["event"] == "phase"]
         for phase, end in zip(self.phases, [later["t"] for later in self.phases[1:]] + [math.inf]):
-            phase.update(end=end, longest=0)
+            phase.update(end=end, longest=0, quietest=0, silence=None, kept=False, prompt=[])
+        for mark in lines["marks"]:
+            if mark["event"] == "demand":
+                (phase,) = self.during(mark["t"], mark["t"])
+                phase.update({key: mark[key] for key in ("silence", "kept", "prompt")})
         self.replies = defaultdict(list)
         self.unanswered = Counter()
         self.pauses = {}
@@ -55,7 +59,7 @@ class Judge:
         complete = len(got) == len(sent) or (closed and len(got) < len(sent))
         self.require(complete, "once and in order", f"{conn}: {len(sent)} sent, {len(got)} answered")
         self.unanswered[workload] += len(sent) - len(got)
-        last = 0
+        last = heard = 0
         for request, answer in zip(sent, got):
             fields = answer["text"].split(" ", 9)
             if fields[9:] != [request["text"]] or int(fields[0]) <= last:
@@ -65,6 +69,16 @@ class Judge:
             reply = (last, int(clock), int(ticks), previous, link, block, int(writer), found, left)
             self.replies[workload].append(Reply(*reply, request["t"], answer["t"]))
             self.wait(workload, gateway, request["t"], answer["t"])
+            self.silence(workload, max(heard, request["t"]), answer["t"])
+            heard = answer["t"]
+
+    def silence(self, workload, start, end):
+        """Unlike a wait, this leaves out the time that a request stood behind earlier ones."""
+        for phase in self.during(start, end) if end - start >= 0.02 else []:
+            seconds = round(min(end, phase["end"]) - max(start, phase["t"]), 3)
+            phase["quietest"] = max(phase["quietest"], seconds)
+            detail = f"{workload} heard nothing for {seconds} s until {end:.3f} in '{phase['what']}'"
+            self.require(seconds < (phase["silence"] or math.inf), "replies keep coming", detail)
 
     def wait(self, workload, gateway, start, end):
         seconds = round(end - start, 3)
@@ -73,6 +87,8 @@ class Judge:
         phase = max(reversed(self.during(start, end)), key=lambda each: each["limit"])
         phase["longest"] = max(phase["longest"], seconds)
         limit = phase["limit"] if self.allowed("slow", gateway, phase["t"], phase["t"]) else LONG_S
+        if workload in phase["prompt"]:
+            limit = LONG_S
         self.require(seconds < limit, "pause", f"{workload} waited {seconds} s in '{phase['what']}'")
         key = (workload, phase["t"])
         if seconds >= LONG_S and seconds > self.pauses.get(key, {"seconds": 0})["seconds"]:
@@ -154,6 +170,17 @@ class Judge:
                 self.require(excused, "no false failover", (workload, report["last_failover"]))
             newest = {**report, "first": report["t"] if changed else newest["first"]}
 
+    def replicas(self, workload):
+        for phase in self.phases:
+            seen = {
+                (each["standby"], each["witness"]): each["reason"]
+                for line in self.lines["status"]
+                if phase["kept"] and phase["t"] <= line["asked"] and line["t"] < phase["end"]
+                for each in line["workloads"]
+                if each["name"] == workload
+            }
+            self.require(len(seen) <= 1, "replicas are kept", (workload, phase["what"], seen))
+
     def verdict(self):
         self.connections()
         for mark in self.lines["marks"]:
@@ -163,6 +190,7 @@ class Judge:
         self.require(workloads, "served", "no workload was seen")
         for workload in sorted(workloads | set(self.replies)):
             self.reports(workload)
+            self.replicas(workload)
             served = any(reply.sent > self.phases[-1]["t"] for reply in self.replies[workload])
             self.require(served, "served", f"{workload} answered nothing in the last phase")
             if self.replies[workload]:
@@ -172,7 +200,8 @@ class Judge:
             "broken": {key: {"count": len(each), "first": str(each[0])} for key, each in self.broken.items()},
             "pauses": list(self.pauses.values()),
             "phases": [
-                {key: phase[key] for key in ("t", "what", "limit", "longest")} for phase in self.phases
+                {key: phase[key] for key in ("t", "what", "limit", "longest", "quietest")}
+                for phase in self.phases
             ],
         }
 

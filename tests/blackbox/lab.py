@@ -43,6 +43,7 @@ class Lab(Console):
         self.members = ",".join(f"{node}=http://{self.address[node]}:2380" for node in ETCD)
         self.processes = {}
         self.cuts = set()
+        self.blocks = []
         self.frozen = set()
         self.unpowered = set()
         (scratch / "secret").touch(0o600)
@@ -184,6 +185,7 @@ class Lab(Console):
 
     def apply_cuts(self):
         rules = "".join(f"ip saddr {self.address[a]} ip daddr {self.address[b]} drop\n" for a, b in self.cuts)
+        rules += "".join(self.blocks)
         chain = f"chain forward {{\ntype filter hook forward priority 0\n{rules}}}"
         run("nft", "-f", "-", text=f"flush ruleset bridge\ntable bridge cuts {{\n{chain}\n}}\n")
 
@@ -205,6 +207,19 @@ class Lab(Console):
         self.cuts.clear()
         self.apply_cuts()
 
+    @contextlib.contextmanager
+    def blocked(self, protocol, nodes):
+        """Drops all of one protocol between these nodes and any other."""
+        addresses = ", ".join(self.address[node] for node in nodes)
+        self.blocks = [f"ip protocol {protocol} ip {end}addr {{ {addresses} }} drop\n" for end in "sd"]
+        self.apply_cuts()
+        self.mark("blocked", protocol=protocol, nodes=list(nodes))
+        try:
+            yield
+        finally:
+            self.blocks = []
+            self.apply_cuts()
+
     def shape(self, node, verb, *how):
         run("tc", "qdisc", verb, "dev", f"to-{node}", "root", *how)
         run("tc", "-n", node, "qdisc", verb, "dev", "eth0", "root", *how)
@@ -214,6 +229,11 @@ class Lab(Console):
 
     def widen(self, node):
         self.shape(node, "delete")
+
+    def open_one_way(self, node, direction):
+        """Makes a narrow link wide for what goes `in` to the node, or `out` of it."""
+        space, device = ([], f"to-{node}") if direction == "in" else (["-n", node], "eth0")
+        run("tc", *space, "qdisc", "replace", "dev", device, "root", "pfifo", "limit", 10000)
 
     # Disks
 

@@ -15,11 +15,13 @@ from pathlib import Path
 from record import Writer
 
 STALL_S = 0.05
+IDLE_RATE = 4  # requests a second on each connection
 
 
-async def converse(options, write, stop, conn, reader, writer):
+async def converse(options, write, stop, conn, idle, reader, writer):
     """Sends at a steady rate whatever comes back, until the connection closes or all is answered."""
     waiting = 0
+    rate, noise = (IDLE_RATE, 0) if idle else (options.rate, options.noise)
 
     async def send():
         nonlocal waiting
@@ -27,11 +29,11 @@ async def converse(options, write, stop, conn, reader, writer):
             if stop.is_set():
                 break
             padding = "x" * (random.randrange(3000) if number % 100 == 0 else 0)
-            text = f"step {options.noise} {conn}.{number}{padding}"
+            text = f"step {noise} {conn}.{number}{padding}"
             write("sent", conn=conn, text=text)
             writer.write(text.encode() + b"\n")
             waiting += 1
-            await asyncio.sleep(random.uniform(0, 2 / options.rate))
+            await asyncio.sleep(random.uniform(0, 2 / rate))
         deadline = time.time() + options.drain
         while waiting > 0 and time.time() < deadline:
             await asyncio.sleep(0.02)
@@ -68,7 +70,7 @@ async def record_clients(options, stop):
                 continue
             conn = next(ids)
             write("open", conn=conn, workload=workload, gateway=gateway)
-            await converse(options, write, stop, conn, *streams)
+            await converse(options, write, stop, conn, workload in options.idle, *streams)
             await asyncio.sleep(0.1)
 
     await asyncio.gather(*(client(*each, n) for each in options.workload for n in range(options.clients)))
@@ -129,6 +131,7 @@ async def main():
     clients.add_argument("--clients", type=int, default=4, help="connections to each workload")
     clients.add_argument("--rate", type=float, default=250, help="requests a second on each")
     clients.add_argument("--noise", type=int, default=512, help="random bytes that each request writes")
+    clients.add_argument("--idle", nargs="*", default=[], metavar="NAME", help="workloads with a trickle")
     clients.add_argument("--drain", type=float, default=10, help="seconds to wait for the last replies")
     clients.set_defaults(run=record_clients)
     status = recorders.add_parser("status", description="Set CCR_ETCD and CCR_SECRET_FILE.")

@@ -12,7 +12,7 @@ from time import sleep
 from judge import ROLES
 from lab import ETCD, GATEWAYS, HOST_PORT, Lab
 
-Scenario = namedtuple("Scenario", "play hosts placements noise released")
+Scenario = namedtuple("Scenario", "play hosts placements noise released idle")
 SCENARIOS = {}
 
 ONE = [("h1", "h2", "h3")]
@@ -23,12 +23,12 @@ SILENCE_S = 5  # a gateway that is silent for this long loses its connections
 WAYS = {"killed": Lab.kill, "frozen": Lab.freeze, "cut off": Lab.isolate, "without power": Lab.power_off}
 
 
-def scenario(*cases, hosts=5, placements=ONE, noise=512, released=False):
+def scenario(*cases, hosts=5, placements=ONE, noise=512, released=False, idle=()):
     def register(play):
         for case in cases or [()]:
             name = "-".join([play.__name__, *map(str, case)]).replace("_", "-")
             SCENARIOS[name] = Scenario(
-                lambda lab, case=case: play(lab, *case), hosts, placements, noise, released
+                lambda lab, case=case: play(lab, *case), hosts, placements, noise, released, idle
             )
 
     return register
