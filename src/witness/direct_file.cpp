@@ -1,6 +1,7 @@
 #include "witness/direct_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -74,6 +75,13 @@ Result<> DirectFile::write(ByteView bytes, uint64_t offset, Pace& pace) const {
 Result<> DirectFile::write_durably(ByteView bytes, uint64_t offset) const {
   CCR_TRY(naming_file(write_at(fd_.get(), bytes, offset)));
   return sync();
+}
+
+Result<> DirectFile::lock() const {
+  while (::flock(fd_.get(), LOCK_EX) != 0) {
+    if (errno != EINTR) return fail_errno("{}: lock", path_.string());
+  }
+  return {};
 }
 
 Result<> DirectFile::sync() const {

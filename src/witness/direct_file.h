@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/file.h"
+#include "witness/async_writer.h"
 
 namespace ccr::witness {
 
@@ -51,6 +52,12 @@ class DirectFile {
   Result<> write(ByteView bytes, uint64_t offset, Pace& pace) const;
 
   Result<> write_durably(ByteView bytes, uint64_t offset) const;
+  bool start_write(AsyncWriter& writer, ByteView bytes, uint64_t offset) const {
+    return writer.start(fd_.get(), bytes, offset);
+  }
+  // Waits for whoever has the file locked. A lock lasts until the file is closed and its writes have ended,
+  // and an AsyncWriter's may outlive its process.
+  Result<> lock() const;
   Result<> sync() const;
   Result<> allocate(uint64_t size) const;
   Result<uint64_t> size() const;

@@ -26,6 +26,8 @@ struct Scan {
 };
 
 Result<Scan> scan_segment(const Folder& folder, SegmentNumber number) {
+  // A write of a process that died must not land after this reading, and over its successor's.
+  CCR_TRY(DirectFile::open(folder.segment(number), O_WRONLY).and_then(&DirectFile::lock));
   SegmentReader reader = CCR_TRY(SegmentReader::open(folder, number, Pace::full_speed()));
   Scan scan{number, reader.read_capacity()};
   while (!scan.closed) {
@@ -144,6 +146,7 @@ class Recovery {
       end_.current.file = CCR_TRY(DirectFile::open(folder_.segment(scan.number), O_WRONLY));
       CCR_TRY(end_.current.file.sync());
     }
+    CCR_TRY(end_.current.file.lock());
     end_.current = {std::move(end_.current.file), current.number, *current.capacity, current.end};
     return {};
   }

@@ -10,6 +10,7 @@ using protocol::Index;
 
 constexpr uint64_t kBatchTarget = kMiB;        // a batch takes no more steps once it has this much
 constexpr uint64_t kClosingSlack = 16 * kKiB;  // a segment with less room is closed: growing it would be slow
+constexpr uint64_t kMostForLoop = 128 * kKiB;  // to copy and checksum on the event loop
 // Damage to the very last batch would look like a torn write. So when the log falls quiet, an empty one
 // follows.
 constexpr Duration kSealDelay = 100ms;
@@ -17,15 +18,21 @@ constexpr Duration kIdleLifetime = 5s;
 
 uint64_t size_of(const Entry& entry) { return protocol::kEntryHeaderSize + entry.body.size(); }
 
+// Such a write says nothing about the disk. Writing the same bytes again either works or tells why not.
+bool was_cut_short(int result) {
+  return result >= 0 || result == -ECANCELED || result == -EINTR || result == -EAGAIN;
+}
+
 }  // namespace
 
 LogWriter::LogWriter(protocol::CopyId copy, LogEnd end, SegmentSupply& supply, Catalog& catalog,
-                     Merger& merger, Background& background)
+                     Merger& merger, Background& background, OpenAsyncWriter open_async)
     : copy_(copy),
       supply_(supply),
       catalog_(catalog),
       merger_(merger),
       background_(background),
+      open_async_(open_async),
       base_(end.state.released),
       released_(base_),
       unreleased_(std::move(end.unreleased)),
@@ -59,7 +66,7 @@ void LogWriter::release(Index index) {
   if (!staged_.empty()) return;  // the mark must not overtake the entries, so it waits for their flush
   std::unique_lock lock(mutex_);
   mark_ = released_;
-  if (!std::exchange(needs_seal_, true)) wake_writer(std::move(lock));
+  require_seal(std::move(lock));
 }
 
 void LogWriter::flush() {
@@ -68,8 +75,26 @@ void LogWriter::flush() {
   std::unique_lock lock(mutex_);
   std::ranges::move(staged_, std::back_inserter(queue_));
   mark_ = released_;
-  wake_writer(std::move(lock));
+  dispatch(std::move(lock));
   staged_.clear();
+}
+
+void LogWriter::collect() {
+  std::unique_lock lock(mutex_);
+  const std::optional<int> result = turn_ == Turn::kAsync ? async_->take_result() : std::nullopt;
+  if (!result) return;
+  if (std::cmp_equal(*result, write_->sectors.size())) {
+    finish();
+    quiet_since_ = Clock::now();
+    turn_ = Turn::kNobody;
+    return dispatch(std::move(lock));
+  }
+  if (!was_cut_short(*result)) {
+    errno = -*result;
+    background_.stop(fail_errno("{}: write", segment_.file.path().string()).value());
+  }
+  turn_ = Turn::kThread;
+  wake_thread(std::move(lock));
 }
 
 void LogWriter::interrupt() {
@@ -82,7 +107,35 @@ Ticket LogWriter::stage(Action action) {
   return ++last_ticket_;
 }
 
-void LogWriter::wake_writer(std::unique_lock<std::mutex> lock) {
+void LogWriter::dispatch(Lock lock) {
+  if (turn_ != Turn::kNobody || queue_.empty()) return;
+  if (is_routine() && start_async()) {
+    turn_ = Turn::kAsync;
+    return require_seal(std::move(lock));
+  }
+  turn_ = Turn::kThread;
+  wake_thread(std::move(lock));
+}
+
+// Ordering a segment starts a thread, and taking one may wait for the disk.
+bool LogWriter::is_routine() const {
+  return async_ != nullptr && queued_bytes_ <= kMostForLoop && !supply_.must_order(segment_) &&
+         segment_.end + kClosingSlack + queued_bytes_ <= segment_.capacity;
+}
+
+// After a failure the batch is left for the thread.
+bool LogWriter::start_async() {
+  take_steps();
+  return encode() && segment_.file.start_write(*async_, write_->sectors, segment_.end);
+}
+
+void LogWriter::require_seal(Lock lock) {
+  if (std::exchange(needs_seal_, true)) return;
+  quiet_since_ = Clock::now();
+  wake_thread(std::move(lock));
+}
+
+void LogWriter::wake_thread(Lock lock) {
   const bool was_running = std::exchange(running_, true);
   lock.unlock();
   if (was_running) {
@@ -92,82 +145,110 @@ void LogWriter::wake_writer(std::unique_lock<std::mutex> lock) {
   }
 }
 
+// After an error or a stop it stays the thread's turn for ever, so nothing more is written.
 Result<> LogWriter::run() {
-  Bytes frame;
-  AlignedBuffer buffer;
-  while (std::optional<Work> work = wait_for_work()) {
-    CCR_TRY(write(work->batch, frame, buffer));
-    if (work->step_count > 0) {
-      queued_bytes_ -= work->entry_bytes;
-      durable_ += work->step_count;
-      background_.wake();
-    }
+  const std::unique_ptr<AsyncWriter> async = open_async_(background_.wake_fd());
+  std::unique_lock lock(mutex_);
+  async_ = async.get();
+  while (await_turn(lock)) {
+    if (!write_) take_steps();
+    needs_seal_ = write_->step_count > 0;
+    lock.unlock();
+    CCR_TRY(write_and_wait());
     supply_.look_ahead(segment_);
     merger_.consider();
+    lock.lock();
+    quiet_since_ = Clock::now();
+    turn_ = Turn::kNobody;
   }
+  async_ = nullptr;
+  if (!background_.stopped()) {
+    running_ = false;
+    frame_ = Bytes();
+    buffer_ = AlignedBuffer();
+    return {};
+  }
+  const bool is_in_flight = std::exchange(turn_, Turn::kThread) == Turn::kAsync;
+  lock.unlock();
+  if (is_in_flight) async->wait();
   return {};
 }
 
-std::optional<LogWriter::Work> LogWriter::wait_for_work() {
-  std::unique_lock lock(mutex_);
-  const auto is_urgent = [&] { return !queue_.empty() || background_.stopped(); };
-  if (!changed_.wait_for(lock, kIdleLifetime, [&] { return needs_seal_ || is_urgent(); })) {
-    running_ = false;
-    return std::nullopt;
+// False when the thread should end.
+bool LogWriter::await_turn(Lock& lock) {
+  while (!background_.stopped()) {
+    const Time now = Clock::now();
+    const Time due =
+        (turn_ == Turn::kAsync ? now : quiet_since_) + (needs_seal_ ? kSealDelay : kIdleLifetime);
+    if (turn_ == Turn::kNobody && (!queue_.empty() || (needs_seal_ && now >= due))) turn_ = Turn::kThread;
+    if (turn_ == Turn::kThread) return true;
+    if (now >= due) break;
+    changed_.wait_for(lock, due - now);
   }
-  changed_.wait_for(lock, kSealDelay, is_urgent);
-  if (background_.stopped()) return std::nullopt;
-
-  needs_seal_ = !queue_.empty();
-  Work work;
-  for (; !queue_.empty() && work.entry_bytes < kBatchTarget; queue_.pop_front())
-    add_step(queue_.front(), work);
-  if (queue_.empty()) state_.released = mark_;
-  work.batch.state = state_;
-  return work;
+  return false;
 }
 
-void LogWriter::add_step(Step& step, Work& work) {
-  ++work.step_count;
+Result<> LogWriter::write_and_wait() {
+  std::optional<Segment> next;
+  if (segment_.end + kClosingSlack + write_->entry_bytes > segment_.capacity)
+    next = CCR_TRY(supply_.take(segment_.number + 1));
+  write_->batch.closes_segment = next.has_value();
+  CCR_TRY(encode());
+  CCR_TRY(segment_.file.write_durably(write_->sectors, segment_.end));
+  const bool is_awaited = write_->step_count > 0;
+  finish();
+  if (is_awaited) background_.wake();
+  if (next) segment_ = std::move(*next);
+  return {};
+}
+
+void LogWriter::take_steps() {
+  Write& write = write_.emplace(Write());
+  for (; !queue_.empty() && write.entry_bytes < kBatchTarget; queue_.pop_front())
+    add_step(queue_.front(), write);
+  if (queue_.empty()) state_.released = mark_;
+  write.batch.state = state_;
+}
+
+void LogWriter::add_step(Step& step, Write& write) {
+  ++write.step_count;
   state_.released = step.released;
   if (auto* entry = std::get_if<Entry>(&step.action)) {
     state_.last_index = entry->position.index;
     ++state_.next_serial;
-    work.entry_bytes += size_of(*entry);
-    work.batch.entries.push_back(std::move(*entry));
+    write.entry_bytes += size_of(*entry);
+    write.batch.entries.push_back(std::move(*entry));
   } else if (const auto* accept = std::get_if<AcceptTerm>(&step.action)) {
     state_.term = std::max(state_.term, accept->term);
   } else if (const Index keep_through = std::get<Truncate>(step.action).keep_through;
              keep_through < state_.last_index) {
     state_.last_index = keep_through;
     cuts_.push_back({state_.next_serial, keep_through});
-    work.batch.cuts = cuts_;
+    write.batch.cuts = cuts_;
   }
 }
 
-Result<> LogWriter::write(Batch& batch, Bytes& frame, AlignedBuffer& buffer) {
+Result<> LogWriter::encode() {
+  Batch& batch = write_->batch;
   if (segment_.end == kFirstBatchOffset) {
     if (const ManifestPtr manifest = catalog_.manifest()) {
       std::erase_if(cuts_, [&](const Cut& cut) { return cut.before <= manifest->log_start.serial; });
     }
     batch.cuts = cuts_;
   }
-  uint64_t expected_end = segment_.end + kClosingSlack;
-  for (const Entry& entry : batch.entries) expected_end += size_of(entry);
-  std::optional<Segment> next;
-  if (expected_end > segment_.capacity) next = CCR_TRY(supply_.take(segment_.number + 1));
-  batch.closes_segment = next.has_value();
-
-  begin_frame(frame);
-  batch.encode(frame);
-  CCR_TRY(seal_frame(kBatchFrame, batch_place(copy_, segment_.number, segment_.end), frame));
-  const ByteView sectors = buffer.padded(frame);
-  CCR_TRY(segment_.file.write_durably(sectors, segment_.end));
-
-  catalog_.note_batch(batch, segment_.number, sectors.size());
-  segment_.end += sectors.size();
-  if (next) segment_ = std::move(*next);
+  begin_frame(frame_);
+  batch.encode(frame_);
+  CCR_TRY(seal_frame(kBatchFrame, batch_place(copy_, segment_.number, segment_.end), frame_));
+  write_->sectors = buffer_.padded(frame_);
   return {};
+}
+
+void LogWriter::finish() {
+  catalog_.note_batch(write_->batch, segment_.number, write_->sectors.size());
+  segment_.end += write_->sectors.size();
+  queued_bytes_ -= write_->entry_bytes;
+  durable_ += write_->step_count;
+  write_.reset();
 }
 
 }  // namespace ccr::witness

@@ -1,5 +1,7 @@
-// Appends to the log. The event loop queues steps, and a thread writes all that wait as one batch, with one
-// write in flight. That thread ends when the workload falls idle. All public calls are the event loop's.
+// Appends to the log. The event loop queues steps, and all that wait go out as one batch, with one write in
+// flight. The loop starts the usual small batch itself, through an AsyncWriter. A thread writes whatever
+// might block or take long, and everything if there is no AsyncWriter. That thread ends when the workload
+// falls idle. All public calls are the event loop's.
 #pragma once
 
 #include <variant>
@@ -12,7 +14,7 @@ namespace ccr::witness {
 class LogWriter {
  public:
   LogWriter(protocol::CopyId copy, LogEnd end, SegmentSupply& supply, Catalog& catalog, Merger& merger,
-            Background& background);
+            Background& background, OpenAsyncWriter open_async);
 
   // From any thread, before the first append, truncate or release.
   void start_at(const protocol::Position& position);
@@ -22,6 +24,7 @@ class LogWriter {
   Ticket truncate(protocol::Index keep_through);
   void release(protocol::Index index);
   void flush();
+  void collect();    // when the store's wake_fd has fired
   void interrupt();  // after the store has stopped
 
   Ticket durable() const { return durable_; }
@@ -39,26 +42,38 @@ class LogWriter {
     Action action;
     protocol::Position released;
   };
-  // A batch in the making.
-  struct Work {
+  // A batch, from when it leaves the queue until it is durable.
+  struct Write {
     Batch batch;
     uint64_t step_count = 0;
     uint64_t entry_bytes = 0;
+    ByteView sectors;
   };
+  enum class Turn : uint8_t { kNobody, kAsync, kThread };
+  using Lock = std::unique_lock<std::mutex>;
 
   Ticket stage(Action action);
-  void wake_writer(std::unique_lock<std::mutex> lock);
+  void dispatch(Lock lock);
+  bool is_routine() const;
+  bool start_async();
+  void require_seal(Lock lock);
+  void wake_thread(Lock lock);
 
   Result<> run();
-  std::optional<Work> wait_for_work();
-  void add_step(Step& step, Work& work);
-  Result<> write(Batch& batch, Bytes& frame, AlignedBuffer& buffer);
+  bool await_turn(Lock& lock);
+  Result<> write_and_wait();
+
+  void take_steps();
+  void add_step(Step& step, Write& write);
+  Result<> encode();
+  void finish();
 
   const protocol::CopyId copy_;
   SegmentSupply& supply_;
   Catalog& catalog_;
   Merger& merger_;
   Background& background_;
+  const OpenAsyncWriter open_async_;
   std::atomic<Ticket> durable_ = 0;
   std::atomic<uint64_t> queued_bytes_ = 0;
 
@@ -74,12 +89,18 @@ class LogWriter {
   std::deque<Step> queue_;
   protocol::Position mark_;  // the release mark that follows all of the queue
   bool needs_seal_ = false;  // the last batch has nothing after it, or the mark has moved since
-  bool running_ = false;
+  Time quiet_since_;
+  bool running_ = false;          // the thread; always so while a seal is needed or it is somebody's turn
+  AsyncWriter* async_ = nullptr;  // the thread's, for as long as it runs
+  Turn turn_ = Turn::kNobody;
 
-  // The writing thread's.
+  // The thread's during its turn, and otherwise under the mutex.
   LogState state_;
   Cuts cuts_;
   Segment segment_;
+  std::optional<Write> write_;
+  Bytes frame_;
+  AlignedBuffer buffer_;
 };
 
 }  // namespace ccr::witness

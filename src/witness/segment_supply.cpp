@@ -19,6 +19,7 @@ constexpr Duration kShortestRest = 500us;
 constexpr Duration kLongestRest = 20ms;
 
 Result<Segment> make_durable(const Folder& folder, Segment segment) {
+  CCR_TRY(segment.file.lock());
   CCR_TRY(write_segment_header(folder.copy, segment));
   CCR_TRY(sync_directory(folder.path));
   return segment;
@@ -61,8 +62,7 @@ SegmentSupply::SegmentSupply(Folder folder, uint64_t log_limit, Background& back
 
 void SegmentSupply::look_ahead(const Segment& current) {
   // At the rate of its first eighth, the next segment is ready when this one is three quarters full.
-  if (!ordered_ && current.end > current.capacity / 8)
-    order(current.number + 1, 5 * (Clock::now() - taken_at_));
+  if (must_order(current)) order(current.number + 1, 5 * (Clock::now() - taken_at_));
 }
 
 void SegmentSupply::order(SegmentNumber number, Duration time_left) {

@@ -16,7 +16,9 @@ class SegmentSupply {
  public:
   SegmentSupply(Folder folder, uint64_t log_limit, Background& background);
 
-  // From the log's writer. The first does not block, and follows each write. The second cuts zeroing short.
+  // From the log's writer. The first says whether the second has anything to do. The last blocks, and cuts
+  // zeroing short.
+  bool must_order(const Segment& current) const { return !ordered_ && current.end > current.capacity / 8; }
   void look_ahead(const Segment& current);
   Result<Segment> take(SegmentNumber number);
 

@@ -65,7 +65,7 @@ struct Store::State {
   static Result<std::shared_ptr<State>> make(Parts parts, const Options& options) {
     Fd event(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
     if (!event) return fail_errno("cannot create an eventfd");
-    auto state = std::make_shared<State>(std::move(parts), options.log_limit, std::move(event));
+    auto state = std::make_shared<State>(std::move(parts), options, std::move(event));
     state->background.set_owner(state);
     return state;
   }
@@ -79,16 +79,17 @@ struct Store::State {
     return make({folder, std::move(lock), std::move(image), std::move(log), image_bytes}, options);
   }
 
-  State(Parts parts, uint64_t log_limit, Fd event)
+  State(Parts parts, const Options& options, Fd event)
       : folder(std::move(parts.folder)),
         lock(std::move(parts.lock)),
         image(std::move(parts.image)),
         background(std::move(event)),
         record(folder, background),
         catalog(parts.log),
-        supply(folder, log_limit, background),
-        merger(folder, log_limit, parts.image_bytes, image, catalog, supply, background),
-        log(folder.copy, std::move(parts.log), supply, catalog, merger, background) {}
+        supply(folder, options.log_limit, background),
+        merger(folder, options.log_limit, parts.image_bytes, image, catalog, supply, background),
+        log(folder.copy, std::move(parts.log), supply, catalog, merger, background,
+            options.open_async_writer) {}
 
   Result<> check_whole_copy() {
     ReplayPlan plan = catalog.plan_scrub();
@@ -209,6 +210,7 @@ int Store::wake_fd() const { return state_->background.wake_fd(); }
 
 Result<Ticket> Store::poll() {
   state_->background.clear_wake();
+  state_->log.collect();
   CCR_TRY(state_->background.status());
   return state_->log.durable();
 }

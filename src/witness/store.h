@@ -2,7 +2,7 @@
 // docs/formats/witness.md.
 //
 // One event-loop thread makes the calls that do not block. They take effect in the order made. The store has
-// a thread that writes the log, and, only while there is a merge, threads that fold the log into the image.
+// a thread that tends the log, and, only while there is a merge, threads that fold the log into the image.
 #pragma once
 
 #include <memory>
@@ -11,11 +11,13 @@
 
 #include "base/file.h"
 #include "image/blocks.h"
+#include "witness/async_writer.h"
 
 namespace ccr::witness {
 
 struct Options {
   uint64_t log_limit = kGiB;  // a merge starts when the released log is between half of this and all
+  OpenAsyncWriter open_async_writer = open_ring_writer;
 };
 
 // What a copy held when its host stopped.
@@ -67,7 +69,7 @@ class Store final : public image::BlockSink {
   void save_record(const protocol::Record& record);  // durable soon, and needs no flush
   void flush();
 
-  int wake_fd() const;    // readable when poll has news
+  int wake_fd() const;    // readable when poll is due; later writes wait for that call
   Result<Ticket> poll();  // everything up to this ticket is durable; an error is final
 
   uint64_t queued_bytes() const;  // appended and not yet durable

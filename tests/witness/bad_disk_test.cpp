@@ -122,12 +122,22 @@ TEST_F(StoreTest, ACreateThatFailsLeavesNothing) {
   EXPECT_FALSE(std::filesystem::exists(directory_));
 }
 
+class BadDisk : public StoreTest, public testing::WithParamInterface<bool> {
+ protected:
+  static Options options(Options base) {
+    base.open_async_writer = GetParam() ? open_simulated_writer : open_no_writer;
+    return base;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(AsyncWrites, BadDisk, testing::Bool());
+
 // From the chosen call on, nothing more fits.
-TEST_F(StoreTest, AFullDiskIsFinalAndLosesNothing) {
+TEST_P(BadDisk, AFullDiskIsFinalAndLosesNothing) {
   for (int calls_that_fit = 0; calls_that_fit < 150; calls_that_fit += 5) {
     SCOPED_TRACE(calls_that_fit);
     History history(calls_that_fit);
-    store_ = create_filled(directory_, history, kTinyLog).value();
+    store_ = create_filled(directory_, history, options(kTinyLog)).value();
     {
       std::atomic<int> left = calls_that_fit;
       const SimulatedDisk disk(directory_, [&](const SimulatedDisk::Operation& operation) {
@@ -147,8 +157,9 @@ TEST_F(StoreTest, AFullDiskIsFinalAndLosesNothing) {
   }
 }
 
-TEST_F(StoreTest, AStalledDiskBlocksNoCallOfTheEventLoop) {
-  store_ = create_filled(directory_, history_, {}).value();
+TEST_P(BadDisk, AStalledDiskBlocksNoCallOfTheEventLoop) {
+  store_ = create_filled(directory_, history_, options({})).value();
+  ASSERT_OK(append_epochs(*store_, history_, 3));
   std::promise<void> recovery;
   const std::future<void> recovered = recovery.get_future();
   std::atomic<bool> stalled = false;
@@ -164,7 +175,7 @@ TEST_F(StoreTest, AStalledDiskBlocksNoCallOfTheEventLoop) {
     store_->release(history_.last());
     EXPECT_TRUE(eventually([&] { return stalled.load(); }));
   }
-  EXPECT_EQ(store_->poll().value(), 0U);
+  EXPECT_EQ(store_->poll().value(), 3U);
   EXPECT_GT(store_->queued_bytes(), 0U);
   store_.reset();
   recovery.set_value();

@@ -41,15 +41,16 @@ class PowerLoss : public StoreTest {
     return {};
   }
 
+  Options options_{kTinyLog.log_limit, open_simulated_writer};
   std::set<std::pair<Call, std::string>> kinds_;
 
  private:
   Result<> live(Driver& driver, bool is_first) {
     if (is_first) {
-      store_ = CCR_TRY(Store::create(directory_, test_member(), test_spec(), kTinyLog));
+      store_ = CCR_TRY(Store::create(directory_, test_member(), test_spec(), options_));
       CCR_TRY(driver.fill(*store_));
     } else {
-      CCR_TRY(reopen(kTinyLog));
+      CCR_TRY(reopen(options_));
     }
     for (int step = 0; step < 200; ++step) {
       CCR_TRY(driver.step(*store_));
@@ -77,7 +78,10 @@ class PowerLoss : public StoreTest {
   }
 };
 
-TEST_F(PowerLoss, LosesNothingThatWasAcknowledged) {
+class PowerLossWith : public PowerLoss, public testing::WithParamInterface<bool> {};
+
+TEST_P(PowerLossWith, LosesNothingThatWasAcknowledged) {
+  if (!GetParam()) options_.open_async_writer = open_no_writer;
   const std::set<std::pair<Call, std::string>> wanted{
       {Call::kCreate, "log"},        {Call::kAllocate, "log"},    {Call::kWrite, "log"},
       {Call::kSyncFile, "log"},      {Call::kRename, "log"},      {Call::kUnlink, "log"},
@@ -90,6 +94,8 @@ TEST_F(PowerLoss, LosesNothingThatWasAcknowledged) {
   }
   EXPECT_THAT(kinds_, testing::IsSupersetOf(wanted));
 }
+
+INSTANTIATE_TEST_SUITE_P(AsyncWrites, PowerLossWith, testing::Bool());
 
 class SkippedSync : public PowerLoss, public testing::WithParamInterface<const char*> {};
 

@@ -1,8 +1,12 @@
 #include "tests/witness/simulated_disk.h"
 
 #include <fcntl.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
 
 #include <fstream>
+#include <future>
+#include <thread>
 
 namespace ccr::witness {
 namespace {
@@ -14,7 +18,48 @@ SimulatedDisk* disk = nullptr;
 
 Path path_of(int fd) { return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd)); }
 
+// Now and then it refuses a write, or ends one early, as the kernel may.
+class SimulatedWriter final : public AsyncWriter {
+ public:
+  explicit SimulatedWriter(int event_fd) : event_fd_(event_fd) {}
+
+  bool start(int fd, ByteView bytes, uint64_t offset) override {
+    CCR_CHECK(!result_.valid());
+    if (++count_ % 11 == 0) return false;
+    std::promise<int> ended;
+    result_ = ended.get_future();
+    const size_t size = count_ % 13 == 0 ? kAtomicWriteSize * 8 : bytes.size();
+    thread_ = std::jthread([=, this, is_cancelled = count_ % 7 == 0, ended = std::move(ended)]() mutable {
+      ended.set_value(is_cancelled ? -ECANCELED : write(fd, bytes.first(size), offset));
+      ::eventfd_write(event_fd_, 1);
+    });
+    return true;
+  }
+
+  std::optional<int> take_result() override {
+    if (result_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return std::nullopt;
+    return result_.get();
+  }
+
+  void wait() override { result_.wait(); }
+
+ private:
+  static int write(int fd, ByteView bytes, uint64_t offset) {
+    const ssize_t written = ::pwrite(fd, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    return written < 0 || ::fdatasync(fd) != 0 ? -errno : static_cast<int>(written);
+  }
+
+  const int event_fd_;
+  int count_ = 0;
+  std::future<int> result_;
+  std::jthread thread_;
+};
+
 }  // namespace
+
+std::unique_ptr<AsyncWriter> open_simulated_writer(int event_fd) {
+  return std::make_unique<SimulatedWriter>(event_fd);
+}
 
 SimulatedDisk::SimulatedDisk(const Path& directory, Observer observer)
     : directory_(std::filesystem::weakly_canonical(directory)), observer_(std::move(observer)) {

@@ -9,6 +9,7 @@
 #include <random>
 
 #include "base/file.h"
+#include "witness/async_writer.h"
 
 namespace ccr::witness {
 
@@ -66,6 +67,10 @@ class SimulatedDisk {
   Names durable_names_;
   std::vector<NameChange> unsynced_names_;
 };
+
+// The kernel's own asynchronous writes would pass a SimulatedDisk by, so a store on one takes one of these.
+std::unique_ptr<AsyncWriter> open_simulated_writer(int event_fd);
+inline std::unique_ptr<AsyncWriter> open_no_writer(int /*event_fd*/) { return nullptr; }
 
 FileContents read_files(const Path& directory);
 void write_files(const Path& directory, const FileContents& files);  // replaces the directory
