@@ -1,1 +1,1 @@
-ccr_program(experiment-witness-append SOURCES main.cpp LINKS ccr_append_load)
+ccr_program(experiment-witness-append SOURCES main.cpp LINKS ccr_append_load ccr_witness)

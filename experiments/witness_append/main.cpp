@@ -1,5 +1,5 @@
 // The ways to make an append durable that were weighed for the witness, without its formats. Each append is
-// 2,500 bytes. journal/witness-disk.md has the figures.
+// 2,500 bytes. journal/witness-disk.md and journal/witness-submission.md have the figures.
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <sys/eventfd.h>
@@ -13,6 +13,7 @@
 #include "base/mapping.h"
 #include "base/time.h"
 #include "bench/witness/append_load.h"
+#include "witness/async_writer.h"
 
 namespace ccr::bench {
 namespace {
@@ -191,6 +192,38 @@ class AioLog final : public RawLog {
   aio_context_t context_ = 0;
 };
 
+// What ships: the event loop submits through io_uring, and a kernel worker makes the call.
+class RingLog final : public RawLog {
+ public:
+  using RawLog::RawLog;
+
+  Result<> open(const Path& path) override {
+    if (!ring_) return fail("io_uring is refused here");
+    if (way_.depth != 1 || way_.sync != "fdatasync") return fail("a ring takes neither --depth nor --sync");
+    return RawLog::open(path);
+  }
+
+  void flush() override {
+    flushed_ = staged_;
+    if (!can_start()) return;
+    write_ = &start();
+    CCR_CHECK(ring_->start(file_.get(), {memory_.data(), write_->size}, write_->offset));
+  }
+
+  Result<uint64_t> poll() override {
+    CCR_TRY(RawLog::poll());
+    if (const std::optional<int> result = ring_->take_result()) {
+      CCR_CHECK(*result > 0);
+      complete(*write_);
+    }
+    return durable_.load();
+  }
+
+ private:
+  std::unique_ptr<witness::AsyncWriter> ring_ = witness::open_ring_writer(event_.get());
+  Write* write_ = nullptr;
+};
+
 }  // namespace
 }  // namespace ccr::bench
 
@@ -200,7 +233,7 @@ int main(int argc, char** argv) {
   AppendLoad load;
   Way way;
   load.add_options(app);
-  app.add_option("--submit", way.submit)->check(CLI::IsMember({"thread", "inline", "aio"}));
+  app.add_option("--submit", way.submit)->check(CLI::IsMember({"thread", "inline", "aio", "ring"}));
   app.add_option("--file", way.file)->check(CLI::IsMember({"prewritten", "allocated", "buffered"}));
   app.add_option("--sync", way.sync, "none is not durable, and shows what the flush costs")
       ->check(CLI::IsMember({"fdatasync", "dsync", "bystander", "none"}));
@@ -211,6 +244,8 @@ int main(int argc, char** argv) {
     std::unique_ptr<RawLog> log;
     if (way.submit == "aio") {
       log = std::make_unique<AioLog>(way);
+    } else if (way.submit == "ring") {
+      log = std::make_unique<RingLog>(way);
     } else if (way.submit == "inline") {
       log = std::make_unique<InlineLog>(way);
     } else {

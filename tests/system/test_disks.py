@@ -124,7 +124,8 @@ def test_witness_disk_fails(start_trial, finish, fault):
     disk = cluster.disks[WITNESS]
     getattr(disk, fault)()
     trial.client().ask("noise", 4)
-    cluster.processes[PRIMARY].wait_for_output(f"chain: dropped witness {WITNESS}")
+    reason = ": it stopped storing epochs" if fault == "stall" else ""  # and so its heartbeats went on
+    cluster.processes[PRIMARY].wait_for_output(f"chain: dropped witness {WITNESS}{reason}")
     trial.wait_for_status("protection", lambda row: row["state"] == "protected" and row["witness"] != WITNESS)
     row = trial.wait_for_status("the other", lambda row: row["state"] == "protected", "other")
     assert row["term"] == 1
