@@ -81,3 +81,41 @@ Reading found two faults. Neither could corrupt data, and neither could be run o
 A last reading covered the simulator's changes since fc56159. No limit or count of seeds changed, and only the lag above is looser. Lag therefore no longer slows a bridge beside its
 primary. The new draws (a forced bridge, a restart among the lasting faults) make each older lasting fault about 11% rarer, and old seed numbers replay other runs.
 The simulated search for another host answers within 40 ms, where the real one may wait 300 ms for each of four, so the simulator does not see that delay.
+
+## Pulses, from ca63e6e to 0249277
+
+The simulator is as strict as before on what it covered. It does not cover most of the new patience.
+
+| Change | Verdict |
+|---|---|
+| Pulses travel beside the links, and may be lost, repeated or overtaken | They obey cuts, pauses and lag. No limit, observer check or count of seeds changed. |
+| `draw_shape` drops all pulses in a quarter of the seeds | Both cases meet the same limits. Old seed numbers replay other runs. |
+| `Machine::queue` stops a machine's links and delays its pulses | Only `queue_test.cpp` sets it, so it loosens no seed. No seed mixes it with other faults either. |
+
+Seeds 0 to 19,999 passed, and the longest pause of one fault was 665 ms. All 33 mutations still matched and were caught, the last at
+seed 14,402. Four new ones are caught too:
+
+| Mutation | Seed |
+|---|---|
+| `renew-the-lease-by-an-echo` | 1 |
+| `trust-a-stuck-primarys-pulse` | 203 |
+| `be-patient-with-no-queue` | 365 |
+| `ask-for-a-reprieve-with-no-queue` | 4,134 |
+
+`tests/mutations/run` runs seeds only, so six more bugs were planted for `scenario_test`. It failed when no pulse was sent, when
+status ignored a reprieve, and when every echo excused silence. It passed all 551 cases with `excuse_itself`, `look_for_queue` or
+`is_behind_queue` switched off.
+
+The seeds time one fault from a calm start, with one workload. These scripts start from `protected` after a disturbance, and show what
+the seeds miss. Each figure is the longest pause of 10 seeds, in ms.
+
+| Before | Fault | ca63e6e | 0249277 |
+|---|---|---|---|
+| The primary's lag is up to 40 ms, and stays | No gateway reaches the primary | 1,075 | No service in 20 s |
+| Each replica freezes for 100 ms | The same | 1,090 | 2,890 |
+| The standby freezes for 100 ms | Nothing reaches the primary | 876 | 1,057 |
+| Another workload's heartbeats reach the primary's host late | The same | 748 | 3,082 |
+| They reach the standby's host late | The primary's packets to the standby are lost | 508 | 1,165 |
+| The witness lags by up to 150 ms for 600 ms | The witness dies | 510 | 1,597 |
+| The standby freezes for 100 ms | The primary's TCP is cut, and pulses pass | Not run | 3,806 |
+| Nothing | The same, and pulses to it take 30 ms | Not run | No service in 20 s |
