@@ -90,7 +90,7 @@ Ten standbys on one host sometimes stalled together for 100 to 225 ms. The proce
 A host now grows it before it serves, and logs any stall over 100 ms. That may be what the untraced pauses of version 0.1.0 were, but it is not proven.
 
 With twenty guests each workload also stalls for 10 to 30 ms every ten seconds or so, which sets the p99.9. With witnesses on tmpfs the longest wait is 14 ms, so the shared
-disk has a part in it. It was not traced further.
+disk has a part in it. That guess was mostly wrong: [witness-submission.md](witness-submission.md#the-stalls-of-10-to-30-ms) has the traces.
 
 ## Twenty verifies at once
 
@@ -115,5 +115,5 @@ Taking turns is two lines, and ships. The wait is shorter, not gone: a copy's th
 ## What would help next
 
 1. One link between two hosts for all their workloads, so that one wake-up serves many. It helps the standby and the gateways, which are shared.
-2. Submitting the witness's write from the event loop without blocking, through io_uring.
+2. Submitting the witness's write from the event loop without blocking, through io_uring. [That is now done](witness-submission.md).
 3. A cheaper path to clients than a TCP send and receive for each request.
