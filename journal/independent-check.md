@@ -226,3 +226,78 @@ That workload's clients waited 3.1 s, and kept their connections.
 The primary that stayed had the longest wait: 11.0 s of the 15 allowed, where it had been 16.6 s. It ended 1.7 s after the link was whole again, not 6.6 s.
 Each gateway still logged `accepting output of term 15 from h3` twice while the link was narrow, but not afterwards. A workload whose standby
 was behind that link waited 8.3 s.
+
+## The check on 0249277, with pulses
+
+No reply was lost, repeated or wrong, no connection closed without cause, and every `ccr verify` found equal copies. The last
+check's failure is gone. 27 new scenarios, in `shortages.py`, found four others. No scenario or limit was changed after it had run.
+
+| Where | Run | Failed |
+|---|---|---|
+| One 32-vCPU machine, 8 clusters at once | The 82 earlier scenarios with seed 94611, 1.25 million replies | 0 |
+| The same, 16 at once, at a load average of up to 120 | The 8 `narrow-*` scenarios, 16 times each | 0, and no shortage cost a replica |
+| The same, 8 at once | The 27 new scenarios with seed 94611 | 5 |
+| The same | Those five and two like them, 8 more times with seeds 510 to 580 | 34 of 56 |
+| Ten virtual machines, with an MTU of 1,500 | 20 faults, 549,000 replies | 0 |
+| Ten others | Each host's link in turn for 10 s: 6 times at 2 Mbit/s and 4 times at 5 | 3, all by silence. No role moved. |
+
+The judge caught all 22 forgeries. Of 13 new scenarios that ran on ca63e6e, 9 failed. Where the earlier scenarios promise a second, the longest wait was
+0.84 s on one machine, and 0.65 s on separate ones.
+
+| Claim | Scenarios | Held |
+|---|---|---|
+| A link of a few Mbit/s fails no living primary over | `short-shared`, `-alone`, `-again-and-again`, `-beside-idle` | But for an idle primary |
+| It costs no replica, and replies keep coming | The same | At 4 Mbit/s and above; not at 2, and not always at 3 |
+| While `protected`, a lost host costs under a second | `short-and-lost` | Unless the witness's link is or was short |
+| A quiet guest does not feel its neighbour | `short-beside-idle`, at 20 Mbit/s | Yes: under a second |
+| Without UDP, only a full link costs more | `udp-blocked` | Yes: 0.51 s |
+| A pulse keeps no host that can do no work | `tcp-blocked` | Yes: 0.61 s |
+| Old, spoilt and wrongly signed datagrams are ignored | `pulses-replayed` | Yes: 0.21 s for a primary, 0.51 s for a standby |
+| Pulses follow a new secret with no restart | `secret-changes` | Yes |
+
+After a shortage, requests stand behind a backlog. So `short-and-lost` bounds the time in which a waiting connection hears nothing, not
+the age of a reply, which reached 3.4 s after a loss while `protected`. It strikes at the first `protected` that it sees, which may last only a moment.
+The manual gives no figure for "replies keep coming". The check takes 5 s, the time that an entry may take. Its polls of `ccr status` share the short link.
+
+### `protected` is claimed while the witness's link is short
+
+In `short-and-lost-witness-primary`, 6 of 18 deaths during the shortage silenced clients for 1.2 to 1.8 s, which breaks promise 6. None of 18 after it did.
+The takeover is prompt, and replies then wait for the witness. Five of the six were at 3 Mbit/s, and ended only after the link was widened at 1.5 s.
+
+    10:01:04.762 status says protected, with the witness's link at 3 Mbit/s and a queue of 20 ms; h1 is frozen
+    10:01:05.049 h2: w0: became primary of term 2 at epoch 760: primary h1 was silent for 294 ms
+    10:01:05.859 status: holding, waiting for witness h3; resyncing standby h5
+    10:01:06.430 h2: w0: standby h5 is in sync
+
+In a trial that left the link at 3 Mbit/s for 8 s, the first reply took over a second in 13 of 16 deaths, and up to 2.5 s. Later silences reached 6.7 s.
+
+### A lost witness costs up to 1.8 s while `protected`
+
+In `short-and-lost-witness-witness`, 11 of 36 losses cost 1.0 to 1.8 s, and five of them came after the link was wide again. The manual says under a second,
+and gives a silent host more time only while the state is `holding` or `unprotected`. None of 31 losses of a standby did this.
+
+    10:01:54.258 status says protected, just after 3 Mbit/s with a queue of 500 ms has ended; h4 is frozen
+    10:01:56.043 h1: w0: dropped witness h4: it stopped answering
+
+### An idle primary beside a busy one is failed over
+
+In 4 of 9 runs of `short-beside-idle-primary`, 0.2 s after the link fell to 3 Mbit/s with a queue of 500 ms. The busy primary on the same host stayed.
+This fits the manual's queue that grows at one stroke, but the changelog makes no such exception.
+
+    09:53:57.437 h2: w1: became primary of term 2 at epoch 335: primary h1 was silent for 202 ms
+
+### At 2 Mbit/s, replies stop and replicas are dropped
+
+| A link that six or eight workloads share | Silent for 5 s | Longest | A replica replaced |
+|---|---|---|---|
+| 2 Mbit/s, a queue of 5 ms, for 8 s | 9 of 9 runs | All of the shortage | 7 of 9 |
+| 2 Mbit/s, 2 s | 9 of 9 | All of it | 5 of 9 |
+| 3 Mbit/s inward only, 300 ms | 3 of 9 | 6.3 s | 0 of 9 |
+| 2.5 Mbit/s for 10 s (`narrow-shared-link`, which does not judge this), on the overloaded machine | 28 of 32 | All of it | 0 of 32 |
+| Separate machines, 2 Mbit/s for 10 s | 3 of 6 | All of it | 0 of 6 |
+| Separate machines, 5 Mbit/s | 0 of 4 | 0.9 s | 0 of 4 |
+
+    09:53:38.240 h3: w4: dropped standby h1: no epoch gets through to it
+
+Gateways log `accepting output` for an unchanged term during some of these silences, so they seem to connect again. Status often says `down` of a primary
+that is alive behind such a link, because its host does not answer in time.
