@@ -6,7 +6,7 @@
 #pragma once
 
 #include "protocol/messages.h"
-#include "protocol/standby_check.h"
+#include "protocol/reach_check.h"
 #include "protocol/streams.h"
 
 namespace ccr::protocol {
@@ -75,7 +75,7 @@ class GatewayStream {
   uint64_t output_received_ = 0;
   uint64_t output_confirmed_ = 0;
 
-  StandbyCheck standby_check_;
+  ReachCheck standby_check_{Role::kStandby, Lane::kGateway};
 
   bool connected_ = false;
   bool link_holds_ = false;  // since the last Welcome, so a Hello will arrive, however late

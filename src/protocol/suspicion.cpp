@@ -38,7 +38,7 @@ void Suspicion::on_new_term(Time now) {
 
 void Suspicion::on_answer(PeerId from, const Answer& answer) {
   const Record& record = context_.record();
-  if (from == checked_witness_) unanswered_since_.reset();
+  witness_check_.on_answer(from);
   if (answer.term != record.term) return;
   if (from == record.primary.id) {
     probing_ = false;
@@ -58,7 +58,6 @@ void Suspicion::forgive(Duration stall) {
   heard_ += stall;
   addressed_ += stall;
   congestion_.forgive(stall);
-  if (unanswered_since_) *unanswered_since_ += stall;
 }
 
 void Suspicion::ask(const Member& member) {
@@ -66,18 +65,10 @@ void Suspicion::ask(const Member& member) {
   context_.network.send(member.id, Lane::kProbe, Ask{context_.record().term});
 }
 
-// While all is well nothing else uses this link, so its loss would show only during a failover.
-void Suspicion::check_witness(const Member& witness, Time now) {
-  if (witness.id != checked_witness_) {
-    context_.network.disconnect(std::exchange(checked_witness_, witness.id));
-    unanswered_since_.reset();
-  } else if (now < next_witness_check_) {
-    return;
-  }
-  const bool repeats = unanswered_since_.has_value();
-  if (!repeats) unanswered_since_ = now;
-  next_witness_check_ = now + (repeats ? kReopenAfter : kReachCheckInterval);
-  ask(witness);
+void Suspicion::check_witness(Time now) {
+  const CopyId before = witness_check_.target();
+  witness_check_.tick(context_.network, context_.record(), now);
+  if (witness_check_.target() != before) context_.network.disconnect(before);
 }
 
 // The primary would drop this replica before its first pulse had come through the queue.
@@ -91,11 +82,8 @@ void Suspicion::excuse_itself(Time now) {
 
 Readiness Suspicion::reach(Time now) const {
   if (context_.keeper.is_cut_off(now)) return Readiness::kNoEtcd;
-  const Member* witness = context_.record().replica(Role::kWitness);
-  const bool is_checked = witness != nullptr && witness->id == checked_witness_;
-  const bool is_silent =
-      unanswered_since_ && now - *unanswered_since_ >= kReachCheckInterval + kTakeOverAfter;
-  return is_checked && is_silent ? Readiness::kNoWitness : Readiness::kReady;
+  const bool misses_witness = context_.record().has_replica(witness_check_.unreachable());
+  return misses_witness ? Readiness::kNoWitness : Readiness::kReady;
 }
 
 Time Suspicion::tick(Time now) {
@@ -103,7 +91,7 @@ Time Suspicion::tick(Time now) {
   if (silence >= kTakeOverAfter) probing_ = false;
   const Member* witness = context_.record().replica(Role::kWitness);
   const bool relies_on_witness = context_.self.role == Role::kStandby && witness != nullptr;
-  if (relies_on_witness) check_witness(*witness, now);
+  if (relies_on_witness) check_witness(now);
   if (silence >= kCountPacketsAfter && silence < kTakeOverAloneAfter) {
     const Member& primary = context_.record().primary;
     congestion_.on_silence(context_.network.arrived_packets(primary.id));

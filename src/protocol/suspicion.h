@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/congestion.h"
+#include "protocol/reach_check.h"
 #include "protocol/record_keeper.h"
 
 namespace ccr::protocol {
@@ -32,7 +33,7 @@ class Suspicion {
  private:
   void ask(const Member& member);
   void excuse_itself(Time now);
-  void check_witness(const Member& witness, Time now);
+  void check_witness(Time now);
 
   Context context_;
   Time heard_;
@@ -46,10 +47,7 @@ class Suspicion {
   bool yielded_ = false;
   bool witness_agrees_ = false;
   bool witness_answered_ = false;
-
-  CopyId checked_witness_ = 0;
-  Time next_witness_check_{};
-  std::optional<Time> unanswered_since_;
+  ReachCheck witness_check_{Role::kWitness, Lane::kProbe};
 };
 
 }  // namespace ccr::protocol

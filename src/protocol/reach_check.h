@@ -1,0 +1,27 @@
+// A running test of a link that only a failover needs (R9): a gateway's to the standby, or the standby's to
+// the witness. While all is well nothing else uses it, so a cut would show only once the primary had died.
+#pragma once
+
+#include "protocol/messages.h"
+
+namespace ccr::protocol {
+
+class ReachCheck {
+ public:
+  ReachCheck(Role target, Lane lane) : role_(target), lane_(lane) {}
+
+  Time tick(Network& network, const Record& record, Time now);  // returns when the next is due
+  void on_answer(PeerId from);
+
+  CopyId target() const { return target_; }
+  CopyId unreachable() const;  // the target if it has long failed to answer, or else 0
+
+ private:
+  Role role_;
+  Lane lane_;
+  CopyId target_ = 0;
+  Time asked_{};
+  uint64_t unanswered_ = 0;  // counted, not timed, so that a stall of this process proves nothing
+};
+
+}  // namespace ccr::protocol
