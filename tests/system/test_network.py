@@ -1,5 +1,7 @@
 """Partitions, a slow link, and gateways that fail."""
 
+import time
+
 import pytest
 from fault_run.cluster import Cluster
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
@@ -72,6 +74,19 @@ def test_link_at_a_tenth_of_the_need(trial, finish):
     assert [(row["term"], row["standby"]) for row in cluster.status().values()] == [(1, STANDBY)] * 2
     cluster.network.unlimit(STANDBY)
     trial.client().ask("noise", 0)
+    finish(trial)
+
+
+def test_a_primarys_acknowledgements_stand_in_a_queue(trial, finish):
+    cluster = trial.cluster
+    before = cluster.network.received_bytes(PRIMARY)
+    time.sleep(1)
+    cluster.network.limit(PRIMARY, (cluster.network.received_bytes(PRIMARY) - before) / 10, queue="500ms")
+    time.sleep(4)
+    cluster.network.unlimit(PRIMARY)
+    trial.serve_for()
+    roles = [(row["term"], row["standby"], row["witness"]) for row in cluster.status().values()]
+    assert roles == [(1, STANDBY, WITNESS)] * 2
     finish(trial)
 
 

@@ -2,6 +2,7 @@
 
 import ctypes
 import fcntl
+import json
 import os
 import shutil
 import struct
@@ -67,9 +68,12 @@ class Network:
     def heal(self):
         run(["nft", "flush set ip faults cut"])
 
-    def limit(self, name, bytes_per_second):
+    def received_bytes(self, name):
+        return json.loads(run(f"ip -json -stats link show {name}".split()))[0]["stats64"]["tx"]["bytes"]
+
+    def limit(self, name, bytes_per_second, queue="20ms"):
         """Shapes what the node receives."""
-        shape = f"tbf rate {bytes_per_second:.0f}bps burst 64kb latency 20ms"
+        shape = f"tbf rate {bytes_per_second:.0f}bps burst 64kb latency {queue}"
         run(f"tc qdisc replace dev {name} root {shape}".split())
 
     def unlimit(self, name):
