@@ -11,6 +11,7 @@ constexpr uint64_t kOutputWindow = 4 * kMiB;
 constexpr uint64_t kMaxUnconfirmedOutput = 16 * kMiB;
 constexpr uint64_t kMaxUnfedInput = 32 * kMiB;  // far more than a gateway's own window
 constexpr Duration kGatherLimit = 100ms;  // most of it passes anyway while the old primary's lease runs out
+constexpr Duration kQueuedGatewayGrace = 25s;  // a dial may not get through a full link at all
 constexpr uint64_t kBacklogParts = 256;
 constexpr const char* kSilentTooLong = "this gateway was silent for too long";
 
@@ -247,11 +248,12 @@ void Gateways::release(Index index) {
   }
 }
 
-void Gateways::tick(bool may_release, Time now) {
+void Gateways::tick(bool may_release, bool behind_queue, Time now) {
+  const Duration grace = behind_queue ? kQueuedGatewayGrace : 0ns;
   const bool record_changed =
       std::exchange(announced_version_, context_.record().version) != context_.record().version;
   for (auto& [id, gateway] : gateways_) {
-    if (now >= gateway.retire_at && may_release && gateway.retirement == Gateway::Retirement::kNone) {
+    if (now - grace >= gateway.retire_at && may_release && gateway.retirement == Gateway::Retirement::kNone) {
       retire(id, gateway, "it has stopped answering");
       refuse(id, kSilentTooLong);  // a frozen gateway finds this as it wakes, before it takes new clients
     }

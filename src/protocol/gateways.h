@@ -21,7 +21,7 @@ class Gateways {
   std::vector<StreamUpdate> take_updates(ByteView output, uint64_t events_consumed);
   void end_epoch(Index index);  // after its updates are applied
   void release(Index index);
-  void tick(bool may_release, Time now);
+  void tick(bool may_release, bool behind_queue, Time now);
 
   // R10: the input that was resent after a crash goes in one event an epoch.
   bool careful() const;

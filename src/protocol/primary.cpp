@@ -189,7 +189,7 @@ Time Primary::tick(Time now) {
   if (replicas_.wants_fresh_epoch()) append({}, {}, true);
   bridge_.extend(holding_.log, released_, now);
 
-  gateways_.tick(release(now), now);
+  gateways_.tick(release(now), replicas_.is_behind_queue(now), now);
   gateways_.feed_guest(now);
   send_to_replicas(now);
   holding_.log.drop_through(replicas_.needed_after(released_, now));

@@ -24,6 +24,12 @@ TEST_P(Queue, ChangesNoRole) {
   }
 }
 
+TEST_P(Queue, ResetsNoClient) {
+  jam(*primary, kRetireSilentAfter + 1s);
+  expect_protected();
+  EXPECT_EQ(cluster.resets, 0);
+}
+
 TEST_P(Queue, WithoutPulsesLooksLikeACut) {
   cluster.switchboard.carries_pulses = false;
   jam(*primary, 3s);
