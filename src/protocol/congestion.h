@@ -20,7 +20,8 @@ class Congestion {
 
   void forgive(Duration stall) { last_received_ += stall; }
 
-  bool is_late() const { return delay_ > kLeaseOutwait; }  // the last heartbeat
+  Duration delay() const { return delay_; }
+  bool is_late() const { return delay_ > kLeaseOutwait; }
   Duration patience() const;  // how long a silence must last, if the witness hears nothing either
   // To be added to any such time. It is 0 unless the last heartbeat came too late to renew the lease, or the
   // primary asked for it. The workload is then not `protected`, and no quick failover is promised.

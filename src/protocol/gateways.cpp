@@ -11,7 +11,8 @@ constexpr uint64_t kOutputWindow = 4 * kMiB;
 constexpr uint64_t kMaxUnconfirmedOutput = 16 * kMiB;
 constexpr uint64_t kMaxUnfedInput = 32 * kMiB;  // far more than a gateway's own window
 constexpr Duration kGatherLimit = 100ms;  // most of it passes anyway while the old primary's lease runs out
-constexpr Duration kQueuedGatewayGrace = 25s;  // a dial may not get through a full link at all
+constexpr Duration kRecoveryTime = 6s;
+constexpr Duration kLongestExcuse = 30s;
 constexpr uint64_t kBacklogParts = 256;
 constexpr const char* kSilentTooLong = "this gateway was silent for too long";
 
@@ -248,12 +249,25 @@ void Gateways::release(Index index) {
   }
 }
 
+// A dial may not get through a full link at all, and TCP backs off for seconds after the queue has drained.
+bool Gateways::is_excused(const Gateway& gateway, Time now) const {
+  if (!queue_seen_ || now - gateway.heard >= kLongestExcuse) return false;
+  const bool fell_silent_behind_it = gateway.heard < *queue_seen_ - kGatewayAbsentAfter;
+  return now == *queue_seen_ || (fell_silent_behind_it && now - *queue_seen_ < kRecoveryTime);
+}
+
+bool Gateways::are_out_of_reach(Time now) const {
+  return count_heard(kOutOfReachAfter, now) == 0 &&
+         std::ranges::none_of(gateways_, [&](const auto& one) { return is_excused(one.second, now); });
+}
+
 void Gateways::tick(bool may_release, bool behind_queue, Time now) {
-  const Duration grace = behind_queue ? kQueuedGatewayGrace : 0ns;
+  if (behind_queue) queue_seen_ = now;
   const bool record_changed =
       std::exchange(announced_version_, context_.record().version) != context_.record().version;
   for (auto& [id, gateway] : gateways_) {
-    if (now - grace >= gateway.retire_at && may_release && gateway.retirement == Gateway::Retirement::kNone) {
+    if (now >= gateway.retire_at && !is_excused(gateway, now) && may_release &&
+        gateway.retirement == Gateway::Retirement::kNone) {
       retire(id, gateway, "it has stopped answering");
       refuse(id, kSilentTooLong);  // a frozen gateway finds this as it wakes, before it takes new clients
     }

@@ -27,6 +27,7 @@ class Gateways {
   bool careful() const;
   std::optional<GatewayId> gateway_of(ConnectionId connection) const;
 
+  bool are_out_of_reach(Time now) const;  // as of the last tick
   size_t count_heard(Duration within, Time now) const;
   bool awaits_greeting(Time now) const;    // from a gateway that is not yet due to be retired
   bool output_backlogged(Time now) const;  // the guest must wait for a release, or for a slow gateway
@@ -76,6 +77,7 @@ class Gateways {
   bool feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave);
   void send_output(GatewayId id, Gateway& gateway, bool may_release);
   void retire(GatewayId id, Gateway& gateway, const std::string& reason);
+  bool is_excused(const Gateway& gateway, Time now) const;
   void refuse(GatewayId id, const std::string& reason);
   uint64_t output_end(GatewayId id) const;
 
@@ -83,6 +85,7 @@ class Gateways {
   Term term_;
   const Streams& streams_;
   bool after_crash_;
+  std::optional<Time> queue_seen_;  // on the primary's own link
   Time gather_until_;
   std::vector<Poison> unsent_aborts_;
   std::map<GatewayId, Gateway> gateways_;

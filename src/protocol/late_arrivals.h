@@ -1,6 +1,6 @@
-// When heartbeats last reached one host too late for a lease, whichever of its copies they were for. A burst
-// of one workload can fill a link's queue before another has anything in it to show that. Any thread may
-// call.
+// When heartbeats began to reach one host too late for a lease, whichever of its copies they were for. A
+// burst of one workload can fill a link's queue before another has anything in it to show that. Any thread
+// may call.
 #pragma once
 
 #include <algorithm>
@@ -16,24 +16,30 @@ class LateArrivals {
  public:
   void add(const std::string& from_host, Time now) {
     const std::lock_guard lock(mutex_);
-    std::erase_if(last_, [&](const auto& one) { return now - one.second >= kRecent; });
-    last_[from_host] = now;
+    std::erase_if(spells_, [&](const auto& one) { return one.second.is_over(now); });
+    spells_.try_emplace(from_host, Spell{now}).first->second.last = now;
   }
-  bool any(Time now) const {
+
+  // Whether some still come late, from that host or any, and began to only once the asker's own link had
+  // stopped. Those that were late while it still worked stand in some other queue.
+  bool explain(Time stopped, Time now, std::string_view from_host = {}) const {
     const std::lock_guard lock(mutex_);
-    return std::ranges::any_of(last_, [&](const auto& one) { return now - one.second < kRecent; });
-  }
-  bool any_from(const std::string& host, Time now) const {
-    const std::lock_guard lock(mutex_);
-    const auto found = last_.find(host);
-    return found != last_.end() && now - found->second < kRecent;
+    return std::ranges::any_of(spells_, [&](const auto& one) {
+      const auto& [host, spell] = one;
+      return (from_host.empty() || host == from_host) && spell.first > stopped + kUsualDelay &&
+             !spell.is_over(now);
+    });
   }
 
  private:
-  static constexpr Duration kRecent = kTakeOverAfter;
+  struct Spell {
+    Time first;
+    Time last{};
+    bool is_over(Time now) const { return now - last >= kTakeOverAfter; }
+  };
 
   mutable std::mutex mutex_;
-  std::map<std::string, Time> last_;
+  std::map<std::string, Spell> spells_;
 };
 
 }  // namespace ccr::protocol

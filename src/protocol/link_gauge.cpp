@@ -6,8 +6,9 @@ namespace ccr::protocol {
 namespace {
 
 constexpr Duration kPulseAfter = kIdleHeartbeatInterval + 10ms;
-constexpr Duration kFullFor = 3s;    // TCP may still be backing off when the queue has long drained
-constexpr Duration kJammedFor = 2s;  // one entry can fill such a queue again, without warning
+constexpr Duration kFullFor = 3s;          // TCP may still be backing off when the queue has long drained
+constexpr Duration kJammedFor = 2s;        // one entry can fill such a queue again, without warning
+constexpr Duration kLongestStandIn = 10s;  // of echoes for acknowledgements
 constexpr uint64_t kLeastWindowBytes = 8 * kKiB;
 constexpr uint64_t kGrowthDivisor = 4;  // a quarter each round trip, so that the next queue forms slowly
 
@@ -32,7 +33,14 @@ bool LinkGauge::on_pulse(const Pulse& pulse, Time now) {
   echoed_ = sent;
   if (now - sent > quickest_ + kUsualDelay) full_until_ = now + kFullFor;
   on_answer(sent, now);
-  return is_full(now);
+  const Duration unanswered = now - acknowledged_;
+  if (unanswered >= kLongestStandIn) return false;
+  if (now < jammed_until_ && unanswered >= kJammedFor / 2) {
+    // The links have not recovered from that queue yet.
+    jammed_until_ = now + kJammedFor;
+    full_until_ = now + kFullFor;
+  }
+  return is_jammed(now);
 }
 
 void LinkGauge::on_answer(Time sent, Time now) {
@@ -61,13 +69,9 @@ Time LinkGauge::pulse_due(Time now) const {
 Pulse LinkGauge::take_pulse(const Heartbeat& heartbeat, bool lease_lapsed, Time now) {
   pulsed_ = now;
   if (heartbeat.stuck) return {Pulse::Kind::kStuck, heartbeat.term, heartbeat.stamp};
-  const bool queued = now < jammed_until_ || (is_full(now) && lease_lapsed);
+  const bool queued = now < jammed_until_ || (is_late() && lease_lapsed);
   if (queued) reprieved_until_ = now + kQueuedPulseLasts;
   return {queued ? Pulse::Kind::kQueued : Pulse::Kind::kWell, heartbeat.term, heartbeat.stamp};
-}
-
-Duration LinkGauge::patience(Duration usual, Time now) const {
-  return is_late() || now < jammed_until_ ? usual + kReprieve : usual;
 }
 
 // While the lease has lapsed nothing can be released, and more entries would only lengthen the queue that

@@ -22,10 +22,11 @@ class LinkGauge {
   // Whether the replica may still be as patient as a pulse asked it to be.
   bool grants_reprieve() const { return acknowledged_ < reprieved_until_; }
 
+  // The first only slows the flow. The second buys patience, so the workload is not `protected` meanwhile.
   bool is_full(Time now) const { return now < full_until_; }
-  // How long the replica may be silent, given the usual time. It is longer only while a queue keeps the
-  // workload from being `protected`.
-  Duration patience(Duration usual, Time now) const;
+  bool is_jammed(Time now) const { return is_late() || now < jammed_until_; }
+  Time acknowledged() const { return acknowledged_; }
+  Duration patience(Duration usual, Time now) const { return is_jammed(now) ? usual + kReprieve : usual; }
   uint64_t window_bytes(bool lease_lapsed) const;  // the most that should be unacknowledged
 
  private:

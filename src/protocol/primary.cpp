@@ -219,8 +219,7 @@ bool Primary::release(Time now) {
 }
 
 bool Primary::is_out_of_reach(Time now) {
-  return now - started_ >= kStuckAfter && gateways_.count_heard(kOutOfReachAfter, now) == 0 &&
-         !replicas_.is_behind_queue(now) &&
+  return now - started_ >= kStuckAfter && gateways_.are_out_of_reach(now) &&
          std::ranges::any_of(replicas_.followers(),
                              [](const Follower& one) { return one.recorded && one.wanted(); });
 }

@@ -110,10 +110,15 @@ bool ReplicaSet::awaits_bridge() const {
 // An echo may take longer to come than a primary that hears nothing has.
 void ReplicaSet::look_for_queue(Time now) {
   const auto answers = [&](const Follower& one) { return is_elsewhere(one) && one.within_lease(now); };
-  if (std::ranges::any_of(followers_, answers)) {
-    for (Follower& follower : followers_) follower.gauge().on_other_answers();
-  } else if (context_.environment.late_arrivals().any(now)) {
-    for (Follower& follower : followers_) follower.gauge().on_queue_seen(now);
+  const bool one_answers = std::ranges::any_of(followers_, answers);
+  for (Follower& follower : followers_) {
+    LinkGauge& gauge = follower.gauge();
+    if (one_answers) {
+      gauge.on_other_answers();
+    } else if (follower.awaited() &&
+               context_.environment.late_arrivals().explain(gauge.acknowledged(), now)) {
+      gauge.on_queue_seen(now);
+    }
   }
 }
 
@@ -312,7 +317,7 @@ bool ReplicaSet::is_behind_queue(Time now) const {
   const auto is_clear = [&](const Follower& one) {
     return one.recorded && is_elsewhere(one) && !one.gauge().is_full(now) && !one.is_silent(now, kDeafAfter);
   };
-  const auto is_queued = [&](const Follower& one) { return one.gauge().is_full(now); };
+  const auto is_queued = [&](const Follower& one) { return one.recorded && one.gauge().is_jammed(now); };
   return std::ranges::any_of(followers_, is_queued) && std::ranges::none_of(followers_, is_clear);
 }
 
@@ -362,8 +367,10 @@ std::string ReplicaSet::why_unprotected(Time now) const {
     return fmt::format("a gateway cannot reach {}: a failover would cut off its clients",
                        describe(standby->member()));
   }
-  if (standby->gauge().grants_reprieve()) {
-    return fmt::format("the link to {} is full: a failover would be slow", describe(standby->member()));
+  for (const Follower* one : {standby, recorded(Role::kWitness)}) {
+    if (one->gauge().grants_reprieve() || one->gauge().is_jammed(now)) {
+      return fmt::format("the link to {} is full: a failover would be slow", describe(one->member()));
+    }
   }
   return standby->ready() ? ""
                           : fmt::format("{} {}", describe(standby->member()), describe(standby->readiness()));

@@ -75,7 +75,7 @@ void Suspicion::check_witness(Time now) {
 void Suspicion::excuse_itself(Time now) {
   const Record& record = context_.record();
   if (record.primary.id == 0 || now < swamped_ + kReopenAfter) return;
-  if (!context_.environment.late_arrivals().any(now)) return;
+  if (!context_.environment.late_arrivals().explain(heard_ - congestion_.delay(), now)) return;
   swamped_ = now;
   context_.environment.send_pulse(record.primary, {Pulse::Kind::kSwamped, record.term, stamp_of(now)});
 }
@@ -95,7 +95,8 @@ Time Suspicion::tick(Time now) {
   if (silence >= kCountPacketsAfter && silence < kTakeOverAloneAfter) {
     const Member& primary = context_.record().primary;
     congestion_.on_silence(context_.network.arrived_packets(primary.id));
-    if (context_.environment.late_arrivals().any_from(primary.host, now)) congestion_.on_queue_seen(now);
+    if (context_.environment.late_arrivals().explain(heard_, now, primary.host))
+      congestion_.on_queue_seen(now);
   }
   const bool is_overdue = silence >= kAskWitnessAfter && silence < kTakeOverAloneAfter;
   if (is_overdue) excuse_itself(now);

@@ -33,11 +33,11 @@ TEST_F(LinkGaugeTest, AnIdleLinkThatAnswersNeedsNoPulse) {
 }
 
 TEST_F(LinkGaugeTest, OnlyALateEchoExcusesSilenceAndOnlyOnce) {
-  EXPECT_FALSE(echo(pulse(), 2ms));
+  EXPECT_FALSE(echo(pulse(), 40ms));
   const Pulse late = pulse();
-  EXPECT_TRUE(echo(late, 40ms));
+  EXPECT_TRUE(echo(late, kLease));
   EXPECT_FALSE(echo(late, 1ms));
-  EXPECT_FALSE(echo({.stamp = stamp_of(now_)}, 40ms));  // of no pulse
+  EXPECT_FALSE(echo({.stamp = stamp_of(now_)}, kLease));  // of no pulse
 }
 
 TEST_F(LinkGaugeTest, OneStallOfTheReplicaIsForgottenOnceItAnswers) {

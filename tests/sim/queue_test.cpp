@@ -6,8 +6,8 @@ namespace {
 
 class Queue : public Scenario {
  protected:
-  void jam(Host& host, Duration time) {
-    host.machine.queue = 300ms;
+  void jam(Host& host, Duration time, Duration queue = 300ms) {
+    host.machine.queue = queue;
     world.run_for(time);
     host.machine.queue.reset();
   }
@@ -22,6 +22,22 @@ TEST_P(Queue, ChangesNoRole) {
     expect_protected();
     EXPECT_EQ(record().version, version);
   }
+}
+
+TEST_P(Queue, ADeepOneIsKnownByTheNeighboursHeartbeats) {
+  const uint64_t version = record().version;
+  for (Host* host : {primary, standby, witness}) {
+    hear_neighbour_late(*host, 100ms, 1s);
+    jam(*host, 2s, 900ms);
+    expect_protected();
+    EXPECT_EQ(record().version, version);
+  }
+}
+
+TEST_P(Queue, LateEchoesDoNotHoldOutputForEver) {
+  primary->machine.queue = 100ms;
+  world.run_for(15s);
+  EXPECT_EQ(record().term, 2);
 }
 
 TEST_P(Queue, ResetsNoClient) {

@@ -39,6 +39,11 @@ class Scenario : public testing::TestWithParam<uint64_t> {
     one.cut_off.insert(&other);
     other.cut_off.insert(&one);
   }
+  // Another workload's heartbeats, from and until that long from now.
+  void hear_neighbour_late(Host& host, Duration from, Duration until) {
+    for (; from <= until; from += 25ms)
+      world.after(from, [&host] { host.late_arrivals->add("other", host.machine.clock()); });
+  }
   void restart_all() {
     for (Host& host : cluster.hosts) cluster.power_off(host.machine);
     world.run_for(1s);

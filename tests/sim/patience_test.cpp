@@ -1,0 +1,121 @@
+// Signs of a full link buy patience. Once a workload is `protected` again, none may be left: a fault that
+// follows a disturbance must cost under a second, like any other.
+#include "tests/sim/scenario.h"
+
+namespace ccr::sim {
+namespace {
+
+class Patience : public Scenario {
+ protected:
+  void freeze(Host* host) {
+    host->machine.pause();
+    world.run_for(100ms);
+    host->machine.resume();
+  }
+  void jam(Host* host) {
+    host->machine.queue = 300ms;
+    world.run_for(1s);
+    host->machine.queue.reset();
+  }
+  void lag_for_good() {
+    primary->machine.lag = 40ms;
+    world.run_for(2s);
+  }
+  void deafen_primary() {
+    for (Machine* other : cluster.machines()) {
+      if (other != &primary->machine) other->cut_off.insert(&primary->machine);
+    }
+  }
+  void cut_gateways() {
+    for (Machine& gateway : cluster.gateway_machines) cut(gateway, primary->machine);
+  }
+
+  void expect_short_pause(const Action& fault) {
+    world.run_for(300ms);
+    step_until([&] { return cluster.is_protected() && cluster.all_answered(); });
+    cluster.longest_wait = {};
+    fault();
+    world.run_for(20s);
+    EXPECT_LT(std::max(cluster.longest_wait, world.now() - cluster.last_reply) / 1ms, 1000);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Patience, kScenarioSeeds);
+
+TEST_P(Patience, AStandbyFreezesAndThePrimaryGoesDeaf) {
+  freeze(standby);
+  expect_short_pause([&] { deafen_primary(); });
+}
+
+TEST_P(Patience, AStandbyFreezesAndThePrimaryDies) {
+  freeze(standby);
+  expect_short_pause([&] { cluster.power_off(primary->machine); });
+}
+
+TEST_P(Patience, AStandbyFreezesAndLosesItsLinks) {
+  freeze(standby);
+  expect_short_pause([&] { standby->machine.queue = 0ms; });
+}
+
+TEST_P(Patience, AStandbyFreezesAndThePrimaryLosesItsLinks) {
+  freeze(standby);
+  expect_short_pause([&] { primary->machine.queue = 0ms; });
+}
+
+TEST_P(Patience, AWitnessFreezesAndItsDiskStalls) {
+  freeze(witness);
+  expect_short_pause([&] { ++witness->disk_stalls; });
+}
+
+TEST_P(Patience, BothReplicasFreezeAndTheGatewaysAreCut) {
+  freeze(standby);
+  freeze(witness);
+  expect_short_pause([&] { cut_gateways(); });
+}
+
+TEST_P(Patience, AWitnessIsJammedAndDies) {
+  jam(witness);
+  expect_short_pause([&] { cluster.power_off(witness->machine); });
+}
+
+TEST_P(Patience, AWitnessIsJammedAndThePrimaryGoesDeaf) {
+  jam(witness);
+  expect_short_pause([&] { deafen_primary(); });
+}
+
+TEST_P(Patience, APrimaryIsJammedAndTheGatewaysAreCut) {
+  jam(primary);
+  expect_short_pause([&] { cut_gateways(); });
+}
+
+TEST_P(Patience, APrimaryLagsAndGoesDeaf) {
+  lag_for_good();
+  expect_short_pause([&] { deafen_primary(); });
+}
+
+TEST_P(Patience, APrimaryLagsAndTheGatewaysAreCut) {
+  lag_for_good();
+  expect_short_pause([&] { cut_gateways(); });
+}
+
+TEST_P(Patience, APrimaryLosesItsLinksWhilePulsesLag) {
+  expect_short_pause([&] { primary->machine.queue = 30ms; });
+}
+
+TEST_P(Patience, ANeighbourIsLateAndThePrimaryGoesDeaf) {
+  hear_neighbour_late(*primary, 0ms, 300ms);
+  expect_short_pause([&] { deafen_primary(); });
+}
+
+TEST_P(Patience, ANeighbourIsLateAndThePrimaryDies) {
+  for (Host* host : {standby, witness}) hear_neighbour_late(*host, 0ms, 5s);
+  expect_short_pause([&] { cluster.power_off(primary->machine); });
+}
+
+TEST_P(Patience, ANeighbourIsLateAndTheStandbyGoesDeaf) {
+  hear_neighbour_late(*standby, 0ms, 5s);
+  expect_short_pause([&] { primary->machine.cut_off.insert(&standby->machine); });
+}
+
+}  // namespace
+}  // namespace ccr::sim
