@@ -46,7 +46,7 @@ struct Backlog {
 };
 
 // A replica that no reply waits for yet slows the guest only once the log is full.
-Backlog survey(protocol::Primary& primary, Duration queue_time, Duration waited) {
+Backlog survey(protocol::Primary& primary, Duration queue_time, Duration waited, Time now) {
   Backlog backlog;
   for (const Follower& follower : primary.replicas().followers()) {
     if (!follower.awaited()) continue;
@@ -58,7 +58,10 @@ Backlog survey(protocol::Primary& primary, Duration queue_time, Duration waited)
     backlog.for_rate |= for_rate;
     const double most = std::clamp(rate * to_seconds(queue_time), kMinQueueBytes,
                                    for_rate || waited < queue_time ? kMaxQueueBytes : kMaxStalledQueueBytes);
-    if (static_cast<double>(follower.unsent_bytes(primary.log())) > most) backlog.overfull = &follower;
+    // Epochs that are sized for the old rate would each take a link that has shrunk seconds.
+    const bool has_stopped = follower.gauge().overdue(now) >= protocol::kUsualDelay;
+    if (has_stopped || static_cast<double>(follower.unsent_bytes(primary.log())) > most)
+      backlog.overfull = &follower;
   }
   return backlog;
 }
@@ -88,7 +91,7 @@ void Throttle::on_chunk(const channel::Chunk& chunk, size_t entry_bytes, Duratio
 void Throttle::restrain(channel::Pacing& pacing, protocol::Primary& primary,
                         const channel::GuestCounters& counters, Time now) {
   const Backlog backlog = survey(primary, pacing.fixed ? kQueueTime + pacing.max_epoch : kQueueTime,
-                                 entries_wait_ ? now - waiting_since_ : 0ns);
+                                 entries_wait_ ? now - waiting_since_ : 0ns, now);
   if (!std::exchange(entries_wait_, backlog.entries_wait)) waiting_since_ = now;
   if (backlog.for_rate || now - waiting_since_ >= kLongWait || !primary.has_room()) last_short_ = now;
   // On a host that is short of CPU, even the budget may be too much, and then the guest waits for its ring.

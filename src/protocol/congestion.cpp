@@ -40,9 +40,11 @@ void Congestion::on_queue_seen(Time now) {
   peaked_ = now;
 }
 
-void Congestion::on_silence(uint64_t arrived_packets) {
-  still_sends_ |= !stuck_ && packets_ && arrived_packets > *packets_;
+bool Congestion::on_silence(uint64_t arrived_packets) {
+  const bool more = !stuck_ && packets_ && arrived_packets > *packets_;
   packets_ = arrived_packets;
+  still_sends_ |= more;
+  return more;
 }
 
 Duration Congestion::patience() const {

@@ -12,11 +12,12 @@ namespace ccr::protocol {
 class Congestion {
  public:
   void on_heartbeat(const Heartbeat& heartbeat, Time now);
+  void on_link_clear() { peak_delay_ = delay_; }
   void on_queue_seen(Time now);                    // by another copy on this host
   void on_queued_pulse(uint64_t stamp, Time now);  // the primary has seen a queue, perhaps on the way back
   // Call now and then during a silence. A primary whose acknowledgements stand in a queue can send nothing
   // new, but its machine repeats the old. That of a dead or frozen one does not.
-  void on_silence(uint64_t arrived_packets);
+  bool on_silence(uint64_t arrived_packets);  // whether more have come
 
   void forgive(Duration stall) { last_received_ += stall; }
 

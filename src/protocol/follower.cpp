@@ -72,13 +72,13 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
     next_open_ = now + (queued ? 2 * kReopenAfter : kRetryInterval);
     return network_->send(member_.id, Lane::kData, Open{heartbeat.term, log.history(), held_});
   }
-  const uint64_t window = gauge_.window_bytes(awaited() && !within_lease(now));
+  const uint64_t window = gauge_.window_bytes(awaited() && !within_lease(now), now);
   for (; next_ <= last; ++next_) {
     const uint64_t in_flight = log.bytes_between(held_, next_ - 1);
     if (!allowance_.spend(log.bytes_between(next_ - 1, next_), in_flight, now, window)) return;
     network_->send(member_.id, Lane::kData,
                    Append{heartbeat, allowance_.hungry(now), next_ == digest_at, log.entry(next_)});
-    stamped_ = now;
+    gauge_.on_sent(now);
   }
   allowance_.on_drained();
 }
@@ -89,12 +89,13 @@ uint64_t Follower::unsent_bytes(const Log& log) const {
 
 void Follower::send_heartbeat(const Heartbeat& heartbeat, Time now) {
   if (broken_.empty()) network_->send(member_.id, Lane::kControl, heartbeat);
-  stamped_ = now;
+  gauge_.on_sent(now);
 }
 
-Time Follower::hurried_heartbeat_due() const {
-  const bool can_save_lease = stamped_ < lease_from_ + kLease;
-  return next_ > held_ + 1 && can_save_lease ? stamped_ + kHurriedHeartbeatInterval : Time::max();
+// On a link that is known to be full they would only take the room of entries.
+Time Follower::hurried_heartbeat_due(Time now) const {
+  const bool can_save_lease = gauge_.sent() < lease_from_ + kLease && !gauge_.is_jammed(now);
+  return next_ > held_ + 1 && can_save_lease ? gauge_.sent() + kHurriedHeartbeatInterval : Time::max();
 }
 
 std::string Follower::failure(Time now, Duration patience) const {

@@ -20,7 +20,7 @@ class Follower {
   void send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now);
   void keep_waiting(Time now) { progressed_ = now; }  // in place of that, and not its fault
   void send_heartbeat(const Heartbeat& heartbeat, Time now);
-  Time hurried_heartbeat_due() const;
+  Time hurried_heartbeat_due(Time now) const;
   Time pulse_due(Time now) const {
     return awaited() && broken_.empty() ? gauge_.pulse_due(now) : Time::max();
   }
@@ -76,7 +76,6 @@ class Follower {
   Time progressed_;
   Time fed_{};  // when it last stopped being starved
   Time next_open_{};
-  Time stamped_{};  // when it was last sent a heartbeat, alone or on an entry
 };
 
 }  // namespace ccr::protocol

@@ -31,6 +31,18 @@ class LateArrivals {
     });
   }
 
+  // Packets that complete no message. They show only that the sender's machine still runs.
+  void add_packets(const std::string& from_host, Time now) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(packets_, [&](const auto& one) { return now - one.second >= kTakeOverAfter; });
+    packets_[from_host] = now;
+  }
+  bool had_packets(const std::string& from_host, Time since) const {
+    const std::lock_guard lock(mutex_);
+    const auto found = packets_.find(from_host);
+    return found != packets_.end() && found->second > since;
+  }
+
  private:
   struct Spell {
     Time first;
@@ -40,6 +52,7 @@ class LateArrivals {
 
   mutable std::mutex mutex_;
   std::map<std::string, Spell> spells_;
+  std::map<std::string, Time> packets_;
 };
 
 }  // namespace ccr::protocol

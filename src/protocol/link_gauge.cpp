@@ -1,6 +1,7 @@
 #include "protocol/link_gauge.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ccr::protocol {
 namespace {
@@ -9,13 +10,26 @@ constexpr Duration kPulseAfter = kIdleHeartbeatInterval + 10ms;
 constexpr Duration kFullFor = 3s;          // TCP may still be backing off when the queue has long drained
 constexpr Duration kJammedFor = 2s;        // one entry can fill such a queue again, without warning
 constexpr Duration kLongestStandIn = 10s;  // of echoes for acknowledgements
+// If the link has just shrunk to a tenth, what was sent in this time is a queue ten times as long.
+constexpr Duration kHoldWhenOverdue = 8ms;
+constexpr Duration kUsualTime = 250ms;
 constexpr uint64_t kLeastWindowBytes = 8 * kKiB;
 constexpr uint64_t kGrowthDivisor = 4;  // a quarter each round trip, so that the next queue forms slowly
 
 }  // namespace
 
+void LinkGauge::on_sent(Time stamp) {
+  if (std::exchange(sent_, stamp) <= acknowledged_) awaited_ = stamp;
+}
+
 void LinkGauge::on_ack(Time sent, Time now) {
   quickest_ = std::min(quickest_, now - sent);
+  if (sent > acknowledged_) {
+    const Duration covered = std::min(sent - acknowledged_, kHeartbeatInterval);
+    usual_ += from_seconds(to_seconds(std::min(now - sent, kLease) - usual_) * to_seconds(covered) /
+                           to_seconds(kUsualTime));
+    awaited_ = std::max(awaited_, sent);
+  }
   // A late one may only have waited for TCP to recover from a short cut.
   if (now - sent < kLease || is_full(now)) on_answer(sent, now);
   acknowledged_ = std::max(acknowledged_, sent);
@@ -62,8 +76,8 @@ void LinkGauge::on_queue_seen(Time now) {
 }
 
 Time LinkGauge::pulse_due(Time now) const {
-  const Time next = pulsed_ + kHeartbeatInterval;
-  return now < jammed_until_ ? next : std::max(next, acknowledged_ + kPulseAfter);
+  if (now < jammed_until_) return pulsed_ + kQueuedPulseLasts * 3 / 4;
+  return std::max(pulsed_ + kHeartbeatInterval, acknowledged_ + kPulseAfter);
 }
 
 Pulse LinkGauge::take_pulse(const Heartbeat& heartbeat, bool lease_lapsed, Time now) {
@@ -74,10 +88,14 @@ Pulse LinkGauge::take_pulse(const Heartbeat& heartbeat, bool lease_lapsed, Time 
   return {queued ? Pulse::Kind::kQueued : Pulse::Kind::kWell, heartbeat.term, heartbeat.stamp};
 }
 
+Duration LinkGauge::overdue(Time now) const {
+  return sent_ <= acknowledged_ ? 0ns : std::max(0ns, now - awaited_ - 2 * usual_);
+}
+
 // While the lease has lapsed nothing can be released, and more entries would only lengthen the queue that
 // the heartbeats stand in.
-uint64_t LinkGauge::window_bytes(bool lease_lapsed) const {
-  if (!lease_lapsed) return window_bytes_;
+uint64_t LinkGauge::window_bytes(bool lease_lapsed, Time now) const {
+  if (!lease_lapsed) return overdue(now) < kHoldWhenOverdue ? window_bytes_ : kLeastWindowBytes;
   return is_late() ? 0 : kLeastWindowBytes;
 }
 

@@ -11,6 +11,7 @@ namespace ccr::protocol {
 
 class LinkGauge {
  public:
+  void on_sent(Time stamp);
   void on_ack(Time sent, Time now);             // `sent` is the stamp that came back
   bool on_pulse(const Pulse& pulse, Time now);  // whether it excuses the silence of the replica's links
   void on_stored(uint64_t bytes);
@@ -25,9 +26,11 @@ class LinkGauge {
   // The first only slows the flow. The second buys patience, so the workload is not `protected` meanwhile.
   bool is_full(Time now) const { return now < full_until_; }
   bool is_jammed(Time now) const { return is_late() || now < jammed_until_; }
+  Duration overdue(Time now) const;  // by how much the next answer is, against the usual round trip
+  Time sent() const { return sent_; }
   Time acknowledged() const { return acknowledged_; }
   Duration patience(Duration usual, Time now) const { return is_jammed(now) ? usual + kReprieve : usual; }
-  uint64_t window_bytes(bool lease_lapsed) const;  // the most that should be unacknowledged
+  uint64_t window_bytes(bool lease_lapsed, Time now) const;  // the most that should be unacknowledged
 
  private:
   void on_answer(Time sent, Time now);
@@ -36,9 +39,12 @@ class LinkGauge {
   Time acknowledged_{};  // the latest stamps that came back
   Time echoed_{};
   uint64_t swamped_stamp_ = 0;
+  Time sent_{};
+  Time awaited_{};  // no unanswered stamp is older
   Time pulsed_{};
   Time reprieved_until_{};
   Duration quickest_ = kLease;  // round trip
+  Duration usual_ = kLease / 2;
 
   Time full_until_{};
   std::optional<Time> late_since_;  // answers have come too late for the lease

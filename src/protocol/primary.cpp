@@ -201,7 +201,7 @@ Time Primary::tick(Time now) {
   }
   Time due = now < lease_free_ ? std::min(lease_free_, next_heartbeat_) : next_heartbeat_;
   for (const Follower& follower : replicas_.followers()) {
-    due = std::min({due, follower.hurried_heartbeat_due(), follower.pulse_due(now)});
+    due = std::min({due, follower.hurried_heartbeat_due(now), follower.pulse_due(now)});
     // One that is past belongs to a follower that waits for something else now.
     if (const Time credited = follower.allowance().due(); credited > now) due = std::min(due, credited);
   }
@@ -249,7 +249,7 @@ void Primary::send_to_replicas(Time now) {
     } else {
       follower.send_entries(holding_.log, heartbeat, digest_at_, now);
     }
-    if (beats || now >= follower.hurried_heartbeat_due()) follower.send_heartbeat(heartbeat, now);
+    if (beats || now >= follower.hurried_heartbeat_due(now)) follower.send_heartbeat(heartbeat, now);
     if (now >= follower.pulse_due(now)) send_pulse(follower, heartbeat, now);
   }
 }

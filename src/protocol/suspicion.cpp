@@ -11,6 +11,11 @@ constexpr Duration kCountPacketsAfter = 2 * kHeartbeatInterval;
 }  // namespace
 
 void Suspicion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
+  hear(heartbeat, now);
+  if (heartbeat.stuck) congestion_.on_link_clear();  // the link brought that, so it is not the cause
+}
+
+void Suspicion::hear(const Heartbeat& heartbeat, Time now) {
   congestion_.on_heartbeat(heartbeat, now);
   if (congestion_.is_late()) context_.environment.late_arrivals().add(context_.record().primary.host, now);
   if (heartbeat.stuck) return;
@@ -25,7 +30,7 @@ bool Suspicion::on_pulse(const Pulse& pulse, Time now) {
   if (pulse.kind == Pulse::Kind::kQueued) congestion_.on_queued_pulse(pulse.stamp, now);
   // It may have been overtaken by the news that its sender is gone.
   if (!gone_)
-    on_heartbeat({.stamp = pulse.stamp, .stuck = pulse.kind == Pulse::Kind::kStuck, .yield = yielded_}, now);
+    hear({.stamp = pulse.stamp, .stuck = pulse.kind == Pulse::Kind::kStuck, .yield = yielded_}, now);
   return true;
 }
 
@@ -71,6 +76,17 @@ void Suspicion::check_witness(Time now) {
   if (witness_check_.target() != before) context_.network.disconnect(before);
 }
 
+void Suspicion::look_for_queue(Time now) {
+  const Member& primary = context_.record().primary;
+  LateArrivals& arrivals = context_.environment.late_arrivals();
+  if (arrivals.explain(heard_, now, primary.host) ||
+      arrivals.had_packets(primary.host, heard_ + kAskWitnessAfter / 2)) {
+    congestion_.on_queue_seen(now);
+  }
+  if (congestion_.on_silence(context_.network.arrived_packets(primary.id)))
+    arrivals.add_packets(primary.host, now);
+}
+
 // The primary would drop this replica before its first pulse had come through the queue.
 void Suspicion::excuse_itself(Time now) {
   const Record& record = context_.record();
@@ -93,10 +109,7 @@ Time Suspicion::tick(Time now) {
   const bool relies_on_witness = context_.self.role == Role::kStandby && witness != nullptr;
   if (relies_on_witness) check_witness(now);
   if (silence >= kCountPacketsAfter && silence < kTakeOverAloneAfter) {
-    const Member& primary = context_.record().primary;
-    congestion_.on_silence(context_.network.arrived_packets(primary.id));
-    if (context_.environment.late_arrivals().explain(heard_, now, primary.host))
-      congestion_.on_queue_seen(now);
+    look_for_queue(now);
   }
   const bool is_overdue = silence >= kAskWitnessAfter && silence < kTakeOverAloneAfter;
   if (is_overdue) excuse_itself(now);

@@ -32,6 +32,8 @@ class Suspicion {
 
  private:
   void ask(const Member& member);
+  void hear(const Heartbeat& heartbeat, Time now);
+  void look_for_queue(Time now);
   void excuse_itself(Time now);
   void check_witness(Time now);
 

@@ -66,12 +66,28 @@ TEST_F(LinkGaugeTest, AQueueThatStandsIsRememberedForAWhile) {
 
 TEST_F(LinkGaugeTest, TheWindowShutsBehindAQueueAndOpensByDegrees) {
   echo(pulse(), 300ms);
-  EXPECT_EQ(gauge_.window_bytes(true), 0);
+  EXPECT_EQ(gauge_.window_bytes(true, now_), 0);
   ack();
   int round_trips = 0;
-  for (; gauge_.window_bytes(false) < kMiB; ++round_trips) gauge_.on_stored(gauge_.window_bytes(false));
+  for (; gauge_.window_bytes(false, now_) < kMiB; ++round_trips)
+    gauge_.on_stored(gauge_.window_bytes(false, now_));
   EXPECT_GT(round_trips, 10);
   EXPECT_LT(round_trips, 30);
+}
+
+TEST_F(LinkGaugeTest, EntriesWaitWhenAnswersStopButNotWhenTheyAreAlwaysSlow) {
+  const auto exchange_for_a_while = [&](Duration round_trip) {
+    for (const Time end = now_ + 2s; now_ < end; now_ += round_trip) {
+      gauge_.on_sent(now_);
+      gauge_.on_ack(now_, now_ + round_trip);
+    }
+    gauge_.on_sent(now_);
+  };
+  exchange_for_a_while(1ms);
+  EXPECT_GT(gauge_.window_bytes(false, now_ + 5ms), kMiB);
+  EXPECT_LT(gauge_.window_bytes(false, now_ + 20ms), kMinWindowBytes);
+  exchange_for_a_while(20ms);
+  EXPECT_GT(gauge_.window_bytes(false, now_ + 20ms), kMiB);
 }
 
 TEST_F(LinkGaugeTest, AnotherCopysWordCountsOnlyWhileNoReplicaAnswers) {
