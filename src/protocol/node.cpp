@@ -128,13 +128,18 @@ void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Ti
                    context_.network.send(from, lane, Answer{ask.term, hears});
                  },
                  [&](const Answer& answer) { suspicion_->on_answer(from, answer); },
-                 [&](const Hello&) {
-                   replica_->on_gateway(now);
-                   context_.network.send(from, lane, Roster{record()});
-                 },
+                 [&](const Hello& hello) { on_hello(from, hello, now); },
                  [](const auto&) {},
              },
              message);
+}
+
+// A gateway asks ten times a second for as long as it waits, and a full link cannot bear a record that often.
+void Node::on_hello(GatewayId from, const Hello& hello, Time now) {
+  replica_->on_gateway(now);
+  std::erase_if(rosters_sent_, [&](const auto& one) { return now - one.second >= kReachCheckInterval; });
+  const bool is_news = rosters_sent_.try_emplace({from, record().version}, now).second;
+  if (is_news || hello.term < record().term) context_.network.send(from, Lane::kGateway, Roster{record()});
 }
 
 void Node::on_pulse(CopyId from, const Pulse& pulse, Time now) {

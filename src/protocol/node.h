@@ -65,6 +65,7 @@ class Node {
   void discard(const std::string& reason);
   void notice_stall(Time now);
   void on_replica_message(PeerId from, Lane lane, const Message& message, Time now);
+  void on_hello(GatewayId from, const Hello& hello, Time now);
   void on_roster(PeerId from, const Record& theirs, Time now);
   void compare_records(Time now);
   Time tick_replica(Time now);
@@ -97,6 +98,7 @@ class Node {
   Time disk_tested_for_{};
   Time next_check_{};
   Time next_comparison_{};
+  std::map<std::pair<GatewayId, uint64_t>, Time> rosters_sent_;  // lately, by the record's version
   std::optional<Time> due_;
   std::string takeover_cause_;
   std::string discarded_;
