@@ -102,7 +102,7 @@ std::string Follower::failure(Time now, Duration patience) const {
   if (!broken_.empty()) return broken_;
   if (gone_) return "its process is gone";
   if (is_silent(now, patience)) return "it stopped answering";
-  const bool queued = gauge_.is_full(now);
+  const bool queued = gauge_.is_jammed(now);
   if (!starved_ && (!queued || within_lease(now))) {
     return now - std::max(progressed_, fed_) < patience ? "" : "it stopped storing epochs";
   }

@@ -7,12 +7,13 @@ namespace ccr::protocol {
 namespace {
 
 constexpr Duration kPulseAfter = kIdleHeartbeatInterval + 10ms;
-constexpr Duration kFullFor = 3s;          // TCP may still be backing off when the queue has long drained
-constexpr Duration kJammedFor = 2s;        // one entry can fill such a queue again, without warning
-constexpr Duration kLongestStandIn = 10s;  // of echoes for acknowledgements
+constexpr Duration kFullFor = 3s;    // TCP may still be backing off when the queue has long drained
+constexpr Duration kJammedFor = 2s;  // one entry can fill such a queue again, without warning
 // If the link has just shrunk to a tenth, what was sent in this time is a queue ten times as long.
 constexpr Duration kHoldWhenOverdue = 8ms;
 constexpr Duration kUsualTime = 250ms;
+// Once a queue has drained, every workload behind it must get to renew its lease before any fills it again.
+constexpr Duration kQuietTime = 100ms;
 constexpr uint64_t kLeastWindowBytes = 8 * kKiB;
 constexpr uint64_t kGrowthDivisor = 4;  // a quarter each round trip, so that the next queue forms slowly
 
@@ -48,7 +49,7 @@ bool LinkGauge::on_pulse(const Pulse& pulse, Time now) {
   if (now - sent > quickest_ + kUsualDelay) full_until_ = now + kFullFor;
   on_answer(sent, now);
   const Duration unanswered = now - acknowledged_;
-  if (unanswered >= kLongestStandIn) return false;
+  if (unanswered >= kDropQueuedAfter) return false;
   if (now < jammed_until_ && unanswered >= kJammedFor / 2) {
     // The links have not recovered from that queue yet.
     jammed_until_ = now + kJammedFor;
@@ -60,7 +61,10 @@ bool LinkGauge::on_pulse(const Pulse& pulse, Time now) {
 void LinkGauge::on_answer(Time sent, Time now) {
   if (sent < std::max(acknowledged_, echoed_)) return;
   seems_late_ = false;
-  if (now - sent < kLease) return late_since_.reset();
+  if (now - sent < kLease) {
+    if (late_since_ && now < jammed_until_) quiet_until_ = now + kQuietTime;
+    return late_since_.reset();
+  }
   window_bytes_ = kLeastWindowBytes;
   late_since_ = late_since_.value_or(now);
   if (sent > *late_since_) jammed_until_ = now + kJammedFor;
@@ -95,6 +99,7 @@ Duration LinkGauge::overdue(Time now) const {
 // While the lease has lapsed nothing can be released, and more entries would only lengthen the queue that
 // the heartbeats stand in.
 uint64_t LinkGauge::window_bytes(bool lease_lapsed, Time now) const {
+  if (now < quiet_until_) return 0;
   if (!lease_lapsed) return overdue(now) < kHoldWhenOverdue ? window_bytes_ : kLeastWindowBytes;
   return is_late() ? 0 : kLeastWindowBytes;
 }

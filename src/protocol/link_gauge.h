@@ -50,6 +50,7 @@ class LinkGauge {
   std::optional<Time> late_since_;  // answers have come too late for the lease
   bool seems_late_ = false;
   Time jammed_until_{};  // and they did so for longer than one stall of the replica could explain
+  Time quiet_until_{};
   uint64_t window_bytes_ = kGiB;
 };
 
