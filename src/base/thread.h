@@ -1,6 +1,7 @@
 // Starting threads, which a limit on tasks (TasksMax, RLIMIT_NPROC) may refuse at any time.
 #pragma once
 
+#include <future>
 #include <thread>
 #include <vector>
 
@@ -8,14 +9,26 @@
 
 namespace ccr {
 
+inline tl::unexpected<Error> no_thread(const std::system_error& error) {
+  return tl::unexpected(Error{
+      fmt::format("cannot start a thread: {} (is there a limit on tasks?)", error.code().message()), EAGAIN});
+}
+
 template <typename Function>
 Result<std::jthread> start_thread(Function function) {
   try {
     return std::jthread(std::move(function));
   } catch (const std::system_error& error) {
-    return tl::unexpected(
-        Error{fmt::format("cannot start a thread: {} (is there a limit on tasks?)", error.code().message()),
-              EAGAIN});
+    return no_thread(error);
+  }
+}
+
+template <typename Function>
+Result<std::future<std::invoke_result_t<Function>>> start_async(Function function) {
+  try {
+    return std::async(std::launch::async, std::move(function));
+  } catch (const std::system_error& error) {
+    return no_thread(error);
   }
 }
 

@@ -9,7 +9,8 @@
 #include <sys/wait.h>
 
 #include <csignal>
-#include <thread>
+
+#include "base/thread.h"
 
 namespace ccr::channel {
 namespace {
@@ -119,9 +120,11 @@ Child::~Child() {
   if (pid_ == 0) return;
   kill();
   // These may be the last references to gigabytes of memory.
-  std::thread([pid = pid_, image = std::move(image_), channel = std::move(channel_)] {
+  const auto reap = [pid = pid_] {
     while (::waitpid(pid, nullptr, 0) < 0 && errno == EINTR) continue;
-  }).detach();
+  };
+  if (!start_detached_thread([reap, image = std::move(image_), channel = std::move(channel_)] { reap(); }))
+    reap();
 }
 
 // The process is reaped only after this object is gone, so its id cannot have been reused.

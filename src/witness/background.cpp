@@ -3,15 +3,17 @@
 #include <pthread.h>
 #include <sys/eventfd.h>
 
-#include <thread>
+#include "base/thread.h"
 
 namespace ccr::witness {
 
 void Background::spawn(const char* name, std::function<Result<>()> task) {
-  std::thread([this, name, owner = std::shared_ptr(owner_), run = std::move(task)] {
-    ::pthread_setname_np(::pthread_self(), name);
-    if (Result<> done = run(); !done) stop(std::move(done.error()));
-  }).detach();
+  const Result<> started =
+      start_detached_thread([this, name, owner = std::shared_ptr(owner_), run = std::move(task)] {
+        ::pthread_setname_np(::pthread_self(), name);
+        if (Result<> done = run(); !done) stop(std::move(done.error()));
+      });
+  if (!started) stop(started.error());
 }
 
 void Background::stop(Error why) {

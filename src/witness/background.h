@@ -18,7 +18,7 @@ class Background {
 
   void set_owner(std::weak_ptr<void> owner) { owner_ = std::move(owner); }  // before any spawn
 
-  // Runs `task` on a new thread. Its error fails the store.
+  // Runs `task` on a new thread. Its error fails the store, and so does the lack of a thread.
   void spawn(const char* name, std::function<Result<>()> task);
 
   // The first call decides why the store ended. Tasks give up when they next look.

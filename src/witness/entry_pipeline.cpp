@@ -1,5 +1,7 @@
 #include "witness/entry_pipeline.h"
 
+#include "base/thread.h"
+
 namespace ccr::witness {
 namespace {
 
@@ -9,7 +11,7 @@ constexpr size_t kGroupBytes = kMiB;
 
 Result<> run_next(std::future<Result<>>& lane, std::function<Result<>()> task) {
   if (lane.valid()) CCR_TRY(lane.get());
-  lane = std::async(std::launch::async, std::move(task));
+  lane = CCR_TRY(start_async(std::move(task)));
   return {};
 }
 

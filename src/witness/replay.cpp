@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/mapping.h"
+#include "base/thread.h"
 #include "codec/compress.h"
 #include "witness/entry_pipeline.h"
 
@@ -150,11 +151,14 @@ Result<> Replay::read_blocks(Blocks which, size_t thread_count, const Visit& vis
       workers.front().wait_for(kHurryCheckInterval);
       continue;
     }
-    workers.push_back(std::async(std::launch::async, [&] {
+    Result<std::future<Result<>>> worker = start_async([&] {
       Result<> built = build_stripes();
       if (!built) taken = stripes.size();
       return built;
-    }));
+    });
+    if (!worker && workers.empty()) return tl::unexpected(worker.error());
+    if (!worker) break;
+    workers.push_back(std::move(*worker));
   }
   for (auto& worker : workers) CCR_TRY(worker.get());
   return {};

@@ -81,7 +81,9 @@ Result<Segment> SegmentSupply::take(SegmentNumber number) {
   std::unique_lock lock(mutex_);
   wanted_ = true;
   changed_.notify_all();
-  changed_.wait(lock, [&] { return ready_.has_value(); });
+  // A segment that got no thread never comes.
+  while (!changed_.wait_for(lock, kLongestRest, [&] { return ready_.has_value(); }))
+    CCR_TRY(background_.status());
   ordered_ = wanted_ = false;
   taken_at_ = Clock::now();
   return *std::exchange(ready_, std::nullopt);

@@ -15,7 +15,7 @@ from harness.control import ROLES, Workload
 from harness.local_cluster import GATEWAYS, LocalCluster, free_ports
 from harness.processes import Process, program, run, signal_group
 from harness.scope import Failure, temporary_directory, wait_for
-from harness.usage import children
+from harness.usage import children, read_usage
 
 AS_NOBODY = "setpriv --reuid=65534 --regid=65534 --clear-groups --pdeathsig keep" if os.geteuid() == 0 else ""
 
@@ -94,23 +94,37 @@ def test_delete_frees_the_name_the_port_and_the_copies(local, home):
     assert redis(create(local, home, "ccr-kv"), "get", "key") == ""
 
 
+def limit_tasks(pid, count):
+    limit = "unlimited" if count == resource.RLIM_INFINITY else count
+    run([*AS_NOBODY.split(), "prlimit", f"--pid={pid}", f"--nproc={limit}:"])
+
+
+def test_a_witness_without_a_thread_fails_alone(local, home):
+    port = create(local, home, "ccr-kv")
+    witness = local.control.status()["app"]["witness"]
+    host = local.process(witness)["pid"]
+    time.sleep(6)  # an idle log's thread ends, so the next write needs a new one
+    limit_tasks(host, 1)
+    assert redis(port, "incr", "n") == "1"
+    wait_for("another witness", lambda: local.control.status()["app"]["witness"] not in (witness, None))
+    limit_tasks(host, resource.getrlimit(resource.RLIMIT_NPROC)[0])
+    assert read_usage(host, "host").memory_mib["private"] > 0, "the host has ended"
+    local.control.wait_until_protected(60)
+    local.control.verify("app")
+
+
 @pytest.mark.parametrize("role", ["primary", "standby"])
 def test_a_host_outlives_a_limit_on_tasks(local, home, role):
     port = create(local, home, "ccr-kv")
     before = local.control.status()["app"]
     host = local.process(before[role])["pid"]
-    usual = resource.getrlimit(resource.RLIMIT_NPROC)[0]
-
-    def limit_tasks(count):
-        run([*AS_NOBODY.split(), "prlimit", f"--pid={host}", f"--nproc={count}:"])
-
-    limit_tasks(1)
+    limit_tasks(host, 1)
     with pytest.raises(Failure, match="cannot start a thread"):
         local.control.verify("app")
     for count in range(1, 31):  # for long enough that the host has errands of its own
         assert redis(port, "incr", "n") == str(count)
         time.sleep(0.2)
-    limit_tasks("unlimited" if usual == resource.RLIM_INFINITY else usual)
+    limit_tasks(host, resource.getrlimit(resource.RLIMIT_NPROC)[0])
 
     after = local.control.wait_until_protected(60)["app"]
     assert [after[key] for key in ("term", *ROLES)] == [before[key] for key in ("term", *ROLES)]
