@@ -22,6 +22,10 @@ constexpr Duration kLongestEpoch = 100ms;
 // An epoch that fits the ring is encoded while the guest runs on.
 constexpr double kEpochRawBytes = kMiB;
 constexpr double kMinEpochPages = 4;
+// A new primary knows no rate yet, and has a backlog of input. As one epoch, that could take a short link
+// seconds.
+constexpr double kFirstEpochPages = 8;
+constexpr double kEpochGrowth = 0.125;
 constexpr double kMixMemory = 0.75;
 
 constexpr Duration kPeriod = 100ms;
@@ -82,6 +86,7 @@ void Throttle::on_chunk(const channel::Chunk& chunk, size_t entry_bytes, Duratio
   open_epoch_.entry_bytes += static_cast<double>(entry_bytes);
   if (!chunk.ends_epoch) return;
   period_.pages += chunk.dirty_pages;
+  closed_pages_ += chunk.dirty_pages;
   mix_ = {kMixMemory * mix_.pages + std::max(chunk.dirty_pages, 1U),
           kMixMemory * mix_.raw_bytes + open_epoch_.raw_bytes,
           kMixMemory * mix_.entry_bytes + open_epoch_.entry_bytes};
@@ -118,7 +123,8 @@ uint32_t Throttle::epoch_pages(double drain_rate) const {
   const double pages_per_second = drain_rate * mix_.pages / (mix_.entry_bytes + 1);
   const double plain =
       std::min(pages_per_second * to_seconds(kEpochTime), kEpochRawBytes * mix_.pages / (mix_.raw_bytes + 1));
-  const double pages = std::min(plain * stretch_, pages_per_second * to_seconds(kStretchedEpochTime));
+  const double pages = std::min({plain * stretch_, pages_per_second * to_seconds(kStretchedEpochTime),
+                                 kFirstEpochPages + closed_pages_ * kEpochGrowth});
   const auto whole = static_cast<uint32_t>(std::clamp<double>(pages, kMinEpochPages, INT32_MAX));
   // Each change may wake the guest, so only the first two binary digits count.
   return whole & std::bit_floor(whole) * 3 / 2;

@@ -51,7 +51,7 @@ class LinkGauge {
   bool seems_late_ = false;
   Time jammed_until_{};  // and they did so for longer than one stall of the replica could explain
   Time quiet_until_{};
-  uint64_t window_bytes_ = kGiB;
+  uint64_t window_bytes_ = 16 * kKiB;
 };
 
 }  // namespace ccr::protocol

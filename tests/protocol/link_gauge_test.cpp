@@ -7,7 +7,10 @@ namespace {
 
 class LinkGaugeTest : public testing::Test {
  protected:
-  void SetUp() override { ack(); }
+  void SetUp() override {
+    ack();
+    gauge_.on_stored(kGiB);
+  }
 
   void ack() {
     now_ += 1ms;
