@@ -22,8 +22,8 @@ constexpr Duration kLongestEpoch = 100ms;
 // An epoch that fits the ring is encoded while the guest runs on.
 constexpr double kEpochRawBytes = kMiB;
 constexpr double kMinEpochPages = 4;
-// A new primary knows no rate yet, and has a backlog of input. As one epoch, that could take a short link
-// seconds.
+// A primary that is new, or whose link has stopped, has a backlog of input and knows no rate. As one epoch,
+// that could take a short link seconds.
 constexpr double kFirstEpochPages = 8;
 constexpr double kEpochGrowth = 0.125;
 constexpr double kMixMemory = 0.75;
@@ -46,6 +46,7 @@ struct Backlog {
   double drain_rate = protocol::kUnlimitedRate;  // of the slowest replica
   bool entries_wait = false;
   bool for_rate = false;
+  bool has_stopped = false;  // a replica's answers have
   const Follower* overfull = nullptr;
 };
 
@@ -64,6 +65,7 @@ Backlog survey(protocol::Primary& primary, Duration queue_time, Duration waited,
                                    for_rate || waited < queue_time ? kMaxQueueBytes : kMaxStalledQueueBytes);
     // Epochs that are sized for the old rate would each take a link that has shrunk seconds.
     const bool has_stopped = follower.gauge().overdue(now) >= protocol::kUsualDelay;
+    backlog.has_stopped |= has_stopped;
     if (has_stopped || static_cast<double>(follower.unsent_bytes(primary.log())) > most)
       backlog.overfull = &follower;
   }
@@ -112,6 +114,7 @@ void Throttle::restrain(channel::Pacing& pacing, protocol::Primary& primary,
   }
 
   if (pacing.fixed) return;
+  if (backlog.has_stopped) closed_pages_ = 0;
   pacing.max_dirty_pages = epoch_pages(backlog.drain_rate);
   if (!entries_wait_) return;
   // An epoch that closed now would only queue. While it stays open, further writes to its pages are free.

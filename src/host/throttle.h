@@ -38,7 +38,7 @@ class Throttle {
 
   Mix mix_;
   Mix open_epoch_{.pages = 0};
-  double closed_pages_ = 0;
+  double closed_pages_ = 0;    // since the rate was last in doubt
   double stretch_ = 1;         // of epochs, because the guest writes the same pages again
   double repeated_bytes_ = 0;  // lately, beyond what is not worth saving
   Period period_;
