@@ -8,6 +8,7 @@ namespace ccr::protocol {
 namespace {
 
 constexpr Duration kCatchUpLimit = 2s;
+constexpr Duration kLongestLag = 300ms;
 constexpr Index kCaughtUpWithin = 8;  // entries
 
 std::string describe(const Member& member) { return fmt::format("{} {}", name_of(member.role), member.host); }
@@ -367,8 +368,13 @@ std::string ReplicaSet::why_unprotected(Time now) const {
     return fmt::format("a gateway cannot reach {}: a failover would cut off its clients",
                        describe(standby->member()));
   }
+  // A successor releases nothing until the witness has all that the standby has.
+  const auto lags = [&](const Follower& one) {
+    const auto lacked = static_cast<double>(log_.bytes_between(one.held(), standby->held()));
+    return one.gauge().is_full(now) && lacked > one.allowance().drain_rate() * to_seconds(kLongestLag);
+  };
   for (const Follower* one : {standby, recorded(Role::kWitness)}) {
-    if (one->gauge().grants_reprieve() || one->gauge().is_jammed(now)) {
+    if (one->gauge().grants_reprieve() || one->gauge().is_jammed(now) || lags(*one)) {
       return fmt::format("the link to {} is full: a failover would be slow", describe(one->member()));
     }
   }
