@@ -9,7 +9,7 @@ failover ends in a resync of the whole image.
 ## What ships
 
 Heartbeats go every 25 ms on a link of their own, or every 35 ms while the guest is [idle](scale.md#idle-cost). The times are in `src/protocol/timing.h`. Signs of
-[a full link](#a-primary-behind-a-full-link) lengthen them.
+[a full link](full-link.md) lengthen them.
 
 | Sign | Who acts | After | Why |
 |---|---|---|---|
@@ -27,7 +27,7 @@ A process that finds its own timer more than 20 ms late does not count that time
 Silence misses a primary that can send but cannot serve. Such a primary marks its heartbeats `stuck`, and
 replicas count them as silence. It does so when:
 
-- it has heard no replica for 500 ms;
+- it has heard no replica for 400 ms;
 - it must drop a replica, and etcd has failed it for a second;
 - it hears no gateway, while a replica reports that a gateway is looking for it.
 
@@ -69,9 +69,8 @@ I also blamed a later failover on a standing queue that the estimate had forgott
 The last row gives some of that back. A primary that is cut off one way repeats packets too, and at 750 ms its failover took 0.85 to 0.93 s, too near the promised second.
 The Hellos came from separate machines, where a client waited 6.6 s after the link was restored: each queued Hello had made the primary resend its output.
 
-What is left is a silence of 600 ms straight after a punctual heartbeat, and more rarely one of 200 ms with no sign at all. The workload was
-`protected` a moment before, so a failover within a second is promised, and nothing tells this from a cut. Heartbeats over UDP would escape TCP's
-timeouts, though not the queue. They were not built: they would need their own encryption, and another open port.
+What was left was a silence of 600 ms straight after a punctual heartbeat, and more rarely one of 200 ms with no sign at all.
+[full-link.md](full-link.md) goes on from there.
 
 ## A standby that a gateway cannot reach
 

@@ -4,20 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
+#include "base/thread.h"
 
 namespace ccr::gateway {
 namespace {
 
 constexpr Duration kStall = 10ms;
-
-template <typename Function>
-Result<std::jthread> start_thread(Function function) {
-  try {
-    return std::jthread(std::move(function));
-  } catch (const std::system_error& error) {
-    return fail("cannot start a thread: {}", error.what());
-  }
-}
 
 }  // namespace
 

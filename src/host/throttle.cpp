@@ -64,7 +64,8 @@ Backlog survey(protocol::Primary& primary, Duration queue_time, Duration waited,
     const double most = std::clamp(rate * to_seconds(queue_time), kMinQueueBytes,
                                    for_rate || waited < queue_time ? kMaxQueueBytes : kMaxStalledQueueBytes);
     // Epochs that are sized for the old rate would each take a link that has shrunk seconds.
-    const bool has_stopped = follower.gauge().overdue(now) >= protocol::kUsualDelay;
+    const protocol::LinkGauge& gauge = follower.gauge();
+    const bool has_stopped = gauge.overdue(now) >= protocol::kUsualDelay || gauge.is_jammed(now);
     backlog.has_stopped |= has_stopped;
     if (has_stopped || static_cast<double>(follower.unsent_bytes(primary.log())) > most)
       backlog.overfull = &follower;

@@ -7,8 +7,9 @@
 #include <map>
 #include <mutex>
 #include <optional>
-#include <thread>
 #include <vector>
+
+#include "base/thread.h"
 
 namespace ccr::net {
 namespace {
@@ -51,11 +52,8 @@ class Names {
   };
 
   void start_lookup(const Address& address) {
-    try {
-      std::thread([this, address] { finish(address, resolve(address)); }).detach();
-    } catch (const std::system_error& error) {
-      finish(address, fail("cannot resolve {}: {}", address.host, error.what()));
-    }
+    const Result<> started = start_detached_thread([this, address] { finish(address, resolve(address)); });
+    if (!started) finish(address, fail("cannot resolve {}: {}", address.host, started.error().message));
   }
 
   void finish(const Address& address, const Result<SocketAddress>& answer) {

@@ -66,7 +66,7 @@ void GatewayStream::on_message(PeerId from, const Message& message, Time now) {
                  [&](const Welcome& welcome) { on_welcome(from, welcome, now); },
                  [&](const Answer&) { standby_check_.on_answer(from); },
                  [&](const Output& output) {
-                   if (connected_ && from == primary_ && output.term == term_) on_output(output, now);
+                   if (link_holds_ && from == primary_ && output.term == term_) on_output(output, now);
                  },
                  [&](const Refusal& refusal) {
                    if (refusal.cause == Refusal::Cause::kRetired && refusal.term >= term_) {

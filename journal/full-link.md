@@ -1,0 +1,53 @@
+# Telling a full link from a cut
+
+This goes on from [failure-detection.md](failure-detection.md#a-primary-behind-a-full-link).
+
+## The problem
+
+In `narrow-shared-link-500ms`, a host with six copies has its link cut to 2.5 Mbit/s, with a queue of 500 ms each way. Version 0.2.0 failed a living
+primary over in 6 of 24 runs, dropped replicas in most, and released nothing for the whole shortage.
+
+I had put that down to TCP, and expected heartbeats over UDP to end it. They did not. A packet capture, which I should have taken first, showed
+that the need was 50 Mbit/s and not 25, and that both queues stayed full for the whole ten seconds. Most of what filled them was ccr's own repeats.
+
+## What each step bought
+
+Each row adds to those above it. Twelve to sixteen clusters ran at once on 32 vCPUs.
+
+| Step | Runs that failed | What the capture showed next |
+|---|---|---|
+| Pulses and echoes by UDP | 3 of 12, and 4 of 12 | An entry that was 100 ms overdue made the primary send Open every 20 ms. Each stale answer had the entry sent again, outside the window. |
+| No Open behind a queue; pulses tell the standby of the queue | 1 of 12 | The inbound queue filled in 30 ms, so the first echo took 630 ms, and a deaf primary has only 600. |
+| A host's copies share late arrivals; no entries until the queue drains | 0 of 16, with 14 replicas dropped | Entries of 64 KiB, made before the rate was known, filled the queue again at one stroke. |
+| A replica excuses itself; a standing queue is remembered for 2 s | 0 of 24, none dropped | |
+
+## What two reviews found
+
+One read the change, and showed six ways in the simulator in which the new patience outlived `protected`. One echo that was 25 ms late, as after any
+stall of a replica, bought 3 s, and a steady lag of 40 ms kept a useless primary for ever. The rule since then is that a sign either only slows the
+flow, or also shows in the status. `tests/sim/patience_test.cpp` holds those cases.
+
+The [black-box check](independent-check.md) then wrote 27 new scenarios, and found four more:
+
+| Finding | Runs | Change | Runs after it |
+|---|---|---|---|
+| An idle primary beside a busy one was failed over | 4 of 9 | Entries wait once an answer is 8 ms overdue; packets for a neighbour count as a sign | 0 of 10 |
+| A witness that was lost just after a jam cost up to 1.8 s, though `protected` | 11 of 36 losses | The witness's jam shows in the status | 0 of 10 runs |
+| A failover with the witness behind a short link took up to 1.8 s | 6 of 10 | A new primary starts with epochs of 8 pages, growing by an eighth; so does one whose link stopped | 2 of 14 |
+| | | A witness that lags by 300 ms behind a full link shows in the status | 0 of 28 |
+| At 2 Mbit/s a client heard nothing for 5 s, and replicas were dropped | 18 and 12 of 18 | A replica sent its record to each waiting gateway ten times a second, which was a fifth of the link. The link also rests for 100 ms once it has drained. | 11 and 0 of 56 |
+
+The last row is a thirtieth of the need. A workload then gets about five replies a second, in the order of arrival, so a gateway whose input
+came 200 ms late waits seconds for its turn. Taking turns by connection would need the backlog to stay outside the guest's ring.
+
+## What lost
+
+| Option | Why |
+|---|---|
+| Holding entries whenever the round trip is 10 ms over the quickest | Not built: another program's standing queue would starve the flow. The rule compares with the usual round trip instead. |
+| Reporting any witness that lags by 300 ms | In the simulator, a guest that outran both its links was then never `protected`. |
+| A longer lease while the link is jammed | Not built. Replies would flow without draining the queue, but a successor's wait would have to follow it through restarts and older versions. |
+| Pulses all the time | Not built. They would add to the cost of an idle workload, and say nothing while TCP works. |
+| The machine's congestion control | With BBR, 3 of 26 runs with a 20 ms queue stayed at 35 kB/s for 3 s after the link was whole. With Reno none of 12 did. |
+
+On separate machines Reno and BBR gave the same latency. The p99 of all requests in three pairs of runs was 5.8, 6.5 and 6.9 ms against 6.0, 6.5 and 7.2.
