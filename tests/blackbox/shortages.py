@@ -9,18 +9,18 @@ import datagrams
 from judge import LONG_S, ROLES
 from scenarios import EVERY_ORDER, LONGER_S, ONE, OUTLAST_S, WAYS, come_back, holders, scenario
 
-ENTRY_S = 5  # the longest that the manual lets an entry take on a full link
+STILL_S = 5  # the manual gives no figure; a queue that stands for this long is not merely late
 SILENT_WAYS = ("frozen", "without power")
 
 
-def begin_shortage(lab, what, prompt=()):
+def begin_shortage(lab, what, prompt=(), backlog=None):
     lab.mark.phase(what, limit=LONGER_S)
-    lab.mark.demand(silence=ENTRY_S, kept=True, prompt=prompt)
+    lab.mark.demand(silence=STILL_S, kept=True, prompt=prompt, backlog=backlog)
 
 
-def shortage(lab, host, rate, queue, seconds, wide=None, prompt=()):
+def shortage(lab, host, rate, queue, seconds, wide=None, prompt=(), backlog=False):
     """Replies may be late, but they keep coming, and no copy is lost or replaced."""
-    begin_shortage(lab, f"{host}'s link at {rate} with a queue of {queue}", prompt)
+    begin_shortage(lab, f"{host}'s link at {rate} with a queue of {queue}", prompt, host if backlog else None)
     lab.narrow(host, rate, queue)
     if wide:
         lab.open_one_way(host, wide)
@@ -41,7 +41,8 @@ def shortage(lab, host, rate, queue, seconds, wide=None, prompt=()):
     placements=EVERY_ORDER,
 )
 def short_shared(lab, rate, queue, only=None):
-    shortage(lab, "h1", rate, queue, 8, wide={"in": "out", "out": "in"}.get(only))
+    """At 2 Mbit/s, a tenth of the need, a request's turn may take seconds to come."""
+    shortage(lab, "h1", rate, queue, 8, wide={"in": "out", "out": "in"}.get(only), backlog=rate == "2mbit")
 
 
 @scenario(*[(role,) for role in ROLES], noise=4096, hosts=4)
