@@ -360,6 +360,9 @@ behind the link, but no packets were captured to prove it. Four new forgeries co
 | 0249277, 18 | 18 | 17. The other still fails, for a replaced replica. |
 | ca63e6e, 2 | 1 | 1. The other still fails, for false failovers. |
 
+Run afresh on new seeds, the two scenarios passed 4 of 4 times on abc5cbe, and the judge caught all 26 forgeries. On 0249277, 6 of 6 failed the new
+demand. On ca63e6e, 3 of 6 did, and the other three failed for false failovers and replaced replicas.
+
 ### What remains at 2 Mbit/s
 
 With the queue of 2 s, some runs get a tenth of what the link could carry, where the others get a third. The failure above was one: each workload got
