@@ -119,3 +119,25 @@ the seeds miss. Each figure is the longest pause of 10 seeds, in ms.
 | The witness lags by up to 150 ms for 600 ms | The witness dies | 510 | 1,597 |
 | The standby freezes for 100 ms | The primary's TCP is cut, and pulses pass | Not run | 3,806 |
 | Nothing | The same, and pulses to it take 30 ms | Not run | No service in 20 s |
+
+## Full links and io_uring, from 0249277 to abc5cbe
+
+| Change | Verdict |
+|---|---|
+| `test_witness_disk_fails[stall]` also requires the reason for the drop | Stricter: the witness's heartbeats must outlast its frozen disk. |
+| The power-loss and full-disk tests run with a simulated asynchronous writer, and without one | As strict. The run without is the old test. `SkippedSync` runs only with it, and both ways sync through the same wrapped call. |
+| The stalled-disk test runs both ways, and stores three epochs first | Its assertions are as strict. It no longer stalls a store's very first write, which starts the thread. |
+| `OnlyALateEchoExcusesSilenceAndOnlyOnce` takes an echo of 60 ms, not 40 | The rule changed, and the test is stricter against patience: 40 ms must now excuse nothing, where 2 ms had to. No unit test holds that such an echo still marks the link full. |
+| `test_a_host_outlives_a_limit_on_tasks` shares its helper | The same steps and assertions. |
+
+The simulated writer does its own `fdatasync`, so the power-loss tests say nothing about the real ring's `RWF_DSYNC`.
+
+Two mutations no longer matched, and were moved to the new text: `skip-the-gateways-fence` (seed 685) and `be-patient-with-no-queue` (365).
+Seeds catch 36 of the 37, the last at 14,402. None of 100,000 catches `ask-for-a-reprieve-with-no-queue` any more, as seed 4,134 did.
+The runner can now leave a mutation to the `Queue` and `Patience` scenarios:
+
+| Mutation | Caught by |
+|---|---|
+| `never-excuse-a-swamped-replica` (`excuse_itself`) | `ADeepOneIsKnownByTheNeighboursHeartbeats` |
+| `ignore-a-neighbours-queue` (`ReplicaSet::look_for_queue`) | The same |
+| `never-be-behind-a-queue` (`is_behind_queue`) | `ResetsNoClient` |
