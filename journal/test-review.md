@@ -130,7 +130,9 @@ the seeds miss. Each figure is the longest pause of 10 seeds, in ms.
 | `OnlyALateEchoExcusesSilenceAndOnlyOnce` takes an echo of 60 ms, not 40 | The rule changed, and the test is stricter against patience: 40 ms must now excuse nothing, where 2 ms had to. No unit test holds that such an echo still marks the link full. |
 | `test_a_host_outlives_a_limit_on_tasks` shares its helper | The same steps and assertions. |
 
-The simulated writer does its own `fdatasync`, so the power-loss tests say nothing about the real ring's `RWF_DSYNC`.
+Three bugs planted in `LogWriter` were caught: a short write taken for whole (power loss), `ENOSPC` taken for success (full disk), and a loop
+that waits for its write (stalled disk). The simulated writer does its own `fdatasync`, so these tests say nothing about the real ring's
+`RWF_DSYNC`. The two system tests were judged by reading.
 
 Two mutations no longer matched, and were moved to the new text: `skip-the-gateways-fence` (seed 685) and `be-patient-with-no-queue` (365).
 Seeds catch 36 of the 37, the last at 14,402. None of 100,000 catches `ask-for-a-reprieve-with-no-queue` any more, as seed 4,134 did.
@@ -141,3 +143,12 @@ The runner can now leave a mutation to the `Queue` and `Patience` scenarios:
 | `never-excuse-a-swamped-replica` (`excuse_itself`) | `ADeepOneIsKnownByTheNeighboursHeartbeats` |
 | `ignore-a-neighbours-queue` (`ReplicaSet::look_for_queue`) | The same |
 | `never-be-behind-a-queue` (`is_behind_queue`) | `ResetsNoClient` |
+| `ask-for-a-reprieve-with-no-queue` | `AStandbyFreezesAndThePrimaryLosesItsLinks` |
+
+A sweep of 1,008 scripts tried 14 faults after `protected`, each after a freeze, a queue or a lag of one host. It and one more script
+found two pauses of over a second in abc5cbe:
+
+| Before | Fault | Pause, ms |
+|---|---|---|
+| One gateway dies, and the primary is jammed for 1 s | The other gateway is cut from the primary | 6,160 to 6,300, in 10 of 10 seeds |
+| The primary or the standby has a queue or lags | The primary's TCP is cut, and pulses pass | 1,005 to 1,047, in 15 of 72 scripts |
