@@ -310,6 +310,8 @@ stood before the change below, on one 32-vCPU machine with 8 clusters at once. S
 | Run | Failed |
 |---|---|
 | All 109 scenarios with seed 7311, 1.65 million replies | 1: in `short-shared-2mbit-2s`, five connections heard nothing for up to 6.5 s |
+| `short-and-lost-witness-primary`, `-witness` and `short-beside-idle-primary`, 8 times each with seeds 8410 to 8480 | 0 of 24 |
+| `short-shared-2mbit-5ms`, `-2s` and `-3mbit-300ms-in`, likewise | 1, 2 and 1 of 8, all by a connection's silence |
 
 The judge caught all 22 forgeries. Where a reply is promised within a second, the longest wait was 0.61 s. The longest silence after a host was
 lost in or after a shortage, while `protected`, was 0.65 s.
@@ -356,21 +358,25 @@ behind the link, but no packets were captured to prove it. Four new forgeries co
 | Records, judged both ways | Failed the old demand | Fail the new one |
 |---|---|---|
 | The 28 above | 8 | 0 |
-| This check's whole run, 2 | 1 | 0 |
+| This check's whole run and repeats, 18 | 4 | 1 |
 | 0249277, 18 | 18 | 17. The other still fails, for a replaced replica. |
 | ca63e6e, 2 | 1 | 1. The other still fails, for false failovers. |
 
 Run afresh on new seeds, the two scenarios passed 4 of 4 times on abc5cbe, and the judge caught all 26 forgeries. On 0249277, 6 of 6 failed the new
 demand. On ca63e6e, 3 of 6 did, and the other three failed for false failovers and replaced replicas.
 
-### What remains at 2 Mbit/s
+### Two failures remain
 
-With the queue of 2 s, some runs get a tenth of what the link could carry, where the others get a third. The failure above was one: each workload got
-9 to 18 replies, and one was silent for 4.2 s. That breaks no promise, but leaves the new demand little room. Gateways seem to connect again meanwhile:
+**A workload stands still.** At 2 Mbit/s with the queue of 2 s, 4 of 9 runs got 8 to 22 replies for each workload, where the others got 34 to 54.
+With seed 8420, one workload answered nobody for 5.05 s, which fails the new demand too. Gateways seem to connect again meanwhile, as in the whole run:
 
     10:43:38.462 g1: w0: accepting output of term 1 from h1
     10:43:39.859 g1: w0: accepting output of term 1 from h1
     10:43:41.810 g1: w0: accepting output of term 1 from h1
+
+**One gateway is left behind.** In `short-shared-3mbit-300ms-in` with seed 8420, a connection heard nothing for 6.8 s. Its workload, whose primary was
+behind the link, gave 85 replies through one gateway and 5 through the other, and requests sent up to 0.84 s later ran first. The new demand would excuse
+that by its blind spot. It was not extended to this scenario, since nothing shows yet whether TCP or the primary held that gateway's requests back.
 
 `docs/sizing.md` says that a primary sends an entry every 150 ms however short the link, and that a replica is dropped after 2 s without one.
 `docs/architecture.md` says that a jammed link gets no entries, and that one may take 10 s. The records fit the second.
