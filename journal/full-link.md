@@ -37,6 +37,9 @@ The [black-box check](independent-check.md) then wrote 27 new scenarios, and fou
 | | | A witness that lags by 300 ms behind a full link shows in the status | 0 of 28 |
 | At 2 Mbit/s a client heard nothing for 5 s, and replicas were dropped | 18 and 12 of 18 | A replica sent its record to each waiting gateway ten times a second, which was a fifth of the link. The link also rests for 100 ms once it has drained. | 11 and 0 of 56 |
 
+A second reading found a dead gateway's excuse hiding the loss of the others for 6 s, and 600 ms of patience added to a deaf primary's 400.
+Both are [listed](test-review.md) with the sweep that found them, and mended.
+
 The last row is a thirtieth of the need. A workload then gets about five replies a second, in the order of arrival, so a gateway whose input
 came 200 ms late waits seconds for its turn. Taking turns by connection would need the backlog to stay outside the guest's ring.
 

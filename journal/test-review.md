@@ -145,6 +145,8 @@ The runner can now leave a mutation to the `Queue` and `Patience` scenarios:
 | `never-be-behind-a-queue` (`is_behind_queue`) | `ResetsNoClient` |
 | `ask-for-a-reprieve-with-no-queue` | `AStandbyFreezesAndThePrimaryLosesItsLinks` |
 
+The author of the rules checked the last of these moves: the mutation is unchanged, and CI still fails if nothing catches it.
+
 A sweep of 1,008 scripts tried 14 faults after `protected`, each after a freeze, a queue or a lag of one host. It and one more script
 found two pauses of over a second in abc5cbe:
 

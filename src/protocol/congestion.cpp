@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kRememberFor = 2s;
 // A primary that is cut off one way repeats packets too, and its failover must stay well within a second.
 constexpr Duration kLongestPatience = 600ms;
+constexpr Duration kLongestStuckPatience = 400ms;  // kDeafAfter has passed before it says so
 constexpr int kGrowth = 10;  // from one heartbeat to the next, on a link that has a tenth of the need
 
 }  // namespace
@@ -48,8 +49,9 @@ bool Congestion::on_silence(uint64_t arrived_packets) {
 }
 
 Duration Congestion::patience() const {
-  if (still_sends_) return kLongestPatience;
-  return std::clamp(kTakeOverAfter + kGrowth * (peak_delay_ - kUsualDelay), kTakeOverAfter, kLongestPatience);
+  const Duration longest = stuck_ ? kLongestStuckPatience : kLongestPatience;
+  if (still_sends_) return longest;
+  return std::clamp(kTakeOverAfter + kGrowth * (peak_delay_ - kUsualDelay), kTakeOverAfter, longest);
 }
 
 Duration Congestion::reprieve() const {

@@ -256,9 +256,11 @@ bool Gateways::is_excused(const Gateway& gateway, Time now) const {
   return now == *queue_seen_ || (fell_silent_behind_it && now - *queue_seen_ < kRecoveryTime);
 }
 
+// Once one has come through since the queue, those that have not are no sign of it.
 bool Gateways::are_out_of_reach(Time now) const {
-  return count_heard(kOutOfReachAfter, now) == 0 &&
-         std::ranges::none_of(gateways_, [&](const auto& one) { return is_excused(one.second, now); });
+  if (count_heard(kOutOfReachAfter, now) > 0) return false;
+  if (queue_seen_ && count_heard(now - *queue_seen_, now) > 0) return true;
+  return std::ranges::none_of(gateways_, [&](const auto& one) { return is_excused(one.second, now); });
 }
 
 void Gateways::tick(bool may_release, bool behind_queue, Time now) {

@@ -37,6 +37,7 @@ TEST_F(LinkGaugeTest, AnIdleLinkThatAnswersNeedsNoPulse) {
 
 TEST_F(LinkGaugeTest, OnlyALateEchoExcusesSilenceAndOnlyOnce) {
   EXPECT_FALSE(echo(pulse(), 40ms));
+  EXPECT_TRUE(gauge_.is_full(now_));
   const Pulse late = pulse();
   EXPECT_TRUE(echo(late, kLease));
   EXPECT_FALSE(echo(late, 1ms));

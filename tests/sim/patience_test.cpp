@@ -88,6 +88,21 @@ TEST_P(Patience, APrimaryIsJammedAndTheGatewaysAreCut) {
   expect_short_pause([&] { cut_gateways(); });
 }
 
+TEST_P(Patience, APrimaryIsJammedAndLosesItsLinks) {
+  jam(primary);
+  expect_short_pause([&] { primary->machine.queue = 0ms; });
+}
+
+TEST_P(Patience, AGatewayDiesBehindAJamAndTheOtherIsCut) {
+  cluster.power_off(cluster.gateway_machines.front());
+  jam(primary);
+  step_until([&] { return cluster.is_protected(); });
+  step_until([&, since = world.now()] { return cluster.last_reply > since; });
+  cut_gateways();
+  world.run_for(100ms);
+  EXPECT_TRUE(cluster.run_until([&, since = world.now()] { return cluster.last_reply > since; }, 900ms));
+}
+
 TEST_P(Patience, APrimaryLagsAndGoesDeaf) {
   lag_for_good();
   expect_short_pause([&] { deafen_primary(); });

@@ -41,6 +41,22 @@ TEST_F(Ring, SignalsEachWriteAndReportsItOnce) {
   EXPECT_EQ(read_file(scratch_ / "file", kMiB).value(), expected);
 }
 
+TEST_F(Ring, LeavesNoPageUnwritten) {
+  const Fd file = open_file(scratch_ / "file", O_WRONLY | O_CREAT).value();
+  const auto unwritten_pages = [&] {
+    constexpr long kCachestat = 451;        // Debian 12's headers lack it
+    const std::array<uint64_t, 2> range{};  // the whole file
+    std::array<uint64_t, 5> pages{};        // cached, dirty, being written, and so on
+    ::syscall(kCachestat, file.get(), range.data(), pages.data(), 0);
+    return pages[1] + pages[2];
+  };
+  const Bytes bytes(64 * kKiB, 1);
+  ASSERT_TRUE(write_at(file.get(), bytes, 0));
+  if (unwritten_pages() == 0) GTEST_SKIP() << "this kernel or file system shows no dirty pages";
+  EXPECT_EQ(write(file.get(), bytes, 0), static_cast<int>(bytes.size()));
+  EXPECT_EQ(unwritten_pages(), 0);
+}
+
 TEST_F(Ring, ReportsAnErrorAndGoesOn) {
   const Bytes bytes(kSectorSize, 1);
   EXPECT_EQ(write(open_file(scratch_ / "file", O_RDONLY | O_CREAT)->get(), bytes, 0), -EBADF);
