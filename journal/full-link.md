@@ -40,8 +40,12 @@ The [black-box check](independent-check.md) then wrote 27 new scenarios, and fou
 A second reading found a dead gateway's excuse hiding the loss of the others for 6 s, and 600 ms of patience added to a deaf primary's 400.
 Both are [listed](test-review.md) with the sweep that found them, and mended.
 
-The last row is a thirtieth of the need. A workload then gets about five replies a second, in the order of arrival, so a gateway whose input
-came 200 ms late waits seconds for its turn. Taking turns by connection would need the backlog to stay outside the guest's ring.
+The last row is a thirtieth of the need, and a workload then gets about five replies a second. In a third of the runs it got two. I took that for chance, twice.
+Logging each entry showed that the small epochs began only while entries waited. If it was the input that had stalled, none did, and the input then came in
+a burst and made epochs of over 100 KiB, left uncompressed. With that mended, none of 24 runs had under four a second.
+
+Requests run in the order of arrival, so a gateway whose input came half a second late still waits seconds for its turn. Taking turns by gateway would need the
+backlog to stay outside the guest's ring, which costs throughput as the link recovers. It was not built.
 
 ## What lost
 

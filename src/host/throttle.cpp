@@ -57,16 +57,16 @@ Backlog survey(protocol::Primary& primary, Duration queue_time, Duration waited,
     if (!follower.awaited()) continue;
     const double rate = follower.allowance().drain_rate();
     backlog.drain_rate = std::min(backlog.drain_rate, rate);
+    // Epochs that are sized for the old rate would each take a link that has shrunk seconds.
+    const protocol::LinkGauge& gauge = follower.gauge();
+    const bool has_stopped = gauge.overdue(now) >= protocol::kUsualDelay || gauge.is_jammed(now);
+    backlog.has_stopped |= has_stopped;
     if (follower.allowance().limit() == Allowance::Limit::kNone) continue;
     backlog.entries_wait = true;
     const bool for_rate = follower.allowance().limit() == Allowance::Limit::kRate;
     backlog.for_rate |= for_rate;
     const double most = std::clamp(rate * to_seconds(queue_time), kMinQueueBytes,
                                    for_rate || waited < queue_time ? kMaxQueueBytes : kMaxStalledQueueBytes);
-    // Epochs that are sized for the old rate would each take a link that has shrunk seconds.
-    const protocol::LinkGauge& gauge = follower.gauge();
-    const bool has_stopped = gauge.overdue(now) >= protocol::kUsualDelay || gauge.is_jammed(now);
-    backlog.has_stopped |= has_stopped;
     if (has_stopped || static_cast<double>(follower.unsent_bytes(primary.log())) > most)
       backlog.overfull = &follower;
   }
@@ -101,7 +101,8 @@ void Throttle::restrain(channel::Pacing& pacing, protocol::Primary& primary,
   const Backlog backlog = survey(primary, pacing.fixed ? kQueueTime + pacing.max_epoch : kQueueTime,
                                  entries_wait_ ? now - waiting_since_ : 0ns, now);
   if (!std::exchange(entries_wait_, backlog.entries_wait)) waiting_since_ = now;
-  if (backlog.for_rate || now - waiting_since_ >= kLongWait || !primary.has_room()) last_short_ = now;
+  if (backlog.for_rate || backlog.has_stopped || now - waiting_since_ >= kLongWait || !primary.has_room())
+    last_short_ = now;
   // On a host that is short of CPU, even the budget may be too much, and then the guest waits for its ring.
   const Duration blocked = counters.blocked - std::exchange(blocked_, counters.blocked);
   if (blocked > 0ns) encoder_rested_ = std::max(encoder_rested_, now + std::min(blocked, kEncoderSavings));
