@@ -51,9 +51,11 @@ Result<> fuzz(ByteView input) {
   CCR_TRY(make_private_directory(folder.path));
   CCR_TRY(open_file(folder.image(), O_WRONLY | O_CREAT));
   CCR_TRY(Manifest{{folder.copy}, {.image_bytes = 2 * kBlockSize}}.save(folder));
-  const Segment segment = CCR_TRY(create_first_segment(folder));
   AlignedBuffer buffer;
-  CCR_TRY(segment.file.write_durably(buffer.padded(log_from(input, folder)), kFirstBatchOffset));
+  // Opening waits for the segment's writer to close it.
+  CCR_TRY(create_first_segment(folder).and_then([&](const Segment& segment) {
+    return segment.file.write_durably(buffer.padded(log_from(input, folder)), kFirstBatchOffset);
+  }));
   std::ignore = open_and_read(folder);
   return Store::destroy(folder.path);
 }
