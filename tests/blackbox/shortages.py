@@ -41,8 +41,9 @@ def shortage(lab, host, rate, queue, seconds, wide=None, prompt=(), backlog=Fals
     placements=EVERY_ORDER,
 )
 def short_shared(lab, rate, queue, only=None):
-    """At 2 Mbit/s, a tenth of the need, a request's turn may take seconds to come."""
-    shortage(lab, "h1", rate, queue, 8, wide={"in": "out", "out": "in"}.get(only), backlog=rate == "2mbit")
+    """With only 2 or 3 Mbit/s coming in, a request's turn may take seconds to come."""
+    backlog = rate == "2mbit" or (rate, only) == ("3mbit", "in")
+    shortage(lab, "h1", rate, queue, 8, wide={"in": "out", "out": "in"}.get(only), backlog=backlog)
 
 
 @scenario(*[(role,) for role in ROLES], noise=4096, hosts=4)
