@@ -154,3 +154,22 @@ found two pauses of over a second in abc5cbe:
 |---|---|---|
 | One gateway dies, and the primary is jammed for 1 s | The other gateway is cut from the primary | 6,160 to 6,300, in 10 of 10 seeds |
 | The primary or the standby has a queue or lags | The primary's TCP is cut, and pulses pass | 1,005 to 1,047, in 15 of 72 scripts |
+
+## The black-box check's demand at 2 Mbit/s
+
+f3318f9 changed "replies keep coming" in `short-shared-2mbit-*`: a reply to a request that is ahead of a connection's own now ends its silence
+too. A model that did not write it checked it against the promises, old records and packet captures.
+
+| Question | Verdict |
+|---|---|
+| Did the old demand ask for more than the promises? | Yes. Promise 4 and the requirement for a link at a tenth of the need give no bound for a connection, and neither did the manual of 0.2.0. In 4 of 12 captured runs a connection was silent for 5.0 to 7.1 s, though requests ran in the order of their arrival. |
+| Is the new one as strict about lost, repeated or wrong replies, failovers, replicas and the 15 s for any reply? | Yes. None of them changed. |
+| About progress? | Yes. A workload that answers nobody for 5 s fails, and so does a connection whose replies are held back while later ones flow. Most records of 0249277 and ca63e6e still fail. |
+| About the order of arrival? | Yes within one gateway, and for the four workloads whose primary has a wide link. **No** between the gateways of the other two: a primary that favoured one gateway's input for over 5 s failed before, and passes now. The forgery `gateway_passed_over` holds back output, so it does not cover that. |
+
+The change stays, because the old demand could not tell that fault from a lost segment, and failed correct runs. The captures show that de0b2c7 does not have the fault
+([the record](independent-check.md#tcp-held-one-gateways-requests-back)). Against a later one, `short-shared-4mbit-150ms`, `-10mbit-1s`, `-3mbit-300ms-out` and `short-alone-primary`
+keep the demand on each connection. No such fault was planted to prove that they catch it. Closing the gap needs arrival times in the record.
+
+The manual's sentence on order was added with the fixes, so the verdict does not rest on it. The same reviewer then gave `short-shared-3mbit-300ms-in` the new
+demand, which nobody else has checked.
