@@ -380,3 +380,34 @@ that by its blind spot. It was not extended to this scenario, since nothing show
 
 `docs/sizing.md` says that a primary sends an entry every 150 ms however short the link, and that a replica is dropped after 2 s without one.
 `docs/architecture.md` says that a jammed link gets no entries, and that one may take 10 s. The records fit the second.
+
+## The check on de0b2c7
+
+### TCP held one gateway's requests back
+
+A copy of the check captured the gateways' links to h1 at both ends, in 72 runs of `short-shared-3mbit-300ms-in` and 6 of each `-2mbit-*`,
+12 or 6 clusters at once. The links are encrypted, but the size of a TLS record shows which requests it holds. A request has arrived once its
+record and all bytes before it have reached the primary's host. Two of the 72 runs failed the demand on each connection, with silences of 5.5 and 6.0 s.
+
+| Seconds into the shortage | Seed 31280 | Seed 32020 |
+|---|---|---|
+| A request leaves one gateway, and the link drops it | 0.115 | 0.071 |
+| TCP sends it again | 0.534 | 0.550 |
+| It arrives, and frees those behind it | 0.612 | 0.612 |
+| It runs, after all that the other gateway delivered meanwhile | 7.144 | 6.101 |
+| Its reply comes | 7.598 | 6.707 |
+
+Each workload was offered 167 requests a second and answered about ten, so half a second lost in the network cost six in the queue.
+All 11,739 requests that the two primaries on h1 answered during the 72 shortages were traced, and so were those at 2 Mbit/s.
+Until the link was widened, requests overtook others that were sent up to 0.48 s earlier, but none that had arrived over 2 ms earlier.
+Afterwards that figure was up to 35 ms, and 78 ms on one link where the tracing lost its place.
+
+So the primary keeps the order that the manual promises, and no promise bounds one connection's silence. The scenario now has the demand of the two at 2 Mbit/s.
+
+| It newly allows | Up to |
+|---|---|
+| A connection's silence of 5 s or more, if every 5 s a request is answered that ran before its own and was sent no later | The unchanged 15 s for any reply |
+| The same for the two workloads whose primary is on h1, where those requests were sent later through the other gateway | The same |
+
+The second row is the [blind spot](test-review.md#the-black-box-checks-demand-at-2-mbits) of that demand. All seven kept records that failed this scenario pass now, and three
+of them are of 0249277.
