@@ -411,3 +411,24 @@ So the primary keeps the order that the manual promises, and no promise bounds o
 
 The second row is the [blind spot](test-review.md#the-black-box-checks-demand-at-2-mbits) of that demand. All seven kept records that failed this scenario pass now, and three
 of them are of 0249277.
+
+### The runs
+
+Each was run once, after that change. No reply was lost, repeated or wrong, no living primary was failed over, no shortage cost a replica, and every
+`ccr verify` found equal copies. The judge caught all 26 forgeries, and the forced loss.
+
+| Where | Run | Failed | Longest wait where a second is promised |
+|---|---|---|---|
+| One 32-vCPU machine, 8 clusters at once | All 109 scenarios with seed 52817, upgrading from 0.2.0; 1.66 million replies, 298 s | 0 | 0.61 s |
+| Ten virtual machines, with an MTU of 1,500 | 20 faults, 562,000 replies | 0 | 0.68 s |
+| Ten others | Each host's link in turn for 10 s: 6 times at 2 Mbit/s and 4 times at 5; 357,000 replies | 0 | |
+
+On separate machines, power cuts of every host cost 8.9 to 13.4 s, with the time that they were off. The narrow links there still had the demand on
+each connection, and the longest silence was 2.4 s. No workload stood still for 5 s in this build's 14 runs at 2 Mbit/s on one machine.
+
+Two passes were narrow:
+
+- In `short-shared-2mbit-5ms`, two connections heard nothing for 6.8 and 8.3 s, and a third for 5.4 s. One workload gave 31 replies through one gateway and 1 through
+  the other, and requests sent up to 0.35 s later ran first. That fits a lost segment, but this run had no capture. `short-shared-3mbit-300ms-in` would have passed the old demand too.
+- In `short-and-lost-primary-witness`, a witness was frozen while `protected`, with the primary's link at 8 Mbit/s and a queue of 500 ms. It was dropped after 0.50 s, and a
+  connection heard nothing for 0.965 s of the 1 s allowed.
