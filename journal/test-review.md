@@ -172,4 +172,16 @@ The change stays, because the old demand could not tell that fault from a lost s
 keep the demand on each connection. No such fault was planted to prove that they catch it. Closing the gap needs arrival times in the record.
 
 The manual's sentence on order was added with the fixes, so the verdict does not rest on it. The same reviewer then gave `short-shared-3mbit-300ms-in` the new
-demand, which nobody else has checked.
+demand, in f4d1324.
+
+### The same demand at 3 Mbit/s inward
+
+Another model checked f4d1324. It stays, with the same gap. No limit, timing, workload or seed changed, nor any other scenario's demand.
+
+- **The old demand asked for more than is promised.** Promise 4, the requirement for a link at a tenth of the need and the manual bound no connection's
+  silence. In the two captured failures, no workload stood still for over 1.1 s.
+- **The new one is as strict about promise 4 and that requirement.** Both records fail the old demand and pass the new one. Both fail again when
+  one workload's replies are held for 5.1 s.
+- **It is weaker on the manual's order of arrival**, between the gateways of the two workloads whose primary is behind the link. Both records need that
+  excuse: counting only requests sent no later leaves silences of 5.2 and 5.3 s. That de0b2c7 keeps the order rests on the captures, whose tracing was read
+  but not run again. The five older failures that now pass have no capture, so their cause is unknown.
