@@ -47,6 +47,12 @@ a burst and made epochs of over 100 KiB, left uncompressed. With that mended, no
 Requests run in the order of arrival, so a gateway whose input came half a second late still waits seconds for its turn. Taking turns by gateway would need the
 backlog to stay outside the guest's ring, which costs throughput as the link recovers. It was not built.
 
+## A million seeds
+
+Two failed, both for want of service, and neither lost a reply. In seed 726309 a primary could hear only a witness on its own host, and its pulses kept
+the standby from taking over. Such a witness no longer counts. In seed 251733, after five faults, the only gateway reached neither etcd, nor the primary, nor a
+living copy of the last record that it had seen. The manual states that limit. The simulator's rule asks for more, and stays as it is, so that seed still fails.
+
 ## What lost
 
 | Option | Why |
