@@ -432,3 +432,15 @@ Two passes were narrow:
   the other, and requests sent up to 0.35 s later ran first. That fits a lost segment, but this run had no capture. `short-shared-3mbit-300ms-in` would have passed the old demand too.
 - In `short-and-lost-primary-witness`, a witness was frozen while `protected`, with the primary's link at 8 Mbit/s and a queue of 500 ms. It was dropped after 0.50 s, and a
   connection heard nothing for 0.965 s of the 1 s allowed.
+
+## The check on 5f3ae66
+
+The author of that commit ran it, with no scenario changed. No reply was lost, repeated or wrong, and no living primary was failed over.
+
+| Where | Run | Failed |
+|---|---|---|
+| One 32-vCPU machine | 109 scenarios with seed 66103 | 1 |
+| Ten virtual machines, with an MTU of 1,500 | The main plan, 547,000 replies | 0 |
+
+In `short-and-lost-standby-primary`, with the standby's link at 3mbit with a queue of 100ms, the primary was frozen just as status said `protected`.
+Two connections then heard nothing for 1.29 s, which breaks promise 6. It is not yet mended.
