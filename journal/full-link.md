@@ -53,6 +53,11 @@ Two failed, both for want of service, and neither lost a reply. In seed 726309 a
 the standby from taking over. Such a witness no longer counts. In seed 251733, after five faults, the only gateway reached neither etcd, nor the primary, nor a
 living copy of the last record that it had seen. The manual states that limit. The simulator's rule asks for more, and stays as it is, so that seed still fails.
 
+## Still open
+
+With the standby's link at 3 Mbit/s, a frozen primary cost [1.29 s](independent-check.md#the-check-on-5f3ae66). The standby waited 606 ms, and the first reply took
+about 0.65 s more. Those 600 ms are the one kind of patience that does not show in the status, which is the first thing to try.
+
 ## What lost
 
 | Option | Why |
@@ -63,4 +68,4 @@ living copy of the last record that it had seen. The manual states that limit. T
 | Pulses all the time | Not built. They would add to the cost of an idle workload, and say nothing while TCP works. |
 | The machine's congestion control | With BBR, 3 of 26 runs with a 20 ms queue stayed at 35 kB/s for 3 s after the link was whole. With Reno none of 12 did. |
 
-On separate machines Reno and BBR gave the same latency. The p99 of all requests in three pairs of runs was 5.8, 6.5 and 6.9 ms against 6.0, 6.5 and 7.2.
+I expected BBR to explain the latency tail too, and it did not. On separate machines Reno and BBR gave the same latency. The p99 of all requests in three pairs of runs was 5.8, 6.5 and 6.9 ms against 6.0, 6.5 and 7.2.

@@ -82,3 +82,5 @@ etcd is on tmpfs in this benchmark. Why the earlier runs with witnesses on tmpfs
 
 Turning zstd off altogether, measured in the same way, saved 1.0 core and 10% of the p99, for the 2.6 times the bytes that [tick.md](tick.md#what-lost) found. Slices of 100 µs for the witness's threads gained nothing. No other function
 of ccr's takes over half a core; the largest are cache and TLB misses, in the standby's prefetch (0.48) and the matcher's (0.34).
+
+The segment's lock hung the witness's fuzzer for 540 s in CI, because it opened a store while still holding the segment that it had written. It now closes that first.
