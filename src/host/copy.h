@@ -74,7 +74,7 @@ class Copy final : private protocol::Environment {
   }
   void apply(const protocol::Entry& entry) override { storage_->apply(entry); }
   protocol::Credit credit() override;
-  bool ready_to_run() override { return storage_->ready_to_run(); }
+  protocol::Readiness readiness() override;
   Blob spill(Blob bytes) override;
   protocol::Member open_bridge(const protocol::Position& base) override;
   void extend_bridge(const protocol::Entry& entry, protocol::Index released) override {

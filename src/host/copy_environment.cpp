@@ -50,6 +50,11 @@ void Copy::remember(const protocol::Record& record) {
   if (bridge_) bridge_->remember(record);
 }
 
+protocol::Readiness Copy::readiness() {
+  if (!storage_->ready_to_run()) return protocol::Readiness::kNoGuest;
+  return flow_.is_slow() ? protocol::Readiness::kSlowLink : protocol::Readiness::kReady;
+}
+
 protocol::Credit Copy::credit() {
   const protocol::Credit credit = flow_.credit(member_.role);
   if (!backlogged_) return credit;

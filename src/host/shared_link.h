@@ -19,6 +19,7 @@ class SharedLink {
     Flow(SharedLink& link, protocol::CopyId id) : link_(link), id_(id) {}
     void on_message(const protocol::Message& message, size_t bytes, Time now);
     protocol::Credit credit(protocol::Role role) const;
+    bool is_slow() const { return slow_until_ > next_report_; }  // the whole link, and this flow wants more
 
    private:
     SharedLink& link_;
@@ -26,6 +27,7 @@ class SharedLink {
     protocol::ArrivalMeter meter_;
     protocol::Credit credit_;
     Time next_report_{};
+    Time slow_until_{};
   };
 
   size_t grant_resync(size_t bytes);                           // a resync::Grant: it sleeps

@@ -92,10 +92,7 @@ Outcome<> Connection::connect(const Result<SocketAddress>& address) {
   Result<Fd> socket = address.and_then(start_connecting);
   if (!socket) return closed_by(cause_of(socket.error().code), socket.error().message);
   socket_ = std::move(*socket);
-  probe_when_idle(socket_.get(), kIdleBeforeProbe);
-  give_up_unanswered(socket_.get(), kUnansweredTimeout);
-  resend_quickly(socket_.get());
-  send_unpaced(socket_.get());
+  tune_for_peers(socket_.get());
   return shake_hands();
 }
 

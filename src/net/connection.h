@@ -27,9 +27,6 @@ inline tl::unexpected<Closed> closed_by(Closed::Cause cause, std::string message
   return tl::unexpected(Closed{cause, std::move(message)});
 }
 
-inline constexpr Duration kUnansweredTimeout = 2s;
-inline constexpr std::chrono::seconds kIdleBeforeProbe = 5s;
-
 class Connection {
  public:
   Connection(const Security& security, const nlohmann::json& hello);  // a dialer: call connect()

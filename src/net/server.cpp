@@ -116,10 +116,7 @@ class ListeningServer final : public Server {
 Result<std::unique_ptr<Server>> Server::start(const Address& address, const Security& security,
                                               OnHello on_hello) {
   Fd listener = CCR_TRY(resolve(address).and_then(listen_on));
-  probe_when_idle(listener.get(), kIdleBeforeProbe);
-  give_up_unanswered(listener.get(), kUnansweredTimeout);
-  resend_quickly(listener.get());
-  send_unpaced(listener.get());
+  tune_for_peers(listener.get());
   Address bound{address.host, local_address(listener.get()).port};
   std::unique_ptr<Loop> loop = CCR_TRY(Loop::create());
   return std::make_unique<ListeningServer>(std::move(loop), std::move(listener), std::move(bound), security,

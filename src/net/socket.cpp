@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kAcceptsPerWakeUp = 16;
 constexpr Duration kRest = 50ms;
+constexpr std::chrono::seconds kIdleBeforeProbe = 5s;
 constexpr Duration kShortestResendDelay = 20ms;  // two ticks of the coarsest kernel clock, the least allowed
 
 template <typename T>
@@ -65,15 +66,17 @@ void give_up_unanswered(int socket, Duration after) {
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(milliseconds));
 }
 
-// By default a lost packet may wait 200 ms and then 400 ms, which the protocol takes for a failure.
-void resend_quickly(int socket) {
+void tune_for_peers(int socket) {
+  probe_when_idle(socket, kIdleBeforeProbe);
+  give_up_unanswered(socket, kUnansweredTimeout);
+  // By default a lost packet may wait 200 ms and then 400 ms, which the protocol takes for a failure. Linux
+  // before 6.15 ignores this.
   constexpr int kTcpRtoMinUs = 45;  // Debian 12's headers lack it
   set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(kShortestResendDelay / 1us));
+  // The machine's default may be BBR, which can hold on to a low rate for seconds after a shortage has ended.
+  // Any user may choose Reno.
+  set_option(socket, IPPROTO_TCP, TCP_CONGESTION, "reno");
 }
-
-// The machine's default may be BBR, which can hold on to a low rate for seconds after a shortage has ended.
-// Any user may choose Reno.
-void send_unpaced(int socket) { set_option(socket, IPPROTO_TCP, TCP_CONGESTION, "reno"); }
 
 uint64_t arrived_packets(int socket) {
   tcp_info info{};

@@ -8,15 +8,16 @@
 
 namespace ccr::net {
 
+inline constexpr Duration kUnansweredTimeout = 2s;
+
 Result<Fd> start_connecting(const SocketAddress& address);
 Result<Fd> listen_on(const SocketAddress& address);
 Address local_address(int socket);
 
-// Accepted sockets inherit these four from their listener.
+// Accepted sockets inherit these three from their listener.
 void probe_when_idle(int socket, std::chrono::seconds idle);
 void give_up_unanswered(int socket, Duration after);  // also when the peer's window stays shut
-void resend_quickly(int socket);                      // Linux before 6.15 ignores it
-void send_unpaced(int socket);
+void tune_for_peers(int socket);                      // for a link between two of ccr's nodes
 
 uint64_t arrived_packets(int socket);  // with data, repeated ones too
 

@@ -26,6 +26,7 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   if (std::exchange(starved_, starved) && !starved && gauge_.is_full(now)) fed_ = now;
   const Time sent = std::min(now, time_of(ack.stamp));
   gauge_.on_ack(sent, now);
+  arrears_.on_ack(waits_for_link(log), now);
   if (!ack.reconciled && reconciled_) next_ = 0;  // it has restarted, which an idle link would never show
   if (!ack.reconciled || ack.stored > log.last().index) return;
   reconciled_ = true;
@@ -35,8 +36,15 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   const uint64_t bytes = log.bytes_between(held_, ack.stored);
   allowance_.on_acknowledged(bytes, now);
   gauge_.on_stored(bytes);
+  arrears_.on_stored(bytes);
   held_ = ack.stored;
   progressed_ = now;
+}
+
+// Waiting for a share of a wide link, or for the round trip of a few bytes, says nothing about its rate.
+bool Follower::waits_for_link(const Log& log) const {
+  return starved_ && allowance_.limit() == Allowance::Limit::kWindow && next_ > held_ &&
+         log.bytes_between(held_, next_ - 1) >= kLeastWindowBytes;
 }
 
 void Follower::on_opened(const Opened& opened, const Log& log) {

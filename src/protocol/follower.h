@@ -1,6 +1,7 @@
 // What a primary knows of one replica, and the flow of entries to it.
 #pragma once
 
+#include "protocol/arrears.h"
 #include "protocol/link_gauge.h"
 #include "protocol/messages.h"
 
@@ -45,6 +46,7 @@ class Follower {
   const Allowance& allowance() const { return allowance_; }
   LinkGauge& gauge() { return gauge_; }
   const LinkGauge& gauge() const { return gauge_; }
+  bool has_slow_link() const { return arrears_.show_slow_link() || readiness_ == Readiness::kSlowLink; }
   uint64_t unsent_bytes(const Log& log) const;
 
   // Its standing in the set (R3). The primary waits for it while any of these holds.
@@ -56,6 +58,7 @@ class Follower {
 
  private:
   void on_ack(const Ack& ack, const Log& log, Time now);
+  bool waits_for_link(const Log& log) const;
   void on_opened(const Opened& opened, const Log& log);
 
   Network* network_;
@@ -64,6 +67,7 @@ class Follower {
   Index next_ = 0;  // to send; 0 until it has answered an Open
   Allowance allowance_;
   LinkGauge gauge_;
+  Arrears arrears_;
   bool reconciled_ = false;
   Readiness readiness_ = Readiness::kNoGuest;
   bool wanted_ = false;

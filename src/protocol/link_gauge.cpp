@@ -14,7 +14,6 @@ constexpr Duration kHoldWhenOverdue = 8ms;
 constexpr Duration kUsualTime = 250ms;
 // Once a queue has drained, every workload behind it must get to renew its lease before any fills it again.
 constexpr Duration kQuietTime = 100ms;
-constexpr uint64_t kLeastWindowBytes = 8 * kKiB;
 constexpr uint64_t kGrowthDivisor = 4;  // a quarter each round trip, so that the next queue forms slowly
 
 }  // namespace

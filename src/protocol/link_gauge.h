@@ -9,6 +9,8 @@
 
 namespace ccr::protocol {
 
+inline constexpr uint64_t kLeastWindowBytes = 8 * kKiB;
+
 class LinkGauge {
  public:
   void on_sent(Time stamp);

@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 
+#include "protocol/arrears.h"
 #include "protocol/credit.h"
 #include "protocol/record.h"
 
@@ -60,6 +61,7 @@ class LinkShare {
 
   void report(CopyId flow, const Arrivals& arrivals, Time now);
   Credit credit(Time now) const;  // for every flow
+  bool is_slow() const { return capacity_.usable() < kSlowLinkRate; }
 
   struct ResyncGrant {
     Time not_before;

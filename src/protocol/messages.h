@@ -53,7 +53,7 @@ struct Opened {
 };
 
 // Whether a standby could take over at once, or else why not.
-enum class Readiness : uint8_t { kNoGuest, kReady, kNoEtcd, kNoWitness };
+enum class Readiness : uint8_t { kNoGuest, kReady, kNoEtcd, kNoWitness, kSlowLink };
 
 struct Ack {
   Term term = 0;

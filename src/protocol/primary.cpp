@@ -254,12 +254,8 @@ void Primary::send_to_replicas(Time now) {
   }
 }
 
-// A recruit that answers is no reason to hold off a standby that could take over long before it is filled.
-// Nor is a witness on this host, which backs no reply.
 void Primary::send_pulse(Follower& follower, Heartbeat heartbeat, Time now) {
-  heartbeat.stuck |= std::ranges::all_of(replicas_.followers(), [&](const Follower& one) {
-    return !one.awaited() || one.member().host == context_.self.host || one.is_silent(now, kDeafAfter);
-  });
+  heartbeat.stuck |= replicas_.hears_no_backer(now);
   context_.environment.send_pulse(follower.member(), follower.take_pulse(heartbeat, now));
 }
 

@@ -126,12 +126,13 @@ Time Replica::tick(Readiness reach, Time now) {
   if (now < lease_free_) return lease_free_;
   answered_ = now;
   Environment& environment = context_.environment;
+  const Readiness own = environment.readiness();
   const Ack ack{term_,
                 stamp_,
                 reconciled_,
                 stored_,
                 environment.credit(),
-                environment.ready_to_run() ? reach : Readiness::kNoGuest,
+                own == Readiness::kReady ? reach : own,
                 now < wanted_until_,
                 !writes_.empty()};
   if (std::exchange(owes_data_ack_, false)) context_.network.send(primary_, Lane::kData, ack);

@@ -314,6 +314,14 @@ bool ReplicaSet::is_stuck(Time now) const {
   return std::ranges::all_of(followers_, is_silent) || lacks_etcd || is_stranded(now);
 }
 
+// A recruit that answers is no reason to hold off a standby that could take over long before it is filled.
+// Nor is a witness on this host, which backs no reply.
+bool ReplicaSet::hears_no_backer(Time now) const {
+  return std::ranges::none_of(followers_, [&](const Follower& one) {
+    return one.awaited() && is_elsewhere(one) && !one.is_silent(now, kDeafAfter);
+  });
+}
+
 bool ReplicaSet::is_behind_queue(Time now) const {
   const auto is_clear = [&](const Follower& one) {
     return one.recorded && is_elsewhere(one) && !one.gauge().is_full(now) && !one.is_silent(now, kDeafAfter);
@@ -374,7 +382,7 @@ std::string ReplicaSet::why_unprotected(Time now) const {
     return one.gauge().is_full(now) && lacked > one.allowance().drain_rate() * to_seconds(kLongestLag);
   };
   for (const Follower* one : {standby, recorded(Role::kWitness)}) {
-    if (one->gauge().grants_reprieve() || one->gauge().is_jammed(now) || lags(*one)) {
+    if (one->gauge().grants_reprieve() || one->gauge().is_jammed(now) || one->has_slow_link() || lags(*one)) {
       return fmt::format("the link to {} is full: a failover would be slow", describe(one->member()));
     }
   }

@@ -36,6 +36,7 @@ class ReplicaSet {
   // A recruit starts and joins only in a tick that finds the log at the end of an epoch.
   bool awaits_epoch_end() const { return recruit_ && (!recruit_->started || recruit_->filled); }
   bool is_stuck(Time now) const;
+  bool hears_no_backer(Time now) const;
   // It can release nothing without etcd, and an earlier primary's bridge could.
   bool is_stranded(Time now) const;
   // The primary's own link seems full, so etcd and gateways may only be slow to get through.

@@ -115,13 +115,21 @@ TEST_F(Requests, AStandbyWaitsForABusySpareRatherThanBurdenALoadedHost) {
             "a");
 }
 
-TEST_F(Requests, AStandbyWaitsForABusyHostInItsRackButLeavesAFullOne) {
+class TwoRacks : public Requests {
+ protected:
+  void SetUp() override {
+    host.info.rack = admission.spec.rack = "1";
+    far.info.rack = "2";
+    for (const MockHost* one : {&host, &far})
+      listings.push_back(must(directory::Registration::start(*etcd.directory, one->info)));
+  }
+
   const TestEtcd etcd;
-  MockHost far(security, "far");
-  host.info.rack = admission.spec.rack = "1";
-  far.info.rack = "2";
-  const auto near_listing = must(directory::Registration::start(*etcd.directory, host.info));
-  const auto far_listing = must(directory::Registration::start(*etcd.directory, far.info));
+  MockHost far{security, "far"};
+  std::list<std::unique_ptr<directory::Registration>> listings;
+};
+
+TEST_F(TwoRacks, AStandbyWaitsForABusyHostInItsRackButLeavesAFullOne) {
   EXPECT_THAT(must(etcd.directory->hosts("1")), SizeIs(1));
   EXPECT_CALL(host, admit)
       .WillOnce(Return(tl::unexpected(Error{"busy", EBUSY})))
@@ -133,13 +141,7 @@ TEST_F(Requests, AStandbyWaitsForABusyHostInItsRackButLeavesAFullOne) {
   EXPECT_EQ(must(control::place(*etcd.directory, security, need, program)).host, "far");
 }
 
-TEST_F(Requests, CompanyIsSoughtInTheRackAndThenInTheFleet) {
-  const TestEtcd etcd;
-  MockHost far(security, "far");
-  host.info.rack = admission.spec.rack = "1";
-  far.info.rack = "2";
-  const auto near_listing = must(directory::Registration::start(*etcd.directory, host.info));
-  const auto far_listing = must(directory::Registration::start(*etcd.directory, far.info));
+TEST_F(TwoRacks, CompanyIsSoughtInTheRackAndThenInTheFleet) {
   const auto has_company = [&] {
     return control::any_host_answers(*etcd.directory, security, {.spec = admission.spec}, "self", {});
   };

@@ -250,7 +250,10 @@ void Copy::apply(const Entry& entry) {
 
 Credit Copy::credit() { return cluster_.shape.credit; }
 
-bool Copy::ready_to_run() { return facts_.ready = facts_.whole && (disk_ || now() >= ready_at_); }
+Readiness Copy::readiness() {
+  facts_.ready = facts_.whole && (disk_ || now() >= ready_at_);
+  return facts_.ready ? Readiness::kReady : Readiness::kNoGuest;
+}
 
 void Copy::run_guest() {
   observer_.on_resume(facts_, applied_, image_.step, image_.seal == image_.sum());

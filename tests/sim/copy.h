@@ -61,7 +61,7 @@ class Copy final : public Endpoint, private Environment {
   Ticket store_truncation(Index keep_through) override;
   void apply(const Entry& entry) override;
   Credit credit() override;
-  bool ready_to_run() override;
+  Readiness readiness() override;
   Blob spill(Blob bytes) override { return bytes; }
   Member open_bridge(const Position& base) override;
   void extend_bridge(const Entry& entry, Index released) override;

@@ -77,6 +77,20 @@ def test_link_at_a_tenth_of_the_need(trial, finish):
     finish(trial)
 
 
+@pytest.mark.parametrize("host", [PRIMARY, STANDBY])
+def test_a_guest_behind_a_slow_link_is_not_protected(trial, finish, host):
+    cluster = trial.cluster
+    trial.client().ask("noise", 8)
+    cluster.network.limit(host, 500_000)
+    time.sleep(1)
+    for _ in range(30):
+        time.sleep(0.1)
+        assert any(row["state"] != "protected" for row in cluster.status().values())
+    cluster.network.unlimit(host)
+    trial.client().ask("noise", 0)
+    finish(trial)
+
+
 def test_a_primarys_acknowledgements_stand_in_a_queue(trial, finish):
     cluster = trial.cluster
     before = cluster.network.received_bytes(PRIMARY)
