@@ -9,6 +9,7 @@ constexpr Duration kRememberFor = 2s;
 // A primary that is cut off one way repeats packets too, and its failover must stay well within a second.
 constexpr Duration kLongestPatience = 600ms;
 constexpr Duration kLongestStuckPatience = 400ms;  // kDeafAfter has passed before it says so
+constexpr Duration kHopelessDelay = 300ms;  // with the patience after it, no failover could be quick any more
 constexpr int kGrowth = 10;  // from one heartbeat to the next, on a link that has a tenth of the need
 
 }  // namespace
@@ -26,6 +27,7 @@ void Congestion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
   last_received_ = now;
   // The two clocks' rates may differ by a tenth.
   delay_ = std::max(0ns, delay_ + received_apart - sent_apart - sent_apart / 10);
+  if (!is_late()) punctual_ = sent;
   if (delay_ < peak_delay_ && now - peaked_ < kRememberFor) return;
   peak_delay_ = delay_;
   peaked_ = now;
@@ -54,9 +56,12 @@ Duration Congestion::patience() const {
   return std::clamp(kTakeOverAfter + kGrowth * (peak_delay_ - kUsualDelay), kTakeOverAfter, longest);
 }
 
+// One late message is not enough: a primary may send it while `protected` and then freeze, and its machine
+// deliver it after a loss.
 Duration Congestion::reprieve() const {
-  const bool was_asked = last_sent_ && *last_sent_ < reprieved_until_;
-  return was_asked || is_late() ? kReprieve : 0ns;
+  if (!last_sent_) return 0ns;
+  const bool had_no_lease = *last_sent_ >= punctual_ + kLease;
+  return had_no_lease || delay_ >= kHopelessDelay || *last_sent_ < reprieved_until_ ? kReprieve : 0ns;
 }
 
 }  // namespace ccr::protocol

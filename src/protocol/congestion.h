@@ -24,12 +24,13 @@ class Congestion {
   Duration delay() const { return delay_; }
   bool is_late() const { return delay_ > kLeaseOutwait; }
   Duration patience() const;  // how long a silence must last, if the witness hears nothing either
-  // To be added to any such time. It is 0 unless the last heartbeat came too late to renew the lease, or the
-  // primary asked for it. The workload is then not `protected`, and no quick failover is promised.
+  // To be added to any such time. It is 0 unless the primary asked for it, or its heartbeats have been too
+  // late for so long that it had no lease at the last. The workload is then not `protected`.
   Duration reprieve() const;
 
  private:
   std::optional<Time> last_sent_;  // by the primary's clock
+  Time punctual_{};                // the same, of the last that was in time for the lease
   Time last_received_{};
   Duration delay_{};  // of the last heartbeat, beyond the quickest of late
   Duration peak_delay_{};

@@ -42,7 +42,7 @@ class Environment {
   // In order, for entries that will never be dropped. A standby patches its image. A witness gets no body.
   virtual void apply(const Entry& entry) = 0;
   virtual Credit credit() = 0;
-  virtual Readiness readiness() = 0;  // as far as the guest and the host's link go
+  virtual Readiness readiness() = 0;   // as far as the guest and the host's link go
   virtual Blob spill(Blob bytes) = 0;  // the same bytes, not counted against memory
 
   // A primary's bridge, one at a time; on_bridge_stored. It gets a new id, and its entries follow `base`.

@@ -41,6 +41,9 @@ TEST_F(CongestionTest, ALateHeartbeatEarnsPatienceForAWhile) {
 TEST_F(CongestionTest, AReprieveLastsOnlyWhileHeartbeatsAreTooLateForTheLease) {
   beat(kHeartbeatInterval);
   beat(5 * kHeartbeatInterval);
+  beat(kHeartbeatInterval);
+  EXPECT_EQ(congestion_.reprieve(), 0ns);  // it sent both within its lease
+  beat(kHeartbeatInterval);
   EXPECT_GT(congestion_.reprieve(), 0ns);
   for (int queued = 0; queued < 2; ++queued) beat(0ms);
   EXPECT_EQ(congestion_.reprieve(), 0ns);
@@ -48,6 +51,12 @@ TEST_F(CongestionTest, AReprieveLastsOnlyWhileHeartbeatsAreTooLateForTheLease) {
   congestion_.forgive(1s);
   beat(1s + kHeartbeatInterval);
   EXPECT_EQ(congestion_.reprieve(), 0ns);
+}
+
+TEST_F(CongestionTest, OneHeartbeatThatIsVeryLateEarnsAReprieve) {
+  beat(kHeartbeatInterval);
+  beat(400ms);
+  EXPECT_GT(congestion_.reprieve(), 0ns);
 }
 
 TEST_F(CongestionTest, AReprieveThatWasAskedForEndsWithLaterHeartbeats) {
