@@ -14,6 +14,7 @@ constexpr Duration kGatherLimit = 100ms;  // most of it passes anyway while the 
 constexpr Duration kRecoveryTime = 6s;
 constexpr Duration kLongestExcuse = 30s;
 constexpr uint64_t kBacklogParts = 256;
+constexpr uint64_t kLeastEventsAhead = 8;
 constexpr const char* kSilentTooLong = "this gateway was silent for too long";
 
 EventKind abort_kind(const Poison& poison) {
@@ -128,7 +129,7 @@ bool Gateways::feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_
   return true;
 }
 
-void Gateways::feed_guest(Time now) {
+void Gateways::feed_guest(bool link_is_short, Time now) {
   for (; !unsent_aborts_.empty(); unsent_aborts_.pop_back()) {
     const Poison& poison = unsent_aborts_.back();
     const auto found = gateways_.find(poison.gateway);
@@ -139,6 +140,8 @@ void Gateways::feed_guest(Time now) {
   // nothing until another's had all been answered. So the backlogs are gathered, and then mixed in
   // proportion.
   if (awaits_resent_input(now)) return;
+  takes_turns_ |= link_is_short;
+  if (takes_turns_) return feed_in_turns();
   bool resending = false;
   for (auto& [id, gateway] : gateways_) {
     gateway.backlog = gateway.input.piece_count();
@@ -158,8 +161,19 @@ bool Gateways::awaits_resent_input(Time now) const {
                                     });
 }
 
+// The guest's ring could hold many seconds of work, and a gateway whose input came a moment late would wait
+// behind all of it. So the backlog stays here, but for about two epochs.
+void Gateways::feed_in_turns() {
+  while (fed_.size() < std::max(kLeastEventsAhead, 2 * last_chunk_events_)) {
+    const size_t before = fed_.size();
+    if (!feed_all_but(0, 1)) return;
+    takes_turns_ = fed_.size() > before;
+    if (!takes_turns_) return;
+  }
+}
+
 // Leaves that many parts of each backlog. False if the ring is full.
-bool Gateways::feed_all_but(uint64_t parts) {
+bool Gateways::feed_all_but(uint64_t parts, size_t most_each) {
   bool has_room = true;
   // Gateways take turns to go first, so that a full ring starves none.
   auto next = gateways_.upper_bound(fed_first_);
@@ -168,7 +182,8 @@ bool Gateways::feed_all_but(uint64_t parts) {
     auto& [id, gateway] = *next;
     if (turn == 0) fed_first_ = id;
     const size_t to_leave = gateway.backlog * parts / kBacklogParts;
-    if (gateway.retirement == Gateway::Retirement::kNone) has_room &= feed_input(id, gateway, to_leave);
+    if (gateway.retirement == Gateway::Retirement::kNone)
+      has_room &= feed_input(id, gateway, to_leave, most_each);
     if (gateway.retirement == Gateway::Retirement::kDecided &&
         feed(id, gateway, {EventKind::kCloseSlot, 0, {}}, 0)) {
       gateway.retirement = Gateway::Retirement::kFed;
@@ -177,7 +192,7 @@ bool Gateways::feed_all_but(uint64_t parts) {
   return has_room;
 }
 
-bool Gateways::feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave) {
+bool Gateways::feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave, size_t most_events) {
   const std::vector<Poison>& poisoned = context_.record().crash.poisoned;
   while (gateway.input.piece_count() > pieces_to_leave) {
     const Blob piece = gateway.input.piece_at(gateway.input.begin());
@@ -194,6 +209,7 @@ bool Gateways::feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave
         }
       }
       if (!feed(id, gateway, *event, size)) return false;
+      if (--most_events == 0) return true;
     }
   }
   return true;
@@ -207,6 +223,7 @@ std::optional<GatewayId> Gateways::gateway_of(ConnectionId connection) const {
 }
 
 std::vector<StreamUpdate> Gateways::take_updates(ByteView output, uint64_t events_consumed) {
+  if (events_consumed > events_consumed_) last_chunk_events_ = events_consumed - events_consumed_;
   for (; events_consumed_ < events_consumed; ++events_consumed_, fed_.pop_front()) {
     CCR_CHECK(!fed_.empty());
     Gateway& gateway = gateways_.at(fed_.front().gateway);

@@ -17,7 +17,7 @@ class Gateways {
   void forgive(Duration stall);
   void close();
 
-  void feed_guest(Time now);
+  void feed_guest(bool link_is_short, Time now);
   std::vector<StreamUpdate> take_updates(ByteView output, uint64_t events_consumed);
   void end_epoch(Index index);  // after its updates are applied
   void release(Index index);
@@ -73,8 +73,9 @@ class Gateways {
 
   bool feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_size);
   bool awaits_resent_input(Time now) const;
-  bool feed_all_but(uint64_t parts);
-  bool feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave);
+  void feed_in_turns();
+  bool feed_all_but(uint64_t parts, size_t most_each = SIZE_MAX);
+  bool feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave, size_t most_events);
   void send_output(GatewayId id, Gateway& gateway, bool may_release);
   void retire(GatewayId id, Gateway& gateway, const std::string& reason);
   bool is_excused(const Gateway& gateway, Time now) const;
@@ -91,8 +92,10 @@ class Gateways {
   std::map<GatewayId, Gateway> gateways_;
   uint64_t next_slot_;
   GatewayId fed_first_ = 0;
+  bool takes_turns_ = false;  // since a link was short, and until the backlog is fed
   std::deque<Fed> fed_;
   uint64_t events_consumed_ = 0;
+  uint64_t last_chunk_events_ = 0;
   std::deque<Mark> marks_;
   uint64_t released_progress_ = 0;
   uint64_t announced_version_ = 0;

@@ -17,6 +17,11 @@ Result<> HostSearch::replace(Role role, const std::string& host) {
   return {};
 }
 
+bool HostSearch::is_wanted(Role role, const Cover& cover) const {
+  return (role == Role::kStandby ? cover.standby : cover.witness).is_vacant ||
+         (replacement_ && replacement_->role == role);
+}
+
 bool HostSearch::is_due(const Cover& cover, Time now) const {
   const bool has_need =
       own_disk_is_next_ || replacement_ || cover.standby.is_vacant || cover.witness.is_vacant;

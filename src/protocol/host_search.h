@@ -26,6 +26,7 @@ class HostSearch {
 
   Result<> replace(Role role, const std::string& host);  // a replica that is well
 
+  bool is_wanted(Role role, const Cover& cover) const;
   bool is_due(const Cover& cover, Time now) const;
   // Needs is_due. The hosts are those of the replicas that are well, and of the others.
   void begin(const Cover& cover, std::vector<std::string> taken, const std::vector<std::string>& failing,

@@ -28,6 +28,7 @@ class LinkGauge {
   // The first only slows the flow. The second buys patience, so the workload is not `protected` meanwhile.
   bool is_full(Time now) const { return now < full_until_; }
   bool is_jammed(Time now) const { return is_late() || now < jammed_until_; }
+  bool is_late() const { return late_since_ || seems_late_; }  // the jam has not drained yet
   Duration overdue(Time now) const;  // by how much the next answer is, against the usual round trip
   Time sent() const { return sent_; }
   Time acknowledged() const { return acknowledged_; }
@@ -36,7 +37,6 @@ class LinkGauge {
 
  private:
   void on_answer(Time sent, Time now);
-  bool is_late() const { return late_since_ || seems_late_; }
 
   Time acknowledged_{};  // the latest stamps that came back
   Time echoed_{};

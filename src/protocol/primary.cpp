@@ -190,7 +190,7 @@ Time Primary::tick(Time now) {
   bridge_.extend(holding_.log, released_, now);
 
   gateways_.tick(release(now), replicas_.is_behind_queue(now), now);
-  gateways_.feed_guest(now);
+  gateways_.feed_guest(replicas_.has_short_link(now), now);
   send_to_replicas(now);
   holding_.log.drop_through(replicas_.needed_after(released_, now));
 

@@ -108,17 +108,19 @@ bool ReplicaSet::awaits_bridge() const {
   return bridge_.is_sound() || bridge_.is_named() || (bridge_.bridge() && context_.keeper.unsettled());
 }
 
-// An echo may take longer to come than a primary that hears nothing has.
+// An echo may take longer to come than a silent replica has, or a primary that hears nothing. If another
+// replica answers, the queue can only be at the silent one's host.
 void ReplicaSet::look_for_queue(Time now) {
   const auto answers = [&](const Follower& one) { return is_elsewhere(one) && one.within_lease(now); };
   const bool one_answers = std::ranges::any_of(followers_, answers);
   for (Follower& follower : followers_) {
     LinkGauge& gauge = follower.gauge();
-    if (one_answers) {
-      gauge.on_other_answers();
-    } else if (follower.awaited() &&
-               context_.environment.late_arrivals().explain(gauge.acknowledged(), now)) {
+    const std::string_view from = one_answers ? follower.member().host : std::string_view();
+    if (follower.awaited() && !answers(follower) &&
+        context_.environment.late_arrivals().explain(gauge.acknowledged(), now, from)) {
       gauge.on_queue_seen(now);
+    } else if (one_answers) {
+      gauge.on_other_answers();
     }
   }
 }
@@ -183,6 +185,11 @@ void ReplicaSet::advance_recruit(Time now) {
   if (!is_elsewhere(follower) && !context_.record().replicas.empty() && !is_well(Role::kStandby, now)) {
     return drop_recruit("a replica on another host is needed first", now);
   }
+  if (is_superfluous(follower, now)) {
+    context_.environment.note(
+        fmt::format("gave up the resync of {}: the old one is well again", describe(follower.member())));
+    return dismiss_recruit();
+  }
   if (!recruit_->filled || follower.barrier != 0 || last.ends_epoch == 0) return;
 
   const Follower* holder = recorded(follower.member().role);
@@ -192,13 +199,21 @@ void ReplicaSet::advance_recruit(Time now) {
   if (caught_up && follower.within_lease(now)) follower.barrier = last.index + 1;
 }
 
+// The replica that it would replace was only behind a queue, and a resync would add to that.
+bool ReplicaSet::is_superfluous(const Follower& recruit, Time now) const {
+  return !context_.keeper.unsettled() && !search_.is_wanted(recruit.member().role, cover(now));
+}
+
 void ReplicaSet::drop_recruit(const std::string& reason, Time now) {
-  const Member member = std::exchange(recruit_, std::nullopt)->member;
-  std::string obstacle = fmt::format("the resync of {} failed: {}", describe(member), reason);
+  std::string obstacle = fmt::format("the resync of {} failed: {}", describe(recruit_->member), reason);
   context_.environment.note(obstacle);
+  search_.on_resync_failed(recruit_->member, std::move(obstacle), now);
+  dismiss_recruit();
+}
+
+void ReplicaSet::dismiss_recruit() {
   context_.environment.cancel_resync();
-  search_.on_resync_failed(member, std::move(obstacle), now);
-  remove(member.id);
+  remove(std::exchange(recruit_, std::nullopt)->member.id);
 }
 
 bool ReplicaSet::wants_fresh_epoch() const {
@@ -328,6 +343,13 @@ bool ReplicaSet::is_behind_queue(Time now) const {
   };
   const auto is_queued = [&](const Follower& one) { return one.recorded && one.gauge().is_jammed(now); };
   return std::ranges::any_of(followers_, is_queued) && std::ranges::none_of(followers_, is_clear);
+}
+
+bool ReplicaSet::has_short_link(Time now) const {
+  return std::ranges::any_of(followers_, [&](const Follower& one) {
+    const LinkGauge& gauge = one.gauge();
+    return one.awaited() && (one.has_slow_link() || gauge.is_late() || gauge.overdue(now) >= kUsualDelay);
+  });
 }
 
 bool ReplicaSet::is_stranded(Time now) const { return inherits_bridge() && context_.keeper.is_cut_off(now); }

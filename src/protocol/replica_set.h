@@ -41,7 +41,8 @@ class ReplicaSet {
   bool is_stranded(Time now) const;
   // The primary's own link seems full, so etcd and gateways may only be slow to get through.
   bool is_behind_queue(Time now) const;
-  bool all_answer(Time now) const;  // so none that the record may name has taken over
+  bool has_short_link(Time now) const;  // it is slow, or has just stopped
+  bool all_answer(Time now) const;      // so none that the record may name has taken over
 
   std::string why_holding(Time now) const;
   std::string why_unprotected(Time now) const;  // empty if it is protected, given that it is releasing
@@ -64,7 +65,9 @@ class ReplicaSet {
   Cover cover(Time now) const;
   void seek_recruit(Time now);
   void advance_recruit(Time now);
+  bool is_superfluous(const Follower& recruit, Time now) const;
   void drop_recruit(const std::string& reason, Time now);
+  void dismiss_recruit();
   void change_record(Time now);
   void propose(const std::vector<Follower*>& staying, bool bridged, Time now);
   void remove(CopyId id);

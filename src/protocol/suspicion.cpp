@@ -20,7 +20,7 @@ void Suspicion::hear(const Heartbeat& heartbeat, Time now) {
   if (congestion_.is_late()) context_.environment.late_arrivals().add(context_.record().primary.host, now);
   if (heartbeat.stuck) return;
   heard_ = now;
-  gone_ = witness_agrees_ = witness_answered_ = false;
+  sees_queue_ = gone_ = witness_agrees_ = witness_answered_ = false;
   yielded_ = heartbeat.yield;
 }
 
@@ -38,7 +38,7 @@ void Suspicion::on_new_term(Time now) {
   pulse_stamp_ = 0;
   heard_ = now;
   congestion_ = {};
-  probing_ = gone_ = yielded_ = witness_agrees_ = witness_answered_ = false;
+  sees_queue_ = probing_ = gone_ = yielded_ = witness_agrees_ = witness_answered_ = false;
 }
 
 void Suspicion::on_answer(PeerId from, const Answer& answer) {
@@ -82,6 +82,7 @@ void Suspicion::look_for_queue(Time now) {
   if (arrivals.explain(heard_, now, primary.host) ||
       arrivals.had_packets(primary.host, heard_ + kAskWitnessAfter / 2)) {
     congestion_.on_queue_seen(now);
+    sees_queue_ = true;
   }
   if (congestion_.on_silence(context_.network.arrived_packets(primary.id)))
     arrivals.add_packets(primary.host, now);
@@ -147,7 +148,9 @@ std::string Suspicion::verdict(Time now) const {
 
 bool Suspicion::hears_primary(PeerId asker, const Ask& ask, Time now) const {
   const Record& record = context_.record();
-  if (record.has_replica(asker)) return !gone_ && now - heard_ < kAskWitnessAfter - 2 * kHeartbeatInterval;
+  // A queue may hold only packets for this host, and the asker then has no sign of it.
+  const Duration lately = sees_queue_ ? congestion_.patience() : kAskWitnessAfter - 2 * kHeartbeatInterval;
+  if (record.has_replica(asker)) return !gone_ && now - heard_ < lately;
   // A witness's "no" is an invitation, so it must know the term. A standby's only gives way, which one that
   // cannot read the record must do too.
   const bool is_behind = context_.self.role == Role::kWitness && ask.term > record.term;

@@ -44,7 +44,8 @@ class Suspicion {
   Time swamped_{};  // when it last said so
   Time next_question_{};
   Congestion congestion_;
-  bool probing_ = false;  // a link from the primary closed, and redialing will show whether it is gone
+  bool sees_queue_ = false;  // in this silence, from what other copies on this host receive
+  bool probing_ = false;     // a link from the primary closed, and redialing will show whether it is gone
   bool gone_ = false;
   bool yielded_ = false;
   bool witness_agrees_ = false;

@@ -145,43 +145,6 @@ def silence_in_a_shortage(lines):
     hold_replies(lines)
 
 
-@breaks("replies keep coming")
-def backlog_stands_still(lines):
-    demand(lines, silence=1, backlog=later_reports(lines)[0]["primary"])
-    hold_replies(lines)
-
-
-def pass_over(lines, key):
-    """For 1.2 s, only the connections that differ from the first in `key` are answered."""
-    opened = [line for line in lines["clients"] if line["event"] == "open"]
-    conns = {line["conn"] for line in opened if line[key] == opened[0][key]}
-    hold_replies({"clients": [line for line in answers(lines) if line["conn"] in conns]})
-
-
-@breaks("replies keep coming")
-def connection_passed_over(lines):
-    demand(lines, silence=1, backlog=later_reports(lines)[0]["primary"])
-    pass_over(lines, "conn")
-
-
-@breaks("replies keep coming")
-def gateway_passed_over(lines):
-    demand(lines, silence=1, backlog=later_reports(lines)[0]["primary"])
-    pass_over(lines, "gateway")
-
-
-@breaks("replies keep coming")
-def request_overtaken(lines):
-    """One request was sent 1.2 s earlier, on a connection of its own, and ran no sooner."""
-    demand(lines, silence=1, backlog=later_reports(lines)[0]["standby"])
-    answer = middle(answers(lines))
-    own = [line for line in lines["clients"] if line["conn"] == answer["conn"]]
-    request = next(line for line in own if line["event"] == "sent" and answer["text"].endswith(line["text"]))
-    lines["clients"].append({**own[0], "conn": -1})
-    request.update(conn=-1, t=request["t"] - 1.2)
-    answer.update(conn=-1)
-
-
 @breaks("pause")
 def idle_workload_waits(lines):
     demand(lines, prompt=["w0"])

@@ -14,7 +14,7 @@ ROLES = ("primary", "standby", "witness")
 NOTICE_S = 0.25  # `protected` may outlive a host by this much
 LONG_S = 1.0  # each longer wait is listed, allowed or not
 
-Reply = namedtuple("Reply", "serial clock ticks previous link block writer found left sent got gateway")
+Reply = namedtuple("Reply", "serial clock ticks previous link block writer found left sent got")
 
 
 class Judge:
@@ -23,15 +23,14 @@ class Judge:
         self.broken = defaultdict(list)
         self.phases = [dict(mark) for mark in lines["marks"] if mark["event"] == "phase"]
         for phase, end in zip(self.phases, [later["t"] for later in self.phases[1:]] + [math.inf]):
-            phase.update(end=end, longest=0, quietest=0, silence=None, kept=False, prompt=[], backlog=None)
+            phase.update(end=end, longest=0, quietest=0, silence=None, kept=False, prompt=[])
         for mark in lines["marks"]:
             if mark["event"] == "demand":
                 (phase,) = self.during(mark["t"], mark["t"])
-                phase.update({key: mark.get(key) for key in ("silence", "kept", "prompt", "backlog")})
+                phase.update({key: mark[key] for key in ("silence", "kept", "prompt")})
         self.replies = defaultdict(list)
         self.unanswered = Counter()
         self.pauses = {}
-        self.silences = []
 
     def require(self, held, promise, detail):
         if not held:
@@ -49,8 +48,6 @@ class Judge:
             by_conn[line["conn"]][line["event"]].append(line)
         for conn, events in by_conn.items():
             self.connection(conn, events["open"][0], events["sent"], events["got"], events["closed"])
-        for each in self.silences:
-            self.silence(*each)
 
     def connection(self, conn, opened, sent, got, closed):
         workload, gateway = opened["workload"], opened["gateway"]
@@ -70,40 +67,18 @@ class Judge:
             serial, clock, ticks, previous, link, block, writer, found, left = fields[:9]
             last = int(serial)
             reply = (last, int(clock), int(ticks), previous, link, block, int(writer), found, left)
-            self.replies[workload].append(Reply(*reply, request["t"], answer["t"], gateway))
+            self.replies[workload].append(Reply(*reply, request["t"], answer["t"]))
             self.wait(workload, gateway, request["t"], answer["t"])
-            self.silences.append((workload, max(heard, request["t"]), self.replies[workload][-1]))
+            self.silence(workload, max(heard, request["t"]), answer["t"])
             heard = answer["t"]
 
-    def silence(self, workload, start, reply):
-        """Unlike a wait, this leaves out the time behind earlier requests on the same connection."""
-        for phase in self.during(start, reply.got) if reply.got - start >= 0.02 else []:
-            since, until = max(start, phase["t"]), min(reply.got, phase["end"])
-            seconds, limit = round(until - since, 3), phase["silence"] or math.inf
+    def silence(self, workload, start, end):
+        """Unlike a wait, this leaves out the time that a request stood behind earlier ones."""
+        for phase in self.during(start, end) if end - start >= 0.02 else []:
+            seconds = round(min(end, phase["end"]) - max(start, phase["t"]), 3)
             phase["quietest"] = max(phase["quietest"], seconds)
-            detail = f"{workload} heard nothing for {seconds} s until {reply.got:.3f} in '{phase['what']}'"
-            if phase["backlog"] and seconds >= limit:
-                moves = [each.got for each in self.ahead(workload, reply, phase) if since < each.got < until]
-                seconds = round(max(b - a for a, b in pairwise([since, *sorted(moves), until])), 3)
-                detail += f", and no request ahead of it was answered for {seconds} s"
-            self.require(seconds < limit, "replies keep coming", detail)
-
-    def ahead(self, workload, reply, phase):
-        """The replies to requests that ran before this one, and can have reached the primary before it. Only
-        a short link between the gateways and the primary excuses one that was sent later."""
-        primaries = [
-            each["primary"]
-            for line in self.lines["status"]
-            for each in line["workloads"]
-            if line["t"] < phase["t"] and each["name"] == workload
-        ]
-        delayed = primaries[-1:] == [phase["backlog"]]
-        return [
-            each
-            for each in self.replies[workload]
-            if each.serial < reply.serial
-            and (each.sent <= reply.sent or (delayed and each.gateway != reply.gateway))
-        ]
+            detail = f"{workload} heard nothing for {seconds} s until {end:.3f} in '{phase['what']}'"
+            self.require(seconds < (phase["silence"] or math.inf), "replies keep coming", detail)
 
     def wait(self, workload, gateway, start, end):
         seconds = round(end - start, 3)

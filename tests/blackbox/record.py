@@ -36,11 +36,10 @@ class Marks(Writer):
         gateways in `drops` may close connections. "*" stands for all."""
         self("phase", what=what, limit=limit, moves=list(moves), drops=list(drops), slow=list(slow))
 
-    def demand(self, silence=None, kept=False, prompt=(), backlog=None):
+    def demand(self, silence=None, kept=False, prompt=()):
         """Adds to the current phase: no waiting connection hears nothing for `silence` seconds, every
-        replica is `kept`, and the workloads in `prompt` answer within a second. If `backlog` names a host
-        with a short link, a reply to a request that is ahead of a connection's also ends its silence."""
-        self("demand", silence=silence, kept=kept, prompt=list(prompt), backlog=backlog)
+        replica is `kept`, and the workloads in `prompt` answer within a second."""
+        self("demand", silence=silence, kept=kept, prompt=list(prompt))
 
     def expect(self, what, held, detail=""):
         self("expect", what=what, held=bool(held), detail=detail)

@@ -9,18 +9,18 @@ import datagrams
 from judge import LONG_S, ROLES
 from scenarios import EVERY_ORDER, LONGER_S, ONE, OUTLAST_S, WAYS, come_back, holders, scenario
 
-STILL_S = 5  # the manual gives no figure; a queue that stands for this long is not merely late
+ENTRY_S = 5  # the longest that the manual lets an entry take on a full link
 SILENT_WAYS = ("frozen", "without power")
 
 
-def begin_shortage(lab, what, prompt=(), backlog=None):
+def begin_shortage(lab, what, prompt=()):
     lab.mark.phase(what, limit=LONGER_S)
-    lab.mark.demand(silence=STILL_S, kept=True, prompt=prompt, backlog=backlog)
+    lab.mark.demand(silence=ENTRY_S, kept=True, prompt=prompt)
 
 
-def shortage(lab, host, rate, queue, seconds, wide=None, prompt=(), backlog=False):
+def shortage(lab, host, rate, queue, seconds, wide=None, prompt=()):
     """Replies may be late, but they keep coming, and no copy is lost or replaced."""
-    begin_shortage(lab, f"{host}'s link at {rate} with a queue of {queue}", prompt, host if backlog else None)
+    begin_shortage(lab, f"{host}'s link at {rate} with a queue of {queue}", prompt)
     lab.narrow(host, rate, queue)
     if wide:
         lab.open_one_way(host, wide)
@@ -41,9 +41,7 @@ def shortage(lab, host, rate, queue, seconds, wide=None, prompt=(), backlog=Fals
     placements=EVERY_ORDER,
 )
 def short_shared(lab, rate, queue, only=None):
-    """With only 2 or 3 Mbit/s coming in, a request's turn may take seconds to come."""
-    backlog = rate == "2mbit" or (rate, only) == ("3mbit", "in")
-    shortage(lab, "h1", rate, queue, 8, wide={"in": "out", "out": "in"}.get(only), backlog=backlog)
+    shortage(lab, "h1", rate, queue, 8, wide={"in": "out", "out": "in"}.get(only))
 
 
 @scenario(*[(role,) for role in ROLES], noise=4096, hosts=4)
