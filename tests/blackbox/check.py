@@ -16,6 +16,7 @@ from pathlib import Path
 import doctored
 import evidence
 import shortages  # noqa: F401 (it adds to SCENARIOS)
+import slow_links  # noqa: F401 (likewise)
 from judge import judge_folder, summary
 from lab import GATEWAYS, Lab, run
 from scenarios import SCENARIOS
@@ -54,7 +55,8 @@ def play(options, name, scratch):
     scenario, out = SCENARIOS[name], options.out / name
     programs = options.released if scenario.released else options.programs
     build_guest(programs, scratch / "chain")
-    lab = Lab(options, out, scratch, scenario.hosts, programs)
+    flags = {"h2": [f"--uplink={scenario.uplink}"]} if scenario.uplink else {}
+    lab = Lab(options, out, scratch, scenario.hosts, programs, flags)
     lab.program = str(programs / "ccr")
     lab.create(scratch / "chain", scenario.placements)
     lab.program = str(options.programs / "ccr")

@@ -1,6 +1,8 @@
 """What an operator does with the `ccr` command, with each outcome marked in the record."""
 
+import contextlib
 import json
+import signal
 import subprocess
 import sys
 import time
@@ -20,6 +22,7 @@ class Console:
         self.mark = Marks(out / "marks.jsonl")
         self.workloads = {}
         self.recorders = []
+        self.clients = None
 
     def ccr(self, *words):
         try:
@@ -88,7 +91,17 @@ class Console:
             "--workload",
             *(f"{name}={port}" for name, port in self.workloads.items()),
         )
+        self.clients = self.recorders[-1]
         time.sleep(1)
+
+    @contextlib.contextmanager
+    def surge(self):
+        """Gives the idle workloads the full load."""
+        self.clients.send_signal(signal.SIGUSR1)
+        try:
+            yield
+        finally:
+            self.clients.send_signal(signal.SIGUSR2)
 
     def stop_load(self):
         self.mark.phase("calm")

@@ -157,6 +157,32 @@ def replica_replaced(lines):
     later_reports(lines)[0]["witness"] = "h5"
 
 
+def throughout(lines, protected):
+    since, until = lines["status"][0]["t"], lines["status"][-1]["t"]
+    span = {"t": until, "since": since, "protected": protected, "full": "standby h2"}
+    lines["marks"].append({"event": "throughout", **span})
+
+
+@breaks("slow is not protected")
+def protected_once_on_a_slow_link(lines):
+    throughout(lines, protected=False)
+    for line in lines["status"]:
+        line["workloads"][0]["state"] = "unprotected"
+    later_reports(lines)[0]["state"] = "protected"
+
+
+@breaks("a share is protected")
+def unprotected_once_on_a_share(lines):
+    throughout(lines, protected=True)
+    later_reports(lines)[0]["state"] = "unprotected"
+
+
+@breaks("the link is named")
+def wrong_link_named(lines):
+    throughout(lines, protected=True)
+    later_reports(lines)[0]["throttled"] = "the link to witness h3 is full"
+
+
 @breaks("served")
 def no_clients(lines):
     lines["clients"].clear()

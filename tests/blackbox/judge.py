@@ -3,6 +3,7 @@
 import argparse
 import json
 import math
+import re
 import sys
 from collections import Counter, defaultdict, namedtuple
 from itertools import pairwise
@@ -181,6 +182,22 @@ class Judge:
             }
             self.require(len(seen) <= 1, "replicas are kept", (workload, phase["what"], seen))
 
+    def states(self, workload, span):
+        reports = [
+            {**each, "t": line["t"]}
+            for line in self.lines["status"]
+            if span["since"] <= line["asked"] and line["t"] <= span["t"]
+            for each in line["workloads"]
+            if each["name"] == workload
+        ]
+        promise = "a share is protected" if span["protected"] else "slow is not protected"
+        for report in reports:
+            detail = [report[key] for key in ("t", "name", "state", "reason", "throttled")]
+            self.require((report["state"] == "protected") == span["protected"], promise, detail)
+        said = {report["throttled" if span["protected"] else "reason"] for report in reports}
+        named = any(re.search(f"the link to ({span['full']}) is full", text) for text in said)
+        self.require(named, "the link is named", (workload, span, said))
+
     def verdict(self):
         self.connections()
         for mark in self.lines["marks"]:
@@ -191,6 +208,9 @@ class Judge:
         for workload in sorted(workloads | set(self.replies)):
             self.reports(workload)
             self.replicas(workload)
+            for mark in self.lines["marks"]:
+                if mark["event"] == "throughout":
+                    self.states(workload, mark)
             served = any(reply.sent > self.phases[-1]["t"] for reply in self.replies[workload])
             self.require(served, "served", f"{workload} answered nothing in the last phase")
             if self.replies[workload]:

@@ -33,9 +33,9 @@ def ip(words):
 
 
 class Lab(Console):
-    def __init__(self, options, out, scratch, host_count, programs):
+    def __init__(self, options, out, scratch, host_count, programs, flags):
         super().__init__(options.programs / "ccr", out, options.patience)
-        self.options, self.scratch = options, scratch
+        self.options, self.scratch, self.flags = options, scratch, flags
         self.hosts = [f"h{number + 1}" for number in range(host_count)]
         self.nodes = ETCD + self.hosts + GATEWAYS
         self.address = {node: str(options.subnet[2 + index]) for index, node in enumerate(self.nodes)}
@@ -95,6 +95,7 @@ class Lab(Console):
             f"--listen={address}:{HOST_PORT}",
             f"--data={data}/ccr",
             "--log-limit=8MiB",
+            *self.flags.get(node, []),
         ]
 
     def start(self, *nodes):

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import contextlib
 import itertools
 import json
 import os
@@ -16,24 +17,28 @@ from record import Writer
 
 STALL_S = 0.05
 IDLE_RATE = 4  # requests a second on each connection
+SURGE = asyncio.Event()  # from SIGUSR1 to SIGUSR2, idle workloads get the full load
 
 
 async def converse(options, write, stop, conn, idle, reader, writer):
     """Sends at a steady rate whatever comes back, until the connection closes or all is answered."""
     waiting = 0
-    rate, noise = (IDLE_RATE, 0) if idle else (options.rate, options.noise)
 
     async def send():
         nonlocal waiting
         for number in itertools.count():
             if stop.is_set():
                 break
+            resting = idle and not SURGE.is_set()
+            rate, noise = (IDLE_RATE, 0) if resting else (options.rate, options.noise)
             padding = "x" * (random.randrange(3000) if number % 100 == 0 else 0)
             text = f"step {noise} {conn}.{number}{padding}"
             write("sent", conn=conn, text=text)
             writer.write(text.encode() + b"\n")
             waiting += 1
-            await asyncio.sleep(random.uniform(0, 2 / rate))
+            gap = random.uniform(0, 2 / rate)
+            with contextlib.suppress(asyncio.TimeoutError):
+                await (asyncio.wait_for(SURGE.wait(), gap) if resting else asyncio.sleep(gap))
         deadline = time.time() + options.drain
         while waiting > 0 and time.time() < deadline:
             await asyncio.sleep(0.02)
@@ -58,6 +63,8 @@ async def converse(options, write, stop, conn, idle, reader, writer):
 async def record_clients(options, stop):
     write = Writer(options.out / "clients.jsonl", buffering=-1)
     ids = itertools.count()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, SURGE.set)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR2, SURGE.clear)
 
     async def client(workload, port, first):
         for gateway, address in itertools.islice(itertools.cycle(options.gateway), first, None):

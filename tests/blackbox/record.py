@@ -6,6 +6,7 @@ marks.jsonl          what the scenario did, what the promises allow meanwhile, a
 machine-NAME.jsonl   a machine's own stalls
 """
 
+import contextlib
 import json
 import time
 from pathlib import Path
@@ -40,6 +41,14 @@ class Marks(Writer):
         """Adds to the current phase: no waiting connection hears nothing for `silence` seconds, every
         replica is `kept`, and the workloads in `prompt` answer within a second."""
         self("demand", silence=silence, kept=kept, prompt=list(prompt))
+
+    @contextlib.contextmanager
+    def throughout(self, protected, full):
+        """Status must say `protected` of every workload all the while, or of none at any time. At least
+        once it must also say that "the link to `full`" is full, where `full` is a regular expression."""
+        since = time.time()
+        yield
+        self("throughout", since=since, protected=protected, full=full)
 
     def expect(self, what, held, detail=""):
         self("expect", what=what, held=bool(held), detail=detail)

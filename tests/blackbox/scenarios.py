@@ -12,7 +12,7 @@ from time import sleep
 from judge import ROLES
 from lab import ETCD, GATEWAYS, HOST_PORT, Lab
 
-Scenario = namedtuple("Scenario", "play hosts placements noise released idle")
+Scenario = namedtuple("Scenario", "play hosts placements noise released idle uplink")
 SCENARIOS = {}
 
 ONE = [("h1", "h2", "h3")]
@@ -23,13 +23,16 @@ SILENCE_S = 5  # a gateway that is silent for this long loses its connections
 WAYS = {"killed": Lab.kill, "frozen": Lab.freeze, "cut off": Lab.isolate, "without power": Lab.power_off}
 
 
-def scenario(*cases, hosts=5, placements=ONE, noise=512, released=False, idle=()):
+def scenario(*cases, hosts=5, placements=ONE, noise=512, released=False, idle=(), uplink=None):
+    """`uplink` is given to h2, which is the standby in `ONE`."""
+
     def register(play):
         for case in cases or [()]:
             name = "-".join([play.__name__, *map(str, case)]).replace("_", "-")
             SCENARIOS[name] = Scenario(
-                lambda lab, case=case: play(lab, *case), hosts, placements, noise, released, idle
+                lambda lab, case=case: play(lab, *case), hosts, placements, noise, released, idle, uplink
             )
+        return play
 
     return register
 

@@ -75,11 +75,14 @@ def short_again_and_again(lab, seed):
 
 
 def state_within(lab, seconds):
-    """Returns as soon as status says `protected`."""
+    """Returns as soon as status says `protected` of every workload."""
     deadline = time() + seconds
-    while (state := lab.status()[0]["state"]) != "protected" and time() < deadline:
+    while True:
+        states = [each["state"] for each in lab.status()] or ["unknown"]
+        others = [state for state in states if state != "protected"]
+        if not others or time() > deadline:
+            return others[0] if others else "protected"
         sleep(0.01)
-    return state
 
 
 @scenario(
