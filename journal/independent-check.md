@@ -444,3 +444,72 @@ The author of that commit ran it, with no scenario changed. No reply was lost, r
 
 In `short-and-lost-standby-primary`, with the standby's link at 3mbit with a queue of 100ms, the primary was frozen just as status said `protected`.
 Two connections then heard nothing for 1.29 s, which breaks promise 6. It is not yet mended.
+
+## The check on 93b311c, with slow links
+
+A model added 14 scenarios in `slow_links.py`, from the promises and the manual alone. No reply was lost, repeated or wrong, and every `ccr verify`
+found equal copies. No demand was changed after it had run. All runs were on one 32-vCPU machine, with disks in memory.
+
+| Run | Failed |
+|---|---|
+| All 123 scenarios with seed 73409, 8 at once, upgrading from 0.3.0 | 5, all of them new. The judge caught all 25 forgeries. |
+| The 7 `short-and-lost-*`, with seeds 41010 to 41120, 12 at once | 0 of 84 |
+| The 14 new ones, with seeds 42010 to 42120, 12 at once | 37 of 168 |
+| The 14 new ones on 0.3.0, with seed 5 | 8 of 14 |
+
+The table and the findings count those twelve seeds.
+
+| Claim | Scenarios | Held |
+|---|---|---|
+| While `protected`, a host lost on a full link of 35 to 150 Mbit/s costs under a second | `full-and-lost` | In 221 of 222 losses. A primary cost 0.76 s at most. |
+| The same behind a small `--uplink` | `slow-uplink` | At 16 Mbit/s, and for a witness. Not for a primary at 4. |
+| The same for six guests that share 100 Mbit/s | `small-share` | For a witness. Not for a primary. |
+| A link that holds a guest under 4 MB/s is named, the state is not `protected`, and a switchover is refused | `slow-link` | For a primary's link and a standby's. Not for a witness's. |
+| A standby's whole link under 4 MB/s is not `protected` while the guest waits | `slow-uplink` | In all 36 runs |
+| `protected` returns within 3 s | `slow-link`, `slow-uplink` | Always |
+| A small share of a wide link stays `protected` | `small-share` | In 18 of 36 runs |
+| A shortage alone costs no primary or replica, and silences no connection for 5 s | `slow-link`, `slow-uplink`, `small-share` | Always |
+
+Not covered: that `ccr create` and `ccr drain` wait, that a resync ends when the old replica recovers, and separate machines. That gateways take turns
+shows only in the bound on each connection's silence.
+
+### What `short-and-lost` still tests
+
+Of 336 losses, 190 came under the demand of 1 s, and the longest silence among them was 0.64 s. They were 166 of the 168 after a shortage, but only 24
+of the 168 during one. Those 24 were all behind a witness's link, which should not have been `protected`. So `full-and-lost` now tests a loss during a shortage.
+
+### An idle workload behind a small link is `protected`, and its failover takes 1.7 s
+
+In `slow-uplink-4mbit-primary`, all 7 runs with a queue of 100 or 500 ms silenced every client for 1.6 to 1.7 s, which breaks promise 6. The 5 with 20 ms cost
+0.61 s at most. The takeover is prompt, and the new primary then holds output, `waiting for witness h3`. 0.3.0 fails too.
+
+It seems to be sending the guest's program, of 1.0 MB, to the next standby. In a trial with 16 requests a second and no surge, a spare host received 0.85 to
+0.89 MB in those 2 s, and the silence was 1.7 to 1.8 s in 3 of 3 runs. With no spare host it was 0.13 to 0.20 s.
+
+### Six guests that share a link fail over in up to 1.4 s
+
+In `small-share-*-primary`, 6 of 18 deaths at `protected` silenced a connection for 1.05 to 1.42 s, which breaks promise 6. They were 6 of the 8 with a queue of
+100 ms, with `--uplink` and without. All six guests take over within 0.35 s, and then share the standby's link to reach their witness. Resyncs are not
+the cause: with no spare host, 3 of 6 trials failed.
+
+### A witness lost at `protected` was kept for 2.5 s
+
+Once in 44 losses, in `full-and-lost-witness-witness` with seed 42060, at 70 Mbit/s with a queue of 500 ms. Clients heard nothing for 2.5 s. The state had changed at
+almost every sample for 1.4 s, and the power cut took 35 ms, so the link may have been jammed again by then. The manual gives those 2 s only to a workload that is not `protected`.
+
+### A witness's slow link is often `protected`
+
+In `slow-link-witness`, 8 of 24 shortages had samples of `protected`, up to 17 of 18, while the link held the guest at 0.9 to 2.4 MB/s. Seven were at 14 or 20 Mbit/s, and one
+at 8. Status said `witness h3 takes epochs too slowly` meanwhile, and 6 switchovers went through. No loss in that state cost over 0.52 s in `short-and-lost`.
+
+### A small share is often `unprotected`
+
+The reason is `the link to standby h2 is full: a failover would be slow`, with 11 MB/s crossing that link. This errs on the safe side, but it refuses switchovers. A client cannot tell
+whether the link counts as slow or as jammed. 0.3.0 was `protected` at every sample of its three runs.
+
+| Queue | With `--uplink` | Without |
+|---|---|---|
+| 5 ms | 6 of 6 runs, in 6 to 33% of the samples | 5 of 5, in every sample from 5 to 9 s after the link shrank |
+| 20 or 100 ms | 3 of 18, in up to 3% | 4 of 7, in up to 8% |
+
+Without `--uplink` and with 5 ms, `throttled` blames the standby and never its link. 0.3.0 did that too.
