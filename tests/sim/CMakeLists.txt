@@ -4,7 +4,8 @@ add_library(ccr_simulator OBJECT ${sources} ${PROJECT_SOURCE_DIR}/src/cli/recove
 target_link_libraries(ccr_simulator PUBLIC ccr_options ccr_protocol)
 
 ccr_program(ccr-sim SOURCES main.cpp LINKS ccr_simulator CLI11::CLI11)
-ccr_test(scenario_test SOURCES bridge_test.cpp etcd_test.cpp failover_test.cpp patience_test.cpp queue_test.cpp LINKS ccr_simulator)
+file(GLOB scenarios CONFIGURE_DEPENDS *_test.cpp)
+ccr_test(scenario_test SOURCES ${scenarios} LINKS ccr_simulator)
 if(CCR_SANITIZE)
   add_test(NAME simulation COMMAND ccr-sim --seeds 0:300 --jobs 2)
 else()

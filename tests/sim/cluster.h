@@ -19,6 +19,7 @@ struct Shape {
   Duration transfer_time = 200ms;
   Credit credit;
   size_t ballast = 0;
+  size_t ring_events = 24;
   bool fragile_images = false;  // a guest that stops may spoil its image
   bool carries_pulses = true;
 };

@@ -257,7 +257,8 @@ Readiness Copy::readiness() {
 
 void Copy::run_guest() {
   observer_.on_resume(facts_, applied_, image_.step, image_.seal == image_.sum());
-  guest_ = std::make_unique<ToyGuest>(world_.random, observer_, image_, cluster_.shape.ballast);
+  guest_ = std::make_unique<ToyGuest>(world_.random, observer_, image_, cluster_.shape.ballast,
+                                      cluster_.shape.ring_events);
   stored_.clear();
   unreleased_.clear();
   inherited_progress_.reset();

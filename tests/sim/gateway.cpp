@@ -39,6 +39,14 @@ void Gateway::send_request(Request::Effect effect) {
   if (client.closing) stream_.push({EventKind::kClose, connection, {}});
 }
 
+void Gateway::send_burst(size_t requests) {
+  const ConnectionId connection = stream_.open();
+  Client& client = clients_[connection];
+  client.waiting_since.assign(requests, world_.now());
+  while (client.sent < requests)
+    stream_.push({EventKind::kData, connection, bytes_of(Request{++client.sent})});
+}
+
 bool Gateway::all_answered() const {
   return std::ranges::all_of(clients_, [](const auto& one) {
     return one.second.answered == one.second.sent && !one.second.closing;

@@ -15,6 +15,7 @@ class Gateway final : public Endpoint, private GatewayEnvironment {
   void kill();
   void on_record(const Record& record) { stream_.on_record(record, now()); }
   void send_request(Request::Effect effect = Request::Effect::kNone);
+  void send_burst(size_t requests);  // on a new connection
   bool all_answered() const;
   bool connected() const { return stream_.connected(); }
   Step last_answer() const { return last_answer_; }

@@ -127,6 +127,20 @@ TEST_P(Patience, ANeighbourIsLateAndThePrimaryDies) {
   expect_short_pause([&] { cluster.power_off(primary->machine); });
 }
 
+TEST_P(Patience, AWitnessDiesAndANeighbourIsLateFromAnotherHost) {
+  expect_short_pause([&] {
+    cluster.power_off(witness->machine);
+    hear_neighbour_late(*primary, 100ms, 5s);
+  });
+}
+
+TEST_P(Patience, APrimaryDiesAndItsLastPacketsReachTheWitnessLate) {
+  expect_short_pause([&] {
+    cluster.power_off(primary->machine);
+    hear_neighbour_late(*witness, 50ms, 5s, primary->machine.name());
+  });
+}
+
 TEST_P(Patience, ANeighbourIsLateAndTheStandbyGoesDeaf) {
   hear_neighbour_late(*standby, 0ms, 5s);
   expect_short_pause([&] { primary->machine.cut_off.insert(&standby->machine); });

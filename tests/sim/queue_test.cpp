@@ -34,6 +34,33 @@ TEST_P(Queue, ADeepOneIsKnownByTheNeighboursHeartbeats) {
   }
 }
 
+TEST_P(Queue, TheWitnessReportsOneThatOnlyItsHostSees) {
+  cluster.switchboard.carries_pulses = false;
+  hear_neighbour_late(*witness, 50ms, 500ms, primary->machine.name());
+  jam(*primary, 250ms);
+  expect_protected();
+  EXPECT_EQ(record().term, 1);
+}
+
+TEST_P(Queue, LateHeartbeatsFromAReplicasHostExcuseIt) {
+  const uint64_t version = record().version;
+  cluster.switchboard.carries_pulses = false;
+  hear_neighbour_late(*primary, 100ms, 1500ms, witness->machine.name());
+  jam(*witness, 1s);
+  expect_protected();
+  EXPECT_EQ(record().version, version);
+}
+
+TEST_P(Queue, AResyncEndsWhenTheOldReplicaIsBack) {
+  const uint64_t version = record().version;
+  ReplicaSet& replicas = cluster.holder(Role::kPrimary)->primary()->replicas();
+  for (Host* host : {standby, witness}) host->machine.pause();
+  step_until([&] { return replicas.followers().size() == 3; });
+  for (Host* host : {standby, witness}) host->machine.resume();
+  expect_protected();
+  EXPECT_EQ(record().version, version);
+}
+
 TEST_P(Queue, LateEchoesDoNotHoldOutputForEver) {
   primary->machine.queue = 100ms;
   world.run_for(15s);

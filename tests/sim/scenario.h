@@ -13,6 +13,8 @@ inline const auto kScenarioSeeds = testing::Range<uint64_t>(0, 10);
 
 class Scenario : public testing::TestWithParam<uint64_t> {
  protected:
+  explicit Scenario(const Shape& shape = {}) : cluster(world, shape) {}
+
   void SetUp() override {
     expect_protected();
     primary = &cluster.holder(Role::kPrimary)->host();
@@ -40,9 +42,9 @@ class Scenario : public testing::TestWithParam<uint64_t> {
     other.cut_off.insert(&one);
   }
   // Another workload's heartbeats, from and until that long from now.
-  void hear_neighbour_late(Host& host, Duration from, Duration until) {
+  void hear_neighbour_late(Host& host, Duration from, Duration until, const std::string& sender = "other") {
     for (; from <= until; from += 25ms)
-      world.after(from, [&host] { host.late_arrivals->add("other", host.machine.clock()); });
+      world.after(from, [&host, sender] { host.late_arrivals->add(sender, host.machine.clock()); });
   }
   void restart_all() {
     for (Host& host : cluster.hosts) cluster.power_off(host.machine);
@@ -58,7 +60,7 @@ class Scenario : public testing::TestWithParam<uint64_t> {
   const Record& record() const { return cluster.record(); }
 
   World world{GetParam(), Trace::kNone};
-  Cluster cluster{world, {}};
+  Cluster cluster;
   Host* primary = nullptr;
   Host* standby = nullptr;
   Host* witness = nullptr;

@@ -3,8 +3,6 @@
 namespace ccr::sim {
 namespace {
 
-constexpr size_t kInboxSize = 24;
-
 using Words = std::array<uint64_t, sizeof(Image) / sizeof(uint64_t)>;
 
 }  // namespace
@@ -24,7 +22,7 @@ void Image::apply(ByteView pages) {
 }
 
 bool ToyGuest::push(const Event& event) {
-  if (inbox_.size() >= kInboxSize) return false;
+  if (inbox_.size() >= ring_events_) return false;
   inbox_.push_back({event.kind, event.connection, Reader(event.data).fixed<Request>()});
   return true;
 }

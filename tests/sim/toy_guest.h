@@ -47,8 +47,8 @@ class ToyGuest {
   };
 
   // Each chunk is padded to weigh `ballast` bytes more.
-  ToyGuest(Random& random, Observer& observer, const Image& image, size_t ballast)
-      : random_(random), observer_(observer), image_(image), ballast_(ballast) {}
+  ToyGuest(Random& random, Observer& observer, const Image& image, size_t ballast, size_t ring_events)
+      : random_(random), observer_(observer), image_(image), ballast_(ballast), ring_events_(ring_events) {}
 
   bool push(const Event& event);
   void fire_timer() { timer_due_ = true; }
@@ -75,6 +75,7 @@ class ToyGuest {
   Observer& observer_;
   Image image_;
   size_t ballast_;
+  size_t ring_events_;
   std::deque<Queued> inbox_;
   uint64_t consumed_ = 0;
   Bytes output_;
