@@ -157,6 +157,9 @@ found two pauses of over a second in abc5cbe:
 
 ## The black-box check's demand at 2 Mbit/s
 
+**The relaxed demand at 2 and 3 Mbit/s is withdrawn.** Since 51ffdd5 gateways take turns, and every connection must again hear a reply
+within 5 s. This section records why it was once accepted.
+
 f3318f9 changed "replies keep coming" in `short-shared-2mbit-*`: a reply to a request that is ahead of a connection's own now ends its silence
 too. A model that did not write it checked it against the promises, old records and packet captures.
 
@@ -185,3 +188,30 @@ Another model checked f4d1324. It stays, with the same gap. No limit, timing, wo
 - **It is weaker on the manual's order of arrival**, between the gateways of the two workloads whose primary is behind the link. Both records need that
   excuse: counting only requests sent no later leaves silences of 5.2 and 5.3 s. That de0b2c7 keeps the order rests on the captures, whose tracing was read
   but not run again. The five older failures that now pass have no capture, so their cause is unknown.
+
+## Slow links, from 12b758f to 93b311c
+
+A model that did not write these changes read them. It did not run the black-box check or the fuzzer.
+
+| Change | Verdict |
+|---|---|
+| `tests/blackbox` | Stricter, and identical to 4ff9c30. The four forgeries that went tested only the withdrawn excuse. The gap between gateways is closed. |
+| `AReprieveLastsOnlyWhileHeartbeatsAreTooLateForTheLease` expects the reprieve at the third late heartbeat, not the first | The old expectation was wrong: it let a `protected` primary earn 2 s. The new form is stricter against patience, and still requires the reprieve and its end. |
+| Two tests in `requests_test.cpp` share the fixture `TwoRacks` | The same steps and assertions. |
+| 4297d2b closes the fuzzer's segment before it opens the store | The harness was wrong: opening waits for the lock that it still held. Inputs, readers and checks are the same, and a failed write still aborts. |
+
+Eight new mutations are caught by new `Queue`, `Patience`, `SlowLink` and `SmallShare` scenarios. The 40 older ones still match and are caught, the last
+at seed 14,402. The sweep of 1,008 scripts passes.
+
+Other scripts ran with each new rule on and off. For the first row, the toy guest took its whole ring once an epoch. For the third, a host
+was made to report `kSlowLink`.
+
+| Script | Rule off | 93b311c |
+|---|---|---|
+| Fixed epochs of 25, 100 and 200 ms. The witness stalls for 110 ms, and 10,000 requests come. | 101, 185 and 264 ms | 263, 913 and 1,716 ms, while `protected` |
+| The standby's link is slow for 60 s, and a switchover is asked for | Accepted | Refused |
+| A standby is to move, and its recruit reports a slow link | No such report | Neither recorded nor dropped in 120 s |
+| Both replicas freeze for 700 ms of each second, and a resync takes up to 2 s | 2 resyncs | 3 to 79 |
+| The gateways are cut, and 680 ms later the primary's other workloads reach the witness late | Under 1 s | 1,015 to 1,025 ms |
+| The witness is cut from the primary, and other heartbeats from its host begin to come late | 482 to 501 ms | 1,682 to 1,784 ms |
+| A `protected` primary freezes, and its last heartbeat is over 300 ms late | Not run | 3,095 to 3,204 ms |
