@@ -40,14 +40,14 @@ Result<> check_room(const std::vector<directory::HostInfo>& hosts, const Record&
               ranking.obstacles);
 }
 
-// Asks again whenever the workload is protected and idle with the copy still there, since a failure or a
+// Asks again whenever the workload is in sync and idle with the copy still there, since a failure or a
 // move of the host's own may have come between.
 class Evacuation {
  public:
   Evacuation(const Cluster& cluster, const std::string& host) : cluster_(cluster), host_(host) {}
 
   Result<bool> step(const WorkloadStatus& status) {
-    if (!status.is(control::State::kProtected)) return false;
+    if (!status.is(control::State::kProtected) && !status.report.in_sync) return false;
     const Record& record = status.record;
     const std::optional<Role> role = role_on(record, host_);
     if (!role) return true;

@@ -23,9 +23,9 @@ void from_json(const Json& json, State& state) {
 CCR_JSON_FIELDS(Admission, spec, member, source, exposed)
 CCR_JSON_FIELDS(ResyncReport, role, host, done_bytes, total_bytes, seconds_left)
 CCR_JSON_FIELDS(Failover, unix_time, cause)
-CCR_JSON_FIELDS(PrimaryReport, state, reason, standby, witness, dirty_bytes, wire_bytes, witness_bytes,
-                encoding_us, dirty_bytes_per_second, wire_bytes_per_second, epochs_per_second, hold_p99_us,
-                guest_pause_p99_us, throttled, resync, gateways, loop_stalls, last_failover)
+CCR_JSON_FIELDS(PrimaryReport, state, reason, in_sync, standby, witness, dirty_bytes, wire_bytes,
+                witness_bytes, encoding_us, dirty_bytes_per_second, wire_bytes_per_second, epochs_per_second,
+                hold_p99_us, guest_pause_p99_us, throttled, resync, gateways, loop_stalls, last_failover)
 CCR_JSON_FIELDS(CopyReport, member, record, term, index, epoch, complete, progress, primary, problem)
 CCR_JSON_FIELDS(StuckCopy, id, workload)
 CCR_JSON_FIELDS(HostReport, host, copies, stuck)

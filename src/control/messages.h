@@ -34,7 +34,8 @@ struct Failover {
 struct PrimaryReport {
   State state = State::kDown;
   std::string reason;
-  std::string standby;  // the recorded replicas' hosts; empty where there is none
+  bool in_sync = false;  // it is protected, or would be on a wider link
+  std::string standby;   // the recorded replicas' hosts; empty where there is none
   std::string witness;
   uint64_t dirty_bytes = 0;  // totals since this primary started
   uint64_t wire_bytes = 0;

@@ -51,8 +51,11 @@ void Copy::remember(const protocol::Record& record) {
 }
 
 protocol::Readiness Copy::readiness() {
-  if (!storage_->ready_to_run()) return protocol::Readiness::kNoGuest;
-  return flow_.is_slow() ? protocol::Readiness::kSlowLink : protocol::Readiness::kReady;
+  using enum protocol::Readiness;
+  const bool lacks_guest = !storage_->ready_to_run();
+  if (lacks_guest && member_.role == protocol::Role::kStandby) return kNoGuest;
+  if (flow_.is_slow()) return kSlowLink;
+  return lacks_guest ? kNoGuest : kReady;
 }
 
 protocol::Credit Copy::credit() {

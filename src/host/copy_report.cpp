@@ -38,6 +38,7 @@ control::PrimaryReport Copy::report_primary(protocol::Primary& primary, Time now
   control::PrimaryReport report{
       .state = state_of(status.state),
       .reason = status.reason,
+      .in_sync = status.in_sync,
       .standby = host_of(protocol::Role::kStandby),
       .witness = host_of(protocol::Role::kWitness),
       .wire_bytes = tenure_.sent_bytes[protocol::Role::kStandby],

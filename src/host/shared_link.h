@@ -19,7 +19,7 @@ class SharedLink {
     Flow(SharedLink& link, protocol::CopyId id) : link_(link), id_(id) {}
     void on_message(const protocol::Message& message, size_t bytes, Time now);
     protocol::Credit credit(protocol::Role role) const;
-    bool is_slow() const { return slow_until_ > next_report_; }  // the whole link, and this flow wants more
+    bool is_slow() const { return slow_until_ > next_report_; }  // its share is, and it wants more
 
    private:
     SharedLink& link_;

@@ -7,12 +7,14 @@
 
 #include "base/wire.h"
 #include "net/connection.h"
+#include "net/ramp.h"
 #include "net/socket.h"
 
 namespace ccr::net {
 namespace {
 
 constexpr size_t kLargeChunk = 256 * kKiB;
+constexpr Duration kRampStep = 250us;
 
 Error error_of(const Closed& why) {
   using enum Closed::Cause;
@@ -29,6 +31,10 @@ Result<SocketAddress> resolve_by(const Address& address, Time deadline) {
                         [promise](const Result<SocketAddress>& found) { promise->set_value(found); });
   if (future.wait_until(deadline) == std::future_status::ready) return future.get();
   return tl::unexpected(Error{"the name did not resolve in time", ETIMEDOUT});
+}
+
+tl::unexpected<Closed> timed_out() {
+  return closed_by(Closed::Cause::kTimeout, "timed out waiting for the peer");
 }
 
 Time after(Duration timeout) { return Clock::now() + std::min<Duration>(timeout, 24h); }
@@ -51,8 +57,11 @@ class BlockingLink::State {
 
   Outcome<> send(std::initializer_list<ByteView> parts) {
     connection_->queue(parts);
-    for (connection_->flush(); connection_->wants_to_send(); connection_->flush()) {
-      CCR_TRY(wait(POLLOUT, after(timeout_)));
+    for (Time deadline = after(timeout_);;) {
+      const size_t room = ramp_.room(connection_->socket(), Clock::now());
+      if (connection_->flush(room) > 0) deadline = after(timeout_);
+      if (!connection_->wants_to_send()) break;
+      CCR_TRY(room == SIZE_MAX ? wait(POLLOUT, deadline) : wait_for_ramp(deadline));
     }
     if (connection_->send_failure()) return tl::unexpected(*connection_->send_failure());
     return {};
@@ -97,10 +106,20 @@ class BlockingLink::State {
     const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
     pollfd request{.fd = connection_->socket(), .events = static_cast<short>(events)};
     if (left > 0ms && ::poll(&request, 1, static_cast<int>(left.count())) != 0) return {};
-    return closed_by(Closed::Cause::kTimeout, "timed out waiting for the peer");
+    return timed_out();
+  }
+
+  // No event tells of an acknowledgement.
+  Outcome<> wait_for_ramp(Time deadline) const {
+    pollfd request{.fd = connection_->socket()};
+    const timespec step{.tv_nsec = kRampStep / 1ns};
+    if (::ppoll(&request, 1, &step, nullptr) > 0) connection_->flush();  // which finds what went wrong
+    if (Clock::now() < deadline) return {};
+    return timed_out();
   }
 
   const std::unique_ptr<Connection> connection_;
+  Ramp ramp_;
   std::optional<ByteView> early_frame_;
   Duration timeout_{};
   std::atomic<bool> cancelled_ = false;

@@ -212,10 +212,11 @@ void Connection::encrypt(ByteView bytes) {
   if (SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &written) != 1) fail_sending(tls_failure());
 }
 
-size_t Connection::flush() {
+size_t Connection::flush(size_t most_bytes) {
   if (secured_) encrypt_queued();
-  if (to_socket_.empty()) return 0;
-  const ssize_t count = ::send(socket_.get(), to_socket_.view().data(), to_socket_.size(), MSG_NOSIGNAL);
+  const size_t size = std::min(to_socket_.size(), most_bytes);
+  if (size == 0) return 0;
+  const ssize_t count = ::send(socket_.get(), to_socket_.view().data(), size, MSG_NOSIGNAL);
   if (count < 0) {
     if (errno != EAGAIN) fail_sending(socket_failure(errno));
     return 0;

@@ -47,7 +47,7 @@ class Connection {
   void queue(std::initializer_list<ByteView> parts);  // one frame
   // Sends what the socket takes. After a failure it discards all output, and read() reports that failure
   // once the peer's last words have been read.
-  size_t flush();
+  size_t flush(size_t most_bytes = SIZE_MAX);
 
   int socket() const { return socket_.get(); }
   bool secured() const { return secured_; }

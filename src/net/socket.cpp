@@ -1,7 +1,9 @@
 #include "net/socket.h"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 
 #include <limits>
 
@@ -16,6 +18,13 @@ constexpr Duration kShortestResendDelay = 20ms;  // two ticks of the coarsest ke
 template <typename T>
 void set_option(int socket, int level, int name, const T& value) {
   ::setsockopt(socket, level, name, &value, sizeof value);
+}
+
+tcp_info info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
 }
 
 Result<Fd> new_socket(const SocketAddress& address) {
@@ -78,12 +87,15 @@ void tune_for_peers(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_CONGESTION, "reno");
 }
 
-uint64_t arrived_packets(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_data_segs_in;
+Delivery delivery_of(int socket) {
+  const tcp_info info = info_of(socket);
+  int outstanding = 0;
+  ::ioctl(socket, SIOCOUTQ, &outstanding);
+  return {info.tcpi_bytes_acked, static_cast<uint64_t>(outstanding), info.tcpi_snd_mss,
+          std::chrono::microseconds(info.tcpi_min_rtt)};
 }
+
+uint64_t arrived_packets(int socket) { return info_of(socket).tcpi_data_segs_in; }
 
 void reset_on_close(int socket) {
   set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});

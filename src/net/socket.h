@@ -19,6 +19,13 @@ void probe_when_idle(int socket, std::chrono::seconds idle);
 void give_up_unanswered(int socket, Duration after);  // also when the peer's window stays shut
 void tune_for_peers(int socket);                      // for a link between two of ccr's nodes
 
+struct Delivery {
+  uint64_t acknowledged_bytes = 0;
+  uint64_t outstanding_bytes = 0;  // written, and not yet acknowledged
+  uint64_t segment_bytes = 0;
+  Duration quickest_round_trip{};
+};
+Delivery delivery_of(int socket);
 uint64_t arrived_packets(int socket);  // with data, repeated ones too
 
 void reset_on_close(int socket);  // the peer sees an error, and not an orderly end

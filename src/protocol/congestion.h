@@ -22,6 +22,7 @@ class Congestion {
   void forgive(Duration stall) { last_received_ += stall; }
 
   Duration delay() const { return delay_; }
+  bool is_stuck() const { return stuck_; }
   bool is_late() const { return delay_ > kLeaseOutwait; }
   Duration patience() const;  // how long a silence must last, if the witness hears nothing either
   // To be added to any such time. It is 0 unless the primary asked for it, or its heartbeats have been too

@@ -23,10 +23,12 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   readiness_ = ack.readiness;
   wanted_ = ack.wanted;
   const bool starved = ack.reconciled && !ack.writing && ack.credit.window_bytes > 0;
-  if (std::exchange(starved_, starved) && !starved && gauge_.is_full(now)) fed_ = now;
+  const bool was_starved = std::exchange(starved_, starved);
+  if (was_starved && !starved && gauge_.is_full(now)) fed_ = now;
   const Time sent = std::min(now, time_of(ack.stamp));
   gauge_.on_ack(sent, now);
-  arrears_.on_ack(waits_for_link(log), now);
+  // A heartbeat that stood behind an entry is answered just while that entry is being written.
+  arrears_.on_ack((starved || was_starved) && waits_for_link(log), now);
   if (!ack.reconciled && reconciled_) next_ = 0;  // it has restarted, which an idle link would never show
   if (!ack.reconciled || ack.stored > log.last().index) return;
   reconciled_ = true;
@@ -36,14 +38,14 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   const uint64_t bytes = log.bytes_between(held_, ack.stored);
   allowance_.on_acknowledged(bytes, now);
   gauge_.on_stored(bytes);
-  arrears_.on_stored(bytes);
+  if (!gauge_.has_queue(now)) arrears_.on_stored(bytes);  // at any rate, that is close to a jam
   held_ = ack.stored;
   progressed_ = now;
 }
 
-// Waiting for a share of a wide link, or for the round trip of a few bytes, says nothing about its rate.
+// The round trip of a few bytes says nothing about its rate, and the replica judges its credit itself.
 bool Follower::waits_for_link(const Log& log) const {
-  return starved_ && allowance_.limit() == Allowance::Limit::kWindow && next_ > held_ &&
+  return allowance_.limit() == Allowance::Limit::kWindow && next_ > held_ &&
          log.bytes_between(held_, next_ - 1) >= kLeastWindowBytes;
 }
 

@@ -39,7 +39,7 @@ class Follower {
   Time heard() const { return heard_; }
   Time progressed() const { return progressed_; }
   Readiness readiness() const { return readiness_; }
-  bool ready() const { return readiness_ == Readiness::kReady; }
+  bool ready() const { return readiness_ == Readiness::kReady || readiness_ == Readiness::kSlowLink; }
   void on_missed_by_gateway(Time now) { missed_until_ = now + kGatewayAbsentAfter; }
   bool is_missed_by_gateway(Time now) const { return now < missed_until_; }
   bool wanted() const { return wanted_; }
@@ -54,6 +54,7 @@ class Follower {
   bool proposed = false;  // by a swap that is not settled
   Index barrier = 0;      // if not 0, it is joining, and is proposed once the new set holds this entry
   bool leaving = false;   // a swap that is not settled would drop it, with no successor
+  std::optional<Time> spared_at;  // when it last recovered before its successor was filled
   bool awaited() const { return recorded || proposed || barrier != 0; }
 
  private:

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kPulseAfter = kIdleHeartbeatInterval + 10ms;
 constexpr Duration kFullFor = 3s;    // TCP may still be backing off when the queue has long drained
+constexpr Duration kQueuedFor = 1s;  // longer than a window takes to grow back
 constexpr Duration kJammedFor = 2s;  // one entry can fill such a queue again, without warning
 // If the link has just shrunk to a tenth, what was sent in this time is a queue ten times as long.
 constexpr Duration kHoldWhenOverdue = 8ms;
@@ -45,7 +46,10 @@ bool LinkGauge::on_pulse(const Pulse& pulse, Time now) {
   const Time sent = time_of(pulse.stamp);
   if (sent <= echoed_ || sent > pulsed_) return false;
   echoed_ = sent;
-  if (now - sent > quickest_ + kUsualDelay) full_until_ = now + kFullFor;
+  if (now - sent > quickest_ + kUsualDelay) {
+    full_until_ = now + kFullFor;
+    queued_until_ = now + kQueuedFor;
+  }
   on_answer(sent, now);
   const Duration unanswered = now - acknowledged_;
   if (unanswered >= kDropQueuedAfter) return false;

@@ -28,7 +28,8 @@ class LinkGauge {
   // The first only slows the flow. The second buys patience, so the workload is not `protected` meanwhile.
   bool is_full(Time now) const { return now < full_until_; }
   bool is_jammed(Time now) const { return is_late() || now < jammed_until_; }
-  bool is_late() const { return late_since_ || seems_late_; }  // the jam has not drained yet
+  bool has_queue(Time now) const { return now < queued_until_; }  // an echo has just shown one
+  bool is_late() const { return late_since_ || seems_late_; }     // the jam has not drained yet
   Duration overdue(Time now) const;  // by how much the next answer is, against the usual round trip
   Time sent() const { return sent_; }
   Time acknowledged() const { return acknowledged_; }
@@ -49,6 +50,7 @@ class LinkGauge {
   Duration usual_ = kLease / 2;
 
   Time full_until_{};
+  Time queued_until_{};
   std::optional<Time> late_since_;  // answers have come too late for the lease
   bool seems_late_ = false;
   Time jammed_until_{};  // and they did so for longer than one stall of the replica could explain

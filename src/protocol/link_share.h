@@ -61,7 +61,7 @@ class LinkShare {
 
   void report(CopyId flow, const Arrivals& arrivals, Time now);
   Credit credit(Time now) const;  // for every flow
-  bool is_slow() const { return capacity_.usable() < kSlowLinkRate; }
+  bool is_slow() const { return fair_rate_ < kSlowLinkRate; }
 
   struct ResyncGrant {
     Time not_before;

@@ -162,7 +162,7 @@ void Primary::stop(const std::string& reason) {
 }
 
 Result<> Primary::switch_over(Time now) {
-  if (const Status current = status(now); current.state != Status::State::kProtected) {
+  if (const Status current = status(now); !current.in_sync) {
     return fail("a switchover needs both replicas in sync: {}", current.reason);
   }
   if (!switching_since_) switching_since_ = now;
@@ -266,7 +266,9 @@ Status Primary::status(Time now) const {
   if (reason.empty() && released_ == 0) reason = "the replicas are reconciling";
   if (!reason.empty()) return {Status::State::kHolding, reason};
   reason = replicas_.why_unprotected(now);
-  return {reason.empty() ? Status::State::kProtected : Status::State::kUnprotected, reason};
+  if (!reason.empty()) return {Status::State::kUnprotected, reason};
+  reason = replicas_.why_slow(now);
+  return {reason.empty() ? Status::State::kProtected : Status::State::kUnprotected, reason, true};
 }
 
 }  // namespace ccr::protocol

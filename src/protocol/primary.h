@@ -50,6 +50,7 @@ struct Inheritance {
 struct Status {
   enum class State : uint8_t { kHolding, kUnprotected, kProtected } state;
   std::string reason;
+  bool in_sync = false;  // it is protected, or would be on a wider link
 };
 
 class Primary {

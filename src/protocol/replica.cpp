@@ -132,7 +132,7 @@ Time Replica::tick(Readiness reach, Time now) {
                 reconciled_,
                 stored_,
                 environment.credit(),
-                own == Readiness::kReady ? reach : own,
+                own == Readiness::kNoGuest || reach == Readiness::kReady ? own : reach,
                 now < wanted_until_,
                 !writes_.empty()};
   if (std::exchange(owes_data_ack_, false)) context_.network.send(primary_, Lane::kData, ack);

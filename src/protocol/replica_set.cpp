@@ -8,6 +8,7 @@ namespace ccr::protocol {
 namespace {
 
 constexpr Duration kCatchUpLimit = 2s;
+constexpr Duration kDismissalInterval = 10s;
 constexpr Duration kLongestLag = 300ms;
 constexpr Index kCaughtUpWithin = 8;  // entries
 
@@ -188,20 +189,25 @@ void ReplicaSet::advance_recruit(Time now) {
   if (is_superfluous(follower, now)) {
     context_.environment.note(
         fmt::format("gave up the resync of {}: the old one is well again", describe(follower.member())));
+    find(recorded(follower.member().role)->member().id)->spared_at = now;
     return dismiss_recruit();
   }
   if (!recruit_->filled || follower.barrier != 0 || last.ends_epoch == 0) return;
 
-  const Follower* holder = recorded(follower.member().role);
+  const Follower* holder = follower.member().role == Role::kStandby ? recorded(Role::kStandby) : nullptr;
   if (holder != nullptr && holder->ready() && holder->within_lease(now) && !follower.ready()) return;
   const bool caught_up =
       follower.held() + kCaughtUpWithin >= last.index || now - *recruit_->filled >= kCatchUpLimit;
   if (caught_up && follower.within_lease(now)) follower.barrier = last.index + 1;
 }
 
-// The replica that it would replace was only behind a queue, and a resync would add to that.
+// The replica that it would replace was only behind a queue, and a resync would add to that. One that
+// falters again is replaced after all.
 bool ReplicaSet::is_superfluous(const Follower& recruit, Time now) const {
-  return !context_.keeper.unsettled() && !search_.is_wanted(recruit.member().role, cover(now));
+  const Role role = recruit.member().role;
+  if (context_.keeper.unsettled() || search_.is_wanted(role, cover(now))) return false;
+  const Follower& old = *recorded(role);
+  return old.held() >= log_.base().index && (!old.spared_at || now - *old.spared_at >= kDismissalInterval);
 }
 
 void ReplicaSet::drop_recruit(const std::string& reason, Time now) {
@@ -398,6 +404,12 @@ std::string ReplicaSet::why_unprotected(Time now) const {
     return fmt::format("a gateway cannot reach {}: a failover would cut off its clients",
                        describe(standby->member()));
   }
+  return standby->ready() ? ""
+                          : fmt::format("{} {}", describe(standby->member()), describe(standby->readiness()));
+}
+
+std::string ReplicaSet::why_slow(Time now) const {
+  const Follower* standby = recorded(Role::kStandby);
   // A successor releases nothing until the witness has all that the standby has.
   const auto lags = [&](const Follower& one) {
     const auto lacked = static_cast<double>(log_.bytes_between(one.held(), standby->held()));
@@ -408,8 +420,7 @@ std::string ReplicaSet::why_unprotected(Time now) const {
       return fmt::format("the link to {} is full: a failover would be slow", describe(one->member()));
     }
   }
-  return standby->ready() ? ""
-                          : fmt::format("{} {}", describe(standby->member()), describe(standby->readiness()));
+  return "";
 }
 
 }  // namespace ccr::protocol

@@ -45,7 +45,9 @@ class ReplicaSet {
   bool all_answer(Time now) const;      // so none that the record may name has taken over
 
   std::string why_holding(Time now) const;
-  std::string why_unprotected(Time now) const;  // empty if it is protected, given that it is releasing
+  // A workload that is releasing is protected if both are empty. The second needs the first to be.
+  std::string why_unprotected(Time now) const;
+  std::string why_slow(Time now) const;
 
  private:
   struct Recruit {

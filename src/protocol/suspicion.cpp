@@ -149,7 +149,8 @@ std::string Suspicion::verdict(Time now) const {
 bool Suspicion::hears_primary(PeerId asker, const Ask& ask, Time now) const {
   const Record& record = context_.record();
   // A queue may hold only packets for this host, and the asker then has no sign of it.
-  const Duration lately = sees_queue_ ? congestion_.patience() : kAskWitnessAfter - 2 * kHeartbeatInterval;
+  const Duration lately = sees_queue_ && !congestion_.is_stuck() ? congestion_.patience()
+                                                                 : kAskWitnessAfter - 2 * kHeartbeatInterval;
   if (record.has_replica(asker)) return !gone_ && now - heard_ < lately;
   // A witness's "no" is an invitation, so it must know the term. A standby's only gives way, which one that
   // cannot read the record must do too.
