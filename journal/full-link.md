@@ -45,18 +45,13 @@ Logging each entry showed that the small epochs began only while entries waited.
 a burst and made epochs of over 100 KiB, left uncompressed. With that mended, none of 24 runs had under four a second.
 
 Requests run in the order of arrival, so a gateway whose input came half a second late still waits seconds for its turn. Taking turns by gateway would need the
-backlog to stay outside the guest's ring, which costs throughput as the link recovers. It was not built.
+backlog to stay outside the guest's ring, which costs throughput as the link recovers. It was built [later](slow-link.md#gateways-take-turns).
 
 ## A million seeds
 
 Two failed, both for want of service, and neither lost a reply. In seed 726309 a primary could hear only a witness on its own host, and its pulses kept
 the standby from taking over. Such a witness no longer counts. In seed 251733, after five faults, the only gateway reached neither etcd, nor the primary, nor a
 living copy of the last record that it had seen. The manual states that limit. The simulator's rule asks for more, and stays as it is, so that seed still fails.
-
-## Still open
-
-With the standby's link at 3 Mbit/s, a frozen primary cost [1.29 s](independent-check.md#the-check-on-5f3ae66). The standby waited 606 ms, and the first reply took
-about 0.65 s more. Those 600 ms are the one kind of patience that does not show in the status, which is the first thing to try.
 
 ## What lost
 

@@ -99,3 +99,7 @@ on tmpfs twenty dense witnesses then ran the machine out of memory, so the bench
 
 The first figure for `neighbours` at half scale, 1.9 times, was one run. Six more on 30 cores gave 2.3 to 3.5 times. I suspected the [tick's](tick.md) last change, but the build before it gave 2.0 and 3.6
 in turn with two of those. So the target is missed on this machine. That was not profiled at half scale; at full scale the cores bind.
+
+A later profile, on a slower day, had the matchers at 2.0 ms alone and 7.4 beside noise. The link is not the cause: noise at 200 MB/s each, which takes two thirds of it,
+already gave 4.4 ms. The machine was at 24 busy cores of 30, where [the tick](tick.md) lengthens. The largest part, 4.9 cores, was the dense witnesses' merges, and over
+half of that was tmpfs reading, allocating and freeing pages. Running merges as `SCHED_IDLE`, so that the kernel counts their cores as free, gave 9.9, 9.6 and 9.9 ms in turn with 8.6, 12.5 and 9.5.
