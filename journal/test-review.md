@@ -215,3 +215,24 @@ was made to report `kSlowLink`.
 | The gateways are cut, and 680 ms later the primary's other workloads reach the witness late | Under 1 s | 1,015 to 1,025 ms |
 | The witness is cut from the primary, and other heartbeats from its host begin to come late | 482 to 501 ms | 1,682 to 1,784 ms |
 | A `protected` primary freezes, and its last heartbeat is over 300 ms late | Not run | 3,095 to 3,204 ms |
+
+## Small shares, the ramp and switchovers behind a full link: 487917a
+
+A model that did not write the change read it, and ran the scripts above again. The sweep passes.
+
+| Script | 93b311c | 487917a |
+|---|---|---|
+| Fixed epochs of 25, 100 and 200 ms, and a witness that stalls | 263, 913 and 1,716 ms | 101, 185 and 264 ms |
+| A standby is to move to a host with a slow link | Never | Moves |
+| Both replicas freeze again and again, and a resync takes up to 2 s | 3 to 79 resyncs | 3 or 4 |
+| The same for 120 s, and a resync takes up to 60 s | Not run | 7 to 16: each is dismissed once the last dismissal is 10 s old |
+| The gateways are cut, and the primary's other workloads reach the witness late | 1,015 to 1,025 ms | Under 1 s |
+| A switchover behind a link that takes an entry in 12 ms, or in 30 ms | Refused | Moves in 4 of 4 runs, or in 0 of 4 with 15 requests each |
+
+The last two rows of the table before this one are unchanged.
+
+A switchover is given up after 500 ms, even while its backlog is still crossing the link. So `test_a_switchover_goes_ahead_behind_a_slow_link` failed with
+25,000 requests a second, and passed with 5,000. `ccr drain` printed `is protected` for workloads that were only in sync.
+
+`test_a_guest_behind_a_slow_link_is_not_protected` passed on 0.3.0, because 0.5 MB/s jams a link. Two cases at 2.5 MB/s were added, and 0.3.0 fails both.
+`SmallShare.OfAWideLinkIsNotSlow` held only because no simulated replica reported its share. It now checks both that and the report.

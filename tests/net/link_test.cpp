@@ -169,5 +169,25 @@ TEST_F(LinkTest, BlockingCallsTimeOutAndCanBeCancelled) {
   EXPECT_EQ(received.get().error().code, ECANCELED);
 }
 
+// The peer's kernel takes 128 KiB by default. With no ramp, the sender's would take megabytes more.
+TEST_F(LinkTest, ABlockingSendKeepsLittleInFlightUntilTheLinkShowsItselfFast) {
+  auto ends = blocking_pair();
+  ends.first.set_timeout(300ms);
+  EXPECT_EQ(ends.first.send_large(Bytes(16 * kMiB)).error().code, ETIMEDOUT);
+  EXPECT_LT(ends.first.sent_bytes(), 512 * kKiB);
+}
+
+TEST_F(LinkTest, ASendThatIsHeldBackEndsWithACancelOrWithItsPeer) {
+  for (const int expected : {ECANCELED, ECONNRESET}) {
+    auto ends = blocking_pair();
+    std::optional<BlockingLink> peer = std::move(ends.second);
+    auto sent = std::async([&] { return ends.first.send_large(Bytes(16 * kMiB)); });
+    ASSERT_EQ(sent.wait_for(100ms), std::future_status::timeout);
+    expected == ECANCELED ? ends.first.cancel() : peer.reset();
+    ASSERT_EQ(sent.wait_for(kPatience / 2), std::future_status::ready);
+    EXPECT_EQ(sent.get().error().code, expected);
+  }
+}
+
 }  // namespace
 }  // namespace ccr::net::test

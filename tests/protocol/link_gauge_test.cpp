@@ -44,6 +44,15 @@ TEST_F(LinkGaugeTest, OnlyALateEchoExcusesSilenceAndOnlyOnce) {
   EXPECT_FALSE(echo({.stamp = stamp_of(now_)}, kLease));  // of no pulse
 }
 
+TEST_F(LinkGaugeTest, OnlyALateEchoShowsAQueueAndOnlyForASecond) {
+  echo(pulse(), 10ms);
+  gauge_.on_queue_seen(now_);
+  EXPECT_FALSE(gauge_.has_queue(now_));
+  echo(pulse(), 40ms);
+  EXPECT_TRUE(gauge_.has_queue(now_ + 900ms));
+  EXPECT_FALSE(gauge_.has_queue(now_ + 1s));
+}
+
 TEST_F(LinkGaugeTest, OneStallOfTheReplicaIsForgottenOnceItAnswers) {
   const Pulse first = pulse();
   const Pulse second = pulse();

@@ -27,7 +27,9 @@ Cluster::Cluster(World& in, const Shape& of)
     switchboard.machines[host.machine.name()] = &host.machine;
   }
   const Member first{new_id(), Role::kPrimary, hosts.front().machine.name(), {}};
-  etcd.put({.primary = first});
+  Record created{.primary = first};
+  created.spec.fixed_epoch_ns = shape.fixed_epoch / 1ns;
+  etcd.put(created);
   observer.facts(first.id).whole = true;
   Copy& copy = add_copy(hosts.front(), first, nullptr, record(), etcd.state().revision);
   copy.handle([&] { copy.node().start_as_first_primary(copy.machine().clock()); });

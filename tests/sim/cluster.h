@@ -20,6 +20,7 @@ struct Shape {
   Credit credit;
   size_t ballast = 0;
   size_t ring_events = 24;
+  Duration fixed_epoch{};       // only the record says so
   bool fragile_images = false;  // a guest that stops may spoil its image
   bool carries_pulses = true;
 };
@@ -29,6 +30,7 @@ struct Host {
   std::vector<std::shared_ptr<Disk>> disks;
   int disk_stalls = 0;
   bool disk_full = false;
+  bool has_slow_share = false;
   bool takes_witnesses = true;  // of other hosts
   std::shared_ptr<LateArrivals> late_arrivals = std::make_shared<LateArrivals>();
 };

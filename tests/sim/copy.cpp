@@ -252,6 +252,7 @@ Credit Copy::credit() { return cluster_.shape.credit; }
 
 Readiness Copy::readiness() {
   facts_.ready = facts_.whole && (disk_ || now() >= ready_at_);
+  if (facts_.ready && host_.has_slow_share) return Readiness::kSlowLink;
   return facts_.ready ? Readiness::kReady : Readiness::kNoGuest;
 }
 

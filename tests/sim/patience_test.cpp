@@ -141,6 +141,13 @@ TEST_P(Patience, APrimaryDiesAndItsLastPacketsReachTheWitnessLate) {
   });
 }
 
+TEST_P(Patience, TheGatewaysAreCutAndTheStuckPrimarysNeighboursReachTheWitnessLate) {
+  expect_short_pause([&] {
+    cut_gateways();
+    hear_neighbour_late(*witness, 680ms, 5s, primary->machine.name());
+  });
+}
+
 TEST_P(Patience, ANeighbourIsLateAndTheStandbyGoesDeaf) {
   hear_neighbour_late(*standby, 0ms, 5s);
   expect_short_pause([&] { primary->machine.cut_off.insert(&standby->machine); });

@@ -1,4 +1,6 @@
 // A guest that writes about 1.5 MB/s, on links that may carry less.
+#include <gmock/gmock.h>
+
 #include "tests/sim/scenario.h"
 
 namespace ccr::sim {
@@ -6,13 +8,29 @@ namespace {
 
 class SlowLink : public Scenario {
  protected:
-  explicit SlowLink(const Credit& credit = {})
-      : Scenario({.credit = credit, .ballast = 16 * kKiB, .ring_events = 4096}) {}
+  explicit SlowLink(const Credit& credit = {}, Duration fixed_epoch = {})
+      : Scenario({.credit = credit, .ballast = 16 * kKiB, .ring_events = 4096, .fixed_epoch = fixed_epoch}) {}
+
+  Primary& leader() { return *cluster.holder(Role::kPrimary)->primary(); }
 
   const Gateway& burst(size_t through, size_t requests) {
     Gateway& gateway = *cluster.gateway_on(cluster.gateway_machines[through]);
     gateway.handle([&] { gateway.send_burst(requests); });
     return gateway;
+  }
+
+  // In steps of the guest, over one whose backlog came a moment sooner, while a link had stopped.
+  int64_t lead_of_late_gateway() {
+    cluster.trading = false;
+    standby->machine.pause();
+    world.run_for(100ms);
+    const Gateway& early = burst(0, 1000);
+    world.run_for(2ms);
+    const Gateway& late = burst(1, 1);
+    world.run_for(100ms);
+    standby->machine.resume();
+    expect_protected();
+    return static_cast<int64_t>(early.last_answer()) - static_cast<int64_t>(late.last_answer());
   }
 };
 
@@ -31,18 +49,35 @@ TEST_P(SlowLink, EndsProtectionWhileItLasts) {
   EXPECT_EQ(record().version, version);
 }
 
-TEST_P(SlowLink, AGatewayDoesNotWaitBehindAnothersBacklog) {
-  cluster.trading = false;
-  standby->machine.pause();
-  world.run_for(100ms);
-  const Gateway& early = burst(0, 1000);
-  world.run_for(2ms);
-  const Gateway& late = burst(1, 1);
-  world.run_for(100ms);
-  standby->machine.resume();
+TEST_P(SlowLink, AfterALateEchoNoRateIsEnoughForASecond) {
+  standby->machine.entry_time = 3ms;
+  burst(0, 20000);
+  const auto is_unprotected = [&] { return !cluster.is_protected(); };
+  ASSERT_FALSE(cluster.run_until(is_unprotected, 1s));
+  const LinkGauge& gauge = leader().replicas().find(record().replica(Role::kStandby)->id)->gauge();
+  for (int stalls = 0; !gauge.has_queue(primary->machine.clock()); ++stalls) {
+    ASSERT_LT(stalls, 10);
+    standby->machine.pause();
+    world.run_for(100ms);
+    standby->machine.resume();
+    world.run_for(50ms);
+  }
+  world.run_for(650ms);
+  EXPECT_THAT(status().reason, testing::HasSubstr("is full"));
+  standby->machine.entry_time = {};
   expect_protected();
-  EXPECT_LT(late.last_answer() + 500, early.last_answer());
 }
+
+TEST_P(SlowLink, AGatewayDoesNotWaitBehindAnothersBacklog) { EXPECT_GT(lead_of_late_gateway(), 500); }
+
+class FixedEpochs : public SlowLink {
+ protected:
+  FixedEpochs() : SlowLink({}, 100ms) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FixedEpochs, kScenarioSeeds);
+
+TEST_P(FixedEpochs, GatewaysTakeNoTurns) { EXPECT_LT(lead_of_late_gateway(), 500); }
 
 class SmallShare : public SlowLink {
  protected:
@@ -51,9 +86,36 @@ class SmallShare : public SlowLink {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SmallShare, kScenarioSeeds);
 
-TEST_P(SmallShare, OfAWideLinkIsNotSlow) {
+TEST_P(SmallShare, IsSlowOnlyIfAReplicaSaysSo) {
   burst(0, 3000);
   EXPECT_FALSE(cluster.run_until([&] { return !cluster.is_protected(); }, 3s));
+  for (Host* host : {standby, witness}) {
+    host->has_slow_share = true;
+    world.run_for(100ms);
+    EXPECT_FALSE(cluster.is_protected());
+    host->has_slow_share = false;
+    expect_protected();
+  }
+}
+
+TEST_P(SmallShare, DoesNotStopASwitchover) {
+  for (Host& host : cluster.hosts) host.has_slow_share = true;
+  step_until([&] { return !cluster.is_protected(); });
+  Copy& copy = *cluster.holder(Role::kPrimary);
+  copy.handle([&] { EXPECT_TRUE(leader().switch_over(primary->machine.clock())); });
+  EXPECT_TRUE(cluster.run_until([&] { return record().primary.host == standby->machine.name(); }, 1s));
+  expect_service();
+  EXPECT_EQ(cluster.resets, 0);
+}
+
+TEST_P(SmallShare, DoesNotStopAReplicaFromMovingThere) {
+  for (Host& host : cluster.hosts) host.has_slow_share = &host != standby && &host != witness;
+  for (const Role role : {Role::kStandby, Role::kWitness}) {
+    const CopyId old = record().replica(role)->id;
+    ASSERT_TRUE(leader().replicas().replace(role, ""));
+    EXPECT_TRUE(cluster.run_until([&] { return !record().names(old); }, 10s));
+    world.run_for(1s);
+  }
 }
 
 }  // namespace

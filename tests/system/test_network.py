@@ -4,7 +4,10 @@ import time
 
 import pytest
 from fault_run.cluster import Cluster
-from fault_run.trial import PRIMARY, STANDBY, WITNESS
+from fault_run.trial import PRIMARY, RECOVERY_SECONDS, STANDBY, WITNESS
+from harness.processes import run
+
+SLOW_RATE = 2_500_000  # bytes a second: slow, but enough to keep the lease
 
 GROUPS = {
     "primary": [PRIMARY],
@@ -77,17 +80,41 @@ def test_link_at_a_tenth_of_the_need(trial, finish):
     finish(trial)
 
 
-@pytest.mark.parametrize("host", [PRIMARY, STANDBY])
-def test_a_guest_behind_a_slow_link_is_not_protected(trial, finish, host):
+@pytest.mark.parametrize(
+    ("host", "rate"), [(PRIMARY, 500_000), (STANDBY, 500_000), (STANDBY, SLOW_RATE), (WITNESS, SLOW_RATE)]
+)
+def test_a_guest_behind_a_slow_link_is_not_protected(trial, finish, host, rate):
     cluster = trial.cluster
     trial.client().ask("noise", 8)
-    cluster.network.limit(host, 500_000)
+    cluster.network.limit(host, rate)
     time.sleep(1)
     for _ in range(30):
         time.sleep(0.1)
         assert any(row["state"] != "protected" for row in cluster.status().values())
     cluster.network.unlimit(host)
     trial.client().ask("noise", 0)
+    finish(trial)
+
+
+def slow_down(trial, host):
+    trial.client().ask("noise", 8)
+    trial.cluster.network.limit(host, SLOW_RATE)
+    trial.wait_for_status("a full link", lambda row: "is full" in row["reason"])
+
+
+def test_a_switchover_goes_ahead_behind_a_slow_link(trial, finish):
+    slow_down(trial, WITNESS)
+    run(trial.cluster.control.command("switchover", "chain", "--no-wait"))
+    assert trial.cluster.status()["chain"]["primary"] == STANDBY
+    trial.cluster.network.unlimit(WITNESS)
+    finish(trial)
+
+
+@pytest.mark.parametrize("host", [STANDBY, WITNESS])
+def test_a_host_behind_a_slow_link_can_be_drained(trial, finish, host):
+    slow_down(trial, host)
+    run(trial.cluster.control.command("drain", host), RECOVERY_SECONDS)
+    trial.wait_until_protected(without=[host])
     finish(trial)
 
 
