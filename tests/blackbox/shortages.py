@@ -9,7 +9,7 @@ import datagrams
 from judge import LONG_S, ROLES
 from scenarios import EVERY_ORDER, LONGER_S, ONE, OUTLAST_S, WAYS, come_back, holders, scenario
 
-ENTRY_S = 5  # the longest that the manual lets an entry take on a full link
+ENTRY_S = 5  # stricter than the manual, which lets an entry take 10 s on a jammed link
 SILENT_WAYS = ("frozen", "without power")
 
 

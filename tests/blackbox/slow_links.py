@@ -2,17 +2,19 @@
 
 import itertools
 import random
+from concurrent.futures import ThreadPoolExecutor
 from time import sleep, time
 
 from judge import LONG_S, ROLES
 from lab import GATEWAYS
 from scenarios import LONGER_S, ONE, WAYS, answer_to, connect, holders, scenario
-from shortages import SILENT_WAYS, begin_shortage, state_within
+from shortages import ENTRY_S, SILENT_WAYS, begin_shortage, state_within
 
 HEAVY = 24576  # bytes of noise in a request: about 200 Mbit/s to each replica
 SHOW_S = 1  # entries fall 100 ms behind 4 MB/s within 0.3 s at 20 Mbit/s; the rest is for filling queues
 RETURN_S = 3  # a jam outlasts its cause by 2 s, and a slow link by 1.6 s; the rest is for the backlog
-SIX = {"noise": 16384, "placements": ONE * 6, "idle": [f"w{number}" for number in range(6)]}
+SERVING = ("protected", "unprotected")
+SIX = {"placements": ONE * 6, "idle": [f"w{number}" for number in range(6)]}
 
 
 def lose(lab, role, victim, way, state):
@@ -67,8 +69,6 @@ def slow_link(lab, role):
         sleep(SHOW_S)
         with lab.mark.throughout(protected=False, full=links.get(role, "|".join(links.values()))):
             sleep(2.5)
-            done = lab.ccr("switchover", "w0", "--no-wait")
-            lab.mark.expect("a switchover is refused", done.returncode == 1, done.stdout + done.stderr)
         lab.widen(narrowed)
         expect_return(lab)
         catch_up(lab)
@@ -100,19 +100,87 @@ def slow_uplink(lab, rate, lost):
     catch_up(lab)
 
 
-@scenario(("given", "primary"), ("given", "witness"), **SIX, uplink="100Mbit")
-@scenario(("measured", "primary"), **SIX)
-def small_share(lab, uplink, lost):
-    """Six guests get 2 MB/s each of a standby's link, and stay protected. Then that is put to the test."""
+def share(lab, rates, uplink, lost, protected):
+    """Six guests surge on their standby's link, and then a host is lost."""
     dice = random.Random(f"{lab.options.seed} {uplink} {lost}")
     (victim,) = holders(lab, [lost])
-    queue = dice.choice(["5ms", "20ms", "100ms"])
-    begin_shortage(lab, f"six guests on 100mbit, {uplink}, with a queue of {queue}")
-    lab.narrow("h2", "100mbit", queue)
+    queue, rate = dice.choice(["5ms", "20ms", "100ms"]), dice.choice(rates)
+    begin_shortage(lab, f"six guests on {rate}, {uplink}, with a queue of {queue}")
+    lab.narrow("h2", rate, queue)
     with lab.surge():
-        sleep(SHOW_S if uplink == "given" else 2 + RETURN_S)  # measuring takes up to 2 s
-        with lab.mark.throughout(protected=True, full="standby h2"):
+        sleep(2 + RETURN_S if protected and uplink == "measured" else SHOW_S)  # measuring takes up to 2 s
+        with lab.mark.throughout(protected=protected, full="standby h2"):
             sleep(4)
         lose(lab, lost, victim, dice.choice(SILENT_WAYS), state_within(lab, 1))
     lab.widen("h2")
     catch_up(lab)
+
+
+@scenario(("given", "primary"), ("given", "witness"), **SIX, noise=16384, uplink="100Mbit")
+@scenario(("measured", "primary"), **SIX, noise=16384)
+def small_share(lab, uplink, lost):
+    """Each guest wants 2.7 MB/s and gets 2, so none is protected."""
+    share(lab, ["100mbit"], uplink, lost, protected=False)
+
+
+@scenario(("given", "primary"), ("given", "witness"), **SIX, noise=57344, uplink="280Mbit")
+@scenario(("measured", "primary"), **SIX, noise=57344)
+def enough_share(lab, uplink, lost):
+    """Each guest wants 9.5 MB/s and gets 5 to 8, so all stay protected."""
+    rates = ["280mbit"] if uplink == "given" else ["280mbit", "340mbit", "400mbit"]
+    share(lab, rates, uplink, lost, protected=True)
+
+
+def report_within(lab, seconds, wanted):
+    """Returns whether a wanted report of the first workload came in time, and the last one."""
+    deadline = time() + seconds
+    while True:
+        reports = lab.status()[:1]
+        if (found := any(map(wanted, reports))) or time() > deadline:
+            return found, reports
+        sleep(0.02)
+
+
+def move_behind_slow_link(lab, role, hosts, words, moved):
+    """The move must be made while the link is slow. The command may then wait for `protected`."""
+    dice = random.Random(f"{lab.options.seed} {role} {words[0]}")
+    narrowed = hosts[ROLES.index(role)]
+    rate, queue = dice.choice(["8mbit", "14mbit", "20mbit"]), dice.choice(["5ms", "20ms", "100ms", "500ms"])
+    begin_shortage(lab, f"the {role}'s link at {rate} with a queue of {queue}")
+    lab.narrow(narrowed, rate, queue)
+    sleep(SHOW_S + dice.random())
+    slow = report_within(lab, RETURN_S, lambda each: "is full" in each["reason"])
+    lab.mark.expect("the link is named", *slow)
+    moves = [hosts[0]] if words[0] == "switchover" or role == "primary" else []
+    lab.mark.phase(f"ccr {' '.join(words)} behind that link", limit=2 * LONGER_S, moves=moves)
+    lab.mark.demand(silence=ENTRY_S)
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(lab.must, *words)
+        _, reports = report_within(
+            lab, LONGER_S, lambda each: moved(each) or command.done() and not command.result()
+        )
+        lab.mark.expect("a slow link stops no move", any(map(moved, reports)), reports)
+        sleep(1)
+        lab.widen(narrowed)
+    catch_up(lab)
+
+
+@scenario(*[(role,) for role in ROLES], noise=4096, hosts=4)
+def slow_switchover(lab, role):
+    def moved(report):
+        return report["primary"] == hosts[1] and report["state"] in SERVING
+
+    hosts = lab.settle()
+    move_behind_slow_link(lab, role, hosts, ["switchover", "w0"], moved)
+
+
+@scenario(*[(role,) for role in ROLES], noise=4096, hosts=4)
+def slow_drain(lab, role):
+    """The host that is drained is the one behind the link."""
+
+    def moved(report):
+        return host not in [report[each] for each in ROLES] and report["state"] in SERVING
+
+    hosts = lab.settle()
+    host = hosts[ROLES.index(role)]
+    move_behind_slow_link(lab, role, hosts, ["drain", host], moved)
