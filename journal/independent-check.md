@@ -513,3 +513,56 @@ whether the link counts as slow or as jammed. 0.3.0 was `protected` at every sam
 | 20 or 100 ms | 3 of 18, in up to 3% | 4 of 7, in up to 8% |
 
 Without `--uplink` and with 5 ms, `throttled` blames the standby and never its link. 0.3.0 did that too.
+
+## The check on 487917a
+
+A model changed two demands in `slow_links.py`, from the promises and the manual alone, and added nine scenarios. No reply was lost, repeated or wrong, and every
+`ccr verify` found equal copies. No demand was changed after it had run. All runs were on one 32-vCPU machine, with disks in memory. The whole check was not run.
+
+| Old demand | New demand |
+|---|---|
+| A share of 2 MB/s stays `protected`, and a loss then costs under 1 s | That share is never `protected` from 1 s on (`small-share`). The old demand holds for 5 to 8 MB/s (`enough-share`). |
+| A switchover behind a slow link is refused | A switchover or a drain moves the copy while the link is slow, succeeds, and silences no connection for 5 s (`slow-switchover`, `slow-drain`). |
+
+Both changes fit the promises. `protected` must mean that a death would be invisible, and at 2 MB/s 5 of 26 deaths cost 1.0 to 1.4 s. A switchover needs both replicas
+in sync, which they are. The rack's shares are 156 MB/s, and 6 MB/s when its link drops to 1 Gbit/s, so its targets stay above the line, though the last is near it.
+
+| Scenarios | Seeds | Failed |
+|---|---|---|
+| `full-and-lost-*` | 53010 to 53120, 12 at once | 0 of 60. The 147 losses at `protected` cost 0.73 s at most. |
+| `enough-share-*` | 52010 to 52120, 5 at once | 13 of 36, all on the state. The 35 losses at `protected` cost 0.67 s at most. |
+| `small-share-*` | 54010 to 54120, 12 at once | 6 of 36 |
+| The same, to tell the machine's load from the product | 54010 to 54120, 6 at once | 3 of 36 |
+| `short-shared-2mbit-2s`, `short-beside-idle-primary` | 54010 to 54120, 12 at once | 1 of 12, and 0 of 12 |
+| `slow-switchover-*`, `slow-drain-*`, `slow-link-witness` | 55010 to 55120, 12 at once | 1 of 36, 0 of 36 and 0 of 12. No move silenced a connection for 0.3 s. |
+| A first trial of the shares and the moves | 51000, 12 at once | 1 of 12 |
+
+`slow-uplink` was not repeated, so the failover of an idle workload behind a small link is unchecked.
+
+### A failover at 5.5 MB/s a guest took 1.19 s
+
+Once in 25 deaths at `protected`, in the trial of `enough-share-measured-primary`: 280 Mbit/s, a queue of 20 ms, and a frozen primary. This breaks promise 6. All six guests took
+over within 0.23 s. One then answered three requests in its first second, while two others resynced over the same link, and one of its connections waited 1.19 s for its turn.
+
+### A share above 4 MB/s is often `unprotected`
+
+This errs on the safe side. With `--uplink`, in 9 of 24 runs, up to six guests were `unprotected` from the start of the surge for 1.1 s, and once for 2 s. That fits one early wait for
+credit and the second that follows it, but each guest's rate should be 5.5 MB/s throughout.
+
+Without `--uplink` it was 4 of 12 runs, 5 to 9 s after the link shrank. In one, with a queue of 5 ms, single samples were `unprotected` at 7 to 8 MB/s, and `throttled` never named the link.
+The other three had 280 Mbit/s and a busy machine, and were `unprotected` in 21 to 88% of the samples.
+
+### A share of 2 MB/s is `protected` at times, while its rate is being measured
+
+Without `--uplink` and with a queue of 5 ms, a guest was `protected` as late as 2.8 s after the surge began, with up to 31 requests waiting and `standby h2 takes epochs too slowly`. That was 3 of 12 runs, and
+3 of 12 on the less busy machine. No host was lost in that state. The three failures with `--uplink` came from the machine: clients sent 600 requests a second of 1,000, so the link held nothing back.
+
+### One gateway's clients heard nothing for 5.2 s
+
+In `short-shared-2mbit-2s` with seed 54060, both connections of one workload through one gateway got next to nothing from 2.4 to 7.6 s, while the other gateway's were answered about every 0.4 s. The manual says that gateways take
+turns. The next longest silence in the twelve runs was 3.7 s.
+
+### A switchover behind a slow link can still be refused
+
+In `slow-switchover-primary` with seed 55090, at 14 Mbit/s with a queue of 500 ms, it met a moment of `holding`: `a switchover needs both replicas in sync: waiting for witness h3`. The command's
+page allows that. The changelog does not, since the full link was the only cause.
