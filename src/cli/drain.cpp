@@ -140,8 +140,10 @@ class DrainCommand : public ClusterCommand {
     const WorkloadStatus status =
         CCR_TRY(await(cluster, record.spec, "protected away from " + host_,
                       [&](const WorkloadStatus& now) { return evacuation.step(now); }));
-    say("{} is protected: primary {}, standby {}, witness {}", record.spec.name, status.record.primary.host,
-        status.report.standby, status.report.witness);
+    const control::PrimaryReport& report = status.report;
+    say("{} is {}: primary {}, standby {}, witness {}{}", record.spec.name, name_of(report.state),
+        status.record.primary.host, report.standby, report.witness,
+        report.reason.empty() ? "" : " (" + report.reason + ")");
     return {};
   }
 

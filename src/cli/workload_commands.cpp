@@ -9,7 +9,7 @@
 namespace ccr::cli {
 namespace {
 
-constexpr Duration kTakeoverLimit = 5s;  // the primary itself gives up after protocol::kSwitchoverLimit
+constexpr Duration kTakeoverLimit = 5s;  // the primary itself has given up by then
 
 class CreateCommand : public Command {
  public:

@@ -61,7 +61,7 @@ class BlockingLink::State {
       const size_t room = ramp_.room(connection_->socket(), Clock::now());
       if (connection_->flush(room) > 0) deadline = after(timeout_);
       if (!connection_->wants_to_send()) break;
-      CCR_TRY(room == SIZE_MAX ? wait(POLLOUT, deadline) : wait_for_ramp(deadline));
+      CCR_TRY(ramp_.is_over() ? wait(POLLOUT, deadline) : wait_for_ramp(deadline));
     }
     if (connection_->send_failure()) return tl::unexpected(*connection_->send_failure());
     return {};

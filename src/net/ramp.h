@@ -10,7 +10,8 @@ namespace ccr::net {
 
 class Ramp {
  public:
-  size_t room(int socket, Time now);  // how many bytes the socket may be given now
+  size_t room(int socket, Time now);         // how many bytes the socket may be given now
+  bool is_over() const { return is_fast_; }  // for good
 
  private:
   struct Sample {

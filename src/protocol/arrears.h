@@ -1,5 +1,6 @@
-// Tells a link that holds its guest back at a few Mbit/s. Such a link works between one queue and the next,
-// but a single window can stop it for longer than a lease, and the backlog of a failover takes it seconds.
+// Tells a link that holds its guest back at under kSlowLinkRate. Such a link works between one queue and the
+// next, but a single window can stop it for longer than a lease, and the backlog of a failover takes it
+// seconds.
 #pragma once
 
 #include <algorithm>

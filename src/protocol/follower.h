@@ -54,7 +54,6 @@ class Follower {
   bool proposed = false;  // by a swap that is not settled
   Index barrier = 0;      // if not 0, it is joining, and is proposed once the new set holds this entry
   bool leaving = false;   // a swap that is not settled would drop it, with no successor
-  std::optional<Time> spared_at;  // when it last recovered before its successor was filled
   bool awaited() const { return recorded || proposed || barrier != 0; }
 
  private:

@@ -140,8 +140,8 @@ void Gateways::feed_guest(bool link_is_short, Time now) {
   // nothing until another's had all been answered. So the backlogs are gathered, and then mixed in
   // proportion.
   if (awaits_resent_input(now)) return;
-  takes_turns_ |=
-      link_is_short && context_.record().spec.fixed_epoch_ns == 0;  // each doubling takes an epoch
+  // In turns the feed can only double with each epoch, and fixed epochs may be long.
+  takes_turns_ |= link_is_short && context_.record().spec.fixed_epoch_ns == 0;
   if (takes_turns_) return feed_in_turns();
   bool resending = false;
   for (auto& [id, gateway] : gateways_) {

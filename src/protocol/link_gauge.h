@@ -1,5 +1,8 @@
 // What a primary knows of the queue on its way to one replica and back. When answers are overdue it sends
 // pulses, and an echo that comes late shows that the link is full and not cut.
+//
+// A link is *full* for a while after any sign of a queue, *late* while that queue is too long for the lease,
+// and *jammed* then and for a while after if that lasted. Arrears tells whether it is also *slow*.
 #pragma once
 
 #include <optional>

@@ -52,7 +52,7 @@ struct Opened {
   auto fields() { return std::tie(term, last); }
 };
 
-// Whether a standby could take over at once, or else why not.
+// Whether a standby could take over at once, or else why not. Of a witness's, only kSlowLink counts.
 enum class Readiness : uint8_t { kNoGuest, kReady, kNoEtcd, kNoWitness, kSlowLink };
 
 struct Ack {

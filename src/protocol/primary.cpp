@@ -179,7 +179,8 @@ bool Primary::guest_must_pause(Time now) const {
 
 Time Primary::tick(Time now) {
   if (stopping_) return Time::max();
-  if (switching_since_ && now - *switching_since_ >= kSwitchoverLimit) {
+  if (switching_since_ && (now - std::max(*switching_since_, last_release_) >= kSwitchoverLimit ||
+                           now - *switching_since_ >= kSlowSwitchoverLimit)) {
     context_.environment.note("gave up a switchover: the standby did not take over");
     switching_since_.reset();
     yielded_ = false;
@@ -190,7 +191,7 @@ Time Primary::tick(Time now) {
   bridge_.extend(holding_.log, released_, now);
 
   gateways_.tick(release(now), replicas_.is_behind_queue(now), now);
-  gateways_.feed_guest(replicas_.has_short_link(now), now);
+  gateways_.feed_guest(replicas_.is_held_back(now), now);
   send_to_replicas(now);
   holding_.log.drop_through(replicas_.needed_after(released_, now));
 
@@ -213,6 +214,7 @@ bool Primary::release(Time now) {
   if (now < lease_free_ || is_vetting(now) || !context_.keeper.fault().empty()) return false;
   const std::optional<Index> releasable = replicas_.releasable(now);
   if (!releasable || *releasable < first_index_) return false;
+  if (*releasable > released_) last_release_ = now;
   released_ = std::max(released_, *releasable);
   gateways_.release(released_);
   return true;
@@ -268,7 +270,9 @@ Status Primary::status(Time now) const {
   reason = replicas_.why_unprotected(now);
   if (!reason.empty()) return {Status::State::kUnprotected, reason};
   reason = replicas_.why_slow(now);
-  return {reason.empty() ? Status::State::kProtected : Status::State::kUnprotected, reason, true};
+  return {.state = reason.empty() ? Status::State::kProtected : Status::State::kUnprotected,
+          .reason = reason,
+          .in_sync = true};
 }
 
 }  // namespace ccr::protocol

@@ -110,6 +110,7 @@ class Primary {
 
   Index first_index_ = 0;  // of this term
   Index released_ = 0;
+  Time last_release_{};
   Index digest_at_ = 0;
   Index released_at_heartbeat_ = 0;
   Time next_heartbeat_{};

@@ -1,6 +1,14 @@
 #include "protocol/replica.h"
 
 namespace ccr::protocol {
+namespace {
+
+// A slow link must hide no other lack, because it alone leaves the workload in sync.
+Readiness graver_of(Readiness own, Readiness reach) {
+  return own == Readiness::kNoGuest || reach == Readiness::kReady ? own : reach;
+}
+
+}  // namespace
 
 Replica::Replica(const Context& context, std::optional<Holding> holding, Term term, Time answered)
     : context_(context),
@@ -126,13 +134,12 @@ Time Replica::tick(Readiness reach, Time now) {
   if (now < lease_free_) return lease_free_;
   answered_ = now;
   Environment& environment = context_.environment;
-  const Readiness own = environment.readiness();
   const Ack ack{term_,
                 stamp_,
                 reconciled_,
                 stored_,
                 environment.credit(),
-                own == Readiness::kNoGuest || reach == Readiness::kReady ? own : reach,
+                graver_of(environment.readiness(), reach),
                 now < wanted_until_,
                 !writes_.empty()};
   if (std::exchange(owes_data_ack_, false)) context_.network.send(primary_, Lane::kData, ack);

@@ -162,7 +162,7 @@ void ReplicaSet::seek_recruit(Time now) {
 
 void ReplicaSet::on_placed(const Result<Member>& member, Time now) {
   if (std::optional<Member> found = search_.on_placed(member, cover(now), now))
-    recruit_ = Recruit{std::move(*found)};
+    recruit_ = Recruit{std::move(*found), now};
 }
 
 void ReplicaSet::on_resynced(CopyId target, const Result<>& result, Time now) {
@@ -189,7 +189,7 @@ void ReplicaSet::advance_recruit(Time now) {
   if (is_superfluous(follower, now)) {
     context_.environment.note(
         fmt::format("gave up the resync of {}: the old one is well again", describe(follower.member())));
-    find(recorded(follower.member().role)->member().id)->spared_at = now;
+    spare_again_[follower.member().role] = now + kDismissalInterval;
     return dismiss_recruit();
   }
   if (!recruit_->filled || follower.barrier != 0 || last.ends_epoch == 0) return;
@@ -206,8 +206,9 @@ void ReplicaSet::advance_recruit(Time now) {
 bool ReplicaSet::is_superfluous(const Follower& recruit, Time now) const {
   const Role role = recruit.member().role;
   if (context_.keeper.unsettled() || search_.is_wanted(role, cover(now))) return false;
-  const Follower& old = *recorded(role);
-  return old.held() >= log_.base().index && (!old.spared_at || now - *old.spared_at >= kDismissalInterval);
+  const auto again = spare_again_.find(role);
+  return recorded(role)->held() >= log_.base().index &&
+         (again == spare_again_.end() || recruit_->placed >= again->second);
 }
 
 void ReplicaSet::drop_recruit(const std::string& reason, Time now) {
@@ -351,7 +352,7 @@ bool ReplicaSet::is_behind_queue(Time now) const {
   return std::ranges::any_of(followers_, is_queued) && std::ranges::none_of(followers_, is_clear);
 }
 
-bool ReplicaSet::has_short_link(Time now) const {
+bool ReplicaSet::is_held_back(Time now) const {
   return std::ranges::any_of(followers_, [&](const Follower& one) {
     const LinkGauge& gauge = one.gauge();
     return one.awaited() && (one.has_slow_link() || gauge.is_late() || gauge.overdue(now) >= kUsualDelay);

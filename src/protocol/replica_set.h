@@ -36,13 +36,13 @@ class ReplicaSet {
   // A recruit starts and joins only in a tick that finds the log at the end of an epoch.
   bool awaits_epoch_end() const { return recruit_ && (!recruit_->started || recruit_->filled); }
   bool is_stuck(Time now) const;
-  bool hears_no_backer(Time now) const;
+  bool hears_no_backer(Time now) const;  // no replica that could back a reply
   // It can release nothing without etcd, and an earlier primary's bridge could.
   bool is_stranded(Time now) const;
   // The primary's own link seems full, so etcd and gateways may only be slow to get through.
   bool is_behind_queue(Time now) const;
-  bool has_short_link(Time now) const;  // it is slow, or has just stopped
-  bool all_answer(Time now) const;      // so none that the record may name has taken over
+  bool is_held_back(Time now) const;  // by a link that is slow, or has just stopped
+  bool all_answer(Time now) const;    // so none that the record may name has taken over
 
   std::string why_holding(Time now) const;
   // A workload that is releasing is protected if both are empty. The second needs the first to be.
@@ -52,6 +52,7 @@ class ReplicaSet {
  private:
   struct Recruit {
     Member member;
+    Time placed;
     bool started = false;
     std::optional<Time> filled;
   };
@@ -84,6 +85,7 @@ class ReplicaSet {
   std::list<Follower> followers_;
 
   std::optional<Recruit> recruit_;
+  std::map<Role, Time> spare_again_;  // from when a recruit may again be dismissed
   HostSearch search_{context_};
   std::map<Role, std::string> losses_;
 };

@@ -35,6 +35,7 @@ inline constexpr Duration kDeafAfter = 400ms;  // so does one that hears no repl
 inline constexpr Duration kOutOfReachAfter = 600ms;  // or no gateway, while one is looking for it
 inline constexpr Duration kDiscardAfter = 3s;
 inline constexpr Duration kSwitchoverLimit = 500ms;
+inline constexpr Duration kSlowSwitchoverLimit = 4s;  // while a slow link still carries the last entries
 
 inline constexpr Duration kGatewayKeepalive = 250ms;
 inline constexpr Duration kGatewayAbsentAfter = 700ms;
