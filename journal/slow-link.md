@@ -39,8 +39,10 @@ Each of these failed in a few runs of a hundred, and so had passed single runs o
 | A replica behind a queue was replaced, though it had recovered before its successor was filled. | 3 seen | That resync ends, at most once in 10 s. Late heartbeats from a replica's host also excuse it. |
 | A witness that was lost on a link of 70 Mbit/s cost 2.5 s. The queue stood near the lease. | 1 of 44 | While echoes come late, no rate is enough for `protected`. |
 | An idle workload failed over onto a link of 4 Mbit/s, and sending its program to the next standby stopped replies for 1.7 s. | 7 of 12 | Bulk transfers [ramp](../docs/architecture.md#a-slow-link). |
+| Six standbys took over on 280 Mbit/s. The first filled the queue, the last left TCP's slow start at once, and then got 5 replies a second to the others' 130. | 5 of 27 | A new primary starts at its share as a standby. None of 28 runs then had a silence over 0.82 s. |
+| One short dip in a share of 5.5 MB/s made it `unprotected` for a second. | 9 of 24 | The replica counts arrears, as the primary does. |
 
-For the last, a small send buffer would have capped fast resyncs too, and TCP's delay-based congestion controls are not on every machine.
+For the program, a small send buffer would have capped fast resyncs too, and TCP's delay-based congestion controls are not on every machine.
 
 ## Gateways take turns
 

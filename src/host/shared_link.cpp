@@ -6,7 +6,6 @@ namespace ccr::host {
 namespace {
 
 constexpr Duration kReportInterval = 1ms;
-constexpr Duration kSlowFor = 1s;
 constexpr uint64_t kDiskWindows = 4;  // a witness acknowledges only after its disk has
 
 }  // namespace
@@ -27,7 +26,8 @@ void SharedLink::Flow::on_message(const protocol::Message& message, size_t bytes
   const protocol::Arrivals arrivals = meter_.take(now);
   link_.share_.report(id_, arrivals, now);
   credit_ = link_.share_.credit(now);
-  if (arrivals.hungry && link_.share_.is_slow()) slow_until_ = now + kSlowFor;
+  arrears_.on_ack(arrivals.hungry, now);
+  arrears_.on_stored(arrivals.bytes);
   link_.received_bytes_ += arrivals.bytes;
 }
 

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "protocol/arrears.h"
 #include "protocol/link_share.h"
 #include "protocol/messages.h"
 
@@ -19,7 +20,7 @@ class SharedLink {
     Flow(SharedLink& link, protocol::CopyId id) : link_(link), id_(id) {}
     void on_message(const protocol::Message& message, size_t bytes, Time now);
     protocol::Credit credit(protocol::Role role) const;
-    bool is_slow() const { return slow_until_ > next_report_; }  // its share is, and it wants more
+    bool is_slow() const { return arrears_.show_slow_link(); }  // its credit is
 
    private:
     SharedLink& link_;
@@ -27,7 +28,7 @@ class SharedLink {
     protocol::ArrivalMeter meter_;
     protocol::Credit credit_;
     Time next_report_{};
-    Time slow_until_{};
+    protocol::Arrears arrears_;
   };
 
   size_t grant_resync(size_t bytes);                           // a resync::Grant: it sleeps

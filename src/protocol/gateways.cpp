@@ -14,7 +14,7 @@ constexpr Duration kGatherLimit = 100ms;  // most of it passes anyway while the 
 constexpr Duration kRecoveryTime = 6s;
 constexpr Duration kLongestExcuse = 30s;
 constexpr uint64_t kBacklogParts = 256;
-constexpr uint64_t kLeastEventsAhead = 8;
+constexpr uint64_t kLeastEventsAhead = 4;
 constexpr const char* kSilentTooLong = "this gateway was silent for too long";
 
 EventKind abort_kind(const Poison& poison) {

@@ -5,7 +5,6 @@
 #include <array>
 #include <map>
 
-#include "protocol/arrears.h"
 #include "protocol/credit.h"
 #include "protocol/record.h"
 
@@ -61,7 +60,6 @@ class LinkShare {
 
   void report(CopyId flow, const Arrivals& arrivals, Time now);
   Credit credit(Time now) const;  // for every flow
-  bool is_slow() const { return fair_rate_ < kSlowLinkRate; }
 
   struct ResyncGrant {
     Time not_before;

@@ -124,16 +124,6 @@ TEST_P(CreditTest, ASlowDiskIsMeasuredAndCostsTheOthersNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CreditTest, testing::Range<uint64_t>(1, 5));
 
-TEST(LinkShareTest, IsSlowOnceAShareIsUnderTheRate) {
-  for (const CopyId flows : {2, 6}) {
-    LinkShare share(kGbit / 10);
-    for (Time now(1h); now < Time(1h + 1s); now += 10ms) {
-      for (CopyId flow = 1; flow <= flows; ++flow) share.report(flow, {.hungry = true}, now);
-    }
-    EXPECT_EQ(share.is_slow(), flows == 6);
-  }
-}
-
 TEST(AllowanceTest, SendsAnEntryNowAndThenAtAnyRate) {
   Allowance allowance;
   allowance.on_credit({.bytes_per_second = 0});
