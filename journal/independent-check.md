@@ -566,3 +566,53 @@ turns. The next longest silence in the twelve runs was 3.7 s.
 
 In `slow-switchover-primary` with seed 55090, at 14 Mbit/s with a queue of 500 ms, it met a moment of `holding`: `a switchover needs both replicas in sync: waiting for witness h3`. The command's
 page allows that. The changelog does not, since the full link was the only cause.
+
+## The check on 025ccdf
+
+A model ran the check on 0.3.1's candidate, from the promises and the manual alone. No reply was lost, repeated or wrong, no live primary was failed over, and every
+`ccr verify` found equal copies. One failover broke promise 6. One machine means 32 vCPUs, with disks in memory.
+
+| Run | Passed | Replies | Longest wait where 1 s is promised |
+|---|---|---|---|
+| Ten machines: 19 faults, and then a host destroyed | All | 558,041 | 0.67 s |
+| One machine: the whole check, seed 60613, upgrading from 0.3.0 | 132 of 132 | 1,884,227 | 0.61 s. In 33 losses at `protected` in or after a shortage, the longest silence was 0.62 s. |
+| One machine: `*-share-*-primary`, seeds 61010 to 61200, 6 at once | 48 of 54, and 52 under the new demand below | 494,193 | A silence of 1.17 s, in 29 deaths at `protected` |
+
+A loss during a shortage is judged by each connection's silence, since requests already wait for seconds then. Not covered: that `ccr create` waits, that a resync
+ends when the old replica recovers, and shares of a link on separate machines.
+
+### A failover at 5.5 MB/s a guest still took 1.17 s
+
+In `enough-share-given-primary` with seed 61020: 280 Mbit/s, a queue of 100 ms, and a primary without power. This breaks promise 6, and the changelog's line that standbys share
+a link fairly from the start. All six guests took over within 0.25 s. In the next second, five answered 80 to 93 requests each. The last to take over answered 6, about 0.13 s apart,
+with `witness h3 takes epochs too slowly`, and one of its connections had its first reply after 1.17 s. The machine had no stall.
+
+Two more of the nine runs with `--uplink` starved a guest in that way, with silences of 0.89 and 0.84 s (seeds 61060 and 61180). Without `--uplink` the longest of 20 was 0.63 s.
+
+### A witness went before a live standby
+
+Once in 25 deaths at `unprotected`, in `small-share-measured-primary` with seed 61130: 100 Mbit/s, a queue of 100 ms, and a frozen primary. The standby logged nothing. The witness began to restore
+all six workloads 2.54 s after the freeze, and 0.54 s after the link was wide again. The standby's copies were then dropped as too old. Clients heard nothing for 2.73 s, and lost nothing.
+
+The scenario passed, as no pause is promised in that state. But R4 says that the standby goes first, and a large image takes far longer to read than these did. It looks as if the standby alone took the
+2 s more that a full link allows, and the witness did not wait for that.
+
+### A share of 2 MB/s is still `protected` for a moment
+
+In `small-share-measured-primary` with seed 61040, one of five runs with a queue of 5 ms. A guest was `protected` 1.17 s into the surge, with 45 requests waiting and its replies over 0.5 s behind 4 MB/s.
+The manual allows 100 ms. Another was until 1.48 s, but it had nearly all that it wanted, which may show either state. No host was lost meanwhile. The demand stays.
+
+### Two demands on a link that drops packets were wrong
+
+`enough-share-measured-primary` failed in four of its five runs with a queue of 5 ms, and in none of 15 with a longer one. The manual allows what it did, so these demands were replaced after they had run,
+for that scenario and that queue only.
+
+| Old demand | New demand | The manual |
+|---|---|---|
+| Every sample is `protected` | A sample may be `unprotected` for the full link, from when the clients' record shows that guest 100 ms behind 4 MB/s until it has made that up | That is its rule for a slow link |
+| `throttled` names the link at least once | It names the link, or says that its standby takes epochs too slowly | That reason shows if a link drops packets before a queue shows |
+
+All 23 `unprotected` samples fell in such spells, which covered 0 to 30% of each guest's time. Two new forgeries show that the judge still catches a sample outside one, and a wrong replica's name.
+The records were judged again, but no scenario was run again.
+
+`slow-switchover` still fails on any refusal, though the changelog now allows one in a moment of `holding`. It met none here.

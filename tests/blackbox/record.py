@@ -43,12 +43,15 @@ class Marks(Writer):
         self("demand", silence=silence, kept=kept, prompt=list(prompt))
 
     @contextlib.contextmanager
-    def throughout(self, protected, full):
+    def throughout(self, protected, full, lossy_noise=None):
         """Status must say `protected` of every workload all the while, or of none at any time. At least
-        once it must also say that "the link to `full`" is full, where `full` is a regular expression."""
+        once it must also say that "the link to `full`" is full, where `full` is a regular expression.
+
+        `lossy_noise` is the bytes that a request writes, given if the link drops packets before a queue
+        shows. Status may then blame the replica, and may call the link slow while the replies show it."""
         since = time.time()
         yield
-        self("throughout", since=since, protected=protected, full=full)
+        self("throughout", since=since, protected=protected, full=full, lossy_noise=lossy_noise)
 
     def expect(self, what, held, detail=""):
         self("expect", what=what, held=bool(held), detail=detail)
