@@ -39,8 +39,13 @@ Each of these failed in a few runs of a hundred, and so had passed single runs o
 | A replica behind a queue was replaced, though it had recovered before its successor was filled. | 3 seen | That resync ends, at most once in 10 s. Late heartbeats from a replica's host also excuse it. |
 | A witness that was lost on a link of 70 Mbit/s cost 2.5 s. The queue stood near the lease. | 1 of 44 | While echoes come late, no rate is enough for `protected`. |
 | An idle workload failed over onto a link of 4 Mbit/s, and sending its program to the next standby stopped replies for 1.7 s. | 7 of 12 | Bulk transfers [ramp](../docs/architecture.md#a-slow-link). |
-| Six standbys took over on 280 Mbit/s. The first filled the queue, the last left TCP's slow start at once, and then got 5 replies a second to the others' 130. | 5 of 27 | A new primary starts at its share as a standby. None of 28 runs then had a silence over 0.82 s. |
+| Six standbys took over on 280 Mbit/s, and the last of them got 5 replies a second to the others' 130. | 5 of 27 | A new primary starts at half its share as a standby. |
+| After a long patience, the witness restored while the standby was about to take over. | 3 seen | The standby keeps a head start of 750 ms. |
 | One short dip in a share of 5.5 MB/s made it `unprotected` for a second. | 9 of 24 | The replica counts arrears, as the primary does. |
+
+I put the starved standby down to losses in TCP's slow start, and started it at its whole share. That left 1 of 9 runs over a second, with a queue too deep to lose anything.
+The trace showed 6.6 kB in each round trip. That fits TCP small queues: Linux lets a socket keep two buffers in a local queue, and makes them large only if the connection has seen a
+short round trip. I did not confirm that in the kernel. At half the share the queue can empty, and none of 21 runs had a silence over 0.66 s.
 
 For the program, a small send buffer would have capped fast resyncs too, and TCP's delay-based congestion controls are not on every machine.
 

@@ -236,3 +236,8 @@ A switchover is given up after 500 ms, even while its backlog is still crossing 
 
 `test_a_guest_behind_a_slow_link_is_not_protected` passed on 0.3.0, because 0.5 MB/s jams a link. Two cases at 2.5 MB/s were added, and 0.3.0 fails both.
 `SmallShare.OfAWideLinkIsNotSlow` held only because no simulated replica reported its share. It now checks both that and the report.
+
+## Shares on a link that drops packets
+
+Commit 45f7f94 changes `enough-share-measured-*` with a 5 ms queue, and was read by the product's author, who did not write it. It newly allows `unprotected` while the clients' own record shows
+that guest 100 ms behind 4 MB/s, and `throttled` blaming the standby. Both follow the manual, and the first errs on the safe side. The demands on replies, failovers and the pause are unchanged.

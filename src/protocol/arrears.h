@@ -22,16 +22,20 @@ class Arrears {
     add(waits_for_link ? std::min(passed, kLease) : -passed / kForgetting);
   }
   void on_stored(uint64_t bytes) { add(-from_seconds(static_cast<double>(bytes) / kSlowLinkRate)); }
-  bool show_slow_link() const { return time_ >= kTelling; }
+  bool show_slow_link() const { return is_slow_; }
 
  private:
   static constexpr Duration kTelling = 100ms;
-  static constexpr Duration kMost = 500ms;
+  static constexpr Duration kMost = 400ms;
   static constexpr int kForgetting = 4;
 
-  void add(Duration more) { time_ = std::clamp<Duration>(time_ + more, 0ns, kMost); }
+  void add(Duration more) {
+    time_ = std::clamp<Duration>(time_ + more, 0ns, kMost);
+    is_slow_ = is_slow_ ? time_ > 0ns : time_ >= kTelling;
+  }
 
   Duration time_{};
+  bool is_slow_ = false;
   Time last_ack_{};
 };
 

@@ -14,10 +14,11 @@ Follower::Follower(Network& network, Member member, Index held, Time now)
   network.connect(member_);
 }
 
-// When several standbys on a short link take over together, the first would fill its queue, and TCP leave the
-// last almost nothing. The replicas take a second or two to measure that link.
+// When several standbys on a short link take over together, its queue must empty once: Linux gives a
+// connection that has only ever seen a queue a few segments in each round trip. The replicas take a second or
+// two to measure that link.
 void Follower::start_at(uint64_t bytes_per_second, Time now) {
-  first_rate_ = std::max(kSlowLinkRate, static_cast<double>(bytes_per_second));
+  first_rate_ = std::max(kSlowLinkRate, static_cast<double>(bytes_per_second)) / 2;
   started_ = now;
 }
 
@@ -67,7 +68,8 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
 // The round trip of a few bytes says nothing about its rate, and the replica judges its credit itself.
 bool Follower::waits_for_link(const Log& log, Time now) const {
   const bool window_binds = allowance_.limit() == Allowance::Limit::kWindow || now - window_shut_ < kLease;
-  return window_binds && next_ > held_ && log.bytes_between(held_, next_ - 1) >= kLeastWindowBytes;
+  const uint64_t in_flight = next_ > held_ ? log.bytes_between(held_, next_ - 1) : 0;
+  return in_flight >= (window_binds ? kLeastWindowBytes : kMinWindowBytes);
 }
 
 void Follower::on_opened(const Opened& opened, const Log& log) {
