@@ -616,3 +616,31 @@ All 23 `unprotected` samples fell in such spells, which covered 0 to 30% of each
 The records were judged again, but no scenario was run again.
 
 `slow-switchover` still fails on any refusal, though the changelog now allows one in a moment of `holding`. It met none here.
+
+## The check on 36e81b9
+
+A model ran the whole check once on one 32-vCPU machine, with disks in memory, seed 73019 and upgrades from 0.3.0. All 132 scenarios passed, with 1,871,782 replies, and the
+judge caught all 27 forgeries. The longest wait where 1 s is promised was 0.62 s. So was the longest silence in 35 losses at `protected` in or after a shortage.
+
+No promise was broken, but two passed records contradict the manual. No scenario was changed or run again. Separate machines were not available, so their last run is the one on 025ccdf.
+Also not covered: that `ccr create` waits, and that a resync ends when the old replica recovers.
+
+### A witness still goes before a live standby
+
+Twice in 11 deaths at `unprotected` during a shortage, both in `full-and-lost-standby-primary`. The standby's link had 40 Mbit/s, with a queue of 500 ms for a frozen primary and of 100 ms for one
+without power. Each time the restore began 1.54 s after the fault, and the standby, which logged nothing, was dropped as too old. Clients heard nothing for 1.66 s, and lost nothing. The machine had no stall.
+
+No pause is promised in that state. But R4 and the changelog say that the standby goes first, and a large image takes far longer to read. It looks as if only the standby saw the queue, so that it
+waited 2 s more and the witness did not. The judge does not ask which copy took over.
+
+### The last guest to take over can still be starved
+
+In `small-share-given-primary`: 100 Mbit/s, a queue of 100 ms, and a frozen primary. All six guests took over within 0.23 s. From 0.25 s until the link was widened at 2 s, five answered 158 to 186 requests each.
+The last to take over answered 37, with `witness h3 takes epochs too slowly`. The longest silence was 0.74 s, and the state had been `unprotected`, so promise 6 holds. The changelog's line that standbys share a link fairly from the start does not.
+
+The other three failovers of six guests were even. Two of them were at `protected`, with silences of 0.44 and 0.37 s. The last round saw starvation in three of nine runs with `--uplink`, so one even run does not show that it is gone there.
+
+### No slow share was `protected`
+
+At 2 MB/s a guest, the last `protected` sample came 0.13 s into the surge. All three runs drew a queue of 100 ms, so the last round's case, with 5 ms, was not met. Two single guests behind a queue of 2 ms stayed
+`protected` for over a second while their replies were 100 ms behind 4 MB/s. Both ran at close to that rate, where the manual allows either state.
