@@ -40,7 +40,6 @@ Each of these failed in a few runs of a hundred, and so had passed single runs o
 | A witness that was lost on a link of 70 Mbit/s cost 2.5 s. The queue stood near the lease. | 1 of 44 | While echoes come late, no rate is enough for `protected`. |
 | An idle workload failed over onto a link of 4 Mbit/s, and sending its program to the next standby stopped replies for 1.7 s. | 7 of 12 | Bulk transfers [ramp](../docs/architecture.md#a-slow-link). |
 | Six standbys took over on 280 Mbit/s, and the last of them got 5 replies a second to the others' 130. | 5 of 27 | A new primary starts at half its share as a standby. |
-| After a long patience, the witness restored while the standby was about to take over. | 3 seen | The standby keeps a head start of 750 ms. |
 | One short dip in a share of 5.5 MB/s made it `unprotected` for a second. | 9 of 24 | The replica counts arrears, as the primary does. |
 
 I put the starved standby down to losses in TCP's slow start, and started it at its whole share. That left 1 of 9 runs over a second, with a queue too deep to lose anything.
@@ -66,3 +65,8 @@ The ring holds two epochs' worth, so the feed doubles with each epoch once the l
 
 A host that dies within a round trip of a queue's forming cannot be told from one that lives behind that queue. Patience wins there, because the shortage alone is
 the likelier fault. The manual lists it among promise 6's assumptions.
+
+If only the standby has seen such a queue, the witness's 1.5 s run out first, and it restores although the standby lives. That happened in 2 of 11 deaths at `unprotected`, and loses nothing.
+I first had the standby answer "wait" for longer, which changed nothing, since a restore asks only the witness. The witness would have to hear of the standby's patience.
+
+On a share of 2 MB/s, which is `unprotected`, the last standby to take over can still get a fifth of the others' rate: half of the least rate that it assumes is its whole share.

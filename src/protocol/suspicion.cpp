@@ -155,10 +155,7 @@ bool Suspicion::hears_primary(PeerId asker, const Ask& ask, Time now) const {
   // A witness's "no" is an invitation, so it must know the term. A standby's only gives way, which one that
   // cannot read the record must do too.
   const bool is_behind = context_.self.role == Role::kWitness && ask.term > record.term;
-  // A standby that has been patient still goes first (R4).
-  const Duration head_start =
-      context_.self.role == Role::kStandby ? kRestoreAfter - kTakeOverAloneAfter : 0ns;
-  return is_behind || ask.term < record.term || verdict(now - head_start).empty();
+  return is_behind || ask.term < record.term || verdict(now).empty();
 }
 
 }  // namespace ccr::protocol
