@@ -103,3 +103,14 @@ in turn with two of those. So the target is missed on this machine. That was not
 A later profile, on a slower day, had the matchers at 2.0 ms alone and 7.4 beside noise. The link is not the cause: noise at 200 MB/s each, which takes two thirds of it,
 already gave 4.4 ms. The machine was at 24 busy cores of 30, where [the tick](tick.md) lengthens. The largest part, 4.9 cores, was the dense witnesses' merges, and over
 half of that was tmpfs reading, allocating and freeing pages. Running merges as `SCHED_IDLE`, so that the kernel counts their cores as free, gave 9.9, 9.6 and 9.9 ms in turn with 8.6, 12.5 and 9.5.
+
+## Version 0.2.0 at half scale, with the machine fast
+
+| Case | Result |
+|---|---|
+| `records` | Every guest dirtied 300 MB/s unthrottled, on 71% of the link, with at most 0.34 core of encoding. |
+| `noise` | 95.8% of the link used, shares within 0.1%, memory flat. From a guest's send to its client the p99 was 20 ms, and a client's own wait 35 ms. |
+| `witnesses` | No matcher was throttled, and their p99 was 3.5 ms. Shares were within 0.4%. |
+| `neighbours` | The matchers' p99 was 1.46 ms alone, and 2.75 ms beside noise that took 96% of the link. |
+| `drop` | `protected` throughout. Latency was back 0.9 s after the link. Matchers waited 51 ms at most, and record guests 309 ms. |
+| `fill-rack` | Ten matchers of 1 GiB had a new standby in 4.4 s, where their raw bytes would take 7.6 s. Five had a new witness in 0.7 s. |
