@@ -644,3 +644,34 @@ The other three failovers of six guests were even. Two of them were at `protecte
 
 At 2 MB/s a guest, the last `protected` sample came 0.13 s into the surge. All three runs drew a queue of 100 ms, so the last round's case, with 5 ms, was not met. Two single guests behind a queue of 2 ms stayed
 `protected` for over a second while their replies were 100 ms behind 4 MB/s. Both ran at close to that rate, where the manual allows either state.
+
+## The check on 3c9b906
+
+A model ran the whole check once on one 32-vCPU machine, with disks in memory, seed 8317 and upgrades from 0.3.0. Of 132 scenarios 130 passed, with 1,870,104 replies in all, and the judge
+caught all 27 forgeries. The longest wait where 1 s is promised was 0.61 s. The longest silence in 31 losses at `protected` in or after a shortage was 0.62 s.
+
+None of the six promises was broken. No scenario was changed or run again. Separate machines were again not available, so their last run is still the one on 025ccdf.
+
+### Two failures that the manual allows
+
+| Scenario | What happened | The manual |
+|---|---|---|
+| `slow-switchover-primary`, 20 Mbit/s with a queue of 500 ms | The switchover was refused with `waiting for standby h2`. Status had said `holding` four times in the 2 s before. | A switchover is refused in a moment of `holding`. |
+| `small-share-measured-primary`, 100 Mbit/s with a queue of 20 ms | One of six guests was `protected` from 4.2 to 5.9 s into the surge. It ran at 4.3 to 4.6 MB/s until its backlog was gone, while two others fell to about 1 MB/s or less. | A guest at close to 4 MB/s may show either state. The scenario assumes even shares of 2 MB/s. |
+
+### After etcd returns, the witness can go before a live standby
+
+`etcd-down` passed, but contradicts R4. The primary was killed while etcd was down, on wide links. 3.98 s after the hosts reached etcd again, a spare host restored from the witness. The standby
+was alive and in sync, and stayed the standby. Nothing was lost, and the pause was 7.33 s.
+
+The manual allows 4 s after etcd is back, and a large image would take longer to read. It lets the witness go first only on a link that shrinks. This is not new: five of the seven
+records kept from earlier rounds show it too. The judge does not ask which copy took over.
+
+The witness also went first in 2 of 13 deaths of a primary that was not `protected` in a shortage, with silences of 2.68 and 1.77 s. Both were in `short-and-lost-primary-primary`, and the manual now allows them.
+
+### Guests are still starved after a takeover on a small share
+
+Both failovers of six guests on 100 Mbit/s were uneven, counting replies from 0.25 to 2 s after the fault. With `--uplink`, the last two to take over answered 25 and 40 requests, and the others 175 to 254.
+Without it, the first answered 297, and the others 22 to 93. The longest silences were 1.01 and 0.88 s. The state had been `unprotected`, apart from the one guest above, which was the one served best, so promise 6 holds.
+
+Two runs cannot measure the changelog's "far less often starved", but neither supports it. The two failovers on larger shares were even.
