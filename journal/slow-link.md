@@ -41,6 +41,10 @@ Each of these failed in a few runs of a hundred, and so had passed single runs o
 | An idle workload failed over onto a link of 4 Mbit/s, and sending its program to the next standby stopped replies for 1.7 s. | 7 of 12 | Bulk transfers [ramp](../docs/architecture.md#a-slow-link). |
 | Six standbys took over on 280 Mbit/s, and the last of them got 5 replies a second to the others' 130. | 5 of 27 | A new primary starts at half its share as a standby. |
 | One short dip in a share of 5.5 MB/s made it `unprotected` for a second. | 9 of 24 | The replica counts arrears, as the primary does. |
+| A slow link to the witness was often `protected`, because it answered just while writing the entry ahead of the heartbeat. | 8 of 24 | The answer before that one counts too. |
+| On a link that drops packets, a share of 2 MB/s was `protected` again after one burst. | 3 of 12 | The state lasts until all arrears are made up, and 128 KiB in flight count as waiting. |
+| A switchover on a link of 0.55 MB/s was given up while its last epochs still crossed, in the simulator. | 4 of 4 | Its 500 ms run from the last release, for 4 s at most. |
+| A resync of over 10 s was ended again and again, in the simulator. | 7 to 16 resyncs in 120 s | The 10 s are judged by when it began. |
 
 I put the starved standby down to losses in TCP's slow start, and started it at its whole share. That left 1 of 9 runs over a second, with a queue too deep to lose anything.
 The trace showed 6.6 kB in each round trip. That fits TCP small queues: Linux lets a socket keep two buffers in a local queue, and makes them large only if the connection has seen a
@@ -59,7 +63,7 @@ relaxed for that. The backlog now stays outside the guest's ring while a link is
 | While the link is short | 92 of 192. Whenever it briefly was not, each gateway's whole backlog went in, one after the other. |
 | From then until the backlog is fed | 0 of 96 |
 
-The ring holds two epochs' worth, so the feed doubles with each epoch once the link is back. With fixed epochs of 200 ms that took 1.7 s in the simulator, so those take no turns.
+One later run of 12 had a silence of 5.18 s, and the least that the ring holds went from 8 reads to 4. Otherwise the ring holds two epochs' worth, so the feed doubles with each epoch once the link is back. With fixed epochs of 200 ms that took 1.7 s in the simulator, so those take no turns.
 
 ## What remains
 
