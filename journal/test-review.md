@@ -239,5 +239,12 @@ A switchover is given up after 500 ms, even while its backlog is still crossing 
 
 ## Shares on a link that drops packets
 
-Commit 45f7f94 changes `enough-share-measured-*` with a 5 ms queue, and was read by the product's author, who did not write it. It newly allows `unprotected` while the clients' own record shows
-that guest 100 ms behind 4 MB/s, and `throttled` blaming the standby. Both follow the manual, and the first errs on the safe side. The demands on replies, failovers and the pause are unchanged.
+These were read, not run, by a checker who made none of them.
+
+| Commit | Verdict |
+|---|---|
+| 49c7e4d | Two demands were reversed with the manual, and the new ones are as strict. But a host that is lost on a share of 2 MB/s is no longer `protected`, so only the limit of 15 s holds there, not that of 1 s. No scenario has shares of 4 to 5 MB/s. |
+| 45f7f94 | **Weaker, and withdrawn.** With a 5 ms queue and no `--uplink`, it excused `unprotected` whenever replies lagged, for any cause and for any time, and let `throttled` blame the standby. The product's author had passed it. The checks of 36e81b9 and 3c9b906 ran with it. |
+| 025ccdf | It deleted the unit test of the momentary share along with that rule. `Arrears` has unit tests, but only the black-box check covers its use in `SharedLink`. |
+
+With the demand restored, `enough-share-measured-primary` failed 4 of 5 runs that drew the 5 ms queue.

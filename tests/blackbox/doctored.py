@@ -157,10 +157,10 @@ def replica_replaced(lines):
     later_reports(lines)[0]["witness"] = "h5"
 
 
-def throughout(lines, protected, lossy_noise=None):
+def throughout(lines, protected):
     since, until = lines["status"][0]["t"], lines["status"][-1]["t"]
     span = {"t": until, "since": since, "protected": protected, "full": "standby h2"}
-    lines["marks"].append({"event": "throughout", "lossy_noise": lossy_noise, **span})
+    lines["marks"].append({"event": "throughout", **span})
 
 
 @breaks("slow is not protected")
@@ -181,18 +181,6 @@ def unprotected_once_on_a_share(lines):
 def wrong_link_named(lines):
     throughout(lines, protected=True)
     later_reports(lines)[0]["throttled"] = "the link to witness h3 is full"
-
-
-@breaks("a share is protected")
-def called_slow_though_replies_keep_up(lines):
-    throughout(lines, protected=True, lossy_noise=57344)
-    later_reports(lines)[0].update(state="unprotected", reason="the link to standby h2 is full")
-
-
-@breaks("the link is named")
-def wrong_replica_blamed_on_a_lossy_link(lines):
-    throughout(lines, protected=True, lossy_noise=57344)
-    later_reports(lines)[0]["throttled"] = "witness h3 takes epochs too slowly"
 
 
 @breaks("served")

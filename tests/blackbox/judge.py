@@ -14,7 +14,6 @@ import record
 ROLES = ("primary", "standby", "witness")
 NOTICE_S = 0.25  # `protected` may outlive a host by this much
 LONG_S = 1.0  # each longer wait is listed, allowed or not
-SLOW_RATE, SLOW_LAG_S = 4e6, 0.1  # a link is slow once it is this far behind this many bytes a second
 
 Reply = namedtuple("Reply", "serial clock ticks previous link block writer found left sent got")
 
@@ -183,43 +182,20 @@ class Judge:
             }
             self.require(len(seen) <= 1, "replicas are kept", (workload, phase["what"], seen))
 
-    def slow_spells(self, workload, noise):
-        """Yields each time from when the replies fell too far behind SLOW_RATE until they made that up."""
-        changes = [(t, step) for r in self.replies[workload] for t, step in ((r.sent, 1), (r.got, -1))]
-        waiting, lag, since = 0, 0, None
-        for (before, step), (now, next_step) in pairwise(sorted(changes)):
-            waiting += step
-            lag += now - before if waiting else 0
-            if since is None and lag >= SLOW_LAG_S:
-                since = now - (lag - SLOW_LAG_S)
-            if next_step < 0:
-                lag = max(0, lag - noise / SLOW_RATE)
-            if since is not None and not lag:
-                yield since, now
-                since = None
-        if since is not None:
-            yield since, math.inf
-
     def states(self, workload, span):
         reports = [
-            {**each, "asked": line["asked"], "t": line["t"]}
+            {**each, "t": line["t"]}
             for line in self.lines["status"]
             if span["since"] <= line["asked"] and line["t"] <= span["t"]
             for each in line["workloads"]
             if each["name"] == workload
         ]
         promise = "a share is protected" if span["protected"] else "slow is not protected"
-        noise, full = span.get("lossy_noise"), f"the link to ({span['full']}) is full"
-        spells = list(self.slow_spells(workload, noise)) if noise else []
         for report in reports:
             detail = [report[key] for key in ("t", "name", "state", "reason", "throttled")]
-            called_slow = report["state"] == "unprotected" and re.match(full, report["reason"])
-            if called_slow and any(start <= report["t"] and report["asked"] <= end for start, end in spells):
-                continue
             self.require((report["state"] == "protected") == span["protected"], promise, detail)
         said = {report["throttled" if span["protected"] else "reason"] for report in reports}
-        cause = f"{full}|({span['full']}) takes epochs too slowly" if noise else full
-        named = any(re.search(cause, text) for text in said)
+        named = any(re.search(f"the link to ({span['full']}) is full", text) for text in said)
         self.require(named, "the link is named", (workload, span, said))
 
     def verdict(self):

@@ -43,15 +43,12 @@ class Marks(Writer):
         self("demand", silence=silence, kept=kept, prompt=list(prompt))
 
     @contextlib.contextmanager
-    def throughout(self, protected, full, lossy_noise=None):
+    def throughout(self, protected, full):
         """Status must say `protected` of every workload all the while, or of none at any time. At least
-        once it must also say that "the link to `full`" is full, where `full` is a regular expression.
-
-        `lossy_noise` is the bytes that a request writes, given if the link drops packets before a queue
-        shows. Status may then blame the replica, and may call the link slow while the replies show it."""
+        once it must also say that "the link to `full`" is full, where `full` is a regular expression."""
         since = time.time()
         yield
-        self("throughout", since=since, protected=protected, full=full, lossy_noise=lossy_noise)
+        self("throughout", since=since, protected=protected, full=full)
 
     def expect(self, what, held, detail=""):
         self("expect", what=what, held=bool(held), detail=detail)

@@ -11,7 +11,6 @@ from scenarios import LONGER_S, ONE, WAYS, answer_to, connect, holders, scenario
 from shortages import ENTRY_S, SILENT_WAYS, begin_shortage, state_within
 
 HEAVY = 24576  # bytes of noise in a request: about 200 Mbit/s to each replica
-SHARE_NOISE = 57344  # each of six guests then wants 9.5 MB/s
 SHOW_S = 1  # entries fall 100 ms behind 4 MB/s within 0.3 s at 20 Mbit/s; the rest is for filling queues
 RETURN_S = 3  # a jam outlasts its cause by 2 s, and a slow link by 1.6 s; the rest is for the backlog
 SERVING = ("protected", "unprotected")
@@ -107,11 +106,10 @@ def share(lab, rates, uplink, lost, protected):
     (victim,) = holders(lab, [lost])
     queue, rate = dice.choice(["5ms", "20ms", "100ms"]), dice.choice(rates)
     begin_shortage(lab, f"six guests on {rate}, {uplink}, with a queue of {queue}")
-    lossy = protected and uplink == "measured" and queue == "5ms"
     lab.narrow("h2", rate, queue)
     with lab.surge():
         sleep(2 + RETURN_S if protected and uplink == "measured" else SHOW_S)  # measuring takes up to 2 s
-        with lab.mark.throughout(protected, "standby h2", lossy_noise=SHARE_NOISE if lossy else None):
+        with lab.mark.throughout(protected=protected, full="standby h2"):
             sleep(4)
         lose(lab, lost, victim, dice.choice(SILENT_WAYS), state_within(lab, 1))
     lab.widen("h2")
@@ -125,10 +123,10 @@ def small_share(lab, uplink, lost):
     share(lab, ["100mbit"], uplink, lost, protected=False)
 
 
-@scenario(("given", "primary"), ("given", "witness"), **SIX, noise=SHARE_NOISE, uplink="280Mbit")
-@scenario(("measured", "primary"), **SIX, noise=SHARE_NOISE)
+@scenario(("given", "primary"), ("given", "witness"), **SIX, noise=57344, uplink="280Mbit")
+@scenario(("measured", "primary"), **SIX, noise=57344)
 def enough_share(lab, uplink, lost):
-    """Each guest wants 9.5 MB/s and gets 5 to 8, so all stay protected unless lost packets stall one."""
+    """Each guest wants 9.5 MB/s and gets 5 to 8, so all stay protected."""
     rates = ["280mbit"] if uplink == "given" else ["280mbit", "340mbit", "400mbit"]
     share(lab, rates, uplink, lost, protected=True)
 
