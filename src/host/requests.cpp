@@ -138,7 +138,16 @@ Result<> Requests::with_primary(protocol::WorkloadId workload,
 }
 
 Result<> Requests::switchover(protocol::WorkloadId workload) {
-  return with_primary(workload, [](protocol::Primary& primary) { return primary.switch_over(Clock::now()); });
+  for (const Time limit = Clock::now() + protocol::kSwitchoverWait;;) {
+    bool holds = false;
+    Result<> asked = with_primary(workload, [&](protocol::Primary& primary) {
+      const Time now = Clock::now();
+      holds = primary.status(now).state == protocol::Status::State::kHolding;
+      return primary.switch_over(now);
+    });
+    if (!holds || Clock::now() >= limit) return asked;
+    std::this_thread::sleep_for(protocol::kRetryInterval);
+  }
 }
 
 Result<> Requests::replace(protocol::WorkloadId workload, Role role, const std::string& target) {

@@ -80,7 +80,8 @@ struct Refusal {
   auto fields() { return std::tie(term, cause, reason); }
 };
 
-// Would-be primary to any copy: do you hear a primary in this term or a later one? It also tests a link.
+// Would-be primary to any copy: do you hear a primary in this term or a later one? A standby also says so if
+// it can take over itself. It also tests a link.
 struct Ask {
   Term term = 0;
   auto fields() { return std::tie(term); }

@@ -127,7 +127,7 @@ void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Ti
                        ask.term < replica_->term() || suspicion_->hears_primary(from, ask, now);
                    context_.network.send(from, lane, Answer{ask.term, hears});
                  },
-                 [&](const Answer& answer) { suspicion_->on_answer(from, answer); },
+                 [&](const Answer& answer) { suspicion_->on_answer(from, answer, now); },
                  [&](const Hello& hello) { on_hello(from, hello, now); },
                  [](const auto&) {},
              },
@@ -280,7 +280,7 @@ void Node::take_over(Time now) {
     takeover_cause_ = std::move(verdict);
     return keeper_.propose(taken_over(current, self_), now);
   }
-  if (placing_ || now < next_restore_) return;
+  if (placing_ || now < next_restore_ || suspicion_->gives_way_to_standby(now)) return;
   // A restore deposes a primary that may be well, so first see that this disk and etcd still work.
   const Time attempt = std::max(next_restore_, suspicion_->heard());
   if (std::exchange(disk_tested_for_, attempt) != attempt) replica_->test_storage();

@@ -21,6 +21,7 @@ void Suspicion::hear(const Heartbeat& heartbeat, Time now) {
   if (heartbeat.stuck) return;
   heard_ = now;
   sees_queue_ = gone_ = witness_agrees_ = witness_answered_ = false;
+  first_chance_.reset();
   yielded_ = heartbeat.yield;
 }
 
@@ -38,15 +39,18 @@ void Suspicion::on_new_term(Time now) {
   pulse_stamp_ = 0;
   heard_ = now;
   congestion_ = {};
+  first_chance_.reset();
   sees_queue_ = probing_ = gone_ = yielded_ = witness_agrees_ = witness_answered_ = false;
 }
 
-void Suspicion::on_answer(PeerId from, const Answer& answer) {
+void Suspicion::on_answer(PeerId from, const Answer& answer, Time now) {
   const Record& record = context_.record();
   witness_check_.on_answer(from);
   if (answer.term != record.term) return;
   if (from == record.primary.id) {
     probing_ = false;
+  } else if (context_.self.role == Role::kWitness) {
+    standby_goes_first_until_ = answer.hears_primary ? now + kRestoreAfter : now;
   } else {
     witness_answered_ = true;
     witness_agrees_ = !answer.hears_primary;
@@ -74,6 +78,21 @@ void Suspicion::check_witness(Time now) {
   const CopyId before = witness_check_.target();
   witness_check_.tick(context_.network, context_.record(), now);
   if (witness_check_.target() != before) context_.network.disconnect(before);
+}
+
+// The question goes over the link that the standby keeps to its witness.
+void Suspicion::check_standby(Time now) {
+  if (context_.keeper.is_in_doubt(now)) first_chance_.reset();
+  const Member* standby = context_.record().replica(Role::kStandby);
+  if (standby == nullptr || now < next_question_) return;
+  next_question_ = now + kReopenAfter;
+  context_.network.send(standby->id, Lane::kProbe, Ask{context_.record().term});
+}
+
+// The standby may be slower because it has seen a queue, or has found etcd again later.
+bool Suspicion::gives_way_to_standby(Time now) {
+  first_chance_ = first_chance_.value_or(now);
+  return now < std::min(standby_goes_first_until_, *first_chance_ + kObjectionTime);
 }
 
 void Suspicion::look_for_queue(Time now) {
@@ -109,6 +128,7 @@ Time Suspicion::tick(Time now) {
   const Member* witness = context_.record().replica(Role::kWitness);
   const bool relies_on_witness = context_.self.role == Role::kStandby && witness != nullptr;
   if (relies_on_witness) check_witness(now);
+  if (context_.self.role == Role::kWitness && silence >= kTakeOverAfter) check_standby(now);
   if (silence >= kCountPacketsAfter && silence < kTakeOverAloneAfter) {
     look_for_queue(now);
   }
@@ -148,14 +168,15 @@ std::string Suspicion::verdict(Time now) const {
 
 bool Suspicion::hears_primary(PeerId asker, const Ask& ask, Time now) const {
   const Record& record = context_.record();
-  // A queue may hold only packets for this host, and the asker then has no sign of it.
+  // To a witness, "yes" means that the standby goes first.
+  if (context_.self.role == Role::kStandby)
+    return verdict(now).empty() || context_.keeper.read_since(now - kRestoreAfter);
+  // To a host that would restore, "no" is an invitation.
+  if (!record.has_replica(asker)) return ask.term != record.term || verdict(now).empty();
+  // A queue may hold only packets for this host, and the standby then has no sign of it.
   const Duration lately = sees_queue_ && !congestion_.is_stuck() ? congestion_.patience()
                                                                  : kAskWitnessAfter - 2 * kHeartbeatInterval;
-  if (record.has_replica(asker)) return !gone_ && now - heard_ < lately;
-  // A witness's "no" is an invitation, so it must know the term. A standby's only gives way, which one that
-  // cannot read the record must do too.
-  const bool is_behind = context_.self.role == Role::kWitness && ask.term > record.term;
-  return is_behind || ask.term < record.term || verdict(now).empty();
+  return !gone_ && now - heard_ < lately;
 }
 
 }  // namespace ccr::protocol

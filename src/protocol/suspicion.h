@@ -16,13 +16,14 @@ class Suspicion {
   void on_heartbeat(const Heartbeat& heartbeat, Time now);
   bool on_pulse(const Pulse& pulse, Time now);  // false if a later one has come, or this one already
   void on_new_term(Time now);
-  void on_answer(PeerId from, const Answer& answer);
+  void on_answer(PeerId from, const Answer& answer, Time now);
   void on_link_lost(PeerId peer, Lane lane, Loss loss);
   void forgive(Duration stall);
   Time tick(Time now);
 
   std::string verdict(Time now) const;  // why the primary counts as failed, or empty
   bool hears_primary(PeerId asker, const Ask& ask, Time now) const;
+  bool gives_way_to_standby(Time now);  // call it whenever this witness could begin a restore
   bool hears_nothing() const { return !gone_ && !yielded_; }
   bool hears_witness() const { return witness_answered_; }  // since the primary fell silent
   // kReady, unless a standby has lately failed to reach what a quick takeover needs.
@@ -36,6 +37,7 @@ class Suspicion {
   void look_for_queue(Time now);
   void excuse_itself(Time now);
   void check_witness(Time now);
+  void check_standby(Time now);
 
   Context context_;
   Time heard_;
@@ -50,6 +52,8 @@ class Suspicion {
   bool yielded_ = false;
   bool witness_agrees_ = false;
   bool witness_answered_ = false;
+  Time standby_goes_first_until_{};
+  std::optional<Time> first_chance_;  // of a restore, in this silence
   ReachCheck witness_check_{Role::kWitness, Lane::kProbe};
 };
 

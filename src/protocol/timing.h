@@ -17,7 +17,7 @@ inline constexpr Duration kLeaseOutwait = 66ms;  // allows for clocks that run a
 inline constexpr Duration kAskWitnessAfter = 150ms;
 inline constexpr Duration kTakeOverAfter = 200ms;       // if the witness hears nothing either
 inline constexpr Duration kTakeOverAloneAfter = 750ms;  // a live primary has dropped its standby by then
-inline constexpr Duration kRestoreAfter = 1500ms;       // the standby has had its turn by then
+inline constexpr Duration kRestoreAfter = 1500ms;       // unless the standby answers for itself
 
 inline constexpr Duration kUsualDelay = 25ms;  // a busy machine adds this much to a message
 inline constexpr Duration kReprieve = 2s;  // more silence is allowed after a message too late for the lease
@@ -34,6 +34,7 @@ inline constexpr Duration kStuckAfter = 1s;    // a primary that cannot serve fo
 inline constexpr Duration kDeafAfter = 400ms;  // so does one that hears no replica
 inline constexpr Duration kOutOfReachAfter = 600ms;  // or no gateway, while one is looking for it
 inline constexpr Duration kDiscardAfter = 3s;
+inline constexpr Duration kSwitchoverWait = 2s;  // for a moment of `holding` to pass
 inline constexpr Duration kSwitchoverLimit = 500ms;
 inline constexpr Duration kSlowSwitchoverLimit = 4s;  // while a slow link still carries the last entries
 

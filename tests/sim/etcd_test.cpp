@@ -81,6 +81,28 @@ TEST_P(EtcdTrouble, AFailoverJustAfterAnOutageOfEtcdIsQuick) {
   EXPECT_LT(cluster.longest_wait, 500ms);
 }
 
+TEST_P(EtcdTrouble, TheStandbyGoesFirstThoughItFindsEtcdAgainLater) {
+  const CopyId successor = cluster.holder(Role::kStandby)->id();
+  cluster.etcd.machine.powered = false;
+  cluster.power_off(primary->machine);
+  world.run_for(10s);
+  cut(standby->machine, cluster.etcd.machine);
+  cluster.etcd.machine.powered = true;
+  world.run_for(1s);
+  standby->machine.cut_off.clear();
+  cluster.etcd.machine.cut_off.clear();
+  world.run_for(7s);
+  EXPECT_EQ(record().primary.id, successor);
+}
+
+TEST_P(EtcdTrouble, AWitnessDoesNotWaitForAStandbyThatHasLostEtcd) {
+  const CopyId restore = cluster.new_id() + 1;
+  cut(standby->machine, cluster.etcd.machine);
+  cluster.power_off(primary->machine);
+  world.run_for(kRestoreAfter + 400ms);
+  EXPECT_NE(cluster.find(restore), nullptr);
+}
+
 TEST_P(EtcdTrouble, AGatewayThatStartsFromARecoveredRecordSurvivesItsLoss) {
   Machine& gateway = cluster.gateway_machines.front();
   cluster.kill(gateway);

@@ -86,6 +86,24 @@ TEST_P(Queue, APrimaryThatDiesBehindOneIsStillReplaced) {
   EXPECT_EQ(record().term, 2);
 }
 
+TEST_P(Queue, AStandbyThatAloneHasSeenOneStillGoesFirst) {
+  const CopyId successor = cluster.holder(Role::kStandby)->id();
+  jam(*standby, 1s);
+  cluster.power_off(primary->machine);
+  world.run_for(3s);
+  EXPECT_EQ(record().primary.id, successor);
+}
+
+TEST_P(Queue, TheWitnessRestoresIfThatStandbyDiesToo) {
+  jam(*standby, 1s);
+  cluster.power_off(primary->machine);
+  world.run_for(1s);
+  ASSERT_EQ(record().term, 1);
+  cluster.power_off(standby->machine);
+  world.run_for(kRestoreAfter + 400ms);
+  EXPECT_EQ(record().term, 2);
+}
+
 TEST_P(Queue, AFailoverIsQuickAsSoonAsProtectionIsClaimed) {
   jam(*primary, 1500ms);
   step_until([&] { return status().state == Status::State::kProtected; });
