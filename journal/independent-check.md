@@ -675,3 +675,46 @@ Both failovers of six guests on 100 Mbit/s were uneven, counting replies from 0.
 Without it, the first answered 297, and the others 22 to 93. The longest silences were 1.01 and 0.88 s. The state had been `unprotected`, apart from the one guest above, which was the one served best, so promise 6 holds.
 
 Two runs cannot measure the changelog's "far less often starved", but neither supports it. The two failovers on larger shares were even.
+
+## Demands for R4, fair shares and switchovers
+
+A model added six findings, twelve scenarios and five forgeries, from the design, the manual and a statement of the coming rule for R4. No earlier demand changed. The judge catches
+all 30 forgeries. All runs were on one 32-vCPU machine, with disks in memory and six or seven clusters at once. The whole check was not run.
+
+| Finding | Scenarios | Runs failed on 0.3.1 | On bce5a0c |
+|---|---|---|---|
+| the standby goes first | `etcd-down` | 1 of 1 | 0 of 1 |
+| | `standby-behind-a-queue-lives` | 4 of 6, in 7 of 24 deaths | 0 of 6. In 3 of 24 deaths the standby took 2.6 s, and the witness waited. |
+| | `short-and-lost-primary-primary` | 0 of 1 | Not run |
+| the witness waits | `awaited-standby-*` | 4 of 4 | 0 of 8 |
+| the witness still restores | `awaited-standby-*` | It had restored too early to tell | 0 of 8. The pause was 9.3 to 10.1 s, of 13 allowed. |
+| | `standby-loses-etcd-as-primary-is-*` | 0 of 2 | 0 of 4 |
+| served, protected again | `standby-behind-a-queue-dies` | 0 of 1 | 0 of 3 |
+| shares are fair | `small-share-*-primary` | 8 of 12: 3 of 6 with `--uplink`, and 5 of 6 without | 2 of 2 |
+| | `enough-share-*-primary` | 0 of 12 | Not run |
+| a switchover needs both replicas | `switchover-without-*` | 0 of 2 | 0 of 4 |
+| a switchover outwaits holding | `switchover-while-holding-for-*` | 2 of 2, in all 6 tries | 0 of 4 |
+
+`standby-behind-a-queue` first narrowed the link for 0.1 to 0.8 s, and the witness of 0.3.1 went first in only 3 of 28 deaths, all after 0.67 s or more. It now narrows it for 0.7 to 2.3 s. The
+table's row for `lives` counts only those runs. The row for `dies` includes one earlier run on each version.
+
+### Which copy took over
+
+The judge reads the cause of each failover from status, so it misses a restored primary that dies before a sample shows it. Against `ccr events`, that was 28 restores in the kept records, all in
+scenarios that kill every host. Any fault of the standby since the last `protected` sample excuses a restore, even one that has healed. `awaited-standby` therefore asks for itself whether the witness waited.
+
+The rule also lets a witness restore once a standby has not taken over for 4 s. The judge accepts no such restore if the standby was well, because that standby has then failed at its one job.
+
+Judged again, 1,199 kept records of all versions show 1,527 restores. The standby was not recorded in 818, lost in 685, cut from etcd in 8 and well in 16. Those 16 are in ten records: six of the
+eight of `etcd-down`, and four on full links. None is in a scenario of chaos or power cuts. The last round's record of `short-and-lost-primary-primary` was not kept.
+
+### The median is not enough
+
+When four of six guests are starved, so is the median: one record has 17, 454, 13, 441, 14 and 19 replies. A fair share is therefore the greater of the median and the mean, or all that the guest asked for if that
+is less. Of the kept records, which are no random sample, 13 of 32 on small shares fail, and the median alone would pass four of those. So do 5 of 18 on larger shares, where the same demand applies.
+
+On 0.3.1 a third lies in a gap. The worst-served guest had 8 to 21% of the mean in the eight runs that failed, and 42% or more in the other 16.
+
+### A refused switchover was not covered
+
+No scenario had asked for one with a replica missing. `switchover-without` now does so with the replica dead, frozen but still recorded, dropped, and resyncing over a slow link. The primary must not move afterwards either.

@@ -17,6 +17,7 @@ import doctored
 import evidence
 import shortages  # noqa: F401 (it adds to SCENARIOS)
 import slow_links  # noqa: F401 (likewise)
+import takeovers  # noqa: F401 (likewise)
 from judge import judge_folder, summary
 from lab import GATEWAYS, Lab, run
 from scenarios import SCENARIOS

@@ -1,7 +1,7 @@
 """Shows that the judge can fail: each forgery of a good record must break the promise that it aims at."""
 
 import record
-from judge import Judge
+from judge import RESTORED, Judge
 
 FORGERIES = []
 
@@ -181,6 +181,76 @@ def unprotected_once_on_a_share(lines):
 def wrong_link_named(lines):
     throughout(lines, protected=True)
     later_reports(lines)[0]["throttled"] = "the link to witness h3 is full"
+
+
+def fail_over(lines, cause):
+    """Returns when h1 was lost, a second before the next term begins."""
+    when = middle(lines["status"])["asked"]
+    for report in later_reports(lines):
+        report.update(term=2, primary="h5", last_failover={"unix_time": when, "cause": cause})
+    for line in lines["status"]:
+        if when - 1 < line["asked"] < when:
+            line["workloads"][0]["state"] = "down"
+    for mark in lines["marks"]:
+        if mark["event"] == "phase":
+            mark["moves"] = ["h1"]
+    lines["marks"].append({"t": when - 1, "event": "down", "node": "h1"})
+    return when - 1
+
+
+def cut(lines, when, senders, receivers):
+    lines["marks"].append({"t": when, "event": "cut", "senders": senders, "receivers": receivers})
+
+
+@breaks("the standby goes first")
+def witness_before_a_live_standby(lines):
+    fail_over(lines, RESTORED + "h3")
+
+
+@breaks("the standby goes first")
+def witness_first_as_etcd_returns(lines):
+    when = fail_over(lines, RESTORED + "h3")
+    cut(lines, when, ["h1", *record.ETCD], ["h2", "h3"])
+    for member in record.ETCD:
+        lines["marks"].append({"t": when, "event": "down", "node": member})
+        lines["marks"].append({"t": when + 0.5, "event": "up", "node": member})
+
+
+@breaks("the standby goes first")
+def witness_first_long_after_the_standby_recovered(lines):
+    when = fail_over(lines, RESTORED + "h3")
+    cut(lines, when - 2, ["h2"], ["h3", *record.ETCD])
+    lines["marks"].append({"t": when - 2, "event": "down", "node": "h2"})
+    lines["marks"].append({"t": when - 1.9, "event": "up", "node": "h2"})
+
+
+def starve(lines, number, slower):
+    """Makes six workloads of the one, and lets that many answer slower for 2 s after a takeover."""
+    start = fail_over(lines, "primary h1 was silent for 200 ms") + 1
+    phase = next(mark for mark in lines["marks"] if mark["event"] == "phase")
+    phase["limit"] = 15
+    lines["marks"].insert(lines["marks"].index(phase) + 1, {**phase, "t": start + 2})
+    lines["marks"].append({"t": start, "event": "fair shares"})
+    for line in lines["status"]:
+        line["workloads"] = [{**line["workloads"][0], "name": f"w{index}"} for index in range(6)]
+    lines["clients"] = [
+        {**line, "conn": (index, line["conn"]), "workload": f"w{index}"}
+        for index in range(6)
+        for line in lines["clients"]
+    ]
+    for line in answers(lines):
+        if line["conn"][0] < number and start < line["t"] < start + 2:
+            line["t"] = min(start + slower * (line["t"] - start), start + 2)
+
+
+@breaks("shares are fair")
+def one_guest_starved(lines):
+    starve(lines, 1, slower=4)
+
+
+@breaks("shares are fair")
+def most_guests_starved(lines):
+    starve(lines, 4, slower=10)
 
 
 @breaks("served")

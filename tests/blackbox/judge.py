@@ -6,14 +6,18 @@ import math
 import re
 import sys
 from collections import Counter, defaultdict, namedtuple
-from itertools import pairwise
+from itertools import pairwise, product
 from pathlib import Path
+from statistics import mean, median
 
 import record
 
 ROLES = ("primary", "standby", "witness")
 NOTICE_S = 0.25  # `protected` may outlive a host by this much
 LONG_S = 1.0  # each longer wait is listed, allowed or not
+RESTORED = "restored from witness "  # how the cause of such a failover begins
+LEAST_SHARE = 1 / 3  # of a fair one
+SHARE_SPAN_S = 1.0  # a shorter time holds too few epochs to compare shares
 
 Reply = namedtuple("Reply", "serial clock ticks previous link block writer found left sent got")
 
@@ -32,6 +36,8 @@ class Judge:
         self.replies = defaultdict(list)
         self.unanswered = Counter()
         self.pauses = {}
+        self.restores = []
+        self.shares = []
 
     def require(self, held, promise, detail):
         if not held:
@@ -136,13 +142,81 @@ class Judge:
                 yield mark["node"], since.pop(mark["node"]), mark["t"]
         yield from ((node, start, math.inf) for node, start in since.items())
 
-    def reports(self, workload):
-        reports = [
+    def cut_from(self, node, start, end):
+        """The nodes that it was cut from, either way, at some time between. A heal marks each sender `up`."""
+        others = set()
+        ups = [mark for mark in self.lines["marks"] if mark["event"] == "up"]
+        for cut in self.lines["marks"]:
+            if cut["event"] != "cut" or cut["t"] > end:
+                continue
+            healed = {up["node"] for up in ups if cut["t"] < up["t"] < start}
+            for pair in product(set(cut["senders"]) - healed, cut["receivers"]):
+                if node in pair:
+                    others.update(pair)
+        return others - {node}
+
+    def samples(self, workload):
+        return [
             {**each, "asked": line["asked"], "t": line["t"]}
             for line in self.lines["status"]
             for each in line["workloads"]
             if each["name"] == workload
         ]
+
+    def failovers(self, workload):
+        """Each one that status showed, with its term."""
+        seen = {}
+        for report in sorted(self.samples(workload), key=lambda each: each["term"]):
+            if failover := report["last_failover"]:
+                seen.setdefault(failover["unix_time"], {**failover, "term": report["term"]})
+        return list(seen.values())
+
+    def standby_first(self, workload):
+        reports = sorted(self.samples(workload), key=lambda each: each["asked"])
+        for failover in self.failovers(workload):
+            if not failover["cause"].startswith(RESTORED):
+                continue
+            when, term = failover["unix_time"], failover["term"]
+            earlier = [each for each in reports if each["term"] < term and each["asked"] < when]
+            excuse = self.why_not_the_standby(earlier, failover["cause"].removeprefix(RESTORED), when)
+            self.restores.append({"workload": workload, "t": when, "standby": excuse or "was well"})
+            self.require(excuse, "the standby goes first", (workload, failover))
+
+    def why_not_the_standby(self, reports, witness, when):
+        """Any fault counts since the standby was last known to be well, as a restart loses its copy."""
+        standby = reports[-1]["standby"] if reports else None
+        if standby is None:
+            return "was not recorded"
+        known = [each for each in reports if each["state"] == "protected" or each["standby"] != standby]
+        since = known[-1]["asked"] - NOTICE_S if known else 0
+        if any(node == standby and start < when and since < end for node, start, end in self.outages()):
+            return "was lost"
+        cut_from = self.cut_from(standby, since, when)
+        if witness in cut_from:
+            return "was cut from the witness"
+        members = cut_from.intersection(record.ETCD) - self.cut_from(witness, since, when)  # it alone
+        return "was cut from etcd" if 2 * len(members) > len(record.ETCD) else None
+
+    def fair_shares(self, phase, workloads):
+        """Counts replies from the last takeover to the phase's end. When most guests are starved the median
+        is too, so a fair share is the mean if that is more, but no more than the guest asked for."""
+        times = [each["unix_time"] for workload in workloads for each in self.failovers(workload)]
+        start, end = max(times, default=math.inf), phase["end"]
+        if end - start < SHARE_SPAN_S:
+            return
+        owed = {
+            workload: [reply for reply in self.replies[workload] if reply.sent < end and start <= reply.got]
+            for workload in sorted(workloads)
+        }
+        counts = {workload: sum(reply.got < end for reply in each) for workload, each in owed.items()}
+        self.shares.append({"t": start, "seconds": round(end - start, 3), "replies": counts})
+        fair = max(median(counts.values()), mean(counts.values()))
+        for workload, count in counts.items():
+            least = LEAST_SHARE * min(fair, len(owed[workload]))
+            self.require(count >= least, "shares are fair", f"{workload} in {end - start:.2f} s: {counts}")
+
+    def reports(self, workload):
+        reports = self.samples(workload)
         self.require(reports and reports[-1]["state"] == "protected", "protected again", reports[-1:])
         outages = list(self.outages())
         newest, primaries = None, {}
@@ -208,6 +282,7 @@ class Judge:
         for workload in sorted(workloads | set(self.replies)):
             self.reports(workload)
             self.replicas(workload)
+            self.standby_first(workload)
             for mark in self.lines["marks"]:
                 if mark["event"] == "throughout":
                     self.states(workload, mark)
@@ -215,10 +290,15 @@ class Judge:
             self.require(served, "served", f"{workload} answered nothing in the last phase")
             if self.replies[workload]:
                 self.history(workload)
+        for mark in self.lines["marks"]:
+            if mark["event"] == "fair shares":
+                self.fair_shares(*self.during(mark["t"], mark["t"]), workloads)
         return {
             "replies": sum(map(len, self.replies.values())),
             "broken": {key: {"count": len(each), "first": str(each[0])} for key, each in self.broken.items()},
             "pauses": list(self.pauses.values()),
+            "restores": self.restores,
+            "shares": self.shares,
             "phases": [
                 {key: phase[key] for key in ("t", "what", "limit", "longest", "quietest")}
                 for phase in self.phases

@@ -15,8 +15,8 @@ import time
 from pathlib import Path
 
 from console import Console
+from record import ETCD
 
-ETCD = ["e1", "e2", "e3"]
 GATEWAYS = ["g1", "g2"]
 HOST_PORT = 7000
 FIFREEZE, FITHAW, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0xC0045877, 0xC0045878, 0x8004587D, 2

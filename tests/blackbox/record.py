@@ -11,6 +11,8 @@ import json
 import time
 from pathlib import Path
 
+ETCD = ["e1", "e2", "e3"]  # what marks call its members
+
 
 class Writer:
     def __init__(self, path, buffering=1):
@@ -41,6 +43,10 @@ class Marks(Writer):
         """Adds to the current phase: no waiting connection hears nothing for `silence` seconds, every
         replica is `kept`, and the workloads in `prompt` answer within a second."""
         self("demand", silence=silence, kept=kept, prompt=list(prompt))
+
+    def fair_shares(self):
+        """Adds to the current phase, in which every workload fails over to one link: none is starved."""
+        self("fair shares")
 
     @contextlib.contextmanager
     def throughout(self, protected, full):

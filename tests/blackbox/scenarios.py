@@ -16,7 +16,7 @@ Scenario = namedtuple("Scenario", "play hosts placements noise released idle upl
 SCENARIOS = {}
 
 ONE = [("h1", "h2", "h3")]
-EVERY_ORDER = list(itertools.permutations(*ONE))
+EVERY_ORDER = list(itertools.permutations(ONE[0]))
 LONGER_S = 15  # where the manual promises a pause but no bound: it lists waits of 4 and 5 s
 OUTLAST_S = 1.5  # a fault that ended sooner could hide a pause of a second
 SILENCE_S = 5  # a gateway that is silent for this long loses its connections

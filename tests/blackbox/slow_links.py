@@ -17,10 +17,12 @@ SERVING = ("protected", "unprotected")
 SIX = {"placements": ONE * 6, "idle": [f"w{number}" for number in range(6)]}
 
 
-def lose(lab, role, victim, way, state):
+def lose(lab, role, victim, way, state, fair=False):
     """Watches for long enough to see the resync that follows compete for the link."""
     lab.mark.phase(f"{role} {way} on that link, while {state}", limit=LONGER_S, moves=[victim])
     lab.mark.demand(silence=LONG_S if state == "protected" else None)
+    if fair:
+        lab.mark.fair_shares()
     WAYS[way](lab, victim)
     sleep(2)
     lab.mark.phase("the link is wide", limit=LONGER_S, moves=[victim])
@@ -111,7 +113,7 @@ def share(lab, rates, uplink, lost, protected):
         sleep(2 + RETURN_S if protected and uplink == "measured" else SHOW_S)  # measuring takes up to 2 s
         with lab.mark.throughout(protected=protected, full="standby h2"):
             sleep(4)
-        lose(lab, lost, victim, dice.choice(SILENT_WAYS), state_within(lab, 1))
+        lose(lab, lost, victim, dice.choice(SILENT_WAYS), state_within(lab, 1), fair=lost == "primary")
     lab.widen("h2")
     catch_up(lab)
 
