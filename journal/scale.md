@@ -34,6 +34,26 @@ the host with 23 standbys made all of them wait 4 s. Its counters were not colle
 memory, which was 81% full. Now a standby passes a busy host only for one with at most four more. In three racks all
 20 went to the spares, within 7 to 21 s: waiting cost almost nothing.
 
+## A standby that stalls again and again
+
+A replica is dropped after 500 ms without progress, and any progress starts that time anew. So a standby that keeps stalling for less is kept, its guest is
+slowed, and requests queue for as long as that lasts. This could explain the fleet's 4 s, which hit just the workloads of one standby host. It is not proof: that host's
+counters are gone, and the test below has not been run on separate machines.
+
+One matcher took 25,000 requests a second over loopback, with 128 MiB resident and an idle spare standby host. All roles shared four cores of a busy machine. The standby's
+`ccr host` got SIGSTOP and SIGCONT in turn, for 8 s in each row and 10 s in the last. Each figure is the longest wait of one run, in ms. Every answer was right.
+
+| Stopped, running | 0.1.0 | 0.2.0 | 0.3.0 | 0.3.1 |
+|---|---|---|---|---|
+| 300 ms, 50 ms | 338 | 341 | 444 | 4,094 and 479 |
+| 300 ms, 5 ms | 5,304 | 1,163 | 6,819 | 7,374 |
+| 100 ms, 1 ms | 530 | 840 | 6,396 | 7,784 |
+| 100 ms, 100 ms | | | | 111 |
+| 200 ms, 800 ms | | | | 210 |
+
+In the run with waits of seconds, 0.3.1 kept the standby throughout and reported that the link to it was full. The guess, from the code alone, is that a stalled host echoes
+pulses late, as a queue would. The primary then cuts its window to 8 KiB at each stall, and sends nothing for 100 ms after it, which is when the standby runs.
+
 ## A power cut is not an instant
 
 Every earlier test of power loss stopped all hosts together. On 444 machines the cut took seconds to reach them all, and 21
