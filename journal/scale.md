@@ -51,7 +51,8 @@ One matcher took 25,000 requests a second over loopback, with 128 MiB resident a
 | 100 ms, 100 ms | | | | 111 |
 | 200 ms, 800 ms | | | | 210 |
 
-In the run with waits of seconds, 0.3.1 kept the standby throughout and reported that the link to it was full. The guess, from the code alone, is that a stalled host echoes
+Only 0.2.0 dropped the standby, in the second row, which cut that wait short. In its run with waits of seconds, 0.3.1 reported that the link to the standby was full.
+The guess, from the code alone, is that a stalled host echoes
 pulses late, as a queue would. The primary then cuts its window to 8 KiB at each stall, and sends nothing for 100 ms after it, which is when the standby runs.
 
 ## A power cut is not an instant
