@@ -162,6 +162,7 @@ void Copy::on_message(protocol::PeerId from, protocol::Lane lane, const protocol
   const Time now = Clock::now();
   flow_.on_message(message, bytes, now);
   if (const auto* append = std::get_if<protocol::Append>(&message)) {
+    if (flow_.is_due_to_count(now)) flow_.on_early_packets(peers_.early_packets(from), now);
     if (append->digest) storage_->mark_digest(append->entry.position.index, now);
   }
   if (const auto* input = std::get_if<protocol::Input>(&message); input != nullptr && driver() != nullptr) {

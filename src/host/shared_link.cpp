@@ -6,6 +6,7 @@ namespace ccr::host {
 namespace {
 
 constexpr Duration kReportInterval = 1ms;
+constexpr Duration kCountInterval = 5ms;
 constexpr uint64_t kDiskWindows = 4;  // a witness acknowledges only after its disk has
 
 }  // namespace
@@ -26,9 +27,14 @@ void SharedLink::Flow::on_message(const protocol::Message& message, size_t bytes
   const protocol::Arrivals arrivals = meter_.take(now);
   link_.share_.report(id_, arrivals, now);
   credit_ = link_.share_.credit(now);
-  arrears_.on_ack(arrivals.hungry, now);
+  arrears_.advance(arrivals.hungry, now);
   arrears_.on_stored(arrivals.bytes);
   link_.received_bytes_ += arrivals.bytes;
+}
+
+void SharedLink::Flow::on_early_packets(uint64_t total, Time now) {
+  next_count_ = now + kCountInterval;
+  if (std::exchange(early_packets_, total) < total) meter_.on_loss();
 }
 
 protocol::Credit SharedLink::Flow::credit(protocol::Role role) const {

@@ -19,6 +19,8 @@ class SharedLink {
    public:
     Flow(SharedLink& link, protocol::CopyId id) : link_(link), id_(id) {}
     void on_message(const protocol::Message& message, size_t bytes, Time now);
+    bool is_due_to_count(Time now) const { return now >= next_count_; }
+    void on_early_packets(uint64_t total, Time now);
     protocol::Credit credit(protocol::Role role) const;
     bool is_slow() const { return arrears_.show_slow_link(); }  // its credit is
 
@@ -28,6 +30,8 @@ class SharedLink {
     protocol::ArrivalMeter meter_;
     protocol::Credit credit_;
     Time next_report_{};
+    Time next_count_{};
+    uint64_t early_packets_ = 0;
     protocol::Arrears arrears_;
   };
 

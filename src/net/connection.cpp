@@ -216,15 +216,15 @@ size_t Connection::flush(size_t most_bytes) {
   if (secured_) encrypt_queued();
   const size_t size = std::min(to_socket_.size(), most_bytes);
   if (size == 0) return 0;
-  const ssize_t count = ::send(socket_.get(), to_socket_.view().data(), size, MSG_NOSIGNAL);
-  if (count < 0) {
-    if (errno != EAGAIN) fail_sending(socket_failure(errno));
+  const Result<size_t> count = send_in_pieces(socket_.get(), to_socket_.view().first(size));
+  if (!count) {
+    fail_sending(socket_failure(count.error().code));
     return 0;
   }
-  to_socket_.pop(count);
+  to_socket_.pop(*count);
   to_socket_.release_if_empty(kKeptSendBuffer);
-  sent_bytes_ += count;
-  return count;
+  sent_bytes_ += *count;
+  return *count;
 }
 
 void Connection::fail_sending(Closed why) {

@@ -166,6 +166,10 @@ void Link::flush() {
 
 size_t Link::queued_bytes() const { return state_ ? state_->connection().queued_bytes() : 0; }
 uint64_t Link::sent_bytes() const { return state_ ? state_->connection().sent_bytes() : 0; }
+uint64_t Link::early_packets() const {
+  return state_ ? net::early_packets(state_->connection().socket()) : 0;
+}
+
 uint64_t Link::arrived_packets() const {
   return state_ ? net::arrived_packets(state_->connection().socket()) : 0;
 }

@@ -41,6 +41,7 @@ class Link {
   size_t queued_bytes() const;       // not yet taken by the socket
   uint64_t sent_bytes() const;       // taken by the socket, TLS's own included
   uint64_t arrived_packets() const;  // with data, repeated ones too
+  uint64_t early_packets() const;    // that arrived while an earlier one was missing
   bool is_open() const;              // accepted, and not closed
   Version version() const;           // 0 until accepted
   explicit operator bool() const { return state_ != nullptr; }

@@ -5,6 +5,7 @@
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <limits>
 
 namespace ccr::net {
@@ -14,6 +15,8 @@ constexpr int kAcceptsPerWakeUp = 16;
 constexpr Duration kRest = 50ms;
 constexpr std::chrono::seconds kIdleBeforeProbe = 5s;
 constexpr Duration kShortestResendDelay = 20ms;  // two ticks of the coarsest kernel clock, the least allowed
+constexpr size_t kSmallPacketBytes = 16 * kKiB;
+constexpr size_t kSmallWindowBytes = 192 * kKiB;
 
 template <typename T>
 void set_option(int socket, int level, int name, const T& value) {
@@ -96,6 +99,25 @@ Delivery delivery_of(int socket) {
 }
 
 uint64_t arrived_packets(int socket) { return info_of(socket).tcpi_data_segs_in; }
+uint64_t early_packets(int socket) { return info_of(socket).tcpi_rcv_ooopack; }
+
+// Linux joins up to 64 KiB into one packet. A shallow queue in this host refuses that whole, again and again,
+// while others' small ones get in. So a connection with a small window keeps its packets small.
+Result<size_t> send_in_pieces(int socket, ByteView bytes) {
+  size_t piece = bytes.size();
+  if (piece > kSmallPacketBytes) {
+    const tcp_info info = info_of(socket);
+    if (size_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss < kSmallWindowBytes) piece = kSmallPacketBytes;
+  }
+  const int flags = piece < bytes.size() ? MSG_NOSIGNAL | MSG_EOR : MSG_NOSIGNAL;
+  for (size_t sent = 0;;) {
+    const size_t size = std::min(piece, bytes.size() - sent);
+    const ssize_t count = ::send(socket, bytes.data() + sent, size, flags);
+    if (count < 0) return errno == EAGAIN ? Result<size_t>(sent) : fail_errno("cannot send");
+    sent += count;
+    if (static_cast<size_t>(count) < size || sent == bytes.size()) return sent;
+  }
+}
 
 void reset_on_close(int socket) {
   set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});

@@ -1,6 +1,7 @@
 // TCP sockets as ccr sets them up: non-blocking, closed on exec, and without Nagle's delay.
 #pragma once
 
+#include "base/bytes.h"
 #include "base/fd.h"
 #include "base/time.h"
 #include "net/loop.h"
@@ -27,6 +28,10 @@ struct Delivery {
 };
 Delivery delivery_of(int socket);
 uint64_t arrived_packets(int socket);  // with data, repeated ones too
+uint64_t early_packets(int socket);    // that arrived while an earlier one was missing
+
+// Returns how many bytes the socket took.
+Result<size_t> send_in_pieces(int socket, ByteView bytes);
 
 void reset_on_close(int socket);  // the peer sees an error, and not an orderly end
 

@@ -77,6 +77,12 @@ uint64_t Peers::arrived_packets(PeerId peer) const {
   return total;
 }
 
+uint64_t Peers::early_packets(PeerId peer) const {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end() || !found->second.lines.contains(Lane::kData)) return 0;
+  return found->second.lines.at(Lane::kData).link.early_packets();
+}
+
 void Peers::connect(const protocol::Member& member) {
   if (Result<net::Address> address = net::Address::parse(member.address))
     peers_[member.id].address = *address;

@@ -39,6 +39,7 @@ class Peers final : public protocol::Network {
   uint64_t sent_bytes(PeerId peer) const;  // since it was connected
 
   uint64_t arrived_packets(PeerId peer) const override;
+  uint64_t early_packets(PeerId peer) const;  // grows when the lane for entries loses a packet
   void connect(const protocol::Member& member) override;
   void disconnect(PeerId peer) override;
   void send(PeerId to, Lane lane, const protocol::Message& message) override;

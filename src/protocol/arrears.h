@@ -17,8 +17,8 @@ inline constexpr double kSlowLinkRate = 4e6;  // bytes a second: about a spare w
 class Arrears {
  public:
   // One stall of either host counts as a lease at most.
-  void on_ack(bool waits_for_link, Time now) {
-    const Duration passed = now - std::exchange(last_ack_, now);
+  void advance(bool waits_for_link, Time now) {
+    const Duration passed = now - std::exchange(advanced_, now);
     add(waits_for_link ? std::min(passed, kLease) : -passed / kForgetting);
   }
   void on_stored(uint64_t bytes) { add(-from_seconds(static_cast<double>(bytes) / kSlowLinkRate)); }
@@ -36,7 +36,7 @@ class Arrears {
 
   Duration time_{};
   bool is_slow_ = false;
-  Time last_ack_{};
+  Time advanced_{};
 };
 
 }  // namespace ccr::protocol

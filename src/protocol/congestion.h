@@ -25,8 +25,8 @@ class Congestion {
   bool is_stuck() const { return stuck_; }
   bool is_late() const { return delay_ > kLeaseOutwait; }
   Duration patience() const;  // how long a silence must last, if the witness hears nothing either
-  // To be added to any such time. It is 0 unless the primary asked for it, or its heartbeats have been too
-  // late for so long that it had no lease at the last. The workload is then not `protected`.
+  // To be added to any such time. It is 0 unless the primary asked for it, its heartbeats have been too late
+  // for so long that it had no lease at the last, or that one was 300 ms late.
   Duration reprieve() const;
 
  private:

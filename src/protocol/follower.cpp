@@ -1,32 +1,10 @@
 #include "protocol/follower.h"
 
-#include <cmath>
-
 namespace ccr::protocol {
-namespace {
-
-constexpr double kMostDoublings = 32;  // of the first rate, one each second
-
-}  // namespace
 
 Follower::Follower(Network& network, Member member, Index held, Time now)
     : network_(&network), member_(std::move(member)), held_(held), heard_(now), progressed_(now) {
   network.connect(member_);
-}
-
-// When several standbys on a short link take over together, its queue must empty once: Linux gives a
-// connection that has only ever seen a queue a few segments in each round trip. The replicas take a second or
-// two to measure that link.
-void Follower::start_at(uint64_t bytes_per_second, Time now) {
-  first_rate_ = std::max(kSlowLinkRate, static_cast<double>(bytes_per_second)) / 2;
-  started_ = now;
-}
-
-Credit Follower::capped(Credit credit, Time now) const {
-  const double most = first_rate_ * std::exp2(std::min(to_seconds(now - started_), kMostDoublings));
-  if (most < static_cast<double>(credit.bytes_per_second))
-    credit.bytes_per_second = static_cast<uint64_t>(most);
-  return credit;
 }
 
 void Follower::on_message(const Message& message, const Log& log, Time now) {
@@ -50,11 +28,11 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   const Time sent = std::min(now, time_of(ack.stamp));
   gauge_.on_ack(sent, now);
   // A heartbeat that stood behind an entry is answered just while that entry is being written.
-  arrears_.on_ack((starved || was_starved) && waits_for_link(log, now), now);
+  arrears_.advance((starved || was_starved) && waits_for_link(log, now), now);
   if (!ack.reconciled && reconciled_) next_ = 0;  // it has restarted, which an idle link would never show
   if (!ack.reconciled || ack.stored > log.last().index) return;
   reconciled_ = true;
-  allowance_.on_credit(capped(ack.credit, now));
+  allowance_.on_credit(ack.credit);
   lease_from_ = std::max(lease_from_, sent);
   if (ack.stored <= held_) return;
   const uint64_t bytes = log.bytes_between(held_, ack.stored);
@@ -65,11 +43,14 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   progressed_ = now;
 }
 
+uint64_t Follower::in_flight_bytes(const Log& log) const {
+  return next_ > held_ ? log.bytes_between(held_, next_ - 1) : 0;
+}
+
 // The round trip of a few bytes says nothing about its rate, and the replica judges its credit itself.
 bool Follower::waits_for_link(const Log& log, Time now) const {
   const bool window_binds = allowance_.limit() == Allowance::Limit::kWindow || now - window_shut_ < kLease;
-  const uint64_t in_flight = next_ > held_ ? log.bytes_between(held_, next_ - 1) : 0;
-  return in_flight >= (window_binds ? kLeastWindowBytes : kMinWindowBytes);
+  return in_flight_bytes(log) >= (window_binds ? kLeastWindowBytes : kMinWindowBytes);
 }
 
 void Follower::on_opened(const Opened& opened, const Log& log) {
@@ -107,8 +88,7 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
   }
   const uint64_t window = gauge_.window_bytes(awaited() && !within_lease(now), now);
   for (; next_ <= last; ++next_) {
-    const uint64_t in_flight = log.bytes_between(held_, next_ - 1);
-    if (!allowance_.spend(log.bytes_between(next_ - 1, next_), in_flight, now, window)) {
+    if (!allowance_.spend(log.bytes_between(next_ - 1, next_), in_flight_bytes(log), now, window)) {
       if (allowance_.limit() == Allowance::Limit::kWindow) window_shut_ = now;
       return;
     }

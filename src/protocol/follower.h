@@ -16,7 +16,6 @@ class Follower {
   void on_pulse(const Pulse& pulse, Time now);
   void on_link_lost(Lane lane, Loss loss);
   void give_up(std::string reason) { broken_ = std::move(reason); }
-  void start_at(uint64_t bytes_per_second, Time now);
   void forgive(Duration stall);
 
   void send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now);
@@ -59,7 +58,7 @@ class Follower {
 
  private:
   void on_ack(const Ack& ack, const Log& log, Time now);
-  Credit capped(Credit credit, Time now) const;
+  uint64_t in_flight_bytes(const Log& log) const;
   bool waits_for_link(const Log& log, Time now) const;
   void on_opened(const Opened& opened, const Log& log);
 
@@ -70,8 +69,6 @@ class Follower {
   Allowance allowance_;
   LinkGauge gauge_;
   Arrears arrears_;
-  double first_rate_ = kUnlimitedRate;
-  Time started_{};
   bool reconciled_ = false;
   Readiness readiness_ = Readiness::kNoGuest;
   bool wanted_ = false;

@@ -75,7 +75,7 @@ class GatewayStream {
   uint64_t output_received_ = 0;
   uint64_t output_confirmed_ = 0;
 
-  ReachCheck standby_check_{Role::kStandby, Lane::kGateway};
+  ReachCheck standby_check_{Role::kStandby, {Lane::kGateway}};
 
   bool connected_ = false;
   bool link_holds_ = false;  // since the last Welcome, so a Hello will arrive, however late

@@ -24,7 +24,7 @@ bool HostSearch::is_wanted(Role role, const Cover& cover) const {
 
 bool HostSearch::is_due(const Cover& cover, Time now) const {
   const bool has_need =
-      own_disk_is_next_ || replacement_ || cover.standby.is_vacant || cover.witness.is_vacant;
+      own_disk_is_next_ || is_wanted(Role::kStandby, cover) || is_wanted(Role::kWitness, cover);
   return has_need && !placing_ && now >= next_placement_;
 }
 

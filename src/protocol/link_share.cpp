@@ -27,6 +27,9 @@ constexpr Duration kPlainQueueDelay = 8ms;
 constexpr double kNearlyFull = 0.75;
 constexpr double kQueueBytes = 128 * kKiB;  // a delay that holds less than this is not of our making
 constexpr Duration kDrainTime = 40ms;
+constexpr Duration kOverflowTime = 80ms;
+constexpr int kOverflowLosses = 3;
+constexpr double kPartAfterOverflow = 0.92;
 // After a queue the estimate creeps up, and then gathers speed. So it passes a link that has not grown
 // slowly, and the queue that shows this is short. Speeds are in e-folds a second.
 constexpr Duration kCreepTime = 350ms;
@@ -83,9 +86,11 @@ Arrivals ArrivalMeter::take(Time now) {
 }
 
 // A busy thread delays some messages. Only a full link delays all of them, round after round.
-void CapacityEstimate::update(double received_rate, Duration least_delay, Duration elapsed) {
-  const double rate = std::max(received_rate, std::exchange(last_rate_, received_rate));
-  if (least_delay < kQueueDelay || rate * to_seconds(least_delay) < kQueueBytes) return grow(elapsed);
+void CapacityEstimate::update(const Round& round) {
+  look_for_overflow(round);
+  const Duration least_delay = round.least_delay;
+  const double rate = std::max(round.rate(), std::exchange(last_rate_, round.rate()));
+  if (least_delay < kQueueDelay || rate * to_seconds(least_delay) < kQueueBytes) return grow(round.elapsed);
   ++queued_rounds_;
   delay_sum_ += least_delay;
   const bool as_before = rate >= kNearlyFull * full_rate_ && kNearlyFull * rate <= full_rate_;
@@ -100,6 +105,24 @@ void CapacityEstimate::update(double received_rate, Duration least_delay, Durati
   }
   draining_ = std::min(0.5, to_seconds(least_delay) / to_seconds(kDrainTime));
   calm_ = expected ? 0ns : kCreepTime;  // a surprise is put to the test at once
+}
+
+// A shallow queue never holds kQueueBytes. Losses alone prove nothing, since a poor link has them at any
+// rate, and nor do losses while it is the credit that binds.
+void CapacityEstimate::look_for_overflow(const Round& round) {
+  if (round.least_delay < kQueueDelay) {
+    delayed_ = {};
+    return;
+  }
+  delayed_.elapsed += round.elapsed;
+  delayed_.bytes += round.bytes;
+  delayed_.losses += round.losses;
+  if (delayed_.elapsed < kOverflowTime) return;
+  const Round spell = std::exchange(delayed_, {});
+  if (spell.losses < kOverflowLosses || spell.rate() >= kUsablePart * capacity_) return;
+  capacity_ = std::max(kMinCapacity, kPartAfterOverflow * spell.rate());
+  full_rate_ = spell.rate();
+  calm_ = {};
 }
 
 void CapacityEstimate::grow(Duration elapsed) {
@@ -121,13 +144,14 @@ LinkShare::LinkShare(uint64_t uplink_bytes_per_second)
 void LinkShare::report(CopyId flow, const Arrivals& arrivals, Time now) {
   Flow& known = flows_[flow];
   known = {known.bytes + arrivals.bytes, known.rate, arrivals.hungry, now};
-  round_bytes_ += arrivals.bytes;
-  round_delay_ = std::min(round_delay_, arrivals.least_delay);
+  round_.bytes += arrivals.bytes;
+  round_.least_delay = std::min(round_.least_delay, arrivals.least_delay);
+  if (arrivals.lost_packets) ++round_.losses;
   end_round_if_due(now);
 }
 
 LinkShare::ResyncGrant LinkShare::on_resync_bytes(uint64_t bytes, Time now) {
-  round_bytes_ += bytes;
+  round_.bytes += bytes;
   end_round_if_due(now);
   const Duration cost = from_seconds(static_cast<double>(bytes) / resync_rate_);
   resyncs_paid_ = std::min(std::max(resyncs_paid_, now - kResyncSavings) + cost, now + kLongestResyncWait);
@@ -136,21 +160,20 @@ LinkShare::ResyncGrant LinkShare::on_resync_bytes(uint64_t bytes, Time now) {
 
 void LinkShare::end_round_if_due(Time now) {
   const Duration elapsed = now - round_began_;
-  if (elapsed < (round_bytes_ >= kRoundBytes ? kShortestRound : kLongestRound)) return;
+  if (elapsed < (round_.bytes >= kRoundBytes ? kShortestRound : kLongestRound)) return;
   // A short round with a lull in it would show too little demand.
   if (elapsed >= kLongestRound || since_lull_began(now) >= kLull + elapsed) {
-    if (round_delay_ != Duration::max()) {
+    if (round_.least_delay != Duration::max()) {
       // A queue hurts only the neighbours, and one flow alone cannot tell it from a busy thread.
-      const bool shared = flows_.size() > 1 || resyncing(now);
-      capacity_.update(static_cast<double>(round_bytes_) / to_seconds(elapsed), shared ? round_delay_ : 0ns,
-                       elapsed);
+      if (flows_.size() <= 1 && !resyncing(now)) round_.least_delay = {};
+      round_.elapsed = elapsed;
+      capacity_.update(round_);
     }
     divide(to_seconds(elapsed), now);
   }
   for (auto& [id, flow] : flows_) flow.bytes = 0;
   round_began_ = now;
-  round_bytes_ = 0;
-  round_delay_ = Duration::max();
+  round_ = {};
 }
 
 bool LinkShare::resyncing(Time now) const { return now < resyncs_paid_ + kShortestRound; }

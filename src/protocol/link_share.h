@@ -15,6 +15,7 @@ struct Arrivals {
   uint64_t bytes = 0;
   Duration least_delay = Duration::max();  // that a message spent in queues
   bool hungry = false;
+  bool lost_packets = false;
 };
 
 // Gathers one replica's Arrivals. The two clocks need not agree: a message's delay is how much longer it
@@ -23,6 +24,7 @@ class ArrivalMeter {
  public:
   void on_heartbeat(Term term, Time sent, Time now);
   void on_entry(uint64_t bytes, bool hungry, Time now);
+  void on_loss() { arrivals_.lost_packets = true; }
   Arrivals take(Time now);
 
  private:
@@ -33,15 +35,26 @@ class ArrivalMeter {
   Time rotated_{};
 };
 
-// Finds the rate that a link really has: a queue that stays shows that it is full.
+// What came from all primaries in a short time.
+struct Round {
+  Duration elapsed{};
+  uint64_t bytes = 0;
+  Duration least_delay = Duration::max();
+  int losses = 0;
+
+  double rate() const { return static_cast<double>(bytes) / to_seconds(elapsed); }
+};
+
+// Finds the rate that a link really has: a queue that stays, or that overflows, shows that it is full.
 class CapacityEstimate {
  public:
   explicit CapacityEstimate(double ceiling) : ceiling_(ceiling), capacity_(ceiling) {}
 
-  void update(double received_rate, Duration least_delay, Duration elapsed);
+  void update(const Round& round);
   double usable() const { return capacity_ * (1 - draining_); }
 
  private:
+  void look_for_overflow(const Round& round);
   void grow(Duration elapsed);
 
   double ceiling_;
@@ -52,6 +65,7 @@ class CapacityEstimate {
   int queued_rounds_ = 0;  // in a row
   Duration delay_sum_{};   // of those
   Duration calm_{};
+  Round delayed_;  // the last rounds, in all of which there was some queue
 };
 
 class LinkShare {
@@ -85,8 +99,7 @@ class LinkShare {
   Time resyncs_paid_{};  // for all that they have sent
 
   Time round_began_{};
-  uint64_t round_bytes_ = 0;
-  Duration round_delay_ = Duration::max();
+  Round round_;
 };
 
 }  // namespace ccr::protocol

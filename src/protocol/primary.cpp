@@ -36,7 +36,6 @@ Primary::Primary(const Context& context, BridgeKeeper& bridge, Inheritance inher
       inherited_progress_(holding_.streams.progress()),
       gateways_(context, term_, holding_.streams, now),
       replicas_(context, bridge, holding_.log, holding_.streams, now) {
-  for (Follower& follower : replicas_.followers()) follower.start_at(inheritance.link_rate, now);
   // Once every replica has this entry it has reconciled, and all that was inherited may be released (R5).
   append({}, {}, true);
   first_index_ = holding_.applied;

@@ -42,10 +42,9 @@ struct Parting {
 };
 
 struct Inheritance {
-  Holding holding;                      // with everything applied
-  Time lease_free{};                    // when any earlier primary's lease from this copy has run out (R6)
-  CopyId restored_from = 0;             // the witness, if the copy came from disk
-  uint64_t link_rate = kUnlimitedRate;  // its share of its host's link, as a standby
+  Holding holding;           // with everything applied
+  Time lease_free{};         // when any earlier primary's lease from this copy has run out (R6)
+  CopyId restored_from = 0;  // the witness, if the copy came from disk
 };
 
 struct Status {

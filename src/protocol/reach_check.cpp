@@ -13,7 +13,7 @@ constexpr uint64_t kMaxUnanswered = 5;
 Time ReachCheck::tick(Network& network, const Record& record, Time now) {
   const Member* target = record.replica(role_);
   if (const CopyId id = target == nullptr ? 0 : target->id; id != target_) {
-    *this = {role_, lane_};
+    *this = {role_, lanes_};
     target_ = id;
   }
   if (target == nullptr) return Time::max();
@@ -22,7 +22,7 @@ Time ReachCheck::tick(Network& network, const Record& record, Time now) {
     asked_ = now;
     ++unanswered_;
     network.connect(*target);
-    network.send(target_, lane_, Ask{record.term});
+    for (const Lane lane : lanes_) network.send(target_, lane, Ask{record.term});
   }
   return due();
 }

@@ -8,7 +8,7 @@ namespace ccr::protocol {
 
 class ReachCheck {
  public:
-  ReachCheck(Role target, Lane lane) : role_(target), lane_(lane) {}
+  ReachCheck(Role target, std::vector<Lane> lanes) : role_(target), lanes_(std::move(lanes)) {}
 
   Time tick(Network& network, const Record& record, Time now);  // returns when the next is due
   void on_answer(PeerId from);
@@ -18,7 +18,7 @@ class ReachCheck {
 
  private:
   Role role_;
-  Lane lane_;
+  std::vector<Lane> lanes_;
   CopyId target_ = 0;
   Time asked_{};
   uint64_t unanswered_ = 0;  // counted, not timed, so that a stall of this process proves nothing

@@ -156,9 +156,7 @@ Inheritance Replica::bequeath() {
   reconciled_ = false;  // so that the log is kept for the other replica
   holding_->log.truncate_after(holding_->log.last_epoch_end(holding_->log.last().index));
   apply_through(holding_->log.last().index);
-  return {.holding = std::move(*holding_),
-          .lease_free = answered_ + kLeaseOutwait,
-          .link_rate = context_.environment.credit().bytes_per_second};
+  return {.holding = std::move(*holding_), .lease_free = answered_ + kLeaseOutwait};
 }
 
 }  // namespace ccr::protocol

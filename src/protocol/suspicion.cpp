@@ -168,11 +168,14 @@ std::string Suspicion::verdict(Time now) const {
 
 bool Suspicion::hears_primary(PeerId asker, const Ask& ask, Time now) const {
   const Record& record = context_.record();
-  // To a witness, "yes" means that the standby goes first.
-  if (context_.self.role == Role::kStandby)
-    return verdict(now).empty() || context_.keeper.read_since(now - kRestoreAfter);
-  // To a host that would restore, "no" is an invitation.
-  if (!record.has_replica(asker)) return ask.term != record.term || verdict(now).empty();
+  const bool is_standby = context_.self.role == Role::kStandby;
+  if (!record.has_replica(asker)) {
+    // A witness's "no" is an invitation, so it must know the term. A standby's only gives way to a bridge,
+    // which one that cannot read the record must do too.
+    const bool is_behind = !is_standby && ask.term > record.term;
+    return is_behind || ask.term < record.term || verdict(now).empty();
+  }
+  if (is_standby) return verdict(now).empty() || context_.keeper.read_since(now - kRestoreAfter);
   // A queue may hold only packets for this host, and the standby then has no sign of it.
   const Duration lately = sees_queue_ && !congestion_.is_stuck() ? congestion_.patience()
                                                                  : kAskWitnessAfter - 2 * kHeartbeatInterval;

@@ -54,7 +54,9 @@ class Suspicion {
   bool witness_answered_ = false;
   Time standby_goes_first_until_{};
   std::optional<Time> first_chance_;  // of a restore, in this silence
-  ReachCheck witness_check_{Role::kWitness, Lane::kProbe};
+  // It also keeps the links open that a takeover needs. A full link may drop a new one's first packet, and
+  // one that has only ever seen a queue in its own host gets a few segments in each round trip from Linux.
+  ReachCheck witness_check_{Role::kWitness, {Lane::kProbe, Lane::kData, Lane::kControl}};
 };
 
 }  // namespace ccr::protocol

@@ -9,7 +9,7 @@ class ArrearsTest : public testing::Test {
  protected:
   void carry(double rate, Duration time, bool waits = true) {
     for (; time > 0ns; time -= 5ms) {
-      arrears_.on_ack(waits, now_ += 5ms);
+      arrears_.advance(waits, now_ += 5ms);
       arrears_.on_stored(static_cast<uint64_t>(rate * to_seconds(5ms)));
     }
   }
@@ -34,7 +34,7 @@ TEST_F(ArrearsTest, AFullLinkThatIsWideDoesNot) {
 }
 
 TEST_F(ArrearsTest, NorDoesOneLongStall) {
-  arrears_.on_ack(true, now_ += 10s);
+  arrears_.advance(true, now_ += 10s);
   EXPECT_FALSE(arrears_.show_slow_link());
 }
 
