@@ -51,7 +51,13 @@ backlog to stay outside the guest's ring, which costs throughput as the link rec
 
 Two failed, both for want of service, and neither lost a reply. In seed 726309 a primary could hear only a witness on its own host, and its pulses kept
 the standby from taking over. Such a witness no longer counts. In seed 251733, after five faults, the only gateway reached neither etcd, nor the primary, nor a
-living copy of the last record that it had seen. The manual states that limit. The simulator's rule asks for more, and stays as it is, so that seed still fails.
+living copy of the last record that it had seen. The standby's host had restarted and held a new copy, but refused a link to the old id. A gateway that is
+refused now [sends its record](../docs/formats/protocol.md#lanes) to that host on the probe lane and names the workload, and any copy there answers with a later one. In that
+seed the gateway is served 0.8 s after the cut.
+
+The gateway's own lane could not be used for this. A copy keeps one link for each peer and lane, so a link meant for a dead copy would have replaced the one that
+carries input to a primary on the same host, and the new copy's answers would have passed for the dead standby's. A host with no copy of the workload
+still refuses. It could read etcd for the gateway, but that needs a thread for each question, and a gateway whose known hosts are all dead would be no better off.
 
 ## What lost
 

@@ -1,8 +1,6 @@
 #include "gateway/clients.h"
 
-#include <linux/sockios.h>
 #include <spdlog/spdlog.h>
-#include <sys/ioctl.h>
 
 #include <algorithm>
 
@@ -19,10 +17,7 @@ constexpr uint64_t kMinTotalBacklog = kGiB;
 constexpr Duration kLinger = 5s;
 constexpr std::chrono::seconds kIdleBeforeProbe = 30s;
 
-bool all_acknowledged(const Fd& socket) {
-  int unacknowledged = 0;
-  return ::ioctl(socket.get(), SIOCOUTQ, &unacknowledged) != 0 || unacknowledged == 0;
-}
+bool all_acknowledged(const Fd& socket) { return net::delivery_of(socket.get()).outstanding_bytes == 0; }
 
 Fd probing(Fd listener) {
   net::probe_when_idle(listener.get(), kIdleBeforeProbe);

@@ -33,7 +33,7 @@ Workload::Workload(const Surroundings& surroundings, std::unique_ptr<net::Loop> 
     : surroundings_(surroundings),
       counters_(counters),
       loop_(std::move(loop)),
-      peers_(*loop_, surroundings.security, id, link_handlers()),
+      peers_(*loop_, surroundings.security, id, link_handlers(), record.spec.id),
       stream_(*this, peers_, id, record, Clock::now()),
       intake_(*loop_, std::move(sockets), record.spec.port),
       clients_(*loop_, intake_, std::move(listener), surroundings.descriptor_limit, stream_, counters) {}
@@ -45,8 +45,8 @@ peers::Peers::Handlers Workload::link_handlers() {
                 if (cadence != nullptr) return intake_.on_cadence(from, *cadence, loop_->woke_at());
                 stream_.on_message(from, message, loop_->woke_at());
               },
-          .on_lost = [this](protocol::PeerId peer, protocol::Lane,
-                            protocol::Loss) { stream_.on_link_lost(peer); }};
+          .on_lost = [this](protocol::PeerId peer, protocol::Lane lane,
+                            protocol::Loss loss) { stream_.on_link_lost(peer, lane, loss); }};
 }
 
 void Workload::update(const protocol::Record& record) {

@@ -54,6 +54,15 @@ Result<directory::HostInfo> identify(const Services& services) {
   return host;
 }
 
+std::optional<CopyRef> find_addressee(Copies& copies, const nlohmann::json& hello) {
+  std::optional<CopyRef> named = copies.find(hello.at("to"));
+  if (named || hello.at("purpose") != peers::Greeting::kPurpose) return named;
+  const std::optional<protocol::WorkloadId> workload = peers::Greeting::from_json(hello).workload;
+  if (!workload) return std::nullopt;
+  const std::vector<CopyRef> others = copies.list(workload);
+  return others.empty() ? std::nullopt : std::optional(others.front());
+}
+
 void route(Services& services, Copies& copies, Requests& requests, const nlohmann::json& hello,
            net::Incoming incoming) {
   if (hello.at("purpose") == control::kPurpose) {
@@ -64,7 +73,7 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
       control::serve(link, requests);
     });
   }
-  const std::optional<CopyRef> target = copies.find(hello.at("to"));
+  const std::optional<CopyRef> target = find_addressee(copies, hello);
   if (!target) return incoming.refuse("no such copy");
   target->post([hello, incoming = std::move(incoming)](Copy& copy) mutable {
     copy.accept(hello, std::move(incoming));

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/gateway_stream.h"
+
 namespace ccr::peers {
 namespace {
 
@@ -33,15 +35,20 @@ Loss loss_of(const net::Closed& closed) {
 }  // namespace
 
 nlohmann::json Greeting::to_json() const {
-  return {{"purpose", kPurpose}, {"from", from}, {"to", to}, {"lane", lane}};
+  nlohmann::json hello{{"purpose", kPurpose}, {"from", from}, {"to", to}, {"lane", lane}};
+  if (workload) hello["workload"] = *workload;
+  return hello;
 }
 
 Greeting Greeting::from_json(const nlohmann::json& hello) {
-  return {hello.at("from"), hello.at("to"), hello.at("lane")};
+  Greeting greeting{hello.at("from"), hello.at("to"), hello.at("lane")};
+  if (hello.contains("workload")) greeting.workload = hello.at("workload").get<protocol::WorkloadId>();
+  return greeting;
 }
 
-Peers::Peers(net::Loop& loop, const net::Security& security, PeerId self, Handlers handlers)
-    : loop_(loop), security_(security), self_(self), handlers_(std::move(handlers)) {}
+Peers::Peers(net::Loop& loop, const net::Security& security, PeerId self, Handlers handlers,
+             std::optional<protocol::WorkloadId> workload)
+    : loop_(loop), security_(security), self_(self), handlers_(std::move(handlers)), workload_(workload) {}
 
 void Peers::accept(const Greeting& greeting, net::Incoming incoming) {
   peers_[greeting.from].lines[greeting.lane].link =
@@ -96,7 +103,7 @@ void Peers::send(PeerId to, Lane lane, const protocol::Message& message) {
   Line& line = peer->second.lines[lane];
   if (!line.link) {
     if (!peer->second.address || Clock::now() < line.next_dial) return;
-    const Greeting greeting{self_, to, lane};
+    const Greeting greeting{self_, to, lane, lane == protocol::kInquiryLane ? workload_ : std::nullopt};
     line.link =
         net::Link::dial(loop_, security_, *peer->second.address, greeting.to_json(), handlers_for(to, lane));
   }

@@ -19,6 +19,7 @@ struct Greeting {
   PeerId from = 0;
   protocol::CopyId to = 0;
   Lane lane = Lane::kData;
+  std::optional<protocol::WorkloadId> workload;  // if the host lacks `to`, any copy of this will do
 
   nlohmann::json to_json() const;
   static Greeting from_json(const nlohmann::json& hello);  // throws nlohmann::json::exception
@@ -31,7 +32,10 @@ class Peers final : public protocol::Network {
     std::function<void(PeerId peer, Lane, protocol::Loss)> on_lost;
   };
 
-  Peers(net::Loop& loop, const net::Security& security, PeerId self, Handlers handlers);
+  // Only a gateway gives `workload`, which it names on protocol::kInquiryLane. A copy must learn that its
+  // peer is gone.
+  Peers(net::Loop& loop, const net::Security& security, PeerId self, Handlers handlers,
+        std::optional<protocol::WorkloadId> workload = {});
 
   void accept(const Greeting& greeting, net::Incoming incoming);  // replaces that lane's link
   void change_id(PeerId self);                                    // drops every link
@@ -64,6 +68,7 @@ class Peers final : public protocol::Network {
   const net::Security& security_;
   PeerId self_;
   Handlers handlers_;
+  const std::optional<protocol::WorkloadId> workload_;
   std::map<PeerId, Peer> peers_;
   Bytes scratch_;
   Time next_warning_{};

@@ -119,7 +119,9 @@ void GatewayStream::on_served(Time now) {
   for (const Member& copy : bystanders()) network_.disconnect(copy.id);
 }
 
-void GatewayStream::on_link_lost(PeerId peer) {
+void GatewayStream::on_link_lost(PeerId peer, Lane lane, Loss loss) {
+  if (lane == kInquiryLane) return;
+  if (loss == Loss::kGone) gone_.insert(peer);
   if (peer != primary_) return;
   connected_ = false;
   if (std::exchange(link_holds_, false)) next_hello_ = {};
@@ -149,6 +151,7 @@ void GatewayStream::on_record(const Record& record, Time now) {
   for (const Member& copy : old.members()) {
     if (!record_.names(copy.id)) network_.disconnect(copy.id);
   }
+  gone_.clear();
   if (record.term > term_) {
     term_ = record.term;
     connected_ = link_holds_ = false;
@@ -233,6 +236,14 @@ void GatewayStream::search(Time now) {
     std::ranges::for_each(bystanders(), greet);
     next_complaint_ = now + kReopenAfter;
   }
+  if (complains) inquire(now);
+}
+
+// The host of a copy that is gone may hold a newer one, which answers an old record with its own.
+void GatewayStream::inquire(Time now) {
+  if (gone_.empty() || now < next_inquiry_) return;
+  for (const CopyId copy : std::exchange(gone_, {})) network_.send(copy, kInquiryLane, Roster{record_});
+  next_inquiry_ = now + kReachCheckInterval;
 }
 
 }  // namespace ccr::protocol

@@ -5,11 +5,17 @@
 // of those and again by the time that tick returns. peers::Peers is the Network that runs on sockets.
 #pragma once
 
+#include <set>
+
 #include "protocol/messages.h"
 #include "protocol/reach_check.h"
 #include "protocol/streams.h"
 
 namespace ccr::protocol {
+
+// A gateway's link on this lane leads to a host, more than to a copy: if the copy that it dials is not there,
+// any other copy of the workload takes the link. Only records cross it.
+inline constexpr Lane kInquiryLane = Lane::kProbe;
 
 // No call may call back into the stream.
 class GatewayEnvironment {
@@ -39,7 +45,7 @@ class GatewayStream {
   void push(const Event& event);
 
   void on_message(PeerId from, const Message& message, Time now);
-  void on_link_lost(PeerId peer);
+  void on_link_lost(PeerId peer, Lane lane, Loss loss);
   void on_record(const Record& record, Time now);  // from any source; an older one is ignored
   void on_lookup(const Result<Lookup>& lookup, Time now);
   Time tick(Time now);
@@ -58,6 +64,7 @@ class GatewayStream {
   void on_served(Time now);
   void look_up(Time now);
   void search(Time now);
+  void inquire(Time now);
   std::vector<Member> bystanders() const;
 
   GatewayEnvironment& environment_;
@@ -87,6 +94,8 @@ class GatewayStream {
   Time sent_{};
   Time next_hello_{};
   Time next_complaint_{};
+  std::set<CopyId> gone_;  // as their hosts have said since the last inquiry
+  Time next_inquiry_{};
   Time next_lookup_{};
   bool looking_up_ = false;
   bool saw_older_record_ = false;  // which is late news, unless etcd has gone back

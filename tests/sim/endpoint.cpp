@@ -128,10 +128,19 @@ void Endpoint::arrive(Socket& at, const Packet& packet) {
   at.owner->handle([&at, owner = at.owner, &message] { owner->on_message(at.peer, at.lane, message); });
 }
 
+Endpoint* Endpoint::find_addressee(const Socket& at) const {
+  const auto named = switchboard_.listeners.find(at.other->peer);
+  if (named != switchboard_.listeners.end()) return named->second;
+  if (!takes_any_copy(at.lane)) return nullptr;
+  for (const auto& [id, copy] : switchboard_.listeners) {
+    if (&copy->machine() == at.machine) return copy;
+  }
+  return nullptr;
+}
+
 void Endpoint::answer_dial(Socket& at) {
-  const auto listener = switchboard_.listeners.find(at.other->peer);
-  if (listener == switchboard_.listeners.end()) return transmit(at, Loss::kGone);
-  at.owner = listener->second;
+  at.owner = find_addressee(at);
+  if (at.owner == nullptr) return transmit(at, Loss::kGone);
   Line& line = at.owner->lines_[{at.peer, at.lane}];
   at.owner->close(line);
   line.socket = &at;

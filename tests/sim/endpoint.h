@@ -33,6 +33,8 @@ class Endpoint : public Process, protected Network {
  protected:
   virtual void on_message(PeerId from, Lane lane, const Message& message) = 0;
   virtual void on_link_lost(PeerId peer, Lane lane, Loss loss) = 0;
+  // Of the host that it dials, in place of one that is gone.
+  virtual bool takes_any_copy(Lane /*lane*/) const { return false; }
   void change_id(PeerId id);
   void close_links();
 
@@ -62,6 +64,7 @@ class Endpoint : public Process, protected Network {
   void transmit(Socket& from, Packet packet);
   void carry(Socket& from);
   void arrive(Socket& at, const Packet& packet);
+  Endpoint* find_addressee(const Socket& at) const;
   void answer_dial(Socket& at);
   void close(Line& line);
   static void lose(Socket& socket, Loss loss);

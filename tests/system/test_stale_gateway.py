@@ -1,0 +1,19 @@
+"""Gateways that are cut from etcd, and whose record names only copies that are gone or out of their reach."""
+
+import time
+
+from fault_run.trial import PRIMARY, STANDBY, WITNESS
+
+
+def test_gateways_find_the_new_copies_on_the_hosts_that_they_knew(start_trial, finish):
+    trial = start_trial(hosts=3)
+    cluster = trial.cluster
+    cluster.kill(STANDBY, WITNESS)
+    cluster.wipe(WITNESS)
+    cluster.network.cut(cluster.gateways, [PRIMARY, *cluster.etcd])
+    for outage in cluster.outages:  # repair() would heal the network too
+        outage.end = time.time()
+        cluster.processes[outage.node].restart()
+    trial.serve_for(1)
+    assert PRIMARY not in [row["primary"] for row in cluster.status().values()]
+    finish(trial)
