@@ -70,6 +70,7 @@ void Follower::on_link_lost(Lane lane, Loss loss) {
 void Follower::forgive(Duration stall) {
   heard_ += stall;
   progressed_ += stall;
+  stalled_ = heard_;
 }
 
 void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now) {
@@ -118,6 +119,8 @@ std::string Follower::failure(Time now, Duration patience) const {
   if (!broken_.empty()) return broken_;
   if (gone_) return "its process is gone";
   if (is_silent(now, patience)) return "it stopped answering";
+  // If this copy has stalled too, the two may share a machine, and no other replica would do better.
+  if (readiness_ == Readiness::kStalling && now - stalled_ >= kStuckAfter) return "its host keeps stalling";
   const bool queued = gauge_.is_jammed(now);
   if (!starved_ && (!queued || within_lease(now))) {
     return now - std::max(progressed_, fed_) < patience ? "" : "it stopped storing epochs";

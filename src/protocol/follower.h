@@ -81,6 +81,7 @@ class Follower {
   Time progressed_;
   Time fed_{};  // when it last stopped being starved
   Time window_shut_{};
+  Time stalled_{};  // this primary, about then
   Time next_open_{};
 };
 

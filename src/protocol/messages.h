@@ -52,8 +52,8 @@ struct Opened {
   auto fields() { return std::tie(term, last); }
 };
 
-// Whether a standby could take over at once, or else why not. Of a witness's, only kSlowLink counts.
-enum class Readiness : uint8_t { kNoGuest, kReady, kNoEtcd, kNoWitness, kSlowLink };
+// Whether a standby could take over at once, or else why not. Of a witness's, only the last two count.
+enum class Readiness : uint8_t { kNoGuest, kReady, kNoEtcd, kNoWitness, kSlowLink, kStalling };
 
 struct Ack {
   Term term = 0;

@@ -1,11 +1,6 @@
 #include "protocol/node.h"
 
 namespace ccr::protocol {
-namespace {
-
-constexpr Duration kStallAbove = 20ms;
-
-}  // namespace
 
 Node::Node(Environment& environment, Network& network, Member self, Record known, int64_t revision)
     : self_(std::move(self)),
@@ -65,11 +60,9 @@ void Node::discard(const std::string& reason) {
   if (discarded_.empty()) discarded_ = reason;
 }
 
-// Time for which this process did not run says nothing about its peers.
 void Node::notice_stall(Time now) {
-  if (!due_ || now < *due_) return;
-  const Duration stall = now - *std::exchange(due_, now);  // another may come before the tick
-  if (stall < kStallAbove) return;
+  const Duration stall = stalls_.on_call(now);
+  if (stall == 0ns) return;
   if (primary_) primary_->forgive(stall);
   if (suspicion_) suspicion_->forgive(stall);
   bridge_.forgive(stall);
@@ -222,7 +215,7 @@ Time Node::tick(Time now) {
   compare_records(now);
   if (keeper_.is_in_doubt(now)) due = std::min(due, now + kReopenAfter);
   due = std::min({due, keeper_.tick(now), now + kLookupInterval});
-  due_ = due;
+  stalls_.expect_call_by(due);
   return due;
 }
 
@@ -246,7 +239,8 @@ Time Node::tick_replica(Time now) {
   } else {
     consider_discarding(now);
   }
-  return std::min(replica_->tick(suspicion_->reach(now), now),
+  const Readiness reach = stalls_.keeps_stalling() ? Readiness::kStalling : suspicion_->reach(now);
+  return std::min(replica_->tick(reach, now),
                   current.has_replica(self_.id) ? suspicion_->tick(now) : now + kReopenAfter);
 }
 

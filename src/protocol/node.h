@@ -10,6 +10,7 @@
 #include "protocol/handback.h"
 #include "protocol/replica.h"
 #include "protocol/restore.h"
+#include "protocol/stall_meter.h"
 #include "protocol/suspicion.h"
 
 namespace ccr::protocol {
@@ -99,7 +100,7 @@ class Node {
   Time next_check_{};
   Time next_comparison_{};
   std::map<std::pair<GatewayId, uint64_t>, Time> rosters_sent_;  // lately, by the record's version
-  std::optional<Time> due_;
+  StallMeter stalls_;
   std::string takeover_cause_;
   std::string discarded_;
 };

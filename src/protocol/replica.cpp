@@ -5,6 +5,7 @@ namespace {
 
 // A slow link must hide no other lack, because it alone leaves the workload in sync.
 Readiness graver_of(Readiness own, Readiness reach) {
+  if (reach == Readiness::kStalling) return reach;
   return own == Readiness::kNoGuest || reach == Readiness::kReady ? own : reach;
 }
 

@@ -124,6 +124,33 @@ TEST_P(CreditTest, ASlowDiskIsMeasuredAndCostsTheOthersNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CreditTest, testing::Range<uint64_t>(1, 5));
 
+// A round of 10 ms at that rate.
+Round round_at(double rate, Duration least_delay, int losses) {
+  return {10ms, static_cast<uint64_t>(rate / 100), least_delay, losses};
+}
+
+TEST(CapacityEstimateTest, FindsALinkWhoseQueueOverflowsWhileItIsStillShort) {
+  CapacityEstimate capacity(kUnlimitedRate);
+  for (int round = 0; round < 10; ++round) capacity.update(round_at(12e6, 4ms, 1));
+  EXPECT_GT(capacity.usable(), 10.5e6);
+  EXPECT_LT(capacity.usable(), 12e6);
+}
+
+TEST(CapacityEstimateTest, BelievesNeitherLossesNorAShortQueueAlone) {
+  CapacityEstimate capacity(kUnlimitedRate);
+  for (int round = 0; round < 100; ++round) capacity.update(round_at(12e6, 0ms, 3));
+  for (int round = 0; round < 100; ++round) capacity.update(round_at(12e6, 4ms, 0));
+  EXPECT_EQ(capacity.usable(), kUnlimitedRate);
+}
+
+TEST(CapacityEstimateTest, DoesNotChaseLossesThatItsOwnLimitDoesNotStop) {
+  CapacityEstimate capacity(kUnlimitedRate);
+  for (int round = 0; round < 200; ++round) {
+    capacity.update(round_at(std::min(12e6, capacity.usable()), 2ms, 1));
+    ASSERT_GT(capacity.usable(), 10.5e6);
+  }
+}
+
 TEST(AllowanceTest, SendsAnEntryNowAndThenAtAnyRate) {
   Allowance allowance;
   allowance.on_credit({.bytes_per_second = 0});

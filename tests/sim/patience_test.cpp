@@ -42,6 +42,41 @@ class Patience : public Scenario {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Patience, kScenarioSeeds);
 
+TEST_P(Patience, AReplicaThatKeepsStallingIsReplaced) {
+  for (const Role role : {Role::kStandby, Role::kWitness}) {
+    const CopyId old = cluster.holder(role)->id();
+    Host* host = &cluster.holder(role)->host();
+    for (int stall = 0; stall < 8; ++stall) {
+      freeze(host);
+      world.run_for(3ms);
+    }
+    EXPECT_FALSE(record().names(old));
+    expect_protected();
+  }
+  EXPECT_EQ(record().term, 1);
+}
+
+TEST_P(Patience, AReplicaThatRunsHalfTheTimeIsKept) {
+  const uint64_t version = record().version;
+  for (int stall = 0; stall < 30; ++stall) {
+    freeze(standby);
+    world.run_for(100ms);
+  }
+  EXPECT_EQ(record().version, version);
+}
+
+TEST_P(Patience, HostsThatStallTogetherKeepTheirRoles) {
+  const uint64_t version = record().version;
+  for (int stall = 0; stall < 20; ++stall) {
+    primary->machine.pause();
+    freeze(standby);
+    primary->machine.resume();
+    world.run_for(10ms);
+  }
+  expect_protected();
+  EXPECT_EQ(record().version, version);
+}
+
 TEST_P(Patience, AStandbyFreezesAndThePrimaryGoesDeaf) {
   freeze(standby);
   expect_short_pause([&] { deafen_primary(); });
