@@ -9,6 +9,7 @@
 #include "directory/registration.h"
 #include "host/admission.h"
 #include "host/exporter.h"
+#include "host/heap.h"
 #include "host/homing.h"
 #include "host/requests.h"
 #include "metrics/server.h"
@@ -90,6 +91,7 @@ void route_pulse(Copies& copies, ByteView datagram) {
 }
 
 Result<> serve(Services& services, Copies& copies, Requests& requests, const std::stop_token& stop) {
+  HeapTrimmer heap;
   services.datagrams = CCR_TRY(net::Datagrams::open(services.options.listen, services.security));
   const std::jthread pulses([&](const std::stop_token& end) {
     ::pthread_setname_np(::pthread_self(), "pulses");
@@ -113,6 +115,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, const std
     registration->update(requests.describe_host());
     requests.remove_unused_programs();
     homing.step(Clock::now());
+    heap.step(Clock::now());
   }
   return {};
 }

@@ -38,11 +38,13 @@ void ImageFile::free_all_but(const std::vector<ManifestPtr>& manifests) {
 }
 
 Result<Extent> ImageFile::write(BlockNumber block, protocol::Index version, ByteView encoded, Pace& pace) {
-  Bytes frame;
+  // Freed after each block, these would go back to the system, and cost page faults for the next.
+  thread_local Bytes frame;
+  thread_local AlignedBuffer buffer;
+  frame.clear();
   begin_frame(frame);
   append(frame, encoded);
   CCR_TRY(seal_frame(kBlockFrame, place_of({copy_, block, version}), frame));
-  AlignedBuffer buffer;
   const ByteView sectors = buffer.padded(frame);
   const Extent extent{allocate(sectors.size()), sectors.size(), version};
   CCR_TRY(file_.write(sectors, extent.offset, pace));

@@ -116,7 +116,8 @@ Result<> Merger::merge() {
   const auto store_block = [&](BlockNumber block, const uint8_t* contents) -> Result<> {
     std::optional<Extent> extent;
     if (contents != nullptr) {
-      Bytes encoded;
+      thread_local Bytes encoded;
+      encoded.clear();
       codec::encode_block(contents, codec::PageSet().set(), encoded);
       extent = CCR_TRY(image_->write(block, plan.through, encoded, schedule));
     }
