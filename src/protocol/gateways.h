@@ -27,6 +27,7 @@ class Gateways {
   bool careful() const;
   std::optional<GatewayId> gateway_of(ConnectionId connection) const;
 
+  bool knows_any() const { return !gateways_.empty(); }
   bool are_out_of_reach(Time now) const;  // as of the last tick
   size_t count_heard(Duration within, Time now) const;
   bool awaits_greeting(Time now) const;    // from a gateway that is not yet due to be retired

@@ -270,7 +270,7 @@ void Node::take_over(Time now) {
   const Time suspected = suspicion_->heard() + (current.primary.id == 0 ? 0ms : kAskWitnessAfter);
   if (suspicion_->hears_nothing() && !keeper_.read_since(suspected)) return keeper_.refresh();
   if (self_.role == Role::kStandby) {
-    if (suspicion_->hears_nothing() && current.primary.id != 0 && !has_company(now)) return;
+    if (lacks_company(now)) return;
     takeover_cause_ = std::move(verdict);
     return keeper_.propose(taken_over(current, self_), now);
   }
@@ -280,6 +280,7 @@ void Node::take_over(Time now) {
   if (std::exchange(disk_tested_for_, attempt) != attempt) replica_->test_storage();
   if (!replica_->is_synced()) return;
   if (!keeper_.read_since(attempt)) return keeper_.refresh();
+  if (lacks_company(now)) return;
   placing_ = true;
   // The host that took the last restore may be why another is needed. It gets the next try but one.
   HostWish wish{Role::kPrimary};
@@ -287,12 +288,13 @@ void Node::take_over(Time now) {
   context_.environment.place(wish);
 }
 
-// A standby that reaches no other host could release nothing, and would depose a primary that may.
-bool Node::has_company(Time now) {
-  if (suspicion_->hears_witness() || now - company_found_ < kReopenAfter) return true;
+// A copy that reaches no other host could release nothing, and would depose a primary that may.
+bool Node::lacks_company(Time now) {
+  if (!suspicion_->hears_nothing() || record().primary.id == 0) return false;
+  if (suspicion_->hears_witness() || now - company_found_ < kReopenAfter) return false;
   if (now >= next_company_search_ && !std::exchange(seeking_company_, true))
     context_.environment.seek_company();
-  return false;
+  return true;
 }
 
 bool Node::is_spare(Time read_since) const {

@@ -72,7 +72,7 @@ class Node {
   Time tick_replica(Time now);
   void part(Time now);
   void take_over(Time now);
-  bool has_company(Time now);
+  bool lacks_company(Time now);
   void consider_discarding(Time now);
 
   Member self_;

@@ -58,8 +58,10 @@ Index Primary::on_chunk(const GuestChunk& chunk, bool digest) {
 }
 
 void Primary::on_message(PeerId from, Lane lane, const Message& message, Time now) {
-  if (const auto* ask = std::get_if<Ask>(&message))
-    return context_.network.send(from, lane, Answer{ask->term, !replicas_.is_stranded(now)});
+  if (const auto* ask = std::get_if<Ask>(&message)) {
+    const bool gives_way = replicas_.is_stranded(now) || (keeps_bridge(now) && now - started_ >= kStuckAfter);
+    return context_.network.send(from, lane, Answer{ask->term, !gives_way});
+  }
   const std::optional<Term> term = term_of(message);
   if (stopping_ || !term) return;
   if (*term > term_) return stop(fmt::format("term {} has begun", *term));
@@ -173,6 +175,13 @@ Result<> Primary::switch_over(Time now) {
 // until each has had its say, or has been silent for so long that its clients are reset anyway.
 bool Primary::is_vetting(Time now) const { return restored_from_ != 0 && gateways_.awaits_greeting(now); }
 
+// An earlier primary's bridge may lead to the only hosts that the gateways reach. While none reaches this
+// one, no client waits for a change of the set.
+bool Primary::keeps_bridge(Time now) const {
+  return replicas_.inherits_bridge() && now - started_ < kRetireSilentAfter && gateways_.knows_any() &&
+         gateways_.are_out_of_reach(now);
+}
+
 bool Primary::guest_must_pause(Time now) const {
   return stopping_ || switching_since_ || is_vetting(now) || gateways_.output_backlogged(now);
 }
@@ -186,7 +195,7 @@ Time Primary::tick(Time now) {
     yielded_ = false;
   }
   if (replicas_.all_answer(now)) context_.keeper.confirm(now);
-  if (!is_vetting(now)) replicas_.tick(now);
+  if (!is_vetting(now) && !keeps_bridge(now)) replicas_.tick(now);
   if (replicas_.wants_fresh_epoch()) append({}, {}, true);
   bridge_.extend(holding_.log, released_, now);
 

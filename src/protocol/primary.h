@@ -92,6 +92,7 @@ class Primary {
   void refuse_rollback(const std::string& evidence);
   void stop(const std::string& reason);
   bool is_vetting(Time now) const;
+  bool keeps_bridge(Time now) const;
   bool release(Time now);
   void send_to_replicas(Time now);
   void send_pulse(Follower& follower, Heartbeat heartbeat, Time now);

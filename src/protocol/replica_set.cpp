@@ -86,6 +86,7 @@ void ReplicaSet::follow_record(Time now) {
     }
   }
   for (const CopyId id : removed) remove(id);
+  if (!removed.empty()) failure_noticed_.reset();
 }
 
 bool ReplicaSet::is_well(Role role, Time now) const {
@@ -233,17 +234,18 @@ bool ReplicaSet::wants_fresh_epoch() const {
 void ReplicaSet::change_record(Time now) {
   std::vector<Follower*> staying;
   Follower* joining = nullptr;
-  std::optional<Time> failed_at;
+  bool one_failed = false;
   for (Follower& follower : followers_) {
     if (!follower.awaited()) continue;
     if (!failure(follower, now).empty()) {
-      failed_at = std::max(failed_at.value_or(Time()), std::min(follower.heard(), follower.progressed()));
+      one_failed = true;
     } else if (follower.recorded) {
       staying.push_back(&follower);
     } else {
       joining = &follower;
     }
   }
+  failure_noticed_ = one_failed ? std::optional(failure_noticed_.value_or(now)) : std::nullopt;
   const Record& record = context_.record();
   bool changes = staying.size() < record.replicas.size() || (record.bridge && !bridge_.is_sound());
   Index fresh = first_index_;
@@ -267,7 +269,7 @@ void ReplicaSet::change_record(Time now) {
   const bool only_adds = record.replicas.empty() && !staying.empty();
   if (!changes || (!only_adds && std::ranges::none_of(staying, backs_replies))) return;
   // A primary that has gone deaf to etcd must not drop the replica that could succeed it.
-  if (failed_at && !context_.keeper.read_since(*failed_at)) return context_.keeper.refresh();
+  if (failure_noticed_ && !context_.keeper.read_since(*failure_noticed_)) return context_.keeper.refresh();
   const auto is_witness = [](const Follower* one) { return one->member().role == Role::kWitness; };
   const bool bridged = bridge_.is_sound() && std::ranges::none_of(staying, is_witness);
   if (!bridged || bridge_.holds(fresh)) propose(staying, bridged, now);

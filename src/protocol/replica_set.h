@@ -37,6 +37,7 @@ class ReplicaSet {
   bool awaits_epoch_end() const { return recruit_ && (!recruit_->started || recruit_->filled); }
   bool is_stuck(Time now) const;
   bool hears_no_backer(Time now) const;  // no replica that could back a reply
+  bool inherits_bridge() const { return context_.record().bridge && !bridge_.is_named(); }
   // It can release nothing without etcd, and an earlier primary's bridge could.
   bool is_stranded(Time now) const;
   // The primary's own link seems full, so etcd and gateways may only be slow to get through.
@@ -64,7 +65,6 @@ class ReplicaSet {
   void look_for_queue(Time now);
   void tend_bridge(Time now);
   bool awaits_bridge() const;
-  bool inherits_bridge() const { return context_.record().bridge && !bridge_.is_named(); }
   Cover cover(Time now) const;
   void seek_recruit(Time now);
   void advance_recruit(Time now);
@@ -85,7 +85,8 @@ class ReplicaSet {
   std::list<Follower> followers_;
 
   std::optional<Recruit> recruit_;
-  std::map<Role, Time> spare_again_;  // from when a recruit may again be dismissed
+  std::optional<Time> failure_noticed_;  // of a replica that is still awaited
+  std::map<Role, Time> spare_again_;     // from when a recruit may again be dismissed
   HostSearch search_{context_};
   std::map<Role, std::string> losses_;
 };

@@ -202,6 +202,20 @@ TEST_P(Bridging, ARecoveryThatChoseARolledBackBridgeHalts) {
   expect_protected();
 }
 
+TEST_P(Bridging, APrimaryThatNoGatewayReachesGivesWayToTheBridge) {
+  bridge();
+  for (Host& host : cluster.hosts) host.takes_witnesses = false;
+  for (Machine& gateway : cluster.gateway_machines) {
+    for (Host* host : {primary, standby}) cut(gateway, host->machine);
+  }
+  for (Host& host : cluster.hosts) {
+    if (&host == primary) cluster.power_off(host.machine);
+    if (&host != standby) cluster.start(host.machine);
+  }
+  EXPECT_TRUE(cluster.run_until([&] { return record().replica(Role::kWitness) != nullptr; }, 5s));
+  EXPECT_EQ(record().replica(Role::kWitness)->host, witness->machine.name());
+}
+
 TEST_P(Bridging, ARolledBackBridgeIsRefused) {
   bridge();
   primary->disks.back()->back_up();

@@ -124,6 +124,29 @@ TEST_P(Failover, AStandbyThatReachesNoHostLeavesThePrimaryAlone) {
   EXPECT_EQ(record().term, 1);
 }
 
+TEST_P(Failover, AWitnessThatReachesNoHostLeavesThePrimaryAlone) {
+  for (Host& host : cluster.hosts) {
+    if (&host != witness) cut(witness->machine, host.machine);
+    if (&host != primary && &host != witness) cluster.power_off(host.machine);
+  }
+  world.run_for(3s);
+  cluster.start(standby->machine);
+  expect_service();
+  EXPECT_EQ(record().term, 1);
+}
+
+TEST_P(Failover, APrimaryThatWentDeafJustAfterAReadDropsNoReplica) {
+  const uint64_t version = record().version;
+  witness->machine.pause();
+  world.run_for(50ms);
+  Copy& copy = *cluster.holder(Role::kPrimary);
+  copy.handle([&] { copy.node().refresh(); });
+  world.run_for(50ms);
+  cluster.etcd.machine.cut_off.insert(&primary->machine);
+  world.run_for(700ms);
+  EXPECT_EQ(record().version, version);
+}
+
 TEST_P(Failover, AGatewayLearnsOfItsRetirementAsItWakes) {
   Machine& gateway = cluster.gateway_machines.front();
   gateway.pause();

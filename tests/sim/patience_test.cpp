@@ -50,7 +50,7 @@ TEST_P(Patience, AReplicaThatKeepsStallingIsReplaced) {
       freeze(host);
       world.run_for(3ms);
     }
-    EXPECT_FALSE(record().names(old));
+    EXPECT_FALSE(record().has_replica(old));
     expect_protected();
   }
   EXPECT_EQ(record().term, 1);
