@@ -55,6 +55,12 @@ Only 0.2.0 dropped the standby, in the second row, which cut that wait short. In
 The guess, from the code alone, is that a stalled host echoes
 pulses late, as a queue would. The primary then cuts its window to 8 KiB at each stall, and sends nothing for 100 ms after it, which is when the standby runs.
 
+Both halves of that guess were wrong as a cure. Withholding the echoes of pulses that had waited in a stalled host left the waits at 6.7 and 6.9 s, because a lapsed lease shuts the window
+too. Opening it would undo what keeps a shrinking link from a false failover, and a host with 1% of its time is no standby at any window.
+
+So a replica now measures its own stalls, which no link can fake, and reports when it has run under a fifth of the time for half a second. Its primary then replaces it. The first
+three rows became 442, 576 and 957 ms. The replica does not declare itself broken, because a whole machine that stalls would then lose both copies. For the same reason a primary that has just stalled itself ignores the report.
+
 ## A power cut is not an instant
 
 Every earlier test of power loss stopped all hosts together. On 444 machines the cut took seconds to reach them all, and 21

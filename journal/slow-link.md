@@ -70,9 +70,4 @@ One later run of 12 had a silence of 5.18 s, and the least that the ring holds w
 A host that dies within a round trip of a queue's forming cannot be told from one that lives behind that queue. Patience wins there, because the shortage alone is
 the likelier fault. The manual lists it among promise 6's assumptions.
 
-If only the standby has seen such a queue, the witness's 1.5 s run out first, and it restores although the standby lives. That happened in 2 of 11 deaths at `unprotected`, and loses nothing.
-I first had the standby answer "wait" for longer, which changed nothing, since a restore asks only the witness. The witness would have to hear of the standby's patience.
-
-The witness can also go first when etcd returns after the primary has died, as [the last check](independent-check.md) found. Both cases want a restore that asks the standby.
-
-On a share of 2 MB/s, which is `unprotected`, the last standby to take over can still get a fifth of the others' rate: half of the least rate that it assumes is its whole share.
+[Takeovers](takeovers.md) goes on from here. It replaced the start at half a share.
