@@ -248,3 +248,22 @@ These were read, not run, by a checker who made none of them.
 | 025ccdf | It deleted the unit test of the momentary share along with that rule. `Arrears` has unit tests, but only the black-box check covers its use in `SharedLink`. |
 
 With the demand restored, `enough-share-measured-primary` failed 4 of 5 runs that drew the 5 ms queue.
+
+## Takeovers and stalling replicas: 7015509
+
+A model that did not write the change read it. No older test became weaker: they changed only by renames and added demands. The five new mutations are caught.
+
+`Patience.AReplicaThatKeepsStallingIsReplaced` failed with `names(old)`, and now asks `has_replica(old)`. The test was wrong: R12 keeps a dropped witness named until its successor is recorded, as
+in 2 of the 10 seeds. The new demand has the same deadline, and 0.3.1 does not meet it. In all 10 seeds the name is gone once the workload is protected again, which the test could also ask.
+
+No test covered these cases. Each was run in the simulator, on 3 to 6 seeds.
+
+| Script | 57cdff4 | 7015509 |
+|---|---|---|
+| Of three hosts, one replica runs 20 ms in each 220 ms, and the other dies | A pause of 0.6 s | No reply in 30 s |
+| One replica stalls like that, and the primary is cut from etcd | No failover | One or two |
+| The primary dies as its standby runs out of memory | 1.7 to 1.9 s | 5.6 to 5.9 s |
+| A standby inherits a bridge, and the only gateway restarts after 7 s | Served within 40 ms | A restore, and 3.1 to 5.5 s |
+| A standby runs 1 ms after each stall of 68 ms | Kept | Kept |
+
+`SocketTest.BytesThatGoInPiecesArriveWholeAndInOrder` checks the bytes, and not the size of a packet. The tests of `CapacityEstimate` have no delay that wanders on a link that is not full.
