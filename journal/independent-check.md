@@ -718,3 +718,42 @@ On 0.3.1 a third lies in a gap. The worst-served guest had 8 to 21% of the mean 
 ### A refused switchover was not covered
 
 No scenario had asked for one with a replica missing. `switchover-without` now does so with the replica dead, frozen but still recorded, dropped, and resyncing over a slow link. The primary must not move afterwards either.
+
+## The check on 7015509, the candidate for 0.3.2
+
+A model added 18 scenarios from the manual and the changelog, and changed no earlier demand. It ran the whole check once, with 14 of them, on 24 vCPUs with disks in memory, seed 46219 and upgrades
+from 0.3.1. Of 158 scenarios 156 passed, with 2,170,635 replies in all, and the judge caught all 30 forgeries. The longest wait where 1 s is promised was 0.61 s. No record shows a stall of the machine.
+The other four scenarios were written later and run once each, and two failed. All four failures are the product's. Separate machines were not used.
+
+| Line of the changelog | Scenarios | 0.3.1 | 7015509 |
+|---|---|---|---|
+| The standby goes first | All | | In none of 207 restores was the standby well |
+| A lone witness does not restore | `witness-reaches-only-etcd` | Fails | Passes |
+| A stalling replica is replaced | `stalling-host-*` | Kept in 8 of 8 tries | Kept in 2 of 8 |
+| | `stalling-long-before-primary-dies-*` | 2 of 3 fail | 2 of 3 fail |
+| Shares are fair | `*-share-*-primary`, `shares-of-a-dropping-link-*` | The two new ones pass | Pass. The worst-served guest had 58% of the mean. |
+| A switchover outwaits `holding` | `switchover-while-holding-for-*` | | Pass |
+| A gateway finds new copies | `gateway-without-etcd-finds-new-copies-only` | Fails | Served after 1.1 s |
+| Two rare partitions | `deaf-to-hosts-*`, `unreachable-primary-beside-a-bridge` | Pass | Pass |
+| Memory returns | `memory-returns` | Passes: the primary keeps 20 MiB, and the witness 23 at least | Passes: 10 and 8 MiB |
+
+The last two rows pass on both versions, so they do not show that those fixes work.
+
+### A host that stalls for 60 ms at a time or less is not replaced
+
+The manual says that a replica is replaced once it has run under a fifth of the time for half a second. At a tenth of the time, with stalls of 90, 180 or 360 ms, it was dropped after 0.8 to 1.0 s.
+With stalls of 45 ms neither the standby nor the witness was dropped in 5 s, and status blamed a full link. Under 8 MB/s of writes, stalls of 20, 45 and 60 ms went on for 10 s, and every sample said `protected`.
+No request waited over 0.1 s, so nothing piled up.
+
+### Such a standby breaks promise 6
+
+After 3 s of those stalls the primary lost power while `protected`. Clients heard nothing for 0.33 s with stalls of 20 ms, 1.63 s with 45 ms and 3.03 s with 60 ms. Nothing was lost, and 0.3.1 does the same.
+In the last case the standby took over after 2.97 s, and logged that the primary `was silent for 563 ms`. So it seems to leave its own stalls out of the silence.
+
+Longer stalls open the same gap until the standby is dropped. In trials outside the check, the primary lost power at `protected` 0.2 to 0.4 s after stalls of 180 or 360 ms began, and the silences were 2.4, 3.2 and 3.6 s.
+Promise 6 excepts a cut or a queue that is too recent to show, but not a stall.
+
+### One partition takes longer than on 0.3.1
+
+In `unreachable-primary-beside-a-bridge` the pause was 5.2 s, against 1.3 s on 0.3.1, in one run each. The new primary filled no replica while the bridge, whose host had restarted, waited its 4 s.
+The manual allows that. On 0.3.1 it filled both replicas, and the new standby took over.

@@ -15,8 +15,10 @@ from pathlib import Path
 
 import doctored
 import evidence
-import shortages  # noqa: F401 (it adds to SCENARIOS)
+import partitions  # noqa: F401 (it adds to SCENARIOS)
+import shortages  # noqa: F401 (likewise)
 import slow_links  # noqa: F401 (likewise)
+import stalls  # noqa: F401 (likewise)
 import takeovers  # noqa: F401 (likewise)
 from judge import judge_folder, summary
 from lab import GATEWAYS, Lab, run

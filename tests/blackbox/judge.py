@@ -198,10 +198,10 @@ class Judge:
         return "was cut from etcd" if 2 * len(members) > len(record.ETCD) else None
 
     def fair_shares(self, phase, workloads):
-        """Counts replies from the last takeover to the phase's end. When most guests are starved the median
-        is too, so a fair share is the mean if that is more, but no more than the guest asked for."""
+        """Counts replies from the last takeover, if any, to the phase's end. When most guests are starved the
+        median is too, so a fair share is the mean if that is more, but no more than the guest asked for."""
         times = [each["unix_time"] for workload in workloads for each in self.failovers(workload)]
-        start, end = max(times, default=math.inf), phase["end"]
+        start, end = max(times, default=phase["t"]), phase["end"]
         if end - start < SHARE_SPAN_S:
             return
         owed = {

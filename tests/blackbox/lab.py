@@ -165,9 +165,12 @@ class Lab(Console):
                 os.kill(int(pid), signal.SIGKILL)
                 self.mark("guest killed", node=host)
 
-    def peak_memory_mib(self, node):
+    def process_figure(self, node, name):
         with open(f"/proc/{self.processes[node].pid}/status") as file:
-            return next(int(line.split()[1]) for line in file if line.startswith("VmHWM")) // 1024
+            return next(int(line.split()[1]) for line in file if line.startswith(name))
+
+    def peak_memory_mib(self, node):
+        return self.process_figure(node, "VmHWM") // 1024
 
     # The network. Clients and commands sit on the switch, and no cut affects them.
 

@@ -45,7 +45,7 @@ class Marks(Writer):
         self("demand", silence=silence, kept=kept, prompt=list(prompt))
 
     def fair_shares(self):
-        """Adds to the current phase, in which every workload fails over to one link: none is starved."""
+        """Adds to the current phase, in which all workloads come to share one link: none is starved."""
         self("fair shares")
 
     @contextlib.contextmanager

@@ -612,6 +612,31 @@ def narrow_shared_link(lab, queue):
     sleep(3)
 
 
+@scenario(hosts=3)
+def memory_returns(lab):
+    """Each host resyncs or is resynced, and merges. Then it has 10 s to shrink to what the manual gives."""
+    for role in ROLES[1:]:
+        (host,) = holders(lab, [role])
+        lab.mark.phase(f"large epochs, and the {role} killed")
+        for _ in range(4):
+            answer_to(connect(lab), b"dirty\n")
+        lab.kill(host)
+        sleep(OUTLAST_S)
+        lab.start(host)
+        lab.settle()
+    lab.mark.phase("large epochs, then calm")
+    for _ in range(4):
+        answer_to(connect(lab), b"dirty\n")
+    sizes = {host: [] for host in lab.hosts}
+    for _ in range(24):
+        sleep(0.5)
+        for host in lab.hosts:
+            sizes[host].append(lab.process_figure(host, "RssAnon") // 1024)
+    for host, mib in sizes.items():
+        threads = lab.process_figure(host, "Threads")
+        lab.mark.expect("memory returns", min(mib) <= 20 + 2 * threads, f"{host}, {threads} threads: {mib}")
+
+
 @scenario()
 def calm(lab):
     sleep(10)

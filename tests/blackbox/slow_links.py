@@ -133,6 +133,21 @@ def enough_share(lab, uplink, lost):
     share(lab, rates, uplink, lost, protected=True)
 
 
+@scenario(("2ms",), ("5ms",), **SIX, noise=16384)
+def shares_of_a_dropping_link(lab, queue):
+    """No host is lost, and none has `--uplink`. So short a queue drops packets before it delays them."""
+    begin_shortage(lab, f"six guests on 100mbit with a queue of {queue}")
+    lab.narrow("h2", "100mbit", queue)
+    with lab.surge():
+        sleep(2)
+        begin_shortage(lab, "the link has been measured")
+        lab.mark.fair_shares()
+        sleep(4)
+        lab.mark.phase("the link is wide", limit=LONGER_S)
+    lab.widen("h2")
+    catch_up(lab)
+
+
 def report_within(lab, seconds, wanted):
     """Returns whether a wanted report of the first workload came in time, and the last one."""
     deadline = time() + seconds
