@@ -47,9 +47,21 @@ Each change of timing draws other seeds. These had no service after several one-
 |---|---|---|
 | 111471 | A witness that reached no other host deposed a primary that was filling a new standby, and restored on its own host. | It needs company, as a standby does. |
 | 145220 | A deaf primary dropped its witness on the strength of a read from 600 ms before. | The read must begin after the failure is noticed. |
-| 71807, 616276 | A new primary that no gateway reached ended the bridge, whose witness was on the only host that one did. | It keeps the bridge for up to 5 s, and gives way to it. No client waits for that. |
+| 71807, 616276 | A new primary that no gateway reached ended the bridge, whose witness was on the only host that one did. | It keeps the bridge for up to 5 s, and gives way to it if a gateway reaches that witness. |
 
 The million then passed.
+
+## What a review found in those changes
+
+A model that had not written them read them, and probed them in the simulator. The million seeds had shown none of this.
+
+| Finding | Change |
+|---|---|
+| A replica that [kept stalling](scale.md) counted as failed. When the other then died, neither was dropped, and no reply came in 30 s. | It counts only while the other is well. |
+| With the primary cut from etcd, such a replica caused a failover. | And only while etcd is in reach. |
+| A primary whose gateways were merely down gave way to the bridge, and put off its resync. | Only the swap waits, and the lapsed witness must report a gateway. |
+| A standby that was out of memory told the witness to wait, for 4 s. | It must be whole. |
+| On a nearly empty link with 1% of packets reordered and 1 ms of wander, the credit fell to the demand. A spike then got 49 of 180 MB/s in its first second. | A loss counts only while that flow's entries come 8 ms late. |
 
 ## A host's memory
 

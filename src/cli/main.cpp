@@ -7,6 +7,7 @@
 
 #include "cli/command_line.h"
 #include "cli/terminal.h"
+#include "host/heap.h"
 
 namespace ccr::cli {
 namespace {
@@ -57,6 +58,7 @@ int run(std::vector<std::string> arguments) {
   if (*command == nullptr) return 0;
 
   raise_open_file_limit();
+  host::limit_free_heap();
   spdlog::default_logger();  // made before any thread, since TSan cannot see the library guard its first use
   common.stop = stop_on_signal();
   if (const Result<> done = (*command)->run(common); !done) return report(done.error(), 1);

@@ -15,7 +15,7 @@ constexpr Duration kTrimInterval = 10s;
 }  // namespace
 
 // malloc_trim frees the holes in an arena, but not its end, whose limit glibc would raise by itself.
-HeapTrimmer::HeapTrimmer() {
+void limit_free_heap() {
   ::mallopt(M_TRIM_THRESHOLD, kKeptAtArenaEnd);
   ::mallopt(M_MMAP_THRESHOLD, kOwnMappingFrom);
 }

@@ -6,9 +6,10 @@
 
 namespace ccr::host {
 
+void limit_free_heap();  // for the whole process, before it has a second thread
+
 class HeapTrimmer {
  public:
-  HeapTrimmer();  // sets malloc's limits for the whole process
   // Takes each arena's lock in turn, so it must not run at a merge's low priority.
   void step(Time now);
 

@@ -12,13 +12,11 @@ constexpr uint64_t kDiskWindows = 4;  // a witness acknowledges only after its d
 }  // namespace
 
 void SharedLink::Flow::on_message(const protocol::Message& message, size_t bytes, Time now) {
-  const auto* heartbeat = std::get_if<protocol::Heartbeat>(&message);
-  if (const auto* append = std::get_if<protocol::Append>(&message)) {
-    meter_.on_entry(bytes, append->hungry, now);
-    heartbeat = &append->heartbeat;
-  }
+  const auto* append = std::get_if<protocol::Append>(&message);
+  const auto* heartbeat = append != nullptr ? &append->heartbeat : std::get_if<protocol::Heartbeat>(&message);
   if (heartbeat == nullptr) return;
-  meter_.on_heartbeat(heartbeat->term, Time(Duration(heartbeat->stamp)), now);
+  meter_.on_heartbeat(heartbeat->term, protocol::time_of(heartbeat->stamp), now);
+  if (append != nullptr) meter_.on_entry(bytes, append->hungry, now);
 
   if (now < next_report_) return;
   const std::unique_lock lock(link_.mutex_, std::try_to_lock);

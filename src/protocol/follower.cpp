@@ -20,7 +20,7 @@ void Follower::on_message(const Message& message, const Log& log, Time now) {
 void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   heard_ = now;
   gone_ = false;
-  readiness_ = ack.readiness;
+  if (std::exchange(readiness_, ack.readiness) != Readiness::kStalling) steady_ = now;
   wanted_ = ack.wanted;
   const bool starved = ack.reconciled && !ack.writing && ack.credit.window_bytes > 0;
   const bool was_starved = std::exchange(starved_, starved);
@@ -59,7 +59,10 @@ void Follower::on_opened(const Opened& opened, const Log& log) {
 }
 
 void Follower::on_pulse(const Pulse& pulse, Time now) {
-  if (gauge_.on_pulse(pulse, now)) heard_ = now;
+  if (!gauge_.on_pulse(pulse, now)) return;
+  heard_ = now;
+  if (pulse.kind == Pulse::Kind::kSwamped)
+    fed_ = now;  // its last answer may have come in the middle of a write
 }
 
 void Follower::on_link_lost(Lane lane, Loss loss) {
@@ -119,14 +122,17 @@ std::string Follower::failure(Time now, Duration patience) const {
   if (!broken_.empty()) return broken_;
   if (gone_) return "its process is gone";
   if (is_silent(now, patience)) return "it stopped answering";
-  // If this copy has stalled too, the two may share a machine, and no other replica would do better.
-  if (readiness_ == Readiness::kStalling && now - stalled_ >= kStuckAfter) return "its host keeps stalling";
   const bool queued = gauge_.is_jammed(now);
   if (!starved_ && (!queued || within_lease(now))) {
     return now - std::max(progressed_, fed_) < patience ? "" : "it stopped storing epochs";
   }
   const Duration limit = std::max(patience, queued ? kDropQueuedAfter : kDropStarvedAfter);
   return now - progressed_ < limit ? "" : "no epoch gets through to it";
+}
+
+// If this copy has stalled too, the two may share a machine, and no other replica would do better.
+bool Follower::has_stalled(Time now) const {
+  return readiness_ == Readiness::kStalling && now - stalled_ >= kStuckAfter;
 }
 
 bool Follower::within_lease(Time now) const {

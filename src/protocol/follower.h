@@ -36,12 +36,13 @@ class Follower {
 
   const Member& member() const { return member_; }
   Index held() const { return held_; }
-  Time heard() const { return heard_; }
   Time progressed() const { return progressed_; }
   Readiness readiness() const { return readiness_; }
   bool ready() const { return readiness_ == Readiness::kReady || readiness_ == Readiness::kSlowLink; }
   void on_missed_by_gateway(Time now) { missed_until_ = now + kGatewayAbsentAfter; }
   bool is_missed_by_gateway(Time now) const { return now < missed_until_; }
+  bool has_stalled(Time now) const;
+  bool keeps_stalling(Time now) const { return has_stalled(now) && now - steady_ >= kDropStallingAfter; }
   bool wanted() const { return wanted_; }
   const Allowance& allowance() const { return allowance_; }
   LinkGauge& gauge() { return gauge_; }
@@ -79,8 +80,9 @@ class Follower {
   Time lease_from_{};
   Time heard_;
   Time progressed_;
-  Time fed_{};  // when it last stopped being starved
+  Time fed_{};  // when it last stopped being starved, or said that it was swamped
   Time window_shut_{};
+  Time steady_{};   // when it began to report stalls
   Time stalled_{};  // this primary, about then
   Time next_open_{};
 };

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kQuickestPeriod = 1s;  // short, since clocks drift and routes change
 constexpr Duration kForgetAfter = 200ms;
+constexpr int kEntriesRemembered = 8;
 
 // A round has enough entries to tell a rate.
 constexpr Duration kShortestRound = 10ms;
@@ -72,13 +73,19 @@ void ArrivalMeter::on_heartbeat(Term term, Time sent, Time now) {
     rotated_ = now;
   }
   quickest_[0] = std::min(quickest_[0], transit);
-  arrivals_.least_delay = std::min(arrivals_.least_delay, transit - std::ranges::min(quickest_));
+  last_delay_ = transit - std::ranges::min(quickest_);
+  arrivals_.least_delay = std::min(arrivals_.least_delay, last_delay_);
 }
 
 void ArrivalMeter::on_entry(uint64_t bytes, bool hungry, Time now) {
   arrivals_.bytes += bytes;
   hungry_until_ = hungry ? now + kForgetAfter : now;
+  usual_entry_delay_ += (last_delay_ - usual_entry_delay_) / kEntriesRemembered;
 }
+
+// A poor link loses or reorders packets at any rate. Only behind a full one do entries also pile up in their
+// sender's socket.
+void ArrivalMeter::on_loss() { arrivals_.lost_packets |= usual_entry_delay_ >= kPlainQueueDelay; }
 
 Arrivals ArrivalMeter::take(Time now) {
   arrivals_.hungry = now < hungry_until_;
@@ -107,8 +114,7 @@ void CapacityEstimate::update(const Round& round) {
   calm_ = expected ? 0ns : kCreepTime;  // a surprise is put to the test at once
 }
 
-// A shallow queue never holds kQueueBytes. Losses alone prove nothing, since a poor link has them at any
-// rate, and nor do losses while it is the credit that binds.
+// A shallow queue never holds kQueueBytes. Losses prove nothing while it is the credit that binds.
 void CapacityEstimate::look_for_overflow(const Round& round) {
   if (round.least_delay < kQueueDelay) {
     delayed_ = {};

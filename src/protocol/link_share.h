@@ -15,7 +15,7 @@ struct Arrivals {
   uint64_t bytes = 0;
   Duration least_delay = Duration::max();  // that a message spent in queues
   bool hungry = false;
-  bool lost_packets = false;
+  bool lost_packets = false;  // while its entries stood in line
 };
 
 // Gathers one replica's Arrivals. The two clocks need not agree: a message's delay is how much longer it
@@ -23,8 +23,8 @@ struct Arrivals {
 class ArrivalMeter {
  public:
   void on_heartbeat(Term term, Time sent, Time now);
-  void on_entry(uint64_t bytes, bool hungry, Time now);
-  void on_loss() { arrivals_.lost_packets = true; }
+  void on_entry(uint64_t bytes, bool hungry, Time now);  // after its heartbeat
+  void on_loss();
   Arrivals take(Time now);
 
  private:
@@ -33,6 +33,8 @@ class ArrivalMeter {
   Term term_ = 0;
   std::array<Duration, 2> quickest_{};
   Time rotated_{};
+  Duration last_delay_{};
+  Duration usual_entry_delay_{};
 };
 
 // What came from all primaries in a short time.

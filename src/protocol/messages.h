@@ -146,10 +146,11 @@ struct Cadence {
 };
 
 // Gateway to primary, for as long as it holds: this gateway could not follow a failover to that standby.
+// Also from a lapsed witness, about the primary itself, while a gateway is looking for that.
 struct Unreachable {
   Term term = 0;
-  CopyId standby = 0;
-  auto fields() { return std::tie(term, standby); }
+  CopyId copy = 0;
+  auto fields() { return std::tie(term, copy); }
 };
 
 // A message's first byte is its place in this list, so new ones go at the end.

@@ -61,7 +61,7 @@ void Node::discard(const std::string& reason) {
 }
 
 void Node::notice_stall(Time now) {
-  const Duration stall = stalls_.on_call(now);
+  const Duration stall = stall_meter_.on_call(now);
   if (stall == 0ns) return;
   if (primary_) primary_->forgive(stall);
   if (suspicion_) suspicion_->forgive(stall);
@@ -116,8 +116,8 @@ void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Ti
                    if (replica_->admit(from, lane, open.term, now)) replica_->on_open(open);
                  },
                  [&](const Ask& ask) {
-                   const bool hears =
-                       ask.term < replica_->term() || suspicion_->hears_primary(from, ask, now);
+                   const bool hears = ask.term < replica_->term() ||
+                                      suspicion_->hears_primary(from, ask, replica_->is_complete(), now);
                    context_.network.send(from, lane, Answer{ask.term, hears});
                  },
                  [&](const Answer& answer) { suspicion_->on_answer(from, answer, now); },
@@ -130,6 +130,11 @@ void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Ti
 // A gateway asks ten times a second for as long as it waits, and a full link cannot bear a record that often.
 void Node::on_hello(GatewayId from, const Hello& hello, Time now) {
   replica_->on_gateway(now);
+  if (record().bridge && record().bridge->witness.id == self_.id && record().primary.id != 0) {
+    // A lapsed witness sends no acknowledgements that could say so.
+    context_.network.connect(record().primary);
+    context_.network.send(record().primary.id, Lane::kProbe, Unreachable{record().term, record().primary.id});
+  }
   std::erase_if(rosters_sent_, [&](const auto& one) { return now - one.second >= kReachCheckInterval; });
   const bool is_news = rosters_sent_.try_emplace({from, record().version}, now).second;
   if (is_news || hello.term < record().term) context_.network.send(from, Lane::kGateway, Roster{record()});
@@ -215,7 +220,7 @@ Time Node::tick(Time now) {
   compare_records(now);
   if (keeper_.is_in_doubt(now)) due = std::min(due, now + kReopenAfter);
   due = std::min({due, keeper_.tick(now), now + kLookupInterval});
-  stalls_.expect_call_by(due);
+  stall_meter_.expect_call_by(due);
   return due;
 }
 
@@ -239,7 +244,7 @@ Time Node::tick_replica(Time now) {
   } else {
     consider_discarding(now);
   }
-  const Readiness reach = stalls_.keeps_stalling() ? Readiness::kStalling : suspicion_->reach(now);
+  const Readiness reach = stall_meter_.has_stalled() ? Readiness::kStalling : suspicion_->reach(now);
   return std::min(replica_->tick(reach, now),
                   current.has_replica(self_.id) ? suspicion_->tick(now) : now + kReopenAfter);
 }

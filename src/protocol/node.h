@@ -100,7 +100,7 @@ class Node {
   Time next_check_{};
   Time next_comparison_{};
   std::map<std::pair<GatewayId, uint64_t>, Time> rosters_sent_;  // lately, by the record's version
-  StallMeter stalls_;
+  StallMeter stall_meter_;
   std::string takeover_cause_;
   std::string discarded_;
 };

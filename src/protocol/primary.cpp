@@ -59,7 +59,8 @@ Index Primary::on_chunk(const GuestChunk& chunk, bool digest) {
 
 void Primary::on_message(PeerId from, Lane lane, const Message& message, Time now) {
   if (const auto* ask = std::get_if<Ask>(&message)) {
-    const bool gives_way = replicas_.is_stranded(now) || (keeps_bridge(now) && now - started_ >= kStuckAfter);
+    const bool gives_way = replicas_.is_stranded(now) ||
+                           (keeps_bridge(now) && now < missed_until_ && now - started_ >= kStuckAfter);
     return context_.network.send(from, lane, Answer{ask->term, !gives_way});
   }
   const std::optional<Term> term = term_of(message);
@@ -69,7 +70,8 @@ void Primary::on_message(PeerId from, Lane lane, const Message& message, Time no
   if (const auto* input = std::get_if<Input>(&message)) return gateways_.on_input(from, *input, now);
   if (const auto* hello = std::get_if<Hello>(&message)) return on_hello(from, *hello, now);
   if (const auto* unreachable = std::get_if<Unreachable>(&message)) {
-    if (Follower* standby = replicas_.find(unreachable->standby)) standby->on_missed_by_gateway(now);
+    if (unreachable->copy == context_.self.id) missed_until_ = now + kGatewayAbsentAfter;
+    if (Follower* standby = replicas_.find(unreachable->copy)) standby->on_missed_by_gateway(now);
     return;
   }
   if (std::holds_alternative<Heartbeat>(message) && *term < term_) {
@@ -176,7 +178,7 @@ Result<> Primary::switch_over(Time now) {
 bool Primary::is_vetting(Time now) const { return restored_from_ != 0 && gateways_.awaits_greeting(now); }
 
 // An earlier primary's bridge may lead to the only hosts that the gateways reach. While none reaches this
-// one, no client waits for a change of the set.
+// one, the swap that would end it can wait.
 bool Primary::keeps_bridge(Time now) const {
   return replicas_.inherits_bridge() && now - started_ < kRetireSilentAfter && gateways_.knows_any() &&
          gateways_.are_out_of_reach(now);
@@ -195,7 +197,7 @@ Time Primary::tick(Time now) {
     yielded_ = false;
   }
   if (replicas_.all_answer(now)) context_.keeper.confirm(now);
-  if (!is_vetting(now) && !keeps_bridge(now)) replicas_.tick(now);
+  if (!is_vetting(now)) replicas_.tick(!keeps_bridge(now), now);
   if (replicas_.wants_fresh_epoch()) append({}, {}, true);
   bridge_.extend(holding_.log, released_, now);
 

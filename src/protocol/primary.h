@@ -103,6 +103,7 @@ class Primary {
   Term term_;
   Holding holding_;
   Time started_;
+  Time missed_until_{};  // by a gateway that reaches the lapsed witness
   Time lease_free_;
   CopyId restored_from_;
   uint64_t inherited_progress_;

@@ -18,6 +18,7 @@ std::string_view describe(Readiness lack) {
   if (lack == Readiness::kNoEtcd)
     return "cannot use etcd: a failover would wait for the witness, or for etcd";
   if (lack == Readiness::kNoWitness) return "cannot reach the witness: a failover would be slow";
+  if (lack == Readiness::kStalling) return "has been stalling: a failover would be slow";
   return "is not ready to run: a failover would be slow";
 }
 
@@ -57,7 +58,17 @@ void ReplicaSet::close() {
 std::string ReplicaSet::failure(const Follower& follower, Time now) const {
   const bool delays_guest =
       follower.awaited() || log_.bytes_between(follower.held(), log_.last().index) >= kMaxLogBytes;
-  return follower.failure(now, delays_guest ? kDropReplicaAfter : kDropRecruitAfter);
+  std::string reason = follower.failure(now, delays_guest ? kDropReplicaAfter : kDropRecruitAfter);
+  return reason.empty() && can_spare_stalling(follower, now) ? "its host keeps stalling" : reason;
+}
+
+// It is slow but not lost, so it goes only if a swap is possible and another replica backs replies.
+bool ReplicaSet::can_spare_stalling(const Follower& follower, Time now) const {
+  return follower.keeps_stalling(now) && !context_.keeper.is_cut_off(now) &&
+         std::ranges::any_of(followers_, [&](const Follower& one) {
+           return one.awaited() && is_elsewhere(one) && !one.keeps_stalling(now) &&
+                  one.failure(now, kDropReplicaAfter).empty();
+         });
 }
 
 void ReplicaSet::follow_record(Time now) {
@@ -97,7 +108,8 @@ bool ReplicaSet::is_well(Role role, Time now) const {
 // The bridge opens before the log can drop an entry that the witness lacks, and stays while that is so.
 void ReplicaSet::tend_bridge(Time now) {
   const Follower* witness = recorded(Role::kWitness);
-  const bool falters = witness != nullptr && !witness->failure(now, kOpenBridgeAfter).empty();
+  const bool falters = witness != nullptr && (!witness->failure(now, kOpenBridgeAfter).empty() ||
+                                              can_spare_stalling(*witness, now));
   if (bridge_.bridge() && !bridge_.is_named() && !context_.keeper.unsettled()) {
     const bool follows_it = witness != nullptr && witness->member() == bridge_.bridge()->witness;
     if (!follows_it || (!falters && witness->held() >= log_.base().index)) bridge_.close(BridgeEnd::kDiscard);
@@ -127,11 +139,11 @@ void ReplicaSet::look_for_queue(Time now) {
   }
 }
 
-void ReplicaSet::tick(Time now) {
+void ReplicaSet::tick(bool may_swap, Time now) {
   look_for_queue(now);
   tend_bridge(now);
   if (recruit_) advance_recruit(now);
-  if (context_.keeper.can_propose(now)) change_record(now);
+  if (may_swap && context_.keeper.can_propose(now)) change_record(now);
   if (!recruit_ && !context_.keeper.unsettled()) seek_recruit(now);
 }
 
@@ -407,8 +419,11 @@ std::string ReplicaSet::why_unprotected(Time now) const {
     return fmt::format("a gateway cannot reach {}: a failover would cut off its clients",
                        describe(standby->member()));
   }
-  return standby->ready() ? ""
-                          : fmt::format("{} {}", describe(standby->member()), describe(standby->readiness()));
+  const Follower* witness = recorded(Role::kWitness);
+  const Follower* unready = !standby->ready() ? standby : witness->has_stalled(now) ? witness : nullptr;
+  return unready == nullptr
+             ? ""
+             : fmt::format("{} {}", describe(unready->member()), describe(unready->readiness()));
 }
 
 std::string ReplicaSet::why_slow(Time now) const {

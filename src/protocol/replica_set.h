@@ -27,7 +27,7 @@ class ReplicaSet {
   void close();
 
   void follow_record(Time now);  // after each lookup
-  void tick(Time now);
+  void tick(bool may_swap, Time now);
 
   // The index through which output may be released now. Nothing while the lease has lapsed.
   std::optional<Index> releasable(Time now) const;
@@ -63,6 +63,7 @@ class ReplicaSet {
   bool has_own_host(const Follower& follower) const;
   bool is_well(Role role, Time now) const;
   void look_for_queue(Time now);
+  bool can_spare_stalling(const Follower& follower, Time now) const;
   void tend_bridge(Time now);
   bool awaits_bridge() const;
   Cover cover(Time now) const;

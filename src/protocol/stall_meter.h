@@ -1,5 +1,5 @@
 // Notices when a copy's process has not run, which says nothing about its peers, and when that keeps
-// happening. Such a replica always answers in the end, but stores so little that input piles up.
+// happening. Such a replica always answers in the end, but input piles up, and a takeover takes seconds.
 #pragma once
 
 #include <algorithm>
@@ -20,20 +20,18 @@ class StallMeter {
     Duration stall{};
     if (due_ && now >= *due_) stall = now - *std::exchange(due_, now);
     if (stall < kLeastStall) stall = {};
-    lost_ = std::clamp<Duration>(
-        lost_ + (stall > 0ns ? std::min(gap, kMostOfOne) : -kRecovery * std::min(gap, kUsualDelay)), 0ns,
-        kMost);
+    lost_ =
+        std::clamp<Duration>(lost_ + (stall > 0ns ? gap : -std::min(gap, kUsualDelay) * 3 / 2), 0ns, kMost);
     return stall;
   }
 
-  // For half a second it has run under a fifth of the time. One stall is never enough.
-  bool keeps_stalling() const { return lost_ >= kDropReplicaAfter; }
+  // It has lately run under two fifths of the time. One stall shows for 100 ms at most.
+  bool has_stalled() const { return lost_ >= kTelling; }
 
  private:
   static constexpr Duration kLeastStall = 20ms;
-  static constexpr Duration kMostOfOne = 400ms;
-  static constexpr Duration kMost = 2 * kDropReplicaAfter;
-  static constexpr int kRecovery = 4;
+  static constexpr Duration kTelling = 150ms;
+  static constexpr Duration kMost = 2 * kTelling;
 
   std::optional<Time> due_;
   Time called_{};

@@ -7,6 +7,10 @@ namespace {
 
 constexpr Duration kQuestionInterval = 3ms;
 constexpr Duration kCountPacketsAfter = 2 * kHeartbeatInterval;
+// A stall shows only as a tick that comes late. So after a sign of one, ticks come closer together.
+constexpr Duration kSuspiciousDelay = 10ms;
+constexpr Duration kWatchFor = 1s;
+constexpr Duration kWatchInterval = 5ms;
 
 }  // namespace
 
@@ -18,6 +22,7 @@ void Suspicion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
 void Suspicion::hear(const Heartbeat& heartbeat, Time now) {
   congestion_.on_heartbeat(heartbeat, now);
   if (congestion_.is_late()) context_.environment.late_arrivals().add(context_.record().primary.host, now);
+  if (congestion_.delay() >= kSuspiciousDelay) watches_until_ = now + kWatchFor;
   if (heartbeat.stuck) return;
   heard_ = now;
   sees_queue_ = gone_ = witness_agrees_ = witness_answered_ = false;
@@ -66,6 +71,7 @@ void Suspicion::on_link_lost(PeerId peer, Lane lane, Loss loss) {
 void Suspicion::forgive(Duration stall) {
   heard_ += stall;
   addressed_ += stall;
+  watches_until_ = heard_ + kWatchFor;
   congestion_.forgive(stall);
 }
 
@@ -136,7 +142,8 @@ Time Suspicion::tick(Time now) {
   if (is_overdue) excuse_itself(now);
   const bool consults = relies_on_witness && is_overdue;
   if (!probing_ && !consults) {
-    if (silence < kCountPacketsAfter) return heard_ + kCountPacketsAfter;
+    if (silence < kCountPacketsAfter)
+      return std::min(heard_ + kCountPacketsAfter, now < watches_until_ ? now + kWatchInterval : Time::max());
     return silence < kAskWitnessAfter ? heard_ + kAskWitnessAfter : now + kReopenAfter;
   }
   if (now >= next_question_) {
@@ -166,7 +173,7 @@ std::string Suspicion::verdict(Time now) const {
   return fmt::format("primary {} was silent for {} ms", record.primary.host, silence / 1ms);
 }
 
-bool Suspicion::hears_primary(PeerId asker, const Ask& ask, Time now) const {
+bool Suspicion::hears_primary(PeerId asker, const Ask& ask, bool is_whole, Time now) const {
   const Record& record = context_.record();
   const bool is_standby = context_.self.role == Role::kStandby;
   if (!record.has_replica(asker)) {
@@ -175,7 +182,9 @@ bool Suspicion::hears_primary(PeerId asker, const Ask& ask, Time now) const {
     const bool is_behind = !is_standby && ask.term > record.term;
     return is_behind || ask.term < record.term || verdict(now).empty();
   }
-  if (is_standby) return verdict(now).empty() || context_.keeper.read_since(now - kRestoreAfter);
+  // To a witness, "yes" means that the standby goes first.
+  if (is_standby)
+    return is_whole && (verdict(now).empty() || context_.keeper.read_since(now - kRestoreAfter));
   // A queue may hold only packets for this host, and the standby then has no sign of it.
   const Duration lately = sees_queue_ && !congestion_.is_stuck() ? congestion_.patience()
                                                                  : kAskWitnessAfter - 2 * kHeartbeatInterval;

@@ -22,7 +22,7 @@ class Suspicion {
   Time tick(Time now);
 
   std::string verdict(Time now) const;  // why the primary counts as failed, or empty
-  bool hears_primary(PeerId asker, const Ask& ask, Time now) const;
+  bool hears_primary(PeerId asker, const Ask& ask, bool is_whole, Time now) const;
   bool gives_way_to_standby(Time now);  // call it whenever this witness could begin a restore
   bool hears_nothing() const { return !gone_ && !yielded_; }
   bool hears_witness() const { return witness_answered_; }  // since the primary fell silent
@@ -45,6 +45,7 @@ class Suspicion {
   uint64_t pulse_stamp_ = 0;
   Time swamped_{};  // when it last said so
   Time next_question_{};
+  Time watches_until_{};
   Congestion congestion_;
   bool sees_queue_ = false;  // in this silence, from what other copies on this host receive
   bool probing_ = false;     // a link from the primary closed, and redialing will show whether it is gone

@@ -24,11 +24,12 @@ inline constexpr Duration kReprieve = 2s;  // more silence is allowed after a me
 inline constexpr Duration kQueuedPulseLasts = 4 * kHeartbeatInterval;  // by the stamps of later heartbeats
 
 inline constexpr Duration kDropReplicaAfter = 500ms;
-inline constexpr Duration kOpenBridgeAfter = 250ms;  // so that it is ready, or soon given up, by the drop
-inline constexpr Duration kBridgeLongAfter = 30s;    // then a witness on the primary's own host will do
-inline constexpr Duration kDropStarvedAfter = 2s;    // it answers, but entries are slow to cross a full link
-inline constexpr Duration kDropQueuedAfter = 10s;    // the same, and echoes show a queue on that link
-inline constexpr Duration kDropRecruitAfter = 5s;    // while it delays nobody
+inline constexpr Duration kDropStallingAfter = 400ms;  // from its first report of that
+inline constexpr Duration kOpenBridgeAfter = 250ms;    // so that it is ready, or soon given up, by the drop
+inline constexpr Duration kBridgeLongAfter = 30s;      // then a witness on the primary's own host will do
+inline constexpr Duration kDropStarvedAfter = 2s;  // it answers, but entries are slow to cross a full link
+inline constexpr Duration kDropQueuedAfter = 10s;  // the same, and echoes show a queue on that link
+inline constexpr Duration kDropRecruitAfter = 5s;  // while it delays nobody
 inline constexpr Duration kReopenAfter = 100ms;
 inline constexpr Duration kStuckAfter = 1s;    // a primary that cannot serve for this long invites a takeover
 inline constexpr Duration kDeafAfter = 400ms;  // so does one that hears no replica

@@ -151,6 +151,20 @@ TEST(CapacityEstimateTest, DoesNotChaseLossesThatItsOwnLimitDoesNotStop) {
   }
 }
 
+TEST(ArrivalMeterTest, ReportsALossOnlyWhileEntriesStandInLine) {
+  ArrivalMeter meter;
+  Time now(1h);
+  meter.on_heartbeat(1, now, now);
+  for (const Duration delay : {2ms, 20ms}) {
+    for (int entry = 0; entry < 20; ++entry, now += 1ms) {
+      meter.on_heartbeat(1, now - delay, now);
+      meter.on_entry(kKiB, false, now);
+    }
+    meter.on_loss();
+    EXPECT_EQ(meter.take(now).lost_packets, delay == 20ms);
+  }
+}
+
 TEST(AllowanceTest, SendsAnEntryNowAndThenAtAnyRate) {
   Allowance allowance;
   allowance.on_credit({.bytes_per_second = 0});

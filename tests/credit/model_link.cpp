@@ -76,8 +76,8 @@ void ModelLink::send(size_t sender, uint64_t bytes) {
   flow.last_arrival = std::max(flow.last_arrival, transmit(bytes) + lateness());
   const bool hungry = flow.allowance.hungry(now_);
   events_.emplace(flow.last_arrival, [this, &flow, sender, bytes, hungry, sent = now_ + flow.clock_offset] {
-    if (bytes != 0) flow.meter.on_entry(bytes, hungry, now_);
     flow.meter.on_heartbeat(1, sent, now_);
+    if (bytes != 0) flow.meter.on_entry(bytes, hungry, now_);
     share_.report(sender, flow.meter.take(now_), now_);
     acknowledge(sender, bytes);
   });

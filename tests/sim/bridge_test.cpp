@@ -216,6 +216,16 @@ TEST_P(Bridging, APrimaryThatNoGatewayReachesGivesWayToTheBridge) {
   EXPECT_EQ(record().replica(Role::kWitness)->host, witness->machine.name());
 }
 
+TEST_P(Bridging, APrimaryWhoseGatewaysAreDownStays) {
+  bridge();
+  for (Machine& gateway : cluster.gateway_machines) gateway.pause();
+  cluster.power_off(primary->machine);
+  for (Host* host : {primary, witness}) cluster.start(host->machine);
+  world.run_for(7s);
+  EXPECT_EQ(record().term, 2);
+  EXPECT_FALSE(record().bridge);
+}
+
 TEST_P(Bridging, ARolledBackBridgeIsRefused) {
   bridge();
   primary->disks.back()->back_up();

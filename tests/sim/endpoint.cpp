@@ -8,8 +8,10 @@ constexpr Duration kLinkTimeout = 2s;
 constexpr int kQuickRedials = 20;
 
 std::string describe(Message message) {
-  static constexpr std::array kNames{"Heartbeat", "Open",  "Append",  "Opened", "Ack",   "Refusal", "Ask",
-                                     "Answer",    "Hello", "Welcome", "Roster", "Input", "Output"};
+  static constexpr std::array kNames{"Heartbeat", "Open",  "Append", "Opened",  "Ack",
+                                     "Refusal",   "Ask",   "Answer", "Hello",   "Welcome",
+                                     "Roster",    "Input", "Output", "Cadence", "Unreachable"};
+  static_assert(kNames.size() == std::variant_size_v<Message>);
   std::string text = kNames.at(message.index());
   const auto add = Overloaded{
       [&](const std::integral auto& number) { text += fmt::format(" {}", number); },

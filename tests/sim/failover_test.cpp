@@ -135,6 +135,14 @@ TEST_P(Failover, AWitnessThatReachesNoHostLeavesThePrimaryAlone) {
   EXPECT_EQ(record().term, 1);
 }
 
+TEST_P(Failover, AWitnessDoesNotWaitForABrokenStandby) {
+  cluster.power_off(primary->machine);
+  Copy& copy = *cluster.holder(Role::kStandby);
+  copy.handle([&] { copy.node().replica()->on_store_failed("it is out of memory"); });
+  world.run_for(kRestoreAfter + 400ms);
+  EXPECT_EQ(record().term, 2);
+}
+
 TEST_P(Failover, APrimaryThatWentDeafJustAfterAReadDropsNoReplica) {
   const uint64_t version = record().version;
   witness->machine.pause();

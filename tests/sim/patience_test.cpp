@@ -12,6 +12,9 @@ class Patience : public Scenario {
     world.run_for(100ms);
     host->machine.resume();
   }
+  void keep_stalling(Host* host, Duration time) {
+    for (const Time end = world.now() + time; world.now() < end; world.run_for(3ms)) freeze(host);
+  }
   void jam(Host* host) {
     host->machine.queue = 300ms;
     world.run_for(1s);
@@ -52,8 +55,38 @@ TEST_P(Patience, AReplicaThatKeepsStallingIsReplaced) {
     }
     EXPECT_FALSE(record().has_replica(old));
     expect_protected();
+    EXPECT_FALSE(record().names(old));
   }
   EXPECT_EQ(record().term, 1);
+}
+
+TEST_P(Patience, AReplicaThatKeepsStallingStaysIfTheOtherDies) {
+  for (Host& host : cluster.hosts) {
+    if (&host != primary && &host != standby && &host != witness) cluster.power_off(host.machine);
+  }
+  keep_stalling(standby, 300ms);
+  cluster.power_off(witness->machine);
+  keep_stalling(standby, 5s);
+  EXPECT_LT(std::max(cluster.longest_wait, world.now() - cluster.last_reply) / 1ms, 1000);
+}
+
+TEST_P(Patience, AReplicaThatKeepsStallingCausesNoFailoverWithoutEtcd) {
+  cut(primary->machine, cluster.etcd.machine);
+  world.run_for(6s);
+  keep_stalling(witness, 5s);
+  EXPECT_EQ(record().term, 1);
+}
+
+TEST_P(Patience, ShortStallsEndProtectionAndThenTheReplica) {
+  const CopyId old = cluster.holder(Role::kStandby)->id();
+  for (int stall = 0; stall < 20; ++stall) {
+    standby->machine.pause();
+    world.run_for(45ms);
+    standby->machine.resume();
+    world.run_for(5ms);
+    ASSERT_TRUE(stall < 8 || !record().has_replica(old) || status().state != Status::State::kProtected);
+  }
+  EXPECT_FALSE(record().has_replica(old));
 }
 
 TEST_P(Patience, AReplicaThatRunsHalfTheTimeIsKept) {
