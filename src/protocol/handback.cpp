@@ -5,10 +5,10 @@
 namespace ccr::protocol {
 
 // A swap that names a bridge follows that bridge's first entry of the term, and cannot apply in a later one.
+// A second read must agree: while the first was on its way, a recovery may have named this bridge again.
 bool Handback::is_over() const {
   const RecordKeeper& keeper = context_.keeper;
-  return keeper.read_since(started_) && keeper.fault().empty() && !is_named() &&
-         context_.record().term > summary_.term();
+  return unnamed_since_ && keeper.read_since(*unnamed_since_) && keeper.fault().empty();
 }
 
 void Handback::on_message(PeerId from, const Message& message, Time now) {
@@ -68,6 +68,12 @@ void Handback::report(const std::string& cause) {
 // bridge, nothing is released that it lacks.
 Time Handback::tick(Time now) {
   const Record& record = context_.record();
+  if (is_named() || record.term <= summary_.term()) {
+    unnamed_since_.reset();
+  } else if (!unnamed_since_) {
+    unnamed_since_ = now;
+    context_.keeper.refresh();
+  }
   if (!is_named() || !context_.keeper.read_since(started_) || !record.halted.empty())
     return now + kReopenAfter;
   if (std::exchange(term_, record.term) != record.term) {

@@ -45,6 +45,7 @@ class Handback {
   Context context_;
   BridgeSummary summary_;
   Time started_;
+  std::optional<Time> unnamed_since_;  // by the record of a later term
   std::string problem_;
   bool rolled_back_ = false;  // its witness holds released entries that it lacks
 
