@@ -58,8 +58,13 @@ pulses late, as a queue would. The primary then cuts its window to 8 KiB at each
 Both halves of that guess were wrong as a cure. Withholding the echoes of pulses that had waited in a stalled host left the waits at 6.7 and 6.9 s, because a lapsed lease shuts the window
 too. Opening it would undo what keeps a shrinking link from a false failover, and a host with 1% of its time is no standby at any window.
 
-So a replica now measures its own stalls, which no link can fake, and reports when it has run under a fifth of the time for half a second. Its primary then replaces it. The first
-three rows became 442, 576 and 957 ms. The replica does not declare itself broken, because a whole machine that stalls would then lose both copies. For the same reason a primary that has just stalled itself ignores the report.
+So a replica now measures its own stalls, which no link can fake, and its primary drops it. The first three rows became 442, 576 and 957 ms. The replica does not declare itself broken,
+because a whole machine that stalls would then lose both copies. For the same reason a primary that has just stalled itself ignores the report.
+
+That version saw only stalls of 70 ms, since a stall shows as a late tick. The black-box check then killed a primary while its standby stalled for 45 or 60 ms at a time: status said `protected`, and
+clients heard nothing for 1.6 and 3.0 s, as on 0.3.1. Now a late heartbeat makes the ticks come every 5 ms, and the report ends `protected` 400 ms before it ends the replica. Those scenarios then passed 15 of 15 times.
+
+The price: with no spare host, the workload rests on one replica meanwhile, and its death then costs a resync (2.4 s in the simulator, against 0.5). A standby that runs over two fifths of the time is not reported steadily, and a failover to one with stalls of 200 ms took 1.6 s there.
 
 ## A power cut is not an instant
 

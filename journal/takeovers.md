@@ -62,6 +62,11 @@ A model that had not written them read them, and probed them in the simulator. T
 | A primary whose gateways were merely down gave way to the bridge, and put off its resync. | Only the swap waits, and the lapsed witness must report a gateway. |
 | A standby that was out of memory told the witness to wait, for 4 s. | It must be whole. |
 | On a nearly empty link with 1% of packets reordered and 1 ms of wander, the credit fell to the demand. A spike then got 49 of 180 MB/s in its first second. | A loss counts only while that flow's entries come 8 ms late. |
+| A second reading: of two replicas that stalled alike, the first to reach 400 ms was dropped. | The other must report no stall at all. |
+| One stall and then a queue dropped a replica, since the answer that would clear it stood in the queue. | The 400 ms are counted between its answers. |
+| A switchover was refused for 100 ms after one stall. | It waits for that too. |
+
+The next million had one failure, 611919. etcd was lost four times, and a bridge discarded itself on a late read just as `ccr recover` had named it again. Its witness held every entry by then. It now needs a second read.
 
 ## A host's memory
 

@@ -139,13 +139,18 @@ Result<> Requests::with_primary(protocol::WorkloadId workload,
 
 Result<> Requests::switchover(protocol::WorkloadId workload) {
   for (const Time limit = Clock::now() + protocol::kSwitchoverWait;;) {
-    bool holds = false;
+    bool may_pass = false;
     Result<> asked = with_primary(workload, [&](protocol::Primary& primary) {
       const Time now = Clock::now();
-      holds = primary.status(now).state == protocol::Status::State::kHolding;
+      const protocol::Status status = primary.status(now);
+      const auto stalls = [](const protocol::Follower& one) {
+        return one.readiness() == protocol::Readiness::kStalling;
+      };
+      may_pass = status.state == protocol::Status::State::kHolding ||
+                 (!status.in_sync && std::ranges::any_of(primary.replicas().followers(), stalls));
       return primary.switch_over(now);
     });
-    if (!holds || Clock::now() >= limit) return asked;
+    if (!may_pass || Clock::now() >= limit) return asked;
     std::this_thread::sleep_for(protocol::kRetryInterval);
   }
 }

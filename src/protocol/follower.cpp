@@ -20,7 +20,7 @@ void Follower::on_message(const Message& message, const Log& log, Time now) {
 void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   heard_ = now;
   gone_ = false;
-  if (std::exchange(readiness_, ack.readiness) != Readiness::kStalling) steady_ = now;
+  if (std::exchange(readiness_, ack.readiness) != Readiness::kStalling) stalls_since_ = now;
   wanted_ = ack.wanted;
   const bool starved = ack.reconciled && !ack.writing && ack.credit.window_bytes > 0;
   const bool was_starved = std::exchange(starved_, starved);
@@ -73,7 +73,7 @@ void Follower::on_link_lost(Lane lane, Loss loss) {
 void Follower::forgive(Duration stall) {
   heard_ += stall;
   progressed_ += stall;
-  stalled_ = heard_;
+  own_stall_ = heard_;
 }
 
 void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now) {
@@ -132,7 +132,7 @@ std::string Follower::failure(Time now, Duration patience) const {
 
 // If this copy has stalled too, the two may share a machine, and no other replica would do better.
 bool Follower::has_stalled(Time now) const {
-  return readiness_ == Readiness::kStalling && now - stalled_ >= kStuckAfter;
+  return readiness_ == Readiness::kStalling && now - own_stall_ >= kStuckAfter;
 }
 
 bool Follower::within_lease(Time now) const {

@@ -42,7 +42,10 @@ class Follower {
   void on_missed_by_gateway(Time now) { missed_until_ = now + kGatewayAbsentAfter; }
   bool is_missed_by_gateway(Time now) const { return now < missed_until_; }
   bool has_stalled(Time now) const;
-  bool keeps_stalling(Time now) const { return has_stalled(now) && now - steady_ >= kDropStallingAfter; }
+  // By what it has answered, since a queue may hold the news that it runs again.
+  bool keeps_stalling(Time now) const {
+    return has_stalled(now) && lease_from_ - stalls_since_ >= kDropStallingAfter;
+  }
   bool wanted() const { return wanted_; }
   const Allowance& allowance() const { return allowance_; }
   LinkGauge& gauge() { return gauge_; }
@@ -82,8 +85,8 @@ class Follower {
   Time progressed_;
   Time fed_{};  // when it last stopped being starved, or said that it was swamped
   Time window_shut_{};
-  Time steady_{};   // when it began to report stalls
-  Time stalled_{};  // this primary, about then
+  Time stalls_since_{};  // when it began to report stalls
+  Time own_stall_{};     // about when this primary last stalled
   Time next_open_{};
 };
 

@@ -66,7 +66,7 @@ std::string ReplicaSet::failure(const Follower& follower, Time now) const {
 bool ReplicaSet::can_spare_stalling(const Follower& follower, Time now) const {
   return follower.keeps_stalling(now) && !context_.keeper.is_cut_off(now) &&
          std::ranges::any_of(followers_, [&](const Follower& one) {
-           return one.awaited() && is_elsewhere(one) && !one.keeps_stalling(now) &&
+           return one.awaited() && is_elsewhere(one) && !one.has_stalled(now) &&
                   one.failure(now, kDropReplicaAfter).empty();
          });
 }

@@ -89,6 +89,28 @@ TEST_P(Patience, ShortStallsEndProtectionAndThenTheReplica) {
   EXPECT_FALSE(record().has_replica(old));
 }
 
+TEST_P(Patience, ReplicasThatStallAlikeAreKept) {
+  const uint64_t version = record().version;
+  for (int stall = 0; stall < 60; ++stall) {
+    for (Host* host : {standby, witness}) host->machine.pause();
+    world.run_for(45ms);
+    for (Host* host : {standby, witness}) host->machine.resume();
+    world.run_for(5ms);
+  }
+  EXPECT_EQ(record().version, version);
+}
+
+TEST_P(Patience, OneStallAndThenAQueueDropNoReplica) {
+  const uint64_t version = record().version;
+  standby->machine.pause();
+  world.run_for(200ms);
+  standby->machine.resume();
+  world.run_for(10ms);
+  jam(standby);
+  expect_protected();
+  EXPECT_EQ(record().version, version);
+}
+
 TEST_P(Patience, AReplicaThatRunsHalfTheTimeIsKept) {
   const uint64_t version = record().version;
   for (int stall = 0; stall < 30; ++stall) {
