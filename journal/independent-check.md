@@ -757,3 +757,39 @@ Promise 6 excepts a cut or a queue that is too recent to show, but not a stall.
 
 In `unreachable-primary-beside-a-bridge` the pause was 5.2 s, against 1.3 s on 0.3.1, in one run each. The new primary filled no replica while the bridge, whose host had restarted, waited its 4 s.
 The manual allows that. On 0.3.1 it filled both replicas, and the new standby took over.
+
+## The check on c3e5a48, the final candidate for 0.3.2
+
+A model ran the whole check once on 24 vCPUs, with disks in memory, seed 153546 and upgrades from 0.3.1. All 162 scenarios passed, with 2,199,606 replies, and the judge caught all 30 forgeries.
+The longest wait where 1 s is promised was 0.61 s, and the longest silence in 46 losses at `protected` under a shortage or stalls, or just after, was 0.72 s. In none of 196 restores was the standby well.
+No record shows a stall of the machine. No demand was changed, no scenario was run again, and separate machines were not used.
+
+| The manual promises | Judged by | Result |
+|---|---|---|
+| 1 and 2: no lost reply, whole epochs | The chain, in every scenario | Held |
+| 3: one host releases output | The chain and the terms, in every scenario | Held, as far as clients and status show |
+| 4: late, never wrong | `narrow-*`, `short-*`, `slow-*`, `*share*`, `*disk*` | Held. The worst-served guest had 73% of the mean. |
+| 5: a lost replica is reported and resynced | `lose-*`, `during-resync-*`, and `ccr verify` in every scenario | Held |
+| 6: a pause under a second | `lose-primary`, `blips-*`, `primary-*`, `*-and-lost-*` | Held |
+| A stalling replica is dropped | `stalling-host-*` | Replaced in 8 of 8 tries, after 0.8 to 1.6 s |
+| Its stalls end `protected` | `stalling-long-*`, `stalling-as-primary-dies-*`, by the pause alone | Silences of 0.26 s at most. But see below. |
+| It stays if the primary stalls too | `stalling-with-the-primary-*` | Kept in both |
+| It stays if the other replica is not well, or etcd is out of reach | Nothing | Not known. That includes two replicas that stall alike, and a stall before a queue. |
+| A switchover outwaits a stall | `switchover-while-holding-for-*`, for a single one | 6 of 6 |
+
+Outside the `stalling-*` scenarios no replica was dropped for stalling, and status spoke of stalls only just after a freeze. Passed records differ from the manual in two ways.
+
+### A host that still stalls is taken back, and is `protected` for a moment
+
+With the primary's host gone, the host that had been dropped for stalling was the only spare one, and became the standby. In all eight cases status then said `protected` for 0.3 to 0.75 s, though the stalls had gone on
+for seconds without a break. The count seems to start anew with each copy. With stalls that went on, the standby was dropped again, and resynced 1.3 to 1.4 s later.
+
+No scenario kills the primary in such a moment. Promise 6 now excepts it, and on 7015509 a failover to such a standby took 1.6 and 3.0 s. Indeed no scenario now fails over to a standby with stalls of
+25 ms or more, since each has been replaced before the primary dies.
+
+### A witness that stalls with the primary stays `protected`
+
+In `stalling-with-the-primary-witness` both ran 7% of the time for 4 s, and every sample said `protected`, as on 7015509. The manual excepts that case from the drop, but not from the state. With the standby in the witness's
+place, every sample said `unprotected`. No request waited over 0.1 s.
+
+Stalls of 40 or 45 ms under a light load were also first reported as a full link, for up to 0.6 s. The state was right, and the reason was not.

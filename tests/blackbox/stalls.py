@@ -71,7 +71,7 @@ def stalling_with_the_primary(lab, role):
 
 @scenario(*REPLICAS, hosts=4)
 def stalling_as_primary_dies(lab, role):
-    """The host runs a third of the time, which is enough to be kept."""
+    """The host runs a third of the time. It may have been replaced by the time that the primary dies."""
     for _ in range(3):
         lab.settle()
         primary, host = holders(lab, ["primary", role])
