@@ -246,7 +246,7 @@ Time Node::tick_replica(Time now) {
   }
   const Readiness reach = stall_meter_.has_stalled() ? Readiness::kStalling : suspicion_->reach(now);
   return std::min(replica_->tick(reach, now),
-                  current.has_replica(self_.id) ? suspicion_->tick(now) : now + kReopenAfter);
+                  current.has_replica(self_.id) ? suspicion_->tick(now) : suspicion_->next_watch(now));
 }
 
 // Records why this copy stopped as the primary. If it still can, it starts again under the next term (R10).

@@ -64,7 +64,7 @@ std::string ReplicaSet::failure(const Follower& follower, Time now) const {
 
 // It is slow but not lost, so it goes only if a swap is possible and another replica backs replies.
 bool ReplicaSet::can_spare_stalling(const Follower& follower, Time now) const {
-  return follower.keeps_stalling(now) && !context_.keeper.is_cut_off(now) &&
+  return follower.awaited() && follower.keeps_stalling(now) && !context_.keeper.is_cut_off(now) &&
          std::ranges::any_of(followers_, [&](const Follower& one) {
            return one.awaited() && is_elsewhere(one) && !one.has_stalled(now) &&
                   one.failure(now, kDropReplicaAfter).empty();
@@ -420,7 +420,8 @@ std::string ReplicaSet::why_unprotected(Time now) const {
                        describe(standby->member()));
   }
   const Follower* witness = recorded(Role::kWitness);
-  const Follower* unready = !standby->ready() ? standby : witness->has_stalled(now) ? witness : nullptr;
+  const bool witness_stalls = witness->readiness() == Readiness::kStalling;
+  const Follower* unready = !standby->ready() ? standby : witness_stalls ? witness : nullptr;
   return unready == nullptr
              ? ""
              : fmt::format("{} {}", describe(unready->member()), describe(unready->readiness()));

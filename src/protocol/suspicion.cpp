@@ -128,6 +128,10 @@ Readiness Suspicion::reach(Time now) const {
   return misses_witness ? Readiness::kNoWitness : Readiness::kReady;
 }
 
+Time Suspicion::next_watch(Time now) const {
+  return now + (now < watches_until_ ? kWatchInterval : kReopenAfter);
+}
+
 Time Suspicion::tick(Time now) {
   const Duration silence = now - heard_;
   if (silence >= kTakeOverAfter) probing_ = false;
@@ -142,8 +146,7 @@ Time Suspicion::tick(Time now) {
   if (is_overdue) excuse_itself(now);
   const bool consults = relies_on_witness && is_overdue;
   if (!probing_ && !consults) {
-    if (silence < kCountPacketsAfter)
-      return std::min(heard_ + kCountPacketsAfter, now < watches_until_ ? now + kWatchInterval : Time::max());
+    if (silence < kCountPacketsAfter) return std::min(heard_ + kCountPacketsAfter, next_watch(now));
     return silence < kAskWitnessAfter ? heard_ + kAskWitnessAfter : now + kReopenAfter;
   }
   if (now >= next_question_) {

@@ -19,7 +19,8 @@ class Suspicion {
   void on_answer(PeerId from, const Answer& answer, Time now);
   void on_link_lost(PeerId peer, Lane lane, Loss loss);
   void forgive(Duration stall);
-  Time tick(Time now);
+  Time tick(Time now);              // while this copy is recorded
+  Time next_watch(Time now) const;  // for a stall of its own
 
   std::string verdict(Time now) const;  // why the primary counts as failed, or empty
   bool hears_primary(PeerId asker, const Ask& ask, bool is_whole, Time now) const;

@@ -89,6 +89,19 @@ TEST_P(Patience, ShortStallsEndProtectionAndThenTheReplica) {
   EXPECT_FALSE(record().has_replica(old));
 }
 
+TEST_P(Patience, AHostThatStillStallsGivesNoProtectionWhenItIsTakenBack) {
+  for (Host& host : cluster.hosts) {
+    if (&host != primary && &host != standby && &host != witness) cluster.power_off(host.machine);
+  }
+  for (int stall = 0; stall < 200; ++stall) {
+    standby->machine.pause();
+    world.run_for(45ms);
+    standby->machine.resume();
+    world.run_for(5ms);
+    ASSERT_TRUE(stall < 8 || status().state != Status::State::kProtected) << stall;
+  }
+}
+
 TEST_P(Patience, ReplicasThatStallAlikeAreKept) {
   const uint64_t version = record().version;
   for (int stall = 0; stall < 60; ++stall) {
