@@ -66,6 +66,8 @@ A model that had not written them read them, and probed them in the simulator. T
 | One stall and then a queue dropped a replica, since the answer that would clear it stood in the queue. | The 400 ms are counted between its answers. |
 | A switchover was refused for 100 ms after one stall. | It waits for that too. |
 
+The black-box check then saw a host that still stalled taken back as standby, and `protected` for up to 0.75 s. A copy now watches for its stalls before it is recorded too.
+
 The next million had one failure, 611919. etcd was lost four times, and a bridge discarded itself on a late read just as `ccr recover` had named it again. Its witness held every entry by then. It now needs a second read.
 
 ## A host's memory
