@@ -793,3 +793,28 @@ In `stalling-with-the-primary-witness` both ran 7% of the time for 4 s, and ever
 place, every sample said `unprotected`. No request waited over 0.1 s.
 
 Stalls of 40 or 45 ms under a light load were also first reported as a full link, for up to 0.6 s. The state was right, and the reason was not.
+
+## The check on 05f5de3, after the mending of those two
+
+A model ran the whole check once on 24 vCPUs, with disks in memory, seed 73519 and upgrades from 0.3.1. Of 162 scenarios 160 passed, with 2,259,121 replies in all, and the judge caught all 30 forgeries.
+Both failures are the product's, and are new. No reply was lost, repeated or wrong. The longest wait where 1 s is promised was 0.81 s, and the longest silence in 45 losses at `protected` under a shortage
+or stalls, or just after, was 0.71 s. In none of 197 restores was the standby well. No record shows a stall of the machine. No demand was changed, no scenario was run again, and separate machines were not used.
+
+### A host whose resync failed for stalling takes no new copy
+
+In `stalling-long-before-primary-dies-0.045` and `-0.06`, the only spare host still stalled, and the new primary logged `the resync of standby h2 failed: its host keeps stalling`. At the next try h2 discarded
+one copy, logged nothing more, and no resync began. The stalls ended, but the workload stayed `unprotected` for the remaining 31 s of each record, with `no host has room for a standby (h2: no answer within 10s`.
+
+The host was running: its process lived, it stayed among the candidates after the dead primary's host had left them, and in one record it logged the discard after its last stall. On c3e5a48 the resync ended, the standby was
+dropped, and the next try discarded two copies and succeeded. These are the only two resyncs of this run that failed for stalling. Promise 5 assumes a host with room, and there was one. The records do not show whether it ever recovers.
+
+### A host that is taken back is still `protected` at a third of the time
+
+At a tenth of the time it no longer is, in both cases, since its resync fails as above. In `stalling-as-primary-dies-*`, with stalls of 40 ms and runs of 20 ms, all six returns were `protected` for three or four
+samples, or 0.45 to 0.6 s, as before. The host had stalled without a break for over 2 s, and the manual's rule does not say that the count starts anew with each copy. No scenario kills the primary in such a moment.
+
+Those stalls were again mostly first reported as a full link, for up to 0.6 s.
+
+### A witness that stalls with the primary is now `unprotected`
+
+In `stalling-with-the-primary-witness`, 25 samples said `unprotected` and one `holding`. The witness was kept, and `protected` returned 0.2 s after the stalls.
