@@ -67,6 +67,7 @@ A model that had not written them read them, and probed them in the simulator. T
 | A switchover was refused for 100 ms after one stall. | It waits for that too. |
 
 The black-box check then saw a host that still stalled taken back as standby, and `protected` for up to 0.75 s. A copy now watches for its stalls before it is recorded too.
+That made resyncs fail there, and so exposed an old hang: a host with two old copies discarded one, and then waited for ever for the other to go, though it had kept that one.
 
 The next million had one failure, 611919. etcd was lost four times, and a bridge discarded itself on a late read just as `ccr recover` had named it again. Its witness held every entry by then. It now needs a second read.
 

@@ -18,16 +18,18 @@ std::shared_ptr<image::Image> reclaim_spares(Copies& copies, const control::Admi
   for (const CopyRef& old : copies.list(admission.spec.id)) {
     if ((old.member().role == Role::kWitness) != (admission.member.role == Role::kWitness)) continue;
     const Time asked = Clock::now();
+    bool taken = false;
     const auto take = [&](Copy& copy) -> Result<bool> {
       if (copy.node() == nullptr) return fail("it is starting");
       copy.node()->refresh();
       if (!copy.node()->is_spare(asked)) return false;
       copy.discard("a resync takes its place");
       reclaimed = copy.image();
+      taken = true;
       return true;
     };
     while (old.call(take) == false && Clock::now() - asked < 200ms) std::this_thread::sleep_for(10ms);
-    while (reclaimed && copies.find(old.member().id)) std::this_thread::sleep_for(1ms);
+    while (taken && reclaimed && copies.find(old.member().id)) std::this_thread::sleep_for(1ms);
   }
   return reclaimed;
 }
