@@ -818,3 +818,36 @@ Those stalls were again mostly first reported as a full link, for up to 0.6 s.
 ### A witness that stalls with the primary is now `unprotected`
 
 In `stalling-with-the-primary-witness`, 25 samples said `unprotected` and one `holding`. The witness was kept, and `protected` returned 0.2 s after the stalls.
+
+## The check on e12d8d6, the final code of 0.3.2
+
+A model ran the whole check once on 24 vCPUs, with disks in memory, seed 284617 and upgrades from 0.3.1. Of 162 scenarios 161 passed, with 2,197,765 replies in all, and the judge caught all 30 forgeries.
+No reply was lost, repeated or wrong. The longest wait where 1 s is promised was 0.83 s, and the longest silence in 45 losses at `protected` under a shortage or stalls, or just after, was 0.62 s.
+In none of 194 restores was the standby well. No record shows a stall of the machine. No demand was changed, no scenario was run again, and separate machines were not used.
+
+### A host whose resync failed takes a new copy again
+
+In `stalling-long-before-primary-dies-0.045` and `-0.06`, two resyncs to the stalling host failed in turn. The third succeeded, and `protected` returned about 2 s after the stalls ended.
+After each failure status said `no host has room` for about 0.6 s, and gave `another copy is there` for that host, which had no recorded copy. The same line is in the records of c3e5a48 and 05f5de3.
+
+A host that is taken back while it runs a third of the time is still `protected` for up to 0.65 s, as the manual now says. No scenario kills the primary in such a moment.
+
+### One gateway's clients heard nothing for 5.7 s
+
+`short-shared-2mbit-2s` failed as it did on 487917a. Two connections to one workload, both through one gateway, were silent for 5.3 and 5.7 s, until 0.15 s after the link was widened.
+
+| Workload whose primary was behind the link | Replies in the 8 s through that gateway | Through the other |
+|---|---|---|
+| The one that failed | 5 | 33 |
+| The second, silent for 4.2 s | 9 | 29 |
+| Both, in the three checks before this one | 18 to 20 | 17 to 20 |
+
+Requests that were sent up to 0.38 s later through the other gateway ran first. The state was never `protected` during the silence, no replica changed, and no connection closed.
+
+The machine did not stall. The demand of 5 s is stricter than the manual, but the manual says that gateways take turns, and clients saw none. So this counts against the product.
+Without a capture the record cannot show whether TCP or the primary held those requests back.
+
+### One guest got a third of the mean
+
+`short-shared-10mbit-1s` passed, and does not judge shares. Its six guests got 108 to 459 replies in the 8 s, so the worst-served had 32% of the mean, against 59 to 66% in the three checks before.
+No connection was silent for over 1.2 s. The link is a sixth of the 10 Mbit/s for each dense guest below which the manual's rules for a full link take over.
