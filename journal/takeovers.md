@@ -71,6 +71,12 @@ That made resyncs fail there, and so exposed an old hang: a host with two old co
 
 The next million had one failure, 611919. etcd was lost four times, and a bridge discarded itself on a late read just as `ccr recover` had named it again. Its witness held every entry by then. It now needs a second read.
 
+## Turns between two queues
+
+One run of the check had a gateway unheard for 5.7 s on 2 Mbit/s, as one had before. Its link was up throughout. The queue had just drained, so for a moment the link was neither late nor yet slow, and the other gateway's
+whole backlog went into the guest's ring. A link now counts as short while it is jammed, which lasts 2 s more. In 27 runs each, on an overloaded machine, the worse gateway's share of the better's replies was under 0.6 twice before, and never under 0.8 after.
+That sample is small, but a scenario in the simulator shows the mechanism.
+
 ## A host's memory
 
 Two primary hosts had grown from 84 to 184 MiB in half an hour. It was no leak, but free memory in the arenas of the threads that merge and resync. Limiting each arena's free end, and trimming every 10 s, brought

@@ -369,7 +369,8 @@ bool ReplicaSet::is_behind_queue(Time now) const {
 bool ReplicaSet::is_held_back(Time now) const {
   return std::ranges::any_of(followers_, [&](const Follower& one) {
     const LinkGauge& gauge = one.gauge();
-    return one.awaited() && (one.has_slow_link() || gauge.is_late() || gauge.overdue(now) >= kUsualDelay);
+    return one.awaited() &&
+           (one.has_slow_link() || gauge.is_jammed(now) || gauge.overdue(now) >= kUsualDelay);
   });
 }
 

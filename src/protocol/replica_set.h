@@ -42,7 +42,7 @@ class ReplicaSet {
   bool is_stranded(Time now) const;
   // The primary's own link seems full, so etcd and gateways may only be slow to get through.
   bool is_behind_queue(Time now) const;
-  bool is_held_back(Time now) const;  // by a link that is slow, or has just stopped
+  bool is_held_back(Time now) const;  // by a link that is slow or jammed, or has just stopped
   bool all_answer(Time now) const;    // so none that the record may name has taken over
 
   std::string why_holding(Time now) const;

@@ -70,6 +70,19 @@ TEST_P(SlowLink, AfterALateEchoNoRateIsEnoughForASecond) {
 
 TEST_P(SlowLink, AGatewayDoesNotWaitBehindAnothersBacklog) { EXPECT_GT(lead_of_late_gateway(), 500); }
 
+TEST_P(SlowLink, GatewaysStillTakeTurnsJustAfterAQueueHasDrained) {
+  cluster.trading = false;
+  standby->machine.queue = 300ms;
+  world.run_for(1s);
+  standby->machine.queue.reset();
+  world.run_for(1s);
+  const Gateway& early = burst(0, 1000);
+  world.run_for(2ms);
+  const Gateway& late = burst(1, 1);
+  expect_protected();
+  EXPECT_GT(early.last_answer(), late.last_answer() + 500);
+}
+
 class FixedEpochs : public SlowLink {
  protected:
   FixedEpochs() : SlowLink({}, 100ms) {}
