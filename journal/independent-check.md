@@ -819,7 +819,7 @@ Those stalls were again mostly first reported as a full link, for up to 0.6 s.
 
 In `stalling-with-the-primary-witness`, 25 samples said `unprotected` and one `holding`. The witness was kept, and `protected` returned 0.2 s after the stalls.
 
-## The check on e12d8d6, the final code of 0.3.2
+## The check on e12d8d6
 
 A model ran the whole check once on 24 vCPUs, with disks in memory, seed 284617 and upgrades from 0.3.1. Of 162 scenarios 161 passed, with 2,197,765 replies in all, and the judge caught all 30 forgeries.
 No reply was lost, repeated or wrong. The longest wait where 1 s is promised was 0.83 s, and the longest silence in 45 losses at `protected` under a shortage or stalls, or just after, was 0.62 s.
@@ -851,3 +851,30 @@ Without a capture the record cannot show whether TCP or the primary held those r
 
 `short-shared-10mbit-1s` passed, and does not judge shares. Its six guests got 108 to 459 replies in the 8 s, so the worst-served had 32% of the mean, against 59 to 66% in the three checks before.
 No connection was silent for over 1.2 s. The link is a sixth of the 10 Mbit/s for each dense guest below which the manual's rules for a full link take over.
+
+## The check on d693fd8, the final code of 0.3.2
+
+A model ran the whole check once on 24 vCPUs, with disks in memory, seed 500411 and upgrades from 0.3.1. All 162 scenarios passed, with 2,194,550 replies, and the judge caught all 30 forgeries.
+The longest wait where 1 s is promised was 0.84 s, and the longest silence in 45 losses at `protected` under a shortage or stalls, or just after, was 0.63 s.
+In none of 197 restores was the standby well. No record shows a stall of the machine. No demand was changed, no scenario was run again, and separate machines were not used.
+
+### Gateways took turns
+
+| `short-shared-2mbit-2s`, the two workloads whose primary was behind the link | e12d8d6 | d693fd8 |
+|---|---|---|
+| Replies in the 8 s through each gateway | 5 and 33; 9 and 29 | 19 and 20; 20 and 19 |
+| The scenario's longest silence | 5.7 s | 2.5 s |
+
+In all six `short-shared-*`, each workload's worse gateway had at least 78% of the better one's replies, and in `short-alone-primary` 75%. The old code passed in most checks too, so one pass does not prove the fix.
+
+### One guest heard nothing for 3.6 s
+
+In `short-shared-10mbit-1s`, a guest whose standby was behind the link got 88 replies in the 8 s, and the other five 287 to 426. That is 28% of the mean, after 32% on e12d8d6 and 59 to 66% in the three checks before.
+Its four connections were silent for 2.5 to 3.6 s, where the scenario's longest silence had been 0.7 to 1.1 s in four checks. Both gateways fared alike, and status mostly said `holding` meanwhile, and never `protected`.
+
+The demand is 5 s, and the manual lets an entry take 10 s on a jammed link. One record cannot show whether the last change plays a part.
+
+### Status is briefly imprecise, as before
+
+Short stalls are still first reported as a full link, for up to 0.6 s, and `no host has room` still shows for a moment after a drop. One sample in `stalling-host-witness` named a witness while its reason said `no witness`,
+as that witness was being dropped. Each of these samples said `unprotected`, which was right.
