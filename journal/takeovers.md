@@ -1,6 +1,6 @@
 # Who takes over, and what share each gets
 
-This goes on from [slow-link.md](slow-link.md). The [black-box check](independent-check.md) had left three findings, and a million seeds added three.
+This goes on from [slow-link.md](slow-link.md). The [black-box check](independent-check.md) had left three findings, and a million seeds added three. The result was also checked on [separate machines](separate-machines.md).
 
 ## The standby goes first
 
