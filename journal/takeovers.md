@@ -81,3 +81,14 @@ That sample is small, but a scenario in the simulator shows the mechanism.
 
 Two primary hosts had grown from 84 to 184 MiB in half an hour. It was no leak, but free memory in the arenas of the threads that merge and resync. Limiting each arena's free end, and trimming every 10 s, brought
 56 to 72 MiB down to 10 to 19. That alone raised a dense guest's page faults from 38,000 to 449,000 a second, so a merge now reuses its buffers.
+
+## Smaller findings, and what is not explained
+
+| Finding | Outcome |
+|---|---|
+| A witness behind a deep queue was dropped in 2 of 300 simulator runs, when its last answer had come in the middle of a write. | Its pulse that says it is swamped now restarts the 500 ms for storing. Then 0 of 200. |
+| My first test for a stalling witness failed in 2 of 10 seeds. I blamed unnoticed stalls. | The witness had been dropped after 620 ms, but a bridge still named it. The test was wrong; see [test-review.md](test-review.md). |
+| Noise guests had a p99 of 63 and 72 ms in two of ten runs, and 21 to 24 in the rest. Version 0.3.1 had 21 to 24 in all ten. | Not traced. Both were the first run of a series. Five alternated runs on a quiet machine showed no difference. |
+| With a bridge, and a new primary that no gateway reaches, one run paused for 5.2 s, against 1.3 s on 0.3.1. | Kept: without the wait, two seeds in a million had no service at all. It was not timed again after the resync stopped waiting too. |
+| With 200 seeds in place of 10, three scenarios failed 10, 10 and 5 times, against 4, 4 and 3 on 0.3.1. | Left. Two never reach `protected` under a lasting lag of 40 ms, and one sees it flicker on a slow link. |
+| On 10 Mbit/s with a queue of 1 s, the worst guest got 28 and 32% of the mean in the last two checks, and 59 to 66% before. | Not traced. |
