@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(ccr VERSION 0.3.2 LANGUAGES C CXX)
+project(ccr VERSION 0.4.0 LANGUAGES C CXX)
 
 option(CCR_HOST "Build the ccr command and its guests, and not only the guests' runtime" ${PROJECT_IS_TOP_LEVEL})
 option(CCR_DEVELOPMENT "Build the tests, benchmarks and experiments" ${PROJECT_IS_TOP_LEVEL})
@@ -7,6 +7,11 @@ set(CCR_SANITIZE "" CACHE STRING "Sanitizers for everything but guests, as -fsan
 
 include(cmake/Targets.cmake)
 if(NOT CCR_HOST)
+  if(NOT PROJECT_IS_TOP_LEVEL)
+    set(only_if_used EXCLUDE_FROM_ALL)
+  endif()
+  add_subdirectory(src/compiler ${only_if_used})
+  add_subdirectory(src/library ${only_if_used})
   add_subdirectory(src/guest)
   return()
 endif()
@@ -17,4 +22,8 @@ add_subdirectory(packaging)
 if(CCR_DEVELOPMENT)
   enable_testing()
   ccr_add_subdirectories(bench experiments tests)
+  # No deadline on the real clock decides these, so .ci/run lets them share the machine with compilers.
+  foreach(folder codec fix fuzz kv load matcher pacing protocol sim witness)
+    set_property(DIRECTORY tests/${folder} PROPERTY LABELS computing)
+  endforeach()
 endif()

@@ -33,9 +33,21 @@ function(ccr_program name)
 endfunction()
 
 function(ccr_test name)
-  ccr_program(${name} ${ARGN})
+  cmake_parse_arguments(TEST "" "" "PROPERTIES" ${ARGN})  # of each case, given last
+  ccr_program(${name} ${TEST_UNPARSED_ARGUMENTS})
   target_link_libraries(${name} PRIVATE GTest::gtest_main GTest::gmock)
-  add_test(NAME ${name} COMMAND ${name})
+  # Each case is a test of its own, so that they run side by side and a failure is named.
+  gtest_discover_tests(${name} TEST_PREFIX ${name}: NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 300
+                       PROPERTIES ${TEST_PROPERTIES})
+endfunction()
+
+# Makes NAME_instrumented, for guests, from the same sources as the library NAME.
+function(ccr_instrumented_twin name)
+  get_target_property(sources ${name} SOURCES)
+  add_library(${name}_instrumented STATIC ${sources})
+  set_target_properties(${name}_instrumented PROPERTIES EXPORT_COMPILE_COMMANDS OFF)  # the first is linted
+  target_include_directories(${name}_instrumented PUBLIC ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(${name}_instrumented PUBLIC ccr_warnings ccr::instrument ${ARGN})
 endfunction()
 
 # Adds each folder below the given ones that has a CMakeLists.txt.

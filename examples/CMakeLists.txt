@@ -1,9 +1,9 @@
 cmake_minimum_required(VERSION 3.25)
 project(tutorial LANGUAGES C CXX)
 
-find_package(ccr 0.1 REQUIRED)
+find_package(ccr 0.4 REQUIRED)
 
 add_executable(tickets tickets.c)
-target_link_libraries(tickets PRIVATE ccr::guest)
+target_link_libraries(tickets PRIVATE ccr::guest ccr::instrument)
 add_executable(tally tally.cpp)
-target_link_libraries(tally PRIVATE ccr::guest)
+target_link_libraries(tally PRIVATE ccr::guest ccr::instrument)

@@ -18,5 +18,5 @@ attempt drove the old binaries with the new `bench/rack`, which needs a status f
 other two runs of twenty. So use each commit's own `bench/rack`. With five guests the difference in p99 is within the
 noise. The work since the baseline went into making twenty run at all.
 
-For version 0.2.0 the two ran alternately on one machine, and [docs/performance.md](../docs/performance.md#against-the-baseline) has the result. The baseline could create its twenty
+For version 0.2.0 the two ran alternately on one machine, and [earlier-figures.md](earlier-figures.md#against-the-baseline) has the result. The baseline could create its twenty
 guests in three of eight tries.

@@ -2,7 +2,7 @@
 
 Each guest's share of the link is 156 MB/s, and it may dirty 300 MB/s of anything. The matcher's deltas are also on every reply's
 path, a thousand times a second. [remus.md](remus.md) says why the published methods fall short, and
-[docs/compression.md](../docs/compression.md) has the current figures. Tuning used seeds 1 to 8. Seed 41 was meant for the report, but it
+[The earlier figures](earlier-figures.md#the-codec) have the tables. Tuning used seeds 1 to 8. Seed 41 was meant for the report, but it
 showed a fault (see "False records"), so the report moved to seed 57. Times here were taken on a busy machine, and
 compare only within a table.
 

@@ -64,8 +64,8 @@ except that ours also lets NoUnderlyings hold its two nested groups.
 | When two ResendRequests cross, answer and ask again (scenario 20). | Asked only once, and its gap fill could cover that request. | Asks again |
 | An engine should notice an endless loop of resends. | Asked for ever. | Logout after four requests with no progress |
 
-Left as they are: a canceled order keeps its ClOrdID, and a PossResend is recognised only while its order is remembered. NextExpectedMsgSeqNum,
-routing and encryption are optional, and not supported. In three places the matcher departs from the test cases:
+Left as they are: a canceled order keeps its ClOrdID, and a PossResend is recognised only while its order is remembered. Encryption
+is optional, and not supported. In three places the matcher departs from the test cases:
 
 - A known PossResend gets the order's status, not silence (19), since its sender is waiting for an answer.
 - A limit order with no Price gets a rejecting ExecutionReport, not a BusinessMessageReject (14m), like any other bad order.
@@ -78,3 +78,13 @@ disagreeing. Commands now take their memory first, and a test fails each allocat
 
 `ccr.toml` and a fleet's file were each written again in some 25 ways, as people and editors do. None was misread. Five of each were
 refused, naming the line or what was missing.
+
+## What engines in the field need
+
+| Need | Choice |
+|---|---|
+| NextExpectedMsgSeqNum | As the standard says, so the Logon's own gap gets no ResendRequest. A later message beyond it does, in case the trader fills nothing. |
+| 1 to 12 decimals of a second | FIX 4.4 allows only 0 or 3. Taking more harms no one. |
+| Routing fields | An order keeps its own, since one session may speak for many firms, and a fill comes long after. They sit in a separate slot, so other orders stay at 192 bytes. |
+| A daily reset | Off by default: an engine with no schedule would come back with numbers that the matcher has forgotten. Absent sessions start again when next used, so a reset walks only the connections. |
+| Tags from 5000 up | Off by default: FIX leaves them to agreement, and one that is ignored may have been a condition on the order. |

@@ -44,3 +44,9 @@ before it filters by revision. With the member in use or the leader killed or fr
 `ccr doctor` must know whether etcd has short timeouts, and etcd does not publish them. It does lengthen a lease
 to one and a half election timeouts, rounded up to seconds. A 1 s lease that comes back as 2 s shows the default.
 This cannot tell 150 ms from 600 ms.
+
+## Starting before etcd
+
+A daemon gave up on etcd after 3 s, which after a power cut left nobody served unless a supervisor restarted it. A longer limit only moves that. Waiting only where there is data
+would leave out gateways, which have none. So every daemon waits, says why at once and every 30 s, and exits only on an answer that time will not change.
+A mistyped address cannot be told from an etcd that is down, so it now shows in the log and not as an exit.

@@ -878,3 +878,121 @@ The demand is 5 s, and the manual lets an entry take 10 s on a jammed link. One 
 
 Short stalls are still first reported as a full link, for up to 0.6 s, and `no host has room` still shows for a moment after a drop. One sample in `stalling-host-witness` named a witness while its reason said `no witness`,
 as that witness was being dropped. Each of these samples said `unprotected`, which was right.
+
+## Keeping the last copy
+
+A model that wrote none of the code checked 04b7e49 and its successors against seven kinds of fault: deletions, replies on memory alone, trusted disks, identity, a false `protected`, clocks, and missed fills.
+It added 47 scenarios, in `keeping.py` and `pretences.py`, and a check of the guest's clock on every reply. It also ran 13 older ones, among them both upgrades from 0.3.2 with a guest of 0.3.2, whose longest wait before the last power cut was 0.09 s.
+The load was 400 requests a second for each cluster, on 32 shared cores with disks in memory. The other older scenarios were not run.
+
+| Scenario | Found | Outcome |
+|---|---|---|
+| `create-is-interrupted` | A failed `ccr create` deleted a workload that had answered a client | Fixed. The primary agrees to be withdrawn only if it has released nothing, and then releases nothing. Reading its report first would leave a race. |
+| `memory-rots-primary` | `protected` stood after `ccr verify` had found that no replica equalled the primary | Fixed: `unprotected` until an operator chooses. A vote would discard the only copy of a store that the guest failed to declare, and a resync would spread a flipped bit. |
+| `rolled-back-unseen-bridge-primary` | A stale bridge is handed back, and the workload halts, rightly. If the original is then put back, `ccr recover --force` ignores it, loses its replies, and lets it be deleted. | [Fixed](forced-recovery.md). The handback takes the bridge out of the record before the restore is vetted, so `recover` never saw it. |
+| `two-hosts-return-first--86400` | With two hosts back after a power cut, and one a day behind, the guest's clock lags by the outage until a third is up | A [stated limit](clock.md). The scenario allows it for that time. |
+
+Four of the new scenarios were wrong at first, and were mended. One opened a segment that a merge had renamed. One demanded a new witness where a merge could make the manifest good.
+One allowed 2 s for a restore that may take 4. In one the power cut undid the removal of what had filled the disk.
+
+## The check before 0.4.0: a035ac7
+
+A model that wrote none of the code ran all 209 scenarios, and 17 new ones with faults during an upgrade, a resize, a backup and a gateway's handover. Of the 226, 208 ran on a035ac7,
+and 18 only on 9b9d04a or bee2a1c, a few commits earlier. The seed was 610947 and the disks were in memory. Five clusters shared 12 cores, at a load average of 26 to 139, mostly from compilers.
+
+**216 passed and 10 failed.** Of 3,206,475 replies none was wrong, lost or repeated, but for the one scenario that forces a loss. The judge caught all 32 forgeries. The longest wait where 1 s is promised
+was 0.85 s, and 0.19 s in the upgrades from 0.3.2. No demand was changed for that run.
+
+| Scenario | Found | Cause |
+|---|---|---|
+| `enough-share-given-witness`, run again beside 0.3.2 | **At `protected`, a connection heard nothing for 1.29 s after the witness froze.** Single connections were silent for up to 2.1 s, also before the fault, while their neighbours were answered. 0.3.2 had 0.54 s. | Not traced. The gateway's new turns are the suspect. Two more runs passed, but had silences of 1.4 and 2.4 s once the link was wide; three of 0.3.2 had 0.14 s there. |
+| `short-shared-2mbit-5ms`, `-2s` | Silences of 8.0 and 7.8 s, where 0.3.2 has 2.0 and 2.5 s | Probes of paths in doubt fill the link. A build without probes has 2.6 and 3.2 s. |
+| `stray-member-leader`, `-first` | Hosts and gateways exited, and in one nobody was served again | A daemon waits 3 s for etcd as it starts, as in 0.3.2, and the scenario starts etcd after 3.1 s. The systemd units would restart it. |
+| `slow-uplink-4mbit-primary`, `-witness` | `protected` did not return on a link of 4 Mbit/s | The demand is older than the manual's rule for thin paths. |
+| The three `enough-share-*` | Moments of `unprotected` or `holding` | Probably short of cores: threads stalled for over 100 ms. Two ran again alone, beside 0.3.2, and met that demand. |
+| `power-flickers-0` | The lab's unsynced marker outlived a power cut | The lab's own check. No promise was broken. |
+
+Since then [the starved connections](greedy-clients.md#a-backlog-starved-single-connections), [the probes](failover-paths.md#probes-filled-a-thin-link) and [the wait for etcd](etcd-client.md#starting-before-etcd) were fixed.
+Two faults were the check's own. At 4 Mbit/s `slow_uplink` now demands that the path is called thin and is not `protected`, and that `protected` returns once it is wide; a new case at 16 Mbit/s keeps the old demand for a lost witness.
+The lab rewrote its marker, and ext4 writes a rewritten file out as it is closed (`filefrag` shows it), so each cut now has a new file. All ten scenarios then passed. A later run at a load average of 129 again had moments of `unprotected` in both `enough-share-given-*`, with no path thin; that stays open.
+
+When every host lost power just after an upgrade was recorded, `ccr upgrade` said `upgraded` and `down`, both true, and exited with 0. The manual says that it returns once the workload is protected.
+A replica's loss during an upgrade held clients for up to 2.3 s.
+
+`bench/rack` ran matchers at 25,000 requests a second each. Every answer was right, and every copy equal.
+
+| Build | Guests | Witnesses | Faults | Longest wait, s | Seen polling |
+|---|---|---|---|---|---|
+| bee2a1c | 4 | Disk | 3 kills | 0.46 | No |
+| a035ac7 | 4 | tmpfs | 6 kills | 0.10 | No |
+| a035ac7 | 4 | Disk | 3 freezes | 0.84 | No |
+| a035ac7 | 2 | tmpfs | 2 freezes | 0.51 | In 3 of 29 samples |
+| a035ac7 | 2 | tmpfs | 2 kills | 0.08 | In 8 of 29 samples |
+| a035ac7, made to see idle cores | 4 | tmpfs | 3 freezes | 0.71 | Through most of the run |
+| The same | 4 | Disk | 3 kills | 0.21 | No |
+
+**So faults while hosts poll are barely checked**: the unchanged build seldom found a core to spare. Separate machines were not used, nor real disks in the black-box check.
+
+## The last check of 0.4.0: 553d6b4 and 4bb8b5e
+
+A model that wrote none of the code added 22 scenarios: restores into another program, what a forced recovery keeps, copies that differ across a takeover, etcd starting last, links to 0.3.2 with and without changed bytes,
+hosts whose monotonic clocks differ, and a guest built by `ccr-cc`, which the check had never used. It read code only to trace a failure. The machine had 32 vCPUs, and the disks were in memory.
+
+| Where | Commit | Seed | Result | Replies | Longest wait where 1 s is promised |
+|---|---|---|---|---|---|
+| One machine, 8 clusters at once | 553d6b4 | 157287 | 242 of 243 passed | 3,467,630 | 0.63 s |
+| Ten machines | 553d6b4 | | **Failed**: one pause | 447,314 | 2.54 s |
+| One machine, 10 or more at once, with 15 to 37% of its CPU stolen | 4bb8b5e | 638890 | **214 of 247 passed** | 2,919,073 | 1.58 s |
+| Ten machines | 4bb8b5e | | **Failed**: one pause, one status | 431,822 | 2.42 s |
+
+No reply was wrong, lost or repeated, but for the one scenario that forces a loss. **The last commit has no clean run.**
+
+### Two faults, both fixed in 4bb8b5e
+
+**One host's loss held other workloads for 2.5 s.** The standby that took over had a monotonic clock 150 ms behind the old primary's. The witness timed its first heartbeat by the old clock, found it late, and blamed the dead host.
+That strained every path from the witness's host to the dead one. One machine has one clock, so only separate ones showed it. The first guess was the direction of the cut, but 15 outward cuts on one machine passed.
+With time namespaces, `uptimes-differ-by-100ms` and `-150ms` have 2.50 s on 553d6b4 and 0.51 s on 4bb8b5e.
+
+**The good copies were replaced while `ccr verify` awaited the operator's choice** (`memory-rots-primary`). The running check of pages believed the primary. `operator-chooses-late` waits 20 s; its first form failed on 553d6b4.
+It failed once on 4bb8b5e too, because that check met the flipped bit before `verify` did. It then still refills both replicas from the primary, and `protected` returns. The promises do not cover a bit that flips in memory.
+The scenario now flips again in that case, and passed in its one run.
+
+### The run with stolen time
+
+The hypervisor began to take CPU two minutes into it. Thirty-two scenarios, most of them on narrow links, failed on time or status: 20 were not `protected` at the end, 13 had a pause, three were `protected` on a slow link,
+and two had a false failover. In each a bare sleeper woke 0.07 to 0.82 s late. In `calm` the judge missed two forgeries of unfair shares, which was not traced; on 553d6b4 it caught all 32.
+
+Six of the 32 ran again on 553d6b4 meanwhile, as a control. Two failed, and four passed. So stolen time explains some failures, and is not shown to explain all. 
+
+To find the cause, a model that wrote some of the code ran the whole check again on the same product code and seed, unchanged, with one new scenario. The hypervisor took 0 to 5% for seven minutes, and 10 to 29% for the last four.
+**247 of 248 passed**, all 33 among them, and the judge caught all 32 forgeries. `short-shared-4mbit-150ms` was once not `protected` again in time. It was not traced or run again.
+
+### Separate machines
+
+Four hosts, three etcd members, two gateways and the clients each had a virtual machine, with an MTU of 1,500. Eight workloads took 30 requests a second on each of four connections.
+Each run began on 0.3.2, upgraded host by host with faults between, and lasted nine minutes. A host's outages were marked from a beacon that it sent. In the second, the hosts' monotonic clocks were set 70 to 250 ms apart.
+
+| Fault | Longest wait on 553d6b4, s | On 4bb8b5e, s |
+|---|---|---|
+| A host is drained and upgraded | 0.07 | 0.13 |
+| A host is cut off, frozen or without power: among mixed versions, during backups, during handovers | 0.54 | 0.56 |
+| The same while four guests are upgraded, those included | 2.53 | 2.97 |
+| A host is cut off outwards; inwards; from one other | **2.54**; 0.65; 0.56 | 0.55; 0.66; 0.55 |
+| A host is destroyed; a gateway loses power | 0.53; 0.68 | 0.52; 0.69 |
+| etcd is frozen for 8 s; a clock jumps 20 s; guests crash | 0.02; 0.03; 0.20 | 0.06; 0.03; 0.15 |
+| The cluster is split for 7 s | 2.42 | 2.42 |
+| Every host loses power for 4 s; all do, and etcd starts 6 s after the rest | 9.91; 9.71 | 10.80; 10.14 |
+| The hosts lose power 1 s apart | 11.91 | 11.90 |
+| A disk does 20 operations a second; a link shrinks to 2 Mbit/s | 0.98; 5.98 | 0.66; 5.61 |
+
+In each run all 232 calls of `ccr verify` succeeded, and 12 restored backups held all that clients had been told. Of 130 and 135 handovers none failed.
+
+The second run failed twice. A primary's host froze while four upgrades filled their copies, and three workloads that were not being upgraded waited 2.4 s. Their replies had stopped 0.15 s before the freeze, so the fills had probably just
+strained the path. Promise 6 excuses so recent a queue, and the demand did not. And once in the rolling upgrade, a workload was `unprotected` for a full link when it should have been well. Both only cost time.
+
+### Smaller things
+
+- `bench/rack --guests 4` on 553d6b4, with witnesses on tmpfs, had 8 kills and 6 freezes. The longest waits were 0.31 and 0.58 s, every answer was right, and every copy equal. Mostly 7 to 13 threads each used a whole core, as polling does.
+- A `ccr create` whose primary is lost before it has a witness waits 30 s, then fails and leaves nothing.
+- After a power cut, `ccr recover --force` keeps and names two bridge folders that have no manifest.
+- Two new scenarios were wrong at first. One allowed a create only those 30 s. One demanded that a kept folder keep its spare segment, which holds no batch.

@@ -2,7 +2,7 @@
 
 All runs are `bench/rack` at 25,000 requests a second a guest, on a 32-vCPU AMD EPYC virtual machine that ran nothing
 else. Unless a row says otherwise it is one run of 6 to 10 s, so it shows direction only.
-[docs/performance.md](../docs/performance.md) has the repeated runs.
+[earlier-figures.md](earlier-figures.md#order-to-reply) has the repeated runs.
 
 ## The first bottleneck was waking up
 

@@ -88,7 +88,7 @@ entries wait. We chose this by reasoning, and did not measure the other.
 
 ## What binds on one machine
 
-[docs/compression.md](../docs/compression.md#a-full-link) has the figures. Record guests had been reported as throttled on a machine that was busy with other
+[The last section](#a-full-link-on-040) has the figures. Record guests had been reported as throttled on a machine that was busy with other
 work. On a quiet one, ten are not. Twenty need all 32 vCPUs, and then they are.
 
 In a profile of noise, the primary's thread spent 19% in encryption and 9% in copies, and no other item of ours stood out.
@@ -114,3 +114,16 @@ half of that was tmpfs reading, allocating and freeing pages. Running merges as 
 | `neighbours` | The matchers' p99 was 1.46 ms alone, and 2.75 ms beside noise that took 96% of the link. |
 | `drop` | `protected` throughout. Latency was back 0.9 s after the link. Matchers waited 51 ms at most, and record guests 309 ms. |
 | `fill-rack` | Ten matchers of 1 GiB had a new standby in 4.4 s, where their raw bytes would take 7.6 s. Five had a new witness in 0.7 s. |
+
+## A full link on 0.4.0
+
+`bench/link --scale 0.5 --seconds 4 --seed 9137` runs ten guests on 12.5 Gbit/s, on 32 AMD EPYC vCPUs that also play every host, gateway and client. Each row is one run of a [case](../docs/benchmarks.md#benchlink). The other cases were not run on this version.
+
+| Case | Result |
+|---|---|
+| `records` | Every guest dirtied 300 MB/s, unthrottled, on 59% of the link and at most 0.48 core of encoding. |
+| `noise` | 95.8% of the link used, shares within 0.2%, memory flat. The p99 was 22 ms from a guest's send to its client, and 37 ms for a client's whole wait. |
+| `neighbours` | The matchers' p99 was 5.1 ms alone, and 8.6 ms beside noise, with 95% of the link used. |
+| `fill-rack` | **Missed**: ten matchers of 512 MiB had a new standby in 5.8 s, where their raw bytes would take 3.8 s. Five had a new witness in 1.4 s. |
+
+At full scale that machine's cores bind before the link does: `records` would take about 45, and `noise` 30. One attempt at `noise` ended when the standby did not take the thirteenth guest.

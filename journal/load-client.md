@@ -33,12 +33,35 @@ protected matchers at 25,000 requests a second each, two runs of each setting:
 | 50 | 0.94, 0.98 | 1.48, 1.50 | 1.31, 1.28 |
 | 200 | 0.90, 0.93 | 1.42, 1.42 | 1.52, 1.49 |
 
-A thread that carries 50,000 requests a second hardly sleeps, so there was little to save. The default is 0. The option stays for
+A thread that carries 50,000 requests a second hardly sleeps, so there was little to save. The option serves
 a machine that is short of cores.
 
 A thread for each server, in place of one for two, raised the client's CPU from 4.8 to 7.0 cores at 250,000 requests a second, and
 cut the p99 of its send lag from 0.76 to 0.30 ms. The default is the cheaper one; `--threads` chooses.
 Raising the client's priority, and Reno in place of BBR, changed nothing that stood out from the noise.
+
+## Spinning
+
+Sleeping 200 µs at a time put 0.2 to 0.4 ms of the client's own into every figure. With three cores for each server (now five) it spins, and sends
+each request when it is due. The choice follows from the settings and the cores, never from the load that it sees, so that two builds
+meet the same client. One run of 3 s each, on a machine that was slow that hour, in ms:
+
+| Setting | Send lag p50, p99: sleeping | Spinning | Client cores |
+|---|---|---|---|
+| 4 unreplicated guests | 0.21, 0.39 | 0.019, 0.080 | 2.1, then 4.0 |
+| 4 guests | 0.22, 0.76 | 0.012, 0.086 | 2.0, then 4.0 |
+| 10 guests | 0.27, 1.4 | 0.013, 0.12 | 5.0, then 10.0 |
+
+The unreplicated p50 fell from 0.36 to 0.06 ms. The price is a whole core for each server, which a host that watches the machine's load
+takes for work: with ten guests of 0.3.2 the p99 went from 9.7 to 12.8 ms. `--spin no` sleeps as before.
+
+## When cores are short
+
+At 70,000 requests a second for each server, `send` took 48% of the client's CPU, `recv` 6%, cache misses on orders and on the heap of
+expiries 13%, and FIX about 14%. So an order now fills one cache line and is fetched ahead, the heap is popped without branches, and in
+a burst the client sends four times less often. Together, against twenty unreplicated guests with a burst, they took the client from
+11.5 to 11.3 cores over the run, which is within the noise, and the worst p99 from 85 to 55 ms, in one run each. They were not timed one by one.
+Most of the rest is the kernel's TCP for 200 sessions, which only other traffic could avoid.
 
 ## The closed loop
 

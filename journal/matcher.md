@@ -58,3 +58,24 @@ a stopped guest gets none, and an old SendingTime is compared with the session's
 
 Messages beyond a gap are dropped rather than queued. The ResendRequest has no end, so the peer sends them again,
 and no session needs a buffer of unbounded size.
+
+## Two switches that are off
+
+`--reset-at` starts sequence numbers again each day. Engines on a daily schedule need it, but the time is the venue's to choose, and engines that keep their numbers would be surprised.
+`--allow-user-tags` lets tags from 5000 up through. Without it a mistyped tag is rejected, as before. With all of that round's FIX changes a request took 14.0 to 14.4 µs, against 13.1 to 14.5.
+
+## What a request costs on 0.4.0
+
+`ccr-guest-cost` runs the matcher under the real runtime with the load client's order flow, and no host or link:
+
+    build/release/bin/ccr-guest-cost --rate 25000 -- build/release/bin/ccr-matcher --prefill 256MiB
+
+`ccr-matcher-uninstrumented` is built without the pass, and gives the last two columns. On a 32-vCPU AMD EPYC virtual machine, with 1 ms epochs:
+
+| A request takes | Plain stores | `ccr_store` | Page faults |
+|---|---|---|---|
+| CPU at 25,000 a second | 15.0 µs | 14.9 µs | 36 µs |
+| CPU at 100,000 a second | 7.5 µs | 7.2 µs | It can't keep up |
+| Page faults | 0 | 0 | 4.5 |
+
+Starting takes about 2.3 s for each GiB of prefill.

@@ -30,7 +30,7 @@ changed, against a cache of 64 MB by default. A page whose encoding would overfl
 
 ## What ccr takes and rejects
 
-The figures are from `bench/codec`; [docs/compression.md](../docs/compression.md) has the tables.
+The figures are from `bench/codec`; [the earlier figures](earlier-figures.md#the-codec) have the tables.
 
 | Idea | Verdict | Why |
 |---|---|---|

@@ -1,6 +1,6 @@
 # What scale taught
 
-The figures are in docs/fleet.md. Separate machines here are virtual ones, joined by tunnels that use their cores.
+The figures are in [earlier-fleet-figures.md](earlier-fleet-figures.md). Separate machines here are virtual ones, joined by tunnels that use their cores.
 
 ## Nothing but a last resort may read the whole fleet
 
@@ -141,3 +141,40 @@ Three moments had waits over 50 ms, and the probes of the network, the disk and 
 | 1,488 s | 142 ms | One workload |
 
 The first points at that host's process. If all of it stalled, it came near the 175 ms after which a busy primary is replaced.
+
+## 400 matchers on 0.4.0
+
+[The fleet](../docs/fleet.md) has the figures. Each machine recorded its stolen time, and each wait of a second was set beside that, the bare round trips and the events.
+
+| Who waited | How long, s | What the records show |
+|---|---|---|
+| All of rack 3 | Up to 16 in the steady and bursting run, and 34 in the next | Its standby had 2.5 to 2.8 cores stolen, and the next worst 1.1. Bare trips took 17 ms at the median and up to 200. Events blamed the link to that standby. The worst of the twenty also had 0.7 core stolen from its primary. |
+| Two primaries of other racks | 3.8 to 9.3 | 0.74 and 0.9 of 2 cores stolen. Bare trips through them took 20 to 34 ms at the median. |
+| One that lost its witness in a burst | 1.08 | The drop came 540 ms after the kill, though the process was known to be gone. Its gateway's machine had 0.7 core stolen, and the burst's backlog took the rest. At least three others dropped theirs as late, and waited about 0.7 s, where one that took 90 ms waited 0.3. Why those drops were late was not found. |
+
+The 4 s of version 0.1.0 did not come back for the workloads of the destroyed standby, and its cause stays unproved. A rehearsal showed [one way](noisy-links.md#a-stall-of-200-ms-cost-seconds) in which a
+standby's stalls make all its workloads wait for seconds, but in code that is newer than that run.
+
+### The power cut
+
+It took 3 s to reach all hosts, so 55 standbys took over before they died, and 15 bridges were handed back afterwards. All 400 were restored from witnesses.
+
+etcd was at 3.2 of its 4 cores from the cut until 25 s after it, changed leader several times, and was out of the hosts' reach for 11 s. Its slow requests were nearly all reads of workloads' records. The likely source
+is the gateways: 1,600 streams each ask every 20 ms at first, and slow down only by a sixteenth of their wait. Restores began 27 to 33 s after the cut, against 10 s in one rack. One watch for each gateway
+in place of those reads should end this, and was not built. Standbys that had to wait their turn went to other racks, and all had a protected copy again within 165 s.
+
+### A session that starved
+
+One session's input did not reach its matcher for 72 s, so the matcher logged it out. Two other workloads had waits of 100 s, where the median had 50.
+Reports of trades that others cause count as the output of a session's own input. Behind a backlog, seconds of them fall on a sample of 64 bytes, so the session looks costly and must take
+[turns](greedy-clients.md). Two turns were under way at once, and each lasted as long as the 4 MiB ahead of it. The `Outage` unit test models this, and showed a silence of 74 s.
+
+| Option | Longest silence in that test |
+|---|---|
+| A turn makes way once 64 KiB have followed it | 67 to 71 s, since those who wait come to the front together |
+| **One more short turn for each 32 KiB of other input in the stream** | 4.2 s. Without a backlog nothing changes. |
+| Count only the output of the epoch that answers a piece | Not built: it would miss output that a guest spreads over later callbacks. |
+
+The change has not been run on separate machines.
+
+With all 400 running, `ccr status` took 0.3 s.

@@ -38,7 +38,7 @@ Each of these failed in a few runs of a hundred, and so had passed single runs o
 | An idle primary beside a busy one was failed over at 200 ms. The queue held only packets for the witness. | 4 of 96 | The witness tells the standby of the signs that its host sees. |
 | A replica behind a queue was replaced, though it had recovered before its successor was filled. | 3 seen | That resync ends, at most once in 10 s. Late heartbeats from a replica's host also excuse it. |
 | A witness that was lost on a link of 70 Mbit/s cost 2.5 s. The queue stood near the lease. | 1 of 44 | While echoes come late, no rate is enough for `protected`. |
-| An idle workload failed over onto a link of 4 Mbit/s, and sending its program to the next standby stopped replies for 1.7 s. | 7 of 12 | Bulk transfers [ramp](../docs/architecture.md#a-slow-link). |
+| An idle workload failed over onto a link of 4 Mbit/s, and sending its program to the next standby stopped replies for 1.7 s. | 7 of 12 | Bulk transfers [ramp](../docs/architecture.md#a-failover). |
 | Six standbys took over on 280 Mbit/s, and the last of them got 5 replies a second to the others' 130. | 5 of 27 | A new primary starts at half its share as a standby. |
 | One short dip in a share of 5.5 MB/s made it `unprotected` for a second. | 9 of 24 | The replica counts arrears, as the primary does. |
 | A slow link to the witness was often `protected`, because it answered just while writing the entry ahead of the heartbeat. | 8 of 24 | The answer before that one counts too. |

@@ -267,3 +267,110 @@ No test covered these cases. Each was run in the simulator, on 3 to 6 seeds.
 | A standby runs 1 ms after each stall of 68 ms | Kept | Kept |
 
 `SocketTest.BytesThatGoInPiecesArriveWholeAndInOrder` checks the bytes, and not the size of a packet. The tests of `CapacityEstimate` have no delay that wanders on a link that is not full.
+
+## From 3858574 to 019e6a2
+
+A model that made none of these changes read every older test that they touch. Two lost a little, which is back. The rest are as strict, or changed only by renames, `--yes` and added demands.
+
+| Test | Was the old one wrong? | The new one |
+|---|---|---|
+| `test_the_disk_of_the_bridge_fails` | Yes: it demanded replies on memory alone | Demands a witness on the standby's disk, within the same second |
+| `ABridgeOnAStalledDisk…` | Yes, likewise | Keeps the second, and adds a power cut |
+| The observer's R12 | Yes: it excused any primary whose disk had ever failed | Has no excuse, and checks each swap too |
+| `could_serve` | Too lenient: it asked for service only if both hosts had a disk | Asks in every state that the old one did, since the exemption needs a copy with no disk. The exemption was added after 5 of 60,000 seeds failed, so it narrows the new demand. That state takes four faults, and the manual states it. |
+| `lose_disks` | No. Adding it redraws the faults of each seed | Hides nothing: without it, seeds 0 to 3,999 pass on 04b494d too |
+| Mutation `lean-on-a-standby-with-no-disk` | Its line is gone | `drop-the-last-disk` plants the old behaviour, and seed 18 catches it |
+| `Damage`, with a bad `record` | Yes: it refused a whole copy for a file that etcd can replace | The copy must be whole and the record absent. A missing `record` is no longer exempt. |
+| `fix_test`, `.1` | No: FIX 4.4 allows 0 or 3 decimals. The matcher now takes more [on purpose](conformance.md). | Pins the value, and refuses three more forms |
+| `test_checker`'s sample | Yes, for the new check: its clock was seconds off | Each older forgery must still give its own message |
+| `EtcdQuota` | No: the call was split in two | Asks the same of the one that copies use. Nothing says what a plain `lookup` does under the alarm. |
+| `Compress.RefusesTooMuch…` | No: the buffer became scratch | Drops only the demand that it stays empty |
+| `Delta.RandomChanges…`, `Patch`, `Streams` | No: new interfaces, and a third effort | 500 rounds for each effort, as before. `Streams` compressed in only half of its rounds, and now runs each both ways. |
+| `InputStopsAtTheWindow…` | Yes, now that one client cannot fill the window | It had no client send more than the window, and hung if its 24 clients rested before they filled it. Now 300 fill it with 16 KiB each, and one sends 24 MiB again. |
+| `test_a_delete_removes_the_bridge` | No: each bridge has a mirror now | Exact counts, as before |
+
+The checker changed two tests itself, which someone else should read. The black-box `every-disk-full` demanded `unprotected` and replies within a second, which is replies on memory alone. It now demands `holding`, no
+reply, and replies within 5 s of there being room. `test_verify_replaces_a_replica_that_differs…` only gave its first lines to a helper.
+
+## From 019e6a2 to 27cefff
+
+A model that made none of these changes read them.
+
+| Change | Was the old one wrong? | The new one |
+|---|---|---|
+| Black-box `every-disk-full` | Yes: it demanded replies on memory alone | As strict. It demands `holding` twice, no reply for 3 s between, service within 5 s of room, and still no failover. |
+| `TheStandbysDiskStandsInForAFullOne` waits 1 s | Yes: the first reply now comes from the mirror, before there is a witness | As strict. The limit on the pause covers that second too. |
+| `test_a_delete_removes_the_bridge` | It counted no mirrors | As strict: exactly 4 folders, and then 2 |
+| Mutation `release-with-no-replica` | Yes: another guard hid it | A real bug again, which seed 104 catches by R2 |
+| `test_the_comparison_runs` | No: the table grew | Stricter. The first 12 rows are as before, and it adds four and a ratio. |
+| `TicksLessOftenWhileReplicasAreFar` | No: the rule changed on purpose, to three epochs in a hold | Stricter: it pins the ratio, the cap and the return, in the same times. It is no fault test. |
+| A failed `ccr create` keeps a workload that has served | | Right, but it left a race. A withdrawal is in one primary's memory, so a successor, a restarted guest or a first witness could serve before the removal. The removal now needs the revision that was judged. A create whose record etcd has lost is still undone. |
+| A primary that differs ends `protected` | | Right where the replicas agree, and the tests cover both of the operator's choices. **Open:** the dispute is in that primary's memory. If all three copies differ and the standby takes over, it is `protected` with a witness that differs, until the next `ccr verify`. |
+
+`protocol_test` twice printed nothing in 60 s. It took 57 ms a run over 200 shuffled runs on two cores, and never hung. On a shared machine it was held back while others took timings of up to 75 s:
+one run so held took 12 s, with 0.07 s of CPU. That fits, but the two runs left no record.
+
+Three tests changed with [forced recovery](forced-recovery.md), and someone else should read them. `test_a_spare_outlasts_a_recorded_witness_that_is_damaged` demanded that the damaged copy go, though it may hold later
+replies. It must now stay, be named, and go with the workload. `test_force_takes_what_is_left_of_a_bridge` demanded the loss of ten replies that the mirror now saves. It removes the mirror first, and demands the same.
+`test_recover_after_etcd_is_lost_too` demanded the primary's bridge, though the mirror may go further. It takes either, and still allows no loss.
+
+## From 27cefff to a035ac7
+
+A model that made none of these changes read them, and the three tests above. One had lost a little, which is back.
+
+| Change | Verdict |
+|---|---|
+| The observer's R4 lets an upgrade's copy take over unrecorded | As strict. It must have been filled for an upgrade, come with a new spec, and hold every released epoch. The new replicas are checked as before. Only the scripted `Upgrade` scenarios reach it: the random faults draw no upgrade, and `host::upgrade` is imitated. |
+| `Patience::expect_short_pause` stops requests until all are answered | As strict. The old wait for that moment timed out before any fault. The fault finds the same state, with requests on again and the same limit. The two scenarios that failed pass on 100 seeds. |
+| `SlowLink.EndsProtectionWhileItLasts` narrows by bytes | The same assertions and 30 ms an entry, and it passes on 100 seeds. With the slow-link rule removed, 7 of its 10 seeds fail, so it still tests that rule. |
+| `InputStopsAtTheWindow…` | Stricter: the same bound, and one client sends six windows across the failover again. |
+| `test_a_spare_outlasts_…` | The old demand was wrong. The new one adds that the copy is named and kept, and must still go in the end. |
+| `test_force_takes_what_is_left_of_a_bridge` | As strict. `test_a_stale_bridge_shuts_out_neither…` covers the mirror that it removes. |
+| `test_recover_after_etcd_is_lost_too` | It no longer pins which bridge is taken, which `Recovery.ForceTakesTheLongestBridge…` does. It still allows no loss. |
+| `compress_test`, `delta_fuzz` | The same bytes, refusals and bound, on the view that `decompress` now returns. `Narrow` also demands that the vector code equals the portable. |
+| `test_guests_built_by_fetch_content` | Stricter: still an exact list of archives, and the guests must be instrumented. |
+| `Cadence.SpinsOnlyWithCoresToSpare` | **Weaker, and mended.** The rule changed on purpose, to five cores a server, but the test then passed with 4 to 8. It now pins 5, as it pinned 3. |
+| `ACostlyBurstIsSampled…` adds other traffic | The rule changed on purpose: a lone client gets long turns, which a new test pins. The bound is the same. |
+| `cut_power` waits for a host to stop before it cuts the disk | As strict: no demand or limit changed, and unsynced writes are still dropped. The old order let a host see a write fail, which no power cut does. It waits for one thread only, so a sync can still be under way. `tests/blackbox/lab.py` keeps the old order. |
+| `Rack` runs 4 seeds, not 10 | Less cover in CI, for time. All 10 pass. |
+| `Streams`, `test_fleet`, the matcher's and metronome's tests, the mutations | Added demands, or moved lines. |
+
+The checker added the two lines in `Cadence`, and gave the black-box guest a query and callbacks for upgrades. Someone else should read them.
+
+## From a035ac7 to 5a0936d
+
+A model that made none of these changes read them. Two had lost something, which is back. One failure stays open.
+
+| Change | Verdict |
+|---|---|
+| The black-box faults during commands, the guest's `where`, and the two lines in `Cadence` | Added demands only. The lines pin five cores a server. |
+| Black-box `slow-uplink-4mbit-*` | The old demand was wrong: the manual already called a path under 5 Mbit/s thin. The new one demands that reason, no `protected`, and its return within the same 3 s once the link is wide. Both losses now also run at 16 Mbit/s, under the old demand. |
+| The same at 8 Mbit/s, tried and dropped | **Open.** That demand was not wrong, and 2 of 4 new runs failed it, one on each side of the change to liveness. In the first, a surge left the path thin for about 3.5 s, against 3 s. No reply was lost. The manual now allows this, and nothing checks the return between 5 and 16 Mbit/s. |
+| Black-box commands may exit with 3 | **Weaker, and mended.** It let a backup do so, and an upgrade that left the old program running. |
+| The lab's unsynced marker, its wait for the recorder, and spare segments | The harness was wrong in each. Every file that holds a batch must still be kept. |
+| `congestion_test` goes with its class | **Weaker, and mended.** With the primary's own packets ignored, 49 of 50 seeds passed. A new `LargeEntries` case fails all 50, and `count-no-packets` plants that bug. The other cases moved to `strain_test` and `Patience`, or tested signs that are gone. |
+| `link_gauge_test` and `AfterALateEchoNoRateIsEnough…` | The [rule](liveness.md) changed on purpose, and the new cases pin it. Two old demands are gone: one late echo now costs 2 s of `protected`, and a neighbour's word is not withdrawn when the other replica answers. A pause of a whole virtual machine delays its kernel's stamps too, so it should count as a queue. That was not run. |
+| `TheOldWitnessGoesOnWithoutAResync`, `Mirroring` | As strict. No resync can end, so only the old witness can bring service back. |
+| `.ci/run` | Every check still runs. The two labels split all 698 cases, and each fuzzer has the first. clang-tidy 19 had none of the seven checks that are off. |
+| `tests/mutations/run` | Its baseline of 2,000 seeds is among the 4,000 of `simulation`, and each catch must now pass without the bug. All are caught. |
+| etcd without `fsync`, blocks of ports, `nice`, one cluster at a time, waits in place of sleeps | No assertion or limit changed. Those tests never cut etcd's power. |
+| `ccr-load` | Still an open loop. It draws 16 requests at a time, times each from when it was due, and checks every answer. |
+
+The checker also tried two changes of the product, with programs that were not kept.
+
+- **The undo log.** A guest was single-stepped through 176,928 instructions of plain, declared and instrumented stores. After each, the host's undo gave the checkpoint. With a sheet named before it is filled, that failed, while `RollBack.IsRightWhereverTheGuestIsKilled` passed.
+- **The cipher.** The tests of cipher and links pass on libipsec-mb's SSE, AVX and AVX2 code, and those of links pass with none.
+
+Of 12,000 new seeds one failed, 7007506, on the [known limit](any-disk.md) of a primary that is cut from the only disk that works. The scenarios pass on 40 seeds.
+The checker wrote the two mends, so someone else should read them.
+
+## The last edits before 0.4.0
+
+A model that wrote none of them read these, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| Exit code 3 in the black-box check, and the slower `LargeEntries` case | Stricter |
+| Hosts whose clocks differ, in the lab | Existing scenarios keep their commands, timing and seeds. |
+| 60 s for a `create` that loses its primary | Fair, since it waits 30 s itself. But the edit doubled every limit in those scenarios. Only that command has the extra time now, and all four pass. |
+| A queue of 16 ms, not 10, in the new test of scattered delay | It asserts something real, but the bound was fitted after the result. |

@@ -15,13 +15,13 @@ set(CPACK_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS
 set(CPACK_PACKAGE_CONTACT "The ccr maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "keeps programs running, and their clients connected, while machines fail")
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
-    "The host and gateway daemons, the ccr command, the library that guests link,\nand two example guests.")
+    "The host and gateway daemons, the ccr command, the library that guests link,\nthe compiler passes for them, and two example guests.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_COMPRESSION_TYPE zstd)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, g++, pkg-config, prometheus, redis-tools")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "clang-19, etcd-server, g++-12, pkg-config, prometheus, redis-tools")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 foreach(name conffiles postinst postrm prerm)
   list(APPEND CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/${name})
@@ -29,4 +29,4 @@ endforeach()
 include(CPack)
 
 add_custom_target(deb COMMAND ${CMAKE_CPACK_COMMAND} WORKING_DIRECTORY ${PROJECT_BINARY_DIR}
-                  DEPENDS ccr ccr-kv ccr-matcher ccr_guest)
+                  DEPENDS ccr ccr-kv ccr-matcher ccr_guest ccr_passes)

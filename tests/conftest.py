@@ -1,6 +1,8 @@
 """What all Python tests share. CCR_BIN names the built programs, if they are not the release build."""
 
 import os
+import re
+import shutil
 import sys
 from contextlib import ExitStack
 from pathlib import Path
@@ -9,6 +11,7 @@ import pytest
 
 ROOT = Path(__file__).resolve().parents[1]
 sys.path.insert(0, str(ROOT / "bench"))
+SANITIZER_REPORT = re.compile(r"^.*(?:Sanitizer|runtime error:).*(?:\n.*){0,100}", re.MULTILINE)
 
 
 @pytest.fixture
@@ -26,3 +29,19 @@ def scope(tmp_path):
     """Unwinds while tmp_path is still there."""
     with ExitStack() as stack:
         yield stack
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    """Removes the files of a test that has passed. Those of all tests would take tens of gigabytes. A test
+    that has failed shows what sanitizers wrote to its logs."""
+    if call.when == "setup":
+        item.files = (item.funcargs or {}).get("tmp_path")
+    report = (yield).get_result()
+    if report.failed and item.files:
+        for log in item.files.glob("*.log"):
+            if found := SANITIZER_REPORT.search(log.read_text(errors="replace")):
+                report.sections.append((log.name, found[0]))
+        item.files = None
+    if call.when == "teardown" and item.files:
+        shutil.rmtree(item.files, ignore_errors=True)

@@ -101,11 +101,16 @@ Result<> send_pages(const Epoch& epoch, const NamedMethod& named, EpochReplica& 
 }
 
 Result<> send_replies(const Bytes& output, Cost& cost) {
-  Bytes restored;
+  Bytes scratch;
+  ByteView restored;
   CCR_TRY(time_round_trip(
       cost, output.size(), [&](Bytes& out) { codec::compress(output, out); },
-      [&](ByteView encoded) { return codec::decompress(encoded, output.size(), restored); }));
-  if (restored != output) return fail("replies were restored wrongly");
+      [&](ByteView encoded) {
+        return codec::decompress(encoded, output.size(), scratch).map([&](ByteView bytes) {
+          restored = bytes;
+        });
+      }));
+  if (!std::ranges::equal(restored, output)) return fail("replies were restored wrongly");
   return {};
 }
 

@@ -3,3 +3,7 @@ target_include_directories(ccr_floor PUBLIC ${PROJECT_SOURCE_DIR}/include)
 
 ccr_program(ccr-matcher-floor SOURCES ${PROJECT_SOURCE_DIR}/guests/matcher/guest.cpp LINKS ccr_matcher ccr_floor)
 ccr_program(ccr-kv-floor SOURCES ${PROJECT_SOURCE_DIR}/guests/kv/guest.cpp LINKS ccr_kv ccr_floor)
+
+# The matcher without the pass, for declared stores and for faults alone.
+add_executable(ccr-matcher-uninstrumented ${PROJECT_SOURCE_DIR}/guests/matcher/guest.cpp)
+target_link_libraries(ccr-matcher-uninstrumented PRIVATE ccr_matcher ccr::guest)

@@ -47,3 +47,7 @@ int main(int argc, char** argv) {
   fmt::print(stderr, "{}: {}\n", argv[0], serve(argc, argv).error().message);
   return 1;
 }
+
+// Nothing here calls the callbacks that use these.
+void ccr_save(const void* /*data*/, size_t /*size*/) { std::abort(); }
+size_t ccr_load(void* /*data*/, size_t /*size*/) { std::abort(); }

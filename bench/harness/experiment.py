@@ -58,7 +58,7 @@ class Experiment:
             "errors": [],
             "refills": [],
         }
-        self._load_program = program(options.bin, "ccr-load")
+        self._load_program = program(options.load_bin or options.bin, "ccr-load")
         self._logs = log_directory(scope, options)
         self._rack = None if options.floor else Rack(scope, options, self._logs)
         self._bench: Bench = self._rack or Floor(scope, options, self._logs)

@@ -37,6 +37,7 @@ class Fault:
 @dataclass(frozen=True)
 class Options:
     bin: Path
+    load_bin: Path | None
     guests: int
     memory: str
     resident: str
@@ -129,7 +130,12 @@ def add_guest_options(parser: Parser) -> None:
     add("--memory", default="16GiB", metavar="SIZE", help="each guest's region (default 16GiB)")
     add("--resident", default="1GiB", metavar="SIZE", help="how much of it is filled (default 1GiB)")
     add("--first-resident", metavar="SIZE", help="the same, for the first matcher alone")
-    add("--stores", choices=("declared", "plain"), default="declared")
+    add(
+        "--stores",
+        choices=("plain", "declared", "faults"),
+        default="plain",
+        help="the matcher's: instrumented; or built without the pass, with ccr_store or with faults alone",
+    )
     add("--epoch", metavar="fixed:25ms", help="classic Remus epochs")
     add("--floor", action="store_true", help="run the matchers with no replication")
     add(
@@ -144,6 +150,7 @@ def add_guest_options(parser: Parser) -> None:
 
 def add_load_options(parser: Parser) -> None:
     add = parser.add_argument_group("load").add_argument
+    add("--load-bin", type=Path, metavar="DIR", help="where ccr-load is, if not in --bin")
     add("--rate", type=positive, default=25_000, help="requests a second for each matcher (default 25000)")
     add(
         "--calibrate",

@@ -33,11 +33,17 @@ FIRST_WRITER_PORT = 12000
 START_SECONDS = 600
 
 
+def matcher_name(options: Options) -> str:
+    # A build from before there was a pass has only the one matcher.
+    wanted = options.stores != "plain" and (options.bin / "ccr-cc").exists()
+    return "ccr-matcher-uninstrumented" if wanted else "ccr-matcher"
+
+
 def matchers(options: Options, name: str) -> list[Workload]:
     def matcher(index: int) -> Workload:
         flags = [
             f"--prefill={index == 0 and options.first_resident or options.resident}",
-            f"--stores={options.stores}",
+            f"--stores={'declared' if options.stores == 'declared' else 'plain'}",
             f"--seed={options.seed + index}",
         ]
         command = [program(options.bin, name), *flags]
@@ -110,7 +116,7 @@ class Rack(Bench):
 
     def __init__(self, scope: ExitStack, options: Options, logs: Path) -> None:
         super().__init__(scope, logs)
-        self.matchers = matchers(options, "ccr-matcher")
+        self.matchers = matchers(options, matcher_name(options))
         self.writers = writers(options)
         self.hosts: dict[str, Process] = {}
         self._options = options

@@ -53,6 +53,7 @@ Request Ledger::place(RequestKind kind, const Terms& terms) {
   }
   const size_t slot = free_slots_.back();
   free_slots_.pop_back();
+  if (!free_slots_.empty()) __builtin_prefetch(&orders_[free_slots_.back()], 1);
   const ClientId id = next_id(slot);
   orders_[slot] = {.terms = terms,
                    .first_id = id,
@@ -82,6 +83,8 @@ const Order* Ledger::find(ClientId first_id) const {
   const Order& order = orders_[slot_of(first_id)];
   return order.first_id == first_id && order.state != Order::State::kDone ? &order : nullptr;
 }
+
+void Ledger::prefetch(ClientId id) const { __builtin_prefetch(&orders_[slot_of(id)], 1); }
 
 std::vector<ClientId> Ledger::resting_orders() const {
   std::vector<ClientId> ids;
@@ -183,7 +186,7 @@ Result<> Ledger::apply_fill(Order& order, const Report& report) {
   if (improvement < 0) return fail("LastPx is beyond the order's limit");
   if (improvement > 0 && !order.immediate) return fail("LastPx is not the resting order's price");
 
-  order.filled += report.last_quantity;
+  order.filled += static_cast<int32_t>(report.last_quantity);
   if (order.filled == order.terms.quantity) order.state = Order::State::kDone;
   Balance& balance = balances_[order.terms.symbol];
   balance.shares += sign * report.last_quantity;

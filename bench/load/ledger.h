@@ -9,19 +9,21 @@
 
 namespace ccr::load {
 
-struct Order {
+// One cache line: by the time that its answer comes, it has left the cache.
+struct alignas(64) Order {
   enum class State : uint8_t { kSent, kLive, kDone };
 
   Terms terms;
   ClientId first_id = 0;
   ClientId id = 0;  // the latest that the server has accepted
   uint64_t order_id = 0;
-  Quantity filled = 0;
+  int32_t filled = 0;
   State state = State::kDone;
   uint8_t open_requests = 0;
   bool immediate = false;
   bool changing = false;  // a cancel or replace is on its way
 };
+static_assert(sizeof(Order) == 64);
 
 class Ledger {
  public:
@@ -35,6 +37,8 @@ class Ledger {
 
   // Null once the order is done. The pointer lasts until the next place().
   const Order* find(ClientId first_id) const;
+  // Starts to fetch the order that any of its ids names, for a find() or check() that comes soon.
+  void prefetch(ClientId id) const;
   std::vector<ClientId> resting_orders() const;
   size_t open_orders() const { return orders_.size() - free_slots_.size(); }
   uint64_t fills() const { return fills_; }

@@ -7,14 +7,14 @@
 #include <csignal>
 #include <thread>
 
+#include "base/cores.h"
 #include "base/file.h"
+#include "bench/load/heap.h"
 #include "bench/load/summary.h"
 #include "bench/load/worker.h"
 
 namespace ccr::load {
 namespace {
-
-constexpr double kRatePerThread = 25'000;
 
 Timetable timetable;  // global for the signal handler's sake
 
@@ -50,22 +50,14 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--burst-factor", settings.burst_factor)->check(positive);
   app.add_option("--burst-seconds", settings.burst_seconds)->check(positive);
   app.add_option("--threads", settings.threads, "0 chooses by the rate; a server has at most one");
+  app.add_option("--spin", settings.spin, "yes or no; by default, yes with five cores for each server");
   app.add_option("--poll-us", settings.poll_us,
-                 "At high rates, send and read only this often: less CPU, more latency")
+                 "Without spinning, send and read only this often, and up to 4 times less often in a burst")
       ->check(CLI::Range(0, 10'000));
   app.add_option("--timeout", settings.timeout_seconds, "Seconds after which an answer is missing")
       ->check(positive);
   app.add_flag("--reconnect", settings.reconnect, "Move to the next gateway when a connection drops");
   app.add_option("--json", settings.json_path, "Write the full results to this file");
-}
-
-size_t thread_count(const Settings& settings) {
-  const size_t servers = settings.ports.size();
-  if (settings.threads > 0) return std::min<size_t>(settings.threads, servers);
-  if (settings.closed_loop > 0) return servers;
-  const double peak = settings.rate * (settings.burst_at_seconds.empty() ? 1 : settings.burst_factor);
-  const auto servers_each = static_cast<size_t>(std::max(1.0, kRatePerThread / peak));
-  return (servers + servers_each - 1) / servers_each;
 }
 
 Result<std::vector<in_addr>> parse_gateways(const std::vector<std::string>& texts) {
@@ -117,8 +109,11 @@ Result<> start_timetable(const Settings& settings) {
 Result<Json> run(const Settings& settings) {
   const std::vector<in_addr> gateways = CCR_TRY(parse_gateways(settings.gateways));
   CCR_TRY(allow_many_sockets());
+  keep_freed_memory();
+  prepare_this_threads_heap();
+  const Cadence cadence(settings, count_usable_cores());
   std::deque<Worker> workers;
-  while (workers.size() < thread_count(settings)) workers.emplace_back(settings, timetable, gateways);
+  while (workers.size() < cadence.threads()) workers.emplace_back(settings, cadence, timetable, gateways);
   std::vector<const Worker::Server*> servers;
   servers.reserve(settings.ports.size());
   for (uint32_t index = 0; index < settings.ports.size(); ++index) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <utility>
 
 namespace ccr::load {
 namespace {
@@ -76,15 +77,31 @@ Request OrderFlow::next() {
 
 std::optional<Request> OrderFlow::cancel_expired() {
   while (!expiries_.empty() && expiries_.front().due <= requests_) {
-    std::pop_heap(expiries_.begin(), expiries_.end(), std::greater());
-    const ClientId id = expiries_.back().order;
-    expiries_.pop_back();
+    const ClientId id = expiries_.front().order;
+    ledger_.prefetch(id);
+    pop_expiry();
     const Order* order = ledger_.find(id);
     if (order == nullptr) continue;
     if (!order->changing) return ledger_.cancel(id);
     expire_after(kRetrySeconds, id);  // its ClOrdID is in doubt until the replace is answered
   }
   return std::nullopt;
+}
+
+// As std::pop_heap, but with no branch to mispredict, and with the next levels fetched ahead.
+void OrderFlow::pop_expiry() {
+  const size_t last = expiries_.size() - 1;
+  size_t hole = 0;
+  for (size_t right = 2; right < last; right = 2 * hole + 2) {
+    __builtin_prefetch(&expiries_[std::min(4 * right - 1, last)]);
+    __builtin_prefetch(&expiries_[std::min(4 * right + 3, last)]);
+    const size_t child = right - static_cast<size_t>(expiries_[right] > expiries_[right - 1]);
+    expiries_[std::exchange(hole, child)] = expiries_[child];
+  }
+  if (2 * hole + 2 == last) expiries_[std::exchange(hole, last - 1)] = expiries_[last - 1];
+  expiries_[hole] = expiries_[last];
+  std::push_heap(expiries_.begin(), expiries_.begin() + hole + 1, std::greater());
+  expiries_.pop_back();
 }
 
 Request OrderFlow::place(double lifetime_seconds) {

@@ -27,6 +27,7 @@ class OrderFlow {
   };
 
   std::optional<Request> cancel_expired();
+  void pop_expiry();
   Request place(double lifetime_seconds);
   Request replace(const Order& order);
   Request take(const Order& order);

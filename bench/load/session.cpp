@@ -1,6 +1,7 @@
 #include "bench/load/session.h"
 
 #include "bench/load/encoding.h"
+#include "bench/load/prefetch.h"
 #include "bench/load/timetable.h"
 
 namespace ccr::load {
@@ -10,6 +11,7 @@ namespace tag = fix::tag;
 namespace msg_type = fix::msg_type;
 
 constexpr std::string_view kServerName = "TIDEWATER";
+constexpr size_t kLongestRequest = 192;
 constexpr std::chrono::seconds kHeartbeatInterval{30};
 
 int64_t unix_ms(Time time) { return (time - unix_epoch()) / 1ms; }
@@ -39,6 +41,11 @@ void Session::submit(Request request, Time now) {
   unanswered_.push_back(request);
   append_request(output_, request, header(request.sequence, now));
   last_sent_ = now;
+}
+
+void Session::prefetch_for_submit() const {
+  if (!unanswered_.empty()) prefetch(&unanswered_.back() + 1, sizeof(Request));
+  prefetch(output_.data() + output_.size(), kLongestRequest);
 }
 
 void Session::keep_alive(Time now) {

@@ -30,6 +30,8 @@ class Session {
   Result<std::optional<Report>> receive(const fix::Message& message, Time now);
 
   const Request* oldest_request() const { return unanswered_.empty() ? nullptr : &unanswered_.front(); }
+  const std::deque<Request>& unanswered() const { return unanswered_; }
+  void prefetch_for_submit() const;
   void retire_oldest_request() { unanswered_.pop_front(); }
 
   const std::string& sender() const { return sender_; }

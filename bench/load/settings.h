@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,7 +25,8 @@ struct Settings {
   double burst_factor = 4;
   double burst_seconds = 0.2;
 
-  uint32_t threads = 0;  // 0 chooses by the total rate
+  uint32_t threads = 0;      // 0 chooses by the total rate
+  std::optional<bool> spin;  // unless given, whenever the machine has cores to spare
   uint32_t poll_us = 200;
   double timeout_seconds = 20;
   bool reconnect = false;

@@ -1,7 +1,9 @@
 #include "bench/load/traders.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "bench/load/prefetch.h"
 #include "guests/fix/frame.h"
 
 namespace ccr::load {
@@ -11,6 +13,8 @@ enum Purpose : uint32_t { kForOrders, kForArrivals };
 
 // A client that has fallen behind still reads answers while it catches up.
 constexpr int kMaxRequestsAtOnce = 4096;
+constexpr size_t kDrawnAtOnce = 16;
+constexpr size_t kAnswersAhead = 4;  // whose orders are fetched
 
 std::string printable(std::string_view bytes) {
   std::string text(bytes.substr(0, 400));
@@ -61,9 +65,28 @@ Result<> Traders::receive(uint32_t session, std::string_view bytes, Time now) {
     }
     bytes.remove_prefix(frame.size);
   }
-  partial = std::string(bytes);
+  if (bytes.empty()) {
+    partial.clear();
+  } else {
+    partial = std::string(bytes);
+  }
   note_output(session);
   return {};
+}
+
+void Traders::prefetch_session(uint32_t session) const {
+  prefetch(&sessions_[session], sizeof(Session));
+  prefetch(&streams_[session], sizeof(Stream));
+}
+
+void Traders::prefetch_requests(uint32_t session) const {
+  for (const Request& request : sessions_[session].unanswered() | std::views::take(kAnswersAhead))
+    prefetch(&request, sizeof request);
+}
+
+void Traders::prefetch_orders(uint32_t session) const {
+  for (const Request& request : sessions_[session].unanswered() | std::views::take(kAnswersAhead))
+    ledger_.prefetch(request.id);
 }
 
 void Traders::start() {
@@ -131,37 +154,56 @@ void Traders::enter(Phase phase, Time now) {
 
 void Traders::trade_open_loop(Time now) {
   for (int made = 0; made < kMaxRequestsAtOnce && next_due() <= now; ++made) {
-    if (arrivals_->next() >= timetable_.end()) return enter(Phase::kDraining, now);
-    offer(arrivals_->next(), now);
+    if (arrivals_->next() >= timetable_.end()) {
+      enter(Phase::kDraining, now);
+      break;
+    }
+    draw(arrivals_->next());
     arrivals_->advance();
+    if (drawn_.size() == kDrawnAtOnce) offer_drawn(now);
   }
+  offer_drawn(now);
 }
 
 void Traders::trade_closed_loop(Time now) {
   if (now < next_due()) return;
   if (now >= timetable_.end()) return enter(Phase::kDraining, now);
-  while (unanswered_ < settings_.closed_loop) offer(now, now);
+  while (unanswered_ + drawn_.size() < settings_.closed_loop) {
+    draw(now);
+    if (drawn_.size() == kDrawnAtOnce) offer_drawn(now);
+  }
+  offer_drawn(now);
 }
 
-void Traders::offer(Time intended, Time now) {
-  const Request request = flow_.next();
-  submit(request, intended, now);
-  if (intended < timetable_.measure_from()) return;
-  ++measurements_.offered[static_cast<size_t>(request.kind)];
-  unflushed_intents_.push_back(intended);
+void Traders::draw(Time intended) {
+  Request& request = drawn_.emplace_back(flow_.next());
+  request.intended = intended;
+  prefetch_session(request.terms.session);
+}
+
+void Traders::offer_drawn(Time now) {
+  for (const Request& request : drawn_) sessions_[request.terms.session].prefetch_for_submit();
+  for (const Request& request : drawn_) {
+    submit(request, now);
+    if (request.intended < timetable_.measure_from()) continue;
+    ++measurements_.offered[static_cast<size_t>(request.kind)];
+    unflushed_intents_.push_back(request.intended);
+  }
+  drawn_.clear();
 }
 
 void Traders::sweep(Time now) {
   enter(Phase::kSweeping, now);
   for (const ClientId order : ledger_.resting_orders()) {
-    submit(ledger_.ask_status(order), now, now);
-    submit(ledger_.cancel(order), now, now);
+    for (Request request : {ledger_.ask_status(order), ledger_.cancel(order)}) {
+      request.intended = now;
+      submit(request, now);
+    }
     ++measurements_.swept_orders;
   }
 }
 
-void Traders::submit(Request request, Time intended, Time now) {
-  request.intended = intended;
+void Traders::submit(const Request& request, Time now) {
   sessions_[request.terms.session].submit(request, now);
   note_output(request.terms.session);
   ++unanswered_;
@@ -174,6 +216,9 @@ void Traders::note_output(uint32_t session) {
 
 Result<> Traders::handle(uint32_t index, std::string_view frame, Time now) {
   Session& session = sessions_[index];
+  const std::deque<Request>& waiting = session.unanswered();
+  if (waiting.size() > kAnswersAhead) ledger_.prefetch(waiting[kAnswersAhead].id);
+  if (waiting.size() > 2 * kAnswersAhead) prefetch(&waiting[2 * kAnswersAhead], sizeof(Request));
   const std::optional<Report> report = CCR_TRY(session.receive(fix::Message(frame), now));
   if (report && CCR_TRY(ledger_.check(index, *report, session.oldest_request()))) {
     note_answer(*session.oldest_request(), now);

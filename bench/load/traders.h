@@ -36,6 +36,11 @@ class Traders {
   Result<bool> disconnected(uint32_t session);
   Result<> receive(uint32_t session, std::string_view bytes, Time now);
 
+  // Each starts to fetch what receive() will need, and reads what the one before it fetched.
+  void prefetch_session(uint32_t session) const;
+  void prefetch_requests(uint32_t session) const;
+  void prefetch_orders(uint32_t session) const;
+
   // Once the phase is kReady and the timetable has started.
   void start();
   // Makes the requests that are due, and moves on to the next phase when it can.
@@ -62,9 +67,10 @@ class Traders {
   void enter(Phase phase, Time now);
   void trade_open_loop(Time now);
   void trade_closed_loop(Time now);
-  void offer(Time intended, Time now);
+  void draw(Time intended);
+  void offer_drawn(Time now);
   void sweep(Time now);
-  void submit(Request request, Time intended, Time now);
+  void submit(const Request& request, Time now);
   void note_output(uint32_t session);
   Result<> handle(uint32_t session, std::string_view frame, Time now);
   void note_answer(const Request& request, Time now);
@@ -80,6 +86,7 @@ class Traders {
   std::optional<Arrivals> arrivals_;  // in an open loop, once started
   std::vector<Session> sessions_;
   std::vector<Stream> streams_;
+  std::vector<Request> drawn_;  // while their sessions are fetched
   std::vector<uint32_t> unflushed_;
   std::vector<Time> unflushed_intents_;
   uint64_t unanswered_ = 0;

@@ -5,10 +5,10 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
-#include <array>
 #include <thread>
 
 #include "base/bytes.h"
+#include "bench/load/heap.h"
 
 namespace ccr::load {
 namespace {
@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kTickInterval = 50ms;
 constexpr int kTriesOfADeadGateway = 4;  // about three seconds of resends
 constexpr size_t kEventsAtOnce = 256;
+constexpr size_t kEventsWhileSpinning = 8;  // so that a batch of answers holds up no request
+constexpr Duration kLongestSpin = 1ms;      // at a low rate, a core is not worth it
 
 Result<> set_tcp_option(const Fd& socket, int option, int value) {
   if (::setsockopt(socket.get(), IPPROTO_TCP, option, &value, sizeof value) == 0) return {};
@@ -41,12 +43,15 @@ Worker::Server::Server(const Settings& settings, const Timetable& timetable, uin
   }
 }
 
-Worker::Worker(const Settings& settings, Timetable& timetable, std::vector<in_addr> gateways)
+Worker::Worker(const Settings& settings, const Cadence& cadence, Timetable& timetable,
+               std::vector<in_addr> gateways)
     : settings_(settings),
+      cadence_(cadence),
       timetable_(timetable),
       gateways_(std::move(gateways)),
       epoll_(::epoll_create1(EPOLL_CLOEXEC)),
-      buffer_(64 * kKiB) {
+      buffer_(64 * kKiB),
+      events_(kEventsAtOnce) {
   CCR_CHECK(epoll_);
 }
 
@@ -54,7 +59,11 @@ const Worker::Server& Worker::add_server(uint32_t index) {
   return servers_.emplace_back(settings_, timetable_, index);
 }
 
-void Worker::log_on() { run_until(Traders::Phase::kReady); }
+// The thread that trades takes over this one's heap.
+void Worker::log_on() {
+  prepare_this_threads_heap();
+  run_until(Traders::Phase::kReady);
+}
 
 void Worker::trade() {
   ::prctl(PR_SET_TIMERSLACK, 1);  // the default would add 50 µs to every wait
@@ -80,7 +89,7 @@ void Worker::run_until(Traders::Phase goal) {
       done = done && server.traders.phase() == goal;
     }
     if (done) return;
-    wait_and_read(due);
+    read_all(wait(due));
   }
 }
 
@@ -102,26 +111,51 @@ Result<> Worker::serve(uint32_t index, Time now, bool ticking) {
   return {};
 }
 
-// With a poll interval, and while requests are closer together than that, the thread sleeps on a timer and
-// not on its sockets, so that the gateway need not wake it. The delay counts as latency.
-void Worker::wait_and_read(Time until) {
+// While requests are close together, the thread spins or sleeps on a timer. Either way it does not sleep on
+// its sockets, so the gateway need not wake it. The delay counts as latency.
+std::span<const epoll_event> Worker::wait(Time until) {
   const Time began = Clock::now();
-  const std::chrono::microseconds poll(settings_.poll_us);
-  Duration wait = std::max(until - began, 0ns);
-  if (wait <= poll && settings_.closed_loop == 0) {
-    std::this_thread::sleep_until(last_poll_ + poll);
-    wait = 0ns;
+  const Duration left = std::max(until - began, 0ns);
+  std::span<const epoll_event> events;
+  if (cadence_.spins() && left <= kLongestSpin) {
+    const size_t most = answers_wait_ ? kEventsAtOnce : kEventsWhileSpinning;
+    while ((events = poll(0ns, most)).empty() && Clock::now() < until) std::this_thread::yield();
+    answers_wait_ = events.size() >= kEventsWhileSpinning;
+  } else if (const Duration interval = cadence_.interval(began - timetable_.measure_from());
+             left <= interval) {
+    std::this_thread::sleep_until(last_poll_ + interval);
+    events = poll(0ns, kEventsAtOnce);
+  } else {
+    events = poll(left, kEventsAtOnce);
   }
-  std::array<epoll_event, kEventsAtOnce> events;
-  const timespec timeout{.tv_sec = 0, .tv_nsec = wait.count()};
-  const int count = ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
-  CCR_CHECK(count >= 0 || errno == EINTR);
   last_poll_ = Clock::now();
   waited_ += last_poll_ - began;
+  return events;
+}
 
-  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
-    Server& server = servers_[event.data.u64 >> 32];
-    const auto session = static_cast<uint32_t>(event.data.u64);
+std::span<const epoll_event> Worker::poll(Duration timeout, size_t most) {
+  const timespec limit{.tv_sec = 0, .tv_nsec = timeout.count()};
+  const int count = ::epoll_pwait2(epoll_.get(), events_.data(), most, &limit, nullptr);
+  CCR_CHECK(count >= 0 || errno == EINTR);
+  return std::span(events_).first(std::max(count, 0));
+}
+
+std::pair<Worker::Server&, uint32_t> Worker::session_of(const epoll_event& event) {
+  return {servers_[event.data.u64 >> 32], static_cast<uint32_t>(event.data.u64)};
+}
+
+// What the answers will be checked against has left the cache. Each step of the way to it is taken for all
+// sessions, so that the misses overlap.
+void Worker::read_all(std::span<const epoll_event> events) {
+  for (const auto step : {&Traders::prefetch_session, &Traders::prefetch_requests}) {
+    for (const epoll_event& event : events) {
+      const auto [server, session] = session_of(event);
+      (server.traders.*step)(session);
+    }
+  }
+  for (const epoll_event& event : events) {
+    const auto [server, session] = session_of(event);
+    server.traders.prefetch_orders(session);
     if (server.error.empty()) note(server, read(server, session, event.events));
     if (server.error.empty()) note(server, write(server, session));
   }

@@ -6,10 +6,12 @@
 #include <sys/epoll.h>
 
 #include <deque>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/fd.h"
+#include "bench/load/cadence.h"
 #include "bench/load/traders.h"
 
 namespace ccr::load {
@@ -31,8 +33,9 @@ class Worker {
     std::string error;                    // the first; it ends the whole run
   };
 
-  // The settings and the timetable outlive this.
-  Worker(const Settings& settings, Timetable& timetable, std::vector<in_addr> gateways);
+  // The settings, the cadence and the timetable outlive this.
+  Worker(const Settings& settings, const Cadence& cadence, Timetable& timetable,
+         std::vector<in_addr> gateways);
 
   const Server& add_server(uint32_t index);
   void log_on();
@@ -44,7 +47,10 @@ class Worker {
  private:
   void run_until(Traders::Phase goal);
   Result<> serve(uint32_t index, Time now, bool ticking);
-  void wait_and_read(Time until);
+  std::span<const epoll_event> wait(Time until);
+  std::span<const epoll_event> poll(Duration timeout, size_t most);
+  std::pair<Server&, uint32_t> session_of(const epoll_event& event);
+  void read_all(std::span<const epoll_event> events);
   Result<> open(uint32_t index, uint32_t session, Time now);
   Result<> read(Server& server, uint32_t session, uint32_t events);
   Result<> write(Server& server, uint32_t session);
@@ -52,11 +58,14 @@ class Worker {
   void note(Server& server, const Result<>& result);
 
   const Settings& settings_;
+  const Cadence& cadence_;
   Timetable& timetable_;
   std::vector<in_addr> gateways_;
   Fd epoll_;
   std::deque<Server> servers_;
   std::vector<char> buffer_;
+  std::vector<epoll_event> events_;
+  bool answers_wait_ = false;  // more than a spinning turn takes, so the next takes them all
   Time last_poll_;
   Duration waited_{};
   double busy_share_ = 0;

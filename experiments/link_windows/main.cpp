@@ -2,9 +2,9 @@
 // See journal/link-sharing.md.
 #include <fmt/format.h>
 
-#include "tests/credit/model_link.h"
+#include "tests/pacing/model_link.h"
 
-namespace ccr::protocol {
+namespace ccr::pacing {
 namespace {
 
 constexpr uint64_t kGbit = 125'000'000;
@@ -30,11 +30,11 @@ void measure(const Scheme& scheme, uint64_t rate, Duration round_trip) {
 }
 
 }  // namespace
-}  // namespace ccr::protocol
+}  // namespace ccr::pacing
 
 int main() {
   using namespace ccr;
-  using namespace ccr::protocol;
+  using namespace ccr::pacing;
   for (const Scheme& scheme :
        {Scheme{"window of 1 MiB", kMiB, false}, Scheme{"window of 256 KiB", 256 * kKiB, false},
         Scheme{"rates, link known", 0, true}, Scheme{"rates, link unknown", 0, false}}) {

@@ -30,19 +30,24 @@ class Builder {
   Builder(const Builder&) = delete;
   Builder& operator=(const Builder&) = delete;
 
-  Builder& text(Tag tag, std::string_view value) {
+  // Inlined, so that a constant tag is written as one word.
+  [[gnu::always_inline]] Builder& text(Tag tag, std::string_view value) {
     char* out = begin_field(tag, value.size());
     std::memcpy(out, value.data(), value.size());
     return end_field(out + value.size());
   }
-  Builder& character(Tag tag, char value) { return text(tag, {&value, 1}); }
-  Builder& number(Tag tag, uint64_t value) {
+  [[gnu::always_inline]] Builder& character(Tag tag, char value) {
+    char* out = begin_field(tag, 1);
+    *out = value;
+    return end_field(out + 1);
+  }
+  [[gnu::always_inline]] Builder& number(Tag tag, uint64_t value) {
     return end_field(write_number(begin_field(tag, kMaxNumberBytes), value));
   }
-  Builder& price(Tag tag, int64_t value) {
+  [[gnu::always_inline]] Builder& price(Tag tag, int64_t value) {
     return end_field(write_price(begin_field(tag, kMaxPriceBytes), value));
   }
-  Builder& timestamp(Tag tag, int64_t unix_ms) {
+  [[gnu::always_inline]] Builder& timestamp(Tag tag, int64_t unix_ms) {
     return end_field(write_timestamp(begin_field(tag, kTimestampBytes), unix_ms));
   }
 
@@ -61,10 +66,9 @@ class Builder {
   void check_room(size_t bytes) const {
     if (end_ + bytes + kTrailerBytes > buffer_.size()) std::abort();
   }
-  char* begin_field(Tag tag, size_t max_value_bytes) {
+  [[gnu::always_inline]] char* begin_field(Tag tag, size_t max_value_bytes) {
     check_room(kMaxTagBytes + max_value_bytes + 2);
-    char* out = buffer_.data() + end_;
-    out = write_padded(out, tag, count_digits(tag));
+    char* out = write_number(buffer_.data() + end_, tag);
     *out = '=';
     return out + 1;
   }

@@ -20,9 +20,9 @@ class Cursor {
 
   size_t position() const { return position_; }
 
-  bool skip(std::string_view literal) {
+  [[gnu::always_inline]] bool skip(std::string_view literal) {
     const std::string_view rest = input_.substr(position_);
-    if (rest.starts_with(literal)) {
+    if (rest.size() >= literal.size() && std::memcmp(rest.data(), literal.data(), literal.size()) == 0) {
       position_ += literal.size();
       return true;
     }
@@ -84,6 +84,12 @@ Frame next_frame(std::string_view input) {
 
 uint8_t checksum(std::string_view bytes) {
   __m128i lanes = _mm_setzero_si128();
+  if (const size_t odd = bytes.size() % sizeof lanes; bytes.size() >= sizeof lanes) {
+    const __m128i is_odd = _mm_cmplt_epi8(_mm_setr_epi8(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15),
+                                          _mm_set1_epi8(static_cast<char>(odd)));
+    lanes = _mm_and_si128(is_odd, _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes.data())));
+    bytes.remove_prefix(odd);
+  }
   for (; bytes.size() >= sizeof lanes; bytes.remove_prefix(sizeof lanes)) {
     lanes = _mm_add_epi8(lanes, _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes.data())));
   }

@@ -1,5 +1,7 @@
 #include "guests/fix/message.h"
 
+#include <emmintrin.h>
+
 #include "guests/fix/frame.h"
 
 namespace ccr::fix {
@@ -22,9 +24,21 @@ Tag length_tag_of(Tag tag) {
   }
 }
 
+// Most values end within one vector.
+size_t find_delimiter(std::string_view frame, size_t start) {
+  for (; start + sizeof(__m128i) <= frame.size(); start += sizeof(__m128i)) {
+    const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(frame.data() + start));
+    const unsigned found = _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_set1_epi8(kSoh)));
+    if (found != 0) return start + std::countr_zero(found);
+  }
+  while (frame[start] != kSoh) ++start;
+  return start;
+}
+
 }  // namespace
 
-Message::Message(std::string_view frame) : frame_(frame) {
+[[gnu::flatten]] Message::Message(std::string_view frame, bool skips_user_tags)
+    : frame_(frame), skips_user_tags_(skips_user_tags) {
   for (size_t position = 0; position < frame_.size();) position = read_field(position);
 }
 
@@ -35,7 +49,7 @@ size_t Message::read_field(size_t start) {
   while (frame_[position] >= '0' && frame_[position] <= '9') tag = tag * 10 + (frame_[position++] - '0');
   if (frame_[position] != '=' || frame_[start] == '0' || tag == 0 || position - start > kMaxTagDigits) {
     note({RejectReason::kInvalidTag});
-    return frame_.find(kSoh, position) + 1;
+    return find_delimiter(frame_, position) + 1;
   }
   const size_t end = find_value_end(tag, position + 1);
   add(tag, position + 1, end);
@@ -51,11 +65,12 @@ size_t Message::find_value_end(Tag tag, size_t start) {
     }
     note({follows_length ? RejectReason::kValueOutOfRange : RejectReason::kRequiredTagMissing, length_tag});
   }
-  return frame_.find(kSoh, start);
+  return find_delimiter(frame_, start);
 }
 
 void Message::add(Tag tag, size_t start, size_t end) {
   if (start == end) return note({RejectReason::kTagWithoutValue, tag});
+  if (tag >= kFirstUserTag && skips_user_tags_) return;
   if (field_count_ == kMaxFields) return note({RejectReason::kOther, tag});
   fields_[field_count_++] = {tag, static_cast<uint16_t>(start), static_cast<uint16_t>(end - start)};
   if (tag <= kLastStandardTag && !has(tag)) positions_[tag] = static_cast<uint8_t>(field_count_);

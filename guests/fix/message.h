@@ -21,8 +21,9 @@ class Message {
     uint16_t size;
   };
 
-  // `frame` is what next_frame called a message. Malformed fields are left out.
-  explicit Message(std::string_view frame);
+  // `frame` is what next_frame called a message. Malformed fields are left out, and so are tags
+  // from kFirstUserTag up if `skips_user_tags`.
+  explicit Message(std::string_view frame, bool skips_user_tags = false);
 
   // The first malformed field, if any.
   const std::optional<Violation>& violation() const { return violation_; }
@@ -50,6 +51,7 @@ class Message {
   void note(Violation violation);
 
   std::string_view frame_;
+  bool skips_user_tags_;
   std::optional<Violation> violation_;
   size_t field_count_ = 0;
   std::array<uint8_t, kLastStandardTag + 1> positions_{};  // by tag: one past the index in fields_

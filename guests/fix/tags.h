@@ -11,6 +11,7 @@ using Tag = uint32_t;
 inline constexpr char kSoh = '\x01';
 inline constexpr std::string_view kVersion = "FIX.4.4";
 inline constexpr Tag kLastStandardTag = 956;
+inline constexpr Tag kFirstUserTag = 5000;
 
 namespace tag {
 enum : Tag {
@@ -68,6 +69,7 @@ enum : Tag {
   kBusinessRejectReason = 380,
   kDiscretionInst = 388,
   kCxlRejResponseTo = 434,
+  kNextExpectedMsgSeqNum = 789,
   kOrdStatusReqId = 790,
 };
 }  // namespace tag

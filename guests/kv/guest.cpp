@@ -1,17 +1,18 @@
 // ccr-kv: a key-value store on the Redis protocol. It is ordinary C++, and ccr replicates all of it.
 #include <ccr/guest.h>
 
+#include <cstdio>
 #include <new>
-#include <unordered_map>
 
 #include "guests/kv/commands.h"
+#include "guests/kv/saved_state.h"
 
 namespace {
 
 using namespace ccr::kv;
 
 Database database;
-std::unordered_map<ccr_conn, CommandReader> readers;
+Readers readers;
 
 void send(ccr_conn conn, std::string_view bytes) { ccr_send(conn, bytes.data(), bytes.size()); }
 
@@ -48,3 +49,15 @@ void ccr_on_data(ccr_conn conn, const void* data, size_t size) {
 }
 
 void ccr_on_close(ccr_conn conn) { readers.erase(conn); }
+
+void ccr_on_save() { save_state(database, readers); }
+
+void ccr_on_load(int /*argc*/, char** /*argv*/) try {
+  load_state(database, readers);
+} catch (const std::bad_alloc&) {
+  std::fputs("ccr-kv: out of memory: raise --memory\n", stderr);
+  std::exit(1);
+} catch (const std::runtime_error& error) {
+  std::fprintf(stderr, "ccr-kv: %s\n", error.what());
+  std::exit(1);
+}

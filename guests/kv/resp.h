@@ -28,6 +28,8 @@ class CommandReader {
   std::optional<Command> read(std::string_view& input);
 
  private:
+  friend struct SavedReader;
+
   bool read_line(std::string_view& input);
   bool read_bulk(std::string_view& input);
   void use_line();

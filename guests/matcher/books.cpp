@@ -83,19 +83,29 @@ bool Books::reserve(Symbol symbol) {
   return true;
 }
 
-Level*& Books::root(const Terms& terms) {
+void Books::prefetch(Symbol symbol, Prefetch step) const {
+  const Book* book = books_[symbol];
+  if (book == nullptr) return;
+  if (step == Prefetch::kBucket) return prefetch_lines(*book);
+  for (const Level* level : {book->buys.root, book->sells.root, book->spare}) {
+    if (level != nullptr) prefetch_lines(level->rank);
+  }
+}
+
+Books::BookSide& Books::own_side(const Terms& terms) const {
   Book& book = *books_[terms.symbol];
   return terms.side == Side::kBuy ? book.buys : book.sells;
 }
 
-const Level* Books::opposite_root(const Terms& terms) const {
+const Books::BookSide& Books::opposite_side(const Terms& terms) const {
   const Book& book = *books_[terms.symbol];
   return terms.side == Side::kBuy ? book.sells : book.buys;
 }
 
 Level& Books::find_or_add_level(const Terms& terms) {
   const int64_t rank = rank_of(terms);
-  Level** link = &root(terms);
+  BookSide& side = own_side(terms);
+  Level** link = &side.root;
   while (*link != nullptr && priority((*link)->rank) > priority(rank)) link = toward(**link, rank);
   if (*link != nullptr && (*link)->rank == rank) return **link;
 
@@ -104,6 +114,7 @@ Level& Books::find_or_add_level(const Terms& terms) {
   store(spare, level.worse);
   store(level, {{&level, &level}, 0, rank});
   insert_at(*link, level);
+  if (rank < side.best_rank) store(side.best_rank, rank);
   return level;
 }
 
@@ -118,7 +129,10 @@ void Books::add(Order& order) {
 
 void Books::remove(Order& order) {
   if (order.previous == order.next) {
-    erase(root(order.terms), *order.level);
+    BookSide& side = own_side(order.terms);
+    erase(side.root, *order.level);
+    if (order.level->rank == side.best_rank)
+      store(side.best_rank, side.root != nullptr ? best_level(side.root)->rank : INT64_MAX);
     books_[order.terms.symbol]->give_back(*order.level);
   } else {
     store(order.previous->next, order.next);
@@ -133,12 +147,13 @@ void Books::reduce(const Order& order, Quantity by) {
 }
 
 Order* Books::first_match(const Terms& incoming) const {
-  const Level* best = best_level(opposite_root(incoming));
-  return best != nullptr && best->rank <= reach_of(incoming) ? static_cast<Order*>(best->next) : nullptr;
+  const BookSide& side = opposite_side(incoming);
+  if (side.root == nullptr || side.best_rank > reach_of(incoming)) return nullptr;
+  return static_cast<Order*>(best_level(side.root)->next);
 }
 
 bool Books::can_fill(const Terms& incoming) const {
-  const Level* root = opposite_root(incoming);
+  const Level* root = opposite_side(incoming).root;
   uint64_t available = 0;
   for (const Level* level = best_level(root); level != nullptr && level->rank <= reach_of(incoming);
        level = level_after(root, level->rank)) {

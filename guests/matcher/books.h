@@ -7,6 +7,7 @@
 #include <array>
 #include <vector>
 
+#include "guests/matcher/hash_index.h"
 #include "guests/matcher/order.h"
 #include "guests/matcher/pool.h"
 
@@ -26,6 +27,9 @@ class Books {
 
   size_t symbols() const { return books_.size(); }
 
+  // The first step fetches the book, and the second the levels at which its searches begin.
+  void prefetch(Symbol symbol, Prefetch step) const;
+
   // Comes before matching or adding an order, and makes room for its level. False if the heap is exhausted.
   bool reserve(Symbol symbol);
 
@@ -42,9 +46,16 @@ class Books {
   bool can_fill(const Terms& incoming) const;
 
  private:
+  friend struct SavedState;
+
+  struct BookSide {
+    Level* root = nullptr;
+    int64_t best_rank = INT64_MAX;  // most orders do not reach it, and so need not walk down to its level
+  };
+
   struct Book {
-    Level* buys = nullptr;
-    Level* sells = nullptr;
+    BookSide buys;
+    BookSide sells;
     Level* spare = nullptr;  // a list, through `worse`
 
     void give_back(Level& level);
@@ -56,8 +67,8 @@ class Books {
     std::array<Level, (kPageBytes - sizeof(Book)) / sizeof(Level)> levels;
   };
 
-  Level*& root(const Terms& terms);
-  const Level* opposite_root(const Terms& terms) const;
+  BookSide& own_side(const Terms& terms) const;
+  const BookSide& opposite_side(const Terms& terms) const;
   Level& find_or_add_level(const Terms& terms);
 
   std::vector<Book*> books_;  // by symbol; null until its first order

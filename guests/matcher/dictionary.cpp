@@ -31,8 +31,8 @@ class FieldRules {
     add_session_fields();
     add_order_fields();
     add_groups();
-    format(Format::kNumber,
-           {kBeginSeqNo, kEndSeqNo, kMsgSeqNum, kNewSeqNo, kRefSeqNum, kEncryptMethod, kHeartBtInt});
+    format(Format::kNumber, {kBeginSeqNo, kEndSeqNo, kMsgSeqNum, kNewSeqNo, kRefSeqNum, kEncryptMethod,
+                             kHeartBtInt, kNextExpectedMsgSeqNum});
     format(Format::kDecimal, {kOrderQty, kPrice});
     format(Format::kTimestamp, {kSendingTime, kOrigSendingTime, kTransactTime});
     format(Format::kCharacter,

@@ -3,23 +3,35 @@
 
 #include <cstdio>
 #include <new>
+#include <stdexcept>
 
-#include "guests/matcher/matcher.h"
+#include "guests/matcher/saved_state.h"
 
 namespace {
 
 ccr::matcher::Matcher* matcher = nullptr;
 
-}  // namespace
-
-void ccr_on_start(int argc, char** argv) try {
-  const ccr::matcher::Options options = ccr::matcher::parse_options(argc, argv);
+void start(int argc, char** argv, bool from_saved_state) try {
+  ccr::matcher::Options options = ccr::matcher::parse_options(argc, argv);
+  if (from_saved_state) options.prefill_bytes = 0;
   matcher = new ccr::matcher::Matcher(options);
+  if (from_saved_state) load_state(*matcher, options);
   ccr::matcher::store_mode = options.stores;
 } catch (const std::bad_alloc&) {
   std::fputs("ccr-matcher: out of memory: raise --memory, or lower --prefill or --history\n", stderr);
   std::exit(1);
+} catch (const std::runtime_error& error) {
+  std::fprintf(stderr, "ccr-matcher: %s\n", error.what());
+  std::exit(1);
 }
+
+}  // namespace
+
+void ccr_on_start(int argc, char** argv) { start(argc, argv, false); }
+
+void ccr_on_load(int argc, char** argv) { start(argc, argv, true); }
+
+void ccr_on_save() { save_state(*matcher); }
 
 void ccr_on_open(ccr_conn conn) { matcher->on_open(conn); }
 

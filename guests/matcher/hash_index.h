@@ -69,7 +69,13 @@ class HashIndex {
   // `visit` must not insert or erase.
   template <typename Visitor>
   void for_each(Visitor visit) const {
+    constexpr size_t kLookahead = 16;  // buckets, to the second record of a chain; twice that to the first
     for (size_t number = 0; number < bucket_count_; ++number) {
+      if (number + 2 * kLookahead < bucket_count_) {
+        if (const Record* far = bucket(number + 2 * kLookahead).head) prefetch_lines(*far);
+        const Record* near = bucket(number + kLookahead).head;
+        if (near != nullptr && near->next_in_bucket != nullptr) prefetch_lines(*near->next_in_bucket);
+      }
       for (Record* record = bucket(number).head; record != nullptr; record = record->next_in_bucket) {
         visit(*record);
       }

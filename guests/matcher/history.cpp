@@ -1,8 +1,15 @@
 #include "guests/matcher/history.h"
 
-#include "guests/matcher/store.h"
+#include <algorithm>
+
+#include "guests/matcher/hash_index.h"
 
 namespace ccr::matcher {
+namespace {
+
+constexpr size_t kPrefetchBytes = 256;  // for the next event
+
+}  // namespace
 
 History::History(size_t bytes)
     : capacity_(bytes), ring_(std::make_unique_for_overwrite<char[]>(bytes)), end_(2 * bytes) {}
@@ -16,6 +23,8 @@ History::Position History::append(Header header, std::string_view body) {
   store_bytes(to, &header, sizeof header);
   store_bytes(to + sizeof header, body.data(), body.size());
   store(end_, position + size);
+  prefetch_lines(reinterpret_cast<const std::array<char, kPrefetchBytes>&>(
+      ring_[std::min(position % capacity_ + size, capacity_ - kPrefetchBytes)]));
   return position;
 }
 

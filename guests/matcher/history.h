@@ -38,6 +38,8 @@ class History {
   bool has_wrapped() const { return end_ > 3 * capacity_; }
 
  private:
+  friend struct SavedState;
+
   const size_t capacity_;
   const std::unique_ptr<char[]> ring_;
   Position end_;

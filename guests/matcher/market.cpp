@@ -5,12 +5,22 @@
 namespace ccr::matcher {
 
 Order* Market::open(Session& session, std::string_view name, std::string_view account, const Terms& terms,
-                    uint64_t id) {
+                    uint64_t id, const fix::Route* route) {
+  const bool routed = route != nullptr && !route->empty();
+  if (routed && !routes_.reserve()) return nullptr;
   Account* owner = account.empty() ? nullptr : accounts.hold(account);
   if (owner == nullptr && !account.empty()) return nullptr;
-  Order* order =
-      orders.add({.account = owner, .terms = terms, .id = id, .session = &session, .name = Name(name)});
+  Order* order = orders.add({.account = owner,
+                             .terms = terms,
+                             .routed = routed,
+                             .id = id,
+                             .session = &session,
+                             .name = Name(name)});
   if (order == nullptr && owner != nullptr) accounts.release(*owner);
+  if (order != nullptr && routed) {
+    store(order->route, routes_.take());
+    store(*order->route, *route);
+  }
   return order;
 }
 
@@ -64,6 +74,10 @@ void Market::close(Order& order) {
   if (order.account != nullptr) {
     accounts.release(*order.account);
     store(order.account, nullptr);
+  }
+  if (order.routed) {
+    routes_.give_back(static_cast<RouteSlot&>(*order.route));
+    store(order.routed, false);
   }
   orders.retire(order);
 }

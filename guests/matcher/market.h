@@ -13,7 +13,7 @@ struct Market {
 
   // Makes a live order that is in no book yet. An empty account is none. Null if there is no room.
   Order* open(Session& session, std::string_view name, std::string_view account, const Terms& terms,
-              uint64_t id);
+              uint64_t id, const fix::Route* route = nullptr);
 
   // Trades an order that is in no book, then rests or cancels what is left. Needs `books.reserve`.
   void execute(Order& order, Reports& reports);
@@ -33,6 +33,9 @@ struct Market {
 
  private:
   void fill(Order& order, Quantity quantity, Price price, Reports& reports);
+
+  struct alignas(64) RouteSlot : fix::Route {};
+  Pool<RouteSlot> routes_;
 };
 
 }  // namespace ccr::matcher

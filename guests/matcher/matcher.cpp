@@ -1,5 +1,7 @@
 #include "guests/matcher/matcher.h"
 
+#include <algorithm>
+
 #include "guests/matcher/order_entry.h"
 #include "guests/matcher/prefill.h"
 #include "guests/matcher/session_rules.h"
@@ -12,6 +14,12 @@ constexpr uint64_t kNanosecondsPerMs = 1'000'000;
 
 int64_t now_ms() { return static_cast<int64_t>(ccr_now_ns() / kNanosecondsPerMs); }
 
+// The first moment after `now` that is a whole number of days after `earlier`.
+int64_t next_daily(int64_t earlier_ms, int64_t now_ms) {
+  constexpr int64_t kDayMs = 86'400'000;
+  return now_ms + kDayMs - (now_ms - earlier_ms) % kDayMs;
+}
+
 uint32_t hash_of(ccr_conn id) { return (id * 0x9e3779b97f4a7c15) >> 32; }
 
 // Puts `bytes` at an offset in the connection's partial message, as its end.
@@ -22,57 +30,91 @@ void keep_partial(Connection& connection, size_t offset, std::string_view bytes)
 
 }  // namespace
 
-Matcher::Matcher(const Options& options) : market_(options.symbols), history_(options.history_bytes) {
+Matcher::Matcher(const Options& options)
+    : market_(options.symbols), history_(options.history_bytes), allow_user_tags_(options.allow_user_tags) {
   connection_pool_.reserve();  // so that traders can come to cancel after orders have filled the heap
   prefill(options, market_, sessions_, history_, now_ms());
+  if (options.reset_at)
+    next_reset_ms_ = next_daily(std::chrono::milliseconds(*options.reset_at).count(), now_ms());
 }
 
-void Matcher::on_open(ccr_conn id) {
+// Every callback that may send begins here, so no message of a new day has a number from the old one.
+Outbox Matcher::open_outbox() {
+  const int64_t now = now_ms();
+  if (now >= next_reset_ms_) {
+    Outbox outbox(history_, arrears_, now, day_);
+    connections_.for_each([&](Connection& connection) {
+      if (connection.session != nullptr)
+        SessionRules(sessions_, outbox, connection).log_out("Sequence numbers start again");
+    });
+    store(next_reset_ms_, next_daily(next_reset_ms_, now));
+    store(day_, day_ + 1);
+  }
+  return {history_, arrears_, now, day_};
+}
+
+Connection* Matcher::add_connection(ccr_conn id) {
   Connection* connection = connection_pool_.take();
-  if (connection == nullptr) return ccr_close(id);
+  if (connection == nullptr) return nullptr;
   const Connection opened{.id = id, .hash = hash_of(id)};
   store_bytes(connection, &opened, offsetof(Connection, partial));
   connections_.insert(*connection);
+  return connection;
+}
+
+void Matcher::on_open(ccr_conn id) {
+  if (add_connection(id) == nullptr) return ccr_close(id);
+  start_timer_if_needed();
+}
+
+void Matcher::on_data(ccr_conn id, std::string_view data) {
+  Connection* connection = find_connection(id);
+  if (connection == nullptr) return;
+  if (connection->arrears != nullptr) return keep_for_later(*connection, data);
+  take_input(*connection, data);
+  if (connection->arrears == nullptr) return;
+  settle(*connection);
   start_timer_if_needed();
 }
 
 // Messages are parsed where they arrive. Only the pieces of a split one are copied.
-void Matcher::on_data(ccr_conn id, std::string_view data) {
-  Connection* connection = find_connection(id);
-  if (connection == nullptr) return;
-
-  while (connection->partial_bytes > 0 && !data.empty()) {
+void Matcher::take_input(Connection& connection, std::string_view data) {
+  while (connection.partial_bytes > 0 && !data.empty()) {
     std::array<char, 2 * fix::kMaxMessageBytes> joined;
-    const size_t kept = connection->partial_bytes;
-    std::memcpy(joined.data(), connection->partial.data(), kept);
+    const size_t kept = connection.partial_bytes;
+    std::memcpy(joined.data(), connection.partial.data(), kept);
     const size_t added = data.copy(joined.data() + kept, fix::kMaxMessageBytes);
-    const size_t used = consume(*connection, {joined.data(), kept + added});
+    const size_t used = consume(connection, {joined.data(), kept + added});
     if (used >= kept) {
-      store(connection->partial_bytes, 0);
+      store(connection.partial_bytes, 0);
       data.remove_prefix(used - kept);
     } else {
       const size_t unchanged = used == 0 ? kept : 0;
-      keep_partial(*connection, unchanged,
+      keep_partial(connection, unchanged,
                    std::string_view(joined.data(), kept + added).substr(used + unchanged));
       data.remove_prefix(added);
     }
   }
-  data.remove_prefix(consume(*connection, data));
-  if (!data.empty()) keep_partial(*connection, 0, data);
+  data.remove_prefix(consume(connection, data));
+  if (!data.empty()) keep_partial(connection, 0, data);
 }
 
 // Returns how many bytes are used up. Less than a whole message is left.
 size_t Matcher::consume(Connection& connection, std::string_view input) {
-  Outbox outbox(history_, now_ms());
+  Outbox outbox = open_outbox();
   SessionRules rules(sessions_, outbox, connection);
   size_t used = 0;
   while (used < input.size() && !connection.closing) {
+    if (is_resending(connection)) {
+      keep_for_later(connection, input.substr(used));
+      break;
+    }
     const fix::Frame frame = fix::next_frame(input.substr(used));
     if (frame.kind == fix::Frame::kIncomplete) return used;
     if (frame.kind == fix::Frame::kOversized) {
       rules.log_out(ShortText("Message is longer than ", fix::kMaxMessageBytes, " bytes").view());
     } else if (frame.kind == fix::Frame::kMessage) {
-      const fix::Message message(input.substr(used, frame.size));
+      const fix::Message message(input.substr(used, frame.size), allow_user_tags_);
       if (connection.session == nullptr) {
         rules.log_on(message);
       } else {
@@ -87,18 +129,63 @@ size_t Matcher::consume(Connection& connection, std::string_view input) {
   return input.size();
 }
 
+void Matcher::keep_for_later(Connection& connection, std::string_view input) {
+  if (connection.closing || connection.arrears->keep_input(input)) return;
+  Outbox outbox = open_outbox();
+  SessionRules(sessions_, outbox, connection).log_out("No room for more input during a resend");
+}
+
+void Matcher::take_kept_input(Connection& connection) {
+  Arrears& arrears = *connection.arrears;
+  const size_t bytes_before = arrears.input_bytes;
+  take_input(connection, arrears.take_input());
+  arrears.end_of_turn();
+  arrears_.charge(static_cast<int64_t>(bytes_before - arrears.input_bytes) / ArrearsLine::kInputBytesPerWork +
+                  1);
+}
+
+void Matcher::work_off_arrears() {
+  Outbox outbox = open_outbox();
+  while (!arrears_.empty() && arrears_.may_work(outbox.now_ms())) {
+    Connection& connection = arrears_.next_turn();
+    if (is_resending(connection)) {
+      SessionRules(sessions_, outbox, connection).continue_resend();
+    } else if (!connection.arrears->input.empty()) {
+      take_kept_input(connection);
+    }
+    settle(connection);
+  }
+}
+
+void Matcher::settle(Connection& connection) {
+  if (connection.closing || (!is_resending(connection) && connection.arrears->input.empty()))
+    arrears_.leave(connection);
+}
+
 void Matcher::on_close(ccr_conn id) {
   Connection* connection = find_connection(id);
   if (connection == nullptr) return;
+  if (connection->arrears != nullptr) {
+    // Nobody is left to read a resend, but the orders behind it count.
+    store(connection->gone, true);
+    Outbox::abandon_resend(*connection);
+    while (!connection->closing && !connection->arrears->input.empty()) take_kept_input(*connection);
+    arrears_.leave(*connection);
+  }
   connection->release_session();
   connections_.erase(*connection);
   connection_pool_.give_back(*connection);
 }
 
 void Matcher::on_timer() {
-  Outbox outbox(history_, now_ms());
-  connections_.for_each([&](Connection& connection) { SessionRules(sessions_, outbox, connection).tick(); });
-  store(timer_running_, false);
+  Outbox outbox = open_outbox();
+  if (timer_ == Timer::kForTick || outbox.now_ms() >= next_tick_ms_) {
+    connections_.for_each(
+        [&](Connection& connection) { SessionRules(sessions_, outbox, connection).tick(); });
+    store(next_tick_ms_, 0);
+  }
+  work_off_arrears();
+  store(timer_, Timer::kOff);
   start_timer_if_needed();
 }
 
@@ -107,9 +194,13 @@ Connection* Matcher::find_connection(ccr_conn id) const {
 }
 
 void Matcher::start_timer_if_needed() {
-  if (timer_running_ || connections_.size() == 0) return;
-  store(timer_running_, true);
-  ccr_set_timer(kTickMs * kNanosecondsPerMs);
+  const Timer wanted = arrears_.empty() ? Timer::kForTick : Timer::kForArrears;
+  if (timer_ >= wanted || connections_.size() == 0) return;
+  const int64_t now = now_ms();
+  if (next_tick_ms_ == 0) store(next_tick_ms_, now + kTickMs);
+  store(timer_, wanted);
+  ccr_set_timer((arrears_.empty() ? std::clamp<int64_t>(next_tick_ms_ - now, 0, kTickMs) : 1) *
+                kNanosecondsPerMs);
 }
 
 }  // namespace ccr::matcher

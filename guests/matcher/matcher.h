@@ -1,6 +1,7 @@
 // The whole matching engine. It owns all state, and its methods are the guest's callbacks.
 #pragma once
 
+#include "guests/matcher/arrears.h"
 #include "guests/matcher/market.h"
 #include "guests/matcher/options.h"
 #include "guests/matcher/session.h"
@@ -18,8 +19,17 @@ class Matcher {
   void on_timer();
 
  private:
+  friend struct SavedState;
+
+  Outbox open_outbox();
+  Connection* add_connection(ccr_conn id);  // null if the heap is exhausted
   Connection* find_connection(ccr_conn id) const;
+  void take_input(Connection& connection, std::string_view data);
   size_t consume(Connection& connection, std::string_view input);
+  void keep_for_later(Connection& connection, std::string_view input);
+  void take_kept_input(Connection& connection);
+  void work_off_arrears();
+  void settle(Connection& connection);
   void start_timer_if_needed();
 
   Market market_;
@@ -27,7 +37,12 @@ class Matcher {
   Sessions sessions_;
   HashIndex<Connection> connections_;
   Pool<Connection> connection_pool_;
-  bool timer_running_ = false;
+  ArrearsLine arrears_;
+  enum class Timer : uint8_t { kOff, kForTick, kForArrears } timer_ = Timer::kOff;
+  int64_t next_tick_ms_ = 0;  // 0 if none is due
+  const bool allow_user_tags_;
+  uint32_t day_ = 0;  // the daily resets so far
+  int64_t next_reset_ms_ = INT64_MAX;
 };
 
 }  // namespace ccr::matcher

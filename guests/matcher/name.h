@@ -32,7 +32,7 @@ class Name {
   std::array<char, kMaxBytes> bytes_;
 };
 
-// Stores a record whose last member is `name`, without the name's unused bytes.
+// Stores a record up to the last used byte of its `name`.
 template <typename Record>
 void store_named(Record& to, const Record& value) {
   store_bytes(&to, &value, value.name.end() - reinterpret_cast<const char*>(&value));

@@ -12,6 +12,8 @@ class NamedTable {
  public:
   NamedTable() { pool_.reserve(); }  // leaves some room after orders have filled the heap
 
+  size_t size() const { return index_.size(); }
+  void for_each(auto visit) const { index_.for_each(visit); }
   void reserve_index(size_t records) { index_.reserve(records); }
   void prefetch(std::string_view name, Prefetch step) const { index_.prefetch(Name::hash(name), step); }
 

@@ -3,9 +3,21 @@
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
+#include "guests/fix/values.h"
 #include "guests/matcher/history.h"
 
 namespace ccr::matcher {
+namespace {
+
+std::chrono::seconds parse_time_of_day(const std::string& text) {
+  const std::string whole = text.size() == 5 ? text + ":00" : text;
+  const std::optional<int64_t> ms =
+      whole.size() == 8 ? fix::parse_timestamp_ms("19700101-" + whole) : std::nullopt;
+  if (!ms) throw CLI::ValidationError("--reset-at", text + " is not a time of day as HH:MM or HH:MM:SS");
+  return std::chrono::seconds(*ms / 1000);
+}
+
+}  // namespace
 
 Options parse_options(int argc, char** argv) {
   constexpr size_t kMaxSymbols = 10'000'000;
@@ -13,7 +25,7 @@ Options parse_options(int argc, char** argv) {
   constexpr size_t kPrefillPerHistoryByte = 16;
 
   Options options;
-  std::string stores = "declared";
+  std::string stores = "plain";
   const CLI::AsSizeValue size(/*kb_is_1000=*/false);
   CLI::App app("A FIX 4.4 matching engine with CompID TIDEWATER", "ccr-matcher");
   app.add_option("--symbols", options.symbols, "Trade S0 to S<N-1> (default 1000)")
@@ -27,8 +39,16 @@ Options parse_options(int argc, char** argv) {
           ->transform(size)
           ->check(CLI::Range(History::kMinBytes, kMaxBytes));
   app.add_option("--seed", options.seed, "Seeds the prefill (default 1)");
-  app.add_option("--stores", stores, "Write state with ccr_store (default) or with plain stores")
+  app.add_option("--stores", stores, "Write state with plain stores (default) or with ccr_store")
       ->check(CLI::IsMember({"declared", "plain"}));
+  // Both are off unless a venue asks (journal/matcher.md). The first admits engines on a daily schedule, and
+  // would surprise those that keep their numbers. The second admits engines that send tags of their own, and
+  // lets a mistyped tag pass.
+  app.add_option_function<std::string>(
+      "--reset-at", [&](const std::string& text) { options.reset_at = parse_time_of_day(text); },
+      "Start sequence numbers again each day at HH:MM[:SS], UTC");
+  app.add_flag("--allow-user-tags", options.allow_user_tags,
+               "Ignore tags from 5000 up, and do not reject them");
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& help) {
@@ -39,6 +59,7 @@ Options parse_options(int argc, char** argv) {
   }
 
   options.stores = stores == "plain" ? StoreMode::kPlain : StoreMode::kDeclared;
+  options.history_is_given = !history->empty();
   if (history->empty()) {
     options.history_bytes = std::max(options.history_bytes, options.prefill_bytes / kPrefillPerHistoryByte);
   }

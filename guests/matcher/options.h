@@ -1,8 +1,10 @@
 // The matcher's command line.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "guests/matcher/store.h"
 
@@ -13,7 +15,13 @@ struct Options {
   size_t prefill_bytes = 0;
   size_t history_bytes = 32 << 20;  // at peak, outlasts the seconds in which a frozen gateway is given up
   uint64_t seed = 1;
-  StoreMode stores = StoreMode::kDeclared;
+  StoreMode stores = StoreMode::kPlain;
+  // These two are terms that a venue agrees with its traders, so they are off unless it has. The first suits
+  // engines on a daily schedule, and would break the sessions of others. See journal/conformance.md.
+  std::optional<std::chrono::seconds>
+      reset_at{};                // the UTC time of day at which sequence numbers start again
+  bool allow_user_tags = false;  // a tag that is ignored may have been a condition on the order
+  bool history_is_given = false;
 };
 
 // Exits after --help, or with a one-line message on a bad argument.

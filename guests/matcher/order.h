@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "guests/fix/route.h"
 #include "guests/matcher/name.h"
 
 namespace ccr::matcher {
@@ -52,15 +53,18 @@ struct alignas(64) Order : QueueLink {
   Quantity filled = 0;
   OrderStatus status = OrderStatus::kNew;
   bool indexed = true;  // false once a later order has taken its ClOrdID
+  bool routed = false;  // it is live, and came with routing fields
   unsigned __int128 filled_value = 0;
   uint64_t id = 0;
   Session* session = nullptr;
   Order* next_in_bucket = nullptr;
   uint32_t hash = 0;
-  Name name;  // its ClOrdID
+  Name name;                    // its ClOrdID
+  fix::Route* route = nullptr;  // only if `routed`; last, so that other orders never write this line
 
   bool live() const { return status == OrderStatus::kNew || status == OrderStatus::kPartiallyFilled; }
   Quantity leaves() const { return live() ? terms.quantity - filled : 0; }
 };
+static_assert(sizeof(Order) == 192);
 
 }  // namespace ccr::matcher

@@ -45,6 +45,14 @@ std::optional<Refusal> check_names(const Message& request, const Order* namesake
   return std::nullopt;
 }
 
+// A change misses the cache on each of these, and need not do so in turn.
+void prefetch_relatives(const Order& resting) {
+  if (resting.account != nullptr) prefetch_lines(*resting.account);
+  prefetch_lines(*resting.level);
+  prefetch_lines(*resting.previous);
+  prefetch_lines(*resting.next);
+}
+
 }  // namespace
 
 void OrderEntry::prefetch(const Message& request, Prefetch step) const {
@@ -54,6 +62,7 @@ void OrderEntry::prefetch(const Message& request, Prefetch step) const {
   } else {
     market_.accounts.prefetch(request.text(tag::kAccount), step);
   }
+  if (const std::optional<Symbol> symbol = read_symbol(request)) market_.books.prefetch(*symbol, step);
 }
 
 void OrderEntry::handle(const Message& request) {
@@ -85,8 +94,9 @@ OrderEntry::Verdict OrderEntry::enter(const Message& request, Order* namesake) {
   if (!market_.books.reserve(terms.symbol)) return kNoRoom;
   if (namesake != nullptr) market_.orders.forget(*namesake);
 
+  const Route route = Route::back_from(request);
   Order* order = market_.open(session_, request.text(tag::kClOrdId), request.text(tag::kAccount), terms,
-                              reports_.next_id());
+                              reports_.next_id(), &route);
   if (order == nullptr) return kNoRoom;
   reports_.accepted(*order);
   market_.execute(*order, reports_);
@@ -96,6 +106,7 @@ OrderEntry::Verdict OrderEntry::enter(const Message& request, Order* namesake) {
 OrderEntry::Verdict OrderEntry::change(const Message& request, Order* order, Order* namesake) {
   if (order == nullptr) return kUnknownOrder;
   if (!order->live()) return kTooLate;
+  prefetch_relatives(*order);
   if (const Verdict refusal = check_names(request, namesake)) return refusal;
   if (read_symbol(request) != order->terms.symbol ||
       Side{request.character(tag::kSide)} != order->terms.side) {

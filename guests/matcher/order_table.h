@@ -33,6 +33,8 @@ class OrderTable {
   void retire(Order& order);
 
  private:
+  friend struct SavedState;
+
   struct DoneQueue {
     Order* oldest = nullptr;
     Order* newest = nullptr;

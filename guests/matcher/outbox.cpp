@@ -1,8 +1,6 @@
 #include "guests/matcher/outbox.h"
 
-#include <algorithm>
 #include <new>
-#include <vector>
 
 #include "guests/matcher/short_text.h"
 
@@ -18,37 +16,34 @@ bool is_resent(char type) {
          type == kReject;
 }
 
-void transmit(const Session& session, Builder& message) {
-  if (session.connection == nullptr) return;
-  const std::string_view bytes = message.finish();
-  ccr_send(session.connection->id, bytes.data(), bytes.size());
+void transmit(const Connection& connection, std::string_view bytes) {
+  ccr_send(connection.id, bytes.data(), bytes.size());
 }
 
-struct Found {
-  std::vector<History::Position> positions;  // oldest first
-  uint64_t last_lost = 0;  // the numbers up to this may have had reports that are overwritten
-};
+void send_kept_output(const Connection& connection) {
+  std::string output;
+  output.swap(connection.arrears->output);
+  if (!output.empty()) transmit(connection, output);
+}
 
-// The session's events in a range of numbers. Nothing if the heap is exhausted.
-std::optional<Found> find_events(const History& history, const Session& session, uint64_t first,
-                                 uint64_t last) try {
-  Found found;
-  uint64_t oldest_held = session.out.next_sequence;
-  History::Position position = session.out.last_event;
-  while (const std::optional<History::Event> event = history.find(position)) {
-    oldest_held = event->header.sequence;
-    if (oldest_held < first) break;
-    if (oldest_held <= last) found.positions.push_back(position);
-    position = event->header.previous;
+// FIX allows new messages amid a resend, but not every engine keeps them.
+void transmit_new(const Connection& connection, std::string_view bytes) {
+  if (is_resending(connection)) {
+    if (connection.arrears->keep_output(bytes)) return;
+    send_kept_output(connection);
   }
-  if (position != 0 && oldest_held > first) found.last_lost = std::min(oldest_held - 1, last);
-  std::ranges::reverse(found.positions);
-  return found;
-} catch (const std::bad_alloc&) {
-  return std::nullopt;
+  transmit(connection, bytes);
 }
 
 }  // namespace
+
+void Outbox::add_route(Builder& message, const Session& session, const Route* route) {
+  if (route != nullptr && !route->empty()) {
+    message.append(route->fields());
+  } else if (session.connection != nullptr) {
+    message.append(session.connection->route.fields());
+  }
+}
 
 void Outbox::commit(Session& session, char type, Builder& message) {
   History::Position last_event = session.out.last_event;
@@ -56,24 +51,52 @@ void Outbox::commit(Session& session, char type, Builder& message) {
     last_event = history_.append({last_event, session.out.next_sequence, now_ms_, type}, message.body());
   }
   store(session.out, {session.out.next_sequence + 1, last_event, now_ms_});
-  transmit(session, message);
+  if (session.connection != nullptr) transmit_new(*session.connection, message.finish());
 }
 
 bool Outbox::resend(Session& session, uint64_t first, uint64_t last) {
-  const std::optional<Found> found = find_events(history_, session, first, last);
-  if (!found) return false;
-  uint64_t next = first;
-  for (const History::Position position : found->positions) {
-    const auto [header, body] = *history_.find(position);
-    fill_gap(session, next, header.sequence);
-    Builder message(header.type, {kCompId, session.name.view(), header.sequence, now_ms_, header.time_ms});
-    transmit(session, message.append(body));
-    next = header.sequence + 1;
+  if (!line_.join(*session.connection)) return false;
+  session.connection->arrears->resend.emplace(first, last, session.out.last_event, session.out.next_sequence);
+  return continue_resend(session);
+}
+
+bool Outbox::continue_resend(Session& session) {
+  std::optional<Resend>& resend = session.connection->arrears->resend;
+  try {
+    for (; resend->is_searching() && line_.may_work(now_ms_); line_.charge(Resend::kEventsPerStep))
+      resend->search(history_);
+  } catch (const std::bad_alloc&) {
+    return false;
   }
-  fill_gap(session, next, last + 1);
+  while (!resend->is_searching() && resend->has_more() && line_.may_work(now_ms_)) {
+    Resend::Events room;
+    const std::span<const History::Event> events = resend->take(history_, room);
+    for (const History::Event& event : events) resend_event(session, *resend, event);
+    line_.charge(ArrearsLine::kWorkToResend * std::ssize(events) + 1);
+  }
+  if (resend->is_searching() || resend->has_more()) return true;
+
+  const uint64_t first = resend->first();
+  const uint64_t last_lost = resend->last_lost();
+  fill_gap(session, resend->next, resend->last() + 1);
+  abandon_resend(*session.connection);
   store(session.out.sent_ms, now_ms_);
-  if (found->last_lost != 0) announce_loss(session, first, found->last_lost);
+  if (last_lost != 0) announce_loss(session, first, last_lost);
   return true;
+}
+
+void Outbox::abandon_resend(const Connection& connection) {
+  if (!is_resending(connection)) return;
+  connection.arrears->resend.reset();
+  send_kept_output(connection);
+}
+
+void Outbox::resend_event(const Session& session, Resend& resend, const History::Event& event) const {
+  const auto& [header, body] = event;
+  fill_gap(session, resend.next, header.sequence);
+  Builder message(header.type, {kCompId, session.name.view(), header.sequence, now_ms_, header.time_ms});
+  transmit(*session.connection, message.append(body).finish());
+  resend.next = header.sequence + 1;
 }
 
 // A gap fill alone would tell the trader that those numbers held nothing that matters.
@@ -87,7 +110,9 @@ void Outbox::announce_loss(Session& session, uint64_t first, uint64_t last) {
 void Outbox::fill_gap(const Session& session, uint64_t first, uint64_t next) const {
   if (first >= next) return;
   Builder message(msg_type::kSequenceReset, {kCompId, session.name.view(), first, now_ms_, now_ms_});
-  transmit(session, message.character(tag::kGapFillFlag, 'Y').number(tag::kNewSeqNo, next));
+  add_route(message, session, nullptr);
+  transmit(*session.connection,
+           message.character(tag::kGapFillFlag, 'Y').number(tag::kNewSeqNo, next).finish());
 }
 
 }  // namespace ccr::matcher

@@ -26,7 +26,8 @@ class Pool {
     if (chunk == nullptr) return false;
     push(chunks_, chunk);  // the first slot links the chunks
     store(unused_, chunk + 1);
-    store(end_, chunk + kChunkBytes / sizeof(Record));
+    constexpr size_t kSlots = kChunkBytes / sizeof(Record);
+    store(end_, chunk + kSlots);
     return true;
   }
 

@@ -40,7 +40,7 @@ class Prefill {
       : random_(seed),
         market_(market),
         history_(history),
-        outbox_(history, now_ms),
+        outbox_(history, no_arrears_, now_ms, 0),
         reports_(outbox_, market.last_id) {}
 
   void add_sessions(Sessions& sessions) {
@@ -114,6 +114,7 @@ class Prefill {
   std::mt19937_64 random_;
   Market& market_;
   History& history_;
+  ArrearsLine no_arrears_;
   Outbox outbox_;
   Reports reports_;
   std::vector<Session*> sessions_;

@@ -33,21 +33,25 @@ ShortText describe(const Account& account, Symbol symbol) {
 
 }  // namespace
 
+template <typename Fill>
+void Reports::send_about(const Order& order, Fill fill) {
+  outbox_.send(*order.session, msg_type::kExecutionReport, fill, order.routed ? order.route : nullptr);
+}
+
 void Reports::accepted(const Order& order) {
-  outbox_.send(*order.session, msg_type::kExecutionReport,
-               [&](Builder& report) { add_order(report, order, exec_type::kNew, order.name.view()); });
+  send_about(order, [&](Builder& report) { add_order(report, order, exec_type::kNew, order.name.view()); });
 }
 
 void Reports::traded(const Order& order, Quantity quantity, Price price) {
-  outbox_.send(*order.session, msg_type::kExecutionReport, [&](Builder& report) {
+  send_about(order, [&](Builder& report) {
     add_order(report, order, exec_type::kTrade, order.name.view());
     report.number(tag::kLastQty, quantity).price(tag::kLastPx, price);
   });
 }
 
 void Reports::expired(const Order& order) {
-  outbox_.send(*order.session, msg_type::kExecutionReport,
-               [&](Builder& report) { add_order(report, order, exec_type::kCanceled, order.name.view()); });
+  send_about(order,
+             [&](Builder& report) { add_order(report, order, exec_type::kCanceled, order.name.view()); });
 }
 
 void Reports::canceled(const Order& order, const Message& request) {
@@ -59,7 +63,7 @@ void Reports::replaced(const Order& order, const Message& request) {
 }
 
 void Reports::status(const Order& order, const Message& request) {
-  outbox_.send(*order.session, msg_type::kExecutionReport, [&](Builder& report) {
+  outbox_.answer(*order.session, request, msg_type::kExecutionReport, [&](Builder& report) {
     add_order(report, order, exec_type::kStatus, order.name.view());
     echo(report, request, {tag::kOrdStatusReqId});
     if (order.account != nullptr)
@@ -77,7 +81,7 @@ void Reports::status_unknown(Session& session, const Message& request) {
 
 void Reports::change_rejected(Session& session, const Message& request, const Order* order,
                               const Refusal& refusal) {
-  outbox_.send(session, msg_type::kOrderCancelReject, [&](Builder& reject) {
+  outbox_.answer(session, request, msg_type::kOrderCancelReject, [&](Builder& reject) {
     if (order != nullptr) {
       reject.number(tag::kOrderId, order->id);
     } else {
@@ -92,7 +96,7 @@ void Reports::change_rejected(Session& session, const Message& request, const Or
 }
 
 void Reports::unsupported(Session& session, const Message& request) {
-  outbox_.send(session, msg_type::kBusinessMessageReject, [&](Builder& reject) {
+  outbox_.answer(session, request, msg_type::kBusinessMessageReject, [&](Builder& reject) {
     reject.text(tag::kRefSeqNum, request.text(tag::kMsgSeqNum));
     reject.text(tag::kRefMsgType, request.text(tag::kMsgType));
     reject.number(tag::kBusinessRejectReason, kUnsupportedMessageType);
@@ -101,7 +105,7 @@ void Reports::unsupported(Session& session, const Message& request) {
 }
 
 void Reports::send_change(const Order& order, char exec_type, const Message& request) {
-  outbox_.send(*order.session, msg_type::kExecutionReport, [&](Builder& report) {
+  outbox_.answer(*order.session, request, msg_type::kExecutionReport, [&](Builder& report) {
     add_order(report, order, exec_type, request.text(tag::kClOrdId));
     report.text(tag::kOrigClOrdId, request.text(tag::kOrigClOrdId));
   });
@@ -109,7 +113,7 @@ void Reports::send_change(const Order& order, char exec_type, const Message& req
 
 void Reports::send_without_order(Session& session, const Message& request, char exec_type,
                                  const Refusal& refusal) {
-  outbox_.send(session, msg_type::kExecutionReport, [&](Builder& report) {
+  outbox_.answer(session, request, msg_type::kExecutionReport, [&](Builder& report) {
     report.text(tag::kOrderId, kNoOrderId);
     add_execution(report, exec_type, OrderStatus::kRejected);
     echo(report, request,

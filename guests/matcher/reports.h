@@ -38,6 +38,8 @@ class Reports {
   void unsupported(Session& session, const fix::Message& request);
 
  private:
+  template <typename Fill>
+  void send_about(const Order& order, Fill fill);
   void add_order(fix::Builder& report, const Order& order, char exec_type, std::string_view client_id);
   void send_change(const Order& order, char exec_type, const fix::Message& request);
   void send_without_order(Session& session, const fix::Message& request, char exec_type,

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "guests/fix/frame.h"
+#include "guests/fix/route.h"
 #include "guests/matcher/history.h"
 #include "guests/matcher/named_table.h"
 
@@ -18,12 +19,15 @@ struct alignas(64) Connection {
   Connection* next_in_bucket = nullptr;
   uint32_t hash = 0;
   bool closing = false;
+  bool gone = false;              // closed, with input still to be handled
   bool logged_out = false;        // the session has let go of it, and the trader is to disconnect
   uint8_t repeated_requests = 0;  // for one gap
   uint64_t logout_ahead = 0;      // the number of a Logout that waits for a gap to close
   int64_t heartbeat_ms = 0;       // 0 turns heartbeats off
   int64_t waited_ms = 0;          // for whatever the trader owes
   size_t partial_bytes = 0;
+  struct Arrears* arrears = nullptr;
+  fix::Route route{};                               // back to its Logon's sender
   std::array<char, fix::kMaxMessageBytes> partial;  // the start of a message whose end has not come
 
   void release_session();
@@ -48,7 +52,8 @@ struct alignas(64) Session {
   Connection* connection = nullptr;  // while logged on
   Session* next_in_bucket = nullptr;
   uint32_t hash = 0;
-  Name name;  // the trader's SenderCompID
+  uint32_t day = 0;  // to which `in` and `out` belong
+  Name name;         // the trader's SenderCompID
 };
 
 inline void Connection::release_session() {

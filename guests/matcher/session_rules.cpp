@@ -10,6 +10,8 @@ namespace {
 
 using namespace fix;
 
+constexpr std::string_view kNoRoomToResend = "Out of memory for a resend";
+
 // Meaningful once check_header has passed.
 uint64_t sequence_of(const Message& message) { return message.number(tag::kMsgSeqNum).value_or(0); }
 
@@ -26,7 +28,7 @@ bool is_stale_session_message(const Message& message) {
 }
 
 // Why a Logon that names a session cannot start it, or nothing.
-std::optional<ShortText> logon_refusal(const Message& logon, int64_t now_ms) {
+std::optional<ShortText> logon_refusal(const Message& logon, uint64_t next_out, int64_t now_ms) {
   if (logon.text(tag::kBeginString) != kVersion) return ShortText("Incorrect BeginString");
   if (const std::optional<Violation> violation = validate(logon)) {
     return ShortText(describe(violation->reason), ": tag ", violation->tag);
@@ -41,6 +43,12 @@ std::optional<ShortText> logon_refusal(const Message& logon, int64_t now_ms) {
   }
   if (logon.flag(tag::kResetSeqNumFlag) && sequence_of(logon) != 1) {
     return ShortText("MsgSeqNum must be 1 with ResetSeqNumFlag");
+  }
+  const uint64_t next = logon.flag(tag::kResetSeqNumFlag) ? 1 : next_out;
+  const uint64_t wanted = logon.number(tag::kNextExpectedMsgSeqNum).value_or(next);
+  if (wanted == 0) return ShortText("NextExpectedMsgSeqNum must be at least 1");
+  if (wanted > next) {
+    return ShortText("NextExpectedMsgSeqNum too high, expecting at most ", next, " but received ", wanted);
   }
   return std::nullopt;
 }
@@ -79,6 +87,7 @@ void SessionRules::log_on(const Message& logon) {
   }
   Session* named = sessions_.find_or_add(sender);
   if (named == nullptr || named->connection != nullptr) return close();
+  outbox_.bring_up_to_date(*named);
   store(named->connection, &connection_);
   store(connection_.session, named);
   store(connection_.waited_ms, 0);
@@ -86,7 +95,9 @@ void SessionRules::log_on(const Message& logon) {
 }
 
 void SessionRules::accept_logon(const Message& logon) {
-  if (const std::optional<ShortText> refusal = logon_refusal(logon, outbox_.now_ms())) {
+  store(connection_.route, Route::back_from(logon));
+  if (const std::optional<ShortText> refusal =
+          logon_refusal(logon, session().out.next_sequence, outbox_.now_ms())) {
     return log_out(refusal->view());
   }
   const bool resets = logon.flag(tag::kResetSeqNumFlag);
@@ -100,11 +111,16 @@ void SessionRules::accept_logon(const Message& logon) {
                        .received_ms = outbox_.now_ms(),
                        .peer_time_ms = *logon.timestamp_ms(tag::kSendingTime)});
   if (resets) store(session().out, {});
+  const uint64_t own_sequence = session().out.next_sequence;
+  const std::optional<uint64_t> wanted = logon.number(tag::kNextExpectedMsgSeqNum);
   outbox_.send(session(), msg_type::kLogon, [&](Builder& reply) {
     reply.number(tag::kEncryptMethod, 0).number(tag::kHeartBtInt, heartbeat_seconds);
     if (resets) reply.character(tag::kResetSeqNumFlag, 'Y');
+    if (wanted) reply.number(tag::kNextExpectedMsgSeqNum, session().in.next_sequence);
   });
-  if (sequence > expected) request_resend(sequence);
+  // With NextExpectedMsgSeqNum, each side fills the other's gap unasked, up to and over its own Logon.
+  if (wanted && *wanted < own_sequence) resend(*wanted, own_sequence);
+  if (!wanted && sequence > expected) request_resend(sequence);
 }
 
 // The faults that end a session whatever the message's number. A field that is merely missing or malformed
@@ -184,8 +200,8 @@ bool SessionRules::receive_in_sequence(const Message& message) {
     case msg_type::kBusinessMessageReject:  // to reject a reject could go on for ever
       break;
     case msg_type::kTestRequest:
-      outbox_.send(session(), msg_type::kHeartbeat,
-                   [&](Builder& reply) { reply.text(tag::kTestReqId, message.text(tag::kTestReqId)); });
+      outbox_.answer(session(), message, msg_type::kHeartbeat,
+                     [&](Builder& reply) { reply.text(tag::kTestReqId, message.text(tag::kTestReqId)); });
       break;
     case msg_type::kResendRequest:
       answer_resend_request(message);
@@ -236,9 +252,19 @@ void SessionRules::answer_resend_request(const Message& request) {
   if (first == 0 || first > last_sent)
     return reject(request, {RejectReason::kValueOutOfRange, tag::kBeginSeqNo});
   if (end != 0 && end < first) return reject(request, {RejectReason::kValueOutOfRange, tag::kEndSeqNo});
-  if (!outbox_.resend(session(), first, end == 0 ? last_sent : std::min(end, last_sent))) {
-    log_out("Out of memory for a resend");
-  }
+  resend(first, end == 0 ? last_sent : std::min(end, last_sent));
+}
+
+void SessionRules::resend(uint64_t first, uint64_t last) {
+  if (!connection_.gone && !outbox_.resend(session(), first, last)) log_out(kNoRoomToResend);
+}
+
+void SessionRules::continue_resend() {
+  Session& own = session();
+  if (connection_.logged_out && own.connection != nullptr) return close();
+  store(own.connection, &connection_);
+  if (!outbox_.continue_resend(own)) return log_out(kNoRoomToResend);
+  if (connection_.logged_out) store(own.connection, nullptr);
 }
 
 // Serves both modes: a gap fill has used up its own number by now.
@@ -265,7 +291,8 @@ void SessionRules::request_resend(uint64_t seen, bool again) {
 }
 
 void SessionRules::tick() {
-  if (connection_.closing) return;
+  if (connection_.closing || connection_.arrears != nullptr)
+    return;  // what the trader owes may be among them
   if (connection_.session == nullptr) return wait_at_most(kLogonTimeoutMs, "No Logon");
   if (connection_.logged_out) return wait_at_most(kDisconnectTimeoutMs, {});
   if (connection_.logout_ahead != 0) return wait_at_most(kResendTimeoutMs, "No answer to a ResendRequest");
@@ -298,7 +325,7 @@ bool SessionRules::check_valid(const Message& message) {
 }
 
 void SessionRules::reject(const Message& message, Violation violation, std::string_view text) {
-  outbox_.send(session(), msg_type::kReject, [&](Builder& reply) {
+  outbox_.answer(session(), message, msg_type::kReject, [&](Builder& reply) {
     reply.number(tag::kRefSeqNum, sequence_of(message));
     if (violation.tag != 0) reply.number(tag::kRefTagId, violation.tag);
     if (message.has(tag::kMsgType)) reply.text(tag::kRefMsgType, message.text(tag::kMsgType));
@@ -320,6 +347,7 @@ void SessionRules::log_out_as_too_low(uint64_t received) {
 }
 
 void SessionRules::log_out(std::string_view reason) {
+  Outbox::abandon_resend(connection_);
   if (connection_.session != nullptr && !connection_.logged_out) {
     outbox_.send(session(), msg_type::kLogout, [&](Builder& logout) {
       if (!reason.empty()) logout.text(tag::kText, reason);
@@ -329,6 +357,7 @@ void SessionRules::log_out(std::string_view reason) {
 }
 
 void SessionRules::close() {
+  Outbox::abandon_resend(connection_);
   connection_.release_session();
   store(connection_.closing, true);
   ccr_close(connection_.id);

@@ -33,6 +33,7 @@ class SessionRules {
   void confirm_logout_if_gap_is_closed();
 
   void tick();
+  void continue_resend();
 
   // Says why in a Logout, if the connection has a session, and closes it.
   void log_out(std::string_view reason);
@@ -51,6 +52,7 @@ class SessionRules {
   void receive_after_logout(const fix::Message& message);
   void confirm_logout();
   void answer_resend_request(const fix::Message& request);
+  void resend(uint64_t first, uint64_t last);
   void move_sequence(const fix::Message& reset);
   void request_resend(uint64_t seen, bool again = false);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bitset>
 
+#include "guests/fix/route.h"
 #include "guests/matcher/dictionary.h"
 
 namespace ccr::matcher {
@@ -98,6 +99,8 @@ class FieldWalk {
 
 Verdict validate(const Message& message) {
   if (message.violation()) return message.violation();
+  if (const std::optional<Tag> tag = Route::overflow(message))
+    return Violation{RejectReason::kValueOutOfRange, *tag};
   const MessageRule rule = message_rule(message.type());
   if (rule.bit != 0) {
     if (Verdict verdict = FieldWalk(message).check_fields(rule.bit)) return verdict;

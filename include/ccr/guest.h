@@ -21,6 +21,10 @@ void ccr_on_open(ccr_conn conn);
 void ccr_on_data(ccr_conn conn, const void* data, size_t size); /* a byte stream: any split may arrive */
 void ccr_on_close(ccr_conn conn);
 void ccr_on_timer(void);
+/* For `ccr upgrade`. The old program writes its state out, and changes none of it. The new one reads it back
+ * in place of ccr_on_start, or exits to refuse. */
+void ccr_on_save(void);
+void ccr_on_load(int argc, char** argv);
 
 /* The guest calls these. */
 void ccr_send(ccr_conn conn, const void* data, size_t size); /* held until its epoch is acknowledged */
@@ -28,6 +32,12 @@ void ccr_close(ccr_conn conn);                               /* after all that w
 void ccr_set_timer(uint64_t after_ns); /* one shot; replaces the last; survives failover */
 uint64_t ccr_now_ns(void);             /* Unix time; never goes back, even across failover */
 void ccr_store(void* to, const void* from, size_t size); /* memmove into state; never needed, only faster */
+void ccr_save(const void* data,
+              size_t size);               /* only in ccr_on_save; appends to a stream, and needs no heap */
+size_t ccr_load(void* data, size_t size); /* only in ccr_on_load; short only at the stream's end */
+/* The client's "ADDRESS:PORT", through ccr_on_close and also after a failover. It lasts for the callback. It
+ * is empty for any other id, and if the gateway is from before 0.4. */
+const char* ccr_peer(ccr_conn conn);
 
 #ifdef __cplusplus
 }

@@ -40,6 +40,15 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.workload }} keeps losing its protection"}
 
+      # The gauge covers a spell that lasts, and the counter one that fell between two scrapes.
+      - alert: CcrInputWaits
+        expr: |
+          max by (cluster, workload, stage) (
+            ccr_primary_long_wait_seconds > 1 or increase(ccr_primary_long_waits_total[1m]) > 0
+          )
+        labels: {severity: warning}
+        annotations: {summary: "Clients of {{ $labels.workload }} wait over a second for the {{ $labels.stage }}"}
+
       - alert: CcrGuestThrottled
         expr: avg_over_time(ccr_primary_throttled[1m]) > 0.5
         for: 1m
@@ -50,6 +59,16 @@ groups:
         expr: delta((max by (cluster, workload) (ccr_primary_guest_crashes_total))[10m:5s]) > 0
         labels: {severity: warning}
         annotations: {summary: "The guest of {{ $labels.workload }} crashed"}
+
+      - alert: CcrHeapNearlyFull
+        expr: max by (cluster, workload) (ccr_primary_heap_used_bytes / ccr_primary_heap_capacity_bytes) > 0.8
+        labels: {severity: warning}
+        annotations: {summary: "The heap of {{ $labels.workload }} is {{ $value | humanizePercentage }} full"}
+
+      - alert: CcrShortage
+        expr: increase(ccr_shortages_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.host }}{{ $labels.gateway }} is short of {{ $labels.resource }}"}
 
       - alert: CcrLinkNearlyFull
         expr: |

@@ -6,6 +6,8 @@
 
 #include "base/hash.h"
 
+#include "base/shortage.h"
+
 namespace ccr {
 namespace {
 
@@ -26,7 +28,7 @@ Result<> make_directory(const Path& path, mode_t mode) {
 
 Result<Fd> open_file(const Path& path, int flags, mode_t mode) {
   Fd fd(::open(path.c_str(), flags | O_CLOEXEC, mode));
-  if (!fd) return fail_errno("cannot open {}", path.string());
+  if (!fd) return noted(fail_errno("cannot open {}", path.string()));
   return fd;
 }
 
@@ -60,7 +62,9 @@ Result<Bytes> read_file(const Path& path, size_t max_size) {
     return fail("{} has {} bytes, and the limit is {}", path.string(), status.st_size, max_size);
   }
   Bytes bytes(status.st_size);
-  CCR_TRY(read_at(fd.get(), bytes, 0));
+  if (const Result<> read = read_at(fd.get(), bytes, 0); !read)
+    return tl::unexpected(
+        Error{fmt::format("{}: {}", path.string(), read.error().message), read.error().code});
   return bytes;
 }
 
@@ -78,6 +82,25 @@ Result<> replace_file(const Path& path, ByteView bytes, mode_t mode) {
   Result<> written = write();
   if (!written) ::unlink(draft.c_str());
   return written;
+}
+
+std::optional<Path> draft_of(const Path& path) {
+  const std::string id = path.stem().extension();
+  const bool is_draft = path.extension() == ".new" && id.size() > 1 &&
+                        id.find_first_not_of("0123456789abcdef", 1) == std::string::npos;
+  return is_draft ? std::optional(path.parent_path() / path.stem().stem()) : std::nullopt;
+}
+
+Result<std::vector<Path>> list_directory(const Path& path) {
+  std::vector<Path> files;
+  std::error_code error;
+  for (std::filesystem::directory_iterator next(path, error), end; !error && next != end;
+       next.increment(error)) {
+    files.push_back(next->path());
+  }
+  errno = error.value();
+  if (error) return noted(fail_errno("cannot list {}", path.string()));
+  return files;
 }
 
 Result<> sync_directory(const Path& path) {

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -20,6 +21,8 @@ Result<Bytes> read_file(const Path& path, size_t max_size);
 
 // After a crash the file is either as it was or whole. Durable on return.
 Result<> replace_file(const Path& path, ByteView bytes, mode_t mode = 0600);
+std::optional<Path> draft_of(const Path& path);  // the file that replace_file wrote it for, if it did
+Result<std::vector<Path>> list_directory(const Path& path);
 Result<> sync_directory(const Path& path);
 // With its parents, durably. A new one is its owner's alone.
 Result<> make_private_directory(const Path& path);

@@ -20,6 +20,10 @@ std::string sha256_hex(ByteView bytes) {
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
+bool is_sha256_hex(const std::string& text) {
+  return text.size() == 64 && text.find_first_not_of("0123456789abcdef") == std::string::npos;
+}
+
 uint64_t random_id() {
   uint64_t id = 0;
   while (id == 0) CCR_CHECK(getrandom(&id, sizeof id, 0) == sizeof id);

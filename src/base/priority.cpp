@@ -1,6 +1,7 @@
 #include "base/priority.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/sched.h>
 #include <sched.h>
 #include <sys/resource.h>
@@ -32,12 +33,6 @@ struct Attributes {
   uint64_t period_ns = 0;
 };
 
-int count_usable_cores() {
-  cpu_set_t cores{};
-  ::sched_getaffinity(0, sizeof cores, &cores);
-  return std::max(1, CPU_COUNT(&cores));
-}
-
 // Of a short file in /proc, read afresh. It is 0 if there is none.
 double second_number_in(const Fd& file) {
   std::array<char, 64> text{};
@@ -53,22 +48,12 @@ void lower_priority() {
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);  // a refusal only costs time
 }
 
-CpuWait::CpuWait() : statistics_(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
+CpuWait::CpuWait(int thread)
+    : statistics_(::open(
+          thread == 0 ? "/proc/thread-self/schedstat" : fmt::format("/proc/{}/schedstat", thread).c_str(),
+          O_RDONLY | O_CLOEXEC)) {}
 
 // The file has the time on a core, the time waiting for one, and a count.
 Duration CpuWait::total() const { return Duration(static_cast<int64_t>(second_number_in(statistics_))); }
-
-CoreUse::CoreUse()
-    : uptime_(::open("/proc/uptime", O_RDONLY | O_CLOEXEC)),
-      all_cores_(static_cast<double>(::sysconf(_SC_NPROCESSORS_ONLN))),
-      usable_cores_(count_usable_cores()) {}
-
-// The file's second number is all cores' idle time. /proc/stat has more, and can take a millisecond to read.
-double CoreUse::since_last_call(Time now) {
-  const double idle_seconds = second_number_in(uptime_);
-  const double idle_cores = (idle_seconds - std::exchange(idle_seconds_, idle_seconds)) /
-                            to_seconds(now - std::exchange(called_, now));
-  return (all_cores_ - idle_cores) / usable_cores_;
-}
 
 }  // namespace ccr

@@ -10,29 +10,14 @@ namespace ccr {
 // no privileges, and there is no way back.
 void lower_priority();
 
-// How long the thread that made it has been ready to run without a core. Always 0 if the kernel does not say.
+// How long a thread has been ready to run without a core. Always 0 if the kernel does not say.
 class CpuWait {
  public:
-  CpuWait();
+  explicit CpuWait(int thread = 0);  // 0 for the one that makes it
   Duration total() const;
 
  private:
   Fd statistics_;
-};
-
-// How busy the machine is, as a part of the cores that this process may use.
-class CoreUse {
- public:
-  CoreUse();
-
-  double since_last_call(Time now);
-
- private:
-  Fd uptime_;
-  double all_cores_;
-  double usable_cores_;
-  Time called_{};
-  double idle_seconds_ = 0;
 };
 
 }  // namespace ccr

@@ -2,16 +2,31 @@
 #pragma once
 
 #include <future>
+#include <memory>
 #include <thread>
 #include <vector>
 
-#include "base/error.h"
+#include "base/shortage.h"
 
 namespace ccr {
 
 inline tl::unexpected<Error> no_thread(const std::system_error& error) {
-  return tl::unexpected(Error{
-      fmt::format("cannot start a thread: {} (is there a limit on tasks?)", error.code().message()), EAGAIN});
+  const Error refused{
+      fmt::format("cannot start a thread: {} (is there a limit on tasks?)", error.code().message()), EAGAIN};
+  note_shortage(Resource::kThreads, refused.message);
+  return tl::unexpected(refused);
+}
+
+// For an object whose members start a thread or make a net::Loop, which throw if the system refuses.
+template <typename T, typename... Arguments>
+Result<std::unique_ptr<T>> construct(Arguments&&... arguments) {
+  try {
+    return std::make_unique<T>(std::forward<Arguments>(arguments)...);
+  } catch (const std::system_error& error) {
+    if (error.code().value() == EAGAIN) return no_thread(error);
+    errno = error.code().value();
+    return noted(fail_errno("cannot make an event loop"));
+  }
 }
 
 template <typename Function>

@@ -19,12 +19,12 @@ namespace {
 constexpr const char* kEnvironment[] = {"GLIBC_TUNABLES=glibc.pthread.rseq=0", "TZ=:", nullptr};
 
 Result<Fd> own(int fd, std::string_view what) {
-  if (fd < 0) return fail_errno("make the guest's {}", what);
+  if (fd < 0) return noted(fail_errno("make the guest's {}", what));
   return Fd(fd);
 }
 
 // The copy's number is above all that the guest is given, so that placing one cannot overwrite another.
-Result<Fd> duplicate(int fd) { return own(::fcntl(fd, F_DUPFD_CLOEXEC, kChannelFd + 1), "descriptors"); }
+Result<Fd> duplicate(int fd) { return own(::fcntl(fd, F_DUPFD_CLOEXEC, kFilesFd + 1), "descriptors"); }
 
 Result<PageNumber> count_pages(const GuestOptions& options) {
   if (options.heap_bytes == 0 || options.heap_bytes > kMaxHeapSize) {
@@ -47,18 +47,22 @@ Result<std::vector<char*>> argument_vector(const std::vector<std::string>& argum
   return pointers;
 }
 
-// `descriptors` become the guest's 1, 2, and so on. posix_spawn shares the host's memory until the exec, so
-// it copies no page tables.
+// `descriptors` become the guest's 1, 2, and so on, but for any -1. posix_spawn shares the host's memory
+// until the exec, so it copies no page tables.
 Result<int> run_program(const Path& program, const std::vector<std::string>& arguments,
                         std::initializer_list<int> descriptors) {
   const std::vector<char*> argv = CCR_TRY(argument_vector(arguments));
   std::vector<Fd> copies;
-  for (const int fd : descriptors) copies.push_back(CCR_TRY(duplicate(fd)));
+  for (const int fd : descriptors) copies.push_back(fd < 0 ? Fd() : CCR_TRY(duplicate(fd)));
 
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   int number = STDOUT_FILENO;
-  for (const Fd& copy : copies) ::posix_spawn_file_actions_adddup2(&actions, copy.get(), number++);
+  for (const Fd& copy : copies) {
+    copy ? ::posix_spawn_file_actions_adddup2(&actions, copy.get(), number)
+         : ::posix_spawn_file_actions_addclose(&actions, number);
+    ++number;
+  }
   ::posix_spawn_file_actions_addclosefrom_np(&actions, number);
   ::posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
 
@@ -76,8 +80,10 @@ Result<int> run_program(const Path& program, const std::vector<std::string>& arg
                                   const_cast<char**>(kEnvironment));
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
-  errno = error;
-  if (error != 0) return fail_errno("run {}", program.string());
+  if (error == EAGAIN) note_shortage(Resource::kThreads, "cannot start a guest");
+  if (error != 0)
+    return noted(tl::unexpected(
+        Error{fmt::format("run {}: {}", program.string(), std::generic_category().message(error)), error}));
   return pid;
 }
 
@@ -92,14 +98,14 @@ Result<std::unique_ptr<Child>> Child::spawn(const GuestOptions& options, bool pa
   const Fd channel = CCR_TRY(child->make_channel(options, parked));
 
   int ends[2];
-  if (::pipe2(ends, O_CLOEXEC) != 0) return fail_errno("make the guest's log pipe");
+  if (::pipe2(ends, O_CLOEXEC) != 0) return noted(fail_errno("make the guest's log pipe"));
   child->log_ = Fd(ends[0]);
   const Fd log(ends[1]);
   ::fcntl(child->log_fd(), F_SETFL, O_NONBLOCK);
 
-  child->pid_ =
-      CCR_TRY(run_program(options.program, arguments,
-                          {log.get(), log.get(), child->wake_fd(), child->image_fd(), channel.get()}));
+  child->pid_ = CCR_TRY(run_program(options.program, arguments,
+                                    {log.get(), log.get(), child->wake_fd(), child->image_fd(), channel.get(),
+                                     options.stream_fd, options.files_fd}));
   return child;
 }
 
@@ -111,8 +117,10 @@ Result<Fd> Child::make_channel(const GuestOptions& options, bool parked) {
     return fail_errno("size the guest's channel");
   }
   channel_ = std::make_shared<Mapping>(CCR_TRY(Mapping::map(memory.get(), size)));
-  shared().setup = {kChannelMagic, options.heap_bytes, ::getpid(), parked};
+  shared().setup = {kChannelMagic,         options.heap_bytes,       ::getpid(), parked, options.errand,
+                    options.files_fd >= 0, options.former_heap_pages};
   shared().control.unfilled_blocks.store(options.unfilled_blocks);
+  shared().control.unix_offset_ns.store(options.unix_offset.count());
   return memory;
 }
 

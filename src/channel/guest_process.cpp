@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/core_seeker.h"
 #include "channel/child.h"
 #include "channel/undo.h"
 #include "channel/watchdog.h"
@@ -25,6 +26,7 @@ int64_t bounded_ns(Duration duration) { return std::clamp<Duration>(duration, 1n
 uint32_t mode_of(const Pacing& pacing) {
   uint32_t mode = 0;
   if (!pacing.paused) mode |= Control::kRunning;
+  if (pacing.polls) mode |= Control::kPolls;
   if (pacing.fixed) mode |= Control::kFixed;
   if (pacing.one_event_per_epoch) mode |= Control::kOneEventPerEpoch;
   return mode;
@@ -59,6 +61,7 @@ struct GuestProcess::State {
   std::unique_ptr<Child> child;
   Shared& shared;
   Watchdog watchdog;
+  CoreSeeker seeker{child->pid()};
   bool parked;
   bool readiness_told = false;
   bool killed = false;
@@ -74,6 +77,7 @@ struct GuestProcess::State {
   uint64_t events_consumed = 0;
   bool inside_epoch = false;
 
+  Duration unix_offset{};
   uint64_t requests = 0;
   uint32_t copy_number = 0;
   std::shared_ptr<DigestLoan> digest;
@@ -123,6 +127,14 @@ void GuestProcess::set_pacing(const Pacing& pacing) {
   // Last, so that a guest that sees itself running has seen its limits.
   if (update(control.mode, mode_of(pacing))) reasons |= kForNews;
   if (reasons != 0) state_->announce(reasons);
+}
+
+// A guest that sleeps until its timer must hear of a leap forward.
+void GuestProcess::set_unix_offset(Duration offset) {
+  const Duration before = std::exchange(state_->unix_offset, offset);
+  if (before == offset) return;
+  state_->shared.control.unix_offset_ns.store(offset.count());
+  if (offset > before + 1ms) state_->announce(kForNews);
 }
 
 uint64_t GuestProcess::request_epoch() {
@@ -247,6 +259,7 @@ std::optional<Crash> GuestProcess::check(Time now) {
   if (!state.killed) {
     state.crash = state.watchdog.check(now, ready() && !state.parked);
     state.killed = state.crash.has_value();
+    if (!state.killed) state.seeker.step(now);
   }
   return state.crash;
 }
@@ -266,11 +279,27 @@ bool GuestProcess::roll_back() {
   return has_checkpoint && undo_open_epoch(*state.child, state.chunks_read);
 }
 
+FaultSample GuestProcess::sample_faults() const {
+  const Shared& shared = state_->shared;
+  FaultSample sample{.total = shared.status.faults.load()};
+  for (uint64_t age = 1; age <= std::min(sample.total, FaultRing::kSize); ++age) {
+    const uint32_t address = shared.fault_ring.instructions[(sample.total - age) % FaultRing::kSize].load();
+    if (address != 0) sample.instructions.push_back(address);
+  }
+  return sample;
+}
+
 GuestCounters GuestProcess::counters() const {
   const Status& status = state_->shared.status;
   return {.dirty_bytes = status.dirty_pages.load() * kPageSize,
           .faults = status.faults.load(),
-          .blocked = Duration(status.blocked_ns.load())};
+          .blocked = Duration(status.blocked_ns.load()),
+          .busy = Duration(status.busy_ns.load()),
+          .longest_callback = Duration(status.longest_callback_ns.load()),
+          .turns = status.turns.load(),
+          .in_callback = status.activity.load() != 0,
+          .heap_used_bytes = status.heap.used_bytes.load(),
+          .failed_allocations = status.heap.refusals.load()};
 }
 
 }  // namespace ccr::channel

@@ -14,8 +14,10 @@
 #include "base/file.h"
 #include "base/page.h"
 #include "base/time.h"
-#include "channel/pacing.h"
+#include "channel/errand.h"
+#include "channel/fault_sample.h"
 #include "channel/program.h"
+#include "channel/settings.h"
 
 namespace ccr::channel {
 
@@ -25,6 +27,13 @@ struct GuestOptions {
   uint64_t heap_bytes = 0;
   Duration hang_limit = 10s;
   BlockNumber unfilled_blocks = 0;  // at the image's end; a parked guest warms them as they arrive
+  // What ccr_now_ns adds to the monotonic clock. With kUnknownOffset it counts on from its last reading, and
+  // with 0 it takes the machine's clock.
+  Duration unix_offset{};
+  Errand errand = Errand::kNone;
+  int stream_fd = -1;  // borrowed, like the next: an end of a pipe, to save or to load
+  int files_fd = -1;   // a bundle, for a guest that starts or loads
+  uint64_t former_heap_pages = 0;
 };
 
 // An epoch is one or more chunks. The views point into shared memory and last until pop(). The guest could
@@ -42,17 +51,29 @@ struct Chunk {
   Duration pause{};                // spent on building it, and on protecting the last one's pages again
 };
 
+struct Remains;
+
 struct Crash {
   std::string reason;
   bool in_timer = false;
   std::optional<EventKind> event;  // the input being handled, if any
   ConnectionId connection = 0;     // of that input
+  std::shared_ptr<const Remains> remains;
+  std::string peer{};      // that client's address, if the guest has it
+  bool heap_full = false;  // an allocation had just failed, and the input is not to blame for that
 };
 
 struct GuestCounters {
   uint64_t dirty_bytes = 0;  // distinct pages written in each 25 ms window, times 4096
   uint64_t faults = 0;
   Duration blocked{};  // waiting for the host to pop chunks
+  // In callbacks that have returned, and in closing epochs. Both are 0 if its runtime is from before 0.4.
+  Duration busy{};
+  Duration longest_callback{};  // lately: a shorter one replaces it after a second
+  uint64_t turns = 0;           // of its loop
+  bool in_callback = false;
+  uint64_t heap_used_bytes = 0;  // at its last checkpoint; these two are 0 too before 0.4
+  uint64_t failed_allocations = 0;
 };
 
 // One slot for each page of the image, all 0 at first. Any thread may hold it, and use std::atomic_ref.
@@ -85,6 +106,7 @@ class GuestProcess {
 
   // A started or resumed guest is paused until the first call. Wakes it only if that changes what it does.
   void set_pacing(const Pacing& pacing);
+  void set_unix_offset(Duration offset);
   uint64_t request_epoch();  // closes one at the next callback boundary, even if empty or paused; from 1
 
   bool push(const Event& event);  // false if the ring is full; wake_fd() then tells when there is room
@@ -123,6 +145,7 @@ class GuestProcess {
   bool roll_back();
 
   GuestCounters counters() const;
+  FaultSample sample_faults() const;
 
  private:
   struct State;

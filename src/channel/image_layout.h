@@ -14,6 +14,7 @@ inline constexpr size_t kMaxHeapSize = 4096 * kGiB;
 inline constexpr size_t kMaxArgumentsSize = 256 * kKiB;  // strings and pointers
 inline constexpr size_t kMaxConnections = size_t{1} << 18;
 inline constexpr size_t kSpanRecordSize = 64;
+inline constexpr size_t kTimerOffset = 24;  // in the runtime's page, of every version: when it is due, or 0
 
 constexpr uint64_t round_up(uint64_t value, uint64_t unit) { return (value + unit - 1) / unit * unit; }
 
@@ -22,6 +23,10 @@ struct ProgramInfo {
   uint64_t data_size = 0;         // in whole pages
   uint64_t initialized_size = 0;  // the rest is zero at first
   uint64_t thread_local_size = 0;
+  // Only inspect_program sets the rest.
+  bool has_errands = false;  // its runtime is of version 2 or later
+  bool can_save = false;
+  bool can_load = false;
 };
 
 // `data_size` is 0 unless the program has a RELRO segment, and globals on pages of their own after it.
@@ -46,6 +51,7 @@ inline ProgramInfo read_segments(std::span<const Elf64_Phdr> segments) {
 }
 
 // Offsets into the image, each on a page boundary. The globals are at 0. Unused parts stay holes.
+// A guest of version 1 has the heap last, which gives the same size.
 struct ImageLayout {
   ImageLayout(const ProgramInfo& program, uint64_t heap_bytes)
       : heap_pages(round_up(heap_bytes, kBlockSize) / kPageSize), size(program.data_size) {
@@ -56,10 +62,10 @@ struct ImageLayout {
     arguments = take(kMaxArgumentsSize + 2 * kPageSize);
     runtime = take(kPageSize);
     connections = take(4 * kMaxConnections * sizeof(uint64_t));
+    heap = take(heap_pages * kPageSize);
     stale_pages = take(heap_pages / 8);
     page_owners = take(heap_pages * sizeof(uint32_t));
     spans = take((heap_pages + 1) * kSpanRecordSize);
-    heap = take(heap_pages * kPageSize);
     size = round_up(size, kBlockSize);
   }
 
@@ -71,10 +77,10 @@ struct ImageLayout {
   uint64_t arguments;     // argv, the environment and the auxiliary vector
   uint64_t runtime;       // the clock, the timer, and the roots of the allocator and the connection set
   uint64_t connections;
+  uint64_t heap;         // the same for any size, so that no pointer changes in a resize
   uint64_t stale_pages;  // this and the next two are the allocator's tables
   uint64_t page_owners;
   uint64_t spans;
-  uint64_t heap;
 };
 
 }  // namespace ccr::channel

@@ -9,7 +9,7 @@
 #include <algorithm>
 
 #include "base/fd.h"
-#include "base/wire.h"
+#include "channel/elf_reader.h"
 #include "channel/shared.h"
 
 namespace ccr::channel {
@@ -17,19 +17,21 @@ namespace {
 
 constexpr std::string_view kLinkAdvice = "link it with `pkg-config --libs ccr-guest`, or ccr::guest in CMake";
 
-Reader reader_at(ByteView elf, uint64_t offset, uint64_t size) {
-  Reader file(elf);
-  file.raw(offset);
-  return Reader(file.raw(size));
-}
+struct GuestNote {
+  uint32_t version;
+  uint32_t on_save;  // from version 2: their addresses, or 0
+  uint32_t on_load;
+};
 
-std::optional<uint32_t> find_guest_version(ByteView elf, const Elf64_Phdr& segment) {
+std::optional<GuestNote> find_guest_note(ByteView elf, const Elf64_Phdr& segment) {
   Reader notes = reader_at(elf, segment.p_offset, segment.p_filesz);
   while (notes.remaining() > 0) {
     const auto note = notes.fixed<Elf64_Nhdr>();
     const ByteView name = notes.raw(round_up(note.n_namesz, 4));
     Reader description(notes.raw(round_up(note.n_descsz, 4)));
-    if (as_text(name) == std::string_view(kNoteName, sizeof kNoteName)) return description.fixed<uint32_t>();
+    if (as_text(name) == std::string_view(kNoteName, sizeof kNoteName))
+      return GuestNote{description.fixed<uint32_t>(), description.fixed<uint32_t>(),
+                       description.fixed<uint32_t>()};
   }
   return std::nullopt;
 }
@@ -44,13 +46,13 @@ Result<ProgramInfo> inspect_program(ByteView elf) {
   }
   Reader table = reader_at(elf, header.e_phoff, header.e_phnum * sizeof(Elf64_Phdr));
   std::vector<Elf64_Phdr> segments(header.e_phnum);
-  std::optional<uint32_t> version;
+  std::optional<GuestNote> note;
   for (Elf64_Phdr& segment : segments) {
     segment = table.fixed<Elf64_Phdr>();
     if (!table.ok() || segment.p_offset > elf.size() || segment.p_filesz > elf.size() - segment.p_offset) {
       return fail("the program is truncated or damaged");
     }
-    if (segment.p_type == PT_NOTE && !version) version = find_guest_version(elf, segment);
+    if (segment.p_type == PT_NOTE && !note) note = find_guest_note(elf, segment);
   }
   if (std::ranges::count(segments, uint32_t{PT_INTERP}, &Elf64_Phdr::p_type) != 0) {
     return fail("the program is dynamically linked, so it is not a ccr guest: {}", kLinkAdvice);
@@ -58,13 +60,15 @@ Result<ProgramInfo> inspect_program(ByteView elf) {
   if (header.e_type == ET_DYN) {
     return fail("the program is position-independent, so it is not a ccr guest: {}", kLinkAdvice);
   }
-  if (header.e_type != ET_EXEC || !version) return fail("the program is not a ccr guest: {}", kLinkAdvice);
-  if (*version != kGuestVersion) {
-    return fail(
-        "the program has version {} of the guest runtime, and this ccr needs version {}: link it again",
-        *version, kGuestVersion);
+  if (header.e_type != ET_EXEC || !note) return fail("the program is not a ccr guest: {}", kLinkAdvice);
+  if (note->version < kOldestGuestVersion || note->version > kGuestVersion) {
+    return fail("the program has version {} of the guest runtime, and this ccr runs {} to {}: link it again",
+                note->version, kOldestGuestVersion, kGuestVersion);
   }
-  const ProgramInfo program = read_segments(segments);
+  ProgramInfo program = read_segments(segments);
+  program.has_errands = note->version >= 2;
+  program.can_save = note->on_save != 0;
+  program.can_load = note->on_load != 0;
   if (program.data_size == 0) return fail("the program has no RELRO segment: {}", kLinkAdvice);
   if (program.data_size > kMaxHeapSize || program.thread_local_size > kGiB) {
     return fail("the program's globals are too large");

@@ -7,7 +7,7 @@
 
 namespace ccr::channel {
 
-// Refuses anything but a static, non-PIE guest that was linked with this version of the runtime.
+// Refuses anything but a static, non-PIE guest with a version of the runtime that this ccr runs.
 Result<ProgramInfo> inspect_program(ByteView elf);
 
 // The size of the memfd that holds all of a guest's state: a multiple of kBlockSize.

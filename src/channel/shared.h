@@ -6,21 +6,27 @@
 
 #include "base/event.h"
 #include "base/page.h"
+#include "channel/errand.h"
 #include "codec/diff.h"
 
 namespace ccr::channel {
 
 // Changes with this file, the image's layout or the raw delta format. A guest carries it in an ELF note.
-inline constexpr uint32_t kGuestVersion = 1;
+inline constexpr uint32_t kGuestVersion = 2;
+// Hosts run every version from this one on, so later ones only add fields where it had padding.
+inline constexpr uint32_t kOldestGuestVersion = 1;
 inline constexpr char kNoteName[4] = "ccr";
-inline constexpr uint64_t kChannelMagic = 0x6c6e6e6168726363 + kGuestVersion;
+inline constexpr uint64_t kChannelMagic = 0x6c6e6e6168726363 + kOldestGuestVersion;
 
 // The descriptors that a guest starts with, after the standard three.
 inline constexpr int kWakeFd = 3;
 inline constexpr int kImageFd = 4;
 inline constexpr int kChannelFd = 5;
+inline constexpr int kStreamFd = 6;  // only to save or to load
+inline constexpr int kFilesFd = 7;   // only with Setup::has_files
 
-inline constexpr size_t kPoolPages = 10240;
+inline constexpr size_t kPoolPages = 9216;
+inline constexpr size_t kOldPoolPages = 10240;  // of version 1
 inline constexpr size_t kMaxFreedRuns = 64;
 inline constexpr size_t kMaxChunkDelta = 128 * kKiB + codec::DeltaWriter::kMaxChangeSize;
 inline constexpr size_t kMaxChunkOutput = 256 * kKiB;
@@ -31,11 +37,14 @@ struct Setup {
   uint64_t heap_bytes;
   int32_t host_pid;
   uint32_t parked;
+  Errand errand;  // this and the rest are from version 2
+  uint32_t has_files;
+  uint64_t former_heap_pages;  // for Errand::kResize
 };
 
 // Written by the host.
 struct alignas(64) Control {
-  enum Mode : uint32_t { kRunning = 1, kFixed = 2, kOneEventPerEpoch = 4 };
+  enum Mode : uint32_t { kRunning = 1, kFixed = 2, kOneEventPerEpoch = 4, kPolls = 8 };
 
   std::atomic<uint64_t> revision;  // rises after each change to the rest of this cache line
   std::atomic<uint32_t> mode;
@@ -51,7 +60,9 @@ struct alignas(64) Control {
   std::atomic<uint64_t> copy_window;                 // the first page, and the end in the upper half
   std::atomic<uint32_t> copy_number;
   std::atomic<uint32_t> unfilled_blocks;  // at the end of a parked guest's image
+  std::atomic<int64_t> unix_offset_ns;    // from version 2; see GuestOptions
 };
+static_assert(sizeof(Control) == 128, "guests of version 1 have it so");
 
 // Why the guest ended itself.
 struct LastWords {
@@ -61,6 +72,14 @@ struct LastWords {
   int32_t number;            // the signal, the exit status, the system call, or an errno value or 0
   uint64_t address;          // of a bad access
   char text[240];            // for kRuntime
+};
+
+struct HeapStatus {
+  std::atomic<uint64_t> used_bytes;  // at the last checkpoint
+  std::atomic<uint64_t> refusals;    // of allocations; the rest is about the last one
+  std::atomic<uint64_t> refusal_turn;
+  std::atomic<uint64_t> refused_pages;
+  std::atomic<uint64_t> used_pages_at_refusal;
 };
 
 // Written by the guest.
@@ -73,10 +92,16 @@ struct alignas(64) Status {
   std::atomic<uint64_t> dirty_pages;
   std::atomic<uint64_t> faults;
   std::atomic<int64_t> blocked_ns;
+  std::atomic<int64_t> busy_ns;  // these two stay 0 in earlier guests; see GuestCounters
+  std::atomic<int64_t> longest_callback_ns;
 
   alignas(64) std::atomic<uint32_t> ready;
   std::atomic<uint32_t> life;  // a robust futex: the kernel marks it as the guest begins to exit
   LastWords last_words;
+
+  // These stay 0 in guests of version 1.
+  std::atomic<uint64_t> peer_table;  // where its PeerTable is in the image
+  HeapStatus heap;
 };
 
 // What a sleeper wants to be woken for.
@@ -143,6 +168,24 @@ struct DirtyPage {
   bool guessed : 1;   // it is open without a fault in this epoch, and not known to be written
 };
 
+// Where a dirty page's saved lines are. Most pages have only a few, and a sheet for each would spread a large
+// epoch over memory that no cache holds and that the kernel must first provide.
+struct Placing {
+  static constexpr size_t kLooseLines = 5;
+
+  uint16_t sheet;  // 1 + its number, or 0 while the lines are loose
+  uint8_t loose_count;
+  uint8_t lines[kLooseLines];  // which line each loose one is
+};
+
+struct Pool {
+  Placing placings[kPoolPages];  // this and `loose` go by the index of the dirty page
+  uint8_t loose[kPoolPages][Placing::kLooseLines][kLineSize];
+  uint8_t sheets[kPoolPages][kPageSize];  // each saved line at its own offset
+  uint8_t crash_stack[17 * kPageSize];
+};
+static_assert(offsetof(Pool, sheets) % kPageSize == 0 && sizeof(Pool) <= kOldPoolPages * kPageSize);
+
 // The guest's pre-images. It orders its writes so that the host can undo the open epoch wherever it died.
 struct UndoLog {
   // Where the open epoch starts in the chunk ring. If the ring is further on and ends with a whole epoch,
@@ -151,8 +194,19 @@ struct UndoLog {
   uint32_t dirty_count;
   uint32_t freed_count;
   PageRun freed[kMaxFreedRuns];
-  DirtyPage dirty[kPoolPages];
-  alignas(kPageSize) uint8_t pool[kPoolPages][kPageSize];  // each saved line at its own offset
+  DirtyPage dirty[kOldPoolPages];
+  uint32_t has_placings;  // from version 2
+  union alignas(kPageSize) {
+    Pool pool;
+    uint8_t old_sheets[kOldPoolPages][kPageSize];  // one for each dirty page
+  };
+};
+
+// The instructions of the latest faults: number n, as Status counts them from 0, is in slot n % kSize.
+// A guest from before this leaves them 0.
+struct FaultRing {
+  static constexpr size_t kSize = 512;
+  std::atomic<uint32_t> instructions[kSize];
 };
 
 // The digest table follows this in the same memfd: one uint64_t for each page of the image.
@@ -164,6 +218,7 @@ struct Shared {
   alignas(64) std::atomic<uint32_t> host_sleeps;   // WakeReasons; woken through kWakeFd
   InputRing input;
   ChunkRing chunks;
+  FaultRing fault_ring;
   UndoLog undo;
 
   static size_t size_with_digest(PageNumber page_count) {
@@ -171,6 +226,8 @@ struct Shared {
   }
   uint64_t* digest() { return reinterpret_cast<uint64_t*>(this + 1); }
 };
+static_assert(offsetof(Shared, undo) == 5713920 && sizeof(UndoLog) == 42110976,
+              "guests of version 1 have it so");
 
 // True if the sleeper wanted waking for `reason`. The caller must then wake it.
 inline bool claim_wake(std::atomic<uint32_t>& sleeps, uint32_t reason) {

@@ -8,16 +8,30 @@
 namespace ccr::channel {
 namespace {
 
+// Null if the guest has garbled its log.
+const uint8_t* saved_line(const UndoLog& log, size_t index, size_t line) {
+  if (log.has_placings == 0) return log.old_sheets[index] + line * kLineSize;
+  if (index >= kPoolPages) return nullptr;
+  const Placing placing = log.pool.placings[index];
+  if (placing.sheet > kPoolPages) return nullptr;
+  if (placing.sheet != 0) return log.pool.sheets[placing.sheet - 1] + line * kLineSize;
+  const size_t place = std::ranges::find(placing.lines, line) - placing.lines;
+  return place < std::min<size_t>(placing.loose_count, Placing::kLooseLines) ? log.pool.loose[index][place]
+                                                                             : nullptr;
+}
+
 bool restore_lines(const Child& child, const UndoLog& log) {
   const size_t count = log.dirty_count;
   const Result<Mapping> image = Mapping::map(child.image_fd(), child.page_count() * kPageSize);
-  if (count > kPoolPages || !image) return false;
+  if (count > kOldPoolPages || !image) return false;
   for (size_t index = 0; index < count; ++index) {
     const DirtyPage dirty = log.dirty[index];
     if (dirty.page >= child.page_count()) return false;
     for (uint64_t lines = dirty.saved_lines; lines != 0; lines &= lines - 1) {
-      const size_t offset = std::countr_zero(lines) * kLineSize;
-      std::memcpy(image->data() + dirty.page * kPageSize + offset, log.pool[index] + offset, kLineSize);
+      const size_t line = std::countr_zero(lines);
+      const uint8_t* saved = saved_line(log, index, line);
+      if (saved == nullptr) return false;
+      std::memcpy(image->data() + dirty.page * kPageSize + line * kLineSize, saved, kLineSize);
     }
   }
   return true;

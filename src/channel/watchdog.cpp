@@ -5,6 +5,11 @@
 #include <algorithm>
 #include <csignal>
 
+#include "channel/post_mortem.h"
+
+#include "base/units.h"
+#include "channel/peer_table.h"
+
 namespace ccr::channel {
 namespace {
 
@@ -44,6 +49,36 @@ std::optional<std::string> describe(const LastWords& words) {
   return "overwrote its channel to the host";
 }
 
+std::string read_peer(const Child& child, ConnectionId connection) {
+  constexpr int kLongestChain = 1000;  // the guest may have overwritten its table
+  const uint64_t table = child.shared().status.peer_table.load();
+  const auto read = [&](auto& value, uint64_t offset) {
+    return read_at(child.image_fd(), {reinterpret_cast<uint8_t*>(&value), sizeof value}, table + offset);
+  };
+  PeerTable::Record record{};
+  const uint64_t bucket =
+      offsetof(PeerTable, buckets) + PeerTable::bucket_of(connection) * sizeof record.next;
+  if (table == 0 || !read(record.next, bucket)) return {};
+  for (int step = 0; step < kLongestChain && record.next != 0; ++step) {
+    if (!read(record, offsetof(PeerTable, records) + record.next * sizeof record)) break;
+    if (record.connection == connection) return printable_line(record.address);
+  }
+  return {};
+}
+
+// A table that doubles asks for twice what it has, whoever's request fills it. An input that wants more than
+// twice all that the guest had is itself at fault.
+void blame_heap(const Shared& shared, Crash& crash) {
+  const HeapStatus& heap = shared.status.heap;
+  if (heap.refusals.load() == 0 || heap.refusal_turn.load() != shared.status.turns.load()) return;
+  const uint64_t refused = std::min(heap.refused_pages.load(), UINT64_MAX / kPageSize / 2) * kPageSize;
+  const uint64_t used = heap.used_pages_at_refusal.load() * kPageSize;
+  crash.heap_full = used + refused <= 3 * heap.used_bytes.load();
+  crash.reason += fmt::format(" {}: {} more were refused, with {} of {} in use",
+                              crash.heap_full ? "on a full heap" : "as one callback outgrew the heap",
+                              format_size(refused), format_size(used), format_size(shared.setup.heap_bytes));
+}
+
 }  // namespace
 
 std::optional<Crash> Watchdog::check(Time now, bool serving) {
@@ -60,8 +95,11 @@ std::optional<Crash> Watchdog::check(Time now, bool serving) {
       activity <= static_cast<uint32_t>(EventKind::kForget)) {
     crash.event = static_cast<EventKind>(activity);
     crash.connection = status.connection.load();
+    crash.peer = read_peer(child_, crash.connection);
   }
+  blame_heap(child_.shared(), crash);
   child_.kill();
+  crash.remains = std::make_shared<Remains>(child_.shared());
   return crash;
 }
 

@@ -7,9 +7,12 @@
 #include "cli/lifecycle.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
+#include "cli/upgrade.h"
 
 namespace ccr::cli {
 namespace {
+
+constexpr size_t kParallelUpgrades = 4;
 
 class ApplyCommand : public Command {
  public:
@@ -23,24 +26,34 @@ class ApplyCommand : public Command {
     required(add_path(*app, "FLEET", file_, "FILE", "The fleet's file"));
     app->add_flag("--dry-run", dry_run_, "Only say what would be done");
     app->add_flag("--prune", prune_, "Also delete the workloads that the file lacks");
+    app->add_flag("--upgrade", upgrade_, "Also upgrade the workloads whose program or arguments differ");
     app->add_flag("-y,--yes", yes_, "Do not ask before --prune deletes");
     add_number(*app, "--parallel", parallel_, 1, 256, "How many workloads start at once (16)");
     return app;
   }
 
   Result<> run(const Common& common) override {
-    const std::vector<Blueprint> wanted = CCR_TRY(read_fleet(file_));
+    std::vector<Blueprint> wanted = CCR_TRY(read_fleet(file_));
     const Cluster cluster = CCR_TRY(Cluster::open(common));
     std::vector<protocol::Spec> running;
-    for (const protocol::Lookup& lookup : CCR_TRY(cluster.directory->list()))
-      running.push_back(lookup.record.spec);
-    const FleetPlan plan = plan_fleet(wanted, running);
+    const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
+    running.reserve(listing.readable.size());
+    for (const protocol::Lookup& lookup : listing.readable) running.push_back(lookup.record.spec);
+    for (const directory::UnreadableRecord& record : listing.unreadable)
+      note("warning: " + record.describe());
+    const size_t skipped = std::erase_if(
+        wanted, [&](const Blueprint& one) { return listing.find_unreadable(one.spec.name) != nullptr; });
+    const FleetPlan plan = plan_fleet(wanted, running, upgrade_);
     CCR_TRY(check_ports(plan, running));
     show(plan);
     if (!dry_run_) CCR_TRY(carry_out(cluster, plan));
+    if (skipped > 0)
+      return fail("{} of the file's workloads were skipped, since their records cannot be read", skipped);
     if (plan.conflicts.empty()) return {};
     return fail(
-        "settings last for a workload's life: correct the file, or delete what differs and apply again");
+        "--upgrade changes a program, and `ccr resize` the memory; other settings last for a workload's "
+        "life: "
+        "correct the file, or delete what differs and apply again");
   }
 
  private:
@@ -55,36 +68,52 @@ class ApplyCommand : public Command {
   }
 
   void show(const FleetPlan& plan) const {
-    for (const auto& [spec, program] : plan.missing) {
+    for (const Blueprint& blueprint : plan.missing) {
+      const protocol::Spec& spec = blueprint.spec;
       say("create {}: {}, port {}, {}", spec.name, format_size(spec.heap_bytes), spec.port,
           fmt::join(spec.argv, " "));
     }
+    for (const Blueprint& blueprint : plan.outdated)
+      say("upgrade {}: {}", blueprint.spec.name, fmt::join(blueprint.spec.argv, " "));
     for (const protocol::Spec& spec : plan.unlisted) {
       say("{} {}: not in the file{}", prune_ ? "delete" : "keep", spec.name,
           prune_ ? "" : " (--prune deletes it)");
     }
     for (const std::string& conflict : plan.conflicts) say("{}", conflict);
-    say("{} to create, {} to delete, {} different, {} unchanged", plan.missing.size(),
+    say("{} to create, {}{} to delete, {} different, {} unchanged", plan.missing.size(),
+        upgrade_ ? fmt::format("{} to upgrade, ", plan.outdated.size()) : "",
         prune_ ? plan.unlisted.size() : 0, plan.conflicts.size(), plan.unchanged);
   }
 
   Result<> carry_out(const Cluster& cluster, const FleetPlan& plan) const {
     CCR_TRY(check_secret(cluster));
     if (prune_ && !plan.unlisted.empty()) CCR_TRY(prune(cluster, plan.unlisted));
+    CCR_TRY(upgrade(cluster, plan.outdated));
     PrimaryChooser chooser(cluster);
     return run_jobs(plan.missing.size(), parallel_, cluster.stop, [&](size_t index) -> Result<> {
       const Result<> created = create_workload(cluster, plan.missing[index], chooser);
       if (!created)
         return fail("{} was not created: {}", plan.missing[index].spec.name, created.error().message);
+      warn_if_it_cannot_save(plan.missing[index]);
       return {};
     });
   }
 
+  // The first goes alone, so that a bad program pauses only one. None begins after a failure.
+  Result<> upgrade(const Cluster& cluster, std::span<const Blueprint> outdated) const {
+    for (size_t count = 1; !outdated.empty();
+         count = std::min({parallel_, kParallelUpgrades, outdated.size()})) {
+      CCR_TRY(run_jobs(count, count, cluster.stop,
+                       [&](size_t index) { return upgrade_workload(cluster, outdated[index]); }));
+      outdated = outdated.subspan(count);
+    }
+    return {};
+  }
+
   Result<> prune(const Cluster& cluster, const std::vector<protocol::Spec>& specs) const {
-    if (!yes_ && !is_interactive())
-      return fail("without a terminal, --prune needs --yes; nothing was changed");
     if (!yes_)
-      CCR_TRY(confirm("Destroy the workloads marked `delete`, and all of their state?", cluster.stop));
+      CCR_TRY(
+          confirm("--prune", "Destroy the workloads marked `delete`, and all of their state?", cluster.stop));
     return run_jobs(specs.size(), parallel_, cluster.stop,
                     [&](size_t index) { return delete_workload(cluster, specs[index]); });
   }
@@ -92,6 +121,7 @@ class ApplyCommand : public Command {
   Path file_;
   bool dry_run_ = false;
   bool prune_ = false;
+  bool upgrade_ = false;
   bool yes_ = false;
   size_t parallel_ = 16;
 };

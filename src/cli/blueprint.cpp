@@ -3,9 +3,11 @@
 #include "base/hash.h"
 #include "base/json.h"
 #include "base/units.h"
+#include "channel/file_bundle.h"
 #include "channel/image_layout.h"
 #include "channel/program.h"
 #include "cli/flags.h"
+#include "cli/terminal.h"
 #include "control/client.h"
 
 namespace ccr::cli {
@@ -17,19 +19,33 @@ constexpr uint64_t kMinHeap = kMiB;
 constexpr uint64_t kMaxHeap = channel::kMaxHeapSize;
 constexpr size_t kMaxArgumentBytes = 32 * kKiB;  // they are part of the record
 
+Result<uint64_t> parse_epoch(const std::string& text) {
+  constexpr std::string_view kFixed = "fixed:";
+  if (text == "adaptive") return 0;
+  if (!text.starts_with(kFixed)) return fail("'{}' is neither adaptive nor, for example, fixed:25ms", text);
+  return parse_nanoseconds(text.substr(kFixed.size()), 100us, 10s);
+}
+
+Result<Blob> bundle_files(const std::vector<std::string>& paths) {
+  Bytes bundle;
+  for (const Path path : paths) {
+    const std::string name = path.filename();
+    if (channel::find_in_bundle(bundle, name)) return fail("--file names two files called {}", name);
+    channel::add_to_bundle(bundle, name, CCR_TRY(read_file(path, control::kMaxProgramSize)));
+    if (bundle.size() > control::kMaxProgramSize)
+      return fail("the files of --file are larger than {} together", format_size(control::kMaxProgramSize));
+  }
+  return Blob(std::move(bundle));
+}
+
+}  // namespace
+
 Result<uint64_t> parse_nanoseconds(const std::string& text, Duration lowest, Duration highest) {
   const Duration duration = CCR_TRY(parse_duration(text));
   if (duration < lowest || duration > highest) {
     return fail("{} is not from {} to {}", text, format_duration(lowest), format_duration(highest));
   }
   return duration.count();
-}
-
-Result<uint64_t> parse_epoch(const std::string& text) {
-  constexpr std::string_view kFixed = "fixed:";
-  if (text == "adaptive") return 0;
-  if (!text.starts_with(kFixed)) return fail("'{}' is neither adaptive nor, for example, fixed:25ms", text);
-  return parse_nanoseconds(text.substr(kFixed.size()), 100us, 10s);
 }
 
 Result<> check_settings(const Spec& spec) {
@@ -50,7 +66,21 @@ Result<> check_settings(const Spec& spec) {
   return {};
 }
 
-}  // namespace
+std::string Blueprint::files_hash() const { return files.empty() ? "" : sha256_hex(files.view()); }
+
+void warn_if_it_cannot_save(const Blueprint& blueprint) {
+  const Result<channel::ProgramInfo> info = channel::inspect_program(blueprint.program.view());
+  if (!info || info->can_save) return;
+  note(fmt::format("warning: {} {}, so `ccr upgrade` will not be able to replace it",
+                   blueprint.spec.argv.at(0),
+                   info->has_errands ? "has no ccr_on_save" : "was linked with ccr 0.3 or older"));
+}
+
+void declare_file_flag(CLI::App& app, std::vector<std::string>& paths) {
+  app.add_option("--file", paths, "A file that the guest can read by its base name as it starts; repeatable")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
+}
 
 void declare_workload_flags(CLI::App& app, Spec& spec) {
   required(add_size(app, "--memory", spec.heap_bytes, "The most that the guest may allocate"));
@@ -71,7 +101,8 @@ void declare_workload_flags(CLI::App& app, Spec& spec) {
            "Drop a client once this much waits for it (64MiB)");
 }
 
-Result<Blueprint> BlueprintMaker::make(Spec spec, std::vector<std::string> command) {
+Result<Blueprint> BlueprintMaker::make(Spec spec, std::vector<std::string> command,
+                                       const std::vector<std::string>& files) {
   const Path path = CCR_TRY(find_program(command.at(0)));
   spec.argv = std::move(command);
   spec.argv[0] = path.filename();
@@ -83,9 +114,11 @@ Result<Blueprint> BlueprintMaker::make(Spec spec, std::vector<std::string> comma
   const auto& [program, hash] = programs_.at(path);
   const Result<channel::ProgramInfo> info = channel::inspect_program(program.view());
   if (!info) return fail("{} cannot be a guest: {}", path.string(), info.error().message);
+  if (!files.empty() && !info->has_errands)
+    return fail("{} was linked with ccr 0.3 or older, and cannot read a --file", path.string());
   spec.program_hash = hash;
   spec.image_bytes = channel::image_size(*info, spec.heap_bytes);
-  return Blueprint{std::move(spec), program};
+  return Blueprint{std::move(spec), program, CCR_TRY(bundle_files(files))};
 }
 
 Result<Path> find_program(const std::string& name) {

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/file.h"
-#include "protocol/record.h"
+#include "cli/cluster.h"
 
 namespace CLI {
 class App;
@@ -15,16 +15,27 @@ namespace ccr::cli {
 struct Blueprint {
   protocol::Spec spec;  // without its id, and what depends on the primary's host
   Blob program;
+  Blob files{};  // a channel bundle, if there are any
+  // If set, it has the host create the workload from a state that exists already.
+  std::function<Result<>(const Cluster&, const control::Admission&, ByteView program)> admit{};
+
+  std::string files_hash() const;  // or empty
 };
 
 // The flags of `ccr create` that describe the workload, its name and program aside.
 void declare_workload_flags(CLI::App& app, protocol::Spec& spec);
+void declare_file_flag(CLI::App& app, std::vector<std::string>& paths);
+
+Result<uint64_t> parse_nanoseconds(const std::string& text, Duration lowest, Duration highest);
+Result<> check_settings(const protocol::Spec& spec);
+void warn_if_it_cannot_save(const Blueprint& blueprint);
 
 // Reads each program once, however many workloads run it.
 class BlueprintMaker {
  public:
   // `command` is the program and its arguments.
-  Result<Blueprint> make(protocol::Spec spec, std::vector<std::string> command);
+  Result<Blueprint> make(protocol::Spec spec, std::vector<std::string> command,
+                         const std::vector<std::string>& files = {});
 
  private:
   std::map<Path, std::pair<Blob, std::string>> programs_;  // with their hashes

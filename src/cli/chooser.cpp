@@ -26,7 +26,7 @@ Result<> check_room_for_replicas(const std::vector<HostInfo>& hosts, const Spec&
 }  // namespace
 
 Spec placed_on(Spec spec, const HostInfo& primary) {
-  spec.cpu_features = primary.cpu_features;
+  if (spec.cpu_features == 0) spec.cpu_features = primary.cpu_features;  // a backup has its own
   spec.rack = primary.rack;
   return spec;
 }

@@ -17,6 +17,7 @@ class Command {
   // Adds the subcommand, with flags that store into this object.
   virtual CLI::App* declare(CLI::App& parent) = 0;
   virtual Result<> check_usage(const Common& /*common*/) const { return {}; }  // what flags alone cannot say
+  virtual Result<> prepare() { return {}; }  // before the process has a second thread
   virtual Result<> run(const Common& common) = 0;
 
   virtual bool joins_cluster() const { return true; }  // if not, the environment's cluster is not its own
@@ -41,12 +42,16 @@ std::unique_ptr<Command> host_command();
 std::unique_ptr<Command> gateway_command();
 std::unique_ptr<Command> create_command();
 std::unique_ptr<Command> apply_command();
+std::unique_ptr<Command> upgrade_command();
+std::unique_ptr<Command> resize_command();
 std::unique_ptr<Command> delete_command();
 std::unique_ptr<Command> status_command();
 std::unique_ptr<Command> events_command();
 std::unique_ptr<Command> logs_command();
+std::unique_ptr<Command> faults_command();
 std::unique_ptr<Command> verify_command();
 std::unique_ptr<Command> switchover_command();
+std::unique_ptr<Command> backup_command();
 std::unique_ptr<Command> drain_command();
 std::unique_ptr<Command> recover_command();
 std::unique_ptr<Command> doctor_command();

@@ -1,6 +1,8 @@
 // `ccr host` and `ccr gateway`.
+#include "base/log.h"
 #include "base/units.h"
 #include "cli/command.h"
+#include "cli/detach.h"
 #include "cli/flags.h"
 #include "gateway/gateway.h"
 #include "host/host.h"
@@ -28,7 +30,18 @@ std::vector<Role> parse_roles(const std::vector<std::string>& names) {
   return roles;
 }
 
-class HostCommand : public ClusterCommand {
+class DaemonCommand : public ClusterCommand {
+  virtual Result<> serve(const Cluster& cluster) = 0;
+
+  Result<> run_on(const Cluster& cluster) final {
+    CCR_TRY(queue_log());
+    Result<> served = serve(cluster);
+    drain_log(1s);
+    return served || served.error().code != ECANCELED ? served : Result<>();
+  }
+};
+
+class HostCommand : public DaemonCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
     CLI::App* app = add_command(
@@ -64,7 +77,7 @@ class HostCommand : public ClusterCommand {
     return {};
   }
 
-  Result<> run_on(const Cluster& cluster) override {
+  Result<> serve(const Cluster& cluster) override {
     options_.roles = parse_roles(roles_);
     options_.move_back = !stay_;
     return host::run(options_, *cluster.directory, cluster.security, cluster.stop);
@@ -75,25 +88,37 @@ class HostCommand : public ClusterCommand {
   bool stay_ = false;
 };
 
-class GatewayCommand : public ClusterCommand {
+class GatewayCommand : public DaemonCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
     CLI::App* app = add_command(parent, "gateway", "Run a gateway, which holds clients' connections",
-                                "  ccr gateway --name g1 --bind 10.0.1.1 --metrics 10.0.0.21:9401");
+                                "  ccr gateway --name g1 --bind 10.0.1.1 --metrics 10.0.0.21:9401\n"
+                                "  ccr gateway --config /etc/ccr/ccr.toml --take-over");
     required(add_name(*app, "--name", options_.name, "Unique in the cluster"));
     required(
         app->add_option("--bind", options_.bind, "Where it serves every workload's port")->type_name("ADDR"));
     app->add_option("--rack", options_.rack, "Serve only the workloads that were created in this rack");
     add_address(*app, "--metrics", options_.metrics_address, "Serve Prometheus metrics and a health check");
+    app->add_flag("--take-over", options_.take_over,
+                  "Take the connections of the running gateway of this name, which then exits");
+    app->add_flag("--detach", detach_, "Return once it serves, and leave it running");
     return app;
   }
 
+  Result<> prepare() override {
+    if (detach_) parent_ = CCR_TRY(detach());
+    options_.on_started = [this] { report_ready(std::move(parent_)); };
+    return {};
+  }
+
  private:
-  Result<> run_on(const Cluster& cluster) override {
+  Result<> serve(const Cluster& cluster) override {
     return gateway::run(options_, *cluster.directory, cluster.security, cluster.stop);
   }
 
   gateway::Options options_;
+  bool detach_ = false;
+  Fd parent_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/sysinfo.h>
 #include <sys/utsname.h>
 
@@ -10,11 +11,13 @@
 #include "base/hash.h"
 #include "base/units.h"
 #include "channel/program.h"
+#include "cli/chooser.h"
 #include "cli/command.h"
+#include "cli/etcd_checks.h"
 #include "cli/flags.h"
+#include "cli/jobs.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
-#include "directory/etcd.h"
 
 namespace ccr::cli {
 namespace {
@@ -22,23 +25,8 @@ namespace {
 constexpr uint64_t kEnoughMemory = 2 * kGiB;
 constexpr rlim_t kEnoughOpenFiles = 65536;
 constexpr Duration kSlowSync = 3ms;
-constexpr Duration kSlowEtcd = 50ms;
 constexpr size_t kSyncProbes = 50;
-
-struct Finding {
-  enum class Level : uint8_t { kGood, kWarning, kFailure };
-  Level level;
-  std::string text;
-  std::string fix;
-};
-
-Finding good(std::string text) { return {Finding::Level::kGood, std::move(text)}; }
-Finding warning(std::string text, std::string fix) {
-  return {Finding::Level::kWarning, std::move(text), std::move(fix)};
-}
-Finding failure(std::string text, std::string fix) {
-  return {Finding::Level::kFailure, std::move(text), std::move(fix)};
-}
+constexpr size_t kLookupsAtOnce = 4;
 
 Finding check_kernel() {
   utsname system{};
@@ -113,6 +101,10 @@ Result<Duration> median_sync_time(const Path& folder) {
 Finding check_disk(const Path& folder) {
   const Result<Duration> time = median_sync_time(folder);
   if (!time) return failure(time.error().message, "give --data a writable folder on the host's local disk");
+  if (struct statvfs mount{}; ::statvfs(folder.c_str(), &mount) == 0 && (mount.f_flag & ST_NOEXEC) != 0) {
+    return failure(folder.string() + " is mounted noexec, and a host runs guests from its data folder",
+                   "mount it with exec, or give the host another --data");
+  }
   std::error_code ignored;
   const std::filesystem::space_info space = std::filesystem::space(folder, ignored);
   const std::string text = fmt::format("{} syncs in {}, and has {} free", folder.string(),
@@ -134,37 +126,6 @@ Finding check_secret(const Path& file) {
                  "chmod 600 " + file.string());
 }
 
-// etcd does not publish its timeouts, but it lengthens a lease to 1.5 election timeouts.
-Result<std::chrono::seconds> shortest_lease(directory::Etcd& etcd) {
-  const Json lease = CCR_TRY(etcd.call("lease/grant", {{"TTL", "1"}}));
-  return std::chrono::seconds(directory::txn::integer(lease, "TTL"));
-}
-
-Finding check_etcd_member(directory::Config config, const std::string& endpoint) {
-  config.endpoints = {endpoint};
-  const Result<std::unique_ptr<directory::Etcd>> etcd = directory::Etcd::open(config);
-  if (!etcd) return failure(etcd.error().message, "correct --etcd and its certificates");
-  const Time start = Clock::now();
-  const Result<std::chrono::seconds> lease = shortest_lease(**etcd);
-  const Duration took = Clock::now() - start;
-  if (!lease && lease.error().code == ENOSPC) {
-    return failure(endpoint + " is out of space, so nothing can fail over",
-                   "etcdctl compact, defrag and alarm disarm; start etcd with --auto-compaction-retention 1");
-  }
-  if (!lease)
-    return failure(lease.error().message,
-                   "start that member and a majority of the others, or correct --etcd");
-  if (*lease > 1s) {
-    return warning(
-        endpoint + " elects slowly, so a failover that meets its leader's death takes over a second",
-        "start etcd with --heartbeat-interval 20 --election-timeout 150 --pre-vote");
-  }
-  const std::string text =
-      fmt::format("{} writes in {}, and has short timeouts", endpoint, format_duration(took));
-  return took > kSlowEtcd ? warning(text, "a failover waits for one write: give etcd a local SSD")
-                          : good(text);
-}
-
 Finding check_hosts(const Cluster& cluster) {
   const auto hosts = cluster.directory->hosts();
   if (!hosts) return failure(hosts.error().message, "start etcd");
@@ -172,11 +133,40 @@ Finding check_hosts(const Cluster& cluster) {
   for (const directory::HostInfo& host : *hosts) {
     if (const auto& report = reports.at(host.address); !report) {
       return failure(host.name + " does not answer: " + report.error().message,
-                     "start it, or check its --advertise, the firewall, and that it has this secret");
+                     report.error().code == EKEYREJECTED
+                         ? "give it and this command the same secret"
+                         : "start it, or check its --advertise and the firewall");
     }
   }
-  const std::string text = fmt::format("{} running, and all answer", hosts->size());
-  return hosts->size() < 3 ? warning(text, "start more with `ccr host`: a workload needs three") : good(text);
+  const protocol::Spec smallest{.name = "a new workload", .heap_bytes = kMiB, .image_bytes = kMiB};
+  if (const auto placed = PrimaryChooser(cluster).choose(smallest); !placed) {
+    return failure(placed.error().message,
+                   "a workload needs three hosts that have its roles and room, and are not being drained");
+  }
+  return good(fmt::format("{} running; all answer, and can take a workload", hosts->size()));
+}
+
+// Reads each as its hosts do.
+std::vector<Finding> check_records(const Cluster& cluster) {
+  const Result<directory::Listing> listing = cluster.directory->list_each();
+  if (!listing) return {failure(listing.error().message, "start etcd")};
+  std::vector<Finding> findings;
+  for (const directory::UnreadableRecord& record : listing->unreadable)
+    findings.push_back(
+        failure(record.problem, record.is_newer ? "upgrade ccr here" : "ccr recover " + record.name));
+  std::vector<Result<protocol::Lookup>> lookups(listing->readable.size());
+  in_parallel(lookups.size(), kLookupsAtOnce, [&](size_t index) {
+    const protocol::Spec& spec = listing->readable[index].record.spec;
+    lookups[index] = cluster.directory->lookup(spec.name, spec.id);
+  });
+  for (const Result<protocol::Lookup>& lookup : lookups) {
+    if (lookup) continue;
+    findings.push_back(failure(lookup.error().message,
+                               lookup.error().code == 0 ? "etcdctl del that key" : "run this again"));
+  }
+  if (findings.empty())
+    findings.push_back(good(fmt::format("{} in etcd, and all can be read", lookups.size())));
+  return findings;
 }
 
 Finding check_gateways(const Cluster& cluster) {
@@ -189,6 +179,13 @@ Finding check_gateways(const Cluster& cluster) {
   const std::string text = fmt::format("{} running", gateways->size());
   return gateways->size() < 2 ? warning(text, "run two, so that clients have one to reconnect to")
                               : good(text);
+}
+
+// The checks of etcd have said what is wrong with it.
+Result<Cluster> open_cluster(const Common& common) {
+  Cluster cluster = CCR_TRY(Cluster::open(common));
+  if (!cluster.directory->gateways()) return fail("mend etcd first");
+  return cluster;
 }
 
 class DoctorCommand : public Command {
@@ -208,9 +205,9 @@ class DoctorCommand : public Command {
     show("limits", check_limits());
     show("disk", check_disk(data_));
     if (!common.secret_file.empty()) show("secret", check_secret(common.secret_file));
-    for (const std::string& endpoint : common.etcd.endpoints)
-      show("etcd", check_etcd_member(common.etcd, endpoint));
-    if (const Result<Cluster> cluster = Cluster::open(common)) {
+    for (const Finding& finding : check_etcd(common.etcd)) show("etcd", finding);
+    if (const Result<Cluster> cluster = open_cluster(common)) {
+      for (const Finding& finding : check_records(*cluster)) show("records", finding);
       show("hosts", check_hosts(*cluster));
       show("gateways", check_gateways(*cluster));
     } else {

@@ -1,7 +1,9 @@
 // `ccr drain`. A replica is replaced before it is given up, and a primary moves only while both are in sync.
 #include "cli/await.h"
 #include "cli/command.h"
+#include "cli/drain_gateway.h"
 #include "cli/flags.h"
+#include "cli/halt.h"
 #include "cli/jobs.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
@@ -24,10 +26,28 @@ std::optional<Role> role_on(const Record& record, const std::string& host) {
 
 Result<std::vector<Record>> records_on(const Cluster& cluster, const std::string& host) {
   std::vector<Record> records;
-  for (protocol::Lookup& lookup : CCR_TRY(cluster.directory->list())) {
+  directory::Listing listing = CCR_TRY(cluster.directory->list_each());
+  for (protocol::Lookup& lookup : listing.readable) {
     if (role_on(lookup.record, host)) records.push_back(std::move(lookup.record));
   }
   return records;
+}
+
+// Only the host can say whether it has a part in a workload whose record cannot be read.
+Result<> check_unreadable(const Cluster& cluster, const std::string& name) {
+  const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
+  if (listing.unreadable.empty()) return {};
+  for (const directory::HostInfo& host : CCR_TRY(cluster.directory->hosts())) {
+    if (host.name != name) continue;
+    const control::HostReport report = CCR_TRY(cluster.host(host.address).report());
+    for (const control::CopyReport& copy : report.copies) {
+      if (const auto* record = listing.find_unreadable(copy.record.spec.name))
+        return fail("the {} of {} cannot move: {}", name_of(copy.member.role), record->name,
+                    record->describe());
+    }
+  }
+  for (const directory::UnreadableRecord& record : listing.unreadable) note("warning: " + record.describe());
+  return {};
 }
 
 Result<> check_room(const std::vector<directory::HostInfo>& hosts, const Record& record, Role leaving) {
@@ -75,22 +95,25 @@ class Evacuation {
 class DrainCommand : public ClusterCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
-    CLI::App* app = add_command(parent, "drain", "Move every copy off a host, so that it can be restarted",
+    CLI::App* app = add_command(parent, "drain", "Empty a host or a gateway, so that it can be stopped",
                                 "  ccr drain a1\n  ccr drain a1 --undo");
-    required(add_name(*app, "HOST", host_, "Its name"));
-    app->add_flag("--undo", undo_, "Let it take copies again");
+    required(add_name(*app, "NAME", host_, "A host's, or else a gateway's"));
+    app->add_flag("--gateway", gateway_, "The gateway, if a host has the same name");
+    app->add_flag("--undo", undo_, "Let it take copies or connections again");
     add_number(*app, "--parallel", parallel_, 1, 256, "How many workloads move at once (4)");
     return app;
   }
 
  private:
   Result<> run_on(const Cluster& cluster) override {
+    if (gateway_) return drain_gateway(cluster, host_, undo_);
     const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
     const std::vector<Record> records = CCR_TRY(records_on(cluster, host_));
     const bool was_draining = CCR_TRY(cluster.directory->is_draining(host_));
     if (!was_draining && records.empty() &&
         std::ranges::count(hosts, host_, &directory::HostInfo::name) == 0) {
-      return fail("no host named {} is running", host_);
+      if (CCR_TRY(is_gateway(cluster, host_))) return drain_gateway(cluster, host_, undo_);
+      return fail("no host named {} is running, and no gateway", host_);
     }
     CCR_TRY(check_secret(cluster, addresses_of(hosts)));
     if (!undo_) {
@@ -115,7 +138,10 @@ class DrainCommand : public ClusterCommand {
     while (true) {
       const std::vector<Record> records = CCR_TRY(records_on(cluster, host_));
       const bool expects_more = is_being_filled(cluster);
-      if (records.empty() && !expects_more) return cluster.pause(0s);
+      if (records.empty() && !expects_more) {
+        CCR_TRY(check_unreadable(cluster, host_));
+        return cluster.pause(0s);
+      }
       CCR_TRY(run_jobs(records.size(), parallel_, cluster.stop,
                        [&](size_t index) { return evacuate(cluster, records[index]); }));
       CCR_TRY(cluster.pause(250ms));
@@ -136,6 +162,7 @@ class DrainCommand : public ClusterCommand {
   }
 
   Result<> evacuate(const Cluster& cluster, const Record& record) const {
+    if (record.is_halted_by_guest()) CCR_TRY(suspend(cluster, record.spec));
     Evacuation evacuation(cluster, host_);
     const WorkloadStatus status =
         CCR_TRY(await(cluster, record.spec, "protected away from " + host_,
@@ -148,6 +175,7 @@ class DrainCommand : public ClusterCommand {
   }
 
   std::string host_;
+  bool gateway_ = false;
   bool undo_ = false;
   size_t parallel_ = 4;
 };

@@ -24,7 +24,9 @@ Result<Blueprint> read_workload(const std::string& name, const toml::table& tabl
   protocol::Spec spec{.name = name};
   std::vector<std::string> command(1);
   CLI::App keys;
+  std::vector<std::string> files;
   declare_workload_flags(keys, spec);
+  declare_file_flag(keys, files);
   required(keys.add_option("--program", command[0])->type_name("PROGRAM"));
   for (const toml::table* source : {&table, &defaults}) {
     for (const auto& [key, value] : *source) {
@@ -38,10 +40,15 @@ Result<Blueprint> read_workload(const std::string& name, const toml::table& tabl
     CCR_TRY(check_name(name));
     if (const CLI::Option* missing = first_missing(keys))
       return fail("'{}' is missing", missing->get_single_name());
-    return maker.make(spec, command);
+    return maker.make(spec, command, files);
   }();
   if (!blueprint) return fail("{}: {}: {}", position_of(table), name, blueprint.error().message);
   return blueprint;
+}
+
+bool takes_an_upgrade(std::vector<std::string> changed) {
+  std::erase(changed, "memory");
+  return std::erase(changed, "program") + std::erase(changed, "args") > 0 && changed.empty();
 }
 
 }  // namespace
@@ -75,7 +82,8 @@ Result<std::vector<Blueprint>> read_fleet(const Path& file) {
   return fleet;
 }
 
-FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<protocol::Spec>& running) {
+FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<protocol::Spec>& running,
+                     bool upgrades) {
   std::map<std::string, protocol::Spec> unmatched;
   for (const protocol::Spec& spec : running) unmatched[spec.name] = spec;
   FleetPlan plan;
@@ -85,6 +93,8 @@ FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<pro
       plan.missing.push_back(blueprint);
     } else if (const auto changed = differences(match.mapped(), blueprint.spec); changed.empty()) {
       ++plan.unchanged;
+    } else if (upgrades && takes_an_upgrade(changed)) {
+      plan.outdated.push_back(blueprint);
     } else {
       plan.conflicts.push_back(
           fmt::format("{} differs from the file in: {}", match.key(), fmt::join(changed, ", ")));

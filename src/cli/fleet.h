@@ -10,11 +10,15 @@ Result<std::vector<Blueprint>> read_fleet(const Path& file);
 
 struct FleetPlan {
   std::vector<Blueprint> missing;
+  std::vector<Blueprint> outdated;
   std::vector<protocol::Spec> unlisted;  // running, but not in the file
   std::vector<std::string> conflicts;    // one line for each that runs with other settings
   size_t unchanged = 0;
 };
 
-FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<protocol::Spec>& running);
+// With `upgrades`, one that differs in its program or arguments, and at most in its memory besides, is
+// outdated.
+FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<protocol::Spec>& running,
+                     bool upgrades = false);
 
 }  // namespace ccr::cli

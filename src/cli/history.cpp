@@ -40,6 +40,35 @@ class EventsCommand : public ClusterCommand {
   bool json_ = false;
 };
 
+// A new primary has most of its predecessor's log, at the same offsets, and that is not shown twice.
+class Shown {
+ public:
+  // Returns the part that is new.
+  std::string_view add(const control::LogText& log) {
+    std::string_view text = log.text;
+    const uint64_t start = log.next_offset - std::min<uint64_t>(log.next_offset, text.size());
+    if (start < begin_ || start > begin_ + text_.size()) *this = Shown(start);
+    const std::string_view known = std::string_view(text_).substr(start - begin_);
+    const size_t same = std::ranges::mismatch(text, known).in1 - text.begin();
+    if (same == text.size()) return {};
+    const size_t line = text.substr(0, same).rfind('\n') + 1;
+    text.remove_prefix(same < known.size() ? line : same);
+    text_.replace(start - begin_, std::string::npos, log.text);
+    const size_t surplus = text_.size() - std::min<size_t>(text_.size(), kRemembered);
+    text_.erase(0, surplus);
+    begin_ += surplus;
+    return text;
+  }
+
+  explicit Shown(uint64_t begin = 0) : begin_(begin) {}
+
+ private:
+  static constexpr size_t kRemembered = 2 * kMiB;  // more than a host keeps
+
+  uint64_t begin_;
+  std::string text_;
+};
+
 class LogsCommand : public ClusterCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
@@ -76,13 +105,14 @@ class LogsCommand : public ClusterCommand {
   Result<> print_new(const Cluster& cluster) {
     const protocol::Record record = CCR_TRY(cluster.find(name_));
     const protocol::Member member = CCR_TRY(source(cluster, record));
-    uint64_t& offset = offsets_[{record.spec.id, member.host}];
+    if (std::exchange(workload_, record.spec.id) != record.spec.id) shown_ = Shown();
+    if (std::exchange(source_, member.id) != member.id) offset_ = 0;
     while (!output_closed()) {
-      const Result<control::LogText> log = cluster.host(member.address).logs(record.spec.id, offset);
+      const Result<control::LogText> log = cluster.host(member.address).logs(record.spec.id, offset_);
       if (!log) return fail("cannot read the log of {} on {}: {}", name_, member.host, log.error().message);
-      offset = log->next_offset;
+      offset_ = log->next_offset;
       if (log->text.empty()) break;
-      print(log->text);
+      print(shown_.add(*log));
     }
     return {};
   }
@@ -90,7 +120,10 @@ class LogsCommand : public ClusterCommand {
   std::string name_;
   std::string host_;
   bool follow_ = false;
-  std::map<std::pair<protocol::WorkloadId, std::string>, uint64_t> offsets_;  // on each host
+  protocol::WorkloadId workload_ = 0;
+  protocol::CopyId source_ = 0;
+  uint64_t offset_ = 0;
+  Shown shown_;
 };
 
 }  // namespace

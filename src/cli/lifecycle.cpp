@@ -1,6 +1,7 @@
 #include "cli/lifecycle.h"
 
 #include <algorithm>
+#include <sstream>
 
 #include "base/hash.h"
 #include "base/units.h"
@@ -35,23 +36,34 @@ bool has_filled_up(const Cluster& cluster, const Spec& spec, const HostInfo& hos
   return report && !hosts_with_room({report->host}, spec, Role::kPrimary, {});
 }
 
-Result<> admit_primary(const Cluster& cluster, const Spec& spec, ByteView program, const HostInfo& host) {
+Result<> admit_primary(const Cluster& cluster, const Spec& spec, const Blueprint& blueprint,
+                       const HostInfo& host) {
   const Ticker ticker(spec.name + ": starting on " + host.name);
   const protocol::Member member{random_id(), Role::kPrimary, host.name, host.address};
-  const Result<> admitted = cluster.host(host.address).admit({spec, member}, program);
+  const control::Admission admission{.spec = spec, .member = member, .files_hash = blueprint.files_hash()};
+  const ByteView program = blueprint.program.view();
+  const Result<> admitted =
+      blueprint.admit ? blueprint.admit(cluster, admission, program)
+                      : cluster.host(host.address).admit(admission, program, blueprint.files.view());
   if (cluster.stop.stop_requested()) return fail("interrupted");
   if (admitted) return {};
-  return fail("cannot start {} on {}: {}", spec.name, host.name, admitted.error().message);
+  std::istringstream lines(admitted.error().message);  // the guest's output follows the reason
+  std::string reason;
+  std::getline(lines, reason);
+  for (std::string line; std::getline(lines, line);) note(fmt::format("{}: guest: {}", spec.name, line));
+  return tl::unexpected(
+      Error{fmt::format("cannot start {} on {}: {}", spec.name, host.name, reason), admitted.error().code});
 }
 
-// Moves on only from a host that is full: a guest that fails to start would fail anywhere.
-Result<Spec> start_primary(const Cluster& cluster, const Spec& spec, ByteView program,
+// Moves on only from a host that is full or short of something: a guest that fails to start would fail
+// anywhere.
+Result<Spec> start_primary(const Cluster& cluster, const Spec& spec, const Blueprint& blueprint,
                            const std::vector<HostInfo>& candidates) {
   Result<Spec> outcome;
   for (const HostInfo& host : candidates) {
     Spec placed = placed_on(spec, host);
-    outcome = admit_primary(cluster, placed, program, host).map([&] { return std::move(placed); });
-    if (outcome || !has_filled_up(cluster, spec, host)) break;
+    outcome = admit_primary(cluster, placed, blueprint, host).map([&] { return std::move(placed); });
+    if (outcome || (outcome.error().code != EAGAIN && !has_filled_up(cluster, spec, host))) break;
   }
   return outcome;
 }
@@ -117,9 +129,9 @@ Result<WorkloadStatus> await_replicas(const Cluster& cluster, const Spec& spec) 
   });
 }
 
-Result<> bring_up(const Cluster& cluster, const Spec& spec, ByteView program,
+Result<> bring_up(const Cluster& cluster, const Spec& spec, const Blueprint& blueprint,
                   const std::vector<HostInfo>& candidates) {
-  const Spec placed = CCR_TRY(start_primary(cluster, spec, program, candidates));
+  const Spec placed = CCR_TRY(start_primary(cluster, spec, blueprint, candidates));
   CCR_TRY(await_gateways(cluster, placed, true));
   const WorkloadStatus status = CCR_TRY(await_replicas(cluster, spec));
   CCR_TRY(check_named_hosts(status));
@@ -138,14 +150,29 @@ void await_release(const Cluster& cluster, const Spec& spec, const std::string& 
   }
 }
 
-Result<> erase(const Cluster& cluster, const Spec& spec) {
-  const protocol::Lookup last = CCR_TRY(cluster.directory->lookup(spec.name, spec.id));
-  CCR_TRY(cluster.directory->remove(spec));
-  const std::set<std::string> holders = addresses_in(last.record);
+// `last` is the record that was removed.
+Result<> await_removal(const Cluster& cluster, const Spec& spec, const protocol::Record& last) {
+  const std::set<std::string> holders = addresses_in(last);
   const std::vector<std::string> addresses(holders.begin(), holders.end());
   in_parallel(addresses.size(), addresses.size(),
               [&](size_t index) { await_release(cluster, spec, addresses[index]); });
   return await_gateways(cluster, spec, false);
+}
+
+// Clients are served before a workload is protected, and what they were told must outlast a failed create.
+// A first disk, or a successor to a withdrawn primary, takes a swap, so the record must not change meanwhile.
+Result<> undo_create(const Cluster& cluster, const Spec& spec) {
+  while (true) {
+    const protocol::Lookup last = CCR_TRY(cluster.directory->lookup(spec.name, spec.id));
+    std::optional<int64_t> revision;
+    if (last.state == protocol::Lookup::State::kFound) {
+      Result<> withdrawn = cluster.host(last.record.primary.address).withdraw(spec.id);
+      if (!withdrawn && (last.record.replica(Role::kWitness) != nullptr || last.record.bridge))
+        return withdrawn;
+      revision = last.revision;
+    }
+    if (CCR_TRY(cluster.directory->remove(spec, revision))) return await_removal(cluster, spec, last.record);
+  }
 }
 
 }  // namespace
@@ -156,20 +183,22 @@ Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, Pri
   CCR_TRY(check_unused(cluster, spec));
   const std::vector<HostInfo> candidates = CCR_TRY(chooser.choose(spec));
   CCR_TRY(check_secret(cluster, addresses_of(candidates)));
-  Result<> created = bring_up(cluster, spec, blueprint.program.view(), candidates);
+  Result<> created = bring_up(cluster, spec, blueprint, candidates);
   if (created) {
     cluster.log_event(spec.name,
                       fmt::format("created, with {} on port {}", format_size(spec.heap_bytes), spec.port));
     return {};
   }
-  const Result<> undone = erase(cluster.uninterruptible(), spec);
+  const Result<> undone = undo_create(cluster.uninterruptible(), spec);
   if (undone) return created;
-  return fail("{}; run `ccr delete {}`, since cleaning up failed too: {}", created.error().message, spec.name,
+  return fail("{}; {} stays until `ccr delete {} --yes`: {}", created.error().message, spec.name, spec.name,
               undone.error().message);
 }
 
 Result<> delete_workload(const Cluster& cluster, const Spec& spec) {
-  CCR_TRY(erase(cluster, spec));
+  const protocol::Lookup last = CCR_TRY(cluster.directory->lookup(spec.name, spec.id));
+  CCR_TRY(cluster.directory->remove(spec));
+  CCR_TRY(await_removal(cluster, spec, last.record));
   cluster.log_event(spec.name, "deleted");
   say("{} is deleted", spec.name);
   return {};

@@ -1,19 +1,22 @@
-// The ccr command. It exits with 0, with 1 after a failure, or with 2 if it was called wrongly.
+// The ccr command. It exits with 0, with 1 after a failure, with 2 if it was called wrongly, or with 3 if
+// an upgrade was made and has left its workload unprotected.
+#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <csignal>
-#include <thread>
 
+#include "base/heap.h"
+#include "base/thread.h"
 #include "cli/command_line.h"
 #include "cli/terminal.h"
-#include "host/heap.h"
+#include "cli/upgrade.h"
 
 namespace ccr::cli {
 namespace {
 
 // Signals stay blocked in every thread, so none interrupts a system call: a command ends by its own steps.
-std::stop_token stop_on_signal() {
+Result<std::stop_token> stop_on_signal() {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGINT);
@@ -24,12 +27,12 @@ std::stop_token stop_on_signal() {
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
 
-  const std::stop_source source;
-  std::thread([source, signals] {
+  static const std::stop_source source;
+  CCR_TRY(start_detached_thread([signals] {
     int received = 0;
     ::sigwait(&signals, &received);
     source.request_stop();
-  }).detach();
+  }));
   return source.get_token();
 }
 
@@ -47,9 +50,10 @@ int report(const Error& error, int exit_code) {
 
 int run(std::vector<std::string> arguments) {
   std::vector<std::unique_ptr<Command>> commands;
-  for (const auto make : {up_command, host_command, gateway_command, create_command, apply_command,
-                          delete_command, status_command, events_command, logs_command, verify_command,
-                          switchover_command, drain_command, recover_command, doctor_command}) {
+  for (const auto make :
+       {up_command, host_command, gateway_command, create_command, apply_command, upgrade_command,
+        resize_command, delete_command, status_command, events_command, logs_command, faults_command,
+        verify_command, switchover_command, backup_command, drain_command, recover_command, doctor_command}) {
     commands.push_back(make());
   }
   Common common;
@@ -57,11 +61,17 @@ int run(std::vector<std::string> arguments) {
   if (!command) return report(command.error(), 2);
   if (*command == nullptr) return 0;
 
+  if (const Result<> prepared = (*command)->prepare(); !prepared) return report(prepared.error(), 1);
   raise_open_file_limit();
-  host::limit_free_heap();
-  spdlog::default_logger();  // made before any thread, since TSan cannot see the library guard its first use
-  common.stop = stop_on_signal();
-  if (const Result<> done = (*command)->run(common); !done) return report(done.error(), 1);
+  limit_free_heap();
+  // A warning must not spoil a command's JSON. This also makes the logger before any thread, since TSan
+  // cannot see the library guard its first use.
+  spdlog::default_logger()->sinks() = {std::make_shared<spdlog::sinks::stderr_sink_mt>()};
+  const Result<std::stop_token> stop = stop_on_signal();
+  if (!stop) return report(stop.error(), 1);
+  common.stop = *stop;
+  if (const Result<> done = (*command)->run(common); !done)
+    return report(done.error(), done.error().code == kChangedButUnprotected ? 3 : 1);
   return (*command)->exit_code();
 }
 

@@ -1,6 +1,7 @@
 #include "cli/recovery.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "protocol/handback.h"
@@ -18,10 +19,12 @@ using protocol::Role;
 constexpr uint64_t kSafeMargin = 2;
 constexpr uint64_t kForcedMargin = 100;
 
+// The most advanced, if a data folder was copied.
 const CopyReport* find_copy(const Evidence& evidence, protocol::CopyId id) {
-  const auto found =
-      std::ranges::find(evidence.copies, id, [](const CopyReport& copy) { return copy.member.id; });
-  return found == evidence.copies.end() ? nullptr : &*found;
+  const auto found = std::ranges::max_element(evidence.copies, {}, [&](const CopyReport& copy) {
+    return std::tuple(copy.member.id == id, copy.term, copy.index);
+  });
+  return found == evidence.copies.end() || found->member.id != id ? nullptr : &*found;
 }
 
 // The stored one, unless a copy has seen a later one.
@@ -91,22 +94,77 @@ Result<std::vector<Member>> safe_replicas(const Evidence& evidence, const Record
   return replicas;
 }
 
+// What a forced recovery can go on from: a whole copy, and any bridge that takes it further.
+struct Source {
+  const CopyReport* copy = nullptr;
+  const CopyReport* bridge = nullptr;
+
+  const CopyReport& end() const { return bridge != nullptr ? *bridge : *copy; }
+};
+
+// The handback checks that the two share a history. A witness's later term speaks against that, unless it
+// came of a handback, or of a restore that was refused.
+bool can_extend(const Record& record, const CopyReport& bridge, const CopyReport& copy) {
+  if (!bridge.follows || is_spoilt(bridge) || copy.member.role != Role::kWitness) return false;
+  if (copy.index < *bridge.follows || (copy.spec && bridge.spec && copy.spec != bridge.spec)) return false;
+  if (copy.member.id == record.distrusted) return copy.index <= bridge.index;  // a restore adds an entry
+  const bool is_lapsed = record.bridge && record.bridge->witness.id == copy.member.id;
+  return copy.index < bridge.index && (is_lapsed || copy.term <= bridge.term);
+}
+
+// Every bridge counts: a mirror is named only once its original fails, and a handback unnames even a stale
+// one.
+std::vector<Source> find_sources(const Evidence& evidence, const Record& record) {
+  const CopyReport* named = usable_bridge(evidence, record);
+  std::vector<Source> sources;
+  for (const CopyReport& copy : evidence.copies) {
+    if (!copy.complete) continue;
+    const size_t before = sources.size();
+    for (const CopyReport& bridge : evidence.copies) {
+      const bool is_recorded = &bridge == named && copy.member.id == record.bridge->witness.id;
+      if (is_recorded || can_extend(record, bridge, copy)) sources.push_back({&copy, &bridge});
+    }
+    if (sources.size() == before) sources.push_back({&copy});
+  }
+  return sources;
+}
+
 // A later term has all that an earlier one released, while a longer log in an earlier term may not.
-Result<Member> most_advanced_copy(const Evidence& evidence, const Record& record) {
-  const CopyReport* bridge = usable_bridge(evidence, record);
-  const auto advance = [&](const CopyReport& copy) {
-    const bool is_whole =
-        &copy == bridge ||
-        (copy.complete && (bridge == nullptr || copy.member.id != record.bridge->witness.id));
-    return std::tuple(is_whole, copy.record.generation, copy.term, copy.index,
-                      copy.member.role != Role::kWitness);
+Result<Source> most_advanced_source(const Evidence& evidence, const Record& record) {
+  const std::vector<Source> sources = find_sources(evidence, record);
+  if (sources.empty()) return fail("no running host has a whole copy");
+  // A stale folder has led to a halt, and its original or its mirror is here.
+  const auto is_wronged = [&](const Source& source) {
+    return source.copy->member.id == record.distrusted &&
+           std::ranges::all_of(sources, [&](const Source& other) {
+             return other.copy == source.copy || other.end().index < source.end().index;
+           });
   };
-  const auto best = std::ranges::max_element(evidence.copies, {}, advance);
-  if (best == evidence.copies.end() || !std::get<0>(advance(*best)))
-    return fail("no running host has a whole copy");
-  Member member = best->member;
-  if (member.role == Role::kPrimary) member.role = Role::kStandby;  // once the new record has deposed it
-  return member;
+  return std::ranges::max(sources, {}, [&](const Source& source) {
+    const CopyReport& end = source.end();
+    return std::tuple(end.record.generation, is_wronged(source), end.term, end.index,
+                      end.member.role != Role::kWitness, source.copy->index);
+  });
+}
+
+// The copies that may be deleted once `best` goes on. A bridge and its witness are of use only together, so
+// neither counts without the other.
+std::vector<protocol::CopyId> find_outdone(const Evidence& evidence, const Record& record,
+                                           const Source& best) {
+  std::set<protocol::CopyId> ids;
+  const auto add = [&](const CopyReport& copy) {
+    if (copy.record.generation == record.generation) ids.insert(copy.member.id);
+  };
+  for (const Source& source : find_sources(evidence, record)) {
+    const bool is_lapsed = record.bridge && record.bridge->witness.id == source.copy->member.id;
+    if (source.bridge != nullptr) add(*source.bridge);
+    if (source.bridge != nullptr || !is_lapsed) add(*source.copy);
+  }
+  for (const CopyReport& bridge : evidence.copies) {
+    const bool is_behind = bridge.term <= best.end().term && bridge.index <= best.end().index;
+    if (bridge.follows && is_behind && !is_spoilt(bridge)) add(bridge);
+  }
+  return {ids.begin(), ids.end()};
 }
 
 Record successor(const Evidence& evidence, Record record, std::vector<Member> replicas, uint64_t margin) {
@@ -124,9 +182,10 @@ Record successor(const Evidence& evidence, Record record, std::vector<Member> re
   record.replicas = std::move(replicas);
   record.settled = false;
   record.halted.clear();
+  record.crash.suspended = false;
   if (!record.bridge) return record;
   for (Member* member : {&record.bridge->log, &record.bridge->witness}) {
-    if (const CopyReport* copy = find_copy(evidence, member->id)) member->address = copy->member.address;
+    if (const CopyReport* copy = find_copy(evidence, member->id)) *member = copy->member;
   }
   return record;
 }
@@ -143,20 +202,25 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force) {
   const Result<std::vector<Member>> replicas = safe_replicas(evidence, newest, is_stored);
   if (replicas) return Recovery{Recovery::Kind::kSafe, successor(evidence, newest, *replicas, kSafeMargin)};
 
-  const Member source = CCR_TRY(most_advanced_copy(evidence, newest));
+  const Source source = CCR_TRY(most_advanced_source(evidence, newest));
   const std::string& doubt = replicas.error().message;
   if (!force) {
     return fail("{}; if that cannot be mended, --force goes on from the copy on {}, which may lose replies",
-                doubt, source.host);
+                doubt, source.end().member.host);
   }
-  Record record = successor(evidence, newest, {source}, kForcedMargin);
-  if (record.bridge && record.bridge->log.id == source.id) {
+  Member member = source.copy->member;
+  if (member.role == Role::kPrimary) member.role = Role::kStandby;  // once the new record has deposed it
+  Record record = successor(evidence, newest, {member}, kForcedMargin);
+  record.spec = source.copy->spec.value_or(record.spec);  // it may be from before an upgrade
+  record.bridge.reset();
+  if (source.bridge != nullptr) {
     record.replicas.clear();
-  } else {
-    record.bridge.reset();
+    record.bridge = {source.bridge->member, member};
   }
+  record.outdone = find_outdone(evidence, newest, source);
   ++record.generation;
   record.distrusted = 0;
+  record.dispute = {};
   record.replies_lost = false;
   return Recovery{Recovery::Kind::kForced, std::move(record), doubt};
 }

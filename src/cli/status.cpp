@@ -26,7 +26,9 @@ std::map<std::string, directory::HostInfo> known_hosts(const std::vector<directo
 
 HostStatus host_status(const directory::HostInfo& listed, const Result<control::HostReport>& report) {
   if (!report) return {listed, report.error().message};
-  return {with_report(listed, *report)};
+  HostStatus status{with_report(listed, *report)};
+  for (const control::UnusableCopy& copy : report->unusable) status.unusable.push_back(copy.describe());
+  return status;
 }
 
 // Asks those hosts, and in the time that is left the replicas of workloads that are down, which may know why.
@@ -53,7 +55,8 @@ class StatusCommand : public ClusterCommand {
     app->add_flag("--json", json_, "Print JSON");
     app->add_flag("--hosts", hosts_, "Show hosts, their links and the gateways");
     app->add_flag("--watch", watch_, "Repeat every second");
-    app->add_flag("--check", check_, "Exit with 1 if any is unprotected, 2 if holding or down, 3 if unknown");
+    app->add_flag("--check", check_,
+                  "Exit with 1 if any is unprotected or slow, 2 if holding or down, 3 if unknown");
     return app;
   }
 
@@ -81,35 +84,35 @@ class StatusCommand : public ClusterCommand {
     } while (!output_closed() && cluster.pause(kWatchInterval));
   }
 
-  Result<std::vector<protocol::Record>> chosen_records(const Cluster& cluster) const {
-    std::vector<protocol::Record> records;
-    if (!name_.empty()) {
-      if (const auto found = CCR_TRY(cluster.directory->find(name_))) records.push_back(found->record);
-      return records;
-    }
-    for (protocol::Lookup& lookup : CCR_TRY(cluster.directory->list()))
-      records.push_back(std::move(lookup.record));
-    return records;
+  Result<directory::Listing> chosen_records(const Cluster& cluster) const {
+    if (name_.empty()) return cluster.directory->list_each();
+    directory::Listing listing;
+    if (const auto found = CCR_TRY(cluster.directory->find(name_))) listing.readable.push_back(*found);
+    return listing;
   }
 
   Result<std::string> look(const Cluster& cluster) {
     code_ = kUnknown;
-    const std::vector<protocol::Record> records = CCR_TRY(chosen_records(cluster));
+    const directory::Listing listing = CCR_TRY(chosen_records(cluster));
+    std::vector<protocol::Record> records(listing.readable.size());
+    std::ranges::transform(listing.readable, records.begin(), &protocol::Lookup::record);
     const bool seeks_lost = name_.empty() || records.empty();
-    std::vector<directory::HostInfo> registered;
-    if (hosts_ || seeks_lost) registered = CCR_TRY(cluster.directory->hosts());
+    const std::vector<directory::HostInfo> registered = CCR_TRY(cluster.directory->hosts());
     std::map<std::string, directory::HostInfo> listed;
     if (hosts_) listed = known_hosts(registered, records);
 
     std::set<std::string> addresses;
     if (seeks_lost) addresses = hosts_with_unrecorded_copies(registered, records);
+    for (const directory::HostInfo& host : registered) {
+      if (host.unusable > 0) addresses.insert(host.address);
+    }
     for (const protocol::Record& record : records) addresses.insert(record.primary.address);
     for (const auto& [name, host] : listed) addresses.insert(host.address);
     const Reports reports = ask_about(cluster, records, addresses);
     if (cluster.stop.stop_requested()) return fail("interrupted");
 
     std::vector<WorkloadStatus> workloads;
-    if (seeks_lost) workloads = CCR_TRY(lost_workloads(cluster, records, reports, name_));
+    if (seeks_lost) workloads = CCR_TRY(lost_workloads(cluster, listing, reports, name_));
     if (!name_.empty() && records.empty() && workloads.empty())
       return fail("there is no workload named {}", name_);
     for (const protocol::Record& record : records) workloads.push_back(assess(record, reports));

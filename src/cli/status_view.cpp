@@ -12,11 +12,30 @@ namespace {
 using control::PrimaryReport;
 using control::State;
 
+constexpr double kNearlyFull = 0.8;  // as in the alert rules
+
 Json name_or_null(const std::string& host) { return host.empty() ? Json() : Json(host); }
 std::string or_dash(const std::string& text) { return text.empty() ? "-" : text; }
 
 std::string format_seconds(double seconds) {
   return format_duration(Duration(static_cast<int64_t>(std::clamp(seconds, 0.0, 1e9) * 1e9)));
+}
+
+std::string format_micros(uint64_t micros) {
+  return micros > 0 ? format_duration(std::chrono::microseconds(micros)) : "-";
+}
+
+std::string describe_waits(const PrimaryReport& report) {
+  const control::WaitReport& waits = report.waits;
+  return fmt::format(
+      "oldest input {}; unread for {}; p99 of the guest {}, of the replicas {}; longest callback {}",
+      format_micros(waits.oldest_us), format_micros(waits.unread_us), format_micros(waits.guest.p99_us),
+      format_micros(waits.replicas.p99_us), format_micros(report.longest_callback_us));
+}
+
+double heap_share(const WorkloadStatus& status) {
+  return static_cast<double>(status.report.heap_used_bytes) /
+         static_cast<double>(std::max<uint64_t>(status.record.spec.heap_bytes, 1));
 }
 
 Row workload_row(const WorkloadStatus& status) {
@@ -31,10 +50,13 @@ Row workload_row(const WorkloadStatus& status) {
   const bool sends = report.wire_bytes_per_second > 0 && report.dirty_bytes_per_second > 0;
   row.insert(
       row.end(),
-      {report.hold_p99_us > 0 ? format_duration(std::chrono::microseconds(report.hold_p99_us)) : "-",
+      {format_micros(report.waits.reply.p99_us), format_micros(report.hold_p99_us),
+       fmt::format("{:.0f}%", 100 * report.guest_busy_share),
        report.epochs_per_second > 0 ? format_seconds(1 / report.epochs_per_second) : "-",
        format_byte_rate(report.dirty_bytes_per_second), format_bit_rate(report.wire_bytes_per_second),
-       sends ? fmt::format("{:.1f}x", report.dirty_bytes_per_second / report.wire_bytes_per_second) : "-"});
+       sends ? fmt::format("{:.1f}x", report.dirty_bytes_per_second / report.wire_bytes_per_second) : "-",
+       fmt::format("{:.0f}", report.faults_per_second),
+       report.heap_used_bytes > 0 ? fmt::format("{:.0f}%", 100 * heap_share(status)) : "-"});
   return row;
 }
 
@@ -43,9 +65,22 @@ std::vector<std::string> remarks(const WorkloadStatus& status, double unix_now) 
   const protocol::CrashNote& crash = status.record.crash;
   std::vector<std::string> lines;
   if (!report.reason.empty()) lines.push_back(report.reason);
+  for (const std::string& line : status.unusable) lines.push_back("kept, but unusable: " + line);
+  for (const control::LongWait& wait : report.waits.long_waits) {
+    lines.push_back(fmt::format("input has waited {} for the {}: {}", format_micros(wait.longest_us),
+                                wait.stage, wait.cause));
+  }
+  if (!report.waits.long_waits.empty()) lines.push_back(describe_waits(report));
   if (report.resync) lines.push_back(describe_resync(*report.resync));
   if (!report.throttled.empty()) lines.push_back("throttled: " + report.throttled);
   if (status.is_releasing() && report.gateways == 0) lines.emplace_back("no gateway is connected");
+  if (heap_share(status) > kNearlyFull) {
+    lines.push_back(fmt::format("the heap is nearly full, with {} of {} in use: see `ccr resize`",
+                                format_size(report.heap_used_bytes),
+                                format_size(status.record.spec.heap_bytes)));
+  }
+  if (report.failed_allocations > 0)
+    lines.push_back(fmt::format("allocations that found no room: {}", report.failed_allocations));
   if (crash.count > 0) lines.push_back(fmt::format("guest crash {}: {}", crash.count, crash.reason));
   if (const auto& failover = report.last_failover) {
     lines.push_back(fmt::format("last failover {} ago: {}",
@@ -106,7 +141,7 @@ std::string gateways_text(const std::vector<directory::GatewayInfo>& gateways) {
 
 Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
   Json list = Json::array();
-  for (const auto& [record, report, epoch] : workloads) {
+  for (const auto& [record, report, epoch, unusable] : workloads) {
     Json entry = report;
     entry.update({{"name", record.spec.name},
                   {"port", record.spec.port},
@@ -116,6 +151,7 @@ Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
                   {"primary", name_or_null(record.primary.host)},
                   {"standby", name_or_null(report.standby)},
                   {"witness", name_or_null(report.witness)},
+                  {"unusable", unusable},
                   {"crash", nullptr}});
     if (record.crash.count > 0)
       entry["crash"] = {{"count", record.crash.count}, {"reason", record.crash.reason}};
@@ -127,10 +163,11 @@ Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
 std::string workloads_text(std::vector<WorkloadStatus> workloads, double unix_now) {
   if (workloads.empty()) return "No workloads. `ccr create` starts one.\n";
   std::ranges::sort(workloads, {}, [](const WorkloadStatus& status) {
-    return std::tuple(status.report.state, status.report.throttled.empty(), status.record.spec.name);
+    return std::tuple(status.report.state, status.report.waits.long_waits.empty(),
+                      status.report.throttled.empty(), status.record.spec.name);
   });
-  std::vector<Row> rows{{"NAME", "STATE", "PORT", "PRIMARY", "STANDBY", "WITNESS", "HOLD-P99", "EPOCH",
-                         "DIRTY", "LINK", "RATIO"}};
+  std::vector<Row> rows{{"NAME", "STATE", "PORT", "PRIMARY", "STANDBY", "WITNESS", "REPLY-P99", "HOLD-P99",
+                         "BUSY", "EPOCH", "DIRTY", "LINK", "RATIO", "FAULTS/S", "HEAP"}};
   std::vector<std::vector<std::string>> all_remarks;
   for (const WorkloadStatus& status : workloads) {
     rows.push_back(workload_row(status));
@@ -144,6 +181,7 @@ Json hosts_json(const std::vector<HostStatus>& hosts) {
   for (const HostStatus& host : hosts) {
     list.push_back(host.info);
     list.back()["problem"] = host.problem;
+    list.back()["unusable"] = host.unusable;
   }
   return list;
 }
@@ -159,6 +197,7 @@ std::string hosts_text(std::vector<HostStatus> hosts, const std::vector<director
   for (const HostStatus& host : hosts) {
     rows.push_back(host_row(host));
     problems.emplace_back(host.problem.empty() ? 0 : 1, host.problem);
+    for (const std::string& line : host.unusable) problems.back().push_back("kept, but unusable: " + line);
   }
   return table(rows, problems) + "\n" + gateways_text(gateways);
 }
@@ -166,7 +205,8 @@ std::string hosts_text(std::vector<HostStatus> hosts, const std::vector<director
 int monitoring_code(const std::vector<WorkloadStatus>& workloads) {
   int code = 0;
   for (const WorkloadStatus& status : workloads) {
-    code = std::max(code, status.is(State::kProtected) ? 0 : status.is_releasing() ? 1 : 2);
+    const bool is_well = status.is(State::kProtected) && status.report.waits.long_waits.empty();
+    code = std::max(code, is_well ? 0 : status.is_releasing() ? 1 : 2);
   }
   return code;
 }

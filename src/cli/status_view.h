@@ -9,6 +9,7 @@ namespace ccr::cli {
 struct HostStatus {
   directory::HostInfo info;
   std::string problem;  // why it gave no report, or empty
+  std::vector<std::string> unusable;
 };
 
 Json workloads_json(const std::vector<WorkloadStatus>& workloads);

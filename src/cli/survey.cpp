@@ -38,6 +38,8 @@ std::string problem_of(const protocol::Member& replica, const Result<control::Ho
   const auto copy = std::ranges::find(report->copies, replica.id,
                                       [](const control::CopyReport& one) { return one.member.id; });
   if (copy != report->copies.end()) return copy->problem;
+  const auto unusable = std::ranges::find(report->unusable, replica.id, &control::UnusableCopy::id);
+  if (unusable != report->unusable.end()) return unusable->describe();
   return replica.role == Role::kWitness ? "its copy is gone or damaged, see that host's log"
                                         : "its copy is gone";
 }
@@ -59,6 +61,17 @@ std::string describe_replicas(const protocol::Record& record, const Reports& rep
   return text;
 }
 
+std::vector<std::string> describe_unusable(const protocol::Record& record, const Reports& reports) {
+  std::vector<std::string> lines;
+  for (const auto& [address, report] : reports) {
+    if (!report) continue;
+    for (const control::UnusableCopy& copy : report->unusable) {
+      if (belongs_to(copy, record)) lines.push_back(fmt::format("on {}, {}", copy.host, copy.describe()));
+    }
+  }
+  return lines;
+}
+
 WorkloadStatus without_primary(const protocol::Record& record, std::string reason) {
   WorkloadStatus status{record, {.reason = std::move(reason)}};
   if (const auto* standby = record.replica(Role::kStandby)) status.report.standby = standby->host;
@@ -67,19 +80,36 @@ WorkloadStatus without_primary(const protocol::Record& record, std::string reaso
 }
 
 // For each workload, its primary if one runs, or else the copy with the latest record.
-std::map<protocol::WorkloadId, const control::CopyReport*> best_informed_copies(const Reports& reports) {
+std::map<protocol::WorkloadId, control::CopyReport> best_informed_copies(const Reports& reports) {
   const auto rank = [](const control::CopyReport& copy) {
     return std::pair(copy.primary.has_value(), copy.record.version);
   };
-  std::map<protocol::WorkloadId, const control::CopyReport*> best;
+  std::map<protocol::WorkloadId, control::CopyReport> best;
+  const auto consider = [&](const control::CopyReport& copy) {
+    control::CopyReport& known = best.try_emplace(copy.record.spec.id, copy).first->second;
+    if (rank(copy) > rank(known)) known = copy;
+  };
   for (const auto& [address, report] : reports) {
     if (!report) continue;
-    for (const control::CopyReport& copy : report->copies) {
-      const control::CopyReport*& known = best[copy.record.spec.id];
-      if (known == nullptr || rank(copy) > rank(*known)) known = &copy;
+    for (const control::CopyReport& copy : report->copies) consider(copy);
+    for (const control::UnusableCopy& copy : report->unusable) {
+      if (copy.record && copy.id != 0) consider({.record = *copy.record});
     }
   }
   return best;
+}
+
+// Its primary may still serve, but nothing can take over.
+WorkloadStatus with_unreadable_record(const directory::UnreadableRecord& record,
+                                      const std::map<protocol::WorkloadId, control::CopyReport>& copies) {
+  for (const auto& [id, copy] : copies) {
+    if (copy.record.spec.name != record.name || !copy.primary) continue;
+    WorkloadStatus status{copy.record, *copy.primary, copy.epoch};
+    status.report.state = std::min(status.report.state, State::kUnprotected);
+    status.report.reason = record.describe();
+    return status;
+  }
+  return without_primary({.spec = {.name = record.name}}, record.describe());
 }
 
 }  // namespace
@@ -137,11 +167,17 @@ Result<> check_secret(const Cluster& cluster) {
   return check_secret(cluster, addresses_of(CCR_TRY(cluster.directory->hosts())));
 }
 
+bool belongs_to(const control::UnusableCopy& copy, const protocol::Record& record) {
+  return copy.record ? copy.record->spec.id == record.spec.id : copy.id != 0 && record.names(copy.id);
+}
+
 WorkloadStatus assess(const protocol::Record& record, const Reports& reports) {
   const Result<const control::CopyReport*> primary = live_primary(record, reports);
-  if (primary) return {record, *(*primary)->primary, (*primary)->epoch};
+  if (primary) return {record, *(*primary)->primary, (*primary)->epoch, describe_unusable(record, reports)};
   const std::string details = record.halted.empty() ? describe_replicas(record, reports) : "";
-  return without_primary(record, primary.error().message + details);
+  WorkloadStatus status = without_primary(record, primary.error().message + details);
+  status.unusable = describe_unusable(record, reports);
+  return status;
 }
 
 Result<WorkloadStatus> status_of(const Cluster& cluster, const protocol::Spec& spec) {
@@ -166,20 +202,24 @@ std::set<std::string> hosts_with_unrecorded_copies(const std::vector<directory::
   return addresses;
 }
 
-Result<std::vector<WorkloadStatus>> lost_workloads(const Cluster& cluster,
-                                                   const std::vector<protocol::Record>& records,
+Result<std::vector<WorkloadStatus>> lost_workloads(const Cluster& cluster, const directory::Listing& listing,
                                                    const Reports& reports, const std::string& name) {
-  std::map<protocol::WorkloadId, const control::CopyReport*> unlisted = best_informed_copies(reports);
-  for (const protocol::Record& record : records) unlisted.erase(record.spec.id);
+  std::map<protocol::WorkloadId, control::CopyReport> unlisted = best_informed_copies(reports);
+  for (const protocol::Lookup& lookup : listing.readable) unlisted.erase(lookup.record.spec.id);
   std::vector<WorkloadStatus> lost;
+  for (const directory::UnreadableRecord& record : listing.unreadable) {
+    lost.push_back(with_unreadable_record(record, unlisted));
+    std::erase_if(unlisted, [&](const auto& entry) { return entry.second.record.spec.name == record.name; });
+  }
   for (const auto& [id, copy] : unlisted) {
-    if (!name.empty() && copy->record.spec.name != name) continue;
+    if (!name.empty() && copy.record.spec.name != name) continue;
     // It may have been created just now, or deleted while this host was away.
-    const protocol::Lookup lookup = CCR_TRY(cluster.directory->lookup(copy->record.spec.name, id));
+    const protocol::Lookup lookup = CCR_TRY(cluster.directory->lookup(copy.record.spec.name, id));
     if (lookup.state != protocol::Lookup::State::kMissing) continue;
     WorkloadStatus status = without_primary(
-        copy->record, fmt::format("etcd has lost its record: run `ccr recover {}`", copy->record.spec.name));
-    if (copy->primary) status.report.state = State::kHolding;
+        copy.record, fmt::format("etcd has lost its record: run `ccr recover {}`", copy.record.spec.name));
+    if (copy.primary) status.report.state = State::kHolding;
+    status.unusable = describe_unusable(copy.record, reports);
     lost.push_back(std::move(status));
   }
   return lost;

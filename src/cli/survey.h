@@ -12,6 +12,7 @@ struct WorkloadStatus {
   protocol::Record record;
   control::PrimaryReport report;  // if no primary reports: `down`, why, and the record's replicas
   uint64_t epoch = 0;
+  std::vector<std::string> unusable;  // a line on each of its files that a host keeps, but cannot use
 
   bool is(control::State state) const { return report.state == state; }
   bool is_releasing() const { return report.state >= control::State::kUnprotected; }
@@ -31,6 +32,8 @@ directory::HostInfo with_report(const directory::HostInfo& listed, const control
 Result<> check_secret(const Cluster& cluster, const std::set<std::string>& addresses);
 Result<> check_secret(const Cluster& cluster);  // with the registered hosts
 
+bool belongs_to(const control::UnusableCopy& copy, const protocol::Record& record);
+
 // Rule R9: only a live report from the record's primary, in the record's term, says more than `down`.
 WorkloadStatus assess(const protocol::Record& record, const Reports& reports);
 Result<WorkloadStatus> status_of(const Cluster& cluster, const protocol::Spec& spec);
@@ -38,9 +41,9 @@ Result<WorkloadStatus> status_of(const Cluster& cluster, const protocol::Spec& s
 // Those with more copies than `records` give them. In a cluster that is well there are none, or a few spares.
 std::set<std::string> hosts_with_unrecorded_copies(const std::vector<directory::HostInfo>& hosts,
                                                    const std::vector<protocol::Record>& records);
-// The workloads that hosts report and etcd has lost; only those of that name, unless it is empty.
-Result<std::vector<WorkloadStatus>> lost_workloads(const Cluster& cluster,
-                                                   const std::vector<protocol::Record>& records,
+// The workloads that hosts report and etcd has lost or cannot read; only those of that name, unless it is
+// empty.
+Result<std::vector<WorkloadStatus>> lost_workloads(const Cluster& cluster, const directory::Listing& listing,
                                                    const Reports& reports, const std::string& name);
 
 }  // namespace ccr::cli

@@ -9,6 +9,7 @@
 #include <iostream>
 
 #include "base/stop.h"
+#include "base/thread.h"
 
 namespace ccr::cli {
 namespace {
@@ -55,15 +56,15 @@ void show_progress(std::string_view line) {
 }
 
 Ticker::Ticker(std::string line)
-    : thread_([line = std::move(line), start = Clock::now()](const std::stop_token& stop) {
+    : thread_(start_thread([line = std::move(line), start = Clock::now()](const std::stop_token& stop) {
         while (sleep_unless_stopped(250ms, stop)) {
           show_progress(fmt::format("{} ({:.0f}s)", line, to_seconds(Clock::now() - start)));
         }
-      }) {}
+      })) {}
 
-bool is_interactive() { return ::isatty(STDIN_FILENO) == 1; }
-
-Result<> confirm(std::string_view question, const std::stop_token& stop) {
+Result<> confirm(std::string_view what, std::string_view question, const std::stop_token& stop) {
+  if (::isatty(STDIN_FILENO) != 1)
+    return fail("without a terminal, {} needs --yes; nothing was changed", what);
   write_over_progress(stderr, fmt::format("{} [y/N] ", question));
   for (pollfd input{STDIN_FILENO, POLLIN, 0}; ::poll(&input, 1, 50) == 0;) {
     if (stop.stop_requested()) return fail("interrupted; nothing was changed");

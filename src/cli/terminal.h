@@ -28,11 +28,11 @@ class Ticker {
   explicit Ticker(std::string line);
 
  private:
-  std::jthread thread_;
+  Result<std::jthread> thread_;  // without one it shows nothing
 };
 
-bool is_interactive();
-Result<> confirm(std::string_view question, const std::stop_token& stop);  // fails unless the answer is yes
+// Fails unless the answer is yes. Without a terminal nobody can answer, so `what` needs --yes.
+Result<> confirm(std::string_view what, std::string_view question, const std::stop_token& stop);
 
 using Row = std::vector<std::string>;
 std::vector<std::string> align(const std::vector<Row>& rows);  // one line for each row

@@ -22,7 +22,8 @@ bool has_difference(const Verification& verification) {
 }
 
 bool is_conclusive(const Verification& verification) {
-  return has_difference(verification) ||
+  const auto is_damaged = [](const CopyDigest& copy) { return copy.error.starts_with(control::kDamaged); };
+  return has_difference(verification) || std::ranges::any_of(verification.copies, is_damaged) ||
          std::ranges::all_of(verification.copies, &std::string::empty, &CopyDigest::error);
 }
 

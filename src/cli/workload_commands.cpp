@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/lifecycle.h"
+#include "cli/restore.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
 
@@ -17,28 +18,48 @@ class CreateCommand : public Command {
     CLI::App* app = add_command(
         parent, "create", "Start a workload, and wait until it is protected",
         "  ccr create book --memory 16GiB --port 9000 -- ccr-matcher --symbols 500\n"
-        "  ccr create kv --memory 1GiB --port 6379 --primary a1 --standby s1 --witness a2 -- ./kv");
+        "  ccr create kv --memory 1GiB --port 6379 --primary a1 --standby s1 --witness a2 -- ./kv\n"
+        "  ccr create book --port 9000 --from book.ccr\n"
+        "  ccr create book --port 9000 --from book.ccr -- ./matcher-2 --symbols 500");
     required(add_name(*app, "WORKLOAD", spec_.name, "Its name; after the flags come -- PROGRAM [ARG...]"));
     declare_workload_flags(*app, spec_);
+    CLI::Option* from =
+        add_path(*app, "--from", from_, "FILE", "Start from this backup; - is standard input");
+    from->each([app](const std::string&) { app->get_option("--memory")->group("Options"); });  // it has that
+    app->add_flag("--cancel-timer", cancel_timer_, "With --from: start with no timer set")->needs(from);
+    for (const char* flag : {"--memory", "--epoch", "--hang-limit", "--client-buffer"})
+      app->get_option(flag)->each([this, flag](const std::string&) { given_.insert(flag); });
+    declare_file_flag(*app, files_);
     return app;
   }
 
   bool takes_program() const override { return true; }
 
   Result<> check_usage(const Common& common) const override {
-    if (!common.after_dashes.empty()) return {};
+    if (!from_.empty() && common.after_dashes.empty() && !files_.empty())
+      return fail("with --from, --file needs a program whose ccr_on_load reads it: add -- PROGRAM [ARG...]");
+    if (!from_.empty() || !common.after_dashes.empty()) return {};
     return fail("no program was named: end the command with -- PROGRAM [ARG...]");
   }
 
   Result<> run(const Common& common) override {
-    const Blueprint blueprint = CCR_TRY(BlueprintMaker().make(spec_, common.after_dashes));
+    Restore restore(from_, cancel_timer_, common.stop);
+    const Blueprint blueprint =
+        CCR_TRY(from_.empty() ? BlueprintMaker().make(spec_, common.after_dashes, files_)
+                              : restore.plan(spec_, given_, common.after_dashes, files_));
     const Cluster cluster = CCR_TRY(Cluster::open(common));
     PrimaryChooser chooser(cluster);
-    return create_workload(cluster, blueprint, chooser);
+    CCR_TRY(create_workload(cluster, blueprint, chooser));
+    warn_if_it_cannot_save(blueprint);
+    return {};
   }
 
  private:
   protocol::Spec spec_;
+  Path from_;
+  bool cancel_timer_ = false;
+  std::set<std::string> given_;
+  std::vector<std::string> files_;
 };
 
 class DeleteCommand : public ClusterCommand {
@@ -47,7 +68,7 @@ class DeleteCommand : public ClusterCommand {
     CLI::App* app = add_command(parent, "delete", "Stop a workload and destroy all of its state",
                                 "  ccr delete book --yes");
     required(add_name(*app, "WORKLOAD", name_, "Its name"));
-    app->add_flag("-y,--yes", yes_, "Do not ask first, even on a terminal");
+    app->add_flag("-y,--yes", yes_, "Do not ask first; needed without a terminal");
     return app;
   }
 
@@ -57,8 +78,7 @@ class DeleteCommand : public ClusterCommand {
     std::set<std::string> addresses = addresses_of(CCR_TRY(cluster.directory->hosts()));
     addresses.merge(addresses_in(record));
     CCR_TRY(check_secret(cluster, addresses));
-    if (!yes_ && is_interactive())
-      CCR_TRY(confirm("Destroy " + name_ + " and all of its state?", cluster.stop));
+    if (!yes_) CCR_TRY(confirm("delete", "Destroy " + name_ + " and all of its state?", cluster.stop));
     return delete_workload(cluster, record.spec);
   }
 

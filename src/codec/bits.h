@@ -6,6 +6,10 @@
 
 #include "base/bytes.h"
 
+// For functions that run only where best_simd() allows.
+#define CCR_AVX2 __attribute__((target("avx2,bmi,bmi2,popcnt")))
+#define CCR_AVX512 __attribute__((target("avx512f,avx512bw,avx512vbmi2,bmi,bmi2,popcnt")))
+
 namespace ccr::codec {
 
 // A vector that every 64-bit CPU has.

@@ -17,13 +17,11 @@ bool is_zero(const uint8_t* page) { return page[0] == 0 && std::memcmp(page, pag
 
 void compress(ByteView bytes, Bytes& out) { write_stream(bytes, Search::kRepeats, out); }
 
-Result<> decompress(ByteView compressed, size_t max_size, Bytes& out) {
+Result<ByteView> decompress(ByteView compressed, size_t max_size, Bytes& scratch) {
   Reader reader(compressed);
-  Bytes scratch;
   const ByteView bytes = CCR_TRY(read_stream(reader, max_size, scratch));
   if (!reader.finished()) return fail("compressed bytes run on past their end");
-  append(out, bytes);
-  return {};
+  return bytes;
 }
 
 void encode_block(const uint8_t* block, const PageSet& wanted, Bytes& out) {

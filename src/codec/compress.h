@@ -10,9 +10,10 @@
 
 namespace ccr::codec {
 
-// Both append to `out`. Noise passes through cheaply, and grows by a few bytes.
+// Appends to `out`. Noise passes through cheaply, and grows by a few bytes.
 void compress(ByteView bytes, Bytes& out);
-Result<> decompress(ByteView compressed, size_t max_size, Bytes& out);
+// The result points into `compressed` or into `scratch`, which only grows.
+Result<ByteView> decompress(ByteView compressed, size_t max_size, Bytes& scratch);
 
 using PageSet = std::bitset<kPagesPerBlock>;
 

@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kMaxPatchPayload = 1 + kMaxMoves * sizeof(Move) + kPatchRoom;
 // No change's payload is larger than its raw record, so this holds all that an Encoder can make.
 constexpr size_t kArenaSize = kMaxRawDeltaSize + kMaxPatchPayload;
+constexpr size_t kPatchStreams = 4;  // which come before the whole pages
 constexpr size_t kMaxChanges = kMaxRawDeltaSize / sizeof(RawHeader);
 
 ByteView take_moves(Reader& payload) { return payload.raw(payload.fixed<uint8_t>() * sizeof(Move)); }
@@ -24,7 +25,7 @@ ByteView take_moves(Reader& payload) { return payload.raw(payload.fixed<uint8_t>
 
 class Decoder::State {
  public:
-  Result<std::span<const Change>> decode(ByteView encoded, PageNumber page_count) {
+  Result<std::span<const Change>> decode(ByteView encoded, PageNumber page_count, bool fills_pages) {
     changes_.clear();
     whole_pages_.clear();
     free_ = arena_.get();
@@ -38,8 +39,8 @@ class Decoder::State {
       *streams[index] = Reader(CCR_TRY(read_stream(reader, kMaxRawDeltaSize, scratch_[index])));
     }
     CCR_TRY(read_changes(page_count));
-    CCR_TRY(read_pages(reader, whole_pages_));
-    if (!reader.finished() || !std::ranges::all_of(streams, &Reader::finished)) {
+    if (fills_pages) CCR_TRY(find_whole_pages(reader));
+    if ((fills_pages && !reader.finished()) || !std::ranges::all_of(streams, &Reader::finished)) {
       return fail("the streams of a delta disagree in size");
     }
     return changes_;
@@ -58,6 +59,15 @@ class Decoder::State {
   }
 
  private:
+  Result<> find_whole_pages(Reader& reader) {
+    const std::vector<const uint8_t*> places = CCR_TRY(find_pages(reader, whole_pages_));
+    auto place = places.begin();
+    for (auto change = changes_.begin(); place != places.end(); ++change) {
+      if (change->kind == Change::Kind::kWhole) change->payload = {*place++, kPageSize};
+    }
+    return {};
+  }
+
   Result<> read_changes(PageNumber page_count) {
     uint64_t page = 0;
     while (steps_.remaining() > 0) {
@@ -139,7 +149,7 @@ class Decoder::State {
   }
 
   const Simd simd_ = best_simd();
-  std::array<Bytes, 4> scratch_;
+  std::array<Bytes, kPatchStreams> scratch_;
   Reader places_{{}}, steps_{{}}, masks_{{}}, values_{{}};
   const std::unique_ptr<uint8_t[]> arena_ = std::make_unique_for_overwrite<uint8_t[]>(kArenaSize);
   uint8_t* free_ = nullptr;  // payloads fill the arena up to here
@@ -153,7 +163,11 @@ Decoder::Decoder() : state_(std::make_unique<State>()) {}
 Decoder::~Decoder() = default;
 
 Result<std::span<const Change>> Decoder::decode(ByteView encoded, PageNumber page_count) {
-  return state_->decode(encoded, page_count);
+  return state_->decode(encoded, page_count, true);
+}
+
+Result<std::span<const Change>> Decoder::outline(ByteView encoded, PageNumber page_count) {
+  return state_->decode(encoded, page_count, false);
 }
 
 Result<> Decoder::apply(const Change& change, uint8_t* page) {
@@ -173,6 +187,13 @@ Result<> Decoder::apply(const Change& change, uint8_t* page) {
       return fail("page {} differs from the primary's", change.page);
   }
   return fail("the change to page {} is malformed", change.page);
+}
+
+size_t whole_page_bytes(ByteView encoded) {
+  Reader reader(encoded);
+  reader.raw(sizeof kDeltaVersion);
+  for (size_t stream = 0; stream < kPatchStreams; ++stream) skip_stream(reader);
+  return reader.remaining();
 }
 
 void prefetch(const Change& change, const uint8_t* page) {

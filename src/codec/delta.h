@@ -12,8 +12,15 @@ namespace ccr::codec {
 
 inline constexpr size_t kMaxRawDeltaSize = 512 * kKiB;
 
-// How much CPU to spend on dense pages. Sparse changes are always compressed.
-enum class Effort : uint8_t { kLight, kThorough };
+// How much CPU to spend on saving bytes. A Decoder need not know which was chosen.
+enum class Effort : uint8_t {
+  kNone,      // only what changed is sent, and none of it is compressed
+  kLight,     // sparse changes are compressed
+  kThorough,  // dense pages too
+};
+
+// A replica that fails a page's check is refilled from the primary, so the checks need a trusted one.
+enum class Checks : uint8_t { kSent, kLeftOut };
 
 class Encoder {
  public:
@@ -22,7 +29,8 @@ class Encoder {
 
   // Appends the encoding of a DeltaWriter's output. A guest wrote `raw`, so it is checked, and no page may
   // be at or past `page_count`. An empty delta appends nothing.
-  Result<> encode(ByteView raw, PageNumber page_count, Effort effort, Bytes& out);
+  Result<> encode(ByteView raw, PageNumber page_count, Effort effort, Bytes& out,
+                  Checks checks = Checks::kSent);
 
  private:
   class State;
@@ -50,12 +58,17 @@ class Decoder {
 
   // The changes are in the order to apply them, and last until the next decode, or until `encoded` goes.
   Result<std::span<const Change>> decode(ByteView encoded, PageNumber page_count);
+  // The same, but the payloads of whole pages are neither filled in nor checked.
+  Result<std::span<const Change>> outline(ByteView encoded, PageNumber page_count);
   Result<> apply(const Change& change, uint8_t* page);
 
  private:
   class State;
   std::unique_ptr<State> state_;
 };
+
+// How much of an encoded delta holds whole pages. It decompresses nothing.
+size_t whole_page_bytes(ByteView encoded);
 
 // Starts loading the lines of `page` that applying `change` will touch.
 void prefetch(const Change& change, const uint8_t* page);

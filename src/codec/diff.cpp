@@ -54,10 +54,9 @@ void DeltaWriter::page(PageNumber page, const uint8_t* before, const uint8_t* af
   }
 }
 
-void DeltaWriter::lines(PageNumber page, uint64_t mask, const uint8_t* const* before, const uint8_t* after) {
-  const Difference difference = compare_lines(simd_, mask, before, after);
-  if (difference.lines != 0)
-    finish_record(page, RawKind::kPatch, write_patch(simd_, difference, after, body()));
+void DeltaWriter::lines(PageNumber page, uint64_t mask, const uint8_t* before, const uint8_t* after) {
+  const size_t size = write_patch_of_lines(simd_, mask, before, after, body());
+  if (size > kMaskSize) finish_record(page, RawKind::kPatch, size);
 }
 
 void DeltaWriter::whole(PageNumber page, const uint8_t* contents) {

@@ -24,8 +24,8 @@ class DeltaWriter {
 
   // These two append nothing if no byte differs.
   void page(PageNumber page, const uint8_t* before, const uint8_t* after);
-  // `before[i]` is the old contents of the line of the i-th set bit of `mask`. `after` is the whole page.
-  void lines(PageNumber page, uint64_t mask, const uint8_t* const* before, const uint8_t* after);
+  // Reads only the lines of `mask`, in both.
+  void lines(PageNumber page, uint64_t mask, const uint8_t* before, const uint8_t* after);
 
   void whole(PageNumber page, const uint8_t* contents);  // decodes as kWhole, whatever the page held
   void zero(PageNumber first, uint32_t count);           // freed pages

@@ -87,12 +87,15 @@ class Streams {
     return lines != 0 && reader.finished();
   }
 
-  void write(Packing packing, Bytes& out) const {
+  void write(Effort effort, Packing packing, Bytes& out) const {
+    const auto unless_stored = [&](Search search) {
+      return effort == Effort::kNone ? Search::kNothing : search;
+    };
     out.push_back(kDeltaVersion);
-    write_stream(places_, Search::kFrequencies, out);
-    write_stream(steps_, Search::kFrequencies, out);
-    write_stream(masks_, Search::kRepeats, out);
-    write_stream(values_, Search::kRepeats, out);
+    write_stream(places_, unless_stored(Search::kFrequencies), out);
+    write_stream(steps_, unless_stored(Search::kFrequencies), out);
+    write_stream(masks_, unless_stored(Search::kRepeats), out);
+    write_stream(values_, unless_stored(Search::kRepeats), out);
     write_pages(pages_, packing, out);
   }
 
@@ -116,11 +119,15 @@ class Streams {
 
 class Encoder::State {
  public:
-  Result<> encode(ByteView raw, PageNumber page_count, Effort effort, Bytes& out) {
+  Result<> encode(ByteView raw, PageNumber page_count, Effort effort, Bytes& out, Checks checks) {
     CCR_TRY(split_records(raw, page_count));
+    if (checks == Checks::kLeftOut)
+      std::erase_if(records_, [](const Record& record) { return record.kind == RawKind::kCheck; });
+    if (records_.empty()) return {};
     const auto dense_count = static_cast<size_t>(std::ranges::count_if(records_, is_dense));
-    packing_ = effort == Effort::kThorough || dense_count <= kFewDensePages ? Packing::kCompressed
-                                                                            : Packing::kStored;
+    const bool compresses =
+        effort == Effort::kThorough || (effort == Effort::kLight && dense_count <= kFewDensePages);
+    packing_ = compresses ? Packing::kCompressed : Packing::kStored;
     layout_ = {};
     sweep_next_.reset();
     streams_.clear();
@@ -129,7 +136,7 @@ class Encoder::State {
       if (!add_record(record, page_count))
         return fail("a raw delta has a bad record for page {}", record.page);
     }
-    streams_.write(packing_, out);
+    streams_.write(effort, packing_, out);
     return {};
   }
 
@@ -229,10 +236,9 @@ class Encoder::State {
 Encoder::Encoder() : state_(std::make_unique<State>()) {}
 Encoder::~Encoder() = default;
 
-Result<> Encoder::encode(ByteView raw, PageNumber page_count, Effort effort, Bytes& out) {
+Result<> Encoder::encode(ByteView raw, PageNumber page_count, Effort effort, Bytes& out, Checks checks) {
   if (raw.size() > kMaxRawDeltaSize) return fail("a raw delta of {} bytes is over the limit", raw.size());
-  if (raw.empty()) return {};
-  return state_->encode(raw, page_count, effort, out);
+  return state_->encode(raw, page_count, effort, out, checks);
 }
 
 }  // namespace ccr::codec

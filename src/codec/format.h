@@ -1,17 +1,18 @@
-// What the writers and readers of deltas agree on. docs/formats/delta.md describes both formats.
+// What the writers and readers of deltas agree on. docs/formats/delta.md describes the encoded one.
 #pragma once
 
 #include "base/page.h"
 
 namespace ccr::codec {
 
-// A raw delta is a list of records, each a RawHeader and then `size` bytes.
+// A raw delta is a list of records, each a RawHeader and then `size` bytes. They take effect in order,
+// and have 512 KiB at most.
 enum class RawKind : uint16_t {
-  kPatch = 1,  // see patch.h
+  kPatch = 1,  // see patch.h; if at most 192 bytes changed, or only some lines were saved
   kDense,      // the old page, then the new one
-  kWhole,      // the page
+  kWhole,      // the page, for a resync
   kZero,       // uint32_t: the number of pages
-  kCheck,      // uint64_t: the hash
+  kCheck,      // uint64_t: the page's XXH3, with 0 made 1
 };
 
 struct RawHeader {

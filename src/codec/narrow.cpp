@@ -1,5 +1,7 @@
 #include "codec/narrow.h"
 
+#include <immintrin.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -50,12 +52,6 @@ uint8_t largest(const Vectors& parts) {
   return scan(larger(larger(parts[0], parts[1]), larger(parts[2], parts[3])), larger)[15];
 }
 
-Range range_of(const Group& group) {
-  const auto parts = std::bit_cast<Vectors>(group);
-  const uint8_t least = ~largest({~parts[0], ~parts[1], ~parts[2], ~parts[3]});
-  return {least, static_cast<int>(std::bit_width(static_cast<unsigned>(largest(parts) - least)))};
-}
-
 template <size_t Distance>
 void swap_bits(Planes& words, uint64_t mask) {
 #pragma GCC unroll 8
@@ -75,14 +71,6 @@ Planes transpose_bits(Planes words) {
   return words;
 }
 
-// Writes a whole group, of which only the planes of the width count.
-uint8_t* write_planes(Group values, Range range, uint8_t* out) {
-  if (range.width == 0) return out;
-  for (uint8_t& value : values) value -= range.least;
-  store(out, transpose_bits(std::bit_cast<Planes>(values)));
-  return out + range.width * sizeof(uint64_t);
-}
-
 void read_planes(Reader& reader, Range range, uint8_t* group) {
   Planes words{};
 #pragma GCC unroll 8
@@ -92,12 +80,6 @@ void read_planes(Reader& reader, Range range, uint8_t* group) {
   if (range.width != 0) words = transpose_bits(words);
 #pragma GCC unroll 8
   for (const uint64_t word : words) group = store(group, word + range.least * kEachByte);
-}
-
-// A short group is filled up with its last value, which leaves its range as it is.
-Group padded(Group group, size_t size) {
-  if (size < kGroupSize) std::fill_n(&group[size], kGroupSize - size, group[size - 1]);
-  return group;
 }
 
 // The first step is from the byte before the group.
@@ -117,13 +99,102 @@ void sum_steps(uint8_t* group) {
   }
 }
 
-// Of the 96 pairs compared, random bytes rarely have three that are equal, and bytes worth compressing do.
-bool looks_random(const Group& group) {
-  const auto parts = std::bit_cast<Vectors>(group);
-  const auto minus_equal = (parts[0] == parts[1]) + (parts[0] == parts[2]) + (parts[0] == parts[3]) +
-                           (parts[1] == parts[2]) + (parts[1] == parts[3]) + (parts[2] == parts[3]);
-  return scan(std::bit_cast<ByteVector>(-minus_equal), std::plus())[15] < 3;
+Range range_between(uint8_t least, uint8_t most) {
+  return {least, static_cast<int>(std::bit_width(static_cast<unsigned>(most - least)))};
 }
+
+// Each of these types works on one group, and all give the same results.
+struct Portable {
+  // A short group is filled up with its last value, which leaves its range as it is.
+  static Group padded(Group group, size_t size) {
+    if (size < kGroupSize) std::fill_n(&group[size], kGroupSize - size, group[size - 1]);
+    return group;
+  }
+  static Group values(const uint8_t* group, size_t size) { return padded(load<Group>(group), size); }
+  static Group steps(const uint8_t* group, size_t size) { return padded(steps_of(group), size); }
+
+  static Range range_of(const Group& group) {
+    const auto parts = std::bit_cast<Vectors>(group);
+    return range_between(~largest({~parts[0], ~parts[1], ~parts[2], ~parts[3]}), largest(parts));
+  }
+
+  // Writes a whole group, of which only the planes of the range's width count.
+  static void write_planes(Group group, uint8_t least, uint8_t* out) {
+    for (uint8_t& value : group) value -= least;
+    store(out, transpose_bits(std::bit_cast<Planes>(group)));
+  }
+
+  // Of the 96 pairs of bytes that have the same place in two quarters.
+  static int equal_pairs(const Group& group) {
+    const auto parts = std::bit_cast<Vectors>(group);
+    const auto minus_equal = (parts[0] == parts[1]) + (parts[0] == parts[2]) + (parts[0] == parts[3]) +
+                             (parts[1] == parts[2]) + (parts[1] == parts[3]) + (parts[2] == parts[3]);
+    return scan(std::bit_cast<ByteVector>(-minus_equal), std::plus())[15];
+  }
+};
+
+struct Avx512 {
+  using Lanes = uint8_t __attribute__((vector_size(kGroupSize)));
+  using Words = uint64_t __attribute__((vector_size(kGroupSize)));
+  using Half = uint8_t __attribute__((vector_size(kGroupSize / 2)));
+  // A bare vector could not be passed through code for other CPUs.
+  union Wrapped {
+    Lanes bytes;
+    Words words;
+    __m512i all;
+    std::array<Half, 2> halves;
+  };
+
+  CCR_AVX512 static Wrapped padded(const Wrapped& group, size_t size, uint8_t last) {
+    return {.all = _mm512_mask_blend_epi8(_bzhi_u64(~uint64_t{0}, size),
+                                          _mm512_set1_epi8(static_cast<char>(last)), group.all)};
+  }
+  CCR_AVX512 static Wrapped values(const uint8_t* group, size_t size) {
+    return padded({.all = _mm512_loadu_si512(group)}, size, group[size - 1]);
+  }
+  CCR_AVX512 static Wrapped steps(const uint8_t* group, size_t size) {
+    const uint8_t* const previous = group - 1;
+    const Wrapped now{.all = _mm512_loadu_si512(group)};
+    const Wrapped before{.all = _mm512_loadu_si512(previous)};
+    return padded({.bytes = now.bytes - before.bytes + kStepBias}, size,
+                  group[size - 1] - previous[size - 1] + kStepBias);
+  }
+
+  CCR_AVX512 static uint8_t smallest(const Wrapped& group) {
+    const auto half = _mm256_min_epu8(__m256i(group.halves[0]), __m256i(group.halves[1]));
+    const __m128i quarter = _mm_min_epu8(_mm256_castsi256_si128(half), _mm256_extracti128_si256(half, 1));
+    return _mm_cvtsi128_si32(_mm_minpos_epu16(_mm_min_epu8(quarter, _mm_srli_epi16(quarter, 8))));
+  }
+  CCR_AVX512 static Range range_of(const Wrapped& group) {
+    return range_between(smallest(group), ~smallest({.bytes = ~group.bytes}));
+  }
+
+  // As swap_bits.
+  template <int Distance>
+  CCR_AVX512 static void swap_bits(Words& words, uint64_t mask) {
+    constexpr Words kPlaces{0, 1, 2, 3, 4, 5, 6, 7};
+    const Words others =
+        __builtin_shufflevector(words, words, Distance, 1 ^ Distance, 2 ^ Distance, 3 ^ Distance,
+                                4 ^ Distance, 5 ^ Distance, 6 ^ Distance, 7 ^ Distance);
+    words = (kPlaces & Distance) == 0 ? (words & mask) | (others << Distance & ~mask)
+                                      : (words & ~mask) | (others >> Distance & mask);
+  }
+  CCR_AVX512 static void write_planes(const Wrapped& group, uint8_t least, uint8_t* out) {
+    Wrapped planes{.bytes = group.bytes - least};
+    swap_bits<4>(planes.words, 0x0f0f0f0f0f0f0f0f);
+    swap_bits<2>(planes.words, 0x3333333333333333);
+    swap_bits<1>(planes.words, 0x5555555555555555);
+    _mm512_storeu_si512(out, planes.all);
+  }
+
+  CCR_AVX512 static int equal_pairs(const Wrapped& group) {
+    const Wrapped next{.words = __builtin_shufflevector(group.words, group.words, 2, 3, 4, 5, 6, 7, 0, 1)};
+    const Wrapped opposite{.words =
+                               __builtin_shufflevector(group.words, group.words, 4, 5, 6, 7, 0, 1, 2, 3)};
+    return std::popcount(uint64_t{_mm512_cmpeq_epi8_mask(group.all, next.all)}) +
+           std::popcount(uint64_t{_mm512_cmpeq_epi8_mask(group.all, opposite.all)}) / 2;
+  }
+};
 
 struct Form {
   uint8_t kind;  // kWide, kNoise, or a width, with or without kSteps
@@ -131,23 +202,26 @@ struct Form {
 };
 
 // Reads from one byte before the group to kGroupSize after its start. If it is narrow, advances `planes`.
-__attribute__((flatten)) Form pack_group(const uint8_t* group, size_t size, uint8_t*& planes) {
-  const Group bytes = padded(load<Group>(group), size);
-  Group values = bytes;
-  Range range = range_of(values);
+template <typename Isa>
+Form pack_group(const uint8_t* group, size_t size, uint8_t*& planes) {
+  constexpr int kRareInNoise = 3;  // equal pairs; bytes worth compressing have more
+  const auto bytes = Isa::values(group, size);
+  auto values = bytes;
+  Range range = Isa::range_of(values);
   uint8_t flag = 0;
   if (range.width > 1) {
-    const Group steps = padded(steps_of(group), size);
-    if (const Range step_range = range_of(steps); step_range.width < range.width) {
+    const auto steps = Isa::steps(group, size);
+    if (const Range step_range = Isa::range_of(steps); step_range.width < range.width) {
       values = steps;
       range = step_range;
       flag = kSteps;
     }
   }
   if (range.width * sizeof(uint64_t) * 8 > size * kMaxNarrowWidth) {
-    return {range.width == kWide && looks_random(bytes) ? kNoise : kWide, 0};
+    return {range.width == kWide && Isa::equal_pairs(bytes) < kRareInNoise ? kNoise : kWide, 0};
   }
-  planes = write_planes(values, range, planes);
+  if (range.width != 0) Isa::write_planes(values, range.least, planes);
+  planes += range.width * sizeof(uint64_t);
   return {static_cast<uint8_t>(flag + range.width), range.least};
 }
 
@@ -159,9 +233,8 @@ void for_each_group(size_t total_size, size_t column_size, auto visit) {
   }
 }
 
-}  // namespace
-
-void narrow(ByteView bytes, size_t column_size, Narrowed<Bytes>& out) {
+template <typename Isa>
+void narrow_with(ByteView bytes, size_t column_size, Narrowed<Bytes>& out) {
   out.forms.clear();
   out.noise.clear();
   out.wide.clear();
@@ -169,13 +242,25 @@ void narrow(ByteView bytes, size_t column_size, Narrowed<Bytes>& out) {
   uint8_t* planes = out.planes.data();
   for_each_group(bytes.size(), column_size, [&](size_t at, size_t size) {
     const bool at_edge = at == 0 || at + kGroupSize > bytes.size();
-    const Form form = at_edge ? Form{kWide, 0} : pack_group(&bytes[at], size, planes);
+    const Form form = at_edge ? Form{kWide, 0} : pack_group<Isa>(&bytes[at], size, planes);
     out.forms.push_back(form.kind);
     out.forms.push_back(form.least);
     if (form.kind == kNoise) append(out.noise, bytes.subspan(at, size));
     if (form.kind == kWide) append(out.wide, bytes.subspan(at, size));
   });
   out.planes.resize(planes - out.planes.data());
+}
+
+CCR_AVX512 __attribute__((flatten)) void narrow_with_avx512(ByteView bytes, size_t column_size,
+                                                            Narrowed<Bytes>& out) {
+  narrow_with<Avx512>(bytes, column_size, out);
+}
+
+}  // namespace
+
+__attribute__((flatten)) void narrow(Simd simd, ByteView bytes, size_t column_size, Narrowed<Bytes>& out) {
+  if (simd == Simd::kAvx512) return narrow_with_avx512(bytes, column_size, out);
+  narrow_with<Portable>(bytes, column_size, out);
 }
 
 __attribute__((flatten)) bool widen(const Narrowed<ByteView>& parts, size_t column_size,

@@ -2,7 +2,7 @@
 // into as many bits as they need is several times faster than zstd, which then sees only the wide ones.
 #pragma once
 
-#include "base/bytes.h"
+#include "codec/diff.h"
 
 namespace ccr::codec {
 
@@ -15,7 +15,7 @@ struct Narrowed {
 };
 
 // Cuts `bytes` into columns, and each of those into groups. Replaces what `out` held.
-void narrow(ByteView bytes, size_t column_size, Narrowed<Bytes>& out);
+void narrow(Simd simd, ByteView bytes, size_t column_size, Narrowed<Bytes>& out);
 // False unless the parts make exactly `out`.
 bool widen(const Narrowed<ByteView>& parts, size_t column_size, std::span<uint8_t> out);
 

@@ -46,7 +46,8 @@ Scratch& thread_scratch() {
 void write_records(ByteView records, size_t stride, Bytes& out) {
   Scratch& scratch = thread_scratch();
   to_columns(records, stride, scratch.columns.data());
-  narrow({scratch.columns.data(), records.size()}, records.size() / stride, scratch.parts);
+  static const Simd simd = best_simd();
+  narrow(simd, {scratch.columns.data(), records.size()}, records.size() / stride, scratch.parts);
   write_stream(scratch.parts.forms, Search::kRepeats, out);
   write_stream(scratch.parts.planes, Search::kFrequencies, out);
   write_stream(scratch.parts.noise, Search::kNothing, out);
@@ -54,11 +55,16 @@ void write_records(ByteView records, size_t stride, Bytes& out) {
 }
 
 void write_batch(const Batch& batch, std::span<const WholePage> pages, Packing packing, Bytes& out) {
+  if (packing == Packing::kStored && batch.stride == 0) {
+    begin_stored_stream(batch.size(), out);
+    for (const size_t page : batch.pages) append(out, {pages[page].contents, kPageSize});
+    return;
+  }
   uint8_t* const start = thread_scratch().records.data();
   uint8_t* end = start;
   for (const size_t page : batch.pages) end = std::copy_n(pages[page].contents, kPageSize, end);
   if (batch.stride != 0) return write_records({start, end}, batch.stride, out);
-  write_stream({start, end}, packing == Packing::kStored ? Search::kNothing : Search::kRepeats, out);
+  write_stream({start, end}, Search::kRepeats, out);
 }
 
 Result<ByteView> read_records(Reader& reader, size_t size, size_t stride) {
@@ -75,14 +81,17 @@ Result<ByteView> read_records(Reader& reader, size_t size, size_t stride) {
   return ByteView(scratch.records.data(), size);
 }
 
-Result<> read_batch(Reader& reader, const Batch& batch, std::span<uint8_t* const> destinations) {
+Result<> read_batch(Reader& reader, const Batch& batch, std::span<uint8_t* const> destinations,
+                    std::span<const uint8_t*> places) {
   const ByteView bytes =
       CCR_TRY(batch.stride == 0 ? read_stream(reader, batch.size(), thread_scratch().records)
                                 : read_records(reader, batch.size(), batch.stride));
   if (bytes.size() != batch.size()) return fail("a batch of pages is cut short");
+  const bool is_in_scratch = bytes.data() == thread_scratch().records.data();
   const uint8_t* next = bytes.data();
   for (const size_t page : batch.pages) {
-    std::copy_n(next, kPageSize, destinations[page]);
+    if (is_in_scratch) std::copy_n(next, kPageSize, destinations[page]);
+    places[page] = is_in_scratch ? destinations[page] : next;
     next += kPageSize;
   }
   return {};
@@ -94,16 +103,26 @@ void write_pages(std::span<const WholePage> pages, Packing packing, Bytes& out) 
   if (pages.empty()) return;
   Bytes stride_units;
   for (const WholePage& page : pages) stride_units.push_back(page.stride / kStrideUnit);
-  write_stream(stride_units, Search::kRepeats, out);
+  write_stream(stride_units, packing == Packing::kStored ? Search::kNothing : Search::kRepeats, out);
   for (const Batch& batch : make_batches(stride_units)) write_batch(batch, pages, packing, out);
 }
 
-Result<> read_pages(Reader& reader, std::span<uint8_t* const> destinations) {
-  if (destinations.empty()) return {};
+Result<std::vector<const uint8_t*>> find_pages(Reader& reader, std::span<uint8_t* const> destinations) {
+  std::vector<const uint8_t*> places(destinations.size());
+  if (destinations.empty()) return places;
   Bytes scratch;
   const ByteView stride_units = CCR_TRY(read_stream(reader, destinations.size(), scratch));
   if (stride_units.size() != destinations.size()) return fail("a list of pages is cut short");
-  for (const Batch& batch : make_batches(stride_units)) CCR_TRY(read_batch(reader, batch, destinations));
+  for (const Batch& batch : make_batches(stride_units))
+    CCR_TRY(read_batch(reader, batch, destinations, places));
+  return places;
+}
+
+Result<> read_pages(Reader& reader, std::span<uint8_t* const> destinations) {
+  const std::vector<const uint8_t*> places = CCR_TRY(find_pages(reader, destinations));
+  for (size_t page = 0; page < places.size(); ++page) {
+    if (places[page] != destinations[page]) std::copy_n(places[page], kPageSize, destinations[page]);
+  }
   return {};
 }
 

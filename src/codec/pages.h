@@ -17,5 +17,7 @@ enum class Packing : uint8_t { kStored, kCompressed };
 void write_pages(std::span<const WholePage> pages, Packing packing, Bytes& out);
 // There must be one destination for each page that was written. A failure may leave some of them filled.
 Result<> read_pages(Reader& reader, std::span<uint8_t* const> destinations);
+// The same, but a page that was stored stays among the reader's bytes. Returns where each page is.
+Result<std::vector<const uint8_t*>> find_pages(Reader& reader, std::span<uint8_t* const> destinations);
 
 }  // namespace ccr::codec

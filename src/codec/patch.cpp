@@ -4,9 +4,6 @@
 
 #include <bit>
 
-#define CCR_AVX2 __attribute__((target("avx2,bmi,bmi2,popcnt")))
-#define CCR_AVX512 __attribute__((target("avx512f,avx512bw,avx512vbmi2,bmi,bmi2,popcnt")))
-
 namespace ccr::codec {
 namespace {
 
@@ -90,6 +87,10 @@ void count_bytes(Difference& difference) {
   }
 }
 
+uint64_t bytes_to_send(uint64_t changed) {
+  return changed | -static_cast<uint64_t>(std::popcount(changed) > kNearlyWholeLine);
+}
+
 bool is_one_patch(ByteView patch) {
   if (patch.size() < kMaskSize) return false;
   const size_t masks_end = kMaskSize * (1 + std::popcount(load<uint64_t>(patch.data())));
@@ -115,19 +116,6 @@ Difference compare_page(Simd simd, const uint8_t* before, const uint8_t* after) 
   });
 }
 
-Difference compare_lines(Simd simd, uint64_t mask, const uint8_t* const* before, const uint8_t* after) {
-  return run(simd, [=](auto isa) {
-    Difference difference;
-    const uint8_t* const* old_line = before;
-    for (uint64_t rest = mask; rest != 0; rest &= rest - 1) {
-      const size_t line = std::countr_zero(rest);
-      note_line(difference, line, isa.differing(*old_line++, after + line * kLineSize));
-    }
-    count_bytes(difference);
-    return difference;
-  });
-}
-
 size_t count_differing(Simd simd, const uint8_t* left, const uint8_t* right, size_t lines) {
   return run(simd, [=](auto isa) {
     size_t count = 0;
@@ -144,13 +132,36 @@ size_t write_patch(Simd simd, const Difference& difference, const uint8_t* after
     uint8_t* bytes = masks + kMaskSize * std::popcount(difference.lines);
     for (uint64_t rest = difference.lines; rest != 0; rest &= rest - 1) {
       const size_t line = std::countr_zero(rest);
-      const uint64_t changed = difference.bytes[line];
-      const uint64_t mask = std::popcount(changed) > kNearlyWholeLine ? kWholeLine : changed;
+      const uint64_t mask = bytes_to_send(difference.bytes[line]);
       masks = store(masks, mask);
       isa.gather(mask, after + line * kLineSize, bytes);
       bytes += std::popcount(mask);
     }
     return static_cast<size_t>(bytes - out);
+  });
+}
+
+// One loop, since its length is mispredicted for each page. It leaves room for the masks of all the lines,
+// and closes the gap if some have not changed.
+size_t write_patch_of_lines(Simd simd, uint64_t lines, const uint8_t* before, const uint8_t* after,
+                            uint8_t* out) {
+  return run(simd, [=](auto isa) {
+    uint8_t* masks = out + kMaskSize;
+    uint8_t* const first_byte = masks + kMaskSize * std::popcount(lines);
+    uint8_t* bytes = first_byte;
+    uint64_t changed_lines = 0;
+    for (uint64_t rest = lines; rest != 0; rest &= rest - 1) {
+      const size_t line = std::countr_zero(rest);
+      const uint64_t mask = bytes_to_send(isa.differing(before + line * kLineSize, after + line * kLineSize));
+      store(masks, mask);
+      masks += mask != 0 ? kMaskSize : 0;
+      changed_lines |= static_cast<uint64_t>(mask != 0) << line;
+      isa.gather(mask, after + line * kLineSize, bytes);
+      bytes += std::popcount(mask);
+    }
+    store(out, changed_lines);
+    if (masks != first_byte) std::memmove(masks, first_byte, bytes - first_byte);
+    return static_cast<size_t>(masks - out + (bytes - first_byte));
   });
 }
 

@@ -21,13 +21,14 @@ struct Difference {
 };
 
 Difference compare_page(Simd simd, const uint8_t* before, const uint8_t* after);
-// The arguments are those of DeltaWriter::lines.
-Difference compare_lines(Simd simd, uint64_t mask, const uint8_t* const* before, const uint8_t* after);
 // How many bytes differ between two runs of `lines` lines, which may overlap.
 size_t count_differing(Simd simd, const uint8_t* left, const uint8_t* right, size_t lines);
 
 // `out` has kPatchRoom bytes. Returns the size of the patch.
 size_t write_patch(Simd simd, const Difference& difference, const uint8_t* after, uint8_t* out);
+// The same, of those of `lines` that differ. It is kMaskSize if none does.
+size_t write_patch_of_lines(Simd simd, uint64_t lines, const uint8_t* before, const uint8_t* after,
+                            uint8_t* out);
 // False, with the page untouched, if `patch` is not exactly one patch.
 bool apply_patch(Simd simd, ByteView patch, uint8_t* page);
 

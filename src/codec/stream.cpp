@@ -92,8 +92,17 @@ void write_stream(ByteView bytes, Search search, Bytes& out) {
     if (append_frame(bytes, tuning, out)) return;
     out.resize(start);
   }
-  Writer(out).varint(bytes.size() << 1);
+  begin_stored_stream(bytes.size(), out);
   append(out, bytes);
+}
+
+void begin_stored_stream(size_t size, Bytes& out) { Writer(out).varint(size << 1); }
+
+void skip_stream(Reader& reader) {
+  const uint64_t header = reader.varint();
+  const ByteView rest = Reader(reader).rest();
+  // zstd's errors are sizes that no reader has.
+  reader.raw((header & 1) == 0 ? header >> 1 : ZSTD_findFrameCompressedSize(rest.data(), rest.size()));
 }
 
 Result<ByteView> read_stream(Reader& reader, size_t max_size, Bytes& scratch) {

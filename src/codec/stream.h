@@ -15,8 +15,11 @@ enum class Search : uint8_t {
 };
 
 void write_stream(ByteView bytes, Search search, Bytes& out);
+// For a stored stream that lies in pieces. The caller then appends exactly `size` bytes.
+void begin_stored_stream(size_t size, Bytes& out);
 
 // The result points into the reader's bytes or into `scratch`, which only grows.
 Result<ByteView> read_stream(Reader& reader, size_t max_size, Bytes& scratch);
+void skip_stream(Reader& reader);  // rejects what is not one
 
 }  // namespace ccr::codec

@@ -1,5 +1,6 @@
 #include "control/client.h"
 
+#include "base/hash.h"
 #include "base/json.h"
 #include "base/units.h"
 #include "control/server.h"
@@ -18,13 +19,16 @@ tl::unexpected<Error> unreachable(const Error& cause) {
 }
 
 // Returns the frame that ends the request.
-Result<Json> exchange(net::BlockingLink& link, const Json& request, ByteView program, Duration timeout) {
+Result<Json> exchange(net::BlockingLink& link, const Json& request, ByteView program, Bytes* received,
+                      ByteView files, Duration timeout) {
   CCR_TRY(link.send_json(request));
   for (Time deadline = Clock::now() + timeout; Clock::now() < deadline;) {
     Json frame = CCR_TRY(link.receive_json());
     if (frame.contains("result") || frame.contains("error")) return frame;
+    if (frame.contains("take_program") && received != nullptr)
+      *received = CCR_TRY(link.receive_large(kMaxProgramSize));
     if (!frame.contains("send_program")) continue;
-    CCR_TRY(link.send_large(program));
+    CCR_TRY(link.send_large(frame.value("files", false) ? files : program));
     deadline = Clock::now() + timeout;
   }
   return fail("no answer within {}", format_duration(timeout));
@@ -36,19 +40,20 @@ Client::Client(const net::Security& security, std::string address, std::stop_tok
     : security_(security), address_(std::move(address)), stop_(std::move(stop)) {}
 
 template <typename T>
-Result<T> Client::ask(const Json& request, Duration timeout, ByteView program) const {
+Result<T> Client::ask(const Json& request, Duration timeout, ByteView program, Bytes* received,
+                      ByteView files) const {
   const net::Address address = CCR_TRY(net::Address::parse(address_));
   auto link =
       net::BlockingLink::dial(security_, address, {{"purpose", kPurpose}}, std::min(timeout, kDialLimit));
   if (!link) return unreachable(link.error());
   link->set_timeout(std::min(timeout, kSilenceLimit));
   const std::stop_callback hang_up(stop_, link->canceller());
-  const Result<Json> answer = exchange(*link, request, program, timeout);
+  const Result<Json> answer = exchange(*link, request, program, received, files, timeout);
   if (!answer) return unreachable(answer.error());
   return reading_json("the answer from " + address_, [&]() -> Result<T> {
     if (answer->contains("error")) {
-      return tl::unexpected(
-          Error{answer->at("error").get<std::string>(), answer->value("busy", false) ? EBUSY : 0});
+      const int code = answer->value("busy", false) ? EBUSY : answer->value("short", false) ? EAGAIN : 0;
+      return tl::unexpected(Error{answer->at("error").get<std::string>(), code});
     }
     if constexpr (std::is_void_v<T>) {
       return {};
@@ -58,14 +63,31 @@ Result<T> Client::ask(const Json& request, Duration timeout, ByteView program) c
   });
 }
 
-Result<> Client::admit(const Admission& admission, ByteView program) const {
+Result<> Client::admit(const Admission& admission, ByteView program, ByteView files) const {
   const bool loads_state = admission.member.role == protocol::Role::kPrimary;
-  return ask<void>({{"request", "admit"}, {"admission", admission}},
-                   loads_state ? kLongRequestLimit : kShortRequestLimit, program);
+  // A host of 0.3.2 would start the guest without its files.
+  return ask<void>({{"request", files.empty() ? "admit" : "admit with files"}, {"admission", admission}},
+                   loads_state ? kLongRequestLimit : kShortRequestLimit, program, nullptr, files);
+}
+
+Result<UpgradeReport> Client::upgrade(const Upgrade& upgrade, ByteView program, ByteView files) const {
+  return ask<UpgradeReport>({{"request", "upgrade"}, {"upgrade", upgrade}},
+                            kLongRequestLimit + Duration(upgrade.timeout_ns), program, nullptr, files);
 }
 
 Result<HostReport> Client::report(std::optional<protocol::WorkloadId> only, Duration timeout) const {
   return ask<HostReport>({{"request", "report"}, {"workload", only}}, timeout);
+}
+
+Result<Bytes> Client::program(const std::string& hash) const {
+  Bytes program;
+  CCR_TRY(ask<void>({{"request", "program"}, {"hash", hash}}, kLongRequestLimit, {}, &program));
+  if (sha256_hex(program) != hash) return fail("the program from {} does not match its hash", address_);
+  return program;
+}
+
+Result<CopyReport> Client::salvage(protocol::CopyId copy, bool keep) const {
+  return ask<CopyReport>({{"request", "salvage"}, {"copy", copy}, {"keep", keep}}, kLongRequestLimit);
 }
 
 Result<> Client::refresh(protocol::WorkloadId workload) const {
@@ -74,6 +96,15 @@ Result<> Client::refresh(protocol::WorkloadId workload) const {
 
 Result<LogText> Client::logs(protocol::WorkloadId workload, uint64_t offset) const {
   return ask<LogText>({{"request", "logs"}, {"workload", workload}, {"offset", offset}}, kShortRequestLimit);
+}
+
+Result<> Client::keep_log(protocol::WorkloadId workload, const LogText& log) const {
+  return ask<void>({{"request", "keep_log"}, {"workload", workload}, {"next_offset", log.next_offset}},
+                   kShortRequestLimit, as_bytes(log.text));
+}
+
+Result<> Client::withdraw(protocol::WorkloadId workload) const {
+  return ask<void>({{"request", "withdraw"}, {"workload", workload}}, 10s);
 }
 
 Result<> Client::switchover(protocol::WorkloadId workload) const {
@@ -86,8 +117,23 @@ Result<> Client::replace(protocol::WorkloadId workload, protocol::Role role,
                    1min);
 }
 
+Result<> Client::testify(protocol::WorkloadId workload, const protocol::Released& released,
+                         const std::string& host) const {
+  return ask<void>({{"request", "testify"},
+                    {"workload", workload},
+                    {"generation", released.generation},
+                    {"term", released.term},
+                    {"progress", released.progress},
+                    {"host", host}},
+                   kShortRequestLimit);
+}
+
 Result<Verification> Client::verify(protocol::WorkloadId workload) const {
   return ask<Verification>({{"request", "verify"}, {"workload", workload}}, kLongRequestLimit);
+}
+
+Result<channel::FaultSample> Client::faults(protocol::WorkloadId workload) const {
+  return ask<channel::FaultSample>({{"request", "faults"}, {"workload", workload}}, kShortRequestLimit);
 }
 
 Result<uint64_t> Client::digest(protocol::CopyId copy, uint64_t index) const {

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "control/messages.h"
+#include "control/upgrade.h"
 
 namespace ccr::net {
 class Security;
@@ -21,18 +22,28 @@ class Client {
   // `security` must outlive it. Once `stop` is requested, a call that waits for its answer hangs up.
   Client(const net::Security& security, std::string address, std::stop_token stop = {});
 
-  Result<> admit(const Admission& admission, ByteView program) const;  // ships it only if the host lacks it
+  // These two ship only what the host lacks.
+  Result<> admit(const Admission& admission, ByteView program, ByteView files = {}) const;
+  Result<UpgradeReport> upgrade(const Upgrade& upgrade, ByteView program, ByteView files) const;
   Result<HostReport> report(std::optional<protocol::WorkloadId> only = {}, Duration timeout = 2s) const;
+  Result<Bytes> program(const std::string& hash) const;  // checked against the hash
+  Result<CopyReport> salvage(protocol::CopyId copy, bool keep) const;
   Result<> refresh(protocol::WorkloadId workload) const;
   Result<LogText> logs(protocol::WorkloadId workload, uint64_t offset) const;
+  Result<> keep_log(protocol::WorkloadId workload, const LogText& log) const;
+  Result<> withdraw(protocol::WorkloadId workload) const;
   Result<> switchover(protocol::WorkloadId workload) const;
   Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target) const;
+  Result<> testify(protocol::WorkloadId workload, const protocol::Released& released,
+                   const std::string& host) const;
   Result<Verification> verify(protocol::WorkloadId workload) const;
+  Result<channel::FaultSample> faults(protocol::WorkloadId workload) const;
   Result<uint64_t> digest(protocol::CopyId copy, uint64_t index) const;
 
  private:
   template <typename T>
-  Result<T> ask(const nlohmann::json& request, Duration timeout, ByteView program = {}) const;
+  Result<T> ask(const nlohmann::json& request, Duration timeout, ByteView program = {},
+                Bytes* received = nullptr, ByteView files = {}) const;
 
   const net::Security& security_;
   std::string address_;

@@ -8,9 +8,16 @@ namespace ccr::control {
 
 namespace {
 constexpr std::array<std::string_view, 4> kStateNames{"down", "holding", "unprotected", "protected"};
-}
+constexpr std::array<std::string_view, kStages.size()> kStageNames{"gateway", "network", "guest", "replicas",
+                                                                   "failover"};
+}  // namespace
 
 std::string_view name_of(State state) { return kStateNames.at(static_cast<size_t>(state)); }
+std::string_view name_of(Stage stage) { return kStageNames.at(static_cast<size_t>(stage)); }
+
+std::string UnusableCopy::describe() const {
+  return problem.find(path) == std::string::npos ? path + ": " + problem : problem;
+}
 
 void to_json(Json& json, State state) { json = name_of(state); }
 
@@ -20,17 +27,29 @@ void from_json(const Json& json, State& state) {
   state = found == kStateNames.end() ? State::kDown : static_cast<State>(found - kStateNames.begin());
 }
 
-CCR_JSON_FIELDS(Admission, spec, member, source, exposed)
+CCR_JSON_FIELDS(Admission, spec, member, source, exposed, files_hash)
 CCR_JSON_FIELDS(ResyncReport, role, host, done_bytes, total_bytes, seconds_left)
 CCR_JSON_FIELDS(Failover, unix_time, cause)
+CCR_JSON_FIELDS(Quantiles, p50_us, p99_us)
+CCR_JSON_FIELDS(LongWait, stage, longest_us, cause)
+CCR_JSON_FIELDS(WaitReport, reply, guest, replicas, network_p50_us, unread_us, oldest_us, long_waits,
+                long_wait_counts)
 CCR_JSON_FIELDS(PrimaryReport, state, reason, in_sync, standby, witness, dirty_bytes, wire_bytes,
-                witness_bytes, encoding_us, dirty_bytes_per_second, wire_bytes_per_second, epochs_per_second,
-                hold_p99_us, guest_pause_p99_us, throttled, resync, gateways, loop_stalls, last_failover)
-CCR_JSON_FIELDS(CopyReport, member, record, term, index, epoch, complete, progress, primary, problem)
+                witness_bytes, encoding_us, faults, faults_per_second, dirty_bytes_per_second,
+                wire_bytes_per_second, epochs_per_second, hold_p99_us, guest_pause_p99_us, throttled, resync,
+                gateways, loop_stalls, last_failover, waits, guest_busy_share, longest_callback_us,
+                heap_used_bytes, failed_allocations)
+CCR_JSON_FIELDS(CopyReport, member, record, term, index, epoch, complete, progress, primary, problem, follows,
+                spec)
 CCR_JSON_FIELDS(StuckCopy, id, workload)
-CCR_JSON_FIELDS(HostReport, host, copies, stuck)
+CCR_JSON_FIELDS(UnusableCopy, id, host, path, problem, record)
+CCR_JSON_FIELDS(HostReport, host, copies, stuck, unusable)
 CCR_JSON_FIELDS(CopyDigest, host, role, digest, error)
 CCR_JSON_FIELDS(Verification, epoch, copies)
 CCR_JSON_FIELDS(LogText, text, next_offset)
 
 }  // namespace ccr::control
+
+namespace ccr::channel {
+CCR_JSON_FIELDS(FaultSample, total, instructions)
+}

@@ -1,7 +1,12 @@
 // What commands and hosts ask of a host, and what it answers. Plain values, sent as JSON.
 #pragma once
 
+#include <array>
+#include <map>
+#include "channel/fault_sample.h"
+
 #include "directory/nodes.h"
+#include "protocol/released.h"
 
 namespace ccr::control {
 
@@ -13,6 +18,7 @@ struct Admission {
   std::optional<protocol::Member> source;
   bool exposed =
       false;  // as in Need. Any other standby is refused with EBUSY while several are being filled.
+  std::string files_hash;  // of the bundle that a new workload may read, or empty
 };
 
 enum class State : uint8_t { kDown, kHolding, kUnprotected, kProtected };
@@ -31,6 +37,35 @@ struct Failover {
   std::string cause;
 };
 
+// What input can wait for.
+enum class Stage : uint8_t { kGateway, kNetwork, kGuest, kReplicas, kFailover };
+inline constexpr std::array kStages{Stage::kGateway, Stage::kNetwork, Stage::kGuest, Stage::kReplicas,
+                                    Stage::kFailover};
+std::string_view name_of(Stage stage);
+
+struct Quantiles {
+  uint64_t p50_us = 0;
+  uint64_t p99_us = 0;
+};
+
+struct LongWait {
+  std::string stage;
+  uint64_t longest_us = 0;
+  std::string cause;
+};
+
+// Over the last 5 to 10 seconds.
+struct WaitReport {
+  Quantiles reply;                   // from a gateway's read until it has the replies, at the slowest gateway
+  Quantiles guest;                   // from the input's arrival at the primary until an entry has consumed it
+  Quantiles replicas;                // from then until its release
+  uint64_t network_p50_us = 0;       // what those two medians leave of the first
+  uint64_t unread_us = 0;            // the longest that a gateway went without catching up with some client
+  uint64_t oldest_us = 0;            // of the input that waits now
+  std::vector<LongWait> long_waits;  // of over a second
+  std::map<std::string, uint64_t> long_wait_counts;  // spells of those by stage, since this primary started
+};
+
 struct PrimaryReport {
   State state = State::kDown;
   std::string reason;
@@ -41,6 +76,8 @@ struct PrimaryReport {
   uint64_t wire_bytes = 0;
   uint64_t witness_bytes = 0;
   uint64_t encoding_us = 0;
+  uint64_t faults = 0;
+  double faults_per_second = 0;
   double dirty_bytes_per_second = 0;
   double wire_bytes_per_second = 0;
   double epochs_per_second = 0;
@@ -51,6 +88,11 @@ struct PrimaryReport {
   uint64_t gateways = 0;  // connected
   uint64_t loop_stalls = 0;
   std::optional<Failover> last_failover;
+  WaitReport waits;
+  double guest_busy_share = 0;
+  uint64_t longest_callback_us = 0;
+  uint64_t heap_used_bytes = 0;     // 0 if the guest does not say
+  uint64_t failed_allocations = 0;  // since its process started
 };
 
 struct CopyReport {
@@ -63,6 +105,8 @@ struct CopyReport {
   uint64_t progress = 0;                 // Streams::progress of that checkpoint
   std::optional<PrimaryReport> primary;  // only while it runs as one
   std::string problem;                   // if not empty, what keeps it from taking over
+  std::optional<uint64_t> follows;       // only of a bridge: the index of the entry before its first
+  std::optional<protocol::Spec> spec;    // of its image, which an upgrade may have left behind; from 0.4
 };
 
 // A copy whose thread did not answer in time.
@@ -71,13 +115,28 @@ struct StuckCopy {
   std::string workload;
 };
 
+// A folder or a program on a host's disk that it keeps, but cannot use.
+struct UnusableCopy {
+  protocol::CopyId id = 0;  // 0 for a program, and for a folder that ccr did not name
+  std::string host;
+  std::string path;
+  std::string problem;
+  std::optional<protocol::Record> record;  // as in CopyReport, if the workload is known
+
+  std::string describe() const;
+};
+
 struct HostReport {
   directory::HostInfo host;
   std::vector<CopyReport> copies;
   std::vector<StuckCopy> stuck;
+  std::vector<UnusableCopy> unusable;
 
   bool has_copies() const { return !copies.empty() || !stuck.empty(); }
 };
+
+// The start of an error that says that a copy's files are damaged.
+inline constexpr std::string_view kDamaged = "its copy is damaged: ";
 
 struct CopyDigest {
   std::string host;
@@ -100,6 +159,8 @@ void to_json(nlohmann::json& json, const Admission& admission);
 void from_json(const nlohmann::json& json, Admission& admission);
 void to_json(nlohmann::json& json, const PrimaryReport& report);
 void from_json(const nlohmann::json& json, PrimaryReport& report);
+void to_json(nlohmann::json& json, const CopyReport& report);
+void from_json(const nlohmann::json& json, CopyReport& report);
 void to_json(nlohmann::json& json, const HostReport& report);
 void from_json(const nlohmann::json& json, HostReport& report);
 void to_json(nlohmann::json& json, const Verification& verification);
@@ -108,3 +169,8 @@ void to_json(nlohmann::json& json, const LogText& log);
 void from_json(const nlohmann::json& json, LogText& log);
 
 }  // namespace ccr::control
+
+namespace ccr::channel {
+void to_json(nlohmann::json& json, const FaultSample& sample);
+void from_json(const nlohmann::json& json, FaultSample& sample);
+}  // namespace ccr::channel

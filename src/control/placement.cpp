@@ -132,7 +132,7 @@ bool any_host_answers(directory::Directory& directory, const net::Security& secu
     const Result<HostReport> report =
         Client(security, host.address, stop).report(record.spec.id, kAnswerTime);
     if (!report) silent_hosts().note(host, report.error());
-    return report.has_value();
+    return report && report->host.name != self;  // its own former name is listed for some seconds
   };
   const auto any_answers_in = [&](const std::string& rack, size_t count) {
     std::vector<HostInfo> hosts =

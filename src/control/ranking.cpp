@@ -37,12 +37,12 @@ bool has_room(const HostInfo& host, uint64_t used, uint64_t capacity, uint64_t n
 
 // Empty if there is none.
 std::string obstacle(const HostInfo& host, const Need& need) {
-  const uint64_t size = need.spec.image_bytes;
+  const uint64_t size = need.any_disk_with.value_or(need.spec.image_bytes);
   if (std::ranges::count(need.avoid, host.name) > 0) return "another copy is there";
-  if (!host.has_role(need.role) && !can_stand_in(host, need)) {
+  if (!host.has_role(need.role) && !can_stand_in(host, need) && !need.any_disk_with) {
     return fmt::format("no {} role", name_of(need.role));
   }
-  if (host.draining) return "draining";
+  if (host.draining && !need.any_disk_with) return "draining";
   if (need.role == Role::kWitness) {
     if (has_room(host, host.disk_used, host.disk_capacity, size)) return {};
     return fmt::format("less than {} of disk free", format_size(size));

@@ -13,6 +13,7 @@ struct Need {
   std::optional<protocol::Member> source;  // the witness that a primary is restored from
   bool successor = false;                  // a standby that is to become the primary by a switchover
   bool exposed = false;                    // no other replica is in sync, so it waits for no turn
+  std::optional<uint64_t> any_disk_with;   // a witness that replies wait for: only these free bytes count
 };
 
 // What counts against a host, whatever its load. Less is better.

@@ -43,14 +43,12 @@ class Pulse {
   Result<std::jthread> thread_;
 };
 
-bool is_hash(const std::string& text) {
-  return text.size() == 64 && text.find_first_not_of("0123456789abcdef") == std::string::npos;
-}
-
-Result<> fetch_program(net::BlockingLink& link, Handler& handler, const std::string& hash) {
-  if (!is_hash(hash)) return fail("the program's hash is malformed");
+// A bundle of files is kept like a program that no workload runs.
+Result<> fetch_program(net::BlockingLink& link, Handler& handler, const std::string& hash,
+                       bool is_files = false) {
+  if (!is_sha256_hex(hash)) return fail("the program's hash is malformed");
   if (handler.has_program(hash)) return {};
-  CCR_TRY(link.send_json({{"send_program", true}}));
+  CCR_TRY(link.send_json({{"send_program", true}, {"files", is_files}}));
   const Bytes program = CCR_TRY(link.receive_large(kMaxProgramSize));
   if (sha256_hex(program) != hash) return fail("the program does not match its hash");
   const Pulse pulse(link);
@@ -58,17 +56,44 @@ Result<> fetch_program(net::BlockingLink& link, Handler& handler, const std::str
   return handler.store_program(hash, program);
 }
 
+Result<> give_program(net::BlockingLink& link, Handler& handler, const std::string& hash) {
+  if (!is_sha256_hex(hash)) return fail("the program's hash is malformed");
+  const Bytes program = CCR_TRY(handler.program(hash));
+  CCR_TRY(link.send_json({{"take_program", true}}));
+  return link.send_large(program);
+}
+
 Result<> admit(net::BlockingLink& link, Handler& handler, const Admission& admission) {
   CCR_TRY(fetch_program(link, handler, admission.spec.program_hash));
+  if (!admission.files_hash.empty()) CCR_TRY(fetch_program(link, handler, admission.files_hash, true));
   const Pulse pulse(link);
   CCR_TRY(pulse.started());
   return handler.admit(admission, [&] { return pulse.caller_gone(); });
 }
 
+Result<UpgradeReport> upgrade(net::BlockingLink& link, Handler& handler, const Upgrade& request) {
+  if (!request.program_hash.empty()) CCR_TRY(fetch_program(link, handler, request.program_hash));
+  if (!request.files_hash.empty()) CCR_TRY(fetch_program(link, handler, request.files_hash, true));
+  const Pulse pulse(link);
+  CCR_TRY(pulse.started());
+  return handler.upgrade(request, [&] { return pulse.caller_gone(); });
+}
+
+// The text comes as a program does, since JSON would change bytes that are not UTF-8.
+Result<> keep_log(net::BlockingLink& link, Handler& handler, protocol::WorkloadId workload, uint64_t end) {
+  CCR_TRY(link.send_json({{"send_program", true}}));
+  const Bytes text = CCR_TRY(link.receive_large(std::min<uint64_t>(end, kMiB)));
+  return handler.keep_log(workload, {std::string(as_text(text)), end});
+}
+
 Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& request) {
   const std::string name = request.at("request");
   const auto workload = [&] { return request.at("workload").get<protocol::WorkloadId>(); };
-  if (name == "admit") return as_json(admit(link, handler, request.at("admission")));
+  if (name == "admit" || name == "admit with files")
+    return as_json(admit(link, handler, request.at("admission")));
+  if (name == "upgrade") return as_json(upgrade(link, handler, request.at("upgrade")));
+  if (name == "keep_log") return as_json(keep_log(link, handler, workload(), request.at("next_offset")));
+  if (name == "program") return as_json(give_program(link, handler, request.at("hash")));
   const Pulse pulse(link);
   CCR_TRY(pulse.started());
   if (name == "report") {
@@ -76,10 +101,17 @@ Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& req
   }
   if (name == "refresh") return as_json(handler.refresh(workload()));
   if (name == "logs") return as_json(handler.logs(workload(), request.at("offset")));
+  if (name == "salvage") return as_json(handler.salvage(request.at("copy"), request.at("keep")));
+  if (name == "withdraw") return as_json(handler.withdraw(workload()));
   if (name == "switchover") return as_json(handler.switchover(workload()));
   if (name == "replace")
     return as_json(handler.replace(workload(), request.at("role"), request.at("target")));
+  if (name == "testify") {
+    const protocol::Released released{request.at("generation"), request.at("term"), request.at("progress")};
+    return as_json(handler.testify(workload(), released, request.at("host")));
+  }
   if (name == "verify") return as_json(handler.verify(workload()));
+  if (name == "faults") return as_json(handler.faults(workload()));
   if (name == "digest") return as_json(handler.digest(request.at("copy"), request.at("index")));
   return fail("this host does not know the request '{}'", name);
 }
@@ -90,9 +122,10 @@ void serve(net::BlockingLink& link, Handler& handler) {
   while (const Result<Json> request = link.receive_json()) {
     const Result<Json> result =
         reading_json("the request", [&] { return dispatch(link, handler, *request); });
-    const Json answer = result
-                            ? Json{{"result", *result}}
-                            : Json{{"error", result.error().message}, {"busy", result.error().code == EBUSY}};
+    const Json answer = result ? Json{{"result", *result}}
+                               : Json{{"error", result.error().message},
+                                      {"busy", result.error().code == EBUSY},
+                                      {"short", is_shortage(result.error())}};
     if (!link.send_json(answer)) return;
   }
 }

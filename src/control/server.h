@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "control/messages.h"
+#include "control/upgrade.h"
 
 namespace ccr::net {
 class BlockingLink;
@@ -21,6 +22,7 @@ class Handler {
   // `hash` is 64 hex digits, and has been checked against the program.
   virtual bool has_program(const std::string& hash) = 0;
   virtual Result<> store_program(const std::string& hash, ByteView program) = 0;
+  virtual Result<Bytes> program(const std::string& hash) = 0;  // for a host whose own is bad
   // The program is stored by now. `caller_gone` does not block, and lasts for the call.
   virtual Result<> admit(const Admission& admission, const std::function<bool()>& caller_gone) = 0;
 
@@ -28,12 +30,22 @@ class Handler {
   virtual Result<> refresh(protocol::WorkloadId workload) = 0;  // look at etcd now
   // An offset that is no longer kept reads from the oldest that is.
   virtual Result<LogText> logs(protocol::WorkloadId workload, uint64_t offset) = 0;
+  virtual Result<> keep_log(protocol::WorkloadId workload, const LogText& log) = 0;  // from its primary
+  // Describes the latest whole epoch of an unusable witness. With `keep` that becomes a spare copy.
+  virtual Result<CopyReport> salvage(protocol::CopyId copy, bool keep) = 0;
 
   // To the primary's host. The first two may return as soon as the work has started.
   virtual Result<> switchover(protocol::WorkloadId workload) = 0;
+  // Holds the output of a workload that has served no client, for good. Fails for any other.
+  virtual Result<> withdraw(protocol::WorkloadId workload) = 0;
   // Resyncs a new replica, on `target` unless that is empty, and swaps it for the recorded one.
   virtual Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target) = 0;
+  // What a note on the disk of `host` says. It halts a primary that lacks those replies (R8).
+  virtual Result<> testify(protocol::WorkloadId workload, const protocol::Released& released,
+                           const std::string& host) = 0;
+  virtual Result<UpgradeReport> upgrade(const Upgrade& upgrade, const std::function<bool()>& caller_gone) = 0;
   virtual Result<Verification> verify(protocol::WorkloadId workload) = 0;
+  virtual Result<channel::FaultSample> faults(protocol::WorkloadId workload) = 0;
 
   // From the primary's host to a replica's. The hash of that copy as of the entry `index`.
   virtual Result<uint64_t> digest(protocol::CopyId copy, uint64_t index) = 0;

@@ -1,4 +1,5 @@
-// Workloads' records. listings.cpp has hosts, gateways and events, and follower.cpp follows changes.
+// Workloads' records. listings.cpp has hosts and gateways, events.cpp events, and follower.cpp follows
+// changes.
 #include "directory/directory.h"
 
 #include "directory/etcd.h"
@@ -43,14 +44,14 @@ Txn record_write(const Record& record, std::vector<Json> conditions) {
   return write;
 }
 
-Result<Lookup> decode_record(const KeyValue& entry) {
-  return Lookup{.record = CCR_TRY(decode_value<Record>(entry)), .revision = entry.revision};
+Result<Lookup> decode_found(const KeyValue& entry) {
+  return Lookup{.record = CCR_TRY(decode_record(entry)), .revision = entry.revision};
 }
 
 Result<Lookup> decode_lookup(const TxnResult& result, WorkloadId id) {
   if (result.ranges[1].first() != nullptr) return Lookup{.state = Lookup::State::kDeleted};
   if (result.ranges[0].first() == nullptr) return Lookup{.state = Lookup::State::kMissing};
-  Lookup lookup = CCR_TRY(decode_record(*result.ranges[0].first()));
+  Lookup lookup = CCR_TRY(decode_found(*result.ranges[0].first()));
   if (lookup.record.spec.id != id) return Lookup{.state = Lookup::State::kMissing};
   for (const KeyValue& entry : result.ranges[2].entries) {
     if (entry.key != keys::floor(id, lookup.record.generation)) continue;
@@ -78,8 +79,11 @@ Directory::Directory(std::unique_ptr<Etcd> etcd) : etcd_(std::move(etcd)) {}
 Directory::~Directory() = default;
 
 Result<Lookup> Directory::lookup(const std::string& name, WorkloadId id) {
-  CCR_TRY(etcd_->check_space());
   return decode_lookup(CCR_TRY(etcd_->read(lookup_reads(name, id), Urgency::kFailover)), id);
+}
+
+Result<Lookup> Directory::lookup_if_writable(const std::string& name, WorkloadId id) {
+  return decode_lookup(CCR_TRY(etcd_->read_if_writable(lookup_reads(name, id), Urgency::kFailover)), id);
 }
 
 // Revisions start again when etcd is rebuilt, so a stale one could match by chance. Versions do not.
@@ -88,6 +92,15 @@ Result<Lookup> Directory::swap(const Record& record, int64_t expected_revision) 
   conditions.push_back(txn::revision_is(keys::kWorkloads + record.spec.name, expected_revision));
   const Txn write = record_write(record, std::move(conditions));
   return decode_lookup(CCR_TRY(etcd_->commit(write, Urgency::kFailover)), record.spec.id);
+}
+
+Result<Lookup> Directory::replace(const UnreadableRecord& damaged, const Record& record) {
+  const Spec& spec = record.spec;
+  if (damaged.is_newer) return fail("{}", damaged.problem);
+  // The port's key tells this workload from a namesake that was deleted.
+  const Txn write = record_write(record, {txn::revision_is(keys::kWorkloads + spec.name, damaged.revision),
+                                          txn::value_is(keys::port(spec.port), owner_value(spec))});
+  return decode_lookup(CCR_TRY(etcd_->commit(write)), spec.id);
 }
 
 Result<Lookup> Directory::create(const Record& record) {
@@ -111,14 +124,15 @@ Result<Lookup> Directory::create(const Record& record) {
   return fail("port {} keeps changing hands", spec.port);
 }
 
-Result<> Directory::remove(const Spec& spec) {
+Result<bool> Directory::remove(const Spec& spec, std::optional<int64_t> revision) {
   const std::string port = keys::port(spec.port);
   const Txn erase_record{is_version_below(spec, UINT64_MAX), {txn::erase(keys::kWorkloads + spec.name)}};
   const Txn erase_port{{txn::value_is(port, owner_value(spec))}, {txn::erase(port)}};
-  CCR_TRY(etcd_->commit({.then = {txn::put(keys::tombstone(spec.id), encode_value(spec.name)),
-                                  txn::erase_prefix(keys::floors(spec.id)), txn::nested(erase_record),
-                                  txn::nested(erase_port), mark_changed()}}));
-  return {};
+  Txn write{.then = {txn::put(keys::tombstone(spec.id), encode_value(spec.name)),
+                     txn::erase_prefix(keys::floors(spec.id)), txn::nested(erase_record),
+                     txn::nested(erase_port), mark_changed()}};
+  if (revision) write.when.push_back(txn::revision_is(keys::kWorkloads + spec.name, *revision));
+  return CCR_TRY(etcd_->commit(write)).succeeded;
 }
 
 Result<> Directory::raise_floor(WorkloadId id, uint64_t generation, uint64_t progress) {
@@ -133,7 +147,12 @@ Result<> Directory::raise_floor(WorkloadId id, uint64_t generation, uint64_t pro
 Result<std::optional<Lookup>> Directory::find(const std::string& name) {
   const TxnResult result = CCR_TRY(etcd_->read({txn::get(keys::kWorkloads + name)}));
   if (result.ranges[0].first() == nullptr) return std::nullopt;
-  return CCR_TRY(decode_record(*result.ranges[0].first()));
+  return CCR_TRY(decode_found(*result.ranges[0].first()));
+}
+
+Result<bool> Directory::is_deleted(WorkloadId id) {
+  const TxnResult result = CCR_TRY(etcd_->read({txn::get(keys::tombstone(id))}));
+  return result.ranges[0].first() != nullptr;
 }
 
 Result<std::string> Directory::port_owner(uint16_t port) {
@@ -142,11 +161,24 @@ Result<std::string> Directory::port_owner(uint16_t port) {
   return decode_value<std::string>(*result.ranges[0].first());
 }
 
-Result<std::vector<Lookup>> Directory::list() {
+Result<Listing> Directory::list_each() {
   const TxnResult result = CCR_TRY(etcd_->read({txn::get_prefix(keys::kWorkloads)}));
-  std::vector<Lookup> lookups;
-  for (const KeyValue& entry : result.ranges[0].entries) lookups.push_back(CCR_TRY(decode_record(entry)));
-  return lookups;
+  Listing listing;
+  for (const KeyValue& entry : result.ranges[0].entries) {
+    if (Result<Lookup> found = decode_found(entry)) {
+      listing.readable.push_back(std::move(*found));
+    } else {
+      listing.unreadable.push_back({entry.key.substr(keys::kWorkloads.size()), found.error().message,
+                                    found.error().code == EPROTONOSUPPORT, entry.revision});
+    }
+  }
+  return listing;
+}
+
+Result<std::vector<Lookup>> Directory::list() {
+  Listing listing = CCR_TRY(list_each());
+  if (!listing.unreadable.empty()) return fail("{}", listing.unreadable[0].problem);
+  return std::move(listing.readable);
 }
 
 }  // namespace ccr::directory

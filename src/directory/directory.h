@@ -1,7 +1,22 @@
 // The cluster's records in etcd; docs/formats/etcd.md has the keys. Any thread may call. Every call blocks:
 // usually for a few milliseconds, and for about two seconds before it fails.
+//
+// Each change is one transaction, and is safe to apply twice.
+//   Create: if the name, the port and the id's tombstone are absent, it writes the record and the port.
+//   Swap: if `mod_revision` is as expected, and the stored record has the same id and a lower version.
+//   Remove: writes the tombstone, and removes the floors, and the record and port if they have this id.
+// Under an alarm etcd answers reads and refuses writes. So once in 2 s a host makes a look-up as a write: a
+// put to `probe` whose condition never holds. An election renews every lease, so each day's first event also
+// deletes the expired ones. A day whose counts under `event-index` and `events` differ is read from `events`.
+//
+// A daemon renews its lease every 1.5 s, and checks its entry every 10 s. A host never watches: it looks up
+// its copies' records every 3 s, or every second while their peers are silent. A gateway watches `changed`,
+// and reads it every 200 ms too; it fetches all records once a minute, and its draining mark every second.
+// Look-ups and swaps are repeated at the next member after 50 ms, or later if etcd has been slow, and other
+// requests after 300 ms.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -20,30 +35,55 @@ struct WorkloadChanges {
   std::vector<protocol::WorkloadId> removed;  // apply these first: a changed record may reuse the port
 };
 
+struct UnreadableRecord {
+  std::string name;
+  std::string problem;    // names the key
+  bool is_newer = false;  // not damaged, but in a later version's format
+  int64_t revision = 0;
+
+  std::string describe() const { return is_newer ? problem : problem + ": run `ccr recover " + name + "`"; }
+};
+
+struct Listing {
+  std::vector<protocol::Lookup> readable;  // both by name
+  std::vector<UnreadableRecord> unreadable;
+
+  const UnreadableRecord* find_unreadable(const std::string& name) const {
+    const auto found = std::ranges::find(unreadable, name, &UnreadableRecord::name);
+    return found == unreadable.end() ? nullptr : &*found;
+  }
+};
+
 class Directory {
  public:
   // Checks the configuration, but does not contact etcd.
   static Result<std::unique_ptr<Directory>> open(const Config& config);
   ~Directory();
 
-  // Linearizable. If the name now belongs to another id, this one is kDeleted or kMissing. In a process with
-  // a Registration, it fails while etcd is full, so that a standby that could not take over does not count as
-  // ready.
+  // Linearizable. If the name now belongs to another id, this one is kDeleted or kMissing.
   Result<protocol::Lookup> lookup(const std::string& name, protocol::WorkloadId id);
+  // The same, but it fails while etcd takes no writes, so that a standby that could not take over does not
+  // count as ready.
+  Result<protocol::Lookup> lookup_if_writable(const std::string& name, protocol::WorkloadId id);
   // Writes `record` if the stored one has that revision, the same id and a lower version. Won or lost, it
   // returns what is there afterwards. After an error the swap may still apply.
   Result<protocol::Lookup> swap(const protocol::Record& record, int64_t expected_revision);
+  // Writes `record` over a damaged one, unless that has changed, and returns what is there afterwards.
+  Result<protocol::Lookup> replace(const UnreadableRecord& damaged, const protocol::Record& record);
   // Fails with EEXIST if the name or port is another workload's, or this id was removed. Repeating it is
   // harmless. After any other error it may still apply.
   Result<protocol::Lookup> create(const protocol::Record& record);
   // Leaves a tombstone even if there is no record yet, so that a create still under way fails.
-  Result<> remove(const protocol::Spec& spec);
+  // Returns false, and does nothing, if a revision is given and the record's is another.
+  Result<bool> remove(const protocol::Spec& spec, std::optional<int64_t> revision = {});
   // Never lowers it, and does nothing once the workload is removed.
   Result<> raise_floor(protocol::WorkloadId id, uint64_t generation, uint64_t progress);
 
-  // These two leave Lookup::floor at 0.
+  // These three leave Lookup::floor at 0.
   Result<std::optional<protocol::Lookup>> find(const std::string& name);
-  Result<std::vector<protocol::Lookup>> list();   // by name
+  Result<std::vector<protocol::Lookup>> list();  // by name; fails if any is unreadable
+  Result<Listing> list_each();
+  Result<bool> is_deleted(protocol::WorkloadId id);
   Result<std::string> port_owner(uint16_t port);  // a name, or empty
 
   // Calls back on this thread until `stop`: once with every record as soon as etcd answers, even if there
@@ -55,6 +95,7 @@ class Directory {
   Result<std::vector<HostInfo>> hosts(const std::string& rack = "");       // all, unless a rack is given
   Result<std::vector<HostInfo>> hosts_of(const protocol::Record& record);  // leaves `draining` false
   Result<std::vector<GatewayInfo>> gateways();
+  Result<std::optional<GatewayInfo>> gateway(const std::string& name);
   Result<> set_draining(const std::string& host, bool draining);  // outlives the host's registration
   Result<bool> is_draining(const std::string& host);
 

@@ -1,10 +1,15 @@
 #include "directory/etcd.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <map>
+#include <ranges>
 #include <regex>
 #include <set>
 
 #include "base/hash.h"
+#include "directory/keys.h"
 
 namespace ccr::directory {
 namespace {
@@ -31,25 +36,36 @@ int code_of(std::string_view message, long status) {
   if (message.ends_with("requested lease not found")) return ENOENT;
   if (message.ends_with("lease already exists")) return EALREADY;
   if (message.ends_with("database space exceeded")) return ENOSPC;
+  if (message.ends_with("corrupt cluster")) return EIO;
+  // From etcd 3.6 these have HTTP 400, as if the request were at fault.
+  if (message.ends_with("not supported for learner") || message.ends_with("not capable")) return 0;
   if (message.ends_with("not leader")) return EAGAIN;
   const bool may_pass = status < 400 || status >= 500 || status == 408 || status == 429 || status == 499;
   return may_pass ? EAGAIN : EINVAL;
 }
 
-// An error's code is EAGAIN if another try may go better, and 0 if this member is no use.
+// An error's code is EAGAIN if another try may go better, 0 if this member is no use, and EPROTO if it
+// never will be with these settings.
 Result<Json> interpret(const HttpReply& reply) {
   if (!reply.status) return tl::unexpected(reply.status.error());
   Json body = Json::parse(reply.body, nullptr, false);
   if (*reply.status == 200 && (body.contains("header") || body.contains("result"))) return body;
   if (!body.contains("message") && !body.contains("error")) {
     const std::string_view line = std::string_view(reply.body).substr(0, reply.body.find('\n'));
-    return fail("not etcd's v3 API (HTTP {}: {:.80}){}", *reply.status, line,
-                *reply.status == 404 ? "; an etcd needs enable-grpc-gateway" : "");
+    const char* hint = *reply.status == 404 ? "; an etcd needs enable-grpc-gateway" : "";
+    return tl::unexpected(
+        Error{fmt::format("not etcd's v3 API (HTTP {}: {:.100}){}", *reply.status, line, hint),
+              *reply.status < 500 ? EPROTO : 0});  // a proxy may be up before its etcd
   }
+  if (body.contains("error") && body["error"].contains("message")) body = Json(body["error"]);  // of a stream
   const Json& message = body.contains("message") ? body["message"] : body["error"];
   const std::string text = message.is_string() ? message.get<std::string>() : json_text(message);
   return tl::unexpected(Error{text, code_of(text, *reply.status)});
 }
+
+// A request's tag is its member, with this bit if it only asks which cluster that is in.
+constexpr size_t kSightingTag = size_t{1} << 32;
+size_t member_of(const HttpReply& reply) { return reply.tag & ~kSightingTag; }
 
 Json lease_request(int64_t id) { return {{"ID", std::to_string(id)}}; }
 
@@ -67,13 +83,18 @@ Result<std::unique_ptr<Etcd>> Etcd::open(Config config) {
       return fail("certificates were given for etcd, but {} is not an https:// address", endpoint);
     }
   }
+  std::set<std::string> seen;  // no member votes twice
+  std::erase_if(config.endpoints, [&](const std::string& endpoint) { return !seen.insert(endpoint).second; });
   for (const Path& file : {config.ca_file, config.cert_file, config.key_file}) {
     if (!file.empty()) CCR_TRY(read_file(file, kMaxPemSize));
   }
   return std::unique_ptr<Etcd>(new Etcd(std::move(config)));
 }
 
-Etcd::Etcd(Config config) : config_(std::move(config)), preferred_(random_id() % config_.endpoints.size()) {}
+Etcd::Etcd(Config config)
+    : config_(std::move(config)),
+      preferred_(random_id() % config_.endpoints.size()),
+      roll_(config_.endpoints.size()) {}
 
 std::string Etcd::url(size_t member, std::string_view method) const {
   return fmt::format("{}/v3/{}", config_.endpoints[member], method);
@@ -96,33 +117,102 @@ Result<Json> Etcd::call(std::string_view method, const Json& request, Urgency ur
 Result<Json> Etcd::race(HttpSession& session, std::string_view method, const std::string& body,
                         Urgency urgency) {
   const size_t members = config_.endpoints.size();
-  const size_t first = preferred_;
   const Time start = Clock::now();
+  if (members > 1 && roll().cluster().empty()) call_roll(session);
+  const size_t first = preferred_;
   Time next_try = start;
   size_t tries = 0;
-  std::set<size_t> useless;
+  std::map<size_t, int> useless;  // with their errors' codes
   std::string problem = "no answer within 2s";
+  std::string aside;  // such as a certificate that is not trusted, while another member is silent
   for (Time now = start; now < start + kCallLimit && useless.size() < members; now = Clock::now()) {
     if (now >= next_try) {
-      const size_t member = (first + tries++) % members;
-      session.post(url(member, method), body, member);
+      post(session, (first + tries++) % members, method, body);
       next_try = now + patience(urgency, now - start);
     }
     const std::optional<HttpReply> reply = session.poll(std::min(next_try, start + kCallLimit));
     if (!reply) continue;
-    Result<Json> answer = interpret(*reply);
-    if (answer) {
+    Result<std::optional<Json>> answer = judge(*reply);
+    if (answer && *answer) {
       note_answer(*reply);
-      return answer;
+      return std::move(**answer);
+    }
+    if (answer) {
+      post(session, member_of(*reply), method, body);
+      continue;
     }
     const Error& error = answer.error();
-    if (error.code != 0 && error.code != EAGAIN) return tl::unexpected(error);
-    if (error.code == 0) useless.insert(reply->tag);
+    const bool lasts = error.code == 0 || error.code == EPROTO;
+    if (!lasts && error.code != EAGAIN) return tl::unexpected(error);
+    if (lasts) useless[member_of(*reply)] = error.code;
+    if (lasts && !reply->status)
+      aside = fmt::format("; {}: {}", config_.endpoints[member_of(*reply)], error.message);
     if (error.code == EAGAIN || useless.size() == members) problem = error.message;
     next_try = std::min(next_try, Clock::now() + (tries % members == 0 ? kPauseAfterRound : 0ms));
   }
+  if (useless.size() < members) problem += aside;
+  if (const std::string found = strays(); !found.empty()) problem += "; " + found;
   const std::string endpoints = fmt::to_string(fmt::join(config_.endpoints, ","));
-  return tl::unexpected(Error{fmt::format("cannot reach etcd at {}: {}", endpoints, problem), EHOSTUNREACH});
+  const bool none_fits = std::cmp_equal(std::ranges::count(useless | std::views::values, EPROTO), members);
+  return tl::unexpected(Error{fmt::format("cannot reach etcd at {}: {}", endpoints, problem),
+                              none_fits ? EPROTO : EHOSTUNREACH});
+}
+
+Roll Etcd::roll() {
+  const std::lock_guard lock(mutex_);
+  return roll_;
+}
+
+std::string Etcd::strays() {
+  const Roll known = roll();
+  std::vector<std::string> found;
+  for (size_t member = 0; member < config_.endpoints.size(); ++member) {
+    const std::string objection = known.objection(member);
+    if (!objection.empty()) found.push_back(config_.endpoints[member] + " " + objection);
+  }
+  return fmt::to_string(fmt::join(found, "; "));
+}
+
+// Asks all members at once, so that the first to answer does not decide which cluster is followed.
+void Etcd::call_roll(HttpSession& session) {
+  for (size_t member = 0; member < config_.endpoints.size(); ++member)
+    session.post(url(member, Sighting::kMethod), "{}", member | kSightingTag);
+  const Time deadline = Clock::now() + kLongestPatience;
+  while (session.in_flight() > 0 && !roll().has_majority() && Clock::now() < deadline) {
+    const std::optional<HttpReply> reply = session.poll(deadline);
+    const Result<Json> answer = reply ? interpret(*reply) : fail("none yet");
+    if (!answer) continue;
+    const std::lock_guard lock(mutex_);
+    roll_.note(member_of(*reply), Sighting::of(*answer));
+  }
+  session.abandon_all();
+  const std::lock_guard lock(mutex_);
+  roll_.settle();
+  for (size_t step = 0; step < config_.endpoints.size() && !roll_.trusts(preferred_); ++step)
+    preferred_ = (preferred_ + 1) % config_.endpoints.size();
+}
+
+// A member that is not trusted is first asked which cluster it is in.
+void Etcd::post(HttpSession& session, size_t member, std::string_view method, const std::string& body) {
+  if (roll().trusts(member)) return session.post(url(member, method), body, member);
+  session.post(url(member, Sighting::kMethod), "{}", member | kSightingTag);
+}
+
+// The answer to the call; or nothing, if that member is worth another post() at once.
+Result<std::optional<Json>> Etcd::judge(const HttpReply& reply) {
+  const size_t member = member_of(reply);
+  Result<Json> answer = interpret(reply);
+  const std::lock_guard lock(mutex_);
+  if (reply.tag == member && answer && roll_.accepts(member, Origin::of(*answer))) return std::move(*answer);
+  if (reply.tag == member || !answer) {
+    roll_.forget(member);
+    CCR_TRY(answer);
+    return std::nullopt;
+  }
+  roll_.note(member, Sighting::of(*answer));
+  roll_.settle();
+  if (roll_.trusts(member)) return std::nullopt;
+  return fail("no member of its cluster answers");
 }
 
 // Repeats must not swamp an etcd that is merely busy, so they slow down as its answers do.
@@ -170,16 +260,43 @@ Result<> Etcd::revoke_lease(int64_t id) {
   return {};
 }
 
-// A member that does not answer is no evidence either way.
-void Etcd::refresh_alarm() {
-  const Result<Json> status = call("maintenance/status", Json::object());
-  if (status) full_ = json_text(status->value("errors", Json())).find("NOSPACE") != std::string::npos;
+// etcd sorts and charges a transaction by both of its branches, whichever runs.
+Result<TxnResult> Etcd::read_as_write(std::vector<Json> gets, Urgency urgency) {
+  Result<TxnResult> result =
+      commit({{txn::value_below(keys::kProbe, "")}, {txn::put(keys::kProbe, "")}, std::move(gets)}, urgency);
+  if (result && result->succeeded) return fail("etcd took a condition that cannot hold for true");
+  if (result || is_unanswered(result.error())) return result;
+  Error error = result.error();
+  if (error.code == ENOSPC) {
+    error.message = "etcd is out of space: compact and defragment it, and disarm its alarm";
+  } else if (error.code == EIO) {
+    error.message = "etcd has raised its CORRUPT alarm: replace the member that it names, and disarm it";
+  } else {
+    error.message = "etcd refuses writes: " + error.message;
+  }
+  return tl::unexpected(error);
 }
 
-Result<> Etcd::check_space() const {
-  if (!full_) return {};
-  return tl::unexpected(
-      Error{"etcd is out of space: compact and defragment it, and disarm its alarm", ENOSPC});
+Result<TxnResult> Etcd::read_if_writable(std::vector<Json> gets, Urgency urgency) {
+  if (proof_.claim(Clock::now())) return prove_writes(std::move(gets), urgency);
+  TxnResult result = CCR_TRY(read(std::move(gets), urgency));
+  CCR_TRY(proof_.verdict());
+  return result;
+}
+
+Result<TxnResult> Etcd::prove_writes(std::vector<Json> gets, Urgency urgency) {
+  Result<TxnResult> result = read_as_write(std::move(gets), urgency);
+  proof_.report(result ? Result<>() : tl::unexpected(result.error()));
+  return result;
+}
+
+void Etcd::audit() {
+  if (config_.endpoints.size() > 1 && !roll().has_majority()) {
+    HttpSession session(config_);
+    call_roll(session);
+  }
+  if (const std::string found = strays(); !found.empty()) spdlog::warn("ignoring a part of etcd: {}", found);
+  if (proof_.claim(Clock::now())) std::ignore = prove_writes({}, Urgency::kRoutine);
 }
 
 Doorbell::Doorbell(Etcd& etcd, std::string key)

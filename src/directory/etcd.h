@@ -1,25 +1,31 @@
 // Calls to an etcd cluster that outlast the death or freezing of a member. Any thread may call.
 //
 // A call that is not answered promptly is repeated at the next member while the earlier tries go on, and the
-// first answer wins. So every request must be safe to apply twice, and late.
+// first answer wins. So every request must be safe to apply twice, and late. Requests go only to members
+// that the Roll trusts, and an answer that turns out to be a stray's is dropped.
 #pragma once
 
 #include <atomic>
 #include <mutex>
 
 #include "directory/http.h"
+#include "directory/roll.h"
 #include "directory/txn.h"
+#include "directory/write_proof.h"
 
 namespace ccr::directory {
 
 enum class Urgency : uint8_t { kRoutine, kFailover };
+
+inline bool is_unanswered(const Error& error) { return error.code == EHOSTUNREACH || error.code == EPROTO; }
 
 class Etcd {
  public:
   static Result<std::unique_ptr<Etcd>> open(Config config);
 
   // An error's code is ENOENT or EALREADY where etcd says that a lease is missing or exists, ENOSPC
-  // if it is full, and EHOSTUNREACH if no member answered.
+  // if it is full, EIO if it is corrupt, EHOSTUNREACH if no member answered, and EPROTO if each is no etcd or
+  // fails a check of certificates.
   Result<Json> call(std::string_view method, const Json& request, Urgency urgency = Urgency::kRoutine);
   Result<TxnResult> commit(const Txn& transaction, Urgency urgency = Urgency::kRoutine);
   Result<TxnResult> read(std::vector<Json> gets, Urgency urgency = Urgency::kRoutine);  // linearizable
@@ -28,9 +34,14 @@ class Etcd {
   Result<bool> renew_lease(int64_t id);                         // false if it has expired
   Result<> revoke_lease(int64_t id);
 
-  // An etcd that is over its quota answers reads as ever, and refuses the write that a failover needs.
-  void refresh_alarm();
-  Result<> check_space() const;  // as of the last refresh; does not block
+  // Under an alarm etcd answers reads as ever, and refuses the write that a failover needs. This read takes
+  // a write's path, through the quota, the alarms and a majority's disks, but stores nothing.
+  Result<TxnResult> read_as_write(std::vector<Json> gets, Urgency urgency = Urgency::kRoutine);
+  // Fails while writes do. Of all of a process's calls, one every 2 s is a read_as_write().
+  Result<TxnResult> read_if_writable(std::vector<Json> gets, Urgency urgency);
+  Result<> check_writes() const { return proof_.verdict(); }  // as last tried; does not block
+  // For a daemon, now and then: logs strays, and tries a write if none was tried lately.
+  void audit();
 
   const Config& config() const { return config_; }
   size_t preferred_member() const { return preferred_; }  // the last to answer
@@ -39,14 +50,21 @@ class Etcd {
  private:
   explicit Etcd(Config config);
   Result<Json> race(HttpSession& session, std::string_view method, const std::string& body, Urgency urgency);
+  Roll roll();
+  std::string strays();
+  void call_roll(HttpSession& session);
+  void post(HttpSession& session, size_t member, std::string_view method, const std::string& body);
+  Result<std::optional<Json>> judge(const HttpReply& reply);
+  Result<TxnResult> prove_writes(std::vector<Json> gets, Urgency urgency);
   Duration patience(Urgency urgency, Duration elapsed) const;
   void note_answer(const HttpReply& reply);
 
   const Config config_;
   std::atomic<size_t> preferred_;
   std::atomic<Duration> usual_latency_{};
-  std::atomic<bool> full_ = false;
+  WriteProof proof_;
   std::mutex mutex_;
+  Roll roll_;
   std::vector<std::unique_ptr<HttpSession>> idle_;
 };
 

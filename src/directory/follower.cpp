@@ -49,7 +49,7 @@ class Follower {
       next_full_read_ = Clock::now() + kFullReadInterval;
     }
     for (const KeyValue& entry : result.ranges[0].entries) {
-      const Result<Record>& record = stored_[entry.key] = decode_value<Record>(entry);
+      const Result<Record>& record = stored_[entry.key] = decode_record(entry);
       if (!record) spdlog::warn("{}", record.error().message);
     }
     return std::ssize(stored_) == result.ranges[0].count;

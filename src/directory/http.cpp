@@ -21,10 +21,11 @@ void set_path(CURL* easy, CURLoption option, const Path& path) {
   if (!path.empty()) curl_easy_setopt(easy, option, path.c_str());
 }
 
-bool is_lasting(CURLcode code) {
-  return code == CURLE_COULDNT_CONNECT || code == CURLE_COULDNT_RESOLVE_HOST ||
-         code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CERTPROBLEM ||
-         code == CURLE_SSL_CACERT_BADFILE;
+int code_of(CURLcode code) {
+  if (code == CURLE_COULDNT_CONNECT || code == CURLE_COULDNT_RESOLVE_HOST) return 0;
+  const bool is_about_certificates = code == CURLE_PEER_FAILED_VERIFICATION ||
+                                     code == CURLE_SSL_CERTPROBLEM || code == CURLE_SSL_CACERT_BADFILE;
+  return is_about_certificates ? EPROTO : EAGAIN;
 }
 
 }  // namespace
@@ -67,8 +68,10 @@ void HttpSession::post(const std::string& url, const std::string& body, size_t t
   curl_easy_setopt(easy, CURLOPT_WRITEFUNCTION, keep_reply);
   curl_easy_setopt(easy, CURLOPT_WRITEDATA, &transfer.body);
   curl_easy_setopt(easy, CURLOPT_ERRORBUFFER, transfer.error.data());
+  // The system's authorities come from their folder, one as it is needed. Their bundle would be parsed whole
+  // for each connection.
+  curl_easy_setopt(easy, config_.ca_file.empty() ? CURLOPT_CAINFO : CURLOPT_CAPATH, nullptr);
   set_path(easy, CURLOPT_CAINFO, config_.ca_file);
-  if (!config_.ca_file.empty()) curl_easy_setopt(easy, CURLOPT_CAPATH, nullptr);
   set_path(easy, CURLOPT_SSLCERT, config_.cert_file);
   set_path(easy, CURLOPT_SSLKEY, config_.key_file);
   CCR_CHECK(curl_multi_add_handle(multi_, easy) == CURLM_OK);
@@ -93,8 +96,8 @@ std::optional<HttpReply> HttpSession::take_finished() {
   HttpReply reply{transfer->tag, Clock::now() - transfer->started, status, std::move(transfer->body)};
   if (const CURLcode code = message->data.result; code != CURLE_OK) {
     const bool detailed = transfer->error[0] != '\0' && code != CURLE_COULDNT_CONNECT;
-    reply.status = tl::unexpected(
-        Error{detailed ? transfer->error.data() : curl_easy_strerror(code), is_lasting(code) ? 0 : EAGAIN});
+    reply.status =
+        tl::unexpected(Error{detailed ? transfer->error.data() : curl_easy_strerror(code), code_of(code)});
   }
   transfers_.erase(transfer);
   return reply;

@@ -14,7 +14,8 @@ namespace ccr::directory {
 struct HttpReply {
   size_t tag = 0;  // as given to post()
   Duration took{};
-  Result<long> status;  // an error's code is EAGAIN unless trying again soon is pointless
+  // An error's code is EAGAIN, or 0 if trying again soon is pointless, or EPROTO for a bad certificate.
+  Result<long> status;
   std::string body;
 };
 

@@ -1,5 +1,7 @@
-// The keys under /ccr/ and the form of their values, as in docs/formats/etcd.md. Pure functions.
+// The keys under /ccr/ and the form of their values, as in docs/formats/etcd.md.
 #pragma once
+
+#include <spdlog/spdlog.h>
 
 #include "directory/txn.h"
 #include "protocol/record.h"
@@ -12,10 +14,12 @@ namespace keys {
 
 inline const std::string kWorkloads = "/ccr/workloads/";
 inline const std::string kChanged = "/ccr/changed";  // written together with any record
+inline const std::string kProbe = "/ccr/probe";      // named by writes that never apply
 inline const std::string kHosts = "/ccr/hosts/";
 inline const std::string kGateways = "/ccr/gateways/";
 inline const std::string kDraining = "/ccr/draining/";
 inline const std::string kEvents = "/ccr/events/";
+inline const std::string kEventIndex = "/ccr/event-index/";
 
 inline std::string rack(const std::string& name) { return fmt::format("/ccr/racks/{}/", name); }
 inline std::string port(uint16_t number) { return fmt::format("/ccr/ports/{}", number); }
@@ -36,17 +40,42 @@ inline std::string encode_value(const Json& value, std::string_view order = "") 
   return fmt::format(R"({},"value":{}}})", value_prefix(order), json_text(value));
 }
 
+// An error's code is EPROTONOSUPPORT if a newer ccr wrote it.
 template <typename T>
 Result<T> decode_value(const KeyValue& entry) {
   return reading_json(entry.key + " in etcd", [&]() -> Result<T> {
     const Json stored = Json::parse(entry.value);
     const int format = stored.at("format");
     if (format > kFormat) {
-      return fail("{} in etcd has format {}, and this ccr reads up to {}: upgrade it", entry.key, format,
-                  kFormat);
+      return tl::unexpected(
+          Error{fmt::format("{} in etcd has format {}, and this ccr reads up to {}: upgrade it", entry.key,
+                            format, kFormat),
+                EPROTONOSUPPORT});
     }
     return stored.at("value").get<T>();
   });
+}
+
+// One entry from a newer ccr must not hide the others.
+template <typename T>
+std::vector<T> decode_readable(const Range& range) {
+  std::vector<T> values;
+  for (const KeyValue& entry : range.entries) {
+    Result<T> value = decode_value<T>(entry);
+    if (value) {
+      values.push_back(std::move(*value));
+    } else {
+      spdlog::warn("{}", value.error().message);
+    }
+  }
+  return values;
+}
+
+// Missing fields get defaults, so nearly any object would pass for a record.
+inline Result<protocol::Record> decode_record(const KeyValue& entry) {
+  protocol::Record record = CCR_TRY(decode_value<protocol::Record>(entry));
+  if (record.spec.id != 0 && entry.key == keys::kWorkloads + record.spec.name) return record;
+  return fail("cannot read {} in etcd: it is not that workload's record", entry.key);
 }
 
 }  // namespace ccr::directory

@@ -16,9 +16,10 @@ uint64_t HostInfo::copies(Role role) const {
 
 CCR_JSON_FIELDS(HostInfo, name, address, roles, rack, overcommit, cpu_features, memory_capacity, memory_used,
                 disk_capacity, disk_used, uplink_capacity, uplink_used, primaries, standbys, witnesses,
-                resyncs, draining)
+                resyncs, unusable, draining)
 CCR_JSON_FIELDS(PortFailure, workload, reason)
-CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures)
+CCR_JSON_FIELDS(ClientsLeft, workload, count, addresses)
+CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures, draining, left)
 CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms)
 
 }  // namespace ccr::directory

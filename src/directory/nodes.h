@@ -22,6 +22,7 @@ struct HostInfo {
   uint64_t standbys = 0;
   uint64_t witnesses = 0;
   uint64_t resyncs = 0;   // copies here that are being filled
+  uint64_t unusable = 0;  // folders and programs that it keeps, but cannot use
   bool draining = false;  // set by Directory::hosts(), from a key of its own; a host does not publish it
 
   bool has_role(protocol::Role role) const;
@@ -36,6 +37,14 @@ struct PortFailure {
   bool operator==(const PortFailure&) const = default;
 };
 
+struct ClientsLeft {
+  std::string workload;
+  uint64_t count = 0;
+  std::vector<std::string> addresses;  // of a few
+
+  bool operator==(const ClientsLeft&) const = default;
+};
+
 struct GatewayInfo {
   std::string name;
   std::string address;  // its --bind
@@ -43,7 +52,11 @@ struct GatewayInfo {
   protocol::GatewayId id = 0;
   std::vector<protocol::WorkloadId> serving;  // whose ports it listens on; `create` and `delete` wait on this
   std::vector<PortFailure> failures;
+  bool draining = false;
+  std::vector<ClientsLeft> left{};  // while it drains
 
+  // For Directory::set_draining. No host has such a name.
+  static std::string mark_of(const std::string& name) { return "gateway/" + name; }
   bool is_meant_for(const protocol::Spec& spec) const { return rack.empty() || rack == spec.rack; }
   bool operator==(const GatewayInfo&) const = default;
 };

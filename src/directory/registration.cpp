@@ -11,6 +11,7 @@
 #include "base/thread.h"
 #include "directory/etcd.h"
 #include "directory/keys.h"
+#include "directory/outwait.h"
 
 namespace ccr::directory {
 namespace {
@@ -20,7 +21,6 @@ constexpr Duration kRenewalInterval = 1500ms;
 constexpr Duration kAuditInterval = 10s;  // of the entry itself, which a restored etcd may have lost
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kWriteSpacing = 20ms;  // gathers a burst of changes into one write
-constexpr Duration kStartLimit = 3s;      // etcd may be starting too
 
 // To a power of two near a fiftieth of the capacity. Down, so that a host never looks fuller than it is.
 uint64_t round_use(uint64_t used, uint64_t capacity) {
@@ -54,17 +54,15 @@ class Registration::Keeper {
     if (alive_) std::ignore = etcd_.revoke_lease(lease_);  // or else it expires
   }
 
-  static Result<std::unique_ptr<Registration>> start(std::unique_ptr<Keeper> keeper) {
-    const Time limit = Clock::now() + kStartLimit;
-    while (true) {
-      const Result<> kept = keeper->keep(keeper->wanted_);
-      if (kept) break;
-      if (kept.error().code == EEXIST || Clock::now() >= limit) return tl::unexpected(kept.error());
-      std::this_thread::sleep_for(kRetryInterval);
-    }
+  static Result<std::unique_ptr<Registration>> start(std::unique_ptr<Keeper> keeper,
+                                                     const std::stop_token& stop,
+                                                     const IsInUseAt& is_in_use_at = {}) {
+    keeper->is_in_use_at_ = is_in_use_at;
+    CCR_TRY(outwait_etcd([&] { return keeper->keep(keeper->wanted_); }, stop));
+    keeper->is_in_use_at_ = {};
     keeper->alive_ = true;
     keeper->thread_ =
-        CCR_TRY(start_thread([raw = keeper.get()](const std::stop_token& stop) { raw->run(stop); }));
+        CCR_TRY(start_thread([raw = keeper.get()](const std::stop_token& end) { raw->run(end); }));
     return std::unique_ptr<Registration>(new Registration(std::move(keeper)));
   }
 
@@ -73,6 +71,11 @@ class Registration::Keeper {
     if (value == wanted_) return;
     wanted_ = std::move(value);
     changed_.notify_one();
+  }
+
+  void leave_listed() {
+    thread_ = {};
+    alive_ = false;
   }
 
   bool alive() const { return alive_; }
@@ -95,7 +98,7 @@ class Registration::Keeper {
   Result<> keep(const std::string& value) {
     const Time now = Clock::now();
     const bool doubtful = !alive_ || now >= next_audit_;
-    if (doubtful) etcd_.refresh_alarm();
+    if (doubtful) etcd_.audit();
     if (doubtful || now >= next_renewal_) {
       CCR_TRY(renew());
       next_renewal_ = now + kRenewalInterval;
@@ -105,7 +108,7 @@ class Registration::Keeper {
       written_ = value;
       if (doubtful) next_audit_ = now + kAuditInterval;
     }
-    return etcd_.check_space();
+    return etcd_.check_writes();
   }
 
   Result<> renew() {
@@ -137,7 +140,7 @@ class Registration::Keeper {
   Result<> check_owner(const Range& stored) const {
     if (stored.first() == nullptr) return {};
     const auto owner = CCR_TRY(decode_value<GatewayInfo>(*stored.first()));  // a host has these fields too
-    if (owner.address == address_) return {};
+    if (owner.address == address_ || (is_in_use_at_ && !is_in_use_at_(owner.address))) return {};
     return tl::unexpected(Error{fmt::format("the name {} is in use at {} (it is free 5s after that stops)",
                                             owner.name, owner.address),
                                 EEXIST});
@@ -147,6 +150,7 @@ class Registration::Keeper {
   const std::string key_;
   const std::string second_key_;
   const std::string address_;
+  IsInUseAt is_in_use_at_;  // only while it starts, so that two hosts never take a name in turns
   std::atomic<bool> alive_ = false;
 
   std::mutex mutex_;
@@ -161,15 +165,20 @@ class Registration::Keeper {
   std::jthread thread_;
 };
 
-Result<std::unique_ptr<Registration>> Registration::start(Directory& directory, const HostInfo& host) {
+Result<std::unique_ptr<Registration>> Registration::start(Directory& directory, const HostInfo& host,
+                                                          const std::stop_token& stop,
+                                                          const IsInUseAt& is_in_use_at) {
   const std::string in_rack = host.rack.empty() ? "" : keys::rack(host.rack) + host.name;
   return Keeper::start(std::make_unique<Keeper>(directory.etcd(), keys::kHosts + host.name, in_rack,
-                                                host.address, published(host)));
+                                                host.address, published(host)),
+                       stop, is_in_use_at);
 }
 
-Result<std::unique_ptr<Registration>> Registration::start(Directory& directory, const GatewayInfo& gateway) {
+Result<std::unique_ptr<Registration>> Registration::start(Directory& directory, const GatewayInfo& gateway,
+                                                          const std::stop_token& stop) {
   return Keeper::start(std::make_unique<Keeper>(directory.etcd(), keys::kGateways + gateway.name, "",
-                                                gateway.address, encode_value(gateway)));
+                                                gateway.address, encode_value(gateway)),
+                       stop);
 }
 
 Registration::Registration(std::unique_ptr<Keeper> keeper) : keeper_(std::move(keeper)) {}
@@ -177,6 +186,7 @@ Registration::~Registration() = default;
 
 void Registration::update(const HostInfo& host) { keeper_->set(published(host)); }
 void Registration::update(const GatewayInfo& gateway) { keeper_->set(encode_value(gateway)); }
+void Registration::leave_listed() { keeper_->leave_listed(); }
 bool Registration::alive() const { return keeper_->alive(); }
 
 }  // namespace ccr::directory

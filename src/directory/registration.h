@@ -2,21 +2,31 @@
 // registers again whenever the lease or etcd's data is lost. The directory must outlive it.
 #pragma once
 
+#include <stop_token>
+
 #include "directory/directory.h"
 
 namespace ccr::directory {
 
 class Registration {
  public:
-  // Blocks until registered. Fails if etcd cannot be reached, or the name is alive at another address.
-  static Result<std::unique_ptr<Registration>> start(Directory& directory, const HostInfo& host);
-  static Result<std::unique_ptr<Registration>> start(Directory& directory, const GatewayInfo& gateway);
+  using IsInUseAt = std::function<bool(const std::string& address)>;
+
+  // Blocks until registered. Waits for etcd as outwait_etcd() does. Fails if the name is listed at another
+  // address, unless `is_in_use_at` denies that.
+  static Result<std::unique_ptr<Registration>> start(Directory& directory, const HostInfo& host,
+                                                     const std::stop_token& stop = {},
+                                                     const IsInUseAt& is_in_use_at = {});
+  static Result<std::unique_ptr<Registration>> start(Directory& directory, const GatewayInfo& gateway,
+                                                     const std::stop_token& stop = {});
   ~Registration();  // unlists it
 
   // Any thread may call, as often as it likes, and is not blocked. Only a change is written, and a host's
   // use is first rounded down so that it seldom changes.
   void update(const HostInfo& host);
   void update(const GatewayInfo& gateway);
+
+  void leave_listed();  // stops for good, and leaves the entry for a successor to overwrite
 
   bool alive() const;  // the last renewal succeeded
 

@@ -21,10 +21,14 @@ Result<std::string> from_base64(std::string_view text) {
   return std::string(as_text(bytes).substr(0, size - padding));
 }
 
+Json range_between(std::string_view first, std::string_view end) {
+  return {{"key", to_base64(first)}, {"range_end", to_base64(end)}};
+}
+
 Json prefix_range(std::string_view prefix) {
   std::string end(prefix);
   ++end.back();
-  return {{"key", to_base64(prefix)}, {"range_end", to_base64(end)}};
+  return range_between(prefix, end);
 }
 
 Json compare_value(std::string_view key, const char* result, std::string_view value) {
@@ -70,11 +74,14 @@ Json get_prefix(std::string_view prefix, int64_t after_revision) {
   return {{"request_range", range}};
 }
 
-Json get_last(std::string_view prefix, std::string_view before, size_t limit) {
-  Json range = prefix_range(prefix);
-  if (!before.empty()) range["range_end"] = to_base64(before);
-  range.update({{"limit", std::to_string(limit)}, {"sort_order", "DESCEND"}, {"sort_target", "KEY"}});
-  return {{"request_range", range}};
+Json get_between(std::string_view first, std::string_view end) {
+  return {{"request_range", range_between(first, end)}};
+}
+
+Json count_between(std::string_view first, std::string_view end) {
+  Json request = get_between(first, end);
+  request["request_range"]["count_only"] = true;
+  return request;
 }
 
 Json put(std::string_view key, std::string_view value, int64_t lease) {
@@ -85,7 +92,7 @@ Json put(std::string_view key, std::string_view value, int64_t lease) {
 Json erase(std::string_view key) { return {{"request_delete_range", {{"key", to_base64(key)}}}}; }
 Json erase_prefix(std::string_view prefix) { return {{"request_delete_range", prefix_range(prefix)}}; }
 Json erase_between(std::string_view first, std::string_view end) {
-  return {{"request_delete_range", {{"key", to_base64(first)}, {"range_end", to_base64(end)}}}};
+  return {{"request_delete_range", range_between(first, end)}};
 }
 Json nested(const Txn& inner) { return {{"request_txn", encode(inner)}}; }
 Json watch_request(std::string_view key) { return {{"create_request", {{"key", to_base64(key)}}}}; }
@@ -108,7 +115,8 @@ Result<TxnResult> decode(const Json& reply) {
 int64_t integer(const Json& object, const char* field) {
   const auto found = object.find(field);
   if (found == object.end() || !found->is_string()) return 0;
-  return std::strtoll(found->get_ref<const std::string&>().c_str(), nullptr, 10);
+  return static_cast<int64_t>(
+      std::strtoull(found->get_ref<const std::string&>().c_str(), nullptr, 10));  // ids use all 64 bits
 }
 
 }  // namespace ccr::directory::txn

@@ -45,7 +45,8 @@ Json value_below(std::string_view key, std::string_view value);
 
 Json get(std::string_view key);
 Json get_prefix(std::string_view prefix, int64_t after_revision = 0);
-Json get_last(std::string_view prefix, std::string_view before, size_t limit);  // highest key first
+Json get_between(std::string_view first, std::string_view end);
+Json count_between(std::string_view first, std::string_view end);  // fills in only Range::count
 Json put(std::string_view key, std::string_view value, int64_t lease = 0);
 Json erase(std::string_view key);
 Json erase_prefix(std::string_view prefix);

@@ -11,35 +11,55 @@ namespace {
 
 constexpr size_t kChunkSize = 32 * kKiB;  // a chunk takes no more once it has this much
 constexpr size_t kChunksPerSend = 16;
-constexpr size_t kKeptCapacity = 4 * kKiB;
 
 }  // namespace
 
+Result<Sent> send_parts(int socket, std::span<iovec> parts) {
+  size_t offered = 0;
+  for (const iovec& part : parts) offered += part.iov_len;
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  const ssize_t count = parts.size() == 1 ? ::send(socket, parts[0].iov_base, offered, MSG_NOSIGNAL)
+                                          : ::sendmsg(socket, &message, MSG_NOSIGNAL);
+  if (count < 0 && errno != EAGAIN) return fail_errno("send");
+  const size_t sent = std::max<ssize_t>(count, 0);
+  return Sent{sent, sent < offered};
+}
+
 void Backlog::push(ByteView bytes) {
-  if (last_.size() >= kChunkSize) full_.push_back(std::exchange(last_, {}));
+  if (last_.size() >= kChunkSize) seal_last();
   append(last_, bytes);
   size_ += bytes.size();
 }
 
-Result<Backlog::Sent> Backlog::send_to(int socket) {
+void Backlog::push_shared(Blob bytes) {
+  seal_last();
+  size_ += bytes.size();
+  full_.push_back(std::move(bytes));
+}
+
+void Backlog::seal_last() {
+  if (!last_.empty()) full_.emplace_back(std::exchange(last_, {}));
+}
+
+std::vector<Blob> Backlog::contents() {
+  seal_last();
+  std::vector<Blob> chunks(full_.begin(), full_.end());
+  if (!chunks.empty()) chunks[0] = chunks[0].slice(chunks[0].view().subspan(sent_of_first_));
+  return chunks;
+}
+
+Result<Sent> Backlog::send_to(int socket) {
   std::array<iovec, kChunksPerSend> parts;
   size_t part_count = 0;
-  size_t offered = 0;
-  const auto offer = [&](Bytes& chunk) {
+  const auto offer = [&](ByteView chunk) {
     const size_t skip = part_count == 0 ? sent_of_first_ : 0;
-    parts[part_count++] = {chunk.data() + skip, chunk.size() - skip};
-    offered += chunk.size() - skip;
+    parts[part_count++] = {const_cast<uint8_t*>(chunk.data()) + skip, chunk.size() - skip};
   };
-  for (Bytes& chunk : full_ | std::views::take(parts.size())) offer(chunk);
+  for (const Blob& chunk : full_ | std::views::take(parts.size())) offer(chunk.view());
   if (part_count < parts.size()) offer(last_);
-
-  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = part_count};
-  const ssize_t count = part_count == 1 ? ::send(socket, parts[0].iov_base, offered, MSG_NOSIGNAL)
-                                        : ::sendmsg(socket, &message, MSG_NOSIGNAL);
-  if (count < 0 && errno != EAGAIN) return fail_errno("send");
-  const size_t sent = std::max<ssize_t>(count, 0);
-  pop(sent);
-  return Sent{sent, sent < offered};
+  const Sent sent = CCR_TRY(send_parts(socket, std::span(parts).first(part_count)));
+  pop(sent.bytes);
+  return sent;
 }
 
 void Backlog::pop(size_t count) {
@@ -50,8 +70,7 @@ void Backlog::pop(size_t count) {
   }
   if (size_ > 0) return;
   sent_of_first_ = 0;
-  last_.clear();
-  if (last_.capacity() > kKeptCapacity) last_.shrink_to_fit();
+  last_ = Bytes();
 }
 
 }  // namespace ccr::gateway

@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
+
+#include "base/shortage.h"
 
 namespace ccr::gateway {
 namespace {
@@ -16,50 +19,104 @@ constexpr uint64_t kMinTotalBacklog = kGiB;
 
 constexpr Duration kLinger = 5s;
 constexpr std::chrono::seconds kIdleBeforeProbe = 30s;
+constexpr Duration kLongestProbeInterval = 15s;
+constexpr int kLooksPerSilence = 20;
 
 bool all_acknowledged(const Fd& socket) { return net::delivery_of(socket.get()).outstanding_bytes == 0; }
 
-Fd probing(Fd listener) {
-  net::probe_when_idle(listener.get(), kIdleBeforeProbe);
-  return listener;
-}
-
-ConnectionId take_front(std::deque<ConnectionId>& line) {
-  const ConnectionId id = line.front();
-  line.pop_front();
-  return id;
-}
-
 }  // namespace
 
-Clients::Clients(net::Loop& loop, Intake& intake, Fd listener, int descriptor_limit,
-                 protocol::GatewayStream& stream, WorkloadCounters& counters)
+Clients::Clients(net::Loop& loop, Intake& intake, const ClientLimits& limits, protocol::GatewayStream& stream,
+                 WorkloadCounters& counters)
     : loop_(loop),
       intake_(intake),
-      descriptor_limit_(descriptor_limit),
+      limits_(limits),
       stream_(stream),
       counters_(counters),
-      acceptor_(loop, probing(std::move(listener)),
-                [this](Fd socket, const net::SocketAddress&) { admit(std::move(socket)); }) {}
+      turns_(Duration(stream.record().spec.fixed_epoch_ns)) {}
 
-void Clients::admit(Fd socket) {
-  if (socket.get() >= descriptor_limit_) {
+Clients::~Clients() {
+  if (owned_) reset_all();
+}
+
+void Clients::listen(Fd listener) {
+  if (acceptor_) acceptor_->accept_some(SOMAXCONN);  // closing would reset those that wait
+  acceptor_.reset();
+  if (!listener) return;
+  net::probe_when_idle(listener.get(), kIdleBeforeProbe);
+  net::probe_at_least_every(listener.get(), kLongestProbeInterval);
+  acceptor_.emplace(loop_, std::move(listener), std::bind_front(&Clients::admit, this));
+}
+
+std::vector<std::string> Clients::addresses(size_t most) const {
+  std::vector<std::string> peers;
+  for (const auto& [id, client] : clients_ | std::views::take(most)) peers.push_back(client.peer);
+  return peers;
+}
+
+void Clients::bequeath(std::vector<ClientState>& states, std::vector<int>& sockets) {
+  for (auto& [id, client] : clients_) {
+    states.push_back({id, client.peer, client.input_ended, client.output_ended, client.guest_closed,
+                      client.ration.earned(), client.held, client.backlog.contents()});
+    sockets.push_back(client.socket.get());
+  }
+  if (acceptor_) sockets.push_back(acceptor_->listener());
+}
+
+// The new watch reports whatever the socket is ready for.
+void Clients::inherit(const ClientState& state, Fd socket) {
+  Client& client = add(state.id, std::move(socket), state.peer);
+  client.input_ended = state.input_ended;
+  client.output_ended = state.output_ended;
+  client.guest_closed = state.guest_closed;
+  client.ration = pacing::Ration(state.window_bytes);
+  client.progressed = Clock::now();
+  for (const Blob& chunk : state.unsent_output) client.backlog.push_shared(chunk);
+  total_backlog_ += client.backlog.size();
+  line_up_to_write(client);
+  if (state.held_input.empty()) return;
+  client.held = Blob::copy_of(state.held_input.view());
+  line_up_to_read(client);
+}
+
+void Clients::admit(Fd socket, const net::SocketAddress& peer) {
+  if (socket.get() >= limits_.descriptor) {
     counters_.refused.add();
+    note_shortage(Resource::kDescriptors, "refused a client of " + counters_.workload);
     return net::reset_on_close(socket.get());
   }
   counters_.accepted.add();
-  const ConnectionId id = stream_.open();
+  const std::string address = peer.numeric().text();
+  add(stream_.open(address), std::move(socket), address);
+}
+
+Clients::Client& Clients::add(ConnectionId id, Fd socket, std::string peer) {
   Client& client = clients_[id];
   client.id = id;
   client.socket = std::move(socket);
+  client.peer = std::move(peer);
   client.watch = intake_.watch(client.socket.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
                                [this, &client](uint32_t events) { on_ready(client, events); });
+  const Duration spread = limits_.silence / 2 * (id % 1024) / 1024;
+  client.silence_check = loop_.at(Clock::now() + spread, [this, &client] { check_silence(client); });
+  return client;
+}
+
+// Keepalive stops while output is under way. TCP_USER_TIMEOUT would cover that, but would also end a client
+// that is alive and only does not read for a minute.
+void Clients::check_silence(Client& client) {
+  const net::Silence silence = net::silence_of(client.socket.get());
+  if (silence.is_asked && silence.length >= limits_.silence)
+    return disconnect(client, fmt::format("whose machine has not answered for {}s", silence.length / 1s));
+  const Duration wait = std::max(limits_.silence - silence.length, limits_.silence / kLooksPerSilence);
+  client.silence_check = loop_.at(loop_.woke_at() + wait, [this, &client] { check_silence(client); });
 }
 
 void Clients::on_ready(Client& client, uint32_t events) {
   const bool failed = (events & (EPOLLERR | EPOLLHUP)) != 0;
   client.hung_up |= failed || (events & EPOLLRDHUP) != 0;
-  if (client.hung_up || (events & EPOLLIN) != 0) line_up_to_read(client);
+  client.readable |= client.hung_up || (events & EPOLLIN) != 0;
+  if (client.readable && client.held.empty()) line_up_to_read(client);
   if (client.socket_full && (failed || (events & EPOLLOUT) != 0)) {
     client.socket_full = false;
     line_up_to_write(client);
@@ -67,48 +124,47 @@ void Clients::on_ready(Client& client, uint32_t events) {
 }
 
 void Clients::deliver(const Event& event) {
-  Client* client = find(event.connection);
-  if (client == nullptr || client->guest_closed) return;
-  if (event.kind == EventKind::kClose) {
-    client->guest_closed = true;
-  } else if (event.kind == EventKind::kData && !client->output_ended) {
-    if (client->backlog.empty()) client->progressed = loop_.woke_at();
-    client->backlog.push(event.data);
-    total_backlog_ += event.data.size();
-  }
-  line_up_to_write(*client);
+  const auto found = clients_.find(event.connection);
+  if (found == clients_.end() || found->second.guest_closed) return;
+  Client& client = found->second;
+  client.guest_closed = event.kind == EventKind::kClose;
+  client.ration.on_output(event.data.size());
+  if (event.kind == EventKind::kData && !client.output_ended) replies_.add(client.replies, event.data);
+  line_up_to_write(client);
 }
 
 void Clients::reset_all() {
   for (const auto& [id, client] : clients_) net::reset_on_close(client.socket.get());
   clients_.clear();
-  line_to_read_.clear();
-  line_to_write_.clear();
+  for (Line* line : {&line_to_read_, &line_to_write_, &awaiting_answer_}) line->clear();
+  turns_.on_answered(UINT64_MAX);
   total_backlog_ = 0;
 }
 
 void Clients::line_up_to_read(Client& client) {
-  if (!client.input_ended && !std::exchange(client.in_line_to_read, true)) line_to_read_.push_back(client.id);
+  client.unread_since = std::min(client.unread_since, loop_.woke_at());
+  if (!client.input_ended && !std::exchange(client.in_line_to_read, true)) line_to_read_.push_back(&client);
 }
 
 void Clients::line_up_to_write(Client& client) {
-  if (!std::exchange(client.in_line_to_write, true)) line_to_write_.push_back(client.id);
-}
-
-Clients::Client* Clients::find(ConnectionId id) {
-  const auto found = clients_.find(id);
-  return found == clients_.end() ? nullptr : &found->second;
+  if (!std::exchange(client.in_line_to_write, true)) line_to_write_.push_back(&client);
 }
 
 void Clients::serve(Time now) {
-  for (size_t turns = line_to_write_.size(); turns > 0; --turns) {
-    if (Client* client = find(take_front(line_to_write_))) write_to(*client, now);
-  }
+  follow_answers(now);
+  being_served_.swap(line_to_write_);
+  for (Client* client : being_served_) write_to(*client, now);
+  being_served_.clear();
+  replies_.clear();
   police_total();
-  for (size_t turns = line_to_read_.size(); turns > 0 && stream_.has_room(); --turns) {
-    if (Client* client = find(take_front(line_to_read_))) read_from(*client);
-  }
-  acceptor_.set_paused(!stream_.has_room());
+
+  being_served_.swap(line_to_read_);
+  auto next = being_served_.begin();
+  while (next != being_served_.end() && stream_.has_room()) read_from(**next++, now);
+  line_to_read_.insert(line_to_read_.begin(), next, being_served_.end());
+  being_served_.clear();
+
+  if (acceptor_) acceptor_->set_paused(!stream_.has_room());
   counters_.connections.set(clients_.size());
   counters_.unsent_bytes.set(total_backlog_);
 }
@@ -117,27 +173,89 @@ bool Clients::has_work() const {
   return !line_to_write_.empty() || (!line_to_read_.empty() && stream_.has_room());
 }
 
+std::optional<Time> Clients::unread_since() const {
+  Time since = Time::max();
+  for (const Line* line : {&line_to_read_, &awaiting_answer_}) {
+    for (const Client* client : *line) {
+      if (client->backlog.size() < pacing::Turns::kBehindBytes) since = std::min(since, client->unread_since);
+    }
+  }
+  return since == Time::max() ? std::nullopt : std::optional(since);
+}
+
+void Clients::follow_answers(Time now) {
+  if (std::exchange(answered_, stream_.input_released()) == stream_.input_released()) return;
+  turns_.on_answered(answered_);
+  if (std::exchange(others_progress_, stream_.others_progress()) != stream_.others_progress())
+    turns_.on_other_traffic(now);
+  for (Client* client : awaiting_answer_) {
+    client->awaits_answer = false;
+    line_up_to_read(*client);
+  }
+  awaiting_answer_.clear();
+}
+
+void Clients::read_from(Client& client, Time now) {
+  client.in_line_to_read = false;
+  const Time unread_since = std::exchange(client.unread_since, Time::max());
+  client.ration.on_answered(answered_);
+  size_t passed = 0;
+  if (!client.held.empty()) {
+    passed = pass_input(client, client.held.view(), now);
+    const ByteView rest = client.held.view().subspan(passed);
+    client.held = rest.empty() ? Blob() : client.held.slice(rest);
+  } else if (client.readable) {
+    const ssize_t count = ::recv(client.socket.get(), read_buffer_.data(), read_buffer_.size(), 0);
+    if (count < 0 && errno == EAGAIN) return void(client.readable = false);
+    if (count <= 0) {
+      if (count < 0 && errno != ECONNRESET && errno != EPIPE)
+        spdlog::warn("{}: lost client {}: {}", counters_.workload, client.peer,
+                     std::generic_category().message(errno));
+      if (count < 0) end_output(client);
+      end_input(client);
+      return remove_if_ended(client);
+    }
+    const ByteView input = ByteView(read_buffer_).first(count);
+    counters_.input_bytes.add(input.size());
+    // A short read emptied the socket, so the next byte brings a new event.
+    client.holds_whole_read = input.size() < read_buffer_.size();
+    client.readable = !client.holds_whole_read || client.hung_up;
+    client.ration.on_burst(input.size(), now);
+    passed = pass_input(client, input, now);
+    if (passed < input.size()) client.held = Blob::copy_of(input.subspan(passed));
+  }
+  if (client.readable || !client.held.empty()) client.unread_since = unread_since;
+  // One that has had a turn goes round once more, and so waits behind those that have had none.
+  if (client.held.empty() ? client.readable : passed > 0) {
+    line_up_to_read(client);
+  } else if (!client.held.empty() && !std::exchange(client.awaits_answer, true)) {
+    awaiting_answer_.push_back(&client);
+  }
+}
+
 // After the guest's close, input is read and thrown away: closing a socket with unread input would reset
 // it, and lose the replies still on their way.
-void Clients::read_from(Client& client) {
-  client.in_line_to_read = false;
-  const ssize_t count = ::recv(client.socket.get(), read_buffer_.data(), read_buffer_.size(), 0);
-  if (count < 0 && errno == EAGAIN) return;
-  if (count <= 0) {
-    if (count < 0) end_output(client);
-    end_input(client);
-    return remove_if_ended(client);
-  }
-  const ByteView data = ByteView(read_buffer_).first(count);
-  if (!client.guest_closed) stream_.push({EventKind::kData, client.id, data});
-  counters_.input_bytes.add(data.size());
-  // A short read emptied the socket, so the next byte brings a new event.
-  if (data.size() == read_buffer_.size() || client.hung_up) line_up_to_read(client);
+size_t Clients::pass_input(Client& client, ByteView input, Time now) {
+  if (client.guest_closed) return input.size();
+  const pacing::Turns::Claim claim{
+      .connection = client.id,
+      .waiting_bytes = input.size(),
+      .is_whole = client.holds_whole_read,
+      .unread_bytes = client.backlog.size(),
+      .is_over_limit = client.backlog.size() > stream_.record().spec.client_buffer_bytes,
+      .last_read = client.progressed};
+  const size_t granted = turns_.grant(claim, client.ration, stream_.input_end(), now);
+  if (granted == 0) return 0;
+  stream_.push({EventKind::kData, client.id, input.first(granted)});
+  client.ration.on_passed(granted, stream_.input_end());
+  client.holds_whole_read = false;
+  return granted;
 }
 
 void Clients::write_to(Client& client, Time now) {
   client.in_line_to_write = false;
-  if (!client.backlog.empty() && !client.socket_full) send_backlog(client, now);
+  send_output(client, now);
+  if (!client.held.empty() && client.guest_closed) line_up_to_read(client);
   if (!client.backlog.empty()) return police_backlog(client, now);
   if (client.guest_closed) {
     end_output(client);
@@ -146,25 +264,47 @@ void Clients::write_to(Client& client, Time now) {
   remove_if_ended(client);
 }
 
-void Clients::send_backlog(Client& client, Time now) {
-  const Result<Backlog::Sent> sent = client.backlog.send_to(client.socket.get());
+// Replies go from the link's buffer to the socket. Only what that does not take is copied.
+void Clients::send_output(Client& client, Time now) {
+  const size_t backlog_before = client.backlog.size();
+  if (backlog_before == 0) client.progressed = now;
+  if (backlog_before >= pacing::Turns::kBehindBytes) client.unread_since = std::max(client.unread_since, now);
+  Result<Sent> sent = Sent{.socket_full = client.socket_full};
+  if (!client.socket_full && backlog_before > 0) {
+    sent = client.backlog.send_to(client.socket.get());
+  } else if (!client.socket_full) {
+    sent = replies_.send(client.replies, client.socket.get());
+  }
+  replies_.move_to(client.replies, client.backlog);
+  total_backlog_ += client.backlog.size() - backlog_before;
   if (!sent) return end_output(client);  // what it sent before it left is still read
-  if (sent->bytes > 0) client.progressed = now;
   client.socket_full = sent->socket_full;
-  total_backlog_ -= sent->bytes;
-  counters_.output_bytes.add(sent->bytes);
   if (!client.socket_full && !client.backlog.empty()) line_up_to_write(client);
+  if (sent->bytes == 0) return;
+  client.progressed = now;
+  counters_.output_bytes.add(sent->bytes);
+  if (backlog_before > 0 && !client.held.empty()) line_up_to_read(client);
 }
 
+// The kernel announces room only once a third of its buffer is free, so a client that is behind gets looks.
 void Clients::police_backlog(Client& client, Time now) {
   const uint64_t limit = stream_.record().spec.client_buffer_bytes;
-  if (client.backlog.size() <= limit) return;
-  // The kernel announces room only once a third of its buffer is free, so look before judging.
-  if (now - client.progressed >= kStalledAfter) send_backlog(client, now);
-  if (client.backlog.size() <= limit) return line_up_to_write(client);
-  const bool stalled = now - client.progressed >= kStalledAfter;
-  if (stalled || client.backlog.size() / kClientOverdraft > limit) return evict(client);
-  client.timer = loop_.at(client.progressed + kStalledAfter, [this, &client] { line_up_to_write(client); });
+  if (client.backlog.size() <= limit && client.backlog.size() < pacing::Turns::kBehindBytes) return;
+  const auto is_stalled = [&] {
+    return client.backlog.size() > limit && now - client.progressed >= kStalledAfter;
+  };
+  if (is_stalled()) {
+    client.socket_full = false;
+    send_output(client, now);
+    if (client.backlog.empty()) line_up_to_write(client);
+  }
+  if (is_stalled() || client.backlog.size() / kClientOverdraft > limit) return evict(client);
+  const Time next_look = now + kStalledAfter - (now - client.progressed) % kStalledAfter;
+  client.timer = loop_.at(next_look, [this, &client] {
+    client.socket_full = false;
+    line_up_to_write(client);
+    if (!client.held.empty()) line_up_to_read(client);
+  });
 }
 
 void Clients::police_total() {
@@ -194,21 +334,32 @@ void Clients::end_output(Client& client) {
   if (std::exchange(client.output_ended, true)) return;
   total_backlog_ -= std::exchange(client.backlog, {}).size();
   ::shutdown(client.socket.get(), SHUT_WR);
+  if (!client.held.empty()) line_up_to_read(client);
 }
 
-void Clients::remove_if_ended(const Client& client) {
-  if (client.input_ended && client.output_ended) clients_.erase(ConnectionId{client.id});
+void Clients::remove_if_ended(Client& client) {
+  if (client.input_ended && client.output_ended) remove(client);
+}
+
+void Clients::remove(Client& client) {
+  if (client.in_line_to_read) std::erase(line_to_read_, &client);
+  if (client.in_line_to_write) std::erase(line_to_write_, &client);
+  if (client.awaits_answer) std::erase(awaiting_answer_, &client);
+  clients_.erase(ConnectionId{client.id});
+}
+
+void Clients::evict(Client& client) {
+  counters_.slow_disconnects.add();
+  disconnect(client, fmt::format("which left {} bytes unread", client.backlog.size()));
 }
 
 // A reset, so that the client cannot take what it got for all that there was.
-void Clients::evict(Client& client) {
-  spdlog::warn("{}: disconnected a client that left {} bytes unread", counters_.workload,
-               client.backlog.size());
-  counters_.slow_disconnects.add();
+void Clients::disconnect(Client& client, std::string_view reason) {
+  spdlog::warn("{}: disconnected a client at {}, {}", counters_.workload, client.peer, reason);
   net::reset_on_close(client.socket.get());
   total_backlog_ -= client.backlog.size();
   end_input(client);
-  clients_.erase(ConnectionId{client.id});
+  remove(client);
 }
 
 }  // namespace ccr::gateway

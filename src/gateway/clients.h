@@ -2,79 +2,123 @@
 //
 // Sockets are edge-triggered, and their callbacks only put a client in line. serve() does all the I/O, so
 // the stream is never called from inside one of its own calls, and a batch of replies costs each
-// connection one send.
+// connection one send. Input that pacing::Turns does not let pass is held, and the socket is then not read.
 #pragma once
 
 #include <unordered_map>
 
 #include "gateway/backlog.h"
+#include "gateway/estate.h"
 #include "gateway/intake.h"
 #include "gateway/metrics.h"
+#include "gateway/replies.h"
 #include "net/socket.h"
+#include "pacing/turns.h"
 #include "protocol/gateway_stream.h"
 
 namespace ccr::gateway {
 
+struct ClientLimits {
+  int descriptor = 0;      // a client that draws this one or a higher is refused: those are kept for links
+  Duration silence = 60s;  // of a client's machine
+};
+
 class Clients {
  public:
-  // A client that draws descriptor `descriptor_limit` or higher is refused: those are kept for links.
-  Clients(net::Loop& loop, Intake& intake, Fd listener, int descriptor_limit, protocol::GatewayStream& stream,
+  Clients(net::Loop& loop, Intake& intake, const ClientLimits& limits, protocol::GatewayStream& stream,
           WorkloadCounters& counters);
-  ~Clients() { reset_all(); }
+  ~Clients();  // resets them, if they are this process's
 
-  void deliver(const Event& event);  // released output
+  void listen(Fd listener);  // with none, it stops
+  size_t count() const { return clients_.size(); }
+  std::vector<std::string> addresses(size_t most) const;
+
+  // For a handover, after serve(). Sockets that another process may own are left as they are.
+  void bequeath(std::vector<ClientState>& states, std::vector<int>& sockets);
+  void inherit(const ClientState& state, Fd socket);
+  void set_owned(bool owned) { owned_ = owned; }
+
+  void keep(const Blob& output) { replies_.keep(output); }
+  void deliver(const Event& event);  // released output, which lies in what was kept since the last serve()
   void reset_all();                  // tells the stream nothing
 
   void serve(Time now);  // gives each client in line one turn at writing, and one at reading
   bool has_work() const;
+  bool has_replies() const { return !line_to_write_.empty(); }
+  // Since when some client has had input left to pass on, other than for leaving its replies unread.
+  std::optional<Time> unread_since() const;
+  bool awaits_answers() const { return !awaiting_answer_.empty() || !stream_.has_room(); }
 
  private:
   struct Client {
     ConnectionId id = 0;
     Fd socket;
-    net::Watch watch;
-    net::Timer timer;
-    Backlog backlog;
-    Time progressed;  // when the socket last took output, or had none to take
+    Replies::Chain replies;  // they come after the backlog
 
     bool in_line_to_read = false;
     bool in_line_to_write = false;
+    bool awaits_answer = false;  // to any input, which may let its own pass
+    bool readable = false;
+    bool holds_whole_read = false;
     bool socket_full = false;
     bool hung_up = false;       // its end of file, or an error, waits behind its data
     bool input_ended = false;   // that has been read
     bool output_ended = false;  // shut down, or failed
     bool guest_closed = false;
-  };
 
-  void admit(Fd socket);
+    Time progressed;  // when the socket last took output, or had none to take
+    Time unread_since = Time::max();
+    Blob held;  // input
+    pacing::Ration ration;
+    Backlog backlog;
+    net::Watch watch;
+    net::Timer timer;
+    net::Timer silence_check;
+    std::string peer;
+  };
+  using Line = std::vector<Client*>;
+
+  void admit(Fd socket, const net::SocketAddress& peer);
+  Client& add(ConnectionId id, Fd socket, std::string peer);
+  void check_silence(Client& client);
   void on_ready(Client& client, uint32_t events);
   void line_up_to_read(Client& client);
   void line_up_to_write(Client& client);
-  Client* find(ConnectionId id);
+  void follow_answers(Time now);
 
-  void read_from(Client& client);
+  void read_from(Client& client, Time now);
+  size_t pass_input(Client& client, ByteView input, Time now);
   void write_to(Client& client, Time now);
-  void send_backlog(Client& client, Time now);
+  void send_output(Client& client, Time now);
   void police_backlog(Client& client, Time now);
   void police_total();
   void linger(Client& client, Time now);
 
   void end_input(Client& client);
   void end_output(Client& client);
-  void remove_if_ended(const Client& client);
+  void remove_if_ended(Client& client);
+  void remove(Client& client);
   void evict(Client& client);
+  void disconnect(Client& client, std::string_view reason);
 
   net::Loop& loop_;
   Intake& intake_;
-  const int descriptor_limit_;
+  const ClientLimits limits_;
   protocol::GatewayStream& stream_;
   WorkloadCounters& counters_;
   std::unordered_map<ConnectionId, Client> clients_;
-  std::deque<ConnectionId> line_to_read_;
-  std::deque<ConnectionId> line_to_write_;
+  Line line_to_read_;
+  Line line_to_write_;
+  Line awaiting_answer_;
+  Line being_served_;  // only the client whose turn it is may be removed meanwhile
+  Replies replies_;
+  pacing::Turns turns_;
+  uint64_t answered_ = 0;
+  uint64_t others_progress_ = 0;
   uint64_t total_backlog_ = 0;
   Bytes read_buffer_ = Bytes(kMaxEventData);
-  net::Acceptor acceptor_;
+  std::optional<net::Acceptor> acceptor_;
+  bool owned_ = true;
 };
 
 }  // namespace ccr::gateway

@@ -4,60 +4,201 @@
 
 #include "base/file.h"
 #include "base/hash.h"
+#include "base/heap.h"
+#include "base/stop.h"
+#include "base/thread.h"
+#include "directory/outwait.h"
 #include "directory/registration.h"
 #include "gateway/exporter.h"
-#include "gateway/ports.h"
+#include "gateway/handover.h"
+#include "peers/prober.h"
 
 namespace ccr::gateway {
 namespace {
 
 constexpr Duration kRetryInterval = 500ms;
+constexpr Duration kCatchUpInterval = 20ms;
+constexpr Duration kMarkInterval = 1s;
 
 Result<std::string> check_bind_address(const std::string& bind) {
   const Fd probe = CCR_TRY(net::resolve({bind, 0}).and_then(net::listen_on));
   return net::local_address(probe.get()).host;
 }
 
+class Gateway {
+ public:
+  Gateway(const Options& options, directory::Directory& directory, const net::Security& security,
+          std::string bind, int descriptors)
+      : options_(options),
+        directory_(directory),
+        prober_(security),
+        surroundings_{
+            .security = security,
+            .lookup = [&](const protocol::Spec& spec) { return directory.lookup(spec.name, spec.id); },
+            .swap = std::bind_front(&directory::Directory::swap, &directory),
+            // Clients may fill three quarters. The rest are kept, so that a failover can always dial.
+            .descriptor_limit = descriptors - descriptors / 4,
+            .name = options.name,
+            .prober = &prober_},
+        info_{.name = options.name, .address = options.bind, .rack = options.rack, .id = random_id()},
+        ports_(surroundings_, std::move(bind), *options.metrics) {}
+
+  Result<> start(const std::stop_token& stop) {
+    successors_.emplace(
+        loop_, CCR_TRY(net::listen_locally(handover_socket_name(info_.id))),
+        [this](Fd socket, const net::SocketAddress&) { successor_.emplace(std::move(socket)); });
+    if (options_.take_over) {
+      const Result<> taken = take_over();
+      if (!taken) return fail("cannot take over from gateway {}: {}", info_.name, taken.error().message);
+    } else {
+      CCR_TRY(start_exporter());
+      CCR_TRY(start_registration(stop));
+      CCR_TRY(directory::outwait_etcd(
+          [this] { return is_marked().map([this](bool on) { set_draining(on); }); }, stop));
+      CCR_TRY(start_followers());
+    }
+    spdlog::info("gateway {} serves on {}", info_.name, info_.address);
+    return {};
+  }
+
+  void serve(const std::stop_token& stop) {
+    const std::stop_callback wake(stop, [&] { loop_.mailbox().wake(); });
+    HeapTrimmer heap;
+    while (!stop.stop_requested() && !(successor_ && give_way())) {
+      ports_.start_missing();
+      ports_.describe(info_);
+      const bool complete = catch_up();
+      if (registration_) registration_->update(info_);
+      options_.metrics->registered.set(registration_ && registration_->alive() ? 1 : 0);
+      options_.metrics->last_turn = Clock::now();
+      heap.step(Clock::now());
+      loop_.run_once(Clock::now() + (complete ? kRetryInterval : kCatchUpInterval));
+    }
+  }
+
+ private:
+  Result<> take_over() {
+    const std::optional<directory::GatewayInfo> old = CCR_TRY(directory_.gateway(info_.name));
+    if (!old) return fail("it is not running");
+    if (old->address != info_.address || old->rack != info_.rack)
+      return fail("it has --bind {} and --rack '{}', which must stay", old->address, old->rack);
+    set_draining(CCR_TRY(is_marked()));
+    Takeover takeover = CCR_TRY(Takeover::begin(old->id, surroundings_.security));
+    if (takeover.old_metrics_address() != metrics_address()) CCR_TRY(start_exporter());
+    unconfirmed_ = old->serving;
+    CCR_TRY(start_followers());  // what they find waits in the mailbox
+    CCR_TRY(takeover.take(ports_));
+    const Result<> told = net::notify_service_manager(fmt::format("MAINPID={}", ::getpid()));
+    if (!told) spdlog::warn("{}", told.error().message);
+    takeover.dismiss();
+    ports_.describe(info_);
+    catch_up();
+    return {};
+  }
+
+  bool give_way() {
+    net::LocalSocket successor = *std::exchange(successor_, {});
+    const Result<> handed = hand_over(successor, surroundings_.security, metrics_address(), ports_);
+    if (!handed) {
+      spdlog::warn("a new process has not taken over, so this one goes on: {}", handed.error().message);
+      return false;
+    }
+    spdlog::info("a new process has taken over");
+    ports_.clear();
+    if (registration_) registration_->leave_listed();
+    exporter_.reset();
+    return true;
+  }
+
+  // After a takeover, what the old process had to let go of first. True once nothing is missing.
+  bool catch_up() {
+    Result<> done = registration_ ? Result<>() : start_registration({});
+    if (!exporter_) done = start_exporter().and_then([&] { return done; });
+    if (!done && std::exchange(missing_, done.error().message) != done.error().message)
+      spdlog::warn("{}; will keep trying", missing_);
+    return done.has_value();
+  }
+
+  std::string metrics_address() const {
+    return options_.metrics_address ? options_.metrics_address->text() : "";
+  }
+
+  Result<> start_exporter() {
+    exporter_ = CCR_TRY(
+        metrics::Server::start(options_.metrics_address, metrics_source(info_.name, *options_.metrics)));
+    return {};
+  }
+
+  Result<> start_registration(const std::stop_token& stop) {
+    registration_ = CCR_TRY(directory::Registration::start(directory_, info_, stop));
+    return {};
+  }
+
+  Result<> start_followers() {
+    workload_follower_ = CCR_TRY(start_thread([this](const std::stop_token& stop) {
+      directory_.follow_workloads(std::bind_front(&Gateway::on_workloads, this), stop);
+    }));
+    mark_follower_ = CCR_TRY(start_thread([this](const std::stop_token& stop) {
+      while (sleep_unless_stopped(kMarkInterval, stop)) {
+        if (const Result<bool> marked = is_marked())
+          loop_.mailbox().post([this, on = *marked] { set_draining(on); });
+      }
+    }));
+    return {};
+  }
+
+  // On the follower's thread, which reports only the deletion of a workload that it has seen itself.
+  void on_workloads(directory::WorkloadChanges changes) {
+    for (const protocol::Record& record : changes.changed) std::erase(unconfirmed_, record.spec.id);
+    std::erase_if(unconfirmed_, [&](protocol::WorkloadId id) {
+      const bool deleted = directory_.is_deleted(id).value_or(false);
+      if (deleted) changes.removed.push_back(id);
+      return deleted;
+    });
+    std::erase_if(changes.changed,
+                  [&](const protocol::Record& record) { return !info_.is_meant_for(record.spec); });
+    loop_.mailbox().post([this, changes] { ports_.apply(changes); });
+  }
+
+  Result<bool> is_marked() const {
+    return directory_.is_draining(directory::GatewayInfo::mark_of(options_.name));
+  }
+
+  void set_draining(bool draining) {
+    if (draining == (options_.metrics->draining.get() != 0)) return;
+    spdlog::info("{}", draining ? "draining: accepts no more connections" : "accepts connections again");
+    options_.metrics->draining.set(draining ? 1 : 0);
+    ports_.set_draining(draining);
+  }
+
+  const Options& options_;
+  directory::Directory& directory_;
+  peers::Prober prober_;
+  const Surroundings surroundings_;
+  directory::GatewayInfo info_;
+  std::optional<metrics::Server> exporter_;
+  std::unique_ptr<directory::Registration> registration_;
+  std::string missing_;
+  net::Loop loop_;
+  Ports ports_;
+  std::optional<net::LocalSocket> successor_;
+  std::optional<net::Acceptor> successors_;
+  std::vector<protocol::WorkloadId> unconfirmed_;  // that the old process served
+  std::jthread workload_follower_;
+  std::jthread mark_follower_;
+};
+
 }  // namespace
 
 Result<> run(const Options& options, directory::Directory& directory, const net::Security& security,
              const std::stop_token& stop) {
-  const std::string bind = CCR_TRY(check_bind_address(options.bind));
-  // Clients may fill three quarters. The rest are kept, so that a failover can always dial.
+  std::string bind = CCR_TRY(check_bind_address(options.bind));
   const int descriptors = CCR_TRY(prepare_descriptors());
-  const int descriptor_limit = descriptors - descriptors / 4;
-  const Surroundings surroundings{
-      .security = security,
-      .lookup = [&](const protocol::Spec& spec) { return directory.lookup(spec.name, spec.id); },
-      .swap = std::bind_front(&directory::Directory::swap, &directory),
-      .descriptor_limit = descriptor_limit};
-  const auto exporter = CCR_TRY(
-      metrics::Server::start(options.metrics_address, metrics_source(options.name, *options.metrics)));
-  directory::GatewayInfo info{
-      .name = options.name, .address = options.bind, .rack = options.rack, .id = random_id()};
-  const auto registration = CCR_TRY(directory::Registration::start(directory, info));
-  spdlog::info("gateway {} serves on {}", options.name, options.bind);
-
-  net::Loop loop;
-  Ports ports(surroundings, bind, *options.metrics);
-  const std::stop_callback wake(stop, [&] { loop.mailbox().wake(); });
-  const std::jthread follower([&](const std::stop_token& stop_following) {
-    directory.follow_workloads(
-        [&](directory::WorkloadChanges changes) {
-          std::erase_if(changes.changed,
-                        [&](const protocol::Record& record) { return !info.is_meant_for(record.spec); });
-          loop.mailbox().post([&ports, changes] { ports.apply(changes); });
-        },
-        stop_following);
-  });
-  while (!stop.stop_requested()) {
-    ports.start_missing();
-    ports.describe(info);
-    registration->update(info);
-    options.metrics->registered.set(registration->alive() ? 1 : 0);
-    options.metrics->last_turn = Clock::now();
-    loop.run_once(Clock::now() + kRetryInterval);
-  }
+  const auto gateway =
+      CCR_TRY(construct<Gateway>(options, directory, security, std::move(bind), descriptors));
+  CCR_TRY(gateway->start(stop));
+  if (options.on_started) options.on_started();
+  gateway->serve(stop);
   return {};
 }
 

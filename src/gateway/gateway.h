@@ -15,12 +15,14 @@ struct Options {
   std::string bind;  // an address of this machine, without a port
   std::string rack;  // if not empty, it serves only that rack's workloads
   std::optional<net::Address> metrics_address;
+  bool take_over = false;              // from the running gateway of this name
+  std::function<void()> on_started{};  // nothing can fail after that
   std::shared_ptr<Metrics> metrics = std::make_shared<Metrics>();
 };
 
-// Serves until `stop`, and then resets the clients. Fails, at the start only, if an address cannot be
-// listened on or the gateway cannot register in etcd. Raises the process's limit on open files as far as it
-// may.
+// Serves until `stop`, and then resets the clients; or until a successor has taken them. Fails, at the start
+// only, if an address cannot be listened on, the gateway cannot register in etcd, or it cannot take over.
+// Raises the process's limit on open files as far as it may.
 Result<> run(const Options& options, directory::Directory& directory, const net::Security& security,
              const std::stop_token& stop);
 

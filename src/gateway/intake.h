@@ -8,6 +8,8 @@
 #include <array>
 
 #include "net/loop.h"
+#include "pacing/polling.h"
+#include "pacing/reading.h"
 #include "protocol/messages.h"
 
 namespace ccr::gateway {
@@ -20,18 +22,25 @@ class Intake {
   [[nodiscard]] net::Watch watch(int fd, uint32_t events, std::function<void(uint32_t)> callback);
 
   void on_cadence(protocol::PeerId primary, const protocol::Cadence& cadence, Time now);
+  void on_replies();  // before they are written
+  void set_oldest_unanswered(std::optional<Time> read_at) { reading_.set_oldest(read_at); }
+  bool affords_polling() const { return period_ <= pacing::kLongestTickToPoll; }
+  void set_polling(bool polls) { polls_ = polls; }
 
  private:
+  bool wants_tick() const { return period_ > 0ns || !polls_; }
   size_t poll();
   void await_request();
   void on_readable();
   void await_tick();
   void on_tick();
+  void take_batch();
 
   net::Loop& loop_;
   const std::unique_ptr<net::Loop> sockets_;
   const double phase_;  // a part of the period, so that neighbours take turns at the link and the disk
   Duration period_ = 1ms;
+  bool polls_ = false;
   protocol::PeerId primary_ = 0;
   // This clock less the primary's, by its last few messages. The least was delayed the least.
   std::array<Duration, 8> clock_offsets_{};
@@ -39,6 +48,7 @@ class Intake {
 
   net::Watch readable_;  // while it does not tick
   net::Timer tick_;
+  pacing::Reading reading_;
   size_t events_ = 0;
   Time counting_since_{};
   size_t counted_events_ = 0;

@@ -32,6 +32,9 @@ struct WorkloadCounters {
   Counter connections;
   Counter unreleased_bytes;  // input that is kept in case of a failover
   Counter unsent_bytes;      // output that waits for clients to read
+  Counter reply_p99_us;
+  std::atomic<Time> waiting_since =
+      Time::max();  // of the oldest input, so that it ages while the thread hangs
 
   // Totals.
   Counter accepted;
@@ -57,6 +60,7 @@ class Metrics {
   }
 
   Counter registered;                         // in etcd: 0 or 1
+  Counter draining;                           // 0 or 1
   std::atomic<Time> last_turn = Time::min();  // of the loop that opens and closes ports
 
  private:

@@ -3,15 +3,21 @@
 #include <spdlog/spdlog.h>
 
 namespace ccr::gateway {
+namespace {
+
+constexpr Duration kListingLimit = 1s;
+
+}  // namespace
 
 Ports::Ports(const Surroundings& surroundings, std::string bind, Metrics& metrics)
     : surroundings_(surroundings), bind_(std::move(bind)), metrics_(metrics) {}
 
-Ports::~Ports() {
+void Ports::clear() {
   for (const auto& [id, port] : ports_) {
     if (port.workload) port.workload->request_stop();
   }
   metrics_.set_workloads({});
+  ports_.clear();
 }
 
 void Ports::apply(const directory::WorkloadChanges& changes) {
@@ -20,48 +26,85 @@ void Ports::apply(const directory::WorkloadChanges& changes) {
       spdlog::info("{}: deleted", removed.mapped().record.spec.name);
   }
   for (const protocol::Record& record : changes.changed) {
-    Port& port = ports_[record.spec.id];
-    port.record = record;
-    if (port.workload) port.workload->update(record);
-    if (!port.counters) {
-      port.counters = std::make_shared<WorkloadCounters>();
-      port.counters->workload = record.spec.name;
-    }
+    if (const Port& port = note(record); port.workload) port.workload->update(record);
   }
   publish_counters();
 }
 
+Ports::Port& Ports::note(const protocol::Record& record) {
+  Port& port = ports_[record.spec.id];
+  port.record = record;
+  if (!port.counters) {
+    port.counters = std::make_shared<WorkloadCounters>();
+    port.counters->workload = record.spec.name;
+  }
+  return port;
+}
+
 void Ports::start_missing() {
   for (auto& [id, port] : ports_) {
-    if (!port.workload) start(port);
+    if (!draining_ && !port.listens) open(port);
+    if (draining_ && std::exchange(port.listens, false)) port.workload->listen({});
+    port.counters->listening.set(port.listens || draining_ ? 1 : 0);
   }
 }
 
-void Ports::start(Port& port) {
+void Ports::open(Port& port) {
   const net::Address address{bind_, port.record.spec.port};
-  auto started = net::resolve(address).and_then([&](const net::SocketAddress& resolved) {
-    return Workload::start(surroundings_, resolved, port.record, *port.counters);
-  });
-  if (started) {
-    port.workload = std::move(*started);
-    port.counters->listening.set(1);
+  const Result<> listening = listen(port, address);
+  port.listens = listening.has_value();
+  if (listening) {
+    port.failure.clear();
     spdlog::info("{}: listening on {}", port.record.spec.name, address.text());
-  } else if (port.failure != started.error().message) {
-    port.failure = started.error().message;
+  } else if (port.failure != listening.error().message) {
+    port.failure = listening.error().message;
     spdlog::warn("{}: {}; will keep trying", port.record.spec.name, port.failure);
   }
 }
 
+Result<> Ports::listen(Port& port, const net::Address& address) {
+  const net::SocketAddress resolved = CCR_TRY(net::resolve(address));
+  if (port.workload) {
+    port.workload->listen(CCR_TRY(net::listen_on(resolved)));
+  } else {
+    port.workload = CCR_TRY(Workload::start(surroundings_, resolved, port.record, *port.counters));
+  }
+  return {};
+}
+
+// A draining gateway counts as serving, so that `ccr create` does not wait for it.
 void Ports::describe(directory::GatewayInfo& info) const {
   info.serving.clear();
   info.failures.clear();
+  info.left.clear();
+  info.draining = draining_;
+  std::vector<std::pair<const Port*, std::future<directory::ClientsLeft>>> asked;
   for (const auto& [id, port] : ports_) {
-    if (port.workload) {
-      info.serving.push_back(id);
-    } else {
-      info.failures.push_back({id, port.failure});
-    }
+    port.listens || draining_ ? info.serving.push_back(id) : info.failures.push_back({id, port.failure});
+    if (draining_ && port.workload) asked.emplace_back(&port, port.workload->list_clients());
   }
+  const Time deadline = Clock::now() + kListingLimit;
+  for (auto& [port, answer] : asked) {
+    directory::ClientsLeft left{port->record.spec.name, port->counters->connections.get(), {}};
+    if (answer.wait_until(deadline) == std::future_status::ready) left = answer.get();
+    if (left.count > 0) info.left.push_back(std::move(left));
+  }
+}
+
+std::vector<std::future<Result<Bequest>>> Ports::pause(const Workload::Verdict& verdict) {
+  std::vector<std::future<Result<Bequest>>> bequests;
+  for (const auto& [id, port] : ports_) {
+    if (port.workload) bequests.push_back(port.workload->pause(verdict));
+  }
+  return bequests;
+}
+
+Result<> Ports::inherit(Inheritance inheritance, const Workload::Verdict& verdict) {
+  Port& port = note(inheritance.estate.stream.record);
+  if (port.workload) return fail("{} was offered twice", port.record.spec.name);
+  port.listens = inheritance.sockets.size() > inheritance.estate.clients.size();
+  port.workload = CCR_TRY(Workload::inherit(surroundings_, std::move(inheritance), verdict, *port.counters));
+  return {};
 }
 
 void Ports::publish_counters() {

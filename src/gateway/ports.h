@@ -12,27 +12,37 @@ class Ports {
  public:
   // `bind` is a numeric address.
   Ports(const Surroundings& surroundings, std::string bind, Metrics& metrics);
-  ~Ports();
+  ~Ports() { clear(); }
 
+  void clear();
   void apply(const directory::WorkloadChanges& changes);
-  void start_missing();                               // tries each port that is not served yet
-  void describe(directory::GatewayInfo& info) const;  // fills in `serving` and `failures`
+  void set_draining(bool draining) { draining_ = draining; }
+  void start_missing();  // tries each port that is not served yet, or closes those that are while it drains
+  void describe(directory::GatewayInfo& info) const;  // fills in all that follows its id
+
+  // For a handover.
+  std::vector<std::future<Result<Bequest>>> pause(const Workload::Verdict& verdict);
+  Result<> inherit(Inheritance inheritance, const Workload::Verdict& verdict);
 
  private:
   struct Port {
     protocol::Record record;
     std::shared_ptr<WorkloadCounters> counters;
     std::unique_ptr<Workload> workload;
-    std::string failure;  // why there is no workload
+    bool listens = false;
+    std::string failure;  // why not
   };
 
-  void start(Port& port);
+  Port& note(const protocol::Record& record);
+  void open(Port& port);
+  Result<> listen(Port& port, const net::Address& address);
   void publish_counters();
 
   const Surroundings& surroundings_;
   const std::string bind_;
   Metrics& metrics_;
   std::map<protocol::WorkloadId, Port> ports_;
+  bool draining_ = false;
 };
 
 }  // namespace ccr::gateway

@@ -10,6 +10,7 @@ namespace ccr::gateway {
 namespace {
 
 constexpr Duration kStall = 10ms;
+constexpr size_t kListedClients = 8;
 
 }  // namespace
 
@@ -18,31 +19,62 @@ Result<std::unique_ptr<Workload>> Workload::start(const Surroundings& surroundin
                                                   const protocol::Record& record,
                                                   WorkloadCounters& counters) {
   Fd listener = CCR_TRY(net::listen_on(address));
-  std::unique_ptr<net::Loop> loop = CCR_TRY(net::Loop::create());
-  std::unique_ptr<net::Loop> sockets = CCR_TRY(net::Loop::create());
-  std::unique_ptr<Workload> workload(new Workload(surroundings, std::move(loop), std::move(sockets),
-                                                  std::move(listener), ccr::random_id(), record, counters));
-  workload->thread_ =
-      CCR_TRY(start_thread([self = workload.get()](const std::stop_token& stop) { self->run(stop); }));
+  std::unique_ptr<Workload> workload = CCR_TRY(create(surroundings, {ccr::random_id(), record}, counters));
+  workload->clients_.listen(std::move(listener));
+  CCR_TRY(workload->start_thread());
   return workload;
 }
 
+Result<std::unique_ptr<Workload>> Workload::inherit(const Surroundings& surroundings, Inheritance inheritance,
+                                                    Verdict verdict, WorkloadCounters& counters) {
+  auto& [estate, sockets] = inheritance;
+  const size_t count = estate.clients.size();
+  if (sockets.size() != count && sockets.size() != count + 1)
+    return fail("the sockets do not match the state");
+  std::unique_ptr<Workload> workload = CCR_TRY(create(surroundings, estate.stream, counters));
+  workload->clients_.set_owned(false);
+  workload->verdict_ = std::move(verdict);
+  for (size_t index = 0; index < count; ++index)
+    workload->clients_.inherit(estate.clients[index], std::move(sockets[index]));
+  if (sockets.size() > count) workload->clients_.listen(std::move(sockets.back()));
+  CCR_TRY(workload->start_thread());
+  return workload;
+}
+
+Result<std::unique_ptr<Workload>> Workload::create(const Surroundings& surroundings,
+                                                   const protocol::GatewayStream::Saved& stream,
+                                                   WorkloadCounters& counters) {
+  std::unique_ptr<net::Loop> loop = CCR_TRY(net::Loop::create());
+  std::unique_ptr<net::Loop> sockets = CCR_TRY(net::Loop::create());
+  return std::unique_ptr<Workload>(
+      new Workload(surroundings, std::move(loop), std::move(sockets), stream, counters));
+}
+
+Result<> Workload::start_thread() {
+  thread_ = CCR_TRY(ccr::start_thread([this](const std::stop_token& stop) { run(stop); }));
+  return {};
+}
+
 Workload::Workload(const Surroundings& surroundings, std::unique_ptr<net::Loop> loop,
-                   std::unique_ptr<net::Loop> sockets, Fd listener, protocol::GatewayId id,
-                   const protocol::Record& record, WorkloadCounters& counters)
+                   std::unique_ptr<net::Loop> sockets, const protocol::GatewayStream::Saved& stream,
+                   WorkloadCounters& counters)
     : surroundings_(surroundings),
       counters_(counters),
       loop_(std::move(loop)),
-      peers_(*loop_, surroundings.security, id, link_handlers(), record.spec.id),
-      stream_(*this, peers_, id, record, Clock::now()),
-      intake_(*loop_, std::move(sockets), record.spec.port),
-      clients_(*loop_, intake_, std::move(listener), surroundings.descriptor_limit, stream_, counters) {}
+      peers_(*loop_, surroundings.security, stream.id, link_handlers(), surroundings.prober,
+             stream.record.spec.id),
+      stream_(*this, peers_, stream, Clock::now()),
+      intake_(*loop_, std::move(sockets), stream.record.spec.port),
+      clients_(*loop_, intake_, {surroundings.descriptor_limit, surroundings.silence_limit}, stream_,
+               counters) {}
 
 peers::Peers::Handlers Workload::link_handlers() {
   return {.on_message =
               [this](protocol::PeerId from, protocol::Lane, const protocol::Message& message, size_t) {
                 const auto* cadence = std::get_if<protocol::Cadence>(&message);
                 if (cadence != nullptr) return intake_.on_cadence(from, *cadence, loop_->woke_at());
+                if (const auto* output = std::get_if<protocol::Output>(&message))
+                  clients_.keep(output->events);
                 stream_.on_message(from, message, loop_->woke_at());
               },
           .on_lost = [this](protocol::PeerId peer, protocol::Lane lane,
@@ -53,17 +85,66 @@ void Workload::update(const protocol::Record& record) {
   loop_->mailbox().post([this, record] { stream_.on_record(record, loop_->woke_at()); });
 }
 
+void Workload::listen(Fd listener) {
+  loop_->mailbox().post(
+      [this, listener = std::move(listener)]() mutable { clients_.listen(std::move(listener)); });
+}
+
+std::future<directory::ClientsLeft> Workload::list_clients() {
+  std::packaged_task<directory::ClientsLeft()> task([this] {
+    return directory::ClientsLeft{counters_.workload, clients_.count(), clients_.addresses(kListedClients)};
+  });
+  std::future<directory::ClientsLeft> answer = task.get_future();
+  loop_->mailbox().post(std::move(task));
+  return answer;
+}
+
+std::future<Result<Bequest>> Workload::pause(Verdict verdict) {
+  std::promise<Result<Bequest>> bequest;
+  std::future<Result<Bequest>> answer = bequest.get_future();
+  loop_->mailbox().post([this, verdict = std::move(verdict), bequest = std::move(bequest)]() mutable {
+    verdict_ = std::move(verdict);
+    wanted_bequest_ = std::move(bequest);
+  });
+  return answer;
+}
+
+Result<Bequest> Workload::bequeath() {
+  Estate estate{stream_.save(), {}};
+  Bequest bequest;
+  clients_.bequeath(estate.clients, bequest.sockets);
+  bequest.estate = CCR_TRY(write_estate(estate));
+  return bequest;
+}
+
+// Between two turns of the loop, when no output is left in the links' messages.
+bool Workload::await_verdict() {
+  if (wanted_bequest_) std::exchange(wanted_bequest_, {})->set_value(bequeath());
+  const bool owned = std::exchange(verdict_, {}).get();
+  clients_.set_owned(owned);
+  return owned;
+}
+
 void Workload::run(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), counters_.workload.substr(0, 15).c_str());
   const std::stop_callback wake(stop, [this] { loop_->mailbox().wake(); });
-  for (Time deadline = Time::min(); !stop.stop_requested(); deadline = step()) loop_->run_once(deadline);
+  const auto turn = [&](net::Polling polling) -> std::optional<net::Pollers::Next> {
+    intake_.set_polling(polling != net::Polling::kNo);
+    const Time due = step();
+    if (verdict_.valid() || stop.stop_requested()) return std::nullopt;
+    return {{due, intake_.affords_polling() ? net::Polling::kYes : net::Polling::kNo}};
+  };
+  while ((!verdict_.valid() || await_verdict()) && !stop.stop_requested())
+    surroundings_.pollers->run(*loop_, turn);
 }
 
 // Returns when the next step is due.
 Time Workload::step() {
+  if (clients_.has_replies()) intake_.on_replies();
   clients_.serve(loop_->woke_at());
   const Time now = Clock::now();
   const Time next_tick = stream_.tick(now);
+  meter_waits(now);
 
   if (!std::exchange(missed_standby_, stream_.misses_standby()) && missed_standby_) {
     spdlog::warn("{}: cannot reach the standby, so a failover would cut off this gateway's clients",
@@ -75,10 +156,27 @@ Time Workload::step() {
   return clients_.has_work() ? Time::min() : next_tick;
 }
 
+void Workload::meter_waits(Time now) {
+  waits_.on_turn({.released = stream_.input_released(),
+                  .read = stream_.input_end(),
+                  .unread_since = clients_.unread_since(),
+                  .window_full = clients_.awaits_answers()},
+                 loop_->woke_at(), now);
+  // With fixed epochs, long waits are no queue, and input that is read late misses an epoch.
+  if (stream_.record().spec.fixed_epoch_ns == 0) intake_.set_oldest_unanswered(waits_.oldest_read());
+  counters_.waiting_since.store(waits_.oldest().value_or(Time::max()), std::memory_order_relaxed);
+  std::optional<protocol::Waits> report = waits_.take_report(now);
+  if (!report) return;
+  counters_.reply_p99_us.set(report->p99_us);
+  report->gateway = surroundings_.name;
+  if (stream_.connected()) peers_.send(stream_.record().primary.id, protocol::Lane::kGateway, *report);
+}
+
 void Workload::reset(protocol::GatewayId new_id, const std::string& reason) {
   spdlog::warn("{}: resetting all clients: {}", counters_.workload, reason);
   counters_.resets.add();
   clients_.reset_all();
+  waits_.start_over();
   peers_.change_id(new_id);
 }
 
@@ -92,7 +190,8 @@ void Workload::ask_etcd(std::function<Result<protocol::Lookup>()> request) {
   const auto answer = [this](Result<protocol::Lookup> found) {
     loop_->mailbox().post([this, found = std::move(found)] { stream_.on_lookup(found, loop_->woke_at()); });
   };
-  Result<std::jthread> thread = start_thread([answer, request = std::move(request)] { answer(request()); });
+  Result<std::jthread> thread =
+      ccr::start_thread([answer, request = std::move(request)] { answer(request()); });
   if (!thread) return answer(tl::unexpected(thread.error()));
   lookup_thread_ = std::move(*thread);  // the one before has answered already
 }
@@ -100,6 +199,7 @@ void Workload::ask_etcd(std::function<Result<protocol::Lookup>()> request) {
 void Workload::accepted(protocol::Term term, const protocol::Member& primary) {
   spdlog::info("{}: accepting output of term {} from {}", counters_.workload, term, primary.host);
   counters_.term.set(term);
+  waits_.hurry_report();
 }
 
 uint64_t Workload::random_id() { return ccr::random_id(); }

@@ -2,9 +2,13 @@
 // copies on the other, and protocol::GatewayStream between them. The owner's thread calls the public part.
 #pragma once
 
+#include <future>
 #include <thread>
 
+#include "directory/nodes.h"
 #include "gateway/clients.h"
+#include "gateway/wait_meter.h"
+#include "net/pollers.h"
 #include "peers/peers.h"
 
 namespace ccr::gateway {
@@ -14,26 +18,45 @@ struct Surroundings {
   net::Security security;
   std::function<Result<protocol::Lookup>(const protocol::Spec&)> lookup;  // blocks; any thread calls it
   std::function<Result<protocol::Lookup>(const protocol::Record&, int64_t)> swap;  // the same
-  int descriptor_limit = 0;                                                        // see Clients
+  int descriptor_limit = 0;                                                        // see ClientLimits
+  std::string name{};
+  peers::Prober* prober = nullptr;
+  Duration silence_limit = ClientLimits().silence;
+  std::shared_ptr<net::Pollers> pollers = std::make_shared<net::Pollers>();
 };
 
 class Workload final : private protocol::GatewayEnvironment {
  public:
+  using Verdict = std::shared_future<bool>;  // of a handover: whether the sockets are this process's
+
   static Result<std::unique_ptr<Workload>> start(const Surroundings& surroundings,
                                                  const net::SocketAddress& address,
                                                  const protocol::Record& record, WorkloadCounters& counters);
+  // Touches no socket before the verdict. Without a listener it accepts nobody.
+  static Result<std::unique_ptr<Workload>> inherit(const Surroundings& surroundings, Inheritance inheritance,
+                                                   Verdict verdict, WorkloadCounters& counters);
   ~Workload() override = default;  // resets the clients, frees the port, and waits for a lookup under way
 
   void update(const protocol::Record& record);
-  void request_stop() { thread_.request_stop(); }  // lets many workloads wind down at once
+  void listen(Fd listener);  // with none, it stops
+  std::future<directory::ClientsLeft> list_clients();
+  std::future<Result<Bequest>> pause(Verdict verdict);  // until that is there
+  void request_stop() { thread_.request_stop(); }       // lets many workloads wind down at once
 
  private:
   Workload(const Surroundings& surroundings, std::unique_ptr<net::Loop> loop,
-           std::unique_ptr<net::Loop> sockets, Fd listener, protocol::GatewayId id,
-           const protocol::Record& record, WorkloadCounters& counters);
+           std::unique_ptr<net::Loop> sockets, const protocol::GatewayStream::Saved& stream,
+           WorkloadCounters& counters);
+  static Result<std::unique_ptr<Workload>> create(const Surroundings& surroundings,
+                                                  const protocol::GatewayStream::Saved& stream,
+                                                  WorkloadCounters& counters);
+  Result<> start_thread();
+  Result<Bequest> bequeath();
+  bool await_verdict();
   peers::Peers::Handlers link_handlers();
   void run(const std::stop_token& stop);
   Time step();
+  void meter_waits(Time now);
 
   void deliver(const Event& event) override { clients_.deliver(event); }
   void reset(protocol::GatewayId new_id, const std::string& reason) override;
@@ -42,6 +65,7 @@ class Workload final : private protocol::GatewayEnvironment {
   void swap(const protocol::Record& objection, int64_t expected_revision) override;
   void accepted(protocol::Term term, const protocol::Member& primary) override;
   uint64_t random_id() override;
+  std::string gateway_name() const override { return surroundings_.name; }
 
   const Surroundings& surroundings_;
   WorkloadCounters& counters_;
@@ -51,7 +75,10 @@ class Workload final : private protocol::GatewayEnvironment {
   protocol::GatewayStream stream_;
   Intake intake_;
   Clients clients_;
+  WaitMeter waits_;
   bool missed_standby_ = false;
+  Verdict verdict_;  // valid while a handover is undecided
+  std::optional<std::promise<Result<Bequest>>> wanted_bequest_;
   std::jthread thread_;
 };
 

@@ -1,19 +1,27 @@
 # The runtime that guests link, as ccr::guest. It takes no sanitizer, and no library but the diff.
-add_library(ccr_guest STATIC checkpointer.cpp connection_set.cpp heap.cpp image.cpp malloc.cpp page_heap.cpp
-                             runtime.cpp sandbox.cpp signal_return.cpp startup.cpp store_decoder.cpp system.cpp
+add_library(ccr_guest STATIC bulk_stores.cpp crash_stack.cpp errands.cpp files.cpp state_stream.cpp line_miss.cpp
+                             checkpointer.cpp connection_set.cpp heap.cpp image.cpp malloc.cpp page_checks.cpp page_heap.cpp
+                             peers.cpp runtime.cpp sandbox.cpp signal_return.cpp startup.cpp store_decoder.cpp system.cpp
                              tracker.cpp ../codec/diff.cpp ../codec/patch.cpp)
 add_library(ccr::guest ALIAS ccr_guest)
 set_target_properties(ccr_guest PROPERTIES OUTPUT_NAME ccr-guest EXPORT_NAME guest)
+# By which ccr::instrument tells a guest from another program.
+set_target_properties(ccr_guest PROPERTIES COMPATIBLE_INTERFACE_BOOL CCR_GUEST INTERFACE_CCR_GUEST ON)
 target_link_libraries(ccr_guest PRIVATE $<BUILD_INTERFACE:ccr_warnings> INTERFACE stdc++ m)
 target_include_directories(ccr_guest PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                             $<INSTALL_INTERFACE:include>)
 # Some of it runs before there is a thread block to hold a canary, and no build type should slow its stores.
-target_compile_options(ccr_guest PRIVATE -O2 -fno-exceptions -fno-stack-protector)
+target_compile_options(ccr_guest PRIVATE -O2 -fno-exceptions -fno-stack-protector -fno-lto
+                       "SHELL:-include ccr/uninstrumented.h")
+set_source_files_properties(line_miss.cpp PROPERTIES COMPILE_OPTIONS "-mno-mmx;-mno-sse")
 
 # startup.cpp says why these are wrapped. `-u malloc` keeps libc's allocator out of a guest that never calls it.
 set(link_options -static -Wl,-z,relro,-z,now,-u,malloc
+    -Wl,--wrap=memcpy,--wrap=memmove,--wrap=memset,-u,__wrap_memmove
     -Wl,--wrap=__libc_start_main,--wrap=_dl_early_allocate,--wrap=exit,--wrap=__assert_fail)
-target_link_options(ccr_guest INTERFACE ${link_options})
+target_link_options(ccr_guest INTERFACE ${link_options}
+                    $<BUILD_INTERFACE:-T${CMAKE_CURRENT_SOURCE_DIR}/ccr-guest.ld>
+                    $<INSTALL_INTERFACE:-T$<INSTALL_PREFIX>/lib/ccr-guest.ld>)
 
 list(JOIN link_options " " link_line)
 configure_file(ccr-guest.pc.in ccr-guest.pc @ONLY)
@@ -22,7 +30,8 @@ write_basic_package_version_file(${CMAKE_CURRENT_BINARY_DIR}/ccr-config-version.
                                  COMPATIBILITY SameMajorVersion)
 
 install(TARGETS ccr_guest EXPORT ccr ARCHIVE DESTINATION lib)
-install(EXPORT ccr NAMESPACE ccr:: FILE ccr-config.cmake DESTINATION lib/cmake/ccr)
+install(FILES ccr-guest.ld DESTINATION lib)
+install(EXPORT ccr NAMESPACE ccr:: FILE ccr-targets.cmake DESTINATION lib/cmake/ccr)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/ccr-config-version.cmake DESTINATION lib/cmake/ccr)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/ccr-guest.pc DESTINATION lib/pkgconfig)
 install(FILES ${PROJECT_SOURCE_DIR}/include/ccr/guest.h DESTINATION include/ccr)

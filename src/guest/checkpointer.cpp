@@ -1,9 +1,8 @@
 #include "guest/checkpointer.h"
 
 #include <algorithm>
-#include <bit>
 
-#include "channel/pacing.h"
+#include "channel/settings.h"
 
 namespace ccr::guest {
 namespace {
@@ -14,10 +13,9 @@ using channel::DirtyPage;
 using channel::PageRun;
 
 constexpr Duration kDirtyWindow = 25ms;
-constexpr Duration kTimePerCheck = 500us;
-constexpr int64_t kMinChecks = 4;  // share the cost of finding resident pages
-constexpr int64_t kMaxChecks = 64;
 constexpr size_t kPrefetchPages = 8;
+constexpr size_t kPrefetchedRingBytes = kKiB;
+constexpr size_t kMaxPrefetchedOutput = 4 * kKiB;  // the CPU finds longer runs by itself
 
 void wait_for_room() {
   ChunkRing& ring = shared().chunks;
@@ -29,6 +27,13 @@ void wait_for_room() {
     sleep_unless(has_room, channel::kForRoom, channel::kNever);
     count(shared().status.blocked_ns, (monotonic_now() - start).count());
   }
+}
+
+// The ring is too large to stay in the cache, and the host's core had its lines last.
+void prefetch_ring(size_t offset, size_t size) {
+  ChunkRing& ring = shared().chunks;
+  const uint8_t* first = ring.at(ring.written.load(std::memory_order_relaxed)) + offset;
+  for (size_t done = 0; done < size; done += kLineSize) asm volatile("prefetchw %0" : : "m"(first[done]));
 }
 
 }  // namespace
@@ -46,6 +51,10 @@ void Checkpointer::send(const Event& event) {
     publish();
   }
   write_event(output_ + output_size_, event);
+  // A delta is about twice the size of the replies that go with it.
+  if (output_size_ < kMaxPrefetchedOutput)
+    prefetch_ring(kPrefetchedRingBytes + 3 * output_size_,
+                  3 * std::min(event.encoded_size(), kPrefetchedRingBytes));
   output_size_ += event.encoded_size();
 }
 
@@ -67,7 +76,6 @@ void Checkpointer::close_epoch(const EpochEnd& end) {
   begin_chunk();
   write_dirty_pages();
   for (const PageRun run : end.freed) write_freed(run);
-  write_checks(end);
   start_digest(end.request);
   const Time built = monotonic_now();
   publish({.ends_epoch = 1,
@@ -83,6 +91,8 @@ void Checkpointer::close_epoch(const EpochEnd& end) {
   window_ = host_window();
   log.ring_position.store(shared().chunks.written.load(), std::memory_order_release);
   spilled_pages_ = 0;
+  checks_.hash_some(end.now, image_.page_count(), end.holes);
+  prefetch_ring(0, kPrefetchedRingBytes);
   last_cleanup_ = monotonic_now() - built;
 }
 
@@ -90,6 +100,7 @@ void Checkpointer::begin_chunk() {
   wait_for_room();
   ChunkRing& ring = shared().chunks;
   delta_ = {{ring.at(ring.written.load()) + sizeof(ChunkHeader), channel::kMaxChunkDelta}, simd_};
+  checks_.write(delta_);
 
   // The host empties the window before it changes the number, so in this order no old window gets a new one.
   const channel::Control& control = shared().control;
@@ -158,15 +169,10 @@ void Checkpointer::write_dirty_pages() {
 
 void Checkpointer::write_changes(size_t index) {
   const DirtyPage& dirty = tracker_.dirty()[index];
-  const uint8_t* saved = Tracker::saved(index);
+  const uint8_t* saved = tracker_.saved(index);
   if (dirty.saved_lines == ~uint64_t{0}) return delta_.page(dirty.page, saved, image_.page(dirty.page));
-  const uint8_t* before[kLinesPerPage];
-  size_t line_count = 0;
-  for (uint64_t lines = dirty.saved_lines; lines != 0; lines &= lines - 1) {
-    before[line_count++] = saved + std::countr_zero(lines) * kLineSize;
-  }
   // The view that the stores went through is the one whose lines the CPU finds at once.
-  delta_.lines(dirty.page, dirty.saved_lines, before, Image::alias(dirty.page));
+  delta_.lines(dirty.page, dirty.saved_lines, saved, Image::alias(dirty.page));
 }
 
 void Checkpointer::write_freed(PageRun run) {
@@ -178,26 +184,6 @@ void Checkpointer::write_freed(PageRun run) {
   }
   make_room();
   delta_.zero(run.first, run.count);
-}
-
-void Checkpointer::write_checks(const EpochEnd& end) {
-  int64_t checks = std::min((end.now - last_check_) / kTimePerCheck, kMaxChecks);
-  // Freed pages still hold their old bytes.
-  if (checks < kMinChecks || !end.freed.empty()) return;
-  last_check_ = end.now;
-  if (next_check_ >= end.pages_in_use) next_check_ = 0;
-  uint8_t flags[kPagesPerBlock];
-  const size_t wanted =
-      checks_among_holes_ ? kPagesPerBlock : checks;  // each page asked about is a cache miss
-  const std::span resident(flags, std::min<size_t>(wanted, end.pages_in_use - next_check_));
-  const PageNumber end_without_holes = next_check_ + checks;
-  Image::find_resident(next_check_, resident);
-  for (size_t index = 0; index < resident.size() && checks > 0 && delta_.has_room(); ++index, ++next_check_) {
-    if ((resident[index] & 1) == 0) continue;
-    delta_.check(next_check_, codec::hash_page(image_.page(next_check_)));
-    --checks;
-  }
-  checks_among_holes_ = checks > 0 || next_check_ > end_without_holes;
 }
 
 bool Checkpointer::must_go_whole(PageNumber page) {

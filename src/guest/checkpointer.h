@@ -3,6 +3,7 @@
 // from the fault handler, so nothing here writes the guest's state. A full ring blocks the guest.
 #pragma once
 
+#include "guest/page_checks.h"
 #include "guest/page_set.h"
 #include "guest/tracker.h"
 
@@ -13,7 +14,7 @@ struct EpochEnd {
   uint64_t request = 0;
   std::optional<Time> first_send;
   std::span<const channel::PageRun> freed;  // cleared here, once the host has the epoch
-  PageNumber pages_in_use = 0;              // all above are holes
+  channel::PageRun holes{};                 // the end of the heap, which was never used
 };
 
 class Checkpointer {
@@ -41,7 +42,6 @@ class Checkpointer {
 
   void write_dirty_pages();
   void write_changes(size_t index);
-  void write_checks(const EpochEnd& end);
   void write_freed(channel::PageRun run);
   bool must_go_whole(PageNumber page);
   bool must_be_digested(PageNumber page);
@@ -68,9 +68,7 @@ class Checkpointer {
   PageSet digested_;
   int64_t dirty_window_ = 0;
   PageSet dirty_in_window_;
-  PageNumber next_check_ = 0;
-  bool checks_among_holes_ = true;
-  Time last_check_;
+  PageChecks checks_;
 };
 
 }  // namespace ccr::guest

@@ -43,6 +43,15 @@ constexpr auto kClasses = [] {
   die({"freed memory twice, or passed the allocator a pointer that is not from malloc"});
 }
 
+// So that the host can name the cause, if this ends in a crash.
+[[gnu::cold]] void show_refusal(size_t pages, size_t used_pages) {
+  channel::Status& status = shared().status;
+  status.heap.refused_pages.store(pages);
+  status.heap.used_pages_at_refusal.store(used_pages);
+  status.heap.refusal_turn.store(status.turns.load());
+  count(status.heap.refusals);
+}
+
 }  // namespace
 
 void* Heap::allocate(size_t size) {
@@ -166,7 +175,9 @@ void* Heap::allocate_large(size_t size, size_t alignment, bool zeroed) {
 SpanId Heap::allocate_pages(size_t pages, size_t alignment, bool zeroed) {
   if (const SpanId id = pages_.allocate(pages, alignment, zeroed)) return id;
   empty_caches();  // a cached object may be all that keeps a slab between two free spans
-  return pages_.allocate(pages, alignment, zeroed);
+  const SpanId id = pages_.allocate(pages, alignment, zeroed);
+  if (id == 0) show_refusal(pages, pages_.used_pages());
+  return id;
 }
 
 SpanId Heap::add_slab(size_t size_class) {

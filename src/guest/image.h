@@ -1,13 +1,25 @@
 // The guest's two views of its image: its own, which is write-protected, and an alias that never is.
+//
+// userfaultfd protects single pages cheaply, but breaks up huge ones. So each zone of the guest's view is
+// simply read-only until one of its pages must be opened, and only then is it split and left to userfaultfd.
 #pragma once
+
+#include <array>
 
 #include "channel/image_layout.h"
 #include "guest/system.h"
 
 namespace ccr::guest {
 
+// The sandbox allows mprotect only with this as a fourth argument, which no library passes.
+inline constexpr uint32_t kOwnCallMark = 0x63637221;
+
 class Image {
  public:
+  // Each zone may become a mapping of its own, and Linux limits their number.
+  static constexpr size_t kMaxZones = 4096;
+  using Zones = std::array<uint64_t, kMaxZones / 64>;  // a bit for each
+
   Image(const channel::ProgramInfo& program, uint64_t heap_bytes)
       : base_(reinterpret_cast<uint8_t*>(program.data_address)), layout_(program, heap_bytes) {}
 
@@ -32,30 +44,50 @@ class Image {
   // These three work before libc has started. The first two are for a new workload and a parked guest.
   void move_globals_in(const channel::ProgramInfo& program) const;
   void map_scratch() const;  // private memory behind the globals, for libc to start in
-  void map() const;          // over the globals and any scratch
+  // Over the globals and any scratch. Private views differ once written, so use each address through one
+  // only.
+  void map(bool is_private = false) const;
 
-  void watch();  // from now on, a store to a protected page raises SIGBUS
-  void protect(channel::PageRun run) const;
+  // A store to a protected page raises SIGSEGV, or SIGBUS once its zone is split.
+  void watch();  // before the sandbox closes
+  void protect_all() const;
   void unprotect(channel::PageRun run) const;
+  void protect(channel::PageRun run) const;  // its first and last pages were unprotected
 
+  const Zones& split_zones() const { return *split_zones_; }
+  size_t split_count() const { return split_count_; }
+  // Splits and warms those that are not split yet, until `is_wanted` turns false.
+  void split_early(const Zones& zones, bool (*is_wanted)()) const;
+
+  // Moves the dense parts of the image to huge pages. It copies them, so nobody should be waiting.
+  void use_huge_pages() const;
   // Fills both views' page tables for the resident pages, from block `first` to `end`, until `is_wanted`
-  // turns false. The host may be writing the image and punching holes in it.
-  void warm(BlockNumber first, BlockNumber end, bool (*is_wanted)()) const;
+  // turns false. The host may be writing the image and punching holes in it. Returns how many blocks had any.
+  BlockNumber warm(BlockNumber first, BlockNumber end, bool (*is_wanted)()) const;
 
   // Bit 0 of each byte tells whether that page has memory. Reading one that has none would allocate it.
   static void find_resident(PageNumber first, std::span<uint8_t> resident);
   static void clear(channel::PageRun run);  // and gives the memory back
 
  private:
+  static bool has(const Zones& zones, size_t zone) { return (zones[zone / 64] >> zone % 64 & 1) != 0; }
+  channel::PageRun pages_of(size_t zone) const;
+  void split(size_t zone) const;
   void set_protection(channel::PageRun run, uint64_t mode) const;
-  void warm_block(PageNumber first) const;
+  void warm_block(PageNumber first, int advice) const;
 
   uint8_t* base_;
   channel::ImageLayout layout_;
   int faults_fd_ = -1;
+  uint32_t zone_pages_ = 0;
+  Zones* split_zones_ = nullptr;
+  mutable size_t split_count_ = 0;
 };
 
 // Maps a memfd, or private memory if `fd` is -1, over whatever is at `address`.
-void map_at(uintptr_t address, size_t size, int fd, const char* step);
+void map_at(uintptr_t address, size_t size, int fd, const char* step, bool is_private = false);
+
+// Puts the rings and the front of the pool on huge pages.
+void use_huge_pages_for_channel();
 
 }  // namespace ccr::guest

@@ -111,6 +111,17 @@ std::span<const PageRun> PageHeap::trim(uint32_t max_pages, std::span<PageRun> r
   return runs.first(run_count);
 }
 
+bool PageHeap::take_new_size(uint64_t former_pages) {
+  if (state_.high_water > page_count_) return false;
+  auto first = static_cast<uint32_t>(former_pages);
+  for (SpanId id = 1; id <= state_.span_count; ++id) {
+    if (span(id).use == Span::Use::kFree && span(id).first + span(id).pages == former_pages)
+      first = remove_free(id).first;
+  }
+  add_free({first, page_count_ - first});
+  return true;
+}
+
 // Every span in a higher bin fits. The request's own bin is searched to its end only as a last resort.
 SpanId PageHeap::find_free(uint64_t pages) const {
   if (pages > page_count_) return 0;

@@ -61,7 +61,11 @@ class PageHeap {
   bool has_excess() const { return state_.stale_pages > kKeptPages + state_.used_pages / 16; }
   // Picks free pages, as image pages, that the caller must clear before the heap is next used.
   std::span<const channel::PageRun> trim(uint32_t max_pages, std::span<channel::PageRun> runs);
-  PageNumber pages_in_use() const { return first_image_page_ + state_.high_water; }
+  channel::PageRun never_used() const {
+    return {first_image_page_ + state_.high_water, page_count_ - state_.high_water};
+  }
+  // Its tables come from a heap of another size. False if that has ever used a page that this one lacks.
+  bool take_new_size(uint64_t former_pages);
   size_t used_pages() const { return state_.used_pages; }
   size_t stale_pages() const { return state_.stale_pages; }
 

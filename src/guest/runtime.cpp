@@ -24,22 +24,31 @@ constexpr uint32_t kTrimPagesInFixedEpoch = 2048;
 // A wake-up costs as much as a small request. So input may gather for this long while no epoch can close.
 constexpr Duration kGatherTime = 150us;
 
+// A smaller guest's channel stays on small pages, of which it may never touch more than a few.
+constexpr BlockNumber kBlocksWorthAHugeChannel = 64;
+constexpr Duration kZoneCheckInterval = 1s;
+constexpr size_t kPrefetchedInput = 5 * kLineSize;
+
 bool is_resumed() { return shared().control.resumed.load(); }
+bool is_parked() { return !is_resumed(); }
 
 // Warming a large image takes as long as filling it, so the two overlap.
-void warm_behind_fill(const Image& image) {
+BlockNumber warm_behind_fill(const Image& image) {
+  BlockNumber resident = 0;
   const BlockNumber count = image.page_count() / kPagesPerBlock;
   const auto filled = [count] { return count - shared().control.unfilled_blocks.load(); };
   for (BlockNumber warmed = 0; warmed < count && !is_resumed();) {
     sleep_unless([&] { return filled() > warmed || is_resumed(); }, channel::kForNews, kNever);
     const BlockNumber end = filled();
-    image.warm(std::exchange(warmed, end), end, [] { return !is_resumed(); });
+    resident += image.warm(std::exchange(warmed, end), end, is_parked);
   }
+  return resident;
 }
 
-void report_ready() {
-  shared().status.ready.store(1);
-  wake_host(channel::kForNews);
+Time monotonic_now_without_libc() {
+  timespec time{};
+  system_call(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
+  return Time(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
 }  // namespace
@@ -51,24 +60,38 @@ Runtime::Runtime(const Image& image)
       heap_(image_, tracker_, state_.heap),
       clock_(tracker_, state_.clock),
       connections_(image_, tracker_, state_.connections),
+      peers_(image_, tracker_),
       checkpointer_(image_, tracker_) {}
 
 void Runtime::start(int argc, char** argv) {
+  if (shared().setup.errand == channel::Errand::kLoad) load(argc, argv);
+  clock_.now();  // so that any later host has a reading to count on from
   if (ccr_on_start != nullptr) ccr_on_start(argc, argv);
-  save_float_control();
-  tracker_.edit(state_.magic) = channel::kChannelMagic;
-  image_.protect({0, image_.page_count()});
-  image_.warm(0, image_.page_count() / kPagesPerBlock, [] { return true; });
+  seal_state();
+  image_.use_huge_pages();
+  image_.protect_all();
+  if (image_.warm(0, image_.page_count() / kPagesPerBlock, [] { return true; }) >= kBlocksWorthAHugeChannel)
+    use_huge_pages_for_channel();
   report_ready();
   serve();
 }
 
+void Runtime::seal_state() {
+  files_.withdraw();
+  save_float_control();
+  tracker_.edit(state_.magic) = channel::kChannelMagic;
+}
+
 // The host is still writing the image, libc's own data included, so nothing calls libc until it is resumed.
 void Runtime::park() {
-  image_.protect({0, image_.page_count()});
-  warm_behind_fill(image_);
+  image_.protect_all();
+  if (warm_behind_fill(image_) >= kBlocksWorthAHugeChannel && is_parked()) use_huge_pages_for_channel();
+  image_.split_early(state_.split_zones, is_parked);
   report_ready();
-  while (!is_resumed()) sleep_unless(is_resumed, channel::kForNews, kNever);
+  while (is_parked()) {
+    sleep_unless(is_resumed, channel::kForNews, monotonic_now_without_libc() + kZoneCheckInterval);
+    image_.split_early(state_.split_zones, is_parked);
+  }
 
   if (state_.magic != channel::kChannelMagic) die({"was resumed from an image that holds no checkpoint"});
   state_.float_control.restore();
@@ -78,16 +101,18 @@ void Runtime::park() {
 
 void Runtime::serve() {
   tracker_.start();
+  show_heap_use();
   now_ = epoch_.first_tick = monotonic_now();
   for (;; now_ = monotonic_now()) {
     count(shared().status.turns);
+    work_.begin_turn(now_);
     read_control();
     if (!epoch_.opened && is_trim_due()) {
       epoch_.opened = now_;
       epoch_.awaited = true;
     }
     epoch_.dirty_pages = checkpointer_.dirty_pages();
-    const Time due = channel::close_time(pacing_, epoch_, !has_input());
+    const Time due = pacing::close_time(pacing_, epoch_, !has_input());
     if (due <= now_ || request_ != satisfied_request_) {
       close_epoch();
     } else if (!run_callback()) {
@@ -110,6 +135,7 @@ void Runtime::read_control() {
              .epochs_allowed = control.epochs_allowed.load(),
              .max_dirty_pages = control.max_dirty_pages.load(),
              .one_event_per_epoch = (mode & Control::kOneEventPerEpoch) != 0,
+             .polls = (mode & Control::kPolls) != 0,
              .paused = (mode & Control::kRunning) == 0};
 }
 
@@ -142,6 +168,10 @@ void Runtime::run_event() {
   ByteView bytes(ring.at(position), InputRing::kMaxRecord);
   const std::optional<Event> event = take_event(bytes);
   if (!event) die({"overwrote its input"});
+  const uint64_t next = position + event->encoded_size();
+  // The next events are in the cache of the host's core.
+  const uint64_t waiting = std::min<uint64_t>(ring.written.load() - next, kPrefetchedInput);
+  for (size_t offset = 0; offset < waiting; offset += kLineSize) __builtin_prefetch(ring.at(next + offset));
 
   shared().status.connection.store(event->connection, std::memory_order_relaxed);
   begin_work(static_cast<uint32_t>(event->kind));
@@ -151,8 +181,10 @@ void Runtime::run_event() {
   epoch_.awaited = true;
   ran_input_ = true;
   checkpointer_.count_event();
-  ring.read.store(position + event->encoded_size());
-  if (ring.written.load() - ring.read.load() <= channel::kInputLowWater) wake_host(channel::kForRoom);
+  // No fence, which would wait for all of the callback's stores. A host that misses this one and sleeps for
+  // room has left more events, and the next wakes it.
+  ring.read.store(next, std::memory_order_release);
+  if (ring.written.load() - next <= channel::kInputLowWater) wake_host(channel::kForRoom);
 }
 
 void Runtime::dispatch(const Event& event) {
@@ -162,6 +194,7 @@ void Runtime::dispatch(const Event& event) {
     case EventKind::kOpen:
       if (connections_.contains(connection)) break;
       if (!connections_.insert(connection)) return send_event(closed);
+      peers_.add(connection, as_text(event.data));
       if (ccr_on_open != nullptr) ccr_on_open(connection);
       break;
     case EventKind::kData:
@@ -175,6 +208,7 @@ void Runtime::dispatch(const Event& event) {
       return connections_.contains(connection) ? close(connection) : send_event(closed);
     case EventKind::kForget:
       connections_.erase(connection);
+      peers_.remove(connection);
       return send_event(closed);
   }
 }
@@ -209,20 +243,25 @@ void Runtime::send_event(const Event& event) {
 }
 
 void Runtime::begin_work(uint32_t activity) {
+  work_.note(WorkMeter::Work::kCallback);
   shared().status.activity.store(activity, std::memory_order_relaxed);
   if (!epoch_.opened) epoch_.opened = now_;
 }
 
 // Callbacks never nest, so each ccr_on_close waits until here. It may close more.
 void Runtime::end_work() {
-  for (size_t index = 0; index < closing_count_ && ccr_on_close != nullptr; ++index)
-    ccr_on_close(closing_[index]);
+  for (size_t index = 0; index < closing_count_; ++index) {
+    if (ccr_on_close != nullptr) ccr_on_close(closing_[index]);
+    peers_.remove(closing_[index]);
+  }
   closing_count_ = 0;
   shared().status.activity.store(0, std::memory_order_relaxed);
 }
 
 void Runtime::close_epoch() {
+  work_.note(WorkMeter::Work::kEpoch);
   save_float_control();
+  save_split_zones();
   channel::PageRun runs[channel::kMaxFreedRuns];
   std::span<const channel::PageRun> freed;
   // Pages are cleared after their epoch is published, and a host that asked for an epoch may read the image
@@ -231,7 +270,8 @@ void Runtime::close_epoch() {
     freed = heap_.pages().trim(pacing_.fixed ? kTrimPagesInFixedEpoch : kTrimPages, runs);
     next_trim_ = now_ + kTrimInterval;
   }
-  checkpointer_.close_epoch({now_, request_, first_send_, freed, heap_.pages().pages_in_use()});
+  checkpointer_.close_epoch({now_, request_, first_send_, freed, heap_.pages().never_used()});
+  show_heap_use();
   satisfied_request_ = request_;
   first_send_.reset();
   ran_input_ = false;
@@ -239,6 +279,10 @@ void Runtime::close_epoch() {
 }
 
 void Runtime::sleep(Time close_time) {
+  if (pacing_.polls && now_ - epoch_.last_close < pacing::kPollAfterWork) {
+    system_call(SYS_sched_yield);  // whatever was woken on this core goes first
+    return;
+  }
   uint32_t reasons = channel::kForNews;
   Time deadline = close_time;
   if (!pacing_.paused) {
@@ -257,9 +301,24 @@ void Runtime::sleep(Time close_time) {
                deadline);
 }
 
+// Only a change is written, since the host keeps reading that cache line.
+void Runtime::show_heap_use() const {
+  std::atomic<uint64_t>& shown = shared().status.heap.used_bytes;
+  const uint64_t used_bytes = heap_.pages().used_pages() * kPageSize;
+  if (shown.load(std::memory_order_relaxed) != used_bytes) shown.store(used_bytes, std::memory_order_relaxed);
+}
+
 void Runtime::save_float_control() {
   const FloatControl current = FloatControl::read();
   if (current != state_.float_control) tracker_.edit(state_.float_control) = current;
+}
+
+void Runtime::save_split_zones() {
+  if (std::exchange(splits_saved_, image_.split_count()) == image_.split_count()) return;
+  for (size_t word = 0; word < state_.split_zones.size(); ++word) {
+    const uint64_t zones = image_.split_zones()[word];
+    if ((zones & ~state_.split_zones[word]) != 0) tracker_.edit(state_.split_zones[word]) |= zones;
+  }
 }
 
 Runtime::FloatControl Runtime::FloatControl::read() {
@@ -278,6 +337,7 @@ void ccr_send(ccr_conn conn, const void* data, size_t size) {
   runtime().send(conn, {static_cast<const uint8_t*>(data), size});
 }
 void ccr_close(ccr_conn conn) { runtime().close(conn); }
+const char* ccr_peer(ccr_conn conn) { return runtime().peers().address_of(conn); }
 void ccr_set_timer(uint64_t after_ns) { runtime().clock().set_timer(after_ns); }
 uint64_t ccr_now_ns() { return runtime().clock().now().count(); }
 void ccr_store(void* to, const void* from, size_t size) { runtime().tracker().store(to, from, size); }

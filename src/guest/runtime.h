@@ -2,11 +2,15 @@
 // them. It lives outside the guest's state; what must survive a failover is in a page of the image.
 #pragma once
 
-#include "channel/pacing.h"
+#include "channel/settings.h"
 #include "guest/checkpointer.h"
 #include "guest/connection_set.h"
+#include "guest/files.h"
 #include "guest/guest_clock.h"
 #include "guest/heap.h"
+#include "guest/peers.h"
+#include "guest/state_stream.h"
+#include "guest/work_meter.h"
 
 namespace ccr::guest {
 
@@ -18,11 +22,17 @@ class Runtime {
   [[noreturn]] void start(int argc, char** argv);
   // The image has replaced this process's own state. Waits to be resumed.
   [[noreturn]] void park();
+  // In its place, for a channel::Errand. These are in errands.cpp.
+  [[noreturn]] void save();
+  [[noreturn]] void resize();
+  StateStream& stream(bool to_save);  // ends a guest that is not in that callback
 
   Image& image() { return image_; }
   Tracker& tracker() { return tracker_; }
+  Files& files() { return files_; }
   Heap& heap() { return heap_; }
   GuestClock& clock() { return clock_; }
+  const Peers& peers() const { return peers_; }
   void send(ConnectionId connection, ByteView data);
   void close(ConnectionId connection);
 
@@ -43,9 +53,13 @@ class Runtime {
     GuestClock::State clock;
     ConnectionSet::State connections;
     Heap::State heap;
+    Image::Zones split_zones;  // by any process so far, so that a parked guest can have them ready
   };
   static_assert(sizeof(State) <= kPageSize);
+  static_assert(offsetof(State, clock.timer_due) == channel::kTimerOffset);
 
+  [[noreturn]] void load(int argc, char** argv);
+  void seal_state();
   [[noreturn]] void serve();
   void read_control();
   bool has_input() const;
@@ -58,7 +72,9 @@ class Runtime {
   void begin_work(uint32_t activity);
   void end_work();
   void close_epoch();
+  void show_heap_use() const;
   void save_float_control();
+  void save_split_zones();
   void sleep(Time close_time);
 
   Image image_;
@@ -67,6 +83,7 @@ class Runtime {
   Heap heap_;
   GuestClock clock_;
   ConnectionSet connections_;
+  Peers peers_;
   Checkpointer checkpointer_;
 
   // Closed, and still to get their ccr_on_close. Empty between turns, so it need not be state.
@@ -79,12 +96,23 @@ class Runtime {
   uint64_t satisfied_request_ = 0;
 
   Time now_;  // at the start of this turn
-  channel::EpochProgress epoch_;
+  pacing::EpochProgress epoch_;
   std::optional<Time> first_send_;
+  WorkMeter work_;
   Time next_trim_;
+  size_t splits_saved_ = 0;
   bool timer_ran_last_ = false;
   bool ran_input_ = false;  // in this epoch, since the last sleep
+
+  StateStream stream_;
+  bool streaming_ = false;
+  Files files_;
 };
+
+inline void report_ready() {
+  shared().status.ready.store(1);
+  wake_host(channel::kForNews);
+}
 
 // What is at kPrivateAddress.
 struct Process {

@@ -1,4 +1,5 @@
 #include "guest/sandbox.h"
+#include "guest/crash_stack.h"
 
 #include <fcntl.h>
 #include <linux/audit.h>
@@ -25,6 +26,7 @@ namespace {
 using Cause = channel::LastWords::Cause;
 
 constexpr size_t kSignalStackSize = 256 * kKiB;
+constexpr greg_t kWriteFault = 2;  // in the CPU's error code
 
 // A seccomp program. The first rule that matches decides, and a call that matches none raises SIGSYS.
 class Filter {
@@ -49,6 +51,9 @@ class Filter {
     skip_unless(BPF_JGE, kAliasAddress >> 32, kStepsOfAllowIf);
     allow_outside_state(call);
   }
+  constexpr void trap_lent_files(uint32_t call) {  // and AT_FDCWD
+    decide_if(call, offsetof(seccomp_data, args), BPF_JGE, Files::kFirstFd, SECCOMP_RET_TRAP);
+  }
   constexpr void refuse_the_rest() { answer(SECCOMP_RET_TRAP); }
 
   sock_fprog program() const { return {size_, const_cast<sock_filter*>(steps_)}; }
@@ -68,14 +73,17 @@ class Filter {
     answer(action);
   }
   constexpr void allow_if(uint32_t call, uint32_t offset, uint16_t test, uint32_t value) {
+    decide_if(call, offset, test, value, SECCOMP_RET_ALLOW);
+  }
+  constexpr void decide_if(uint32_t call, uint32_t offset, uint16_t test, uint32_t value, uint32_t action) {
     load(offsetof(seccomp_data, nr));
     skip_unless(BPF_JEQ, call, 3);
     load(offset);
     skip_unless(test, value, 1);
-    answer(SECCOMP_RET_ALLOW);
+    answer(action);
   }
 
-  sock_filter steps_[224] = {};
+  sock_filter steps_[256] = {};
   uint16_t size_ = 0;
 };
 
@@ -87,6 +95,9 @@ constexpr Filter kFilter = [] {
   for (const int call : {SYS_rt_sigreturn, SYS_futex, SYS_restart_syscall, SYS_exit}) filter.allow(call);
   for (const int call : {SYS_mincore, SYS_madvise, SYS_getrandom}) filter.allow_outside_state(call);
   filter.allow_with(SYS_madvise, 2, MADV_POPULATE_WRITE);
+  filter.allow_with(SYS_madvise, 2, MADV_POPULATE_READ);
+  filter.allow_with(SYS_ioctl, 1, UFFDIO_REGISTER);
+  filter.allow_with(SYS_mprotect, 3, kOwnCallMark);
   filter.allow_with(SYS_lseek, 0, channel::kImageFd);
 
   // The log, and what leaves nothing behind.
@@ -104,13 +115,13 @@ constexpr Filter kFilter = [] {
   filter.allow_outside_state(SYS_sched_getaffinity, 2);
   filter.allow_outside_state(SYS_clock_nanosleep, 3);
 
+  for (const int call : {SYS_read, SYS_write, SYS_close}) filter.allow_with(call, 0, channel::kStreamFd);
+  for (const int call : {SYS_lseek, SYS_fstat, SYS_newfstatat}) filter.trap_lent_files(call);
+
   // Libraries ask these in passing, and carry on without an answer.
   filter.fail(SYS_ioctl, ENOTTY);
   filter.fail(SYS_lseek, ESPIPE);
-  for (const int call :
-       {SYS_newfstatat, SYS_fstat, SYS_statx, SYS_access, SYS_readlink, SYS_getcwd, SYS_rt_sigprocmask}) {
-    filter.fail(call, EPERM);
-  }
+  for (const int call : {SYS_newfstatat, SYS_fstat, SYS_getcwd, SYS_rt_sigprocmask}) filter.fail(call, EPERM);
   filter.refuse_the_rest();
   return filter;
 }();
@@ -185,8 +196,19 @@ long sleep_through(int call, Arguments with, size_t argument) {
   return result;
 }
 
+long refuse_path(const char* call, long path) {
+  print({"ccr: refused the system call ", call, ", because files cannot be replicated: ",
+         path != 0 ? reinterpret_cast<const char*>(path) : "", "\n"});
+  return -EPERM;
+}
+
+// These are logged only while the guest starts, when they may be why it fails to.
+long refuse_inquiry(const char* call, long path) {
+  return shared().status.ready.load() == 0 ? refuse_path(call, path) : -EPERM;
+}
+
 // Returns the call's result, for the few that need not end the guest.
-long refuse(int call, const Arguments& with) {
+long refuse(const mcontext_t& caller, int call, const Arguments& with) {
   const auto [first, second, third, fourth] = with;
   if (call == SYS_getrandom) return fill_with_random(reinterpret_cast<uint8_t*>(first), second, third);
   if (call == SYS_clock_gettime || call == SYS_clock_getres) return fill_one<timespec>(call, with, 1);
@@ -198,12 +220,14 @@ long refuse(int call, const Arguments& with) {
   if (call == SYS_sched_getaffinity) return fill_affinity(with);
   if (call == SYS_nanosleep) return sleep_through(call, with, 1);
   if (call == SYS_clock_nanosleep) return sleep_through(call, with, 3);
+  if (const std::optional<long> result = runtime().files().answer(call, with))
+    return *result == -EPERM ? refuse_inquiry("stat", second) : *result;
+  if (call == SYS_statx) return refuse_inquiry("statx", second);
+  if (call == SYS_access) return refuse_inquiry("access", first);
+  if (call == SYS_readlink) return refuse_inquiry("readlink", first);
   // Libraries look for /dev/urandom, locales and the like, and do without.
-  if (call == SYS_openat && (third & (O_ACCMODE | O_CREAT)) == O_RDONLY) {
-    print({"ccr: refused the system call openat, because files cannot be replicated: ",
-           reinterpret_cast<const char*>(second), "\n"});
-    return -EPERM;
-  }
+  if (call == SYS_openat && (third & (O_ACCMODE | O_CREAT)) == O_RDONLY) return refuse_path("openat", second);
+  keep_stack(caller);
   if (call == SYS_exit_group) die(Cause::kExit, static_cast<int>(first));
   if (call == SYS_tgkill) die(Cause::kSignal, static_cast<int>(third));  // from abort or raise
   die(Cause::kSystemCall, call);
@@ -216,13 +240,19 @@ void on_signal(int signal, siginfo_t* info, void* context) {
   mcontext_t& machine = interrupted.uc_mcontext;
   const bool is_nested =
       machine.gregs[REG_RSP] - reinterpret_cast<uintptr_t>(interrupted.uc_stack.ss_sp) < kSignalStackSize;
-  if (signal == SIGBUS && !is_nested && runtime().tracker().handle_fault(address, machine)) {
+  const bool is_store =
+      signal == SIGBUS || (signal == SIGSEGV && (machine.gregs[REG_ERR] & kWriteFault) != 0);
+  if (is_store && !is_nested && runtime().tracker().handle_fault(address, machine)) {
     return resume_from_signal(interrupted);
   }
-  if (signal != SIGSYS || !from_kernel) die(Cause::kSignal, signal, address);
+  if (signal != SIGSYS || !from_kernel) {
+    keep_stack(machine);
+    die(Cause::kSignal, signal, address);
+  }
   greg_t* registers = machine.gregs;
-  registers[REG_RAX] = refuse(
-      info->si_syscall, {registers[REG_RDI], registers[REG_RSI], registers[REG_RDX], registers[REG_R10]});
+  registers[REG_RAX] =
+      refuse(machine, info->si_syscall,
+             {registers[REG_RDI], registers[REG_RSI], registers[REG_RDX], registers[REG_R10]});
 }
 
 }  // namespace

@@ -27,12 +27,17 @@ namespace {
 
 using channel::ProgramInfo;
 
-struct VersionNote {
-  Elf64_Nhdr header{sizeof channel::kNoteName, sizeof channel::kGuestVersion, 1};
-  char name[4] = {channel::kNoteName[0], channel::kNoteName[1], channel::kNoteName[2]};
-  uint32_t version = channel::kGuestVersion;
-};
-[[gnu::used, gnu::section(".note.ccr"), gnu::aligned(4)]] constexpr VersionNote kVersionNote;
+// The note that inspect_program reads. Only the linker knows which callbacks the guest defines.
+static_assert(channel::kGuestVersion == 2 && std::string_view(channel::kNoteName) == "ccr");
+asm(R"(
+  .pushsection .note.ccr, "a", @note
+  .weak ccr_on_save, ccr_on_load
+  .p2align 2
+  .long 4, 12, 1
+  .asciz "ccr"
+  .long 2, ccr_on_save, ccr_on_load
+  .popsection
+)");
 
 ProgramInfo this_program() {
   const auto headers = reinterpret_cast<uintptr_t>(&__ehdr_start) + __ehdr_start.e_phoff;
@@ -107,9 +112,14 @@ void before_constructors(int /*argc*/, char** /*argv*/, char** /*environment*/) 
   arm_life_futex();
   handle_signals();
   std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);
-  if (parked) runtime.image().map();
+  const channel::Errand errand = shared().setup.errand;
+  const bool saves = errand == channel::Errand::kSave || errand == channel::Errand::kCloseAndSave;
+  if (shared().setup.has_files != 0) runtime.files().map();
+  if (parked) runtime.image().map(saves);
   runtime.image().watch();
   enter_sandbox();
+  if (saves) runtime.save();
+  if (errand == channel::Errand::kResize) runtime.resize();
   if (parked) runtime.park();
 }
 [[gnu::used, gnu::section(".preinit_array")]] constexpr auto kBeforeConstructors = &before_constructors;
@@ -126,6 +136,7 @@ extern "C" {
 int __wrap___libc_start_main(Main main, int argc, char** argv, void* init, void* fini, void* loader_fini,
                              void* stack_end) {
   join_host(argv[0]);
+  map_at(compiler::kLineTableAddress, sizeof(LineTable), -1, "map the runtime's memory");
   map_at(kPrivateAddress, sizeof(Process), -1, "map the runtime's memory");
   const Image image = this_image();
   if (shared().setup.parked != 0) {

@@ -3,7 +3,8 @@
 #include <linux/futex.h>
 #include <unistd.h>
 
-#include "channel/pacing.h"
+#include "channel/settings.h"
+#include "guest/crash_stack.h"
 
 namespace ccr::guest {
 namespace {
@@ -20,6 +21,7 @@ size_t join(std::initializer_list<const char*> parts, std::span<char> to) {
 }  // namespace
 
 void die(channel::LastWords::Cause cause, int number, uint64_t address) {
+  keep_own_stack();
   channel::LastWords& words = shared().status.last_words;
   words.number = number;
   words.address = address;

@@ -14,7 +14,9 @@
 namespace ccr::guest {
 
 // All that is not state has a fixed address, since a global that pointed to it would be replicated.
-inline constexpr uintptr_t kAliasAddress = 0x5000'0000'0000;  // the image again, never write-protected
+// The alias is the image again, never write-protected. AMD's caches find a line by the low bits of its
+// virtual address, so those are the same as in the guest's own view.
+inline constexpr uintptr_t kAliasAddress = 0x5000'1000'0000;
 inline constexpr uintptr_t kChannelAddress = 0x6000'0000'0000;
 inline constexpr uintptr_t kPrivateAddress = 0x6100'0000'0000;
 

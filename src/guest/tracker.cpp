@@ -4,7 +4,10 @@
 #include <bit>
 #include <utility>
 
+#include "guest/sort_pages.h"
 #include "guest/store_decoder.h"
+
+extern "C" [[gnu::weak]] const char kInstrumentedMark[] asm(CCR_MARK_SYMBOL);
 
 namespace ccr::guest {
 namespace {
@@ -22,20 +25,35 @@ constexpr PageNumber kProtectGap = 16;
 constexpr uint8_t kLeaseEpochs = 8;
 constexpr size_t kMaxKeptPages = 128;
 
-// The process can be killed between any two instructions, and the host then reads the undo log.
-void keep_order() { std::atomic_signal_fence(std::memory_order_seq_cst); }
-
 // Not __builtin_prefetch: GCC takes a function that does nothing else for pure, and drops calls to it.
 void prefetch_line(const uint8_t* line) { asm volatile("prefetcht0 %0" : : "m"(*line)); }
 
+constexpr auto copy_line = [](uint8_t* to, const uint8_t* from) { std::memcpy(to, from, kLineSize); };
+
+void count_fault(greg_t instruction) {
+  std::atomic<uint64_t>& faults = shared().status.faults;
+  shared().fault_ring.instructions[faults.load() % channel::FaultRing::kSize].store(
+      static_cast<uint32_t>(instruction), std::memory_order_relaxed);  // a static program is below 2 GiB
+  count(faults);
+}
+
 }  // namespace
+
+void Tracker::start() {
+  tracked_size_ = image_.layout().size;
+  line_table().alias_offset = alias_offset_;
+  if (kInstrumentedMark != nullptr) line_table().limit = base_ + tracked_size_;
+}
+
+// No address is within a line of minus this.
+void Tracker::forget_lines() { std::memset(line_table().tags, 0x80, sizeof line_table().tags); }
 
 bool Tracker::handle_fault(uintptr_t address, mcontext_t& context) {
   const uintptr_t offset = address - base_;
   if (offset >= tracked_size_) return false;
   const auto page = static_cast<PageNumber>(offset / kPageSize);
   if (streak_of(page) != 0) return false;
-  count(shared().status.faults);
+  count_fault(context.gregs[REG_RIP]);
 
   // A page that is written again and again is cheaper to compare in each epoch than to fault on.
   const bool hot = hot_pages_.note_fault(page);
@@ -88,7 +106,7 @@ void Tracker::store(void* to, const void* from, size_t size) {
   const auto target = reinterpret_cast<uintptr_t>(to);
   const auto source = reinterpret_cast<uintptr_t>(from);
   if (size == 0) return;
-  if (target - base_ >= tracked_size_ || size > tracked_size_ - (target - base_)) {
+  if (!covers(target, size)) {
     std::memmove(to, from, size);
   } else if (size <= kPageSize - target % kPageSize) {
     store_in_page(target, source, size);
@@ -109,7 +127,9 @@ void Tracker::store(void* to, const void* from, size_t size) {
   const uintptr_t offset = to - base_;
   const uint64_t lines = (uint64_t{2} << line_of(offset + size - 1)) - (uint64_t{1} << line_of(offset));
   const auto page = static_cast<PageNumber>(offset / kPageSize);
-  const uintptr_t shift = declare(page, lines, image_.page(page)).streak == 0 ? alias_offset_ : 0;
+  const bool is_open = declare(page, lines, image_.page(page)).streak != 0;
+  // Below the limit, memmove would come back here.
+  const uintptr_t shift = is_open && line_table().limit == 0 ? 0 : alias_offset_;
   // memmove sees an overlap only if both sides are in the same view.
   if (from + size - to < 2 * size) from += shift;
   std::memmove(reinterpret_cast<void*>(to + shift), reinterpret_cast<const void*>(from), size);
@@ -121,35 +141,20 @@ void Tracker::store_zeros(void* to, size_t size) {
   }
 }
 
-size_t Tracker::add(PageNumber page, size_t slot) {
-  if (log().dirty_count == kPoolPages) {
-    spill_();
-    slot = find_slot(page);
-  }
-  const uint32_t index = log().dirty_count;
-  log().dirty[index] = {.page = page, .table_slot = static_cast<uint16_t>(slot)};
-  finished_by_[index] = StoreSites::kNone;
-  keep_order();
-  log().dirty_count = index + 1;
-  table_[slot] = static_cast<uint16_t>(index + 1);
-  return index;
-}
-
 void Tracker::save(size_t index, uint64_t lines, const uint8_t* contents) {
   DirtyPage& dirty = log().dirty[index];
-  uint8_t* copy = saved(index);
-  uint64_t missing = lines & ~dirty.saved_lines;
-  if (missing == ~uint64_t{0}) {
-    std::memcpy(copy, contents, kPageSize);
-  } else {
-    for (; missing != 0; missing &= missing - 1) {
-      const size_t offset = std::countr_zero(missing) * kLineSize;
-      std::memcpy(copy + offset, contents + offset, kLineSize);
-    }
-  }
+  const uint64_t missing = lines & ~dirty.saved_lines;
+  if (missing != ~uint64_t{0}) return save_lines(index, missing, contents, copy_line);
+  std::memcpy(sheet_of(index, copy_line), contents, kPageSize);
   keep_order();
-  dirty.saved_lines |= lines;
+  dirty.saved_lines = missing;
   keep_order();
+}
+
+const uint8_t* Tracker::saved(size_t index) {
+  if (const uint16_t sheet = pool().placings[index].sheet; sheet != 0) return pool().sheets[sheet - 1];
+  spread_loose_lines(index, spread_, copy_line);
+  return spread_;
 }
 
 const uint8_t* Tracker::pre_image(size_t index) {
@@ -165,9 +170,14 @@ bool Tracker::confirm_written(size_t index) {
 
 void Tracker::prefetch(size_t index) const {
   const DirtyPage& dirty = log().dirty[index];
-  const size_t offset = std::countr_zero(dirty.saved_lines) * kLineSize;
-  prefetch_line(saved(index) + offset);
-  prefetch_line((dirty.streak == 0 ? Image::alias(dirty.page) : image_.page(dirty.page)) + offset);
+  const uint16_t sheet = pool().placings[index].sheet;
+  const uint8_t* contents = dirty.streak == 0 ? Image::alias(dirty.page) : image_.page(dirty.page);
+  uint64_t rest = dirty.saved_lines;
+  for (size_t place = 0; rest != 0 && place < channel::Placing::kLooseLines; rest &= rest - 1, ++place) {
+    const size_t offset = std::countr_zero(rest) * kLineSize;
+    prefetch_line(sheet != 0 ? pool().sheets[sheet - 1] + offset : pool().loose[index][place]);
+    prefetch_line(contents + offset);
+  }
 }
 
 uint8_t Tracker::streak_of(PageNumber page) const {
@@ -179,11 +189,12 @@ std::span<const uint64_t> Tracker::sort_dirty() {
   const std::span<uint64_t> order(sorted_, log().dirty_count);
   for (size_t index = 0; index < order.size(); ++index)
     order[index] = uint64_t{log().dirty[index].page} << 32 | index;
-  std::ranges::sort(order);
+  sort_pages(order, sort_scratch_);
   return order;
 }
 
 void Tracker::reset(bool may_keep) {
+  forget_lines();
   kept_count_ = 0;
   hot_pages_.next_epoch();
   for (DirtyPage& dirty : std::span(log().dirty, log().dirty_count)) {
@@ -215,16 +226,17 @@ void Tracker::keep_leased() {
   size_t last = log().dirty_count;
   for (size_t index = 0; index < kept_count_; ++index) {
     DirtyPage& dirty = log().dirty[index];
-    const bool is_current = dirty.lease != 0 && dirty.guessed;
+    const bool is_current = dirty.lease != 0 && dirty.guessed && pool().placings[index].sheet == index + 1;
     while (dirty.lease == 0) dirty = log().dirty[--last];
-    if (!is_current) std::memcpy(saved(index), image_.page(dirty.page), kPageSize);
+    if (!is_current) std::memcpy(pool().sheets[index], image_.page(dirty.page), kPageSize);
+    pool().placings[index] = {.sheet = static_cast<uint16_t>(index + 1)};
     dirty.table_slot = static_cast<uint16_t>(find_slot(dirty.page));
     table_[dirty.table_slot] = static_cast<uint16_t>(index + 1);
     dirty.streak = 1;
     dirty.guessed = true;
     --dirty.lease;
   }
-  log().dirty_count = static_cast<uint32_t>(kept_count_);
+  log().dirty_count = sheet_count_ = static_cast<uint16_t>(kept_count_);
 }
 
 }  // namespace ccr::guest

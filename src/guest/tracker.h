@@ -1,7 +1,8 @@
 // Saves the old contents of whatever the guest writes, at its first write since the last checkpoint. A plain
 // store faults, which saves the page and opens it. A declared store saves only its lines, and goes through
-// the alias, so the page stays protected; the fault handler does the same for a plain store that comes alone.
-// The pre-images are in the channel, where the host can undo them.
+// the alias, so the page stays protected. So does a store that a compiler has instrumented, and the fault
+// handler does the same for a plain store that comes alone. The pre-images are in the channel, where the host
+// can undo them.
 #pragma once
 
 #include <ucontext.h>
@@ -12,10 +13,22 @@
 
 #include "guest/fault_history.h"
 #include "guest/image.h"
+#include "guest/line_table.h"
 
 namespace ccr::guest {
 
 inline constexpr uint8_t kZeroPage[kPageSize] = {};
+
+extern "C" {  // of line_miss.cpp
+uintptr_t ccr_prepare_store(uintptr_t to, size_t size);
+void ccr_call_keeping_vectors(void (*function)());
+}
+
+// Saves the lines of 1 to kPageSize bytes, and returns where to write them. Write at once, before any other
+// store to state. `to` must be below the table's limit.
+inline uintptr_t prepare_store(uintptr_t to, size_t size) {
+  return are_lines_known(to, size) ? to + line_table().alias_offset : ccr_prepare_store(to, size);
+}
 
 class Tracker {
  public:
@@ -24,9 +37,15 @@ class Tracker {
       : image_(image),
         base_(reinterpret_cast<uintptr_t>(image.page(0))),
         alias_offset_(kAliasAddress - base_),
-        spill_(spill) {}
+        spill_(spill) {
+    forget_lines();
+    log().has_placings = 1;
+  }
 
-  void start() { tracked_size_ = image_.layout().size; }  // once the image is protected
+  void start();  // once the image is protected
+  bool covers(uintptr_t address, size_t size) const {
+    return address - base_ < tracked_size_ && size <= tracked_size_ - (address - base_);
+  }
 
   // False if it was no store to a protected page. May move `context` on to the next instruction.
   bool handle_fault(uintptr_t address, mcontext_t& context);
@@ -39,32 +58,39 @@ class Tracker {
   template <typename T>
   T& edit(const T& value) {
     static_assert(std::has_single_bit(sizeof value) && sizeof value <= std::min(alignof(T), kLineSize));
-    const uintptr_t offset = reinterpret_cast<uintptr_t>(&value) - kAliasAddress;
-    const auto page = static_cast<PageNumber>(offset / kPageSize);
-    if (offset < tracked_size_) declare(page, uint64_t{1} << line_of(offset), Image::alias(page));
+    const uintptr_t address = reinterpret_cast<uintptr_t>(&value) - alias_offset_;
+    if (!is_line_known(address)) ccr_prepare_store(address, 1);
     return const_cast<T&>(value);
   }
 
   std::span<const channel::DirtyPage> dirty() const { return {log().dirty, log().dirty_count}; }
   std::span<const uint64_t> sort_dirty();  // each page number, with its index in dirty() in the lower half
-  static uint8_t* saved(size_t index) { return log().pool[index]; }  // only its saved lines are valid
-  const uint8_t* pre_image(size_t index);                            // all of it
-  bool confirm_written(size_t index);  // settles it for a page that was opened on a guess
+  // As a page, of which only the saved lines are valid, until the next call.
+  const uint8_t* saved(size_t index);
+  const uint8_t* pre_image(size_t index);  // all of it
+  bool confirm_written(size_t index);      // settles it for a page that was opened on a guess
   size_t added_pages() const { return log().dirty_count - kept_count_; }  // since reset()
 
-  // Starts to fetch the first saved line and its new contents, so that the misses of many pages overlap.
+  // Starts to fetch the first saved lines and their new contents, so that the misses of many pages overlap.
   void prefetch(size_t index) const;
 
   // After sort_dirty(): protects the open pages again and empties the pool, all but the kept if `may_keep`.
   void reset(bool may_keep);
 
  private:
+  friend uintptr_t ccr_prepare_store(uintptr_t to, size_t size);
+
   static constexpr int kTableBits = 15;
   static constexpr size_t kTableSize = size_t{1} << kTableBits;
   static_assert(kTableSize >= 3 * channel::kPoolPages);
 
   static channel::UndoLog& log() { return shared().undo; }
+  static channel::Pool& pool() { return log().pool; }
   static size_t line_of(uintptr_t offset) { return offset / kLineSize % kLinesPerPage; }
+
+  // The process can be killed between any two instructions, and the host then reads the undo log.
+  static void keep_order() { std::atomic_signal_fence(std::memory_order_seq_cst); }
+  void spill_anywhere() const { ccr_call_keeping_vectors(spill_); }
 
   // The slot that holds the page, or the empty one where it would go.
   size_t find_slot(PageNumber page) const {
@@ -76,6 +102,20 @@ class Tracker {
     const size_t slot = find_slot(page);
     return table_[slot] != 0 ? table_[slot] - 1 : add(page, slot);
   }
+  size_t add(PageNumber page, size_t slot) {
+    if (log().dirty_count == channel::kPoolPages) [[unlikely]] {
+      spill_anywhere();
+      slot = find_slot(page);
+    }
+    const uint32_t index = log().dirty_count;
+    log().dirty[index] = {.page = page, .table_slot = static_cast<uint16_t>(slot)};
+    pool().placings[index] = {};
+    finished_by_[index] = StoreSites::kNone;
+    keep_order();
+    log().dirty_count = index + 1;
+    table_[slot] = static_cast<uint16_t>(index + 1);
+    return index;
+  }
   // `contents` is the page, in either view.
   const channel::DirtyPage& declare(PageNumber page, uint64_t lines, const uint8_t* contents) {
     const size_t index = touch(page);
@@ -83,9 +123,45 @@ class Tracker {
     return log().dirty[index];
   }
 
+  // `copy` takes where to and from, for one line.
+  template <typename Copy>
+  [[gnu::always_inline]] void save_lines(size_t index, uint64_t missing, const uint8_t* contents, Copy copy) {
+    channel::Placing& placing = pool().placings[index];
+    for (uint64_t rest = missing; rest != 0; rest &= rest - 1) {
+      const auto line = static_cast<uint8_t>(std::countr_zero(rest));
+      if (placing.sheet == 0 && placing.loose_count < channel::Placing::kLooseLines) {
+        placing.lines[placing.loose_count] = line;
+        copy(pool().loose[index][placing.loose_count++], contents + line * kLineSize);
+      } else {
+        copy(sheet_of(index, copy) + line * kLineSize, contents + line * kLineSize);
+      }
+    }
+    keep_order();
+    log().dirty[index].saved_lines |= missing;
+    keep_order();
+  }
+  template <typename Copy>
+  [[gnu::always_inline]] uint8_t* sheet_of(size_t index, Copy copy) {
+    channel::Placing& placing = pool().placings[index];
+    if (placing.sheet == 0) {
+      spread_loose_lines(index, pool().sheets[sheet_count_], copy);
+      keep_order();
+      placing.sheet = ++sheet_count_;
+    }
+    return pool().sheets[placing.sheet - 1];
+  }
+  template <typename Copy>
+  [[gnu::always_inline]] static void spread_loose_lines(size_t index, uint8_t* page, Copy copy) {
+    const channel::Placing& placing = pool().placings[index];
+    for (size_t place = 0; place < placing.loose_count; ++place)
+      copy(page + placing.lines[place] * kLineSize, pool().loose[index][place]);
+  }
+
   bool finish_store(PageNumber page, mcontext_t& context);
   void open(PageNumber first);
-  size_t add(PageNumber page, size_t slot);
+  uintptr_t prepare_lines(uintptr_t to, size_t size);
+  void prepare_in_page(uintptr_t to, size_t size);
+  static void forget_lines();
   void save(size_t index, uint64_t lines, const uint8_t* contents);
   void protect_unleased();
   void keep_leased();
@@ -98,11 +174,14 @@ class Tracker {
   uintptr_t tracked_size_ = 0;
   void (*const spill_)();
   size_t kept_count_ = 0;
+  uint16_t sheet_count_ = 0;
+  alignas(kLineSize) uint8_t spread_[kPageSize];
   uint16_t table_[kTableSize] = {};  // 1 + an index in dirty(), by open addressing
   HotPages hot_pages_;
   StoreSites sites_;
   StoreSites::Site finished_by_[channel::kPoolPages];  // by index in dirty(), while the page is protected
   uint64_t sorted_[channel::kPoolPages];
+  uint64_t sort_scratch_[channel::kPoolPages];
 };
 
 }  // namespace ccr::guest

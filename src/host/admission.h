@@ -9,13 +9,16 @@ namespace ccr::host {
 Result<> admit(Services& services, Copies& copies, const control::Admission& admission,
                const std::function<bool()>& caller_gone);
 
-// R8: opens the witness copies on disk, and removes those that are damaged or were never whole. One that
-// a full disk keeps from opening is tried again later, on another thread.
-void reopen_witness(Services& services, Copies& copies, const Path& path);
-void reopen_witnesses(Services& services, Copies& copies);
+// R8, R12: gives the folders and programs on disk to the host's Custody and Programs, which look after them
+// from then on. Returns once each witness has been tried.
+void take_stock(Services& services, Copies& copies);
 
-// R12: the same for one bridge, and, on other threads, for all.
-void reopen_bridge(Services& services, Copies& copies, const Path& path);
-void reopen_bridges(Services& services);
+// As control::Handler::salvage.
+Result<control::CopyReport> salvage(Services& services, Copies& copies, protocol::CopyId id, bool keep);
+
+// A new workload, whose empty image `seed` fills in place of ccr_on_start.
+using Seed = std::function<Result<protocol::Streams>(const std::shared_ptr<image::Image>&)>;
+Result<> admit_seeded(Services& services, Copies& copies, const control::Admission& admission,
+                      const Seed& seed);
 
 }  // namespace ccr::host

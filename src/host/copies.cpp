@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include "base/thread.h"
+
 namespace ccr::host {
 
 Result<CopyRef> Copies::add(const protocol::Spec& spec, const protocol::Member& member,
@@ -24,9 +26,13 @@ void Copies::live(const protocol::Spec& spec, const protocol::Member& member,
                        fmt::format("{:.1}:{:.13}", name_of(member.role), spec.name).c_str());
   std::optional<std::string> discarded;
   Path files;
-  bool must_reopen = false;
+  std::optional<Error> failure;
+  bool never_whole = false;
+  protocol::Record known{.spec = spec, .version = 0};
   {
-    Copy copy(services_, spec, member);
+    const Result<std::unique_ptr<Copy>> made = construct<Copy>(services_, spec, member);
+    if (!made) return started.set_value(tl::unexpected(made.error()));
+    Copy& copy = **made;
     if (const Result<> result = start(copy); !result)
       return started.set_value(tl::unexpected(result.error()));
     const CopyRef reference(spec, member, copy);
@@ -38,17 +44,22 @@ void Copies::live(const protocol::Spec& spec, const protocol::Member& member,
     const std::stop_callback on_stop(services_.workers.stop_token(),
                                      [&] { reference.post([](Copy& stopping) { stopping.leave(); }); });
     discarded = copy.run();
-    must_reopen = copy.must_reopen();
+    if (copy.must_reopen()) failure = copy.storage().stored().error();
+    const protocol::Replica* replica = copy.node() != nullptr ? copy.node()->replica() : nullptr;
+    never_whole = replica != nullptr && !replica->is_filled();
+    if (copy.node() != nullptr) known = copy.node()->record();
     files = copy.is_bridge() ? services_.bridge_path(member.id) : services_.witness_path(member.id);
     const std::lock_guard lock(mutex_);
     copies_.erase(member.id);
   }
-  if (!discarded) return must_reopen ? services_.reopen_witness(files) : void();
-  spdlog::info("{}: discarded copy {:016x}: {}", spec.name, member.id, *discarded);
+  if (!discarded) {
+    if (failure) services_.custody.reopen(files, failure);
+    return;
+  }
+  spdlog::info("{}: closed copy {:016x}: {}", spec.name, member.id, *discarded);
   if (list(spec.id).empty()) services_.logs.forget(spec.id);
   if (member.role != protocol::Role::kWitness) return;
-  const Result<> destroyed = witness::Store::destroy(files);
-  if (!destroyed) spdlog::warn("{}: {}", spec.name, destroyed.error().message);
+  never_whole ? services_.custody.abandon(files) : services_.custody.retire(files, known);
 }
 
 std::optional<CopyRef> Copies::find(protocol::CopyId id) {

@@ -1,9 +1,13 @@
 // The copies that a host keeps, each on its thread. Any thread may call.
 #pragma once
 
-#include "host/copy.h"
+#include "copy/copy.h"
+#include "host/services.h"
 
 namespace ccr::host {
+
+using copy::Copy;
+using copy::Promise;
 
 inline constexpr Duration kCallLimit = 5s;  // for a call that does not block on the copy's thread
 
@@ -23,11 +27,11 @@ class CopyRef {
   }
   template <typename Function>
   auto call(Function function) const {
-    return call_on(mailbox_, [&] { return std::invoke(function, *copy_); }, kCallLimit);
+    return copy::call_on(mailbox_, [&] { return std::invoke(function, *copy_); }, kCallLimit);
   }
   template <typename T, typename Function>
   Result<T> wait(Duration limit, Function function) const {
-    return wait_on<T>(mailbox_, [&](const Promise<T>& promise) { function(*copy_, promise); }, limit);
+    return copy::wait_on<T>(mailbox_, [&](const Promise<T>& promise) { function(*copy_, promise); }, limit);
   }
 
  private:

@@ -22,6 +22,29 @@ void add_host(metrics::Page& page, const directory::HostInfo& host) {
   }
 }
 
+void add_waits(metrics::Page& page, const std::string& workload, const control::WaitReport& waits) {
+  const auto add = [&](std::string_view name, std::string_view help, double value, std::string_view stage) {
+    page.add(fmt::format("primary_{}", name), help, value,
+             {{"workload", workload}, {"stage", std::string(stage)}});
+  };
+  const auto add_median = [&](std::string_view stage, uint64_t micros) {
+    add("wait_p50_seconds", "How long recent input waited at that stage", micros / 1e6, stage);
+  };
+  add_median("network", waits.network_p50_us);
+  for (const auto& [stage, quantiles] : {std::pair("all", waits.reply), std::pair("guest", waits.guest),
+                                         std::pair("replicas", waits.replicas)}) {
+    add_median(stage, quantiles.p50_us);
+    add("wait_p99_seconds", "How long the slowest recent input waited at that stage", quantiles.p99_us / 1e6,
+        stage);
+  }
+  for (const auto& [stage, count] : waits.long_wait_counts) {
+    const auto wait = std::ranges::find(waits.long_waits, stage, &control::LongWait::stage);
+    add("long_wait_seconds", "The longest wait of a spell of over a second, until 10 s after it; or 0",
+        wait == waits.long_waits.end() ? 0 : wait->longest_us / 1e6, stage);
+    add("long_waits_total", "Spells in which input waited over a second", count, stage);
+  }
+}
+
 void add_primary(metrics::Page& page, const control::CopyReport& copy) {
   const auto add = [&](std::string_view name, std::string_view help, double value) {
     page.add(fmt::format("primary_{}", name), help, value, {{"workload", copy.record.spec.name}});
@@ -32,11 +55,23 @@ void add_primary(metrics::Page& page, const control::CopyReport& copy) {
   add("term", "The term in which it runs", copy.term);
   add("epochs_total", "Epochs closed in the workload's life", copy.epoch);
   add("dirty_bytes_total", "Distinct pages written in each 25 ms window, times 4096", report.dirty_bytes);
+  add("faults_total", "Stores that page protection had to catch", report.faults);
   add("standby_bytes_total", "Sent to the standby", report.wire_bytes);
   add("witness_bytes_total", "Sent to the witness", report.witness_bytes);
   add("hold_p99_seconds", "How long recent replies waited for the replicas", report.hold_p99_us / 1e6);
   add("pause_p99_seconds", "How long the guest stopped to close recent epochs",
       report.guest_pause_p99_us / 1e6);
+  add("oldest_input_seconds", "How long the oldest input without a reply has waited",
+      report.waits.oldest_us / 1e6);
+  add("unread_seconds", "The longest recent time in which a gateway never caught up with some client",
+      report.waits.unread_us / 1e6);
+  add("guest_busy_ratio", "The share of the last second in which the guest worked", report.guest_busy_share);
+  add("longest_callback_seconds", "The guest's longest recent callback", report.longest_callback_us / 1e6);
+  add("heap_used_bytes", "Pages of the guest's heap that hold something; 0 for a guest from before 0.4",
+      report.heap_used_bytes);
+  add("heap_capacity_bytes", "The workload's --memory", copy.record.spec.heap_bytes);
+  add("failed_allocations_total", "Times that the guest's malloc found no room", report.failed_allocations);
+  add_waits(page, copy.record.spec.name, report.waits);
   add("throttled", "1 if the guest is being slowed", !report.throttled.empty());
   add("resync_remaining_bytes", "Still to copy to a new replica",
       resync.total_bytes - std::min(resync.done_bytes, resync.total_bytes));
@@ -49,7 +84,7 @@ void add_primary(metrics::Page& page, const control::CopyReport& copy) {
 
 metrics::Page metrics_page(const control::HostReport& report, bool registered) {
   metrics::Page page(metrics::Labels{{"host", report.host.name}});
-  page.add_registered(registered);
+  page.add_process(registered);
   add_host(page, report.host);
   page.add("host_stuck_copies", "Copies whose thread does not answer", report.stuck.size());
   for (const control::StuckCopy& copy : report.stuck) page.add_known_workload(copy.workload, 0);

@@ -15,13 +15,8 @@ constexpr Duration kForgetMovesAfter = 10min;
 constexpr Duration kLongestLookInterval = 1min;
 constexpr int kMaxMovesUnderWay = 2;
 
-bool has_role(const Options& options, Role role) {
-  return options.roles.empty() || std::ranges::count(options.roles, role) > 0;
-}
-
 bool takes_any_role(const Options& options) {
-  return has_role(options, Role::kPrimary) && has_role(options, Role::kStandby) &&
-         has_role(options, Role::kWitness);
+  return options.takes(Role::kPrimary) && options.takes(Role::kStandby) && options.takes(Role::kWitness);
 }
 
 bool is_protected(const control::CopyReport& report) {
@@ -29,10 +24,6 @@ bool is_protected(const control::CopyReport& report) {
 }
 
 }  // namespace
-
-bool hands_primaries_on(const Options& options) {
-  return options.move_back && !has_role(options, Role::kPrimary);
-}
 
 Homing::Homing(Services& services, Requests& requests)
     : services_(services), requests_(requests), random_(random_id()) {}

@@ -9,9 +9,6 @@
 
 namespace ccr::host {
 
-// Whether this host, once a workload has failed over to it, will hand it on.
-bool hands_primaries_on(const Options& options);
-
 class Homing {
  public:
   Homing(Services& services, Requests& requests);

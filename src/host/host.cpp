@@ -5,13 +5,19 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
+#include "backup/links.h"
+#include "base/heap.h"
 #include "base/stop.h"
+#include "base/thread.h"
+#include "control/client.h"
 #include "directory/registration.h"
 #include "host/admission.h"
+#include "host/backups.h"
 #include "host/exporter.h"
-#include "host/heap.h"
 #include "host/homing.h"
+#include "host/log_relay.h"
 #include "host/requests.h"
+#include "host/testimony.h"
 #include "metrics/server.h"
 #include "peers/pulses.h"
 
@@ -21,6 +27,7 @@ namespace {
 using protocol::Role;
 
 constexpr Duration kPublishInterval = 1s;
+constexpr Duration kNotesHeadStart = 2s;  // if etcd is away for longer, witnesses wait for it too
 
 Result<Fd> claim_data_folder(const Services& services) {
   CCR_TRY(make_private_directory(services.options.data));
@@ -40,7 +47,7 @@ Result<Fd> claim_data_folder(const Services& services) {
 
 Result<directory::HostInfo> identify(const Services& services) {
   const Options& options = services.options;
-  const net::Address address = options.advertise.value_or(options.listen);
+  const net::Address address = services.address();
   if (address.is_wildcard()) return fail("others cannot reach {}: give --advertise", address.text());
   directory::HostInfo host{.name = options.name,
                            .address = address.text(),
@@ -55,6 +62,13 @@ Result<directory::HostInfo> identify(const Services& services) {
   return host;
 }
 
+// Whether another process goes by this host's name at that address. Its entry in etcd outlasts it by seconds.
+bool has_namesake_at(const Services& services, const std::string& address) {
+  const Result<control::HostReport> report = control::Client(services.security, address).report();
+  if (!report) return report.error().code != EHOSTUNREACH;
+  return report->host.name == services.options.name && report->host.address != services.address().text();
+}
+
 std::optional<CopyRef> find_addressee(Copies& copies, const nlohmann::json& hello) {
   std::optional<CopyRef> named = copies.find(hello.at("to"));
   if (named || hello.at("purpose") != peers::Greeting::kPurpose) return named;
@@ -66,14 +80,19 @@ std::optional<CopyRef> find_addressee(Copies& copies, const nlohmann::json& hell
 
 void route(Services& services, Copies& copies, Requests& requests, const nlohmann::json& hello,
            net::Incoming incoming) {
-  if (hello.at("purpose") == control::kPurpose) {
-    return services.workers.try_start([&, incoming = std::move(incoming)](const Result<>& thread) mutable {
-      if (!thread) return incoming.refuse(thread.error().message);
-      net::BlockingLink link = net::BlockingLink::accept(std::move(incoming));
-      const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
-      control::serve(link, requests);
-    });
+  const std::string purpose = hello.at("purpose");
+  if (purpose == control::kPurpose || purpose == backup::kTakePurpose || purpose == backup::kSeedPurpose) {
+    return services.workers.try_start(
+        [&, purpose, incoming = std::move(incoming)](const Result<>& thread) mutable {
+          if (!thread) return incoming.refuse(thread.error().message);
+          net::BlockingLink link = net::BlockingLink::accept(std::move(incoming));
+          const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
+          if (purpose == backup::kTakePurpose) return serve_backup(services, copies, link);
+          if (purpose == backup::kSeedPurpose) return serve_seed(services, copies, link);
+          control::serve(link, requests);
+        });
   }
+  if (hello.at("purpose") == peers::kProbePurpose) return services.prober.accept(hello, std::move(incoming));
   const std::optional<CopyRef> target = find_addressee(copies, hello);
   if (!target) return incoming.refuse("no such copy");
   target->post([hello, incoming = std::move(incoming)](Copy& copy) mutable {
@@ -81,10 +100,11 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
   });
 }
 
-void route_pulse(Copies& copies, ByteView datagram) {
-  const std::optional<peers::AddressedPulse> arrived = peers::decode_pulse(datagram);
+void route_pulse(Copies& copies, ByteView datagram, Time at) {
+  std::optional<peers::AddressedPulse> arrived = peers::decode_pulse(datagram);
   const std::optional<CopyRef> target = arrived ? copies.find(arrived->to) : std::nullopt;
   if (!target) return;
+  arrived->pulse.arrived = at;
   target->post([addressed = *arrived](Copy& copy) {
     if (protocol::Node* node = copy.node()) node->on_pulse(addressed.from, addressed.pulse, Clock::now());
   });
@@ -93,18 +113,30 @@ void route_pulse(Copies& copies, ByteView datagram) {
 Result<> serve(Services& services, Copies& copies, Requests& requests, const std::stop_token& stop) {
   HeapTrimmer heap;
   services.datagrams = CCR_TRY(net::Datagrams::open(services.options.listen, services.security));
-  const std::jthread pulses([&](const std::stop_token& end) {
+  copy::AgreedClock& clock =
+      services.clock.emplace(services.directory, *services.datagrams, requests.describe_host().address);
+  const std::jthread clock_rounds =
+      CCR_TRY(start_thread([&](const std::stop_token& end) { clock.run(end); }));
+  const std::jthread pulses = CCR_TRY(start_thread([&](const std::stop_token& end) {
     ::pthread_setname_np(::pthread_self(), "pulses");
-    services.datagrams->receive(std::bind_front(route_pulse, std::ref(copies)), end);
-  });
-  reopen_witnesses(services, copies);  // before listening: a refusal tells a primary that the copy is gone
-  reopen_bridges(services);
+    const auto on_datagram = [&](ByteView datagram, Time arrived) {
+      route_pulse(copies, datagram, arrived);
+      clock.on_datagram(datagram);
+    };
+    services.datagrams->receive(on_datagram, end);
+  }));
+  const std::future<void> notes_offered = start_notes(services);
+  services.workers.start([&] { services.scrubber.run(services.workers.stop_token()); });
+  services.workers.start([&] { relay_logs(services, copies); });
+  take_stock(services, copies);  // before listening: a refusal tells a primary that the copy is gone
+  notes_offered.wait_for(kNotesHeadStart);
   const auto server = CCR_TRY(net::Server::start(
       services.options.listen, services.security, [&](const nlohmann::json& hello, net::Incoming incoming) {
         route(services, copies, requests, hello, std::move(incoming));
       }));
   const auto registration =
-      CCR_TRY(directory::Registration::start(services.directory, requests.describe_host()));
+      CCR_TRY(directory::Registration::start(services.directory, requests.describe_host(), stop,
+                                             std::bind_front(has_namesake_at, std::cref(services))));
   const auto exporter = CCR_TRY(metrics::Server::start(
       services.options.metrics, {[&] { return metrics_page(requests.survey(), registration->alive()); },
                                  [&] { return check_health(requests.survey()); }}));
@@ -113,7 +145,6 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, const std
   Homing homing(services, requests);
   while (sleep_unless_stopped(kPublishInterval, stop)) {
     registration->update(requests.describe_host());
-    requests.remove_unused_programs();
     homing.step(Clock::now());
     heap.step(Clock::now());
   }
@@ -125,10 +156,9 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, const std
 Result<> run(const Options& options, directory::Directory& directory, const net::Security& security,
              const std::stop_token& stop) {
   CCR_TRY(prepare_descriptors());
-  Services services{options, directory, security};
+  const std::unique_ptr<Services> owned = CCR_TRY(construct<Services>(options, directory, security));
+  Services& services = *owned;
   Copies copies(services);
-  services.hand_back = std::bind_front(reopen_bridge, std::ref(services), std::ref(copies));
-  services.reopen_witness = std::bind_front(reopen_witness, std::ref(services), std::ref(copies));
   Requests requests(services, copies, CCR_TRY(identify(services)));
   const Fd lock = CCR_TRY(claim_data_folder(services));
   Result<> served = serve(services, copies, requests, stop);

@@ -1,6 +1,7 @@
 // The daemon that keeps copies of workloads, in any role. Each copy has a thread of its own.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <stop_token>
 
@@ -24,6 +25,8 @@ struct Options {
   uint64_t log_limit_bytes = kGiB;
   std::optional<net::Address> metrics;
   bool move_back = true;
+
+  bool takes(protocol::Role role) const { return roles.empty() || std::ranges::count(roles, role) > 0; }
 };
 
 // Fails if it cannot start. Otherwise runs until `stop`.

@@ -1,10 +1,8 @@
 #include "host/requests.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include <thread>
 
+#include "base/shortage.h"
 #include "base/units.h"
 #include "host/admission.h"
 #include "host/verify.h"
@@ -15,7 +13,6 @@ namespace {
 using protocol::Role;
 
 constexpr uint64_t kMaxResyncs = 4;  // the first end sooner, and the live copies here are disturbed less
-constexpr Duration kKeepUnusedProgram = 10min;
 
 bool is_holding(const control::CopyReport& report) {
   return report.primary && report.primary->state == control::State::kHolding;
@@ -24,27 +21,26 @@ bool is_holding(const control::CopyReport& report) {
 }  // namespace
 
 bool Requests::has_program(const std::string& hash) {
-  // Touching it keeps it from being removed before its copy exists.
-  return ::utimensat(AT_FDCWD, services_.program_path(hash).c_str(), nullptr, 0) == 0;
+  services_.programs.touch(hash);  // which keeps it until its copy exists
+  return services_.programs.read(hash).has_value();
 }
 
 Result<> Requests::store_program(const std::string& hash, ByteView program) {
-  return replace_file(services_.program_path(hash), program, S_IRWXU);
+  return services_.programs.store(hash, program);
 }
 
-void Requests::remove_unused_programs() {
-  const std::vector<CopyRef> copies = copies_.list();
-  std::error_code ignored;
-  for (const auto& file : std::filesystem::directory_iterator(services_.programs_folder(), ignored)) {
-    const auto uses_it = [&](const CopyRef& copy) {
-      return copy.spec().program_hash == file.path().filename();
-    };
-    if (std::chrono::file_clock::now() - file.last_write_time(ignored) < kKeepUnusedProgram) continue;
-    if (std::ranges::none_of(copies, uses_it)) std::filesystem::remove(file.path(), ignored);
-  }
+Result<control::CopyReport> Requests::salvage(protocol::CopyId copy, bool keep) {
+  return host::salvage(services_, copies_, copy, keep);
+}
+
+std::vector<control::UnusableCopy> Requests::unusable() {
+  std::vector<control::UnusableCopy> found = services_.custody.unusable();
+  std::ranges::move(services_.programs.unusable(), std::back_inserter(found));
+  return found;
 }
 
 Result<> Requests::admit(const control::Admission& admission, const std::function<bool()>& caller_gone) {
+  CCR_TRY(check_spare_resources());
   if (admission.member.role == Role::kWitness) {
     const directory::HostInfo host = describe_host();
     if (host.disk_used + kLeastFreeDisk > host.disk_capacity) {
@@ -58,7 +54,10 @@ Result<> Requests::admit(const control::Admission& admission, const std::functio
     if (describe_host().resyncs >= kMaxResyncs)
       return tl::unexpected(Error{"it is busy with resyncs", EBUSY});
   }
-  return host::admit(services_, copies_, admission, caller_gone);
+  if (admission.member.role == Role::kPrimary) services_.clock->settle(services_.workers.stop_token());
+  return host::admit(services_, copies_, admission, caller_gone).map_error([](const Error& error) {
+    return noted(tl::unexpected(error)).value();
+  });
 }
 
 directory::HostInfo Requests::describe_host() { return describe_host(census_.take()); }
@@ -66,6 +65,7 @@ directory::HostInfo Requests::describe_host() { return describe_host(census_.tak
 directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows) {
   directory::HostInfo host = identity_;
   host.memory_used = services_.memory.used();
+  host.unusable = unusable().size();
   for (const Census::Row& row : rows) {
     const Role role = row.answer.role;
     ++(role == Role::kPrimary ? host.primaries : role == Role::kStandby ? host.standbys : host.witnesses);
@@ -87,6 +87,10 @@ directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows
 control::HostReport Requests::gather(std::optional<protocol::WorkloadId> only) {
   const std::vector<Census::Row> rows = census_.take();
   control::HostReport report{describe_host(rows)};
+  report.unusable = unusable();
+  std::erase_if(report.unusable, [&](const control::UnusableCopy& copy) {
+    return only && (!copy.record || copy.record->spec.id != *only);
+  });
   for (const auto& [copy, answer, stuck] : rows) {
     if (only && copy.spec().id != *only) continue;
     if (stuck) {
@@ -118,6 +122,13 @@ Result<control::LogText> Requests::logs(protocol::WorkloadId workload, uint64_t 
   return services_.logs.read(workload, offset);
 }
 
+Result<> Requests::keep_log(protocol::WorkloadId workload, const control::LogText& log) {
+  if (copies_.list(workload).empty() || find_primary(workload))
+    return fail("host {} is not its standby", identity_.name);
+  services_.logs.keep(workload, log);
+  return {};
+}
+
 Result<CopyRef> Requests::find_primary(protocol::WorkloadId workload) {
   Result<CopyRef> none = fail("host {} is not its primary", identity_.name);
   for (const CopyRef& reference : copies_.list(workload)) {
@@ -135,6 +146,10 @@ Result<> Requests::with_primary(protocol::WorkloadId workload,
     if (copy.primary() == nullptr) return fail("host {} is no longer its primary", identity_.name);
     return action(*copy.primary());
   });
+}
+
+Result<> Requests::withdraw(protocol::WorkloadId workload) {
+  return with_primary(workload, &protocol::Primary::withdraw);
 }
 
 Result<> Requests::switchover(protocol::WorkloadId workload) {
@@ -160,8 +175,24 @@ Result<> Requests::replace(protocol::WorkloadId workload, Role role, const std::
                       [&](protocol::Primary& primary) { return primary.replicas().replace(role, target); });
 }
 
+Result<> Requests::testify(protocol::WorkloadId workload, const protocol::Released& released,
+                           const std::string& host) {
+  return with_primary(workload, [&](protocol::Primary& primary) -> Result<> {
+    if (primary.term() <= released.term) return fail("host {} is no longer its primary", identity_.name);
+    primary.on_evidence(released, "the disk of " + host);
+    return {};
+  });
+}
+
 Result<control::Verification> Requests::verify(protocol::WorkloadId workload) {
   return verify_copies(services_, CCR_TRY(find_primary(workload)));
+}
+
+Result<channel::FaultSample> Requests::faults(protocol::WorkloadId workload) {
+  return CCR_TRY(find_primary(workload)).call([](Copy& copy) -> Result<channel::FaultSample> {
+    if (copy.driver() == nullptr) return fail("its guest is not running");
+    return copy.driver()->sample_faults();
+  });
 }
 
 Result<uint64_t> Requests::digest(protocol::CopyId copy, uint64_t index) {

@@ -3,6 +3,7 @@
 
 #include "control/server.h"
 #include "host/census.h"
+#include "host/upgrade.h"
 
 namespace ccr::host {
 
@@ -13,22 +14,33 @@ class Requests final : public control::Handler {
 
   bool has_program(const std::string& hash) override;
   Result<> store_program(const std::string& hash, ByteView program) override;
+  Result<Bytes> program(const std::string& hash) override { return services_.programs.read(hash); }
+  Result<control::CopyReport> salvage(protocol::CopyId copy, bool keep) override;
   Result<> admit(const control::Admission& admission, const std::function<bool()>& caller_gone) override;
   Result<control::HostReport> report(std::optional<protocol::WorkloadId> only) override {
     return survey(only);
   }
   Result<> refresh(protocol::WorkloadId workload) override;
   Result<control::LogText> logs(protocol::WorkloadId workload, uint64_t offset) override;
+  Result<> keep_log(protocol::WorkloadId workload, const control::LogText& log) override;
+  Result<> withdraw(protocol::WorkloadId workload) override;
   Result<> switchover(protocol::WorkloadId workload) override;
   Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target) override;
+  Result<> testify(protocol::WorkloadId workload, const protocol::Released& released,
+                   const std::string& host) override;
+  Result<control::UpgradeReport> upgrade(const control::Upgrade& request,
+                                         const std::function<bool()>& caller_gone) override {
+    return host::upgrade(services_, copies_, request, caller_gone);
+  }
   Result<control::Verification> verify(protocol::WorkloadId workload) override;
+  Result<channel::FaultSample> faults(protocol::WorkloadId workload) override;
   Result<uint64_t> digest(protocol::CopyId copy, uint64_t index) override;
 
   control::HostReport survey(std::optional<protocol::WorkloadId> only = {});
   directory::HostInfo describe_host();
-  void remove_unused_programs();
 
  private:
+  std::vector<control::UnusableCopy> unusable();
   control::HostReport gather(std::optional<protocol::WorkloadId> only);
   directory::HostInfo describe_host(const std::vector<Census::Row>& rows);
   Result<CopyRef> find_primary(protocol::WorkloadId workload);
@@ -41,7 +53,7 @@ class Requests final : public control::Handler {
   const directory::HostInfo identity_;
   std::mutex turn_mutex_;  // from counting resyncs until the next one counts
   std::mutex mutex_;
-  RecentRate link_rate_;
+  copy::RecentRate link_rate_;
 };
 
 }  // namespace ccr::host

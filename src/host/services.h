@@ -1,43 +1,57 @@
-// What all of a host's copies share. Every part may be used from any thread, and outlives the copies.
+// What all parts of a host share. Every part may be used from any thread, and outlives the copies.
 #pragma once
 
-#include "host/guest_logs.h"
+#include "copy/services.h"
+#include "host/custody.h"
 #include "host/host.h"
-#include "host/memory_budget.h"
-#include "host/shared_link.h"
-#include "host/workers.h"
-#include "net/datagrams.h"
-#include "protocol/late_arrivals.h"
-#include "witness/store.h"
+#include "host/programs.h"
 
 namespace ccr::host {
 
-inline constexpr uint64_t kLeastFreeDisk = 16 * kMiB;  // for a witness to start, or to start again
+using copy::kLeastFreeDisk;
 
-struct Services {
+inline std::string folder_name(protocol::CopyId id) { return fmt::format("{:016x}", id); }
+
+struct Services final : copy::Keeper, copy::Services {
+  Services(const Options& given, directory::Directory& etcd, const net::Security& keys)
+      : copy::Services{*this,
+                       given.data,
+                       etcd,
+                       keys,
+                       copy::MemoryBudget(given.memory_bytes, given.overcommit),
+                       copy::SharedLink(given.uplink_bytes_per_second)},
+        options(given) {}
+
   const Options& options;
-  directory::Directory& directory;
-  const net::Security& security;
-  MemoryBudget memory{options.memory_bytes, options.overcommit};
-  SharedLink link{options.uplink_bytes_per_second};
-  std::optional<net::Datagrams> datagrams{};  // from before the first copy
-  protocol::LateArrivals late_arrivals{};
-  GuestLogs logs{};
-  std::function<void(const Path&)> hand_back{};  // makes a copy of a bridge that no primary writes; blocks
-  std::function<void(const Path&)> reopen_witness{};  // the same for a witness whose disk was full
-  Workers workers{};
+  Programs programs{*this};
+  Custody custody{*this};
+  std::function<Result<>(const Path&, bool check_at_once)> open_copy;  // makes a copy of a folder; blocks
 
-  bool disk_has(uint64_t bytes) const {
-    std::error_code error;
-    return std::filesystem::space(options.data, error).available >= bytes;
+  net::Address address() const { return options.advertise.value_or(options.listen); }
+  Path programs_folder() const { return data / "programs"; }
+  Path witness_folder() const { return data / "witness"; }
+  Path bridges_folder() const { return data / "bridges"; }
+  Path witness_path(protocol::CopyId id) const { return witness_folder() / folder_name(id); }
+  witness::Options witness_options() const {
+    return {.log_limit = options.log_limit_bytes, .quick_write = witness::kHandOverTime};
   }
-  Path programs_folder() const { return options.data / "programs"; }
-  Path witness_folder() const { return options.data / "witness"; }
-  Path bridges_folder() const { return options.data / "bridges"; }
-  Path program_path(const std::string& hash) const { return programs_folder() / hash; }
-  Path witness_path(protocol::CopyId id) const { return witness_folder() / fmt::format("{:016x}", id); }
-  Path bridge_path(protocol::CopyId id) const { return bridges_folder() / fmt::format("{:016x}", id); }
-  witness::Options witness_options() const { return {.log_limit = options.log_limit_bytes}; }
+
+  protocol::Member housed_here(const protocol::Member& member) const override {
+    return {member.id, member.role, options.name, address().text()};
+  }
+  bool hands_primaries_on() const override {
+    return options.move_back && !options.takes(protocol::Role::kPrimary);
+  }
+  Path program_path(const std::string& hash) const override { return programs_folder() / hash; }
+  Path bridge_path(protocol::CopyId id) const override { return bridges_folder() / folder_name(id); }
+  Result<Bytes> load_program(const protocol::Spec& spec) override { return programs.load(spec); }
+  void take_over_bridge(const Path& folder, const protocol::Record& known, bool is_discarded) override {
+    if (is_discarded) return custody.retire(folder, known);
+    custody.reopen(folder);
+  }
+  bool would_delete(protocol::CopyId witness, const protocol::Record& known) override {
+    return custody.would_delete(witness, known);
+  }
 };
 
 }  // namespace ccr::host

@@ -8,7 +8,13 @@
 namespace ccr::host {
 namespace {
 
+using copy::DigestWork;
+using copy::GuestDriver;
+using copy::kCollectWithin;
+
 constexpr Duration kReplicaCheckInterval = 100ms;
+constexpr Duration kRecordLimit = 5s;
+constexpr Duration kLastWordLimit = 500ms;  // the damage that has ended a replica is worth hearing of
 
 control::CopyDigest describe(const std::string& host, protocol::Role role, const Result<uint64_t>& digest) {
   return {host, role, digest.value_or(0), digest ? "" : digest.error().message};
@@ -37,7 +43,8 @@ class ReplicaDigest {
       return fail("it is no longer a replica");
     };
     while (digest_.wait_for(kReplicaCheckInterval) == std::future_status::timeout) {
-      if (const Result<> recorded = primary.call(is_recorded); !recorded)
+      const Result<> recorded = primary.call(is_recorded);
+      if (!recorded && digest_.wait_for(kLastWordLimit) == std::future_status::timeout)
         return describe(replica_.host, replica_.role, tl::unexpected(recorded.error()));
     }
     return describe(replica_.host, replica_.role, digest_.get());
@@ -74,6 +81,26 @@ void end_digest(const CopyRef& primary, protocol::Term term) {
   });
 }
 
+// Returns once the record has the outcome, so that no failover after the command's answer can lose it.
+void act_on(const CopyRef& primary, protocol::Term term, const std::vector<protocol::Member>& members,
+            const std::vector<control::CopyDigest>& copies) {
+  const auto digest_of = [](const control::CopyDigest& copy) {
+    return copy.error.empty() ? std::optional(copy.digest) : std::nullopt;
+  };
+  std::vector<protocol::Digested> replicas(members.size());
+  for (size_t index = 0; index < members.size(); ++index)
+    replicas[index] = {members[index].id, digest_of(copies[index + 1])};
+  primary.post([term, own = digest_of(copies[0]), replicas](Copy& copy) {
+    if (leads_in(copy, term)) copy.primary()->on_compared(own, replicas);
+  });
+  const auto is_pending = [&](Copy& copy) -> Result<bool> {
+    return leads_in(copy, term) && !copy.primary()->dispute().is_recorded();
+  };
+  for (const Time limit = Clock::now() + kRecordLimit;
+       primary.call(is_pending) == true && Clock::now() < limit;)
+    std::this_thread::sleep_for(5ms);
+}
+
 }  // namespace
 
 Result<control::Verification> verify_copies(Services& services, const CopyRef& primary) {
@@ -100,6 +127,7 @@ Result<control::Verification> verify_copies(Services& services, const CopyRef& p
   control::Verification verification{digesting->position.epoch,
                                      {describe(primary.member().host, protocol::Role::kPrimary, own)}};
   for (ReplicaDigest& replica : replicas) verification.copies.push_back(replica.collect(primary));
+  act_on(primary, term, digesting->replicas, verification.copies);
   return verification;
 }
 

@@ -1,5 +1,8 @@
 // What `ccr verify` compares: a sum over the pages that are not all zeros, so it depends neither on the order
 // of reading nor on how zeros are stored.
+//
+// Each page adds the XXH3 of its number and its hash. Nothing pauses for it: a page's hash is saved before
+// its first change after the epoch, and background threads hash the rest.
 #pragma once
 
 #include <atomic>

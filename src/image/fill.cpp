@@ -1,6 +1,8 @@
 #include "image/fill.h"
 
+#include "base/huge_page.h"
 #include "base/time.h"
+#include "image/huge_pages.h"
 #include "image/pages.h"
 
 namespace ccr::image {
@@ -14,7 +16,8 @@ Fill::Fill(MappedImage& target, Mapping states)
     : target_(target),
       image_(*target.image()),
       page_states_(std::move(states)),
-      block_states_(image_.block_count()) {}
+      block_states_(image_.block_count()),
+      page_sizes_(target, allocate_huge_pages) {}
 
 Fill::PageState Fill::state_of(PageNumber page) const {
   if (block_states_[page / kPagesPerBlock] == BlockState::kArrived) return PageState::kSettled;
@@ -43,10 +46,19 @@ BlockNumber Fill::first_missing_block() {
   return first_missing_;
 }
 
+void Fill::reserve(HugeRun run) {
+  {
+    const std::lock_guard outwait_earlier_fill(image_.fill_mutex());
+    if (seeded_ || image_.resident_bytes() > 0) return;
+    was_empty_ = true;
+  }
+  page_sizes_.reserve(run);
+}
+
 Result<> Fill::seed(protocol::Index index) {
   const std::lock_guard outwait_earlier_fill(image_.fill_mutex());
   if (seeded_) return fail("the copy was seeded twice");
-  has_old_pages_ = image_.resident_bytes() > 0;
+  has_old_pages_ = !was_empty_ && image_.resident_bytes() > 0;
   note_applied(index);
   seeded_ = true;
   return check_running();
@@ -84,6 +96,7 @@ Result<> Fill::finish() {
   if (blocks_arrived_ != image_.block_count()) {
     return fail("the fill ended after {} of {} blocks", blocks_arrived_.load(), image_.block_count());
   }
+  page_sizes_.stop_guessing();
   finished_ = true;
   return {};
 }
@@ -97,6 +110,7 @@ Result<PageHashes> Fill::hash_old_pages(BlockNumber block, uint64_t key) const {
 }
 
 void Fill::cancel() {
+  page_sizes_.stop_guessing();
   const std::lock_guard lock(mutex_);
   cancelled_ = true;
   advanced_.notify_all();
@@ -132,6 +146,8 @@ Result<> Fill::claim_blocks(const BlockRun& run) {
 
 Result<> Fill::write_block(BlockNumber block, const codec::PageSet& pages, const codec::PageSet& kept,
                            const uint8_t* contents) {
+  const bool dense = is_dense(pages.count(), kPagesPerBlock);
+  const bool has_extra_pages = has_old_pages_ || (page_sizes_.choose(block, dense) && !dense);
   // Kept pages are mapped too, which spares the event loop a system call for each.
   CCR_TRY(for_each_run(block, pages | kept,
                        [&](PageNumber first, uint32_t count) { return target_.populate(first, count); }));
@@ -141,11 +157,16 @@ Result<> Fill::write_block(BlockNumber block, const codec::PageSet& pages, const
     std::memcpy(target_.address(page), contents + offset * kPageSize, kPageSize);
     page_state(page).store(PageState::kSettled, std::memory_order_release);
   }
-  return has_old_pages_ ? clear_old_pages(block, ~(pages | kept)) : Result<>();
+  return has_extra_pages ? clear_old_pages(block, ~(pages | kept)) : Result<>();
 }
 
 Result<> Fill::clear_blocks(BlockNumber first, BlockNumber end) {
-  if (!has_old_pages_) return {};
+  if (!has_old_pages_) {
+    for (BlockNumber block = first; block < end; ++block) {
+      if (page_sizes_.choose(block, false)) CCR_TRY(clear_old_pages(block, codec::PageSet().set()));
+    }
+    return {};
+  }
   for (BlockNumber block = image_.next_resident_block(first); block < end;
        block = image_.next_resident_block(block + 1)) {
     CCR_TRY(check_running());

@@ -9,6 +9,7 @@
 
 #include "image/blocks.h"
 #include "image/mapped_image.h"
+#include "image/page_sizes.h"
 
 namespace ccr::image {
 
@@ -29,7 +30,8 @@ class Fill {
   void note_applied(protocol::Index index);
   BlockNumber first_missing_block();  // the last block counts as missing until the fill has finished
 
-  // From any thread. BlockSink describes them.
+  // From any thread. Mirror and BlockSink describe them.
+  void reserve(HugeRun run);
   Result<> seed(protocol::Index index);
   Result<> put(const BlockRun& run);
   Result<> await(protocol::Index index);
@@ -56,10 +58,12 @@ class Fill {
   Image& image_;
   Mapping page_states_;  // overruled once the block has arrived, so that holes never touch it
   std::vector<std::atomic<BlockState>> block_states_;
+  PageSizes page_sizes_;  // an old copy keeps those that it has
   std::atomic<BlockNumber> blocks_arrived_ = 0;
 
   BlockNumber first_missing_ = 0;  // the event loop's
 
+  std::atomic<bool> was_empty_ = false;  // before a reservation
   std::atomic<bool> seeded_ = false;
   std::atomic<bool> has_old_pages_ = false;
   std::atomic<bool> finished_ = false;

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include "base/file.h"
+#include "image/huge_pages.h"
 #include "image/threads.h"
 
 namespace ccr::image {
@@ -20,7 +21,9 @@ Result<std::shared_ptr<Image>> Image::create(uint64_t size) {
   if (::fcntl(fd.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
     return fail_errno("seal an image");
   }
-  return std::make_shared<Image>(std::move(fd), size / kPageSize);
+  auto image = std::make_shared<Image>(std::move(fd), size / kPageSize);
+  CCR_TRY(keep_headroom(image));
+  return image;
 }
 
 Image::~Image() { dispose(std::make_shared<Fd>(std::move(fd_))); }

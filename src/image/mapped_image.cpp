@@ -1,5 +1,6 @@
 #include "image/mapped_image.h"
 
+#include "base/shortage.h"
 #include "image/threads.h"
 
 namespace ccr::image {
@@ -10,10 +11,10 @@ constexpr size_t kUnmapSlice = 4 * kMiB;
 
 // One munmap of a full image would hold the process's mmap lock for a second or so. Emptying it in slices
 // first leaves the image's contents alone, because the mapping is shared.
-class RetiredMapping {
+class SlicedMapping {
  public:
-  explicit RetiredMapping(Mapping mapping) : mapping_(std::move(mapping)) {}
-  ~RetiredMapping() {
+  explicit SlicedMapping(Mapping mapping) : mapping_(std::move(mapping)) {}
+  ~SlicedMapping() {
     for (size_t offset = 0; offset < mapping_.size(); offset += kUnmapSlice) {
       ::madvise(mapping_.data() + offset, std::min(kUnmapSlice, mapping_.size() - offset), MADV_DONTNEED);
     }
@@ -22,6 +23,11 @@ class RetiredMapping {
  private:
   Mapping mapping_;
 };
+
+std::shared_ptr<uint8_t> share(Mapping mapping) {
+  uint8_t* const base = mapping.data();
+  return {std::make_shared<SlicedMapping>(std::move(mapping)), base};
+}
 
 }  // namespace
 
@@ -36,15 +42,17 @@ Result<std::unique_ptr<MappedImage>> MappedImage::map(std::shared_ptr<Image> ima
 MappedImage::MappedImage(std::shared_ptr<Image> image, Room room, Mapping mapping)
     : image_(std::move(image)),
       room_(std::move(room)),
-      mapping_(std::move(mapping)),
+      base_(share(std::move(mapping))),
       mapped_(image_->page_count() / kWordBits),
       allowed_bytes_(image_->resident_bytes()) {}
 
-MappedImage::~MappedImage() { dispose(std::make_shared<RetiredMapping>(std::move(mapping_))); }
+MappedImage::~MappedImage() { dispose(std::move(base_)); }
+
+bool MappedImage::has_room(uint64_t bytes) const { return room_(bytes + kGrowthStep); }
 
 Result<> MappedImage::populate(PageNumber first, uint32_t count) {
   if (::madvise(address(first), count * kPageSize, MADV_POPULATE_WRITE) != 0) {
-    return fail_errno("allocate memory for the copy");
+    return noted(fail_errno("allocate memory for the copy"));
   }
   set_mapped(first, count, true);
   return ask_for_room();

@@ -24,11 +24,13 @@ class MappedImage {
   const std::shared_ptr<Image>& image() const { return image_; }
 
   // Only pages that are mapped may be read or written there. The others may be holes, or hold data.
-  uint8_t* address(PageNumber page) const { return mapping_.data() + page * kPageSize; }
+  uint8_t* address(PageNumber page) const { return base_.get() + page * kPageSize; }
+  std::shared_ptr<uint8_t> hold(PageNumber page) const { return {base_, address(page)}; }  // and the mapping
   bool is_mapped(PageNumber page) const {
     return (mapped_[page / kWordBits].load(std::memory_order_relaxed) >> page % kWordBits & 1) != 0;
   }
 
+  bool has_room(uint64_t bytes) const;                  // for that many more, and then for the usual growth
   Result<> populate(PageNumber first, uint32_t count);  // keeps what they hold
   Result<> clear(PageNumber first, uint32_t count);
 
@@ -40,7 +42,7 @@ class MappedImage {
 
   std::shared_ptr<Image> image_;
   Room room_;
-  Mapping mapping_;
+  std::shared_ptr<uint8_t> base_;
   std::vector<std::atomic<uint64_t>> mapped_;  // a bit for each page
   std::atomic<uint64_t> allowed_bytes_;        // resident, before the host must be asked again
 };

@@ -34,6 +34,9 @@ class Mirror final : public BlockSink {
   // before dropping a Mirror that other threads may still hold.
   void cancel();
 
+  // Before the fill, and only into an empty image: gets huge pages for it. It gives back those that stay
+  // empty.
+  void reserve(HugeRun run) { fill_.reserve(run); }
   // The fill. Put and catch_up wait for the event loop, and fail if it applies nothing for 10 s.
   Result<> seed(const protocol::Checkpoint& start) override;
   Result<> put(const BlockRun& run) override;

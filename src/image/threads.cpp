@@ -1,7 +1,5 @@
 #include "image/threads.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <atomic>
 #include <cmath>
@@ -10,6 +8,7 @@
 #include <mutex>
 
 #include "base/bytes.h"
+#include "base/cores.h"
 #include "base/priority.h"
 #include "base/thread.h"
 
@@ -62,11 +61,7 @@ class Disposer {
 
 }  // namespace
 
-size_t worker_count() {
-  cpu_set_t cores;
-  CCR_CHECK(::sched_getaffinity(0, sizeof cores, &cores) == 0);
-  return std::clamp<size_t>(CPU_COUNT(&cores) / 2, kMinWorkers, kMaxWorkers);
-}
+size_t worker_count() { return std::clamp(count_usable_cores() / 2, kMinWorkers, kMaxWorkers); }
 
 size_t worker_count(uint64_t resident_bytes) {
   return std::clamp<size_t>(std::lround(std::sqrt(resident_bytes / kBytesWorthAWorker)), 1, worker_count());

@@ -3,6 +3,8 @@
 #include <prometheus/text_serializer.h>
 
 #include "base/json.h"
+#include "base/log.h"
+#include "base/shortage.h"
 
 namespace ccr::metrics {
 namespace {
@@ -31,8 +33,13 @@ void Page::add_known_workload(const std::string& workload, uint64_t term) {
       {{"workload", workload}});
 }
 
-void Page::add_registered(bool registered) {
+void Page::add_process(bool registered) {
   add("registered", "1 if this process last succeeded in renewing its entry in etcd", registered);
+  add("log_dropped_lines_total", "Lines that the log did not take", dropped_log_lines());
+  for (const Resource resource : kResources) {
+    add("shortages_total", "Times that something was refused for lack of that resource",
+        shortages_of(resource), {{"resource", std::string(name_of(resource))}});
+  }
 }
 
 std::string Page::text() const {

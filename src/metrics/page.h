@@ -19,7 +19,7 @@ class Page {
 
   // Both kinds of daemon export this, so that a workload is still seen when its primary cannot report.
   void add_known_workload(const std::string& workload, uint64_t term);
-  void add_registered(bool registered);
+  void add_process(bool registered);  // what every daemon says of itself
 
   std::string text() const;  // in Prometheus's text format
 

@@ -143,7 +143,7 @@ Outcome<> Connection::shake_hands() {
 // With room for a whole record and no read-ahead, OpenSSL holds back nothing that it could decrypt.
 Outcome<bool> Connection::decrypt_record() {
   if (from_socket_.empty()) return false;
-  ERR_clear_error();
+  if (ERR_peek_error() != 0) ERR_clear_error();  // looking is far cheaper
   const int count = SSL_read(tls_.get(), decrypted_.prepare(kRecordSize), kRecordSize);
   if (count <= 0) return check_tls(count).map([] { return false; });
   decrypted_.commit(count);

@@ -1,11 +1,15 @@
 // Small messages that must not wait for a TCP connection to recover: one UDP packet each, signed with the
 // cluster's secret. They are not encrypted, and may be lost, repeated or overtaken. Any thread may call.
+//
+// A packet is "CCRD", the first 16 bytes of HMAC-SHA256(key, message), and the message. The key is
+// HMAC-SHA256(secret, "ccr datagram key"). Any other packet is ignored.
 #pragma once
 
 #include <functional>
 #include <stop_token>
 
 #include "base/fd.h"
+#include "base/time.h"
 #include "net/address.h"
 #include "net/security.h"
 
@@ -19,8 +23,9 @@ class Datagrams {
 
   Address address() const;
   void send(const Address& to, ByteView message) const;  // never blocks
-  // Passes on each message that is rightly signed, until the stop. Nothing is received afterwards.
-  void receive(const std::function<void(ByteView)>& on_message, const std::stop_token& stop) const;
+  // Passes on each message that is rightly signed, with the time at which the kernel had it, until the stop.
+  // Nothing is received afterwards.
+  void receive(const std::function<void(ByteView, Time)>& on_message, const std::stop_token& stop) const;
 
  private:
   Datagrams(Fd socket, Security security);

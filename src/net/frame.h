@@ -1,5 +1,12 @@
 // The bytes inside a link's TLS stream: frames, of which the first each way is a hello and its answer.
-// Pure functions of untrusted input. See docs/formats/links.md.
+// Pure functions of untrusted input.
+//
+// Integers are little-endian. TLS authenticates every byte, so a frame needs no checksum.
+//   A frame: u32 size, and the payload. One over its limit ends the link.
+//   The hello's payload: "CCRH", u16 lowest version, u16 highest, and a JSON object, at most 32 deep.
+//   The answer's: "CCRA", u16 chosen version or 0 to refuse, and the reason as text.
+// A dialer may send frames before the answer arrives, and writes those in its lowest version. A transfer of
+// any size is a frame that holds its u64 size, and then frames that hold its bytes.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -21,7 +28,7 @@ struct VersionRange {
   Version lowest = 0;
   Version highest = 0;
 };
-inline constexpr VersionRange kSpokenVersions{1, 2};
+inline constexpr VersionRange kSpokenVersions{1, 4};
 
 struct Hello {
   VersionRange versions;

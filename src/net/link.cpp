@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = 500ms;
 constexpr Duration kAnswerTimeout = 5s;
+// A queue that waited for the loop would outgrow the cache, and take page faults in a burst.
+constexpr size_t kSendAtOnce = 192 * kKiB;
 
 }  // namespace
 
@@ -37,7 +39,9 @@ class Link::State final : public Loop::Output, public std::enable_shared_from_th
 
   void send(std::initializer_list<ByteView> parts) {
     if (phase_ == Phase::kClosed) return;
+    const bool had_little = connection_->queued_bytes() < kSendAtOnce;
     connection_->queue(parts);
+    if (had_little && watch_ && connection_->queued_bytes() >= kSendAtOnce) connection_->flush();
     flush_later();
   }
 
@@ -173,6 +177,8 @@ uint64_t Link::early_packets() const {
 uint64_t Link::arrived_packets() const {
   return state_ ? net::arrived_packets(state_->connection().socket()) : 0;
 }
+
+Delivery Link::delivery() const { return state_ ? delivery_of(state_->connection().socket()) : Delivery{}; }
 bool Link::is_open() const { return state_ && state_->is_open(); }
 Version Link::version() const { return state_ ? state_->connection().version() : 0; }
 

@@ -11,6 +11,7 @@
 #include "net/closed.h"
 #include "net/loop.h"
 #include "net/server.h"
+#include "net/socket.h"
 
 namespace ccr::net {
 
@@ -42,8 +43,9 @@ class Link {
   uint64_t sent_bytes() const;       // taken by the socket, TLS's own included
   uint64_t arrived_packets() const;  // with data, repeated ones too
   uint64_t early_packets() const;    // that arrived while an earlier one was missing
-  bool is_open() const;              // accepted, and not closed
-  Version version() const;           // 0 until accepted
+  Delivery delivery() const;
+  bool is_open() const;     // accepted, and not closed
+  Version version() const;  // 0 until accepted
   explicit operator bool() const { return state_ != nullptr; }
 
  private:

@@ -8,14 +8,18 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/thread.h"
 
 namespace ccr::net {
 namespace {
 
 constexpr size_t kLargeFlush = 16 * kKiB;
+constexpr Duration kWatchAgainAfter = 50ms;
 
-Fd new_epoll() { return Fd(::epoll_create1(EPOLL_CLOEXEC)); }
-Fd new_wake() { return Fd(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)); }
+Fd own_or_throw(int fd) {
+  if (fd < 0) throw std::system_error(errno, std::generic_category());
+  return Fd(fd);
+}
 
 // By default the kernel may end a wait 50 microseconds late.
 void sharpen_this_threads_timers() {
@@ -59,21 +63,34 @@ struct Watch::Entry {
   uint32_t events;
   std::function<void(uint32_t)> callback;
   bool live = true;
+  bool added = false;
+  Timer retry{};
 
-  void control(int operation) {
+  bool control(int operation) {
     epoll_event event{.events = events, .data = {.ptr = this}};
-    CCR_CHECK(::epoll_ctl(loop.epoll_.get(), operation, fd, &event) == 0);
+    return ::epoll_ctl(loop.epoll_.get(), operation, fd, &event) == 0;
+  }
+
+  void add() {
+    added = control(EPOLL_CTL_ADD);
+    if (added) return;
+    CCR_CHECK(errno == ENOSPC || errno == ENOMEM);
+    note_shortage(errno == ENOSPC ? Resource::kWatches : Resource::kMemory,
+                  "cannot watch a descriptor (fs.epoll.max_user_watches)");
+    retry = loop.at(Clock::now() + kWatchAgainAfter, [this] { add(); });
   }
 };
 
 void Watch::set_events(uint32_t events) {
-  if (std::exchange(entry_->events, events) != events) entry_->control(EPOLL_CTL_MOD);
+  if (std::exchange(entry_->events, events) != events && entry_->added)
+    CCR_CHECK(entry_->control(EPOLL_CTL_MOD));
 }
 
 void Watch::Retire::operator()(Entry* entry) const {
   std::unique_ptr<Entry> owned(entry);
   ::epoll_ctl(entry->loop.epoll_.get(), EPOLL_CTL_DEL, entry->fd, nullptr);
   entry->live = false;
+  entry->retry = {};
   if (entry->loop.dispatching_) entry->loop.retired_.push_back(std::move(owned));
 }
 
@@ -88,17 +105,13 @@ void Timer::Cancel::operator()(Entry* entry) const {
   if (entry->place) entry->loop.timers_.erase(*entry->place);
 }
 
-Result<std::unique_ptr<Loop>> Loop::create() {
-  Fd epoll = new_epoll();
-  Fd wake = new_wake();
-  if (!epoll || !wake) return fail_errno("cannot make an event loop");
-  return std::unique_ptr<Loop>(new Loop(std::move(epoll), std::move(wake)));
-}
+Result<std::unique_ptr<Loop>> Loop::create() { return construct<Loop>(); }
 
-Loop::Loop() : Loop(new_epoll(), new_wake()) {}
+Loop::Loop()
+    : Loop(own_or_throw(::epoll_create1(EPOLL_CLOEXEC)),
+           own_or_throw(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))) {}
 
 Loop::Loop(Fd epoll, Fd wake) : epoll_(std::move(epoll)) {
-  CCR_CHECK(epoll_ && wake);
   mailbox_.queue_ = std::make_shared<Mailbox::Queue>();
   mailbox_.queue_->wake = std::move(wake);
   mailbox_watch_ = watch(mailbox_.queue_->wake.get(), EPOLLIN | EPOLLET, [this](uint32_t) { run_tasks(); });
@@ -114,7 +127,7 @@ Loop::~Loop() {
 Watch Loop::watch(int fd, uint32_t events, std::function<void(uint32_t)> callback) {
   Watch watch;
   watch.entry_.reset(new Watch::Entry{*this, fd, events, std::move(callback)});
-  watch.entry_->control(EPOLL_CTL_ADD);
+  watch.entry_->add();
   return watch;
 }
 
@@ -125,17 +138,19 @@ Timer Loop::at(Time time, std::function<void()> callback) {
   return timer;
 }
 
-void Loop::run_once(Time deadline) {
+bool Loop::run_once(Time deadline) {
   CCR_CHECK(!dispatching_);
   sharpen_this_threads_timers();
-  if (flush_outputs() >= kLargeFlush) deadline = Time::min();
+  const bool made_room = flush() >= kLargeFlush;
+  if (made_room) deadline = Time::min();
   if (!timers_.empty()) deadline = std::min(deadline, timers_.begin()->first);
-  wait_and_dispatch(deadline);
-  run_timers();
-  flush_outputs();
+  const bool had_events = wait_and_dispatch(deadline);
+  const bool had_timers = run_timers();
+  flush();
+  return made_room || had_events || had_timers;
 }
 
-size_t Loop::flush_outputs() {
+size_t Loop::flush() {
   size_t sent = 0;
   for (const auto& waiting : outputs_) {
     if (const auto output = waiting.lock()) sent += output->flush();
@@ -144,7 +159,7 @@ size_t Loop::flush_outputs() {
   return sent;
 }
 
-void Loop::wait_and_dispatch(Time deadline) {
+bool Loop::wait_and_dispatch(Time deadline) {
   std::array<epoll_event, kEventsPerWait> events;
   const timespec timeout = time_until(deadline);
   const int count = ::epoll_pwait2(epoll_.get(), events.data(), events.size(),
@@ -158,16 +173,20 @@ void Loop::wait_and_dispatch(Time deadline) {
   }
   dispatching_ = false;
   retired_.clear();
+  return count > 0;
 }
 
-void Loop::run_timers() {
+bool Loop::run_timers() {
+  bool ran = false;
   while (!timers_.empty() && timers_.begin()->first <= woke_at_) {
     Timer::Entry* entry = timers_.begin()->second;
     timers_.erase(timers_.begin());
     entry->place.reset();
     const std::function<void()> callback = std::move(entry->callback);
     callback();
+    ran = true;
   }
+  return ran;
 }
 
 void Loop::run_tasks() {

@@ -77,7 +77,7 @@ class Loop {
   static constexpr size_t kEventsPerWait = 256;
 
   static Result<std::unique_ptr<Loop>> create();  // fails if descriptors have run out
-  Loop();                                         // stops the process instead
+  Loop();                                         // throws instead: construct() its owner
   Loop(const Loop&) = delete;
   Loop& operator=(const Loop&) = delete;
   ~Loop();
@@ -91,7 +91,9 @@ class Loop {
   // Flushes every link, sleeps until something happens or `deadline` (Time::max() for none), runs the
   // callbacks that are due, and flushes again. It does not sleep if the first flush sent 16 KiB or more,
   // so a caller that stopped at some Link::queued_bytes() gets to look again.
-  void run_once(Time deadline);
+  // Returns whether there was anything for the caller to look at.
+  bool run_once(Time deadline);
+  size_t flush();  // every link, in the order in which they got output; returns the bytes sent
   Time woke_at() const { return woke_at_; }  // when the last sleep ended
 
   // Output that waits for the next flush.
@@ -109,9 +111,8 @@ class Loop {
   friend class Timer;
 
   Loop(Fd epoll, Fd wake);
-  size_t flush_outputs();
-  void wait_and_dispatch(Time deadline);
-  void run_timers();
+  bool wait_and_dispatch(Time deadline);
+  bool run_timers();
   void run_tasks();
 
   Fd epoll_;

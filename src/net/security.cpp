@@ -8,6 +8,8 @@
 #include <mutex>
 #include <optional>
 
+#include "net/cipher.h"
+
 namespace ccr::net {
 namespace {
 
@@ -84,9 +86,12 @@ class Security::Context {
   }
 
   // While the file is missing or unreadable, its last contents stand.
-  Key current_key() {
+  Key current_key(Duration max_age = {}) {
+    const Time now = Clock::now();
+    if (const std::lock_guard lock(mutex_); max_age > 0ns && now < read_at_ + max_age) return last_key_;
     const Result<Key> key = read_key(file_);
     const std::lock_guard lock(mutex_);
+    read_at_ = now;
     if (key) last_key_ = *key;
     return last_key_;
   }
@@ -123,9 +128,11 @@ class Security::Context {
   }
 
   const Path file_;
-  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> openssl_{SSL_CTX_new(TLS_method()), SSL_CTX_free};
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> openssl_{
+      SSL_CTX_new_ex(link_library(), kLinkProperties, TLS_method()), SSL_CTX_free};
   std::mutex mutex_;
   Key last_key_;
+  Time read_at_{};
 };
 
 void FreeTls::operator()(SSL* tls) const { SSL_free(tls); }
@@ -137,13 +144,16 @@ Result<Security> Security::load(const Path& secret_file) {
 
 Tls Security::new_tls() const { return context_->new_tls(); }
 
-Signature Security::sign(ByteView message) const { return signature_of(context_->current_key(), message); }
+Signature Security::sign(ByteView message, Duration max_age) const {
+  return signature_of(context_->current_key(max_age), message);
+}
 
-bool Security::accepts(ByteView message, ByteView signature) const {
+bool Security::accepts(ByteView message, ByteView signature, Duration max_age) const {
   const auto matches = [&](const Key& key) {
     return CRYPTO_memcmp(signature_of(key, message).data(), signature.data(), signature.size()) == 0;
   };
-  return signature.size() == sizeof(Signature) && context_->accepted_key(matches);
+  return signature.size() == sizeof(Signature) &&
+         (matches(context_->current_key(max_age)) || context_->accepted_key(matches));
 }
 
 }  // namespace ccr::net

@@ -1,7 +1,14 @@
 // The cluster's secret, as keys for TLS 1.3 and for datagrams. Copies are cheap, and any thread may use one.
 //
 // With the secret in file F, a process dials with F, and accepts F, F.next and F.old. The files are read
-// at each use, which is how the secret changes with no outage (docs/formats/links.md).
+// at each use, which is how the secret changes with no outage (docs/operating.md).
+//
+// For datagrams they are read every 250 ms at most, or before one is refused.
+//
+// A link's pre-shared key is HMAC-SHA256(secret, "ccr link key"), and its identity, which is sent in the
+// clear, HMAC-SHA256(secret, "ccr link identity"). A recorded handshake lets guesses be tested offline, so a
+// password will not do. The cipher is TLS_AES_128_GCM_SHA256, with a new traffic key after every 65,536
+// records. Certificates, session tickets, early data and older versions of TLS are refused.
 #pragma once
 
 #include <openssl/types.h>
@@ -11,6 +18,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
+#include "base/time.h"
 
 namespace ccr::net {
 
@@ -26,8 +34,9 @@ class Security {
   static Result<Security> load(const Path& secret_file);  // refuses a file of less than 16 bytes
 
   Tls new_tls() const;  // for either end; keep a copy of this Security until its handshake is done
-  Signature sign(ByteView message) const;
-  bool accepts(ByteView message, ByteView signature) const;
+  // They may go by an earlier reading of F, up to `max_age` old. Only a new reading refuses a signature.
+  Signature sign(ByteView message, Duration max_age = {}) const;
+  bool accepts(ByteView message, ByteView signature, Duration max_age = {}) const;
 
  private:
   class Context;

@@ -6,6 +6,7 @@
 #include <list>
 #include <thread>
 
+#include "base/thread.h"
 #include "net/connection.h"
 #include "net/socket.h"
 
@@ -119,8 +120,8 @@ Result<std::unique_ptr<Server>> Server::start(const Address& address, const Secu
   tune_for_peers(listener.get());
   Address bound{address.host, local_address(listener.get()).port};
   std::unique_ptr<Loop> loop = CCR_TRY(Loop::create());
-  return std::make_unique<ListeningServer>(std::move(loop), std::move(listener), std::move(bound), security,
-                                           std::move(on_hello));
+  return construct<ListeningServer>(std::move(loop), std::move(listener), std::move(bound), security,
+                                    std::move(on_hello));
 }
 
 Incoming::Incoming(std::unique_ptr<Connection> connection, Version version)

@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/shortage.h"
+
 namespace ccr::net {
 namespace {
 
@@ -32,7 +34,7 @@ tcp_info info_of(int socket) {
 
 Result<Fd> new_socket(const SocketAddress& address) {
   Fd socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!socket) return fail_errno("cannot make a socket");
+  if (!socket) return noted(fail_errno("cannot make a socket"));
   set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   // On a dialer too, so that the port that it happens to draw keeps no listener from starting.
   set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
@@ -73,6 +75,11 @@ void probe_when_idle(int socket, std::chrono::seconds idle) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 10);
 }
 
+void probe_at_least_every(int socket, Duration interval) {
+  constexpr int kTcpRtoMaxMs = 44;  // Debian 12's headers lack it, and Linux before 6.15 ignores it
+  set_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, static_cast<int>(interval / 1ms));
+}
+
 void give_up_unanswered(int socket, Duration after) {
   const auto milliseconds = std::min<int64_t>(after / 1ms, std::numeric_limits<int>::max());
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(milliseconds));
@@ -95,7 +102,13 @@ Delivery delivery_of(int socket) {
   int outstanding = 0;
   ::ioctl(socket, SIOCOUTQ, &outstanding);
   return {info.tcpi_bytes_acked, static_cast<uint64_t>(outstanding), info.tcpi_snd_mss,
-          std::chrono::microseconds(info.tcpi_min_rtt)};
+          std::chrono::microseconds(info.tcpi_min_rtt), info.tcpi_snd_wnd};
+}
+
+Silence silence_of(int socket) {
+  const tcp_info info = info_of(socket);
+  return {std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv)),
+          info.tcpi_retransmits > 0 || info.tcpi_probes > 1};
 }
 
 uint64_t arrived_packets(int socket) { return info_of(socket).tcpi_data_segs_in; }
@@ -127,15 +140,17 @@ Acceptor::Acceptor(Loop& loop, Fd listener, OnAccepted on_accepted)
     : loop_(loop),
       listener_(std::move(listener)),
       on_accepted_(std::move(on_accepted)),
-      watch_(loop.watch(listener_.get(), EPOLLIN, [this](uint32_t) { accept_some(); })) {}
+      watch_(loop.watch(listener_.get(), EPOLLIN, [this](uint32_t) { accept_some(kAcceptsPerWakeUp); })) {}
 
-void Acceptor::accept_some() {
-  for (int i = 0; i < kAcceptsPerWakeUp && !paused_; ++i) {
+void Acceptor::accept_some(int most) {
+  for (int i = 0; i < most && !paused_; ++i) {
     SocketAddress peer;
     Fd socket(::accept4(listener_.get(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
-      if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) set_resting(true);
-      return;
+      const std::optional<Resource> lacking = errno == ENOBUFS ? Resource::kMemory : resource_behind(errno);
+      if (!lacking) return;
+      note_shortage(*lacking, "cannot accept a connection");
+      return set_resting(true);
     }
     on_accepted_(std::move(socket), peer);
   }

@@ -15,18 +15,25 @@ Result<Fd> start_connecting(const SocketAddress& address);
 Result<Fd> listen_on(const SocketAddress& address);
 Address local_address(int socket);
 
-// Accepted sockets inherit these three from their listener.
+// Accepted sockets inherit these four from their listener.
 void probe_when_idle(int socket, std::chrono::seconds idle);
-void give_up_unanswered(int socket, Duration after);  // also when the peer's window stays shut
-void tune_for_peers(int socket);                      // for a link between two of ccr's nodes
+void probe_at_least_every(int socket, Duration interval);  // while data is unacknowledged or the window shut
+void give_up_unanswered(int socket, Duration after);       // also when the peer's window stays shut
+void tune_for_peers(int socket);                           // for a link between two of ccr's nodes
 
 struct Delivery {
   uint64_t acknowledged_bytes = 0;
   uint64_t outstanding_bytes = 0;  // written, and not yet acknowledged
   uint64_t segment_bytes = 0;
   Duration quickest_round_trip{};
+  uint64_t peer_window_bytes = 0;
 };
 Delivery delivery_of(int socket);
+struct Silence {
+  Duration length{};      // since the peer's machine last acknowledged anything
+  bool is_asked = false;  // data or probes have gone unanswered
+};
+Silence silence_of(int socket);
 uint64_t arrived_packets(int socket);  // with data, repeated ones too
 uint64_t early_packets(int socket);    // that arrived while an earlier one was missing
 
@@ -43,9 +50,10 @@ class Acceptor {
   Acceptor(Loop& loop, Fd listener, OnAccepted on_accepted);
 
   void set_paused(bool paused);
+  void accept_some(int most);  // without waiting for a wake-up
+  int listener() const { return listener_.get(); }
 
  private:
-  void accept_some();
   void set_resting(bool resting);
   void update_watch();
 

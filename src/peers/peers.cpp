@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "peers/prober.h"
 #include "protocol/gateway_stream.h"
 
 namespace ccr::peers {
@@ -11,13 +12,16 @@ using protocol::Loss;
 
 // The protocol's own windows keep queues far below this. It only stops a peer that never reads.
 constexpr size_t kMaxQueuedBytes = 32 * kMiB;
-constexpr int kQuickRedials = 20;
 constexpr Duration kWarningInterval = 10s;
 
 // Hosts and gateways are upgraded one by one.
-bool is_of_version_2(const protocol::Message& message) {
-  return std::holds_alternative<protocol::Cadence>(message) ||
-         std::holds_alternative<protocol::Unreachable>(message);
+net::Version least_version_for(const protocol::Message& message) {
+  if (std::holds_alternative<protocol::Waits>(message)) return 4;
+  if (std::holds_alternative<protocol::PoorPath>(message)) return 3;
+  if (std::holds_alternative<protocol::KeepMirror>(message)) return 3;  // and Mirrored only answers it
+  const bool is_of_version_2 = std::holds_alternative<protocol::Cadence>(message) ||
+                               std::holds_alternative<protocol::Unreachable>(message);
+  return is_of_version_2 ? 2 : 0;  // a link has version 0 until it is accepted
 }
 
 Loss loss_of(const net::Closed& closed) {
@@ -46,9 +50,14 @@ Greeting Greeting::from_json(const nlohmann::json& hello) {
   return greeting;
 }
 
-Peers::Peers(net::Loop& loop, const net::Security& security, PeerId self, Handlers handlers,
+Peers::Peers(net::Loop& loop, const net::Security& security, PeerId self, Handlers handlers, Prober* prober,
              std::optional<protocol::WorkloadId> workload)
-    : loop_(loop), security_(security), self_(self), handlers_(std::move(handlers)), workload_(workload) {}
+    : loop_(loop),
+      security_(security),
+      self_(self),
+      handlers_(std::move(handlers)),
+      prober_(prober),
+      workload_(workload) {}
 
 void Peers::accept(const Greeting& greeting, net::Incoming incoming) {
   peers_[greeting.from].lines[greeting.lane].link =
@@ -58,12 +67,6 @@ void Peers::accept(const Greeting& greeting, net::Incoming incoming) {
 void Peers::change_id(PeerId self) {
   self_ = self;
   peers_.clear();
-}
-
-void Peers::flush() {
-  for (auto& [id, peer] : peers_) {
-    for (auto& [lane, line] : peer.lines) line.link.flush();
-  }
 }
 
 uint64_t Peers::sent_bytes(PeerId peer) const {
@@ -90,9 +93,19 @@ uint64_t Peers::early_packets(PeerId peer) const {
   return found->second.lines.at(Lane::kData).link.early_packets();
 }
 
+protocol::PathState Peers::path_to(PeerId peer) {
+  const auto found = peers_.find(peer);
+  if (prober_ == nullptr || found == peers_.end() || !found->second.address)
+    return protocol::PathState::kClear;
+  return prober_->path_to(*found->second.address);
+}
+
 void Peers::connect(const protocol::Member& member) {
-  if (Result<net::Address> address = net::Address::parse(member.address))
-    peers_[member.id].address = *address;
+  const Result<net::Address> address = net::Address::parse(member.address);
+  if (!address) return;
+  Peer& peer = peers_[member.id];
+  if (peer.address && peer.address != *address) peer = {};  // a copy of its folder may answer at the old one
+  peer.address = *address;
 }
 
 void Peers::disconnect(PeerId peer) { peers_.erase(peer); }
@@ -102,13 +115,13 @@ void Peers::send(PeerId to, Lane lane, const protocol::Message& message) {
   if (peer == peers_.end()) return;
   Line& line = peer->second.lines[lane];
   if (!line.link) {
-    if (!peer->second.address || Clock::now() < line.next_dial) return;
+    if (!peer->second.address || !line.redial.is_due(Clock::now())) return;
     const Greeting greeting{self_, to, lane, lane == protocol::kInquiryLane ? workload_ : std::nullopt};
     line.link =
         net::Link::dial(loop_, security_, *peer->second.address, greeting.to_json(), handlers_for(to, lane));
   }
   if (line.link.queued_bytes() > kMaxQueuedBytes) return;
-  if (is_of_version_2(message) && line.link.version() < 2) return;
+  if (line.link.version() < least_version_for(message)) return;
   scratch_.clear();
   const ByteView body = protocol::encode_head(message, scratch_);
   line.link.send({scratch_, body});
@@ -128,7 +141,7 @@ net::Link::Handlers Peers::handlers_for(PeerId peer, Lane lane) {
             log_end(peer, closed);
             lose(peer, lane, loss_of(closed));
           },
-      .on_open = [this, peer, lane] { peers_[peer].lines[lane].failures = 0; },
+      .on_open = [this, peer, lane] { peers_[peer].lines[lane].redial.on_open(); },
   };
 }
 
@@ -147,7 +160,7 @@ void Peers::lose(PeerId peer, Lane lane, Loss loss) {
   Line& line = known.lines[lane];
   known.earlier_sent_bytes += line.link.sent_bytes();
   line.link = {};
-  line.next_dial = Clock::now() + (++line.failures < kQuickRedials ? 2ms : 100ms);
+  line.redial.on_lost(Clock::now());
   if (!known.address) {
     known.lines.erase(lane);
     if (known.lines.empty()) peers_.erase(peer);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "net/link.h"
+#include "peers/redial.h"
 #include "protocol/messages.h"
 
 namespace ccr::peers {
@@ -12,7 +13,10 @@ namespace ccr::peers {
 using protocol::Lane;
 using protocol::PeerId;
 
-// What a dialer says in its link's hello.
+class Prober;
+
+// What a dialer says in its link's hello. A host that lacks the copy refuses the link, which tells the dialer
+// that the copy is gone. Hosts up to 0.3.1 ignore `workload`.
 struct Greeting {
   static constexpr std::string_view kPurpose = "peer";
 
@@ -33,17 +37,17 @@ class Peers final : public protocol::Network {
   };
 
   // Only a gateway gives `workload`, which it names on protocol::kInquiryLane. A copy must learn that its
-  // peer is gone.
+  // peer is gone. Without a prober, every path counts as clear.
   Peers(net::Loop& loop, const net::Security& security, PeerId self, Handlers handlers,
-        std::optional<protocol::WorkloadId> workload = {});
+        Prober* prober = nullptr, std::optional<protocol::WorkloadId> workload = {});
 
   void accept(const Greeting& greeting, net::Incoming incoming);  // replaces that lane's link
   void change_id(PeerId self);                                    // drops every link
-  void flush();
-  uint64_t sent_bytes(PeerId peer) const;  // since it was connected
+  uint64_t sent_bytes(PeerId peer) const;                         // since it was connected
 
   uint64_t arrived_packets(PeerId peer) const override;
   uint64_t early_packets(PeerId peer) const;  // grows when the lane for entries loses a packet
+  protocol::PathState path_to(PeerId peer) override;
   void connect(const protocol::Member& member) override;
   void disconnect(PeerId peer) override;
   void send(PeerId to, Lane lane, const protocol::Message& message) override;
@@ -51,8 +55,7 @@ class Peers final : public protocol::Network {
  private:
   struct Line {
     net::Link link;
-    Time next_dial{};
-    int failures = 0;
+    Redial redial;
   };
   struct Peer {
     std::optional<net::Address> address;  // none for a peer that only dials in
@@ -68,6 +71,7 @@ class Peers final : public protocol::Network {
   const net::Security& security_;
   PeerId self_;
   Handlers handlers_;
+  Prober* const prober_;
   const std::optional<protocol::WorkloadId> workload_;
   std::map<PeerId, Peer> peers_;
   Bytes scratch_;

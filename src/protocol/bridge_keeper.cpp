@@ -6,28 +6,39 @@ namespace ccr::protocol {
 namespace {
 
 constexpr uint64_t kLongBytes = 64 * kMiB;
-constexpr uint64_t kLimitBesidesImage =
-    2 * kGiB;                            // it must outlast a resync, which takes as long as the image
-constexpr uint64_t kPadding = 4 * kKiB;  // of one write, at most
+constexpr uint64_t kMaxStalledBytes = 16 * kMiB;  // they wait in memory
+constexpr uint64_t kPadding = 4 * kKiB;           // of one write, at most
 
 }  // namespace
 
 void BridgeKeeper::open(const Member& witness, Index held, const Log& log, Time now) {
   held_ = written_ = std::max(held, log.base().index);
-  last_at_opening_ = log.last().index;
+  unawaited_through_ = log.last().index;
   opened_ = progressed_ = now;
-  exists_ = false;
-  bytes_ = 0;
+  exists_ = stalled_ = false;
+  bytes_ = stalled_bytes_ = 0;
   failure_.clear();
   bridge_ = Bridge{context_.environment.open_bridge(log.position(held_)), witness};
 }
 
 void BridgeKeeper::extend(const Log& log, Index released, Time now) {
-  if (!is_sound()) return;
-  if (exists_ && held_ == written_) progressed_ = now;
-  if (now - progressed_ >= kDropReplicaAfter) return give_up("its disk has stalled");
-  if (bytes_ >= kLimitBesidesImage + context_.record().spec.image_bytes) return give_up("it grew too long");
-  bytes_ += log.bytes_between(written_, log.last().index);
+  if (!bridge_ || !failure_.empty()) return;
+  if (written_ < log.base().index) return give_up("its disk stalled for too long");
+  if (exists_ && held_ == written_) {
+    progressed_ = now;
+    stalled_bytes_ = 0;
+  }
+  if (now - progressed_ >= kDiskStalledAfter && !std::exchange(stalled_, true))
+    context_.environment.note("the bridge's disk has stalled");
+  const uint64_t bytes = log.bytes_between(written_, log.last().index);
+  if (stalled_) {
+    unawaited_through_ = log.last().index;
+    if (stalled_bytes_ + bytes > kMaxStalledBytes) return;
+    stalled_bytes_ += bytes;
+  }
+  if (bytes_ >= context_.environment.bridge_limit_bytes() + context_.record().spec.image_bytes)
+    return give_up("it grew too long");
+  bytes_ += bytes;
   while (written_ < log.last().index) context_.environment.extend_bridge(log.entry(++written_), released);
 }
 
@@ -36,9 +47,9 @@ void BridgeKeeper::close(BridgeEnd end) {
 }
 
 void BridgeKeeper::on_stored(const Result<Index>& held, Time now) {
-  if (!is_sound()) return;
+  if (!bridge_ || (held && std::exchange(exists_, true) && *held == held_)) return;
+  stalled_ = false;
   if (!held) return give_up(held.error().message);
-  if (std::exchange(exists_, true) && *held == held_) return;
   progressed_ = now;
   bytes_ += kPadding;
   held_ = *held;
@@ -48,9 +59,14 @@ bool BridgeKeeper::is_long(Time now) const {
   return bytes_ >= kLongBytes || now - opened_ >= kBridgeLongAfter;
 }
 
-bool BridgeKeeper::holds(Index index) const { return exists_ && held_ >= std::max(index, last_at_opening_); }
+bool BridgeKeeper::holds(Index index) const {
+  return exists_ && held_ >= std::max(index, unawaited_through_);
+}
+
+std::string BridgeKeeper::failure() const { return failure_.empty() ? "its disk has stalled" : failure_; }
 
 void BridgeKeeper::give_up(std::string reason) {
+  if (!failure_.empty()) return;
   failure_ = std::move(reason);
   context_.environment.note("the bridge has failed: " + failure_);
 }

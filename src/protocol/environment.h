@@ -15,9 +15,10 @@ using Ticket = uint64_t;
 struct HostWish {
   Role role = Role::kStandby;  // kPrimary: to restore from this copy
   std::vector<std::string> avoid;
-  std::string wanted;    // if not empty, this host or none
-  bool exposed = false;  // no replica is in sync
-  bool here = false;     // a witness on the primary's own host, whatever that host's roles
+  std::string wanted;     // if not empty, this host or none
+  bool exposed = false;   // no replica is in sync
+  bool here = false;      // a witness on the primary's own host, whatever that host's roles
+  bool any_disk = false;  // the same on any other host with room
 };
 
 enum class BridgeEnd : uint8_t {
@@ -45,10 +46,13 @@ class Environment {
   virtual Readiness readiness() = 0;   // as far as the guest and the host's link go
   virtual Blob spill(Blob bytes) = 0;  // the same bytes, not counted against memory
 
-  // A primary's bridge, one at a time; on_bridge_stored. It gets a new id, and its entries follow `base`.
+  // A primary's bridge or a standby's mirror, one at a time; on_bridge_stored. It gets a new id, and its
+  // entries follow `base`.
   virtual Member open_bridge(const Position& base) = 0;
   virtual void extend_bridge(const Entry& entry, Index released) = 0;
   virtual void close_bridge(BridgeEnd end) = 0;
+  // Besides the image's size, since it must outlast a resync.
+  virtual uint64_t bridge_limit_bytes() const { return 2 * kGiB; }
   virtual void read_bridge(Index after) = 0;  // for a Handback: one or more entries; on_bridge_read
 
   // A primary's guest. It runs on the image once all that was given to apply is in it. When the primary is
@@ -59,8 +63,8 @@ class Environment {
   // Other hosts.
   virtual LateArrivals& late_arrivals() = 0;
   virtual void send_pulse(const Member& to, const Pulse& pulse) = 0;  // its on_pulse, unless that is lost
-  virtual void place(const HostWish& wish) = 0;                       // on_placed; one at a time
-  virtual void seek_company() = 0;  // does any other host answer? Tell on_company.
+  virtual void place(const HostWish& wish) = 0;  // on_placed, unless another call follows first
+  virtual void seek_company() = 0;               // does any other host answer? Tell on_company.
   // The target gets on_seeded and on_filled, and then this end on_resynced. One at a time.
   virtual void start_resync(const Member& target, const Checkpoint& start) = 0;
   virtual void cancel_resync() = 0;

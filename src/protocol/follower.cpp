@@ -21,6 +21,7 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   heard_ = now;
   gone_ = false;
   if (std::exchange(readiness_, ack.readiness) != Readiness::kStalling) stalls_since_ = now;
+  paths_.on_readiness(readiness_);
   wanted_ = ack.wanted;
   const bool starved = ack.reconciled && !ack.writing && ack.credit.window_bytes > 0;
   const bool was_starved = std::exchange(starved_, starved);
@@ -31,14 +32,14 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   arrears_.advance((starved || was_starved) && waits_for_link(log, now), now);
   if (!ack.reconciled && reconciled_) next_ = 0;  // it has restarted, which an idle link would never show
   if (!ack.reconciled || ack.stored > log.last().index) return;
-  reconciled_ = true;
+  if (std::exchange(reconciled_, true) && now - lease_from_ >= kDeafAfter) returned_ = now;
   allowance_.on_credit(ack.credit);
   lease_from_ = std::max(lease_from_, sent);
   if (ack.stored <= held_) return;
   const uint64_t bytes = log.bytes_between(held_, ack.stored);
   allowance_.on_acknowledged(bytes, now);
   gauge_.on_stored(bytes);
-  if (!gauge_.has_queue(now)) arrears_.on_stored(bytes);  // at any rate, that is close to a jam
+  if (!gauge_.has_queue(now)) arrears_.on_stored(bytes);  // at any rate, that is close to a strain
   held_ = ack.stored;
   progressed_ = now;
 }
@@ -49,8 +50,9 @@ uint64_t Follower::in_flight_bytes(const Log& log) const {
 
 // The round trip of a few bytes says nothing about its rate, and the replica judges its credit itself.
 bool Follower::waits_for_link(const Log& log, Time now) const {
-  const bool window_binds = allowance_.limit() == Allowance::Limit::kWindow || now - window_shut_ < kLease;
-  return in_flight_bytes(log) >= (window_binds ? kLeastWindowBytes : kMinWindowBytes);
+  const bool window_binds =
+      allowance_.limit() == pacing::Allowance::Limit::kWindow || now - window_shut_ < kLease;
+  return in_flight_bytes(log) >= (window_binds ? kLeastWindowBytes : pacing::kMinWindowBytes);
 }
 
 void Follower::on_opened(const Opened& opened, const Log& log) {
@@ -59,10 +61,8 @@ void Follower::on_opened(const Opened& opened, const Log& log) {
 }
 
 void Follower::on_pulse(const Pulse& pulse, Time now) {
-  if (!gauge_.on_pulse(pulse, now)) return;
+  if (!gauge_.on_pulse(pulse)) return;
   heard_ = now;
-  if (pulse.kind == Pulse::Kind::kSwamped)
-    fed_ = now;  // its last answer may have come in the middle of a write
 }
 
 void Follower::on_link_lost(Lane lane, Loss loss) {
@@ -79,7 +79,7 @@ void Follower::forgive(Duration stall) {
 void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now) {
   const Index last = log.last().index;
   if (held_ == last) progressed_ = now;
-  if (!broken_.empty()) return;
+  if (broken_) return;
   // Behind a queue, an answer to each Open would have the same entries sent again, and so keep it full.
   const bool queued = gauge_.is_full(now);
   const bool overdue =
@@ -93,7 +93,7 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
   const uint64_t window = gauge_.window_bytes(awaited() && !within_lease(now), now);
   for (; next_ <= last; ++next_) {
     if (!allowance_.spend(log.bytes_between(next_ - 1, next_), in_flight_bytes(log), now, window)) {
-      if (allowance_.limit() == Allowance::Limit::kWindow) window_shut_ = now;
+      if (allowance_.limit() == pacing::Allowance::Limit::kWindow) window_shut_ = now;
       return;
     }
     network_->send(member_.id, Lane::kData,
@@ -108,26 +108,47 @@ uint64_t Follower::unsent_bytes(const Log& log) const {
 }
 
 void Follower::send_heartbeat(const Heartbeat& heartbeat, Time now) {
-  if (broken_.empty()) network_->send(member_.id, Lane::kControl, heartbeat);
+  if (!broken_) network_->send(member_.id, Lane::kControl, heartbeat);
   gauge_.on_sent(now);
 }
 
 // On a link that is known to be full they would only take the room of entries.
-Time Follower::hurried_heartbeat_due(Time now) const {
-  const bool can_save_lease = gauge_.sent() < lease_from_ + kLease && !gauge_.is_jammed(now);
+Time Follower::hurried_heartbeat_due() const {
+  const bool can_save_lease = gauge_.sent() < lease_from_ + kLease && !gauge_.is_strained();
   return next_ > held_ + 1 && can_save_lease ? gauge_.sent() + kHurriedHeartbeatInterval : Time::max();
 }
 
-std::string Follower::failure(Time now, Duration patience) const {
-  if (!broken_.empty()) return broken_;
-  if (gone_) return "its process is gone";
-  if (is_silent(now, patience)) return "it stopped answering";
-  const bool queued = gauge_.is_jammed(now);
-  if (!starved_ && (!queued || within_lease(now))) {
-    return now - std::max(progressed_, fed_) < patience ? "" : "it stopped storing epochs";
+std::optional<Failure> Follower::failure(Time now, Duration patience) const {
+  if (broken_) return Failure::kGivenUp;
+  if (gone_) return Failure::kGone;
+  if (is_silent(now, patience)) return Failure::kSilent;
+  if (starved_ || gauge_.is_strained()) {
+    const Duration longest = gauge_.is_strained() ? kDropStrainedAfter : kDropStarvedAfter;
+    if (now - progressed_ >= std::max(patience, longest)) return Failure::kStarved;
+  } else if (now - std::max(progressed_, fed_) >= patience) {
+    return Failure::kNotStoring;
   }
-  const Duration limit = std::max(patience, queued ? kDropQueuedAfter : kDropStarvedAfter);
-  return now - progressed_ < limit ? "" : "no epoch gets through to it";
+  return std::nullopt;
+}
+
+std::string Follower::explain(Failure failure) const {
+  switch (failure) {
+    case Failure::kGivenUp:
+      return broken_.value_or("");
+    case Failure::kGone:
+      return "its process is gone";
+    case Failure::kSilent:
+      return "it stopped answering";
+    case Failure::kNotStoring:
+      return "it stopped storing epochs";
+    case Failure::kStarved:
+      return "no epoch gets through to it";
+    case Failure::kStalling:
+      return "its host keeps stalling";
+    case Failure::kFellBehind:
+      break;
+  }
+  return "it fell behind for too long";
 }
 
 // If this copy has stalled too, the two may share a machine, and no other replica would do better.
@@ -136,7 +157,7 @@ bool Follower::has_stalled(Time now) const {
 }
 
 bool Follower::within_lease(Time now) const {
-  return reconciled_ && broken_.empty() && !gone_ && now < lease_from_ + kLease;
+  return reconciled_ && !broken_ && !gone_ && now < lease_from_ + kLease;
 }
 
 }  // namespace ccr::protocol

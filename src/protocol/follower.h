@@ -4,8 +4,20 @@
 #include "protocol/arrears.h"
 #include "protocol/link_gauge.h"
 #include "protocol/messages.h"
+#include "protocol/poor_paths.h"
 
 namespace ccr::protocol {
+
+// Begins a replica's refusal if its files cannot give back all that it acknowledged. It is text, and no new
+// cause, so that every version reads it.
+inline constexpr std::string_view kCopyIsLost = "its copy is lost: ";
+
+// Why a replica should be dropped. One that is only slow or silent may yet recover.
+enum class Failure : uint8_t { kGivenUp, kGone, kSilent, kNotStoring, kStarved, kStalling, kFellBehind };
+
+inline std::string describe(const Member& member) {
+  return fmt::format("{} {}", name_of(member.role), member.host);
+}
 
 class Follower {
  public:
@@ -21,24 +33,29 @@ class Follower {
   void send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now);
   void keep_waiting(Time now) { progressed_ = now; }  // in place of that, and not its fault
   void send_heartbeat(const Heartbeat& heartbeat, Time now);
-  Time hurried_heartbeat_due(Time now) const;
-  Time pulse_due(Time now) const {
-    return awaited() && broken_.empty() ? gauge_.pulse_due(now) : Time::max();
-  }
+  Time hurried_heartbeat_due() const;
+  Time pulse_due() const { return awaited() && !broken_ ? gauge_.pulse_due(next_ > held_ + 1) : Time::max(); }
   Pulse take_pulse(const Heartbeat& heartbeat, Time now) {
     return gauge_.take_pulse(heartbeat, !within_lease(now), now);
   }
 
-  // Why it should be dropped, or empty. One that is only slow or silent may yet recover.
-  std::string failure(Time now, Duration patience) const;
-  bool is_silent(Time now, Duration patience) const { return now - heard_ >= gauge_.patience(patience, now); }
+  std::optional<Failure> failure(Time now, Duration patience) const;
+  std::string explain(Failure failure) const;
+  bool has_lost_copy() const { return broken_ && broken_->starts_with(kCopyIsLost); }
+  bool is_silent(Time now, Duration patience) const { return gauge_.silence(heard_, now) >= patience; }
   bool within_lease(Time now) const;  // it has reconciled, and answered something sent that recently
 
   const Member& member() const { return member_; }
   Index held() const { return held_; }
   Time progressed() const { return progressed_; }
+  bool has_just_returned(Time now) const { return now - returned_ < kLease; }  // from a long silence
   Readiness readiness() const { return readiness_; }
-  bool ready() const { return readiness_ == Readiness::kReady || readiness_ == Readiness::kSlowLink; }
+  bool ready() const {
+    return readiness_ == Readiness::kReady || readiness_ == Readiness::kSlowLink ||
+           paths_.is_witness_path_poor();
+  }
+  PoorPaths& paths() { return paths_; }
+  const PoorPaths& paths() const { return paths_; }
   void on_missed_by_gateway(Time now) { missed_until_ = now + kGatewayAbsentAfter; }
   bool is_missed_by_gateway(Time now) const { return now < missed_until_; }
   bool has_stalled(Time now) const;
@@ -47,7 +64,7 @@ class Follower {
     return has_stalled(now) && lease_from_ - stalls_since_ >= kDropStallingAfter;
   }
   bool wanted() const { return wanted_; }
-  const Allowance& allowance() const { return allowance_; }
+  const pacing::Allowance& allowance() const { return allowance_; }
   LinkGauge& gauge() { return gauge_; }
   const LinkGauge& gauge() const { return gauge_; }
   bool has_slow_link() const { return arrears_.show_slow_link() || readiness_ == Readiness::kSlowLink; }
@@ -70,20 +87,22 @@ class Follower {
   Member member_;
   Index held_;
   Index next_ = 0;  // to send; 0 until it has answered an Open
-  Allowance allowance_;
+  pacing::Allowance allowance_;
   LinkGauge gauge_;
   Arrears arrears_;
   bool reconciled_ = false;
   Readiness readiness_ = Readiness::kNoGuest;
+  PoorPaths paths_;
   bool wanted_ = false;
   Time missed_until_{};
   bool starved_ = false;  // it has stored all that reached it, so any delay is the link's
   bool gone_ = false;
-  std::string broken_;
+  std::optional<std::string> broken_;
   Time lease_from_{};
   Time heard_;
   Time progressed_;
-  Time fed_{};  // when it last stopped being starved, or said that it was swamped
+  Time returned_{};
+  Time fed_{};  // when it last stopped being starved
   Time window_shut_{};
   Time stalls_since_{};  // when it began to report stalls
   Time own_stall_{};     // about when this primary last stalled

@@ -33,12 +33,30 @@ GatewayStream::GatewayStream(GatewayEnvironment& environment, Network& network, 
   if (!is_in_use(record_)) term_ = record_.term = record_.version = 0;
 }
 
+GatewayStream::GatewayStream(GatewayEnvironment& environment, Network& network, const Saved& saved, Time now)
+    : GatewayStream(environment, network, saved.id, saved.record, now) {
+  progress_ = saved.progress;
+  progress_term_ = saved.progress_term;
+  next_connection_ = saved.next_connection;
+  output_received_ = saved.output_received;
+  input_ = StreamBuffer(saved.input_begin);
+  for (const Blob& piece : saved.input) input_.push(piece);
+}
+
+GatewayStream::Saved GatewayStream::save() {
+  seal_batch();
+  Saved saved{id_, record_, progress_, progress_term_, next_connection_, output_received_, input_.begin()};
+  for (uint64_t offset = input_.begin(); offset < input_.end(); offset += saved.input.back().size())
+    saved.input.push_back(input_.piece_at(offset));
+  return saved;
+}
+
 bool GatewayStream::has_room() const { return unreleased_bytes() < kInputWindow; }
 
-ConnectionId GatewayStream::open() {
+ConnectionId GatewayStream::open(std::string_view peer) {
   const ConnectionId connection = next_connection_++;
   CCR_CHECK(connection <= kLocalConnectionMask);
-  push({EventKind::kOpen, connection, {}});
+  push({EventKind::kOpen, connection, as_bytes(peer)});
   return connection;
 }
 
@@ -98,7 +116,8 @@ void GatewayStream::on_output(const Output& output, Time now) {
     return;
   }
   heard_ = waiting_since_ = now;
-  if (output.input_released > input_.begin()) on_served(now);
+  const bool releases_input = output.input_released > input_.begin();
+  if (releases_input || output.offset + output.events.size() > output_received_) on_served(now);
   input_.drop_before(std::min(output.input_released, input_sent_));
   if (output.progress > progress_) {
     progress_ = output.progress;
@@ -111,6 +130,7 @@ void GatewayStream::on_output(const Output& output, Time now) {
     event->connection &= kLocalConnectionMask;
     environment_.deliver(*event);
   }
+  if (releases_input) others_progress_ = output.progress - output.input_released - output_received_;
 }
 
 void GatewayStream::on_served(Time now) {
@@ -203,6 +223,10 @@ void GatewayStream::send_input(Time now) {
     sent_ = now;
     if (misses_standby())
       network_.send(primary_, Lane::kGateway, Unreachable{term_, standby_check_.unreachable()});
+    if (const PathState path = standby_check_.path(); path != PathState::kClear) {
+      network_.send(primary_, Lane::kGateway,
+                    PoorPath{term_, standby_check_.target(), path, environment_.gateway_name()});
+    }
   }
 }
 

@@ -30,16 +30,31 @@ class GatewayEnvironment {
   virtual void swap(const Record& objection, int64_t expected_revision) = 0;  // in place of a lookup
   virtual void accepted(Term term, const Member& primary) = 0;  // its output is taken from now on
   virtual uint64_t random_id() = 0;
+  virtual std::string gateway_name() const { return {}; }  // for people to read
 };
 
 class GatewayStream {
  public:
+  // What another process needs to go on with the stream. To the primary that is just a new link.
+  struct Saved {
+    GatewayId id = 0;
+    Record record;
+    uint64_t progress = 0;
+    Term progress_term = 0;
+    ConnectionId next_connection = 1;
+    uint64_t output_received = 0;
+    uint64_t input_begin = 0;
+    std::vector<Blob> input{};
+  };
+
   // `id` is random, and new at each start.
   GatewayStream(GatewayEnvironment& environment, Network& network, GatewayId id, Record record, Time now);
+  GatewayStream(GatewayEnvironment& environment, Network& network, const Saved& saved, Time now);
+  Saved save();
 
   // Stop reading from clients, and accepting them, while this is false. Pushing is always allowed.
   bool has_room() const;
-  ConnectionId open();
+  ConnectionId open(std::string_view peer = {});  // the client's ADDRESS:PORT
   // kData of at most kMaxEventData bytes, or kClose, which comes once for each connection that the guest has
   // not closed first.
   void push(const Event& event);
@@ -54,6 +69,9 @@ class GatewayStream {
   bool connected() const { return connected_; }
   bool misses_standby() const { return standby_check_.unreachable() != 0; }
   uint64_t unreleased_bytes() const { return input_.size() + batch_.size(); }
+  uint64_t input_released() const { return input_.begin(); }  // its output has been delivered too
+  uint64_t input_end() const { return input_.end() + batch_.size(); }
+  uint64_t others_progress() const { return others_progress_; }  // changes while other gateways are served
 
  private:
   void on_welcome(PeerId from, const Welcome& welcome, Time now);
@@ -74,6 +92,7 @@ class GatewayStream {
   Term term_;  // the highest seen
   uint64_t progress_ = 0;
   Term progress_term_ = 0;
+  uint64_t others_progress_ = 0;
   ConnectionId next_connection_ = 1;
 
   Bytes batch_;

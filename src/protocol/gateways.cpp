@@ -39,6 +39,10 @@ Gateways::Gateways(const Context& context, Term term, const Streams& streams, Ti
                      .output_confirmed = stream.output.begin(),
                      .heard = now,
                      .retire_at = now + kRetireSilentAfter};
+    if (id != orphan_of(stream.slot)) continue;
+    gateways_[id].greeted = true;
+    gateways_[id].retirement = Gateway::Retirement::kFed;
+    orphans_.push_back(id);
   }
 }
 
@@ -130,6 +134,9 @@ bool Gateways::feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_
 }
 
 void Gateways::feed_guest(bool link_is_short, Time now) {
+  for (; !orphans_.empty(); orphans_.pop_back()) {
+    if (!feed(orphans_.back(), gateways_.at(orphans_.back()), {EventKind::kCloseSlot, 0, {}}, 0)) return;
+  }
   for (; !unsent_aborts_.empty(); unsent_aborts_.pop_back()) {
     const Poison& poison = unsent_aborts_.back();
     const auto found = gateways_.find(poison.gateway);
@@ -274,10 +281,11 @@ bool Gateways::is_excused(const Gateway& gateway, Time now) const {
   return now == *queue_seen_ || (fell_silent_behind_it && now - *queue_seen_ < kRecoveryTime);
 }
 
-// Once one has come through since the queue, those that have not are no sign of it.
+// Once one has come through as the strain ended, those that have not are no sign of it.
 bool Gateways::are_out_of_reach(Time now) const {
   if (count_heard(kOutOfReachAfter, now) > 0) return false;
-  if (queue_seen_ && count_heard(now - *queue_seen_, now) > 0) return true;
+  const bool has_drained = queue_seen_ && now > *queue_seen_;
+  if (has_drained && count_heard(now - *queue_seen_ + kGatewayAbsentAfter, now) > 0) return true;
   return std::ranges::none_of(gateways_, [&](const auto& one) { return is_excused(one.second, now); });
 }
 
@@ -297,21 +305,29 @@ void Gateways::tick(bool may_release, bool behind_queue, Time now) {
   }
 }
 
+// A gateway judges a connection by the output that has come when its input is reported, so that goes last.
 void Gateways::send_output(GatewayId id, Gateway& gateway, bool may_release) {
+  const auto note_answered = [&] {
+    if (gateway.output_sent >= gateway.released.output) gateway.being_sent = gateway.released;
+    if (gateway.output_sent >= gateway.being_sent.output)
+      gateway.input_answered = std::exchange(gateway.being_sent, gateway.released).input;
+  };
   const auto send = [&](Blob events) {
     const uint64_t offset = std::exchange(gateway.output_sent, gateway.output_sent + events.size());
-    gateway.input_reported = gateway.released.input;
+    note_answered();
+    gateway.input_reported = gateway.input_answered;
     gateway.owed_answer = false;
     context_.network.send(
         id, Lane::kGateway,
-        Output{term_, offset, gateway.released.input, released_progress_, std::move(events)});
+        Output{term_, offset, gateway.input_answered, released_progress_, std::move(events)});
   };
   gateway.output_sent = std::max(gateway.output_sent, gateway.output_confirmed);
   while (may_release && gateway.output_sent < gateway.released.output &&
          gateway.output_sent - gateway.output_confirmed < kOutputWindow) {
     send(streams_.live().at(id).output.piece_at(gateway.output_sent));
   }
-  if (gateway.owed_answer || gateway.input_reported < gateway.released.input) send({});
+  note_answered();
+  if (gateway.owed_answer || gateway.input_reported < gateway.input_answered) send({});
 }
 
 bool Gateways::careful() const {

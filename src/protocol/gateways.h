@@ -50,6 +50,8 @@ class Gateways {
     bool changed = false;
     bool fed = false;
     Offsets released;
+    Offsets being_sent;           // an earlier value of `released`
+    uint64_t input_answered = 0;  // released, and its output sent
     uint64_t input_reported = 0;
     uint64_t output_sent = 0;
     uint64_t output_confirmed = 0;
@@ -90,6 +92,7 @@ class Gateways {
   std::optional<Time> queue_seen_;  // on the primary's own link
   Time gather_until_;
   std::vector<Poison> unsent_aborts_;
+  std::vector<GatewayId> orphans_;  // whose connections close before any input is fed
   std::map<GatewayId, Gateway> gateways_;
   uint64_t next_slot_;
   GatewayId fed_first_ = 0;

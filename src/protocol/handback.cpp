@@ -3,8 +3,25 @@
 #include "protocol/timing.h"
 
 namespace ccr::protocol {
+namespace {
+
+constexpr Duration kResendAfter = 500ms;  // in which the witness has stored nothing
+
+}  // namespace
+
+Handback::Handback(const Context& context, BridgeSummary summary, Time now)
+    : context_(context), summary_(std::move(summary)), started_(now), heard_(now) {
+  const Member* standby = context.record().replica(Role::kStandby);  // as its files remember
+  if (standby != nullptr && standby->host == context.self.host) standby_ = standby->id;
+}
 
 // A swap that names a bridge follows that bridge's first entry of the term, and cannot apply in a later one.
+// One that names a mirror keeps the standby that wrote it.
+bool Handback::is_out_of_use() const {
+  const Record& record = context_.record();
+  return !is_named() && (record.term > summary_.term() || (standby_ != 0 && !record.has_replica(standby_)));
+}
+
 // A second read must agree: while the first was on its way, a recovery may have named this bridge again.
 bool Handback::is_over() const {
   const RecordKeeper& keeper = context_.keeper;
@@ -25,12 +42,12 @@ void Handback::on_witness_message(const Message& message, Time now) {
           [&](const Opened& opened) {
             if (opened.term != term_ || sent_) return;
             sent_ = opened.last;
-            next_open_ = now + kDropReplicaAfter;
+            next_open_ = now + kResendAfter;
           },
           [&](const Ack& ack) {
             if (ack.term != term_ || !ack.reconciled || ack.stored <= stored_) return;
             stored_ = ack.stored;
-            next_open_ = now + kDropReplicaAfter;
+            next_open_ = now + kResendAfter;
           },
           [&](const Refusal& refusal) {
             if (refusal.cause == Refusal::Cause::kNewerTerm) return context_.keeper.refresh();
@@ -56,7 +73,7 @@ void Handback::on_read(const Result<std::vector<Entry>>& entries, Time now) {
   for (const Entry& entry : *entries)
     context_.network.send(witness().id, Lane::kData, Append{.heartbeat = heartbeat, .entry = entry});
   sent_ = entries->back().position.index;
-  next_open_ = now + kDropReplicaAfter;
+  next_open_ = now + kResendAfter;
 }
 
 void Handback::report(const std::string& cause) {
@@ -68,7 +85,7 @@ void Handback::report(const std::string& cause) {
 // bridge, nothing is released that it lacks.
 Time Handback::tick(Time now) {
   const Record& record = context_.record();
-  if (is_named() || record.term <= summary_.term()) {
+  if (!is_out_of_use()) {
     unnamed_since_.reset();
   } else if (!unnamed_since_) {
     unnamed_since_ = now;

@@ -19,12 +19,12 @@ struct BridgeSummary {
 
 class Handback {
  public:
-  Handback(const Context& context, BridgeSummary summary, Time now)
-      : context_(context), summary_(std::move(summary)), started_(now), heard_(now) {}
+  Handback(const Context& context, BridgeSummary summary, Time now);
 
   void on_message(PeerId from, const Message& message, Time now);
   void on_read(const Result<std::vector<Entry>>& entries, Time now);
   Time tick(Time now);
+  void reprieve(Time now) { unnamed_since_ = now; }  // it is over again after the next read of etcd
 
   const BridgeSummary& summary() const { return summary_; }
   const std::string& problem() const { return problem_; }  // why the witness could not be brought up to date
@@ -35,6 +35,7 @@ class Handback {
   bool is_named() const {
     return context_.record().bridge && context_.record().bridge->log.id == context_.self.id;
   }
+  bool is_out_of_use() const;
   void on_witness_message(const Message& message, Time now);
   void halt(Time now);
   void ask_around(Time now);
@@ -45,7 +46,8 @@ class Handback {
   Context context_;
   BridgeSummary summary_;
   Time started_;
-  std::optional<Time> unnamed_since_;  // by the record of a later term
+  CopyId standby_ = 0;                 // that wrote it, if it is a mirror
+  std::optional<Time> unnamed_since_;  // and out of use
   std::string problem_;
   bool rolled_back_ = false;  // its witness holds released entries that it lacks
 

@@ -6,12 +6,10 @@
 namespace ccr::protocol {
 namespace {
 
-constexpr Duration kPulseAfter = kIdleHeartbeatInterval + 10ms;
-constexpr Duration kFullFor = 3s;    // TCP may still be backing off when the queue has long drained
-constexpr Duration kQueuedFor = 1s;  // longer than a window takes to grow back
-constexpr Duration kJammedFor = 2s;  // one entry can fill such a queue again, without warning
 // If the link has just shrunk to a tenth, what was sent in this time is a queue ten times as long.
-constexpr Duration kHoldWhenOverdue = 8ms;
+constexpr Duration kPulseInterval = 8ms;
+constexpr Duration kLongQueue = 35ms;
+constexpr Duration kQueuedFor = 1s;  // longer than a window takes to grow back
 constexpr Duration kUsualTime = 250ms;
 // Once a queue has drained, every workload behind it must get to renew its lease before any fills it again.
 constexpr Duration kQuietTime = 100ms;
@@ -23,88 +21,74 @@ void LinkGauge::on_sent(Time stamp) {
   if (std::exchange(sent_, stamp) <= acknowledged_) awaited_ = stamp;
 }
 
+// A late one shows no queue: the replica may have stalled, or TCP recovered from a short cut.
 void LinkGauge::on_ack(Time sent, Time now) {
   quickest_ = std::min(quickest_, now - sent);
-  if (sent > acknowledged_) {
-    const Duration covered = std::min(sent - acknowledged_, kHeartbeatInterval);
-    usual_ += from_seconds(to_seconds(std::min(now - sent, kLease) - usual_) * to_seconds(covered) /
-                           to_seconds(kUsualTime));
-    awaited_ = std::max(awaited_, sent);
-  }
-  // A late one may only have waited for TCP to recover from a short cut.
-  if (now - sent < kLease || is_full(now)) on_answer(sent, now);
-  acknowledged_ = std::max(acknowledged_, sent);
+  if (sent <= acknowledged_) return;
+  const Duration covered = std::min(sent - acknowledged_, kHeartbeatInterval);
+  usual_ += from_seconds(to_seconds(std::min(now - sent, kLease) - usual_) * to_seconds(covered) /
+                         to_seconds(kUsualTime));
+  awaited_ = std::max(awaited_, sent);
+  acknowledged_ = sent;
+  if (now - sent < kLease) on_punctual(now);
 }
 
-bool LinkGauge::on_pulse(const Pulse& pulse, Time now) {
+bool LinkGauge::on_pulse(const Pulse& pulse) {
+  const Time arrived = pulse.arrived;
   if (pulse.kind == Pulse::Kind::kSwamped) {
     if (pulse.stamp <= swamped_stamp_) return false;
     swamped_stamp_ = pulse.stamp;
-    full_until_ = now + kFullFor;
-    return true;
+    strain_.renew(arrived);
+  } else {
+    const Time sent = time_of(pulse.stamp);
+    if (sent <= std::max(echoed_, acknowledged_) || sent > pulsed_) return false;
+    echoed_ = sent;
+    if (arrived - sent > quickest_ + kLongQueue) queued_until_ = arrived + kQueuedFor;
+    arrived - sent < kLease ? on_punctual(arrived) : on_late(arrived);
   }
-  const Time sent = time_of(pulse.stamp);
-  if (sent <= echoed_ || sent > pulsed_) return false;
-  echoed_ = sent;
-  if (now - sent > quickest_ + kUsualDelay) {
-    full_until_ = now + kFullFor;
-    queued_until_ = now + kQueuedFor;
-  }
-  on_answer(sent, now);
-  const Duration unanswered = now - acknowledged_;
-  if (unanswered >= kDropQueuedAfter) return false;
-  if (now < jammed_until_ && unanswered >= kJammedFor / 2) {
-    // The links have not recovered from that queue yet.
-    jammed_until_ = now + kJammedFor;
-    full_until_ = now + kFullFor;
-  }
-  return is_jammed(now);
+  return is_strained() && arrived - acknowledged_ < kDropStrainedAfter;
 }
 
-void LinkGauge::on_answer(Time sent, Time now) {
-  if (sent < std::max(acknowledged_, echoed_)) return;
-  seems_late_ = false;
-  if (now - sent < kLease) {
-    if (late_since_ && now < jammed_until_) quiet_until_ = now + kQuietTime;
-    return late_since_.reset();
-  }
+void LinkGauge::on_punctual(Time now) {
+  if (std::exchange(is_late_, false)) quiet_until_ = now + kQuietTime;
+}
+
+void LinkGauge::on_late(Time now) {
+  strain_.renew(now);
+  is_late_ = true;
   window_bytes_ = kLeastWindowBytes;
-  late_since_ = late_since_.value_or(now);
-  if (sent > *late_since_) jammed_until_ = now + kJammedFor;
 }
 
 void LinkGauge::on_stored(uint64_t bytes) {
   window_bytes_ = std::min<uint64_t>(window_bytes_ + bytes / kGrowthDivisor, kGiB);
 }
 
-void LinkGauge::on_queue_seen(Time now) {
-  full_until_ = now + kFullFor;
-  seems_late_ = true;
-}
-
-Time LinkGauge::pulse_due(Time now) const {
-  if (now < jammed_until_) return pulsed_ + kQueuedPulseLasts * 3 / 4;
-  return std::max(pulsed_ + kHeartbeatInterval, acknowledged_ + kPulseAfter);
+// A queue that grows spreads pulses apart, so the first ones follow closely. On a link that is known to be in
+// trouble they would only take the room of entries.
+Time LinkGauge::pulse_due(bool awaits_entries) const {
+  const bool is_calm = !is_strained() && acknowledged_ > lapsed_ + kStrainFor;
+  const Time idle = acknowledged_ + kIdleHeartbeatInterval;
+  const Time overdue = awaits_entries && is_calm ? std::min(expected(), idle) : idle;
+  const Duration interval = is_calm ? kPulseInterval : (is_strained() ? 3 : 1) * kHeartbeatInterval;
+  return std::max(overdue + kPulseInterval, pulsed_ + interval);
 }
 
 Pulse LinkGauge::take_pulse(const Heartbeat& heartbeat, bool lease_lapsed, Time now) {
   pulsed_ = now;
+  if (lease_lapsed) lapsed_ = now;
   if (heartbeat.stuck) return {Pulse::Kind::kStuck, heartbeat.term, heartbeat.stamp};
-  const bool queued = now < jammed_until_ || (is_late() && lease_lapsed);
-  if (queued) reprieved_until_ = now + kQueuedPulseLasts;
+  const bool queued = is_strained() && lease_lapsed;
   return {queued ? Pulse::Kind::kQueued : Pulse::Kind::kWell, heartbeat.term, heartbeat.stamp};
 }
 
-Duration LinkGauge::overdue(Time now) const {
-  return sent_ <= acknowledged_ ? 0ns : std::max(0ns, now - awaited_ - 2 * usual_);
-}
+Time LinkGauge::expected() const { return sent_ <= acknowledged_ ? Time::max() : awaited_ + 2 * usual_; }
 
 // While the lease has lapsed nothing can be released, and more entries would only lengthen the queue that
 // the heartbeats stand in.
 uint64_t LinkGauge::window_bytes(bool lease_lapsed, Time now) const {
   if (now < quiet_until_) return 0;
-  if (!lease_lapsed) return overdue(now) < kHoldWhenOverdue ? window_bytes_ : kLeastWindowBytes;
-  return is_late() ? 0 : kLeastWindowBytes;
+  if (!lease_lapsed) return now - kPulseInterval < expected() ? window_bytes_ : kLeastWindowBytes;
+  return is_late_ ? 0 : kLeastWindowBytes;
 }
 
 }  // namespace ccr::protocol

@@ -12,7 +12,7 @@ concept HasFields = requires(T value) { value.fields(); };
 
 void put(Writer& writer, Scalar auto value) { writer.varint(static_cast<uint64_t>(value)); }
 void put(Writer& writer, const std::string& text) { writer.sized(as_bytes(text)); }
-void put(Writer& writer, const Blob& blob) { writer.sized(blob.view()); }
+void put(Writer& writer, const Blob& blob) { writer.varint(blob.size()); }  // always the last field
 void put(Writer& writer, const Record& record) { put(writer, nlohmann::json(record).dump()); }
 void put(Writer& writer, const Entry& entry) { write_header(writer, entry); }  // always the last field
 void put(Writer& writer, const std::vector<History::Run>& runs) {
@@ -72,8 +72,13 @@ ByteView encode_head(const Message& message, Bytes& out) {
   Writer writer(out);
   writer.fixed(static_cast<uint8_t>(message.index()));
   std::visit([&](const auto& body) { put(writer, body); }, message);
-  const auto* with_entry = std::get_if<Append>(&message);
-  return with_entry != nullptr ? with_entry->entry.body.view() : ByteView();
+  return std::visit(Overloaded{
+                        [](const Append& append) { return append.entry.body.view(); },
+                        [](const Input& input) { return input.events.view(); },
+                        [](const Output& output) { return output.events.view(); },
+                        [](const auto&) { return ByteView(); },
+                    },
+                    message);
 }
 
 void encode(const Message& message, Bytes& out) { append(out, encode_head(message, out)); }

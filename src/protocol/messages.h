@@ -1,18 +1,32 @@
 // What copies and gateways say to each other. A link names both ends' ids, and delivers in order until it is
 // lost. Any message may arrive late, twice or never.
+//
+// A message is one frame: its kind in a byte, and then its fields(). Numbers and flags are LEB128 varints.
+// Text and events are a varint length and then the bytes, a Record is JSON text, and an Entry is as in
+// docs/formats/protocol.md. A frame that is too short, too long or of an unknown kind closes its link. So
+// Cadence and Unreachable are sent only on a link of version 2 or later, PoorPath and KeepMirror from 3, and
+// Waits from 4.
 #pragma once
 
 #include <tuple>
 #include <variant>
 
-#include "protocol/credit.h"
+#include "pacing/cadence.h"
+#include "pacing/credit.h"
 #include "protocol/log.h"
+#include "protocol/path.h"
 
 namespace ccr::protocol {
 
+using pacing::Credit;
 using PeerId = uint64_t;  // a CopyId or a GatewayId
 
-// Each lane is a connection of its own, so that entries never delay a heartbeat.
+// Each lane is a connection of its own, so that entries never delay a heartbeat. They are:
+//   kData, dialed by the primary, or by the standby ahead of a takeover: Open, Append, Ask and their answers
+//   kControl, dialed by the same: Heartbeat, Ask and their answers
+//   kProbe, dialed by a would-be primary, a copy that doubts its record or has moved, a lapsed witness, or a
+//     gateway that looks for a later record: Ask, Answer, Roster, Unreachable
+//   kGateway, dialed by the gateway: everything else between it and a copy
 enum class Lane : uint8_t { kData, kControl, kProbe, kGateway };
 
 inline uint64_t stamp_of(Time time) { return time.time_since_epoch().count(); }
@@ -30,6 +44,7 @@ struct Heartbeat {
 };
 
 // Primary to replica: reconcile (R5), and say where to go on from.
+// The runs travel as a count, and then each one's term and first index as two 8-byte numbers.
 struct Open {
   Term term = 0;
   History history;
@@ -52,8 +67,19 @@ struct Opened {
   auto fields() { return std::tie(term, last); }
 };
 
-// Whether a standby could take over at once, or else why not. Of a witness's, only the last two count.
-enum class Readiness : uint8_t { kNoGuest, kReady, kNoEtcd, kNoWitness, kSlowLink, kStalling };
+// Whether a standby could take over at once, or else why not. Of a witness's, only kSlowLink and kStalling
+// count. A value that the reader does not know means not ready.
+enum class Readiness : uint8_t {
+  kNoGuest,
+  kReady,
+  kNoEtcd,
+  kNoWitness,
+  kSlowLink,  // the credit that holds its guest back is under 4 MB/s
+  kStalling,  // its host has just been stalling
+  kThinToWitness,
+  kThinFromWitness,
+  kBlockedToWitness  // either way
+};
 
 struct Ack {
   Term term = 0;
@@ -82,6 +108,11 @@ struct Refusal {
 
 // Would-be primary to any copy: do you hear a primary in this term or a later one? A standby also says so if
 // it can take over itself. It also tests a link.
+//
+// A primary says no of itself if it has an earlier one's bridge, and cannot reach etcd or gateways reach only
+// the lapsed witness. A witness that hears no primary asks the standby. To test their links, a standby asks
+// its witness every second on all three lanes, and a gateway asks the standby. A copy that has moved (R13)
+// asks the primary, its bridge, and its own id at the recorded address.
 struct Ask {
   Term term = 0;
   auto fields() { return std::tie(term); }
@@ -93,7 +124,8 @@ struct Answer {
   auto fields() { return std::tie(term, hears_primary); }
 };
 
-// Gateway to any copy. A primary answers with Welcome, and a replica with Roster.
+// Gateway to any copy. A primary answers with Welcome, and a replica with Roster. Progress is the count
+// of all stream bytes that the workload has ever consumed or produced.
 struct Hello {
   Term term = 0;
   uint64_t generation = 0;
@@ -114,7 +146,9 @@ struct Welcome {
 };
 
 // Copy to gateway, so that a gateway that cannot reach etcd still follows a failover. Also between copies,
-// of which one doubts its record (R11).
+// of which one doubts its record (R11). A copy that gets an older record answers with its own.
+// A gateway that is not being served, and finds that a copy in its record is gone, sends that record to the
+// copy's host. It does so at most once a second, as does a replica to a gateway that knows the term.
 struct Roster {
   Record record;
   auto fields() { return std::tie(record); }
@@ -129,6 +163,7 @@ struct Input {
   auto fields() { return std::tie(term, offset, output_received, events); }
 };
 
+// Released output. The gateway may forget input before `input_released`, whose output has all been sent.
 struct Output {
   Term term = 0;
   uint64_t offset = 0;
@@ -138,14 +173,9 @@ struct Output {
   auto fields() { return std::tie(term, offset, input_released, progress, events); }
 };
 
-// Primary to gateway: while requests come thick, read them at this interval. `stamp` is the primary's clock.
-struct Cadence {
-  uint64_t stamp = 0;
-  uint64_t period_ns = 0;
-  auto fields() { return std::tie(stamp, period_ns); }
-};
+using pacing::Cadence;  // primary to gateway
 
-// Gateway to primary, for as long as it holds: this gateway could not follow a failover to that standby.
+// Gateway to primary, every 250 ms while it holds: that standby has not answered it for over a second.
 // Also from a lapsed witness, about the primary itself, while a gateway is looking for that.
 struct Unreachable {
   Term term = 0;
@@ -153,12 +183,60 @@ struct Unreachable {
   auto fields() { return std::tie(term, copy); }
 };
 
+// Gateway to primary, every 250 ms while it holds: its path to that standby would not bear a failover.
+struct PoorPath {
+  Term term = 0;
+  CopyId copy = 0;
+  PathState path = PathState::kClear;
+  std::string gateway;  // its name
+  auto fields() { return std::tie(term, copy, path, gateway); }
+};
+
+// Gateway to primary, every 250 ms, or 2 s while idle: how long its input waits. It is only reported.
+struct Waits {
+  uint64_t p50_us = 0;  // from a read until its replies are released, lately
+  uint64_t p99_us = 0;
+  uint64_t oldest_us = 0;  // of the input that waits now, read or not
+  // Since the last of these.
+  uint64_t longest_us = 0;  // from a read
+  uint64_t unread_us = 0;   // without catching up with some client
+  bool window_full = false;
+  std::string gateway;  // its name
+  auto fields() { return std::tie(p50_us, p99_us, oldest_us, longest_us, unread_us, window_full, gateway); }
+};
+
+// Primary to standby: keep a mirror of the bridge, which starts no later than after `base`, or discard it.
+// It is repeated every 25 ms, and only a higher serial changes anything.
+struct KeepMirror {
+  Term term = 0;
+  uint64_t serial = 0;  // grows with each new request of that primary, through all its terms
+  bool wanted = false;
+  Index base = 0;
+  auto fields() { return std::tie(term, serial, wanted, base); }
+};
+
+// Standby to primary, in answer to that and at each change.
+struct Mirrored {
+  enum class State : uint8_t {
+    kFailed,  // for good, or it is not wanted
+    kBehind,  // its files are being made, or its disk has stalled
+    kSound,
+  };
+  Term term = 0;
+  uint64_t serial = 0;
+  State state = State::kFailed;
+  CopyId id = 0;  // these two only if it is sound
+  Index held = 0;
+  auto fields() { return std::tie(term, serial, state, id, held); }
+};
+
 // A message's first byte is its place in this list, so new ones go at the end.
-using Message = std::variant<Heartbeat, Open, Append, Opened, Ack, Refusal, Ask, Answer, Hello, Welcome,
-                             Roster, Input, Output, Cadence, Unreachable>;
+using Message =
+    std::variant<Heartbeat, Open, Append, Opened, Ack, Refusal, Ask, Answer, Hello, Welcome, Roster, Input,
+                 Output, Cadence, Unreachable, PoorPath, Waits, KeepMirror, Mirrored>;
 
 void encode(const Message& message, Bytes& out);
-// The same, but an entry's body is not copied. It is returned, and goes after `out`.
+// The same, but an entry's body or a stream's events are not copied. They are returned, and go after `out`.
 ByteView encode_head(const Message& message, Bytes& out);
 Result<Message> decode(ByteView frame);
 
@@ -177,6 +255,7 @@ struct Pulse {
   Kind kind = Kind::kWell;
   Term term = 0;
   uint64_t stamp = 0;  // the sender's clock; in an echo, that of the pulse
+  Time arrived{};      // not sent: when it reached this machine, however long it then waited to be read
 };
 
 // How a link ended.
@@ -198,6 +277,8 @@ class Network {
   // Grows whenever a primary's machine gets data through to this replica, even data that completes no
   // message.
   virtual uint64_t arrived_packets(PeerId /*primary*/) const { return 0; }
+  // Of the path to a connected peer's host, which is tested for as long as somebody asks.
+  virtual PathState path_to(PeerId /*peer*/) { return PathState::kClear; }
 };
 
 template <typename... Handlers>

@@ -1,5 +1,7 @@
 #include "protocol/node.h"
 
+#include "protocol/outdone.h"
+
 namespace ccr::protocol {
 
 Node::Node(Environment& environment, Network& network, Member self, Record known, int64_t revision)
@@ -7,9 +9,9 @@ Node::Node(Environment& environment, Network& network, Member self, Record known
       keeper_(environment, std::move(known), revision),
       context_{environment, network, keeper_, self_} {}
 
-void Node::start_as_first_primary(Time now) {
+void Node::start_as_first_primary(Time now, Streams streams) {
   keeper_.confirm(now);
-  become_primary({{Log(Position{.term = record().term})}}, now);
+  become_primary({{Log(Position{.term = record().term}), std::move(streams)}}, now);
 }
 
 void Node::start_empty(Time now) {
@@ -18,6 +20,7 @@ void Node::start_empty(Time now) {
 }
 
 void Node::start_from_disk(Term term, const Position& base, const std::vector<Position>& entries, Time now) {
+  is_from_disk_ = true;
   Holding holding{Log(base), {}, base.index};
   for (const Position& position : entries) holding.log.append({position, holding.log.last().checksum, {}});
   become_replica(std::move(holding), term, now, now);
@@ -29,12 +32,25 @@ void Node::start_restoring(const Member& source, Time now) {
 }
 
 void Node::start_handing_back(BridgeSummary summary, Time now) {
+  is_from_disk_ = true;
   handback_ = std::make_unique<Handback>(context_, std::move(summary), now);
 }
 
 std::string Node::problem() const {
+  if (relocation_.is_duplicate()) return relocation_.problem();
   if (replica_ && replica_->is_broken()) return replica_->failure();
   return handback_ && !handback_->problem().empty() ? handback_->problem() : keeper_.fault();
+}
+
+// A recruit applies entries before their release, but the set that records it holds them all (R5).
+std::optional<Released> Node::released() const {
+  if (primary_ && primary_->term() == record().term && primary_->released() != 0)
+    return Released{record().generation, record().term, primary_->gateways().released_progress()};
+  const bool is_standby = replica_ && self_.role == Role::kStandby && record().has_replica(self_.id);
+  if (!is_standby || !replica_->is_complete() || !replica_->is_reconciled() ||
+      replica_->term() != record().term)
+    return std::nullopt;
+  return Released{record().generation, record().term, replica_->holding()->streams.progress()};
 }
 
 void Node::become_replica(std::optional<Holding> holding, Term term, Time answered, Time now) {
@@ -44,6 +60,7 @@ void Node::become_replica(std::optional<Holding> holding, Term term, Time answer
 }
 
 void Node::become_primary(Inheritance inheritance, Time now) {
+  mirror_keeper_.end();
   replica_.reset();
   suspicion_.reset();
   restore_.reset();
@@ -53,7 +70,7 @@ void Node::become_primary(Inheritance inheritance, Time now) {
   context_.environment.note(fmt::format("became primary of term {} at epoch {}{}{}", led_term_,
                                         inheritance.holding.log.last().epoch,
                                         takeover_cause_.empty() ? "" : ": ", takeover_cause_));
-  primary_ = std::make_unique<Primary>(context_, bridge_, std::move(inheritance), now);
+  primary_ = std::make_unique<Primary>(context_, bridge_, mirror_, std::move(inheritance), now);
 }
 
 void Node::discard(const std::string& reason) {
@@ -66,12 +83,15 @@ void Node::notice_stall(Time now) {
   if (primary_) primary_->forgive(stall);
   if (suspicion_) suspicion_->forgive(stall);
   bridge_.forgive(stall);
+  mirror_keeper_.files().forgive(stall);
 }
 
 void Node::on_message(PeerId from, Lane lane, const Message& message, Time now) {
   notice_stall(now);
   if (const auto* roster = std::get_if<Roster>(&message)) return on_roster(from, roster->record, now);
+  if (succession_ && succession_->on_message(from, message, now)) return;
   if (primary_) return primary_->on_message(from, lane, message, now);
+  if (!relocation_.lets_through(from, lane, message)) return;
   if (restore_) return restore_->on_message(from, message, now);
   if (handback_) return handback_->on_message(from, message, now);
   on_replica_message(from, lane, message, now);
@@ -85,6 +105,7 @@ void Node::on_roster(PeerId from, const Record& theirs, Time now) {
 // A copy that knows a later record may be cut off from etcd, and then cannot object by itself (R11).
 void Node::compare_records(Time now) {
   if (!keeper_.is_in_doubt(now) || now < next_comparison_ || !record().names(self_.id)) return;
+  if (relocation_.is_duplicate()) return;
   next_comparison_ = now + kObjectionTime / 8;
   for (const Member& member : record().members()) {
     if (member.id == self_.id) continue;
@@ -114,6 +135,10 @@ void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Ti
                  },
                  [&](const Open& open) {
                    if (replica_->admit(from, lane, open.term, now)) replica_->on_open(open);
+                 },
+                 [&](const KeepMirror& request) {
+                   if (replica_->admit(from, lane, request.term, now))
+                     mirror_keeper_.on_request(from, request);
                  },
                  [&](const Ask& ask) {
                    const bool hears = ask.term < replica_->term() ||
@@ -154,11 +179,25 @@ void Node::on_link_lost(PeerId peer, Lane lane, Loss loss, Time now) {
   if (suspicion_) suspicion_->on_link_lost(peer, lane, loss);
 }
 
+// A forced recovery takes the best of the copies that it sees, so any other disk may hold more.
+bool Node::was_passed_over(const Lookup& lookup) const {
+  const bool is_new = record().version == 0 && !is_from_disk_;
+  const uint64_t generation = record().generation;
+  if (is_new || self_.role != Role::kWitness || !passes_over(lookup.record, generation, self_.id))
+    return false;
+  return !keeper_.read_since(Time::min()) || !is_outdone(lookup.record, generation, self_.id);
+}
+
 void Node::on_lookup(const Result<Lookup>& lookup, Time now) {
   notice_stall(now);
+  if (lookup && was_passed_over(*lookup)) {
+    keeper_.on_lookup(fail("it must keep the record that says so"), now);
+    return discard("a forced recovery went on without it");
+  }
   const Record before = record();
   keeper_.on_lookup(lookup, now);
   if (keeper_.deleted()) return discard("the workload was deleted");
+  relocation_.on_record();
   if (primary_) primary_->on_record(now);
   if (suspicion_ && before.version != 0 && record().term != before.term) {
     suspicion_->on_new_term(now);
@@ -192,14 +231,16 @@ void Node::on_fetched(Result<Checkpoint> checkpoint, Time now) {
 void Node::on_bridge_stored(const Result<Index>& held, Time now) {
   notice_stall(now);
   bridge_.on_stored(held, now);
+  mirror_keeper_.files().on_stored(held, now);
 }
 
 void Node::on_guest_stopped(bool intact, Time now) {
   CCR_CHECK(primary_ && primary_->stopping());
   parting_ = primary_->parting();
+  if (parting_) parting_->dispute = primary_->dispute().note();
   self_.role = Role::kStandby;
   std::optional<Holding> holding = primary_->take_holding();
-  if (!intact || holding->log.last().ends_epoch == 0) holding.reset();
+  if (!intact || primary_->has_lost_dispute() || holding->log.last().ends_epoch == 0) holding.reset();
   become_replica(std::move(holding), led_term_, now - kLeaseOutwait, now);
   keeper_.refresh();
 }
@@ -212,11 +253,13 @@ Time Node::tick(Time now) {
     due = restore_->tick(now);
     if (!restore_->failure().empty()) discard("the restore ended: " + restore_->failure());
   }
-  if (handback_) {
+  if (handback_ && !relocation_.stands_aside()) {
     due = handback_->tick(now);
     if (handback_->is_over()) discard("the record does not name this bridge");
   }
+  const Time succession_due = succession_ ? tick_succession(now) : Time::max();
   if (primary_) due = primary_->tick(now);
+  due = std::min({due, succession_due, relocation_.tick(now)});
   compare_records(now);
   if (keeper_.is_in_doubt(now)) due = std::min(due, now + kReopenAfter);
   due = std::min({due, keeper_.tick(now), now + kLookupInterval});
@@ -235,8 +278,11 @@ Time Node::tick_replica(Time now) {
     return now;
   }
   if (parting_ && (!is_named || current.term != led_term_)) parting_.reset();
-  if (!parting_ || !replica_->is_complete())
-    bridge_.close(BridgeEnd::kHandBack);  // the guest will not restart
+  if (!parting_ || !replica_->is_complete()) {  // the guest will not restart
+    bridge_.close(BridgeEnd::kHandBack);
+    mirror_.forget();
+  }
+  mirror_keeper_.tick(*replica_, now);
   if (parting_) {
     part(now);
   } else if (current.has_replica(self_.id)) {
@@ -257,6 +303,7 @@ void Node::part(Time now) {
   Record next = restarts ? taken_over(record(), self_) : record();
   next.crash = parting_->crash;
   next.halted = parting_->halted;
+  next.dispute = parting_->dispute;
   next.distrusted = parting_->distrusted;
   next.replies_lost = parting_->replies_lost;
   takeover_cause_ = next.crash.reason;
@@ -265,6 +312,7 @@ void Node::part(Time now) {
 
 // R4. A witness cannot run a guest, so it finds a host that will restore from it.
 void Node::take_over(Time now) {
+  if (relocation_.stands_aside()) return;
   const Record& current = record();
   const bool halted = !current.halted.empty() && (current.distrusted == 0 || current.distrusted == self_.id);
   if (halted || !replica_->is_complete() || current.term < replica_->term()) return;
@@ -306,9 +354,12 @@ bool Node::is_spare(Time read_since) const {
   if (!replica_ || keeper_.unsettled() || !keeper_.fault().empty() || !keeper_.read_since(read_since)) {
     return false;
   }
+  // Until a witness is recorded in its place, no disk may hold more than this one.
+  if (self_.role == Role::kWitness && replica_->is_filled() && record().replica(Role::kWitness) == nullptr)
+    return false;
   // A recruit may be recorded for as long as a primary speaks to it, and then by a swap that is slow to land.
   const bool may_be_proposed = replica_->is_filled() && !was_named_ && record().term <= replica_->term();
-  const Duration patience = may_be_proposed ? kDiscardAfter + kAskWitnessAfter : kAskWitnessAfter;
+  const Duration patience = may_be_proposed ? kDiscardAfter + kSteadyGap : kSteadyGap;
   const bool unused = led_term_ != 0 || keeper_.read_since(suspicion_->addressed() + patience);
   return unused && !record().names(self_.id);
 }
@@ -322,10 +373,14 @@ void Node::consider_discarding(Time now) {
     if (abandoned && !may_be_recorded) discard("the copy is not whole, and no primary uses it");
     return;
   }
-  if (!record().is_full() || keeper_.is_in_doubt(now) || now - addressed < kDiscardAfter) {
+  const Member* witness = record().replica(Role::kWitness);
+  const bool is_replaced_here =
+      self_.role == Role::kWitness && witness != nullptr && witness->host == self_.host;
+  if (!(record().is_full() || is_replaced_here) || keeper_.is_in_doubt(now) ||
+      now - addressed < kDiscardAfter) {
     needed_at_ = now;
   } else if (is_spare(needed_at_)) {
-    discard("the workload is protected without this copy");
+    discard(is_replaced_here ? "a newer copy is here" : "the workload is protected without this copy");
   }
 }
 

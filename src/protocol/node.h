@@ -8,9 +8,12 @@
 #pragma once
 
 #include "protocol/handback.h"
+#include "protocol/mirror_keeper.h"
+#include "protocol/relocation.h"
 #include "protocol/replica.h"
 #include "protocol/restore.h"
 #include "protocol/stall_meter.h"
+#include "protocol/succession.h"
 #include "protocol/suspicion.h"
 
 namespace ccr::protocol {
@@ -22,11 +25,14 @@ class Node {
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
 
-  void start_as_first_primary(Time now);  // the record was just created, and the guest has started
+  // The record was just created, and the guest has started, or its image and `streams` are a backup's.
+  void start_as_first_primary(Time now, Streams streams = {});
   void start_empty(Time now);
   void start_from_disk(Term term, const Position& base, const std::vector<Position>& entries, Time now);
   void start_restoring(const Member& source, Time now);
   void start_handing_back(BridgeSummary summary, Time now);
+  // Before a start from files, which say where the copy was made.
+  void set_origin(const Member& original) { relocation_.start_from(original); }
 
   void on_message(PeerId from, Lane lane, const Message& message, Time now);
   void on_pulse(CopyId from, const Pulse& pulse, Time now);
@@ -44,6 +50,12 @@ class Node {
   void refresh() { keeper_.refresh(); }
   Time tick(Time now);
 
+  // R14, on a primary that has released in its term, or whose guest has halted it.
+  Result<> begin_succession();
+  Succession* succession() { return succession_.get(); }  // until end_succession
+  Result<Checkpoint> frozen_checkpoint() const;           // once the guest has closed an epoch while frozen
+  void end_succession();
+
   // For the events of one role. Null in any other, and good until the next call to the Node.
   Primary* primary() { return primary_.get(); }
   Replica* replica() { return replica_.get(); }
@@ -54,22 +66,33 @@ class Node {
   const Record& latest_record() const { return keeper_.latest(); }  // `ccr recover` must exceed this one
   // If not empty, what an operator must mend before this copy is of use.
   std::string problem() const;
+  // What no takeover from a sound disk can undo. Only a primary and a recorded standby know.
+  std::optional<Released> released() const;
   const std::string& takeover_cause() const { return takeover_cause_; }
   // No primary counts on it, as of a record read since then: a resync may take its place (R11).
   bool is_spare(Time read_since) const;
   // If not empty, why the owner must now drop the node and its copy.
   const std::string& discarded() const { return discarded_; }
+  // Or it keeps a whole replica or a bridge for now, which then asks again after its next read of etcd.
+  void reprieve(Time now) {
+    discarded_.clear();
+    needed_at_ = now;
+    if (handback_) handback_->reprieve(now);
+  }
 
  private:
   void become_replica(std::optional<Holding> holding, Term term, Time answered, Time now);
   void become_primary(Inheritance inheritance, Time now);
   void discard(const std::string& reason);
   void notice_stall(Time now);
+  bool was_passed_over(const Lookup& lookup) const;
   void on_replica_message(PeerId from, Lane lane, const Message& message, Time now);
   void on_hello(GatewayId from, const Hello& hello, Time now);
   void on_roster(PeerId from, const Record& theirs, Time now);
   void compare_records(Time now);
   Time tick_replica(Time now);
+  Time tick_succession(Time now);
+  bool is_halted_here() const;
   void part(Time now);
   void take_over(Time now);
   bool lacks_company(Time now);
@@ -79,17 +102,23 @@ class Node {
   RecordKeeper keeper_;
   Context context_;
   BridgeKeeper bridge_{context_};
+  Mirror mirror_{context_};               // of that
+  MirrorKeeper mirror_keeper_{context_};  // as a standby
+  Relocation relocation_{context_};
 
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<Restore> restore_;
   std::unique_ptr<Handback> handback_;
   std::unique_ptr<Replica> replica_;
-  std::unique_ptr<Suspicion> suspicion_;  // with replica_
+  std::unique_ptr<Suspicion> suspicion_;    // with replica_
+  std::unique_ptr<Succession> succession_;  // beside any of them
+  bool succession_ends_ = false;
 
   Term led_term_ = 0;  // the last in which it was the primary
   std::optional<Parting> parting_;
   bool was_named_ = false;  // by a record, so no swap can add it any more
   Time needed_at_{};        // as a last resort; only a read from after that lets it go
+  bool is_from_disk_ = false;
   bool placing_ = false;
   bool seeking_company_ = false;
   Time next_company_search_{};

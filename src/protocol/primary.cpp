@@ -8,6 +8,7 @@ namespace ccr::protocol {
 namespace {
 
 constexpr size_t kMaxPoisoned = 64;
+constexpr GuestChunk kEmptyEpoch{.ends_epoch = true};
 
 std::optional<Term> term_of(const Message& message) {
   return std::visit(
@@ -25,9 +26,11 @@ Keep Holding::keep(Environment& environment) const {
   return streams.held_bytes() > kSpillAbove ? std::bind_front(&Environment::spill, &environment) : Keep();
 }
 
-Primary::Primary(const Context& context, BridgeKeeper& bridge, Inheritance inheritance, Time now)
+Primary::Primary(const Context& context, BridgeKeeper& bridge, Mirror& mirror, Inheritance inheritance,
+                 Time now)
     : context_(context),
       bridge_(bridge),
+      mirror_(mirror),
       term_(context.record().term),
       holding_(std::move(inheritance.holding)),
       started_(now),
@@ -35,31 +38,34 @@ Primary::Primary(const Context& context, BridgeKeeper& bridge, Inheritance inher
       restored_from_(inheritance.restored_from),
       inherited_progress_(holding_.streams.progress()),
       gateways_(context, term_, holding_.streams, now),
-      replicas_(context, bridge, holding_.log, holding_.streams, now) {
+      followers_(context, holding_.log, now),
+      release_(context, followers_, bridge, mirror, holding_.log),
+      replicas_(context, followers_, release_, holding_.log, holding_.streams) {
   // Once every replica has this entry it has reconciled, and all that was inherited may be released (R5).
-  append({}, {}, true);
+  append(kEmptyEpoch, {});
   first_index_ = holding_.applied;
   context_.environment.run_guest();
   if (inherited_progress_ < context_.keeper.floor()) refuse_rollback("etcd");
 }
 
-void Primary::append(ByteView pages, const std::vector<StreamUpdate>& updates, bool ends_epoch) {
-  holding_.log.append(Entry::after(holding_.log.last(), term_, ends_epoch, pages, Streams::encode(updates)));
+void Primary::append(const GuestChunk& chunk, const std::vector<StreamUpdate>& updates) {
+  holding_.log.append(Entry::after(holding_.log.last(), term_, chunk.ends_epoch, chunk.pages,
+                                   Streams::encode(updates, chunk.effort)));
   holding_.applied = holding_.log.last().index;
   const Keep keep = holding_.keep(context_.environment);
   for (const StreamUpdate& update : updates) holding_.streams.apply(update, keep);
-  if (ends_epoch) gateways_.end_epoch(holding_.applied);
+  if (chunk.ends_epoch) gateways_.end_epoch(holding_.applied);
 }
 
 Index Primary::on_chunk(const GuestChunk& chunk, bool digest) {
-  append(chunk.pages, gateways_.take_updates(chunk.output, chunk.events_consumed), chunk.ends_epoch);
+  append(chunk, gateways_.take_updates(chunk.output, chunk.events_consumed));
   if (digest) digest_at_ = holding_.applied;
   return holding_.applied;
 }
 
 void Primary::on_message(PeerId from, Lane lane, const Message& message, Time now) {
   if (const auto* ask = std::get_if<Ask>(&message)) {
-    const bool gives_way = replicas_.is_stranded(now) ||
+    const bool gives_way = release_.is_stranded(now) ||
                            (keeps_bridge(now) && now < missed_until_ && now - started_ >= kStuckAfter);
     return context_.network.send(from, lane, Answer{ask->term, !gives_way});
   }
@@ -71,13 +77,18 @@ void Primary::on_message(PeerId from, Lane lane, const Message& message, Time no
   if (const auto* hello = std::get_if<Hello>(&message)) return on_hello(from, *hello, now);
   if (const auto* unreachable = std::get_if<Unreachable>(&message)) {
     if (unreachable->copy == context_.self.id) missed_until_ = now + kGatewayAbsentAfter;
-    if (Follower* standby = replicas_.find(unreachable->copy)) standby->on_missed_by_gateway(now);
+    if (Follower* standby = followers_.find(unreachable->copy)) standby->on_missed_by_gateway(now);
     return;
   }
+  if (const auto* poor = std::get_if<PoorPath>(&message)) {
+    if (Follower* standby = followers_.find(poor->copy)) standby->paths().on_gateways_report(*poor, now);
+    return;
+  }
+  if (const auto* mirrored = std::get_if<Mirrored>(&message)) return mirror_.on_report(from, *mirrored);
   if (std::holds_alternative<Heartbeat>(message) && *term < term_) {
     return context_.network.send(from, lane, Refusal{term_, Refusal::Cause::kNewerTerm, {}});
   }
-  if (Follower* follower = replicas_.find(from); follower != nullptr && *term == term_) {
+  if (Follower* follower = followers_.find(from); follower != nullptr && *term == term_) {
     on_replica_message(*follower, message, now);
   }
 }
@@ -91,23 +102,26 @@ void Primary::on_replica_message(Follower& follower, const Message& message, Tim
 }
 
 void Primary::on_pulse(CopyId from, const Pulse& pulse, Time now) {
-  if (Follower* follower = replicas_.find(from); follower != nullptr && pulse.term == term_) {
+  if (Follower* follower = followers_.find(from); follower != nullptr && pulse.term == term_) {
     follower->on_pulse(pulse, now);
   }
 }
 
+void Primary::on_evidence(const Released& seen, const std::string& source) {
+  if (stopping_ || seen.generation != context_.record().generation) return;
+  if (seen.term >= term_ || seen.progress <= inherited_progress_) return;
+  context_.environment.raise_floor(seen.generation, seen.progress);
+  refuse_rollback(source);
+}
+
 void Primary::on_hello(GatewayId id, const Hello& hello, Time now) {
-  const uint64_t generation = context_.record().generation;
-  if (hello.generation == generation && hello.progress_term < term_ && hello.progress > inherited_progress_) {
-    context_.environment.raise_floor(generation, hello.progress);
-    return refuse_rollback("a gateway");
-  }
-  gateways_.on_hello(id, hello, now);
+  on_evidence({hello.generation, hello.progress_term, hello.progress}, "a gateway");
+  if (!stopping_) gateways_.on_hello(id, hello, now);
 }
 
 void Primary::on_link_lost(PeerId peer, Lane lane, Loss loss, Time now) {
   if (lane == Lane::kGateway) return gateways_.on_link_lost(peer, loss, now);
-  if (Follower* follower = replicas_.find(peer); follower != nullptr && lane != Lane::kProbe) {
+  if (Follower* follower = followers_.find(peer); follower != nullptr && lane != Lane::kProbe) {
     follower->on_link_lost(lane, loss);
   }
 }
@@ -121,7 +135,7 @@ void Primary::on_record(Time now) {
 
 void Primary::forgive(Duration stall) {
   gateways_.forgive(stall);
-  for (Follower& follower : replicas_.followers()) follower.forgive(stall);
+  for (Follower& follower : followers_) follower.forgive(stall);
 }
 
 void Primary::refuse_rollback(const std::string& evidence) {
@@ -142,11 +156,15 @@ void Primary::on_crash(const GuestCrash& crash, Time now) {
 
   const bool recent = now - started_ < Duration(record.spec.hang_limit_ns) + kRetireSilentAfter;
   if (crashed_before && recent && crash.in_timer && record.crash.in_timer) {
-    parting.halted = "the guest's timer crashed it twice: " + crash.reason;
+    parting.halted = describe_halt(parting.crash, record.spec.name);
   }
   const bool in_close = crash.event >= EventKind::kClose;
   const std::optional<GatewayId> gateway = gateways_.gateway_of(crash.connection);
-  if (crashed_before && crash.event && gateway && (gateways_.careful() || crash.event > EventKind::kClose)) {
+  const bool input_did_it_twice =
+      crashed_before && crash.event && gateway && (gateways_.careful() || crash.event > EventKind::kClose);
+  if (input_did_it_twice && crash.heap_full) {
+    parting.halted = describe_halt(parting.crash, record.spec.name);
+  } else if (input_did_it_twice) {
     std::vector<Poison>& poisoned = parting.crash.poisoned;
     if (poisoned.size() >= kMaxPoisoned) poisoned.erase(poisoned.begin());
     poisoned.push_back({*gateway, crash.connection & kLocalConnectionMask, in_close});
@@ -173,6 +191,18 @@ Result<> Primary::switch_over(Time now) {
   return {};
 }
 
+void Primary::on_compared(std::optional<uint64_t> own, const std::vector<Digested>& replicas) {
+  const std::optional<CopyId> outvoted = dispute_.judge(own, replicas);
+  if (Follower* wrong = outvoted ? followers_.find(*outvoted) : nullptr)
+    wrong->give_up("its copy differs from the other two");
+}
+
+Result<> Primary::withdraw() {
+  if (inherited_progress_ != 0 || gateways_.released_progress() != 0) return fail("it has served clients");
+  withdrawn_ = true;
+  return {};
+}
+
 // A copy from disk may have been rolled back, and one gateway may be all that knows. So nothing else happens
 // until each has had its say, or has been silent for so long that its clients are reset anyway.
 bool Primary::is_vetting(Time now) const { return restored_from_ != 0 && gateways_.awaits_greeting(now); }
@@ -180,12 +210,13 @@ bool Primary::is_vetting(Time now) const { return restored_from_ != 0 && gateway
 // An earlier primary's bridge may lead to the only hosts that the gateways reach. While none reaches this
 // one, the swap that would end it can wait.
 bool Primary::keeps_bridge(Time now) const {
-  return replicas_.inherits_bridge() && now - started_ < kRetireSilentAfter && gateways_.knows_any() &&
+  return release_.inherits_bridge() && now - started_ < kRetireSilentAfter && gateways_.knows_any() &&
          gateways_.are_out_of_reach(now);
 }
 
 bool Primary::guest_must_pause(Time now) const {
-  return stopping_ || switching_since_ || is_vetting(now) || gateways_.output_backlogged(now);
+  return stopping_ || frozen_ || switching_since_ || is_vetting(now) || gateways_.output_backlogged(now) ||
+         context_.record().is_suspended() || release_.awaits_disk(now);
 }
 
 Time Primary::tick(Time now) {
@@ -196,15 +227,21 @@ Time Primary::tick(Time now) {
     switching_since_.reset();
     yielded_ = false;
   }
-  if (replicas_.all_answer(now)) context_.keeper.confirm(now);
-  if (!is_vetting(now)) replicas_.tick(!keeps_bridge(now), now);
-  if (replicas_.wants_fresh_epoch()) append({}, {}, true);
+  if (followers_.all_answer(now)) context_.keeper.confirm(now);
+  if (!is_vetting(now)) {
+    followers_.look_for_queue(now);
+    release_.tend_bridge(now);
+    replicas_.tick(!keeps_bridge(now), now);
+    dispute_.tick(now);
+  }
+  if (replicas_.wants_fresh_epoch()) append(kEmptyEpoch, {});
   bridge_.extend(holding_.log, released_, now);
+  mirror_.tick(holding_.log, now);
 
-  gateways_.tick(release(now), replicas_.is_behind_queue(now), now);
-  gateways_.feed_guest(replicas_.is_held_back(now), now);
+  gateways_.tick(release(now), followers_.is_behind_queue(now), now);
+  gateways_.feed_guest(followers_.is_held_back(now), now);
   send_to_replicas(now);
-  holding_.log.drop_through(replicas_.needed_after(released_, now));
+  holding_.log.drop_through(release_.needed_after(released_, replicas_.is_resyncing(), now));
 
   if (now >= next_floor_ && gateways_.released_progress() > floor_) {
     floor_ = gateways_.released_progress();
@@ -212,8 +249,8 @@ Time Primary::tick(Time now) {
     context_.environment.raise_floor(context_.record().generation, floor_);
   }
   Time due = now < lease_free_ ? std::min(lease_free_, next_heartbeat_) : next_heartbeat_;
-  for (const Follower& follower : replicas_.followers()) {
-    due = std::min({due, follower.hurried_heartbeat_due(now), follower.pulse_due(now)});
+  for (const Follower& follower : followers_) {
+    due = std::min({due, follower.hurried_heartbeat_due(), follower.pulse_due()});
     // One that is past belongs to a follower that waits for something else now.
     if (const Time credited = follower.allowance().due(); credited > now) due = std::min(due, credited);
   }
@@ -222,8 +259,8 @@ Time Primary::tick(Time now) {
 
 // R2 and R6. Returns whether output may go out now.
 bool Primary::release(Time now) {
-  if (now < lease_free_ || is_vetting(now) || !context_.keeper.fault().empty()) return false;
-  const std::optional<Index> releasable = replicas_.releasable(now);
+  if (now < lease_free_ || is_vetting(now) || withdrawn_ || !context_.keeper.fault().empty()) return false;
+  const std::optional<Index> releasable = release_.releasable(now);
   if (!releasable || *releasable < first_index_) return false;
   if (*releasable > released_) last_release_ = now;
   released_ = std::max(released_, *releasable);
@@ -233,8 +270,7 @@ bool Primary::release(Time now) {
 
 bool Primary::is_out_of_reach(Time now) {
   return now - started_ >= kStuckAfter && gateways_.are_out_of_reach(now) &&
-         std::ranges::any_of(replicas_.followers(),
-                             [](const Follower& one) { return one.recorded && one.wanted(); });
+         std::ranges::any_of(followers_, [](const Follower& one) { return one.recorded && one.wanted(); });
 }
 
 void Primary::send_to_replicas(Time now) {
@@ -250,9 +286,9 @@ void Primary::send_to_replicas(Time now) {
   Heartbeat heartbeat{.term = term_,
                       .stamp = stamp_of(now),
                       .record_version = context_.keeper.is_in_doubt(now) ? 0 : context_.record().version,
-                      .stuck = replicas_.is_stuck(now) || is_out_of_reach(now),
+                      .stuck = release_.is_stuck(now) || is_out_of_reach(now),
                       .yield = yielded_};
-  for (Follower& follower : replicas_.followers()) {
+  for (Follower& follower : followers_) {
     // A recruit is recorded only once the whole set holds a later entry, so none of these is ever dropped
     // (R5).
     heartbeat.released = follower.awaited() ? released_ : holding_.applied;
@@ -262,28 +298,35 @@ void Primary::send_to_replicas(Time now) {
     } else {
       follower.send_entries(holding_.log, heartbeat, digest_at_, now);
     }
-    if (beats || now >= follower.hurried_heartbeat_due(now)) follower.send_heartbeat(heartbeat, now);
-    if (now >= follower.pulse_due(now)) send_pulse(follower, heartbeat, now);
+    if (beats || now >= follower.hurried_heartbeat_due()) follower.send_heartbeat(heartbeat, now);
+    if (now >= follower.pulse_due()) send_pulse(follower, heartbeat, now);
   }
 }
 
 void Primary::send_pulse(Follower& follower, Heartbeat heartbeat, Time now) {
-  heartbeat.stuck |= replicas_.hears_no_backer(now);
+  heartbeat.stuck |= followers_.hears_no_backer(now);
   context_.environment.send_pulse(follower.member(), follower.take_pulse(heartbeat, now));
 }
 
+std::optional<std::string> Primary::why_holding(const Shortfalls& shortfalls) const {
+  if (stopping_) return "the primary is stopping";
+  if (!context_.keeper.fault().empty()) return context_.keeper.fault();
+  if (withdrawn_) return "`ccr create` has given it up";
+  if (std::optional<std::string> reason = shortfalls.why_holding()) return reason;
+  if (is_vetting(shortfalls.now)) return "restored from disk, and waiting for a silent gateway";
+  if (released_ == 0) return "the replicas are reconciling";
+  return std::nullopt;
+}
+
 Status Primary::status(Time now) const {
-  std::string reason = stopping_ ? "the primary is stopping" : context_.keeper.fault();
-  if (reason.empty()) reason = replicas_.why_holding(now);
-  if (reason.empty() && is_vetting(now)) reason = "restored from disk, and waiting for a silent gateway";
-  if (reason.empty() && released_ == 0) reason = "the replicas are reconciling";
-  if (!reason.empty()) return {Status::State::kHolding, reason};
-  reason = replicas_.why_unprotected(now);
-  if (!reason.empty()) return {Status::State::kUnprotected, reason};
-  reason = replicas_.why_slow(now);
-  return {.state = reason.empty() ? Status::State::kProtected : Status::State::kUnprotected,
-          .reason = reason,
-          .in_sync = true};
+  using enum Status::State;
+  const Shortfalls shortfalls{context_, followers_, release_, replicas_, holding_.log, now};
+  if (const auto reason = why_holding(shortfalls)) return {kHolding, *reason};
+  if (const auto reason = shortfalls.why_unprotected()) return {kUnprotected, *reason};
+  const std::optional<std::string> reason =
+      dispute_.is_open() ? "`ccr verify` found that its copies differ: a failover would change its state"
+                         : shortfalls.why_slow();
+  return {.state = reason ? kUnprotected : kProtected, .reason = reason.value_or(""), .in_sync = true};
 }
 
 }  // namespace ccr::protocol

@@ -1,8 +1,10 @@
 // The role that runs the guest: it turns the guest's chunks into entries, and releases their output.
 #pragma once
 
+#include "protocol/dispute.h"
 #include "protocol/gateways.h"
-#include "protocol/replica_set.h"
+#include "protocol/released.h"
+#include "protocol/status.h"
 
 namespace ccr::protocol {
 
@@ -22,7 +24,8 @@ struct GuestChunk {
   ByteView pages;   // encoded
   ByteView output;  // events
   bool ends_epoch = false;
-  uint64_t events_consumed = 0;  // of those that this primary pushed
+  uint64_t events_consumed = 0;                  // of those that this primary pushed
+  codec::Effort effort = codec::Effort::kLight;  // to spend on the output
 };
 
 struct GuestCrash {
@@ -30,6 +33,7 @@ struct GuestCrash {
   bool in_timer = false;
   std::optional<EventKind> event;
   ConnectionId connection = 0;
+  bool heap_full = false;  // so any input might have done it
 };
 
 // What a primary that has stopped leaves in the record, unless another has taken over meanwhile.
@@ -39,6 +43,7 @@ struct Parting {
   CopyId distrusted = 0;
   bool replies_lost = false;
   CopyId unvetted = 0;  // not for the record: a restart inherits this as `restored_from`
+  DisputeNote dispute;
 };
 
 struct Inheritance {
@@ -47,20 +52,16 @@ struct Inheritance {
   CopyId restored_from = 0;  // the witness, if the copy came from disk
 };
 
-struct Status {
-  enum class State : uint8_t { kHolding, kUnprotected, kProtected } state;
-  std::string reason;
-  bool in_sync = false;  // it is protected, or would be on a wider link
-};
-
 class Primary {
  public:
-  Primary(const Context& context, BridgeKeeper& bridge, Inheritance inheritance, Time now);
+  Primary(const Context& context, BridgeKeeper& bridge, Mirror& mirror, Inheritance inheritance, Time now);
 
   void on_message(PeerId from, Lane lane, const Message& message, Time now);
   void on_pulse(CopyId from, const Pulse& pulse, Time now);
   void on_link_lost(PeerId peer, Lane lane, Loss loss, Time now);
   void on_record(Time now);
+  void on_evidence(const Released& seen,
+                   const std::string& source);  // it stops if it lacks those replies (R8)
   void forgive(Duration stall);
   Time tick(Time now);
 
@@ -69,9 +70,15 @@ class Primary {
   Index on_chunk(const GuestChunk& chunk, bool digest = false);
   void on_crash(const GuestCrash& crash, Time now);
   bool guest_must_pause(Time now) const;
+  void set_frozen(bool frozen) { frozen_ = frozen; }  // for a Succession
 
   Result<> switch_over(Time now);
-  Status status(Time now) const;  // R9
+  Status status(Time now) const;                                                         // R9
+  void on_compared(std::optional<uint64_t> own, const std::vector<Digested>& replicas);  // by `ccr verify`
+  const Dispute& dispute() const { return dispute_; }
+  bool has_lost_dispute() const { return dispute_.is_open() && yielded_ && !parting_; }
+  // Fails if any client may have had a reply. Otherwise none ever will, so the workload can be deleted.
+  Result<> withdraw();
 
   Term term() const { return term_; }
   Index released() const { return released_; }
@@ -86,12 +93,13 @@ class Primary {
   Holding take_holding() { return std::move(holding_); }
 
  private:
-  void append(ByteView pages, const std::vector<StreamUpdate>& updates, bool ends_epoch);
+  void append(const GuestChunk& chunk, const std::vector<StreamUpdate>& updates);
   void on_hello(GatewayId id, const Hello& hello, Time now);
   void on_replica_message(Follower& follower, const Message& message, Time now);
   void refuse_rollback(const std::string& evidence);
   void stop(const std::string& reason);
   bool is_vetting(Time now) const;
+  std::optional<std::string> why_holding(const Shortfalls& shortfalls) const;
   bool keeps_bridge(Time now) const;
   bool release(Time now);
   void send_to_replicas(Time now);
@@ -100,6 +108,7 @@ class Primary {
 
   Context context_;
   BridgeKeeper& bridge_;
+  Mirror& mirror_;
   Term term_;
   Holding holding_;
   Time started_;
@@ -107,7 +116,10 @@ class Primary {
   Time lease_free_;
   CopyId restored_from_;
   uint64_t inherited_progress_;
+  Dispute dispute_{context_};
   Gateways gateways_;
+  Followers followers_;
+  Release release_;
   ReplicaSet replicas_;
 
   Index first_index_ = 0;  // of this term
@@ -120,6 +132,8 @@ class Primary {
   uint64_t floor_ = 0;
   std::optional<Time> switching_since_;
   bool yielded_ = false;
+  bool frozen_ = false;
+  bool withdrawn_ = false;
   bool stopping_ = false;
   std::optional<Parting> parting_;
 };

@@ -24,6 +24,10 @@ Time ReachCheck::tick(Network& network, const Record& record, Time now) {
     network.connect(*target);
     for (const Lane lane : lanes_) network.send(target_, lane, Ask{record.term});
   }
+  if (now >= path_read_ + kRepeatAfter) {
+    path_read_ = now;
+    path_ = network.path_to(target_);
+  }
   return due();
 }
 

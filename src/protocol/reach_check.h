@@ -1,5 +1,6 @@
 // A running test of a link that only a failover needs (R9): a gateway's to the standby, or the standby's to
 // the witness. While all is well nothing else uses it, so a cut would show only once the primary had died.
+// It also follows what the process finds of the path to that host, which small messages cannot show.
 #pragma once
 
 #include "protocol/messages.h"
@@ -15,11 +16,14 @@ class ReachCheck {
 
   CopyId target() const { return target_; }
   CopyId unreachable() const;  // the target if it has long failed to answer, or else 0
+  PathState path() const { return path_; }
 
  private:
   Role role_;
   std::vector<Lane> lanes_;
   CopyId target_ = 0;
+  PathState path_ = PathState::kClear;
+  Time path_read_{};
   Time asked_{};
   uint64_t unanswered_ = 0;  // counted, not timed, so that a stall of this process proves nothing
 };

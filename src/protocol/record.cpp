@@ -43,15 +43,42 @@ bool Record::is_full() const {
 
 bool Record::is_objection() const { return halted == kObjection; }
 
+bool Record::is_halted_by_guest() const {
+  return is_halted_by_timer() || halted == describe_halt(crash, spec.name);
+}
+
+std::string describe_halt(const CrashNote& crash, const std::string& workload) {
+  if (crash.in_timer) return std::string(kTimerHalt) + crash.reason;
+  return fmt::format("{}; `ccr resize {} --memory SIZE` lets it go on", crash.reason, workload);
+}
+
+namespace {
+
+// An older host passes a record on without the fields that it does not know, and that is no fork.
+Record as_version_0_3_keeps_it(Record record) {
+  record.crash.suspended = false;
+  record.crash.timer_cancelled_in = 0;
+  record.outdone.clear();
+  record.dispute = {};
+  return record;
+}
+
+}  // namespace
+
 // It keeps the later record, so that a recovery starts from that even if its last holder has gone by then.
 std::optional<Record> objection(const Record& known, const Record& stored) {
-  const bool forks = known.version == stored.version && !stored.is_objection() && known != stored;
+  const bool forks = known.version == stored.version && !stored.is_objection() &&
+                     as_version_0_3_keeps_it(known) != as_version_0_3_keeps_it(stored);
   if (known.version <= stored.version && known.term <= stored.term && !forks) return std::nullopt;
   Record record = known;
   record.version = std::max(known.version, stored.version + 1);
   record.term = std::max(known.term, stored.term);
   record.halted = kObjection;
   return record;
+}
+
+bool passes_over(const Record& stored, uint64_t generation, CopyId copy) {
+  return stored.generation > generation && !stored.names(copy);
 }
 
 void to_json(nlohmann::json& json, Role role) { json = name_of(role); }
@@ -69,9 +96,10 @@ CCR_JSON_FIELDS(Spec, id, name, heap_bytes, image_bytes, port, program_hash, arg
                 fixed_epoch_ns, hang_limit_ns, client_buffer_bytes, rack, preferred_primary,
                 preferred_standby, preferred_witness)
 CCR_JSON_FIELDS(Poison, gateway, connection, skip_on_close)
-CCR_JSON_FIELDS(CrashNote, count, term, reason, in_timer, poisoned)
+CCR_JSON_FIELDS(CrashNote, count, term, reason, in_timer, poisoned, suspended, timer_cancelled_in)
+CCR_JSON_FIELDS(DisputeNote, open, agreeing)
 CCR_JSON_FIELDS(Bridge, log, witness)
 CCR_JSON_FIELDS(Record, spec, version, term, primary, replicas, settled, generation, crash, halted,
-                distrusted, replies_lost, bridge)
+                distrusted, replies_lost, bridge, dispute, outdone)
 
 }  // namespace ccr::protocol

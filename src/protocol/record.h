@@ -59,14 +59,26 @@ struct Poison {
   bool operator==(const Poison&) const = default;
 };
 
+inline constexpr std::string_view kTimerHalt = "the guest's timer crashed it twice: ";
+
 struct CrashNote {
   uint64_t count = 0;
   Term term = 0;  // of the primary whose guest crashed last
   std::string reason;
   bool in_timer = false;
   std::vector<Poison> poisoned;  // the most recent ones
+  bool suspended = false;        // see Record::is_suspended
+  Term timer_cancelled_in = 0;   // that term's primary unsets the timer before its guest resumes
 
   bool operator==(const CrashNote&) const = default;
+};
+
+// `ccr verify` found that the copies differ, and they are not known to be equal again.
+struct DisputeNote {
+  bool open = false;
+  std::vector<CopyId> agreeing;  // the replicas, if they equalled each other
+
+  bool operator==(const DisputeNote&) const = default;
 };
 
 // Together these two disks hold all that was released, until a witness takes their place (R12).
@@ -90,6 +102,8 @@ struct Record {
   CopyId distrusted = 0;      // a witness whose disk was found rolled back
   bool replies_lost = false;  // halted, and every recorded copy stems from such a disk
   std::optional<Bridge> bridge;
+  DisputeNote dispute;
+  std::vector<CopyId> outdone;  // the last forced recovery saw that these hold no more than the copy it took
 
   const Member* replica(Role role) const;
   bool has_replica(CopyId id) const;
@@ -97,12 +111,23 @@ struct Record {
   std::vector<Member> members() const;
   bool is_full() const;       // its primary has recorded both replicas, and each copy has a host of its own
   bool is_objection() const;  // not to be acted on: only `ccr recover` may replace it
+  bool is_halted_by_timer() const { return halted.starts_with(kTimerHalt); }
+  bool is_halted_by_guest() const;  // by its timer or its full heap
+  // After such a halt: a primary keeps the copies, and its guest gets no callback.
+  bool is_suspended() const { return crash.suspended; }
   bool operator==(const Record&) const = default;
 };
+
+// Why a workload is halted, if that crash halts it.
+std::string describe_halt(const CrashNote& crash, const std::string& workload);
 
 // What to swap for `stored`, if `known` was seen before that was read, and shows that etcd has gone back
 // (R11).
 std::optional<Record> objection(const Record& known, const Record& stored);
+
+// Whether a forced recovery since that generation has gone on without that copy. A copy that has lost its
+// record must count as of generation 0.
+bool passes_over(const Record& stored, uint64_t generation, CopyId copy);
 
 // What a linearizable read of etcd returns.
 struct Lookup {

@@ -15,8 +15,8 @@ void RecordKeeper::confirm(Time now) {
 // Heartbeats that waited in a socket come in one burst, so only a steady run of them says anything about now.
 void RecordKeeper::on_heartbeat(const Heartbeat& heartbeat, Time now) {
   if (heartbeat.stuck || heartbeat.record_version != record_.version) return;
-  if (now - std::exchange(vouched_at_, now) >= kAskWitnessAfter) vouched_since_ = now;
-  if (now - vouched_since_ >= kAskWitnessAfter) confirm(now);
+  if (now - std::exchange(vouched_at_, now) >= kSteadyGap) vouched_since_ = now;
+  if (now - vouched_since_ >= kSteadyGap) confirm(now);
 }
 
 void RecordKeeper::hear_of(const Record& record, Time now) {
@@ -124,6 +124,11 @@ Time RecordKeeper::tick(Time now) {
 }
 
 Record taken_over(Record record, Member successor) {
+  const auto agreed = [&](const Member& one) {
+    return std::ranges::count(record.dispute.agreeing, one.id) > 0;
+  };
+  const bool leaves_equal_copies = !record.replicas.empty() && std::ranges::all_of(record.replicas, agreed);
+  if (leaves_equal_copies && successor.id != record.primary.id) record.dispute = {};
   std::erase_if(record.replicas, [&](const Member& replica) { return replica.id == successor.id; });
   successor.role = Role::kPrimary;
   record.primary = std::move(successor);

@@ -6,6 +6,8 @@ namespace {
 // A slow link must hide no other lack, because it alone leaves the workload in sync.
 Readiness graver_of(Readiness own, Readiness reach) {
   if (reach == Readiness::kStalling) return reach;
+  const bool is_thin = reach == Readiness::kThinToWitness || reach == Readiness::kThinFromWitness;
+  if (is_thin && own != Readiness::kReady) return own;
   return own == Readiness::kNoGuest || reach == Readiness::kReady ? own : reach;
 }
 
@@ -53,6 +55,7 @@ bool Replica::admit(PeerId from, Lane lane, Term term, Time now) {
     return false;
   }
   if (term > term_) {
+    apply_released();
     term_ = term;
     reconciled_ = false;
     stamp_ = 0;
@@ -66,8 +69,13 @@ bool Replica::admit(PeerId from, Lane lane, Term term, Time now) {
 
 void Replica::on_heartbeat(Lane lane, const Heartbeat& heartbeat) {
   stamp_ = std::max(stamp_, heartbeat.stamp);
+  announced_version_ = heartbeat.record_version;
   owes_control_ack_ |= lane == Lane::kControl;
-  if (reconciled_) apply_through(heartbeat.released);
+  if (reconciled_) released_ = std::max(released_.value_or(0), heartbeat.released);
+}
+
+void Replica::apply_released() {
+  if (const std::optional<Index> index = std::exchange(released_, std::nullopt)) apply_through(*index);
 }
 
 std::optional<Index> Replica::common_index(const History& history) const {
@@ -81,13 +89,14 @@ std::optional<Index> Replica::common_index(const History& history) const {
 
 void Replica::on_open(const Open& open) {
   if (!holding_) return;
+  apply_released();
   Log& log = holding_->log;
   const Index base = open.history.runs.front().first;
   const bool extends = reconciled_ || log.last().term == term_;
   const std::optional<Index> common = extends ? log.last().index : common_index(open.history);
   if (!common && holding_->applied >= base) return refuse(Lane::kData, Refusal::Cause::kAhead, {});
   if (!common || *common < std::max(base, open.acknowledged)) {
-    return refuse(Lane::kData, Refusal::Cause::kUnusable, "its copy is too old");
+    return refuse(Lane::kData, Refusal::Cause::kUnusable, std::string(kCopyIsLost) + "it is too old");
   }
 
   if (*common < log.last().index) {
@@ -131,6 +140,21 @@ void Replica::apply_through(Index index) {
 }
 
 Time Replica::tick(Readiness reach, Time now) {
+  const Time due = acknowledge(reach, now);
+  return reconciled_ ? due : std::min(due, watch_for_swap(now));
+}
+
+// A Succession announces its swap ahead, and its host may die as it makes it (R14).
+Time Replica::watch_for_swap(Time now) {
+  if (announced_version_ <= context_.record().version || now - answered_ >= kStuckAfter) return Time::max();
+  if (now >= next_look_) {
+    next_look_ = now + kRetryInterval;
+    context_.keeper.refresh();
+  }
+  return next_look_;
+}
+
+Time Replica::acknowledge(Readiness reach, Time now) {
   if ((!owes_data_ack_ && !owes_control_ack_) || durable_ < barrier_ || is_broken()) return Time::max();
   if (now < lease_free_) return lease_free_;
   answered_ = now;
@@ -154,6 +178,7 @@ std::optional<Index> Replica::restore_point(Term term) const {
 }
 
 Inheritance Replica::bequeath() {
+  apply_released();
   reconciled_ = false;  // so that the log is kept for the other replica
   holding_->log.truncate_after(holding_->log.last_epoch_end(holding_->log.last().index));
   apply_through(holding_->log.last().index);

@@ -26,14 +26,21 @@ class Replica {
   void on_append(const Append& append);
   void on_gateway(Time now) { wanted_until_ = now + 4 * kReopenAfter; }
   Time tick(Readiness reach, Time now);  // as from Suspicion::reach
+  // Call it after each tick, once that tick's acknowledgements have been sent: no reply waits for this work.
+  void apply_released();
 
   bool is_filled() const { return filled_; }
   bool is_complete() const { return holding_ && filled_ && broken_.empty(); }
   void test_storage() { barrier_ = context_.environment.store_term(term_); }  // then see is_synced
   bool is_synced() const { return durable_ >= barrier_ && writes_.empty(); }
+  bool is_following(Time now) const {
+    return reconciled_ && now - answered_ < kTakeOverAfter;
+  }  // a live primary
+  bool is_reconciled() const { return reconciled_; }
   bool is_broken() const { return !broken_.empty(); }
   const std::string& failure() const { return broken_; }
   Term term() const { return term_; }
+  PeerId primary() const { return primary_; }  // the last that it admitted
   const std::optional<Holding>& holding() const { return holding_; }
   // The last epoch end that a witness holds, once `term` has fenced it.
   std::optional<Index> restore_point(Term term) const;
@@ -42,6 +49,8 @@ class Replica {
 
  private:
   std::optional<Index> common_index(const History& history) const;
+  Time acknowledge(Readiness reach, Time now);
+  Time watch_for_swap(Time now);
   void apply_through(Index index);
   void refuse(Lane lane, Refusal::Cause cause, const std::string& reason);
 
@@ -59,6 +68,8 @@ class Replica {
   Time answered_;
   Time lease_free_{};
   Time wanted_until_{};
+  uint64_t announced_version_ = 0;  // of the record, by a heartbeat
+  Time next_look_{};
 
   struct Write {
     Ticket ticket;
@@ -68,6 +79,7 @@ class Replica {
   Ticket durable_ = 0;
   Ticket barrier_ = 0;  // of the term and any truncation
   Index stored_ = 0;
+  std::optional<Index> released_;  // as heard since the last apply_released
 };
 
 }  // namespace ccr::protocol

@@ -2,73 +2,28 @@
 
 #include <algorithm>
 
-#include "protocol/timing.h"
-
 namespace ccr::protocol {
 namespace {
 
 constexpr Duration kCatchUpLimit = 2s;
 constexpr Duration kDismissalInterval = 10s;
-constexpr Duration kLongestLag = 300ms;
 constexpr Index kCaughtUpWithin = 8;  // entries
-
-std::string describe(const Member& member) { return fmt::format("{} {}", name_of(member.role), member.host); }
-
-std::string_view describe(Readiness lack) {
-  if (lack == Readiness::kNoEtcd)
-    return "cannot use etcd: a failover would wait for the witness, or for etcd";
-  if (lack == Readiness::kNoWitness) return "cannot reach the witness: a failover would be slow";
-  if (lack == Readiness::kStalling) return "has been stalling: a failover would be slow";
-  return "is not ready to run: a failover would be slow";
-}
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(const Context& context, BridgeKeeper& bridge, const Log& log, const Streams& streams,
-                       Time now)
-    : context_(context), bridge_(bridge), log_(log), streams_(streams), first_index_(log.last().index + 1) {
-  for (const Member& replica : context_.record().replicas) {
-    followers_.emplace_back(context_.network, replica, 0, now).recorded = true;
-  }
-}
-
-Follower* ReplicaSet::find(CopyId id) {
-  const auto found = std::ranges::find(followers_, id, [](const Follower& one) { return one.member().id; });
-  return found == followers_.end() ? nullptr : &*found;
-}
-
-const Follower* ReplicaSet::recorded(Role role) const {
-  const auto found = std::ranges::find_if(followers_, [&](const Follower& follower) {
-    return follower.recorded && follower.member().role == role;
-  });
-  return found == followers_.end() ? nullptr : &*found;
-}
-
-void ReplicaSet::remove(CopyId id) {
-  context_.network.disconnect(id);
-  followers_.remove_if([&](const Follower& follower) { return follower.member().id == id; });
-}
+ReplicaSet::ReplicaSet(const Context& context, Followers& followers, const Release& release, const Log& log,
+                       const Streams& streams)
+    : context_(context),
+      followers_(followers),
+      release_(release),
+      log_(log),
+      streams_(streams),
+      first_index_(log.last().index + 1) {}
 
 void ReplicaSet::close() {
   if (recruit_) context_.environment.cancel_resync();
   recruit_.reset();
-  while (!followers_.empty()) remove(followers_.front().member().id);
-}
-
-std::string ReplicaSet::failure(const Follower& follower, Time now) const {
-  const bool delays_guest =
-      follower.awaited() || log_.bytes_between(follower.held(), log_.last().index) >= kMaxLogBytes;
-  std::string reason = follower.failure(now, delays_guest ? kDropReplicaAfter : kDropRecruitAfter);
-  return reason.empty() && can_spare_stalling(follower, now) ? "its host keeps stalling" : reason;
-}
-
-// It is slow but not lost, so it goes only if a swap is possible and another replica backs replies.
-bool ReplicaSet::can_spare_stalling(const Follower& follower, Time now) const {
-  return follower.awaited() && follower.keeps_stalling(now) && !context_.keeper.is_cut_off(now) &&
-         std::ranges::any_of(followers_, [&](const Follower& one) {
-           return one.awaited() && is_elsewhere(one) && !one.has_stalled(now) &&
-                  one.failure(now, kDropReplicaAfter).empty();
-         });
+  while (followers_.size() > 0) followers_.remove(followers_.begin()->member().id);
 }
 
 void ReplicaSet::follow_record(Time now) {
@@ -76,8 +31,8 @@ void ReplicaSet::follow_record(Time now) {
   std::vector<CopyId> removed;
   for (Follower& follower : followers_) {
     const Member& member = follower.member();
-    std::string reason = failure(follower, now);  // judged while it is still awaited
-    if (reason.empty() && follower.leaving) reason = "it fell behind for too long";
+    std::optional<Failure> failure = followers_.failure(follower, now);  // judged while it is still awaited
+    if (!failure && follower.leaving) failure = Failure::kFellBehind;
     const bool was_recorded = std::exchange(follower.recorded, context_.record().has_replica(member.id));
     follower.proposed = follower.leaving = false;
     if (follower.recorded && !was_recorded) {
@@ -87,80 +42,43 @@ void ReplicaSet::follow_record(Time now) {
       losses_.erase(member.role);
       search_.on_recorded(member.role);
     } else if (was_recorded && !follower.recorded) {
-      context_.environment.note(
-          fmt::format("dropped {}: {}", describe(member), reason.empty() ? "replaced" : reason));
-      if (!reason.empty()) {
+      const std::string reason = failure ? follower.explain(*failure) : "replaced";
+      context_.environment.note(fmt::format("dropped {}: {}", describe(member), reason));
+      if (failure) {
         losses_[member.role] = fmt::format("{} was dropped: {}", member.host, reason);
         search_.shun(member.host, now);
       }
+      if (failure == Failure::kStalling) stalling_hosts_.insert(member.host);
       removed.push_back(member.id);
     }
   }
-  for (const CopyId id : removed) remove(id);
+  for (const CopyId id : removed) followers_.remove(id);
   if (!removed.empty()) failure_noticed_.reset();
 }
 
-bool ReplicaSet::is_well(Role role, Time now) const {
-  const Follower* holder = recorded(role);
-  return holder != nullptr && failure(*holder, now).empty();
-}
-
-// The bridge opens before the log can drop an entry that the witness lacks, and stays while that is so.
-void ReplicaSet::tend_bridge(Time now) {
-  const Follower* witness = recorded(Role::kWitness);
-  const bool falters = witness != nullptr && (!witness->failure(now, kOpenBridgeAfter).empty() ||
-                                              can_spare_stalling(*witness, now));
-  if (bridge_.bridge() && !bridge_.is_named() && !context_.keeper.unsettled()) {
-    const bool follows_it = witness != nullptr && witness->member() == bridge_.bridge()->witness;
-    if (!follows_it || (!falters && witness->held() >= log_.base().index)) bridge_.close(BridgeEnd::kDiscard);
-  }
-  if (falters && !bridge_.bridge()) bridge_.open(witness->member(), witness->held(), log_, now);
-}
-
-// Like a replica, it is awaited before the record names it, and until its removal is recorded.
-bool ReplicaSet::awaits_bridge() const {
-  return bridge_.is_sound() || bridge_.is_named() || (bridge_.bridge() && context_.keeper.unsettled());
-}
-
-// An echo may take longer to come than a silent replica has, or a primary that hears nothing. If another
-// replica answers, the queue can only be at the silent one's host.
-void ReplicaSet::look_for_queue(Time now) {
-  const auto answers = [&](const Follower& one) { return is_elsewhere(one) && one.within_lease(now); };
-  const bool one_answers = std::ranges::any_of(followers_, answers);
-  for (Follower& follower : followers_) {
-    LinkGauge& gauge = follower.gauge();
-    const std::string_view from = one_answers ? follower.member().host : std::string_view();
-    if (follower.awaited() && !answers(follower) &&
-        context_.environment.late_arrivals().explain(gauge.acknowledged(), now, from)) {
-      gauge.on_queue_seen(now);
-    } else if (one_answers) {
-      gauge.on_other_answers();
-    }
-  }
-}
+// With no disk and no standby, a witness on this host must take the place of the failed replicas before a
+// standby can join. Another host has just shown that it would take one.
+bool ReplicaSet::joins_alone(Time now) const { return !recruit_->has_standby && !cover(now).has_disk(); }
 
 void ReplicaSet::tick(bool may_swap, Time now) {
-  look_for_queue(now);
-  tend_bridge(now);
   if (recruit_) advance_recruit(now);
   if (may_swap && context_.keeper.can_propose(now)) change_record(now);
   if (!recruit_ && !context_.keeper.unsettled()) seek_recruit(now);
 }
 
-// A standby may be placed beside a witness that had failed, and then recovers. It is the witness that moves.
-bool ReplicaSet::has_own_host(const Follower& follower) const {
-  const Follower* standby = recorded(Role::kStandby);
-  const bool beside_standby =
-      standby != nullptr && standby != &follower && standby->member().host == follower.member().host;
-  return is_elsewhere(follower) && !beside_standby;
-}
-
 Cover ReplicaSet::cover(Time now) const {
   const auto holder = [&](Role role) {
-    const bool well = is_well(role, now);
-    return Cover::Holder{well, !well || !has_own_host(*recorded(role))};
+    const bool well = followers_.is_well(role, now);
+    return Cover::Holder{well, !well || !followers_.has_own_host(*followers_.recorded(role))};
   };
-  return {holder(Role::kStandby), holder(Role::kWitness), bridge_.is_sound(), bridge_.is_long(now)};
+  const Follower* standby = followers_.recorded(Role::kStandby);
+  return {.standby = holder(Role::kStandby),
+          .witness = holder(Role::kWitness),
+          .standby_host = standby == nullptr ? std::string_view() : standby->member().host,
+          .bridge_is_sound = bridge_.is_sound(),
+          .bridge_is_long = bridge_.is_long(now),
+          .bridge_has_failed = bridge_.has_failed(),
+          .bridge_is_stalled = bridge_.is_stalled()};
 }
 
 void ReplicaSet::seek_recruit(Time now) {
@@ -168,14 +86,16 @@ void ReplicaSet::seek_recruit(Time now) {
   if (!search_.is_due(current, now)) return;
   std::vector<std::string> taken;
   std::vector<std::string> failing;
-  for (const Follower& follower : followers_)
-    (failure(follower, now).empty() ? taken : failing).push_back(follower.member().host);
+  for (const Follower& follower : followers_) {
+    if (follower.has_lost_copy()) continue;  // its host answers, and may be the only one for a new copy
+    (followers_.failure(follower, now) ? failing : taken).push_back(follower.member().host);
+  }
   search_.begin(current, std::move(taken), failing, now);
 }
 
 void ReplicaSet::on_placed(const Result<Member>& member, Time now) {
   if (std::optional<Member> found = search_.on_placed(member, cover(now), now))
-    recruit_ = Recruit{std::move(*found), now};
+    recruit_ = Recruit{std::move(*found), now, followers_.is_well(Role::kStandby, now)};
 }
 
 void ReplicaSet::on_resynced(CopyId target, const Result<>& result, Time now) {
@@ -189,15 +109,22 @@ void ReplicaSet::advance_recruit(Time now) {
   if (!recruit_->started) {
     if (last.ends_epoch == 0) return;
     recruit_->started = true;
-    followers_.emplace_back(context_.network, recruit_->member, last.index, now);
+    followers_.add(recruit_->member, last.index, now);
     context_.environment.note("resyncing a new " + describe(recruit_->member));
     return context_.environment.start_resync(recruit_->member, {last, streams_});
   }
-  Follower& follower = *find(recruit_->member.id);
+  Follower& follower = *followers_.find(recruit_->member.id);
   if (follower.proposed) return;
-  if (const std::string reason = failure(follower, now); !reason.empty()) return drop_recruit(reason, now);
-  if (!is_elsewhere(follower) && !context_.record().replicas.empty() && !is_well(Role::kStandby, now)) {
+  if (const std::optional<Failure> failure = followers_.failure(follower, now))
+    return drop_recruit(follower.explain(*failure), now);
+  if (!followers_.is_elsewhere(follower) && !context_.record().replicas.empty() &&
+      !followers_.is_well(Role::kStandby, now) && !joins_alone(now)) {
     return drop_recruit("a replica on another host is needed first", now);
+  }
+  if (follower.member().role == Role::kStandby && !cover(now).has_disk()) {
+    context_.environment.note(
+        fmt::format("gave up the resync of {}: a disk is needed first", describe(follower.member())));
+    return dismiss_recruit();
   }
   if (is_superfluous(follower, now)) {
     context_.environment.note(
@@ -206,8 +133,11 @@ void ReplicaSet::advance_recruit(Time now) {
     return dismiss_recruit();
   }
   if (!recruit_->filled || follower.barrier != 0 || last.ends_epoch == 0) return;
+  // A new copy counts its stalls from zero, and a small resync ends before they show.
+  if (stalling_hosts_.contains(follower.member().host) && now - recruit_->placed < kDropStallingAfter) return;
 
-  const Follower* holder = follower.member().role == Role::kStandby ? recorded(Role::kStandby) : nullptr;
+  const Follower* holder =
+      follower.member().role == Role::kStandby ? followers_.recorded(Role::kStandby) : nullptr;
   if (holder != nullptr && holder->ready() && holder->within_lease(now) && !follower.ready()) return;
   const bool caught_up =
       follower.held() + kCaughtUpWithin >= last.index || now - *recruit_->filled >= kCatchUpLimit;
@@ -220,7 +150,7 @@ bool ReplicaSet::is_superfluous(const Follower& recruit, Time now) const {
   const Role role = recruit.member().role;
   if (context_.keeper.unsettled() || search_.is_wanted(role, cover(now))) return false;
   const auto again = spare_again_.find(role);
-  return recorded(role)->held() >= log_.base().index &&
+  return followers_.recorded(role)->held() >= log_.base().index &&
          (again == spare_again_.end() || recruit_->placed >= again->second);
 }
 
@@ -233,7 +163,7 @@ void ReplicaSet::drop_recruit(const std::string& reason, Time now) {
 
 void ReplicaSet::dismiss_recruit() {
   context_.environment.cancel_resync();
-  remove(std::exchange(recruit_, std::nullopt)->member.id);
+  followers_.remove(std::exchange(recruit_, std::nullopt)->member.id);
 }
 
 bool ReplicaSet::wants_fresh_epoch() const {
@@ -242,14 +172,14 @@ bool ReplicaSet::wants_fresh_epoch() const {
 }
 
 // Proposes the replicas that are well, with a recruit in place of its predecessor once all of them hold the
-// fresh epoch.
+// fresh epoch. A failed witness or bridge stays in the record, and holds output, until another disk backs it.
 void ReplicaSet::change_record(Time now) {
   std::vector<Follower*> staying;
   Follower* joining = nullptr;
   bool one_failed = false;
   for (Follower& follower : followers_) {
     if (!follower.awaited()) continue;
-    if (!failure(follower, now).empty()) {
+    if (followers_.failure(follower, now)) {
       one_failed = true;
     } else if (follower.recorded) {
       staying.push_back(&follower);
@@ -259,7 +189,7 @@ void ReplicaSet::change_record(Time now) {
   }
   failure_noticed_ = one_failed ? std::optional(failure_noticed_.value_or(now)) : std::nullopt;
   const Record& record = context_.record();
-  bool changes = staying.size() < record.replicas.size() || (record.bridge && !bridge_.is_sound());
+  bool changes = staying.size() < record.replicas.size() || release_.names_failed_bridge(now);
   Index fresh = first_index_;
   if (joining != nullptr) {
     std::vector<Follower*> joined = staying;
@@ -274,24 +204,35 @@ void ReplicaSet::change_record(Time now) {
       changes = true;
     }
   }
-  // A witness whose disk has just stalled still answers, but is nothing to lean on.
+  // A witness whose disk has just stalled still answers, but is nothing to lean on. And if both replicas were
+  // silent, they had one cause, and the second may be only a moment behind the first.
   const auto backs_replies = [&](const Follower* one) {
-    return is_elsewhere(*one) && one->within_lease(now) && now - one->progressed() < kHeartbeatInterval;
+    return followers_.is_elsewhere(*one) && one->within_lease(now) &&
+           now - one->progressed() < kHeartbeatInterval && !(one_failed && one->has_just_returned(now));
   };
-  const bool only_adds = record.replicas.empty() && !staying.empty();
-  if (!changes || (!only_adds && std::ranges::none_of(staying, backs_replies))) return;
+  const auto is_witness = [](const Follower* one) { return one->member().role == Role::kWitness; };
+  const bool bridged = std::ranges::none_of(staying, is_witness);
+  const auto is_writer = [&](const Follower* one) { return one->member().id == mirror_.writer(); };
+  const bool has_bridge =
+      bridge_.is_sound() || (release_.can_use_mirror(now) && std::ranges::any_of(staying, is_writer));
+  if (!changes || (bridged && !has_bridge)) return;
+  const bool joins = std::ranges::count(staying, joining) > 0;
+  const bool needs_no_backer =
+      joins && (record.replicas.empty() || (!followers_.is_elsewhere(*joining) && joins_alone(now)));
+  if (!needs_no_backer && std::ranges::none_of(staying, backs_replies)) return;
   // A primary that has gone deaf to etcd must not drop the replica that could succeed it.
   if (failure_noticed_ && !context_.keeper.read_since(*failure_noticed_)) return context_.keeper.refresh();
-  const auto is_witness = [](const Follower* one) { return one->member().role == Role::kWitness; };
-  const bool bridged = bridge_.is_sound() && std::ranges::none_of(staying, is_witness);
-  if (!bridged || bridge_.holds(fresh)) propose(staying, bridged, now);
+  if (!bridged || (bridge_.is_sound() ? bridge_.holds(fresh) : mirror_.holds(fresh)))
+    propose(staying, bridged, now);
 }
 
 void ReplicaSet::propose(const std::vector<Follower*>& staying, bool bridged, Time now) {
   Record record = context_.record();
+  const bool mirrored = bridged && !bridge_.is_sound();
+  if (mirrored) mirror_.on_proposed();
   // An inherited bridge is all that other hosts hold, until one of them has a replica.
-  if (std::ranges::any_of(staying, [&](const Follower* one) { return is_elsewhere(*one); }))
-    record.bridge = bridged ? bridge_.bridge() : std::nullopt;
+  if (std::ranges::any_of(staying, [&](const Follower* one) { return followers_.is_elsewhere(*one); }))
+    record.bridge = mirrored ? mirror_.bridge() : bridged ? bridge_.bridge() : std::nullopt;
   record.replicas.clear();
   record.settled = true;
   for (Follower* follower : staying) {
@@ -302,145 +243,15 @@ void ReplicaSet::propose(const std::vector<Follower*>& staying, bool bridged, Ti
   context_.keeper.propose(std::move(record), now);
 }
 
-std::optional<Index> ReplicaSet::releasable(Time now) const {
-  if (inherits_bridge()) return std::nullopt;
-  Index held = awaits_bridge() ? bridge_.held() : log_.last().index;
-  bool backed = false;
-  for (const Follower& follower : followers_) {
-    if (!follower.awaited()) continue;
-    if (!follower.within_lease(now)) return std::nullopt;
-    held = std::min(held, follower.held());
-    backed |= follower.recorded && is_elsewhere(follower);
-  }
-  return backed ? std::optional(held) : std::nullopt;
-}
-
-// Replicas keep what is unreleased, so the primary does too: its full log then stops the guest for all of
-// them. But a resync needs the guest to run, and may be what a release waits for.
-Index ReplicaSet::needed_after(Index released, Time now) const {
-  const auto can_back_replies = [&](const Follower& one) {
-    return one.awaited() && is_elsewhere(one) && failure(one, now).empty();
-  };
-  const bool make_way =
-      recruit_ && log_.bytes() >= kMaxLogBytes && std::ranges::none_of(followers_, can_back_replies);
-  Index needed = make_way ? log_.last().index : released;
-  if (bridge_.is_sound()) needed = std::min(needed, bridge_.held());
-  for (const Follower& follower : followers_) {
-    // A recruit that the record may name by now may need a bridge next, from where it stopped.
-    const bool may_have_joined = follower.proposed && !follower.recorded;
-    if (!make_way || may_have_joined || failure(follower, now).empty())
-      needed = std::min(needed, follower.held());
-  }
-  return needed;
-}
-
-bool ReplicaSet::all_answer(Time now) const {
-  const auto is_silent = [&](const Follower& one) {
-    return (one.recorded || one.proposed) && !one.within_lease(now);
-  };
-  return !context_.record().replicas.empty() && std::ranges::none_of(followers_, is_silent);
-}
-
-bool ReplicaSet::is_stuck(Time now) const {
-  const auto is_silent = [&](const Follower& one) { return one.is_silent(now, kDeafAfter); };
-  const auto has_failed = [&](const Follower& one) { return one.awaited() && !failure(one, now).empty(); };
-  const bool needs_swap =
-      std::ranges::any_of(followers_, has_failed) || (bridge_.has_failed() && awaits_bridge());
-  const bool lacks_etcd = needs_swap && context_.keeper.is_cut_off(now) && !is_behind_queue(now);
-  return std::ranges::all_of(followers_, is_silent) || lacks_etcd || is_stranded(now);
-}
-
-// A recruit that answers is no reason to hold off a standby that could take over long before it is filled.
-// Nor is a witness on this host, which backs no reply.
-bool ReplicaSet::hears_no_backer(Time now) const {
-  return std::ranges::none_of(followers_, [&](const Follower& one) {
-    return one.awaited() && is_elsewhere(one) && !one.is_silent(now, kDeafAfter);
-  });
-}
-
-bool ReplicaSet::is_behind_queue(Time now) const {
-  const auto is_clear = [&](const Follower& one) {
-    return one.recorded && is_elsewhere(one) && !one.gauge().is_full(now) && !one.is_silent(now, kDeafAfter);
-  };
-  const auto is_queued = [&](const Follower& one) { return one.recorded && one.gauge().is_jammed(now); };
-  return std::ranges::any_of(followers_, is_queued) && std::ranges::none_of(followers_, is_clear);
-}
-
-bool ReplicaSet::is_held_back(Time now) const {
-  return std::ranges::any_of(followers_, [&](const Follower& one) {
-    const LinkGauge& gauge = one.gauge();
-    return one.awaited() &&
-           (one.has_slow_link() || gauge.is_jammed(now) || gauge.overdue(now) >= kUsualDelay);
-  });
-}
-
-bool ReplicaSet::is_stranded(Time now) const { return inherits_bridge() && context_.keeper.is_cut_off(now); }
-
 std::string ReplicaSet::describe_repair() const {
   if (recruit_) return "; resyncing " + describe(recruit_->member);
-  return search_.obstacle().empty() ? "" : "; " + search_.obstacle();
+  const std::string obstacle = search_.obstacle();
+  return obstacle.empty() ? "" : "; " + obstacle;
 }
 
-std::string ReplicaSet::describe_disks() const {
-  if (recorded(Role::kWitness) != nullptr) return "";
-  if (bridge_.is_named()) return "; a bridge on the primary's disk backs replies";
-  const std::string& failure = bridge_.failure();
-  return "; replies rest on memory alone, and a power loss would lose them" +
-         (failure.empty() ? "" : " (the bridge failed: " + failure + ")");
-}
-
-std::string ReplicaSet::why_holding(Time now) const {
-  for (const Follower& follower : followers_) {
-    if (!follower.awaited()) continue;
-    if (!follower.within_lease(now) || now - follower.progressed() >= kDropReplicaAfter / 2) {
-      return "waiting for " + describe(follower.member()) +
-             (context_.keeper.is_failing() ? ", and for etcd" : "") + describe_repair();
-    }
-  }
-  if (!releasable(now)) return "no replica on another host is in sync" + describe_repair();
-  return bridge_.has_failed() && bridge_.is_named() ? "dropping the bridge: " + bridge_.failure() : "";
-}
-
-std::string ReplicaSet::why_unprotected(Time now) const {
-  const auto missing = [&](Role role, std::string_view cost) {
-    const auto loss = losses_.find(role);
-    return fmt::format("no {}{}: a failover would {}{}{}", name_of(role),
-                       loss == losses_.end() ? "" : " (" + loss->second + ")", cost, describe_disks(),
-                       describe_repair());
-  };
-  const auto protects = [&](const Follower* one) {
-    return one != nullptr && !one->leaving && has_own_host(*one);
-  };
-  const Follower* standby = recorded(Role::kStandby);
-  if (!protects(standby)) return missing(Role::kStandby, "pause while the witness's image is read");
-  if (!protects(recorded(Role::kWitness))) {
-    return missing(Role::kWitness, "hold replies until a new replica is filled");
-  }
-  if (standby->is_missed_by_gateway(now)) {
-    return fmt::format("a gateway cannot reach {}: a failover would cut off its clients",
-                       describe(standby->member()));
-  }
-  const Follower* witness = recorded(Role::kWitness);
-  const bool witness_stalls = witness->readiness() == Readiness::kStalling;
-  const Follower* unready = !standby->ready() ? standby : witness_stalls ? witness : nullptr;
-  return unready == nullptr
-             ? ""
-             : fmt::format("{} {}", describe(unready->member()), describe(unready->readiness()));
-}
-
-std::string ReplicaSet::why_slow(Time now) const {
-  const Follower* standby = recorded(Role::kStandby);
-  // A successor releases nothing until the witness has all that the standby has.
-  const auto lags = [&](const Follower& one) {
-    const auto lacked = static_cast<double>(log_.bytes_between(one.held(), standby->held()));
-    return one.gauge().is_full(now) && lacked > one.allowance().drain_rate() * to_seconds(kLongestLag);
-  };
-  for (const Follower* one : {standby, recorded(Role::kWitness)}) {
-    if (one->gauge().grants_reprieve() || one->gauge().is_jammed(now) || one->has_slow_link() || lags(*one)) {
-      return fmt::format("the link to {} is full: a failover would be slow", describe(one->member()));
-    }
-  }
-  return "";
+std::string ReplicaSet::describe_loss(Role role) const {
+  const auto loss = losses_.find(role);
+  return loss == losses_.end() ? "" : " (" + loss->second + ")";
 }
 
 }  // namespace ccr::protocol

@@ -3,11 +3,24 @@
 #include <algorithm>
 
 #include "codec/compress.h"
+#include "codec/stream.h"
 
 namespace ccr::protocol {
 namespace {
 
 constexpr size_t kMaxUpdateSize = 4 * kMiB;
+constexpr size_t kMaxVarintSize = 10;
+
+// All of an update but its output's bytes.
+void write_head(const StreamUpdate& update, Bytes& out) {
+  Writer writer(out);
+  writer.fixed(update.gateway);
+  writer.varint(update.slot);
+  writer.varint(update.consumed);
+  writer.varint(update.confirmed);
+  writer.varint(update.retire ? 1 : 0);
+  writer.varint(update.output.size());
+}
 
 }  // namespace
 
@@ -28,27 +41,32 @@ Blob StreamBuffer::piece_at(uint64_t offset) const {
   return piece.bytes.slice(piece.bytes.view().last(piece.end - offset));
 }
 
-Bytes Streams::encode(const std::vector<StreamUpdate>& updates) {
+Bytes Streams::encode(const std::vector<StreamUpdate>& updates, codec::Effort effort) {
   if (updates.empty()) return {};
-  Bytes plain;
-  Writer writer(plain);
+  Bytes heads;
+  size_t output_size = 0;
   for (const StreamUpdate& update : updates) {
-    writer.fixed(update.gateway);
-    writer.varint(update.slot);
-    writer.varint(update.consumed);
-    writer.varint(update.confirmed);
-    writer.varint(update.retire ? 1 : 0);
-    writer.sized(update.output.view());
+    write_head(update, heads);
+    output_size += update.output.size();
   }
-  Bytes encoded;
-  codec::compress(plain, encoded);
-  return encoded;
+  const size_t size = heads.size() + output_size;
+  Bytes plain;
+  plain.reserve(kMaxVarintSize + size);
+  if (effort == codec::Effort::kNone) codec::begin_stored_stream(size, plain);
+  for (const StreamUpdate& update : updates) {
+    write_head(update, plain);
+    append(plain, update.output.view());
+  }
+  if (effort == codec::Effort::kNone) return plain;
+  Bytes compressed;
+  codec::compress(plain, compressed);
+  return compressed;
 }
 
 Result<> Streams::apply(ByteView encoded, const Keep& keep) {
   if (encoded.empty()) return {};
-  Bytes plain;
-  CCR_TRY(codec::decompress(encoded, kMaxUpdateSize, plain));
+  Bytes scratch;
+  const ByteView plain = CCR_TRY(codec::decompress(encoded, kMaxUpdateSize, scratch));
   for (Reader reader(plain); !reader.finished();) {
     // The output is copied, so that a silent gateway's few bytes do not pin every other gateway's.
     const StreamUpdate update{reader.fixed<GatewayId>(), reader.varint(),      reader.varint(),

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "codec/delta.h"
 #include "protocol/entry.h"
 
 namespace ccr::protocol {
@@ -42,6 +43,9 @@ struct Stream {
   StreamBuffer output;    // events
 };
 
+// Stands for the gateway that had this slot in the workload of a backup. Real gateways' ids are random.
+constexpr GatewayId orphan_of(uint64_t slot) { return ~slot; }
+
 // One gateway's share of an entry.
 struct StreamUpdate {
   GatewayId gateway = 0;
@@ -58,7 +62,7 @@ using Keep = std::function<Blob(Blob)>;
 // Copying is cheap: output is shared.
 class Streams {
  public:
-  static Bytes encode(const std::vector<StreamUpdate>& updates);
+  static Bytes encode(const std::vector<StreamUpdate>& updates, codec::Effort effort = codec::Effort::kLight);
   Result<> apply(ByteView encoded, const Keep& keep = {});
   void apply(const StreamUpdate& update, const Keep& keep = {});
 

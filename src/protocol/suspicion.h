@@ -2,19 +2,19 @@
 // guess costs a pause, and the swap and the fence keep it from costing more.
 #pragma once
 
-#include "protocol/congestion.h"
 #include "protocol/reach_check.h"
 #include "protocol/record_keeper.h"
+#include "protocol/strain.h"
 
 namespace ccr::protocol {
 
 class Suspicion {
  public:
-  Suspicion(const Context& context, Time now) : context_(context), heard_(now) {}
+  Suspicion(const Context& context, Time now) : context_(context), spoke_(now), heard_(now) {}
 
   void on_addressed(Time now) { addressed_ = now; }
   void on_heartbeat(const Heartbeat& heartbeat, Time now);
-  bool on_pulse(const Pulse& pulse, Time now);  // false if a later one has come, or this one already
+  bool on_pulse(const Pulse& pulse, Time now);  // whether to echo it
   void on_new_term(Time now);
   void on_answer(PeerId from, const Answer& answer, Time now);
   void on_link_lost(PeerId peer, Lane lane, Loss loss);
@@ -34,25 +34,31 @@ class Suspicion {
 
  private:
   void ask(const Member& member);
-  void hear(const Heartbeat& heartbeat, Time now);
-  void look_for_queue(Time now);
+  void on_witness_answer(bool hears_primary, Time now);
+  Duration silence(Time now) const { return strain_.silence(heard_, now); }
+  void look_for_packets(Time now);
   void excuse_itself(Time now);
   void check_witness(Time now);
   void check_standby(Time now);
 
   Context context_;
-  Time heard_;
+  Time spoke_;
+  Time heard_;  // the same, plus this copy's own stalls since
   Time addressed_{};
   uint64_t pulse_stamp_ = 0;
   Time swamped_{};  // when it last said so
   Time next_question_{};
   Time watches_until_{};
-  Congestion congestion_;
-  bool sees_queue_ = false;  // in this silence, from what other copies on this host receive
-  bool probing_ = false;     // a link from the primary closed, and redialing will show whether it is gone
+  OneWayDelay delay_;
+  Duration last_delay_{};
+  Strain strain_;
+  std::optional<uint64_t> packets_;  // when last counted in this silence
+  bool still_sends_ = false;         // the primary's machine, in this silence
+  bool stuck_ = false;
+  bool probing_ = false;  // a link from the primary closed, and redialing will show whether it is gone
   bool gone_ = false;
   bool yielded_ = false;
-  bool witness_agrees_ = false;
+  std::optional<Time> witness_agreed_;  // since when, without a break
   bool witness_answered_ = false;
   Time standby_goes_first_until_{};
   std::optional<Time> first_chance_;  // of a restore, in this silence

@@ -20,16 +20,16 @@ inline constexpr Duration kTakeOverAloneAfter = 750ms;  // a live primary has dr
 inline constexpr Duration kRestoreAfter = 1500ms;       // unless the standby answers for itself
 
 inline constexpr Duration kUsualDelay = 25ms;  // a busy machine adds this much to a message
-inline constexpr Duration kReprieve = 2s;  // more silence is allowed after a message too late for the lease
-inline constexpr Duration kQueuedPulseLasts = 4 * kHeartbeatInterval;  // by the stamps of later heartbeats
+inline constexpr Duration kStrainFor = 2s;     // one entry can fill such a queue again, without warning
 
 inline constexpr Duration kDropReplicaAfter = 500ms;
 inline constexpr Duration kDropStallingAfter = 400ms;  // from its first report of that
 inline constexpr Duration kOpenBridgeAfter = 250ms;    // so that it is ready, or soon given up, by the drop
+inline constexpr Duration kDiskStalledAfter = 250ms;   // of a bridge or a mirror
 inline constexpr Duration kBridgeLongAfter = 30s;      // then a witness on the primary's own host will do
-inline constexpr Duration kDropStarvedAfter = 2s;  // it answers, but entries are slow to cross a full link
-inline constexpr Duration kDropQueuedAfter = 10s;  // the same, and echoes show a queue on that link
-inline constexpr Duration kDropRecruitAfter = 5s;  // while it delays nobody
+inline constexpr Duration kDropStarvedAfter = 2s;    // it answers, but entries are slow to cross a full link
+inline constexpr Duration kDropStrainedAfter = 10s;  // the same, and that link is strained
+inline constexpr Duration kDropRecruitAfter = 5s;    // while it delays nobody
 inline constexpr Duration kReopenAfter = 100ms;
 inline constexpr Duration kStuckAfter = 1s;    // a primary that cannot serve for this long invites a takeover
 inline constexpr Duration kDeafAfter = 400ms;  // so does one that hears no replica
@@ -47,6 +47,8 @@ inline constexpr Duration kRetireSilentAfter = 5s;
 inline constexpr Duration kReachCheckInterval = 1s;  // of the links that only a failover needs
 inline constexpr Duration kLookupInterval = 3s;
 inline constexpr Duration kOutOfTouchAfter = 2s;  // time enough to miss a swap, and then a restore of etcd
+inline constexpr Duration kSteadyGap =
+    150ms;  // a primary that speaks less often has stopped using a copy (R11)
 inline constexpr Duration kObjectionTime = kLookupInterval + 1s;
 inline constexpr Duration kRetryInterval = 20ms;
 

@@ -1,5 +1,14 @@
 // The messages of a resync and of a restore, one to a frame. See docs/formats/resync.md. The calls block, and
 // belong to whichever thread has the link.
+//
+// A message is a little-endian header and then a body. The header has "resy", a u16 version, 1, and a u16
+// kind; the XXH3 of the header with 0 in this place, seeded with the XXH3 of the body; and `value`, `first`
+// and `count`. A page set is 32 bytes, with a bit for each page of a block.
+//
+// A restore uses one link: kSeed with `count` 0, kBlocks for each block that is not all zeros, and kFinish,
+// which alone is answered. Its `count` is the number of kBlocks, and its `value` the sum of the XXH3 of their
+// bodies, each seeded with its block's number. The receiver accepts the image only if both match. A restore
+// in term 0, for `ccr upgrade --check`, gives the last released epoch and fences nothing.
 #pragma once
 
 #include "image/blocks.h"
@@ -9,17 +18,23 @@ namespace ccr::resync {
 
 enum class Kind : uint8_t {
   // From the end that has the image.
+  // `count` is the image's blocks, and `value` the XXH3 of the checkpoint, of 4 GiB at most. The answer is
+  // kDone, with `value` 1 if the replica has old pages.
   kSeed = 1,
+  // Of block `first`. `value` is a key, drawn at random for each resync.
   kAskHashes,
+  // `value` is `as_of`. Unless they are zeros, `count` is 1, and the body is the set of old pages to keep and
+  // then the encoded block. The answers are kCredit on arrival, and kDone once it is stored.
   kBlocks,
+  // `value` is the entry from which the copy is exact. The answer is kDone.
   kFinish,
-  kAlive,
-  kEnd,
+  kAlive,  // each second, on a link that is waiting
+  kEnd,    // this link has no more work
   // From the end that is being filled.
-  kHashes,
-  kCredit,
+  kHashes,  // the set of pages that are not zero, and then a keyed 128-bit XXH3 of each
+  kCredit,  // `value` bytes of blocks may be on the wire, over all links; one block always may
   kDone,
-  kFailed,
+  kFailed,  // the reason, as text
 };
 
 struct Message {

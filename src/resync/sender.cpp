@@ -16,6 +16,7 @@ constexpr size_t kMinStepBlocks = 4;
 constexpr size_t kStepsPerWindow = 4;
 // Clearing this much of an old copy takes a fraction of a second, well inside a link's timeout.
 constexpr uint32_t kMaxZeroBlocks = 1024;
+constexpr uint64_t kUrgentWeight = 8;  // an urgent copy gets the lanes of one this many times as large
 
 }  // namespace
 
@@ -29,8 +30,8 @@ Result<> Sender::run() {
   const auto lane = [&] {
     if (const Result<> ran = run_lane(); !ran) schedule.abort(ran.error());
   };
-  const std::vector<std::jthread> lanes =
-      CCR_TRY(start_threads(image::worker_count(transfer_->total_bytes), lane));
+  const size_t lane_count = image::worker_count(transfer_->total_bytes * (is_urgent_ ? kUrgentWeight : 1));
+  const std::vector<std::jthread> lanes = CCR_TRY(start_threads(lane_count, lane));
   Result<> planned = plan(lanes.size());
   if (planned) {
     transfer_->done_bytes = transfer_->total_bytes;
@@ -48,7 +49,7 @@ Progress Sender::progress() const {
 }
 
 Result<> Sender::run_lane() {
-  lower_priority();
+  if (!is_urgent_) lower_priority();
   return Lane(*transfer_, CCR_TRY(transfer_->hooks.dial())).run();
 }
 

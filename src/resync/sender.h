@@ -2,6 +2,16 @@
 //
 // The host calls GuestProcess::begin_copy, streams the entries that follow `start` to the replica, and gives
 // run() a thread of its own. The hooks are called from that thread and from others that it starts.
+//
+// The guest never stops, and the copy is exact all the same:
+//   1. A copy window slides up the image, and only what is inside it is read, holes included. It holds 16 to
+//     64 blocks that have data, and leaves a block only once the replica has confirmed it.
+//   2. A page that the guest touches inside the window goes out whole in an entry, even if it ends up
+//     unchanged. That repairs whatever was read, so it is due even if the window moves on first.
+//   3. Each block names `as_of`, the last entry before the window reached it. A standby applies entries
+//     through `as_of` first, and skips patches to pages that it lacks. The block then fills only the pages
+//     that are still missing. Old pages that are zero at the source are freed.
+//   4. After the last block the guest ends an epoch. The copy is exact from that entry on.
 #pragma once
 
 #include <functional>
@@ -43,6 +53,8 @@ class Sender {
 
   // Once. On success the replica's sink has finished. No hook is called after it returns.
   Result<> run();
+  // Before that, if clients wait for it. It then takes all the cores that it can use.
+  void hurry() { is_urgent_ = true; }
 
   // From any thread.
   void cancel();
@@ -55,6 +67,7 @@ class Sender {
   void add_jobs(BlockNumber from, BlockNumber end, protocol::Index as_of);
 
   std::unique_ptr<Transfer> transfer_;
+  bool is_urgent_ = false;
 };
 
 }  // namespace ccr::resync

@@ -17,6 +17,13 @@ bool is_dropped(const Cuts& cuts, Serial serial, protocol::Index index) {
                              [&](const Cut& cut) { return serial < cut.before && index > cut.keep_through; });
 }
 
+size_t Batch::most_encoded_bytes() const {
+  constexpr size_t kFlagsAndCount = 16;
+  size_t bytes = sizeof state + kFlagsAndCount + (cuts ? cuts->size() * sizeof(Cut) : 0);
+  for (const protocol::Entry& entry : entries) bytes += size_of(entry);
+  return bytes;
+}
+
 void Batch::encode(Bytes& out) const {
   Writer writer(out);
   writer.fixed(state);

@@ -20,6 +20,10 @@ using Cuts = std::vector<Cut>;
 
 bool is_dropped(const Cuts& cuts, Serial serial, protocol::Index index);
 
+inline uint64_t size_of(const protocol::Entry& entry) {
+  return protocol::kEntryHeaderSize + entry.body.size();
+}
+
 struct LogState {
   protocol::Term term = 0;
   protocol::Position released;
@@ -35,6 +39,7 @@ struct Batch {
 
   Serial first_serial() const { return state.next_serial - entries.size(); }
 
+  size_t most_encoded_bytes() const;
   void encode(Bytes& out) const;  // appends
   static Result<Batch> decode(ByteView encoded);
 };

@@ -4,7 +4,11 @@ namespace ccr::witness {
 
 using protocol::Index;
 
-Catalog::Catalog(const LogEnd& end) : state_(end.state), cuts_(end.cuts), segments_(end.segments) {
+Catalog::Catalog(const LogEnd& end)
+    : state_(end.state),
+      cuts_(end.cuts),
+      tail_{end.current.number, end.current.end},
+      segments_(end.segments) {
   for (const SegmentSummary& segment : segments_) log_bytes_ += segment.bytes;
 }
 
@@ -12,6 +16,8 @@ void Catalog::note_batch(const Batch& batch, SegmentNumber segment, uint64_t byt
   const std::scoped_lock lock(mutex_);
   state_ = batch.state;
   if (batch.cuts) cuts_ = *batch.cuts;
+  tail_ =
+      batch.closes_segment ? LogTail{segment + 1, kFirstBatchOffset} : LogTail{segment, tail_.offset + bytes};
   if (segments_.empty() || segments_.back().number != segment) segments_.push_back({segment});
   segments_.back().bytes += bytes;
   segments_.back().last_index = state_.last_index;
@@ -29,6 +35,11 @@ void Catalog::install(Manifest manifest) {
 ManifestPtr Catalog::manifest() const {
   const std::scoped_lock lock(mutex_);
   return manifest_;
+}
+
+LogTail Catalog::tail() const {
+  const std::scoped_lock lock(mutex_);
+  return tail_;
 }
 
 std::vector<ManifestPtr> Catalog::manifests_in_use() {

@@ -9,6 +9,12 @@
 
 namespace ccr::witness {
 
+// Where the next batch will go.
+struct LogTail {
+  SegmentNumber segment = 0;
+  uint64_t offset = 0;
+};
+
 class Catalog {
  public:
   explicit Catalog(const LogEnd& end);
@@ -16,6 +22,7 @@ class Catalog {
   void note_batch(const Batch& batch, SegmentNumber segment, uint64_t bytes);
   void install(Manifest manifest);  // one that is durable
   ManifestPtr manifest() const;     // null until the fill has finished
+  LogTail tail() const;
   std::vector<ManifestPtr> manifests_in_use();
   // Forgets the segments that no manifest in use needs, and returns them.
   std::vector<SegmentNumber> take_merged_segments();
@@ -49,6 +56,7 @@ class Catalog {
   std::vector<std::weak_ptr<const Manifest>> installed_;  // oldest first
   LogState state_;
   Cuts cuts_;
+  LogTail tail_;
   std::deque<SegmentSummary> segments_;
   std::multiset<protocol::Index> holds_;
 };

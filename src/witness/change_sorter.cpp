@@ -10,7 +10,6 @@ namespace {
 
 using codec::Change;
 
-constexpr size_t kPagesPerStripe = kBlocksPerStripe * kPagesPerBlock;
 constexpr size_t kArenaSize = 12 * kMiB;
 constexpr size_t kMaxPieceSize = 128 * kKiB;
 constexpr size_t kWriteSize = 512 * kKiB;
@@ -43,7 +42,6 @@ ChangeSorter::ChangeSorter(Path directory, PageNumber page_count, Pace& pace)
       stripes_((page_count + kPagesPerStripe - 1) / kPagesPerStripe) {}
 
 Result<> ChangeSorter::add(const protocol::Entry& entry) {
-  if (arena_.size() == 0) arena_ = CCR_TRY(Mapping::map(-1, kArenaSize));
   encoded_bytes_ += entry.body.size();
   for (Change change : CCR_TRY(decoder_.decode(entry.pages(), page_count_))) {
     for (const PageNumber end = change.page + change.count; change.page < end; change.page += change.count) {
@@ -55,6 +53,7 @@ Result<> ChangeSorter::add(const protocol::Entry& entry) {
 }
 
 Result<> ChangeSorter::add_change(protocol::Index index, const Change& change) {
+  if (arena_.size() == 0) arena_ = CCR_TRY(Mapping::map(-1, kArenaSize));
   const size_t size_or_count = change.kind == Change::Kind::kZero ? change.count : change.payload.size();
   CCR_CHECK(size_or_count <= UINT16_MAX);
   const ChangeHeader header{index, change.page, static_cast<uint16_t>(size_or_count), change.kind};
@@ -114,7 +113,7 @@ Result<> ChangeSorter::empty_arena() {
 
 Result<> ChangeSorter::add_piece(Stripe& stripe, ByteView changes) {
   if (!file_) {
-    std::ranges::copy(changes, in_memory_.data() + file_size_);
+    std::copy_n(changes.data(), changes.size(), in_memory_.data() + file_size_);
     stripe.pieces.push_back({.offset = file_size_, .size = static_cast<uint32_t>(changes.size())});
     file_size_ += changes.size();
     return {};
@@ -171,9 +170,7 @@ Result<> ChangeSorter::Cursor::load_next_piece() {
   const ByteView bytes = sectors.subspan(lead, piece.size);
   if (checksum(bytes) != piece.checksum)
     return fail("a scratch file in {} is damaged", sorter_->directory_.string());
-  expanded_.clear();
-  if (piece.compressed) CCR_TRY(codec::decompress(bytes, kMaxPieceSize, expanded_));
-  piece_ = Reader(piece.compressed ? ByteView(expanded_) : bytes);
+  piece_ = Reader(piece.compressed ? CCR_TRY(codec::decompress(bytes, kMaxPieceSize, expanded_)) : bytes);
   return {};
 }
 

@@ -14,12 +14,14 @@ namespace ccr::witness {
 
 using StripeNumber = uint32_t;
 inline constexpr BlockNumber kBlocksPerStripe = 8;
+inline constexpr size_t kPagesPerStripe = kBlocksPerStripe * kPagesPerBlock;
 
 class ChangeSorter {
  public:
   ChangeSorter(Path directory, PageNumber page_count, Pace& pace);
 
   Result<> add(const protocol::Entry& entry);
+  Result<> add_change(protocol::Index index, const codec::Change& change);  // one that keeps to its block
   Result<> finish();
   bool has_changes(StripeNumber stripe) const { return !stripes_[stripe].pieces.empty(); }
 
@@ -59,7 +61,6 @@ class ChangeSorter {
     uint32_t in_arena = 0;
   };
 
-  Result<> add_change(protocol::Index index, const codec::Change& change);
   std::vector<uint32_t> sorted_offsets() const;
   Result<> empty_arena();
   Result<> add_piece(Stripe& stripe, ByteView changes);

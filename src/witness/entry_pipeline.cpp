@@ -25,8 +25,9 @@ Result<> EntryPipeline::add(const Entry& entry) {
 
 Result<> EntryPipeline::finish() {
   CCR_TRY(hand_over());
-  for (auto lane = sorting_.begin(); ChangeSorter & sorter : sorters_) {
-    CCR_TRY(run_next(*lane++, [&sorter] { return sorter.finish(); }));
+  for (size_t lane = 0; lane < sorting_.size(); ++lane) {
+    auto& sorter = sorters_[lane];
+    CCR_TRY(run_next(sorting_[lane], [&sorter] { return sorter.finish(); }));
   }
   for (Lane& lane : sorting_) CCR_TRY(lane.get());
   return folding_.get();

@@ -13,9 +13,10 @@ namespace ccr::witness {
 
 class EntryPipeline {
  public:
-  // The sorters and the streams belong to the pipeline's threads until finish returns, or it is destroyed.
-  EntryPipeline(std::deque<ChangeSorter>& sorters, protocol::Streams& streams, const Pace& pace)
-      : sorters_(sorters), streams_(streams), pace_(pace), sorting_(sorters.size()) {}
+  // The first `lanes` sorters and the streams belong to the pipeline's threads until finish returns, or it is
+  // destroyed.
+  EntryPipeline(std::deque<ChangeSorter>& sorters, size_t lanes, protocol::Streams& streams, const Pace& pace)
+      : sorters_(sorters), streams_(streams), pace_(pace), sorting_(lanes) {}
 
   Result<> add(const protocol::Entry& entry);
   Result<> finish();

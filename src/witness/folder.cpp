@@ -7,29 +7,13 @@
 #include <thread>
 
 namespace ccr::witness {
-namespace {
 
-constexpr Duration kLockPatience = 10s;
-
-Result<std::vector<Path>> list_directory(const Path& path) {
-  std::vector<Path> files;
-  std::error_code error;
-  for (std::filesystem::directory_iterator next(path, error), end; !error && next != end;
-       next.increment(error)) {
-    files.push_back(next->path());
-  }
-  if (error) return fail("cannot list {}: {}", path.string(), error.message());
-  return files;
-}
-
-}  // namespace
-
-Result<Fd> Folder::lock() const {
+Result<Fd> Folder::lock(Duration patience) const {
   Fd directory = CCR_TRY(open_file(path, O_RDONLY | O_DIRECTORY));
-  const Time deadline = Clock::now() + kLockPatience;
+  const Time deadline = Clock::now() + patience;
   while (::flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return fail_errno("cannot lock {}", path.string());
-    if (Clock::now() > deadline) return tl::unexpected(Error{path.string() + " is in use", EBUSY});
+    if (Clock::now() >= deadline) return tl::unexpected(Error{path.string() + " is in use", EBUSY});
     std::this_thread::sleep_for(1ms);
   }
   return directory;
@@ -37,9 +21,23 @@ Result<Fd> Folder::lock() const {
 
 Result<> Folder::tidy() const {
   for (const Path& file : CCR_TRY(list_directory(path))) {
-    if (file.extension() == ".new") CCR_TRY(remove_file(file));
+    if (const std::optional<Path> target = draft_of(file); target == manifest() || target == record())
+      CCR_TRY(remove_file(file));
   }
   return sync_directory(path);
+}
+
+// The manifest goes first, so that what a crash leaves cannot open, and the record last, so that it still
+// tells whose it was.
+Result<> Folder::remove() const {
+  CCR_TRY(remove_file(manifest()));
+  CCR_TRY(tidy());
+  for (const SegmentNumber number : CCR_TRY(list_segments())) CCR_TRY(remove_file(segment(number)));
+  CCR_TRY(remove_file(image()));
+  CCR_TRY(remove_file(record()));
+  if (::rmdir(path.c_str()) != 0 && errno != ENOTEMPTY && errno != ENOTDIR)
+    return fail_errno("cannot remove {}", path.string());
+  return {};
 }
 
 Result<std::set<SegmentNumber>> Folder::list_segments() const {

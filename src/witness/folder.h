@@ -20,9 +20,10 @@ struct Folder {
   Path segment(SegmentNumber number) const { return path / fmt::format("log-{:08}", number); }
 
   // One owner at a time, until the descriptor closes. Waits a while for the last owner's threads to end.
-  Result<Fd> lock() const;
+  Result<Fd> lock(Duration patience = 10s) const;
   // Removes the drafts that a crash left, and makes the names that remain durable.
   Result<> tidy() const;
+  Result<> remove() const;  // only what ccr made: any other file stays, and with it the directory
   Result<std::set<SegmentNumber>> list_segments() const;
 };
 

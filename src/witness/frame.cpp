@@ -25,12 +25,11 @@ uint64_t place_of(std::initializer_list<uint64_t> coordinates) {
 
 void begin_frame(Bytes& frame) { frame.assign(kFrameHeaderSize, 0); }
 
-Result<> seal_frame(const FrameType& type, uint64_t place, Bytes& frame) {
+Result<> seal_frame(const FrameType& type, uint64_t place, std::span<uint8_t> frame) {
   if (frame.size() > type.max_size) {
     return fail("a frame of {} bytes is over the limit of {}", frame.size(), type.max_size);
   }
-  const Header header{type.magic, kVersion, frame.size(),
-                      checksum(ByteView(frame).subspan(kFrameHeaderSize), place)};
+  const Header header{type.magic, kVersion, frame.size(), checksum(frame.subspan(kFrameHeaderSize), place)};
   std::memcpy(frame.data(), &header, sizeof header);
   return {};
 }

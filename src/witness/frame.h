@@ -30,7 +30,7 @@ uint64_t place_of(std::initializer_list<uint64_t> coordinates);
 
 // Leaves room for the header. Append the payload, and then seal it.
 void begin_frame(Bytes& frame);
-Result<> seal_frame(const FrameType& type, uint64_t place, Bytes& frame);
+Result<> seal_frame(const FrameType& type, uint64_t place, std::span<uint8_t> frame);
 
 // The size of the frame that `bytes` begins with, if its header is a possible one.
 std::optional<uint64_t> frame_size(const FrameType& type, ByteView bytes);

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "witness/frame.h"
+#include "witness/sector_frame.h"
 
 namespace ccr::witness {
 
@@ -38,14 +38,10 @@ void ImageFile::free_all_but(const std::vector<ManifestPtr>& manifests) {
 }
 
 Result<Extent> ImageFile::write(BlockNumber block, protocol::Index version, ByteView encoded, Pace& pace) {
-  // Freed after each block, these would go back to the system, and cost page faults for the next.
-  thread_local Bytes frame;
-  thread_local AlignedBuffer buffer;
-  frame.clear();
-  begin_frame(frame);
-  append(frame, encoded);
-  CCR_TRY(seal_frame(kBlockFrame, place_of({copy_, block, version}), frame));
-  const ByteView sectors = buffer.padded(frame);
+  // Freed after each block, this would go back to the system, and cost page faults for the next.
+  thread_local SectorFrame frame;
+  append(frame.begin(encoded.size()), encoded);
+  const ByteView sectors = CCR_TRY(frame.seal(kBlockFrame, place_of({copy_, block, version})));
   const Extent extent{allocate(sectors.size()), sectors.size(), version};
   CCR_TRY(file_.write(sectors, extent.offset, pace));
   return extent;

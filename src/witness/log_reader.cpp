@@ -65,7 +65,7 @@ class Recovery {
     if (has_unused) scans_.pop_back();
     CCR_TRY(check_segments());
     CCR_TRY(check_entries());
-    if (has_unused) CCR_TRY(remove_file(folder_.segment(newest)));
+    if (has_unused) end_.unused = newest;
     CCR_TRY(summarize());
     CCR_TRY(reopen(scans_.back()));
     return std::move(end_);
@@ -173,6 +173,12 @@ Result<LogEnd> recover_log(const Folder& folder, const LogStart& start, const Po
 
 Result<LogStart> read_entries(const Folder& folder, const LogRange& range, Pace& pace,
                               const std::function<Result<>(const Entry&)>& visit) {
+  return read_placed_entries(folder, range, pace,
+                             [&](const Entry& entry, const EntryPlace&) { return visit(entry); });
+}
+
+Result<LogStart> read_placed_entries(const Folder& folder, const LogRange& range, Pace& pace,
+                                     const PlacedVisit& visit) {
   Position last = range.after;
   if (last.index == range.through) return range.start;
   for (SegmentNumber number = range.start.segment;; ++number) {
@@ -181,18 +187,33 @@ Result<LogStart> read_entries(const Folder& folder, const LogRange& range, Pace&
     for (bool closed = false; !closed;) {
       const std::optional<Batch> batch = CCR_TRY(reader.next());
       if (!batch) return damaged(folder, number, reader.offset());
+      EntryPlace place{number, reader.batch_end()};
+      for (const Entry& entry : batch->entries) place.offset -= size_of(entry);
       for (Serial next = batch->first_serial(); const Entry& entry : batch->entries) {
+        place.offset += std::exchange(place.size, size_of(entry));
         const Serial serial = next++;
         if (serial < range.start.serial || is_dropped(range.cuts, serial, entry.position.index)) continue;
         if (!entry.follows(last))
           return fail("the log in {} lacks entry {}", folder.path.string(), last.index + 1);
-        CCR_TRY(visit(entry));
+        CCR_TRY(visit(entry, place));
         last = entry.position;
         if (last.index == range.through) return LogStart{number, next};
       }
       closed = batch->closes_segment;
     }
   }
+}
+
+Result<Entry> reread_entry(const Folder& folder, protocol::Index index, const EntryPlace& place,
+                           AlignedBuffer& buffer, Pace& pace) {
+  const DirectFile file = CCR_TRY(DirectFile::open(folder.segment(place.segment), O_RDONLY));
+  const uint64_t lead = place.offset % kSectorSize;
+  const std::span<uint8_t> sectors = buffer.first(round_up(lead + place.size));
+  CCR_TRY(file.read(sectors, place.offset - lead, pace));
+  Reader reader(sectors.subspan(lead, place.size));
+  Result<Entry> entry = protocol::read_entry(reader);
+  if (!entry || entry->position.index != index) return damaged(folder, place.segment, place.offset);
+  return entry;
 }
 
 }  // namespace ccr::witness

@@ -26,7 +26,8 @@ struct LogEnd {
   std::deque<protocol::Position> unreleased;
   std::deque<SegmentSummary> segments;  // the last one is `current`
   Segment current;
-  std::vector<SegmentNumber> merged;  // files from before the start
+  std::vector<SegmentNumber> merged;    // files from before the start
+  std::optional<SegmentNumber> unused;  // a file after the last, which must go before the log is written
 };
 
 // Reads only as far back as the release mark. What it returns is durable. A batch that is not whole counts as
@@ -43,5 +44,16 @@ struct LogRange {
 // Calls `visit` for each entry of the range that no cut dropped. Returns where the rest of the log starts.
 Result<LogStart> read_entries(const Folder& folder, const LogRange& range, Pace& pace,
                               const std::function<Result<>(const protocol::Entry&)>& visit);
+
+struct EntryPlace {
+  SegmentNumber segment = 0;
+  uint64_t offset = 0;
+  uint64_t size = 0;  // with its header
+};
+using PlacedVisit = std::function<Result<>(const protocol::Entry&, const EntryPlace&)>;
+Result<LogStart> read_placed_entries(const Folder& folder, const LogRange& range, Pace& pace,
+                                     const PlacedVisit& visit);
+Result<protocol::Entry> reread_entry(const Folder& folder, protocol::Index index, const EntryPlace& place,
+                                     AlignedBuffer& buffer, Pace& pace);
 
 }  // namespace ccr::witness

@@ -1,7 +1,5 @@
 #include "witness/log_writer.h"
 
-#include "witness/frame.h"
-
 namespace ccr::witness {
 namespace {
 
@@ -15,8 +13,8 @@ constexpr uint64_t kMostForLoop = 128 * kKiB;  // to copy and checksum on the ev
 // follows.
 constexpr Duration kSealDelay = 100ms;
 constexpr Duration kIdleLifetime = 5s;
-
-uint64_t size_of(const Entry& entry) { return protocol::kEntryHeaderSize + entry.body.size(); }
+constexpr Duration kStalledWrite = 300us;  // none counts as longer, so that one stall makes no disk slow
+constexpr uint64_t kTimeEvery = 256;       // writes; the thread makes that one
 
 // Such a write says nothing about the disk. Writing the same bytes again either works or tells why not.
 bool was_cut_short(int result) {
@@ -26,13 +24,14 @@ bool was_cut_short(int result) {
 }  // namespace
 
 LogWriter::LogWriter(protocol::CopyId copy, LogEnd end, SegmentSupply& supply, Catalog& catalog,
-                     Merger& merger, Background& background, OpenAsyncWriter open_async)
+                     Merger& merger, Background& background, OpenAsyncWriter open_async, Duration quick_write)
     : copy_(copy),
       supply_(supply),
       catalog_(catalog),
       merger_(merger),
       background_(background),
       open_async_(open_async),
+      quick_write_(quick_write),
       base_(end.state.released),
       released_(base_),
       unreleased_(std::move(end.unreleased)),
@@ -109,7 +108,8 @@ Ticket LogWriter::stage(Action action) {
 
 void LogWriter::dispatch(Lock lock) {
   if (turn_ != Turn::kNobody || queue_.empty()) return;
-  if (is_routine() && start_async()) {
+  if (is_routine() && write_time_ < quick_write_) return write_on_loop(std::move(lock));
+  if (is_routine() && (quick_write_ == 0ns || ++untimed_writes_ % kTimeEvery != 0) && start_async()) {
     turn_ = Turn::kAsync;
     return require_seal(std::move(lock));
   }
@@ -127,6 +127,17 @@ bool LogWriter::is_routine() const {
 bool LogWriter::start_async() {
   take_steps();
   return encode() && segment_.file.start_write(*async_, write_->sectors, segment_.end);
+}
+
+void LogWriter::write_on_loop(Lock lock) {
+  take_steps();
+  turn_ = Turn::kLoop;
+  lock.unlock();
+  if (const Result<> written = write_and_wait(); !written) return background_.stop(written.error());
+  lock.lock();
+  if (turn_ == Turn::kLoop) turn_ = Turn::kNobody;
+  quiet_since_ = Clock::now();
+  require_seal(std::move(lock));
 }
 
 void LogWriter::require_seal(Lock lock) {
@@ -164,8 +175,7 @@ Result<> LogWriter::run() {
   async_ = nullptr;
   if (!background_.stopped()) {
     running_ = false;
-    frame_ = Bytes();
-    buffer_ = AlignedBuffer();
+    frame_ = SectorFrame();
     return {};
   }
   const bool is_in_flight = std::exchange(turn_, Turn::kThread) == Turn::kAsync;
@@ -179,7 +189,7 @@ bool LogWriter::await_turn(Lock& lock) {
   while (!background_.stopped()) {
     const Time now = Clock::now();
     const Time due =
-        (turn_ == Turn::kAsync ? now : quiet_since_) + (needs_seal_ ? kSealDelay : kIdleLifetime);
+        (turn_ == Turn::kNobody ? quiet_since_ : now) + (needs_seal_ ? kSealDelay : kIdleLifetime);
     if (turn_ == Turn::kNobody && (!queue_.empty() || (needs_seal_ && now >= due))) turn_ = Turn::kThread;
     if (turn_ == Turn::kThread) return true;
     if (now >= due) break;
@@ -194,7 +204,9 @@ Result<> LogWriter::write_and_wait() {
     next = CCR_TRY(supply_.take(segment_.number + 1));
   write_->batch.closes_segment = next.has_value();
   CCR_TRY(encode());
+  const Time began = Clock::now();
   CCR_TRY(segment_.file.write_durably(write_->sectors, segment_.end));
+  write_time_ += (std::min(Clock::now() - began, kStalledWrite) - write_time_) / 8;
   const bool is_awaited = write_->step_count > 0;
   finish();
   if (is_awaited) background_.wake();
@@ -236,10 +248,8 @@ Result<> LogWriter::encode() {
     }
     batch.cuts = cuts_;
   }
-  begin_frame(frame_);
-  batch.encode(frame_);
-  CCR_TRY(seal_frame(kBatchFrame, batch_place(copy_, segment_.number, segment_.end), frame_));
-  write_->sectors = buffer_.padded(frame_);
+  batch.encode(frame_.begin(batch.most_encoded_bytes()));
+  write_->sectors = CCR_TRY(frame_.seal(kBatchFrame, batch_place(copy_, segment_.number, segment_.end)));
   return {};
 }
 

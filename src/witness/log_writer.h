@@ -1,12 +1,13 @@
 // Appends to the log. The event loop queues steps, and all that wait go out as one batch, with one write in
-// flight. The loop starts the usual small batch itself, through an AsyncWriter. A thread writes whatever
-// might block or take long, and everything if there is no AsyncWriter. That thread ends when the workload
-// falls idle. All public calls are the event loop's.
+// flight. The loop starts the usual small batch itself, through an AsyncWriter, or writes it outright if the
+// disk is quick. A thread writes whatever might block or take long, and everything if there is no
+// AsyncWriter. That thread ends when the workload falls idle. All public calls are the event loop's.
 #pragma once
 
 #include <variant>
 
 #include "witness/merger.h"
+#include "witness/sector_frame.h"
 #include "witness/store.h"
 
 namespace ccr::witness {
@@ -14,7 +15,7 @@ namespace ccr::witness {
 class LogWriter {
  public:
   LogWriter(protocol::CopyId copy, LogEnd end, SegmentSupply& supply, Catalog& catalog, Merger& merger,
-            Background& background, OpenAsyncWriter open_async);
+            Background& background, OpenAsyncWriter open_async, Duration quick_write);
 
   // From any thread, before the first append, truncate or release.
   void start_at(const protocol::Position& position);
@@ -49,13 +50,14 @@ class LogWriter {
     uint64_t entry_bytes = 0;
     ByteView sectors;
   };
-  enum class Turn : uint8_t { kNobody, kAsync, kThread };
+  enum class Turn : uint8_t { kNobody, kAsync, kLoop, kThread };
   using Lock = std::unique_lock<std::mutex>;
 
   Ticket stage(Action action);
   void dispatch(Lock lock);
   bool is_routine() const;
   bool start_async();
+  void write_on_loop(Lock lock);
   void require_seal(Lock lock);
   void wake_thread(Lock lock);
 
@@ -74,6 +76,7 @@ class LogWriter {
   Merger& merger_;
   Background& background_;
   const OpenAsyncWriter open_async_;
+  const Duration quick_write_;  // see Options
   std::atomic<Ticket> durable_ = 0;
   std::atomic<uint64_t> queued_bytes_ = 0;
 
@@ -96,11 +99,12 @@ class LogWriter {
 
   // The thread's during its turn, and otherwise under the mutex.
   LogState state_;
+  Duration write_time_ = 100us;  // lately, of those that were waited for
+  uint64_t untimed_writes_ = 0;
   Cuts cuts_;
   Segment segment_;
   std::optional<Write> write_;
-  Bytes frame_;
-  AlignedBuffer buffer_;
+  SectorFrame frame_;
 };
 
 }  // namespace ccr::witness

@@ -103,7 +103,7 @@ Result<> Merger::merge() {
   const ReplayPlan plan = catalog_.plan_merge();
   // A merge may rewrite the whole image, so a larger image needs more log between merges to be worth it.
   Schedule schedule(*this, std::max(log_limit_, plan.manifest->stored_bytes()));
-  Replay replay(folder_, image_, plan, schedule);
+  Replay replay(folder_, image_, plan, schedule, Replay::LogFiles::kStay);
   CCR_TRY(replay.read_log());
 
   Manifest merged = *plan.manifest;

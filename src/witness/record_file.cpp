@@ -6,13 +6,13 @@
 
 namespace ccr::witness {
 
-Result<std::optional<protocol::Record>> RecordFile::load() const {
-  Result<Bytes> text = read_frame_file(folder_.record(), kRecordFrame, place_of({folder_.copy}));
+Result<std::optional<protocol::Record>> load_record(const Folder& folder) {
+  Result<Bytes> text = read_frame_file(folder.record(), kRecordFrame, place_of({folder.copy}));
   if (!text && text.error().code == ENOENT) return std::nullopt;
   try {
     return nlohmann::json::parse(CCR_TRY(text)).get<protocol::Record>();
   } catch (const nlohmann::json::exception& error) {
-    return fail("cannot use {}: {}", folder_.record().string(), error.what());
+    return fail("cannot use {}: {}", folder.record().string(), error.what());
   }
 }
 

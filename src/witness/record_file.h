@@ -6,11 +6,12 @@
 
 namespace ccr::witness {
 
+Result<std::optional<protocol::Record>> load_record(const Folder& folder);
+
 class RecordFile {
  public:
   RecordFile(Folder folder, Background& background) : folder_(std::move(folder)), background_(background) {}
 
-  Result<std::optional<protocol::Record>> load() const;
   // Does not block. A thread writes the latest one, even if the store is dropped meanwhile.
   void save(const protocol::Record& record);
 

@@ -24,6 +24,12 @@ bool is_zero(const uint8_t* block) {
   return block[0] == 0 && std::memcmp(block, block + 1, kBlockSize - 1) == 0;
 }
 
+std::deque<ChangeSorter> make_sorters(const Folder& folder, PageNumber page_count, Pace& pace) {
+  std::deque<ChangeSorter> sorters;
+  while (sorters.size() <= kSorters) sorters.emplace_back(folder.path, page_count, pace);
+  return sorters;
+}
+
 }  // namespace
 
 // One thread's share of the second pass.
@@ -39,6 +45,7 @@ class Replay::StripeBuilder {
     const BlockNumber first = stripe * kBlocksPerStripe;
     for (BlockNumber block = first; block < first + kBlocksPerStripe; ++block)
       slot(block) = {manifest_.as_of(block)};
+    dense_ = &replay_.dense_.stripe(stripe);
     CCR_TRY(apply_changes(stripe));
     for (BlockNumber block = first; block < first + kBlocksPerStripe; ++block) {
       if (!slot(block).changed && !(which == Blocks::kStored && manifest_.blocks.contains(block))) continue;
@@ -63,9 +70,22 @@ class Replay::StripeBuilder {
 
   Result<> apply_changes(StripeNumber stripe) {
     for (Cursor& cursor : cursors_) CCR_TRY(cursor.start(stripe));
+    for (const DenseIndex::Run& run : dense_->runs()) {
+      if (dense_->is_replaced_after(run.index, run.first, run.last)) continue;
+      CCR_TRY(apply_sorted_before(run.index));
+      const Entry entry =
+          CCR_TRY(reread_entry(replay_.folder_, run.index, run.place, entry_buffer_, replay_.pace_));
+      for (const codec::Change& change : CCR_TRY(decoder_.decode(entry.pages(), manifest_.page_count()))) {
+        if (change.page / kPagesPerStripe == stripe) CCR_TRY(apply(run.index, change));
+      }
+    }
+    return apply_sorted_before(Cursor::kEnd);
+  }
+
+  Result<> apply_sorted_before(protocol::Index end) {
     while (true) {
       Cursor& earliest = *std::ranges::min_element(cursors_, {}, &Cursor::index);
-      if (earliest.index() == Cursor::kEnd) return {};
+      if (earliest.index() >= end) return {};
       CCR_TRY(apply(earliest.index(), earliest.change()));
       CCR_TRY(earliest.advance());
     }
@@ -76,6 +96,7 @@ class Replay::StripeBuilder {
     if (index <= slot(block).as_of) return {};
     // The fill read live memory, so until it ended a page may be ahead of the entry that checks it.
     if (change.kind == codec::Change::Kind::kCheck && index <= manifest_.exact_from) return {};
+    if (is_superseded(index, change)) return {};
     if (!slot(block).loaded) CCR_TRY(load(block));
     slot(block).changed |= change.kind != codec::Change::Kind::kCheck;
     uint8_t* page = contents(block) + change.page % kPagesPerBlock * kPageSize;
@@ -84,7 +105,17 @@ class Replay::StripeBuilder {
     return {};
   }
 
+  // Until a run has replaced a page, the page may hold anything, so not even that run's checks count.
+  bool is_superseded(protocol::Index index, const codec::Change& change) const {
+    const protocol::Index replaced_at = dense_->replaced_at(change.page);
+    if (change.kind == codec::Change::Kind::kCheck) return index <= replaced_at;
+    return change.kind != codec::Change::Kind::kZero && index < replaced_at;
+  }
+
   Result<> load(BlockNumber block) {
+    slot(block).loaded = true;
+    const PageNumber first = block * kPagesPerBlock;
+    if (dense_->is_replaced_after(slot(block).as_of, first, first + kPagesPerBlock - 1)) return {};
     codec::PageSet present;
     if (const auto stored = manifest_.blocks.find(block); stored != manifest_.blocks.end()) {
       const ByteView encoded =
@@ -94,7 +125,6 @@ class Replay::StripeBuilder {
     for (size_t page = 0; page < kPagesPerBlock; ++page) {
       if (!present[page]) std::memset(contents(block) + page * kPageSize, 0, kPageSize);
     }
-    slot(block).loaded = true;
     return {};
   }
 
@@ -103,31 +133,36 @@ class Replay::StripeBuilder {
   Mapping memory_;
   std::vector<Cursor> cursors_;
   std::array<Slot, kBlocksPerStripe> slots_;
+  const DenseIndex::Stripe* dense_ = nullptr;
   codec::Decoder decoder_;
-
+  AlignedBuffer entry_buffer_;
   AlignedBuffer block_buffer_;
 };
 
-Replay::Replay(Folder folder, std::shared_ptr<const ImageFile> image, ReplayPlan plan, Pace& pace)
+Replay::Replay(Folder folder, std::shared_ptr<const ImageFile> image, ReplayPlan plan, Pace& pace,
+               LogFiles log_files)
     : folder_(std::move(folder)),
       image_(std::move(image)),
       plan_(std::move(plan)),
       pace_(pace),
-      checkpoint_(plan_.manifest->checkpoint) {
-  while (sorters_.size() < kSorters) sorters_.emplace_back(folder_.path, plan_.manifest->page_count(), pace);
-}
+      log_files_(log_files),
+      sorters_(make_sorters(folder_, plan_.manifest->page_count(), pace)),
+      dense_(plan_.manifest->page_count(), sorters_.back()),
+      checkpoint_(plan_.manifest->checkpoint) {}
 
 Result<> Replay::read_log() {
   const LogRange range = plan_.range();
   const double share_per_entry = kFirstPassShare / std::max<double>(range.through - range.after.index, 1);
-  EntryPipeline pipeline(sorters_, checkpoint_.streams, pace_);
-  const auto take_in = [&](const Entry& entry) -> Result<> {
+  EntryPipeline pipeline(sorters_, kSorters, checkpoint_.streams, pace_);
+  const auto take_in = [&](const Entry& entry, const EntryPlace& place) -> Result<> {
     checkpoint_.position = entry.position;
 
     pace_.report(share_per_entry * static_cast<double>(entry.position.index - range.after.index));
-    return pipeline.add(entry);
+    if (log_files_ == LogFiles::kMayGo || !CCR_TRY(dense_.add(entry, place))) return pipeline.add(entry);
+    return pipeline.add(Entry::after({}, 0, false, {}, entry.streams()));  // only its streams are left
   };
-  rest_of_log_ = CCR_TRY(read_entries(folder_, range, pace_, take_in));
+  rest_of_log_ = CCR_TRY(read_placed_entries(folder_, range, pace_, take_in));
+  CCR_TRY(sorters_.back().finish());
   return pipeline.finish();
 }
 
@@ -171,6 +206,7 @@ std::vector<StripeNumber> Replay::stripes_with(Blocks which) const {
     const auto stored = manifest.blocks.lower_bound(stripe * kBlocksPerStripe);
     const bool has_stored = stored != manifest.blocks.end() && stored->first / kBlocksPerStripe == stripe;
     const bool has_changes =
+        !dense_.stripe(stripe).runs().empty() ||
         std::ranges::any_of(sorters_, [&](const ChangeSorter& sorter) { return sorter.has_changes(stripe); });
     if (has_changes || (which == Blocks::kStored && has_stored)) stripes.push_back(stripe);
   }

@@ -1,8 +1,9 @@
 // Rebuilds the copy as of one entry, from the image and the log. Merges and snapshots are both made of this.
-// The first pass reads the log once, in order. The second reads the image once, a stripe at a time.
+// The first pass reads the log once, in order. The second reads the image once, a stripe at a time, and the
+// dense entries that still matter.
 #pragma once
 
-#include "witness/change_sorter.h"
+#include "witness/dense_index.h"
 #include "witness/image_file.h"
 
 namespace ccr::witness {
@@ -18,7 +19,11 @@ struct ReplayPlan {
 
 class Replay {
  public:
-  Replay(Folder folder, std::shared_ptr<const ImageFile> image, ReplayPlan plan, Pace& pace);
+  // Whether the log's files are sure to be there for the second pass.
+  enum class LogFiles : uint8_t { kMayGo, kStay };
+
+  Replay(Folder folder, std::shared_ptr<const ImageFile> image, ReplayPlan plan, Pace& pace,
+         LogFiles log_files = LogFiles::kMayGo);
 
   Result<> read_log();
   // These two are known after the first pass.
@@ -42,7 +47,9 @@ class Replay {
   const std::shared_ptr<const ImageFile> image_;
   const ReplayPlan plan_;
   Pace& pace_;
-  std::deque<ChangeSorter> sorters_;  // each has some of the entries
+  const LogFiles log_files_;
+  std::deque<ChangeSorter> sorters_;  // each has some of the entries, and the last the rest of the dense ones
+  DenseIndex dense_;
   protocol::Checkpoint checkpoint_;
   LogStart rest_of_log_;
 };

@@ -42,7 +42,8 @@ Result<uint64_t> SegmentReader::read_capacity() {
 Result<std::optional<Batch>> SegmentReader::next() {
   const std::optional<ByteView> payload = CCR_TRY(payload_at(offset_));
   if (!payload) return std::nullopt;
-  offset_ += round_up(kFrameHeaderSize + payload->size());
+  batch_end_ = offset_ + kFrameHeaderSize + payload->size();
+  offset_ = round_up(batch_end_);
   return CCR_TRY(Batch::decode(*payload));
 }
 

@@ -33,6 +33,7 @@ class SegmentReader {
   Result<bool> has_later_batch();
 
   uint64_t offset() const { return offset_; }
+  uint64_t batch_end() const { return batch_end_; }  // of the last one read, before its padding
 
  private:
   SegmentReader(DirectFile file, protocol::CopyId copy, SegmentNumber number, uint64_t size, Pace& pace)
@@ -47,6 +48,7 @@ class SegmentReader {
   uint64_t size_;
   Pace* pace_;
   uint64_t offset_ = kFirstBatchOffset;
+  uint64_t batch_end_ = 0;
 
   AlignedBuffer buffer_;
   std::span<uint8_t> window_;

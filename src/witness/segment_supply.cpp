@@ -12,7 +12,11 @@ constexpr uint64_t kSmallestCapacity = 64 * kKiB;
 constexpr uint64_t kLargestCapacity = 16 * kMiB;
 constexpr uint64_t kSegmentsPerLimit = 8;
 
+// An append may have to wait for one step, and each step costs several wake-ups. So steps are small, but grow
+// to keep the usual rest between them.
 constexpr uint64_t kZeroingStep = 64 * kKiB;
+constexpr uint64_t kLargestZeroingStep = 256 * kKiB;
+constexpr Duration kUsualRest = 10ms;
 // A log too fast for the shortest rest has large batches, which gain little from zeros and need the
 // bandwidth.
 constexpr Duration kShortestRest = 500us;
@@ -25,13 +29,14 @@ Result<Segment> make_durable(const Folder& folder, Segment segment) {
   return segment;
 }
 
-Result<Segment> create(const Folder& folder, SegmentNumber number, uint64_t capacity,
+Result<Segment> create(const Folder& folder, SegmentNumber number, uint64_t capacity, uint64_t step,
                        const std::function<bool()>& keep_zeroing) {
   DirectFile file = CCR_TRY(DirectFile::open(folder.segment(number), O_WRONLY | O_CREAT | O_EXCL));
   CCR_TRY(file.allocate(capacity));
   AlignedBuffer buffer;
-  const ByteView zeros = buffer.padded(Bytes(kZeroingStep));
-  for (uint64_t offset = 0; offset < capacity && keep_zeroing(); offset += kZeroingStep) {
+  const std::span<uint8_t> zeros = buffer.first(step);
+  std::ranges::fill(zeros, 0);
+  for (uint64_t offset = 0; offset < capacity && keep_zeroing(); offset += step) {
     CCR_TRY(file.write(zeros, offset, Pace::full_speed()));
   }
   return make_durable(folder, {std::move(file), number, capacity});
@@ -50,7 +55,7 @@ Result<Segment> reuse(const Folder& folder, SegmentNumber old_number, SegmentNum
 }  // namespace
 
 Result<Segment> create_first_segment(const Folder& folder) {
-  return create(folder, 0, kSmallestCapacity, [] { return true; });
+  return create(folder, 0, kSmallestCapacity, kZeroingStep, [] { return true; });
 }
 
 SegmentSupply::SegmentSupply(Folder folder, uint64_t log_limit, Background& background)
@@ -104,8 +109,11 @@ Result<Segment> SegmentSupply::prepare(SegmentNumber number, Duration time_left)
   if (const std::optional<SegmentNumber> spare = take_spare())
     return reuse(folder_, *spare, number, full_capacity_);
   const uint64_t capacity = std::min(full_capacity_, kSmallestCapacity << std::min<uint64_t>(number, 16));
-  const Duration rest = std::min<Duration>(time_left / (capacity / kZeroingStep), kLongestRest);
-  return create(folder_, number, capacity, [&] { return rest >= kShortestRest && rest_unless_wanted(rest); });
+  Duration rest = std::min<Duration>(time_left / (capacity / kZeroingStep), kLongestRest);
+  const bool zeroes = rest >= kShortestRest;
+  uint64_t step = kZeroingStep;
+  for (; rest < kUsualRest && step < std::min(capacity, kLargestZeroingStep); step *= 2) rest *= 2;
+  return create(folder_, number, capacity, step, [&] { return zeroes && rest_unless_wanted(rest); });
 }
 
 std::optional<SegmentNumber> SegmentSupply::take_spare() {

@@ -1,5 +1,6 @@
 #include "witness/store.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 #include <sys/stat.h>
 
@@ -7,6 +8,7 @@
 #include "witness/fill.h"
 #include "witness/log_writer.h"
 #include "witness/record_file.h"
+#include "witness/scrub.h"
 
 namespace ccr::witness {
 namespace {
@@ -16,22 +18,44 @@ using protocol::Index;
 constexpr size_t kSnapshotThreads = 8;
 constexpr uint64_t kQuickCheckBytes = 32 * kMiB;  // a larger copy is checked whole only after it has opened
 
+// Damage that it meets fails the store, as damage that a merge meets does.
 class StoredSnapshot final : public image::Snapshot {
  public:
-  StoredSnapshot(const Folder& folder, std::shared_ptr<const ImageFile> image, ReplayPlan plan)
-      : replay_(folder, std::move(image), std::move(plan), Pace::full_speed()) {}
+  StoredSnapshot(const Folder& folder, std::shared_ptr<const ImageFile> image, ReplayPlan plan,
+                 std::weak_ptr<Background> owner, Pace& pace)
+      : replay_(folder, std::move(image), std::move(plan), pace), owner_(std::move(owner)) {}
 
-  Result<> read_log() { return replay_.read_log(); }
+  Result<> read_log() { return judge(replay_.read_log()); }
   const protocol::Checkpoint& checkpoint() const override { return replay_.checkpoint(); }
   Result<> walk(const Visit& visit) override {
-    return replay_.read_blocks(Replay::Blocks::kStored, kSnapshotThreads,
-                               [&](BlockNumber block, const uint8_t* contents) {
-                                 return contents != nullptr ? visit(block, contents) : Result<>();
-                               });
+    std::atomic<bool> visit_failed = false;
+    const auto visit_stored = [&](BlockNumber block, const uint8_t* contents) {
+      Result<> visited = contents != nullptr ? visit(block, contents) : Result<>();
+      if (!visited) visit_failed = true;
+      return visited;
+    };
+    const Result<> walked = replay_.read_blocks(Replay::Blocks::kStored, kSnapshotThreads, visit_stored);
+    return visit_failed ? walked : judge(walked);
   }
 
  private:
+  Result<> judge(Result<> read) const {
+    if (const auto owner = owner_.lock(); owner && !read && is_damage(read.error()))
+      owner->stop(read.error());
+    return read;
+  }
+
   Replay replay_;
+  std::weak_ptr<Background> owner_;
+};
+
+// A backup keeps old files from being used again, so it must not take as long as a merge may.
+class BackupPace final : public GentlePace {
+ public:
+  using GentlePace::GentlePace;
+
+ private:
+  double slack() const override { return 1.0 / 8; }
 };
 
 // Tests every checksum that a restore would depend on.
@@ -40,6 +64,14 @@ Result<> scrub(const Folder& folder, const ImageFile& image, const ReplayPlan& p
   AlignedBuffer buffer;
   for (const auto& [block, extent] : plan.manifest->blocks) CCR_TRY(image.read(block, extent, buffer, pace));
   return {};
+}
+
+// Nothing else rests on it, and the copy writes it again once it has read etcd.
+Result<std::optional<protocol::Record>> record_unless_damaged(const Folder& folder) {
+  Result<std::optional<protocol::Record>> record = load_record(folder);
+  if (record || !is_damage(record.error())) return record;
+  spdlog::warn("{}; it will be rebuilt from etcd", record.error().message);
+  return std::nullopt;
 }
 
 Result<> make_new_directory(const Path& directory) {
@@ -88,20 +120,15 @@ struct Store::State {
         catalog(parts.log),
         supply(folder, options.log_limit, background),
         merger(folder, options.log_limit, parts.image_bytes, image, catalog, supply, background),
-        log(folder.copy, std::move(parts.log), supply, catalog, merger, background,
-            options.open_async_writer) {}
+        log(folder.copy, std::move(parts.log), supply, catalog, merger, background, options.open_async_writer,
+            options.quick_write) {}
 
-  Result<> check_whole_copy() {
-    ReplayPlan plan = catalog.plan_scrub();
-    if (plan.manifest->stored_bytes() + catalog.log_bytes() <= kQuickCheckBytes) {
-      return scrub(folder, *image, plan, Pace::full_speed());
-    }
-    background.spawn("witness-scrub", [this, whole = std::move(plan)] {
+  void check_in_background() {
+    background.spawn("witness-scrub", [this, whole = catalog.plan_scrub()] {
       lower_priority();
       GentlePace pace(background);
       return scrub(folder, *image, whole, pace);
     });
-    return {};
   }
 
   const Folder folder;
@@ -134,19 +161,29 @@ Result<Store::Opened> Store::open(const Path& directory, const Options& options)
   Fd lock = CCR_TRY(folder.lock());
   Manifest manifest = CCR_TRY(Manifest::load(folder));
   folder.copy = manifest.member.id;
-  CCR_TRY(folder.tidy());
   const std::shared_ptr<ImageFile> image = CCR_TRY(ImageFile::open(folder, manifest));
   LogEnd log = CCR_TRY(recover_log(folder, manifest.log_start, manifest.checkpoint.position));
 
   Recovered recovered{manifest.member, manifest.spec,      std::nullopt,
                       log.state.term,  log.state.released, {log.unreleased.begin(), log.unreleased.end()}};
+  recovered.record = CCR_TRY(record_unless_damaged(folder));
+  uint64_t bytes = manifest.stored_bytes();
+  for (const SegmentSummary& segment : log.segments) bytes += segment.bytes;
+  const bool at_once = options.check_at_once || bytes <= kQuickCheckBytes;
+  if (at_once) {
+    const ReplayPlan whole{std::make_shared<const Manifest>(manifest), log.cuts, log.state.last_index};
+    CCR_TRY(scrub(folder, *image, whole, Pace::full_speed()));
+  }
+
+  // Up to here no file has changed.
+  if (log.unused) CCR_TRY(remove_file(folder.segment(*log.unused)));
+  CCR_TRY(folder.tidy());
   const std::vector<SegmentNumber> merged = log.merged;
   std::shared_ptr<State> state = CCR_TRY(
       State::make({folder, std::move(lock), image, std::move(log), manifest.spec.image_bytes}, options));
-  recovered.record = CCR_TRY(state->record.load());
   for (const SegmentNumber number : merged) CCR_TRY(state->supply.retire(number));
   state->catalog.install(std::move(manifest));
-  CCR_TRY(state->check_whole_copy());
+  if (!at_once) state->check_in_background();
   state->merger.consider();
   return Opened{std::unique_ptr<Store>(new Store(std::move(state))), std::move(recovered)};
 }
@@ -156,12 +193,7 @@ Result<> Store::destroy(const Path& directory) {
   Result<Fd> lock = folder.lock();
   if (!lock && lock.error().code == ENOENT) return {};
   if (!lock) return tl::unexpected(std::move(lock.error()));
-  CCR_TRY(remove_file(folder.manifest()));
-  CCR_TRY(sync_directory(directory));
-  std::error_code error;
-  std::filesystem::remove_all(directory, error);
-  if (error) return fail("cannot remove {}: {}", directory.string(), error.message());
-  return {};
+  return folder.remove();
 }
 
 Store::Store(std::shared_ptr<State> state) : state_(std::move(state)) {}
@@ -233,11 +265,27 @@ Hold Store::hold(Index index) {
 }
 
 Result<std::unique_ptr<image::Snapshot>> Store::snapshot(Index index) {
-  auto snapshot = std::make_unique<StoredSnapshot>(state_->folder, state_->image,
-                                                   CCR_TRY(state_->catalog.plan_snapshot(index)));
+  return snapshot(index, Pace::full_speed());
+}
+
+std::shared_ptr<Pace> Store::backup_pace() const {
+  return {new BackupPace(state_->background), [state = state_](const Pace* pace) { delete pace; }};
+}
+
+Result<std::unique_ptr<image::Snapshot>> Store::snapshot(Index index, Pace& pace) {
+  Result<ReplayPlan> plan = state_->catalog.plan_snapshot(index);
+  if (!plan) return tl::unexpected(Error{plan.error().message, ERANGE});
+  auto snapshot =
+      std::make_unique<StoredSnapshot>(state_->folder, state_->image, std::move(*plan),
+                                       std::shared_ptr<Background>(state_, &state_->background), pace);
   CCR_TRY(snapshot->read_log());
-  if (snapshot->checkpoint().position.ends_epoch == 0) return fail("entry {} does not end an epoch", index);
+  if (snapshot->checkpoint().position.ends_epoch == 0)
+    return tl::unexpected(Error{fmt::format("entry {} does not end an epoch", index), ERANGE});
   return snapshot;
+}
+
+Result<> Store::check(ScrubCursor& cursor, Pace& pace) const {
+  return scrub_slice(state_->folder, state_->catalog, cursor, pace);
 }
 
 }  // namespace ccr::witness

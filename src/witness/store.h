@@ -15,9 +15,19 @@
 
 namespace ccr::witness {
 
+class Pace;
+struct ScrubCursor;
+
+// Handing a write to another thread takes about this long, and now and then milliseconds.
+inline constexpr Duration kHandOverTime = 75us;
+
 struct Options {
   uint64_t log_limit = kGiB;  // a merge starts when the released log is between half of this and all
   OpenAsyncWriter open_async_writer = open_ring_writer;
+  // While writes and their syncs take less than this, flush makes them itself. If the disk then stalls, so
+  // does the caller. That suits a witness, which has nothing else to do, and not a primary's bridge.
+  Duration quick_write{};
+  bool check_at_once = false;  // open checks even a large copy whole before it returns
 };
 
 // What a copy held when its host stopped.
@@ -45,8 +55,8 @@ class Store final : public image::BlockSink {
 
   // These three block on the disk, and wait for the threads of a Store that was dropped just before.
   // `directory` must not exist before create. Open fails with code 0 or ENOENT if the fill had not finished
-  // or the copy is damaged; damage deep in a large copy comes later, through poll. Destroy makes the copy
-  // impossible to open before it frees anything.
+  // or the copy is damaged; damage deep in a large copy comes later, through poll. A damaged record counts as
+  // none. Destroy makes the copy impossible to open before it frees anything.
   static Result<std::unique_ptr<Store>> create(const Path& directory, const protocol::Member& member,
                                                const protocol::Spec& spec, const Options& options);
   static Result<Opened> open(const Path& directory, const Options& options);
@@ -79,7 +89,12 @@ class Store final : public image::BlockSink {
   // From any thread. Hold does not block. Take it before releasing past `index`, or it may come too late.
   Hold hold(protocol::Index index);
   // The copy as of a durable epoch end that no merge has passed. Blocks. The result may outlive the store.
+  // Any other index fails with ERANGE.
   Result<std::unique_ptr<image::Snapshot>> snapshot(protocol::Index index);
+  // The same at `pace`, which must outlive it. An error of that counts as damage, unless it is ECANCELED.
+  Result<std::unique_ptr<image::Snapshot>> snapshot(protocol::Index index, Pace& pace);
+  std::shared_ptr<Pace> backup_pace() const;  // 128 MiB a second; it fails once the store has ended
+  Result<> check(ScrubCursor& cursor, Pace& pace) const;  // as scrub_slice
 
  private:
   struct State;

@@ -33,13 +33,19 @@ def test_a_small_fleet_survives_a_primary(scope, root, binaries, tmp_path):
     times = [f"--start-at={start}", "--seconds=6"]
     load = ["load", layout, f"--bin={binaries}", *everywhere, "--rate=500", "--load-flags=--sessions=10"]
     steps = [load, ["watch", *cluster, everywhere[1]], ["sample", *everywhere, "--interface=lo"]]
+    steps.append(["probe", layout, *everywhere])
     running = [Process(scope, step[0], [*fleet, *step, *times], tmp_path) for step in steps]
     time.sleep(start + 2 - time.time())
     signal_group(int((tmp_path / "r0-host0.pid").read_text()), signal.SIGKILL)
-    assert [process.wait(60) for process in running] == [0, 0, 0]
+    assert [process.wait(60) for process in running] == [0, 0, 0, 0]
 
     assert "all 4 workloads" in run([*fleet, "verify", *cluster])
     report = run([*fleet, "report", layout, tmp_path, "--phase=kill:2:6:r0-host0"])
     for expected in ("2 lost nothing", "1 lost primary", "1 lost witness", "every answer of 4 workloads"):
         assert expected in report
+    for figure in ("p99 ms of servers", "p99 ms of two bare round trips, each server"):
+        assert f"{figure}: min " in report
+    assert "longest stall in ms min " in report
+    one_rack = run([*fleet, "report", layout, tmp_path, "--phase=kill:2:6", "--rack=r1"])
+    assert "every answer of 2 workloads" in one_rack and "r0=" not in one_rack and "r1=" in one_rack
     assert "book0-r0" not in (tmp_path / "r1-gateway0.log").read_text()

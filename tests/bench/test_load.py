@@ -58,7 +58,10 @@ def start_relay(scope, port, change):
                             return server.shutdown(socket.SHUT_RDWR)
                         self.request.sendall(changed)
 
-    relay = scope.enter_context(socketserver.ThreadingTCPServer(("127.0.0.2", port), Handler))
+    class Relay(socketserver.ThreadingTCPServer):
+        allow_reuse_address = True  # the port is known to be free only on 127.0.0.1
+
+    relay = scope.enter_context(Relay(("127.0.0.2", port), Handler))
     relay.daemon_threads = True
     threading.Thread(target=relay.serve_forever, args=(0.02,)).start()
     scope.callback(relay.shutdown)

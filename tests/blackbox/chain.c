@@ -5,7 +5,8 @@
 // by
 //   SERIAL CLOCK TICKS PREVIOUS LINK BLOCK WRITER FOUND LEFT LINE
 // WRITER is the serial that last changed the block. FOUND and LEFT are its hashes before and after.
-// Other lines make the guest misbehave, and are no part of the chain.
+// "where" is answered by ARGUMENT SERIAL LINK. It is no part of the chain, and nor are other lines, which
+// make the guest misbehave.
 #include <ccr/guest.h>
 #include <inttypes.h>
 #include <stdio.h>
@@ -43,6 +44,7 @@ static size_t noise_cursor;
 static uint64_t serial;
 static uint64_t last_link;
 static uint64_t ticks;
+static char argument[32];
 
 static uint64_t mix(uint64_t hash, uint64_t value) {
   hash = (hash ^ value) * 0x9e3779b97f4a7c15U + 1;
@@ -97,6 +99,12 @@ static void step(ccr_conn conn, const char* line, size_t noise_bytes) {
   last_link = link;
 }
 
+static void say_where(ccr_conn conn) {
+  char reply[128];
+  const int size = snprintf(reply, sizeof reply, "%s %" PRIu64 " %" PRIx64 "\n", argument, serial, last_link);
+  ccr_send(conn, reply, (size_t)size);
+}
+
 static void exhaust_heap(void) {
   void** newest = NULL;
   for (void** next; (next = malloc(kMebibyte)) != NULL; newest = next) {
@@ -130,12 +138,45 @@ static Client* find_client(int open, ccr_conn conn) {
   abort();
 }
 
-void ccr_on_start(int argc, char** argv) {
-  (void)argc;
-  (void)argv;
+static void begin(int argc, char** argv) {
+  snprintf(argument, sizeof argument, "%s", argc > 1 ? argv[1] : "first");
   noise = calloc(kNoiseWords, sizeof *noise);
+}
+
+void ccr_on_start(int argc, char** argv) {
+  begin(argc, argv);
   ccr_set_timer(kTickNs);
 }
+
+#ifdef UPGRADABLE
+static void save(void* data, size_t size) { ccr_save(data, size); }
+
+static void load(void* data, size_t size) {
+  if (ccr_load(data, size) != size) abort();
+}
+
+static void carry_state(void (*carry)(void*, size_t)) {
+  carry(&serial, sizeof serial);
+  carry(&last_link, sizeof last_link);
+  carry(&ticks, sizeof ticks);
+  carry(clients, sizeof clients);
+  carry(noise, kNoiseWords * sizeof *noise);
+  for (Block* block = blocks; block < blocks + kBlocks; ++block) {
+    carry(&block->count, sizeof block->count);
+    carry(&block->writer, sizeof block->writer);
+    if (block->count == 0) continue;
+    if (block->words == NULL) block->words = malloc(block->count * sizeof *block->words);
+    carry(block->words, block->count * sizeof *block->words);
+  }
+}
+
+void ccr_on_save(void) { carry_state(save); }
+
+void ccr_on_load(int argc, char** argv) {
+  begin(argc, argv);
+  carry_state(load);
+}
+#endif
 
 void ccr_on_timer(void) {
   ++ticks;
@@ -157,6 +198,8 @@ void ccr_on_data(ccr_conn conn, const void* data, size_t size) {
     client->size = 0;
     if (strncmp(client->line, "step ", 5) == 0) {
       step(conn, client->line, strtoul(client->line + 5, NULL, 10));
+    } else if (strcmp(client->line, "where") == 0) {
+      say_where(conn);
     } else {
       misbehave(conn, client->line);
     }

@@ -15,7 +15,11 @@ from pathlib import Path
 
 import doctored
 import evidence
-import partitions  # noqa: F401 (it adds to SCENARIOS)
+import keeping  # noqa: F401 (it adds to SCENARIOS)
+import mixed_versions  # noqa: F401 (likewise)
+import operations  # noqa: F401 (likewise)
+import partitions  # noqa: F401 (likewise)
+import pretences  # noqa: F401 (likewise)
 import shortages  # noqa: F401 (likewise)
 import slow_links  # noqa: F401 (likewise)
 import stalls  # noqa: F401 (likewise)
@@ -46,10 +50,12 @@ def parse_options():
     return parser.parse_args()
 
 
-def build_guest(programs, target):
+def build_guest(programs, target, scenario):
+    compiler = programs / "ccr-cc" if scenario.instrumented else "cc"
+    defines = [] if scenario.released else ["-DUPGRADABLE"]
     os.environ["PKG_CONFIG_PATH"] = str(programs.parent / "lib/pkgconfig")
     flags = run("pkg-config", "--cflags", "--libs", "ccr-guest").split()
-    run("cc", "-O2", Path(__file__).with_name("chain.c"), "-o", target, *flags)
+    run(compiler, "-O2", *defines, Path(__file__).with_name("chain.c"), "-o", target, *flags)
 
 
 def play(options, name, scratch):
@@ -57,9 +63,9 @@ def play(options, name, scratch):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     scenario, out = SCENARIOS[name], options.out / name
     programs = options.released if scenario.released else options.programs
-    build_guest(programs, scratch / "chain")
+    build_guest(programs, scratch / "chain", scenario)
     flags = {"h2": [f"--uplink={scenario.uplink}"]} if scenario.uplink else {}
-    lab = Lab(options, out, scratch, scenario.hosts, programs, flags)
+    lab = Lab(options, out, scratch, scenario.hosts, programs, flags, scenario.ahead)
     lab.program = str(programs / "ccr")
     lab.create(scratch / "chain", scenario.placements)
     lab.program = str(options.programs / "ccr")
@@ -115,7 +121,7 @@ def main():
     options = parse_options()
     if options.inside:
         return play(options, options.inside[0], Path(options.inside[1]))
-    names = [name for name in SCENARIOS if any(fnmatch.fnmatch(name, glob) for glob in options.only)]
+    names = dict.fromkeys(name for glob in options.only for name in fnmatch.filter(SCENARIOS, glob))
     skipped = [name for name in names if SCENARIOS[name].released and not options.released]
     names = [name for name in names if name not in skipped]
     options.out.mkdir(parents=True)

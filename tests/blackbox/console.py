@@ -24,13 +24,14 @@ class Console:
         self.recorders = []
         self.clients = None
 
-    def ccr(self, *words):
+    def ccr(self, *words, extra_s=0):
         try:
             return subprocess.run(
                 [self.program, *map(str, words)],
+                stdin=subprocess.DEVNULL,
                 capture_output=True,
                 text=True,
-                timeout=self.patience,
+                timeout=self.patience + extra_s,
                 check=False,
             )
         except subprocess.TimeoutExpired:
@@ -64,6 +65,17 @@ class Console:
             time.sleep(0.03)
         raise RuntimeError(f"not protected again: {[(r['name'], r['state'], r['reason']) for r in reports]}")
 
+    def await_report(self, what, is_wanted):
+        deadline = time.time() + self.patience
+        while not any(map(is_wanted, reports := self.status())) and time.time() < deadline:
+            time.sleep(0.1)
+        self.mark.expect(what, any(map(is_wanted, reports)), reports)
+
+    def await_no_disk(self):
+        self.await_report(
+            "no disk, no reply", lambda each: each["state"] == "holding" and "disk" in each["reason"]
+        )
+
     def settle(self):
         """Every workload must become protected, with equal copies."""
         self.await_protected()
@@ -92,6 +104,8 @@ class Console:
             *(f"{name}={port}" for name, port in self.workloads.items()),
         )
         self.clients = self.recorders[-1]
+        while not (self.out / "clients.jsonl").exists() and self.clients.poll() is None:
+            time.sleep(0.01)
         time.sleep(1)
 
     @contextlib.contextmanager

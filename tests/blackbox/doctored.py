@@ -77,10 +77,21 @@ def clock_went_back(lines):
     rewrite(middle(answers(lines)), 1, lambda clock: int(clock) - 10**9)
 
 
+@breaks("the clock is right")
+def clock_stays_ahead(lines):
+    for line in answers(lines):
+        rewrite(line, 1, lambda clock: int(clock) + 2 * 10**9)
+
+
 @breaks("clock and timer")
 def timer_stopped(lines):
     for line in answers(lines):
         rewrite(line, 2, lambda ticks: min(int(ticks), 100))
+
+
+@breaks("no disk, no reply")
+def served_without_a_disk(lines):
+    lines["marks"].append({"t": middle(answers(lines))["t"], "event": "no replies"})
 
 
 @breaks("pause")
@@ -129,7 +140,8 @@ def demand(lines, **more):
     """Lets replies be late, but demands something else."""
     phase = next(mark for mark in lines["marks"] if mark["event"] == "phase")
     phase["limit"] = 15
-    lines["marks"].append({**phase, "event": "demand", "silence": None, "kept": False, "prompt": [], **more})
+    nothing = {"silence": None, "kept": False, "prompt": [], "lagging": []}
+    lines["marks"].append({**phase, "event": "demand", **nothing, **more})
 
 
 def hold_replies(lines):

@@ -6,7 +6,7 @@ import math
 import re
 import sys
 from collections import Counter, defaultdict, namedtuple
-from itertools import pairwise, product
+from itertools import chain, pairwise, product
 from pathlib import Path
 from statistics import mean, median
 
@@ -14,6 +14,7 @@ import record
 
 ROLES = ("primary", "standby", "witness")
 NOTICE_S = 0.25  # `protected` may outlive a host by this much
+CLOCK_ERROR_S = 1.0
 LONG_S = 1.0  # each longer wait is listed, allowed or not
 RESTORED = "restored from witness "  # how the cause of such a failover begins
 LEAST_SHARE = 1 / 3  # of a fair one
@@ -28,11 +29,11 @@ class Judge:
         self.broken = defaultdict(list)
         self.phases = [dict(mark) for mark in lines["marks"] if mark["event"] == "phase"]
         for phase, end in zip(self.phases, [later["t"] for later in self.phases[1:]] + [math.inf]):
-            phase.update(end=end, longest=0, quietest=0, silence=None, kept=False, prompt=[])
+            phase.update(end=end, longest=0, quietest=0, silence=None, kept=False, prompt=[], lagging=[])
         for mark in lines["marks"]:
             if mark["event"] == "demand":
                 (phase,) = self.during(mark["t"], mark["t"])
-                phase.update({key: mark[key] for key in ("silence", "kept", "prompt")})
+                phase.update({key: mark[key] for key in ("silence", "kept", "prompt", "lagging")})
         self.replies = defaultdict(list)
         self.unanswered = Counter()
         self.pauses = {}
@@ -75,9 +76,15 @@ class Judge:
             last = int(serial)
             reply = (last, int(clock), int(ticks), previous, link, block, int(writer), found, left)
             self.replies[workload].append(Reply(*reply, request["t"], answer["t"]))
+            self.clock(workload, int(clock) / 1e9, request["t"], answer["t"])
             self.wait(workload, gateway, request["t"], answer["t"])
             self.silence(workload, max(heard, request["t"]), answer["t"])
             heard = answer["t"]
+
+    def clock(self, workload, reading, start, end):
+        behind = reading < start - CLOCK_ERROR_S and not self.allowed("lagging", workload, start, end)
+        detail = f"{workload} read {reading:.3f} between {start:.3f} and {end:.3f}"
+        self.require(not behind and reading < end + CLOCK_ERROR_S, "the clock is right", detail)
 
     def silence(self, workload, start, end):
         """Unlike a wait, this leaves out the time that a request stood behind earlier ones."""
@@ -278,6 +285,7 @@ class Judge:
             if mark["event"] == "expect":
                 self.require(mark["held"], mark["what"], f"at {mark['t']:.3f}: {mark['detail']}")
         workloads = {each["name"] for line in self.lines["status"] for each in line["workloads"]}
+        workloads -= {mark["name"] for mark in self.lines["marks"] if mark["event"] == "another guest"}
         self.require(workloads, "served", "no workload was seen")
         for workload in sorted(workloads | set(self.replies)):
             self.reports(workload)
@@ -293,6 +301,10 @@ class Judge:
         for mark in self.lines["marks"]:
             if mark["event"] == "fair shares":
                 self.fair_shares(*self.during(mark["t"], mark["t"]), workloads)
+            elif mark["event"] == "no replies":
+                (phase,) = self.during(mark["t"], mark["t"])
+                for reply in chain(*self.replies.values()):
+                    self.require(not phase["t"] < reply.got < phase["end"], "no disk, no reply", reply)
         return {
             "replies": sum(map(len, self.replies.values())),
             "broken": {key: {"count": len(each), "first": str(each[0])} for key, each in self.broken.items()},

@@ -11,6 +11,7 @@ import os
 import signal
 import struct
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from record import ETCD
 
 GATEWAYS = ["g1", "g2"]
 HOST_PORT = 7000
+FAKETIME = "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1"
 FIFREEZE, FITHAW, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0xC0045877, 0xC0045878, 0x8004587D, 2
 
 
@@ -33,7 +35,7 @@ def ip(words):
 
 
 class Lab(Console):
-    def __init__(self, options, out, scratch, host_count, programs, flags):
+    def __init__(self, options, out, scratch, host_count, programs, flags, head_starts):
         super().__init__(options.programs / "ccr", out, options.patience)
         self.options, self.scratch, self.flags = options, scratch, flags
         self.hosts = [f"h{number + 1}" for number in range(host_count)]
@@ -41,11 +43,15 @@ class Lab(Console):
         self.address = {node: str(options.subnet[2 + index]) for index, node in enumerate(self.nodes)}
         self.programs = dict.fromkeys(self.nodes, programs)
         self.members = ",".join(f"{node}=http://{self.address[node]}:2380" for node in ETCD)
+        self.names, self.ports = {}, {}  # where they are not the usual ones
+        self.head_starts = head_starts  # of hosts' monotonic clocks, in seconds
+        self.stuck_logs = set()
         self.processes = {}
         self.cuts = set()
         self.blocks = []
         self.frozen = set()
         self.unpowered = set()
+        self.markers = {}
         (scratch / "secret").touch(0o600)
         (scratch / "secret").write_bytes(os.urandom(32))
         os.environ["CCR_SECRET_FILE"] = str(scratch / "secret")
@@ -89,10 +95,12 @@ class Lab(Console):
         if node in GATEWAYS:
             return [ccr, "gateway", f"--name={node}", f"--bind={address}"]
         return [
+            *self.head_start_of(node),
+            *self.clock_of(node),
             ccr,
             "host",
-            f"--name={node}",
-            f"--listen={address}:{HOST_PORT}",
+            f"--name={self.names.get(node, node)}",
+            f"--listen={address}:{self.ports.get(node, HOST_PORT)}",
             f"--data={data}/ccr",
             "--log-limit=8MiB",
             *self.flags.get(node, []),
@@ -104,8 +112,30 @@ class Lab(Console):
             if node in self.unpowered:
                 self.power_on(node)
             words = ["nsenter", f"--net=/run/netns/{node}", *self.command(node)]
-            with open(self.out / f"{node}.log", "a") as log:
+            with self.open_log(node) as log:
                 self.processes[node] = subprocess.Popen(words, stdout=log, stderr=log, start_new_session=True)
+
+    def open_log(self, node):
+        if node not in self.stuck_logs:
+            return open(self.out / f"{node}.log", "a")
+        _, pipe = os.pipe()  # the other end stays open, and unread
+        os.write(pipe, bytes(fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ)))
+        return open(pipe, "a")
+
+    def set_clock(self, host, error):
+        """In seconds. The host must have been started after the first call."""
+        (self.scratch / "clock").write_text(f"{error:+}\n")
+        (self.scratch / "clock").rename(self.scratch / f"{host}.clock")
+
+    def clock_of(self, host):
+        path = self.scratch / f"{host}.clock"
+        flags = [f"TIMESTAMP_FILE={path}", "NO_CACHE=1", "DONT_FAKE_MONOTONIC=1", "FORCE_MONOTONIC_FIX=0"]
+        words = ["env", f"LD_PRELOAD={FAKETIME}", *(f"FAKETIME_{flag}" for flag in flags)]
+        return words if path.exists() else []
+
+    def head_start_of(self, host):
+        script = Path(__file__).with_name("uptime.py")
+        return [sys.executable, script, str(self.head_starts[host])] if host in self.head_starts else []
 
     def halt(self, nodes, number):
         for node in nodes:
@@ -140,7 +170,9 @@ class Lab(Console):
             self.isolate(*nodes)
         self.freeze(*nodes)
         for host in set(nodes) & set(self.hosts):
-            (self.scratch / host / "unsynced").write_text("kept")
+            # A new file each time: ext4 writes a rewritten one out as it is closed.
+            self.markers[host] = self.scratch / host / f"unsynced-{time.time_ns()}"
+            self.markers[host].write_text("kept")
             self.control_disk(host, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
             self.unpowered.add(host)
         self.kill(*nodes)
@@ -149,7 +181,7 @@ class Lab(Console):
         self.unpowered.remove(host)
         self.unmount(host)
         self.mount(host)
-        unsynced = self.scratch / host / "unsynced"
+        unsynced = self.markers[host]
         kept = unsynced.exists() and unsynced.read_text() == "kept"
         self.mark.expect("a power cut drops unsynced writes", not kept, host)
 
@@ -164,6 +196,15 @@ class Lab(Console):
             for pid in children.read_text().split():
                 os.kill(int(pid), signal.SIGKILL)
                 self.mark("guest killed", node=host)
+
+    def flip_memory(self, host, byte=b"\1"):
+        """Changes a bit at the far end of the heap of the host's one guest."""
+        for descriptor in Path(f"/proc/{self.processes[host].pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):  # sockets come and go
+                if "ccr-image" in os.readlink(descriptor):
+                    with open(descriptor, "r+b", buffering=0) as image:
+                        return os.pwrite(image.fileno(), byte, descriptor.stat().st_size - 1)
+        raise RuntimeError(f"{host} has no image")
 
     def process_figure(self, node, name):
         with open(f"/proc/{self.processes[node].pid}/status") as file:
@@ -224,6 +265,16 @@ class Lab(Console):
             self.blocks = []
             self.apply_cuts()
 
+    @contextlib.contextmanager
+    def spoilt_links(self, one_in):
+        """Changes a byte in some packets of the hosts' links. No checksum is tested on these devices."""
+        some = f"meta length > 200 numgen random mod {one_in} 0 @th,800,8 set 0x55"
+        self.blocks = [f"tcp {end}port {HOST_PORT} {some}\n" for end in "sd"]
+        self.apply_cuts()
+        yield
+        self.blocks = []
+        self.apply_cuts()
+
     def shape(self, node, verb, *how):
         run("tc", "qdisc", verb, "dev", f"to-{node}", "root", *how)
         run("tc", "-n", node, "qdisc", verb, "dev", "eth0", "root", *how)
@@ -258,6 +309,11 @@ class Lab(Console):
             if time.time() > deadline:
                 raise RuntimeError(f"the disk of {host} is still in use")
             time.sleep(0.05)
+
+    def wipe(self, host):
+        self.unmount(host)
+        self.format_disk(host)
+        self.mount(host)
 
     def copy_disk(self, host, name):
         with self.stalled_disk(host):

@@ -61,10 +61,10 @@ async def converse(options, write, stop, conn, idle, reader, writer):
 
 
 async def record_clients(options, stop):
-    write = Writer(options.out / "clients.jsonl", buffering=-1)
     ids = itertools.count()
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, SURGE.set)
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR2, SURGE.clear)
+    write = Writer(options.out / "clients.jsonl", buffering=-1)  # its file says that signals are safe
 
     async def client(workload, port, first):
         for gateway, address in itertools.islice(itertools.cycle(options.gateway), first, None):

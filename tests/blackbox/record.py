@@ -39,10 +39,11 @@ class Marks(Writer):
         gateways in `drops` may close connections. "*" stands for all."""
         self("phase", what=what, limit=limit, moves=list(moves), drops=list(drops), slow=list(slow))
 
-    def demand(self, silence=None, kept=False, prompt=()):
+    def demand(self, silence=None, kept=False, prompt=(), lagging=()):
         """Adds to the current phase: no waiting connection hears nothing for `silence` seconds, every
-        replica is `kept`, and the workloads in `prompt` answer within a second."""
-        self("demand", silence=silence, kept=kept, prompt=list(prompt))
+        replica is `kept`, and the workloads in `prompt` answer within a second. Only the clocks of those
+        in `lagging` may be behind."""
+        self("demand", silence=silence, kept=kept, prompt=list(prompt), lagging=list(lagging))
 
     def fair_shares(self):
         """Adds to the current phase, in which all workloads come to share one link: none is starved."""

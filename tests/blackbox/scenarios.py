@@ -12,7 +12,7 @@ from time import sleep
 from judge import ROLES
 from lab import ETCD, GATEWAYS, HOST_PORT, Lab
 
-Scenario = namedtuple("Scenario", "play hosts placements noise released idle uplink")
+Scenario = namedtuple("Scenario", "play hosts placements noise released idle uplink instrumented ahead")
 SCENARIOS = {}
 
 ONE = [("h1", "h2", "h3")]
@@ -23,15 +23,24 @@ SILENCE_S = 5  # a gateway that is silent for this long loses its connections
 WAYS = {"killed": Lab.kill, "frozen": Lab.freeze, "cut off": Lab.isolate, "without power": Lab.power_off}
 
 
-def scenario(*cases, hosts=5, placements=ONE, noise=512, released=False, idle=(), uplink=None):
-    """`uplink` is given to h2, which is the standby in `ONE`."""
+def scenario(
+    *cases,
+    hosts=5,
+    placements=ONE,
+    noise=512,
+    released=False,
+    idle=(),
+    uplink=None,
+    instrumented=False,
+    ahead=(),
+):
+    """`uplink` is given to h2, which is the standby in `ONE`. `ahead` has hosts' head starts in seconds."""
+    settings = (hosts, placements, noise, released, idle, uplink, instrumented, dict(ahead))
 
     def register(play):
         for case in cases or [()]:
             name = "-".join([play.__name__, *map(str, case)]).replace("_", "-")
-            SCENARIOS[name] = Scenario(
-                lambda lab, case=case: play(lab, *case), hosts, placements, noise, released, idle, uplink
-            )
+            SCENARIOS[name] = Scenario(lambda lab, case=case: play(lab, *case), *settings)
         return play
 
     return register
@@ -361,12 +370,19 @@ def witness_disk(lab, way):
 
 @scenario(hosts=3, noise=4096)
 def every_disk_full(lab):
-    lab.mark.phase("every disk full")
+    """Replies are held while no disk can keep them, and only for that long."""
+    lab.mark.phase("every disk full", limit=2 * LONGER_S)
     with contextlib.ExitStack() as stack:
         for host in lab.hosts:
             stack.enter_context(lab.full_disk(host))
-        sleep(8)
-        lab.mark.expect("full disks are reported", lab.status()[0]["state"] == "unprotected", lab.status())
+        lab.await_no_disk()
+        sleep(0.5)
+        lab.mark.phase("no disk has room", limit=LONGER_S)
+        lab.mark("no replies")
+        sleep(3)
+        lab.await_no_disk()
+        lab.mark.phase("room is made", limit=LONGER_S)
+        lab.mark.demand(silence=SILENCE_S)
     lab.settle()
     lab.mark.phase("power cut once there is room", limit=LONGER_S, moves="*")
     lab.power_off(*lab.hosts)
@@ -391,9 +407,7 @@ def witness_returns_with_bad_disk(lab):
         elif way == "old":
             lab.swap_disk(witness, "old")
         else:
-            lab.unmount(witness)
-            lab.format_disk(witness)
-            lab.mount(witness)
+            lab.wipe(witness)
         lab.start(witness)
         sleep(0.5)
         lab.settle()
@@ -440,6 +454,20 @@ def etcd_down(lab):
     sleep(3)
     lab.start(*ETCD)
     come_back(lab)
+
+
+@scenario()
+def etcd_starts_last(lab):
+    """The daemons wait for it: first with no member, and then with one that has no majority."""
+    lab.mark.phase("power cut, and etcd starts last", limit=2 * LONGER_S, moves="*", drops="*")
+    lab.power_off(*lab.nodes)
+    lab.heal()
+    lab.start(*lab.hosts, *GATEWAYS)
+    sleep(5)
+    lab.start(ETCD[0])
+    sleep(8)
+    lab.restore()
+    lab.await_nodes()
 
 
 @scenario()
@@ -552,6 +580,30 @@ def guest_misbehaves(lab):
         sleep(OUTLAST_S)
         lab.settle()
         lab.mark.expect("a crash is reported", answer or lab.status()[0]["crash"], request)
+
+
+@scenario(*[(role,) for role in ROLES], instrumented=True)
+def instrumented_guest_crashes(lab, role):
+    """Each crash spoils every block, by all kinds of store. Some follow a large epoch, or meet a fault."""
+    dice = random.Random(f"{lab.options.seed} {role}")
+    for requests in (b"crash\n", b"dirty\ncrash\n", b"heap\ncrash\n"):
+        lab.mark.phase(f"guest: {requests}", limit=LONGER_S, moves="*")
+        answer_to(connect(lab), requests)
+        sleep(0.5)
+        host, way = lab.settle()[ROLES.index(role)], dice.choice(list(WAYS))
+        lab.mark.phase(f"{role} {way} as the guest crashes", limit=LONGER_S, moves="*")
+        with connect(lab) as connection:
+            connection.sendall(requests)
+            sleep(dice.uniform(0, 0.1))
+            WAYS[way](lab, host)
+            sleep(OUTLAST_S)
+        lab.restore()
+        lab.settle()
+
+
+@scenario(hosts=4, placements=EVERY_ORDER[::2], noise=4096, instrumented=True)
+def instrumented_blips(lab):
+    blips(lab, 2)
 
 
 @scenario()

@@ -13,6 +13,7 @@ from shortages import ENTRY_S, SILENT_WAYS, begin_shortage, state_within
 HEAVY = 24576  # bytes of noise in a request: about 200 Mbit/s to each replica
 SHOW_S = 1  # entries fall 100 ms behind 4 MB/s within 0.3 s at 20 Mbit/s; the rest is for filling queues
 RETURN_S = 3  # a jam outlasts its cause by 2 s, and a slow link by 1.6 s; the rest is for the backlog
+THIN_S = 4  # in which the manual says that a thin path shows
 SERVING = ("protected", "unprotected")
 SIX = {"placements": ONE * 6, "idle": [f"w{number}" for number in range(6)]}
 
@@ -77,7 +78,7 @@ def slow_link(lab, role):
 
 
 @scenario(("4mbit", "primary"), ("4mbit", "witness"), noise=1024, idle=["w0"], uplink="4Mbit")
-@scenario(("16mbit", "primary"), noise=4096, idle=["w0"], uplink="16Mbit")
+@scenario(("16mbit", "primary"), ("16mbit", "witness"), noise=4096, idle=["w0"], uplink="16Mbit")
 def slow_uplink(lab, rate, lost):
     """The standby knows its link, so no queue shows. A host is lost as a second surge begins or ends."""
     dice = random.Random(f"{lab.options.seed} {rate} {lost}")
@@ -90,7 +91,13 @@ def slow_uplink(lab, rate, lost):
         with lab.mark.throughout(protected=False, full="standby h2"):
             sleep(1.5)
     catch_up(lab)
+    if rate == "4mbit":  # the manual calls that thin, with or without load
+        thin = report_within(lab, THIN_S, lambda each: "is too thin" in each["reason"])
+        lab.mark.expect("the link is named", *thin)
+        lab.mark.expect("slow is not protected", state_within(lab, RETURN_S) != "protected")
+        lab.widen("h2")
     expect_return(lab)
+    lab.narrow("h2", rate, queue)
     with lab.surge():
         sleep(dice.uniform(0, 0.5))
         state = state_within(lab, 0)

@@ -3,7 +3,6 @@
 
 #include <csignal>
 
-#include "base/hash.h"
 #include "tests/directory/test_etcd.h"
 
 namespace ccr::testing {
@@ -17,12 +16,7 @@ using ::testing::StartsWith;
 
 class Commands : public ::testing::Test {
  protected:
-  void SetUp() override {
-    do {
-      port = static_cast<uint16_t>(10000 + random_id() % 20000);
-    } while (!cli::Layout{.port = port, .hosts = 14}.check_ports());
-    start();
-  }
+  void SetUp() override { start(); }
   void TearDown() override { stop(); }
 
   void start() {
@@ -73,7 +67,8 @@ class Commands : public ::testing::Test {
   }
 
   const Folder folder;
-  uint16_t port = 0;
+  const FreePorts ports;
+  const uint16_t port = ports.first;
   cli::Process up;
 };
 
@@ -91,7 +86,7 @@ TEST_F(Commands, AWorkloadsLife) {
   stop();
   start();
   EXPECT_TRUE(becomes_protected());
-  EXPECT_THAT(ccr("delete book"), HasSubstr("book is deleted"));
+  EXPECT_THAT(ccr("delete book --yes"), HasSubstr("book is deleted"));
   EXPECT_THAT(create("book", 15), HasSubstr("book is protected"));
   EXPECT_THAT(ccr("events book"), AllOf(HasSubstr("created"), HasSubstr("deleted")));
 }

@@ -20,6 +20,12 @@ class Recovery : public ::testing::Test {
     return evidence.copies.emplace_back(control::CopyReport{
         .member = member, .record = record, .term = record.term, .index = index, .complete = true});
   }
+  Member add_bridge(protocol::CopyId id, uint64_t follows, uint64_t index) {
+    control::CopyReport& bridge = add({id, Role::kWitness, "b", "b:1"}, index);
+    bridge.complete = false;
+    bridge.follows = follows;
+    return bridge.member;
+  }
   void add_all() {
     add(primary).primary = {.state = control::State::kProtected};
     add(standby);
@@ -39,6 +45,23 @@ TEST_F(Recovery, LeavesARunningWorkloadAloneEvenWithForce) {
   add_all();
   evidence.stored = record;
   EXPECT_EQ(plan(true).kind, Kind::kNotNeeded);
+}
+
+TEST_F(Recovery, ACopyFromBeforeAnUpgradeBringsItsOwnProgramBack) {
+  record.spec.program_hash = "new";
+  evidence.stored = record;
+  add({9, Role::kWitness, "w", "w:1"}).spec = protocol::Spec{.program_hash = "old"};
+  EXPECT_EQ(plan(true).record.spec.program_hash, "old");
+}
+
+TEST_F(Recovery, ForceGivesUpOnlyTheCopiesThatItCouldCompare) {
+  evidence.stored = record;
+  add({4, Role::kWitness, "x", "x:1"}, 90);
+  add({5, Role::kWitness, "y", "y:1"}, 80);
+  add({6, Role::kWitness, "z", "z:1"}, 70).complete = false;  // its disk has failed
+  add_bridge(7, 10, 20);
+  add_bridge(8, 150, 200);  // its witness is away
+  EXPECT_THAT(plan(true).record.outdone, ElementsAre(4, 5, 7));
 }
 
 TEST_F(Recovery, RebuildsALostRecordWithoutResettingClients) {
@@ -73,6 +96,39 @@ TEST_F(Recovery, ABridgeCountsOnlyWithItsWitness) {
   EXPECT_EQ(plan().record.bridge, record.bridge);
 
   evidence.copies[0].problem = protocol::kHandbackFailed;
+  EXPECT_THAT(plan(true).record.replicas, ElementsAre(witness));
+  EXPECT_FALSE(plan(true).record.bridge);
+}
+
+TEST_F(Recovery, ForceTakesAMirrorThatTheRecordDoesNotName) {
+  record.replicas = {standby};
+  record.bridge = {{4, Role::kWitness, "p", "p:1"}, witness};
+  evidence.stored = record;
+  add(witness, 50).term += 2;  // by a handback that never ended
+  const Member mirror = add_bridge(5, 40, 90);
+  add_bridge(6, 51, 200);  // which leaves a gap
+  EXPECT_THAT(refusal(), HasSubstr("--force"));
+  EXPECT_EQ(plan(true).record.bridge, protocol::Bridge(mirror, witness));
+  EXPECT_TRUE(plan(true).record.replicas.empty());
+
+  evidence.copies[1].problem = protocol::kHandbackFailed;
+  EXPECT_THAT(plan(true).record.replicas, ElementsAre(witness));
+}
+
+TEST_F(Recovery, ForceTakesTheLongestBridgeAfterAStaleOneWasHandedBack) {
+  record.replicas = {witness};
+  record.distrusted = witness.id;
+  evidence.stored = record;
+  add(witness, 60).term += 2;
+  add_bridge(4, 40, 60);
+  const Member longest = add_bridge(5, 40, 90);
+  add_bridge(6, 40, 89);
+  EXPECT_EQ(plan(true).record.bridge, protocol::Bridge(longest, witness));
+}
+
+TEST_F(Recovery, ForcePrefersAWitnessOfALaterTermToAnOldBridge) {
+  add(witness, 60).term += 1;
+  add_bridge(4, 40, 90);
   EXPECT_THAT(plan(true).record.replicas, ElementsAre(witness));
   EXPECT_FALSE(plan(true).record.bridge);
 }

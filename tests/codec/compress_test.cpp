@@ -13,11 +13,11 @@ TEST(Compress, AppendsAndRoundTripsAtAnySize) {
   Random random(1);
   for (const size_t size : {0, 1, 95, 96, 5000, 300'000}) {
     for (const Bytes& bytes : {text(random, size), noise(random, size)}) {
-      Bytes compressed{9}, restored{9};
+      Bytes compressed{9}, scratch{9};
       compress(bytes, compressed);
       EXPECT_LE(compressed.size(), size + 4);
-      ASSERT_TRUE(decompress(ByteView(compressed).subspan(1), size, restored));
-      EXPECT_EQ(Bytes(restored.begin() + 1, restored.end()), bytes);
+      const ByteView restored = decompress(ByteView(compressed).subspan(1), size, scratch).value();
+      EXPECT_EQ(Bytes(restored.begin(), restored.end()), bytes);
     }
   }
 }
@@ -31,7 +31,6 @@ TEST(Compress, RefusesTooMuchTooLittleAndTrailingBytes) {
   EXPECT_FALSE(decompress({}, 5000, restored));
   compressed.push_back(0);
   EXPECT_FALSE(decompress(compressed, 5000, restored));
-  EXPECT_TRUE(restored.empty());
 }
 
 TEST(Block, CarriesOnlyWantedPagesThatAreNotZero) {
@@ -109,7 +108,11 @@ TEST(Narrow, RoundTripsEveryWidthOfValueAndOfStep) {
       if (round % 2 == 0) base = byte - 1;
     }
     Narrowed<Bytes> parts;
-    narrow(bytes, column_size, parts);
+    narrow(Simd::kPortable, bytes, column_size, parts);
+    Narrowed<Bytes> fast;
+    narrow(best_simd(), bytes, column_size, fast);
+    ASSERT_EQ(std::tie(fast.forms, fast.planes, fast.noise, fast.wide),
+              std::tie(parts.forms, parts.planes, parts.noise, parts.wide));
     ASSERT_TRUE(widen({parts.forms, parts.planes, parts.noise, parts.wide}, column_size, restored));
     ASSERT_EQ(restored, bytes);
     ASSERT_LE(parts.planes.size() + parts.noise.size() + parts.wide.size(),

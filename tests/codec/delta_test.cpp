@@ -46,11 +46,8 @@ class Delta : public testing::Test {
         std::fill_n(page_of(page), count * kPageSize, 0);
         return writer.zero(page, count);
       }
-      case 2: {
-        std::vector<const uint8_t*> lines;
-        for (size_t at = 0; at < kPageSize; at += kLineSize) lines.push_back(&before[at]);
-        return writer.lines(page, ~uint64_t{0}, lines.data(), page_of(page));
-      }
+      case 2:
+        return writer.lines(page, ~uint64_t{0}, before.data(), page_of(page));
       default:
         writer.page(page, before.data(), page_of(page));
         writer.check(page, hash_page(page_of(page)));
@@ -72,9 +69,10 @@ class Delta : public testing::Test {
 };
 
 TEST_F(Delta, RandomChangesInAnyOrderRoundTrip) {
-  for (int round = 0; round < 1000; ++round) {
+  constexpr Effort kEfforts[] = {Effort::kNone, Effort::kLight, Effort::kThorough};
+  for (int round = 0; round < 1500; ++round) {
     write_random_delta();
-    ASSERT_TRUE(apply_delta(decoder, encode(round % 2 == 0 ? Effort::kLight : Effort::kThorough), replica));
+    ASSERT_TRUE(apply_delta(decoder, encode(kEfforts[round % 3]), replica));
     ASSERT_EQ(replica, primary) << "round " << round;
   }
 }
@@ -82,9 +80,8 @@ TEST_F(Delta, RandomChangesInAnyOrderRoundTrip) {
 TEST_F(Delta, TheLargestOfEachKindRoundTrips) {
   const auto change_one_byte = [&] {
     const Bytes before(page_of(1), page_of(1) + kLineSize);
-    const uint8_t* line = before.data();
     ++*page_of(1);
-    writer.lines(1, 1, &line, page_of(1));
+    writer.lines(1, 1, before.data(), page_of(1));
   };
   const std::function<void()> kinds[] = {[&] { writer.whole(0, page_of(0)); }, change_one_byte,
                                          [&] { writer.check(2, hash_page(page_of(2))); }};
@@ -120,7 +117,15 @@ TEST_F(Delta, NewRecordsAndTextShrinkOnlyWhenThorough) {
   }
 }
 
-TEST_F(Delta, AFewDensePagesAreCompressedAtAnyEffort) {
+TEST_F(Delta, WithNoEffortOnlyWhatChangedIsSentAsItIs) {
+  constexpr size_t kChanged = 100;
+  for (PageNumber page = 0; page < kPages; ++page) std::fill_n(page_of(page), kChanged, 7);
+  const size_t size = replicate(Effort::kNone);
+  EXPECT_GT(size, kPages * kChanged * 9 / 10);
+  EXPECT_LT(size, kPages * kChanged * 13 / 10);
+}
+
+TEST_F(Delta, AFewDensePagesAreCompressedAtLightEffort) {
   std::ranges::copy(text(random, 2 * kPageSize), page_of(3));
   EXPECT_LT(replicate(Effort::kLight), kPageSize / 2);
 }
@@ -156,6 +161,18 @@ TEST_F(Delta, ACheckFindsAPageThatDiffers) {
   ++replica[4 * kPageSize + 99];
   EXPECT_THAT(apply_delta(decoder, encode(Effort::kLight), replica).error().message,
               HasSubstr("page 4 differs"));
+}
+
+TEST_F(Delta, ChecksThatAreLeftOutFailNoReplica) {
+  writer.check(4, hash_page(page_of(4)) + 1);
+  Bytes encoded;
+  ASSERT_TRUE(encoder.encode(raw(), kPages, Effort::kLight, encoded, Checks::kLeftOut));
+  EXPECT_TRUE(encoded.empty());
+  ++*page_of(5);
+  writer.whole(5, page_of(5));
+  ASSERT_TRUE(encoder.encode(raw(), kPages, Effort::kLight, encoded, Checks::kLeftOut));
+  ASSERT_TRUE(apply_delta(decoder, encoded, replica));
+  EXPECT_EQ(replica, primary);
 }
 
 TEST_F(Delta, PagesPastTheImageAreRefusedAtBothEnds) {

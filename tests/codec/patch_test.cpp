@@ -69,12 +69,9 @@ TEST_P(Patch, OfSomeLinesEqualsTheNaiveOne) {
   for (int round = 0; round < 3000; ++round) {
     next_pair();
     const uint64_t mask = random() >> random() % 64;
-    std::vector<const uint8_t*> old_lines;
-    for (size_t line = 0; line < kLinesPerPage; ++line) {
-      if ((mask >> line & 1) != 0) old_lines.push_back(&before[line * kLineSize]);
-    }
-    const Difference difference = compare_lines(GetParam(), mask, old_lines.data(), after.data());
-    ASSERT_EQ(make_patch(GetParam(), difference, after), naive_patch(before, after, mask));
+    Bytes patch(kPatchRoom);
+    patch.resize(write_patch_of_lines(GetParam(), mask, before.data(), after.data(), patch.data()));
+    ASSERT_EQ(patch, naive_patch(before, after, mask));
   }
 }
 

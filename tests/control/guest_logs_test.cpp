@@ -1,4 +1,4 @@
-#include "host/guest_logs.h"
+#include "copy/guest_logs.h"
 
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
@@ -11,7 +11,7 @@ namespace {
 
 TEST(GuestLogs, BinaryOutputIsReadInPiecesThatFitAFrame) {
   const std::string written(1000 * kKiB, '\1');
-  host::GuestLogs logs;
+  copy::GuestLogs logs;
   spdlog::set_level(spdlog::level::warn);
   logs.add({.id = 1}, written);
   std::string read;

@@ -25,13 +25,22 @@ class MockHandler : public control::Handler {
  public:
   MOCK_METHOD(bool, has_program, (const std::string&), (override));
   MOCK_METHOD(Result<>, store_program, (const std::string&, ByteView), (override));
+  MOCK_METHOD(Result<Bytes>, program, (const std::string&), (override));
+  MOCK_METHOD(Result<control::CopyReport>, salvage, (protocol::CopyId, bool), (override));
   MOCK_METHOD(Result<>, admit, (const control::Admission&, const std::function<bool()>&), (override));
   MOCK_METHOD(Result<control::HostReport>, report, (std::optional<protocol::WorkloadId>), (override));
   MOCK_METHOD(Result<>, refresh, (protocol::WorkloadId), (override));
   MOCK_METHOD(Result<control::LogText>, logs, (protocol::WorkloadId, uint64_t), (override));
+  MOCK_METHOD(Result<>, keep_log, (protocol::WorkloadId, const control::LogText&), (override));
+  MOCK_METHOD(Result<>, withdraw, (protocol::WorkloadId), (override));
   MOCK_METHOD(Result<>, switchover, (protocol::WorkloadId), (override));
   MOCK_METHOD(Result<>, replace, (protocol::WorkloadId, protocol::Role, const std::string&), (override));
+  MOCK_METHOD(Result<>, testify, (protocol::WorkloadId, const protocol::Released&, const std::string&),
+              (override));
+  MOCK_METHOD(Result<control::UpgradeReport>, upgrade,
+              (const control::Upgrade&, const std::function<bool()>&), (override));
   MOCK_METHOD(Result<control::Verification>, verify, (protocol::WorkloadId), (override));
+  MOCK_METHOD(Result<channel::FaultSample>, faults, (protocol::WorkloadId), (override));
   MOCK_METHOD(Result<uint64_t>, digest, (protocol::CopyId, uint64_t), (override));
 };
 

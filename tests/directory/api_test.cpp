@@ -29,9 +29,11 @@ class ScriptedMember {
     server_.reset(mg_start(&callbacks, this, options.data()));
     mg_server_port listening{};
     CCR_CHECK(mg_get_server_ports(server_.get(), 1, &listening) == 1);
-    etcd = must(directory::Etcd::open({{fmt::format("127.0.0.1:{}", listening.port)}}));
+    address = fmt::format("127.0.0.1:{}", listening.port);
+    etcd = must(directory::Etcd::open({{address}}));
   }
 
+  std::string address;
   std::unique_ptr<directory::Etcd> etcd;
 
  private:
@@ -78,6 +80,19 @@ TEST_P(EtcdError, OnlyALeasesOwnErrorsCountAsSuccess) {
 
 INSTANTIATE_TEST_SUITE_P(BothForms, EtcdError, ::testing::Bool());
 
+// With the status that etcd 3.6 gives it, for a call and for a stream.
+TEST(EtcdLearner, IsPassedOver) {
+  const Json refusal{{"code", 9}, {"message", "etcdserver: rpc not supported for learner"}};
+  const ScriptedMember learner({{400, refusal.dump()}});
+  const ScriptedMember streaming({{400, Json{{"error", refusal}}.dump()}});
+  // The voter is busy once, so the call goes round all three, wherever it starts.
+  const Reply busy{429, R"({"code":8,"message":"etcdserver: too many requests"})"};
+  const Reply well{200, R"({"header":{"cluster_id":"5"},"members":[{},{},{}]})"};
+  const ScriptedMember voter({well, busy, well});
+  const auto etcd = must(directory::Etcd::open({{learner.address, streaming.address, voter.address}}));
+  EXPECT_EQ(error_of(etcd->commit({})), "");
+}
+
 TEST(EtcdGateway, ItsAbsenceIsNamed) {
   EXPECT_THAT(error_of(ScriptedMember({{404, "404 page not found\n"}}).etcd->commit({})),
               HasSubstr("enable-grpc-gateway"));
@@ -100,11 +115,30 @@ TEST(EtcdQuota, AFullEtcdCountsAsUnusableUntilItsAlarmIsDisarmed) {
   EXPECT_THAT(error_of(directory.swap(next_version(book.record), book.revision)),
               HasSubstr("space exceeded"));
   ASSERT_TRUE(eventually([&] { return !registration->alive(); }));
-  EXPECT_THAT(error_of(directory.lookup("book", 1)), HasSubstr("out of space"));
+  EXPECT_THAT(error_of(directory.lookup_if_writable("book", 1)), HasSubstr("out of space"));
   EXPECT_EQ(must(directory.hosts()).size(), 1);
 
   set_alarm("DEACTIVATE");
-  EXPECT_TRUE(eventually([&] { return registration->alive() && directory.lookup("book", 1).has_value(); }));
+  EXPECT_TRUE(eventually(
+      [&] { return registration->alive() && directory.lookup_if_writable("book", 1).has_value(); }));
+}
+
+TEST(EtcdWrites, AreProvenOncePerProcessAndStoreNothing) {
+  const TestEtcd etcd;
+  const auto directory = etcd.member_alone(etcd.leader());
+  must(directory->create(record_of("book", 1, 9000)));
+  const auto status = [&] { return must(directory->etcd().call("maintenance/status", Json::object())); };
+  const Json before = status();
+  const Time start = Clock::now();
+  for (int lookup = 0; lookup < 200; ++lookup) must(directory->lookup_if_writable("book", 1));
+  const int64_t intervals = (Clock::now() - start) / directory::WriteProof::kInterval;
+  const Json after = status();
+  const auto growth = [&](const char* field) {
+    return directory::txn::integer(after, field) - directory::txn::integer(before, field);
+  };
+  EXPECT_GE(growth("raftIndex"), 1);
+  EXPECT_LE(growth("raftIndex"), 10 * (1 + intervals));  // a slow try is repeated
+  EXPECT_EQ(after["header"]["revision"], before["header"]["revision"]);
 }
 
 TEST(EtcdLeases, OldEventsGoEvenIfTheirLeaseNeverRunsOut) {

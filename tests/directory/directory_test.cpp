@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <thread>
 
 #include "directory/etcd.h"
@@ -78,6 +79,15 @@ TEST_F(DirectoryTest, RemovalIsFinalAndSparesASuccessor) {
   EXPECT_EQ(must(directory.port_owner(9000)), "book");
 }
 
+TEST_F(DirectoryTest, RemovalAtARevisionSparesARecordThatHasChanged) {
+  const Lookup created = must(directory.create(book));
+  const Lookup swapped = must(directory.swap(next_version(book), created.revision));
+  EXPECT_FALSE(must(directory.remove(book.spec, created.revision)));
+  EXPECT_EQ(must(directory.lookup("book", book.spec.id)).state, Lookup::State::kFound);
+  EXPECT_TRUE(must(directory.remove(book.spec, swapped.revision)));
+  EXPECT_EQ(must(directory.lookup("book", book.spec.id)).state, Lookup::State::kDeleted);
+}
+
 TEST_F(DirectoryTest, AFloorOnlyRisesWithinItsGeneration) {
   const Lookup created = must(directory.create(book));
   for (const uint64_t progress : {9, 100, 20}) must(directory.raise_floor(book.spec.id, 0, progress));
@@ -147,6 +157,8 @@ TEST(DirectoryConfig, TlsChecksBothEnds) {
   EXPECT_THAT(error_of(anonymous->list()), HasSubstr("cannot reach etcd"));
   directory::Config distrustful = etcd.config;
   distrustful.ca_file.clear();
+  EXPECT_THAT(error_of(must(directory::Directory::open(distrustful))->list()), HasSubstr("certificate"));
+  etcd.signal(0, SIGSTOP);  // a silent member must not hide the cause
   EXPECT_THAT(error_of(must(directory::Directory::open(distrustful))->list()), HasSubstr("certificate"));
 }
 

@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "cli/blueprint.h"
 #include "directory/etcd.h"
+#include "net/socket.h"
 
 namespace ccr::testing {
 
@@ -25,10 +26,23 @@ Path Folder::write(const std::string& name, std::string_view text) const {
   return path / name;
 }
 
-TestEtcd::TestEtcd(bool with_tls) : layout_{.folder = folder.path, .etcd = must(cli::find_program("etcd"))} {
-  do {
-    layout_.port = static_cast<uint16_t>(10000 + random_id() % 20000);  // below those of outgoing connections
-  } while (!layout_.check_ports());
+// The blocks are those of bench/harness/local_cluster.py: whoever listens on the last port owns the block.
+FreePorts::FreePorts() {
+  constexpr size_t kBlockPorts = 121;
+  constexpr size_t kBlocks = 180;
+  CCR_CHECK(eventually([&] {
+    first = static_cast<uint16_t>(10000 + random_id() % kBlocks * kBlockPorts);
+    for (size_t port = first + kBlockPorts - 1; port >= first; --port) {
+      Result<Fd> probe = net::resolve({"127.0.0.1", static_cast<uint16_t>(port)}).and_then(net::listen_on);
+      if (!probe) return false;
+      if (port == first + kBlockPorts - 1) claim_ = std::move(*probe);
+    }
+    return true;
+  }));
+}
+
+TestEtcd::TestEtcd(bool with_tls)
+    : layout_{.folder = folder.path, .etcd = must(cli::find_program("etcd")), .port = ports_.first} {
   config.endpoints = layout_.etcd_endpoints();
   if (with_tls) make_certificates();
   directory = must(directory::Directory::open(config));
@@ -48,7 +62,7 @@ void TestEtcd::make_certificates() {
       .has_ended(Clock::now() + 1min);
 }
 
-void TestEtcd::start() {
+void TestEtcd::start(const std::vector<std::string>& flags) {
   for (cli::LocalNode& node : layout_.manifest().processes) {
     if (node.kind != "etcd") continue;
     std::ranges::replace(node.argv, layout_.etcd_endpoints()[members_.size()],
@@ -57,14 +71,22 @@ void TestEtcd::start() {
       node.argv.insert(node.argv.end(), {"--client-cert-auth", "--trusted-ca-file", config.ca_file,
                                          "--cert-file", config.cert_file, "--key-file", config.key_file});
     }
+    node.argv.emplace_back("--unsafe-no-fsync");  // or another writer to the disk can stall it for seconds
+    node.argv.insert(node.argv.end(), flags.begin(), flags.end());
     members_.push_back(must(cli::Process::spawn(node.argv, folder.path / "etcd.log")));
   }
-  for (const std::string& endpoint : config.endpoints) {
-    directory::Config one = config;
-    one.endpoints = {endpoint};
-    const auto member = must(directory::Directory::open(one));
-    CCR_CHECK(eventually([&] { return member->list().has_value(); }));
-  }
+  for (size_t member = 0; member < members_.size(); ++member) await_member(member);
+}
+
+std::unique_ptr<directory::Directory> TestEtcd::member_alone(size_t member) const {
+  directory::Config one = config;
+  one.endpoints = {config.endpoints[member]};
+  return must(directory::Directory::open(one));
+}
+
+void TestEtcd::await_member(size_t member) const {
+  const auto alone = member_alone(member);
+  CCR_CHECK(eventually([&] { return alone->list().has_value(); }));
 }
 
 size_t TestEtcd::leader() const {
@@ -81,10 +103,26 @@ void TestEtcd::stop() {
   members_.clear();
 }
 
-void TestEtcd::restart_empty() {
+void TestEtcd::restart_empty(const std::vector<std::string>& flags) {
   stop();
   for (const char* name : {"etcd1", "etcd2", "etcd3"}) std::filesystem::remove_all(folder.path / name);
-  start();
+  start(flags);
+}
+
+void TestEtcd::make_stray(size_t member, bool keeps_data) {
+  members_[member].signal(SIGKILL);
+  members_[member].has_ended(Clock::now() + 1min);
+  cli::LocalNode node = layout_.manifest().processes[member];
+  if (keeps_data) {
+    // Out of the others' reach: it would tell them that they were removed, and they would exit.
+    node.argv.insert(node.argv.end(), {"--force-new-cluster", "--listen-peer-urls", "http://127.0.0.1:0"});
+  } else {
+    std::filesystem::remove_all(folder.path / node.name);
+    const auto peers = std::ranges::find(node.argv, "--initial-cluster");
+    node.argv.erase(peers, peers + 2);
+  }
+  members_[member] = must(cli::Process::spawn(node.argv, folder.path / "etcd.log"));
+  await_member(member);
 }
 
 }  // namespace ccr::testing

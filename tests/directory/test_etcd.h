@@ -31,6 +31,18 @@ class Folder {
   Path path;
 };
 
+// Consecutive loopback ports, below those of outgoing connections. No other test takes them while this lasts,
+// even those that nothing listens on.
+class FreePorts {
+ public:
+  FreePorts();
+
+  uint16_t first = 0;
+
+ private:
+  Fd claim_;
+};
+
 class TestEtcd {
  public:
   explicit TestEtcd(bool with_tls = false);
@@ -39,7 +51,10 @@ class TestEtcd {
   size_t leader() const;
   void signal(size_t member, int number) const { members_.at(member).signal(number); }
   void stop();
-  void restart_empty();
+  void restart_empty(const std::vector<std::string>& flags = {});
+  // Restarts it as a cluster of its own: empty, or by force with its data and the old cluster's id.
+  void make_stray(size_t member, bool keeps_data);
+  std::unique_ptr<directory::Directory> member_alone(size_t member) const;
 
   Folder folder;
   directory::Config config;
@@ -47,8 +62,10 @@ class TestEtcd {
 
  private:
   void make_certificates();
-  void start();
+  void start(const std::vector<std::string>& flags = {});
+  void await_member(size_t member) const;
 
+  FreePorts ports_;
   cli::Layout layout_;
   std::vector<cli::Process> members_;
 };

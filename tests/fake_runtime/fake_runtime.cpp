@@ -18,3 +18,11 @@ void ccr_store(void* to, const void* from, size_t size) {
   ++runtime.declared_stores;
   std::memmove(to, from, size);
 }
+
+void ccr_save(const void* data, size_t size) { runtime.saved.append(static_cast<const char*>(data), size); }
+
+size_t ccr_load(void* data, size_t size) {
+  const size_t loaded = runtime.saved.copy(static_cast<char*>(data), size, runtime.loaded_bytes);
+  runtime.loaded_bytes += loaded;
+  return loaded;
+}

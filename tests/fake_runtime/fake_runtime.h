@@ -16,6 +16,8 @@ struct FakeRuntime {
   std::map<ccr_conn, std::string> sent;
   std::set<ccr_conn> closed;
   uint64_t declared_stores = 0;
+  std::string saved;
+  size_t loaded_bytes = 0;
 };
 
 inline FakeRuntime runtime;

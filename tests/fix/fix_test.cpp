@@ -87,8 +87,46 @@ TEST(Values, PricesAreExactOrRefused) {
 TEST(Values, TimestampsFollowTheCalendar) {
   EXPECT_EQ(parse_timestamp_ms("20240229-23:59:59"), 1709251199000);
   EXPECT_EQ(parse_timestamp_ms("20240229-23:59:59.123456"), 1709251199123);
-  for (const char* text : {"20230229-00:00:00", "20240101-24:00:00", "20240101-00:00:00.1", "20240101"}) {
+  EXPECT_EQ(parse_timestamp_ms("20240229-23:59:59.1"), 1709251199100);
+  for (const char* text : {"20230229-00:00:00", "20240101-24:00:00", "20240101-00:00:00.",
+                           "20240101-00:00:00.1234567890123", "20240101-00:00:00.1x", "20240101"}) {
     EXPECT_EQ(parse_timestamp_ms(text), std::nullopt) << text;
+  }
+}
+
+TEST(Values, NumbersPricesAndTimesAreWrittenAsLibcWritesThem) {
+  std::mt19937_64 random(1);
+  for (uint64_t round = 0; round < 200'000; ++round) {
+    const uint64_t number = round < 20'000 ? round : random() >> random() % 64;
+    char got[kMaxPriceBytes];
+    ASSERT_EQ(std::string(got, write_number(got, number)), std::to_string(number));
+
+    const auto price = static_cast<int64_t>(number & INT64_MAX);
+    std::string wanted = std::to_string(price / kPriceScale) + '.' +
+                         std::to_string(kPriceScale + price % kPriceScale).substr(1);
+    wanted.erase(wanted.find_last_not_of('0') + 1);
+    if (wanted.back() == '.') wanted.pop_back();
+    ASSERT_EQ(std::string(got, write_price(got, price)), wanted);
+
+    const auto unix_ms = static_cast<int64_t>(random() % 253'402'300'800'000);  // before the year 10000
+    const time_t seconds = unix_ms / 1000;
+    tm parts{};
+    wanted.assign(got, std::strftime(got, sizeof got, "%Y%m%d-%H:%M:%S.", gmtime_r(&seconds, &parts)));
+    wanted += std::to_string(1000 + unix_ms % 1000).substr(1);
+    ASSERT_EQ(std::string(got, write_timestamp(got, unix_ms)), wanted);
+    ASSERT_EQ(parse_timestamp_ms(wanted), unix_ms);
+  }
+}
+
+TEST(Values, ATimestampWithOneWrongCharacterIsRefused) {
+  const std::string good = "20240101-01:02:03.456";
+  for (size_t place = 0; place < good.size(); ++place) {
+    for (int byte = 0; byte < 256; ++byte) {
+      std::string text = good;
+      text[place] = static_cast<char>(byte);
+      if (text == good || (std::isdigit(good[place]) != 0 && std::isdigit(byte) != 0)) continue;
+      ASSERT_EQ(parse_timestamp_ms(text), std::nullopt) << place << " " << byte;
+    }
   }
 }
 

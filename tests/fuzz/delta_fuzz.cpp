@@ -28,7 +28,7 @@ void fuzz(ByteView input) {
   Bytes out;
   if (encoder.encode(input, kPageCount, Effort::kThorough, out)) CCR_CHECK(decode_and_apply(out));
   out.clear();
-  if (decompress(input, kBlockSize, out)) CCR_CHECK(out.size() <= kBlockSize);
+  if (const auto bytes = decompress(input, kBlockSize, out)) CCR_CHECK(bytes->size() <= kBlockSize);
   std::ignore = decode_block(input, block.data());
   std::ignore = decoder.apply({Change::Kind::kPatch, 0, 1, input}, &block[kBlockSize - kPageSize]);
 }

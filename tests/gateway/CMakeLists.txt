@@ -1,1 +1,2 @@
-ccr_test(gateway_test SOURCES clients_test.cpp ports_test.cpp LINKS ccr_gateway)
+ccr_test(gateway_test SOURCES clients_test.cpp handover_test.cpp ports_test.cpp wait_meter_test.cpp LINKS ccr_gateway)
+target_compile_definitions(gateway_test PRIVATE CCR_SAMPLES="${PROJECT_SOURCE_DIR}/tests/samples")

@@ -1,3 +1,5 @@
+#include <linux/filter.h>
+
 #include "tests/gateway/toy_primary.h"
 
 namespace ccr::gateway::test {
@@ -52,6 +54,22 @@ TEST_F(ClientsTest, EachClientGetsItsOwnReplies) {
   EXPECT_EQ(counters.output_bytes.get(), 400);
 }
 
+TEST_F(ClientsTest, NoInputIsLeftUnreadAfterTicksWereSkipped) {
+  start();
+  std::vector<Fd> clients(100);
+  for (Fd& client : clients) client = connect();
+  ASSERT_TRUE(echoes(clients.back()));
+  primary->tell_tick(4ms);
+  hold();
+  for (const std::string_view word : {"one", "two", "six"}) {
+    for (const Fd& client : clients) send_all(client, as_bytes(word));
+    std::this_thread::sleep_for(15ms);
+  }
+  workload->update(fail_over());
+  for (const Fd& client : clients) EXPECT_EQ(receive(client, 9), "onetwosix");
+  EXPECT_TRUE(echoes(connect()));
+}
+
 TEST_F(ClientsTest, AHalfClosedClientStillGetsEverything) {
   start();
   const Fd client = connect();
@@ -97,6 +115,23 @@ TEST_F(ClientsTest, AClientThatNeverReadsIsResetAndOthersGoOn) {
   wait_until([&] { return primary->state().open.size() == 1 && counters.unsent_bytes.get() == 0; });
 }
 
+TEST_F(ClientsTest, AClientThatVanishesWithOutputUnderWayIsClosedButNotOneThatOnlyDoesNotRead) {
+  surroundings.silence_limit = 500ms;
+  start();
+  const Fd idle = connect();
+  const Fd resting = connect();
+  send_all(resting, as_bytes("flood 16"));
+  const Fd vanishing = connect();
+  ASSERT_TRUE(echoes(idle) && echoes(vanishing));
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog drop_all{1, &drop};
+  ASSERT_EQ(::setsockopt(vanishing.get(), SOL_SOCKET, SO_ATTACH_FILTER, &drop_all, sizeof drop_all), 0);
+  send_all(vanishing, as_bytes("last words"));
+  wait_until([&] { return primary->state().open.size() == 2; });
+  EXPECT_TRUE(echoes(idle));
+  EXPECT_EQ(receive(resting, 16 * kMiB).size(), 16 * kMiB);
+}
+
 TEST_F(ClientsTest, AClientThatReadsMayGoOverTheLimit) {
   start(4 * kMiB);
   const Fd client = connect();
@@ -109,17 +144,69 @@ TEST_F(ClientsTest, InputStopsAtTheWindowAndResumesAfterAFailover) {
   const Fd greedy = connect();
   const Fd modest = connect();
   ASSERT_TRUE(echoes(greedy) && echoes(modest));
+  // No single client may fill the window, but each may send this much however long it has rested.
+  const Bytes share = random_bytes(16 * kKiB, 4);
+  std::vector<Fd> crowd(300);
+  for (Fd& client : crowd) {
+    client = connect();
+    send_all(client, share);
+    ASSERT_TRUE(receive(client, share.size()) == as_text(share));
+  }
   hold();
   const Bytes bytes = random_bytes(24 * kMiB, 2);
   const std::jthread sender([&] { send_all(greedy, bytes); });
+  for (const Fd& client : crowd) send_all(client, share);
   wait_until([&] { return counters.unreleased_bytes.get() >= 4 * kMiB; });
   send_all(modest, as_bytes("still here"));
   EXPECT_LT(counters.unreleased_bytes.get(), 4 * kMiB + 2 * kMaxEventData);
 
   workload->update(fail_over());
   EXPECT_EQ(receive(modest, 10), "still here");
+  for (const Fd& client : crowd) EXPECT_TRUE(receive(client, share.size()) == as_text(share));
   EXPECT_TRUE(receive(greedy, bytes.size()) == as_text(bytes));
   EXPECT_EQ(counters.term.get(), 2);
+}
+
+TEST_F(ClientsTest, ARequestOvertakesAnotherClientsBurst) {
+  start();
+  const Fd greedy = connect();
+  const Fd modest = connect();
+  ASSERT_TRUE(echoes(greedy) && echoes(modest));
+  hold();
+  const Bytes burst = random_bytes(32 * kKiB, 3);
+  send_all(greedy, burst);
+  wait_until([&] { return counters.input_bytes.get() > 8 && counters.unreleased_bytes.get() > 0; });
+  const uint64_t ahead = counters.unreleased_bytes.get();
+  EXPECT_LT(ahead, 100);
+  send_all(modest, as_bytes("next"));
+  wait_until([&] { return counters.unreleased_bytes.get() > ahead; });
+
+  workload->update(fail_over());
+  EXPECT_EQ(receive(modest, 4), "next");
+  EXPECT_TRUE(receive(greedy, burst.size()) == as_text(burst));
+}
+
+TEST_F(ClientsTest, AClientIsServedAsFastAsItReadsAndDisconnectedIfItStops) {
+  start(8 * kMiB);
+  const Fd client = connect();
+  send_all(client, Bytes(50'000, '?'));
+  const std::string answer(ToyPrimary::kAnswerBytes, 'x');
+  for (int count = 0; count < 8000; ++count) {
+    ASSERT_TRUE(receive(client, answer.size()) == answer);
+    ASSERT_LT(counters.unsent_bytes.get(), 4 * kMiB);
+  }
+  wait_until([&] { return counters.slow_disconnects.get() == 1; });
+  EXPECT_EQ(read_to_end(client).error, ECONNRESET);
+  wait_for_no_connections();
+}
+
+TEST_F(ClientsTest, HeldInputStillArrivesAfterTheClientHasClosed) {
+  start();
+  const Fd client = connect();
+  send_all(client, Bytes(3000, '?'));
+  ::shutdown(client.get(), SHUT_WR);
+  EXPECT_EQ(read_to_end(client).bytes.size(), 3000 * ToyPrimary::kAnswerBytes);
+  wait_for_no_connections();
 }
 
 TEST_F(ClientsTest, ALookupFindsTheNewPrimaryWhenTheWatchIsSilent) {

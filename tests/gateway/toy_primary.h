@@ -1,5 +1,6 @@
 // A primary with no replicas, behind real links and on a thread of its own. Its guest echoes, except:
-// "flood N" sends N MiB, and "bye N" sends N MiB and then closes.
+// "flood N" sends N MiB, and "bye N" sends N MiB and then closes. In input that is all "?", each byte gets
+// a large answer.
 #pragma once
 
 #include <future>
@@ -15,6 +16,8 @@ using namespace net::test;
 
 class ToyPrimary {
  public:
+  static constexpr size_t kAnswerBytes = 4 * kKiB;
+
   ToyPrimary(const net::Security& security, protocol::Term term) : security_(security), term_(term) {
     const auto on_hello = [this](const nlohmann::json& hello, net::Incoming incoming) {
       loop_.mailbox().post([this, hello, incoming = std::move(incoming)]() mutable {
@@ -43,6 +46,9 @@ class ToyPrimary {
     change([&](State& state) { copy = state; });
     return copy;
   }
+  void tell_tick(Duration period) {
+    change([&](State&) { send(protocol::Cadence{0, static_cast<uint64_t>(period / 1ns)}); });
+  }
   void change(const std::function<void(State&)>& function) {
     std::packaged_task<void()> task([&] { function(state_); });
     const std::future<void> done = task.get_future();
@@ -54,6 +60,7 @@ class ToyPrimary {
   void on_message(protocol::PeerId from, const protocol::Message& message) {
     gateway_ = from;
     if (const auto* hello = std::get_if<protocol::Hello>(&message)) return welcome(hello->output_received);
+    if (!std::holds_alternative<protocol::Input>(message)) return;
     if (state_.retiring) {
       state_ = {};
       outputs_.clear();
@@ -62,9 +69,9 @@ class ToyPrimary {
     }
     const auto& input = std::get<protocol::Input>(message);
     if (!state_.holding && input.offset == state_.input_taken) {
-      state_.input_taken += input.events.size();
       ByteView events = input.events.view();
       while (const std::optional<Event> event = take_event(events)) run_guest(*event);
+      state_.input_taken += input.events.size();
     }
     release({});
   }
@@ -87,6 +94,9 @@ class ToyPrimary {
       const size_t size = std::stoul(std::string(text.substr(text.find(' ')))) * kMiB;
       for (size_t sent = 0; sent < size; sent += chunk.size())
         emit({EventKind::kData, event.connection, chunk});
+    } else if (!text.empty() && text.find_first_not_of('?') == std::string_view::npos) {
+      const Bytes answer(kAnswerBytes, 'x');
+      for (size_t count = 0; count < text.size(); ++count) emit({EventKind::kData, event.connection, answer});
     } else if (event.kind == EventKind::kData) {
       emit(event);
     }

@@ -1,6 +1,7 @@
 add_executable(ccr-probe-guest probe_guest.cpp)
 add_executable(ccr-ordinary-guest ordinary_guest.cpp)
 target_link_libraries(ccr-probe-guest PRIVATE ccr::guest ccr_warnings)
+target_link_options(ccr-probe-guest PRIVATE -Wl,--wrap=clock_gettime)
 target_link_libraries(ccr-ordinary-guest PRIVATE ccr::guest ccr_warnings sqlite3)
 
 ccr_library(ccr_test_host SOURCES test_host.cpp LINKS ccr_channel ccr_codec)

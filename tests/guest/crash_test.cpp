@@ -24,6 +24,7 @@ TEST(Crash, TheReasonAndTheInputAreNamed) {
       {"thread", "threads"},
       {"mmap", "system call mmap"},
       {"discard", "system call madvise"},
+      {"unprotect", "system call mprotect"},
       {"exit 3", "called exit(3)"},
       {"_exit 4", "called exit(4)"},
       {"throw", "SIGABRT"},

@@ -130,14 +130,14 @@ TEST_F(Events, AFullInputRingWakesTheHostWhenThereIsRoom) {
 }
 
 TEST(Pacing, DecidesWhenAnEpochIsDue) {
-  using channel::close_time;
+  using pacing::close_time;
   const Time start = Time() + 1s;
-  const channel::EpochProgress epoch{.first_tick = start,
-                                     .last_close = start + 9ms,
-                                     .closed = 5,
-                                     .opened = start + 10ms,
-                                     .awaited = true,
-                                     .dirty_pages = 40};
+  const pacing::EpochProgress epoch{.first_tick = start,
+                                    .last_close = start + 9ms,
+                                    .closed = 5,
+                                    .opened = start + 10ms,
+                                    .awaited = true,
+                                    .dirty_pages = 40};
   EXPECT_EQ(close_time({}, {}, true), channel::kNever);
   EXPECT_EQ(close_time({}, epoch, true), start + 10ms);
   EXPECT_EQ(close_time({}, epoch, false), start + 11ms);

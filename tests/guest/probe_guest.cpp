@@ -25,6 +25,16 @@
 #include <utility>
 #include <vector>
 
+// NOLINTBEGIN(bugprone-reserved-identifier): the linker chose these names
+static time_t wall_clock_error = 0;  // in seconds, as this process and its runtime see the machine's clock
+extern "C" int __real_clock_gettime(clockid_t clock, timespec* time);
+extern "C" int __wrap_clock_gettime(clockid_t clock, timespec* time) {
+  const int result = __real_clock_gettime(clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec += wall_clock_error;
+  return result;
+}
+// NOLINTEND(bugprone-reserved-identifier)
+
 namespace {
 
 constexpr size_t kPage = 4096;
@@ -217,6 +227,7 @@ const std::map<std::string, void (*)(Number, Number)> kCommands = {
     {"close", [](Number connection, Number) { ccr_close(connection), history += "asked "; }},
     {"history", [](Number, Number) { reply(std::exchange(history, {})); }},
     {"now", [](Number, Number) { reply(std::to_string(ccr_now_ns())); }},
+    {"wall-ahead", [](Number seconds, Number) { wall_clock_error = static_cast<time_t>(seconds); }},
     {"random", [](Number size, Number) { reply(std::to_string(getrandom(arena + 100, size, 0))); }},
     {"ask-kernel", [](Number, Number) { ask_kernel(); }},
     {"ask-kernel-more", [](Number, Number) { ask_kernel_more(); }},
@@ -230,6 +241,9 @@ const std::map<std::string, void (*)(Number, Number)> kCommands = {
     {"mmap",
      [](Number, Number) { hoard.push_back(mmap(nullptr, kPage, PROT_READ, MAP_SHARED | MAP_ANON, -1, 0)); }},
     {"discard", [](Number, Number) { madvise(arena, kPage, MADV_REMOVE); }},
+    {"unprotect", [](Number, Number) { mprotect(arena, kPage, PROT_READ | PROT_WRITE); }},
+    {"flip",
+     [](Number allocation, Number offset) { static_cast<uint8_t*>(hoard[allocation])[offset] ^= 0xff; }},
     {"exit", [](Number status, Number) { std::exit(static_cast<int>(status)); }},
     {"_exit", [](Number status, Number) { _exit(static_cast<int>(status)); }},
     {"throw", [](Number, Number) { throw std::runtime_error("on purpose"); }},

@@ -60,7 +60,11 @@ TestHost::TestHost(const TestOptions& options) : options_(options) {
 }
 
 channel::GuestOptions TestHost::options_for(const TestImage& image) const {
-  return {program_path(options_.program), image.fd(), options_.heap_bytes, options_.hang_limit};
+  return {.program = program_path(options_.program),
+          .image_fd = image.fd(),
+          .heap_bytes = options_.heap_bytes,
+          .hang_limit = options_.hang_limit,
+          .unix_offset = options_.unix_offset};
 }
 
 void TestHost::push(EventKind kind, ConnectionId connection, std::string_view data) {

@@ -42,6 +42,7 @@ struct TestOptions {
   uint64_t heap_bytes = 256 * kMiB;
   std::vector<std::string> arguments = {"guest"};
   Duration hang_limit = 60s;
+  Duration unix_offset{};
 };
 
 class TestHost {

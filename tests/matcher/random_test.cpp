@@ -62,13 +62,14 @@ class Flow {
   int64_t price_range_;
 };
 
-void compare_with_reference(uint64_t seed) {
+void compare_with_reference(uint64_t seed, bool upgrades = false) {
   Venue venue;
   Flow flow(seed);
   std::vector<Trader> traders;
   while (traders.size() < kSessions) traders.emplace_back(venue, fmt::format("T{}", traders.size())).log_on();
 
   for (size_t step = 0; step < 10'000; ++step) {
+    if (upgrades && step % 499 == 0) venue.upgrade();
     const size_t sender = step % kSessions;
     const std::string request = flow.next(sender);
     const Replies answers = traders[sender].send(request);
@@ -86,8 +87,10 @@ TEST(Random, MatchesTheReference) {
   for (uint64_t seed = 0; seed < 6; ++seed) compare_with_reference(seed);
 }
 
+TEST(Random, MatchesTheReferenceAcrossUpgrades) { compare_with_reference(6, true); }
+
 // One session's replies to a fixed stream, which has noise, long messages and a resend in it.
-Replies replies_when_split(size_t max_piece_bytes, matcher::StoreMode stores) {
+Replies replies_when_split(size_t max_piece_bytes, matcher::StoreMode stores, bool upgrades = false) {
   Venue venue({.symbols = 2, .prefill_bytes = 1 << 20, .history_bytes = 64 << 10, .stores = stores});
   Trader trader(venue, "T");
   Flow flow(1);
@@ -106,6 +109,7 @@ Replies replies_when_split(size_t max_piece_bytes, matcher::StoreMode stores) {
     const std::string piece(rest.substr(0, 1 + random() % max_piece_bytes));
     std::ranges::move(trader.send_bytes(piece), std::back_inserter(replies));
     rest.remove_prefix(piece.size());
+    if (upgrades) venue.upgrade();
   }
   EXPECT_THAT(trader.send("35=1|112=end"), Are("35=0|112=end"));
   EXPECT_EQ(runtime.declared_stores > 0, stores == matcher::StoreMode::kDeclared);
@@ -116,6 +120,7 @@ TEST(Random, NeitherSplitsNorTheStoreModeChangeAReply) {
   const Replies whole = replies_when_split(SIZE_MAX, matcher::StoreMode::kDeclared);
   EXPECT_GT(whole.size(), 1500);
   EXPECT_EQ(replies_when_split(SIZE_MAX, matcher::StoreMode::kPlain), whole);
+  EXPECT_EQ(replies_when_split(20'000, matcher::StoreMode::kPlain, true), whole);
   for (const size_t max_piece_bytes : {1, 7, 300, 5000, 20'000}) {
     EXPECT_EQ(replies_when_split(max_piece_bytes, matcher::StoreMode::kDeclared), whole) << max_piece_bytes;
   }

@@ -2,6 +2,8 @@
 
 #include <ctime>
 
+#include "guests/matcher/saved_state.h"
+
 // NOLINTBEGIN(bugprone-reserved-identifier): the linker chooses these names
 extern "C" void* __real_aligned_alloc(size_t alignment, size_t size);
 extern "C" void* __wrap_aligned_alloc(size_t alignment, size_t size) {
@@ -37,7 +39,18 @@ bool has_fields(const Fields& reply, const std::string& fields) {
   });
 }
 
-Venue::Venue(const matcher::Options& options) : matcher(with_fresh_runtime(options)) {}
+Venue::Venue(const matcher::Options& options) : matcher(with_fresh_runtime(options)), options_(options) {}
+
+void Venue::upgrade() {
+  runtime.saved.clear();
+  runtime.loaded_bytes = 0;
+  save_state(matcher);
+  options_.prefill_bytes = 0;
+  options_.history_bytes = matcher::History::kMinBytes;  // the saved size counts
+  std::destroy_at(&matcher);
+  load_state(*std::construct_at(&matcher, options_), options_);
+  EXPECT_EQ(runtime.loaded_bytes, runtime.saved.size());
+}
 
 ccr_conn Venue::connect() {
   matcher.on_open(++last_connection_);

@@ -37,10 +37,12 @@ class Venue {
   ccr_conn connect();
   void run_for(std::chrono::milliseconds time);
   void stall_for(std::chrono::milliseconds time);  // as in a failover: the clock jumps, then the timer fires
+  void upgrade();                                  // to a new matcher, through the saved state
 
   matcher::Matcher matcher;
 
  private:
+  matcher::Options options_;
   ccr_conn last_connection_ = 0;
 };
 

@@ -18,7 +18,7 @@ class DatagramsTest : public testing::Test {
     open(secret_).send(receiver_.address(), as_bytes("end"));
     std::vector<std::string> messages;
     std::stop_source stop;
-    const auto on_message = [&](ByteView message) {
+    const auto on_message = [&](ByteView message, Time) {
       messages.emplace_back(as_text(message));
       if (messages.back() == "end") stop.request_stop();
     };
@@ -38,6 +38,19 @@ TEST_F(DatagramsTest, OnlyThoseSignedWithAnAcceptedSecretArrive) {
     open(SecretFile(seed)).send(receiver_.address(), as_bytes(std::to_string(seed)));
   }
   EXPECT_THAT(received(), testing::ElementsAre("1", "2", "3"));
+}
+
+TEST_F(DatagramsTest, AKeyIsReadAgainOnceItIsOldOrDoesNotFit) {
+  const Security security = secret_.load();
+  const ByteView message = as_bytes("pulse");
+  const Signature before = security.sign(message);
+  const Signature after = SecretFile(2).load().sign(message);
+  secret_.write("", 2);
+  EXPECT_EQ(security.sign(message, 1h), before);
+  EXPECT_TRUE(security.accepts(message, after, 1h));
+  EXPECT_FALSE(security.accepts(message, before, 1h));
+  secret_.write("", 1);
+  EXPECT_EQ(security.sign(message, 1ns), before);
 }
 
 TEST_F(DatagramsTest, GarbageAndAlteredPacketsAreIgnored) {
@@ -61,11 +74,31 @@ TEST_F(DatagramsTest, GarbageAndAlteredPacketsAreIgnored) {
   EXPECT_THAT(received(), testing::ElementsAre("whole"));
 }
 
+// The kernel may take a moment to begin stamping packets, so the first ones need not show it.
+TEST_F(DatagramsTest, TheTimeThatOneWaitsToBeReadIsLeftOut) {
+  const Datagrams sender = open(secret_);
+  std::stop_source stop;
+  Time read_from{};
+  int tries = 0;
+  const auto send = [&] {
+    sender.send(receiver_.address(), as_bytes("pulse"));
+    std::this_thread::sleep_for(20ms);
+    read_from = Clock::now();
+  };
+  send();
+  receiver_.receive(
+      [&](ByteView, Time arrived) {
+        arrived < read_from || ++tries == 200 ? void(stop.request_stop()) : send();
+      },
+      stop.get_token());
+  EXPECT_LT(tries, 200);
+}
+
 TEST_F(DatagramsTest, AStopEndsTheWait) {
   bool ended = false;
   {
     const std::jthread thread([&](const std::stop_token& stop) {
-      receiver_.receive([](ByteView) {}, stop);
+      receiver_.receive([](ByteView, Time) {}, stop);
       ended = true;
     });
     std::this_thread::sleep_for(20ms);

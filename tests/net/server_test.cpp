@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "base/shortage.h"
 #include "base/wire.h"
 #include "tests/net/support.h"
 
@@ -121,6 +122,7 @@ TEST(Acceptor, RestsWhileDescriptorsHaveRunOut) {
   bool accepted = false;
   const Acceptor acceptor(loop, std::move(listener), [&](Fd, const SocketAddress&) { accepted = true; });
 
+  note_shortage(Resource::kDescriptors, "a rehearsal");  // UBSan needs a pipe when it first meets a type
   rlimit usual{};
   ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &usual), 0);
   const rlimit none{0, usual.rlim_max};

@@ -242,3 +242,49 @@ tests:
         exp_samples:
           - {labels: '{alertname="CcrProcessDown"}', value: 1}
           - {labels: '{alertname="CcrClusterSilent"}', value: 1}
+
+  - name: a wait that lasts, and one that falls between two scrapes
+    interval: 5s
+    input_series:
+      - {series: 'ccr_primary_long_wait_seconds{host="a", workload="book", stage="guest"}', values: 0x5 3x30 0x25}
+      - {series: 'ccr_primary_long_waits_total{host="a", workload="book", stage="guest"}', values: 0x5 1x56}
+      - {series: 'ccr_primary_long_wait_seconds{host="a", workload="book", stage="gateway"}', values: 0x62}
+      - {series: 'ccr_primary_long_waits_total{host="a", workload="book", stage="gateway"}', values: 0x45 1x16}
+    promql_expr_test:
+      - expr: count by (alertname, stage) (ALERTS{alertstate="firing"})
+        eval_time: 20s
+        exp_samples: []
+      - expr: count by (alertname, stage) (ALERTS{alertstate="firing"})
+        eval_time: 150s
+        exp_samples:
+          - {labels: '{alertname="CcrInputWaits", stage="guest"}', value: 1}
+      - expr: count by (alertname, stage) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="CcrInputWaits", stage="gateway"}', value: 1}
+      - expr: count by (alertname, stage) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+
+  - name: a heap that fills, and a host that is refused descriptors
+    interval: 5s
+    input_series:
+      - {series: 'ccr_primary_heap_used_bytes{host="a", workload="book"}', values: 79x11 81x200}
+      - {series: 'ccr_primary_heap_capacity_bytes{host="a", workload="book"}', values: 100x23 200x188}
+      - {series: 'ccr_shortages_total{host="a", resource="descriptors"}', values: 0x29 3x182}
+      - {series: 'ccr_shortages_total{host="a", resource="threads"}', values: 0x212}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 50s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="CcrHeapNearlyFull"}', value: 1}
+      - expr: count by (alertname, resource) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="CcrShortage", resource="descriptors"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: []

@@ -14,6 +14,7 @@ from harness.local_cluster import GATEWAYS
 from harness.processes import signal_group
 
 ROOT = Path(__file__).resolve().parents[2]
+NICE = ("nice", "-n", "19")  # for long builds, since the clusters of other tests run meanwhile
 
 
 class Client:
@@ -24,8 +25,14 @@ class Client:
         self._stream = scope.enter_context(connection.makefile("rwb"))
 
     def ask(self, line):
+        self.tell(line)
+        return self.hear()
+
+    def tell(self, line):
         self._stream.write(line.encode() + b"\r\n")
         self._stream.flush()
+
+    def hear(self):
         return self._stream.readline().decode().strip()
 
 

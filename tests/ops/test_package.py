@@ -34,12 +34,20 @@ def test_it_has_what_an_operator_needs(unpacked):
         "doc/ccr/examples/tickets.c",
     ):
         assert (unpacked / "usr/share" / name).is_file()
-    assert sorted(os.listdir(unpacked / "usr/bin")) == ["ccr", "ccr-kv", "ccr-matcher"]
+    assert sorted(os.listdir(unpacked / "usr/bin")) == ["ccr", "ccr-c++", "ccr-cc", "ccr-kv", "ccr-matcher"]
     assert "libzstd1" in (unpacked / "DEBIAN/control").read_text()
     assert (unpacked / (unpacked / "DEBIAN/conffiles").read_text().strip("/\n")).is_file()
     assert "Creating user 'ccr'" in subprocess.getoutput(
         f"systemd-sysusers --dry-run --root {unpacked} ccr.conf"
     )
+
+
+@pytest.mark.parametrize("compiler", ["g++-12", "clang++-19"])
+def test_its_compilers_build_a_guest(unpacked, tmp_path, compiler):
+    flags = run(["pkg-config", "--cflags", "--libs", unpacked / "usr/lib/pkgconfig/ccr-guest.pc"]).split()
+    source, guest = unpacked / "usr/share/doc/ccr/examples/tally.cpp", tmp_path / "tally"
+    run(["env", f"CCR_CXX={compiler}", unpacked / "usr/bin/ccr-c++", source, "-o", guest, *flags], 120)
+    assert "__ccr_mark" in run(["nm", "--defined-only", guest])
 
 
 @pytest.mark.parametrize("daemon", ["host", "gateway"])

@@ -28,4 +28,6 @@ def test_redis_benchmark_runs_through_a_failover(scope, cluster, binaries, tmp_p
 
 def test_the_comparison_runs(binaries):
     table = run([sys.executable, ROOT / "bench/kv", "--bin", binaries, "--rounds", 20, "--repeats", 1], 120)
-    assert [line.split()[3] for line in table.splitlines()[1:]] == ["unreplicated", "ccr"] * 6
+    rows = [line.split() for line in table.replace("valkey", "redis").splitlines()[1:]]
+    assert [row[3] for row in rows] == ["unreplicated", "ccr"] * 6 + ["redis", "ccr"] * 2
+    assert abs(float(rows[-1][7].removesuffix("x")) - float(rows[-1][4]) / float(rows[-2][4])) < 0.1

@@ -5,7 +5,7 @@ import re
 import subprocess
 
 from harness.processes import run
-from operating import ROOT, Client, create, signal_host
+from operating import NICE, ROOT, Client, create, signal_host
 
 EXAMPLES = ROOT / "examples"
 TUTORIAL = ROOT / "docs" / "tutorial.md"
@@ -23,6 +23,7 @@ def build_with_pkg_config(prefix, folder):
     for source in ("tickets.c", "tally.cpp"):
         (folder / source).symlink_to(EXAMPLES / source)
     environment = {**os.environ, "PKG_CONFIG_PATH": str(prefix / "lib" / "pkgconfig")}
+    environment["PATH"] = f"{prefix / 'bin'}:{os.environ['PATH']}"
     for command in re.findall(r"^    (c.* \$\(pkg-config .*)$", TUTORIAL.read_text(), re.MULTILINE):
         subprocess.run(command, shell=True, cwd=folder, env=environment, check=True)
     return folder
@@ -30,12 +31,13 @@ def build_with_pkg_config(prefix, folder):
 
 def build_with_cmake(source, folder, *flags):
     run(["cmake", "-G", "Ninja", "-S", source, "-B", folder, *flags], 120)
-    run(["cmake", "--build", folder], 300)
+    run([*NICE, "cmake", "--build", folder], 300)
     return folder
 
 
 def check_failover(scope, cluster, folders):
     programs = [folder / guest for folder in folders for guest in GUESTS]
+    assert all("__ccr_mark" in run(["nm", "--defined-only", program]) for program in programs)  # instrumented
     clients = [
         Client(scope, create(cluster, f"{program.parent.name}-{program.name}", program, primary="host1"))
         for program in programs
@@ -66,6 +68,7 @@ def test_guests_built_by_fetch_content(scope, cluster, tmp_path):
     folder = build_with_cmake(
         EXAMPLES / "fetch", tmp_path / "fetch", f"-DCCR_URL={ROOT.as_uri()}", f"-DCCR_COMMIT={commit}"
     )
-    assert [library.name for library in folder.rglob("*.a")] == ["libccr-guest.a"]
+    built = sorted(library.name for library in folder.rglob("*.a"))
+    assert built == ["ccr-libc.a", "ccr-libstdcxx.a", "libccr-guest.a"]
     assert not re.search(r"^\w+_DIR:PATH=.*/usr/", (folder / "CMakeCache.txt").read_text(), re.MULTILINE)
     check_failover(scope, cluster, [folder])

@@ -22,17 +22,30 @@ class LinkGaugeTest : public testing::Test {
   }
   bool echo(const Pulse& of, Duration after) {
     now_ += after;
-    return gauge_.on_pulse({Pulse::Kind::kEcho, of.term, of.stamp}, now_);
+    return gauge_.on_pulse({Pulse::Kind::kEcho, of.term, of.stamp, now_});
   }
-  Duration patience() const { return gauge_.patience(kDropReplicaAfter, now_); }
+  Duration reprieve() const { return -gauge_.silence(now_, now_); }
 
   LinkGauge gauge_;
   Time now_ = Time() + 1h;
 };
 
 TEST_F(LinkGaugeTest, AnIdleLinkThatAnswersNeedsNoPulse) {
-  EXPECT_GT(gauge_.pulse_due(now_), now_ + kIdleHeartbeatInterval);
-  EXPECT_LT(gauge_.pulse_due(now_), now_ + kLease);
+  EXPECT_GT(gauge_.pulse_due(false), now_ + kIdleHeartbeatInterval);
+  EXPECT_LT(gauge_.pulse_due(false), now_ + kLease);
+}
+
+TEST_F(LinkGaugeTest, PulsesFollowAnOverdueEntryCloselyAndThenSpreadOut) {
+  for (int answers = 0; answers < 2000; ++answers) ack();
+  const Time sent = now_;
+  gauge_.on_sent(sent);
+  std::vector<Duration> times;
+  while ((now_ = gauge_.pulse_due(true)) < sent + 500ms) {
+    gauge_.take_pulse({.stamp = stamp_of(now_)}, now_ - sent >= kLease, now_);
+    times.push_back(now_ - sent);
+  }
+  EXPECT_LT(times.at(4), 45ms);
+  EXPECT_LT(times.size(), 30);
 }
 
 TEST_F(LinkGaugeTest, OnlyALateEchoExcusesSilenceAndOnlyOnce) {
@@ -46,41 +59,49 @@ TEST_F(LinkGaugeTest, OnlyALateEchoExcusesSilenceAndOnlyOnce) {
 
 TEST_F(LinkGaugeTest, OnlyALateEchoShowsAQueueAndOnlyForASecond) {
   echo(pulse(), 10ms);
-  gauge_.on_queue_seen(now_);
+  gauge_.on_late(now_);
   EXPECT_FALSE(gauge_.has_queue(now_));
   echo(pulse(), 40ms);
   EXPECT_TRUE(gauge_.has_queue(now_ + 900ms));
   EXPECT_FALSE(gauge_.has_queue(now_ + 1s));
 }
 
-TEST_F(LinkGaugeTest, OneStallOfTheReplicaIsForgottenOnceItAnswers) {
-  const Pulse first = pulse();
-  const Pulse second = pulse();
-  echo(first, 300ms);
-  echo(second, 0ms);
-  EXPECT_GT(patience(), kDropReplicaAfter);
-  ack();
-  EXPECT_EQ(patience(), kDropReplicaAfter);
-  EXPECT_FALSE(gauge_.grants_reprieve());
+TEST_F(LinkGaugeTest, ALateAnswerOverTheLinksIsNoQueue) {
+  const Time sent = now_;
+  now_ += 300ms;
+  gauge_.on_ack(sent, now_);
+  EXPECT_FALSE(gauge_.is_full(now_));
+  EXPECT_EQ(reprieve(), 0ns);
 }
 
-TEST_F(LinkGaugeTest, AQueueThatStandsIsRememberedForAWhile) {
-  for (int round = 0; round < 2; ++round) echo(pulse(), 300ms);
-  ack();
-  EXPECT_GT(patience(), kDropReplicaAfter);
+TEST_F(LinkGaugeTest, AStrainOutlastsThePatienceThatItBuys) {
+  echo(pulse(), 300ms);
+  EXPECT_EQ(reprieve(), kStrainFor);
   EXPECT_EQ(pulse().kind, Pulse::Kind::kQueued);
   ack();
-  EXPECT_TRUE(gauge_.grants_reprieve());
-  now_ += 2s;
+  EXPECT_TRUE(gauge_.is_strained());
+  now_ += kStrainFor;
+  EXPECT_EQ(reprieve(), 0ns);
+  EXPECT_TRUE(gauge_.is_strained());
   ack();
-  EXPECT_EQ(patience(), kDropReplicaAfter);
-  EXPECT_FALSE(gauge_.grants_reprieve());
+  EXPECT_FALSE(gauge_.is_strained());
+  EXPECT_EQ(pulse().kind, Pulse::Kind::kWell);
+}
+
+TEST_F(LinkGaugeTest, EchoesExcuseLinksThatHaveNotRecoveredButNotForEver) {
+  echo(pulse(), 300ms);
+  now_ += 2 * kStrainFor;
+  EXPECT_TRUE(echo(pulse(), 1ms));
+  now_ += kDropStrainedAfter;
+  EXPECT_FALSE(echo(pulse(), 300ms));
 }
 
 TEST_F(LinkGaugeTest, TheWindowShutsBehindAQueueAndOpensByDegrees) {
   echo(pulse(), 300ms);
   EXPECT_EQ(gauge_.window_bytes(true, now_), 0);
   ack();
+  EXPECT_EQ(gauge_.window_bytes(false, now_), 0);
+  now_ += 100ms;
   int round_trips = 0;
   for (; gauge_.window_bytes(false, now_) < kMiB; ++round_trips)
     gauge_.on_stored(gauge_.window_bytes(false, now_));
@@ -98,21 +119,14 @@ TEST_F(LinkGaugeTest, EntriesWaitWhenAnswersStopButNotWhenTheyAreAlwaysSlow) {
   };
   exchange_for_a_while(1ms);
   EXPECT_GT(gauge_.window_bytes(false, now_ + 5ms), kMiB);
-  EXPECT_LT(gauge_.window_bytes(false, now_ + 20ms), kMinWindowBytes);
+  EXPECT_LT(gauge_.window_bytes(false, now_ + 20ms), pacing::kMinWindowBytes);
   exchange_for_a_while(20ms);
   EXPECT_GT(gauge_.window_bytes(false, now_ + 20ms), kMiB);
 }
 
-TEST_F(LinkGaugeTest, AnotherCopysWordCountsOnlyWhileNoReplicaAnswers) {
-  gauge_.on_queue_seen(now_);
-  EXPECT_GT(patience(), kDropReplicaAfter);
-  gauge_.on_other_answers();
-  EXPECT_EQ(patience(), kDropReplicaAfter);
-}
-
 TEST_F(LinkGaugeTest, AReplicasExcuseCannotBeRepeated) {
-  EXPECT_TRUE(gauge_.on_pulse({Pulse::Kind::kSwamped, 1, 7}, now_));
-  EXPECT_FALSE(gauge_.on_pulse({Pulse::Kind::kSwamped, 1, 7}, now_));
+  EXPECT_TRUE(gauge_.on_pulse({Pulse::Kind::kSwamped, 1, 7, now_}));
+  EXPECT_FALSE(gauge_.on_pulse({Pulse::Kind::kSwamped, 1, 7, now_}));
 }
 
 }  // namespace

@@ -35,7 +35,11 @@ std::vector<Message> one_of_each(Random& random) {
           Input{number(), number(), number(), Blob(random_bytes(random, 99))},
           Output{number(), number(), number(), number(), Blob(random_bytes(random, 99))},
           Cadence{number(), number()},
-          Unreachable{number(), number()}};
+          Unreachable{number(), number()},
+          PoorPath{number(), number(), PathState::kThinBack, "g1"},
+          Waits{number(), number(), number(), number(), number(), true, "g1"},
+          KeepMirror{number(), number(), flag(), number()},
+          Mirrored{number(), number(), Mirrored::State::kSound, number(), number()}};
 }
 
 TEST(Messages, EachKindSurvivesARoundTrip) {

@@ -45,14 +45,24 @@ TEST(StreamBuffer, ActsAsAWindowOntoOneLongString) {
 TEST(Streams, AReplicaThatJoinsAtAnyPointEqualsThePrimary) {
   Random random(2);
   Streams primary;
-  Streams replica;
+  std::map<codec::Effort, Streams> replicas{{codec::Effort::kNone, {}}, {codec::Effort::kLight, {}}};
   for (int round = 0; round < 1000; ++round) {
-    if (random() % 10 == 0) replica = Streams::load(primary.save()).value();
+    if (random() % 10 == 0) {
+      for (auto& [effort, replica] : replicas) replica = Streams::load(primary.save()).value();
+    }
     const std::vector<StreamUpdate> updates = random_updates(random, primary);
     for (const StreamUpdate& update : updates) primary.apply(update);
-    ASSERT_TRUE(replica.apply(Streams::encode(updates)));
-    ASSERT_EQ(replica.save(), primary.save());
+    for (auto& [effort, replica] : replicas) {
+      ASSERT_TRUE(replica.apply(Streams::encode(updates, effort)));
+      ASSERT_EQ(replica.save(), primary.save());
+    }
   }
+}
+
+TEST(Streams, OutputIsCompressedUnlessThereIsNoEffort) {
+  const std::vector<StreamUpdate> updates{{.gateway = 7, .slot = 1, .output = Blob(Bytes(5000))}};
+  EXPECT_GT(Streams::encode(updates, codec::Effort::kNone).size(), 5000);
+  EXPECT_LT(Streams::encode(updates, codec::Effort::kLight).size(), 100);
 }
 
 TEST(Streams, ProgressCountsAllInputAndOutputEvenOfRetiredGateways) {

@@ -1,11 +1,17 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "(main|_test)\\.cpp$")
-add_library(ccr_simulator OBJECT ${sources} ${PROJECT_SOURCE_DIR}/src/cli/recovery.cpp)
+add_library(ccr_simulator OBJECT ${sources} ${PROJECT_SOURCE_DIR}/src/cli/recovery.cpp
+            ${PROJECT_SOURCE_DIR}/src/copy/shared_link.cpp)
 target_link_libraries(ccr_simulator PUBLIC ccr_options ccr_protocol)
 
 ccr_program(ccr-sim SOURCES main.cpp LINKS ccr_simulator CLI11::CLI11)
 file(GLOB scenarios CONFIGURE_DEPENDS *_test.cpp)
-ccr_test(scenario_test SOURCES ${scenarios} LINKS ccr_simulator)
+ccr_program(scenario_test SOURCES ${scenarios} LINKS ccr_simulator GTest::gtest_main GTest::gmock)
+# In one piece they take many minutes under a sanitizer.
+foreach(shard RANGE 7)
+  add_test(NAME scenario_test_${shard} COMMAND scenario_test)
+  set_tests_properties(scenario_test_${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
+endforeach()
 if(CCR_SANITIZE)
   add_test(NAME simulation COMMAND ccr-sim --seeds 0:300 --jobs 2)
 else()

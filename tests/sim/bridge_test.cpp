@@ -144,14 +144,17 @@ TEST_P(Bridging, ALongBridgeGivesWayToAWitnessBesideThePrimary) {
   expect_back_unaided();
 }
 
-TEST_P(Bridging, ABridgeOnAStalledDiskIsDroppedAndReported) {
+TEST_P(Bridging, ABridgeOnAStalledDiskGivesWayToAWitnessBesideTheStandby) {
   bridge();
   ++primary->disk_stalls;
   world.run_for(2s);
-  EXPECT_NE(status().reason.find("memory alone"), std::string::npos);
+  ASSERT_NE(cluster.holder(Role::kWitness), nullptr);
+  EXPECT_EQ(&cluster.holder(Role::kWitness)->host(), standby);
+  EXPECT_FALSE(record().bridge);
   EXPECT_LT(cluster.longest_wait, 1s);
   --primary->disk_stalls;
-  EXPECT_TRUE(cluster.run_until([&] { return cluster.holder(Role::kWitness) != nullptr; }, 20s));
+  restart_all();
+  expect_back_unaided();
 }
 
 TEST_P(Bridging, ABridgeIsPartOfAForcedRecoveryAfterEtcdIsLost) {

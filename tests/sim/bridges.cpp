@@ -1,4 +1,4 @@
-// A Copy's bridge: the one that it writes as a primary, or the one that it hands back.
+// A Copy's bridge: the one that it writes as a primary or a standby, or the one that it hands back.
 #include "tests/sim/cluster.h"
 
 namespace ccr::sim {
@@ -53,6 +53,8 @@ void Copy::close_bridge(BridgeEnd end) {
   }
   if (!disk->facts().destroyed) cluster_.reopen(host_, disk);
 }
+
+uint64_t Copy::bridge_limit_bytes() const { return cluster_.shape.bridge_limit_bytes; }
 
 void Copy::read_bridge(Index after) {
   post(sync_time(), [this, after] {

@@ -3,6 +3,8 @@
 namespace ccr::sim {
 namespace {
 
+constexpr uint64_t kIdsOfOneWorkload = 1'000'000;
+
 std::string describe(const Record& record) {
   std::string text =
       fmt::format("term {}, primary {} {}", record.term, record.primary.host, record.primary.id);
@@ -18,20 +20,24 @@ std::string describe(const Record& record) {
 
 }  // namespace
 
-Cluster::Cluster(World& in, const Shape& of)
+Cluster::Cluster(World& in, const Shape& of, const Cluster* beside)
     : world(in), shape(of), observer(in), etcd(in, std::bind_front(&Cluster::on_record, this)) {
   switchboard.latency = shape.latency;
   switchboard.carries_pulses = shape.carries_pulses;
-  while (hosts.size() < shape.hosts) {
-    Host& host = hosts.emplace_back(Host{{world, fmt::format("h{}", hosts.size())}});
-    switchboard.machines[host.machine.name()] = &host.machine;
+  if (beside != nullptr) {
+    last_id_ = beside->last_id_ + kIdsOfOneWorkload;
+    for (const Host& host : beside->hosts)
+      hosts.push_back({.machine = host.machine, .late_arrivals = host.late_arrivals, .link = host.link});
   }
-  const Member first{new_id(), Role::kPrimary, hosts.front().machine.name(), {}};
+  while (hosts.size() < shape.hosts)
+    hosts.push_back({host_machines_.emplace_back(world, fmt::format("h{}", hosts.size()))});
+  for (const Host& host : hosts) switchboard.machines[host.machine.name()] = &host.machine;
+  const Member first{new_id(), Role::kPrimary, hosts.at(shape.first_host).machine.name(), {}};
   Record created{.primary = first};
   created.spec.fixed_epoch_ns = shape.fixed_epoch / 1ns;
   etcd.put(created);
   observer.facts(first.id).whole = true;
-  Copy& copy = add_copy(hosts.front(), first, nullptr, record(), etcd.state().revision);
+  Copy& copy = add_copy(hosts.at(shape.first_host), first, nullptr, record(), etcd.state().revision);
   copy.handle([&] { copy.node().start_as_first_primary(copy.machine().clock()); });
   while (gateways_.size() < shape.gateways) {
     gateways_.emplace_back(*this, gateway_machines.emplace_back(world, fmt::format("g{}", gateways_.size())));
@@ -101,21 +107,28 @@ bool Cluster::remembers_version(uint64_t version) {
 bool Cluster::could_serve() {
   const auto works = [&](const Machine& machine) { return machine.running && !machine.paused(); };
   const auto is_sound = [&](const Host& host) {
-    return works(host.machine) && host.machine.talks_to(etcd.machine) && host.disk_stalls == 0 &&
-           !host.disk_full;
+    return works(host.machine) && host.machine.talks_to(etcd.machine);
   };
+  const auto has_disk = [](const Host& host) { return host.disk_stalls == 0 && !host.disk_full; };
   const auto can_help = [&](const Host& first, const Host& second) {
     const auto reaches_both = [&](const Machine& gateway) {
       return works(gateway) && gateway.talks_to(first.machine) && gateway.talks_to(second.machine);
     };
-    return &first != &second && is_sound(second) && first.machine.talks_to(second.machine) &&
-           std::ranges::any_of(gateway_machines, reaches_both);
+    return &first != &second && is_sound(second) && (has_disk(first) || has_disk(second)) &&
+           first.machine.talks_to(second.machine) && std::ranges::any_of(gateway_machines, reaches_both);
   };
   const auto is_usable = [&](const Copy* copy) {
-    return copy != nullptr && copy->facts().whole && !copy->facts().destroyed && is_sound(copy->host());
+    return copy != nullptr && copy->facts().whole && !copy->facts().destroyed && is_sound(copy->host()) &&
+           (copy->facts().member.role != Role::kWitness || has_disk(copy->host()));
+  };
+  // A primary that only lacks a disk is not replaced, even if its standby could reach one.
+  const auto may_lead = [&](const Copy* copy) {
+    const Copy* primary = holder(Role::kPrimary);
+    return copy == primary || has_disk(copy->host()) || !is_usable(primary) ||
+           !primary->machine().talks_to(copy->machine());
   };
   const auto can_go_on = [&](const Copy* copy) {
-    return is_usable(copy) &&
+    return is_usable(copy) && may_lead(copy) &&
            std::ranges::any_of(hosts, [&](const Host& other) { return can_help(copy->host(), other); });
   };
   if (const std::optional<Bridge>& bridge = record().bridge) {
@@ -147,11 +160,15 @@ Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
     const bool answers = machine.running && !machine.paused() && asker.machine().talks_to(machine);
     const bool suits = std::ranges::count(wish.avoid, machine.name()) == 0 &&
                        (wish.wanted.empty() || wish.wanted == machine.name());
-    const bool has_role = wish.here ? &host == &asker.host() : host.takes_witnesses;
+    const bool has_role = wish.here ? &host == &asker.host() : host.takes_witnesses || wish.any_disk;
     if (answers && suits && (wish.role != Role::kWitness || (has_role && !host.disk_full)))
       candidates.push_back(&host);
   }
   if (wish.role == Role::kPrimary && candidates.size() > 1) std::erase(candidates, &asker.host());
+  const auto is_misplaced = [&](const Host* host) {
+    return (host->machine.name() == shape.standby_host) != (wish.role == Role::kStandby);
+  };
+  if (!std::ranges::all_of(candidates, is_misplaced)) std::erase_if(candidates, is_misplaced);
   if (candidates.empty()) return fail("no host has room for a {}", name_of(wish.role));
 
   Host& host = *world.random.pick(candidates);
@@ -200,6 +217,7 @@ void Cluster::start(Machine& machine) {
   const auto host = std::ranges::find(hosts, &machine, [](Host& one) { return &one.machine; });
   if (host == hosts.end()) return void(gateways_.emplace_back(*this, machine));
   host->late_arrivals = std::make_shared<LateArrivals>();
+  host->link = std::make_shared<copy::SharedLink>(0);
   std::erase_if(host->disks, [](const auto& disk) { return disk->facts().destroyed; });
   for (const std::shared_ptr<Disk>& disk : host->disks) reopen(*host, disk);
 }

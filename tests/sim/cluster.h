@@ -17,27 +17,35 @@ struct Shape {
   Duration chunk_time = 1ms;
   Duration sync_time = 2ms;
   Duration transfer_time = 200ms;
-  Credit credit;
-  size_t ballast = 0;
+  Credit credit;           // the most that a replica grants
+  size_t ballast = 0;      // of each chunk. Such a guest is not paced, so that it can fill any queue.
+  size_t event_bytes = 0;  // that each event adds to its epoch
   size_t ring_events = 24;
   Duration fixed_epoch{};       // only the record says so
   bool fragile_images = false;  // a guest that stops may spoil its image
   bool carries_pulses = true;
+  uint64_t bridge_limit_bytes = 2 * kGiB;
+  size_t first_host = 0;
+  std::string standby_host;  // if not empty, it takes the standby while it can, and nothing else
 };
 
 struct Host {
-  Machine machine;
+  Machine& machine;
   std::vector<std::shared_ptr<Disk>> disks;
   int disk_stalls = 0;
   bool disk_full = false;
   bool has_slow_share = false;
+  bool keeps_mirrors = true;    // a host of 0.3.2 is never asked to
   bool takes_witnesses = true;  // of other hosts
   std::shared_ptr<LateArrivals> late_arrivals = std::make_shared<LateArrivals>();
+  std::shared_ptr<copy::SharedLink> link = std::make_shared<copy::SharedLink>(0);
 };
 
 class Cluster {
  public:
-  Cluster(World& in, const Shape& of);
+  // With `beside`, one more workload on the same hosts. They share links, clocks, stalls and cuts, but each
+  // has its own etcd and gateways, and must be told of a kill or a power cut.
+  Cluster(World& in, const Shape& of, const Cluster* beside = nullptr);
 
   const Record& record() const { return etcd.state().record; }
   Copy* find(CopyId id);
@@ -46,7 +54,8 @@ class Cluster {
   bool is_protected();
   bool all_answered() const;
   bool remembers_version(uint64_t version);  // or a later one: some running copy does
-  // A recorded copy, one more host, etcd and a gateway all work and reach each other.
+  // A recorded copy, one more host, etcd and a gateway all work and reach each other, and either host's disk
+  // works.
   bool could_serve();
   bool run_until(const std::function<bool()>& condition, Duration limit);
 
@@ -64,7 +73,7 @@ class Cluster {
   Gateway* gateway_on(const Machine& machine);
 
   World& world;
-  const Shape shape;
+  Shape shape;
   Observer observer;
   Etcd etcd;
   Switchboard switchboard;
@@ -85,6 +94,7 @@ class Cluster {
                  int64_t revision = 0);
   void reclaim_spares(Host& host);
 
+  std::deque<Machine> host_machines_;
   uint64_t last_id_ = 0;
   std::deque<Copy> copies_;  // the dead too
   std::deque<Gateway> gateways_;

@@ -17,7 +17,9 @@ Copy::Copy(Cluster& cluster, Host& host, const Member& member, std::shared_ptr<D
       observer_(cluster.observer),
       host_(host),
       facts_(observer_.facts(member.id)),
-      disk_(std::move(disk)) {
+      disk_(std::move(disk)),
+      link_(host.link),
+      flow_(*link_, member.id) {
   facts_.member = member;
   Environment& environment = *this;
   Network& network = *this;
@@ -52,16 +54,18 @@ void Copy::fail_storage(const std::string& reason) {
 
 Time Copy::step(Time now) {
   if (Primary* leading = primary()) step_guest(*leading, now);
-  facts_.own_disk_failed |= primary() != nullptr && (host_.disk_full || host_.disk_stalls > 0);
   Time due = node_->tick(now);
+  if (Replica* replica = node_->replica()) replica->apply_released();
   if (Primary* leading = primary()) {
     observe(*leading);
     if (world_.random.one_in(4)) check_status(*leading);
-    const bool may_run = !leading->guest_must_pause(now) && leading->has_room();
+    const Time closes = pacing_.settle(*leading, *guest_, now);
     if (leading->stopping() || guest_->crash())
       due = std::min(due, leading->stopping() && !stopping_ ? now : next_run_);
-    if (may_run) due = std::min(due, guest_->has_work() ? next_run_ : next_timer_);
+    if (leading->has_room() && applied_.ends_epoch == 0) due = std::min(due, next_run_);
+    due = std::min({due, next_timer_, std::max(next_run_, closes)});
   }
+  if (const auto note = node_->released()) observer_.on_note(facts_, *note);
   check_queues();
   if (!node_->discarded().empty()) discard(node_->discarded());
   return due;
@@ -87,10 +91,11 @@ void Copy::step_guest(Primary& primary, Time now) {
     ++cluster_.guest_crashes;
     return primary.on_crash(*guest_->crash(), now);
   }
-  if (primary.guest_must_pause(now) && applied_.ends_epoch != 0) return;
+  if (now < pacing_.settle(primary, *guest_, now) && applied_.ends_epoch != 0) return;
   if (!primary.has_room()) return;
-  if (const std::optional<ToyGuest::Chunk> chunk = guest_->run(primary.gateways().careful())) {
+  if (const std::optional<ToyGuest::Chunk> chunk = guest_->run(pacing_.most_events())) {
     primary.on_chunk({chunk->pages, chunk->output, chunk->ends_epoch, chunk->events_consumed});
+    pacing_.on_chunk(*chunk, primary.log(), now);
     advance(primary.log().last(), chunk->pages);
     next_run_ = now + world_.random.between(50us, cluster_.shape.chunk_time);
   }
@@ -105,7 +110,10 @@ void Copy::advance(const Position& position, ByteView pages) {
 }
 
 void Copy::observe(Primary& primary) {
-  if (!inherited_progress_) inherited_progress_ = primary.streams().progress();
+  if (!inherited_progress_) {
+    inherited_progress_ = primary.streams().progress();
+    observer_.on_inherited(facts_, {node_->record().generation, primary.term(), *inherited_progress_});
+  }
   while (applied_.index < primary.log().last().index) {  // the empty epochs that a primary closes by itself
     advance(Entry::after(applied_, primary.term(), true, {}, {}).position, {});
   }
@@ -132,6 +140,7 @@ void Copy::check_queues() {
 }
 
 void Copy::on_message(PeerId from, Lane lane, const Message& message) {
+  if (std::holds_alternative<KeepMirror>(message) && !host_.keeps_mirrors) return;
   if (const Facts& sender = observer_.facts(from);
       sender.bridge_base && std::holds_alternative<Open>(message))
     facts_.rolled_back |= sender.rolled_back && !observer_.holds_released(sender);
@@ -139,6 +148,10 @@ void Copy::on_message(PeerId from, Lane lane, const Message& message) {
   if (hello != nullptr && primary() != nullptr && hello->progress_term < primary()->term()) {
     facts_.told_of = std::max(facts_.told_of, hello->progress);
   }
+  const auto* append = std::get_if<Append>(&message);
+  if (cluster_.shape.ballast == 0)
+    flow_.on_message(message, append == nullptr ? 0 : frame_bytes(message), now());
+  if (append != nullptr && flow_.is_due_to_count(now())) flow_.on_early_packets(early_packets(from), now());
   node_->on_message(from, lane, message, now());
 }
 
@@ -248,18 +261,25 @@ void Copy::apply(const Entry& entry) {
   stored_.pop_front();
 }
 
-Credit Copy::credit() { return cluster_.shape.credit; }
+Credit Copy::credit() {
+  const Credit& most = cluster_.shape.credit;
+  if (cluster_.shape.ballast != 0) return most;
+  const Credit granted = flow_.credit(node_->self().role);
+  return {std::min(granted.bytes_per_second, most.bytes_per_second),
+          std::min(granted.window_bytes, most.window_bytes)};
+}
 
 Readiness Copy::readiness() {
   facts_.ready = facts_.whole && (disk_ || now() >= ready_at_);
-  if (facts_.ready && host_.has_slow_share) return Readiness::kSlowLink;
+  if (facts_.ready && (host_.has_slow_share || flow_.is_slow())) return Readiness::kSlowLink;
   return facts_.ready ? Readiness::kReady : Readiness::kNoGuest;
 }
 
 void Copy::run_guest() {
   observer_.on_resume(facts_, applied_, image_.step, image_.seal == image_.sum());
   guest_ = std::make_unique<ToyGuest>(world_.random, observer_, image_, cluster_.shape.ballast,
-                                      cluster_.shape.ring_events);
+                                      cluster_.shape.event_bytes, cluster_.shape.ring_events);
+  pacing_ = GuestPacing(cluster_.shape.ballast == 0);
   stored_.clear();
   unreleased_.clear();
   inherited_progress_.reset();

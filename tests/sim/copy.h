@@ -3,8 +3,10 @@
 // dealings with other hosts.
 #pragma once
 
+#include "copy/shared_link.h"
 #include "protocol/node.h"
 #include "tests/sim/disk.h"
+#include "tests/sim/guest_pacing.h"
 
 namespace ccr::sim {
 
@@ -20,8 +22,10 @@ class Copy final : public Endpoint, private Environment {
   Node& node() { return *node_; }
   Primary* primary() { return alive() ? node_->primary() : nullptr; }
   ToyGuest* guest() { return guest_.get(); }
+  std::string throttled() const { return pacing_.reason(now()); }
   Host& host() const { return host_; }
   const Facts& facts() const { return facts_; }
+  void upgrade();  // within handle()
   void kill();
   void discard(const std::string& reason);
   void fail_storage(const std::string& reason);
@@ -49,6 +53,7 @@ class Copy final : public Endpoint, private Environment {
   void reach(CopyId other, Duration duration, const std::function<void(Copy&)>& then,
              const Action& otherwise);
   void fill(CopyId target);
+  void fill_heirs(const std::vector<Member>& heirs, size_t left, const Snapshot& snapshot);
   void end_resync(CopyId target, const Result<>& result);
 
   // protocol::Environment
@@ -66,6 +71,7 @@ class Copy final : public Endpoint, private Environment {
   Member open_bridge(const Position& base) override;
   void extend_bridge(const Entry& entry, Index released) override;
   void close_bridge(BridgeEnd end) override;
+  uint64_t bridge_limit_bytes() const override;
   void read_bridge(Index after) override;
   void run_guest() override;
   bool push_event(const Event& event) override { return guest_ && guest_->push(event); }
@@ -85,6 +91,8 @@ class Copy final : public Endpoint, private Environment {
   std::shared_ptr<Disk> disk_;
   bool syncing_ = false;
   Time ready_at_{};
+  std::shared_ptr<copy::SharedLink> link_;
+  copy::SharedLink::Flow flow_;
 
   // In memory: the image, where it stands, and the entries after that.
   Image image_;
@@ -93,6 +101,7 @@ class Copy final : public Endpoint, private Environment {
 
   // As a primary.
   std::unique_ptr<ToyGuest> guest_;
+  GuestPacing pacing_;
   std::deque<Position> unreleased_;
   std::optional<uint64_t> inherited_progress_;
   std::shared_ptr<Disk> bridge_;
@@ -101,6 +110,7 @@ class Copy final : public Endpoint, private Environment {
   Time next_run_{};
   Time next_timer_{};
   CopyId resync_target_ = 0;
+  uint64_t placements_ = 0;
 
   std::unique_ptr<Node> node_;
 };

@@ -4,13 +4,13 @@ namespace ccr::sim {
 namespace {
 
 constexpr Duration kDialTimeout = 500ms;
-constexpr Duration kLinkTimeout = 2s;
-constexpr int kQuickRedials = 20;
+constexpr size_t kRecordBytes = 26;  // that TLS and the frame add
 
 std::string describe(Message message) {
-  static constexpr std::array kNames{"Heartbeat", "Open",  "Append", "Opened",  "Ack",
-                                     "Refusal",   "Ask",   "Answer", "Hello",   "Welcome",
-                                     "Roster",    "Input", "Output", "Cadence", "Unreachable"};
+  static constexpr std::array kNames{"Heartbeat", "Open",  "Append",     "Opened",  "Ack",
+                                     "Refusal",   "Ask",   "Answer",     "Hello",   "Welcome",
+                                     "Roster",    "Input", "Output",     "Cadence", "Unreachable",
+                                     "PoorPath",  "Waits", "KeepMirror", "Mirrored"};
   static_assert(kNames.size() == std::variant_size_v<Message>);
   std::string text = kNames.at(message.index());
   const auto add = Overloaded{
@@ -25,6 +25,31 @@ std::string describe(Message message) {
 }
 
 }  // namespace
+
+size_t frame_bytes(const Message& message) {
+  Bytes head;
+  const ByteView body = encode_head(message, head);
+  return head.size() + body.size();
+}
+
+const Tcp* Endpoint::inbound(PeerId peer, Lane lane) const {
+  const auto line = lines_.find({peer, lane});
+  return line == lines_.end() || line->second.socket == nullptr ? nullptr
+                                                                : line->second.socket->other->tcp.get();
+}
+
+uint64_t Endpoint::arrived_packets(PeerId peer) const {
+  uint64_t total = 0;
+  for (const Lane lane : {Lane::kData, Lane::kControl}) {
+    if (const Tcp* tcp = inbound(peer, lane)) total += tcp->arrived_packets();
+  }
+  return total;
+}
+
+uint64_t Endpoint::early_packets(PeerId peer) const {
+  const Tcp* tcp = inbound(peer, Lane::kData);
+  return tcp == nullptr ? 0 : tcp->early_packets();
+}
 
 void Endpoint::connect(const Member& member) {
   addresses_[member.id] = switchboard_.machines.at(member.host);
@@ -46,6 +71,7 @@ void Endpoint::close(Line& line) {
   if (machine().powered) {
     transmit(*socket, Loss::kClosed);
   } else {
+    if (socket->tcp) socket->tcp->stop();
     for (auto& [time, packet] : socket->sent) packet = Loss::kUnknown;
   }
 }
@@ -74,7 +100,7 @@ void Endpoint::reset_links() {
 
 void Endpoint::send(PeerId to, Lane lane, const Message& message) {
   Line& line = lines_[{to, lane}];
-  if (line.socket == nullptr && addresses_.contains(to) && now() >= line.next_dial)
+  if (line.socket == nullptr && addresses_.contains(to) && line.redial.is_due(now()))
     line.socket = dial(to, lane);
   if (line.socket != nullptr) transmit(*line.socket, message);
 }
@@ -87,7 +113,17 @@ Endpoint::Socket* Endpoint::dial(PeerId to, Lane lane) {
 }
 
 void Endpoint::transmit(Socket& from, Packet packet) {
-  const Duration lag = from.other != nullptr && from.other->machine == from.machine ? 0ns : from.machine->lag;
+  Machine& target = *from.other->machine;
+  if (!from.tcp && has_wires_between(*from.machine, target))
+    from.tcp = std::make_unique<Tcp>(world_, *from.machine, target, [&from] { lose(from, Loss::kUnknown); });
+  if (!from.tcp) return propagate(from, std::move(packet));
+  const Message* message = std::get_if<Message>(&packet);
+  const size_t bytes = kRecordBytes + (message == nullptr ? 0 : frame_bytes(*message));
+  from.tcp->send(bytes, [this, &from, packet = std::move(packet)] { propagate(from, packet); });
+}
+
+void Endpoint::propagate(Socket& from, Packet packet) {
+  const Duration lag = from.other->machine == from.machine ? 0ns : from.machine->lag;
   const Duration delay = world_.random.between(20us, switchboard_.latency + lag);
   from.sent.emplace_back(world_.now() + delay, std::move(packet));
   if (from.sent.size() == 1) world_.after(delay, [this, &from] { carry(from); });
@@ -126,7 +162,7 @@ void Endpoint::arrive(Socket& at, const Packet& packet) {
   if (world_.traces(Trace::kMessages)) {
     world_.trace("    {} > {} {}", at.other->machine->name(), at.machine->name(), describe(message));
   }
-  at.owner->lines_[{at.peer, at.lane}].failures = 0;
+  at.owner->lines_[{at.peer, at.lane}].redial.on_open();
   at.owner->handle([&at, owner = at.owner, &message] { owner->on_message(at.peer, at.lane, message); });
 }
 
@@ -155,7 +191,7 @@ void Endpoint::lose(Socket& socket, Loss loss) {
     if (owner == nullptr) return;
     Line& line = owner->lines_[{socket.peer, socket.lane}];
     line.socket = nullptr;
-    line.next_dial = owner->now() + (++line.failures < kQuickRedials ? 2ms : 100ms);
+    line.redial.on_lost(owner->now());
     owner->on_link_lost(socket.peer, socket.lane, loss);
   });
 }

@@ -5,14 +5,17 @@
 #include <deque>
 #include <map>
 
+#include "peers/redial.h"
 #include "protocol/messages.h"
-#include "tests/sim/world.h"
+#include "tests/sim/tcp.h"
 
 namespace ccr::sim {
 
 using namespace protocol;
 
 class Endpoint;
+
+size_t frame_bytes(const Message& message);
 
 // Who can be dialed.
 struct Switchboard {
@@ -41,6 +44,8 @@ class Endpoint : public Process, protected Network {
   void connect(const Member& member) override;
   void disconnect(PeerId peer) override;
   void send(PeerId to, Lane lane, const Message& message) override;
+  uint64_t arrived_packets(PeerId peer) const override;
+  uint64_t early_packets(PeerId peer) const;
 
  private:
   struct Dial {};
@@ -53,15 +58,17 @@ class Endpoint : public Process, protected Network {
     PeerId peer = 0;
     Lane lane = Lane::kData;
     std::deque<std::pair<Time, Packet>> sent;
+    std::unique_ptr<Tcp> tcp;  // from when a wire on its way has had a rate; `sent` follows it
   };
   struct Line {
     Socket* socket = nullptr;
-    Time next_dial{};
-    int failures = 0;
+    peers::Redial redial;
   };
 
+  const Tcp* inbound(PeerId peer, Lane lane) const;
   Socket* dial(PeerId to, Lane lane);
   void transmit(Socket& from, Packet packet);
+  void propagate(Socket& from, Packet packet);
   void carry(Socket& from);
   void arrive(Socket& at, const Packet& packet);
   Endpoint* find_addressee(const Socket& at) const;

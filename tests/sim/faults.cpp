@@ -26,7 +26,7 @@ Faults::Faults(Cluster& cluster) : cluster_(cluster), world_(cluster.world), ran
       &Faults::wipe_disk,   &Faults::roll_back_disk, &Faults::stall_disk,     &Faults::fill_disk,
       &Faults::crash_guest, &Faults::send_poison,    &Faults::starve_standby, &Faults::switch_over,
       &Faults::replace,     &Faults::narrow_link,    &Faults::lose_etcd,      &Faults::roll_back_everything,
-      &Faults::lose_witness};
+      &Faults::lose_disks,  &Faults::lose_witness};
   for (uint64_t left = 2 + random_.below(7); left > 0; --left) kinds_.push_back(random_.pick(kAll));
 }
 
@@ -50,9 +50,9 @@ void Faults::inject_single() {
 }
 
 void Faults::inject_lasting() {
-  static constexpr std::array kLasting{&Faults::crash,      &Faults::pause,     &Faults::isolate,
-                                       &Faults::cut_link,   &Faults::cut_link,  &Faults::partition,
-                                       &Faults::stall_disk, &Faults::fill_disk, &Faults::restart};
+  static constexpr std::array kLasting{
+      &Faults::crash,     &Faults::pause,      &Faults::isolate,   &Faults::cut_link, &Faults::cut_link,
+      &Faults::partition, &Faults::stall_disk, &Faults::fill_disk, &Faults::restart,  &Faults::lose_disks};
   lasting_ = true;
   (this->*random_.pick(kLasting))();
 }
@@ -125,6 +125,16 @@ void Faults::lose_witness() {
   if (const Kind next = random_.pick(kinds_); next != &Faults::lose_witness) (this->*next)();
 }
 
+// The primary can keep no bridge, and perhaps no other host can take a witness.
+void Faults::lose_disks() {
+  const Copy* primary = cluster_.holder(Role::kPrimary);
+  for (Host& host : cluster_.hosts) {
+    if (random_.one_in(3) && (primary == nullptr || &host != &primary->host())) continue;
+    random_.one_in(2) ? fill_disk_of(host) : stall_disk_of(host);
+  }
+  if (Copy* witness = cluster_.holder(Role::kWitness)) take_down(witness->machine());
+}
+
 void Faults::force_bridge() {
   Copy* witness = cluster_.holder(Role::kWitness);
   if (witness == nullptr) return;
@@ -136,6 +146,20 @@ void Faults::force_bridge() {
   cluster_.kill(witness->machine());
   world_.run_for(random_.between(100ms, 300ms));
   cluster_.start(witness->machine());
+}
+
+// The primary's disk fails before its witness is lost or after, and the next fault may strike at any step.
+void Faults::force_mirror() {
+  const Copy* primary = cluster_.holder(Role::kPrimary);
+  if (primary == nullptr) return;
+  const auto spoil_disk = [this, &host = primary->host()] {
+    random_.one_in(2) ? fill_disk_of(host) : stall_disk_of(host);
+  };
+  const bool disk_goes_first = random_.one_in(2);
+  if (disk_goes_first) spoil_disk();
+  force_bridge();
+  if (!disk_goes_first) spoil_disk();
+  world_.run_for(random_.between(0ms, random_.one_in(2) ? 10ms : 400ms));
 }
 
 // Every host and perhaps etcd, in any order and at any spacing. They return in the same way, and the next
@@ -298,14 +322,16 @@ void Faults::roll_back(Host& host) {
   }
 }
 
-void Faults::stall_disk() {
-  Host& host = victim();
+void Faults::stall_disk() { stall_disk_of(victim()); }
+
+void Faults::stall_disk_of(Host& host) {
   ++host.disk_stalls;
   begin("stall the disk of " + host.machine.name(), [&host] { --host.disk_stalls; });
 }
 
-void Faults::fill_disk() {
-  Host& host = victim();
+void Faults::fill_disk() { fill_disk_of(victim()); }
+
+void Faults::fill_disk_of(Host& host) {
   host.disk_full = true;
   begin("fill the disk of " + host.machine.name(), [&host] { host.disk_full = false; });
 }

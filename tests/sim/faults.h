@@ -16,7 +16,8 @@ class Faults {
   void inject_single();       // one that clients may notice only as a pause of under a second
   void inject_lasting();      // one that ends only with heal()
   void cut_power_in_turns();  // and nothing else, so every disk survives
-  void force_bridge();        // until heal(), only the primary's own host takes a witness
+  void force_mirror();
+  void force_bridge();  // until heal(), only the primary's own host takes a witness
   void narrow_link();
   bool restore_etcd();  // from before some lasting faults; false if nothing that runs could tell
   void heal();
@@ -31,6 +32,8 @@ class Faults {
   void end_after(Duration delay, Action& pending);
   void take_down(Machine& machine);
   void roll_back(Host& host);
+  void stall_disk_of(Host& host);
+  void fill_disk_of(Host& host);
   void cut(const std::vector<Machine*>& from, const std::vector<Machine*>& to, bool both_ways);
   std::vector<Machine*> others(const std::vector<Machine*>& side);
   void command(const std::string& what, const std::function<void(Copy&, Primary&)>& action);
@@ -51,6 +54,7 @@ class Faults {
   void restart();
   void lose_power();
   void lose_witness();
+  void lose_disks();
   void wipe_disk();
   void roll_back_disk();
   void roll_back_everything();

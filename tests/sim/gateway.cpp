@@ -73,6 +73,7 @@ void Gateway::deliver(const Event& event) {
   cluster_.observer.check_reply(reply.step);
   if (reply.number == 0) return;
   ++client.answered;
+  ++answers_;
   last_answer_ = reply.step;
   require(reply.number == client.answered, "R7: a client got reply {} in place of {}", reply.number,
           client.answered);

@@ -19,6 +19,7 @@ class Gateway final : public Endpoint, private GatewayEnvironment {
   bool all_answered() const;
   bool connected() const { return stream_.connected(); }
   Step last_answer() const { return last_answer_; }
+  uint64_t answers() const { return answers_; }
 
  private:
   struct Client {
@@ -47,6 +48,7 @@ class Gateway final : public Endpoint, private GatewayEnvironment {
   GatewayStream stream_;
   std::map<ConnectionId, Client> clients_;
   Step last_answer_ = 0;
+  uint64_t answers_ = 0;
   Term output_term_ = 0;  // of the message being handled
 };
 

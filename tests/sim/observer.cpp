@@ -46,15 +46,19 @@ void Observer::on_entry(const Position& previous, const Position& position, Step
 }
 
 void Observer::on_record(const Record& record) {
+  const bool named_disk = names_disk();
   const Record old = std::exchange(record_, record);
   if (record.version == 1 || forced()) return;
   if (record.primary.id == 0) {  // handed back, or recovered from copies that may have missed the last swap
     removed_.clear();
     return check_recorded_copies();
   }
+  require(names_disk() || !named_disk, "R12: the last disk left the record");
   const bool same_primary = record.primary.id == old.primary.id;
   require(record.term == old.term + 1 || (same_primary && record.term == old.term), "R4: a term was reused");
-  require(same_primary || old.has_replica(record.primary.id) || !facts_.at(record.primary.id).whole,
+  const Facts& successor = facts_.at(record.primary.id);
+  const bool inherits = successor.is_heir && record.spec != old.spec && holds_released(successor);
+  require(same_primary || inherits || old.has_replica(record.primary.id) || !successor.whole,
           "R4: an unrecorded copy took over");
   require(!record.replicas.empty() || old.replicas.empty() || !same_primary, "R3: the set was left empty");
   for (const Member& replica : old.replicas) {
@@ -93,6 +97,16 @@ void Observer::on_resume(const Facts& copy, const Position& position, Step step,
           "promise 2: {} resumed from a mix of epochs", copy.member.host);
 }
 
+void Observer::on_note(const Facts& copy, const protocol::Released& note) {
+  require(notes_.on_note(note) || any_rolled_back(), "R8: a note of {} would halt a sound primary",
+          copy.member.host);
+}
+
+void Observer::on_inherited(const Facts& primary, const protocol::Released& inherited) {
+  require(notes_.on_primary(inherited) || any_rolled_back(), "R8: a note would halt {}, which is sound",
+          primary.member.host);
+}
+
 void Observer::on_release(const Facts& primary, const Position& position, uint64_t inherited_progress) {
   const Epoch& epoch = epochs_.at(position.checksum);
   if (forced() || entries_.is_released(epoch.end)) return;
@@ -109,9 +123,8 @@ void Observer::on_release(const Facts& primary, const Position& position, uint64
   };
   require(std::ranges::any_of(record_.replicas, backs_it) || record_.term > position.term,
           "R2: an epoch was released that one host alone holds");
-  const bool is_on_disk = record_.replica(Role::kWitness) != nullptr || record_.bridge;
-  require(is_on_disk || primary.own_disk_failed || !clocks_sane || record_.term > position.term,
-          "R12: an epoch was released that no disk holds");
+  // What a recorded witness or bridge has synced was checked above, so a power cut now would lose nothing.
+  require(names_disk(), "R12: an epoch was released that no disk holds");
 }
 
 void Observer::on_releasing(Term term) {

@@ -6,6 +6,7 @@
 
 #include "protocol/primary.h"
 #include "tests/sim/endpoint.h"
+#include "tests/sim/notes.h"
 
 namespace ccr::sim {
 
@@ -38,10 +39,10 @@ struct Facts {
   Position held;                        // on a witness, what would survive a power loss
   std::optional<Position> bridge_base;  // only a bridge has one
   Term fenced_at = 0;
-  bool own_disk_failed = false;  // while it led, so that it may have had no disk for its replies
-  bool discarded = false;        // by its own choice, though it had not been destroyed
+  bool discarded = false;  // by its own choice, though it had not been destroyed
   bool whole = false;
   bool ready = false;
+  bool is_heir = false;  // filled for an upgrade
   bool destroyed = false;
   bool rolled_back = false;  // its disk, or the one that it descends from
   uint64_t told_of = 0;      // the highest released progress that etcd or a gateway has shown it
@@ -61,6 +62,8 @@ class Observer {
   void on_record(const Record& record);
   void on_resume(const Facts& copy, const Position& position, Step step, bool consistent) const;
   void on_release(const Facts& primary, const Position& position, uint64_t inherited_progress);
+  void on_note(const Facts& copy, const protocol::Released& note);
+  void on_inherited(const Facts& primary, const protocol::Released& inherited);
   void on_releasing(Term term);  // it sends output, or would if it had any
   void check_reply(Step step) const;
   void check_ack(const Facts& replica, const Ack& ack) const;
@@ -85,6 +88,7 @@ class Observer {
     Step step = 0;
   };
   void check_recorded_copies() const;
+  bool names_disk() const { return record_.replica(Role::kWitness) != nullptr || record_.bridge; }
   bool joins_up(const Bridge& bridge) const;
 
   World& world_;
@@ -96,6 +100,7 @@ class Observer {
   Lineage entries_;
   std::unordered_map<uint64_t, Epoch> epochs_;  // the last that had ended at each entry
   Term releasing_term_ = 0;
+  Notes notes_;
 };
 
 }  // namespace ccr::sim

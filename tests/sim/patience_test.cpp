@@ -35,7 +35,10 @@ class Patience : public Scenario {
 
   void expect_short_pause(const Action& fault) {
     world.run_for(300ms);
+    step_until([&] { return cluster.is_protected(); });
+    cluster.trading = false;  // on a lagging link, some request would nearly always be on its way
     step_until([&] { return cluster.is_protected() && cluster.all_answered(); });
+    cluster.trading = true;
     cluster.longest_wait = {};
     fault();
     world.run_for(20s);
@@ -99,6 +102,40 @@ TEST_P(Patience, AHostThatStillStallsGivesNoProtectionWhenItIsTakenBack) {
     standby->machine.resume();
     world.run_for(5ms);
     ASSERT_TRUE(stall < 8 || status().state != Status::State::kProtected) << stall;
+  }
+}
+
+// Its stalls begin too late to end `protected`.
+TEST_P(Patience, AStandbyThatKeepsStallingStillTakesOverSoon) {
+  const CopyId successor = cluster.holder(Role::kStandby)->id();
+  freeze(standby);
+  world.run_for(10ms);
+  cluster.power_off(primary->machine);
+  for (const Time end = world.now() + 600ms; world.now() < end; world.run_for(3ms)) {
+    standby->machine.pause();
+    world.run_for(47ms);
+    standby->machine.resume();
+  }
+  EXPECT_EQ(record().primary.id, successor);
+}
+
+TEST_P(Patience, APrimaryThatStallsLongWithItsStandbyKeepsItsRole) {
+  for (int stall = 0; stall < 5; ++stall) {
+    for (Host* host : {primary, standby}) host->machine.pause();
+    world.run_for(400ms);
+    standby->machine.resume();
+    world.run_for(20ms);
+    primary->machine.resume();
+    world.run_for(50ms);
+  }
+  EXPECT_EQ(record().term, 1);
+}
+
+TEST_P(Patience, OneStallIsNotTakenForAQueue) {
+  for (Host* host : {primary, standby, witness}) {
+    freeze(host);
+    world.run_for(100ms);
+    EXPECT_TRUE(cluster.is_protected()) << status().reason;
   }
 }
 
@@ -254,6 +291,34 @@ TEST_P(Patience, TheGatewaysAreCutAndTheStuckPrimarysNeighboursReachTheWitnessLa
 TEST_P(Patience, ANeighbourIsLateAndTheStandbyGoesDeaf) {
   hear_neighbour_late(*standby, 0ms, 5s);
   expect_short_pause([&] { primary->machine.cut_off.insert(&standby->machine); });
+}
+
+// As after a power cut, when all boot together.
+class CloseClocks : public Scenario {
+ protected:
+  CloseClocks() {
+    for (Host& host : cluster.hosts)
+      host.machine.bend_clock(Time(2000s + world.random.between(0ms, 300ms)) - host.machine.clock(), 100);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CloseClocks, kScenarioSeeds);
+
+// The witness's host would then be patient with the dead one, for all its other workloads.
+TEST_P(CloseClocks, ANewPrimarysStampsDoNotMakeTheDeadOneLookLate) {
+  for (int round = 0; round < 4; ++round) {
+    Machine& dead = cluster.holder(Role::kPrimary)->host().machine;
+    const Host& observer = cluster.holder(Role::kWitness)->host();
+    const Time stopped = observer.machine.clock();
+    cluster.power_off(dead);
+    for (int step = 0; step < 60; ++step) {
+      world.run_for(10ms);
+      ASSERT_FALSE(observer.late_arrivals->explain(stopped + 100ms, observer.machine.clock(), dead.name()));
+    }
+    expect_protected();
+    cluster.start(dead);
+    world.run_for(3s);
+  }
 }
 
 }  // namespace

@@ -20,15 +20,16 @@ Shape draw_shape(Random& random, bool stormy) {
           .chunk_time = either(1ms, 10ms),
           .sync_time = either(2ms, 12ms),
           .transfer_time = either(150ms, 1500ms),
-          .credit = {either(kUnlimitedRate, uint64_t{300'000}), either(256 * kKiB, uint64_t{600})},
+          .credit = {either(pacing::kUnlimitedRate, uint64_t{300'000}), either(256 * kKiB, uint64_t{600})},
           .ballast = stormy && random.one_in(100) ? 512 * kKiB : 0,
           .fragile_images = stormy && random.one_in(4),
-          .carries_pulses = either(true, false)};
+          .carries_pulses = either(true, false),
+          .bridge_limit_bytes = stormy && random.one_in(10) ? 256 * kKiB : 2 * kGiB};
 }
 
 // Its guest may dirty more than its link carries, so replies queue with no fault.
 bool is_overloaded(const Shape& shape) {
-  return shape.ballast != 0 && shape.credit.bytes_per_second != kUnlimitedRate;
+  return shape.ballast != 0 && shape.credit.bytes_per_second != pacing::kUnlimitedRate;
 }
 
 bool settle(Cluster& cluster) {
@@ -131,6 +132,7 @@ void await_service(Cluster& cluster) {
 
 Ending run_many_faults(Cluster& cluster, Faults& faults) {
   if (cluster.world.random.one_in(4)) faults.force_bridge();
+  if (cluster.world.random.one_in(5)) faults.force_mirror();
   cluster.world.random.one_in(5) ? outlast_faults(cluster, faults) : weather_storm(cluster, faults);
   faults.heal();
   cluster.trading = false;
@@ -155,6 +157,7 @@ Ending run_power_cuts(Cluster& cluster, Faults& faults) {
   for (size_t index = 3; index < cluster.hosts.size(); ++index)
     cluster.hosts[index].takes_witnesses = random.one_in(2);
   for (uint64_t left = 1 + random.below(4); left > 0; --left) {
+    if (random.one_in(3)) faults.force_mirror();
     faults.cut_power_in_turns();
     cluster.run_until([&, version = cluster.record().version] { return cluster.record().version != version; },
                       8s);
@@ -195,6 +198,7 @@ Outcome run(uint64_t seed, Trace trace) {
   const bool stormy = draw >= 20 && draw < 100;
   Cluster cluster(world, draw_shape(random, stormy));
   for (Machine* machine : cluster.machines()) machine->bend_clock(0s, 97 + random.below(7));
+  for (Host& host : cluster.hosts) host.keeps_mirrors = !random.one_in(10);
   Faults faults(cluster);
   Outcome outcome;
   try {

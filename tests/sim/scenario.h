@@ -4,12 +4,24 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
+
 #include "tests/sim/cluster.h"
 #include "tests/sim/recovery.h"
 
 namespace ccr::sim {
 
-inline const auto kScenarioSeeds = testing::Range<uint64_t>(0, 10);
+inline uint64_t scenario_seeds() {
+  const char* count = std::getenv("CCR_SCENARIO_SEEDS");  // NOLINT(concurrency-mt-unsafe): before any thread
+  return count == nullptr ? 10 : std::stoull(count);
+}
+
+inline Trace scenario_trace() {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): scenarios start no thread
+  return std::getenv("CCR_SCENARIO_TRACE") == nullptr ? Trace::kNone : Trace::kMessages;
+}
+
+inline const auto kScenarioSeeds = testing::Range<uint64_t>(0, scenario_seeds());
 
 class Scenario : public testing::TestWithParam<uint64_t> {
  protected:
@@ -59,7 +71,7 @@ class Scenario : public testing::TestWithParam<uint64_t> {
   Status status() { return cluster.holder(Role::kPrimary)->primary()->status(primary->machine.clock()); }
   const Record& record() const { return cluster.record(); }
 
-  World world{GetParam(), Trace::kNone};
+  World world{GetParam(), scenario_trace()};
   Cluster cluster;
   Host* primary = nullptr;
   Host* standby = nullptr;

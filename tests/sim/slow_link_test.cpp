@@ -39,11 +39,11 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SlowLink, kScenarioSeeds);
 TEST_P(SlowLink, EndsProtectionWhileItLasts) {
   const uint64_t version = record().version;
   for (Host* host : {standby, witness}) {
-    host->machine.entry_time = 30ms;
+    host->machine.in.bytes_per_second = 550'000;  // an entry in 30 ms
     burst(0, 500);
     world.run_for(500ms);
     EXPECT_FALSE(cluster.run_until([&] { return cluster.is_protected(); }, 2s));
-    host->machine.entry_time = {};
+    host->machine.in.bytes_per_second = 0;
     expect_protected();
   }
   EXPECT_EQ(record().version, version);
@@ -55,13 +55,14 @@ TEST_P(SlowLink, AfterALateEchoNoRateIsEnoughForASecond) {
   const auto is_unprotected = [&] { return !cluster.is_protected(); };
   ASSERT_FALSE(cluster.run_until(is_unprotected, 1s));
   const LinkGauge& gauge = leader().replicas().find(record().replica(Role::kStandby)->id)->gauge();
-  for (int stalls = 0; !gauge.has_queue(primary->machine.clock()); ++stalls) {
-    ASSERT_LT(stalls, 10);
-    standby->machine.pause();
+  for (int queues = 0; !gauge.has_queue(primary->machine.clock()); ++queues) {
+    ASSERT_LT(queues, 10);
+    standby->machine.queue = 45ms;
     world.run_for(100ms);
-    standby->machine.resume();
+    standby->machine.queue.reset();
     world.run_for(50ms);
   }
+  ASSERT_FALSE(gauge.is_strained());
   world.run_for(650ms);
   EXPECT_THAT(status().reason, testing::HasSubstr("is full"));
   standby->machine.entry_time = {};
@@ -82,6 +83,27 @@ TEST_P(SlowLink, GatewaysStillTakeTurnsJustAfterAQueueHasDrained) {
   expect_protected();
   EXPECT_GT(early.last_answer(), late.last_answer() + 500);
 }
+
+class LargeEntries : public Scenario {
+ protected:
+  LargeEntries() : Scenario({.ballast = 48 * kKiB}) {}
+
+  void expect_no_failover_at(uint64_t bytes_per_second) {
+    primary->machine.out.bytes_per_second = bytes_per_second;
+    world.run_for(2s);
+    primary->machine.out.bytes_per_second = 0;
+    expect_protected();
+    EXPECT_EQ(record().term, 1);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeEntries, kScenarioSeeds);
+
+// Two of them take 260 ms, and the first pulse stands behind them.
+TEST_P(LargeEntries, ALinkThatShrinksUnderThemCausesNoFailover) { expect_no_failover_at(375'000); }
+
+// Even one takes longer than a silent primary has, so only its packets show that it lives.
+TEST_P(LargeEntries, PacketsOfOneThatIsStillArrivingPutOffAFailover) { expect_no_failover_at(200'000); }
 
 class FixedEpochs : public SlowLink {
  protected:

@@ -27,19 +27,20 @@ bool ToyGuest::push(const Event& event) {
   return true;
 }
 
-std::optional<ToyGuest::Chunk> ToyGuest::run(bool careful) {
-  if (chunks_.empty() && has_work()) run_epoch(careful);
+std::optional<ToyGuest::Chunk> ToyGuest::run(uint64_t most_events) {
+  if (chunks_.empty() && has_work()) run_epoch(most_events);
   if (chunks_.empty()) return std::nullopt;
   Chunk chunk = std::move(chunks_.front());
   chunks_.pop_front();
   return chunk;
 }
 
-void ToyGuest::run_epoch(bool careful) {
+void ToyGuest::run_epoch(uint64_t most_events) {
   const Image before = image_;
   const uint64_t consumed_before = consumed_;
   if (std::exchange(timer_due_, false)) on_timer();
-  for (uint64_t left = careful ? 1 : 1 + random_.below(16); left > 0 && !inbox_.empty() && !crash_; --left) {
+  for (uint64_t left = std::min(most_events, 1 + random_.below(16)); left > 0 && !inbox_.empty() && !crash_;
+       --left) {
     handle(inbox_.front());
     inbox_.pop_front();
     ++consumed_;
@@ -107,7 +108,8 @@ void ToyGuest::cut_into_chunks(const Image& before, uint64_t consumed_before) {
   chunks_[with_output].output = std::exchange(output_, {});
   for (size_t place = 0; place < chunks_.size(); ++place) {
     chunks_[place].events_consumed = place < with_output ? consumed_before : consumed_;
-    chunks_[place].pages.resize(chunks_[place].pages.size() + ballast_);
+    chunks_[place].pages.resize(chunks_[place].pages.size() + ballast_ +
+                                (consumed_ - consumed_before) * event_bytes_ / chunks_.size());
   }
   chunks_.back().ends_epoch = true;
 }

@@ -46,15 +46,22 @@ class ToyGuest {
     uint64_t events_consumed = 0;
   };
 
-  // Each chunk is padded to weigh `ballast` bytes more.
-  ToyGuest(Random& random, Observer& observer, const Image& image, size_t ballast, size_t ring_events)
-      : random_(random), observer_(observer), image_(image), ballast_(ballast), ring_events_(ring_events) {}
+  // Each chunk is padded to weigh `ballast` bytes more, and each epoch `event_bytes` for each of its events.
+  ToyGuest(Random& random, Observer& observer, const Image& image, size_t ballast, size_t event_bytes,
+           size_t ring_events)
+      : random_(random),
+        observer_(observer),
+        image_(image),
+        ballast_(ballast),
+        event_bytes_(event_bytes),
+        ring_events_(ring_events) {}
 
   bool push(const Event& event);
   void fire_timer() { timer_due_ = true; }
   void doom() { doomed_ = true; }  // its next callback crashes, whatever it is
   bool has_work() const { return !crash_ && (timer_due_ || !inbox_.empty() || !chunks_.empty()); }
-  std::optional<Chunk> run(bool careful);
+  size_t waiting_events() const { return inbox_.size(); }
+  std::optional<Chunk> run(uint64_t most_events);
   const std::optional<GuestCrash>& crash() const { return crash_; }
   bool hangs() const { return hangs_; }
 
@@ -64,7 +71,7 @@ class ToyGuest {
     ConnectionId connection;
     Request request;
   };
-  void run_epoch(bool careful);
+  void run_epoch(uint64_t most_events);
   void handle(const Queued& event);
   void on_timer();
   void close(ConnectionId id);
@@ -75,6 +82,7 @@ class ToyGuest {
   Observer& observer_;
   Image image_;
   size_t ballast_;
+  size_t event_bytes_;
   size_t ring_events_;
   std::deque<Queued> inbox_;
   uint64_t consumed_ = 0;

@@ -16,9 +16,11 @@ void Copy::reach(CopyId other, Duration duration, const std::function<void(Copy&
 }
 
 void Copy::place(const HostWish& wish) {
-  const auto choose = [this, wish, term = node_->record().term](const Result<Lookup>& listed) {
+  const auto choose = [this, wish, term = node_->record().term,
+                       number = ++placements_](const Result<Lookup>& listed) {
     const Result<Member> member = listed ? cluster_.place(*this, wish) : tl::unexpected(listed.error());
-    post(world_.random.between(1ms, 40ms), [this, wish, term, member] {
+    post(world_.random.between(1ms, 40ms), [this, wish, term, number, member] {
+      if (number != placements_) return;
       if (wish.role == Role::kPrimary || term == node_->record().term) node_->on_placed(member, now());
     });
   };
@@ -30,15 +32,20 @@ LateArrivals& Copy::late_arrivals() { return *host_.late_arrivals; }
 
 // It may be lost, repeated or overtaken.
 void Copy::send_pulse(const Member& to, const Pulse& pulse) {
-  const Machine* target = cluster_.switchboard.machines.at(to.host);
+  Machine* target = cluster_.switchboard.machines.at(to.host);
   if (!cluster_.switchboard.carries_pulses || !machine().reaches(*target)) return;
+  constexpr size_t kPulseBytes = 48;
   const Duration longest = cluster_.switchboard.latency + (target == &machine() ? 0ns : machine().lag);
   for (uint64_t left = world_.random.one_in(16) ? world_.random.below(3) : 1; left > 0; --left) {
     const Duration delay = target->queue.value_or(0ns) + world_.random.between(20us, longest);
-    world_.after(delay, [&cluster = cluster_, from = id(), to = to.id, pulse] {
-      if (Copy* copy = cluster.find(to))
-        copy->handle([=] { copy->node_->on_pulse(from, pulse, copy->now()); });
-    });
+    const auto arrive = [&cluster = cluster_, from = id(), to = to.id, pulse] {
+      Copy* copy = cluster.find(to);
+      if (copy == nullptr) return;
+      const Pulse stamped{pulse.kind, pulse.term, pulse.stamp, copy->now()};
+      copy->handle([=] { copy->node_->on_pulse(from, stamped, copy->now()); });
+    };
+    send_packet(
+        machine(), *target, kPulseBytes, [this, delay, arrive] { world_.after(delay, arrive); }, [] {});
   }
 }
 

@@ -114,6 +114,11 @@ std::string alphabets(Word size) {
   return text;
 }
 
+void spin(Word micros) {
+  for (const Word end = ccr_now_ns() + micros * 1000; ccr_now_ns() < end;) {
+  }
+}
+
 // Returns the reply's RESULT. "step" does nothing special.
 std::string obey(const std::string& command, Word argument) {
   if (command == "flood") return alphabets(argument);
@@ -122,6 +127,7 @@ std::string obey(const std::string& command, Word argument) {
   if (command == "crash") std::abort();
   if (command == "crash-in-timer") timer_crashes = true;
   if (command == "noise") noisy_pages = argument;
+  if (command == "spin") spin(argument);
   while (command == "hang") ccr_now_ns();
   for (size_t index = 0; index < kPages && command == "audit"; ++index) read_back(index);
   for (size_t index = 0; index < kPages && command == "rewrite"; ++index) rewrite(index);

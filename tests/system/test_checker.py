@@ -13,7 +13,7 @@ def sample(at, term, primary, standby, witness="c"):
 def sound_record():
     """Host a dies at 10, b takes over, and a returns at 20 and becomes the standby at 25."""
     links = [0, 101, 102, 103]
-    replies = [Reply(n, n, links[n - 1], links[n], 1000 + n, links[n - 1], 0, "-") for n in (1, 2, 3)]
+    replies = [Reply(n, n, links[n - 1], links[n], n * 10**9, links[n - 1], 0, "-") for n in (1, 2, 3)]
     return Record(
         exchanges=[Exchange(reply.id, reply.id - 1, reply.id, reply.id + 0.1, reply) for reply in replies],
         samples=[sample(5, 1, "a", "b"), sample(30, 2, "b", "a")],
@@ -35,6 +35,7 @@ DOCTORINGS = {
     "two replies have number": change_last_reply(number=2),
     "does not follow": change_last_reply(previous=7),
     "clock went back": change_last_reply(clock=1),
+    "+60.0 s off": change_last_reply(clock=63 * 10**9),
     "had forgotten": change_last_reply(recalled=7),
     "damaged memory": change_last_reply(damaged=1),
     "got the reply to": change_last_reply(id=2),

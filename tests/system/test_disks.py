@@ -73,7 +73,7 @@ def test_a_rolled_back_disk_is_used_only_by_force(start_trial):
         run(cluster.control.command("recover", "chain"))
     assert trial.lost_connections() == 0
 
-    assert "replies may be lost" in run(cluster.control.command("recover", "chain", "--force"))
+    assert "replies may be lost" in run(cluster.control.command("recover", "chain", "--force", "--yes"))
     trial.serve_for()
     assert trial.lost_connections() >= len(trial.clients)
     trial.wait_for_status("protection", lambda row: row["state"] == "protected")

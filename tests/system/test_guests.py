@@ -91,7 +91,7 @@ def test_a_client_that_never_reads_is_disconnected(trial, finish):
     with trial.memory_within(mib=600):
         for _ in range(100):
             client.send("flood", MIB)
-        trial.cluster.processes["gateway0"].wait_for_output("chain: disconnected a client")
+        trial.cluster.processes["gateway0"].wait_for_output(r"chain: disconnected a client at [\d.]+:\d+")
     finish(trial)
 
 

@@ -87,7 +87,7 @@ def assert_nothing_is_left(local, home):
 def test_delete_frees_the_name_the_port_and_the_copies(local, home):
     port = create(local, home, "ccr-kv")
     redis(port, "set", "key", "value")
-    run(local.control.command("delete", "app"))
+    run(local.control.command("delete", "app", "--yes"))
     assert_nothing_is_left(local, home)
     with pytest.raises(ConnectionRefusedError):
         socket.create_connection((GATEWAYS[0], port))

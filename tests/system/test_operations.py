@@ -94,7 +94,7 @@ def test_delete_reaches_a_host_that_was_down_and_one_being_resynced(start_trial)
     cluster.kill(WITNESS)
     trial.wait_for_status("a resync", lambda row: row["resync"])
     for name in ("chain", "matcher"):
-        run(cluster.control.command("delete", name))
+        run(cluster.control.command("delete", name, "--yes"))
     cluster.repair()
     wait_for("the files to go", lambda: not list(cluster.data.glob("host*/ccr/witness/*")))
     wait_for("the guests to end", lambda: not any(children(cluster.processes[h].pid) for h in cluster.hosts))

@@ -69,11 +69,29 @@ def test_the_disk_of_the_bridge_fails(trial, finish, fault):
     disk = cluster.disks[PRIMARY]
     getattr(disk, fault)()
     trial.client().ask("noise", 4)
-    wait_for_reason(trial, "replies rest on memory alone")
+    trial.wait_for_status("a witness on the standby's disk", lambda row: row["witness"] == STANDBY)
     trial.serve_for(0.5)
     disk.resume()
     (disk.folder / "filler").unlink(missing_ok=True)
     assert finish(trial) < PROMISED_PAUSE
+    wait_for("the bridges to be removed", lambda: not bridges(cluster))
+
+
+def test_power_fails_while_the_mirror_backs_replies(trial, finish):
+    cluster = trial.cluster
+    cluster.cut_power(WITNESS)
+    wait_for_reason(trial, "a bridge on the primary's disk")
+    trial.serve_for(0.5)
+    cluster.network.limit(STANDBY, 8e6)  # so that the matcher's next witness takes seconds to fill
+    cluster.disks[PRIMARY].stall()
+    trial.wait_for_status("the mirror", lambda row: "bridge on the standby's" in row["reason"], "matcher")
+    trial.serve_for()
+    cluster.cut_power(STANDBY)
+    cluster.disks[PRIMARY].resume()
+    cluster.cut_power(PRIMARY)
+    cluster.network.unlimit(STANDBY)
+    finish(trial)
+    assert "matcher: handing the bridge back" in cluster.processes[STANDBY].output()
     wait_for("the bridges to be removed", lambda: not bridges(cluster))
 
 
@@ -98,13 +116,14 @@ def test_recover_after_etcd_is_lost_too(trial):
     for name in cluster.etcd:
         cluster.wipe(name)
     cluster.repair()
-    assert f"from the copy on {PRIMARY}" in run(cluster.control.command("recover", "chain", "--force"))
+    output = run(cluster.control.command("recover", "chain", "--force", "--yes"))
+    assert any(f"from the copy on {host}" in output for host in (PRIMARY, STANDBY))  # either bridge
     wait_for("the reset of all clients", lambda: trial.lost_connections() >= len(trial.clients))
     assert trial.client().ask("audit").number > last
 
 
 def test_a_delete_removes_the_bridge(trial):
     trial.cluster.cut_power(WITNESS)
-    wait_for("both bridges", lambda: len(bridges(trial.cluster)) == 2)
-    run(trial.cluster.control.command("delete", "chain"))
-    wait_for("one bridge to be removed", lambda: len(bridges(trial.cluster)) == 1)
+    wait_for("both bridges, and their mirrors", lambda: len(bridges(trial.cluster)) == 4)
+    run(trial.cluster.control.command("delete", "chain", "--yes"))
+    wait_for("one bridge and its mirror to be removed", lambda: len(bridges(trial.cluster)) == 2)

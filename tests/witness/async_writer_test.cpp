@@ -1,5 +1,6 @@
 // The kernel's asynchronous writes, and how a store uses them.
 #include <fcntl.h>
+#include <linux/io_uring.h>
 #include <sys/eventfd.h>
 #include <sys/file.h>
 
@@ -15,7 +16,10 @@ namespace {
 class Ring : public StoreTest {
  protected:
   void SetUp() override {
-    if (!writer_) GTEST_SKIP() << "io_uring is refused here";
+    io_uring_params layout{};
+    if (!Fd(static_cast<int>(::syscall(SYS_io_uring_setup, 1, &layout))))
+      GTEST_SKIP() << "io_uring is refused here";
+    ASSERT_TRUE(writer_);
   }
 
   std::optional<int> write(int fd, ByteView bytes, uint64_t offset) {

@@ -33,14 +33,14 @@ class Damage : public StoreTest {
     files_ = read_files(directory_);
   }
 
-  // Whether the copy was refused. One that opens must be whole.
+  // Whether the copy was refused, or else its record, which etcd can replace. One that opens must be whole.
   bool is_refused(const FileContents& files) {
     write_files(directory_, files);
     const Result<Recovered> recovered = reopen();
     if (!recovered) return true;
     EXPECT_EQ(error_of(check_snapshot(*store_, history_, history_.last())), "no error");
     close();
-    return false;
+    return !recovered->record;
   }
 
   FileContents files_;
@@ -86,7 +86,7 @@ TEST_F(Damage, ThatShortensOrRemovesFilesLosesNothingSilently) {
       EXPECT_TRUE(is_refused(damaged) || is_unused) << name << " cut to " << size;
     }
     damaged.erase(name);
-    EXPECT_TRUE(is_refused(damaged) || is_unused || name == "record") << name;
+    EXPECT_TRUE(is_refused(damaged) || is_unused) << name;
   }
   without_newest.erase(without_newest.upper_bound("log-00000001"), without_newest.find("manifest"));
   EXPECT_TRUE(is_refused(without_newest));

@@ -97,6 +97,11 @@ TEST_P(PowerLossWith, LosesNothingThatWasAcknowledged) {
 
 INSTANTIATE_TEST_SUITE_P(AsyncWrites, PowerLossWith, testing::Bool());
 
+TEST_F(PowerLoss, LosesNothingThatTheLoopWroteItself) {
+  options_.quick_write = 1s;
+  ASSERT_OK(run(1, 2, [](const Operation&) { return false; }));
+}
+
 class SkippedSync : public PowerLoss, public testing::WithParamInterface<const char*> {};
 
 TEST_P(SkippedSync, IsCaught) {

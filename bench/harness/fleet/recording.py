@@ -1,19 +1,16 @@
 """What each machine records during a run, as one compressed JSON file for each command."""
 
 import gzip
-import itertools
 import json
 import os
 import re
 import time
-from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from harness.control import ROLES, Control
 from harness.fleet.layout import Book, Layout
-from harness.load import Buckets
 from harness.processes import Command, Process, last_line
 from harness.scope import Failure, Json, temporary_directory
 
@@ -21,6 +18,7 @@ SUFFIX = ".json.gz"
 END_SECONDS = 300  # for the last answers and the final checks
 STATUS_INTERVAL = 0.5
 COUNTERS_INTERVAL = 5
+NAP_SECONDS = 0.02
 STATUS_FIELDS = ("state", "reason", "term", *ROLES)
 COUNTER_FIELDS = ("term", "epoch", "dirty_bytes", "wire_bytes", "witness_bytes")
 
@@ -34,24 +32,17 @@ def read_all(folders: Iterable[Path], prefix: str) -> list[Json]:
     return [json.loads(gzip.decompress(path.read_bytes())) for path in paths]
 
 
-def add_buckets(histograms: Iterable[Buckets]) -> list[tuple[int, int]]:
-    counts: Counter[int] = Counter()
-    for greatest, count in itertools.chain(*histograms):
-        counts[greatest] += count
-    return sorted(counts.items())
-
-
 def drive(
     scope: ExitStack, command: Command, layout: Layout, books: Sequence[Book], seconds: float, floor: bool
 ) -> Json:
-    """Runs a ccr-load for each book. Keeps each one's longest waits, and their histograms by rack."""
+    """Runs a ccr-load for each book. Keeps each one's longest waits, and its histogram of each second."""
     folder = temporary_directory(scope)
     clients = {}
     for book in books:
         targets = [layout.address_of(book.primary)] if floor else layout.gateways_of(book)
         flags = [f"--gateways={','.join(targets)}", f"--ports={book.port}", f"--seed={book.seed}"]
         clients[book] = Process(scope, book.name, [*command, *flags, f"--json={folder / book.name}"], folder)
-    kept: Json = {"books": {}, "second_histograms": {}, "errors": []}
+    kept: Json = {"books": {}, "errors": []}
     for book, client in clients.items():
         client.wait(seconds + END_SECONDS)
         if not (text := (folder / book.name).read_text()):
@@ -62,33 +53,42 @@ def drive(
         kept["errors"] += [f"{book.name}: {error}" for error in results["errors"]]
         kept["books"][book.name] = {
             "series": {column: pooled["series"][column] for column in ("max_ms", "answered")},
+            "second_histograms": results["second_histograms"],
             **{key: pooled[key] for key in ("latency", "worst_second", "send_lag", "reconnects")},
         }
-        so_far = kept["second_histograms"].get(book.rack, [])
-        pairs = itertools.zip_longest(so_far, results["second_histograms"], fillvalue=())
-        kept["second_histograms"][book.rack] = [add_buckets(pair) for pair in pairs]
         kept["start_unix"] = results["start_unix"]
     return kept
 
 
 def machine_counters(interface: str) -> Json:
     ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
-    user, nice, system, _idle, _iowait, irq, softirq, _steal = ticks
+    user, nice, system, _idle, _iowait, irq, softirq, steal = ticks
     statistics = Path("/sys/class/net") / interface / "statistics"
     kib = dict(re.findall(r"^(\w+):\s+(\d+)", Path("/proc/meminfo").read_text(), re.MULTILINE))
     return {
         "unix": time.time(),
         "cpu_seconds": (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK"),
+        "stolen_seconds": steal / os.sysconf("SC_CLK_TCK"),
         "received_bytes": int((statistics / "rx_bytes").read_text()),
         "used_bytes": 1024 * (int(kib["MemTotal"]) - int(kib["MemAvailable"])),
     }
 
 
+def longest_stall_ms(seconds: float) -> float:
+    """Naps for that long. Returns how late it woke at worst."""
+    longest = 0.0
+    end = time.monotonic() + seconds
+    while (began := time.monotonic()) < end:
+        time.sleep(NAP_SECONDS)
+        longest = max(longest, time.monotonic() - began - NAP_SECONDS)
+    return round(1000 * longest, 1)
+
+
 def sample_machine(address: str, interface: str, until_unix: float) -> Json:
-    samples = [machine_counters(interface)]
+    samples = [{**machine_counters(interface), "stall_ms": 0.0}]
     while time.time() < until_unix:
-        time.sleep(1)
-        samples.append(machine_counters(interface))
+        stall_ms = longest_stall_ms(1)
+        samples.append({**machine_counters(interface), "stall_ms": stall_ms})
     return {"address": address, "cores": os.cpu_count(), "samples": samples}
 
 

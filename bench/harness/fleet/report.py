@@ -1,11 +1,11 @@
 """Merges what the machines recorded, phase by phase. Pure functions."""
 
-import itertools
 import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 
 from harness.control import ROLES
 from harness.fleet.layout import Layout
@@ -47,28 +47,30 @@ class Run:
     layout: Layout
     loads: list[Json]
     machines: list[Json]
+    probes: list[Json]
     watch: Json  # empty for matchers without replication
 
-    @property
+    @cached_property
     def start_unix(self) -> float:
         return float(min(load["start_unix"] for load in self.loads if load["books"]))
 
-    @property
+    @cached_property
     def books(self) -> Json:
-        return {name: book for load in self.loads for name, book in load["books"].items()}
+        recorded = {name: book for load in self.loads for name, book in load["books"].items()}
+        return {book.name: recorded[book.name] for book in self.layout.books if book.name in recorded}
 
     def errors(self) -> list[str]:
         missing = [f"{book.name}: no results" for book in self.layout.books if book.name not in self.books]
         return [error for load in self.loads for error in load["errors"]] + missing
 
     def describe(self, phase: Phase) -> list[str]:
-        lines = self._latency(phase) + self._machines(phase)
+        lines = self._latency(phase) + self._round_trips(phase) + self._machines(phase)
         if self.watch:
             lines += self._rates(phase) + self._waits(phase)
         return [f"{phase.name}, from {phase.begin:g} s to {phase.end:g} s", *("  " + line for line in lines)]
 
     def describe_servers(self) -> list[str]:
-        """The spread of each server's own figures, which are kept only for the whole run."""
+        """The spread of each server's own figures."""
         figures = {
             "p50": ("latency", "p50_ms"),
             "p99": ("latency", "p99_ms"),
@@ -83,9 +85,12 @@ class Run:
 
     def _latency(self, phase: Phase) -> list[str]:
         by_rack: dict[str, list[Buckets]] = defaultdict(list)
-        for load in self.loads:
-            for rack, seconds in load["second_histograms"].items():
-                by_rack[rack] += itertools.islice(seconds, int(phase.begin), int(phase.end))
+        rack_of = {book.name: book.rack for book in self.layout.books}
+        servers = []
+        for name, book in self.books.items():
+            own = book["second_histograms"][int(phase.begin):int(phase.end)]
+            by_rack[rack_of[name]] += own
+            servers.append(merged_quantiles(own)["p99_ms"])
         pooled = merged_quantiles(buckets for seconds in by_rack.values() for buckets in seconds)
         racks = {rack: merged_quantiles(seconds)["p99_ms"] for rack, seconds in by_rack.items()}
         answered = (
@@ -95,9 +100,23 @@ class Run:
         )
         return [
             "order to reply: " + ", ".join(f"{name} {value}" for name, value in pooled.items()),
+            f"p99 ms of servers: {spread(servers)}",
             f"p99 ms of racks: {spread(racks.values())}; "
             + " ".join(f"{r}={ms:g}" for r, ms in racks.items()),
             f"thousand replies a second, each workload: {spread(rate / 1000 for rate in answered)}",
+        ]
+
+    def _round_trips(self, phase: Phase) -> list[str]:
+        paths = (
+            [ms for unix, ms in trips if self._between(phase, unix)]
+            for probe in self.probes
+            for trips in probe.values()
+        )
+        centiles = [statistics.quantiles(path, n=100, method="inclusive") for path in paths if len(path) > 1]
+        return [
+            f"p{rank} ms of two bare round trips, each server: {spread(path[rank - 1] for path in centiles)}"
+            for rank in (50, 99)
+            if centiles
         ]
 
     def _between(self, phase: Phase, unix: float) -> bool:
@@ -105,7 +124,7 @@ class Run:
 
     def _machines(self, phase: Phase) -> list[str]:
         kinds = {daemon.address: daemon.kind for daemon in self.layout.daemons}
-        figures: dict[tuple[str, int], list[tuple[float, float, float]]] = defaultdict(list)
+        figures: dict[tuple[str, int], list[tuple[float, ...]]] = defaultdict(list)
         for machine in self.machines:
             samples = [sample for sample in machine["samples"] if self._between(phase, sample["unix"])]
             if len(samples) > 1:
@@ -113,15 +132,16 @@ class Run:
                 figures[kinds.get(machine["address"], "client"), machine["cores"]].append(
                     (
                         grown["cpu_seconds"] / grown["unix"],
+                        grown["stolen_seconds"] / grown["unix"],
+                        max(sample["stall_ms"] for sample in samples[1:]),
                         grown["received_bytes"] * 8e-9 / grown["unix"],
                         samples[-1]["used_bytes"] / 2**30,
                     )
                 )
+        units = ("cores", "cores stolen", "longest stall in ms", "Gbit/s in", "GiB")
         return [
             f"{len(rows)} {kind} machines of {cores} cores: "
-            + "; ".join(
-                f"{unit} {spread(column)}" for unit, column in zip(("cores", "Gbit/s in", "GiB"), zip(*rows))
-            )
+            + "; ".join(f"{unit} {spread(column)}" for unit, column in zip(units, zip(*rows)))
             for (kind, cores), rows in sorted(figures.items())
         ]
 
@@ -132,7 +152,8 @@ class Run:
         if len(samples) < 2:
             return lines
         (began, first), (ended, last) = samples[0], samples[-1]
-        steady = [name for name in first if first[name]["term"] == last[name]["term"] and last[name]["epoch"]]
+        names = first.keys() & self.books.keys()
+        steady = [name for name in names if first[name]["term"] == last[name]["term"] and last[name]["epoch"]]
         for label, field, scale in (
             ("MB/s dirtied", "dirty_bytes", 1e6),
             ("MB/s to the standby", "wire_bytes", 1e6),

@@ -7,6 +7,7 @@ from harness.control import ROLES
 
 # A report of `protected` rests on answers that may be one lease old. This allows for a few.
 REPORT_AGE_SECONDS = 0.25
+CLOCK_ERROR_SECONDS = 1
 NOTING_SECONDS = 1  # an outage is written down just after it begins
 GATEWAY_RETURN_SECONDS = 5  # for one that was given up to learn of it, and reset its clients
 
@@ -29,6 +30,13 @@ def nothing_released_is_lost(record):
     for exchange in answered(record):
         if exchange.reply.recalled != links.get(exchange.recall, 0):
             yield f"at reply {exchange.reply.number} the guest had forgotten reply {exchange.recall}"
+
+
+def the_clock_is_right(record):
+    """Whatever one host's clock shows."""
+    for each in answered(record):
+        if not each.sent - CLOCK_ERROR_SECONDS < each.reply.clock / 1e9 < each.ended + CLOCK_ERROR_SECONDS:
+            yield f"the clock was {each.reply.clock / 1e9 - each.sent:+.1f} s off at request {each.id}"
 
 
 def no_epochs_are_mixed(record):
@@ -107,6 +115,7 @@ def longest_wait(record, start=0, end=math.inf):
 
 CHECKS = (
     nothing_released_is_lost,
+    the_clock_is_right,
     no_epochs_are_mixed,
     one_host_releases,
     each_request_is_answered_once,

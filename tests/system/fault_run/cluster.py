@@ -7,7 +7,9 @@ import signal
 import time
 import urllib.request
 from contextlib import suppress
+from pathlib import Path
 
+from fault_run.clocks import WallClock
 from fault_run.record import Outage
 from fault_run.sandbox import Disk, Network, mount_private_memory
 from harness.control import Control
@@ -20,11 +22,23 @@ ETCD_PORT = 6000
 DISK_SIZE = "1G"
 
 
+def has_stopped(pid):
+    """Once one thread has stopped, no other returns from the kernel."""
+    for thread in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with suppress(OSError):
+            if thread.read_text().rpartition(")")[2].split()[0] in "TZ":
+                return True
+    return not Path(f"/proc/{pid}").exists()
+
+
 class Cluster:
     """It belongs to the thread that made it. Nodes are host0, gateway0, etcd0 and so on."""
 
-    def __init__(self, scope, binaries, logs, hosts=5, disks=False, flags=None, move_back=False):
-        """With `disks` each host has a file system to itself. `flags` has more flags for some hosts."""
+    def __init__(self, scope, binaries, logs, hosts=5, disks=False, flags=None, move_back=False, clocks=None):
+        """With `disks` each host has a file system to itself. `flags` has more flags for some hosts.
+
+        With `clocks` each host has a wall clock to itself, and those in it start that many seconds ahead.
+        """
         self.scope = scope
         self.binaries = binaries
         self.logs = logs
@@ -36,6 +50,9 @@ class Cluster:
         self.network = Network(scope, logs)
         self.data = logs / "data"
         mount_private_memory(scope, self.data)
+        self.clocks = {}
+        for name in self.hosts if clocks is not None else []:
+            self.clocks[name] = WallClock(self.data / f"{name}.clock", clocks.get(name, 0))
         secret = self.data / "secret"
         secret.touch(0o600)
         secret.write_bytes(os.urandom(32))
@@ -105,6 +122,9 @@ class Cluster:
         self.network.cut(names, set(self.processes) - set(names))
         self._note_outages(names)
 
+    def set_clock(self, host, error):
+        self.clocks[host].set(error)
+
     def wipe(self, name):
         """Empties the disk of a node that was killed."""
         self.processes[name].kill()
@@ -118,6 +138,9 @@ class Cluster:
         """Kills those nodes at one moment, and drops what the hosts among them had not synced."""
         disks = {name: disk for name, disk in self.disks.items() if name in names}
         self.freeze(*names)
+        # A host that ran on for a moment would report a broken disk, which no power cut lets it do.
+        for name in disks:
+            wait_for(f"{name} to stop", lambda: has_stopped(self.processes[name].pid), interval=0.001)
         for disk in disks.values():
             disk.lose_power()
         self.kill(*names)
@@ -150,6 +173,8 @@ class Cluster:
     def _start(self, kind, name, *flags):
         (self.data / name).mkdir(exist_ok=True)
         command = [*self.network.nodes[name].enter, *self.control.command(kind, "--name", name, *flags)]
+        if name in self.clocks:
+            command = self.clocks[name].enter + command
         self.processes[name] = Process(self.scope, name, command, self.logs)
 
     def _signal(self, names, number):

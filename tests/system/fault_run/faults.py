@@ -8,7 +8,9 @@ import signal
 import time
 from contextlib import suppress
 
+from fault_run.clocks import DAY
 from fault_run.cluster import Cluster
+from fault_run.damage import damage_some
 from harness.control import ROLES
 from harness.processes import run
 from harness.usage import children
@@ -45,6 +47,13 @@ class Faults:
         host = self._target[self._random.choice(ROLES)]
         self._cluster.kill(host)
         self._cluster.wipe(host)
+        self._go_on()
+
+    def files_are_damaged(self):
+        host = self._target[self._random.choice(ROLES)]
+        self._cluster.kill(host)
+        self._cluster.processes[host].kill()
+        damage_some(self._cluster.folder(host), self._random.random())
         self._go_on()
 
     def etcd_fails(self):
@@ -115,6 +124,15 @@ class Faults:
         self._go_on()
         disk.resume()
 
+    def clock_is_wrong(self):
+        """It stays so through the faults that follow, until another clock takes its turn."""
+        for host in self._cluster.hosts:
+            self._cluster.set_clock(host, 0)
+        self._go_on()
+        error = DAY * self._random.choice([-365, -1, 1, 365])
+        self._cluster.set_clock(self._target[self._random.choice(ROLES)], error)
+        self._go_on()
+
     def gateway_fails(self):
         self._hit(self._random.choice(self._cluster.gateways))
         self._wait_up_to(7)
@@ -136,10 +154,12 @@ INVISIBLE = [
     Faults.replica_fails,
     Faults.primary_and_etcd_leader_die,
     Faults.host_loses_its_disk,
+    Faults.files_are_damaged,
     Faults.etcd_fails,
     Faults.guests_are_killed,
     Faults.switchover,
     Faults.disk_stalls,
+    Faults.clock_is_wrong,
 ]
 SLOW = [
     Faults.input_crashes_the_guest,

@@ -4,6 +4,8 @@ import re
 from dataclasses import dataclass, field
 from datetime import datetime
 
+from fault_run.clocks import true_time
+
 
 @dataclass
 class Reply:
@@ -76,4 +78,4 @@ class Record:
         for workload, term, host in re.findall(r"(\w+): accepting output of term (\d+) from (\w+)", text):
             self.acceptances.append(Acceptance(node, workload, int(term), host))
         for stamp, workload, host in re.findall(r"^\[(.+?)\].* (\w+): standby (\w+) is in sync", text, re.M):
-            self.resyncs.append(Resync(datetime.fromisoformat(stamp).timestamp(), workload, host))
+            self.resyncs.append(Resync(true_time(datetime.fromisoformat(stamp).timestamp()), workload, host))

@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import struct
+from contextlib import contextmanager
 
 from harness.network import Namespace
 from harness.processes import run
@@ -64,6 +65,14 @@ class Network:
         """The node hears nothing any more, not even the caller. heal() does not undo it."""
         rule = "table ip deaf { chain input { type filter hook input priority 0; policy drop; }; }"
         run([*self.nodes[name].enter, "nft", rule])
+
+    @contextmanager
+    def hidden(self, name):
+        """Meanwhile the caller, and so any command, does not reach the node."""
+        rule = f"type filter hook output priority 0; ip daddr {self.nodes[name].address} drop;"
+        run(["nft", f"table ip hidden {{ chain output {{ {rule} }}; }}"])
+        yield
+        run(["nft", "delete table ip hidden"])
 
     def heal(self):
         run(["nft", "flush set ip faults cut"])

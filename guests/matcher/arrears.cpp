@@ -1,0 +1,70 @@
+#include "guests/matcher/arrears.h"
+
+#include <algorithm>
+#include <new>
+
+namespace ccr::matcher {
+namespace {
+
+constexpr int64_t kWorkPerMs = 2048;  // about 200 reports, or 32 KiB of requests
+constexpr int64_t kMostSavedMs = 3;
+constexpr size_t kJoinedBelow = 16 << 10;
+
+}  // namespace
+
+bool Arrears::keep_input(std::string_view bytes) try {
+  if (input_bytes + bytes.size() > kMaxBytes) return false;
+  if (keep_at == input.begin() || std::prev(keep_at)->size() >= kJoinedBelow) input.emplace(keep_at);
+  std::prev(keep_at)->append(bytes);
+  input_bytes += bytes.size();
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
+bool Arrears::keep_output(std::string_view bytes) try {
+  if (output.size() + bytes.size() > kMaxBytes) return false;
+  output.append(bytes);
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
+std::string Arrears::take_input() {
+  std::string bytes = std::move(input.front());
+  keep_at = input.erase(input.begin());
+  input_bytes -= bytes.size();
+  return bytes;
+}
+
+bool ArrearsLine::join(Connection& connection) try {
+  if (connection.arrears != nullptr) return true;
+  const auto place = line_.emplace(line_.end());
+  place->connection = &connection;
+  place->place = place;
+  store(connection.arrears, &*place);
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
+void ArrearsLine::leave(Connection& connection) {
+  line_.erase(connection.arrears->place);
+  store(connection.arrears, nullptr);
+}
+
+Connection& ArrearsLine::next_turn() {
+  line_.splice(line_.end(), line_, line_.begin());
+  return *line_.back().connection;
+}
+
+bool ArrearsLine::may_work(int64_t now_ms) {
+  if (now_ms != credited_ms_) {
+    const int64_t passed_ms = std::clamp<int64_t>(now_ms - credited_ms_, 0, kMostSavedMs);
+    credit_ = std::min(credit_ + passed_ms * kWorkPerMs, kMostSavedMs * kWorkPerMs);
+    credited_ms_ = now_ms;
+  }
+  return credit_ > 0;
+}
+
+}  // namespace ccr::matcher

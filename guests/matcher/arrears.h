@@ -1,0 +1,55 @@
+// What a connection has waiting behind a resend, and the turns that such connections take. All of them
+// together get a fixed amount of work each millisecond.
+#pragma once
+
+#include <list>
+#include <string>
+
+#include "guests/matcher/resend.h"
+#include "guests/matcher/session.h"
+
+namespace ccr::matcher {
+
+struct Arrears {
+  static constexpr size_t kMaxBytes = 4 << 20;  // of input, and of output
+
+  // False if there is too much already, or the heap is exhausted.
+  bool keep_input(std::string_view bytes);
+  bool keep_output(std::string_view bytes);
+  std::string take_input();  // what is kept of it again, before end_of_turn(), stays in front
+  void end_of_turn() { keep_at = input.end(); }
+
+  Connection* connection = nullptr;
+  std::optional<Resend> resend;
+  std::string output;  // new messages, which follow the resend
+  std::list<std::string> input;
+  std::list<std::string>::iterator keep_at = input.end();
+  size_t input_bytes = 0;
+  std::list<Arrears>::iterator place;
+};
+
+class ArrearsLine {
+ public:
+  // Units of work. One is a look at an event in the history.
+  static constexpr int64_t kWorkToResend = 8;
+  static constexpr int64_t kInputBytesPerWork = 16;
+
+  bool join(Connection& connection);  // false if the heap is exhausted
+  void leave(Connection& connection);
+  bool empty() const { return line_.empty(); }
+  Connection& next_turn();
+
+  bool may_work(int64_t now_ms);
+  void charge(int64_t work) { credit_ -= work; }
+
+ private:
+  std::list<Arrears> line_;
+  int64_t credit_ = 0;
+  int64_t credited_ms_ = 0;
+};
+
+inline bool is_resending(const Connection& connection) {
+  return connection.arrears != nullptr && connection.arrears->resend;
+}
+
+}  // namespace ccr::matcher

@@ -1,0 +1,38 @@
+# Tests that failed on a busy machine, and the time of `.ci/run`
+
+`.ci/run` failed in `directory_test` under ThreadSanitizer, beside compilers and linters, and its output did not show which case. Its first phase took 1,015 s on 32 cores,
+and the cluster stages take about 490 s more.
+
+## The failure
+
+Eight copies of that program shared four cores with four busy loops. `TlsChecksBothEnds` failed in all, with "no answer within 2s" where it wants the certificate named.
+Without `--etcd-ca`, curl parsed the system's bundle for each connection: 37 ms in a release build, and many times that under the sanitizer. The call needed six connections,
+because it named a refusal only once every member had refused.
+
+| Authorities from | Passed |
+|---|---|
+| The bundle and the folder, as curl does by default | 0 of 8 |
+| The bundle alone, which curl parses once for each session, and with one refusal enough | 4 of 8 |
+| The folder alone, which is read one certificate at a time, and with one refusal enough | 16 of 16 |
+
+Debian fills the folder and the bundle from the same certificates. A race was the first guess, but ThreadSanitizer reported none.
+
+## The same kind
+
+- C++ tests drew ports, checked them and left some unbound. They now claim a block, as the Python tests do.
+- etcd elects after 150 ms, and synced to a disk that compilers wrote to. The unit tests' own etcd no longer syncs. That of `ccr up` does.
+- The product has deadlines of 0.5 to 3 s that no test can stretch. Tests that meet them now run once the builds have ended. A lower priority for compilers would have saved
+  about a minute, but does nothing about the disk.
+- GoogleTest's listing of cases had CMake's default limit of 5 s.
+- With each case in a process of its own, two cases of `HugePagesTest` showed that they needed an earlier one.
+
+## The time
+
+| Change | Gain |
+|---|---|
+| clang-tidy 22, which skips system headers. It keeps every check of 19 | 10.5 s of CPU for 33 s, on `tests/directory/api_test.cpp` |
+| Mutations compile only the objects that read the changed file, and link the rest from `build/release` | All 63 take 1,870 s of CPU. Three trees used to be built, and each bug undone by a second compile |
+| One test for each case, and lint at the lowest priority from the start | No core waits for a long program. Lint used to start after the unit tests |
+
+Left alone: `-g0` saves about a tenth of a compile, but reports would lose their lines. Experiments and benchmarks that no sanitizer runs are under 5% of the files.
+A mutation could name the seed that catches it, which would save 80,000 seeds until the next change to the simulator.

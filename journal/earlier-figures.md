@@ -1,0 +1,298 @@
+# Earlier figures
+
+The manual gives only figures of the current version. These stood in it until 0.4.0.
+[The fleet's earlier figures](earlier-fleet-figures.md) have an entry of their own.
+
+## The codec
+
+    bench/codec --seed 57
+
+runs each guest below with 1 GiB of state, sends the same epochs through every method, and checks every round trip. It takes about
+ten minutes; `--kind`, `--epoch`, `--resident` and `--time` shorten it. The next three sections are from that command and version 0.3.2,
+on 32 vCPUs of AMD EPYC (family 26) with AVX-512. The codec's parameters were chosen on seeds 1 to 8.
+
+| Guest | Writes |
+|---|---|
+| matcher | `ccr-matcher` at 25,000 requests a second |
+| scatter | three fields of a random account |
+| rewrite | a page of records stored again, one in sixteen of them new |
+| records, text, noise | new fixed-size records, log lines or random bytes, over the oldest in a ring |
+| btree | an insert into or a delete from a sorted leaf |
+| churn | a random object freed, and another allocated |
+| mix | two of the above at a time, changing every 100 ms or so |
+| sqlite | payments in an in-memory SQLite database |
+
+In all but the matcher, a timer dirties `--rate` bytes of pages a second, and makes up for at most 50 ms after a stall. Each request dirties `--request-size` more.
+The seed draws the records' layout and the text's words. A client's line `N` is answered with `N COUNT PAGES TIME`: the connection's replies so far,
+the pages written so far, and `ccr_now_ns()`. The rates of churn and sqlite are estimates, good to about 10% from 256 MiB to 1 GiB.
+
+### Bytes
+
+In MB/s. Twenty guests on 25 Gbit/s have 156 MB/s each. Epochs are 25 ms long. LZ4 and zstd (level 1) take
+each page alone; Remus has a 32 MiB cache.
+
+| Guest | Dirty | LZ4 | zstd | Remus | XBZRLE 64 MiB | XBZRLE unlimited | ccr light | ccr thorough |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| matcher | 304 | 74 | 43.0 | 204 | 159 | 6.40 | 5.16 | **2.35** |
+| scatter | 300 | 133 | 91 | 291 | 281 | 1.48 | 0.71 | **0.71** |
+| rewrite | 300 | 217 | 162 | 292 | 282 | 17.3 | 11.3 | **11.3** |
+| records | 301 | 220 | 163 | 301 | 301 | 247 | 300 | **119** |
+| text | 301 | 206 | 138 | 301 | 301 | 300 | 300 | **97** |
+| btree | 300 | 162 | 101 | 294 | 285 | 72 | 3.17 | **3.17** |
+| churn | 319 | 177 | 101 | 269 | 227 | 7.55 | 4.93 | **3.91** |
+| noise | 301 | 301 | 301 | 301 | 301 | 301 | 300 | **300** |
+| mix | 299 | 215 | 164 | 280 | 278 | 167 | 167 | **98** |
+| sqlite | 302 | 208 | 172 | 268 | 235 | 20.4 | 15.1 | **8.57** |
+
+The matcher's replies add 1.1 MB/s. With epochs of 1 ms its pages take 3.24 MB/s, and the dense guests' about the same as above. SQLite's grow to 115 MB/s, against
+191 under unlimited XBZRLE, probably because each transaction overwrites its journal.
+
+The matcher takes under half of unlimited XBZRLE's bytes, and 1/67 and 1/50 of its bytes with 64 MiB. The aim of 1/100 is missed:
+[no coder that we tried](codec.md#the-matchers-floor) reaches it. Records take 0.48 and 0.49 of unlimited XBZRLE's bytes here. That depends on how random their
+fields are: seeds 71 to 76, with `--resident 32MiB`, gave 0.33 to 0.51.
+
+Old contents took at most 10 MiB at 25 ms and 1 MiB at 1 ms. The unlimited cache is as large as the guest.
+
+### CPU
+
+Microseconds for each changed page; at 300 MB/s, 13.7 is one core. ccr's figures include the guest's comparison, but not the saving of the old page,
+which is part of write tracking. XBZRLE's include its cache, except in "no lookup", where it is handed the old page.
+
+| Guest, epoch | zstd | XBZRLE unlimited | XBZRLE no lookup | ccr light | ccr thorough | of which before zstd | ccr decode | ccr cores |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| matcher, 25 ms | 8.46 | 0.80 | 0.46 | 0.52 | 0.65 | 0.38 | 0.19 | 0.05 |
+| matcher, 1 ms | 9.04 | 0.72 | 0.18 | 0.38 | 0.38 | 0.15 | 0.16 | 0.04 |
+| scatter, 25 ms | 10.27 | 0.81 | 0.46 | 0.47 | 0.46 | 0.42 | 0.13 | 0.03 |
+| scatter, 1 ms | 9.73 | 0.71 | 0.12 | 0.22 | 0.22 | 0.12 | 0.06 | 0.02 |
+| records, 25 ms | 15.59 | 4.82 | 4.78 | 1.02 | 5.93 | 2.25 | 2.41 | 0.44 |
+| records, 1 ms | 15.17 | 4.35 | 4.15 | 0.59 | 5.31 | 1.72 | 2.14 | 0.43 |
+| text, 25 ms | 14.22 | 2.67 | 2.67 | 1.12 | 11.60 | 1.17 | 2.54 | 0.85 |
+| btree, 25 ms | 12.47 | 2.61 | 2.28 | 2.05 | 2.05 | 1.60 | 0.46 | 0.15 |
+| noise, 25 ms | 2.87 | 0.75 | 0.72 | 1.11 | 1.71 | 1.22 | 0.27 | 0.13 |
+
+Text is the costly case: zstd needs most of a core to shrink 300 MB/s of it. Records cost more the less they shrink.
+
+### Resync
+
+For one thread.
+
+| Image | matcher | records | text | sqlite | noise |
+|---|--:|--:|--:|--:|--:|
+| Ratio | 10.15 | 2.60 | 3.29 | 2.23 | 1.00 |
+| Encode, GB/s | 1.27 | 0.88 | 0.42 | 0.45 | 4.67 |
+| Decode, GB/s | 3.15 | 2.14 | 1.86 | 1.56 | 48.20 |
+
+## A full link
+
+Each row is one run of `bench/link`, on 32 vCPUs that also played every host, gateway and client.
+
+| Case | Version | Result |
+|---|---|---|
+| `witnesses` | 0.3.1 | No matcher was throttled, and their p99 was 7.4 ms. Shares were within 0.4%. |
+| `drop` | 0.3.2 | `protected` throughout. Latency was back 1.0 s after the link. Matchers waited 68 ms at most, and record guests 202 ms. |
+| `fill-one` | 0.3.1 | A matcher of 8 GiB had a new standby in 5.3 s, and a new witness in 1.5 s. **Missed**: a neighbour's p99 went from 1.8 to 5.8 ms. |
+
+## What hosts took
+
+- A standby's thread took 0.2 to 0.3 core for 150 MB/s of noise, and 0.2 to 0.45 for 300 MB/s of records.
+- A host that ran one matcher and one witness kept 10 to 20 MiB of its own, and up to about 45 MiB while the witness merged.
+- Ten dense guests queued for up to 48 ms when 25 Gbit/s fell to 1.
+- With 440 hosts, each member of etcd used about one core.
+
+## Where a full link's cores go
+
+This one is from 0.4.0: twice the cores that `bench/link --scale 0.5 --seconds 4 --seed 9137` took.
+
+| Case | Guests | Primaries' hosts, with witnesses | Standby | All |
+|---|--:|--:|--:|--:|
+| `records` | 11.1 | 25.0 | 7.0 | 45 |
+| `noise` | 3.0 | 20.0 | 5.4 | 30 |
+
+With OpenSSL 3.0, TLS is a tenth of the first and a fifth of the second. On CPUs with VAES, OpenSSL 3.5 encrypts four times as fast.
+
+## One machine, on versions 0.2.0 to 0.3.2
+
+These figures are from [`bench/rack`](../docs/benchmarks.md) on one virtual machine with 32 AMD EPYC vCPUs (family 26), Linux 7.3 and one virtio disk, unless
+a section says otherwise. Links are encrypted, and every answer was checked.
+
+Each guest is a matcher with 1 GiB of a 16 GiB region resident. It takes 25,000 requests a second and dirties 310 MB/s.
+
+### Order to reply
+
+**This machine's speed varies by a factor of three with its neighbours.** The first table of this section and of [Failover](#failover) are from version 0.3.2 while it was slow.
+The rest are from version 0.2.0 while it was fast, unless they say otherwise. Each cell has the worst server's figure for each run, in ms.
+
+| `bench/rack` with | p50 | p99 | p99.9 | Link, Gbit/s |
+|---|---|---|---|---|
+| `--seconds 8`: twenty guests | 6.7, 6.7, 5.2 | **11.6, 11.3, 9.3** | 37, 13, 17 | 0.67 to 0.74 |
+| `--seconds 5 --epoch fixed:25ms` | 18.4 | 31.5 | 34 | 1.05 |
+| `--seconds 4 --floor` | 0.38 | 0.67 | 1.2 | |
+| `--guests 5 --seconds 8` | 1.5, 1.6, 1.4 | **2.7, 3.5, 2.3** | 3.9, 4.9, 2.9 | 0.22 |
+
+With other tests running on the machine, the p99 was 14 to 24 ms for twenty guests, 35 to 39 with fixed epochs, and 3.8 with `--floor`. Five guests had 6.0 to 8.4 ms,
+31 with fixed epochs, 7.7 with `--burst` and 9.6 with `--stores plain`. The failovers below were timed then.
+
+Two guests on six cores of that busy machine, with witnesses on tmpfs, ran for 30 minutes with no failover, and no wait over 66 ms. The two primary hosts'
+own memory was 26 MiB at the start, 83 at most, and 48 at the end.
+
+While it was fast, for the worst server, in ms. A range covers three runs with different seeds, taken in turn with the other rows. A single figure is one run.
+
+| `bench/rack` with | p50 | p99 | p99.9 | Worst second's p99 | Link, Gbit/s |
+|---|---|---|---|---|---|
+| `--seconds 10`: twenty guests | 2.2 to 3.3 | **3.7 to 7.1** | 18 to 24 | 15 to 24 | 0.70 to 0.75 |
+| The same with version 0.1.0's programs | 2.2 to 2.5 | 5.6 to 14.0 | 25 to 31 | 25 to 31 | 0.79 |
+| `--seconds 10 --epoch fixed:25ms` | 16.6 | 28.7 | 29.2 | 29 to 30 | 1.05 |
+| `--seconds 6 --floor` | 0.34 | 0.50 to 0.51 | 0.61 to 0.62 | 0.51 to 0.52 | |
+| `--seconds 10 --resident 128MiB --witness-dir tmpfs`, twice | 2.1 | 3.2 to 3.3 | 4.2 to 6.0 | 4.7 to 6.0 | |
+| `--seconds 240`, in which all twenty witnesses merge on the one disk | 2.8 | 6.1 | 15 | 41 | 0.72 |
+| `--seconds 8 --burst` | 2.7 | 287 | 319 | 315 | 0.88 |
+| `--seconds 6 --stores plain` | 7.0 | 71 | 76 | 75 | 0.97 |
+| `--guests 10 --seconds 8` | 1.5 | 2.9 | 14 | 13 | 0.44 |
+| `--guests 5 --seconds 8` | 1.2 to 1.3 | **1.7 to 1.9** | 1.9 to 3.6 | 1.8 to 2.9 | 0.22 |
+| `--guests 5 --seconds 4 --epoch fixed:25ms` | 15.9 to 16.1 | 27.9 to 28.2 | 28.2 to 28.4 | 27.9 to 28.2 | 0.26 |
+| `--guests 5 --seconds 4 --floor` | 0.33 to 0.34 | 0.48 to 0.49 | 0.57 to 0.61 | 0.49 to 0.51 | |
+| `--guests 5 --seconds 8 --burst` | 1.2 to 1.4 | 2.8 to 3.6 | 3.6 to 5.0 | 3.5 to 4.7 | 0.24 |
+| `--guests 5 --seconds 6 --stores plain` | 1.4 to 1.6 | 2.7 to 12.2 | 4.0 to 18 | 3.3 to 17 | 0.22 |
+| `--guests 1 --seconds 4 --rate 500` | 0.52 to 0.55 | 0.83 to 0.96 | 0.94 to 1.2 | 0.87 to 1.1 | |
+| The same with `--floor` | 0.10 to 0.12 | 0.36 to 0.37 | 0.46 to 0.48 | | |
+
+Each run had 1 to 4 s of warm-up, and the first run on a fresh machine was discarded. The 240 s run's copies were not compared, because twenty
+witnesses then filled the disk.
+
+**Twenty guests need more cores than this machine has.** It also plays every client and gateway, and their TCP takes a third of the 23 busy cores. Beyond
+that number threads queue for a core, so the tick lengthens from 0.5 ms to about 1.4. Bursts and plain stores at twenty guests need more cores than exist,
+and a backlog builds. The p99.9 comes from stalls of 10 to 40 ms. Other programs on the machine cause some, by running and by writing to the
+witnesses' disk, and the rest are unexplained.
+
+| | 5 guests | 20 guests |
+|---|---|---|
+| The guest's pause for an epoch, p99 | 0.07 to 0.09 ms | 0.42 to 0.77 ms |
+| The standby's cores | 0.7 to 0.8 | 1.7 to 1.9 |
+
+With 16 GiB resident, the pause's p99 was 0.32 ms in the worst sample of a run of six failovers and resyncs.
+
+One matcher's highest rate (`--guests 1 --closed-loop --seconds 3`) is 431,000 to 499,000 requests a second. That is 101%, 83% and 77% of the rate with
+`--floor` in the same three rounds.
+
+### Against the baseline
+
+The first version that ran a rack is commit e87ddb3. It and this version ran in turn, each with its own `bench/rack --seconds 8` and new seeds, on a slower and
+noisier machine: 32 AMD EPYC vCPUs of another host. Each cell has the worst server's p99 in three runs, in ms.
+
+| Guests | e87ddb3 | 0.3.2 |
+|---|---|---|
+| 5 | 6.0, 6.7, 7.6 | 3.8, 4.3, 4.7 |
+| 20 | could not start twice, 79.9 | 19.2, 32.3, 35.3 |
+
+The same on another machine of that kind, against the last release, with `--seconds 6`:
+
+| Guests | 0.3.1 | 0.3.2 |
+|---|---|---|
+| 5 | 4.9, 3.6, 5.5, 6.0 | 4.2, 4.3, 5.0, 4.3 |
+
+That difference is within the noise. Those machines are far too short of cores for twenty.
+
+### Failover
+
+| `bench/rack` with | Pause | Until p99 is back | Until `protected` |
+|---|---|---|---|
+| `--guests 5 --fault kill --tries 8` | 70 to 86 ms five times; 145, 192 and 232 ms | 0.1 to 2.3 s | 1.0 to 2.7 s |
+| `--guests 5 --fault freeze --tries 6` | 218 to 225 ms | 0.3 to 2.1 s | 3.4 s |
+| `--guests 1 --memory 17GiB --resident 16GiB --fault kill --tries 1` | 70 ms | 0.3 s | 9.3 s |
+| The same with `--fault freeze` | 229 ms | 1.3 s | 9.3 s |
+
+With the machine fast:
+
+| `bench/rack` with | Pause | Until p99 is back | Until `protected` |
+|---|---|---|---|
+| `--guests 5 --fault kill --tries 20` | 67 to 110 ms, median 68 | 0.1 to 1.6 s | 0.6 to 1.8 s |
+| `--guests 5 --fault freeze --tries 20` | 209 to 214 ms | 0.3 to 1.5 s | 1.6 to 3.4 s |
+| `--fault kill --tries 5`: twenty guests | 73 to 76 ms | 0.9 to 1.3 s | 0.8 to 1.1 s |
+| `--guests 1 --memory 17GiB --resident 16GiB --fault kill --tries 6` | 67 to 69 ms | 0.1 to 0.7 s, and once 4.9 | 6.6 to 7.2 s |
+| The same with `--fault freeze` | 211 to 214 ms | 0.3 to 0.7 s | 7.0 to 8.4 s |
+| `--witness-hosts 4 --fault kill:20 --tries 1` | 198 ms | 6.2 s | 5.6 s |
+
+A host in the first two rows had up to five primaries. A workload whose witness was on the failed host waits too: 24 to 120 ms after a kill, and about 510 ms after a freeze.
+
+### The key-value guest
+
+From `bench/kv --rounds 1000`. Each cell is requests a second, and the p99 in ms.
+
+| `redis-benchmark` | No replication | Protected |
+|---|---|---|
+| SET, 1 client | 16,900; 0.12 | 2,110; 0.71 |
+| SET, 50 clients | 104,000; 0.51 | 47,000; 1.4 |
+| SET, 50 clients, 16 in a pipeline | 935,000; 1.6 | 171,000; 5.7 |
+| GET, 1 client | 15,600; 0.10 | 2,240; 0.68 |
+
+## 0.4.0 before its last changes (b9dd82a)
+
+Times are in ms, and a cell lists every run. The commands are those of [the present figures](../docs/performance.md#method).
+
+| `bench/rack` with | Figure | 0.3.2, declared stores | 0.4.0, plain stores | Ratio | Target |
+|---|---|---|---|---|---|
+| `--guests 4` | p50 | 1.7, 1.6, 1.7 | 1.0, 1.0, 1.0 | 0.59 | |
+| | p99 | 3.4, 2.8, 2.8 | **2.2, 2.5, 2.9** | 0.89 | Missed: 0.5, or 1.25 times the skeleton |
+| | p99.9 | 8.3, 7.4, 6.1 | 7.9, 6.5, 8.8 | 1.07 | Missed once: 3 times the p99 |
+| and `--witness-dir tmpfs` | p99 | 2.6, 2.4, 2.4 | **0.64, 0.81, 0.59** | 0.26 | Met: 1.5 times the skeleton |
+| | p99.9 | 9.9, 7.3, 8.0 | 0.8, 3.1, 0.9 | 0.11 | Missed once |
+| and `--burst` | p99 | 12.7, 7.2, 15.0 | **5.8, 9.1, 7.1** | 0.56 | Missed: 0.5 |
+| and `--epoch fixed:25ms` † | p99 | | 29 | | |
+| `--guests 10` | p50 | 3.5, 3.1, 3.0 | 3.0, 2.9, 3.1 | 0.97 | |
+| | p99 | 10.1, 8.1, 9.1 | **7.3, 7.2, 7.0** | 0.79 | Missed: a tenth of fixed epochs |
+| | p99.9 | 20, 23, 25 | 20, 13, 25 | 0.84 | Missed once |
+| and `--burst` | p99 | 48, 45, 56 | **47, 42, 38** | 0.87 | Missed: 0.2 |
+| and `--epoch fixed:25ms` † | p99 | | 30 | | |
+| `--guests 20` | p50 | 13, 11, 14 | 9.0, 9.5, 8.8 | 0.69 | |
+| | p99 | 39, 20, 26 | **15, 16, 14** | 0.59 | Missed: 0.5 |
+| | p99.9 | 64, 22, 57 | 40, 30, 26 | 0.53 | Met |
+| | Link, Gbit/s | 1.2, 1.0, 1.0 | 2.0, 2.0, 2.0 | 1.97 | Met: 2.5 Gbit/s |
+| and `--burst` | p99 | 348, 344, 336 | **307, 254, 254** | 0.74 | Missed: 0.2 |
+| and `--epoch fixed:25ms` † | p99; in a burst | | 34; 352 | | |
+| and `--floor`: no replication † | p99; in a burst | | 1.6; 52 | | |
+| `--guests 4 --fault kill` † | Pause | 70, 69, 83 | **73, 71, 70** | 1.01 | |
+| | Until p99 is back, s | 0.6, 0.6, 0.6 | 0.5, 2.2, 0.6 | 1.0 | |
+| | Until `protected`, s | 0.7, 0.8, 0.8 | 0.7, 0.6, 0.6 | 0.75 | |
+| `--guests 4 --fault freeze` † | Pause | 239, 225, 229 | **223, 232, 230** | 1.00 | |
+| | The others' longest wait | 510, 511, 510 | 516, 510, 508 | 1.00 | |
+| | Until p99 is back, s | 0.4, 0.6, 1.1 | 1.4, 1.7, 1.6 | 2.7 | |
+| | Until `protected`, s | 3.4, 3.4, 3.4 | 3.4, 3.4, 3.4 | 1.0 | |
+| A kill in a burst † | Pause | 155, 108, 171 | **108, 140, 125** | 0.81 | Met: 150 ms |
+| | Until p99 is back, s | 0.2, 0.6, 0.4 | 0.3, 0.2, 0.8 | 0.57 | Met: 1 s |
+| | The others' worst p99 in 100 ms | 176, 91, 121 | 95, 71, 90 | 0.74 | Met: twice the next row |
+| | The same in a burst with no kill | 195, 67, 102 | 54, 47, 88 | 0.53 | |
+| Overload † | CPU of hosts and gateways, µs a request | 7.3, 7.1, 6.9 | 6.6, 6.6, 7.0 | 0.93 | Missed: 0.5 |
+| | The guest's | 4.9, 4.3, 4.3 | 3.7, 3.5, 4.2 | 0.87 | Met: 1 |
+| Key-value, 1 client † | SETs a second | 1,310, 1,500, 1,330 | 1,830, 1,890, 1,720 | 1.38 | |
+| | Times Redis's | 0.81, 1.62, 0.87 | **1.25, 1.09, 1.21** | | Met: 1 |
+| Key-value, 50 clients † | SETs a second | 21,400, 26,200, 25,400 | 51,600, 55,500, 48,500 | 2.03 | |
+| | Times Redis's | 1.05, 1.15, 1.14 | **2.44, 2.52, 2.22** | | Missed: 3 |
+
+| | |
+|---|---|
+| Machines | Virtual, with 32 AMD EPYC vCPUs and one virtio disk. Figures marked † are from a second one (family 25, Linux 6.18). There the hypervisor took up to 0.9 cores, more from 0.3.2's runs than from 0.4.0's. Such machines change speed threefold within an hour, so compare across † only roughly. |
+| Versions | Commits 3858574 and b9dd82a, in turn, both with the latter's scripts and load clients |
+
+The skeleton had a p99 of 1.75, 1.21 and 1.08 ms †, or 0.54, 0.45 and 0.49 without a disk.
+
+## What the present table leaves out
+
+These are from 4bb8b5e, on the second machine of [that table](../docs/performance.md).
+
+| Run | Result |
+|---|---|
+| Four guests in a burst, p99 in ms | 6.3, 11.1 and 5.3 with plain stores; 5.7 and 12.7 with declared ones, after the first two. The hypervisor took cores from the second pair. |
+| 20 kills, four guests | `protected` after 0.6 to 1.0 s. The p99 was back after 1.4 to 2.8 s, and twice not before the next try or the run's end. That is slower than b9dd82a, and was not traced. |
+| 20 freezes | `protected` after 1.7 to 3.5 s. The p99 was back after 1.2 to 3.5 s, and six times not, in a run that lost 0.9 cores to the hypervisor. |
+| `noise`, 0.3.2 and then 0.4.0 | Shares differed by 44% and 13%, memory grew by -7% and 21%, and the p99 was 150 and 52 ms. Both created all their guests. |
+| `neighbours`, the same | The matchers' p99 went from 6.2 to 55 ms, and from 9.0 to 39. |
+| `fill-rack` | 0.3.2 took 23.7 s, against a target of 7.6. The one run of 0.4.0, on a third machine, was stopped after 60 s with no result. 0.3.2's whole run took 57 s. Two more of 0.4.0, on a fourth machine and stopped after 70 s, each measured for 46 s or more, with and without huge pages ahead of a heap. So it may be slower than 0.3.2. |
+| Key-value SETs a second | 1,770 to 2,100 from one client, and 51,600 to 58,600 from fifty |
+
+## Against e87ddb3
+
+The present `bench/rack` drives e87ddb3 with two edits, which both versions got. `monitor.py` must not read `encoding_us`, which that commit lacks; six runs were lost to that.
+And guests are created three at a time: with twenty at once, its standby refused a copy in three runs of six.
+
+Three turns of each were planned, and time ran out in the third. The first burst of 0.4.0 was stopped by a limit of 35 s, while its copies were being compared; creating the guests had taken 19 s.
+The hypervisor took 0.3 to 0.4 cores in 0.4.0's turns, and 0.1 to 0.2 in e87ddb3's. The same commit's steady p99 was 16 to 19 ms on another machine, against 75 here.

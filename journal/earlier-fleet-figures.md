@@ -1,0 +1,249 @@
+# The fleet's earlier figures
+
+[The fleet](../docs/fleet.md) has today's figures, and the steps that produced these.
+
+Racks laid out as in [Deploying a fleet](../docs/deployment.md), on virtual machines joined by tunnels. The tunnels
+run on the machines' own cores, a round trip takes 1 to 2 ms, and processors (AMD EPYC) differ by up to a factor of two.
+A real network would give lower latencies and faster resyncs. A figure is from one run unless several are listed.
+
+| | Version | Full size | Scaled down |
+|---|---|---|---|
+| [One rack](#one-rack) | 0.3.2, or an earlier one where it says so | 20 workloads, 16 GiB regions, 310 MB/s dirtied by each | 1 GiB resident each. No link was shaped. |
+| [The fleet](#the-spike) | 0.1.0 | 400 workloads, 16 GiB regions, 310 MB/s dirtied by each, all at once | 1 GiB resident each: a standby had 32 GiB, not 320. No link was shaped. |
+| [One large workload](#all-16-gib-resident) | 0.1.0 | 16 GiB resident, 313 MB/s | One workload |
+| [One machine](#1000-hosts-on-one-machine) | 0.1.0 | 1,000 hosts, 400 workloads | Idle guests of 64 MiB |
+
+## One rack
+
+Each of 20 matchers got 25,000 checked requests a second from 200 sessions. The primary hosts had 4 cores, and each held a neighbour's
+witness. All standbys were on one host of 8 cores. Four gateways of 8 cores also ran the clients, and three etcd members shared a machine.
+In every protected run each answer was right, no term changed, and `ccr verify` found the copies equal.
+
+Order to reply, in ms, for three alternating rounds of 15 s with new seeds, on version 0.3.2. A TCP round trip beside the
+protected runs had a p50 of 1.7 to 2.0 ms, and a p99 of 3.3 to 4.1 ms, between the median pair of machines.
+
+| | | All requests | Median server | Worst server |
+|---|---|---|---|---|
+| Protected | p50 | 5.8, 5.0, 5.0 | 5.7, 5.0, 5.0 | 6.9, 6.2, 6.0 |
+| | p99 | **10.8, 9.1, 9.0** | 10.4, 8.6, 8.8 | **30.7, 10.5, 10.1** |
+| | p99.9 | 25.1, 16.9, 13.4 | 14.0, 15.7, 12.4 | 150, 32.0, 51.2 |
+| `--epoch fixed:25ms` | p50 | 22.5, 22.5, 22.0 | 22.8, 22.5, 22.3 | 24.1, 25.6, 23.3 |
+| | p99 | 35.8, 35.8, 34.8 | 35.3, 35.1, 34.3 | 360, 39.9, 36.4 |
+
+Both runs of the first round had a stall, which plain TCP probes to or from the same host also saw. In the protected run two servers that shared
+that host waited 136 and 160 ms, and a probe 87 ms. With fixed epochs one server waited 425 ms, and two probes in a row 264 and 135 ms.
+
+Over all requests the p99 is 25% to 30% of that with fixed epochs, which misses the target of a tenth. A reply takes two round trips, and one of those alone
+has a p99 of about that target.
+
+| | Epochs a second | To the standby | Standby host's cores: the machine, `ccr host` alone |
+|---|---|---|---|
+| Protected | 950 to 980 | 4.7 MB/s each | 3.8 to 4.3, 2.1 to 2.4 |
+| `--epoch fixed:25ms` | 40 | 6.5 MB/s each | 1.9 to 2.1, 1.0 |
+
+The machines matter. On a set with a round trip of 1.1 ms, and 256 MiB resident, an earlier version's worst server had a p99 of 7.1 to 8.4 ms in three runs.
+
+### Plain stores and bursts
+
+Version 0.2.0, on machines with a round trip of 1.2 ms. One run of 15 s each, in ms. Each cell has the protected figure, and then that with `--epoch fixed:25ms`.
+
+| | | All requests | Median server | Worst server |
+|---|---|---|---|---|
+| `--matcher-flags=--stores=plain` | p50 | 4.5, 21.8 | 4.5, 21.5 | 6.4, 26.1 |
+| | p99 | 9.6, 36.2 | 7.2, 34.3 | 21.8, 39.4 |
+| All burst to 4x for 200 ms, three times | p99 | 15.6, 77.8 | 14.4, 72.2 | 82.9, 119 |
+| | Worst second's p99 | | 18.3, 87.0 | 103, 141 |
+
+The worst server misses both targets, which are a fifth and a quarter of the figure with fixed epochs. In the bursts, 18 servers had a
+worst second of 13 to 23 ms. The other two had 49 and 103 ms, each in one burst of the three.
+
+### Thirty minutes at peak
+
+Version 0.3.0, on machines with a round trip of 1.8 to 2.1 ms: 900 million requests, with no fault injected. No term changed.
+
+| ms | All requests | Median server | Worst server |
+|---|---|---|---|
+| p50 | 5.8 | 5.9 | 7.2 |
+| p99 | 13.3 | 12.3 | 17.4 |
+| p99.9 | 20.7 | 20.2 | 39.4 |
+| Longest wait | 972 | 509 | 972 |
+
+The network stalled at about a dozen moments. At two of them, plain TCP probes to the standby host took 0.7 and 1.0 s. Three workloads then
+dropped their standby, took a spare, and had moved back 15 s later. The standby host used 4.4 cores, over the target of 4, and `ccr host` 2.4 of them.
+A few other light programs ran on the machines in the last minute.
+
+| Own memory, without guests' pages | At the start | At the end |
+|---|---|---|
+| One primary's host, with its witness | 25 MiB | 43 MiB |
+| The standby host, beside 20.3 GiB of copies | 84 MiB | 112 MiB |
+| One gateway | 10 MiB | 25 MiB |
+
+### What one machine carries
+
+Version 0.2.0, on another set of machines, with 256 MiB resident, where each matcher dirties 356 MB/s. One standby host of 8 cores, with ten gateways
+and 20 machines for the primaries:
+
+| Guests | p50, ms | p99, ms: all, worst server | Cores: the machine, `ccr host` alone | Received |
+|---|---|---|---|---|
+| 20 | 3.6 | 5.5, 6.8 | 3.1, 1.6 | 0.8 Gbit/s |
+| 40 | 5.4 | 9.5, 52 | 4.4, 2.5 | 1.6 Gbit/s |
+| 60 | 7.8 | 18.7, 56 | 6.0, 3.8 | 2.3 Gbit/s |
+| 80 | 8.7 | 24.6, 77 | 6.1, 4.2 | 3.1 Gbit/s |
+
+It kept up with all 80, at the price of longer epochs, and more would hardly have fitted its 32 GiB. The other machines were busier too, with
+up to four primaries on 4 cores, so not all of the added wait is the standby's.
+
+One gateway of 8 cores, which also ran all the clients:
+
+| Requests a second | p50, ms | p99, ms | Cores: `ccr gateway`, the clients, the machine |
+|---|---|---|---|
+| 250,000 | 3.8 | 6.3 | 1.9, 2.3, 5.0 |
+| The same, while plain TCP to the standby host stalled for up to 209 ms | 4.2 | 295 | 1.8, 2.4, 5.0 |
+| 375,000 | 4.8 | 14.0 | 2.4, 2.9, 6.8 |
+| 500,000 | 8.1 | 43 | 2.5, 3.2, 7.0 |
+
+It answered at the full rate each time. In the last two rows the machine was short of cores, and the clients sent late by a p99 of 5 and 21 ms.
+
+## The spike
+
+400 matchers in 20 racks, on version 0.1.0 (commit 194d88b). Each got 25,000 checked requests a second from 200 sessions, for 50 s: 10 million a second in all. Clients ran on their
+gateway's machine. The tunnels within each rack and to etcd were kept in use, since an idle one delays its next packet.
+
+| Order to reply | p50 | p99 | p99.9 | Longest |
+|---|---|---|---|---|
+| All 20 racks | 5.1 ms | 19.2 ms | 56 ms | 162 ms |
+| The first rack, with the others idle (20 s) | 4.7 ms | 17.2 ms | 26 ms | 62 ms |
+
+The fleet's p99 is 1.12 times the one rack's. That ratio is rough: the same rack had 11.1 ms during the fleet's run, and a rack on
+other machines had 11.4 to 12.3 ms, against which it is 1.6. The p99 of each rack, in ms:
+
+| 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 | 14 | 15 | 16 | 17 | 18 | 19 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 11 | 23 | 20 | 15 | 15 | 18 | 17 | 13 | 29 | 16 | 19 | 18 | 19 | 29 | 14 | 17 | 25 | 25 | 18 | 18 |
+
+| Machines | Cores each | In use: median, most | Received |
+|---|---|---|---|
+| 420 primary hosts, 20 of them spare | 2 | 0.97, 1.26 | 0.08 Gbit/s |
+| 22 standby hosts, 2 of them spare | 8 | 3.2, 3.7 | 0.74 Gbit/s, for 50 Gbit/s dirtied |
+| 80 gateways, each with 5 clients | 8 | 3.7, 4.7 | 0.24 Gbit/s |
+| 3 etcd members | 8 | 1.0, 1.2 | 0.004 Gbit/s |
+
+Those cores are as each machine's kernel counts them, tunnels included. Measured from outside, with the hypervisor's work, the median
+machine used 77% of its cores and the busiest 90%. `ccr status` took 0.19 s, and 0.29 s at most.
+
+## Faults under that load
+
+In one run of 260 s on version 0.1.0, every answer was right, no connection dropped, and all 400 returned to `protected` unaided. Each cell has the
+least, the median and the most over the workloads.
+
+| Fault | Workloads | Longest wait, ms | Protected after, s |
+|---|---|---|---|
+| 20 random primary hosts killed | 20 lost their primary | 77, 90, 135 | 5, 15, 26 |
+| | 20 lost their witness | 74, 95, 126 | 5, 8, 19 |
+| | The other 360 | 16, 78, 138 | |
+| etcd's leader killed | All 400 | 11, 37, 139 | |
+| 5 primary hosts lose power | 5 lost their primary | 244, 254, 275 | 6, 7, 8 |
+| | 5 lost their witness | 543, 547, 562 | 7, 8, 10 |
+| | The other 390 | 15, 64, 137 | |
+| A standby host cut off for 15 s | Its 20 | 522, 535, 549 | 10, 12, 17 |
+| | The other 380 | 24, 76, 152 | |
+| A standby host destroyed | Its 20 | 520, 546, **4,143** | 9, 11, 20 |
+| | The other 380 | 20, 79, **4,349** | |
+
+The log that would confirm the leader's death was not collected. In three racks, where it was, the longest wait was 105 ms.
+
+The waits of 4 s miss the target. They began 57 s after the fault, for the 23 workloads of one standby host that had taken three more
+than its rack's. Their cause was not found. Placement now waits for a busy spare instead. In three racks with that rule, the 20
+standbys all went to the two spares within 7 to 21 s, and clients waited 583 ms at most, and 134 ms in the other racks.
+
+### Losing all power
+
+Power went from every host and etcd member under full load, dropping their unsynced writes, and came back within 13 s.
+
+| Size | How | Result | Pause |
+|---|---|---|---|
+| 1 rack | All primary hosts at once, and then the rest. Gateways killed too. | Nothing lost | 24 to 30 s |
+| 3 racks | etcd first, and then the hosts over several seconds | Nothing lost | 14 to 22 s |
+
+Those runs were on version 0.1.0, and a power cut of 20 racks has not been repeated on version 0.2.0. [Deployment](../docs/deployment.md#power) says what a
+power cut can lose.
+
+Clients that lose their gateway recover by FIX resend, so the matcher's `--history` must hold the whole backlog. The first row used
+384 MiB. With 64 MiB, 4 of 20 matchers had overwritten reports before they were asked for.
+
+## All 16 GiB resident
+
+One matcher with 16 GiB of a 17 GiB region filled, under the same load, with each role on a machine of 8 cores and 32 GiB.
+
+| | |
+|---|---|
+| Order to reply | p50 4.0 ms, p99 9.2 ms |
+| Longest wait when the primary is killed, and when it is cut off | 50 ms, 231 ms |
+| From the kill until `protected`, with a full resync | 37 s, with a p99 of 8.2 ms meanwhile |
+| Moving back: the resync onto the old copy, and the longest wait | 11 s, 72 ms |
+
+## 1,000 hosts on one machine
+
+`bench/many-hosts`, on a busy 32-core virtual machine, with 40 gateways.
+
+| Workloads | etcd: requests a second, cores | Sockets: etcd's, ccr's | Cores: hosts, gateways | `ccr status` |
+|---|---|---|---|---|
+| 0 | 990, 2.6 | 1,170, 4,290 | 0.5, 0.1 | 0.09 s |
+| 100 | 990, 2.7 | 1,350, 6,380 | 2.9, 0.2 | 0.16 s |
+| 200 | 1,220, 2.6 | 1,540, 8,510 | 5.0, 0.4 | 0.25 s |
+| 400 | 1,360, 2.6 | 1,970, 12,880 | 8.7, 0.6 | 0.55 s, and 0.72 s at most |
+
+Each idle workload added 21 sockets, and a standby now keeps two more links to its witness. The table's cores are those of version 0.1.0. On version 0.2.0 an idle workload takes 0.84% to 0.96% of
+a core over all its roles, in three runs of 20 under `ccr up` on a quiet machine. Nearly all of that is heartbeats.
+
+## One rack, early in 0.4.0
+
+Order to reply, in ms, for five pairs of runs in which the versions took turns. The ratio is of the runs' medians.
+
+| | 0.3.2, declared stores | 0.4.0, plain stores | Ratio | 0.4.0, `--epoch fixed:25ms` |
+|---|---|---|---|---|
+| Steady, median server: p50 | 16, 11, 11, 10, 13 | 14, 12, 12, 10, 11 | 1.06 | 32 |
+| Steady, median server: p99 | 35, 27, 22, 22, 27 | 32, 28, 27, 28, 31 | 1.04 | 52 |
+| Steady, worst server: p99 | 344, 104, 126, 59, 58 | **137, 197, 34, 97, 38** | 0.93 | 93 |
+| Bursts, median server: p99 | 483, 170, 108, 133, 155 | 250, 108, 92, 106, 66 | 0.69 | 190 |
+| Bursts, worst server: p99 | 746, 234, 225, 364, 315 | **287, 278, 137, 260, 143** | 0.82 | 236 |
+| Two bare round trips, median path: p50 | 11, 8, 7, 7, 8 | 11, 9, 9, 8, 7 | 1.13 | 10 |
+| Two bare round trips, median path: p99 | 24, 18, 14, 14, 18 | 27, 20, 17, 15, 16 | 0.96 | 20 |
+| Two bare round trips, worst path: p99 | 70, 30, 49, 35, 26 | 48, 60, 23, 53, 24 | 1.37 | 50 |
+
+**The targets are missed.** The worst server's p99 should be half of 0.3.2's or, when steady, within 1.2 times that of the bare round trips.
+It is 1.5 to 3.3 times the worst path's. The median server has 1.2 to 1.9 times its own path's.
+
+These machines were slow and uneven, and the worst server's figure mostly follows the worst machine. On a set with half the round trip,
+0.3.2's worst server had 10 to 31 ms. `ccr status` gives the median server's steady wait, at the p50:
+
+| Network, between gateway and primary | Guest | Replicas |
+|---|---|---|
+| 3.6 to 6.6 ms | 0.3 to 0.7 ms | 4.6 to 7.7 ms |
+
+The standby received 0.8 to 2.1 Gbit/s when steady, and its machine used 4.1 to 4.7 cores, tunnel included. A primary's machine used about 2.5, since it polls.
+In one of the five runs, five workloads were `unprotected` at times, because a link seemed full. On 0.3.2, 11 to 16 were in every run.
+
+### A primary killed in a burst
+
+One run, with one host killed 100 ms into a burst. No connection dropped.
+
+| Workloads | Longest wait, ms | Protected after, s |
+|---|---|---|
+| The one that lost its primary | 322 | 4.2 |
+| The one that lost its witness | 404 | 3.6 |
+| The other 18: least, median, most | 101, 164, 287 | |
+
+### Method
+
+| | |
+|---|---|
+| Version | 0.4.0 as of commit aa87669. Both versions had its load client, with `--spin=no`. |
+| Machines | Virtual (AMD EPYC), joined by tunnels that use their cores, with an MTU of 60,000. No link was shaped, and `--uplink` was not given. |
+| Their quality | Processors differ by up to a factor of two. These were picked from 43 for little stolen time, yet in each run the hypervisor took 0.5 to 1.9 cores from the worst. |
+| Primaries | 20 machines of 4 cores, each with a neighbour's witness, and one spare |
+| The rest | One standby host of 8 cores, four gateways of 8 cores that also ran the clients, and three etcd members on one machine |
+| Guests | Matchers with regions of 16 GiB, scaled down to 256 MiB resident |
+| Load | 25,000 requests a second each, from 200 sessions, open loop. After 5 s of warm-up, 15 s steady, then 15 s in which all burst to 4x for 200 ms, three times. |
+| Bare round trips | TCP from each client's machine through its primary's to the standby's and back, in Python, 50 times a second (100 in the first pair), beside the steady load |
+| Checks | Each run had new seeds and a new cluster. Every answer was right, `ccr verify` found the copies equal, and only the kill changed a term. |

@@ -1,0 +1,35 @@
+// The links on which a backup leaves a witness's host, and reaches a new primary's. The calls block.
+//
+// Each has the hello {"purpose": PURPOSE, "to": 0}, which hosts before 0.4.0 refuse.
+//   To take one, the command sends {"copy": ID}. The host sends the file, and then kDone.
+//   To seed a workload, it sends {"admission", "cancel_timer"} and the program, and after kDone the image, as
+//     a witness does in a restore. The host says kDone again once it has made the record.
+#pragma once
+
+#include "backup/file.h"
+#include "net/blocking_link.h"
+
+namespace ccr::backup {
+
+inline constexpr std::string_view kTakePurpose = "backup";
+inline constexpr std::string_view kSeedPurpose = "create-from";
+inline constexpr Duration kSilenceLimit = 60s;  // of a command, which may be waiting for a pipe
+
+// Whatever the host says is a frame that starts with one of these.
+enum class Reply : uint8_t {
+  kBytes = 1,  // the file's next
+  kProgress,   // one byte: the percentage done
+  kDone,
+  kFailed,  // why
+};
+
+Result<> send_reply(net::BlockingLink& link, Reply kind, ByteView body = {});
+void send_outcome(net::BlockingLink& link, const Result<>& outcome);  // if the link still works
+
+struct Received {
+  Reply kind;
+  ByteView body;  // lasts until the link's next receive
+};
+Result<Received> receive_reply(net::BlockingLink& link);  // kFailed comes as an error
+
+}  // namespace ccr::backup

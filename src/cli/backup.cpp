@@ -1,0 +1,164 @@
+// `ccr backup`.
+#include <fcntl.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "base/hash.h"
+#include "base/json.h"
+#include "base/units.h"
+#include "cli/backup_link.h"
+#include "cli/command.h"
+#include "cli/flags.h"
+#include "cli/terminal.h"
+
+namespace ccr::cli {
+namespace {
+
+using backup::Reply;
+
+// The sync of a witness on the same disk waits for all that was written before it, and replies wait for that.
+// So the file goes to the disk in small pieces, one at a time (journal/backups.md).
+constexpr size_t kPieceSize = 128 * kKiB;
+
+// Standard output, or a draft that takes the file's name only once it is whole and on disk.
+class Target {
+ public:
+  Target(Path path, std::stop_token stop) : path_(std::move(path)), stop_(std::move(stop)) {}
+  Target(const Target&) = delete;
+  ~Target() {
+    if (file_) ::unlink(draft_.c_str());
+  }
+
+  bool is_stream() const { return path_ == "-"; }
+
+  Result<> open() {
+    if (is_stream()) return ::isatty(STDOUT_FILENO) != 0 ? fail("standard output is a terminal") : Result<>();
+    std::error_code ignored;
+    if (const auto status = std::filesystem::status(path_, ignored);
+        exists(status) && !is_regular_file(status))
+      return fail("{} is not a regular file; give - to write to a pipe", path_.string());
+    file_ = CCR_TRY(open_file(draft_, O_WRONLY | O_CREAT | O_EXCL));
+    return {};
+  }
+
+  Result<> write(ByteView bytes) {
+    if (is_stream()) return write_stream(bytes);
+    while (!bytes.empty()) {
+      const size_t part = std::min(bytes.size(), kPieceSize - size_ % kPieceSize);
+      CCR_TRY(write_at(file_.get(), bytes.first(part), size_));
+      bytes = bytes.subspan(part);
+      size_ += part;
+      if (size_ % kPieceSize == 0) CCR_TRY(write_out_last_piece());
+    }
+    return {};
+  }
+
+  Result<> commit() {
+    if (is_stream()) return {};
+    CCR_TRY(sync());
+    if (::rename(draft_.c_str(), path_.c_str()) != 0) return fail_errno("cannot write {}", path_.string());
+    return sync_directory(std::filesystem::absolute(path_).parent_path());
+  }
+
+ private:
+  Result<> sync() const {
+    return ::fdatasync(file_.get()) == 0 ? Result<>() : fail_errno("cannot write {}", path_.string());
+  }
+
+  Result<> write_out_last_piece() const {
+    const auto start = static_cast<off_t>(size_ - kPieceSize);
+    if (::sync_file_range(file_.get(), start, kPieceSize, SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0) return {};
+    return fail_errno("cannot write {}", path_.string());
+  }
+
+  Result<> write_stream(ByteView bytes) const {
+    while (!bytes.empty()) {
+      CCR_TRY(await_descriptor(STDOUT_FILENO, POLLOUT, stop_));
+      const ssize_t count = ::write(STDOUT_FILENO, bytes.data(), std::min<size_t>(bytes.size(), PIPE_BUF));
+      if (count < 0) return fail_errno("cannot write to standard output");
+      bytes = bytes.subspan(count);
+    }
+    return {};
+  }
+
+  const Path path_;
+  const Path draft_ = fmt::format("{}.{:x}.new", path_.string(), random_id());
+  std::stop_token stop_;
+  Fd file_;
+  uint64_t size_ = 0;
+};
+
+class BackupCommand : public ClusterCommand {
+ public:
+  CLI::App* declare(CLI::App& parent) override {
+    CLI::App* app =
+        add_command(parent, "backup", "Write a workload's program and state to one file",
+                    "  ccr backup book book.ccr\n  ccr backup book - | ssh vault 'cat > book.ccr'");
+    required(add_name(*app, "WORKLOAD", name_, "Its name"));
+    required(add_path(*app, "FILE", path_, "FILE", "Where to write it; - is standard output"));
+    return app;
+  }
+
+ private:
+  Result<> run_on(const Cluster& cluster) override {
+    const protocol::Record record = CCR_TRY(cluster.find(name_));
+    const protocol::Member* witness = record.replica(protocol::Role::kWitness);
+    if (witness == nullptr) return fail("cannot back up {} until it has a witness; see `ccr status`", name_);
+    if (!record.halted.empty()) note(fmt::format("warning: {} is halted: {}", name_, record.halted));
+    Target target(path_, cluster.stop);
+    CCR_TRY(target.open());
+    const Result<> fetched =
+        with_backup_link(cluster, witness->address, backup::kTakePurpose, [&](net::BlockingLink& link) {
+          return link.send_json({{"copy", witness->id}}).and_then([&] { return fetch(link, target); });
+        });
+    if (!fetched)
+      return fail("cannot back up {} from its witness on {}: {}", name_, witness->host,
+                  fetched.error().message);
+    CCR_TRY(target.commit());
+    const std::string outcome = fmt::format("backed up at epoch {}, in {}", epoch_, format_size(size_));
+    cluster.log_event(name_, outcome);
+    target.is_stream() ? note(name_ + " is " + outcome) : say("{} is {}", name_, outcome);
+    return {};
+  }
+
+  // What is written is also read as a restore would read it.
+  Result<> fetch(net::BlockingLink& link, Target& target) {
+    ByteView unread;
+    backup::FileReader reader([&](std::span<uint8_t> to) -> Result<size_t> {
+      if (unread.empty()) unread = CCR_TRY(next_piece(link, target));
+      const size_t count = std::min(to.size(), unread.size());
+      std::copy_n(unread.data(), count, to.data());
+      unread = unread.subspan(count);
+      return count;
+    });
+    epoch_ = CCR_TRY(reader.read_head()).description.epoch;
+    while (CCR_TRY(reader.next_block())) continue;
+    return {};
+  }
+
+  Result<ByteView> next_piece(net::BlockingLink& link, Target& target) {
+    while (true) {
+      const auto [kind, body] = CCR_TRY(backup::receive_reply(link));
+      if (kind == Reply::kDone) return ByteView();
+      if (kind == Reply::kBytes) {
+        size_ += body.size();
+        return target.write(body).map([piece = body] { return piece; });
+      }
+      show_progress(
+          fmt::format("{}: {}% read, {} written", name_, Reader(body).fixed<uint8_t>(), format_size(size_)));
+    }
+  }
+
+  std::string name_;
+  Path path_;
+  uint64_t epoch_ = 0;
+  uint64_t size_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Command> backup_command() { return std::make_unique<BackupCommand>(); }
+
+}  // namespace ccr::cli

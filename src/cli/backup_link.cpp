@@ -1,0 +1,38 @@
+#include "cli/backup_link.h"
+
+#include <poll.h>
+
+#include "base/json.h"
+
+namespace ccr::cli {
+namespace {
+
+constexpr Duration kDialLimit = 2s;
+constexpr Duration kHostSilenceLimit = 30s;
+constexpr int kPollMilliseconds = 100;
+
+}  // namespace
+
+Result<> with_backup_link(const Cluster& cluster, const std::string& address, std::string_view purpose,
+                          const std::function<Result<>(net::BlockingLink&)>& talk) {
+  Result<net::BlockingLink> link = net::BlockingLink::dial(
+      cluster.security, CCR_TRY(net::Address::parse(address)), {{"purpose", purpose}, {"to", 0}}, kDialLimit);
+  // An earlier host looks for the copy 0.
+  if (!link && link.error().message.ends_with("no such copy"))
+    return fail("that host needs ccr 0.4.0 or later");
+  if (!link) return tl::unexpected(link.error());
+  link->set_timeout(kHostSilenceLimit);
+  const std::stop_callback hang_up(cluster.stop, link->canceller());
+  Result<> outcome = talk(*link);
+  if (!outcome) CCR_TRY(cluster.pause(0s));
+  return outcome;
+}
+
+Result<> await_descriptor(int fd, short events, const std::stop_token& stop) {
+  for (pollfd wanted{fd, events, 0}; !stop.stop_requested();) {
+    if (::poll(&wanted, 1, kPollMilliseconds) > 0) return {};
+  }
+  return fail("interrupted");
+}
+
+}  // namespace ccr::cli

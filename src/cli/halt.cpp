@@ -1,0 +1,51 @@
+#include "cli/halt.h"
+
+#include "cli/recovery.h"
+#include "cli/survey.h"
+#include "cli/terminal.h"
+
+namespace ccr::cli {
+namespace {
+
+constexpr Duration kReportLimit = 3s;
+constexpr Duration kWatchTime = 1s;  // the timer is overdue, so it fires at once
+constexpr Duration kPollInterval = 50ms;
+
+}  // namespace
+
+Result<> suspend(const Cluster& cluster, const protocol::Spec& spec) {
+  const protocol::Lookup stored = CCR_TRY(cluster.directory->lookup(spec.name, spec.id));
+  if (!stored.record.is_halted_by_guest()) return {};
+  Evidence evidence{stored.record};
+  const Reports reports = ask_hosts(cluster, addresses_in(stored.record), kReportLimit);
+  CCR_TRY(cluster.pause(0s));
+  for (const auto& [address, report] : reports) {
+    if (!report) continue;
+    std::ranges::copy_if(report->copies, std::back_inserter(evidence.copies),
+                         [&](const control::CopyReport& copy) { return copy.record.spec.id == spec.id; });
+  }
+  Result<Recovery> plan = plan_recovery(evidence, false);
+  if (!plan) return fail("{} is halted, and cannot move: {}", spec.name, plan.error().message);
+  plan->record.crash.suspended = true;
+  CCR_TRY(cluster.directory->swap(plan->record, stored.revision));
+  cluster.log_event(spec.name, "its copies may move, and its guest stays halted");
+  for (const auto& [address, report] : reports) {
+    if (report) std::ignore = cluster.host(address).refresh(spec.id);  // it only saves them seconds
+  }
+  return {};
+}
+
+Result<> watch_timer(const Cluster& cluster, const protocol::Record& record) {
+  const std::string& name = record.spec.name;
+  for (const Time end = Clock::now() + kWatchTime;; CCR_TRY(cluster.pause(kPollInterval))) {
+    const protocol::CrashNote now = CCR_TRY(cluster.directory->lookup(name, record.spec.id)).record.crash;
+    if (now.count > record.crash.count && now.in_timer) {
+      return fail(
+          "its timer crashed it again ({}); `ccr recover {} --cancel-timer` restarts it with none set",
+          now.reason, name);
+    }
+    if (Clock::now() >= end) return {};
+  }
+}
+
+}  // namespace ccr::cli

@@ -1,0 +1,85 @@
+#include "cli/restore.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include "base/json.h"
+#include "base/units.h"
+#include "channel/program.h"
+#include "cli/backup_link.h"
+#include "cli/terminal.h"
+#include "resync/restore.h"
+
+namespace ccr::cli {
+
+Restore::Restore(Path file, bool cancels_timer, std::stop_token stop)
+    : path_(std::move(file)), cancels_timer_(cancels_timer), stop_(std::move(stop)) {}
+
+Result<size_t> Restore::read(std::span<uint8_t> to) {
+  const int fd = file_ ? file_.get() : STDIN_FILENO;
+  CCR_TRY(await_descriptor(fd, POLLIN, stop_));
+  const ssize_t count = ::read(fd, to.data(), to.size());
+  if (count < 0) return fail_errno("read");
+  return count;
+}
+
+Result<Blueprint> Restore::plan(const protocol::Spec& given, const std::set<std::string>& flags,
+                                const std::vector<std::string>& command,
+                                const std::vector<std::string>& files) {
+  if (path_ != "-") file_ = CCR_TRY(open_file(path_, O_RDONLY | O_NONBLOCK));
+  Result<backup::Head> head = reader_.read_head();
+  if (!head) return fail("cannot restore from {}: {}", path_.string(), head.error().message);
+  description_ = head->description;
+  own_program_ = Blob(std::move(head->program));
+  upgrades_ = !command.empty();
+
+  protocol::Spec spec = description_.spec;
+  if (flags.contains("--memory")) spec.heap_bytes = given.heap_bytes;
+  if (!upgrades_ && spec.heap_bytes != description_.spec.heap_bytes)
+    return fail("the backup needs --memory {}, unless a program loads it",
+                format_size(description_.spec.heap_bytes));
+  spec.name = given.name;
+  spec.port = given.port;
+  spec.rack.clear();
+  spec.preferred_primary = given.preferred_primary;
+  spec.preferred_standby = given.preferred_standby;
+  spec.preferred_witness = given.preferred_witness;
+  if (flags.contains("--epoch")) spec.fixed_epoch_ns = given.fixed_epoch_ns;
+  if (flags.contains("--hang-limit")) spec.hang_limit_ns = given.hang_limit_ns;
+  if (flags.contains("--client-buffer")) spec.client_buffer_bytes = given.client_buffer_bytes;
+  CCR_TRY(check_settings(spec));
+  const Result<channel::ProgramInfo> info = channel::inspect_program(own_program_.view());
+  if (!info) return fail("the backup's program cannot be a guest: {}", info.error().message);
+  if (spec.image_bytes != channel::image_size(*info, description_.spec.heap_bytes))
+    return fail("the backup's image does not fit its program");
+  Blueprint blueprint{spec, own_program_};
+  if (upgrades_) {
+    spec.cpu_features = 0;  // the new program starts afresh on its host
+    blueprint = CCR_TRY(BlueprintMaker().make(spec, command, files));
+    files_ = blueprint.files;
+  }
+  blueprint.admit = std::bind_front(&Restore::send, this);
+  note(fmt::format("restoring {} as it was at epoch {}, on {}", description_.spec.name, description_.epoch,
+                   local_time(description_.unix_ms)));
+  return blueprint;
+}
+
+Result<> Restore::send(const Cluster& cluster, const control::Admission& admission, ByteView program) {
+  const auto talk = [&](net::BlockingLink& link) -> Result<> {
+    Json request{{"admission", admission}, {"cancel_timer", cancels_timer_}};
+    if (upgrades_) request["former"] = description_.spec;
+    CCR_TRY(link.send_json(request));
+    CCR_TRY(link.send_large(program));
+    if (upgrades_) CCR_TRY(link.send_large(own_program_.view()));
+    if (!files_.empty()) CCR_TRY(link.send_large(files_.view()));
+    CCR_TRY(backup::receive_reply(link));  // it has room
+    if (!snapshot_) snapshot_.emplace(reader_, description_);
+    CCR_TRY(resync::send_snapshot(link, *snapshot_));
+    while (CCR_TRY(backup::receive_reply(link)).kind != backup::Reply::kDone) continue;
+    return {};  // the record is made
+  };
+  return with_backup_link(cluster, admission.member.address, backup::kSeedPurpose, talk);
+}
+
+}  // namespace ccr::cli

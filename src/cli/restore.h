@@ -1,0 +1,38 @@
+// `ccr create --from`.
+#pragma once
+
+#include <set>
+
+#include "backup/snapshot.h"
+#include "cli/blueprint.h"
+#include "cli/cluster.h"
+
+namespace ccr::cli {
+
+// A backup that is read once, from its start to its end.
+class Restore {
+ public:
+  Restore(Path file, bool cancels_timer, std::stop_token stop);  // - is standard input
+
+  // Reads its head. `given` has the flags' values, and `flags` says which were given. The blueprint reads the
+  // rest, so this must outlive it. With a `command`, the state moves to that program before it serves.
+  Result<Blueprint> plan(const protocol::Spec& given, const std::set<std::string>& flags,
+                         const std::vector<std::string>& command, const std::vector<std::string>& files);
+
+ private:
+  Result<size_t> read(std::span<uint8_t> to);
+  Result<> send(const Cluster& cluster, const control::Admission& admission, ByteView program);
+
+  Path path_;
+  bool cancels_timer_;
+  std::stop_token stop_;
+  Fd file_;
+  backup::FileReader reader_{std::bind_front(&Restore::read, this)};
+  backup::Description description_;
+  Blob own_program_;
+  bool upgrades_ = false;
+  Blob files_;
+  std::optional<backup::FileSnapshot> snapshot_;
+};
+
+}  // namespace ccr::cli

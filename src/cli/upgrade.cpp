@@ -1,0 +1,180 @@
+// `ccr upgrade` and `ccr resize`.
+#include "cli/upgrade.h"
+
+#include "base/units.h"
+#include "cli/await.h"
+#include "cli/command.h"
+#include "cli/flags.h"
+#include "cli/terminal.h"
+
+namespace ccr::cli {
+namespace {
+
+using protocol::Record;
+using protocol::Spec;
+
+constexpr Duration kOutcomeLimit = 5s;  // by then a host that is cut off has given up, or has been replaced
+
+// A host of 0.3.2 could take an old copy's memory for a new one of another size.
+Result<> check_hosts(const Cluster& cluster, const Record& record) {
+  if (record.primary.id == 0) return fail("it is down");
+  for (const protocol::Member& member : record.members()) {
+    const Result<control::HostReport> report = cluster.host(member.address).report(record.spec.id);
+    const auto is_old = [](const control::CopyReport& copy) { return !copy.spec; };
+    if (report && std::ranges::any_of(report->copies, is_old))
+      return fail("its {} on {} runs ccr 0.3 or older: upgrade that host first", name_of(member.role),
+                  member.host);
+  }
+  return {};
+}
+
+bool runs_the_same(const Spec& one, const Spec& other) {
+  return one.program_hash == other.program_hash && one.argv == other.argv &&
+         one.heap_bytes == other.heap_bytes;
+}
+
+// Whether the swap was made, after all. Its host may have died before it could say so.
+Result<bool> has_changed(const Cluster& cluster, const Record& before, const Spec& wanted,
+                         const Error& error) {
+  const bool was_answered = error.code != EHOSTUNREACH;
+  for (const Time limit = Clock::now() + kOutcomeLimit;; CCR_TRY(cluster.pause(50ms))) {
+    const Record now = CCR_TRY(cluster.find(before.spec.name));
+    if (was_answered || now.term != before.term || Clock::now() >= limit)
+      return runs_the_same(now.spec, wanted) && !runs_the_same(before.spec, wanted);
+  }
+}
+
+// A program that crashes at once is protected for a moment in each term, until its guest has resumed.
+Result<WorkloadStatus> await_lasting_protection(const Cluster& cluster, const Spec& spec) {
+  protocol::Term protected_in = 0;
+  return await(cluster, spec, "protected", [&](const WorkloadStatus& now) {
+    return now.is(control::State::kProtected) &&
+           std::exchange(protected_in, now.record.term) == now.record.term;
+  });
+}
+
+std::string describe(const control::UpgradeReport& report) {
+  return fmt::format("{:.2f} s: {:.2f} s to make the new state of {}, and the rest to store it",
+                     static_cast<double>(report.pause_us) / 1e6,
+                     static_cast<double>(report.conversion_us) / 1e6, format_size(report.resident_bytes));
+}
+
+class UpgradeCommand : public Command {
+ public:
+  CLI::App* declare(CLI::App& parent) override {
+    CLI::App* app = add_command(parent, "upgrade", "Move a workload's state and clients to a new program",
+                                "  ccr upgrade book --check -- ./matcher-2 --symbols 500\n"
+                                "  ccr upgrade book -- ./matcher-2 --symbols 500");
+    required(add_name(*app, "WORKLOAD", name_, "Its name; after the flags come -- PROGRAM [ARG...]"));
+    add_size(*app, "--memory", heap_bytes_, "The most that the new program may allocate (as before)");
+    declare_file_flag(*app, files_);
+    app->add_flag("--check", how_.check, "Only rehearse on a copy, and print the pause to expect");
+    app->add_flag("--close-connections", how_.close_connections,
+                  "Close all connections before the state is saved");
+    declare_timeout_flag(*app, how_);
+    return app;
+  }
+
+  bool takes_program() const override { return true; }
+
+  Result<> check_usage(const Common& common) const override {
+    if (!common.after_dashes.empty()) return {};
+    return fail("no program was named: end the command with -- PROGRAM [ARG...]");
+  }
+
+  Result<> run(const Common& common) override {
+    const Cluster cluster = CCR_TRY(Cluster::open(common));
+    Spec spec = CCR_TRY(cluster.find(name_)).spec;
+    spec.heap_bytes = heap_bytes_ != 0 ? heap_bytes_ : spec.heap_bytes;
+    return upgrade_workload(cluster, CCR_TRY(BlueprintMaker().make(spec, common.after_dashes, files_)), how_);
+  }
+
+  static void declare_timeout_flag(CLI::App& app, control::Upgrade& how) {
+    add_parsed(
+        app, "--timeout", "DURATION", "Give up, and go on as before, after a pause this long (60s)",
+        [&how](const std::string& text) {
+          return parse_nanoseconds(text, 1ms, 24h).map([&](uint64_t limit) { how.timeout_ns = limit; });
+        });
+  }
+
+ private:
+  std::string name_;
+  uint64_t heap_bytes_ = 0;
+  std::vector<std::string> files_;
+  control::Upgrade how_;
+};
+
+class ResizeCommand : public ClusterCommand {
+ public:
+  CLI::App* declare(CLI::App& parent) override {
+    CLI::App* app =
+        add_command(parent, "resize", "Change a workload's --memory; clients wait while it is copied",
+                    "  ccr resize book --memory 32GiB");
+    required(add_name(*app, "WORKLOAD", name_, "Its name"));
+    required(add_size(*app, "--memory", heap_bytes_, "The most that the guest may allocate"));
+    UpgradeCommand::declare_timeout_flag(*app, how_);
+    return app;
+  }
+
+ private:
+  Result<> run_on(const Cluster& cluster) override {
+    Blueprint wanted{CCR_TRY(cluster.find(name_)).spec};
+    if (std::exchange(wanted.spec.heap_bytes, heap_bytes_) == heap_bytes_) {
+      say("{} has {} already", name_, format_size(heap_bytes_));
+      return {};
+    }
+    CCR_TRY(check_settings(wanted.spec));
+    return upgrade_workload(cluster, wanted, how_);
+  }
+
+  std::string name_;
+  uint64_t heap_bytes_ = 0;
+  control::Upgrade how_;
+};
+
+}  // namespace
+
+Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, control::Upgrade how) {
+  const std::string& name = wanted.spec.name;
+  const bool is_resize = wanted.program.empty();
+  const std::string_view done = is_resize ? "resized" : "upgraded";
+  const Record before = CCR_TRY(cluster.find(name));
+  how.workload = before.spec.id;
+  how.heap_bytes = wanted.spec.heap_bytes;
+  if (!is_resize) {
+    how.program_hash = wanted.spec.program_hash;
+    how.argv = wanted.spec.argv;
+    how.files_hash = wanted.files_hash();
+    warn_if_it_cannot_save(wanted);
+  }
+  const Result<control::UpgradeReport> report = check_hosts(cluster, before).and_then([&] {
+    const Ticker ticker(name + (how.check ? ": rehearsing" : ": clients wait while its state is moved"));
+    return cluster.host(before.primary.address).upgrade(how, wanted.program.view(), wanted.files.view());
+  });
+  if (how.check) {
+    if (!report) return fail("the rehearsal of {} failed: {}", name, report.error().message);
+    say("{} can be upgraded; expect a pause of {}", name, describe(*report));
+    return {};
+  }
+  if (!report) {
+    const Result<bool> changed = has_changed(cluster.uninterruptible(), before, wanted.spec, report.error());
+    if (!changed)
+      return fail("{}; `ccr events {}` will show whether it was {}", report.error().message, name, done);
+    const std::string lost = report.error().code == EHOSTUNREACH ? "lost " + before.primary.host + ": " : "";
+    if (!*changed) return fail("{} was not {}: {}{}", name, done, lost, report.error().message);
+  }
+  const std::string outcome =
+      fmt::format("{} to {} with {}{}", done, wanted.spec.argv.at(0), format_size(wanted.spec.heap_bytes),
+                  report ? ", after a pause of " + describe(*report) : "");
+  cluster.log_event(name, outcome);
+  say("{} is {}", name, outcome);
+  const Result<WorkloadStatus> safe = await_lasting_protection(cluster, before.spec);
+  if (safe) return {};
+  return tl::unexpected(
+      Error{fmt::format("{} was {}, but: {}", name, done, safe.error().message), kChangedButUnprotected});
+}
+
+std::unique_ptr<Command> upgrade_command() { return std::make_unique<UpgradeCommand>(); }
+std::unique_ptr<Command> resize_command() { return std::make_unique<ResizeCommand>(); }
+
+}  // namespace ccr::cli

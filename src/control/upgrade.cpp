@@ -1,0 +1,11 @@
+#include "control/upgrade.h"
+
+#include "base/json.h"
+
+namespace ccr::control {
+
+CCR_JSON_FIELDS(Upgrade, workload, program_hash, argv, heap_bytes, files_hash, check, close_connections,
+                timeout_ns)
+CCR_JSON_FIELDS(UpgradeReport, pause_us, conversion_us, resident_bytes)
+
+}  // namespace ccr::control

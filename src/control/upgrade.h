@@ -1,0 +1,30 @@
+// What `ccr upgrade` and `ccr resize` ask of a primary's host, and what it answers.
+#pragma once
+
+#include "protocol/record.h"
+
+namespace ccr::control {
+
+struct Upgrade {
+  protocol::WorkloadId workload = 0;
+  std::string program_hash;  // empty for a resize
+  std::vector<std::string> argv;
+  uint64_t heap_bytes = 0;  // 0 keeps the size
+  std::string files_hash;   // of a bundle, or empty
+  bool check = false;       // only rehearse
+  bool close_connections = false;
+  uint64_t timeout_ns = Duration(60s).count();  // of the pause
+};
+
+struct UpgradeReport {
+  uint64_t pause_us = 0;
+  uint64_t conversion_us = 0;  // of that, until the new image was whole
+  uint64_t resident_bytes = 0;
+};
+
+void to_json(nlohmann::json& json, const Upgrade& upgrade);
+void from_json(const nlohmann::json& json, Upgrade& upgrade);
+void to_json(nlohmann::json& json, const UpgradeReport& report);
+void from_json(const nlohmann::json& json, UpgradeReport& report);
+
+}  // namespace ccr::control

@@ -1,0 +1,157 @@
+#include "copy/conversion.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+namespace ccr::copy {
+namespace {
+
+using channel::Errand;
+using channel::GuestProcess;
+
+constexpr Duration kPollInterval = 1ms;
+constexpr int kPipeBytes = kMiB;
+constexpr size_t kShownLogBytes = 2 * kKiB;
+
+// Hands the output of each chunk that waits to `take`.
+Result<> drain(GuestProcess& guest, const std::function<void(ByteView)>& take) {
+  while (const std::optional<channel::Chunk> chunk = CCR_TRY(guest.peek())) {
+    take(Bytes(chunk->output.begin(), chunk->output.end()));
+    guest.pop();
+  }
+  return {};
+}
+
+void add_output(protocol::Streams& streams, ByteView events) {
+  std::map<uint64_t, Bytes> by_slot;
+  while (const std::optional<Event> event = take_event(events))
+    append_event(by_slot[event->connection >> kSlotShift], *event);
+  for (const auto& [gateway, stream] : streams.live()) {
+    if (const auto output = by_slot.find(stream.slot); output != by_slot.end()) {
+      streams.apply(protocol::StreamUpdate{gateway, stream.slot, stream.consumed, stream.output.begin(),
+                                           false, Blob(std::move(output->second))});
+    }
+  }
+}
+
+}  // namespace
+
+Result<Fd> open_files(const Services& services, const std::string& hash) {
+  return hash.empty() ? Fd() : open_file(services.keeper.program_path(hash), O_RDONLY);
+}
+
+Result<> check_callbacks(const channel::ProgramInfo& from, const channel::ProgramInfo& to) {
+  if (!from.has_errands)
+    return fail("its program was linked with ccr 0.3 or older, and cannot save its state");
+  if (!from.can_save) return fail("its program has no ccr_on_save");
+  if (!to.has_errands)
+    return fail("the new program was linked with ccr 0.3 or older, and cannot load a state");
+  if (!to.can_load) return fail("the new program has no ccr_on_load");
+  return {};
+}
+
+Result<> Conversion::Runner::check(std::string_view step) {
+  const std::optional<channel::Crash> crash = process->check(Clock::now());
+  std::array<char, 64 * kKiB> text;
+  log.append(text.data(), std::max<ssize_t>(::read(process->log_fd(), text.data(), text.size()), 0));
+  log.erase(0, log.size() - std::min(log.size(), kShownLogBytes));
+  if (!crash) return {};
+  log.erase(log.find_last_not_of('\n') + 1);
+  return fail("{}{}{}{}", step, crash->reason, log.empty() ? "" : ": ", log);
+}
+
+channel::GuestOptions Conversion::options_for(const Side& side, Errand errand) const {
+  return {.program = services_.keeper.program_path(side.spec.program_hash),
+          .image_fd = side.image->fd(),
+          .heap_bytes = side.spec.heap_bytes,
+          .hang_limit = 24h,
+          .unix_offset = services_.clock->offset(),
+          .errand = errand};
+}
+
+Result<> Conversion::wait_until(const std::function<Result<bool>()>& is_done) {
+  while (!CCR_TRY(is_done())) {
+    CCR_TRY(may_go_on_());
+    if (!services_.memory.has_room(0)) return fail("the host has too little memory for the new copy");
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return {};
+}
+
+// Both programs run at once. This process keeps the pipe's reading end, so that a refusal fails no write.
+Result<> Conversion::save_and_load(bool closes_connections, const std::string& files_hash,
+                                   protocol::Streams& streams) {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("make a pipe");
+  const Fd reading(ends[0]);
+  Fd writing(ends[1]);
+  ::fcntl(reading.get(), F_SETPIPE_SZ, kPipeBytes);
+  const Fd files = CCR_TRY(open_files(services_, files_hash));
+
+  channel::GuestOptions saving =
+      options_for(from_, closes_connections ? Errand::kCloseAndSave : Errand::kSave);
+  saving.stream_fd = writing.get();
+  Runner saver{CCR_TRY(GuestProcess::park(saving))};
+  writing = {};
+  channel::GuestOptions loading = options_for(to_, Errand::kLoad);
+  loading.stream_fd = reading.get();
+  loading.files_fd = files.get();
+  maker_.process = CCR_TRY(GuestProcess::start(loading, to_.spec.argv));
+
+  const auto are_done = [&]() -> Result<bool> {
+    const bool is_loaded = maker_.process->ready();
+    Result<> loader_health = maker_.check("in ccr_on_load, ");
+    CCR_TRY(saver.check("in ccr_on_save, "));  // the cause, if the stream was cut short
+    CCR_TRY(std::move(loader_health));
+    CCR_TRY(drain(*saver.process, [](ByteView) {}));
+    CCR_TRY(drain(*maker_.process, [&](ByteView events) { add_output(streams, events); }));
+    return is_loaded && saver.process->ready();
+  };
+  return wait_until(are_done);
+}
+
+// The heap comes last, so that a size that is too small is refused quickly.
+Result<> Conversion::resize(const channel::ProgramInfo& program) {
+  const channel::ImageLayout old(program, from_.spec.heap_bytes);
+  const channel::ImageLayout next(program, to_.spec.heap_bytes);
+  const channel::ImageLayout& smaller = old.heap_pages < next.heap_pages ? old : next;
+  CCR_TRY(copy_range(0, 0, old.heap));
+  CCR_TRY(copy_range(old.stale_pages, next.stale_pages, smaller.page_owners - smaller.stale_pages));
+  CCR_TRY(copy_range(old.page_owners, next.page_owners, smaller.spans - smaller.page_owners));
+  CCR_TRY(copy_range(old.spans, next.spans, std::min(old.size - old.spans, next.size - next.spans)));
+
+  channel::GuestOptions options = options_for(to_, Errand::kResize);
+  options.former_heap_pages = old.heap_pages;
+  maker_.process = CCR_TRY(GuestProcess::park(options));
+  CCR_TRY(wait_until([&] { return maker_.check("").map([&] { return maker_.process->ready(); }); }));
+  return copy_range(old.heap, next.heap, smaller.heap_pages * kPageSize);
+}
+
+// Holes stay holes.
+Result<> Conversion::copy_range(uint64_t from, uint64_t to, uint64_t size) {
+  const int source = from_.image->fd();
+  const auto end = static_cast<off_t>(from + size);
+  Bytes buffer(kBlockSize);
+  for (off_t at = ::lseek(source, static_cast<off_t>(from), SEEK_DATA); at >= 0 && at < end;
+       at = ::lseek(source, at, SEEK_DATA)) {
+    for (const off_t hole = std::min(::lseek(source, at, SEEK_HOLE), end); at < hole;) {
+      const std::span part(buffer.data(), std::min<size_t>(buffer.size(), hole - at));
+      CCR_TRY(may_go_on_());
+      if (!services_.memory.has_room(part.size()))
+        return fail("the host has too little memory for the new copy");
+      CCR_TRY(read_at(source, part, at));
+      CCR_TRY(write_at(to_.image->fd(), part, to + (at - from)));
+      at += std::ssize(part);
+    }
+  }
+  return {};
+}
+
+Result<> Conversion::await_huge_pages() {
+  CCR_TRY(
+      wait_until([&] { return maker_.check("").map([&] { return maker_.process->counters().turns > 0; }); }));
+  maker_.process->stop();
+  return wait_until([&] { return maker_.process->stopped(); });
+}
+
+}  // namespace ccr::copy

@@ -1,0 +1,53 @@
+// Makes one image from another that stands still: for another program, through its callbacks, or for another
+// size. The source is never written. One thread makes all calls, which block, and its guests end with this.
+#pragma once
+
+#include "channel/guest_process.h"
+#include "copy/services.h"
+
+namespace ccr::copy {
+
+class Conversion {
+ public:
+  struct Side {
+    protocol::Spec spec;  // its program is on this host
+    std::shared_ptr<image::Image> image;
+  };
+
+  // `may_go_on` is asked every millisecond or so, and its error ends the call.
+  Conversion(Services& services, Side from, Side to, std::function<Result<>()> may_go_on)
+      : services_(services), from_(std::move(from)), to_(std::move(to)), may_go_on_(std::move(may_go_on)) {}
+
+  // One of these comes first, and the new image is whole after it. What ccr_on_load sends joins `streams`.
+  Result<> save_and_load(bool closes_connections, const std::string& files_hash, protocol::Streams& streams);
+  Result<> resize(const channel::ProgramInfo& program);
+  // Between these the image may be read. After them a guest may run on it.
+  void begin_huge_pages() const { maker_.process->resume(); }
+  Result<> await_huge_pages();
+
+ private:
+  struct Runner {
+    std::unique_ptr<channel::GuestProcess> process;
+    std::string log;
+
+    Result<> check(std::string_view step);
+  };
+
+  channel::GuestOptions options_for(const Side& side, channel::Errand errand) const;
+  Result<> wait_until(const std::function<Result<bool>()>& is_done);
+  Result<> copy_range(uint64_t from, uint64_t to, uint64_t size);
+
+  Services& services_;
+  const Side from_;
+  const Side to_;
+  std::function<Result<>()> may_go_on_;
+  Runner maker_;  // of the new image
+};
+
+// The bundle of that hash, for GuestOptions::files_fd. No descriptor for an empty hash.
+Result<Fd> open_files(const Services& services, const std::string& hash);
+
+// Fails unless a guest of the first program can be upgraded to the second.
+Result<> check_callbacks(const channel::ProgramInfo& from, const channel::ProgramInfo& to);
+
+}  // namespace ccr::copy

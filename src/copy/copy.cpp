@@ -1,0 +1,285 @@
+// A Copy's life and its event loop.
+#include "copy/copy.h"
+
+#include "control/client.h"
+#include "copy/timer.h"
+
+#include "copy/conversion.h"
+
+namespace ccr::copy {
+
+Copy::Copy(Services& services, protocol::Spec spec, const protocol::Member& member)
+    : services_(services),
+      spec_(std::move(spec)),
+      member_(services.keeper.housed_here(member)),
+      peers_(loop_, services.security, member_.id,
+             {std::bind_front(&Copy::on_message, this),
+              [this](protocol::PeerId peer, protocol::Lane lane, protocol::Loss loss) {
+                if (lane == protocol::Lane::kGateway) tenure_.waits.on_link_lost(peer);
+                node_->on_link_lost(peer, lane, loss, Clock::now());
+              }},
+             &services.prober),
+      spill_(services.data) {}
+
+Copy::~Copy() = default;
+
+void Copy::make_node(std::optional<protocol::Record> known, int64_t revision) {
+  if (!known) known = protocol::Record{.spec = spec_, .version = 0, .term = 0};
+  protocol::Environment& environment = *this;
+  node_ = std::make_unique<protocol::Node>(environment, peers_, member_, std::move(*known), revision);
+}
+
+void Copy::use_memory(std::shared_ptr<image::Image> image) {
+  auto storage = std::make_unique<MemoryStorage>(services_, spec_, std::move(image));
+  memory_ = storage.get();
+  storage_ = std::move(storage);
+}
+
+Result<> Copy::start_guest(std::shared_ptr<image::Image> image, const std::string& files_hash) {
+  use_memory(std::move(image));
+  const Fd files = CCR_TRY(open_files(services_, files_hash));
+  channel::GuestOptions options = memory_->guest_options();
+  options.files_fd = files.get();
+  auto guest = CCR_TRY(channel::GuestProcess::start(options, spec_.argv));
+  driver_ = std::make_unique<GuestDriver>(services_, loop_, spec_, memory_->image(), std::move(guest));
+  return {};
+}
+
+void Copy::lead(const protocol::Lookup& created, protocol::Streams streams) {
+  make_node(created.record, created.revision);
+  node_->start_as_first_primary(Clock::now(), std::move(streams));
+}
+
+Result<> Copy::start_standby(std::shared_ptr<image::Image> image) {
+  use_memory(std::move(image));
+  CCR_TRY(memory_->prepare_to_fill());
+  make_node();
+  node_->start_empty(Clock::now());
+  return {};
+}
+
+// A whole standby that no record names. It leads once one names it as the primary.
+Result<> Copy::start_heir(std::shared_ptr<image::Image> image, const protocol::Checkpoint& checkpoint) {
+  use_memory(std::move(image));
+  make_node();
+  node_->start_empty(Clock::now());
+  node_->replica()->on_seeded(checkpoint);
+  node_->replica()->on_filled();
+  return {};
+}
+
+Result<> Copy::start_restore(std::shared_ptr<image::Image> image, const protocol::Member& source) {
+  use_memory(std::move(image));
+  make_node();
+  node_->start_restoring(source, Clock::now());
+  return {};
+}
+
+Result<> Copy::start_witness(std::shared_ptr<witness::Store> store,
+                             const std::optional<witness::Recovered>& recovered) {
+  auto storage = std::make_unique<DiskStorage>(services_.scrubber, loop_, std::move(store), !recovered);
+  disk_ = storage.get();
+  storage_ = std::move(storage);
+  make_node(recovered ? recovered->record : std::nullopt);
+  if (recovered) {
+    node_->set_origin(recovered->member);
+    node_->start_from_disk(recovered->term, recovered->base, recovered->entries, Clock::now());
+  } else {
+    node_->start_empty(Clock::now());
+  }
+  return {};
+}
+
+Result<> Copy::start_handback(const witness::OpenedBridge& bridge) {
+  storage_ = std::make_unique<DiskStorage>(services_.scrubber, loop_, bridge.store, false);
+  bridge_reader_ = bridge.reader;
+  make_node(bridge.recovered.record);
+  node_->set_origin(bridge.recovered.member);
+  node_->start_handing_back(bridge.summary, Clock::now());
+  return {};
+}
+
+std::optional<std::string> Copy::run() {
+  Time due = Clock::now();
+  services_.pollers.run(loop_, [&](net::Polling polling) -> std::optional<net::Pollers::Next> {
+    if (driver_) driver_->set_polling(polling);
+    const Time was_due = std::exchange(due, node_ ? step(Clock::now()) : Time::max());
+    stalls_.on_turn(spec_.name, was_due, loop_.woke_at(), Clock::now());
+    if (node_ && discarded_.empty() && !node_->discarded().empty()) consider_closing(node_->discarded());
+    if (leaving_ || !discarded_.empty()) return std::nullopt;
+    return {{due, polling_wish()}};
+  });
+  return discarded_.empty() ? std::nullopt : std::optional(discarded_);
+}
+
+net::Polling Copy::polling_wish() const {
+  if (driver_) return driver_->affords_polling() ? net::Polling::kWithGuest : net::Polling::kNo;
+  return entries_.is_thick() ? net::Polling::kYes : net::Polling::kNo;
+}
+
+// A whole witness or a bridge stays open until its folder's fate is settled, so that `ccr recover --force`
+// finds it.
+void Copy::consider_closing(std::string reason) {
+  const bool is_of_use = is_bridge() || (disk_ != nullptr && node_->replica()->is_complete());
+  if (!is_of_use) return discard(std::move(reason));
+  node_->reprieve(Clock::now());
+  in_background([&keeper = services_.keeper, id = member_.id,
+                 record = node_->record()] { return keeper.would_delete(id, record); },
+                [this, reason = std::move(reason)](bool is_superseded) {
+                  if (is_superseded) discard(reason);
+                });
+}
+
+// The order is that of a reply's path: what others wait for goes out before anything is tidied.
+Time Copy::step(Time now) {
+  if (protocol::Replica* replica = node_->replica()) {
+    if (disk_ != nullptr) disk_->set_replaceable(replica->is_following(now));
+    if (const Result<protocol::Ticket> stored = storage_->stored()) {
+      replica->on_stored(*stored);
+    } else {
+      replica->on_store_failed(stored.error().message);
+    }
+    if (!spill_failure_.empty()) replica->on_store_failed(spill_failure_);
+    const bool was_backlogged = std::exchange(backlogged_, storage_->backlogged());
+    if (was_backlogged && !backlogged_) replica->on_more_credit();
+  }
+  if (const auto stored = bridge_ ? bridge_->stored() : std::nullopt) node_->on_bridge_stored(*stored, now);
+  if (std::exchange(has_messages_, false) && driver() != nullptr && driver_->has_chunk()) {
+    // Encoding takes a while, and neither released replies nor the guest's input wait for it.
+    node_->tick(now);
+    driver_->flush_input();
+    loop_.flush();
+  }
+  if (GuestDriver* running = driver()) {
+    running->take_chunks(*primary(), now);
+    now = Clock::now();  // replicas tell the queue on their link from the time on an entry
+  }
+  Time due = node_->tick(now);
+  if (protocol::Primary* leading = primary()) due = std::min(due, step_guest(*leading, now));
+  loop_.flush();
+  if (bridge_) bridge_->flush();
+  if (protocol::Replica* replica = node_->replica()) replica->apply_released();
+  if (const protocol::Primary* leading = primary()) watch_waits(*leading, now);
+  pen_.write(node_->released());
+  return std::min({due, storage_->work(now), await_room(now)});
+}
+
+// A store's error is final, so its witness starts again from its files, as after a crash (R8). If its disk
+// has filled, it first waits for room.
+Time Copy::await_room(Time now) {
+  if (disk_ == nullptr || disk_->stored()) return Time::max();
+  if (next_room_check_ && now < *next_room_check_) return *next_room_check_;
+  if (next_room_check_ && (!is_lack_of_room(disk_->stored().error()) || services_.disk_has(kLeastFreeDisk)))
+    leaving_ = must_reopen_ = true;
+  return next_room_check_.emplace(now + kAwaitRoomInterval);
+}
+
+Time Copy::step_guest(protocol::Primary& primary, Time now) {
+  if (!driver_) {
+    if (!memory_->caught_up()) return now;
+    if (node_->record().crash.timer_cancelled_in == primary.term()) cancel_timer_once(primary);
+    Result<std::unique_ptr<channel::GuestProcess>> guest = memory_->resume_guest();
+    if (!guest) {
+      discard("its guest could not be resumed: " + guest.error().message);
+      return now;
+    }
+    if (!*guest) return now + kProgramPollInterval;
+    driver_ = std::make_unique<GuestDriver>(services_, loop_, spec_, memory_->image(), std::move(*guest));
+    return now;
+  }
+  if (primary.stopping()) {
+    const std::optional<bool> intact = driver_->finish(primary, now);
+    if (!intact) return now + 200us;
+    driver_.reset();
+    node_->on_guest_stopped(*intact, now);
+    return now;
+  }
+  if (next_resync_) begin_resync();
+  if (now >= tenure_.next_count) count_sent(now);
+  return driver_->settle(primary, now);
+}
+
+// The change is an epoch like any other. If it is lost with this host, the timer halts the workload again.
+void Copy::cancel_timer_once(protocol::Primary& primary) {
+  if (std::exchange(tenure_.timer_cancelled, true)) return;
+  const Result<Bytes> pages =
+      read_file(memory_->guest_options().program, control::kMaxProgramSize)
+          .and_then([&](const Bytes& program) { return cancel_timer(*image(), program, spec_); });
+  if (pages) primary.on_chunk({.pages = *pages, .ends_epoch = true});
+  note(pages ? "cancelled the timer" : "could not cancel the timer: " + pages.error().message);
+}
+
+void Copy::begin_resync() {
+  auto [target, start] = *std::exchange(next_resync_, std::nullopt);
+  const auto on_end = [this, id = target.id](const Result<>& result) {
+    const Time now = Clock::now();
+    count_sent(now);
+    resync_.reset();
+    primary()->replicas().on_resynced(id, result, now);
+  };
+  tenure_.counted_bytes.erase(0);
+  resync_ = std::make_unique<OutgoingResync>(services_, mailbox(), *driver_, memory_->image(),
+                                             std::move(target), std::move(start), on_end);
+}
+
+void Copy::on_message(protocol::PeerId from, protocol::Lane lane, const protocol::Message& message,
+                      size_t bytes) {
+  const Time now = Clock::now();
+  has_messages_ = true;
+  flow_.on_message(message, bytes, now);
+  if (const auto* append = std::get_if<protocol::Append>(&message)) {
+    entries_.on_work(now);
+    if (flow_.is_due_to_count(now)) flow_.on_early_packets(peers_.early_packets(from), now);
+    if (append->digest) storage_->mark_digest(append->entry.position.index, now);
+  }
+  if (const auto* input = std::get_if<protocol::Input>(&message); input != nullptr && driver() != nullptr) {
+    if (const auto cadence = driver_->on_input(from, *input, now)) peers_.send(from, lane, *cadence);
+  }
+  if (lane == protocol::Lane::kGateway && primary() != nullptr) tenure_.waits.on_message(from, message, now);
+  node_->on_message(from, lane, message, now);
+}
+
+void Copy::accept(const nlohmann::json& hello, net::Incoming incoming) {
+  if (!node_) return;  // its record exists a moment before it leads, and a refusal would say that it is gone
+  try {
+    const std::string purpose = hello.at("purpose");
+    if (purpose == kResyncPurpose) return accept_resync(std::move(incoming));
+    if (purpose == kRestorePurpose) return accept_restore(hello.at("term"), std::move(incoming));
+    if (purpose == kReservePurpose) {
+      const image::HugeRun run{hello.at("first"), hello.at("count")};
+      return services_.workers.start(
+          [link = net::BlockingLink::accept(std::move(incoming)), sink = storage_->sink(), run]() mutable {
+            serve_reservation(std::move(link), sink.get(), run);
+          });
+    }
+    const auto greeting = peers::Greeting::from_json(hello);
+    peers_.accept(greeting, std::move(incoming));
+  } catch (const nlohmann::json::exception&) {
+    return;  // dropping it closes the link
+  }
+}
+
+void Copy::accept_resync(net::Incoming incoming) {
+  std::shared_ptr<image::BlockSink> sink = storage_->sink();
+  if (!sink || node_->replica() == nullptr || node_->replica()->is_complete()) {
+    return incoming.refuse("this copy is not waiting for a resync");
+  }
+  services_.workers.start(
+      [&services = services_, link = net::BlockingLink::accept(std::move(incoming)), sink,
+       pages = spec_.image_bytes / kPageSize, mailbox = mailbox(),
+       &node = *node_]() mutable { receive_resync(services, std::move(link), *sink, pages, mailbox, node); });
+}
+
+void Copy::accept_restore(protocol::Term term, net::Incoming incoming) {
+  std::optional<protocol::Index> index;
+  if (const protocol::Replica* replica = node_->replica(); disk_ != nullptr && replica->is_complete())
+    index = term == kWhileFollowing ? replica->holding()->applied : replica->restore_point(term);
+  if (!index) return incoming.refuse("this copy is not a witness in that term");
+  services_.workers.start([&services = services_, link = net::BlockingLink::accept(std::move(incoming)),
+                           store = disk_->store(), index = *index,
+                           hold = disk_->store()->hold(*index)]() mutable {
+    send_restore(services, std::move(link), *store, index);
+  });
+}
+
+}  // namespace ccr::copy

@@ -1,0 +1,157 @@
+// One copy of a workload on this host: a protocol::Node, and the sockets, disk and guest that it commands.
+// It lives on a thread of its own, and other threads reach it only through its mailbox.
+#pragma once
+
+#include "copy/bridge_writer.h"
+#include "copy/disk_storage.h"
+#include "copy/guest_load.h"
+#include "copy/memory_storage.h"
+#include "copy/spill.h"
+#include "copy/stalls.h"
+#include "copy/transfers.h"
+#include "copy/wait_watch.h"
+#include "peers/peers.h"
+#include "witness/bridge_log.h"
+
+namespace ccr::copy {
+
+class Copy final : private protocol::Environment {
+ public:
+  Copy(Services& services, protocol::Spec spec, const protocol::Member& member);
+  ~Copy() override;
+
+  // One of these comes first.
+  // Then guest_started, and then lead.
+  Result<> start_guest(std::shared_ptr<image::Image> image, const std::string& files_hash);
+  Result<> start_heir(std::shared_ptr<image::Image> image, const protocol::Checkpoint& checkpoint);  // R14
+  void start_seeded(std::shared_ptr<image::Image> image) { use_memory(std::move(image)); }  // then lead
+  Result<> start_standby(std::shared_ptr<image::Image> image);
+  Result<> start_restore(std::shared_ptr<image::Image> image, const protocol::Member& source);
+  Result<> start_witness(std::shared_ptr<witness::Store> store,
+                         const std::optional<witness::Recovered>& recovered);
+  Result<> start_handback(const witness::OpenedBridge& bridge);
+  Result<bool> guest_started() { return driver_->started(); }
+  void lead(const protocol::Lookup& created, protocol::Streams streams);
+
+  // Runs until the copy is of no more use, and returns why, or until leave(), and returns nothing.
+  std::optional<std::string> run();
+  void leave() { leaving_ = true; }
+  void discard(std::string reason) { discarded_ = std::move(reason); }
+
+  void accept(const nlohmann::json& hello, net::Incoming incoming);
+  Result<control::CopyReport> report();
+
+  const net::Mailbox& mailbox() const { return loop_.mailbox(); }
+  protocol::Node* node() { return node_.get(); }
+  protocol::Primary* primary() { return node_ ? node_->primary() : nullptr; }
+  GuestDriver* driver() { return primary() != nullptr ? driver_.get() : nullptr; }
+  Storage& storage() { return *storage_; }
+  uint64_t disk_bytes() const { return storage_->disk_bytes() + (bridge_ ? bridge_->disk_bytes() : 0); }
+  bool must_reopen() const { return must_reopen_; }  // why it left: its full disk has room again
+  bool is_bridge() const { return bridge_reader_ != nullptr; }
+  std::shared_ptr<image::Image> image() const { return memory_ != nullptr ? memory_->image() : nullptr; }
+  std::shared_ptr<witness::Store> store() const { return disk_ != nullptr ? disk_->store() : nullptr; }
+
+ private:
+  void make_node(std::optional<protocol::Record> known = {}, int64_t revision = 0);
+  void use_memory(std::shared_ptr<image::Image> image);
+  net::Polling polling_wish() const;
+  Time step(Time now);
+  Time step_guest(protocol::Primary& primary, Time now);
+  Time await_room(Time now);
+  void consider_closing(std::string reason);
+  void begin_resync();
+  void cancel_timer_once(protocol::Primary& primary);
+  void on_message(protocol::PeerId from, protocol::Lane lane, const protocol::Message& message, size_t bytes);
+  void accept_resync(net::Incoming incoming);
+  void accept_restore(protocol::Term term, net::Incoming incoming);
+  void watch_waits(const protocol::Primary& primary, Time now);
+  void count_sent(Time now);
+  control::PrimaryReport report_primary(protocol::Primary& primary, Time now);
+  // Runs `work` on another thread, and gives its result to `then` on this one, if the copy is still there.
+  template <typename Work, typename Then>
+  void in_background(Work work, Then then, Workers::Thread thread = Workers::Thread::kOwn);
+
+  // protocol::Environment
+  void lookup() override;
+  void swap(const protocol::Record& record, int64_t expected_revision) override;
+  void raise_floor(uint64_t generation, uint64_t progress) override;
+  void remember(const protocol::Record& record) override;
+  protocol::Ticket store_term(protocol::Term term) override { return storage_->store_term(term); }
+  protocol::Ticket store_entry(const protocol::Entry& entry) override { return storage_->store_entry(entry); }
+  protocol::Ticket store_truncation(protocol::Index index) override {
+    return storage_->store_truncation(index);
+  }
+  void apply(const protocol::Entry& entry) override { storage_->apply(entry); }
+  protocol::Credit credit() override;
+  protocol::Readiness readiness() override;
+  Blob spill(Blob bytes) override;
+  protocol::Member open_bridge(const protocol::Position& base) override;
+  void extend_bridge(const protocol::Entry& entry, protocol::Index released) override {
+    bridge_->append(entry, released);
+  }
+  void close_bridge(protocol::BridgeEnd end) override;
+  void read_bridge(protocol::Index after) override;
+  void run_guest() override;
+  bool push_event(const Event& event) override { return driver_ && driver_->push(event); }
+  protocol::LateArrivals& late_arrivals() override { return services_.late_arrivals; }
+  void send_pulse(const protocol::Member& to, const protocol::Pulse& pulse) override;
+  void place(const protocol::HostWish& wish) override;
+  void seek_company() override;
+  void start_resync(const protocol::Member& target, const protocol::Checkpoint& start) override;
+  void cancel_resync() override;
+  void fetch(const protocol::Member& witness, protocol::Term term) override;
+  void note(const std::string& event) override;
+
+  Services& services_;
+  const protocol::Spec spec_;
+  const protocol::Member member_;
+  net::Loop loop_;
+  peers::Peers peers_;
+  SharedLink::Flow flow_{services_.link, member_.id};
+  Notebook::Pen pen_{services_.notebook, member_.id, spec_};
+  Spill spill_;
+  std::string spill_failure_;
+  std::unique_ptr<Storage> storage_;
+  MemoryStorage* memory_ = nullptr;  // storage_, as one or the other
+  DiskStorage* disk_ = nullptr;
+  std::optional<BridgeWriter> bridge_;                    // the one that it writes as a primary
+  std::shared_ptr<witness::BridgeReader> bridge_reader_;  // the one that it is
+  std::unique_ptr<GuestDriver> driver_;
+  std::optional<std::pair<protocol::Member, protocol::Checkpoint>> next_resync_;
+  std::unique_ptr<OutgoingResync> resync_;
+  uint64_t placements_ = 0;  // only the last one is answered
+  std::unique_ptr<protocol::Node> node_;
+  pacing::Traffic entries_{pacing::kLongestTickToPoll};
+  bool has_messages_ = false;  // since the last step
+  bool leaving_ = false;
+  bool must_reopen_ = false;
+  std::optional<Time> next_room_check_;
+  std::string discarded_;
+  bool backlogged_ = false;  // the storage, at this step
+  Time next_trickle_{};
+
+  // Since it last became the primary.
+  struct Tenure {
+    std::optional<control::Failover> failover;
+    std::map<protocol::Role, uint64_t> sent_bytes;
+    std::map<protocol::CopyId, uint64_t> counted_bytes;  // of each replica's links, and under 0 the resync's
+    RecentRate wire_rate;
+    Time next_count{};
+    WaitWatch waits{Clock::now()};
+    GuestLoad load;
+    bool timer_cancelled = false;
+  } tenure_;
+  Stalls stalls_;
+};
+
+template <typename Work, typename Then>
+void Copy::in_background(Work work, Then then, Workers::Thread thread) {
+  services_.workers.start(
+      [mailbox = mailbox(), work = std::move(work), then = std::move(then)] {
+        mailbox.post([then, result = work()]() mutable { then(std::move(result)); });
+      },
+      thread);
+}
+
+}  // namespace ccr::copy

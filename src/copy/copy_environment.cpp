@@ -1,0 +1,177 @@
+// How a Copy carries out its node's commands.
+#include <spdlog/spdlog.h>
+
+#include "base/hash.h"
+#include "control/placement.h"
+#include "copy/copy.h"
+#include "peers/pulses.h"
+
+namespace ccr::copy {
+namespace {
+
+// A backlogged copy still takes an entry this often, so that its primary can tell slow from stuck.
+constexpr Duration kTrickleInterval = 100ms;
+
+// Asks neither for roles nor for etcd, so that it fails only if this host's disk will not do.
+Result<protocol::Member> place_witness_here(Services& services, const protocol::Spec& spec,
+                                            const protocol::Member& primary, uint64_t image_bytes) {
+  if (!services.disk_has(image_bytes)) return fail("no host has room for a witness, not even the primary's");
+  protocol::Member member{random_id(), protocol::Role::kWitness, primary.host, primary.address};
+  const control::Client client(services.security, member.address, services.workers.stop_token());
+  CCR_TRY(client.admit({spec, member}, {}));  // it has the program
+  return member;
+}
+
+}  // namespace
+
+void Copy::lookup() {
+  in_background([&directory = services_.directory, name = spec_.name,
+                 id = spec_.id] { return directory.lookup_if_writable(name, id); },
+                [this](const Result<protocol::Lookup>& lookup) { node_->on_lookup(lookup, Clock::now()); },
+                Workers::Thread::kReused);
+}
+
+void Copy::swap(const protocol::Record& record, int64_t expected_revision) {
+  in_background([&directory = services_.directory, record,
+                 expected_revision] { return directory.swap(record, expected_revision); },
+                [this](const Result<protocol::Lookup>& lookup) { node_->on_lookup(lookup, Clock::now()); },
+                Workers::Thread::kReused);
+}
+
+void Copy::raise_floor(uint64_t generation, uint64_t progress) {
+  services_.workers.try_start(
+      [&directory = services_.directory, id = spec_.id, generation, progress](const Result<>& thread) {
+        const Result<> raised = thread ? directory.raise_floor(id, generation, progress) : thread;
+        if (!raised) spdlog::debug("could not raise a floor: {}", raised.error().message);
+      },
+      Workers::Thread::kReused);
+}
+
+void Copy::remember(const protocol::Record& record) {
+  storage_->remember(record);
+  if (bridge_) bridge_->remember(record, member_.id);
+}
+
+protocol::Readiness Copy::readiness() {
+  using enum protocol::Readiness;
+  const bool lacks_guest = !storage_->ready_to_run();
+  if (lacks_guest && member_.role == protocol::Role::kStandby) return kNoGuest;
+  if (flow_.is_slow()) return kSlowLink;
+  return lacks_guest ? kNoGuest : kReady;
+}
+
+protocol::Credit Copy::credit() {
+  const protocol::Credit credit = flow_.credit(member_.role);
+  if (!backlogged_) return credit;
+  const Time now = Clock::now();
+  if (now >= next_trickle_ + protocol::kHeartbeatInterval * 2) next_trickle_ = now + kTrickleInterval;
+  return {credit.bytes_per_second, now >= next_trickle_ ? 1U : 0U};
+}
+
+// If the disk refuses, a replica fails in step(). A primary keeps the bytes, and its guest waits for their
+// release.
+Blob Copy::spill(Blob bytes) {
+  const Result<Blob> kept = spill_.keep(bytes.view());
+  if (!kept && node_->replica() != nullptr)
+    spill_failure_ = "no room for a large epoch: " + kept.error().message;
+  return kept.value_or(std::move(bytes));
+}
+
+protocol::Member Copy::open_bridge(const protocol::Position& base) {
+  protocol::Member member{random_id(), protocol::Role::kWitness, member_.host, member_.address};
+  bridge_.emplace(services_, loop_, member, node_->record(), base);
+  return member;
+}
+
+void Copy::close_bridge(protocol::BridgeEnd end) {
+  if (end == protocol::BridgeEnd::kDiscard) bridge_->discard();
+  bridge_.reset();
+}
+
+void Copy::read_bridge(protocol::Index after) {
+  in_background([reader = bridge_reader_, after,
+                 last = node_->handback()->summary().history.last] { return reader->read(after, last); },
+                [this](const Result<std::vector<protocol::Entry>>& entries) {
+                  node_->on_bridge_read(entries, Clock::now());
+                });
+}
+
+// The guest itself resumes in step(), once the image has caught up.
+void Copy::run_guest() {
+  tenure_ = {};
+  spill_failure_.clear();
+  if (node_->takeover_cause().empty()) return;
+  tenure_.failover = {to_seconds(services_.clock->now()), node_->takeover_cause()};
+}
+
+void Copy::send_pulse(const protocol::Member& to, const protocol::Pulse& pulse) {
+  if (const Result<net::Address> address = net::Address::parse(to.address)) {
+    services_.datagrams->send(*address, peers::encode({member_.id, to.id, pulse}));
+  }
+}
+
+void Copy::place(const protocol::HostWish& wish) {
+  control::Need need{spec_, wish.role, wish.avoid, wish.wanted};
+  if (wish.role == protocol::Role::kPrimary) need.source = member_;
+  need.successor = wish.role == protocol::Role::kStandby && services_.keeper.hands_primaries_on();
+  need.exposed = wish.exposed;
+  if (wish.any_disk) need.any_disk_with = image()->resident_bytes();
+  in_background(
+      [&services = services_, need, self = member_,
+       image = wish.here ? image() : nullptr]() -> Result<protocol::Member> {
+        Result<Bytes> loaded = services.keeper.load_program(need.spec);
+        if (!loaded && need.any_disk_with) loaded = Bytes();  // this disk is bad, and the standby's has it
+        const Bytes program = CCR_TRY(std::move(loaded));
+        if (image) return place_witness_here(services, need.spec, self, image->resident_bytes());
+        return control::place(services.directory, services.security, need, program,
+                              services.workers.stop_token());
+      },
+      [this, term = node_->record().term, role = wish.role,
+       number = ++placements_](const Result<protocol::Member>& member) {
+        if (number != placements_) return;
+        // A primary that has restarted meanwhile has asked anew.
+        if (role == protocol::Role::kPrimary || term == node_->record().term)
+          node_->on_placed(member, Clock::now());
+      });
+}
+
+void Copy::seek_company() {
+  in_background(
+      [&services = services_, record = node_->record(), self = member_.host] {
+        return control::any_host_answers(services.directory, services.security, record, self,
+                                         services.workers.stop_token());
+      },
+      [this](bool found) { node_->on_company(found, Clock::now()); });
+}
+
+void Copy::start_resync(const protocol::Member& target, const protocol::Checkpoint& start) {
+  next_resync_.emplace(target, start);
+}
+
+void Copy::cancel_resync() {
+  next_resync_.reset();
+  resync_.reset();
+}
+
+void Copy::fetch(const protocol::Member& witness, protocol::Term term) {
+  note(fmt::format("restoring from witness {} for term {}", witness.host, term));
+  in_background([&services = services_, witness, term,
+                 image = image()] { return fetch_restore(services, witness, term, image); },
+                [this](Result<protocol::Checkpoint> checkpoint) {
+                  node_->on_fetched(std::move(checkpoint), Clock::now());
+                });
+}
+
+void Copy::note(const std::string& event) {
+  spdlog::info("{}: {}", spec_.name, event);
+  const auto unix_ms = services_.clock->now() / 1ms;
+  services_.workers.try_start(
+      [&directory = services_.directory,
+       logged = directory::LoggedEvent{spec_.name, member_.host, event, unix_ms}](const Result<>& thread) {
+        const Result<> added = thread ? directory.add_event(logged) : thread;
+        if (!added) spdlog::debug("could not log an event in etcd: {}", added.error().message);
+      },
+      Workers::Thread::kReused);
+}
+
+}  // namespace ccr::copy

@@ -1,0 +1,88 @@
+// What a Copy tells `ccr status`.
+#include "copy/copy.h"
+
+namespace ccr::copy {
+namespace {
+
+control::State state_of(protocol::Status::State state) {
+  using State = protocol::Status::State;
+  if (state == State::kHolding) return control::State::kHolding;
+  return state == State::kProtected ? control::State::kProtected : control::State::kUnprotected;
+}
+
+}  // namespace
+
+// Links come and go, so their bytes are added to the totals a few times a second.
+void Copy::count_sent(Time now) {
+  std::map<protocol::CopyId, uint64_t> counted;
+  const auto count = [&](protocol::CopyId key, protocol::Role role, uint64_t total) {
+    tenure_.sent_bytes[role] += total - std::min(total, tenure_.counted_bytes[key]);
+    counted[key] = total;
+  };
+  for (const protocol::Follower& follower : primary()->replicas().followers()) {
+    count(follower.member().id, follower.member().role, peers_.sent_bytes(follower.member().id));
+  }
+  if (resync_) count(0, resync_->target().role, resync_->sent_bytes());
+  tenure_.counted_bytes = std::move(counted);
+  tenure_.wire_rate.sample(tenure_.sent_bytes[protocol::Role::kStandby], now);
+  tenure_.next_count = now + 100ms;
+}
+
+control::PrimaryReport Copy::report_primary(protocol::Primary& primary, Time now) {
+  count_sent(now);
+  const auto host_of = [&](protocol::Role role) {
+    const protocol::Member* replica = node_->record().replica(role);
+    return replica != nullptr ? replica->host : "";
+  };
+  const protocol::Status status = primary.status(now);
+  control::PrimaryReport report{
+      .state = state_of(status.state),
+      .reason = status.reason,
+      .in_sync = status.in_sync,
+      .standby = host_of(protocol::Role::kStandby),
+      .witness = host_of(protocol::Role::kWitness),
+      .wire_bytes = tenure_.sent_bytes[protocol::Role::kStandby],
+      .witness_bytes = tenure_.sent_bytes[protocol::Role::kWitness],
+      .wire_bytes_per_second = tenure_.wire_rate.per_second(),
+      .gateways = primary.gateways().count_heard(protocol::kGatewayAbsentAfter, now),
+      .loop_stalls = stalls_.count(),
+      .last_failover = tenure_.failover,
+      .waits = tenure_.waits.report(now),
+      .guest_busy_share = tenure_.load.busy_share(),
+      .longest_callback_us = whole_us(tenure_.load.longest_callback(now))};
+  if (node_->record().is_suspended()) {
+    report.state = control::State::kDown;
+    report.reason = describe_halt(node_->record().crash, spec_.name);
+  }
+  if (resync_) report.resync = resync_->report(now);
+  if (driver_) driver_->report(report, now);
+  return report;
+}
+
+Result<control::CopyReport> Copy::report() {
+  if (!node_) return fail("the guest is starting");
+  control::CopyReport report{
+      .member = node_->self(), .record = node_->latest_record(), .problem = node_->problem(), .spec = spec_};
+  const auto describe = [&](const protocol::Log& log, const protocol::Streams& streams) {
+    report.index = log.last().index;
+    report.epoch = log.last().epoch;
+    report.progress = streams.progress();
+  };
+  if (protocol::Primary* leading = primary()) {
+    describe(leading->log(), leading->streams());
+    report.term = leading->term();
+    report.complete = true;
+    report.primary = report_primary(*leading, Clock::now());
+  } else if (const protocol::Replica* replica = node_->replica()) {
+    if (replica->holding()) describe(replica->holding()->log, replica->holding()->streams);
+    report.term = replica->term();
+    report.complete = replica->is_complete();
+  } else if (const protocol::Handback* handback = node_->handback()) {
+    report.term = handback->summary().term();
+    report.index = handback->summary().history.last;
+    report.follows = handback->summary().history.runs.front().first;
+  }
+  return report;
+}
+
+}  // namespace ccr::copy

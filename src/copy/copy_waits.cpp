@@ -1,0 +1,28 @@
+// How a Copy keeps its WaitWatch informed.
+#include "copy/copy.h"
+
+namespace ccr::copy {
+
+void Copy::watch_waits(const protocol::Primary& primary, Time now) {
+  const auto consumed = [&streams = primary.streams()](protocol::GatewayId id) -> uint64_t {
+    const auto stream = streams.live().find(id);
+    if (stream != streams.live().end()) return stream->second.consumed;
+    return streams.is_retired(id) ? UINT64_MAX : 0;
+  };
+  tenure_.waits.on_progress(primary.log().last().index, primary.released(), consumed, now);
+  if (!tenure_.waits.is_due(now)) return;
+
+  if (driver_) tenure_.load.sample(driver_->counters(), now);
+  WaitWatch::Circumstances circumstances{.guest_busy_share = tenure_.load.busy_share(),
+                                         .running_callback = tenure_.load.running_callback(),
+                                         .restraint = driver_ ? driver_->throttled(now) : "",
+                                         .paused_for_gateway = primary.gateways().output_backlogged(now)};
+  if (const protocol::Status status = primary.status(now);
+      status.state == protocol::Status::State::kHolding) {
+    circumstances.restraint = status.reason;
+    circumstances.paused_for_gateway = false;  // its output is unconfirmed because it is held
+  }
+  for (const std::string& event : tenure_.waits.look(circumstances, now)) note(event);
+}
+
+}  // namespace ccr::copy

@@ -1,0 +1,80 @@
+#include "copy/crash_report.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/priority.h"
+#include "channel/post_mortem.h"
+
+namespace ccr::copy {
+namespace {
+
+constexpr size_t kInputsKept = 64;  // of each workload
+constexpr Duration kInputLife = 7 * 24h;
+constexpr size_t kShownFrames = 12;
+constexpr size_t kLongestName = 120;
+
+// The names of a workload's files sort by time.
+void remove_old_inputs(const Path& folder, const std::string& prefix) {
+  std::vector<Path> files = list_directory(folder).value_or(std::vector<Path>());
+  std::ranges::sort(files, std::greater());
+  size_t own = 0;
+  for (const Path& file : files) {
+    std::error_code error;
+    const auto written = std::filesystem::last_write_time(file, error);
+    if (error || file.extension() != ".input") continue;
+    const bool is_surplus = file.filename().string().starts_with(prefix) && ++own > kInputsKept;
+    if (is_surplus || decltype(written)::clock::now() - written > kInputLife)
+      std::filesystem::remove(file, error);
+  }
+}
+
+Result<Path> keep_input(const Services& services, const protocol::Spec& spec, ByteView input, Duration when) {
+  const Path folder = std::filesystem::absolute(services.data / "crashes");
+  const std::string prefix = fmt::format("{:016x}-", spec.id);
+  Path file = folder / fmt::format("{}{}.input", prefix, when / 1us);
+  CCR_TRY(make_private_directory(folder));
+  CCR_TRY(replace_file(file, input));
+  remove_old_inputs(folder, prefix);
+  return file;
+}
+
+std::string describe_backtrace(std::vector<std::string> names) {
+  const bool is_cut = names.size() > kShownFrames;
+  names.resize(std::min(names.size(), kShownFrames));
+  for (std::string& name : names) {
+    if (name.size() > kLongestName) name = name.substr(0, kLongestName) + "...";
+  }
+  return names.empty() ? "" : fmt::format("; in {}{}", fmt::join(names, " <- "), is_cut ? " <- ..." : "");
+}
+
+std::string describe(Services& services, const protocol::Spec& spec, const channel::Crash& crash,
+                     Duration when) {
+  const channel::Remains& remains = *crash.remains;
+  std::string text = "crash: " + crash.reason;
+  if (remains.stack) {
+    text += describe_backtrace(backtrace(*remains.stack, services.keeper.program_path(spec.program_hash)));
+  }
+  if (crash.in_timer) text += "; on its timer";
+  if (crash.event) text += fmt::format("; on connection {}", crash.connection);
+  if (!crash.peer.empty()) text += " from " + crash.peer;
+  if (remains.input.empty()) return text;
+  const Result<Path> kept = keep_input(services, spec, remains.input, when);
+  return text +
+         (kept ? "; its input is in " + kept->string() : "; its input is lost: " + kept.error().message);
+}
+
+}  // namespace
+
+void report_crash(Services& services, const protocol::Spec& spec, const channel::Crash& crash) {
+  services.workers.try_start([&services, spec, crash, when = services.clock->now()](const Result<>& thread) {
+    if (!thread) return;
+    lower_priority();
+    const std::string text = describe(services, spec, crash, when);
+    spdlog::warn("{}: {}", spec.name, text);
+    const Result<> added =
+        services.directory.add_event({spec.name, services.keeper.housed_here({}).host, text, when / 1ms});
+    if (!added) spdlog::debug("could not log a crash in etcd: {}", added.error().message);
+  });
+}
+
+}  // namespace ccr::copy

@@ -1,0 +1,52 @@
+// A witness's Storage.
+#pragma once
+
+#include "copy/scrubber.h"
+#include "copy/storage.h"
+#include "witness/store.h"
+
+namespace ccr::copy {
+
+inline constexpr Duration kAwaitRoomInterval = 1s;
+
+inline bool is_lack_of_room(const Error& error) { return error.code == ENOSPC || error.code == EDQUOT; }
+
+class DiskStorage final : public Storage {
+ public:
+  DiskStorage(Scrubber& scrubber, net::Loop& loop, std::shared_ptr<witness::Store> store, bool to_fill);
+
+  protocol::Ticket store_term(protocol::Term term) override { return store_->accept_term(term); }
+  protocol::Ticket store_entry(const protocol::Entry& entry) override { return store_->append(entry); }
+  protocol::Ticket store_truncation(protocol::Index keep_through) override {
+    return store_->truncate(keep_through);
+  }
+  void apply(const protocol::Entry& entry) override;
+  void remember(const protocol::Record& record) override { store_->save_record(record); }
+
+  Result<protocol::Ticket> stored() override;
+  bool backlogged() const override { return store_->backlogged(); }
+  Time work(Time now) override;
+  uint64_t disk_bytes() const override { return store_->disk_bytes(); }
+
+  std::shared_ptr<image::BlockSink> sink() override { return to_fill_ ? store_ : nullptr; }
+  void mark_digest(protocol::Index index, Time now) override;
+  DigestWork take_digest(protocol::Index index) override;
+
+  // Damage fails it only while a primary could replace it. A restore may still get past a damaged file.
+  void set_replaceable(bool replaceable) { replaceable_ = replaceable; }
+  const std::shared_ptr<witness::Store>& store() const { return store_; }
+
+ private:
+  std::shared_ptr<witness::Store> store_;
+  std::shared_ptr<StoreHealth> health_;
+  bool replaceable_ = true;
+  bool to_fill_;
+  net::Watch watch_;
+  Result<protocol::Ticket> stored_ = 0;
+  protocol::Index released_ = 0;
+  protocol::Index digest_at_ = 0;
+  witness::Hold digest_hold_;
+  Time digest_expiry_;
+};
+
+}  // namespace ccr::copy

@@ -1,0 +1,207 @@
+#include "copy/guest_driver.h"
+
+#include <unistd.h>
+
+#include "copy/crash_report.h"
+
+#include "copy/failed_start.h"
+
+namespace ccr::copy {
+namespace {
+
+constexpr Duration kChunkSlice = 500us;  // then acknowledgements and heartbeats get their turn
+constexpr Duration kLogInterval = 5ms;   // a guest that floods its log is slowed, and its host is not
+constexpr int kReadsOfFullPipe = 4;
+
+}  // namespace
+
+GuestDriver::GuestDriver(Services& services, net::Loop& loop, const protocol::Spec& spec,
+                         std::shared_ptr<const image::Image> image,
+                         std::unique_ptr<channel::GuestProcess> guest)
+    : services_(services),
+      loop_(loop),
+      spec_(spec),
+      image_(std::move(image)),
+      guest_(std::move(guest)),
+      pacer_(Duration(spec.fixed_epoch_ns)) {
+  services.logs.take_up(spec.id);
+  wake_watch_ = loop.watch(guest_->wake_fd(), EPOLLIN | EPOLLET, [](uint32_t) {});
+  log_watch_ = loop.watch(guest_->log_fd(), EPOLLIN, [this](uint32_t) {
+    if (!read_log()) return void(log_watch_ = {});
+    log_watch_.set_events(0);
+    log_timer_ = loop_.at(Clock::now() + kLogInterval, [this] {
+      if (log_watch_) log_watch_.set_events(EPOLLIN);
+    });
+  });
+}
+
+bool GuestDriver::read_log() {
+  std::array<char, 16 * kKiB> text;
+  const ssize_t size = ::read(guest_->log_fd(), text.data(), text.size());
+  if (size > 0) services_.logs.add(spec_, {text.data(), static_cast<size_t>(size)});
+  return size > 0;
+}
+
+Result<bool> GuestDriver::started() {
+  if (const std::optional<channel::Crash> crash = guest_->check(Clock::now())) {
+    for (int reads = 0; reads < kReadsOfFullPipe; ++reads) read_log();
+    return fail("{}", describe_failed_start(crash->reason, services_.logs, spec_.id));
+  }
+  return guest_->ready();
+}
+
+Result<bool> GuestDriver::take_chunk(protocol::Primary& primary, Time now) {
+  const std::optional<channel::Chunk> chunk = CCR_TRY(guest_->peek());
+  if (!chunk) return false;
+  encoded_.clear();
+  const Time began = Clock::now();
+  const codec::Effort effort = throttle_.effort(now);
+  const codec::Checks checks = primary.dispute().is_open() ? codec::Checks::kLeftOut : codec::Checks::kSent;
+  CCR_TRY(encoder_.encode(chunk->delta, image_->page_count(), effort, encoded_, checks));
+  const Duration encoding_time = Clock::now() - began;
+  encoding_total_ += encoding_time;
+  const bool digest = chunk->ends_epoch && digest_request_ != 0 && chunk->request >= digest_request_;
+  if (digest) digest_request_ = 0;
+  const protocol::Index index =
+      primary.on_chunk({encoded_, chunk->output, chunk->ends_epoch, chunk->events_consumed, effort}, digest);
+  throttle_.on_chunk(
+      {chunk->delta.size(), primary.log().bytes_between(index - 1, index), encoding_time,
+       chunk->ends_epoch ? std::optional(chunk->dirty_pages) : std::nullopt, chunk->output.size()},
+      now);
+  guest_->pop();
+
+  if (chunk->ends_epoch) {
+    ++epochs_closed_;
+    pauses_.add(chunk->pause, now);
+    if (chunk->first_send) held_since_.emplace_back(index, *chunk->first_send);
+  }
+  const auto is_done = [&](Waiter& waiter) { return waiter(*chunk, primary); };
+  waiters_.remove_if(is_done);
+  window_waiters_.remove_if(is_done);
+  return true;
+}
+
+void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
+  guest_->stay_awake();
+  while (!garbled_ && (primary.has_room() || primary.stopping())) {
+    const Result<bool> taken = take_chunk(primary, now);
+    if (!taken) {
+      garbled_ = true;
+      primary.on_crash({"it overwrote the runtime's memory: " + taken.error().message}, now);
+    }
+    if (!taken.value_or(false) || (!primary.stopping() && Clock::now() - now >= kChunkSlice)) break;
+    if (primary.replicas().awaits_epoch_end() && primary.log().last().ends_epoch != 0) break;
+  }
+  if (const std::optional<channel::Crash> crash = guest_->check(now)) {
+    if (!primary.stopping()) report_crash(services_, spec_, *crash);
+    primary.on_crash({crash->reason, crash->in_timer, crash->event, crash->connection, crash->heap_full},
+                     now);
+  }
+}
+
+Time GuestDriver::settle(protocol::Primary& primary, Time now) {
+  const channel::GuestCounters counters = guest_->counters();
+  channel::Pacing pacing =
+      pacer_.pacing(epochs_closed_, primary.gateways().unreleased_epochs(), counters.faults, now);
+  pacing.paused = primary.guest_must_pause(now);
+  pacing.one_event_per_epoch = primary.gateways().careful();
+  pacing.polls = polling_ == net::Polling::kWithGuest && !pacing.fixed;
+  const std::optional<Time> batch_due = metronome_.pace(pacing, polling_ != net::Polling::kNo, now);
+  primary.replicas().followers().survey_queues(queues_, now);
+  throttle_.restrain(pacing, queues_, primary.has_room(), {counters.dirty_bytes, counters.blocked}, now);
+  guest_->set_unix_offset(services_.clock->offset());
+  guest_->set_pacing(pacing);
+  guest_->flush();
+  for (; !held_since_.empty() && held_since_.front().first <= primary.released(); held_since_.pop_front()) {
+    const Duration held = now - held_since_.front().second;
+    holds_.add(held, now);
+    metronome_.on_release(held);
+  }
+  dirty_rate_.sample(counters.dirty_bytes, now);
+  fault_rate_.sample(counters.faults, now);
+  epoch_rate_.sample(epochs_closed_, now);
+  if (metronome_.wants_sample(now)) {
+    const double core_use = services_.pollers.core_use();
+    metronome_.sample(cpu_wait_.total(), core_use, now);
+    throttle_.on_core_use(core_use);
+    throttle_.on_distance(metronome_.has_far_replicas());
+  }
+  return guest_->arm(primary.has_room()) ? batch_due.value_or(Time::max()) : now;
+}
+
+std::optional<bool> GuestDriver::finish(protocol::Primary& primary, Time now) {
+  guest_->stop();
+  if (!guest_->stopped()) return std::nullopt;
+  take_chunks(primary, now);
+  read_log();
+  return !garbled_ && guest_->roll_back();
+}
+
+void GuestDriver::open_window(PageNumber first, PageNumber end, Promise<protocol::Index> as_of) {
+  guest_->set_copy_window(first, end);
+  guest_->request_epoch();
+  window_waiters_.emplace_back(
+      [end, as_of = std::move(as_of)](const channel::Chunk& chunk, protocol::Primary& primary) {
+        if (chunk.window_end < end) return false;
+        as_of->set_value(primary.log().last().index - 1);
+        return true;
+      });
+}
+
+void GuestDriver::close_window(Promise<protocol::Index> epoch_end) {
+  guest_->set_copy_window(0, 0);
+  await_epoch(std::move(epoch_end));
+  window_waiters_.splice(window_waiters_.end(), waiters_, std::prev(waiters_.end()));
+}
+
+void GuestDriver::abandon_window() {
+  guest_->set_copy_window(0, 0);
+  window_waiters_.clear();
+}
+
+void GuestDriver::await_epoch(Promise<protocol::Index> epoch_end) {
+  waiters_.emplace_back([request = guest_->request_epoch(), epoch_end = std::move(epoch_end)](
+                            const channel::Chunk& chunk, protocol::Primary& primary) {
+    if (!chunk.ends_epoch || chunk.request < request) return false;
+    epoch_end->set_value(primary.log().last().index);
+    return true;
+  });
+}
+
+void GuestDriver::begin_digest(const Promise<Digesting>& begun) {
+  Result<channel::DigestRequest> request =
+      digesting_ ? fail("another `ccr verify` is running") : guest_->request_digest();
+  if (!request) return begun->set_value(tl::unexpected(request.error()));
+  digesting_ = true;
+  digest_request_ = request->request;
+  auto scan = std::make_shared<image::DigestScan>(image_, request->table.hashes, request->table.owner);
+  waiters_.emplace_back([this, scan, begun](const channel::Chunk&, protocol::Primary& primary) {
+    if (digest_request_ != 0) return false;
+    Digesting digesting{primary.log().last(), scan, {}};
+    for (const protocol::Follower& follower : primary.replicas().followers()) {
+      if (follower.recorded) digesting.replicas.push_back(follower.member());
+    }
+    begun->set_value(std::move(digesting));
+    return true;
+  });
+}
+
+void GuestDriver::end_digest() {
+  if (std::exchange(digesting_, false)) guest_->end_digest();
+}
+
+void GuestDriver::report(control::PrimaryReport& report, Time now) {
+  report.dirty_bytes = guest_->counters().dirty_bytes;
+  report.encoding_us = encoding_total_ / 1us;
+  report.dirty_bytes_per_second = dirty_rate_.per_second();
+  report.faults = guest_->counters().faults;
+  report.heap_used_bytes = guest_->counters().heap_used_bytes;
+  report.failed_allocations = guest_->counters().failed_allocations;
+  report.faults_per_second = fault_rate_.per_second();
+  report.epochs_per_second = epoch_rate_.per_second();
+  report.hold_p99_us = holds_.p99_us(now);
+  report.guest_pause_p99_us = pauses_.p99_us(now);
+  report.throttled = throttle_.reason(now);
+}
+
+}  // namespace ccr::copy

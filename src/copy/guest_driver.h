@@ -1,0 +1,100 @@
+// Connects a running guest to its protocol::Primary: chunks one way, and pacing the other. It belongs to the
+// copy's thread, which calls take_chunks, ticks the node, and calls settle, in that order.
+#pragma once
+
+#include <list>
+
+#include "base/priority.h"
+#include "channel/guest_process.h"
+#include "codec/delta.h"
+#include "copy/recent.h"
+#include "copy/services.h"
+#include "image/digest.h"
+#include "pacing/metronome.h"
+#include "pacing/pacer.h"
+#include "pacing/throttle.h"
+#include "protocol/primary.h"
+
+namespace ccr::copy {
+
+class GuestDriver {
+ public:
+  GuestDriver(Services& services, net::Loop& loop, const protocol::Spec& spec,
+              std::shared_ptr<const image::Image> image, std::unique_ptr<channel::GuestProcess> guest);
+
+  Result<bool> started();  // a new guest has returned from ccr_on_start
+  bool push(const Event& event) { return guest_->push(event); }
+  // Returns what to tell that gateway, if anything.
+  std::optional<protocol::Cadence> on_input(protocol::GatewayId id, const protocol::Input& input, Time now) {
+    return input.events.empty() ? std::nullopt : metronome_.on_batch(id, now);
+  }
+  void flush_input() { guest_->flush(); }
+  bool affords_polling() const { return metronome_.affords_polling(); }
+  void set_polling(net::Polling polling) { polling_ = polling; }
+  bool has_chunk() { return guest_->peek().value_or(std::nullopt).has_value(); }
+  void take_chunks(protocol::Primary& primary, Time now);
+  Time settle(protocol::Primary& primary, Time now);
+  // For a primary that is stopping. Nothing until the guest has ended, and then whether the image is intact.
+  std::optional<bool> finish(protocol::Primary& primary, Time now);
+
+  // As in resync::SenderHooks.
+  void begin_copy() { guest_->begin_copy(); }
+  void open_window(PageNumber first, PageNumber end, Promise<protocol::Index> as_of);
+  void close_window(Promise<protocol::Index> epoch_end);
+  void await_epoch(Promise<protocol::Index> epoch_end);  // one that closes after this call
+  void abandon_window();
+
+  struct Digesting {
+    protocol::Position position;
+    std::shared_ptr<image::DigestScan> scan;
+    std::vector<protocol::Member> replicas;
+  };
+  void begin_digest(const Promise<Digesting>& begun);
+  void end_digest();
+
+  channel::FaultSample sample_faults() const { return guest_->sample_faults(); }
+  channel::GuestCounters counters() const { return guest_->counters(); }
+  std::string throttled(Time now) const { return throttle_.reason(now); }
+  void report(control::PrimaryReport& report, Time now);
+
+ private:
+  // Sees each chunk once it is an entry, until it returns true.
+  using Waiter = std::function<bool(const channel::Chunk&, protocol::Primary&)>;
+
+  Result<bool> take_chunk(protocol::Primary& primary, Time now);
+  bool read_log();
+
+  Services& services_;
+  net::Loop& loop_;
+  const protocol::Spec& spec_;
+  std::shared_ptr<const image::Image> image_;
+  std::unique_ptr<channel::GuestProcess> guest_;
+  net::Watch wake_watch_;
+  net::Watch log_watch_;
+  net::Timer log_timer_;
+
+  pacing::Metronome metronome_;
+  CpuWait cpu_wait_;
+  net::Polling polling_ = net::Polling::kNo;
+  pacing::Pacer pacer_;
+  pacing::Throttle throttle_{protocol::kMaxLogBytes};
+  std::vector<pacing::Queue> queues_;
+  codec::Encoder encoder_;
+  Bytes encoded_;
+  bool garbled_ = false;
+  uint64_t epochs_closed_ = 0;
+  std::list<Waiter> waiters_;
+  std::list<Waiter> window_waiters_;
+  bool digesting_ = false;
+  uint64_t digest_request_ = 0;
+
+  std::deque<std::pair<protocol::Index, Time>> held_since_;
+  Duration encoding_total_{};
+  RecentDurations holds_;
+  RecentDurations pauses_;
+  RecentRate dirty_rate_;
+  RecentRate epoch_rate_;
+  RecentRate fault_rate_;
+};
+
+}  // namespace ccr::copy

@@ -1,0 +1,68 @@
+#include "copy/guest_logs.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace ccr::copy {
+namespace {
+
+constexpr size_t kKeptBytes = 512 * kKiB;
+
+}  // namespace
+
+void GuestLogs::add(const protocol::Spec& spec, std::string_view text) {
+  for (std::string_view rest = text; !rest.empty();) {
+    std::string line(rest.substr(0, rest.find('\n')));
+    rest.remove_prefix(std::min(rest.size(), line.size() + 1));
+    std::ranges::replace_if(line, [](unsigned char letter) { return letter < ' ' && letter != '\t'; }, '?');
+    spdlog::info("{}: guest: {}", spec.name, line);
+  }
+  const std::lock_guard lock(mutex_);
+  tails_[spec.id].append(text);
+}
+
+void GuestLogs::Tail::append(std::string_view more) {
+  text += more;
+  if (text.size() < 2 * kKeptBytes) return;
+  offset += text.size() - kKeptBytes;
+  text.erase(0, text.size() - kKeptBytes);
+}
+
+void GuestLogs::keep(protocol::WorkloadId workload, const control::LogText& log) {
+  const uint64_t start = log.next_offset - log.text.size();
+  const std::lock_guard lock(mutex_);
+  Tail& tail = tails_[workload];
+  if (start != tail.end()) tail = {.offset = start};
+  tail.is_own = false;
+  tail.append(log.text);
+}
+
+uint64_t GuestLogs::own_end(protocol::WorkloadId workload) {
+  const std::lock_guard lock(mutex_);
+  const auto found = tails_.find(workload);
+  return found != tails_.end() && found->second.is_own ? found->second.end() : 0;
+}
+
+void GuestLogs::take_up(protocol::WorkloadId workload) {
+  const std::lock_guard lock(mutex_);
+  tails_[workload].is_own = true;
+}
+
+control::LogText GuestLogs::read(protocol::WorkloadId workload, uint64_t offset) {
+  const std::lock_guard lock(mutex_);
+  const auto found = tails_.find(workload);
+  if (found == tails_.end()) return {};
+  const Tail& tail = found->second;
+  const uint64_t start = std::clamp(offset, tail.offset, tail.end());
+  std::string text = tail.text.substr(start - tail.offset, kKeptBytes);  // JSON may make six bytes of one
+  const uint64_t next = start + text.size();
+  return {std::move(text), next};
+}
+
+void GuestLogs::forget(protocol::WorkloadId workload) {
+  const std::lock_guard lock(mutex_);
+  tails_.erase(workload);
+}
+
+}  // namespace ccr::copy

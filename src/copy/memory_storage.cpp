@@ -1,0 +1,136 @@
+#include "copy/memory_storage.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/heap.h"
+
+namespace ccr::copy {
+namespace {
+
+constexpr uint64_t kMaxBacklogBytes = 32 * kMiB;
+constexpr Duration kWorkSlice = 200us;
+
+}  // namespace
+
+MemoryStorage::MemoryStorage(Services& services, const protocol::Spec& spec,
+                             std::shared_ptr<image::Image> image)
+    : services_(services), spec_(spec), image_(std::move(image)) {}
+
+MemoryStorage::~MemoryStorage() {
+  if (mirror_) mirror_->cancel();
+}
+
+Result<> MemoryStorage::prepare_to_fill() {
+  widen_this_threads_arena();  // for the entries that pile up meanwhile
+  mirror_ =
+      CCR_TRY(image::Mirror::to_fill(image_, std::bind_front(&MemoryBudget::has_room, &services_.memory)));
+  return {};
+}
+
+channel::GuestOptions MemoryStorage::guest_options() const {
+  return {services_.keeper.program_path(spec_.program_hash),
+          image_->fd(),
+          spec_.heap_bytes,
+          Duration(spec_.hang_limit_ns),
+          mirror_ ? mirror_->unfilled_blocks() : 0,
+          services_.clock->offset()};
+}
+
+void MemoryStorage::apply(const protocol::Entry& entry) {
+  if (!health_) return;
+  backlog_.push_back(entry);
+  backlog_bytes_ += entry.body.size();
+}
+
+bool MemoryStorage::backlogged() const { return backlog_bytes_ > kMaxBacklogBytes; }
+
+Result<> MemoryStorage::apply_backlog(Time until) {
+  while (!backlog_.empty() && Clock::now() < until) {
+    if (!mirror_) return fail("a former primary's copy cannot follow another primary");
+    const protocol::Entry& entry = backlog_.front();
+    if (!CCR_TRY(mirror_->apply(entry))) break;
+    if (entry.position.index == digest_at_) digest_ = CCR_TRY(mirror_->begin_digest());
+    backlog_bytes_ -= entry.body.size();
+    backlog_.pop_front();
+  }
+  return {};
+}
+
+Time MemoryStorage::work(Time now) {
+  if (health_) health_ = apply_backlog(Clock::now() + kWorkSlice);
+  if (!health_ && !backlog_.empty()) {
+    backlog_.clear();
+    if (mirror_) mirror_->cancel();
+    return now;
+  }
+  if (digest_ && now >= digest_expiry_) digest_.reset();
+  if (mirror_) keep_guest_parked(now);
+  if (!backlog_.empty()) return now;
+  return program_check_.valid() && mirror_ ? now + kProgramPollInterval : Time::max();
+}
+
+Result<bool> MemoryStorage::check_program() {
+  if (!program_check_.valid()) {
+    std::promise<Result<>> checked;
+    program_check_ = checked.get_future();
+    services_.workers.start(
+        [&keeper = services_.keeper, spec = spec_, checked = std::move(checked)]() mutable {
+          checked.set_value(keeper.load_program(spec).map([](const Bytes&) {}));
+        });
+  }
+  if (program_check_.wait_for(0s) != std::future_status::ready) return false;
+  return program_check_.get().map([] { return true; });
+}
+
+void MemoryStorage::keep_guest_parked(Time now) {
+  const BlockNumber unfilled = mirror_->unfilled_blocks();
+  if (parked_) parked_->set_unfilled_blocks(unfilled);
+  if (parked_ && unfilled > 0 && parked_->ready()) {  // one that was linked with ccr 0.1 does not wait
+    guest_follows_fill_ = false;
+    parked_.reset();
+    next_parking_check_ = now;
+  }
+  const bool wanted = unfilled == 0 || (guest_follows_fill_ && unfilled < image_->block_count());
+  if (!wanted || now < next_parking_check_) return;
+  next_parking_check_ = now + 200ms;
+  if (parked_) {
+    const std::optional<channel::Crash> crash = parked_->check(now);
+    if (!crash) return;
+    spdlog::warn("{}: the parked guest ended: {}", spec_.name, crash->reason);
+    parked_.reset();
+  } else if (const Result<bool> sound = check_program(); sound != true) {
+    next_parking_check_ = sound ? now : now + 1s;  // without a sound program it is not ready to run
+  } else if (auto parked = channel::GuestProcess::park(guest_options())) {
+    parked_ = std::move(*parked);
+  } else {
+    health_ = tl::unexpected(parked.error());
+  }
+}
+
+Result<std::unique_ptr<channel::GuestProcess>> MemoryStorage::resume_guest() {
+  CCR_TRY(Result<>(health_));
+  if (mirror_) mirror_->cancel();
+  mirror_.reset();
+  digest_.reset();
+  if (!parked_ || parked_->check(Clock::now())) {
+    parked_.reset();
+    if (!CCR_TRY(check_program())) return nullptr;
+    parked_ = CCR_TRY(channel::GuestProcess::park(guest_options()));
+  }
+  parked_->resume();
+  return std::move(parked_);
+}
+
+void MemoryStorage::mark_digest(protocol::Index index, Time now) {
+  if (!mirror_ || !mirror_->filled() || index == digest_at_) return;
+  digest_at_ = index;
+  digest_.reset();
+  digest_expiry_ = now + kCollectWithin;
+}
+
+DigestWork MemoryStorage::take_digest(protocol::Index index) {
+  if (!digest_ || digest_at_ != index) return {};
+  return [scan = std::move(digest_)] { return scan->finish(); };
+}
+
+}  // namespace ccr::copy

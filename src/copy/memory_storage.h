@@ -1,0 +1,63 @@
+// The Storage of a standby or a primary: an image in memory. While it is a standby's, it patches the image
+// with released entries, a little at a time, and keeps a guest parked on it.
+#pragma once
+
+#include <deque>
+
+#include "channel/guest_process.h"
+#include "copy/services.h"
+#include "copy/storage.h"
+#include "image/mirror.h"
+
+namespace ccr::copy {
+
+inline constexpr Duration kProgramPollInterval = 500us;
+
+class MemoryStorage final : public Storage {
+ public:
+  MemoryStorage(Services& services, const protocol::Spec& spec, std::shared_ptr<image::Image> image);
+  ~MemoryStorage() override;
+
+  Result<> prepare_to_fill();
+
+  void apply(const protocol::Entry& entry) override;
+  bool ready_to_run() const override { return parked_ && parked_->ready(); }
+  Result<protocol::Ticket> stored() override {
+    return health_.map([] { return protocol::Ticket{0}; });
+  }
+  bool backlogged() const override;
+  Time work(Time now) override;
+  std::shared_ptr<image::BlockSink> sink() override { return mirror_; }
+  void mark_digest(protocol::Index index, Time now) override;
+  DigestWork take_digest(protocol::Index index) override;
+
+  const std::shared_ptr<image::Image>& image() const { return image_; }
+  channel::GuestOptions guest_options() const;
+  bool caught_up() const { return backlog_.empty(); }
+  // Once caught_up(). Null while its program is being checked. From then on only the guest writes the image.
+  Result<std::unique_ptr<channel::GuestProcess>> resume_guest();
+
+ private:
+  Result<> apply_backlog(Time until);
+  void keep_guest_parked(Time now);
+  Result<bool> check_program();  // on another thread: false until that is done, and then true for one start
+
+  Services& services_;
+  const protocol::Spec& spec_;
+  std::shared_ptr<image::Image> image_;
+  std::shared_ptr<image::Mirror> mirror_;
+  std::deque<protocol::Entry> backlog_;
+  uint64_t backlog_bytes_ = 0;
+  Result<> health_;
+
+  std::unique_ptr<channel::GuestProcess> parked_;
+  std::future<Result<>> program_check_;
+  Time next_parking_check_{};
+  bool guest_follows_fill_ = true;
+
+  protocol::Index digest_at_ = 0;
+  std::shared_ptr<image::DigestScan> digest_;
+  Time digest_expiry_;
+};
+
+}  // namespace ccr::copy

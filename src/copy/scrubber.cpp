@@ -1,0 +1,93 @@
+#include "copy/scrubber.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include "base/priority.h"
+#include "base/stop.h"
+#include "control/messages.h"
+
+namespace ccr::copy {
+namespace {
+
+using Part = witness::ScrubCursor::Part;
+
+constexpr size_t kLeastCost = 16 * kKiB;  // of one request
+constexpr Duration kIdleInterval = 1s;
+constexpr int kMostSlowdown = 4;
+
+// Gives up once the copy has dropped its store, whose folder stays locked for as long as a slice uses it.
+// Having to wait for a core shows that replies do too, so it then rests longer.
+class ScrubPace final : public witness::Pace {
+ public:
+  ScrubPace(std::weak_ptr<StoreHealth> health, std::stop_token stop)
+      : health_(std::move(health)), stop_(std::move(stop)) {}
+
+  Result<> admit(size_t bytes) override {
+    const Duration rest = Duration(1s) * std::max(bytes, kLeastCost) / kScrubBytesPerSecond;
+    const Duration total_wait = cpu_wait_.total();
+    const Duration waited = total_wait - std::exchange(total_wait_, total_wait);
+    if (sleep_unless_stopped(std::clamp(kMostSlowdown * waited, rest, kMostSlowdown * rest), stop_) &&
+        !health_.expired())
+      return {};
+    return tl::unexpected(Error{"the scrub has ended", ECANCELED});
+  }
+
+ private:
+  std::weak_ptr<StoreHealth> health_;
+  std::stop_token stop_;
+  CpuWait cpu_wait_;
+  Duration total_wait_ = cpu_wait_.total();
+};
+
+}  // namespace
+
+void StoreHealth::report(const Error& error) {
+  if (!witness::is_damage(error)) return;
+  std::call_once(once_, [&] {
+    spdlog::warn("found damage: {}", error.message);
+    damage_ = {std::string(control::kDamaged) + error.message, error.code};
+    damaged_ = true;
+  });
+}
+
+std::shared_ptr<StoreHealth> Scrubber::watch(const std::shared_ptr<witness::Store>& store) {
+  auto health = std::make_shared<StoreHealth>(store);
+  const std::lock_guard lock(mutex_);
+  for (const Part part : {Part::kManifestAndRecord, Part::kImage, Part::kLog})
+    new_tasks_.push_back({health, {part}, Clock::now() + kScrubRest});
+  return health;
+}
+
+void Scrubber::advance(Task& task, const std::stop_token& stop) {
+  std::shared_ptr<witness::Store> store;
+  if (const auto health = task.health.lock(); health && health->damage() == nullptr) store = health->store();
+  if (!store) return task.health.reset();
+
+  ScrubPace pace(task.health, stop);
+  Result<> checked = store->check(task.cursor, pace);
+  if (!checked) checked = store->check(task.cursor, pace);  // one bad read is not worth a resync
+  if (const auto health = task.health.lock(); health && !checked) health->report(checked.error());
+  if (!checked || task.cursor.finished) task.due = Clock::now() + kScrubRest;
+  if (task.cursor.finished) task.cursor = {task.cursor.part};
+}
+
+void Scrubber::run(const std::stop_token& stop) {
+  ::pthread_setname_np(::pthread_self(), "scrub");
+  lower_priority();
+  std::list<Task> tasks;
+  for (Time due = Clock::now(); sleep_unless_stopped(due - Clock::now(), stop);) {
+    {
+      const std::lock_guard lock(mutex_);
+      tasks.splice(tasks.end(), new_tasks_);
+    }
+    due = Clock::now() + kIdleInterval;
+    for (Task& task : tasks) {
+      if (task.due <= Clock::now()) advance(task, stop);
+      due = std::min(due, task.due);
+    }
+    tasks.remove_if([](const Task& task) { return task.health.expired(); });
+  }
+}
+
+}  // namespace ccr::copy

@@ -1,0 +1,50 @@
+// Reads all of a host's witnesses and bridges back in the background, so that damage is found while another
+// copy can still replace them. One thread and one pace serve the whole host. Any thread may call.
+#pragma once
+
+#include <list>
+#include <stop_token>
+
+#include "witness/scrub.h"
+#include "witness/store.h"
+
+namespace ccr::copy {
+
+inline constexpr uint64_t kScrubBytesPerSecond = 8 * kMiB;
+inline constexpr Duration kScrubRest = 5s;  // before each pass over a part of a copy
+
+// What is known against one store's files. The store is scrubbed for as long as this lives.
+class StoreHealth {
+ public:
+  explicit StoreHealth(std::weak_ptr<witness::Store> store) : store_(std::move(store)) {}
+
+  std::shared_ptr<witness::Store> store() const { return store_.lock(); }
+  void report(const Error& error);  // of a read; the first one that shows damage is kept
+  const Error* damage() const { return damaged_ ? &damage_ : nullptr; }
+
+ private:
+  const std::weak_ptr<witness::Store> store_;
+  std::once_flag once_;
+  Error damage_;  // fixed once damaged_ is set
+  std::atomic<bool> damaged_ = false;
+};
+
+class Scrubber {
+ public:
+  std::shared_ptr<StoreHealth> watch(const std::shared_ptr<witness::Store>& store);
+  void run(const std::stop_token& stop);
+
+ private:
+  // Tasks take turns by the slice, so that a large image or a long log delays no small one for long.
+  struct Task {
+    std::weak_ptr<StoreHealth> health;
+    witness::ScrubCursor cursor;
+    Time due;
+  };
+  static void advance(Task& task, const std::stop_token& stop);
+
+  std::mutex mutex_;
+  std::list<Task> new_tasks_;
+};
+
+}  // namespace ccr::copy

@@ -1,0 +1,61 @@
+// What all of a host's copies share. Every part may be used from any thread, and outlives the copies.
+#pragma once
+
+#include "copy/agreed_clock.h"
+#include "copy/guest_logs.h"
+#include "copy/memory_budget.h"
+#include "copy/notebook.h"
+#include "copy/scrubber.h"
+#include "copy/shared_link.h"
+#include "copy/workers.h"
+#include "net/datagrams.h"
+#include "net/pollers.h"
+#include "peers/prober.h"
+#include "protocol/late_arrivals.h"
+#include "witness/store.h"
+
+namespace ccr::copy {
+
+inline constexpr uint64_t kLeastFreeDisk = 16 * kMiB;  // for a witness to start, or to start again
+
+// What a copy asks of the host that keeps it.
+class Keeper {
+ public:
+  virtual ~Keeper() = default;
+
+  // A copy is where its host is now, whatever its files say.
+  virtual protocol::Member housed_here(const protocol::Member& member) const = 0;
+  virtual bool hands_primaries_on() const = 0;  // once a workload has failed over to it
+  virtual Path program_path(const std::string& hash) const = 0;
+  virtual Path bridge_path(protocol::CopyId id) const = 0;
+
+  // The rest block.
+  virtual Result<Bytes> load_program(const protocol::Spec& spec) = 0;  // then the file is sound too
+  virtual void take_over_bridge(const Path& folder, const protocol::Record& known, bool is_discarded) = 0;
+  virtual bool would_delete(protocol::CopyId witness, const protocol::Record& known) = 0;
+};
+
+struct Services {
+  Keeper& keeper;
+  const Path data;
+  directory::Directory& directory;
+  const net::Security& security;
+  MemoryBudget memory;
+  SharedLink link;
+  std::optional<net::Datagrams> datagrams{};  // from before the first copy
+  std::optional<AgreedClock> clock{};         // likewise
+  peers::Prober prober{security};
+  protocol::LateArrivals late_arrivals{};
+  GuestLogs logs{};
+  Notebook notebook{data};
+  Scrubber scrubber{};
+  net::Pollers pollers{};
+  Workers workers{};
+
+  bool disk_has(uint64_t bytes) const {
+    std::error_code error;
+    return std::filesystem::space(data, error).available >= bytes;
+  }
+};
+
+}  // namespace ccr::copy

@@ -1,0 +1,161 @@
+#include "copy/transfers.h"
+
+#include <spdlog/spdlog.h>
+
+#include "image/mirror.h"
+#include "resync/receiver.h"
+#include "resync/restore.h"
+
+namespace ccr::copy {
+namespace {
+
+using protocol::Index;
+
+constexpr Duration kDialTimeout = 2s;
+constexpr Duration kTransferTimeout = 10s;
+constexpr Duration kReserveTimeout = 5min;
+
+Result<net::BlockingLink> dial(Services& services, const protocol::Member& member, nlohmann::json hello) {
+  hello["to"] = member.id;
+  const net::Address address = CCR_TRY(net::Address::parse(member.address));
+  net::BlockingLink link = CCR_TRY(net::BlockingLink::dial(services.security, address, hello, kDialTimeout));
+  link.set_timeout(kTransferTimeout);
+  return link;
+}
+
+// Tells the node of the seed and of the end before the primary can learn of either.
+class ReportingSink final : public image::BlockSink {
+ public:
+  ReportingSink(image::BlockSink& sink, const net::Mailbox& mailbox, protocol::Node& node)
+      : sink_(sink), mailbox_(mailbox), node_(node) {}
+
+  Result<> seed(const protocol::Checkpoint& start) override {
+    CCR_TRY(sink_.seed(start));
+    return tell([&](protocol::Replica& replica) { replica.on_seeded(start); });
+  }
+  Result<> finish() override {
+    CCR_TRY(sink_.finish());
+    return tell([](protocol::Replica& replica) { replica.on_filled(); });
+  }
+  Result<> put(const image::BlockRun& run) override { return sink_.put(run); }
+  Result<> catch_up(Index index) override { return sink_.catch_up(index); }
+  bool has_old_pages() const override { return sink_.has_old_pages(); }
+  Result<image::PageHashes> hash_old_pages(BlockNumber block, uint64_t key) override {
+    return sink_.hash_old_pages(block, key);
+  }
+
+ private:
+  Result<> tell(const std::function<void(protocol::Replica&)>& news) {
+    return call_on(mailbox_, [&]() -> Result<> {
+      if (node_.replica() == nullptr) return fail("the copy is no longer a replica");
+      news(*node_.replica());
+      return {};
+    });
+  }
+
+  image::BlockSink& sink_;
+  const net::Mailbox& mailbox_;
+  protocol::Node& node_;
+};
+
+}  // namespace
+
+Result<> ask_to_reserve(Services& services, const protocol::Member& standby, image::HugeRun run,
+                        const std::stop_token& stop) {
+  const nlohmann::json hello{{"purpose", kReservePurpose}, {"first", run.first}, {"count", run.count}};
+  net::BlockingLink link = CCR_TRY(dial(services, standby, hello));
+  link.set_timeout(kReserveTimeout);
+  const std::stop_callback hang_up(stop, link.canceller());
+  CCR_TRY(link.receive_json());
+  return {};
+}
+
+void serve_reservation(net::BlockingLink link, image::BlockSink* sink, image::HugeRun run) {
+  if (auto* mirror = dynamic_cast<image::Mirror*>(sink)) mirror->reserve(run);
+  std::ignore = link.send_json(nlohmann::json::object());
+}
+
+std::unique_ptr<resync::Sender> still_image_sender(Services& services,
+                                                   std::shared_ptr<const image::Image> image,
+                                                   const protocol::Member& target,
+                                                   protocol::Checkpoint checkpoint) {
+  const auto as_of = [index = checkpoint.position.index](auto...) { return Result<Index>(index); };
+  resync::SenderHooks hooks{
+      .dial = [&services, target] { return dial(services, target, {{"purpose", kResyncPurpose}}); },
+      .open_window = as_of,
+      .close_window = as_of,
+      .sent = [](size_t) {}};
+  return std::make_unique<resync::Sender>(std::move(image), std::move(checkpoint), std::move(hooks));
+}
+
+OutgoingResync::OutgoingResync(Services& services, const net::Mailbox& mailbox, GuestDriver& driver,
+                               std::shared_ptr<const image::Image> image, protocol::Member target,
+                               protocol::Checkpoint start, OnEnd on_end)
+    : target_(std::move(target)),
+      shared_(new Shared{&driver, std::move(on_end)}),
+      sender_(std::make_shared<resync::Sender>(std::move(image), std::move(start),
+                                               hooks(services, mailbox, shared_, target_))) {
+  driver.begin_copy();
+  services.workers.start([mailbox, shared = shared_, sender = sender_] {
+    mailbox.post([shared, result = sender->run()] {
+      if (shared->driver != nullptr) shared->on_end(result);
+    });
+  });
+}
+
+OutgoingResync::~OutgoingResync() {
+  sender_->cancel();
+  std::exchange(shared_->driver, nullptr)->abandon_window();
+}
+
+resync::SenderHooks OutgoingResync::hooks(Services& services, const net::Mailbox& mailbox,
+                                          const std::shared_ptr<Shared>& shared,
+                                          const protocol::Member& target) {
+  const auto with_driver = [mailbox, shared](const std::function<void(GuestDriver&, Promise<Index>)>& step) {
+    return wait_on<Index>(mailbox, [&](Promise<Index> promise) {
+      if (shared->driver != nullptr) step(*shared->driver, std::move(promise));
+    });
+  };
+  const auto open_window = [with_driver](PageNumber first, PageNumber end) {
+    return with_driver(
+        [&](GuestDriver& driver, Promise<Index> as_of) { driver.open_window(first, end, std::move(as_of)); });
+  };
+  return {.dial = [&services, target] { return dial(services, target, {{"purpose", kResyncPurpose}}); },
+          .open_window = open_window,
+          .close_window = [with_driver] { return with_driver(&GuestDriver::close_window); },
+          .sent = [shared](size_t bytes) { shared->sent_bytes += bytes; }};
+}
+
+control::ResyncReport OutgoingResync::report(Time now) const {
+  const auto [done, total] = sender_->progress();
+  const double left =
+      done == 0 || done >= total ? 0 : static_cast<double>(total - done) / static_cast<double>(done);
+  return {target_.role, target_.host, done, total, left * to_seconds(now - started_)};
+}
+
+void receive_resync(Services& services, net::BlockingLink link, image::BlockSink& sink, PageNumber page_count,
+                    const net::Mailbox& mailbox, protocol::Node& node) {
+  const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
+  ReportingSink reporting(sink, mailbox, node);
+  const Result<bool> received = resync::receive(link, reporting, page_count,
+                                                std::bind_front(&SharedLink::grant_resync, &services.link));
+  if (!received) spdlog::debug("a resync's link ended: {}", received.error().message);
+}
+
+void send_restore(Services& services, net::BlockingLink link, witness::Store& store, Index index) {
+  const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
+  const Result<> sent = store.snapshot(index).and_then([&](const std::unique_ptr<image::Snapshot>& snapshot) {
+    return resync::send_snapshot(link, *snapshot);
+  });
+  if (!sent) spdlog::warn("could not send a copy for a restore: {}", sent.error().message);
+}
+
+Result<protocol::Checkpoint> fetch_restore(Services& services, const protocol::Member& witness,
+                                           protocol::Term term, const std::shared_ptr<image::Image>& image) {
+  net::BlockingLink link = CCR_TRY(dial(services, witness, {{"purpose", kRestorePurpose}, {"term", term}}));
+  link.set_timeout(6 * kTransferTimeout);  // the witness reads its whole log before it sends anything
+  const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
+  return resync::receive_snapshot(link, image, std::bind_front(&MemoryBudget::has_room, &services.memory));
+}
+
+}  // namespace ccr::copy

@@ -1,0 +1,66 @@
+// Whole images on the move: the threads at both ends of a resync and of a restore.
+#pragma once
+
+#include "copy/guest_driver.h"
+#include "image/page_sizes.h"
+#include "protocol/node.h"
+#include "resync/sender.h"
+
+namespace ccr::copy {
+
+// The "purpose" in those links' hellos. Both name the copy in "to", and a restore its term in "term".
+inline constexpr std::string_view kResyncPurpose = "resync";
+inline constexpr std::string_view kRestorePurpose = "restore";
+inline constexpr protocol::Term kWhileFollowing = 0;  // as that term: its last released epoch, with no fence
+
+inline constexpr std::string_view kReservePurpose = "reserve";
+
+// Has an empty standby get huge pages ahead of its fill. Both block, and a failure costs only time.
+Result<> ask_to_reserve(Services& services, const protocol::Member& standby, image::HugeRun run,
+                        const std::stop_token& stop);
+void serve_reservation(net::BlockingLink link, image::BlockSink* sink, image::HugeRun run);
+
+// A resync of an image that nothing writes.
+std::unique_ptr<resync::Sender> still_image_sender(Services& services,
+                                                   std::shared_ptr<const image::Image> image,
+                                                   const protocol::Member& target,
+                                                   protocol::Checkpoint checkpoint);
+
+// A primary's end of a resync. It belongs to the copy's thread. Dropping it cancels the resync, and `driver`
+// must outlive it.
+class OutgoingResync {
+ public:
+  using OnEnd = std::function<void(const Result<>&)>;  // on the copy's thread; may drop this
+
+  OutgoingResync(Services& services, const net::Mailbox& mailbox, GuestDriver& driver,
+                 std::shared_ptr<const image::Image> image, protocol::Member target,
+                 protocol::Checkpoint start, OnEnd on_end);
+  ~OutgoingResync();
+
+  const protocol::Member& target() const { return target_; }
+  uint64_t sent_bytes() const { return shared_->sent_bytes; }
+  control::ResyncReport report(Time now) const;
+
+ private:
+  struct Shared {
+    GuestDriver* driver;  // null once cancelled; for the copy's thread only
+    OnEnd on_end;
+    std::atomic<uint64_t> sent_bytes = 0;
+  };
+  static resync::SenderHooks hooks(Services& services, const net::Mailbox& mailbox,
+                                   const std::shared_ptr<Shared>& shared, const protocol::Member& target);
+
+  protocol::Member target_;
+  Time started_ = Clock::now();
+  std::shared_ptr<Shared> shared_;
+  std::shared_ptr<resync::Sender> sender_;
+};
+
+// The rest block. `node` is touched only on the thread of `mailbox`.
+void receive_resync(Services& services, net::BlockingLink link, image::BlockSink& sink, PageNumber page_count,
+                    const net::Mailbox& mailbox, protocol::Node& node);
+void send_restore(Services& services, net::BlockingLink link, witness::Store& store, protocol::Index index);
+Result<protocol::Checkpoint> fetch_restore(Services& services, const protocol::Member& witness,
+                                           protocol::Term term, const std::shared_ptr<image::Image>& image);
+
+}  // namespace ccr::copy

@@ -1,0 +1,203 @@
+#include "host/backups.h"
+
+#include "backup/links.h"
+#include "base/hash.h"
+#include "base/json.h"
+#include "control/client.h"
+#include "copy/conversion.h"
+#include "copy/timer.h"
+#include "host/admission.h"
+#include "resync/restore.h"
+#include "witness/direct_file.h"
+
+namespace ccr::host {
+namespace {
+
+using backup::Reply;
+using protocol::Index;
+
+constexpr Duration kReleaseLimit = 5s;
+constexpr Duration kProgressInterval = 200ms;
+
+struct Pinned {
+  std::shared_ptr<witness::Store> store;
+  Index index = 0;
+  witness::Hold hold;
+};
+
+// A witness hears of a release after the clients do. So it waits until all that it had when it was asked is
+// released. A halted workload releases no more, and would go on from its last whole epoch.
+Result<Pinned> pin_released_epoch(const CopyRef& witness) {
+  std::optional<Index> wanted;
+  const auto pin = [&](Copy& copy) -> Result<Pinned> {
+    const protocol::Replica* replica = copy.node() != nullptr ? copy.node()->replica() : nullptr;
+    if (!copy.store() || replica == nullptr || !replica->is_complete()) return fail("its copy is not whole");
+    const protocol::Holding& holding = *replica->holding();
+    const Index last = holding.log.last_epoch_end(holding.log.last().index);
+    wanted = std::min(wanted.value_or(last), last);
+    const bool is_halted = !copy.node()->record().halted.empty() && replica->is_synced();
+    if (!is_halted && holding.applied < *wanted) return Pinned{};
+    const Index index = is_halted ? last : holding.applied;
+    return Pinned{copy.store(), index, copy.store()->hold(index)};
+  };
+  for (const Time limit = Clock::now() + kReleaseLimit; Clock::now() < limit;) {
+    Pinned pinned = CCR_TRY(witness.call(pin));
+    if (pinned.store) return pinned;
+    std::this_thread::sleep_for(5ms);
+  }
+  return fail("its last epoch is still not released; see `ccr status`");
+}
+
+// Paces the reading, tells the command how far that is, and ends it if the command has gone.
+class Outlet final : public witness::Pace {
+ public:
+  Outlet(net::BlockingLink& link, const Pinned& pinned)
+      : link_(link), gentle_(pinned.store->backup_pace()), hold_(pinned.hold) {}
+
+  Result<> send(Reply kind, ByteView body) {
+    const std::lock_guard lock(mutex_);
+    return backup::send_reply(link_, kind, body);
+  }
+  void report(double fraction_done) override { percent_ = static_cast<uint8_t>(100 * fraction_done); }
+  Result<> admit(size_t bytes) override {
+    CCR_TRY(gentle_->admit(bytes));
+    const std::lock_guard lock(mutex_);
+    hold_.reset();  // the snapshot has its files by now, and merges may go on
+    if (Clock::now() < next_progress_) return {};
+    next_progress_ = Clock::now() + kProgressInterval;
+    const uint8_t percent = percent_;
+    if (backup::send_reply(link_, Reply::kProgress, {&percent, 1})) return {};
+    return tl::unexpected(Error{"the command has gone", ECANCELED});  // any other code would mean damage
+  }
+
+ private:
+  std::mutex mutex_;
+  net::BlockingLink& link_;
+  std::shared_ptr<witness::Pace> gentle_;
+  witness::Hold hold_;
+  std::atomic<uint8_t> percent_ = 0;
+  Time next_progress_{};
+};
+
+Result<> send_backup(Services& services, Copies& copies, net::BlockingLink& link) {
+  const Json request = CCR_TRY(link.receive_json());
+  const std::optional<CopyRef> witness = copies.find(request.at("copy"));
+  if (!witness) return fail("it has no such copy");
+  Pinned pinned = CCR_TRY(pin_released_epoch(*witness));
+  backup::Head head{{.spec = witness->spec(), .unix_ms = services.clock->now() / 1ms},
+                    CCR_TRY(services.programs.load(witness->spec()))};
+  lower_priority();
+  Outlet outlet(link, pinned);
+  pinned.hold.reset();
+  const auto snapshot = CCR_TRY(pinned.store->snapshot(pinned.index, outlet));
+  pinned.store.reset();
+
+  const protocol::Checkpoint& checkpoint = snapshot->checkpoint();
+  head.description.epoch = checkpoint.position.epoch;
+  head.description.next_slot = checkpoint.streams.next_slot();
+  for (const auto& [gateway, stream] : checkpoint.streams.live())
+    head.description.slots.push_back(stream.slot);
+  backup::FileWriter writer([&](ByteView bytes) { return outlet.send(Reply::kBytes, bytes); });
+  CCR_TRY(writer.write_head(head));
+  std::mutex mutex;
+  CCR_TRY(snapshot->walk([&](BlockNumber block, const uint8_t* contents) {
+    const std::lock_guard lock(mutex);
+    return writer.write_block(block, contents);
+  }));
+  return writer.finish();
+}
+
+// Receives a backup, and makes a workload of it. No record exists until the image is whole, and is its
+// program's.
+class Seeding {
+ public:
+  Seeding(Services& services, net::BlockingLink& link, const Json& request)
+      : services_(services),
+        link_(link),
+        admission_(request.at("admission")),
+        cancels_timer_(request.at("cancel_timer")),
+        upgrades_(request.contains("former")),
+        former_(request.value("former", admission_.spec)) {}
+
+  Result<> run(Copies& copies) {
+    CCR_TRY(receive_part(admission_.spec.program_hash));
+    if (upgrades_) CCR_TRY(receive_part(former_.program_hash));
+    if (!admission_.files_hash.empty()) CCR_TRY(receive_part(admission_.files_hash));
+    services_.clock->settle(services_.workers.stop_token());
+    return admit_seeded(services_, copies, admission_,
+                        std::bind_front(upgrades_ ? &Seeding::convert : &Seeding::fill, this));
+  }
+
+ private:
+  Result<> receive_part(const std::string& hash) {
+    Bytes part = CCR_TRY(link_.receive_large(control::kMaxProgramSize));
+    if (sha256_hex(part) != hash) return fail("a program or file does not match its hash");
+    parts_[hash] = std::move(part);
+    return {};
+  }
+
+  Result<protocol::Streams> fill(const std::shared_ptr<image::Image>& image) {
+    CCR_TRY(backup::send_reply(link_, Reply::kDone));
+    protocol::Checkpoint start = CCR_TRY(resync::receive_snapshot(
+        link_, image, std::bind_front(&copy::MemoryBudget::has_room, &services_.memory)));
+    if (cancels_timer_) CCR_TRY(copy::cancel_timer(*image, parts_.at(former_.program_hash), former_));
+    for (const auto& [hash, part] : parts_) CCR_TRY(services_.programs.store(hash, part));
+    return std::move(start.streams);
+  }
+
+  // The old program runs only ccr_on_save. The new one inherits its connections, and so sees them close.
+  Result<protocol::Streams> convert(const std::shared_ptr<image::Image>& image) {
+    const protocol::Spec& spec = admission_.spec;
+    const channel::ProgramInfo old = CCR_TRY(channel::inspect_program(parts_.at(former_.program_hash)));
+    const channel::ProgramInfo next = CCR_TRY(channel::inspect_program(parts_.at(spec.program_hash)));
+    CCR_TRY(copy::check_callbacks(old, next));
+    if ((former_.cpu_features & ~channel::cpu_features()) != 0)
+      return fail("its CPU lacks features that the backup's program may use");
+    const std::shared_ptr<image::Image> source = CCR_TRY(services_.memory.create_image(former_));
+    protocol::Streams streams = CCR_TRY(fill(source));
+    copy::Conversion conversion(services_, {former_, source}, {spec, image},
+                                [this] { return keep_in_touch(); });
+    CCR_TRY(conversion.save_and_load(false, admission_.files_hash, streams));
+    conversion.begin_huge_pages();
+    CCR_TRY(conversion.await_huge_pages());
+    return streams;
+  }
+
+  // Fails once the command has gone.
+  Result<> keep_in_touch() {
+    if (services_.workers.stop_token().stop_requested()) return fail("the host is stopping");
+    if (Clock::now() < next_progress_) return {};
+    next_progress_ = Clock::now() + kProgressInterval;
+    const uint8_t percent = 100;  // of the file
+    return backup::send_reply(link_, Reply::kProgress, {&percent, 1});
+  }
+
+  Services& services_;
+  net::BlockingLink& link_;
+  const control::Admission admission_;
+  const bool cancels_timer_;
+  const bool upgrades_;
+  const protocol::Spec former_;         // of the backup's image
+  std::map<std::string, Bytes> parts_;  // programs and the bundle of files, by their hashes
+  Time next_progress_{};
+};
+
+Result<> take_seed(Services& services, Copies& copies, net::BlockingLink& link) {
+  const Json request = CCR_TRY(link.receive_json());
+  return Seeding(services, link, request).run(copies);
+}
+
+}  // namespace
+
+void serve_backup(Services& services, Copies& copies, net::BlockingLink& link) {
+  link.set_timeout(backup::kSilenceLimit);
+  backup::send_outcome(link,
+                       reading_json("the request", [&] { return send_backup(services, copies, link); }));
+}
+
+void serve_seed(Services& services, Copies& copies, net::BlockingLink& link) {
+  link.set_timeout(backup::kSilenceLimit);
+  backup::send_outcome(link, reading_json("the request", [&] { return take_seed(services, copies, link); }));
+}
+
+}  // namespace ccr::host

@@ -1,0 +1,249 @@
+#include "host/custody.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/stop.h"
+#include "base/thread.h"
+#include "control/client.h"
+#include "host/services.h"
+#include "witness/manifest.h"
+#include "witness/salvage.h"
+#include "witness/scrub.h"
+
+namespace ccr::host {
+namespace {
+
+using protocol::Lookup;
+using protocol::Record;
+
+constexpr Duration kWatchInterval = 250ms;
+constexpr Duration kLeastRest = 1s;
+constexpr int kRestPerWork = 10;  // checking a large copy again and again takes a tenth of the disk at most
+constexpr Duration kLongestRest = 1min;
+
+// 0 unless the folder has a name that ccr gives.
+protocol::CopyId id_in_name(const Path& folder) {
+  const protocol::CopyId id = std::strtoull(folder.filename().c_str(), nullptr, 16);
+  return folder.filename() == folder_name(id) ? id : 0;
+}
+
+bool is_own(const Path& folder, protocol::CopyId id) {
+  if (id == 0) return false;
+  const Result<witness::Manifest> manifest = witness::Manifest::load({folder});
+  return !manifest || manifest->member.id == id;
+}
+
+bool is_gone(const Path& path) {
+  std::error_code error;
+  return !std::filesystem::exists(path, error) && !error;
+}
+
+// A record does not prove that its witness is whole, nor that etcd is up to date. Its primary's lease does.
+bool has_working_witness(Services& services, const Record& record) {
+  if (record.replica(protocol::Role::kWitness) == nullptr || record.primary.id == 0) return false;
+  const Result<control::HostReport> report =
+      control::Client(services.security, record.primary.address, services.workers.stop_token())
+          .report(record.spec.id);
+  return report && std::ranges::any_of(report->copies, [&](const control::CopyReport& copy) {
+           return copy.member.id == record.primary.id && copy.record.version == record.version &&
+                  copy.primary && copy.primary->state >= control::State::kUnprotected;
+         });
+}
+
+}  // namespace
+
+void Custody::start() {
+  std::vector<std::jthread> openers;
+  for (const Path& folder : find_folders(services_.witness_folder(), true)) {
+    const auto open = [this, folder] { reopen(folder); };
+    if (Result<std::jthread> opener = start_thread(open)) {
+      openers.push_back(std::move(*opener));
+    } else {
+      open();
+    }
+  }
+  openers.clear();
+  for (const Path& folder : find_folders(services_.bridges_folder(), true))
+    services_.workers.start([this, folder] { reopen(folder); });
+  services_.workers.start([this] { watch(); });
+}
+
+bool Custody::reopen(const Path& folder, const std::optional<Error>& failure) {
+  return take(folder, {.report = {.problem = failure ? failure->message : ""},
+                       .was_damaged = failure && witness::is_damage(*failure)});
+}
+
+void Custody::retire(const Path& folder, const Record& known) {
+  take(folder, {Standing::kRetired, {.record = known}});
+}
+
+void Custody::abandon(const Path& folder) { take(folder, {Standing::kNeverWhole}); }
+
+bool Custody::would_delete(protocol::CopyId copy, const Record& known) {
+  Ward ward{.report = {.id = copy, .record = known}};
+  return judge(services_.witness_path(copy), ward).value_or(Verdict::kUnknown) >= Verdict::kPassedOver;
+}
+
+std::vector<control::UnusableCopy> Custody::unusable() {
+  const std::lock_guard lock(mutex_);
+  std::vector<control::UnusableCopy> found;
+  for (const auto& [folder, ward] : wards_) {
+    if (!ward.report.problem.empty()) found.push_back(ward.report);
+  }
+  return found;
+}
+
+bool Custody::take(const Path& folder, Ward ward) {
+  ward.report.id = id_in_name(folder);
+  ward.report.host = services_.options.name;
+  ward.report.path = folder;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!wards_.try_emplace(folder, std::move(ward)).second) return false;
+  }
+  return tend(folder);
+}
+
+bool Custody::tend(const Path& folder) {
+  std::unique_lock lock(mutex_);
+  Ward ward = wards_.at(folder);
+  lock.unlock();
+  const bool is_settled = is_gone(folder) || try_to_settle(folder, ward);
+  ward.next_try = std::max(ward.next_try, Clock::now() + kLeastRest);
+  ward.busy = false;
+  lock.lock();
+  if (is_settled) {
+    wards_.erase(folder);
+  } else {
+    wards_[folder] = std::move(ward);
+  }
+  return is_settled;
+}
+
+// Returns whether the folder is now deleted, or a running copy's.
+bool Custody::try_to_settle(const Path& folder, Ward& ward) {
+  if (!ward.report.record) ward.report.record = witness::identify(folder, ward.report.id);
+  if (!is_own(folder, ward.report.id)) {
+    ward.report.problem = "its name is not its id, so ccr neither uses nor deletes it";
+    return false;
+  }
+  // The first try must not wait for etcd: the host is starting, or its copy is needed at once.
+  if (ward.standing == Standing::kWanted && ward.next_try == Time{}) return try_to_open(folder, ward);
+
+  const Verdict verdict = judge(folder, ward).value_or(Verdict::kUnknown);
+  if (verdict == Verdict::kPassedOver) {
+    ward.report.problem =
+        "a forced recovery went on without it, and it may hold later replies; remove it if they are not "
+        "needed";
+    return false;
+  }
+  if (verdict < Verdict::kDeleted) {
+    ward.standing = Standing::kWanted;  // `ccr recover --force` can use it, named or not
+    return try_to_open(folder, ward);
+  }
+  if (const Result<> destroyed = witness::Store::destroy(folder); !destroyed) {
+    if (destroyed.error().code != EBUSY) ward.report.problem = destroyed.error().message;
+    return false;
+  }
+  spdlog::info("removed {}: {}", folder.string(),
+               verdict == Verdict::kDeleted      ? "its workload was deleted"
+               : verdict == Verdict::kSuperseded ? "a newer witness is recorded, and works"
+                                                 : "it was never whole");
+  return true;
+}
+
+bool Custody::try_to_open(const Path& folder, Ward& ward) {
+  if (services_.workers.stop_token().stop_requested()) return false;
+  const Time began = Clock::now();
+  const Result<> opened = services_.open_copy(folder, ward.was_damaged);
+  if (opened) return true;
+  const Error& error = opened.error();
+  if (error.code == EBUSY && !ward.report.problem.empty()) return false;  // it says less than the last error
+  ward.next_try = Clock::now() + std::min((Clock::now() - began) * kRestPerWork, kLongestRest);
+  ward.was_damaged |= witness::is_damage(error);
+  if (std::exchange(ward.report.problem, error.message) != error.message)
+    spdlog::warn("cannot use the copy in {}, which is kept: {}", folder.string(), error.message);
+  return false;
+}
+
+Result<Custody::Verdict> Custody::judge(const Path& folder, Ward& ward) {
+  if (ward.standing == Standing::kNeverWhole) return Verdict::kNeverWhole;
+  std::optional<Record>& known = ward.report.record;
+  if (!known) {
+    for (const Lookup& stored : CCR_TRY(services_.directory.list())) {
+      if (stored.record.names(ward.report.id)) known = Record{.spec = stored.record.spec, .version = 0};
+    }
+    const witness::Folder files{folder};
+    if (!known)
+      return is_gone(files.manifest()) && is_gone(files.record()) ? Verdict::kNeverWhole : Verdict::kKeep;
+  }
+  const Lookup lookup = CCR_TRY(services_.directory.lookup(known->spec.name, known->spec.id));
+  if (lookup.state == Lookup::State::kDeleted) return Verdict::kDeleted;
+  if (lookup.state == Lookup::State::kMissing || lookup.record.version < known->version)
+    return Verdict::kUnknown;
+  if (lookup.record.names(ward.report.id)) {
+    known->generation = lookup.record.generation;
+    return Verdict::kNamed;
+  }
+  if (passes_over(lookup.record, known->generation, ward.report.id)) return Verdict::kPassedOver;
+  return has_working_witness(services_, lookup.record) ? Verdict::kSuperseded : Verdict::kKeep;
+}
+
+// Later, only those that an operator has put here. A Store locks its folder, but not from the first moment.
+std::vector<Path> Custody::find_folders(const Path& parent, bool at_start) {
+  std::vector<Path> folders = list_directory(parent).value_or(std::vector<Path>());
+  std::erase_if(folders, [&](const Path& path) {
+    const witness::Folder folder{path};
+    return !at_start && (is_gone(folder.manifest()) || !folder.lock(0s));
+  });
+  return folders;
+}
+
+void Custody::watch() {
+  std::vector<Path> sighted;  // once is not enough: its copy may be about to retire it
+  for (Time next_search = Clock::now() + kLeastRest;
+       sleep_unless_stopped(kWatchInterval, services_.workers.stop_token());) {
+    const Time now = Clock::now();
+    std::vector<Path> found;
+    if (now >= next_search) {
+      next_search = now + kLeastRest;
+      const std::vector<Path> before =
+          std::exchange(sighted, find_folders(services_.witness_folder(), false));
+      std::ranges::move(find_folders(services_.bridges_folder(), false), std::back_inserter(sighted));
+      std::ranges::sort(sighted);
+      std::ranges::set_intersection(before, sighted, std::back_inserter(found));
+      remove_unused_programs();
+    }
+    const std::lock_guard lock(mutex_);
+    for (const Path& folder : found) {
+      if (!wards_.contains(folder)) services_.workers.start([this, folder] { reopen(folder); });
+    }
+    for (auto& [folder, ward] : wards_) {
+      if (now >= ward.next_try && !std::exchange(ward.busy, true))
+        services_.workers.start([this, path = folder] { tend(path); });
+    }
+  }
+}
+
+// A host with no copy keeps the program of a workload that exists: the others' may be damaged.
+void Custody::remove_unused_programs() {
+  Programs& programs = services_.programs;
+  if (programs.idle().empty()) return;
+  std::set<std::string> needed;
+  for (const control::UnusableCopy& copy : unusable()) {
+    if (copy.record) needed.insert(copy.record->spec.program_hash);
+    if (!copy.record && copy.id != 0) return;  // it may need any of them
+  }
+  const Result<std::vector<Lookup>> stored = services_.directory.list();
+  if (!stored) return;
+  for (const Lookup& lookup : *stored) needed.insert(lookup.record.spec.program_hash);
+  for (const Path& program : programs.idle()) {
+    if (needed.contains(program.filename())) {
+      programs.touch(program.filename());
+    } else if (witness::remove_file(program)) {
+      spdlog::info("removed {}: no workload runs it", program.string());
+    }
+  }
+}
+
+}  // namespace ccr::host

@@ -1,0 +1,60 @@
+// The folders and programs on a host's disk that no running copy uses. This is the one place that deletes any
+// of them (R11). It keeps what it cannot open, reports it, and tries again. Any thread may call.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "base/file.h"
+#include "control/messages.h"
+
+namespace ccr::host {
+
+struct Services;
+
+class Custody {
+ public:
+  explicit Custody(Services& services) : services_(services) {}
+
+  // R8: tries each witness's folder once, and returns. Bridges, further tries and deletions follow on other
+  // threads, until the host stops.
+  void start();
+
+  // Each takes over a folder whose Store was dropped, and blocks.
+  bool reopen(const Path& folder,
+              const std::optional<Error>& failure = {});           // says whether it opened at once
+  void retire(const Path& folder, const protocol::Record& known);  // its copy sees no more use for it
+  void abandon(const Path& folder);  // this process began to fill it, and never finished
+
+  // Whether that copy's folder, if retired, would be deleted or set aside. Blocks.
+  bool would_delete(protocol::CopyId copy, const protocol::Record& known);
+  std::vector<control::UnusableCopy> unusable();
+
+ private:
+  enum class Standing : uint8_t { kWanted, kRetired, kNeverWhole };
+  struct Ward {
+    Standing standing = Standing::kWanted;
+    control::UnusableCopy report;
+    bool was_damaged = false;  // so it must check out whole before it is used
+    bool busy = true;          // a thread tends it
+    Time next_try{};
+  };
+  // From kDeleted on, these are the only grounds for deleting a folder.
+  enum class Verdict : uint8_t { kUnknown, kNamed, kKeep, kPassedOver, kDeleted, kSuperseded, kNeverWhole };
+
+  bool take(const Path& folder, Ward ward);
+  bool tend(const Path& folder);
+  bool try_to_settle(const Path& folder, Ward& ward);
+  bool try_to_open(const Path& folder, Ward& ward);
+  Result<Verdict> judge(const Path& folder, Ward& ward);
+  std::vector<Path> find_folders(const Path& parent, bool at_start);
+  void watch();
+  void remove_unused_programs();
+
+  Services& services_;
+  std::mutex mutex_;
+  std::map<Path, Ward> wards_;
+};
+
+}  // namespace ccr::host

@@ -1,0 +1,11 @@
+// Passes what guests write on to their standbys' hosts, so that `ccr logs` has it after a failover. No reply
+// waits for this, and a host's death loses the last tenth of a second.
+#pragma once
+
+#include "host/copies.h"
+
+namespace ccr::host {
+
+void relay_logs(Services& services, Copies& copies);  // blocks until the host stops
+
+}  // namespace ccr::host

@@ -1,0 +1,32 @@
+# What an instrumented guest links in place of the library code that writes its state. Each part is an archive
+# to link whole and first, and a file of linker flags. Both are beside the passes.
+set(folder ${PROJECT_BINARY_DIR}/lib/ccr)
+
+function(ccr_replacements name)
+  add_library(ccr_${name} STATIC ${ARGN})
+  set_target_properties(ccr_${name} PROPERTIES PREFIX "" OUTPUT_NAME ccr-${name}
+                        ARCHIVE_OUTPUT_DIRECTORY $<1:${folder}>)
+  target_link_libraries(ccr_${name} PRIVATE ccr_warnings)
+  # Not by linking ccr::instrument, which waits for this.
+  target_compile_options(ccr_${name} PRIVATE $<TARGET_PROPERTY:ccr_instrument,INTERFACE_COMPILE_OPTIONS>
+                         -O2 -fno-lto -U_FORTIFY_SOURCE)
+  add_dependencies(ccr_${name} ccr_own_pass)
+  add_dependencies(ccr_instrument ccr_${name})
+
+  set(flags "")
+  foreach(source ${ARGN})
+    file(READ ${source} text)
+    string(REGEX MATCHALL "\nCCR_REPLACE[A-Z_]*\\([ \n]*[A-Za-z0-9_]+" uses "${text}")
+    list(TRANSFORM uses REPLACE "^[^(]*\\([ \n]*(.+)$" "-Wl,--wrap=\\1\n")
+    string(APPEND flags ${uses})
+  endforeach()
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${ARGN})
+  file(CONFIGURE OUTPUT ${folder}/ccr-${name}.flags CONTENT "${flags}")
+  install(FILES $<TARGET_FILE:ccr_${name}> ${folder}/ccr-${name}.flags DESTINATION lib/ccr)
+endfunction()
+
+ccr_replacements(libc calendar.cpp formatting.cpp parsing.cpp sort.cpp strings.cpp)
+ccr_replacements(libstdcxx hash_table.cpp instances.cpp list.cpp numbers.cpp streams.cpp tree.cpp)
+# Or the compiler would turn a replacement's body back into a call of the function that it replaces.
+set_source_files_properties(strings.cpp PROPERTIES COMPILE_OPTIONS -fno-builtin)
+set_source_files_properties(streams.cpp PROPERTIES COMPILE_OPTIONS -fno-access-control)

@@ -1,0 +1,62 @@
+// How much of one connection's input may be on its way through a guest. Pure; one thread.
+//
+// A gateway's clients share one ordered stream, and what has entered it cannot be overtaken. Nor does input
+// show what it will cost: 20 bytes may ask for a megabyte. So a connection earns its window as its input is
+// answered, and a burst that is larger than the window begins with a small sample. The window slides with
+// each answer: one that opened in jumps would bunch a backlog, and each bunch silences the other connections.
+// journal/greedy-clients.md has the measurements.
+#pragma once
+
+#include <cstdint>
+#include <list>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace ccr::pacing {
+
+class Ration {
+ public:
+  // This much is always trusted. Behind a backlog each further piece of a request would wait for all of it.
+  static constexpr uint64_t kUsualRequest = 4 * kKiB;
+
+  Ration() = default;
+  explicit Ration(uint64_t earned) : earned_(earned) {}
+  uint64_t earned() const { return earned_; }
+
+  // Offsets are those of the gateway's input stream.
+  void on_passed(size_t bytes, uint64_t end_offset);
+  void on_output(size_t bytes) { output_ += bytes; }
+  void on_answered(uint64_t offset);      // all output that the input up to there caused has come
+  void on_burst(size_t bytes, Time now);  // that much was read at once, with nothing left over from before
+
+  bool is_at_rest() const { return in_flight_ == 0; }
+  size_t room() const;
+
+  // The output that this much input is likely to cause, beyond that of any ordinary exchange.
+  uint64_t cost_of(size_t bytes) const { return bytes * cost_per_byte_; }
+  uint64_t cost_in_flight() const { return cost_of(in_flight_); }
+
+ private:
+  struct Piece {
+    uint64_t bytes = 0;
+    uint64_t end_offset = 0;
+  };
+
+  uint64_t window() const;
+  void learn(uint64_t bytes, uint64_t round_bytes);
+
+  uint64_t in_flight_ = 0;
+  Piece newest_;
+  std::list<Piece> earlier_;  // usually none, and then nothing is allocated
+  uint64_t earned_ = kUsualRequest;
+  uint64_t sample_ = 0;      // takes the place of earned_ unless it is 0
+  uint64_t unanswered_ = 0;  // input that the guest has taken since its last output
+  uint64_t output_ = 0;      // since the last answer
+  uint64_t recent_input_ = 0;
+  uint64_t recent_output_ = 0;
+  uint64_t cost_per_byte_ = 0;
+  Time last_burst_{};
+};
+
+}  // namespace ccr::pacing

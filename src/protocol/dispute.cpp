@@ -1,0 +1,42 @@
+#include "protocol/dispute.h"
+
+#include <algorithm>
+#include <set>
+
+namespace ccr::protocol {
+
+std::optional<CopyId> Dispute::judge(std::optional<uint64_t> own, const std::vector<Digested>& replicas) {
+  std::multiset<uint64_t> digests;
+  if (own) digests.insert(*own);
+  for (const Digested& replica : replicas) {
+    if (replica.digest) digests.insert(*replica.digest);
+  }
+  if (digests.size() < 2) return std::nullopt;
+  if (*digests.begin() == *digests.rbegin()) {
+    if (digests.size() == replicas.size() + 1) note_ = {};
+    return std::nullopt;
+  }
+  note_ = {.open = true};
+  outvoted_ = 0;
+  if (own && digests.count(*own) > 1) {
+    outvoted_ = std::ranges::find_if(replicas, [&](const Digested& one) { return one.digest != own; })->copy;
+    return outvoted_;
+  }
+  for (const Digested& replica : replicas) {
+    if (replica.digest && digests.count(*replica.digest) > 1) note_.agreeing.push_back(replica.copy);
+  }
+  return std::nullopt;
+}
+
+void Dispute::tick(Time now) {
+  if (outvoted_ != 0 && !context_.record().names(outvoted_)) {
+    outvoted_ = 0;
+    note_ = {};
+  }
+  if (is_recorded() || !context_.keeper.can_propose(now)) return;
+  Record record = context_.record();
+  record.dispute = note_;
+  context_.keeper.propose(std::move(record), now);
+}
+
+}  // namespace ccr::protocol

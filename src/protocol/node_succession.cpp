@@ -1,0 +1,43 @@
+// A Node's part in a Succession.
+#include "protocol/node.h"
+
+namespace ccr::protocol {
+
+bool Node::is_halted_here() const {
+  const Record& current = record();
+  const bool by_crash = current.crash.term == current.term && current.distrusted == 0 &&
+                        !current.replies_lost && !current.halted.empty() && !current.is_objection();
+  return by_crash && current.primary.id == self_.id && led_term_ == current.term && replica_ &&
+         replica_->is_complete();
+}
+
+Result<> Node::begin_succession() {
+  if (succession_) return fail("another upgrade or resize is under way");
+  const bool leads = primary_ && !primary_->stopping() && primary_->released() != 0;
+  if (!leads && !is_halted_here()) return fail("its primary is not serving; see `ccr status`");
+  succession_ = std::make_unique<Succession>(context_);
+  succession_ends_ = false;
+  return {};
+}
+
+Result<Checkpoint> Node::frozen_checkpoint() const {
+  if (is_halted_here()) return Checkpoint{replica_->holding()->log.last(), replica_->holding()->streams};
+  if (!primary_ || primary_->stopping() || primary_->log().last().ends_epoch == 0)
+    return fail("the workload failed over or restarted meanwhile");
+  return Checkpoint{primary_->log().last(), primary_->streams()};
+}
+
+void Node::end_succession() {
+  succession_->give_up("it was ended");
+  succession_ends_ = true;
+}
+
+// It outlasts its end until its swap is settled, and the guest stays frozen for as long (R3).
+Time Node::tick_succession(Time now) {
+  const Time due = succession_->tick(now);
+  if (primary_) primary_->set_frozen(succession_->freezes_guest());
+  if (succession_ends_ && !succession_->is_undecided()) succession_.reset();
+  return due;
+}
+
+}  // namespace ccr::protocol

@@ -1,0 +1,171 @@
+// Both ends of a handover in one process, with a toy primary.
+#include "gateway/handover.h"
+
+#include <sys/mman.h>
+
+#include "base/file.h"
+#include "base/hash.h"
+#include "tests/gateway/toy_primary.h"
+
+namespace ccr::gateway::test {
+namespace {
+
+class HandoverTest : public testing::Test {
+ protected:
+  struct Side {
+    explicit Side(const Surroundings& surroundings) : ports(surroundings, "127.0.0.1", metrics) {}
+    Metrics metrics;
+    Ports ports;
+  };
+
+  HandoverTest() {
+    record.spec = {.id = 1, .name = "test", .port = port.address().port};
+    record.primary = primary.member();
+    old->ports.apply({{record}, {}});
+    old->ports.start_missing();
+  }
+
+  // Runs the old side's part once somebody connects.
+  std::future<Result<>> offer() {
+    return std::async(std::launch::async, [this] {
+      net::Loop loop;
+      std::optional<net::LocalSocket> successor;
+      const net::Acceptor acceptor(
+          loop, Fd(::dup(listener.get())),
+          [&](Fd socket, const net::SocketAddress&) { successor.emplace(std::move(socket)); });
+      run_until(loop, [&] { return successor.has_value(); });
+      return hand_over(*successor, surroundings.security, "", old->ports);
+    });
+  }
+
+  void hand_over_to_new() {
+    std::future<Result<>> offered = offer();
+    auto next = std::make_unique<Side>(surroundings);
+    Takeover takeover = Takeover::begin(id, surroundings.security).value();
+    ASSERT_TRUE(takeover.take(next->ports));
+    takeover.dismiss();
+    ASSERT_TRUE(offered.get());
+    old = std::move(next);
+    old->ports.apply({{record}, {}});
+  }
+
+  const WorkloadCounters& counters() const { return *old->metrics.workloads()[0]; }
+  Fd connect() const { return connect_plainly(port.address()); }
+
+  SecretFile secret;
+  Surroundings surroundings = without_etcd(secret.load());
+  ToyPrimary primary{surroundings.security, 1};
+  ReservedPort port;
+  protocol::Record record;
+  const protocol::GatewayId id = random_id();
+  const Fd listener = net::listen_locally(handover_socket_name(id)).value();
+  std::unique_ptr<Side> old = std::make_unique<Side>(surroundings);
+};
+
+TEST_F(HandoverTest, ConnectionsInEveryStateGoOn) {
+  std::vector<Fd> idle(300);  // more than one packet carries
+  for (Fd& client : idle) client = connect();
+  const Fd behind = connect();
+  const Bytes bytes = random_bytes(20 * kMiB, 1);
+  send_all(behind, bytes);
+  const Fd closed_by_guest = connect();
+  send_all(closed_by_guest, as_bytes("bye 16"));
+  const Fd half_closed = connect();
+  send_all(half_closed, as_bytes("flood 16"));
+  ::shutdown(half_closed.get(), SHUT_WR);
+  const Fd held = connect();
+  send_all(held, Bytes(8000, '?'));
+  wait_until([&] { return counters().unsent_bytes.get() > 30 * kMiB; });
+
+  hand_over_to_new();
+  EXPECT_TRUE(receive(behind, kMiB + 1) == as_text(bytes).substr(0, kMiB + 1));
+  hand_over_to_new();
+  EXPECT_TRUE(receive(behind, bytes.size() - kMiB - 1) == as_text(bytes).substr(kMiB + 1));
+  for (const Fd* client : {&closed_by_guest, &half_closed}) {
+    const Ending ending = read_to_end(*client);
+    EXPECT_EQ(ending.error, 0);
+    EXPECT_EQ(ending.bytes.size(), 16 * kMiB);
+  }
+  ::shutdown(held.get(), SHUT_WR);
+  EXPECT_EQ(read_to_end(held).bytes.size(), 8000 * ToyPrimary::kAnswerBytes);
+  for (const Fd& client : idle) ASSERT_TRUE(echoes(client));
+  EXPECT_TRUE(echoes(connect()));
+}
+
+TEST_F(HandoverTest, InputThatWasNotReleasedIsSentAgain) {
+  const Fd client = connect();
+  ASSERT_TRUE(echoes(client));
+  primary.change([](ToyPrimary::State& state) { state.holding = true; });
+  send_all(client, as_bytes("kept"));
+  wait_until([&] { return counters().unreleased_bytes.get() > 0; });
+  hand_over_to_new();
+
+  ToyPrimary::State state = primary.state();
+  state.holding = false;
+  ToyPrimary next(surroundings.security, ++record.term);
+  next.change([&](ToyPrimary::State& its) { its = state; });
+  record.primary = next.member();
+  ++record.version;
+  old->ports.apply({{record}, {}});
+  EXPECT_EQ(receive(client, 4), "kept");
+  EXPECT_TRUE(echoes(client));
+}
+
+TEST_F(HandoverTest, AnotherSecretIsRefused) {
+  std::future<Result<>> offered = offer();
+  const SecretFile other(2);
+  EXPECT_EQ(Takeover::begin(id, other.load()).error().message,
+            "the other process says: the new process has a different secret");
+  EXPECT_FALSE(offered.get());
+  EXPECT_TRUE(echoes(connect()));
+}
+
+TEST_F(HandoverTest, ASuccessorThatFailsHalfwayLeavesTheSocketsAlone) {
+  const Fd client = connect();
+  ASSERT_TRUE(echoes(client));
+  ReservedPort second_port;
+  protocol::Record second = record;
+  second.spec = {.id = 2, .name = "second", .port = second_port.address().port};
+  second.primary = {};
+  old->ports.apply({{second}, {}});
+  old->ports.start_missing();
+  {
+    const ReservedPort third_port;
+    second.spec.port = third_port.address().port;
+    Side next(surroundings);  // it cannot take a workload that it has
+    next.ports.apply({{second}, {}});
+    next.ports.start_missing();
+    std::future<Result<>> offered = offer();
+    EXPECT_FALSE(Takeover::begin(id, surroundings.security).value().take(next.ports));
+    EXPECT_EQ(offered.get().error().message, "the other process says: second was offered twice");
+  }
+  send_all(client, as_bytes("bye 8"));
+  const Ending ending = read_to_end(client);
+  EXPECT_EQ(ending.error, 0);
+  EXPECT_EQ(ending.bytes.size(), 8 * kMiB);
+}
+
+TEST(Estate, TheSampleOfVersion1IsReadAndDamageIsRefused) {
+  Bytes sample = read_file(Path(CCR_SAMPLES) / "handover-v1" / "estate", kMiB).value();
+  const Fd file(::memfd_create("sample", MFD_CLOEXEC));
+  ASSERT_TRUE(write_at(file.get(), sample, 0));
+  const Estate estate = read_estate(file.get()).value();
+  EXPECT_EQ(estate.stream.record.spec.name, "sample");
+  EXPECT_EQ(std::tie(estate.stream.id, estate.stream.progress, estate.stream.progress_term,
+                     estate.stream.next_connection, estate.stream.output_received, estate.stream.input_begin),
+            std::tuple(1, 2, 3, 4, 5, 6));
+  EXPECT_EQ(as_text(estate.stream.input.at(0).view()), "input");
+  const ClientState& client = estate.clients.at(0);
+  EXPECT_EQ(std::tie(client.id, client.peer, client.input_ended, client.output_ended, client.guest_closed,
+                     client.window_bytes),
+            std::tuple(3, "192.0.2.1:4000", true, false, true, 2048));
+  EXPECT_EQ(as_text(client.held_input.view()), "held");
+  EXPECT_EQ(as_text(client.unsent_output.at(0).view()), std::string(4096, 'o'));
+
+  sample[40] ^= 1;
+  ASSERT_TRUE(write_at(file.get(), sample, 0));
+  EXPECT_EQ(read_estate(file.get()).error().message, "the old gateway's state is damaged");
+}
+
+}  // namespace
+}  // namespace ccr::gateway::test

@@ -1,0 +1,155 @@
+"""`ccr backup` and `ccr create --from`."""
+
+import json
+import lzma
+import random
+import re
+import signal
+import socket
+import subprocess
+import threading
+
+import pytest
+from harness.control import Workload
+from harness.local_cluster import GATEWAYS, LocalCluster
+from harness.processes import run
+from harness.scope import Failure, wait_for
+from operating import ROOT, Client, create, signal_host
+
+SAMPLE = ROOT / "tests" / "samples" / "backup-v1" / "tally.ccr.xz"
+
+
+def restore(cluster, name, file, *flags):
+    port = cluster.workload_ports[len(cluster.control.status())]
+    run(cluster.control.command("create", name, "--port", port, "--from", file, *flags))
+    return port
+
+
+def test_a_backup_under_load_restores_in_another_cluster(scope, binaries, tmp_path, cluster):
+    port = create(cluster, "tally", binaries / "ccr-tally-guest")
+    idle, busy = Client(scope, port), Client(scope, port)
+    old_ids = {idle.ask("id"), busy.ask("id")}
+    assert idle.ask("fill 24") == "ok"
+    counts, done = [0], threading.Event()
+
+    def count():
+        while not done.is_set():
+            counts.append(int(busy.ask("add")))
+
+    counting = threading.Thread(target=count)
+    counting.start()
+    wait_for("some load", lambda: len(counts) > 20)
+    before = counts[-1]
+    run(cluster.control.command("backup", "tally", tmp_path / "tally.ccr"))
+    done.set()
+    counting.join()
+    assert counts == list(range(len(counts))) and before > 0
+    assert (tmp_path / "tally.ccr").stat().st_mode & 0o777 == 0o600
+    cluster.control.verify("tally")
+
+    (tmp_path / "other").mkdir()
+    other = LocalCluster(scope, binaries / "ccr", tmp_path / "other", ["--hosts", 4])
+    client = Client(scope, restore(other, "copy", tmp_path / "tally.ccr"))
+    assert client.ask("open") == "1"  # the old ones closed first
+    assert client.ask("id") not in old_ids
+    restored = int(client.ask("add"))
+    assert before < restored <= counts[-1] + 1
+    other.control.verify("copy")
+    signal_host(other, other.control.status()["copy"]["primary"])
+    assert [client.ask(line) for line in ("add", "audit", "open")] == [str(restored + 1), "sound", "1"]
+    assert [idle.ask("open"), idle.ask("add")] == ["2", str(counts[-1] + 1)]
+
+
+def test_the_file_reaches_the_disk_in_small_pieces(scope, binaries, tmp_path, cluster):
+    """A witness on that disk would wait for a large one, and so would replies."""
+    assert Client(scope, create(cluster, "tally", binaries / "ccr-tally-guest")).ask("fill 8") == "ok"
+    run(["cc", "-shared", "-fPIC", ROOT / "tests/ops/unwritten.c", "-o", tmp_path / "unwritten.so"])
+    backup = cluster.control.command("backup", "tally", tmp_path / "tally.ccr")
+    output = run(["env", f"LD_PRELOAD={tmp_path / 'unwritten.so'}", *backup])
+    assert 0 < int(re.search(r"at most (\d+) bytes waited", output)[1]) <= 128 << 10
+
+
+def test_a_pipe_restores_beside_the_original(scope, binaries, cluster):
+    client = Client(scope, create(cluster, "tally", binaries / "ccr-tally-guest", **{"hang-limit": "3s"}))
+    assert client.ask("add") == "1"
+    command = cluster.control.command
+    backup = subprocess.Popen(list(map(str, command("backup", "tally", "-"))), stdout=subprocess.PIPE)
+    port = cluster.workload_ports[1]
+    words = command("create", "twin", "--port", port, "--from", "-")
+    subprocess.run(list(map(str, words)), stdin=backup.stdout, check=True, timeout=60)
+    assert backup.communicate(timeout=60)[0] == b"" and backup.returncode == 0
+    twin = Client(scope, port)
+    assert [twin.ask("add"), twin.ask("add"), twin.ask("open"), client.ask("add")] == ["2", "3", "1", "2"]
+
+
+def test_the_sample_restores_and_damage_to_it_leaves_nothing(scope, tmp_path, cluster):
+    """Its guest was linked with 0.3.2."""
+    whole = lzma.decompress(SAMPLE.read_bytes())
+    file = tmp_path / "tally.ccr"
+
+    def flipped(at):
+        return whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1:]
+
+    spoilt = [
+        (b"", "not a ccr backup"),
+        (flipped(9), "version 257"),
+        (whole[:-24], "cut short"),
+        (whole[:-100], "cut short"),
+        (whole + b"\n", "after its end"),
+        (flipped(len(whole) - 100), "damaged"),
+        *((flipped(at), "damaged|cut short") for at in random.Random(1).sample(range(12, len(whole)), 4)),
+    ]
+    for contents, cause in spoilt:
+        file.write_bytes(contents)
+        with pytest.raises(Failure, match=cause):
+            restore(cluster, "tally", file)
+        assert cluster.control.status() == {}
+        with pytest.raises(ConnectionRefusedError):
+            socket.create_connection((GATEWAYS[0], cluster.workload_ports[0]))
+    file.write_bytes(whole)
+    with pytest.raises(Failure, match="needs --memory 4"):
+        restore(cluster, "tally", file, "--memory", "1GiB")
+    client = Client(scope, restore(cluster, "tally", file))
+    assert [client.ask("open"), client.ask("add")] == ["1", "4"]
+    run(cluster.control.command("backup", "tally", file))
+    assert Client(scope, restore(cluster, "again", file)).ask("add") == "5"
+
+
+@pytest.mark.parametrize("victim", ["primary", "witness"])
+def test_a_host_dies_during_a_backup(scope, binaries, tmp_path, cluster, victim):
+    port = cluster.workload_ports[0]
+    cluster.control.create(Workload("tally", port, "128MiB", [binaries / "ccr-tally-guest"]))
+    client = Client(scope, port)
+    assert [client.ask("fill 64"), client.ask("add")] == ["ok", "1"]
+    words = list(map(str, cluster.control.command("backup", "tally", "-")))
+    backup = scope.enter_context(subprocess.Popen(words, stdout=subprocess.PIPE))
+    begun = backup.stdout.read(4 << 20)  # the rest waits for the pipe
+    signal_host(cluster, cluster.control.wait_until_protected()["tally"][victim], signal.SIGKILL)
+    assert client.ask("add") == "2"
+    (tmp_path / "tally.ccr").write_bytes(begun + backup.stdout.read())
+    assert backup.wait(60) == (0 if victim == "primary" else 1)
+    if victim == "witness":
+        with pytest.raises(Failure, match="cut short"):
+            restore(cluster, "copy", tmp_path / "tally.ccr")
+    else:
+        copy = Client(scope, restore(cluster, "copy", tmp_path / "tally.ccr"))
+        assert [copy.ask("audit"), copy.ask("add")] == ["sound", "2"]
+    assert [client.ask("audit"), client.ask("add")] == ["sound", "3"]
+
+
+def test_the_new_primary_dies_during_a_restore(scope, cluster):
+    whole = lzma.decompress(SAMPLE.read_bytes())
+    port = cluster.workload_ports[0]
+    words = cluster.control.command("create", "tally", "--port", port, "--primary", "host1", "--from", "-")
+    creating = scope.enter_context(subprocess.Popen(list(map(str, words)), stdin=subprocess.PIPE))
+    creating.stdin.write(whole[:-100])
+    creating.stdin.flush()
+
+    def has_image():
+        hosts = json.loads(run(cluster.control.command("status", "--hosts", "--json")))["hosts"]
+        return any(host["memory_used"] for host in hosts)
+
+    wait_for("part of the image", has_image)
+    signal_host(cluster, "host1")
+    creating.communicate(whole[-100:], timeout=60)
+    assert creating.returncode == 1 and cluster.control.status() == {}

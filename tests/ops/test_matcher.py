@@ -1,0 +1,77 @@
+"""The matcher as FIX engines speak to it, through an upgrade, a restore and the death of a host."""
+
+import socket
+import time
+
+from harness.control import Workload
+from harness.local_cluster import GATEWAYS
+from harness.processes import run
+from operating import signal_host
+
+MATCHER = ["ccr-matcher", "--allow-user-tags"]
+
+
+class Engine:
+    """One connection. It sends twelve digits of a second, a SenderSubID and a tag of its own."""
+
+    def __init__(self, scope, port, sequence=1):
+        self._socket = scope.enter_context(socket.create_connection((GATEWAYS[0], port), timeout=60))
+        self._input = b""
+        self.sequence = sequence
+
+    def ask(self, kind, fields):
+        now = time.strftime("%Y%m%d-%H:%M:%S.123456789012", time.gmtime())
+        header = f"35={kind}|49=FIRM|56=TIDEWATER|34={self.sequence}|52={now}|50=DESK|"
+        body = f"{header}{fields.replace('NOW', now)}|5001=own|"
+        message = f"8=FIX.4.4|9={len(body)}|{body}".replace("|", "\1").encode()
+        self._socket.sendall(message + b"10=%03d\1" % (sum(message) % 256))
+        self.sequence += 1
+        while (end := self._input.find(b"\00110=")) < 0 or len(self._input) < end + 8:
+            more = self._socket.recv(4096)
+            assert more, "the connection was closed"
+            self._input += more
+        reply, self._input = self._input[:end], self._input[end + 8:]
+        return dict(field.split("=", 1) for field in reply.decode().split("\1"))
+
+    def log_on(self):
+        reply = self.ask("A", "98=0|108=0")
+        assert (reply["35"], reply["57"]) == ("A", "DESK")
+        return int(reply["34"])
+
+    def buy(self, name):
+        reply = self.ask("D", f"115=CLIENT|11={name}|55=S1|54=1|38=100|40=2|44=50|60=NOW")
+        assert (reply["150"], reply["57"], reply["128"]) == ("0", "DESK", "CLIENT")
+        return reply["37"]
+
+    def find(self, name):
+        reply = self.ask("H", f"11={name}|55=S1|54=1")
+        assert (reply["150"], reply["39"]) == ("I", "0")
+        return reply["37"]
+
+
+def test_orders_outlast_an_upgrade_a_failover_a_restore_and_the_daily_reset(scope, cluster, tmp_path):
+    port, other_port = cluster.workload_ports[:2]
+    command = cluster.control.command
+    cluster.control.create(Workload("book", port, "256MiB", [*MATCHER, "--prefill", "48MiB"]))
+    engine = Engine(scope, port)
+    assert engine.log_on() == 1
+    first = engine.buy("first")
+    run(command("upgrade", "book", "--", *MATCHER, "--symbols", 2000))
+    second = engine.buy("second")
+    cluster.control.verify("book")
+    signal_host(cluster, cluster.control.status()["book"]["primary"])
+    assert [engine.find("first"), engine.find("second")] == [first, second]
+    cluster.control.wait_until_protected(60)
+
+    run(command("backup", "book", tmp_path / "book.ccr"))
+    for margin in 2, 10, 50:  # the reset must still lie ahead when the program starts
+        due = int(time.time()) + margin
+        daily = [*MATCHER, "--symbols", 2000, "--reset-at", time.strftime("%H:%M:%S", time.gmtime(due))]
+        run(command("create", "copy", "--port", other_port, "--from", tmp_path / "book.ccr", "--", *daily))
+        if time.time() < due:
+            break
+        run(command("delete", "copy", "--yes"))
+    time.sleep(max(0, due + 0.5 - time.time()))
+    next_day = Engine(scope, other_port)
+    assert next_day.log_on() == 1
+    assert [next_day.find("first"), next_day.find("second")] == [first, second]

@@ -1,0 +1,84 @@
+#include "pacing/throttle.h"
+
+#include <gtest/gtest.h>
+
+#include "pacing/pacer.h"
+
+namespace ccr::pacing {
+namespace {
+
+const Time kStart = Time() + 1h;
+
+TEST(Pacer, BoundsTheEpochsInFlight) {
+  Pacer pacer(0ns);
+  const uint64_t free = pacer.pacing(100, 0, 0, kStart).epochs_allowed;
+  EXPECT_GT(free, 101);
+  EXPECT_EQ(pacer.pacing(100, 1, 0, kStart).epochs_allowed, free - 1);
+  EXPECT_EQ(pacer.pacing(100, 1000, 0, kStart).epochs_allowed, 100);
+}
+
+TEST(Pacer, AGuestThatFaultsGetsLongerEpochs) {
+  Pacer pacer(0ns);
+  const Duration usual = pacer.pacing(0, 0, 0, kStart).busy_epoch;
+  EXPECT_GT(pacer.pacing(0, 0, 100'000, kStart + 1s).busy_epoch, usual);
+  EXPECT_EQ(pacer.pacing(0, 0, 100'000, kStart + 2s).busy_epoch, usual);
+}
+
+class ThrottleTest : public testing::Test {
+ protected:
+  Pacing restrain(bool log_has_room = true) {
+    Pacing pacing;
+    throttle_.restrain(pacing, {&queue_, 1}, log_has_room, {}, now_);
+    return pacing;
+  }
+
+  Throttle throttle_{64 * kMiB};
+  Allowance allowance_;
+  Queue queue_{.allowance = &allowance_, .role = "standby", .host = "far"};
+  Time now_ = kStart;
+};
+
+TEST_F(ThrottleTest, LeavesAGuestAloneWhileNothingWaits) {
+  const Pacing pacing = restrain();
+  EXPECT_FALSE(pacing.paused);
+  EXPECT_GT(pacing.epochs_allowed, 0);
+  EXPECT_TRUE(restrain(false).paused);
+}
+
+TEST_F(ThrottleTest, EpochsGrowAfterAJamOnlyWhileTheLinkCarriesThemWithoutDelay) {
+  const auto pages_after = [&](uint64_t bytes) {
+    constexpr size_t kEntryBytes = 512;
+    for (uint64_t made = 0; made < bytes; made += kEntryBytes, now_ += 100us) {
+      throttle_.on_chunk({.raw_bytes = kKiB, .entry_bytes = kEntryBytes, .epoch_pages = 8}, now_);
+      restrain();
+    }
+    return restrain().max_dirty_pages;
+  };
+  EXPECT_GT(pages_after(kMiB), 256);
+  queue_.has_stopped = true;
+  EXPECT_EQ(pages_after(128 * kKiB), 8);
+  EXPECT_GT(pages_after(kMiB), 256);
+
+  ASSERT_FALSE(allowance_.spend(kKiB, kMiB, now_));
+  restrain();
+  now_ += 50ms;
+  EXPECT_TRUE(restrain().paused);
+  allowance_.on_drained();
+  EXPECT_EQ(pages_after(128 * kKiB), 8);
+}
+
+TEST_F(ThrottleTest, PausesAGuestBehindAShortLinkAndSaysWhy) {
+  allowance_.on_credit({.bytes_per_second = 1'000'000});
+  while (allowance_.spend(16 * kKiB, 0, now_)) continue;
+  queue_.unsent_bytes = 8 * kKiB;
+  EXPECT_FALSE(restrain().paused);
+  EXPECT_EQ(restrain().epochs_allowed, 0);
+  EXPECT_EQ(throttle_.effort(now_), codec::Effort::kThorough);
+
+  queue_.unsent_bytes = kMiB;
+  for (; now_ < kStart + 1s; now_ += 10ms) EXPECT_TRUE(restrain().paused);
+  EXPECT_EQ(throttle_.reason(now_), "the link to standby far is full");
+}
+
+}  // namespace
+}  // namespace ccr::pacing

@@ -1,0 +1,36 @@
+#include "protocol/record.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/outdone.h"
+
+namespace ccr::protocol {
+namespace {
+
+TEST(Objection, IsNotRaisedOverFieldsThatAnOlderHostDrops) {
+  Record known;
+  Record stored;
+  stored.crash.suspended = true;
+  stored.crash.timer_cancelled_in = 3;
+  stored.outdone = {5};
+  stored.dispute.open = true;
+  EXPECT_FALSE(objection(known, stored));
+
+  known.primary.id = 7;
+  EXPECT_TRUE(objection(known, stored));
+}
+
+TEST(ForcedRecovery, PassesOverWhatItDidNotTakeAndOutdoesWhatItCompared) {
+  Record stored{.replicas = {{.id = 1}}, .generation = 1, .outdone = {2}};
+  EXPECT_FALSE(passes_over(stored, 0, 1));
+  EXPECT_TRUE(is_outdone(stored, 0, 2));
+  EXPECT_FALSE(is_outdone(stored, 0, 3));
+  EXPECT_TRUE(passes_over(stored, 0, 3));
+  EXPECT_FALSE(passes_over(stored, 1, 3));
+
+  stored.generation = 2;
+  EXPECT_FALSE(is_outdone(stored, 0, 2)) << "the first recovery may have missed it";
+}
+
+}  // namespace
+}  // namespace ccr::protocol

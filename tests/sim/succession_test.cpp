@@ -1,0 +1,71 @@
+// Upgrades (R14), with a fault at each moment of one.
+#include "tests/sim/scenario.h"
+
+namespace ccr::sim {
+namespace {
+
+class Upgrade : public Scenario {
+ protected:
+  void begin() {
+    Copy& old = *cluster.holder(Role::kPrimary);
+    old.handle([&] { old.upgrade(); });
+  }
+  // The seeds divide an upgrade's time among them.
+  void run_part_of_one() {
+    begin();
+    world.run_for(GetParam() * 4ms);
+  }
+  bool is_upgraded() const { return record().spec.program_hash.ends_with('+'); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Upgrade, testing::Range<uint64_t>(0, 40));
+
+TEST_P(Upgrade, ReplacesEveryCopyAndTheOldOnesGo) {
+  const Record before = record();
+  for (int tries = 0; !is_upgraded() && tries < 3; ++tries) {  // one may be ended before its swap
+    begin();
+    world.run_for(1s);
+  }
+  ASSERT_TRUE(is_upgraded());
+  expect_back_unaided();
+  EXPECT_LT(cluster.longest_wait, 400ms);
+  world.run_for(10s);
+  for (const Member& old : before.members()) EXPECT_EQ(cluster.find(old.id), nullptr) << old.host;
+}
+
+TEST_P(Upgrade, ThePrimaryMayDie) {
+  run_part_of_one();
+  cluster.power_off(primary->machine);
+  expect_back_unaided();
+  EXPECT_LT(cluster.longest_wait, 1s);
+}
+
+TEST_P(Upgrade, TheStandbyMayDie) {
+  run_part_of_one();
+  cluster.power_off(standby->machine);
+  expect_back_unaided();
+}
+
+TEST_P(Upgrade, TheWitnessMayDie) {
+  run_part_of_one();
+  cluster.power_off(witness->machine);
+  expect_back_unaided();
+}
+
+TEST_P(Upgrade, AllHostsMayLosePower) {
+  run_part_of_one();
+  restart_all();
+  expect_back_unaided();
+}
+
+TEST_P(Upgrade, ItsSwapMayApplyLongAfterItWasGivenUp) {
+  run_part_of_one();
+  cluster.etcd.machine.pause();
+  world.run_for(world.random.between(100ms, 6s));
+  cluster.etcd.machine.resume();
+  world.run_for(5s);
+  expect_back_unaided();
+}
+
+}  // namespace
+}  // namespace ccr::sim

@@ -1,0 +1,30 @@
+"""Damage to the files of a host."""
+
+from random import Random
+
+
+def flip(path, offset):
+    """Flips one bit; a second call mends it. It makes a new file, since a running program takes no write."""
+    contents = bytearray(path.read_bytes())
+    contents[offset] ^= 1
+    draft = path.with_name("flipped")
+    draft.write_bytes(contents)
+    draft.chmod(path.stat().st_mode)
+    draft.rename(path)
+
+
+def damage_some(folder, seed):
+    """Flips a bit in a few of a stopped host's copies and programs, or cuts them short, or removes them."""
+    random = Random(seed)
+    patterns = ("witness/*/*", "bridges/*/*", "programs/*")
+    files = [path for pattern in patterns for path in sorted(folder.glob(pattern)) if path.stat().st_size]
+    for path in random.sample(files, min(len(files), random.randint(1, 4))):
+        how = random.random()
+        offset = int(path.stat().st_size * random.random() ** 4)  # a log's end is unused
+        if how < 0.7:
+            flip(path, offset)
+            continue
+        contents = path.read_bytes()
+        path.unlink()
+        if how < 0.9:
+            path.write_bytes(contents[:offset])
