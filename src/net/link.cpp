@@ -174,6 +174,10 @@ uint64_t Link::early_packets() const {
   return state_ ? net::early_packets(state_->connection().socket()) : 0;
 }
 
+uint64_t Link::arrived_bytes() const {
+  return state_ ? net::arrived_bytes(state_->connection().socket()) : 0;
+}
+
 uint64_t Link::arrived_packets() const {
   return state_ ? net::arrived_packets(state_->connection().socket()) : 0;
 }

@@ -39,8 +39,9 @@ class Link {
   void send(std::initializer_list<ByteView> parts);
   void flush();  // now, without waiting for the loop
 
-  size_t queued_bytes() const;       // not yet taken by the socket
-  uint64_t sent_bytes() const;       // taken by the socket, TLS's own included
+  size_t queued_bytes() const;  // not yet taken by the socket
+  uint64_t sent_bytes() const;  // taken by the socket, TLS's own included
+  uint64_t arrived_bytes() const;
   uint64_t arrived_packets() const;  // with data, repeated ones too
   uint64_t early_packets() const;    // that arrived while an earlier one was missing
   Delivery delivery() const;

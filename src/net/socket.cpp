@@ -111,6 +111,7 @@ Silence silence_of(int socket) {
           info.tcpi_retransmits > 0 || info.tcpi_probes > 1};
 }
 
+uint64_t arrived_bytes(int socket) { return info_of(socket).tcpi_bytes_received; }
 uint64_t arrived_packets(int socket) { return info_of(socket).tcpi_data_segs_in; }
 uint64_t early_packets(int socket) { return info_of(socket).tcpi_rcv_ooopack; }
 
@@ -132,8 +133,18 @@ Result<size_t> send_in_pieces(int socket, ByteView bytes) {
   }
 }
 
-void reset_on_close(int socket) {
-  set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+void reset_on_close(int socket, bool resets) {
+  set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = resets ? 1 : 0, .l_linger = 0});
+}
+
+void reset_now(int socket) {
+  const sockaddr nowhere{.sa_family = AF_UNSPEC};
+  std::ignore = ::connect(socket, &nowhere, sizeof nowhere);
+}
+
+bool is_over(int socket) {
+  constexpr uint8_t kTcpClose = 7;  // its header clashes with that of the full tcp_info
+  return info_of(socket).tcpi_state == kTcpClose;
 }
 
 Acceptor::Acceptor(Loop& loop, Fd listener, OnAccepted on_accepted)

@@ -34,13 +34,17 @@ struct Silence {
   bool is_asked = false;  // data or probes have gone unanswered
 };
 Silence silence_of(int socket);
+uint64_t arrived_bytes(int socket);
 uint64_t arrived_packets(int socket);  // with data, repeated ones too
 uint64_t early_packets(int socket);    // that arrived while an earlier one was missing
 
 // Returns how many bytes the socket took.
 Result<size_t> send_in_pieces(int socket, ByteView bytes);
 
-void reset_on_close(int socket);  // the peer sees an error, and not an orderly end
+// The peer sees an error, and not an orderly end, also if this process dies.
+void reset_on_close(int socket, bool resets = true);
+void reset_now(int socket);  // it stays open, as one that its peer has reset
+bool is_over(int socket);    // it was reset, has timed out, or both sides have closed
 
 // Accepts connections on a Loop, a few at each wake-up. While descriptors or memory have run out it
 // rests, and connections wait in the kernel's backlog. The callback must not drop the acceptor.
@@ -50,6 +54,7 @@ class Acceptor {
   Acceptor(Loop& loop, Fd listener, OnAccepted on_accepted);
 
   void set_paused(bool paused);
+  bool is_paused() const { return paused_; }
   void accept_some(int most);  // without waiting for a wake-up
   int listener() const { return listener_.get(); }
 

@@ -87,6 +87,12 @@ uint64_t Peers::arrived_packets(PeerId peer) const {
   return total;
 }
 
+uint64_t Peers::arrived_bytes(PeerId peer, Lane lane) const {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end() || !found->second.lines.contains(lane)) return 0;
+  return found->second.lines.at(lane).link.arrived_bytes();
+}
+
 uint64_t Peers::early_packets(PeerId peer) const {
   const auto found = peers_.find(peer);
   if (found == peers_.end() || !found->second.lines.contains(Lane::kData)) return 0;

@@ -46,6 +46,7 @@ class Peers final : public protocol::Network {
   uint64_t sent_bytes(PeerId peer) const;                         // since it was connected
 
   uint64_t arrived_packets(PeerId peer) const override;
+  uint64_t arrived_bytes(PeerId peer, Lane lane) const override;
   uint64_t early_packets(PeerId peer) const;  // grows when the lane for entries loses a packet
   protocol::PathState path_to(PeerId peer) override;
   void connect(const protocol::Member& member) override;

@@ -101,6 +101,7 @@ void GatewayStream::on_welcome(PeerId from, const Welcome& welcome, Time now) {
   if (welcome.term != term_ || from != record_.primary.id || connected_) return;
   if (welcome.input_offset < input_.begin() || welcome.input_offset > input_.end()) return;
   on_served(now);
+  forget_deposed();
   environment_.accepted(term_, record_.primary);
   connected_ = link_holds_ = true;
   next_hello_ = now;
@@ -173,6 +174,8 @@ void GatewayStream::on_record(const Record& record, Time now) {
   }
   gone_.clear();
   if (record.term > term_) {
+    if (!deposed_ && old.primary.id != 0 && !record_.names(old.primary.id)) deposed_ = old.primary;
+    next_notice_ = now + kReachCheckInterval;
     term_ = record.term;
     connected_ = link_holds_ = false;
     next_hello_ = now;
@@ -185,6 +188,7 @@ void GatewayStream::on_record(const Record& record, Time now) {
 
 void GatewayStream::start_over(const std::string& reason, Time now) {
   for (const Member& copy : record_.members()) network_.disconnect(copy.id);
+  forget_deposed();
   id_ = environment_.random_id();
   batch_.clear();
   input_ = StreamBuffer();
@@ -197,6 +201,7 @@ void GatewayStream::start_over(const std::string& reason, Time now) {
 Time GatewayStream::tick(Time now) {
   if (input_.size() == 0 && connected_) waiting_since_ = served_ = now;
   seal_batch();
+  if (connected_) heard_ = std::max(heard_, trickle_.look(network_, primary_, now));
   if (now - heard_ > kGatewayAbsentAfter) connected_ = false;
   if (connected_) send_input(now);
   if (saw_older_record_) look_up(now);
@@ -261,6 +266,21 @@ void GatewayStream::search(Time now) {
     next_complaint_ = now + kReopenAfter;
   }
   if (complains) inquire(now);
+  tell_deposed(now);
+}
+
+// While etcd's answer to the successor is late, the old primary still has its lease, and would take this
+// gateway's silence for a death.
+void GatewayStream::tell_deposed(Time now) {
+  if (!deposed_ || now < next_notice_) return;
+  network_.connect(*deposed_);
+  network_.send(deposed_->id, Lane::kGateway, Roster{record_});
+  next_notice_ = now + kReachCheckInterval;
+}
+
+void GatewayStream::forget_deposed() {
+  if (deposed_ && !record_.names(deposed_->id)) network_.disconnect(deposed_->id);
+  deposed_.reset();
 }
 
 // The host of a copy that is gone may hold a newer one, which answers an old record with its own.

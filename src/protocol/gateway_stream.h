@@ -10,6 +10,7 @@
 #include "protocol/messages.h"
 #include "protocol/reach_check.h"
 #include "protocol/streams.h"
+#include "protocol/trickle.h"
 
 namespace ccr::protocol {
 
@@ -83,6 +84,8 @@ class GatewayStream {
   void look_up(Time now);
   void search(Time now);
   void inquire(Time now);
+  void tell_deposed(Time now);
+  void forget_deposed();
   std::vector<Member> bystanders() const;
 
   GatewayEnvironment& environment_;
@@ -107,6 +110,9 @@ class GatewayStream {
   bool link_holds_ = false;  // since the last Welcome, so a Hello will arrive, however late
   PeerId primary_ = 0;       // the copy that welcomed this gateway last
   Time heard_;
+  Trickle trickle_;
+  std::optional<Member> deposed_;  // a primary that may not know of its successor, which has yet to answer
+  Time next_notice_{};
   Time waiting_since_;           // the later of heard_ and the arrival of the oldest unreleased input
   Time served_;                  // when input was last released, or none waited
   bool has_complained_ = false;  // to the bystanders, so it has links to them

@@ -92,12 +92,18 @@ void Gateways::on_input(GatewayId id, const Input& input, Time now) {
   if (known < input.events.size()) gateway.input.push(input.events.slice(input.events.view().subspan(known)));
 }
 
-void Gateways::on_link_lost(GatewayId id, Loss loss, Time now) {
-  const auto found = gateways_.find(id);
-  if (found == gateways_.end()) return;
-  Gateway& gateway = found->second;
-  gateway.connected = false;
-  if (loss == Loss::kClosed) gateway.retire_at = std::min(gateway.retire_at, now + kRetireClosedAfter);
+// A firewall closes links too, so that is no sign of a death.
+void Gateways::on_link_lost(GatewayId id) {
+  if (const auto found = gateways_.find(id); found != gateways_.end()) found->second.connected = false;
+}
+
+// Its keepalives stand behind the frame that is arriving, so that is answered in their place.
+void Gateways::hear_trickle(GatewayId id, Gateway& gateway, Time now) {
+  const Time since = gateway.trickle.look(context_.network, id, now);
+  if (since <= gateway.heard) return;
+  gateway.heard = since;
+  gateway.retire_at = since + kRetireSilentAfter;
+  gateway.owed_answer = true;
 }
 
 void Gateways::forgive(Duration stall) {
@@ -293,8 +299,11 @@ void Gateways::tick(bool may_release, bool behind_queue, Time now) {
   if (behind_queue) queue_seen_ = now;
   const bool record_changed =
       std::exchange(announced_version_, context_.record().version) != context_.record().version;
+  // Gateways leave a primary whose successor they know, and that successor would inherit their retirement.
+  const bool may_retire = may_release && context_.keeper.latest().term <= term_;
   for (auto& [id, gateway] : gateways_) {
-    if (now >= gateway.retire_at && !is_excused(gateway, now) && may_release &&
+    if (gateway.connected) hear_trickle(id, gateway, now);
+    if (now >= gateway.retire_at && !is_excused(gateway, now) && may_retire &&
         gateway.retirement == Gateway::Retirement::kNone) {
       retire(id, gateway, "it has stopped answering");
       refuse(id, kSilentTooLong);  // a frozen gateway finds this as it wakes, before it takes new clients

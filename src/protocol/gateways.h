@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/record_keeper.h"
+#include "protocol/trickle.h"
 
 namespace ccr::protocol {
 
@@ -13,7 +14,7 @@ class Gateways {
 
   void on_hello(GatewayId id, const Hello& hello, Time now);
   void on_input(GatewayId id, const Input& input, Time now);
-  void on_link_lost(GatewayId id, Loss loss, Time now);
+  void on_link_lost(GatewayId id);
   void forgive(Duration stall);
   void close();
 
@@ -62,6 +63,7 @@ class Gateways {
     enum class Retirement : uint8_t { kNone, kDecided, kFed, kConsumed } retirement = Retirement::kNone;
     Time heard;
     Time retire_at;
+    Trickle trickle;
   };
   struct Fed {
     GatewayId gateway;
@@ -79,6 +81,7 @@ class Gateways {
   void feed_in_turns();
   bool feed_all_but(uint64_t parts, size_t most_each = SIZE_MAX);
   bool feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave, size_t most_events);
+  void hear_trickle(GatewayId id, Gateway& gateway, Time now);
   void send_output(GatewayId id, Gateway& gateway, bool may_release);
   void retire(GatewayId id, Gateway& gateway, const std::string& reason);
   bool is_excused(const Gateway& gateway, Time now) const;

@@ -277,6 +277,7 @@ class Network {
   // Grows whenever a primary's machine gets data through to this replica, even data that completes no
   // message.
   virtual uint64_t arrived_packets(PeerId /*primary*/) const { return 0; }
+  virtual uint64_t arrived_bytes(PeerId /*peer*/, Lane /*lane*/) const { return 0; }  // each counted once
   // Of the path to a connected peer's host, which is tested for as long as somebody asks.
   virtual PathState path_to(PeerId /*peer*/) { return PathState::kClear; }
 };

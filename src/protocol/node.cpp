@@ -175,7 +175,7 @@ void Node::on_pulse(CopyId from, const Pulse& pulse, Time now) {
 
 void Node::on_link_lost(PeerId peer, Lane lane, Loss loss, Time now) {
   notice_stall(now);
-  if (primary_) primary_->on_link_lost(peer, lane, loss, now);
+  if (primary_) primary_->on_link_lost(peer, lane, loss);
   if (suspicion_) suspicion_->on_link_lost(peer, lane, loss);
 }
 

@@ -119,8 +119,8 @@ void Primary::on_hello(GatewayId id, const Hello& hello, Time now) {
   if (!stopping_) gateways_.on_hello(id, hello, now);
 }
 
-void Primary::on_link_lost(PeerId peer, Lane lane, Loss loss, Time now) {
-  if (lane == Lane::kGateway) return gateways_.on_link_lost(peer, loss, now);
+void Primary::on_link_lost(PeerId peer, Lane lane, Loss loss) {
+  if (lane == Lane::kGateway) return gateways_.on_link_lost(peer);
   if (Follower* follower = followers_.find(peer); follower != nullptr && lane != Lane::kProbe) {
     follower->on_link_lost(lane, loss);
   }

@@ -58,7 +58,7 @@ class Primary {
 
   void on_message(PeerId from, Lane lane, const Message& message, Time now);
   void on_pulse(CopyId from, const Pulse& pulse, Time now);
-  void on_link_lost(PeerId peer, Lane lane, Loss loss, Time now);
+  void on_link_lost(PeerId peer, Lane lane, Loss loss);
   void on_record(Time now);
   void on_evidence(const Released& seen,
                    const std::string& source);  // it stops if it lacks those replies (R8)

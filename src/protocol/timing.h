@@ -41,7 +41,6 @@ inline constexpr Duration kSlowSwitchoverLimit = 4s;  // while a slow link still
 
 inline constexpr Duration kGatewayKeepalive = 250ms;
 inline constexpr Duration kGatewayAbsentAfter = 700ms;
-inline constexpr Duration kRetireClosedAfter = 1500ms;
 inline constexpr Duration kRetireSilentAfter = 5s;
 
 inline constexpr Duration kReachCheckInterval = 1s;  // of the links that only a failover needs

@@ -46,6 +46,11 @@ uint64_t Endpoint::arrived_packets(PeerId peer) const {
   return total;
 }
 
+uint64_t Endpoint::arrived_bytes(PeerId peer, Lane lane) const {
+  const Tcp* tcp = inbound(peer, lane);
+  return tcp == nullptr ? 0 : tcp->arrived_bytes();
+}
+
 uint64_t Endpoint::early_packets(PeerId peer) const {
   const Tcp* tcp = inbound(peer, Lane::kData);
   return tcp == nullptr ? 0 : tcp->early_packets();

@@ -45,6 +45,7 @@ class Endpoint : public Process, protected Network {
   void disconnect(PeerId peer) override;
   void send(PeerId to, Lane lane, const Message& message) override;
   uint64_t arrived_packets(PeerId peer) const override;
+  uint64_t arrived_bytes(PeerId peer, Lane lane) const override;
   uint64_t early_packets(PeerId peer) const;
 
  private:

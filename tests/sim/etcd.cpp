@@ -31,6 +31,11 @@ void Etcd::swap(Process& client, const Record& record, int64_t expected_revision
     if (could_not_know && !machine.reaches(client.machine())) ++unheard_swaps;
     put(record);
   };
+  if (swap_delay > 0ns) {
+    reply = [&client, prompt = std::move(reply), delay = swap_delay](const Result<Lookup>& answer) {
+      client.post(delay, [prompt, answer] { prompt(answer); });
+    };
+  }
   request(client, compare_and_swap, std::move(reply));
 }
 

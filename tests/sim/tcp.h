@@ -22,6 +22,7 @@ class Tcp {
   void send(uint64_t bytes, Action delivered);  // in order
   void stop() { stopped_ = true; }              // what is on the wires still arrives
   uint64_t arrived_packets() const { return arrived_packets_; }
+  uint64_t arrived_bytes() const { return received_; }
   uint64_t early_packets() const { return early_packets_; }  // that followed a lost one
 
  private:

@@ -1,0 +1,54 @@
+// A live gateway keeps its clients, and a sound primary its place, whatever the link between them does.
+#include "tests/sim/scenario.h"
+
+namespace ccr::sim {
+namespace {
+
+class GatewayLink : public Scenario {
+ protected:
+  GatewayLink() : Scenario({.gateways = 1, .ring_events = 4096}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, GatewayLink, kScenarioSeeds);
+
+TEST_P(GatewayLink, InputWhoseFramesTakeSecondsIsOnlyLate) {
+  const Term term = record().term;
+  cluster.trading = false;
+  Machine& machine = cluster.gateway_machines.front();
+  machine.out.bytes_per_second = 64'000;
+  Gateway& gateway = *cluster.gateway_on(machine);
+  gateway.handle([&] { gateway.send_burst(12'000); });
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.all_answered(); }, 30s));
+  EXPECT_EQ(record().term, term);
+  EXPECT_EQ(cluster.resets, 0);
+}
+
+class TwoGateways : public Scenario {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoGateways, kScenarioSeeds);
+
+TEST_P(TwoGateways, ALinkThatIsResetIsNoDeath) {
+  Machine& machine = cluster.gateway_machines.front();
+  for (int resets = 0; resets < 20; ++resets) cluster.reset_links(machine);
+  primary->machine.cut_off.insert(&machine);  // so that no dial gets through
+  world.run_for(2500ms);
+  primary->machine.cut_off.clear();
+  expect_back_unaided();
+}
+
+TEST_P(TwoGateways, APrimaryThatTheyKnowToBeDeposedRetiresNone) {
+  const Term term = record().term;
+  cut(primary->machine, cluster.etcd.machine);
+  cluster.etcd.swap_delay = 7s;
+  primary->machine.pause();
+  step_until([&] { return record().term > term; });
+  cluster.etcd.swap_delay = {};
+  primary->machine.resume();
+  world.run_for(8s);
+  primary->machine.cut_off.clear();
+  cluster.etcd.machine.cut_off.clear();
+  expect_back_unaided();
+}
+
+}  // namespace
+}  // namespace ccr::sim
