@@ -21,6 +21,7 @@ constexpr Duration kLinger = 5s;
 constexpr std::chrono::seconds kIdleBeforeProbe = 30s;
 constexpr Duration kLongestProbeInterval = 15s;
 constexpr int kLooksPerSilence = 20;
+constexpr int kArrivalsPerTurn = 16;
 
 bool all_acknowledged(const Fd& socket) { return net::delivery_of(socket.get()).outstanding_bytes == 0; }
 
@@ -35,17 +36,10 @@ Clients::Clients(net::Loop& loop, Intake& intake, const ClientLimits& limits, pr
       counters_(counters),
       turns_(Duration(stream.record().spec.fixed_epoch_ns)) {}
 
-Clients::~Clients() {
-  if (owned_) reset_all();
-}
-
 void Clients::listen(Fd listener) {
-  if (acceptor_) acceptor_->accept_some(SOMAXCONN);  // closing would reset those that wait
+  if (acceptor_) take_arrivals(SOMAXCONN);  // closing would reset those that wait
   acceptor_.reset();
-  if (!listener) return;
-  net::probe_when_idle(listener.get(), kIdleBeforeProbe);
-  net::probe_at_least_every(listener.get(), kLongestProbeInterval);
-  acceptor_.emplace(loop_, std::move(listener), std::bind_front(&Clients::admit, this));
+  if (listener) acceptor_.emplace(loop_, std::move(listener), std::bind_front(&Clients::admit, this));
 }
 
 std::vector<std::string> Clients::addresses(size_t most) const {
@@ -79,12 +73,25 @@ void Clients::inherit(const ClientState& state, Fd socket) {
   line_up_to_read(client);
 }
 
+// No workload takes more of the reserve than it leaves.
+bool Clients::may_take(int descriptor) const {
+  const int64_t left = int64_t{limits_.descriptor} + limits_.descriptor / 6 - descriptor;
+  return descriptor < limits_.descriptor || std::ssize(clients_) < left;
+}
+
+void Clients::take_arrivals(int most) {
+  acceptor_->set_paused(false);
+  acceptor_->accept_some(most);
+}
+
 void Clients::admit(Fd socket, const net::SocketAddress& peer) {
-  if (socket.get() >= limits_.descriptor) {
+  net::reset_on_close(socket.get());
+  if (!may_take(socket.get())) {
     counters_.refused.add();
-    note_shortage(Resource::kDescriptors, "refused a client of " + counters_.workload);
-    return net::reset_on_close(socket.get());
+    return note_shortage(Resource::kDescriptors, "refused a client of " + counters_.workload);
   }
+  net::probe_when_idle(socket.get(), kIdleBeforeProbe);
+  net::probe_at_least_every(socket.get(), kLongestProbeInterval);
   counters_.accepted.add();
   const std::string address = peer.numeric().text();
   add(stream_.open(address), std::move(socket), address);
@@ -95,7 +102,7 @@ Clients::Client& Clients::add(ConnectionId id, Fd socket, std::string peer) {
   client.id = id;
   client.socket = std::move(socket);
   client.peer = std::move(peer);
-  client.watch = intake_.watch(client.socket.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
+  client.watch = intake_.watch(client.socket.get(), EPOLLIN | EPOLLPRI | EPOLLOUT | EPOLLRDHUP | EPOLLET,
                                [this, &client](uint32_t events) { on_ready(client, events); });
   const Duration spread = limits_.silence / 2 * (id % 1024) / 1024;
   client.silence_check = loop_.at(Clock::now() + spread, [this, &client] { check_silence(client); });
@@ -115,12 +122,14 @@ void Clients::check_silence(Client& client) {
 void Clients::on_ready(Client& client, uint32_t events) {
   const bool failed = (events & (EPOLLERR | EPOLLHUP)) != 0;
   client.hung_up |= failed || (events & EPOLLRDHUP) != 0;
+  client.sent_urgent |= (events & EPOLLPRI) != 0;
   client.readable |= client.hung_up || (events & EPOLLIN) != 0;
   if (client.readable && client.held.empty()) line_up_to_read(client);
   if (client.socket_full && (failed || (events & EPOLLOUT) != 0)) {
     client.socket_full = false;
     line_up_to_write(client);
   }
+  if (failed && client.input_ended) line_up_to_write(client);  // which may remove it
 }
 
 void Clients::deliver(const Event& event) {
@@ -134,7 +143,6 @@ void Clients::deliver(const Event& event) {
 }
 
 void Clients::reset_all() {
-  for (const auto& [id, client] : clients_) net::reset_on_close(client.socket.get());
   clients_.clear();
   for (Line* line : {&line_to_read_, &line_to_write_, &awaiting_answer_}) line->clear();
   turns_.on_answered(UINT64_MAX);
@@ -158,6 +166,8 @@ void Clients::serve(Time now) {
   replies_.clear();
   police_total();
 
+  // Before those who are in line, since they may take all the room each time.
+  if (acceptor_ && acceptor_->is_paused() && stream_.has_room()) take_arrivals(kArrivalsPerTurn);
   being_served_.swap(line_to_read_);
   auto next = being_served_.begin();
   while (next != being_served_.end() && stream_.has_room()) read_from(**next++, now);
@@ -211,7 +221,7 @@ void Clients::read_from(Client& client, Time now) {
       if (count < 0 && errno != ECONNRESET && errno != EPIPE)
         spdlog::warn("{}: lost client {}: {}", counters_.workload, client.peer,
                      std::generic_category().message(errno));
-      if (count < 0) end_output(client);
+      if (count < 0) fail_output(client);
       end_input(client);
       return remove_if_ended(client);
     }
@@ -219,7 +229,7 @@ void Clients::read_from(Client& client, Time now) {
     counters_.input_bytes.add(input.size());
     // A short read emptied the socket, so the next byte brings a new event.
     client.holds_whole_read = input.size() < read_buffer_.size();
-    client.readable = !client.holds_whole_read || client.hung_up;
+    client.readable = !client.holds_whole_read || client.hung_up || client.sent_urgent;
     client.ration.on_burst(input.size(), now);
     passed = pass_input(client, input, now);
     if (passed < input.size()) client.held = Blob::copy_of(input.subspan(passed));
@@ -277,7 +287,7 @@ void Clients::send_output(Client& client, Time now) {
   }
   replies_.move_to(client.replies, client.backlog);
   total_backlog_ += client.backlog.size() - backlog_before;
-  if (!sent) return end_output(client);  // what it sent before it left is still read
+  if (!sent) return fail_output(client);
   client.socket_full = sent->socket_full;
   if (!client.socket_full && !client.backlog.empty()) line_up_to_write(client);
   if (sent->bytes == 0) return;
@@ -337,11 +347,24 @@ void Clients::end_output(Client& client) {
   if (!client.held.empty()) line_up_to_read(client);
 }
 
+// What a client sent before it left is still read. One that is still there must not see an orderly end.
+void Clients::fail_output(Client& client) {
+  if (!net::is_over(client.socket.get())) net::reset_now(client.socket.get());
+  end_output(client);
+}
+
+// The kernel would give up on output in a closed socket, if the client did not read for some minutes.
 void Clients::remove_if_ended(Client& client) {
-  if (client.input_ended && client.output_ended) remove(client);
+  if (!client.input_ended) return;
+  if (!net::is_over(client.socket.get())) {
+    if (!client.output_ended || !all_acknowledged(client.socket)) return;
+    net::reset_on_close(client.socket.get(), false);
+  }
+  remove(client);
 }
 
 void Clients::remove(Client& client) {
+  total_backlog_ -= client.backlog.size();
   if (client.in_line_to_read) std::erase(line_to_read_, &client);
   if (client.in_line_to_write) std::erase(line_to_write_, &client);
   if (client.awaits_answer) std::erase(awaiting_answer_, &client);
@@ -356,8 +379,6 @@ void Clients::evict(Client& client) {
 // A reset, so that the client cannot take what it got for all that there was.
 void Clients::disconnect(Client& client, std::string_view reason) {
   spdlog::warn("{}: disconnected a client at {}, {}", counters_.workload, client.peer, reason);
-  net::reset_on_close(client.socket.get());
-  total_backlog_ -= client.backlog.size();
   end_input(client);
   remove(client);
 }

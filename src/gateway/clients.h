@@ -3,6 +3,9 @@
 // Sockets are edge-triggered, and their callbacks only put a client in line. serve() does all the I/O, so
 // the stream is never called from inside one of its own calls, and a batch of replies costs each
 // connection one send. Input that pacing::Turns does not let pass is held, and the socket is then not read.
+//
+// End of file tells a client that it has all that the guest sent. So a socket resets when it is last closed,
+// even by this process's death, until the client's machine has acknowledged everything.
 #pragma once
 
 #include <unordered_map>
@@ -19,7 +22,8 @@
 namespace ccr::gateway {
 
 struct ClientLimits {
-  int descriptor = 0;      // a client that draws this one or a higher is refused: those are kept for links
+  // From this one up, a sixth as many again are kept for workloads with few clients, and the rest for links.
+  int descriptor = 0;
   Duration silence = 60s;  // of a client's machine
 };
 
@@ -27,16 +31,14 @@ class Clients {
  public:
   Clients(net::Loop& loop, Intake& intake, const ClientLimits& limits, protocol::GatewayStream& stream,
           WorkloadCounters& counters);
-  ~Clients();  // resets them, if they are this process's
 
   void listen(Fd listener);  // with none, it stops
   size_t count() const { return clients_.size(); }
   std::vector<std::string> addresses(size_t most) const;
 
-  // For a handover, after serve(). Sockets that another process may own are left as they are.
+  // For a handover, after serve().
   void bequeath(std::vector<ClientState>& states, std::vector<int>& sockets);
   void inherit(const ClientState& state, Fd socket);
-  void set_owned(bool owned) { owned_ = owned; }
 
   void keep(const Blob& output) { replies_.keep(output); }
   void deliver(const Event& event);  // released output, which lies in what was kept since the last serve()
@@ -62,6 +64,7 @@ class Clients {
     bool holds_whole_read = false;
     bool socket_full = false;
     bool hung_up = false;       // its end of file, or an error, waits behind its data
+    bool sent_urgent = false;   // a read stops at such a byte
     bool input_ended = false;   // that has been read
     bool output_ended = false;  // shut down, or failed
     bool guest_closed = false;
@@ -78,6 +81,8 @@ class Clients {
   };
   using Line = std::vector<Client*>;
 
+  bool may_take(int descriptor) const;
+  void take_arrivals(int most);
   void admit(Fd socket, const net::SocketAddress& peer);
   Client& add(ConnectionId id, Fd socket, std::string peer);
   void check_silence(Client& client);
@@ -96,6 +101,7 @@ class Clients {
 
   void end_input(Client& client);
   void end_output(Client& client);
+  void fail_output(Client& client);
   void remove_if_ended(Client& client);
   void remove(Client& client);
   void evict(Client& client);
@@ -118,7 +124,6 @@ class Clients {
   uint64_t total_backlog_ = 0;
   Bytes read_buffer_ = Bytes(kMaxEventData);
   std::optional<net::Acceptor> acceptor_;
-  bool owned_ = true;
 };
 
 }  // namespace ccr::gateway

@@ -2,6 +2,19 @@
 
 #include "tests/gateway/toy_primary.h"
 
+namespace {
+std::atomic<bool> fail_next_sendmsg = false;
+}
+
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): the linker's names
+extern "C" ssize_t __real_sendmsg(int socket, const msghdr* message, int flags);
+extern "C" ssize_t __wrap_sendmsg(int socket, const msghdr* message, int flags) {
+  if (!fail_next_sendmsg.exchange(false)) return __real_sendmsg(socket, message, flags);
+  errno = ENOBUFS;
+  return -1;
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
 namespace ccr::gateway::test {
 namespace {
 
@@ -30,6 +43,12 @@ class ClientsTest : public testing::Test {
   }
   void hold() {
     primary->change([](ToyPrimary::State& state) { state.holding = true; });
+  }
+  // Stops the gateway's thread. It goes on if the result is true, and otherwise ends as if it were killed.
+  void while_stopped(const std::function<bool()>& function) {
+    std::promise<bool> goes_on;
+    workload->pause(goes_on.get_future().share()).wait();
+    goes_on.set_value(function());
   }
 
   SecretFile secret;
@@ -80,6 +99,92 @@ TEST_F(ClientsTest, AHalfClosedClientStillGetsEverything) {
   EXPECT_EQ(ending.error, 0);
   EXPECT_TRUE(ending.bytes == bytes);
   wait_for_no_connections();
+}
+
+TEST_F(ClientsTest, AGatewayThatEndsWithoutAWordLeavesAReset) {
+  start();
+  const Fd client = connect();
+  ASSERT_TRUE(echoes(client));
+  while_stopped([] { return false; });
+  workload.reset();
+  EXPECT_EQ(read_to_end(client).error, ECONNRESET);
+}
+
+TEST_F(ClientsTest, OutputThatTheKernelRefusesEndsInAReset) {
+  start();
+  const Fd client = connect();
+  send_all(client, as_bytes("bye 32"));
+  wait_until([&] { return counters.unsent_bytes.get() > 16 * kMiB; });
+  fail_next_sendmsg = true;
+  EXPECT_EQ(read_to_end(client).error, ECONNRESET);
+  wait_for_no_connections();
+}
+
+// The kernel gives up on a closed socket whose peer does not read.
+TEST_F(ClientsTest, AHalfClosedClientIsKeptUntilItsMachineHasEverything) {
+  start();
+  const Fd other = connect();
+  const Fd client = connect();
+  const int small = 16 * kKiB;
+  ASSERT_EQ(::setsockopt(client.get(), SOL_SOCKET, SO_RCVBUF, &small, sizeof small), 0);
+  ASSERT_TRUE(echoes(other) && echoes(client));
+  send_all(client, Bytes(48, '?'));
+  ::shutdown(client.get(), SHUT_WR);
+  wait_until([&] { return primary->state().open.size() == 1; });
+  ASSERT_TRUE(echoes(other) && echoes(other));
+  EXPECT_EQ(counters.connections.get(), 2);
+  const Ending ending = read_to_end(client);
+  EXPECT_EQ(ending.error, 0);
+  EXPECT_EQ(ending.bytes.size(), 48 * ToyPrimary::kAnswerBytes);
+  wait_until([&] { return counters.connections.get() == 1; });
+}
+
+TEST_F(ClientsTest, AClientThatHasLeftIsDroppedThoughNoPrimaryAnswers) {
+  start();
+  Fd client = connect();
+  ASSERT_TRUE(echoes(client));
+  hold();
+  wait_until([&] { return counters.unreleased_bytes.get() == 0; });
+  ::shutdown(client.get(), SHUT_WR);
+  wait_until([&] { return counters.unreleased_bytes.get() > 0; });
+  net::reset_on_close(client.get());  // as its machine answers the first keepalive once it has forgotten
+  client = {};
+  wait_until([&] { return counters.connections.get() == 0; });
+}
+
+TEST_F(ClientsTest, InputBehindAnUrgentByteArrives) {
+  start();
+  const Fd client = connect();
+  ASSERT_TRUE(echoes(client));
+  while_stopped([&] {
+    send_all(client, as_bytes("one"));
+    EXPECT_EQ(::send(client.get(), "!", 1, MSG_OOB), 1);
+    send_all(client, as_bytes("two"));
+    wait_until([&] { return net::delivery_of(client.get()).outstanding_bytes == 0; });
+    return true;
+  });
+  EXPECT_EQ(receive(client, 6), "onetwo");
+}
+
+TEST_F(ClientsTest, OneWorkloadsClientsLeaveDescriptorsForAnothers) {
+  surroundings.descriptor_limit = 600;
+  start();
+  const ReservedPort other_port;
+  ToyPrimary other_primary(surroundings.security, 1);
+  WorkloadCounters other_counters{"other"};
+  record.primary = other_primary.member();
+  const auto other =
+      Workload::start(surroundings, net::resolve(other_port.address()).value(), record, other_counters)
+          .value();
+  wait_until([&] { return counters.connected.get() == 1 && other_counters.connected.get() == 1; });
+  std::vector<Fd> crowd;
+  while (counters.refused.get() < 5) {
+    crowd.push_back(net::start_connecting(net::resolve(port.address()).value()).value());
+    wait_until([&] { return counters.accepted.get() + counters.refused.get() == crowd.size(); });
+  }
+  const Fd client = net::start_connecting(net::resolve(other_port.address()).value()).value();
+  wait_until([&] { return other_counters.accepted.get() + other_counters.refused.get() == 1; });
+  EXPECT_EQ(other_counters.accepted.get(), 1);
 }
 
 TEST_F(ClientsTest, TheGuestsCloseLosesNothingWhileTheClientGoesOnSending) {

@@ -1,0 +1,55 @@
+// Clients behind a full input window, with the test in the place of the workload's thread and of the primary.
+#include "tests/gateway/toy_primary.h"
+#include "tests/protocol/lone_stream.h"
+
+namespace ccr::gateway::test {
+namespace {
+
+class FullWindowTest : public protocol::LoneStream {
+ protected:
+  FullWindowTest() { clients.listen(net::listen_on(net::resolve(port.address()).value()).value()); }
+
+  void serve_until(const std::function<bool()>& condition) {
+    run_until(loop, [&] {
+      clients.serve(Clock::now());
+      return condition();
+    });
+  }
+  void fill_window() {
+    while (stream.has_room()) stream.push({EventKind::kData, 0, Bytes(100)});
+    stream.tick(started);
+    clients.serve(Clock::now());
+  }
+  void make_room(uint64_t bytes) {
+    const uint64_t released = stream.input_end() + bytes - 4 * kMiB;
+    stream.on_message(kPrimary, protocol::Output{1, 0, released, 0, {}}, Clock::now());
+    ASSERT_TRUE(stream.has_room());
+  }
+
+  ReservedPort port;
+  WorkloadCounters counters{"test"};
+  net::Loop loop;
+  Intake intake{loop, std::make_unique<net::Loop>(), 0};
+  Clients clients{loop, intake, {.descriptor = INT_MAX}, stream, counters};
+};
+
+TEST_F(FullWindowTest, ANewClientIsAcceptedThoughAnOldOneTakesAllNewRoom) {
+  const Fd busy = connect_plainly(port.address());
+  serve_until([&] { return clients.count() == 1; });
+  fill_window();
+  send_all(busy, Bytes(400));
+  serve_until([&] { return clients.unread_since().has_value(); });
+  const Fd late = connect_plainly(port.address());
+  make_room(200);
+  serve_until([&] { return clients.count() == 2; });
+}
+
+TEST_F(FullWindowTest, ADrainResetsNoClientThatWaitsToBeAccepted) {
+  fill_window();
+  const Fd late = connect_plainly(port.address());
+  clients.listen({});
+  EXPECT_EQ(clients.count(), 1);
+}
+
+}  // namespace
+}  // namespace ccr::gateway::test
