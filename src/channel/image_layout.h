@@ -24,7 +24,8 @@ struct ProgramInfo {
   uint64_t initialized_size = 0;  // the rest is zero at first
   uint64_t thread_local_size = 0;
   // Only inspect_program sets the rest.
-  bool has_errands = false;  // its runtime is of version 2 or later
+  bool has_errands = false;          // its runtime is of version 2 or later
+  bool protects_after_fill = false;  // likewise: a parked guest of version 1 protects single pages at once
   bool can_save = false;
   bool can_load = false;
 };

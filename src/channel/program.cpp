@@ -66,7 +66,7 @@ Result<ProgramInfo> inspect_program(ByteView elf) {
                 note->version, kOldestGuestVersion, kGuestVersion);
   }
   ProgramInfo program = read_segments(segments);
-  program.has_errands = note->version >= 2;
+  program.has_errands = program.protects_after_fill = note->version >= 2;
   program.can_save = note->on_save != 0;
   program.can_load = note->on_load != 0;
   if (program.data_size == 0) return fail("the program has no RELRO segment: {}", kLinkAdvice);

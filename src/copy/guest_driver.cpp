@@ -2,8 +2,8 @@
 
 #include <unistd.h>
 
+#include "channel/window_opening.h"
 #include "copy/crash_report.h"
-
 #include "copy/failed_start.h"
 
 namespace ccr::copy {
@@ -138,13 +138,12 @@ std::optional<bool> GuestDriver::finish(protocol::Primary& primary, Time now) {
 }
 
 void GuestDriver::open_window(PageNumber first, PageNumber end, Promise<protocol::Index> as_of) {
-  guest_->set_copy_window(first, end);
-  guest_->request_epoch();
   window_waiters_.emplace_back(
-      [end, as_of = std::move(as_of)](const channel::Chunk& chunk, protocol::Primary& primary) {
-        if (chunk.window_end < end) return false;
-        as_of->set_value(primary.log().last().index - 1);
-        return true;
+      [opening = channel::WindowOpening(*guest_, first, end), as_of = std::move(as_of)](
+          const channel::Chunk& chunk, protocol::Primary& primary) mutable {
+        const std::optional<protocol::Index> index = opening.on_chunk(chunk, primary.log().last().index);
+        if (index) as_of->set_value(*index);
+        return index.has_value();
       });
 }
 

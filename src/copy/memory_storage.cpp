@@ -71,25 +71,23 @@ Time MemoryStorage::work(Time now) {
 
 Result<bool> MemoryStorage::check_program() {
   if (!program_check_.valid()) {
-    std::promise<Result<>> checked;
+    std::promise<Result<channel::ProgramInfo>> checked;
     program_check_ = checked.get_future();
     services_.workers.start(
         [&keeper = services_.keeper, spec = spec_, checked = std::move(checked)]() mutable {
-          checked.set_value(keeper.load_program(spec).map([](const Bytes&) {}));
+          checked.set_value(keeper.load_program(spec).and_then(channel::inspect_program));
         });
   }
   if (program_check_.wait_for(0s) != std::future_status::ready) return false;
-  return program_check_.get().map([] { return true; });
+  guest_follows_fill_ = CCR_TRY(program_check_.get()).protects_after_fill;
+  return true;
 }
 
+// Linux drops a guest's write protection of a page that one thread maps while another punches it. A fill's
+// threads and this one do both, so no page may be protected in that way until the fill is over.
 void MemoryStorage::keep_guest_parked(Time now) {
   const BlockNumber unfilled = mirror_->unfilled_blocks();
   if (parked_) parked_->set_unfilled_blocks(unfilled);
-  if (parked_ && unfilled > 0 && parked_->ready()) {  // one that was linked with ccr 0.1 does not wait
-    guest_follows_fill_ = false;
-    parked_.reset();
-    next_parking_check_ = now;
-  }
   const bool wanted = unfilled == 0 || (guest_follows_fill_ && unfilled < image_->block_count());
   if (!wanted || now < next_parking_check_) return;
   next_parking_check_ = now + 200ms;
@@ -100,6 +98,8 @@ void MemoryStorage::keep_guest_parked(Time now) {
     parked_.reset();
   } else if (const Result<bool> sound = check_program(); sound != true) {
     next_parking_check_ = sound ? now : now + 1s;  // without a sound program it is not ready to run
+  } else if (unfilled > 0 && !guest_follows_fill_) {
+    next_parking_check_ = now;
   } else if (auto parked = channel::GuestProcess::park(guest_options())) {
     parked_ = std::move(*parked);
   } else {

@@ -51,9 +51,9 @@ class MemoryStorage final : public Storage {
   Result<> health_;
 
   std::unique_ptr<channel::GuestProcess> parked_;
-  std::future<Result<>> program_check_;
+  std::future<Result<channel::ProgramInfo>> program_check_;
   Time next_parking_check_{};
-  bool guest_follows_fill_ = true;
+  bool guest_follows_fill_ = true;  // until its program is known
 
   protocol::Index digest_at_ = 0;
   std::shared_ptr<image::DigestScan> digest_;

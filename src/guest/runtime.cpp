@@ -83,6 +83,7 @@ void Runtime::seal_state() {
 }
 
 // The host is still writing the image, libc's own data included, so nothing calls libc until it is resumed.
+// No zone is split during the fill, whose threads could make Linux drop a page's protection.
 void Runtime::park() {
   image_.protect_all();
   if (warm_behind_fill(image_) >= kBlocksWorthAHugeChannel && is_parked()) use_huge_pages_for_channel();

@@ -17,7 +17,7 @@ Fill::Fill(MappedImage& target, Mapping states)
       image_(*target.image()),
       page_states_(std::move(states)),
       block_states_(image_.block_count()),
-      page_sizes_(target, allocate_huge_pages) {}
+      page_sizes_(target) {}
 
 Fill::PageState Fill::state_of(PageNumber page) const {
   if (block_states_[page / kPagesPerBlock] == BlockState::kArrived) return PageState::kSettled;

@@ -1,5 +1,7 @@
 #include "image/huge_pages.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <condition_variable>
 #include <list>
@@ -96,9 +98,11 @@ class Keeper {
 
 }  // namespace
 
-void allocate_huge_pages(uint8_t* address, size_t count) {
-  for (size_t page = 0; page < count; ++page) {
-    ::madvise(address + page * kHugePageSize, kPageSize, MADV_POPULATE_READ);
+// A collapse needs one page to start from. That must not be mapped: if it were being punched just then, a
+// guest would lose its write protection of that page, and of the neighbours that are mapped with it.
+void allocate_huge_pages(const Image& image, size_t first, size_t count, uint8_t* address) {
+  for (size_t page = first; page < first + count; ++page) {
+    ::fallocate(image.fd(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(page * kHugePageSize), kPageSize);
   }
   ::madvise(address, count * kHugePageSize, kCollapseAdvice);
 }
@@ -119,7 +123,7 @@ bool Headroom::extend(const Image& image) {
   const size_t end = std::min(front_ + spares, end_of_heap(image));
   if (end <= end_) return true;
   if (const auto mapping = Mapping::map(image.fd(), (end - end_) * kHugePageSize, end_ * kHugePageSize)) {
-    allocate_huge_pages(mapping->data(), end - end_);
+    allocate_huge_pages(image, end_, end - end_, mapping->data());
     end_ = end;
   }
   return true;

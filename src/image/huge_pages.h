@@ -7,8 +7,8 @@
 
 namespace ccr::image {
 
-// `address` is in a mapping of an image, at a multiple of kHugePageSize. Keeps what the memory holds.
-void allocate_huge_pages(uint8_t* address, size_t count);
+// `address` is where the image's huge page `first` is mapped. Keeps what the memory holds.
+void allocate_huge_pages(const Image& image, size_t first, size_t count, uint8_t* address);
 
 // Keeps a few empty huge pages above an image that grows densely. A heap grows upward, so its next pages are
 // then there already. Those that stay empty come to at most a sixteenth of the image. For one thread.

@@ -7,6 +7,7 @@
 #include "base/huge_page.h"
 #include "base/thread.h"
 #include "base/time.h"
+#include "image/huge_pages.h"
 #include "image/threads.h"
 
 namespace ccr::image {
@@ -130,6 +131,11 @@ class PageSizes::Plan : public std::enable_shared_from_this<Plan> {
   Time began_{};
   Duration waited_{};
 };
+
+PageSizes::PageSizes(const MappedImage& target)
+    : PageSizes(target, [image = target.image(), base = target.address(0)](uint8_t* address, size_t count) {
+        allocate_huge_pages(*image, (address - base) / kHugePageSize, count, address);
+      }) {}
 
 PageSizes::PageSizes(const MappedImage& target, Allocate allocate)
     : target_(target), plan_(std::make_shared<Plan>(target, std::move(allocate))) {}

@@ -17,6 +17,7 @@ class PageSizes {
   // Puts `count` huge pages at an address.
   using Allocate = std::function<void(uint8_t* address, size_t count)>;
 
+  explicit PageSizes(const MappedImage& target);
   PageSizes(const MappedImage& target, Allocate allocate);
   ~PageSizes() { stop_guessing(); }
 

@@ -7,7 +7,7 @@
 namespace ccr::image {
 
 Reservation::Reservation(std::unique_ptr<MappedImage> target, HugeRun run)
-    : target_(std::move(target)), run_(run), sizes_(*target_, allocate_huge_pages) {}
+    : target_(std::move(target)), run_(run), sizes_(*target_) {}
 
 Result<> Reservation::trim() {
   const auto end =

@@ -31,7 +31,8 @@ struct SenderHooks {
   // A new link, whose other end the replica hands to resync::receive. Several threads call it at once.
   std::function<Result<net::BlockingLink>()> dial;
   // Moves the guest's copy window to [first, end). Neither ever falls, and `end` always rises. Returns the
-  // last entry made before the guest honoured the new end. The first call comes after the seed is confirmed.
+  // last entry made before the guest honoured the new end, once the image holds all that it says: a guest
+  // clears freed pages after it has published them. The first call comes after the seed is confirmed.
   std::function<Result<protocol::Index>(PageNumber first, PageNumber end)> open_window;
   // Empties the window, has the guest close an epoch after that, and returns the entry that ends it. A run
   // that fails may not call it.

@@ -223,6 +223,10 @@ const std::map<std::string, void (*)(Number, Number)> kCommands = {
        for (const int step : {1, -1}) static_cast<volatile uint8_t&>(arena[0]) = arena[0] + step;
      }},
     {"send", [](Number size, Number) { send_pattern(size); }},
+    {"send-for-ever",
+     [](Number, Number) {
+       for (;; usleep(1000)) send_pattern(100'000);
+     }},
     {"send-to", [](Number connection, Number) { ccr_send(connection, "hello", 5); }},
     {"close", [](Number connection, Number) { ccr_close(connection), history += "asked "; }},
     {"history", [](Number, Number) { reply(std::exchange(history, {})); }},

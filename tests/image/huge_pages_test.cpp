@@ -1,5 +1,6 @@
 #include "image/huge_pages.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -156,6 +157,21 @@ TEST_F(HugePagesTest, AnImageThatLeapsWastesASixteenthAtMost) {
     ASSERT_LE(spare_bytes(), image_.resident_bytes() / 16);
   }
   EXPECT_GT(spare_bytes(), 0);
+}
+
+// A page that is mapped while it is punched loses a guest's write protection.
+TEST(HugePageTest, ItsFirstPageIsAllocatedWithoutBeingMapped) {
+  const auto image = must(Image::create(kHugePageSize));
+  const Mapping mapping = must(Mapping::map(image->fd(), kHugePageSize));
+  ::madvise(mapping.data(), kHugePageSize, MADV_NOHUGEPAGE);  // so that no collapse follows
+  allocate_huge_pages(*image, 0, 1, mapping.data());
+  EXPECT_EQ(image->resident_bytes(), kPageSize);
+
+  std::array<uint8_t, sizeof(uint64_t)> entry{};
+  const Fd page_map = must(open_file("/proc/self/pagemap", O_RDONLY));
+  must(
+      read_at(page_map.get(), entry, reinterpret_cast<uintptr_t>(mapping.data()) / kPageSize * entry.size()));
+  EXPECT_EQ(entry.back() >> 7, 0);  // the bit that says "present"
 }
 
 // The first huge page is slow to come, and those that are guessed at do not come at all.
