@@ -1,16 +1,20 @@
 #include "metrics/server.h"
 
-#include <civetweb.h>
-
-#include <array>
+#include <microhttpd.h>
 
 #include "net/socket.h"
 
 namespace ccr::metrics {
 namespace {
 
+// No thread waits for a connection, so idle ones cost only descriptors.
+constexpr unsigned kThreads = 2;
+constexpr unsigned kMaxConnections = 96;
+constexpr unsigned kMaxConnectionsOfOneAddress = 32;
+constexpr unsigned kIdleSeconds = 5;
+
 struct Response {
-  int status;
+  unsigned status;
   std::string body;
 };
 
@@ -21,42 +25,41 @@ Response respond(const Source& source, std::string_view path) {
   return health ? Response{200, "ok\n"} : Response{503, health.error().message + "\n"};
 }
 
-int on_request(mg_connection* connection) {
-  const mg_request_info& request = *mg_get_request_info(connection);
-  const Response response = respond(*static_cast<const Source*>(request.user_data), request.local_uri);
-  mg_response_header_start(connection, response.status);
-  mg_response_header_add(connection, "Content-Type", "text/plain; version=0.0.4; charset=utf-8", -1);
-  mg_response_header_add(connection, "Content-Length", std::to_string(response.body.size()).c_str(), -1);
-  mg_response_header_send(connection);
-  if (std::string_view(request.request_method) != "HEAD") {
-    mg_write(connection, response.body.data(), response.body.size());
-  }
-  return response.status;
+MHD_Result on_request(void* source, MHD_Connection* connection, const char* path, const char* /*method*/,
+                      const char* /*version*/, const char* /*upload*/, size_t* /*size*/, void** /*state*/) {
+  Response response = respond(*static_cast<const Source*>(source), path);
+  const std::unique_ptr<MHD_Response, decltype(&MHD_destroy_response)> answer(
+      MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_MUST_COPY),
+      MHD_destroy_response);
+  if (!answer) return MHD_NO;
+  MHD_add_response_header(answer.get(), "Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+  return MHD_queue_response(connection, response.status, answer.get());
 }
 
-// Debian's build of the library takes only IPv4 addresses, and would not say why it cannot listen.
-Result<std::string> check_address(const net::Address& address) {
+Result<Fd> listen_on(const net::Address& address) {
   const net::SocketAddress resolved = CCR_TRY(net::resolve(address));
   if (resolved.get()->sa_family != AF_INET) return fail("{} is not an IPv4 address", address.text());
-  const Fd probe = CCR_TRY(net::listen_on(resolved));
-  return net::local_address(probe.get()).text();
+  return net::listen_on(resolved);
 }
 
 }  // namespace
 
-void Server::Stop::operator()(mg_context* context) const { mg_stop(context); }
+void Server::Stop::operator()(MHD_Daemon* daemon) const { MHD_stop_daemon(daemon); }
 
 Result<Server> Server::start(const std::optional<net::Address>& address, Source source) {
   Server server;
   if (!address) return server;
-  const Result<std::string> numeric = check_address(*address);
-  if (!numeric) return fail("--metrics: {}", numeric.error().message);
+  Result<Fd> listener = listen_on(*address);
+  if (!listener) return fail("--metrics: {}", listener.error().message);
   server.source_ = std::make_unique<Source>(std::move(source));
-  const mg_callbacks callbacks{.begin_request = on_request};
-  std::array<const char*, 7> options{"listening_ports",    numeric->c_str(), "num_threads", "4",
-                                     "request_timeout_ms", "5000",           nullptr};
-  server.context_.reset(mg_start(&callbacks, server.source_.get(), options.data()));
-  if (!server.context_) return fail("--metrics: cannot serve on {}", *numeric);
+  server.daemon_.reset(MHD_start_daemon(MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC, 0, nullptr, nullptr,
+                                        on_request, server.source_.get(),                                 //
+                                        MHD_OPTION_LISTEN_SOCKET, listener->release(),                    //
+                                        MHD_OPTION_THREAD_POOL_SIZE, kThreads,                            //
+                                        MHD_OPTION_CONNECTION_LIMIT, kMaxConnections,                     //
+                                        MHD_OPTION_PER_IP_CONNECTION_LIMIT, kMaxConnectionsOfOneAddress,  //
+                                        MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds, MHD_OPTION_END));
+  if (!server.daemon_) return fail("--metrics: cannot serve on {}", address->text());
   return server;
 }
 

@@ -8,7 +8,7 @@
 #include "metrics/page.h"
 #include "net/address.h"
 
-struct mg_context;
+struct MHD_Daemon;
 
 namespace ccr::metrics {
 
@@ -25,10 +25,10 @@ class Server {
 
  private:
   struct Stop {
-    void operator()(mg_context* context) const;
+    void operator()(MHD_Daemon* daemon) const;
   };
   std::unique_ptr<Source> source_;
-  std::unique_ptr<mg_context, Stop> context_;
+  std::unique_ptr<MHD_Daemon, Stop> daemon_;
 };
 
 }  // namespace ccr::metrics

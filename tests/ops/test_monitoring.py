@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import socket
 import subprocess
 import urllib.parse
 from pathlib import Path
@@ -49,6 +50,20 @@ class Prometheus:
 
     def wait_for(self, expression):
         return wait_for(expression, lambda: self.query(expression), 60, 0.2)
+
+
+@pytest.mark.parametrize("sent", [b"", b"GET /hea"])
+def test_idle_connections_delay_no_health_check(scope, cluster, sent):
+    for node in ("host1", "gateway1"):
+        address = metrics_address(cluster, node)
+        host, port = address.split(":")
+        idle = [scope.enter_context(socket.create_connection((host, port))) for _ in range(12)]
+        for connection in idle:
+            connection.sendall(sent)
+        assert fetch(address, "/health")[0] == 200
+        for connection in idle:  # none had to time out first
+            with pytest.raises(BlockingIOError):
+                connection.recv(1, socket.MSG_DONTWAIT)
 
 
 def test_rules_fire_when_they_should():
