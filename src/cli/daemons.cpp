@@ -1,5 +1,6 @@
 // `ccr host` and `ccr gateway`.
 #include "base/log.h"
+#include "base/thread.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/detach.h"
@@ -35,6 +36,8 @@ class DaemonCommand : public ClusterCommand {
 
   Result<> run_on(const Cluster& cluster) final {
     CCR_TRY(queue_log());
+    const std::jthread secret_follower =
+        CCR_TRY(start_thread([&](const std::stop_token& stop) { cluster.security.follow_file(stop); }));
     Result<> served = serve(cluster);
     drain_log(1s);
     return served || served.error().code != ECANCELED ? served : Result<>();

@@ -119,11 +119,18 @@ Finding check_secret(const Path& file) {
   const Result<net::Security> security = net::Security::load(file);
   if (!security)
     return failure(security.error().message, "copy the cluster's secret here, and give --secret-file");
-  struct stat status{};
-  ::stat(file.c_str(), &status);
-  if ((status.st_mode & (S_IRWXG | S_IRWXO)) == 0) return good(file.string() + " is its owner's alone");
-  return warning("others may read " + file.string() + ", and run code on any host",
-                 "chmod 600 " + file.string());
+  struct stat first{};
+  ::stat(file.c_str(), &first);
+  for (const char* suffix : {"", ".next", ".old"}) {
+    const std::string name = file.string() + suffix;
+    struct stat status{};
+    if (::stat(name.c_str(), &status) != 0) continue;
+    if (status.st_uid != first.st_uid && status.st_uid != 0)
+      return warning(name + " has another owner than " + file.string(), "remove it, unless you made it");
+    if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0)
+      return warning("others may read " + name + ", and run code on any host", "chmod 600 " + name);
+  }
+  return good(file.string() + " is its owner's alone");
 }
 
 Finding check_hosts(const Cluster& cluster) {

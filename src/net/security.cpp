@@ -2,12 +2,16 @@
 
 #include <openssl/hmac.h>
 #include <openssl/ssl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <mutex>
 #include <optional>
 
+#include "base/stop.h"
 #include "net/cipher.h"
 
 namespace ccr::net {
@@ -15,6 +19,7 @@ namespace {
 
 constexpr size_t kMinSecretSize = 16;
 constexpr size_t kMaxSecretSize = kMiB;
+constexpr Duration kFollowInterval = 250ms;
 constexpr const char* kCipherName = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<uint8_t, 2> kCipherId = {0x13, 0x01};
 
@@ -45,6 +50,17 @@ Result<Key> read_key(const Path& file) {
   return key;
 }
 
+// Of a symbolic link, and of what it leads to.
+using Owners = std::array<uid_t, 2>;
+
+Result<Owners> owners_of(const Path& file) {
+  struct stat link{};
+  struct stat target{};
+  if (::lstat(file.c_str(), &link) != 0 || ::stat(file.c_str(), &target) != 0)
+    return fail_errno("cannot open {}", file.string());
+  return Owners{link.st_uid, target.st_uid};
+}
+
 Signature signature_of(const Key& key, ByteView message) {
   Signature signature;
   std::copy_n(derive(key.signer, as_text(message)).begin(), signature.size(), signature.begin());
@@ -65,7 +81,8 @@ SSL_SESSION* session_for(SSL* tls, const Key& key) {
 
 class Security::Context {
  public:
-  Context(Path file, const Key& key) : file_(std::move(file)), last_key_(key) {
+  Context(Path file, const Owners& owners, const Key& key)
+      : file_(std::move(file)), owners_(owners), first_identity_(key.identity), last_key_(key) {
     SSL_CTX* context = openssl_.get();
     CCR_CHECK(context != nullptr);
     CCR_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
@@ -89,17 +106,27 @@ class Security::Context {
   Key current_key(Duration max_age = {}) {
     const Time now = Clock::now();
     if (const std::lock_guard lock(mutex_); max_age > 0ns && now < read_at_ + max_age) return last_key_;
-    const Result<Key> key = read_key(file_);
+    const Result<Key> key = reread();
     const std::lock_guard lock(mutex_);
-    read_at_ = now;
-    if (key) last_key_ = *key;
-    return last_key_;
+    return key.value_or(last_key_);
+  }
+
+  void follow_file(const std::stop_token& stop) {
+    Digest identity = first_identity_;
+    std::string problem;
+    while (sleep_unless_stopped(kFollowInterval, stop)) {
+      const Result<Key> key = reread();
+      const std::string earlier = std::exchange(problem, key ? "" : key.error().message);
+      if (!key && problem != earlier) spdlog::warn("{}; its last good contents stay in use", problem);
+      if (key && std::exchange(identity, key->identity) != key->identity)
+        spdlog::info("{} has a new secret", file_.string());
+    }
   }
 
   // A secret moves from F.next to F to F.old. Reading in that order cannot miss one that is moving.
   std::optional<Key> accepted_key(const std::predicate<Key> auto& matches) {
-    const std::array<Result<Key>, 3> keys = {read_key(file_.string() + ".next"), current_key(),
-                                             read_key(file_.string() + ".old")};
+    const std::array<Result<Key>, 3> keys = {read_own(file_.string() + ".next"), current_key(),
+                                             read_own(file_.string() + ".old")};
     for (const Result<Key>& key : keys) {
       if (key && matches(*key)) return *key;
     }
@@ -107,6 +134,32 @@ class Security::Context {
   }
 
  private:
+  Result<> check_owners(const Path& file) const {
+    const Owners owners = CCR_TRY(owners_of(file));
+    for (const uid_t owner : owners) {
+      if (owner != 0 && owner != ::geteuid() && std::ranges::count(owners_, owner) == 0)
+        return fail("the secret file {} belongs to another user ({})", file.string(), owner);
+    }
+    return {};
+  }
+
+  // Before, since opening a pipe would block. After, since the file may have been replaced meanwhile.
+  Result<Key> read_own(const Path& file) const {
+    CCR_TRY(check_owners(file));
+    const Key key = CCR_TRY(read_key(file));
+    CCR_TRY(check_owners(file));
+    return key;
+  }
+
+  Result<Key> reread() {
+    const Time now = Clock::now();
+    Result<Key> key = read_own(file_);
+    const std::lock_guard lock(mutex_);
+    read_at_ = now;
+    if (key) last_key_ = *key;
+    return key;
+  }
+
   static Context& of(SSL* tls) { return *static_cast<Context*>(SSL_get_app_data(tls)); }
 
   static int offer_key(SSL* tls, const EVP_MD*, const uint8_t** identity, size_t* size,
@@ -128,6 +181,8 @@ class Security::Context {
   }
 
   const Path file_;
+  const Owners owners_;
+  const Digest first_identity_;
   const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> openssl_{
       SSL_CTX_new_ex(link_library(), kLinkProperties, TLS_method()), SSL_CTX_free};
   std::mutex mutex_;
@@ -139,8 +194,11 @@ void FreeTls::operator()(SSL* tls) const { SSL_free(tls); }
 
 Result<Security> Security::load(const Path& secret_file) {
   const Key key = CCR_TRY(read_key(secret_file));
-  return Security(std::make_shared<Context>(std::filesystem::absolute(secret_file), key));
+  const Owners owners = CCR_TRY(owners_of(secret_file));
+  return Security(std::make_shared<Context>(std::filesystem::absolute(secret_file), owners, key));
 }
+
+void Security::follow_file(const std::stop_token& stop) const { context_->follow_file(stop); }
 
 Tls Security::new_tls() const { return context_->new_tls(); }
 

@@ -3,6 +3,8 @@
 // With the secret in file F, a process dials with F, and accepts F, F.next and F.old. The files are read
 // at each use, which is how the secret changes with no outage (docs/operating.md).
 //
+// A file counts only if it belongs to root, to this process's user, or to F's owner at the start.
+//
 // For datagrams they are read every 250 ms at most, or before one is refused.
 //
 // A link's pre-shared key is HMAC-SHA256(secret, "ccr link key"), and its identity, which is sent in the
@@ -15,6 +17,7 @@
 
 #include <array>
 #include <memory>
+#include <stop_token>
 
 #include "base/error.h"
 #include "base/file.h"
@@ -32,6 +35,10 @@ using Signature = std::array<uint8_t, 16>;
 class Security {
  public:
   static Result<Security> load(const Path& secret_file);  // refuses a file of less than 16 bytes
+
+  // Keeps reading F, and logs its changes. Otherwise a process that opens no link would miss a new secret,
+  // and go on with the retired one if F went bad.
+  void follow_file(const std::stop_token& stop) const;
 
   Tls new_tls() const;  // for either end; keep a copy of this Security until its handshake is done
   // They may go by an earlier reading of F, up to `max_age` old. Only a new reading refuses a signature.

@@ -170,6 +170,27 @@ TEST(Security, RefusesAShortOrMissingSecret) {
   EXPECT_EQ(Security::load(secret.path(".absent")).error().code, ENOENT);
 }
 
+TEST(Security, AnotherUsersFileIsNoSecret) {
+  if (::geteuid() != 0) GTEST_SKIP() << "needs root, to give a file away";
+  constexpr uid_t kStranger = 54321;
+  const SecretFile secret;
+  const SecretFile foreign(2);
+  const Security security = secret.load();
+  const Signature own = security.sign({});
+  const Signature forged = foreign.load().sign({});
+  for (const std::string suffix : {".next", ".old", ""}) {
+    secret.write(suffix, 2);
+    ASSERT_EQ(::chown(secret.path(suffix).c_str(), kStranger, 0), 0);
+    EXPECT_FALSE(security.accepts({}, forged)) << suffix;
+
+    std::filesystem::remove(secret.path(suffix));
+    std::filesystem::create_symlink(foreign.path(), secret.path(suffix));
+    ASSERT_EQ(::lchown(secret.path(suffix).c_str(), kStranger, 0), 0);
+    EXPECT_FALSE(security.accepts({}, forged)) << suffix;
+    EXPECT_TRUE(security.accepts({}, own)) << suffix;
+  }
+}
+
 TEST(Security, TheSecretChangesWithEveryMachineReachableThroughout) {
   const std::array<SecretFile, 2> files = {SecretFile(1), SecretFile(1)};
   const std::array<Security, 2> machines = {files[0].load(), files[1].load()};

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from harness.local_cluster import LocalCluster
 from harness.processes import run
-from harness.scope import Failure
+from harness.scope import Failure, wait_for
 from operating import Client, create, fetch, metrics_address, signal_host
 
 
@@ -70,6 +70,34 @@ def test_files_are_private_and_the_secret_goes_nowhere(scope, binaries, tmp_path
     forms = [secret, secret.hex().encode(), key, key.hex().encode()]
     assert [place for place, data in seen.items() if any(form in data for form in forms)] == []
     assert control.secret_file not in [link.readlink() for link in Path(f"/proc/{guest}/fd").iterdir()]
+
+
+def test_a_bad_file_does_not_bring_a_retired_secret_back(cluster, binaries, tmp_path):
+    create(cluster, "kv", binaries / "ccr-kv")
+    control, secret = cluster.control, cluster.control.secret_file
+    retired = replace(control, secret_file=Path(shutil.copy(secret, tmp_path / "first")))
+    current = replace(control, secret_file=tmp_path / "second")
+    current.secret_file.write_bytes(os.urandom(32))
+
+    def wait_until_all_log(text):
+        logs = [*secret.parent.glob("host*.log"), *secret.parent.glob("gateway*.log")]
+        assert logs
+        wait_for(text, lambda: all(text in log.read_text() for log in logs))
+
+    Path(shutil.copy(current.secret_file, tmp_path / "next")).rename(secret)
+    wait_until_all_log("has a new secret")
+    secret.write_bytes(b"")
+    wait_until_all_log("is too short")
+    current.verify("kv")
+    with pytest.raises(Failure, match="secret"):
+        retired.verify("kv")
+
+
+def test_doctor_names_a_next_secret_that_others_may_read(cluster):
+    following = cluster.control.secret_file.with_suffix(".next")
+    following.write_bytes(os.urandom(32))
+    following.chmod(0o644)
+    assert f"others may read {following}" in run(cluster.control.command("doctor"))
 
 
 def count_until(client, stop):
