@@ -36,9 +36,20 @@ Clients::Clients(net::Loop& loop, Intake& intake, const ClientLimits& limits, pr
       counters_(counters),
       turns_(Duration(stream.record().spec.fixed_epoch_ns)) {}
 
+Clients::~Clients() {
+  if (!owned_) return;
+  close_port();
+  reset_all();
+}
+
+void Clients::close_port() {
+  if (acceptor_) ::shutdown(acceptor_->listener(), SHUT_RD);
+  acceptor_.reset();
+}
+
 void Clients::listen(Fd listener) {
   if (acceptor_) take_arrivals(SOMAXCONN);  // closing would reset those that wait
-  acceptor_.reset();
+  close_port();
   if (listener) acceptor_.emplace(loop_, std::move(listener), std::bind_front(&Clients::admit, this));
 }
 
@@ -137,12 +148,14 @@ void Clients::deliver(const Event& event) {
   if (found == clients_.end() || found->second.guest_closed) return;
   Client& client = found->second;
   client.guest_closed = event.kind == EventKind::kClose;
+  client.ration.on_answered(answered_);
   client.ration.on_output(event.data.size());
   if (event.kind == EventKind::kData && !client.output_ended) replies_.add(client.replies, event.data);
   line_up_to_write(client);
 }
 
 void Clients::reset_all() {
+  for (const auto& [id, client] : clients_) net::reset_now(client.socket.get());
   clients_.clear();
   for (Line* line : {&line_to_read_, &line_to_write_, &awaiting_answer_}) line->clear();
   turns_.on_answered(UINT64_MAX);
@@ -187,7 +200,8 @@ std::optional<Time> Clients::unread_since() const {
   Time since = Time::max();
   for (const Line* line : {&line_to_read_, &awaiting_answer_}) {
     for (const Client* client : *line) {
-      if (client->backlog.size() < pacing::Turns::kBehindBytes) since = std::min(since, client->unread_since);
+      if (client->unread_answers() < pacing::Turns::kBehindBytes)
+        since = std::min(since, client->unread_since);
     }
   }
   return since == Time::max() ? std::nullopt : std::optional(since);
@@ -251,8 +265,8 @@ size_t Clients::pass_input(Client& client, ByteView input, Time now) {
       .connection = client.id,
       .waiting_bytes = input.size(),
       .is_whole = client.holds_whole_read,
-      .unread_bytes = client.backlog.size(),
-      .is_over_limit = client.backlog.size() > stream_.record().spec.client_buffer_bytes,
+      .unread_bytes = client.unread_answers(),
+      .is_over_limit = client.unread_answers() > stream_.record().spec.client_buffer_bytes,
       .last_read = client.progressed};
   const size_t granted = turns_.grant(claim, client.ration, stream_.input_end(), now);
   if (granted == 0) return 0;
@@ -278,7 +292,8 @@ void Clients::write_to(Client& client, Time now) {
 void Clients::send_output(Client& client, Time now) {
   const size_t backlog_before = client.backlog.size();
   if (backlog_before == 0) client.progressed = now;
-  if (backlog_before >= pacing::Turns::kBehindBytes) client.unread_since = std::max(client.unread_since, now);
+  if (client.unread_answers() >= pacing::Turns::kBehindBytes)
+    client.unread_since = std::max(client.unread_since, now);
   Result<Sent> sent = Sent{.socket_full = client.socket_full};
   if (!client.socket_full && backlog_before > 0) {
     sent = client.backlog.send_to(client.socket.get());
@@ -292,6 +307,7 @@ void Clients::send_output(Client& client, Time now) {
   if (!client.socket_full && !client.backlog.empty()) line_up_to_write(client);
   if (sent->bytes == 0) return;
   client.progressed = now;
+  client.ration.on_taken(sent->bytes);
   counters_.output_bytes.add(sent->bytes);
   if (backlog_before > 0 && !client.held.empty()) line_up_to_read(client);
 }
@@ -379,6 +395,7 @@ void Clients::evict(Client& client) {
 // A reset, so that the client cannot take what it got for all that there was.
 void Clients::disconnect(Client& client, std::string_view reason) {
   spdlog::warn("{}: disconnected a client at {}, {}", counters_.workload, client.peer, reason);
+  net::reset_now(client.socket.get());
   end_input(client);
   remove(client);
 }

@@ -31,14 +31,17 @@ class Clients {
  public:
   Clients(net::Loop& loop, Intake& intake, const ClientLimits& limits, protocol::GatewayStream& stream,
           WorkloadCounters& counters);
+  ~Clients();  // resets them, if they are this process's
 
   void listen(Fd listener);  // with none, it stops
   size_t count() const { return clients_.size(); }
   std::vector<std::string> addresses(size_t most) const;
 
-  // For a handover, after serve().
+  // For a handover, after serve(). Sockets that another process may own are left as they are. One that hangs
+  // in a handover keeps its descriptors, so this one never relies on its own close to end a socket.
   void bequeath(std::vector<ClientState>& states, std::vector<int>& sockets);
   void inherit(const ClientState& state, Fd socket);
+  void set_owned(bool owned) { owned_ = owned; }
 
   void keep(const Blob& output) { replies_.keep(output); }
   void deliver(const Event& event);  // released output, which lies in what was kept since the last serve()
@@ -78,10 +81,13 @@ class Clients {
     net::Timer timer;
     net::Timer silence_check;
     std::string peer;
+
+    uint64_t unread_answers() const { return std::min<uint64_t>(ration.owed(), backlog.size()); }
   };
   using Line = std::vector<Client*>;
 
   bool may_take(int descriptor) const;
+  void close_port();
   void take_arrivals(int most);
   void admit(Fd socket, const net::SocketAddress& peer);
   Client& add(ConnectionId id, Fd socket, std::string peer);
@@ -124,6 +130,7 @@ class Clients {
   uint64_t total_backlog_ = 0;
   Bytes read_buffer_ = Bytes(kMaxEventData);
   std::optional<net::Acceptor> acceptor_;
+  bool owned_ = true;
 };
 
 }  // namespace ccr::gateway

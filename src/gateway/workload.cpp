@@ -32,6 +32,7 @@ Result<std::unique_ptr<Workload>> Workload::inherit(const Surroundings& surround
   if (sockets.size() != count && sockets.size() != count + 1)
     return fail("the sockets do not match the state");
   std::unique_ptr<Workload> workload = CCR_TRY(create(surroundings, estate.stream, counters));
+  workload->clients_.set_owned(false);
   workload->verdict_ = std::move(verdict);
   for (size_t index = 0; index < count; ++index)
     workload->clients_.inherit(estate.clients[index], std::move(sockets[index]));
@@ -119,7 +120,9 @@ Result<Bequest> Workload::bequeath() {
 // Between two turns of the loop, when no output is left in the links' messages.
 bool Workload::await_verdict() {
   if (wanted_bequest_) std::exchange(wanted_bequest_, {})->set_value(bequeath());
-  return std::exchange(verdict_, {}).get();
+  const bool owned = std::exchange(verdict_, {}).get();
+  clients_.set_owned(owned);
+  return owned;
 }
 
 void Workload::run(const std::stop_token& stop) {

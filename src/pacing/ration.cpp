@@ -24,6 +24,11 @@ void Ration::on_passed(size_t bytes, uint64_t end_offset) {
   in_flight_ += bytes;
 }
 
+void Ration::on_output(size_t bytes) {
+  output_ += bytes;
+  if (!is_at_rest()) owed_ += bytes;
+}
+
 void Ration::on_answered(uint64_t offset) {
   const uint64_t before = in_flight_;
   for (; !earlier_.empty() && earlier_.front().end_offset <= offset; earlier_.pop_front())

@@ -7,6 +7,7 @@
 // journal/greedy-clients.md has the measurements.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <list>
 
@@ -26,12 +27,16 @@ class Ration {
 
   // Offsets are those of the gateway's input stream.
   void on_passed(size_t bytes, uint64_t end_offset);
-  void on_output(size_t bytes) { output_ += bytes; }
+  void on_output(size_t bytes);
+  void on_taken(size_t bytes) { owed_ -= std::min<uint64_t>(owed_, bytes); }  // output, by the client
   void on_answered(uint64_t offset);      // all output that the input up to there caused has come
   void on_burst(size_t bytes, Time now);  // that much was read at once, with nothing left over from before
 
   bool is_at_rest() const { return in_flight_ == 0; }
   size_t room() const;
+  // Output that came while its input was under way, less all that it has taken since. What else waits for it,
+  // such as the fills of others' orders, must not keep it from being heard.
+  uint64_t owed() const { return owed_; }
 
   // The output that this much input is likely to cause, beyond that of any ordinary exchange.
   uint64_t cost_of(size_t bytes) const { return bytes * cost_per_byte_; }
@@ -53,6 +58,7 @@ class Ration {
   uint64_t sample_ = 0;      // takes the place of earned_ unless it is 0
   uint64_t unanswered_ = 0;  // input that the guest has taken since its last output
   uint64_t output_ = 0;      // since the last answer
+  uint64_t owed_ = 0;
   uint64_t recent_input_ = 0;
   uint64_t recent_output_ = 0;
   uint64_t cost_per_byte_ = 0;

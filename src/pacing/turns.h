@@ -20,8 +20,8 @@ class Turns {
   struct Claim {
     uint64_t connection = 0;
     size_t waiting_bytes = 0;
-    bool is_whole = false;  // all of one read, which emptied the socket
-    size_t unread_bytes = 0;
+    bool is_whole = false;    // all of one read, which emptied the socket
+    size_t unread_bytes = 0;  // that it has asked for
     bool is_over_limit = false;
     Time last_read{};  // when the client last took output
   };

@@ -110,6 +110,28 @@ TEST_F(ClientsTest, AGatewayThatEndsWithoutAWordLeavesAReset) {
   EXPECT_EQ(read_to_end(client).error, ECONNRESET);
 }
 
+TEST_F(ClientsTest, AHungSuccessorKeepsNoSocketAlive) {
+  start(4 * kMiB);
+  const Fd deaf = connect();
+  const Fd other = connect();
+  ASSERT_TRUE(echoes(deaf) && echoes(other));
+  std::promise<bool> goes_on;
+  const Bequest bequest = workload->pause(goes_on.get_future().share()).get().value();
+  std::vector<Fd> successors;
+  successors.reserve(bequest.sockets.size());
+  for (const int socket : bequest.sockets) successors.emplace_back(::dup(socket));
+  goes_on.set_value(true);
+
+  workload->listen({});
+  ASSERT_TRUE(echoes(other) && echoes(other));
+  EXPECT_TRUE(net::listen_on(net::resolve(port.address()).value()));
+  send_all(deaf, as_bytes("flood 24"));
+  wait_until([&] { return counters.slow_disconnects.get() == 1; });
+  EXPECT_EQ(read_to_end(deaf).error, ECONNRESET);
+  workload.reset();
+  EXPECT_EQ(read_to_end(other).error, ECONNRESET);
+}
+
 TEST_F(ClientsTest, OutputThatTheKernelRefusesEndsInAReset) {
   start();
   const Fd client = connect();

@@ -21,6 +21,7 @@ class LoneStream : public testing::Test, GatewayEnvironment, Network {
  private:
   static Record record() {
     Record record;
+    record.spec.client_buffer_bytes = 64 * kMiB;
     record.term = 1;
     record.primary.id = kPrimary;
     return record;

@@ -1,17 +1,17 @@
-// Clients behind a full input window, with the test in the place of the workload's thread and of the primary.
+// Whose turn comes, with the test in the place of the workload's thread and of the primary.
 #include "tests/gateway/toy_primary.h"
 #include "tests/protocol/lone_stream.h"
 
 namespace ccr::gateway::test {
 namespace {
 
-class FullWindowTest : public protocol::LoneStream {
+class ClientTurnsTest : public protocol::LoneStream {
  protected:
-  FullWindowTest() { clients.listen(net::listen_on(net::resolve(port.address()).value()).value()); }
+  ClientTurnsTest() { clients.listen(net::listen_on(net::resolve(port.address()).value()).value()); }
 
   void serve_until(const std::function<bool()>& condition) {
     run_until(loop, [&] {
-      clients.serve(Clock::now());
+      clients.serve(started);  // time stands still, so no client is taken for deaf
       return condition();
     });
   }
@@ -19,6 +19,16 @@ class FullWindowTest : public protocol::LoneStream {
     while (stream.has_room()) stream.push({EventKind::kData, 0, Bytes(100)});
     stream.tick(started);
     clients.serve(Clock::now());
+  }
+  void answer_until_passed(const Fd& client, size_t bytes) {
+    const uint64_t end = stream.input_end() + bytes;
+    send_all(client, Bytes(bytes));
+    serve_until([&] {
+      stream.tick(started);
+      stream.on_message(kPrimary, protocol::Output{1, 0, stream.input_end(), 0, {}}, started);
+      return stream.input_end() >= end;
+    });
+    clients.serve(started);
   }
   void make_room(uint64_t bytes) {
     const uint64_t released = stream.input_end() + bytes - 4 * kMiB;
@@ -33,7 +43,7 @@ class FullWindowTest : public protocol::LoneStream {
   Clients clients{loop, intake, {.descriptor = INT_MAX}, stream, counters};
 };
 
-TEST_F(FullWindowTest, ANewClientIsAcceptedThoughAnOldOneTakesAllNewRoom) {
+TEST_F(ClientTurnsTest, ANewClientIsAcceptedThoughAnOldOneTakesAllNewRoom) {
   const Fd busy = connect_plainly(port.address());
   serve_until([&] { return clients.count() == 1; });
   fill_window();
@@ -44,7 +54,19 @@ TEST_F(FullWindowTest, ANewClientIsAcceptedThoughAnOldOneTakesAllNewRoom) {
   serve_until([&] { return clients.count() == 2; });
 }
 
-TEST_F(FullWindowTest, ADrainResetsNoClientThatWaitsToBeAccepted) {
+TEST_F(ClientTurnsTest, AClientIsHeardHoweverMuchWaitsThatItDidNotAskFor) {
+  const Fd client = connect_plainly(port.address());
+  serve_until([&] { return clients.count() == 1; });
+  answer_until_passed(client, 80);
+  const Bytes news(kMaxEventData);
+  for (size_t size = 0; size < 32 * kMiB; size += news.size()) clients.deliver({EventKind::kData, 1, news});
+  clients.serve(started);
+  answer_until_passed(client, 80);
+  answer_until_passed(client, 700);
+  EXPECT_GT(counters.unsent_bytes.get(), 16 * kMiB);
+}
+
+TEST_F(ClientTurnsTest, ADrainResetsNoClientThatWaitsToBeAccepted) {
   fill_window();
   const Fd late = connect_plainly(port.address());
   clients.listen({});
