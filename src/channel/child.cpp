@@ -4,6 +4,7 @@
 #include <linux/futex.h>
 #include <spawn.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -47,6 +48,16 @@ Result<std::vector<char*>> argument_vector(const std::vector<std::string>& argum
   return pointers;
 }
 
+// A guest of version 1 runs on the stack that Linux gives it. With an unlimited one, its own tables would
+// also be mapped where its sandbox takes them for state. posix_spawn cannot set a limit, so this sets the
+// host's.
+void pin_stack_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_STACK, &limit);
+  limit.rlim_cur = std::min<rlim_t>(kStackSize, limit.rlim_max);
+  ::setrlimit(RLIMIT_STACK, &limit);
+}
+
 // `descriptors` become the guest's 1, 2, and so on, but for any -1. posix_spawn shares the host's memory
 // until the exec, so it copies no page tables.
 Result<int> run_program(const Path& program, const std::vector<std::string>& arguments,
@@ -75,6 +86,7 @@ Result<int> run_program(const Path& program, const std::vector<std::string>& arg
   ::posix_spawnattr_setsigdefault(&attributes, &signals);
   ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
+  pin_stack_limit();
   pid_t pid = 0;
   const int error = ::posix_spawn(&pid, program.c_str(), &actions, &attributes, argv.data(),
                                   const_cast<char**>(kEnvironment));

@@ -19,9 +19,9 @@ inline constexpr size_t kTimerOffset = 24;  // in the runtime's page, of every v
 constexpr uint64_t round_up(uint64_t value, uint64_t unit) { return (value + unit - 1) / unit * unit; }
 
 struct ProgramInfo {
-  uint64_t data_address = 0;      // of its globals: all that stays writable after relocation
-  uint64_t data_size = 0;         // in whole pages
-  uint64_t initialized_size = 0;  // the rest is zero at first
+  uint64_t data_address =
+      0;                   // of its globals: the first that stays writable after relocation, and all after it
+  uint64_t data_size = 0;  // in whole pages
   uint64_t thread_local_size = 0;
   // Only inspect_program sets the rest.
   bool has_errands = false;          // its runtime is of version 2 or later
@@ -31,7 +31,8 @@ struct ProgramInfo {
 };
 
 // `data_size` is 0 unless the program has a RELRO segment, and globals on pages of their own after it.
-inline ProgramInfo read_segments(std::span<const Elf64_Phdr> segments) {
+// A runtime of version 1 overlooks segments that are read-only.
+inline ProgramInfo read_segments(std::span<const Elf64_Phdr> segments, uint32_t version) {
   ProgramInfo program;
   uint64_t relro_end = 0;
   for (const Elf64_Phdr& segment : segments) {
@@ -41,12 +42,12 @@ inline ProgramInfo read_segments(std::span<const Elf64_Phdr> segments) {
   if (relro_end == 0 || relro_end % kPageSize != 0) return program;
   for (const Elf64_Phdr& segment : segments) {
     const uint64_t end = segment.p_vaddr + segment.p_memsz;
-    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0 || end <= relro_end) continue;
+    if (segment.p_type != PT_LOAD || end <= relro_end) continue;
+    if ((segment.p_flags & PF_W) == 0 && (program.data_address == 0 || version == 1)) continue;
     if (program.data_address == 0) {
       program.data_address = std::max(relro_end, segment.p_vaddr / kPageSize * kPageSize);
     }
     program.data_size = round_up(end, kPageSize) - program.data_address;
-    program.initialized_size = segment.p_vaddr + segment.p_filesz - program.data_address;
   }
   return program;
 }

@@ -17,6 +17,10 @@ namespace {
 
 constexpr std::string_view kLinkAdvice = "link it with `pkg-config --libs ccr-guest`, or ccr::guest in CMake";
 
+// The runtime's line table lies below, and its alias of the image above.
+constexpr uint64_t kLowestSegment = 2 * kMiB;
+constexpr uint64_t kHighestSegment = uint64_t{1} << 46;
+
 struct GuestNote {
   uint32_t version;
   uint32_t on_save;  // from version 2: their addresses, or 0
@@ -36,9 +40,13 @@ std::optional<GuestNote> find_guest_note(ByteView elf, const Elf64_Phdr& segment
   return std::nullopt;
 }
 
-}  // namespace
+struct Inspection {
+  ProgramInfo program;
+  std::vector<Elf64_Phdr> segments;
+  uint32_t version;
+};
 
-Result<ProgramInfo> inspect_program(ByteView elf) {
+Result<Inspection> inspect(ByteView elf) {
   if (!as_text(elf).starts_with(ELFMAG)) return fail("the program is not an ELF executable");
   const auto header = Reader(elf).fixed<Elf64_Ehdr>();
   if (header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64) {
@@ -65,7 +73,7 @@ Result<ProgramInfo> inspect_program(ByteView elf) {
     return fail("the program has version {} of the guest runtime, and this ccr runs {} to {}: link it again",
                 note->version, kOldestGuestVersion, kGuestVersion);
   }
-  ProgramInfo program = read_segments(segments);
+  ProgramInfo program = read_segments(segments, note->version);
   program.has_errands = program.protects_after_fill = note->version >= 2;
   program.can_save = note->on_save != 0;
   program.can_load = note->on_load != 0;
@@ -73,7 +81,59 @@ Result<ProgramInfo> inspect_program(ByteView elf) {
   if (program.data_size > kMaxHeapSize || program.thread_local_size > kGiB) {
     return fail("the program's globals are too large");
   }
-  return program;
+  return Inspection{program, std::move(segments), note->version};
+}
+
+Result<> check_segment(const Inspection& found, const Elf64_Phdr& segment, const Elf64_Phdr& relro) {
+  const ProgramInfo& program = found.program;
+  const uint64_t start = segment.p_vaddr / kPageSize * kPageSize;
+  const uint64_t end = segment.p_vaddr + segment.p_memsz;
+  if (found.version > 1 && (start < kLowestSegment || end > kHighestSegment))
+    return fail("the program has a segment at {:#x}, where the runtime keeps its own memory",
+                segment.p_vaddr);
+  if ((segment.p_flags & PF_W) != 0 && start < relro.p_vaddr / kPageSize * kPageSize)
+    return fail("the program has writable data at {:#x}, below its globals, which would not be replicated",
+                segment.p_vaddr);
+  if (end <= program.data_address) return {};
+  if ((segment.p_flags & PF_X) != 0)
+    return fail("the program has code at {:#x}, among its globals, where it could not run", segment.p_vaddr);
+  if (end > program.data_address + program.data_size) {
+    return fail(
+        "the program has constants above its globals, as -mcmodel=medium puts them, which the runtime of ccr "
+        "0.3 "
+        "overwrites: link it again with this ccr");
+  }
+  return {};
+}
+
+// Version 1 copies its globals in one piece, up to the last segment's initialised end.
+Result<> check_for_gaps(const Inspection& found) {
+  uint64_t covered = found.program.data_address;
+  for (const Elf64_Phdr& segment : found.segments) {
+    if (segment.p_type != PT_LOAD) continue;
+    if (segment.p_vaddr / kPageSize * kPageSize > covered) {
+      return fail(
+          "the program has a global with an alignment that leaves a gap before it, which the runtime of ccr "
+          "0.3 cannot "
+          "start with: link it again with this ccr");
+    }
+    covered = std::max(covered, round_up(segment.p_vaddr + segment.p_memsz, kPageSize));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<ProgramInfo> inspect_program(ByteView elf) { return CCR_TRY(inspect(elf)).program; }
+
+Result<ProgramInfo> inspect_new_program(ByteView elf) {
+  const Inspection found = CCR_TRY(inspect(elf));
+  const auto relro = std::ranges::find(found.segments, uint32_t{PT_GNU_RELRO}, &Elf64_Phdr::p_type);
+  for (const Elf64_Phdr& segment : found.segments) {
+    if (segment.p_type == PT_LOAD && segment.p_memsz != 0) CCR_TRY(check_segment(found, segment, *relro));
+  }
+  if (found.version == 1) CCR_TRY(check_for_gaps(found));
+  return found.program;
 }
 
 uint64_t image_size(const ProgramInfo& program, uint64_t heap_bytes) {

@@ -10,6 +10,10 @@ namespace ccr::channel {
 // Refuses anything but a static, non-PIE guest with a version of the runtime that this ccr runs.
 Result<ProgramInfo> inspect_program(ByteView elf);
 
+// For a program that is to start a workload or replace another. Also refuses one that has a segment where its
+// runtime would cover it or overlook it. A workload that has such a program already keeps running.
+Result<ProgramInfo> inspect_new_program(ByteView elf);
+
 // The size of the memfd that holds all of a guest's state: a multiple of kBlockSize.
 uint64_t image_size(const ProgramInfo& program, uint64_t heap_bytes);
 

@@ -25,6 +25,7 @@ inline constexpr int kChannelFd = 5;
 inline constexpr int kStreamFd = 6;  // only to save or to load
 inline constexpr int kFilesFd = 7;   // only with Setup::has_files
 
+inline constexpr size_t kStackSize = 64 * kMiB;
 inline constexpr size_t kPoolPages = 9216;
 inline constexpr size_t kOldPoolPages = 10240;  // of version 1
 inline constexpr size_t kMaxFreedRuns = 64;

@@ -112,7 +112,7 @@ Result<Blueprint> BlueprintMaker::make(Spec spec, std::vector<std::string> comma
     programs_[path] = {bytes, sha256_hex(bytes.view())};
   }
   const auto& [program, hash] = programs_.at(path);
-  const Result<channel::ProgramInfo> info = channel::inspect_program(program.view());
+  const Result<channel::ProgramInfo> info = channel::inspect_new_program(program.view());
   if (!info) return fail("{} cannot be a guest: {}", path.string(), info.error().message);
   if (!files.empty() && !info->has_errands)
     return fail("{} was linked with ccr 0.3 or older, and cannot read a --file", path.string());

@@ -1,7 +1,7 @@
 # The runtime that guests link, as ccr::guest. It takes no sanitizer, and no library but the diff.
 add_library(ccr_guest STATIC bulk_stores.cpp crash_stack.cpp errands.cpp files.cpp state_stream.cpp line_miss.cpp
-                             checkpointer.cpp connection_set.cpp heap.cpp image.cpp malloc.cpp page_checks.cpp page_heap.cpp
-                             peers.cpp runtime.cpp sandbox.cpp signal_return.cpp startup.cpp store_decoder.cpp system.cpp
+                             checkpointer.cpp connection_set.cpp heap.cpp image.cpp malloc.cpp own_stacks.cpp page_checks.cpp
+                             page_heap.cpp peers.cpp runtime.cpp sandbox.cpp signal_return.cpp startup.cpp store_decoder.cpp system.cpp
                              tracker.cpp ../codec/diff.cpp ../codec/patch.cpp)
 add_library(ccr::guest ALIAS ccr_guest)
 set_target_properties(ccr_guest PROPERTIES OUTPUT_NAME ccr-guest EXPORT_NAME guest)
@@ -18,7 +18,8 @@ set_source_files_properties(line_miss.cpp PROPERTIES COMPILE_OPTIONS "-mno-mmx;-
 # startup.cpp says why these are wrapped. `-u malloc` keeps libc's allocator out of a guest that never calls it.
 set(link_options -static -Wl,-z,relro,-z,now,-u,malloc
     -Wl,--wrap=memcpy,--wrap=memmove,--wrap=memset,-u,__wrap_memmove
-    -Wl,--wrap=__libc_start_main,--wrap=_dl_early_allocate,--wrap=exit,--wrap=__assert_fail)
+    -Wl,--wrap=__libc_start_main,--wrap=_dl_early_allocate,--wrap=exit,--wrap=__assert_fail
+    -Wl,--wrap=__assert_perror_fail,--wrap=__fortify_fail,--wrap=__libc_fatal)
 target_link_options(ccr_guest INTERFACE ${link_options}
                     $<BUILD_INTERFACE:-T${CMAKE_CURRENT_SOURCE_DIR}/ccr-guest.ld>
                     $<INSTALL_INTERFACE:-T$<INSTALL_PREFIX>/lib/ccr-guest.ld>)

@@ -134,11 +134,20 @@ void Heap::release_to_slab(Place place) {
   const size_t taken_before = slab.taken_count--;
   const SpanId& with_room = state_.slabs_with_room[slab.size_class];
   if (taken_before == kClasses[slab.size_class].objects) {
+    release_empty_slab(with_room);
     pages_.link(with_room, id);
-  } else if (taken_before == 1 && (slab.previous != 0 || slab.next != 0)) {  // the only one is kept
+  } else if (taken_before == 1 && (slab.previous != 0 || slab.next != 0)) {
     pages_.unlink(with_room, id);
     pages_.release(id);
   }
+}
+
+// An empty slab is kept only while it is alone in its list.
+void Heap::release_empty_slab(const SpanId& with_room) {
+  const SpanId id = with_room;
+  if (id == 0 || pages_.span(id).taken_count != 0) return;
+  pages_.unlink(with_room, id);
+  pages_.release(id);
 }
 
 size_t Heap::usable_size(const void* memory) const {
@@ -174,7 +183,9 @@ void* Heap::allocate_large(size_t size, size_t alignment, bool zeroed) {
 
 SpanId Heap::allocate_pages(size_t pages, size_t alignment, bool zeroed) {
   if (const SpanId id = pages_.allocate(pages, alignment, zeroed)) return id;
-  empty_caches();  // a cached object may be all that keeps a slab between two free spans
+  // A cached object, or nothing at all, may be what keeps a slab between two free spans.
+  empty_caches();
+  for (const SpanId& with_room : state_.slabs_with_room) release_empty_slab(with_room);
   const SpanId id = pages_.allocate(pages, alignment, zeroed);
   if (id == 0) show_refusal(pages, pages_.used_pages());
   return id;

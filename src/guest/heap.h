@@ -55,6 +55,7 @@ class Heap {
   SpanId allocate_pages(size_t pages, size_t alignment, bool zeroed);
   SpanId add_slab(size_t size_class);
   void release_to_slab(Place place);
+  void release_empty_slab(const SpanId& with_room);
   void empty_caches();
 
   Tracker& tracker_;

@@ -44,15 +44,25 @@ void map_at(uintptr_t address, size_t size, int fd, const char* step, bool is_pr
   require(system_call(SYS_mmap, address, size, PROT_READ | PROT_WRITE, flags, fd, 0), step);
 }
 
-void Image::move_globals_in(const channel::ProgramInfo& program) const {
-  for (uint64_t done = 0; done < program.initialized_size;) {
-    done += require(system_call(SYS_pwrite64, kImageFd, base_ + done, program.initialized_size - done, done),
-                    "copy its globals into its image");
+// Nothing is mapped between two segments.
+void Image::move_globals_in(std::span<const Elf64_Phdr> segments) const {
+  const auto base = reinterpret_cast<uintptr_t>(base_);
+  for (const Elf64_Phdr& segment : segments) {
+    if (segment.p_type != PT_LOAD) continue;
+    const uintptr_t end = segment.p_vaddr + segment.p_filesz;
+    for (uintptr_t from = std::max(segment.p_vaddr, base); from < end;) {
+      from += require(system_call(SYS_pwrite64, kImageFd, from, end - from, from - base),
+                      "copy its globals into its image");
+    }
   }
   map();
 }
 
 void Image::map_scratch() const {
+  // libc takes the rest of the program's last page for itself, though that page may be one of constants.
+  require(
+      system_call(SYS_mprotect, base_ + layout_.thread_block - kPageSize, kPageSize, PROT_READ | PROT_WRITE),
+      "map memory to start in");
   map_at(reinterpret_cast<uintptr_t>(base_) + layout_.thread_block, layout_.size - layout_.thread_block, -1,
          "map memory to start in");
   map_at(kAliasAddress, layout_.size, -1, "map memory to start in");
@@ -62,6 +72,7 @@ void Image::map(bool is_private) const {
   if (system_call(SYS_lseek, kImageFd, 0, SEEK_END) != static_cast<long>(layout_.size)) {
     die({"was given an image that does not fit its program and its memory size"});
   }
+  is_private_ = is_private;
   map_at(reinterpret_cast<uintptr_t>(base_), layout_.size, kImageFd, "map its image", is_private);
   map_at(kAliasAddress, layout_.size, kImageFd, "map its image", is_private);
 }
@@ -116,7 +127,9 @@ void Image::split_early(const Zones& zones, bool (*is_wanted)()) const {
 
 void Image::set_protection(PageRun run, uint64_t mode) const {
   uffdio_writeprotect change{{reinterpret_cast<uintptr_t>(page(run.first)), run.count * kPageSize}, mode};
-  require(system_call(SYS_ioctl, faults_fd_, UFFDIO_WRITEPROTECT, &change), "change a page's protection");
+  long result = -EAGAIN;
+  while (result == -EAGAIN) result = system_call(SYS_ioctl, faults_fd_, UFFDIO_WRITEPROTECT, &change);
+  require(result, "change a page's protection");
 }
 
 // Each call waits for all busy CPUs, so one covers a whole run.
@@ -162,6 +175,13 @@ void Image::warm_block(PageNumber first, int advice) const {
 void Image::find_resident(PageNumber first, std::span<uint8_t> resident) {
   require(system_call(SYS_mincore, alias(first), resident.size() * kPageSize, resident.data()),
           "find its resident pages");
+}
+
+// Not by mincore, which takes a page that is swapped out for a hole.
+PageNumber Image::skip_holes(PageNumber first) const {
+  if (is_private_) return first;
+  const long data = next_data(first * kPageSize);
+  return data >= 0 ? static_cast<PageNumber>(data / kPageSize) : data == -ENXIO ? page_count() : first;
 }
 
 void Image::clear(PageRun run) {

@@ -42,7 +42,7 @@ class Image {
   }
 
   // These three work before libc has started. The first two are for a new workload and a parked guest.
-  void move_globals_in(const channel::ProgramInfo& program) const;
+  void move_globals_in(std::span<const Elf64_Phdr> segments) const;
   void map_scratch() const;  // private memory behind the globals, for libc to start in
   // Over the globals and any scratch. Private views differ once written, so use each address through one
   // only.
@@ -67,7 +67,8 @@ class Image {
 
   // Bit 0 of each byte tells whether that page has memory. Reading one that has none would allocate it.
   static void find_resident(PageNumber first, std::span<uint8_t> resident);
-  static void clear(channel::PageRun run);  // and gives the memory back
+  PageNumber skip_holes(PageNumber first) const;  // the first from there on that may hold anything but zeros
+  static void clear(channel::PageRun run);        // and gives the memory back
 
  private:
   static bool has(const Zones& zones, size_t zone) { return (zones[zone / 64] >> zone % 64 & 1) != 0; }
@@ -78,6 +79,7 @@ class Image {
 
   uint8_t* base_;
   channel::ImageLayout layout_;
+  mutable bool is_private_ = false;
   int faults_fd_ = -1;
   uint32_t zone_pages_ = 0;
   Zones* split_zones_ = nullptr;

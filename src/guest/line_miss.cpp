@@ -2,6 +2,7 @@
 // register. This file is compiled for the general ones alone, and calls nothing else but to spill.
 #include <bit>
 
+#include "guest/own_stacks.h"
 #include "guest/runtime.h"
 
 static_assert(ccr::compiler::kLineTableAddress == 0x100000 && offsetof(ccr::guest::LineTable, limit) == 0);
@@ -94,7 +95,8 @@ constexpr auto copy_line = [](uint8_t* to, const uint8_t* from) {
 }
 
 extern "C" [[gnu::flatten]] uintptr_t ccr_prepare_store(uintptr_t to, size_t size) {
-  return runtime().tracker().prepare_lines(to, size);
+  return off_state([to, size]()
+                       __attribute__((flatten)) { return runtime().tracker().prepare_lines(to, size); });
 }
 
 }  // namespace ccr::guest

@@ -9,6 +9,7 @@ namespace {
 using channel::PageRun;
 
 constexpr size_t kQuickTries = 8;
+constexpr uint32_t kPagesWorthASeek = 256;
 
 // One bin for each size below 16 pages, then eight for each doubling.
 constexpr size_t bin_of(uint64_t pages) {
@@ -30,7 +31,8 @@ void for_each_word(PageRun run, Visit visit) {
 }  // namespace
 
 PageHeap::PageHeap(const Image& image, Tracker& tracker, const State& state)
-    : tracker_(tracker),
+    : image_(image),
+      tracker_(tracker),
       state_(state),
       base_(reinterpret_cast<uintptr_t>(image.at<uint8_t>(image.layout().heap))),
       page_count_(static_cast<uint32_t>(image.layout().heap_pages)),
@@ -75,6 +77,12 @@ void PageHeap::make_slab(SpanId id, uint8_t size_class) {
   slab.size_class = size_class;
   for (uint32_t page = 1; page + 1 < span(id).pages; ++page)
     tracker_.edit(owners_[span(id).first + page]) = id;
+}
+
+bool PageHeap::begins_free_run(PageNumber image_page) const {
+  const uint32_t page = image_page - first_image_page_;
+  const SpanId id = free_span_at(page);
+  return id != 0 && span(id).first == page;
 }
 
 void PageHeap::link(const SpanId& head, SpanId id) {
@@ -139,7 +147,7 @@ SpanId PageHeap::first_fit(size_t bin, uint64_t pages, size_t max_tries) const {
   return 0;
 }
 
-// `page` is at one end of a span, or just outside the heap.
+// Right only if `page` is at one end of a span, or outside the heap.
 SpanId PageHeap::free_span_at(uint32_t page) const {
   return page < page_count_ && span(owners_[page]).use == Span::Use::kFree ? owners_[page] : 0;
 }
@@ -207,15 +215,18 @@ void PageHeap::mark_stale(PageRun run) {
   tracker_.edit(state_.stale_pages) += run.count;
 }
 
+// A freed page is stale whether or not it was ever written. Zeroing one that is a hole would give it memory.
 void PageHeap::clear_stale(PageRun run, bool zeroed) {
+  PageNumber next_data = 0;
   for_each_word(run, [&](uint32_t word, uint64_t bits) {
     bits &= stale_[word];
     if (bits == 0) return;
     tracker_.edit(stale_[word]) &= ~bits;
     tracker_.edit(state_.stale_pages) -= std::popcount(bits);
     for (; zeroed && bits != 0; bits &= bits - 1) {
-      const size_t page = word * 64 + std::countr_zero(bits);
-      tracker_.store_zeros(reinterpret_cast<void*>(base_ + page * kPageSize), kPageSize);
+      const PageNumber page = first_image_page_ + word * 64 + std::countr_zero(bits);
+      if (page > next_data && run.count >= kPagesWorthASeek) next_data = image_.skip_holes(page);
+      if (page >= next_data) tracker_.store_zeros(image_.page(page), kPageSize);
     }
   });
 }

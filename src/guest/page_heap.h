@@ -54,6 +54,8 @@ class PageHeap {
   const Span& span(SpanId id) const { return spans_[id]; }
   uintptr_t address(const Span& span) const { return base_ + span.first * kPageSize; }
 
+  bool begins_free_run(PageNumber image_page) const;
+
   void link(const SpanId& head, SpanId id);
   void unlink(const SpanId& head, SpanId id);
 
@@ -85,6 +87,7 @@ class PageHeap {
   void mark_stale(channel::PageRun run);
   void clear_stale(channel::PageRun run, bool zeroed);
 
+  const Image& image_;
   Tracker& tracker_;
   const State& state_;
   const uintptr_t base_;

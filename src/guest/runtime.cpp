@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "guest/own_stacks.h"
+
 #pragma weak ccr_on_start
 #pragma weak ccr_on_open
 #pragma weak ccr_on_close
@@ -56,7 +58,9 @@ Time monotonic_now_without_libc() {
 Runtime::Runtime(const Image& image)
     : image_(image),
       state_(*Image::table<State>(image.layout().runtime)),
-      tracker_(image_, [] { runtime().checkpointer_.spill(); }),
+      tracker_(
+          image_, [] { runtime().checkpointer_.spill(); },
+          [](PageNumber page) { return runtime().heap_.pages().begins_free_run(page); }),
       heap_(image_, tracker_, state_.heap),
       clock_(tracker_, state_.clock),
       connections_(image_, tracker_, state_.connections),
@@ -240,7 +244,7 @@ void Runtime::close_slot(ConnectionId member) {
 void Runtime::send_event(const Event& event) {
   if (!first_send_) first_send_ = now_;
   epoch_.awaited = true;
-  checkpointer_.send(event);
+  off_state([&] { checkpointer_.send(event); });
 }
 
 void Runtime::begin_work(uint32_t activity) {

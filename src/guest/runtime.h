@@ -117,6 +117,7 @@ inline void report_ready() {
 // What is at kPrivateAddress.
 struct Process {
   size_t early_bytes;  // of the thread block, given to libc
+  size_t table_bytes;  // of addresses, taken by allocate_private
   bool has_runtime;
   alignas(Runtime) std::byte runtime[sizeof(Runtime)];
 };

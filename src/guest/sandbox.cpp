@@ -8,8 +8,10 @@
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/sysinfo.h>
 #include <sys/time.h>
+#include <sys/times.h>
 #include <sys/utsname.h>
 #include <ucontext.h>
 
@@ -46,9 +48,11 @@ class Filter {
   constexpr void allow_outside_state(uint32_t call, uint32_t argument = 0) {
     allow_if(call, offsetof(seccomp_data, args) + 8 * argument + 4, BPF_JGE, kAliasAddress >> 32);
   }
-  constexpr void allow_both_outside_state(uint32_t call) {  // its first two arguments
-    load(offsetof(seccomp_data, args) + 8 + 4);
-    skip_unless(BPF_JGE, kAliasAddress >> 32, kStepsOfAllowIf);
+  constexpr void allow_first_outside_state(uint32_t call, uint32_t arguments) {
+    while (--arguments > 0) {
+      load(offsetof(seccomp_data, args) + 8 * arguments + 4);
+      skip_unless(BPF_JGE, kAliasAddress >> 32, kStepsOfAllowIf + 2 * (arguments - 1));
+    }
     allow_outside_state(call);
   }
   constexpr void trap_lent_files(uint32_t call) {  // and AT_FDCWD
@@ -83,7 +87,7 @@ class Filter {
     answer(action);
   }
 
-  sock_filter steps_[256] = {};
+  sock_filter steps_[320] = {};
   uint16_t size_ = 0;
 };
 
@@ -104,14 +108,15 @@ constexpr Filter kFilter = [] {
   for (const int call : {SYS_write, SYS_writev}) {
     for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) filter.allow_with(call, 0, fd);
   }
-  for (const int call :
-       {SYS_sched_yield, SYS_getpid, SYS_gettid, SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid}) {
+  for (const int call : {SYS_sched_yield, SYS_getpid, SYS_gettid, SYS_getppid, SYS_getpgrp, SYS_getpgid,
+                         SYS_getsid, SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid}) {
     filter.allow(call);
   }
-  for (const int call : {SYS_clock_gettime, SYS_clock_getres, SYS_nanosleep})
+  for (const int call : {SYS_clock_gettime, SYS_clock_getres, SYS_nanosleep, SYS_getrusage, SYS_getgroups})
     filter.allow_outside_state(call, 1);
-  for (const int call : {SYS_time, SYS_sysinfo, SYS_uname}) filter.allow_outside_state(call);
-  for (const int call : {SYS_gettimeofday, SYS_getcpu}) filter.allow_both_outside_state(call);
+  for (const int call : {SYS_time, SYS_times, SYS_sysinfo, SYS_uname}) filter.allow_outside_state(call);
+  for (const int call : {SYS_gettimeofday, SYS_getcpu}) filter.allow_first_outside_state(call, 2);
+  for (const int call : {SYS_getresuid, SYS_getresgid}) filter.allow_first_outside_state(call, 3);
   filter.allow_outside_state(SYS_sched_getaffinity, 2);
   filter.allow_outside_state(SYS_clock_nanosleep, 3);
 
@@ -179,6 +184,23 @@ long fill_two(int call, Arguments with) {
   return result;
 }
 
+long fill_three_ids(int call, Arguments with) {
+  ThroughStack<uid_t> real(with[0]), effective(with[1]), saved(with[2]);
+  const long result = call_with(call, with);
+  if (result < 0) return result;
+  for (const auto* id : {&real, &effective, &saved}) id->deliver();
+  return result;
+}
+
+long fill_groups(Arguments with) {
+  using Groups = std::array<gid_t, 1024>;
+  ThroughStack<Groups> groups(with[1]);
+  with[0] = std::min<int>(static_cast<int>(with[0]), std::tuple_size_v<Groups>);
+  const long count = call_with(SYS_getgroups, with);
+  if (count > 0 && with[0] != 0) groups.deliver(count * sizeof(gid_t));
+  return count;
+}
+
 long fill_affinity(Arguments with) {
   using Mask = std::array<uint8_t, 1024>;  // for the most CPUs that a kernel can have
   ThroughStack<Mask> mask(with[2]);
@@ -213,6 +235,10 @@ long refuse(const mcontext_t& caller, int call, const Arguments& with) {
   if (call == SYS_getrandom) return fill_with_random(reinterpret_cast<uint8_t*>(first), second, third);
   if (call == SYS_clock_gettime || call == SYS_clock_getres) return fill_one<timespec>(call, with, 1);
   if (call == SYS_time) return fill_one<time_t>(call, with, 0);
+  if (call == SYS_times) return fill_one<tms>(call, with, 0);
+  if (call == SYS_getrusage) return fill_one<rusage>(call, with, 1);
+  if (call == SYS_getresuid || call == SYS_getresgid) return fill_three_ids(call, with);
+  if (call == SYS_getgroups) return fill_groups(with);
   if (call == SYS_sysinfo) return fill_one<struct sysinfo>(call, with, 0);
   if (call == SYS_uname) return fill_one<utsname>(call, with, 0);
   if (call == SYS_gettimeofday) return fill_two<timeval, struct timezone>(call, with);

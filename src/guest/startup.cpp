@@ -2,6 +2,8 @@
 // globals, its thread block, its arguments and its heap already in the image. A parked guest lets libc start
 // in scratch memory, for the sake of what is not state (relocations and the vDSO), and then maps the image
 // over it. The thread block has the same address in both, so the thread pointer stays right.
+#include <dlfcn.h>
+#include <link.h>
 #include <linux/futex.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -11,6 +13,7 @@
 #include <cstdio>
 #include <new>
 
+#include "guest/own_stacks.h"
 #include "guest/runtime.h"
 #include "guest/sandbox.h"
 
@@ -25,8 +28,6 @@ int __real___libc_start_main(Main main, int argc, char** argv, void* init, void*
 namespace ccr::guest {
 namespace {
 
-using channel::ProgramInfo;
-
 // The note that inspect_program reads. Only the linker knows which callbacks the guest defines.
 static_assert(channel::kGuestVersion == 2 && std::string_view(channel::kNoteName) == "ccr");
 asm(R"(
@@ -39,12 +40,14 @@ asm(R"(
   .popsection
 )");
 
-ProgramInfo this_program() {
+std::span<const Elf64_Phdr> own_segments() {
   const auto headers = reinterpret_cast<uintptr_t>(&__ehdr_start) + __ehdr_start.e_phoff;
-  return channel::read_segments({reinterpret_cast<const Elf64_Phdr*>(headers), __ehdr_start.e_phnum});
+  return {reinterpret_cast<const Elf64_Phdr*>(headers), __ehdr_start.e_phnum};
 }
 
-Image this_image() { return {this_program(), shared().setup.heap_bytes}; }
+Image this_image() {
+  return {channel::read_segments(own_segments(), channel::kGuestVersion), shared().setup.heap_bytes};
+}
 
 void join_host(const char* program_name) {
   channel::Setup setup{};
@@ -105,11 +108,25 @@ void arm_life_futex() {
   require(system_call(SYS_set_robust_list, &list.head, sizeof list.head), "arm its robust futex");
 }
 
+// Each process has the vDSO elsewhere. libc has found its functions by now, and keeps those addresses outside
+// the state. But its list of loaded objects and the auxiliary vector are state.
+void forget_vdso(char** environment) {
+  dl_find_object program{};
+  if (::_dl_find_object(reinterpret_cast<void*>(&forget_vdso), &program) != 0)
+    die({"has a libc that does not know it"});
+  program.dlfo_link_map->l_next = nullptr;
+  while (*environment++ != nullptr) continue;
+  for (auto* entry = reinterpret_cast<Elf64_auxv_t*>(environment); entry->a_type != AT_NULL; ++entry) {
+    if (entry->a_type == AT_SYSINFO_EHDR) *entry = {AT_IGNORE, {0}};
+  }
+}
+
 // libc has started, and no constructor has run.
-void before_constructors(int /*argc*/, char** /*argv*/, char** /*environment*/) {
+void before_constructors(int /*argc*/, char** /*argv*/, char** environment) {
   Runtime& runtime = started_runtime();
   const bool parked = shared().setup.parked != 0;
   arm_life_futex();
+  forget_vdso(environment);
   handle_signals();
   std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);
   const channel::Errand errand = shared().setup.errand;
@@ -134,7 +151,7 @@ void make_runtime() {
 extern "C" {
 
 int __wrap___libc_start_main(Main main, int argc, char** argv, void* init, void* fini, void* loader_fini,
-                             void* stack_end) {
+                             void* /*stack_end*/) {
   join_host(argv[0]);
   map_at(compiler::kLineTableAddress, sizeof(LineTable), -1, "map the runtime's memory");
   map_at(kPrivateAddress, sizeof(Process), -1, "map the runtime's memory");
@@ -142,10 +159,13 @@ int __wrap___libc_start_main(Main main, int argc, char** argv, void* init, void*
   if (shared().setup.parked != 0) {
     image.map_scratch();
   } else {
-    image.move_globals_in(this_program());
+    image.move_globals_in(own_segments());
   }
-  return __real___libc_start_main(main, argc, copy_arguments(argv, image), init, fini, loader_fini,
-                                  stack_end);
+  map_stacks();
+  return static_cast<int>(call_on_stack(kMainStackTop, [&] {
+    return __real___libc_start_main(main, argc, copy_arguments(argv, image), init, fini, loader_fini,
+                                    reinterpret_cast<void*>(kMainStackTop));
+  }));
 }
 
 // Where libc gets its thread block, which it would otherwise take from brk.
@@ -163,12 +183,22 @@ void* __wrap__dl_early_allocate(size_t size) {
   die(channel::LastWords::Cause::kExit, status);
 }
 
-// libc's own would map memory for its message, and be reported for that.
+// libc's own would map memory for their messages, and be reported for that.
 [[noreturn]] void __wrap___assert_fail(const char* condition, const char* file, unsigned line, const char*) {
   char digits[16] = {};
   std::to_chars(digits, digits + sizeof digits, line);
   die({"failed the assertion `", condition, "` at ", file, ":", digits});
 }
+
+[[noreturn]] void __wrap___assert_perror_fail(int /*error*/, const char* file, unsigned line, const char*) {
+  __wrap___assert_fail("assert_perror", file, line, nullptr);
+}
+
+[[noreturn]] void __wrap___fortify_fail(const char* finding) {
+  print({"*** ", finding, " ***: terminated\n"});
+  die({"was aborted by libc: ", finding});
+}
+[[gnu::alias("__wrap___fortify_fail"), noreturn]] void __wrap___libc_fatal(const char* finding);
 
 }  // extern "C"
 }  // namespace ccr::guest

@@ -3,8 +3,10 @@
 #include <linux/futex.h>
 #include <unistd.h>
 
+#include "base/huge_page.h"
 #include "channel/settings.h"
 #include "guest/crash_stack.h"
+#include "guest/runtime.h"
 
 namespace ccr::guest {
 namespace {
@@ -39,6 +41,14 @@ void die(std::initializer_list<const char*> parts, int error) {
 void print(std::initializer_list<const char*> parts) {
   char line[512];
   system_call(SYS_write, STDERR_FILENO, line, join(parts, line));
+}
+
+// Left to itself, Linux may choose an address that the sandbox takes for state. A gap follows each table.
+void* allocate_private_bytes(size_t size) {
+  const uintptr_t address = kTablesAddress + process().table_bytes;
+  process().table_bytes += channel::round_up(size, kHugePageSize) + kHugePageSize;
+  map_at(address, size, -1, "map the runtime's tables");
+  return reinterpret_cast<void*>(address);
 }
 
 void wake_host(channel::WakeReason reason) {

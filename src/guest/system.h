@@ -19,6 +19,7 @@ namespace ccr::guest {
 inline constexpr uintptr_t kAliasAddress = 0x5000'1000'0000;
 inline constexpr uintptr_t kChannelAddress = 0x6000'0000'0000;
 inline constexpr uintptr_t kPrivateAddress = 0x6100'0000'0000;
+inline constexpr uintptr_t kTablesAddress = 0x6101'0000'0000;  // of allocate_private
 
 inline channel::Shared& shared() { return *reinterpret_cast<channel::Shared*>(kChannelAddress); }
 
@@ -49,11 +50,10 @@ inline long require(long result, const char* step) {
 void print(std::initializer_list<const char*> parts);
 
 // Zeroed memory that is not state, and is never freed. Only before the sandbox closes.
+void* allocate_private_bytes(size_t size);
 template <typename T>
 T* allocate_private(size_t count) {
-  const long address = system_call(SYS_mmap, 0, count * sizeof(T), PROT_READ | PROT_WRITE,
-                                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  return reinterpret_cast<T*>(require(address, "map the runtime's tables"));
+  return static_cast<T*>(allocate_private_bytes(count * sizeof(T)));
 }
 
 inline Duration read_clock(clockid_t clock) {

@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "guest/own_stacks.h"
 #include "guest/sort_pages.h"
 #include "guest/store_decoder.h"
 
@@ -54,6 +55,7 @@ bool Tracker::handle_fault(uintptr_t address, mcontext_t& context) {
   const auto page = static_cast<PageNumber>(offset / kPageSize);
   if (streak_of(page) != 0) return false;
   count_fault(context.gregs[REG_RIP]);
+  if (log().dirty_count + kMaxStreak > kPoolPages) spill_keeping_lines();
 
   // A page that is written again and again is cheaper to compare in each epoch than to fault on.
   const bool hot = hot_pages_.note_fault(page);
@@ -61,6 +63,13 @@ bool Tracker::handle_fault(uintptr_t address, mcontext_t& context) {
   open(page);
   if (hot) log().dirty[touch(page)].lease = kLeaseEpochs;
   return true;
+}
+
+// On a stack that is state, a fault can come between a store's declaration and the store itself.
+void Tracker::spill_keeping_lines() {
+  const LineTable before = line_table();
+  spill_();
+  for (const uintptr_t tag : before.tags) ccr_prepare_store(-tag, 1);
 }
 
 // Opening a page, copying it, comparing it and protecting it again cost more than the fault itself. So a
@@ -88,9 +97,10 @@ void Tracker::open(PageNumber first) {
   // The lines arrive while the kernel works.
   for (size_t offset = 0; offset < kPageSize; offset += kLineSize) prefetch_line(image_.page(first) + offset);
   const uint8_t streak = streak_of(first - 1);
-  const PageRun run{first,
-                    streak < kSequentialStreak ? 1 : std::min<uint32_t>(streak, image_.page_count() - first)};
-  if (log().dirty_count + run.count > kPoolPages) spill_();
+  const uint32_t limit =
+      streak < kSequentialStreak ? 1 : std::min<uint32_t>(streak, image_.page_count() - first);
+  PageRun run{first, 1};
+  while (run.count < limit && !begins_free_run_(first + run.count)) ++run.count;
   // First, so that reading a page that is not mapped yet maps it writable, and the store faults no more.
   image_.unprotect(run);
   for (PageNumber page = first; page < first + run.count; ++page) {
@@ -103,6 +113,10 @@ void Tracker::open(PageNumber first) {
 }
 
 void Tracker::store(void* to, const void* from, size_t size) {
+  off_state([=, this] { store_by_pages(to, from, size); });
+}
+
+void Tracker::store_by_pages(void* to, const void* from, size_t size) {
   const auto target = reinterpret_cast<uintptr_t>(to);
   const auto source = reinterpret_cast<uintptr_t>(from);
   if (size == 0) return;

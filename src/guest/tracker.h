@@ -33,11 +33,13 @@ inline uintptr_t prepare_store(uintptr_t to, size_t size) {
 class Tracker {
  public:
   // `spill` is called when the pool is full, perhaps in the fault handler. It must end with reset().
-  Tracker(const Image& image, void (*spill)())
+  // `begins_free_run` keeps it from opening free pages on a guess, which would give them memory.
+  Tracker(const Image& image, void (*spill)(), bool (*begins_free_run)(PageNumber))
       : image_(image),
         base_(reinterpret_cast<uintptr_t>(image.page(0))),
         alias_offset_(kAliasAddress - base_),
-        spill_(spill) {
+        spill_(spill),
+        begins_free_run_(begins_free_run) {
     forget_lines();
     log().has_placings = 1;
   }
@@ -157,6 +159,7 @@ class Tracker {
       copy(page + placing.lines[place] * kLineSize, pool().loose[index][place]);
   }
 
+  void spill_keeping_lines();
   bool finish_store(PageNumber page, mcontext_t& context);
   void open(PageNumber first);
   uintptr_t prepare_lines(uintptr_t to, size_t size);
@@ -166,6 +169,7 @@ class Tracker {
   void protect_unleased();
   void keep_leased();
   uint8_t streak_of(PageNumber page) const;
+  void store_by_pages(void* to, const void* from, size_t size);
   void store_in_page(uintptr_t to, uintptr_t from, size_t size);
 
   const Image& image_;
@@ -173,6 +177,7 @@ class Tracker {
   const uintptr_t alias_offset_;
   uintptr_t tracked_size_ = 0;
   void (*const spill_)();
+  bool (*const begins_free_run_)(PageNumber);
   size_t kept_count_ = 0;
   uint16_t sheet_count_ = 0;
   alignas(kLineSize) uint8_t spread_[kPageSize];

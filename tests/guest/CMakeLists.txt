@@ -4,6 +4,12 @@ target_link_libraries(ccr-probe-guest PRIVATE ccr::guest ccr_warnings)
 target_link_options(ccr-probe-guest PRIVATE -Wl,--wrap=clock_gettime)
 target_link_libraries(ccr-ordinary-guest PRIVATE ccr::guest ccr_warnings sqlite3)
 
+add_executable(ccr-odd-guest odd_guest.cpp)
+target_link_libraries(ccr-odd-guest PRIVATE ccr::guest ccr_warnings)
+set(odd_flags -O2 -mcmodel=medium -fstack-protector-strong $<$<CXX_COMPILER_ID:GNU>:-flto>)
+target_compile_options(ccr-odd-guest PRIVATE ${odd_flags} -U_FORTIFY_SOURCE -D_FORTIFY_SOURCE=2)
+target_link_options(ccr-odd-guest PRIVATE ${odd_flags})
+
 ccr_library(ccr_test_host SOURCES test_host.cpp LINKS ccr_channel ccr_codec)
 target_compile_definitions(ccr_test_host PRIVATE CCR_PROGRAMS="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
 
@@ -14,4 +20,4 @@ endif()
 set(runtime ${PROJECT_SOURCE_DIR}/src/guest)
 ccr_test(guest_test SOURCES ${sources} ${runtime}/signal_return.cpp ${runtime}/store_decoder.cpp
          LINKS ccr_test_host)
-add_dependencies(guest_test ccr-probe-guest ccr-ordinary-guest)
+add_dependencies(guest_test ccr-probe-guest ccr-ordinary-guest ccr-odd-guest)

@@ -40,5 +40,46 @@ TEST(Program, OtherKindsOfStaticProgramAreRefused) {
   EXPECT_THAT(refusal(elf), HasSubstr("position-independent"));
 }
 
+// Its last segment has constants, and a gap lies before the one before that.
+class OddProgram : public ::testing::Test {
+ protected:
+  OddProgram() {
+    const auto& header = *reinterpret_cast<Elf64_Ehdr*>(elf_.data());
+    for (Elf64_Phdr& segment :
+         std::span(reinterpret_cast<Elf64_Phdr*>(&elf_[header.e_phoff]), header.e_phnum)) {
+      if (segment.p_type == PT_LOAD) loads_.push_back(&segment);
+    }
+  }
+
+  // A workload that has it already must keep running.
+  std::string refusal_as_new() const {
+    EXPECT_TRUE(inspect_program(elf_));
+    const Result<channel::ProgramInfo> program = channel::inspect_new_program(elf_);
+    return program ? "" : program.error().message;
+  }
+
+  Bytes elf_ = must(read_file(program_path("ccr-odd-guest"), kGiB));
+  std::vector<Elf64_Phdr*> loads_;
+};
+
+TEST_F(OddProgram, IsRefusedWhereVersion1WouldGetItWrong) {
+  EXPECT_EQ(refusal_as_new(), "");
+  const uint64_t data_size = must(inspect_program(elf_)).data_size;
+  elf_[as_text(elf_).find(std::string_view("ccr\0", 4)) + 4] = 1;
+  EXPECT_LT(must(inspect_program(elf_)).data_size, data_size);
+  EXPECT_THAT(refusal_as_new(), HasSubstr("-mcmodel=medium"));
+  loads_.back()->p_type = PT_NULL;
+  EXPECT_THAT(refusal_as_new(), HasSubstr("alignment"));
+}
+
+TEST_F(OddProgram, IsRefusedWithASegmentThatNoImageCanHold) {
+  loads_.back()->p_flags |= PF_X;
+  EXPECT_THAT(refusal_as_new(), HasSubstr("has code at"));
+  loads_.front()->p_flags |= PF_W;
+  EXPECT_THAT(refusal_as_new(), HasSubstr("would not be replicated"));
+  loads_.front()->p_vaddr = kMiB;
+  EXPECT_THAT(refusal_as_new(), HasSubstr("the runtime keeps its own memory"));
+}
+
 }  // namespace
 }  // namespace ccr::testing
