@@ -1,0 +1,67 @@
+// The known issues of the README that the simulator shows. Each is expected to fail: it is reported as skipped
+// while its promise is broken, and fails once that holds, so that the fix turns it into a plain scenario.
+#include "tests/sim/scenario.h"
+
+namespace ccr::sim {
+namespace {
+
+class OpenBug : public Scenario {
+ protected:
+  static void expect_broken(bool holds, std::string_view promise) {
+    ASSERT_FALSE(holds) << "this holds now: " << promise;
+    GTEST_SKIP() << "expected failure: " << promise;
+  }
+  bool serves_within(Duration limit) {
+    world.run_for(100ms);
+    return cluster.run_until([&, since = world.now()] { return cluster.last_reply > since; }, limit - 100ms);
+  }
+  void deafen(const Machine& deaf) {
+    for (Machine* machine : cluster.machines()) {
+      if (machine != &deaf) machine->cut_off.insert(&deaf);
+    }
+    cluster.etcd.machine.cut_off.insert(&deaf);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OpenBug, kScenarioSeeds);
+
+TEST_P(OpenBug, Number20AGatewayReachesNeitherPrimaryNorStandby) {
+  for (Host* host : {primary, standby}) cut(cluster.gateway_machines.front(), host->machine);
+  world.run_for(4s);
+  expect_broken(!cluster.is_protected(), "`protected` ends while a gateway's clients are not served");
+}
+
+TEST_P(OpenBug, Number34AStandbyGoesDeafAsItSwaps) {
+  primary->machine.pause();
+  step_until([&] { return record().term > 1; });
+  for (Host* host : {standby, witness}) deafen(host->machine);
+  primary->machine.resume();
+  world.run_for(1s);
+  expect_broken(serves_within(30s), "a whole copy that reaches etcd, a gateway and spare hosts serves");
+}
+
+TEST_P(OpenBug, Number35NoGatewayReachesAnyCopy) {
+  for (Machine& gateway : cluster.gateway_machines) {
+    for (Host* host : {primary, standby, witness}) cut(gateway, host->machine);
+  }
+  expect_broken(serves_within(30s), "a workload moves to the hosts that its gateways reach");
+}
+
+TEST_P(OpenBug, Number43ThePrimaryDiesAsAQueueForms) {
+  standby->machine.queue = 100ms;
+  step_until([&] { return !cluster.is_protected(); });
+  world.run_for(200ms);
+  standby->machine.queue.reset();
+  cluster.power_off(primary->machine);
+  expect_broken(serves_within(1s), "a primary's death costs under a second");
+}
+
+TEST_P(OpenBug, Number45AQueueFormsAtOneStroke) {
+  const Term term = record().term;
+  primary->machine.queue = 900ms;
+  world.run_for(2s);
+  expect_broken(record().term == term, "a full link only makes replies late");
+}
+
+}  // namespace
+}  // namespace ccr::sim
