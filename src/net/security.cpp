@@ -85,7 +85,11 @@ class Security::Context {
       : file_(std::move(file)), owners_(owners), first_identity_(key.identity), last_key_(key) {
     SSL_CTX* context = openssl_.get();
     CCR_CHECK(context != nullptr);
+    // Both ends must agree, so nothing is left to this machine's openssl.cnf.
     CCR_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
+    CCR_CHECK(SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1);
+    SSL_CTX_clear_options(context, SSL_OP_NO_TLSv1_3);
+    SSL_CTX_set_security_level(context, 2);
     CCR_CHECK(SSL_CTX_set_ciphersuites(context, kCipherName) == 1);
     CCR_CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
     SSL_CTX_clear_options(context, SSL_OP_ALLOW_NO_DHE_KEX | SSL_OP_ENABLE_MIDDLEBOX_COMPAT);

@@ -100,6 +100,13 @@ def test_doctor_names_a_next_secret_that_others_may_read(cluster):
     assert f"others may read {following}" in run(cluster.control.command("doctor"))
 
 
+@pytest.mark.parametrize("rule", ["MaxProtocol=TLSv1.2", "Protocol=-TLSv1.3", "CipherString=ALL@SECLEVEL=4"])
+def test_links_ignore_the_machines_rules_for_tls(cluster, tmp_path, rule):
+    settings = tmp_path / "openssl.cnf"
+    settings.write_text(f"openssl_conf=a\n[a]\nssl_conf=b\n[b]\nsystem_default=c\n[c]\n{rule}\n")
+    assert "all answer" in run(["env", f"OPENSSL_CONF={settings}", *cluster.control.command("doctor")])
+
+
 def count_until(client, stop):
     count = 0
     while not stop.is_set():
