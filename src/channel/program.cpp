@@ -170,7 +170,7 @@ uint64_t cpu_features() {
   __get_cpuid_count(7, 0, &unused, &extended, &unused, &unused);
   const uint64_t others = (basic & (bit_RDRND | bit_MOVBE)) | (extended & (bit_RDSEED | bit_ADX)) |
                           ((extended & bit_SHA) != 0 ? 1 : 0);
-  return mask | others << 32;
+  return mask | kRunsVersion2 | others << 32;
 }
 
 }  // namespace ccr::channel

@@ -20,6 +20,10 @@ uint64_t image_size(const ProgramInfo& program, uint64_t heap_bytes);
 // Fails unless this process may write-protect shared memory with userfaultfd.
 Result<> check_kernel();
 
+// Counts as a CPU feature, which a host of 0.3.2 therefore lacks. That would start a guest of runtime version
+// 2, and misread its undo log.
+inline constexpr uint64_t kRunsVersion2 = uint64_t{1} << 31;
+
 // One bit for each CPU feature that a guest's libraries may choose code by. A replica needs all of them.
 uint64_t cpu_features();
 

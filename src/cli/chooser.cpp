@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "channel/program.h"
 #include "cli/survey.h"
 #include "control/ranking.h"
 
@@ -26,7 +27,8 @@ Result<> check_room_for_replicas(const std::vector<HostInfo>& hosts, const Spec&
 }  // namespace
 
 Spec placed_on(Spec spec, const HostInfo& primary) {
-  if (spec.cpu_features == 0) spec.cpu_features = primary.cpu_features;  // a backup has its own
+  const bool has_run = (spec.cpu_features & ~channel::kRunsVersion2) != 0;  // as a backup's guest has
+  if (!has_run) spec.cpu_features |= primary.cpu_features & ~channel::kRunsVersion2;
   spec.rack = primary.rack;
   return spec;
 }

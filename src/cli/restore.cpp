@@ -55,7 +55,6 @@ Result<Blueprint> Restore::plan(const protocol::Spec& given, const std::set<std:
     return fail("the backup's image does not fit its program");
   Blueprint blueprint{spec, own_program_};
   if (upgrades_) {
-    spec.cpu_features = 0;  // the new program starts afresh on its host
     blueprint = CCR_TRY(BlueprintMaker().make(spec, command, files));
     files_ = blueprint.files;
   }
