@@ -1,5 +1,6 @@
-// The known issues of the README that the simulator shows. Each is expected to fail: it is reported as skipped
-// while its promise is broken, and fails once that holds, so that the fix turns it into a plain scenario.
+// The known issues of the README that the simulator shows. Each is expected to fail: it is reported as
+// skipped while its promise is broken, and fails once that holds, so that the fix turns it into a plain
+// scenario.
 #include "tests/sim/scenario.h"
 
 namespace ccr::sim {
