@@ -2,91 +2,118 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <charconv>
 #include <cmath>
+#include <cstdlib>
 #include <span>
+#include <unordered_map>
 
 namespace ccr::kv {
 namespace {
 
-using Arguments = std::span<const std::string>;
+using Arguments = std::span<const ClientText>;
 
-std::string lower_case(std::string text) {
+constexpr size_t kMaxNameBytes = 64;
+constexpr size_t kMaxStringBytes = 512 << 20;  // also of all that an MGET gives
+
+ClientText lower_case(std::string_view name) {
+  ClientText text(name.substr(0, kMaxNameBytes));
   for (char& letter : text) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
   return text;
 }
 
 int64_t integer(std::string_view text) {
   if (const std::optional<int64_t> value = parse_integer(text)) return *value;
-  throw CommandError("ERR value is not an integer or out of range");
+  throw CommandError{"ERR value is not an integer or out of range"};
 }
 
-double score(std::string_view text) {
-  double value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error == std::errc() && end == text.data() + text.size() && !std::isnan(value)) return value;
-  throw CommandError("ERR value is not a valid float");
+double score(const ClientText& text) {
+  char* end = nullptr;
+  errno = 0;
+  const double value = std::strtod(text.c_str(), &end);
+  const bool is_out_of_range = errno == ERANGE && (std::isinf(value) || value == 0);
+  if (text.empty() || std::isspace(static_cast<unsigned char>(text[0])) != 0 ||
+      end != text.data() + text.size() || is_out_of_range || std::isnan(value)) {
+    throw CommandError{"ERR value is not a valid float"};
+  }
+  return value == 0 ? 0 : value;  // without its sign
 }
 
-// Moves the entries whose keys are new into the table: all or, if the heap is full, none.
-template <typename Table>
-void take_new(Table& table, Table& entries) {
-  const size_t size = table.size() + entries.size();
-  if (size >= table.bucket_count()) table.reserve(2 * size);
+// An assignment alone would keep the room of the longest value that the string has had.
+void overwrite(std::string& held, std::string_view text) {
+  if (held.capacity() > 2 * text.size()) return std::string(text).swap(held);
+  held = text;
+}
+
+std::string* as_string(std::string& text) { return &text; }
+std::string* as_string(Value& value) { return std::get_if<std::string>(&value); }
+
+// Sets keys to strings, all or none. `erase` takes a key out of the table.
+template <typename Mapped>
+void assign_pairs(Table<Mapped>& table, Arguments pairs, auto erase) {
+  if (pairs.size() == 2) {
+    const std::string_view key = pairs[0];
+    const auto place = table.lower_bound(key);
+    if (place == table.end() || place->first != key)
+      return void(table.emplace_hint(place, key, std::string(pairs[1])));
+    if (std::string* held = as_string(place->second)) return overwrite(*held, pairs[1]);
+  }
+  Table<Mapped> entries;
+  for (size_t end = pairs.size(); end > 0; end -= 2)  // the last value of a key counts
+    entries.try_emplace(std::string(pairs[end - 2]), std::string(pairs[end - 1]));
+  table.merge(entries);
+  for (const auto& entry : entries) erase(entry.first);
   table.merge(entries);
 }
 
-// Sets keys to values, all or none.
-template <typename Table>
-void assign_pairs(Table& table, Arguments pairs) {
-  if (pairs.size() == 2) return void(table.insert_or_assign(pairs[0], pairs[1]));
-  Table entries;
-  for (size_t pair = 0; pair < pairs.size(); pair += 2)
-    entries.insert_or_assign(pairs[pair], pairs[pair + 1]);
-  take_new(table, entries);
-  for (auto& [key, value] : entries) table.at(key) = std::move(value);
-}
-
-void set_scores(SortedSet& set, std::unordered_map<std::string, double> scores) {
+void set_scores(SortedSet& set, Table<double> scores) {
   decltype(set.by_score) added;
-  std::vector<decltype(added)::iterator> outdated;
+  for (const auto& [member, value] : scores) added.emplace(value, member);
+  set.scores.merge(scores);
   for (const auto& [member, value] : scores) {
-    added.emplace(value, member);
-    const auto held = set.scores.find(member);
-    if (held != set.scores.end()) outdated.push_back(set.by_score.find({held->second, member}));
+    double& held = set.scores.find(member)->second;
+    set.by_score.erase(set.by_score.find(std::pair(held, std::string_view(member))));
+    held = value;
   }
-  take_new(set.scores, scores);
-  for (const auto& [member, value] : scores) set.scores.at(member) = value;
-  for (const auto place : outdated) set.by_score.erase(place);
   set.by_score.merge(added);
 }
 
+auto find_member(const Set& set, std::string_view member) { return set.find(as_member(member)); }
+auto find_member(const Hash& hash, std::string_view field) { return hash.find(field); }
+
 // One run of one command. Each method is named after the command that it serves. A command takes all the
-// memory that it needs before it changes anything, and a reply as short as a count needs none.
+// memory that it needs before it changes or sends anything. One that only reads or removes needs none.
 struct Call {
   Database& database;
   Arguments arguments;
   Replies& replies;
 
-  const std::string& key() const { return arguments[0]; }
+  std::string_view key() const { return arguments[0]; }
   Arguments after_key() const { return arguments.subspan(1); }
   void reply_count(size_t count) { replies.integer(static_cast<int64_t>(count)); }
   void bulk_or_null(const std::string* value) { value != nullptr ? replies.bulk(*value) : replies.null(); }
 
   void ok() { replies.status("OK"); }
-  void ping() { arguments.empty() ? replies.status("PONG") : echo(); }
+  void ping() {
+    if (arguments.size() > 1) throw CommandError{"ERR wrong number of arguments for 'ping' command"};
+    arguments.empty() ? replies.status("PONG") : echo();
+  }
   void echo() { replies.bulk(arguments[0]); }
   void command() { replies.array(0); }
-  void info() { replies.bulk("# Keyspace\r\ndb0:keys=" + std::to_string(database.values.size()) + "\r\n"); }
+  void info() {
+    replies.bulk(ClientText("# Keyspace\r\ndb0:keys=").append(std::to_string(database.values.size())) +
+                 "\r\n");
+  }
   void select() {
-    if (integer(arguments[0]) != 0) throw CommandError("ERR DB index is out of range");
+    if (integer(arguments[0]) != 0) throw CommandError{"ERR DB index is out of range"};
     ok();
   }
 
   // redis-benchmark asks for these two when it starts.
   void config() {
-    if (lower_case(arguments[0]) != "get") throw CommandError("ERR only CONFIG GET is supported");
-    const std::string name = lower_case(arguments[1]);
+    if (lower_case(arguments[0]) != "get") throw CommandError{"ERR only CONFIG GET is supported"};
+    const ClientText name = lower_case(arguments[1]);
     if (name != "save" && name != "appendonly") return replies.array(0);
     replies.array(2);
     replies.bulk(name);
@@ -95,16 +122,15 @@ struct Call {
 
   void dbsize() { replies.integer(std::ssize(database.values)); }
   void flushall() {
-    database = {};
+    database.clear();
     ok();
   }
   void del() {
-    replies.integer(
-        std::ranges::count_if(arguments, [&](const auto& name) { return database.values.erase(name) > 0; }));
+    replies.integer(std::ranges::count_if(arguments, [&](const auto& name) { return database.erase(name); }));
   }
   void exists() {
-    replies.integer(
-        std::ranges::count_if(arguments, [&](const auto& name) { return database.values.contains(name); }));
+    replies.integer(std::ranges::count_if(
+        arguments, [&](std::string_view name) { return database.values.contains(name); }));
   }
   void type() {
     constexpr std::array kNames{"string", "list", "set", "hash", "zset"};
@@ -114,18 +140,28 @@ struct Call {
 
   void get() { bulk_or_null(database.find<std::string>(key())); }
   void mget() {
-    replies.array(arguments.size());
-    for (const std::string& name : arguments) {
+    const auto string_at = [&](std::string_view name) {
       const auto found = database.values.find(name);
-      bulk_or_null(found != database.values.end() ? std::get_if<std::string>(&found->second) : nullptr);
+      return found != database.values.end() ? as_string(found->second) : nullptr;
+    };
+    size_t bytes = 0;
+    for (const ClientText& name : arguments) {
+      if (const std::string* text = string_at(name)) bytes += text->size();
     }
+    if (bytes > kMaxStringBytes) throw CommandError{"ERR the values come to more than 512 MiB"};
+    replies.array(arguments.size());
+    for (const ClientText& name : arguments) bulk_or_null(string_at(name));
   }
   void mset() {
-    assign_pairs(database.values, arguments);
+    assign_pairs(database.values, arguments, [&](std::string_view name) { database.erase(name); });
     ok();
   }
   void append() {
-    reply_count(database.grow<std::string>(key(), [&](std::string& text) { text += arguments[1]; }));
+    reply_count(database.grow<std::string>(key(), [&](std::string& text) {
+      if (text.size() + arguments[1].size() > kMaxStringBytes)
+        throw CommandError{"ERR string exceeds maximum allowed size (proto-max-bulk-len)"};
+      text += arguments[1];
+    }));
   }
   void incr() { add(1); }
   void decr() { add(-1); }
@@ -134,10 +170,10 @@ struct Call {
     const std::string* text = database.find<std::string>(key());
     int64_t sum = 0;
     if (__builtin_add_overflow(text != nullptr ? integer(*text) : 0, amount, &sum)) {
-      throw CommandError("ERR increment or decrement would overflow");
+      throw CommandError{"ERR increment or decrement would overflow"};
     }
+    database.grow<std::string>(key(), [&](std::string& held) { overwrite(held, std::to_string(sum)); });
     replies.integer(sum);
-    database.values.insert_or_assign(key(), std::to_string(sum));
   }
 
   template <typename Collection>
@@ -146,7 +182,8 @@ struct Call {
   }
   template <typename Collection>
   void contains() {
-    replies.integer(database.read<Collection>(key()).contains(arguments[1]) ? 1 : 0);
+    const Collection& collection = database.read<Collection>(key());
+    replies.integer(find_member(collection, arguments[1]) != collection.end() ? 1 : 0);
   }
   // Replies with how many members are new.
   template <typename Collection, typename Add>
@@ -158,27 +195,31 @@ struct Call {
   void remove() {
     size_t removed = 0;
     database.shrink<Collection>(key(), [&](Collection& collection) {
-      for (const std::string& member : after_key()) removed += collection.erase(member);
+      for (const ClientText& member : after_key()) {
+        const auto found = find_member(collection, member);
+        if (found == collection.end()) continue;
+        collection.erase(found);
+        ++removed;
+      }
     });
     reply_count(removed);
   }
-  template <typename Collection, bool kFront = true>
+
+  template <bool kFront>
   void pop() {
-    if (database.read<Collection>(key()).empty()) return replies.null();
-    database.shrink<Collection>(key(), [&](Collection& collection) {
-      auto place = collection.begin();
-      if constexpr (!kFront) place = std::prev(collection.end());
-      replies.bulk(*place);
-      collection.erase(place);
+    if (database.read<List>(key()).empty()) return replies.null();
+    database.shrink<List>(key(), [&](List& list) {
+      replies.bulk(kFront ? list.front() : list.back());
+      kFront ? list.pop_front() : list.pop_back();
     });
   }
-
   template <bool kFront>
   void push() {
     reply_count(database.grow<List>(key(), [&](List& list) {
       const size_t before = list.size();
       try {
-        for (const std::string& item : after_key()) kFront ? list.push_front(item) : list.push_back(item);
+        for (const std::string_view item : after_key())
+          kFront ? list.emplace_front(item) : list.emplace_back(item);
       } catch (const std::bad_alloc&) {
         while (list.size() > before) kFront ? list.pop_front() : list.pop_back();
         throw;
@@ -186,30 +227,44 @@ struct Call {
     }));
   }
   void lrange() {
+    const int64_t start = integer(arguments[1]);
+    const int64_t stop = integer(arguments[2]);
     const List& list = database.read<List>(key());
     const auto from_start = [&](int64_t index) { return index < 0 ? index + std::ssize(list) : index; };
-    const int64_t first = std::max<int64_t>(from_start(integer(arguments[1])), 0);
-    const int64_t last = std::min(from_start(integer(arguments[2])), std::ssize(list) - 1);
+    const int64_t first = std::max<int64_t>(from_start(start), 0);
+    const int64_t last = std::min(from_start(stop), std::ssize(list) - 1);
     replies.array(first <= last ? last - first + 1 : 0);
     for (int64_t index = first; index <= last; ++index) replies.bulk(list[index]);
   }
 
   void sadd() {
-    Set members(after_key().begin(), after_key().end());
-    add_members<Set>([&](Set& set) { take_new(set, members); });
+    Set members;
+    for (const ClientText& member : after_key()) members.emplace(as_member(member));
+    add_members<Set>([&](Set& set) { set.merge(members); });
+  }
+  void spop() {
+    if (database.read<Set>(key()).empty()) return replies.null();
+    database.shrink<Set>(key(), [&](Set& set) {
+      const auto drawn = set.lower_bound(as_member(std::to_string(++database.draws)));
+      const auto place = drawn != set.end() ? drawn : set.begin();
+      replies.bulk(place->second);
+      set.erase(place);
+    });
   }
   void smembers() {
     const Set& set = database.read<Set>(key());
     replies.array(set.size());
-    for (const std::string& member : set) replies.bulk(member);
+    for (const auto& member : set) replies.bulk(member.second);
   }
 
   void hset() {
-    add_members<Hash>([&](Hash& hash) { assign_pairs(hash, after_key()); });
+    add_members<Hash>([&](Hash& hash) {
+      assign_pairs(hash, after_key(), [&](const std::string& field) { hash.erase(field); });
+    });
   }
   void hget() {
     const Hash& hash = database.read<Hash>(key());
-    const auto found = hash.find(arguments[1]);
+    const auto found = find_member(hash, arguments[1]);
     bulk_or_null(found != hash.end() ? &found->second : nullptr);
   }
   void hgetall() {
@@ -222,9 +277,10 @@ struct Call {
   }
 
   void zadd() {
-    std::unordered_map<std::string, double> scores;
+    if (arguments.size() % 2 == 0) throw CommandError{"ERR syntax error"};
+    Table<double> scores;
     for (size_t pair = 1; pair < arguments.size(); pair += 2)
-      scores[arguments[pair + 1]] = score(arguments[pair]);
+      scores.insert_or_assign(std::string(arguments[pair + 1]), score(arguments[pair]));
     add_members<SortedSet>([&](SortedSet& set) { set_scores(set, std::move(scores)); });
   }
   void zpopmin() {
@@ -234,7 +290,8 @@ struct Call {
       std::array<char, 32> text{};
       replies.array(2);
       replies.bulk(member);
-      replies.bulk({text.begin(), std::to_chars(text.begin(), text.end(), lowest).ptr});
+      replies.bulk({text.begin(),
+                    std::to_chars(text.begin(), text.end(), lowest, std::chars_format::general, 17).ptr});
       set.scores.erase(member);
       set.by_score.erase(set.by_score.begin());
     });
@@ -252,10 +309,10 @@ struct Definition {
   }
 };
 
-const std::unordered_map<std::string, Definition> kDefinitions{
+const std::unordered_map<std::string_view, Definition> kDefinitions{
     {"ping", {&Call::ping, 0, 1}},
     {"echo", {&Call::echo, 1}},
-    {"quit", {&Call::ok}},
+    {"quit", {&Call::ok, 0, 1}},
     {"select", {&Call::select, 1}},
     {"command", {&Call::command, 0, 1}},
     {"config", {&Call::config, 2}},
@@ -277,13 +334,13 @@ const std::unordered_map<std::string, Definition> kDefinitions{
     {"incrby", {&Call::incrby, 2}},
     {"lpush", {&Call::push<true>, 2, 1}},
     {"rpush", {&Call::push<false>, 2, 1}},
-    {"lpop", {&Call::pop<List>, 1}},
-    {"rpop", {&Call::pop<List, false>, 1}},
+    {"lpop", {&Call::pop<true>, 1}},
+    {"rpop", {&Call::pop<false>, 1}},
     {"llen", {&Call::size<List>, 1}},
     {"lrange", {&Call::lrange, 3}},
     {"sadd", {&Call::sadd, 2, 1}},
     {"srem", {&Call::remove<Set>, 2, 1}},
-    {"spop", {&Call::pop<Set>, 1}},
+    {"spop", {&Call::spop, 1}},
     {"scard", {&Call::size<Set>, 1}},
     {"sismember", {&Call::contains<Set>, 2}},
     {"smembers", {&Call::smembers, 1}},
@@ -293,7 +350,7 @@ const std::unordered_map<std::string, Definition> kDefinitions{
     {"hlen", {&Call::size<Hash>, 1}},
     {"hexists", {&Call::contains<Hash>, 2}},
     {"hgetall", {&Call::hgetall, 1}},
-    {"zadd", {&Call::zadd, 3, 2}},
+    {"zadd", {&Call::zadd, 3, 1}},
     {"zcard", {&Call::size<SortedSet>, 1}},
     {"zpopmin", {&Call::zpopmin, 1}},
 };
@@ -301,17 +358,18 @@ const std::unordered_map<std::string, Definition> kDefinitions{
 }  // namespace
 
 bool execute(Database& database, const Command& command, Replies& replies) {
-  constexpr size_t kMaxNameBytes = 64;
-  const std::string name = lower_case(command[0].substr(0, kMaxNameBytes));
-  try {
-    const auto found = kDefinitions.find(name);
-    if (found == kDefinitions.end()) throw CommandError("ERR unknown command '" + name + "'");
-    if (!found->second.takes(command.size() - 1)) {
-      throw CommandError("ERR wrong number of arguments for '" + name + "' command");
+  const ClientText name = lower_case(command[0]);
+  const auto found = kDefinitions.find(name);
+  if (found == kDefinitions.end()) {
+    replies.error({"ERR unknown command '", name, "'"});
+  } else if (!found->second.takes(command.size() - 1)) {
+    replies.error({"ERR wrong number of arguments for '", name, "' command"});
+  } else {
+    try {
+      (Call{database, Arguments(command).subspan(1), replies}.*found->second.run)();
+    } catch (const CommandError& error) {
+      replies.error({error.text});
     }
-    (Call{database, Arguments(command).subspan(1), replies}.*found->second.run)();
-  } catch (const CommandError& error) {
-    replies.error(error.what());
   }
   return name != "quit";
 }

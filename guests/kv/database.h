@@ -1,46 +1,73 @@
 // The keys and their values, in ordinary containers. Nothing here knows that it is replicated.
+//
+// They are trees, since a hash table grows by rewriting all of itself in one step, which stops every client.
+// For the same reason a large value is freed a little at a time.
 #pragma once
 
+#include <cstdint>
 #include <deque>
+#include <list>
+#include <map>
 #include <set>
-#include <stdexcept>
 #include <string>
-#include <unordered_map>
-#include <unordered_set>
 #include <variant>
+
+#include "guests/kv/spare_room.h"
 
 namespace ccr::kv {
 
 // A command is refused, and has changed nothing. The text is the reply.
-struct CommandError : std::runtime_error {
-  using std::runtime_error::runtime_error;
+struct CommandError {
+  std::string_view text;
+};
+
+template <typename Mapped>
+using Table = std::map<std::string, Mapped, std::less<>>;
+
+// Orders pairs of a number and a text, whatever holds the text.
+struct ByNumberThenText {
+  using is_transparent = void;
+  bool operator()(const auto& left, const auto& right) const {
+    return left.first != right.first ? left.first < right.first : left.second < right.second;
+  }
 };
 
 using List = std::deque<std::string>;
-using Set = std::unordered_set<std::string>;
-using Hash = std::unordered_map<std::string, std::string>;
+using Set =
+    std::set<std::pair<size_t, std::string>, ByNumberThenText>;  // by hash, so that SPOP can draw lots
+using Hash = Table<std::string>;
+
+inline std::pair<size_t, std::string_view> as_member(std::string_view text) {
+  return {std::hash<std::string_view>()(text), text};
+}
 
 struct SortedSet {
-  std::unordered_map<std::string, double> scores;
-  std::set<std::pair<double, std::string>> by_score;
+  Table<double> scores;
+  std::set<std::pair<double, std::string>, ByNumberThenText> by_score;
 
   size_t size() const { return scores.size(); }
 };
 
+using Value = std::variant<std::string, List, Set, Hash, SortedSet>;
+
+// Made at the start, since even an empty list takes memory.
+template <typename Type>
+inline const Type kEmpty;  // NOLINT(bugprone-throwing-static-initialization)
+
 struct Database {
   // Null if there is no such key. Throws CommandError if it holds another type.
   template <typename Type>
-  Type* find(const std::string& key) {
+  Type* find(std::string_view key) {
     const auto found = values.find(key);
     if (found == values.end()) return nullptr;
     if (auto* value = std::get_if<Type>(&found->second)) return value;
-    throw CommandError("WRONGTYPE Operation against a key holding the wrong kind of value");
+    throw CommandError{"WRONGTYPE Operation against a key holding the wrong kind of value"};
   }
 
   // Calls `add` on the key's value, which starts empty if there is none, and returns the size after that.
   // If `add` throws, it must have changed nothing.
   template <typename Type, typename Add>
-  size_t grow(const std::string& key, Add add) {
+  size_t grow(std::string_view key, Add add) {
     if (Type* value = find<Type>(key)) {
       add(*value);
       return value->size();
@@ -52,22 +79,34 @@ struct Database {
 
   // A missing key reads as an empty value.
   template <typename Type>
-  const Type& read(const std::string& key) {
-    static const Type empty;
+  const Type& read(std::string_view key) {
     const Type* value = find<Type>(key);
-    return value != nullptr ? *value : empty;
+    return value != nullptr ? *value : kEmpty<Type>;
   }
 
   // Calls `remove` on a collection if it exists, and drops the key if that leaves nothing.
   template <typename Type, typename Remove>
-  void shrink(const std::string& key, Remove remove) {
+  void shrink(std::string_view key, Remove remove) {
     Type* collection = find<Type>(key);
     if (collection == nullptr) return;
     if (collection->size() > 0) remove(*collection);
-    if (collection->size() == 0) values.erase(key);
+    if (collection->size() == 0) erase(key);
   }
 
-  std::unordered_map<std::string, std::variant<std::string, List, Set, Hash, SortedSet>> values;
+  // These two never fail. What takes long to free goes to the trash.
+  bool erase(std::string_view key);
+  void clear();
+
+  // Frees one batch. False if there was nothing to free.
+  static constexpr size_t kBatchItems = 4096;
+  bool sweep();
+
+  Table<Value> values;
+  std::list<Table<Value>, ClientAllocator<Table<Value>>> trash;
+  uint64_t draws = 0;  // by SPOP
+
+ private:
+  void discard(Table<Value>& dropped);
 };
 
 }  // namespace ccr::kv

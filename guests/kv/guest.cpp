@@ -3,6 +3,7 @@
 
 #include <cstdio>
 #include <new>
+#include <stdexcept>
 
 #include "guests/kv/commands.h"
 #include "guests/kv/saved_state.h"
@@ -14,24 +15,41 @@ using namespace ccr::kv;
 Database database;
 Readers readers;
 
-void send(ccr_conn conn, std::string_view bytes) { ccr_send(conn, bytes.data(), bytes.size()); }
+uint64_t timer_due_ns = 0;
+size_t sweeps_left = 0;  // for want of memory, before the timer next runs
+
+// Called when `new` finds no room.
+void sweep_or_throw() {
+  if (sweeps_left == 0 || !database.sweep()) throw std::bad_alloc();
+  --sweeps_left;
+}
+
+void tend_trash() {
+  constexpr uint64_t kSweepNs = 1'000'000;
+  constexpr uint64_t kOverdueNs = 1'000'000'000;  // an operator may have canceled the timer
+  constexpr size_t kMaxSweepsAtOnce = 1024;
+  if (database.trash.empty()) return;
+  std::set_new_handler(sweep_or_throw);
+  const uint64_t now_ns = ccr_now_ns();
+  if (now_ns < timer_due_ns + kOverdueNs) return;
+  sweeps_left = kMaxSweepsAtOnce;
+  timer_due_ns = now_ns + kSweepNs;
+  ccr_set_timer(kSweepNs);
+}
 
 // False if the connection must close.
-bool serve(ccr_conn conn, CommandReader& reader, std::string_view input) try {
+bool serve(CommandReader& reader, std::string_view input, Replies& replies) try {
   bool stays = true;
   while (const std::optional<Command> command = stays ? reader.read(input) : std::nullopt) {
-    Replies replies;
     stays = execute(database, *command, replies);
-    send(conn, replies.bytes);
+    tend_trash();
   }
   return stays;
 } catch (const ProtocolError& error) {
-  send(conn, "-ERR Protocol error: ");
-  send(conn, error.what());
-  send(conn, "\r\n");
+  replies.error({"ERR Protocol error: ", error.text});
   return false;
 } catch (const std::bad_alloc&) {
-  send(conn, "-OOM out of memory\r\n");  // the command may be half read, so the stream is lost
+  replies.error({"OOM out of memory"});  // the command may be half read, so the stream is lost
   return false;
 }
 
@@ -43,12 +61,22 @@ void ccr_on_open(ccr_conn conn) try { readers.try_emplace(conn); } catch (const 
 
 void ccr_on_data(ccr_conn conn, const void* data, size_t size) {
   const auto found = readers.find(conn);
-  if (found == readers.end() || serve(conn, found->second, {static_cast<const char*>(data), size})) return;
+  if (found == readers.end()) return;
+  Replies replies(conn);
+  const bool stays = serve(found->second, {static_cast<const char*>(data), size}, replies);
+  replies.flush();
+  if (stays) return;
   readers.erase(found);
   ccr_close(conn);
 }
 
 void ccr_on_close(ccr_conn conn) { readers.erase(conn); }
+
+void ccr_on_timer() {
+  timer_due_ns = 0;
+  database.sweep();
+  tend_trash();
+}
 
 void ccr_on_save() { save_state(database, readers); }
 

@@ -1,20 +1,22 @@
 // The Redis protocol, version 2: commands in, replies out.
 #pragma once
 
-#include <cstdint>
+#include <ccr/guest.h>
+
+#include <array>
 #include <optional>
-#include <stdexcept>
-#include <string>
 #include <string_view>
 #include <vector>
 
+#include "guests/kv/spare_room.h"
+
 namespace ccr::kv {
 
-using Command = std::vector<std::string>;  // the name, then the arguments
+using Command = std::vector<ClientText, ClientAllocator<ClientText>>;  // the name, then the arguments
 
 // The stream cannot be read any further.
-struct ProtocolError : std::runtime_error {
-  using std::runtime_error::runtime_error;
+struct ProtocolError {
+  std::string_view text;
 };
 
 // Reads one connection's commands, as arrays of bulk strings or as inline text.
@@ -34,28 +36,36 @@ class CommandReader {
   bool read_bulk(std::string_view& input);
   void use_line();
 
-  std::string line_;
+  ClientText line_;
   Command command_;
   int64_t arguments_left_ = 0;
   int64_t bulk_bytes_left_ = 0;  // with the line end that follows them
   int64_t command_bytes_ = 0;
 };
 
+// Only as Redis writes it: no plus sign, leading zero or minus zero.
 std::optional<int64_t> parse_integer(std::string_view text);
 
-// Collects replies.
-struct Replies {
-  void status(std::string_view text) { line('+', text); }
-  void error(std::string_view text);
-  void integer(int64_t value) { line(':', std::to_string(value)); }
-  void array(size_t size) { line('*', std::to_string(size)); }
-  void null() { line('$', "-1"); }
-  void bulk(std::string_view value);
+// Sends one connection's replies, through a buffer on the stack. It needs no heap.
+class Replies {
+ public:
+  explicit Replies(ccr_conn conn = 0) : conn_(conn) {}
 
-  std::string bytes;
+  void status(std::string_view text);
+  void error(std::initializer_list<std::string_view> parts);
+  void integer(int64_t value) { number(':', value); }
+  void array(size_t size) { number('*', static_cast<int64_t>(size)); }
+  void null() { number('$', -1); }
+  void bulk(std::string_view value);
+  void flush();
 
  private:
-  void line(char type, std::string_view text);
+  void number(char type, int64_t value);
+  void add(std::string_view bytes);
+
+  ccr_conn conn_;
+  size_t used_ = 0;
+  std::array<char, 16 << 10> buffer_;
 };
 
 }  // namespace ccr::kv

@@ -7,12 +7,13 @@ namespace {
 
 using saved::Reader;
 using saved::Writer;
-using Value = decltype(Database::values)::mapped_type;
 
 constexpr std::string_view kProgram = "ccr-kv";
 constexpr uint32_t kVersion = 1;
 
 void save(Writer& out, const std::string& text) { out(text); }
+void save(Writer& out, const ClientText& text) { out(text); }
+void save(Writer& out, const Set::value_type& member) { out(member.second); }
 
 template <typename Second>
 void save(Writer& out, const std::pair<const std::string, Second>& pair) {
@@ -42,7 +43,8 @@ void load(Reader& in, Value& value) {
       return for_each_saved(in,
                             [&list = value.emplace<List>()](auto item) { list.push_back(std::move(item)); });
     case 2:
-      return for_each_saved(in, [&set = value.emplace<Set>()](auto item) { set.insert(std::move(item)); });
+      return for_each_saved(
+          in, [&set = value.emplace<Set>()](const auto& item) { set.emplace(as_member(item)); });
     case 3:
       return for_each_saved(in,
                             [&in, &hash = value.emplace<Hash>()](auto field) { in(hash[std::move(field)]); });
@@ -60,8 +62,9 @@ void load(Reader& in, Value& value) {
 
 struct SavedReader {
   static void numbers(auto& stream, auto& reader) {
-    stream(reader.line_, reader.arguments_left_, reader.bulk_bytes_left_, reader.command_bytes_);
+    stream(reader.arguments_left_, reader.bulk_bytes_left_, reader.command_bytes_);
   }
+  static auto& line(auto& reader) { return reader.line_; }
   static auto& command(auto& reader) { return reader.command_; }
 };
 
@@ -74,7 +77,7 @@ void save_state(const Database& database, const Readers& readers) {
   }
   out(uint64_t{readers.size()});
   for (const auto& [conn, reader] : readers) {
-    out(conn);
+    out(conn, SavedReader::line(reader));
     SavedReader::numbers(out, reader);
     save(out, SavedReader::command(reader));
   }
@@ -83,12 +86,14 @@ void save_state(const Database& database, const Readers& readers) {
 void load_state(Database& database, Readers& readers) {
   Reader in(kProgram, kVersion);
   const auto keys = in.take<uint64_t>();
-  database.values.reserve(keys);
-  for (uint64_t key = 0; key < keys; ++key) load(in, database.values[in.take<std::string>()]);
+  for (uint64_t key = 0; key < keys; ++key)
+    load(in, database.values.try_emplace(database.values.end(), in.take<std::string>())->second);
   for (auto left = in.take<uint64_t>(); left > 0; --left) {
     CommandReader& reader = readers[in.take<ccr_conn>()];
+    SavedReader::line(reader) = in.take<std::string>();
     SavedReader::numbers(in, reader);
-    for_each_saved(in, [&](auto argument) { SavedReader::command(reader).push_back(std::move(argument)); });
+    for_each_saved(in,
+                   [&](std::string_view argument) { SavedReader::command(reader).emplace_back(argument); });
   }
 }
 

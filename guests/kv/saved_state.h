@@ -8,7 +8,8 @@
 
 namespace ccr::kv {
 
-using Readers = std::unordered_map<ccr_conn, CommandReader>;
+using Readers =
+    std::map<ccr_conn, CommandReader, std::less<>, ClientAllocator<std::pair<const ccr_conn, CommandReader>>>;
 
 void save_state(const Database& database, const Readers& readers);
 void load_state(Database& database, Readers& readers);  // throws

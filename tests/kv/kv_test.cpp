@@ -71,6 +71,30 @@ TEST_F(Store, SortedSets) {
   EXPECT_EQ(run("ZADD z 1 a nan b; EXISTS z"), "-ERR value is not a valid float :0");
 }
 
+// The replies here and in the next test are those of Redis 7.0.15.
+TEST_F(Store, NumbersAreReadAndWrittenAsByRedis) {
+  EXPECT_EQ(run("ZADD z +inf d 1700000000 c 0.1 a 0x10 b"), ":4");
+  EXPECT_EQ(run("ZPOPMIN z; ZPOPMIN z; ZPOPMIN z; ZPOPMIN z"),
+            "*2 $1 a $19 0.10000000000000001 *2 $1 b $2 16 *2 $1 c $10 1700000000 *2 $1 d $3 inf");
+  for (const std::string score : {"1e999", "1e-999", "' 1'", "''", "1x"})
+    EXPECT_EQ(run("ZADD z " + score + " m"), "-ERR value is not a valid float") << score;
+  for (const std::string number : {"00501", "-0", "+1", "-01"}) {
+    EXPECT_EQ(run("SET n " + number + "; INCR n; STRLEN n"),
+              "+OK -ERR value is not an integer or out of range :" + std::to_string(number.size()));
+  }
+}
+
+TEST_F(Store, InlineQuotesAreReadAsByRedis) {
+  for (const auto& [written, meant] :
+       std::vector<std::pair<std::string, std::string>>{{R"("one\ntwo\t\"\\\q")", "one\ntwo\t\"\\q"},
+                                                        {R"("\x41\x00\xff\xZ1")", "A\0\xffxZ1"s},
+                                                        {R"('C:\dir\new\'s')", R"(C:\dir\new's)"},
+                                                        {R"(a\n"b c")", R"(a\nb c)"}}) {
+    EXPECT_EQ(send("ECHO " + written + "\r\n"), "$" + std::to_string(meant.size()) + "\r\n" + meant + "\r\n");
+  }
+  EXPECT_EQ(run("ECHO \"a\"b"), "-ERR Protocol error: unbalanced quotes in request");
+}
+
 TEST_F(Store, ABadCommandGetsAnErrorAndTheConnectionStays) {
   EXPECT_EQ(run("NOPE; MSET a 1 b"),
             "-ERR unknown command 'nope' -ERR wrong number of arguments for 'mset' command");
