@@ -76,7 +76,7 @@ Frame next_frame(std::string_view input) {
   if (!body_bytes || !cursor.skip("35=")) return cursor.failure();
 
   const size_t size = body_start + *body_bytes + kTrailerBytes;
-  if (size > kMaxMessageBytes) return {Frame::kOversized};
+  if (size > kMaxMessageBytes) return {Frame::kOversized, size};
   if (size > input.size()) return {Frame::kIncomplete};
   if (!has_valid_trailer(input.substr(0, size))) return cursor.failure();
   return {Frame::kMessage, size};

@@ -21,9 +21,12 @@ class Message {
     uint16_t size;
   };
 
-  // `frame` is what next_frame called a message. Malformed fields are left out, and so are tags
-  // from kFirstUserTag up if `skips_user_tags`.
+  // `frame` is what next_frame called a message, or the first whole fields of one. Malformed fields are left
+  // out, and so are tags from kFirstUserTag up if `skips_user_tags`.
   explicit Message(std::string_view frame, bool skips_user_tags = false);
+
+  // Makes it invalid, whatever else is wrong with it.
+  void condemn(Violation violation) { violation_ = violation; }
 
   // The first malformed field, if any.
   const std::optional<Violation>& violation() const { return violation_; }

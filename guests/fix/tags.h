@@ -23,7 +23,6 @@ enum : Tag {
   kCumQty = 14,
   kEndSeqNo = 16,
   kExecId = 17,
-  kExecInst = 18,
   kLastPx = 31,
   kLastQty = 32,
   kLinesOfText = 33,
@@ -51,8 +50,6 @@ enum : Tag {
   kCxlRejReason = 102,
   kOrdRejReason = 103,
   kHeartBtInt = 108,
-  kMinQty = 110,
-  kMaxFloor = 111,
   kTestReqId = 112,
   kOrigSendingTime = 122,
   kGapFillFlag = 123,
@@ -60,14 +57,11 @@ enum : Tag {
   kHeadline = 148,
   kExecType = 150,
   kLeavesQty = 151,
-  kEffectiveTime = 168,
-  kMaxShow = 210,
-  kPegOffsetValue = 211,
   kRefTagId = 371,
   kRefMsgType = 372,
   kSessionRejectReason = 373,
+  kBusinessRejectRefId = 379,
   kBusinessRejectReason = 380,
-  kDiscretionInst = 388,
   kCxlRejResponseTo = 434,
   kNextExpectedMsgSeqNum = 789,
   kOrdStatusReqId = 790,
@@ -116,6 +110,7 @@ enum class RejectReason : uint8_t {
 struct Violation {
   RejectReason reason;
   Tag tag = 0;
+  std::string_view text{};  // if the reason's own does not say it
 };
 
 }  // namespace ccr::fix

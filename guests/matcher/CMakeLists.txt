@@ -1,8 +1,8 @@
 # The engine is linked with whatever implements <ccr/guest.h>: the runtime, the floor or a test.
 add_library(ccr_matcher STATIC
-            accounts.cpp arrears.cpp books.cpp dictionary.cpp history.cpp market.cpp matcher.cpp options.cpp
-            order_entry.cpp order_table.cpp outbox.cpp prefill.cpp reports.cpp resend.cpp session_rules.cpp
-            saved_state.cpp validation.cpp)
+            accounts.cpp arrears.cpp books.cpp dictionary.cpp execution.cpp history.cpp kept_fills.cpp
+            market.cpp matcher.cpp options.cpp order_entry.cpp order_table.cpp outbox.cpp prefill.cpp
+            reports.cpp resend.cpp reserve.cpp session_rules.cpp saved_state.cpp validation.cpp)
 target_include_directories(ccr_matcher PUBLIC ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(ccr_matcher PUBLIC ccr_fix PRIVATE CLI11::CLI11)
 ccr_instrumented_twin(ccr_matcher ccr_fix_instrumented CLI11::CLI11)

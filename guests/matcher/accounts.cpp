@@ -26,14 +26,14 @@ void Account::trade(Symbol symbol, int64_t shares) {
 
 Account* Accounts::hold(std::string_view name) {
   Account* account = find_or_add(name);
-  if (account != nullptr && !account->has_traded) store(account->live_orders, account->live_orders + 1);
+  if (account != nullptr && !account->has_traded) store(account->orders, account->orders + 1);
   return account;
 }
 
 void Accounts::release(Account& account) {
   if (account.has_traded) return;
-  store(account.live_orders, account.live_orders - 1);
-  if (account.live_orders == 0) remove(account);
+  store(account.orders, account.orders - 1);
+  if (account.orders == 0) remove(account);
 }
 
 }  // namespace ccr::matcher

@@ -24,8 +24,8 @@ struct alignas(64) Account {
   Positions positions;
   Account* next_in_bucket = nullptr;
   uint32_t hash = 0;
-  uint32_t live_orders = 0;  // counted only until it trades: it goes with the last of them
-  bool has_traded = false;   // then it lasts for ever
+  uint32_t orders = 0;      // counted only until it trades: it goes with the last of them
+  bool has_traded = false;  // then it lasts for ever
   Name name;
 
   void trade(Symbol symbol, int64_t shares);
@@ -33,7 +33,9 @@ struct alignas(64) Account {
 
 class Accounts : public NamedTable<Account, 1 << 22> {
  public:
-  // An order holds its account while it is live. Null if there is no room for another account.
+  using NamedTable::NamedTable;
+
+  // An order holds its account until it is forgotten. Null if there is no room for another account.
   Account* hold(std::string_view name);
   void release(Account& account);
 };

@@ -12,14 +12,12 @@ constexpr size_t kJoinedBelow = 16 << 10;
 
 }  // namespace
 
-bool Arrears::keep_input(std::string_view bytes) try {
-  if (input_bytes + bytes.size() > kMaxBytes) return false;
-  if (keep_at == input.begin() || std::prev(keep_at)->size() >= kJoinedBelow) input.emplace(keep_at);
-  std::prev(keep_at)->append(bytes);
-  input_bytes += bytes.size();
-  return true;
-} catch (const std::bad_alloc&) {
-  return false;
+bool Arrears::keep_input(std::string_view bytes, Reserve& reserve) {
+  return input_bytes + bytes.size() <= kMaxBytes && reserve.spend_on([&] {
+    if (keep_at == input.begin() || std::prev(keep_at)->size() >= kJoinedBelow) input.emplace(keep_at);
+    std::prev(keep_at)->append(bytes);
+    input_bytes += bytes.size();
+  });
 }
 
 bool Arrears::keep_output(std::string_view bytes) try {
@@ -37,15 +35,13 @@ std::string Arrears::take_input() {
   return bytes;
 }
 
-bool ArrearsLine::join(Connection& connection) try {
-  if (connection.arrears != nullptr) return true;
-  const auto place = line_.emplace(line_.end());
-  place->connection = &connection;
-  place->place = place;
-  store(connection.arrears, &*place);
-  return true;
-} catch (const std::bad_alloc&) {
-  return false;
+bool ArrearsLine::join(Connection& connection) {
+  return connection.arrears != nullptr || reserve_.spend_on([&] {
+    const auto place = line_.emplace(line_.end());
+    place->connection = &connection;
+    place->place = place;
+    store(connection.arrears, &*place);
+  });
 }
 
 void ArrearsLine::leave(Connection& connection) {

@@ -14,7 +14,7 @@ struct Arrears {
   static constexpr size_t kMaxBytes = 4 << 20;  // of input, and of output
 
   // False if there is too much already, or the heap is exhausted.
-  bool keep_input(std::string_view bytes);
+  bool keep_input(std::string_view bytes, Reserve& reserve);
   bool keep_output(std::string_view bytes);
   std::string take_input();  // what is kept of it again, before end_of_turn(), stays in front
   void end_of_turn() { keep_at = input.end(); }
@@ -34,6 +34,10 @@ class ArrearsLine {
   static constexpr int64_t kWorkToResend = 8;
   static constexpr int64_t kInputBytesPerWork = 16;
 
+  explicit ArrearsLine(Reserve& reserve) : reserve_(reserve) {}
+
+  Reserve& reserve() const { return reserve_; }
+
   bool join(Connection& connection);  // false if the heap is exhausted
   void leave(Connection& connection);
   bool empty() const { return line_.empty(); }
@@ -43,6 +47,7 @@ class ArrearsLine {
   void charge(int64_t work) { credit_ -= work; }
 
  private:
+  Reserve& reserve_;
   std::list<Arrears> line_;
   int64_t credit_ = 0;
   int64_t credited_ms_ = 0;

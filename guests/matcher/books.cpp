@@ -70,17 +70,18 @@ void Books::Book::give_back(Level& level) {
   store(spare, &level);
 }
 
-bool Books::reserve(Symbol symbol) {
+void Books::prepare(Symbol symbol) {
   Book*& book = books_[symbol];
-  if (book != nullptr && book->spare != nullptr) return true;
+  if (book != nullptr && (book->spare != nullptr || book->pages == kMaxPagesPerBook)) return;
+  if (pages_.available() == 0) pages_.add(reserve_.spare_chunk());
   Page* page = pages_.take();
-  if (page == nullptr) return false;
   if (book == nullptr) {
-    store(page->book, {});
-    store(book, &page->book);
+    store(book, page != nullptr ? &page->book : &slots_.take<Book>());
+    store(*book, {});
   }
+  if (page == nullptr) return;
+  store(book->pages, book->pages + 1);
   for (Level& level : page->levels) book->give_back(level);
-  return true;
 }
 
 void Books::prefetch(Symbol symbol, Prefetch step) const {
@@ -110,9 +111,10 @@ Level& Books::find_or_add_level(const Terms& terms) {
   if (*link != nullptr && (*link)->rank == rank) return **link;
 
   Level*& spare = books_[terms.symbol]->spare;
-  Level& level = *spare;
-  store(spare, level.worse);
-  store(level, {{&level, &level}, 0, rank});
+  const bool has_slot = spare == nullptr;
+  Level& level = has_slot ? slots_.take<Level>() : *spare;
+  if (!has_slot) store(spare, level.worse);
+  store(level, {{&level, &level}, 0, rank, nullptr, nullptr, has_slot});
   insert_at(*link, level);
   if (rank < side.best_rank) store(side.best_rank, rank);
   return level;
@@ -133,7 +135,11 @@ void Books::remove(Order& order) {
     erase(side.root, *order.level);
     if (order.level->rank == side.best_rank)
       store(side.best_rank, side.root != nullptr ? best_level(side.root)->rank : INT64_MAX);
-    books_[order.terms.symbol]->give_back(*order.level);
+    if (order.level->has_slot) {
+      slots_.give_back(*order.level);
+    } else {
+      books_[order.terms.symbol]->give_back(*order.level);
+    }
   } else {
     store(order.previous->next, order.next);
     store(order.next->previous, order.previous);
@@ -161,6 +167,23 @@ bool Books::can_fill(const Terms& incoming) const {
     if (available >= incoming.quantity) return true;
   }
   return false;
+}
+
+size_t Books::count_matches(const Terms& incoming, Quantity shares) const {
+  if (books_[incoming.symbol] == nullptr || first_match(incoming) == nullptr) return 0;
+  if (incoming.time_in_force == TimeInForce::kFillOrKill && !can_fill(incoming)) return 0;
+  const Level* root = opposite_side(incoming).root;
+  size_t count = 0;
+  for (const Level* level = best_level(root); level != nullptr && level->rank <= reach_of(incoming);
+       level = level_after(root, level->rank)) {
+    for (const QueueLink* link = level->next; link != level; link = link->next) {
+      ++count;
+      const Quantity leaves = static_cast<const Order*>(link)->leaves();
+      if (leaves >= shares) return count;
+      shares -= leaves;
+    }
+  }
+  return count;
 }
 
 }  // namespace ccr::matcher

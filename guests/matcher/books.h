@@ -1,7 +1,8 @@
 // The resting orders of every symbol, in price-time priority. It owns the price levels, not the orders.
 //
 // Each side of a book is a treap of levels, so a change writes a few pointers however deep the book is. A
-// book has whole pages to itself, so those writes mostly fall on one page.
+// book has a few pages to itself while the heap has room, so those writes mostly fall on one page. Further
+// levels take a slot each.
 #pragma once
 
 #include <array>
@@ -9,7 +10,7 @@
 
 #include "guests/matcher/hash_index.h"
 #include "guests/matcher/order.h"
-#include "guests/matcher/pool.h"
+#include "guests/matcher/slots.h"
 
 namespace ccr::matcher {
 
@@ -19,19 +20,22 @@ struct Level : QueueLink {
   int64_t rank = 0;  // lower is better: a sell's price, or a buy's negated
   Level* better = nullptr;
   Level* worse = nullptr;
+  bool has_slot = false;
 };
 
 class Books {
  public:
-  explicit Books(size_t symbols) : books_(symbols) {}
+  static constexpr size_t kMaxSlotsPerOrder = 2;  // its book and its level
+
+  Books(size_t symbols, Reserve& reserve, Slots& slots) : books_(symbols), reserve_(reserve), slots_(slots) {}
 
   size_t symbols() const { return books_.size(); }
 
   // The first step fetches the book, and the second the levels at which its searches begin.
   void prefetch(Symbol symbol, Prefetch step) const;
 
-  // Comes before matching or adding an order, and makes room for its level. False if the heap is exhausted.
-  bool reserve(Symbol symbol);
+  // Comes before matching or adding an order. The slots for it must be available.
+  void prepare(Symbol symbol);
 
   // Puts an order last at its price.
   void add(Order& order);
@@ -45,6 +49,9 @@ class Books {
 
   bool can_fill(const Terms& incoming) const;
 
+  // The number of resting orders that so many shares of an incoming one would trade with.
+  size_t count_matches(const Terms& incoming, Quantity shares) const;
+
  private:
   friend struct SavedState;
 
@@ -57,10 +64,12 @@ class Books {
     BookSide buys;
     BookSide sells;
     Level* spare = nullptr;  // a list, through `worse`
+    size_t pages = 0;
 
     void give_back(Level& level);
   };
 
+  static constexpr size_t kMaxPagesPerBook = 3;  // since they are never given back
   static constexpr size_t kPageBytes = 4096;
   struct alignas(kPageBytes) Page {
     Book book;  // used in a symbol's first page
@@ -72,6 +81,8 @@ class Books {
   Level& find_or_add_level(const Terms& terms);
 
   std::vector<Book*> books_;  // by symbol; null until its first order
+  Reserve& reserve_;
+  Slots& slots_;
   Pool<Page> pages_;
 };
 

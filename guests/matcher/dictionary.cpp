@@ -31,6 +31,7 @@ class FieldRules {
     add_session_fields();
     add_order_fields();
     add_groups();
+    add_honoured_terms();
     format(Format::kNumber, {kBeginSeqNo, kEndSeqNo, kMsgSeqNum, kNewSeqNo, kRefSeqNum, kEncryptMethod,
                              kHeartBtInt, kNextExpectedMsgSeqNum});
     format(Format::kDecimal, {kOrderQty, kPrice});
@@ -71,6 +72,31 @@ class FieldRules {
     allow(kCancel | kReplace, {41, 66, 586});
     allow(kNew, {23, 81, 117, 140, 232});
     allow(kStatus, {790});
+  }
+
+  constexpr void add_honoured_terms() {
+    honour({kAccount, kClOrdId, kOrderQty, kOrdType, kOrigClOrdId, kPrice, kSide, kSymbol, kTimeInForce});
+    // These describe the order, its owner or its symbol, and do not bear on how it trades or settles.
+    honour({21,  22,  37,  48,  58,  60,  66,  75,  77,  100, 106, 107, 167, 203, 207, 229,
+            348, 349, 350, 351, 354, 355, 376, 377, 453, 454, 460, 461, 470, 471, 472, 480,
+            481, 494, 497, 513, 526, 528, 529, 543, 581, 582, 583, 586, 660, 762, 849});
+    honour_only(63, '0');   // SettlType: regular
+    honour_only(81, '0');   // ProcessCode: regular
+    honour_only(114, 'N');  // LocateReqd
+    honour_only(121, 'N');  // ForexReq
+    honour_only(423, '2');  // PriceType: per unit
+    honour_only(544, '1');  // CashMargin: cash
+    honour_only(775, '0');  // BookingType: regular
+    honour_only(854, '0');  // QtyType: units
+  }
+
+  constexpr void honour(Tags tags) {
+    for (const Tag tag : tags) rules_[tag].honours = FieldRule::Term::kAnyValue;
+  }
+
+  constexpr void honour_only(Tag tag, char value) {
+    rules_[tag].honours = FieldRule::Term::kOnlyDefault;
+    rules_[tag].default_value = value;
   }
 
   constexpr void add_groups() {
@@ -123,6 +149,13 @@ constexpr std::array<Tag, sizeof...(kTags) + 3> kRequired{kSenderCompId, kTarget
 }  // namespace
 
 const FieldRule& field_rule(Tag standard_tag) { return kFieldRules[standard_tag]; }
+
+// A group stands or falls with the field that counts it.
+bool is_honoured(Tag standard_tag, std::string_view value) {
+  const FieldRule& rule = kFieldRules[standard_tag];
+  if (rule.honours == FieldRule::Term::kOnlyDefault) return value == std::string_view(&rule.default_value, 1);
+  return rule.honours == FieldRule::Term::kAnyValue || rule.section != Section::kBody || rule.group != 0;
+}
 
 MessageRule message_rule(char type) {
   switch (type) {

@@ -18,6 +18,9 @@ struct FieldRule {
   uint16_t group = 0;     // in a repeating group: the tag that counts the group's entries
   uint8_t place = 0;      // in a repeating group: its place in an entry, from 0
   bool counts_group = false;
+  // An order that has this field with any other value has a term that the matcher would not honour.
+  enum class Term : uint8_t { kNoValue, kOnlyDefault, kAnyValue } honours = Term::kNoValue;
+  char default_value = 0;
   Section section = Section::kBody;
   Format format = Format::kAny;
 };
@@ -32,6 +35,8 @@ MessageRule message_rule(char type);
 
 // The values that FIX 4.4 defines for a field whose format is kCharacter.
 std::string_view defined_characters(fix::Tag tag);
+
+bool is_honoured(fix::Tag standard_tag, std::string_view value);
 
 bool is_defined_type(std::string_view type);
 

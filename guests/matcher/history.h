@@ -15,6 +15,7 @@ class History {
 
   struct Header {
     Position previous;
+    Position milestone;  // an earlier event of the session, to skip those between
     uint64_t sequence;
     int64_t time_ms;
     char type;
@@ -26,6 +27,7 @@ class History {
     std::string_view body;  // lasts until the next append
   };
 
+  static constexpr uint64_t kNumbersPerMilestone = 256;
   static constexpr size_t kMinBytes = 64 << 10;
 
   explicit History(size_t bytes);
@@ -35,6 +37,11 @@ class History {
   // Nothing if the event has been overwritten.
   std::optional<Event> find(Position position) const;
 
+  // Goes back from `newest` to the first event whose number is `sequence` or below, and gives its position.
+  // That is 0 if there never was one.
+  Position find_by_number(Position newest, uint64_t sequence) const;
+
+  size_t capacity() const { return capacity_; }
   bool has_wrapped() const { return end_ > 3 * capacity_; }
 
  private:

@@ -3,25 +3,50 @@
 #include <algorithm>
 
 namespace ccr::matcher {
+namespace {
+
+// For a session with live orders: its connection, and what a resend takes besides its marks.
+constexpr size_t kReservedPerTrader = sizeof(Connection) + 2048;
+
+}  // namespace
+
+bool Market::make_room_for(const Terms& terms, Quantity leaves) {
+  if (orders.has_surplus()) forget_oldest();
+  return make_room(kSlotsForSessions + kMaxSlotsPerOrder + 2 * books.count_matches(terms, leaves));
+}
+
+bool Market::make_room(size_t count) {
+  while (slots.available() < count) {
+    if (!(orders.has_surplus() && forget_oldest()) && !slots.grow() && !forget_oldest()) return false;
+  }
+  return true;
+}
+
+bool Market::forget_oldest() {
+  Order* order = orders.evict();
+  if (order == nullptr) return false;
+  if (order->account != nullptr) accounts.release(*order->account);
+  if (order->routed) order->kept_route->give_back(slots);
+  slots.give_back(*order);
+  return true;
+}
 
 Order* Market::open(Session& session, std::string_view name, std::string_view account, const Terms& terms,
                     uint64_t id, const fix::Route* route) {
   const bool routed = route != nullptr && !route->empty();
-  if (routed && !routes_.reserve()) return nullptr;
   Account* owner = account.empty() ? nullptr : accounts.hold(account);
   if (owner == nullptr && !account.empty()) return nullptr;
-  Order* order = orders.add({.account = owner,
+  Order& order = orders.add({.account = owner,
                              .terms = terms,
                              .routed = routed,
                              .id = id,
                              .session = &session,
                              .name = Name(name)});
-  if (order == nullptr && owner != nullptr) accounts.release(*owner);
-  if (order != nullptr && routed) {
-    store(order->route, routes_.take());
-    store(*order->route, *route);
-  }
-  return order;
+  if (routed) store(order.kept_route, &KeptRoute::keep(slots, *route));
+  books.prepare(terms.symbol);
+  if (session.live_orders == 0) reserve.want_more(kReservedPerTrader);
+  store(session.live_orders, session.live_orders + 1);
+  return &order;
 }
 
 void Market::execute(Order& order, Reports& reports) {
@@ -51,18 +76,24 @@ void Market::fill(Order& order, Quantity quantity, Price price, Reports& reports
     const int64_t shares = quantity;
     order.account->trade(order.terms.symbol, order.terms.side == Side::kBuy ? shares : -shares);
   }
-  reports.traded(order, quantity, price);
+  reports.traded(fills.add({.order = &order,
+                            .exec_id = reports.take_id(),
+                            .price = price,
+                            .quantity = quantity,
+                            .after = order.standing(),
+                            .name = order.name}));
 }
 
 bool Market::amend(Order& order, const Terms& terms) {
-  const bool keeps_place = terms.price == order.terms.price && terms.quantity < order.terms.quantity;
-  if (keeps_place) {
+  const bool stays = keeps_place(order, terms);
+  if (stays) {
     Books::reduce(order, order.terms.quantity - terms.quantity);
   } else {
     books.remove(order);
+    books.prepare(terms.symbol);
   }
   store(order.terms, terms);
-  return !keeps_place;
+  return !stays;
 }
 
 void Market::cancel(Order& order) {
@@ -71,15 +102,10 @@ void Market::cancel(Order& order) {
 }
 
 void Market::close(Order& order) {
-  if (order.account != nullptr) {
-    accounts.release(*order.account);
-    store(order.account, nullptr);
-  }
-  if (order.routed) {
-    routes_.give_back(static_cast<RouteSlot&>(*order.route));
-    store(order.routed, false);
-  }
-  orders.retire(order);
+  Session& session = *order.session;
+  store(session.live_orders, session.live_orders - 1);
+  if (session.live_orders == 0) reserve.want_less(kReservedPerTrader);
+  orders.retire_if_settled(order);
 }
 
 }  // namespace ccr::matcher

@@ -3,39 +3,53 @@
 
 #include "guests/matcher/accounts.h"
 #include "guests/matcher/books.h"
-#include "guests/matcher/order_table.h"
+#include "guests/matcher/kept_fills.h"
 #include "guests/matcher/reports.h"
 
 namespace ccr::matcher {
 
 struct Market {
-  explicit Market(size_t symbols) : books(symbols) {}
+  // An order, its account, its routing fields and its place in a book.
+  static constexpr size_t kMaxSlotsPerOrder = 2 + KeptRoute::kMaxSlots + Books::kMaxSlotsPerOrder;
+  static constexpr size_t kSlotsForSessions = 1024;  // which orders leave available
 
-  // Makes a live order that is in no book yet. An empty account is none. Null if there is no room.
+  explicit Market(size_t symbols) : books(symbols, reserve, slots) {}
+
+  // Comes before an order is opened or replaced, and finds all the slots that this and its fills can take. It
+  // may forget retired orders. False if the heap is exhausted.
+  bool make_room_for(const Terms& terms, Quantity leaves);
+  void make_room_for_a_session() { make_room(1); }
+
+  // Makes a live order that is in no book yet. An empty account is none. Null if there are too many accounts.
   Order* open(Session& session, std::string_view name, std::string_view account, const Terms& terms,
               uint64_t id, const fix::Route* route = nullptr);
 
-  // Trades an order that is in no book, then rests or cancels what is left. Needs `books.reserve`.
+  // Trades an order that is in no book, then rests or cancels what is left.
   void execute(Order& order, Reports& reports);
 
   // Gives a resting order new terms. True if it lost its place, and must be executed again.
   bool amend(Order& order, const Terms& terms);
+  static bool keeps_place(const Order& order, const Terms& terms) {
+    return terms.price == order.terms.price && terms.quantity < order.terms.quantity;
+  }
 
   void cancel(Order& order);
 
-  // Lets go of an order that is done. Comes after its last report, which names its account.
+  // Comes after the last report of an order that is done.
   void close(Order& order);
 
-  OrderTable orders;
+  Reserve reserve;
+  Slots slots{reserve};
+  OrderTable orders{slots};
+  KeptFills fills{slots, orders};
   Books books;
-  Accounts accounts;
+  Accounts accounts{slots};
   uint64_t last_id = 0;
 
  private:
   void fill(Order& order, Quantity quantity, Price price, Reports& reports);
-
-  struct alignas(64) RouteSlot : fix::Route {};
-  Pool<RouteSlot> routes_;
+  bool make_room(size_t count);
+  bool forget_oldest();
 };
 
 }  // namespace ccr::matcher

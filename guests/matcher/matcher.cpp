@@ -5,18 +5,22 @@
 #include "guests/matcher/order_entry.h"
 #include "guests/matcher/prefill.h"
 #include "guests/matcher/session_rules.h"
-#include "guests/matcher/short_text.h"
 
 namespace ccr::matcher {
 namespace {
 
 constexpr uint64_t kNanosecondsPerMs = 1'000'000;
+constexpr int64_t kDayMs = 86'400'000;
+constexpr size_t kReservedBytes = 2 << 20;    // for traders that have no live order
+constexpr size_t kMaxSkippedBytes = 1 << 20;  // a longer BodyLength may be garbled, and hide what follows
+
+constexpr fix::Violation kTooLong{fix::RejectReason::kOther, 0, "Message is longer than 4096 bytes"};
+static_assert(fix::kMaxOriginalBytes == 4096);
 
 int64_t now_ms() { return static_cast<int64_t>(ccr_now_ns() / kNanosecondsPerMs); }
 
 // The first moment after `now` that is a whole number of days after `earlier`.
 int64_t next_daily(int64_t earlier_ms, int64_t now_ms) {
-  constexpr int64_t kDayMs = 86'400'000;
   return now_ms + kDayMs - (now_ms - earlier_ms) % kDayMs;
 }
 
@@ -32,8 +36,10 @@ void keep_partial(Connection& connection, size_t offset, std::string_view bytes)
 
 Matcher::Matcher(const Options& options)
     : market_(options.symbols), history_(options.history_bytes), allow_user_tags_(options.allow_user_tags) {
-  connection_pool_.reserve();  // so that traders can come to cancel after orders have filled the heap
+  market_.reserve.want_more(kReservedBytes + history_.capacity() / Resend::kHistoryBytesPerMarkByte);
   prefill(options, market_, sessions_, history_, now_ms());
+  market_.slots.insist_on(Market::kSlotsForSessions);
+  if (!market_.reserve.refill()) throw std::bad_alloc();
   if (options.reset_at)
     next_reset_ms_ = next_daily(std::chrono::milliseconds(*options.reset_at).count(), now_ms());
 }
@@ -42,18 +48,19 @@ Matcher::Matcher(const Options& options)
 Outbox Matcher::open_outbox() {
   const int64_t now = now_ms();
   if (now >= next_reset_ms_) {
-    Outbox outbox(history_, arrears_, now, day_);
+    Outbox outbox(history_, arrears_, market_.fills, now, day_);
     connections_.for_each([&](Connection& connection) {
-      if (connection.session != nullptr)
-        SessionRules(sessions_, outbox, connection).log_out("Sequence numbers start again");
+      if (connection.session != nullptr) SessionRules(sessions_, outbox, connection).log_out_for_the_day();
     });
     store(next_reset_ms_, next_daily(next_reset_ms_, now));
+    store(last_reset_ms_, next_reset_ms_ - kDayMs);
     store(day_, day_ + 1);
   }
-  return {history_, arrears_, now, day_};
+  return {history_, arrears_, market_.fills, now, day_};
 }
 
 Connection* Matcher::add_connection(ccr_conn id) {
+  if (connection_pool_.available() == 0) connection_pool_.add(market_.reserve.any_chunk());
   Connection* connection = connection_pool_.take();
   if (connection == nullptr) return nullptr;
   const Connection opened{.id = id, .hash = hash_of(id)};
@@ -64,6 +71,7 @@ Connection* Matcher::add_connection(ccr_conn id) {
 
 void Matcher::on_open(ccr_conn id) {
   if (add_connection(id) == nullptr) return ccr_close(id);
+  if (now_ms() > next_tick_ms_) store(timer_, Timer::kOff);  // an operator may have canceled it
   start_timer_if_needed();
 }
 
@@ -102,35 +110,54 @@ void Matcher::take_input(Connection& connection, std::string_view data) {
 // Returns how many bytes are used up. Less than a whole message is left.
 size_t Matcher::consume(Connection& connection, std::string_view input) {
   Outbox outbox = open_outbox();
-  SessionRules rules(sessions_, outbox, connection);
   size_t used = 0;
   while (used < input.size() && !connection.closing) {
+    const std::string_view rest = input.substr(used);
     if (is_resending(connection)) {
-      keep_for_later(connection, input.substr(used));
+      keep_for_later(connection, rest);
       break;
     }
-    const fix::Frame frame = fix::next_frame(input.substr(used));
+    if (const size_t skipped = std::min(connection.skip_bytes, rest.size()); skipped > 0) {
+      store(connection.skip_bytes, connection.skip_bytes - skipped);
+      used += skipped;
+      continue;
+    }
+    const fix::Frame frame = fix::next_frame(rest);
     if (frame.kind == fix::Frame::kIncomplete) return used;
     if (frame.kind == fix::Frame::kOversized) {
-      rules.log_out(ShortText("Message is longer than ", fix::kMaxMessageBytes, " bytes").view());
-    } else if (frame.kind == fix::Frame::kMessage) {
-      const fix::Message message(input.substr(used, frame.size), allow_user_tags_);
-      if (connection.session == nullptr) {
-        rules.log_on(message);
-      } else {
-        OrderEntry entry(market_, outbox, *connection.session);
-        entry.prefetch(message, Prefetch::kBucket);
-        if (rules.receive(message)) entry.handle(message);
-        rules.confirm_logout_if_gap_is_closed();
-      }
+      // Its header is read, so that its number counts. Otherwise every Logon would ask for it again.
+      if (rest.size() < fix::kMaxMessageBytes) return used;
+      take_message(connection, outbox, rest.substr(0, rest.rfind(fix::kSoh, fix::kMaxMessageBytes - 1) + 1),
+                   false);
+      store(connection.skip_bytes, frame.size);
+      if (frame.size > kMaxSkippedBytes && !connection.closing)
+        SessionRules(sessions_, outbox, connection).log_out(kTooLong.text);
+      continue;
     }
+    if (frame.kind == fix::Frame::kMessage)
+      take_message(connection, outbox, rest.substr(0, frame.size), true);
     used += frame.size;
   }
   return input.size();
 }
 
+void Matcher::take_message(Connection& connection, Outbox& outbox, std::string_view bytes, bool is_whole) {
+  fix::Message message(bytes, allow_user_tags_);
+  const bool is_resent = message.flag(fix::tag::kPossDupFlag) || message.flag(fix::tag::kPossResend);
+  if (!is_whole || (bytes.size() > fix::kMaxOriginalBytes && !is_resent)) message.condemn(kTooLong);
+  SessionRules rules(sessions_, outbox, connection);
+  if (connection.session == nullptr) {
+    market_.make_room_for_a_session();
+    return rules.log_on(message);
+  }
+  OrderEntry entry(market_, outbox, *connection.session);
+  entry.prefetch(message, Prefetch::kBucket);
+  if (rules.receive(message)) entry.handle(message, day_ > 0 ? std::optional(last_reset_ms_) : std::nullopt);
+  rules.confirm_logout_if_gap_is_closed();
+}
+
 void Matcher::keep_for_later(Connection& connection, std::string_view input) {
-  if (connection.closing || connection.arrears->keep_input(input)) return;
+  if (connection.closing || connection.arrears->keep_input(input, market_.reserve)) return;
   Outbox outbox = open_outbox();
   SessionRules(sessions_, outbox, connection).log_out("No room for more input during a resend");
 }
@@ -168,7 +195,7 @@ void Matcher::on_close(ccr_conn id) {
   if (connection->arrears != nullptr) {
     // Nobody is left to read a resend, but the orders behind it count.
     store(connection->gone, true);
-    Outbox::abandon_resend(*connection);
+    open_outbox().end_resend(*connection);
     while (!connection->closing && !connection->arrears->input.empty()) take_kept_input(*connection);
     arrears_.leave(*connection);
   }

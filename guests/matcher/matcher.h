@@ -26,6 +26,7 @@ class Matcher {
   Connection* find_connection(ccr_conn id) const;
   void take_input(Connection& connection, std::string_view data);
   size_t consume(Connection& connection, std::string_view input);
+  void take_message(Connection& connection, Outbox& outbox, std::string_view bytes, bool is_whole);
   void keep_for_later(Connection& connection, std::string_view input);
   void take_kept_input(Connection& connection);
   void work_off_arrears();
@@ -34,14 +35,15 @@ class Matcher {
 
   Market market_;
   History history_;
-  Sessions sessions_;
+  Sessions sessions_{market_.slots};
   HashIndex<Connection> connections_;
   Pool<Connection> connection_pool_;
-  ArrearsLine arrears_;
+  ArrearsLine arrears_{market_.reserve};
   enum class Timer : uint8_t { kOff, kForTick, kForArrears } timer_ = Timer::kOff;
   int64_t next_tick_ms_ = 0;  // 0 if none is due
   const bool allow_user_tags_;
-  uint32_t day_ = 0;  // the daily resets so far
+  uint32_t day_ = 0;           // the daily resets so far
+  int64_t last_reset_ms_ = 0;  // once there has been one
   int64_t next_reset_ms_ = INT64_MAX;
 };
 

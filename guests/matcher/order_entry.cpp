@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "guests/matcher/dictionary.h"
+#include "guests/matcher/session_rules.h"
+
 namespace ccr::matcher {
 namespace {
 
@@ -11,17 +14,17 @@ constexpr Refusal kUnknownSymbol{1, "Unknown symbol"};
 constexpr Refusal kUnsupportedSide{11, "Side must be Buy or Sell"};
 constexpr Refusal kUnsupportedType{11, "OrdType must be Market or Limit"};
 constexpr Refusal kUnsupportedTimeInForce{11, "TimeInForce must be Day, IOC or FOK"};
-constexpr Refusal kUnsupportedCondition{
-    11, "ExecInst, MinQty, MaxFloor, MaxShow, EffectiveTime, pegs and discretion are not supported"};
+constexpr Refusal kLimitedMarket{11, "A market order can have no Price"};
+constexpr uint64_t kUnsupportedTermCode = 11;
 constexpr Refusal kBadQuantity{13, "OrderQty must be whole, from 1 to 1000000000"};
 constexpr Refusal kBadPrice{kOtherCode, "Price must be from 0.0001 to 1000000000, with at most 4 decimals"};
 constexpr Refusal kLongName{kOtherCode, "ClOrdID and Account must be at most 64 bytes"};
-constexpr Refusal kDuplicate{kDuplicateCode, "Duplicate ClOrdID"};
 constexpr Refusal kNoRoom{kOtherCode, "Out of memory"};
 
 constexpr Refusal kTooLate{0, "Too late: the order is done"};
 constexpr Refusal kUnknownOrder{1, "Unknown order"};
 constexpr Refusal kOtherInstrument{kOtherCode, "Symbol and Side must be the order's"};
+constexpr Refusal kOtherAccount{kOtherCode, "Account must be the order's"};
 constexpr Refusal kCannotRest{kOtherCode, "A replacement must be a Day limit order"};
 constexpr Refusal kAlreadyFilled{kOtherCode, "OrderQty must be above CumQty"};
 
@@ -30,19 +33,8 @@ bool is_one_of(Enum value, std::initializer_list<Enum> allowed) {
   return std::find(allowed.begin(), allowed.end(), value) != allowed.end();
 }
 
-// To ignore one of these would trade the order in a way that its owner has ruled out.
-bool has_condition(const Message& request) {
-  constexpr std::array<Tag, 7> kConditions{tag::kExecInst,      tag::kMinQty,  tag::kMaxFloor,
-                                           tag::kEffectiveTime, tag::kMaxShow, tag::kPegOffsetValue,
-                                           tag::kDiscretionInst};
-  return std::ranges::any_of(kConditions, [&](Tag condition) { return request.has(condition); });
-}
-
-// `namesake` is the order that has the request's ClOrdID already, if any.
-std::optional<Refusal> check_names(const Message& request, const Order* namesake) {
-  if (!Name::fits(request.text(tag::kClOrdId)) || !Name::fits(request.text(tag::kAccount))) return kLongName;
-  if (namesake != nullptr && namesake->live()) return kDuplicate;
-  return std::nullopt;
+bool names_fit(const Message& request) {
+  return Name::fits(request.text(tag::kClOrdId)) && Name::fits(request.text(tag::kAccount));
 }
 
 // A change misses the cache on each of these, and need not do so in turn.
@@ -65,15 +57,25 @@ void OrderEntry::prefetch(const Message& request, Prefetch step) const {
   if (const std::optional<Symbol> symbol = read_symbol(request)) market_.books.prefetch(*symbol, step);
 }
 
-void OrderEntry::handle(const Message& request) {
+void OrderEntry::handle(const Message& request, std::optional<int64_t> reset_ms) {
   prefetch(request, Prefetch::kRecord);
   const char type = request.type();
   const bool changes = type == msg_type::kOrderCancelRequest || type == msg_type::kOrderCancelReplaceRequest;
   if (!changes && type != msg_type::kNewOrderSingle && type != msg_type::kOrderStatusRequest) {
     return reports_.unsupported(session_, request);
   }
-  Order* namesake = market_.orders.find(session_, request.text(tag::kClOrdId));
-  if (namesake != nullptr && (type == msg_type::kOrderStatusRequest || request.flag(tag::kPossResend))) {
+  // An engine that keeps its numbers over a reset is asked for all that it has ever sent. Its clock may be
+  // ahead.
+  const int64_t after_reset_ms = reset_ms && request.flag(tag::kPossDupFlag)
+                                     ? *request.timestamp_ms(tag::kOrigSendingTime) - *reset_ms
+                                     : INT64_MAX;
+  if (after_reset_ms < 0) return reports_.from_before_reset(session_, request);
+  const bool is_resent = request.flag(tag::kPossResend) || after_reset_ms <= kSendingTimeToleranceMs;
+
+  const Order* namesake = find_name(request);
+  if (namesake != nullptr && namesake->is_former_name())
+    namesake = is_resent ? &namesake->renamed() : nullptr;
+  if (namesake != nullptr && (type == msg_type::kOrderStatusRequest || is_resent)) {
     reports_.status(*namesake, request);
   } else if (type == msg_type::kOrderStatusRequest) {
     reports_.status_unknown(session_, request);
@@ -82,37 +84,53 @@ void OrderEntry::handle(const Message& request) {
     if (const Verdict refusal = change(request, order, namesake)) {
       reports_.change_rejected(session_, request, order, *refusal);
     }
-  } else if (const Verdict refusal = enter(request, namesake)) {
+  } else {
+    enter_once(request, namesake, is_resent);
+  }
+}
+
+Order* OrderEntry::find_name(const Message& request) const {
+  return market_.orders.find_or_former_name(session_, request.text(tag::kClOrdId));
+}
+
+void OrderEntry::enter_once(const Message& request, const Order* namesake, bool is_resent) {
+  if (namesake != nullptr && namesake->live()) {
+    reports_.duplicate(*namesake, request);
+  } else if (is_resent && OrderTable::may_have_forgotten(session_, request.text(tag::kClOrdId))) {
+    reports_.may_be_duplicate(session_, request);
+  } else if (const Verdict refusal = enter(request)) {
     reports_.order_rejected(session_, request, *refusal);
   }
 }
 
-OrderEntry::Verdict OrderEntry::enter(const Message& request, Order* namesake) {
+OrderEntry::Verdict OrderEntry::enter(const Message& request) {
   Terms terms;
-  if (const Verdict refusal = check_names(request, namesake)) return refusal;
+  if (!names_fit(request)) return kLongName;
   if (const Verdict refusal = read_terms(request, terms)) return refusal;
-  if (!market_.books.reserve(terms.symbol)) return kNoRoom;
-  if (namesake != nullptr) market_.orders.forget(*namesake);
+  if (!market_.make_room_for(terms, terms.quantity)) return kNoRoom;
 
+  Order* namesake = find_name(request);  // anew, since it may have made the room
   const Route route = Route::back_from(request);
   Order* order = market_.open(session_, request.text(tag::kClOrdId), request.text(tag::kAccount), terms,
                               reports_.next_id(), &route);
   if (order == nullptr) return kNoRoom;
+  if (namesake != nullptr) market_.orders.forget(*namesake);
   reports_.accepted(*order);
   market_.execute(*order, reports_);
   return std::nullopt;
 }
 
-OrderEntry::Verdict OrderEntry::change(const Message& request, Order* order, Order* namesake) {
+OrderEntry::Verdict OrderEntry::change(const Message& request, Order* order, const Order* namesake) {
   if (order == nullptr) return kUnknownOrder;
   if (!order->live()) return kTooLate;
   prefetch_relatives(*order);
-  if (const Verdict refusal = check_names(request, namesake)) return refusal;
+  if (!names_fit(request)) return kLongName;
+  if (namesake != nullptr && namesake->live()) return kDuplicate;
   if (read_symbol(request) != order->terms.symbol ||
       Side{request.character(tag::kSide)} != order->terms.side) {
     return kOtherInstrument;
   }
-  if (request.type() == msg_type::kOrderCancelReplaceRequest) return replace(request, *order, namesake);
+  if (request.type() == msg_type::kOrderCancelReplaceRequest) return replace(request, *order);
 
   market_.cancel(*order);
   reports_.canceled(*order, request);
@@ -120,22 +138,27 @@ OrderEntry::Verdict OrderEntry::change(const Message& request, Order* order, Ord
   return std::nullopt;
 }
 
-OrderEntry::Verdict OrderEntry::replace(const Message& request, Order& order, Order* namesake) {
+OrderEntry::Verdict OrderEntry::replace(const Message& request, Order& order) {
   Terms terms;
   if (const Verdict refusal = read_terms(request, terms)) return Refusal{kOtherCode, refusal->text};
   if (!terms.can_rest()) return kCannotRest;
   if (terms.quantity <= order.filled) return kAlreadyFilled;
-  if (!market_.books.reserve(terms.symbol)) return kNoRoom;
-  if (namesake != nullptr) market_.orders.forget(*namesake);
+  if (request.has(tag::kAccount) &&
+      (order.account == nullptr || order.account->name.view() != request.text(tag::kAccount))) {
+    return kOtherAccount;
+  }
+  const bool has_room = market_.make_room_for(terms, terms.quantity - order.filled);
+  if (!has_room && !Market::keeps_place(order, terms)) return kNoRoom;
+  if (Order* namesake = find_name(request)) market_.orders.forget(*namesake);
 
-  market_.orders.rename(order, request.text(tag::kClOrdId));
+  market_.orders.rename(order, request.text(tag::kClOrdId), has_room);
   const bool lost_place = market_.amend(order, terms);
   reports_.replaced(order, request);
   if (lost_place) market_.execute(order, reports_);
   return std::nullopt;
 }
 
-OrderEntry::Verdict OrderEntry::read_terms(const Message& request, Terms& terms) const {
+OrderEntry::Verdict OrderEntry::read_terms(const Message& request, Terms& terms) {
   const std::optional<Symbol> symbol = read_symbol(request);
   if (!symbol) return kUnknownSymbol;
   terms.symbol = *symbol;
@@ -149,13 +172,19 @@ OrderEntry::Verdict OrderEntry::read_terms(const Message& request, Terms& terms)
                  {TimeInForce::kDay, TimeInForce::kImmediateOrCancel, TimeInForce::kFillOrKill})) {
     return kUnsupportedTimeInForce;
   }
-  if (has_condition(request)) return kUnsupportedCondition;
+  for (const Message::Field& field : request.fields()) {
+    if (is_honoured(field.tag, request.value(field))) continue;
+    explanation_ = ShortText("The term in tag ", field.tag, " is not supported");
+    return Refusal{kUnsupportedTermCode, explanation_.view()};
+  }
 
   const int64_t scaled = request.price(tag::kOrderQty).value_or(0);  // a Qty is a float: "100.0" is whole
   if (scaled <= 0 || scaled % kPriceScale != 0 || scaled / kPriceScale > kMaxQuantity) return kBadQuantity;
   terms.quantity = static_cast<Quantity>(scaled / kPriceScale);
 
-  if (terms.type == OrderType::kMarket) return std::nullopt;
+  if (terms.type == OrderType::kMarket)
+    return request.has(tag::kPrice) && request.price(tag::kPrice) != 0 ? Verdict(kLimitedMarket)
+                                                                       : std::nullopt;
   terms.price = request.price(tag::kPrice).value_or(0);
   if (terms.price <= 0 || terms.price > kMaxPrice) return kBadPrice;
   return std::nullopt;

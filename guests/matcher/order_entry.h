@@ -6,6 +6,7 @@
 
 #include "guests/fix/message.h"
 #include "guests/matcher/market.h"
+#include "guests/matcher/short_text.h"
 
 namespace ccr::matcher {
 
@@ -20,20 +21,24 @@ class OrderEntry {
   // Takes any message, valid or not.
   void prefetch(const fix::Message& request, Prefetch step) const;
 
-  void handle(const fix::Message& request);
+  // `reset_ms` is the time of the latest daily reset.
+  void handle(const fix::Message& request, std::optional<int64_t> reset_ms);
 
  private:
   using Verdict = std::optional<Refusal>;
 
-  Verdict enter(const fix::Message& request, Order* namesake);
-  Verdict change(const fix::Message& request, Order* order, Order* namesake);
-  Verdict replace(const fix::Message& request, Order& order, Order* namesake);
-  Verdict read_terms(const fix::Message& request, Terms& terms) const;
+  void enter_once(const fix::Message& request, const Order* namesake, bool is_resent);
+  Verdict enter(const fix::Message& request);
+  Verdict change(const fix::Message& request, Order* order, const Order* namesake);
+  Verdict replace(const fix::Message& request, Order& order);
+  Order* find_name(const fix::Message& request) const;
+  Verdict read_terms(const fix::Message& request, Terms& terms);
   std::optional<Symbol> read_symbol(const fix::Message& request) const;
 
   Market& market_;
   Reports reports_;
   Session& session_;
+  ShortText explanation_;  // of a Verdict
 };
 
 }  // namespace ccr::matcher

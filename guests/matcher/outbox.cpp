@@ -1,7 +1,6 @@
 #include "guests/matcher/outbox.h"
 
-#include <new>
-
+#include "guests/matcher/execution.h"
 #include "guests/matcher/short_text.h"
 
 namespace ccr::matcher {
@@ -9,11 +8,14 @@ namespace {
 
 using namespace fix;
 
+constexpr int64_t kDoubtMs = 120'000;  // how far a trader's reading may have lagged behind its last message
+constexpr int64_t kRecentMs = 1'000;
+
 // Reject is the only session message that FIX sends again.
 bool is_resent(char type) {
   using namespace msg_type;
   return type == kExecutionReport || type == kOrderCancelReject || type == kBusinessMessageReject ||
-         type == kReject;
+         type == kNews || type == kReject;
 }
 
 void transmit(const Connection& connection, std::string_view bytes) {
@@ -45,13 +47,78 @@ void Outbox::add_route(Builder& message, const Session& session, const Route* ro
   }
 }
 
+// The reset is not the trader's choice, so it keeps the fills that a broken connection may have swallowed.
+void Outbox::start_day(Session& session) const {
+  const int64_t doubt_ms = session.in_doubt ? session.in.received_ms - kDoubtMs : INT64_MAX;
+  store(session.in, {});
+  store(session.out, {});
+  store(session.day, day_);
+  store(session.in_doubt, false);
+  fills_.settle(
+      session, [](const Fill&) { return true; },
+      [&](const Fill& fill) { return fill.sent && fill.time_ms < doubt_ms; });
+}
+
 void Outbox::commit(Session& session, char type, Builder& message) {
-  History::Position last_event = session.out.last_event;
+  Session::Outbound out = session.out;
+  if (out.next_sequence % History::kNumbersPerMilestone == 0) out.milestone = out.last_event;
   if (is_resent(type)) {
-    last_event = history_.append({last_event, session.out.next_sequence, now_ms_, type}, message.body());
+    out.last_event =
+        history_.append({out.last_event, out.milestone, out.next_sequence, now_ms_, type}, message.body());
   }
-  store(session.out, {session.out.next_sequence + 1, last_event, now_ms_});
+  ++out.next_sequence;
+  out.sent_ms = now_ms_;
+  store(session.out, out);
   if (session.connection != nullptr) transmit_new(*session.connection, message.finish());
+}
+
+void Outbox::send_fill(Fill& fill) {
+  Session& session = *fill.order->session;
+  const Route route = fill.order->route();
+  send(session, msg_type::kExecutionReport, [&](Builder& report) { add_fill(report, fill); }, &route);
+  store(fill.sequence, session.out.next_sequence - 1);
+  store(fill.time_ms, now_ms_);
+  store(fill.position, session.out.last_event);
+  store(fill.sent, session.connection != nullptr && !session.connection->gone);
+  KeptFills::append(session.fills, fill);
+}
+
+bool Outbox::has_fills_to_settle(const Session& session) const {
+  const Fill* oldest = session.fills.oldest;
+  return oldest != nullptr && now_ms_ - oldest->time_ms >= kRecentMs &&
+         (fills_.is_memory_short() || !history_.find(oldest->position));
+}
+
+void Outbox::settle_fills(Session& session, uint64_t sequence) {
+  fills_.settle(
+      session, [&](const Fill& fill) { return fill.sequence < sequence; },
+      [](const Fill& fill) { return fill.sent; });
+}
+
+void Outbox::settle_old_fills(Session& session, uint64_t sequence) {
+  const Fill* held = session.fills.oldest;
+  while (held != nullptr && !history_.find(held->position)) held = held->next;
+  settle_fills(session, held != nullptr ? std::min(sequence, held->sequence) : sequence);
+}
+
+// A copy that is rejected at once is not late, and another would fare no better.
+void Outbox::repeat(Session& session, uint64_t sequence) {
+  if (Fill* fill = seek_fill(session, sequence); fill != nullptr && fill->sequence == sequence) {
+    if (fill->again && now_ms_ - fill->time_ms < kRecentMs) return;
+    KeptFills::unlink_found(session.fills);
+    store(fill->again, true);
+    return send_fill(*fill);
+  }
+  const History::Position position = history_.find_by_number(session.out.last_event, sequence);
+  const std::optional<History::Event> event = history_.find(position);
+  if (position != 0 && !event) return announce_loss(session, sequence, sequence);
+  if (!event || event->header.sequence != sequence) return;
+  const bool is_copy =
+      event->body.starts_with("97=Y") || event->body.find("97=Y") != std::string_view::npos;
+  if (is_copy && now_ms_ - event->header.time_ms < kRecentMs) return;
+  Builder message(event->header.type, {kCompId, session.name.view(), session.out.next_sequence, now_ms_});
+  if (!is_copy) message.character(tag::kPossResend, 'Y');
+  commit(session, event->header.type, message.append(event->body));
 }
 
 bool Outbox::resend(Session& session, uint64_t first, uint64_t last) {
@@ -61,49 +128,85 @@ bool Outbox::resend(Session& session, uint64_t first, uint64_t last) {
 }
 
 bool Outbox::continue_resend(Session& session) {
-  std::optional<Resend>& resend = session.connection->arrears->resend;
-  try {
-    for (; resend->is_searching() && line_.may_work(now_ms_); line_.charge(Resend::kEventsPerStep))
-      resend->search(history_);
-  } catch (const std::bad_alloc&) {
-    return false;
+  Resend& resend = *session.connection->arrears->resend;
+  for (; resend.is_searching() && line_.may_work(now_ms_); line_.charge(Resend::kEventsPerStep)) {
+    if (!line_.reserve().spend_on([&] { resend.search(history_); })) return false;
   }
-  while (!resend->is_searching() && resend->has_more() && line_.may_work(now_ms_)) {
-    Resend::Events room;
-    const std::span<const History::Event> events = resend->take(history_, room);
-    for (const History::Event& event : events) resend_event(session, *resend, event);
-    line_.charge(ArrearsLine::kWorkToResend * std::ssize(events) + 1);
+  while (!resend.is_searching() && resend.has_more() && line_.may_work(now_ms_)) {
+    if (resend_step(session, resend)) resend.pop();
   }
-  if (resend->is_searching() || resend->has_more()) return true;
+  if (resend.is_searching() || resend.has_more() || !resend_fills(session, resend, resend.last() + 1))
+    return true;
 
-  const uint64_t first = resend->first();
-  const uint64_t last_lost = resend->last_lost();
-  fill_gap(session, resend->next, resend->last() + 1);
-  abandon_resend(*session.connection);
+  fill_gap(session, resend.next, resend.last() + 1);
+  resend.next = resend.last() + 1;
   store(session.out.sent_ms, now_ms_);
-  if (last_lost != 0) announce_loss(session, first, last_lost);
+  end_resend(*session.connection);
   return true;
 }
 
-void Outbox::abandon_resend(const Connection& connection) {
+// The next resend may begin after the gap fills of this one, so they get their News even if it breaks off.
+void Outbox::end_resend(const Connection& connection) {
   if (!is_resending(connection)) return;
-  connection.arrears->resend.reset();
+  std::optional<Resend>& resend = connection.arrears->resend;
+  const uint64_t first = resend->first();
+  const uint64_t last_lost = std::min(resend->last_lost(), resend->next - 1);
+  resend.reset();
   send_kept_output(connection);
+  if (last_lost >= first) announce_loss(*connection.session, first, last_lost);
 }
 
-void Outbox::resend_event(const Session& session, Resend& resend, const History::Event& event) const {
+// The events of one mark, and the kept fills between them. False if the credit ran out.
+bool Outbox::resend_step(Session& session, Resend& resend) {
+  Resend::Events room;
+  line_.charge(1);
+  for (const History::Event& event : resend.peek(history_, room)) {
+    if (event.header.sequence < resend.next) continue;
+    if (!resend_fills(session, resend, event.header.sequence)) return false;
+    resend_event(session, resend, event);
+  }
+  return true;
+}
+
+// Those before the number `end`. False if the credit ran out.
+bool Outbox::resend_fills(Session& session, Resend& resend, uint64_t end) {
+  for (Fill* fill = seek_fill(session, resend.next); fill != nullptr && fill->sequence < end;
+       fill = fill->next) {
+    if (!line_.may_work(now_ms_)) return false;
+    Builder body(msg_type::kExecutionReport, {kCompId, session.name.view()});
+    const Route route = fill->order->route();
+    add_route(body, session, &route);
+    add_fill(body, *fill);
+    resend_event(session, resend,
+                 {{0, 0, fill->sequence, fill->time_ms, msg_type::kExecutionReport}, body.body()});
+  }
+  return true;
+}
+
+void Outbox::resend_event(Session& session, Resend& resend, const History::Event& event) const {
   const auto& [header, body] = event;
   fill_gap(session, resend.next, header.sequence);
   Builder message(header.type, {kCompId, session.name.view(), header.sequence, now_ms_, header.time_ms});
   transmit(*session.connection, message.append(body).finish());
   resend.next = header.sequence + 1;
+  line_.charge(ArrearsLine::kWorkToResend);
+  Fill* fill = seek_fill(session, header.sequence);
+  if (fill != nullptr && fill->sequence == header.sequence && !fill->sent) store(fill->sent, true);
+}
+
+Fill* Outbox::seek_fill(Session& session, uint64_t sequence) const {
+  int64_t steps = 0;
+  Fill* fill = KeptFills::seek(session.fills, sequence, steps);
+  line_.charge(steps);
+  return fill;
 }
 
 // A gap fill alone would tell the trader that those numbers held nothing that matters.
 void Outbox::announce_loss(Session& session, uint64_t first, uint64_t last) {
   send(session, msg_type::kNews, [&](Builder& news) {
     news.text(tag::kHeadline, ShortText("Reports from ", first, " to ", last, " are no longer held").view());
-    news.number(tag::kLinesOfText, 1).text(tag::kText, "Ask for the status of each open order");
+    news.number(tag::kLinesOfText, 1)
+        .text(tag::kText, "No fill is lost. Ask for the status of each open order");
   });
 }
 

@@ -3,58 +3,75 @@
 
 #include "guests/fix/builder.h"
 #include "guests/matcher/arrears.h"
+#include "guests/matcher/kept_fills.h"
 
 namespace ccr::matcher {
 
 class Outbox {
  public:
   // `day` counts the daily resets so far.
-  Outbox(History& history, ArrearsLine& line, int64_t now_ms, uint32_t day)
-      : history_(history), line_(line), now_ms_(now_ms), day_(day) {}
+  Outbox(History& history, ArrearsLine& line, KeptFills& fills, int64_t now_ms, uint32_t day)
+      : history_(history), line_(line), fills_(fills), now_ms_(now_ms), day_(day) {}
 
   int64_t now_ms() const { return now_ms_; }
 
   // A session that was away at a daily reset starts again when it is next used.
   void bring_up_to_date(Session& session) const {
-    if (session.day == day_) return;
-    store(session.in, {});
-    store(session.out, {});
-    store(session.day, day_);
+    if (session.day != day_) start_day(session);
   }
 
-  // Sends the session's next message, whose fields `fill` adds to a fix::Builder. A session that is not
+  // Sends the session's next message, whose fields `write` adds to a fix::Builder. A session that is not
   // logged on finds the message in the history later. Without a route, it takes that of the Logon.
-  template <typename Fill>
-  void send(Session& session, char type, Fill fill, const fix::Route* route = nullptr) {
+  template <typename Write>
+  void send(Session& session, char type, Write write, const fix::Route* route = nullptr) {
     bring_up_to_date(session);
     fix::Builder message(type, {kCompId, session.name.view(), session.out.next_sequence, now_ms_});
     add_route(message, session, route);
-    fill(message);
+    write(message);
     commit(session, type, message);
   }
 
-  template <typename Fill>
-  void answer(Session& session, const fix::Message& request, char type, Fill fill) {
+  template <typename Write>
+  void answer(Session& session, const fix::Message& request, char type, Write write) {
     const fix::Route route = fix::Route::back_from(request);
-    send(session, type, fill, &route);
+    send(session, type, write, &route);
   }
 
-  // Sends the numbers `first` to `last` again, with gap fills for those that the history does not hold,
-  // and then a News if reports may have been among them. What the line has no credit for is left in the
-  // connection's arrears. False, with nothing sent, if the heap is exhausted.
+  // Takes one that is in no queue, and keeps it in its session's.
+  void send_fill(Fill& fill);
+
+  // Whether the session's kept fills should now be settled, because they cost more than the history does.
+  bool has_fills_to_settle(const Session& session) const;
+
+  // The trader has read all that was sent before the number `sequence`. Fills that were never sent get new
+  // numbers, for the caller to resend.
+  void settle_fills(Session& session, uint64_t sequence);
+  void settle_old_fills(Session& session, uint64_t sequence);  // only those that have left the history
+
+  // Sends a message again under a new number, with PossResend, or a News if it is no longer held.
+  void repeat(Session& session, uint64_t sequence);
+
+  // Sends the numbers `first` to `last` again, with gap fills for those that are not held, and then a News if
+  // reports may have been among them. What the line has no credit for is left in the connection's arrears.
+  // False, with nothing sent, if the heap is exhausted.
   bool resend(Session& session, uint64_t first, uint64_t last);
   bool continue_resend(Session& session);
-  static void abandon_resend(const Connection& connection);
+  void end_resend(const Connection& connection);  // if there is one, however far it has come
 
  private:
   static void add_route(fix::Builder& message, const Session& session, const fix::Route* route);
+  void start_day(Session& session) const;
   void commit(Session& session, char type, fix::Builder& message);
-  void resend_event(const Session& session, Resend& resend, const History::Event& event) const;
+  bool resend_step(Session& session, Resend& resend);
+  bool resend_fills(Session& session, Resend& resend, uint64_t end);
+  void resend_event(Session& session, Resend& resend, const History::Event& event) const;
+  Fill* seek_fill(Session& session, uint64_t sequence) const;
   void announce_loss(Session& session, uint64_t first, uint64_t last);
   void fill_gap(const Session& session, uint64_t first, uint64_t next) const;
 
   History& history_;
   ArrearsLine& line_;
+  KeptFills& fills_;
   const int64_t now_ms_;
   const uint32_t day_;
 };

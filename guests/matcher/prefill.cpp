@@ -40,11 +40,13 @@ class Prefill {
       : random_(seed),
         market_(market),
         history_(history),
-        outbox_(history, no_arrears_, now_ms, 0),
+        no_arrears_(market.reserve),
+        outbox_(history, no_arrears_, market.fills, now_ms, 0),
         reports_(outbox_, market.last_id) {}
 
   void add_sessions(Sessions& sessions) {
     for (size_t number = 0; number < kSessions; ++number) {
+      market_.slots.insist_on(1);
       sessions_.push_back(&must(sessions.find_or_add(ShortText("PREFILL", number).view())));
     }
   }
@@ -55,6 +57,7 @@ class Prefill {
     for (size_t number = 0; number < count; ++number) {
       market_.accounts.prefetch(account_name(number + 2 * kLookahead).view(), Prefetch::kBucket);
       market_.accounts.prefetch(account_name(number + kLookahead).view(), Prefetch::kRecord);
+      market_.slots.insist_on(1);
       Account& account = must(market_.accounts.find_or_add(account_name(number).view()));
       const int64_t shares = random_quantity();
       account.trade(below(market_.books.symbols()), below(2) == 0 ? shares : -shares);
@@ -68,7 +71,7 @@ class Prefill {
     std::ranges::shuffle(canceled_, random_);
     for (size_t place = 0; place < canceled_.size(); ++place) {
       if (place + kLookahead < canceled_.size()) prefetch_lines<QueueLink>(*canceled_[place + kLookahead]);
-      market_.orders.retire(*canceled_[place]);
+      market_.close(*canceled_[place]);
     }
   }
 
@@ -96,6 +99,7 @@ class Prefill {
   void add_order(Session& session, std::string_view name, std::string_view account, const Terms& terms) {
     const uint64_t id = reports_.next_id();
     const bool done = below(kOrdersPerDoneOrder) == 0;
+    market_.slots.insist_on(Market::kMaxSlotsPerOrder);
     Order& order = must(market_.open(session, name, done ? "" : account, terms, id));
     if (history_.has_wrapped()) {
       store(market_.last_id, id);  // a report would only overwrite another
@@ -106,7 +110,6 @@ class Prefill {
       market_.cancel(order);
       canceled_.push_back(&order);
     } else {
-      if (!market_.books.reserve(terms.symbol)) throw std::bad_alloc();
       market_.books.add(order);
     }
   }

@@ -8,17 +8,13 @@ namespace {
 
 using namespace fix;
 
-namespace exec_type {
-enum : char { kNew = '0', kCanceled = '4', kReplaced = '5', kRejected = '8', kTrade = 'F', kStatus = 'I' };
-}
-
 constexpr std::string_view kNoOrderId = "NONE";
 constexpr Refusal kUnknownOrder{5, "Unknown order"};
-constexpr uint64_t kUnsupportedMessageType = 3;
-
-Price average_price(const Order& order) {
-  return order.filled == 0 ? 0 : static_cast<Price>((order.filled_value + order.filled / 2) / order.filled);
-}
+constexpr Refusal kMaybeForgotten{5, "Unknown order: it never came, or is done and forgotten"};
+// These codes are a BusinessRejectReason.
+constexpr Refusal kUnsupportedMessageType{3, "Unsupported message type"};
+constexpr Refusal kFromBeforeReset{0, "Ignored: it was first sent before sequence numbers started again"};
+constexpr Refusal kMaybeDuplicate{0, "Not entered: an order with this ClOrdID may be done and forgotten"};
 
 void echo(Builder& reply, const Message& request, std::initializer_list<Tag> tags) {
   for (const Tag tag : tags) {
@@ -33,26 +29,21 @@ ShortText describe(const Account& account, Symbol symbol) {
 
 }  // namespace
 
-template <typename Fill>
-void Reports::send_about(const Order& order, Fill fill) {
-  outbox_.send(*order.session, msg_type::kExecutionReport, fill, order.routed ? order.route : nullptr);
+uint64_t Reports::take_id() {
+  store(last_id_, next_id());
+  return last_id_;
 }
 
-void Reports::accepted(const Order& order) {
-  send_about(order, [&](Builder& report) { add_order(report, order, exec_type::kNew, order.name.view()); });
+void Reports::send_about(const Order& order, char exec_type) {
+  const Route route = order.route();
+  outbox_.send(
+      *order.session, msg_type::kExecutionReport,
+      [&](Builder& report) { add_order(report, order, exec_type, order.name.view()); }, &route);
 }
 
-void Reports::traded(const Order& order, Quantity quantity, Price price) {
-  send_about(order, [&](Builder& report) {
-    add_order(report, order, exec_type::kTrade, order.name.view());
-    report.number(tag::kLastQty, quantity).price(tag::kLastPx, price);
-  });
-}
+void Reports::accepted(const Order& order) { send_about(order, exec_type::kNew); }
 
-void Reports::expired(const Order& order) {
-  send_about(order,
-             [&](Builder& report) { add_order(report, order, exec_type::kCanceled, order.name.view()); });
-}
+void Reports::expired(const Order& order) { send_about(order, exec_type::kCanceled); }
 
 void Reports::canceled(const Order& order, const Message& request) {
   send_change(order, exec_type::kCanceled, request);
@@ -66,7 +57,9 @@ void Reports::status(const Order& order, const Message& request) {
   outbox_.answer(*order.session, request, msg_type::kExecutionReport, [&](Builder& report) {
     add_order(report, order, exec_type::kStatus, order.name.view());
     echo(report, request, {tag::kOrdStatusReqId});
-    if (order.account != nullptr)
+    if (request.text(tag::kClOrdId) != order.name.view())
+      report.text(tag::kOrigClOrdId, request.text(tag::kClOrdId));
+    if (order.account != nullptr && order.live())
       report.text(tag::kText, describe(*order.account, order.terms.symbol).view());
   });
 }
@@ -75,8 +68,26 @@ void Reports::order_rejected(Session& session, const Message& request, const Ref
   send_without_order(session, request, exec_type::kRejected, refusal);
 }
 
+// The report goes by the ClOrdID, so it must give the state of the order that has it.
+void Reports::duplicate(const Order& namesake, const Message& request) {
+  outbox_.answer(*namesake.session, request, msg_type::kExecutionReport, [&](Builder& report) {
+    add_order(report, namesake, exec_type::kRejected, namesake.name.view());
+    report.number(tag::kOrdRejReason, kDuplicate.code).text(tag::kText, kDuplicate.text);
+  });
+}
+
+// An ExecutionReport would have to say how much has traded.
+void Reports::may_be_duplicate(Session& session, const Message& request) {
+  reject_business(session, request, kMaybeDuplicate);
+}
+
+void Reports::from_before_reset(Session& session, const Message& request) {
+  reject_business(session, request, kFromBeforeReset);
+}
+
 void Reports::status_unknown(Session& session, const Message& request) {
-  send_without_order(session, request, exec_type::kStatus, kUnknownOrder);
+  const bool in_doubt = OrderTable::may_have_forgotten(session, request.text(tag::kClOrdId));
+  send_without_order(session, request, exec_type::kStatus, in_doubt ? kMaybeForgotten : kUnknownOrder);
 }
 
 void Reports::change_rejected(Session& session, const Message& request, const Order* order,
@@ -96,11 +107,15 @@ void Reports::change_rejected(Session& session, const Message& request, const Or
 }
 
 void Reports::unsupported(Session& session, const Message& request) {
+  reject_business(session, request, kUnsupportedMessageType);
+}
+
+void Reports::reject_business(Session& session, const Message& request, const Refusal& refusal) {
   outbox_.answer(session, request, msg_type::kBusinessMessageReject, [&](Builder& reject) {
     reject.text(tag::kRefSeqNum, request.text(tag::kMsgSeqNum));
     reject.text(tag::kRefMsgType, request.text(tag::kMsgType));
-    reject.number(tag::kBusinessRejectReason, kUnsupportedMessageType);
-    reject.text(tag::kText, "Unsupported message type");
+    if (request.has(tag::kClOrdId)) reject.text(tag::kBusinessRejectRefId, request.text(tag::kClOrdId));
+    reject.number(tag::kBusinessRejectReason, refusal.code).text(tag::kText, refusal.text);
   });
 }
 
@@ -115,7 +130,7 @@ void Reports::send_without_order(Session& session, const Message& request, char 
                                  const Refusal& refusal) {
   outbox_.answer(session, request, msg_type::kExecutionReport, [&](Builder& report) {
     report.text(tag::kOrderId, kNoOrderId);
-    add_execution(report, exec_type, OrderStatus::kRejected);
+    add_execution(report, next_execution(exec_type), OrderStatus::kRejected);
     echo(report, request,
          {tag::kClOrdId, tag::kAccount, tag::kSymbol, tag::kSide, tag::kOrderQty, tag::kPrice,
           tag::kTimeInForce, tag::kOrdStatusReqId});
@@ -125,24 +140,12 @@ void Reports::send_without_order(Session& session, const Message& request, char 
 }
 
 void Reports::add_order(Builder& report, const Order& order, char exec_type, std::string_view client_id) {
-  const Terms& terms = order.terms;
-  report.number(tag::kOrderId, order.id).text(tag::kClOrdId, client_id);
-  add_execution(report, exec_type, order.status);
-  if (order.account != nullptr) report.text(tag::kAccount, order.account->name.view());
-  report.text(tag::kSymbol, ShortText("S", terms.symbol).view());
-  report.character(tag::kSide, static_cast<char>(terms.side)).number(tag::kOrderQty, terms.quantity);
-  if (terms.type == OrderType::kLimit) report.price(tag::kPrice, terms.price);
-  if (terms.time_in_force != TimeInForce::kDay)  // which is what its absence means
-    report.character(tag::kTimeInForce, static_cast<char>(terms.time_in_force));
-  report.number(tag::kLeavesQty, order.leaves()).number(tag::kCumQty, order.filled);
-  report.price(tag::kAvgPx, average_price(order));
+  matcher::add_order(report, order, order.standing(), next_execution(exec_type), client_id);
 }
 
 // FIX gives every status report the ExecID 0.
-void Reports::add_execution(Builder& report, char exec_type, OrderStatus status) {
-  if (exec_type != exec_type::kStatus) store(last_id_, next_id());
-  report.number(tag::kExecId, exec_type != exec_type::kStatus ? last_id_ : 0);
-  report.character(tag::kExecType, exec_type).character(tag::kOrdStatus, static_cast<char>(status));
+Execution Reports::next_execution(char exec_type) {
+  return {exec_type, exec_type != exec_type::kStatus ? take_id() : 0};
 }
 
 }  // namespace ccr::matcher

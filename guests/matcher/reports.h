@@ -2,7 +2,7 @@
 #pragma once
 
 #include "guests/fix/message.h"
-#include "guests/matcher/order.h"
+#include "guests/matcher/execution.h"
 #include "guests/matcher/outbox.h"
 
 namespace ccr::matcher {
@@ -15,6 +15,7 @@ struct Refusal {
 
 inline constexpr uint64_t kDuplicateCode = 6;  // these two mean the same in both fields
 inline constexpr uint64_t kOtherCode = 99;
+inline constexpr Refusal kDuplicate{kDuplicateCode, "Duplicate ClOrdID"};
 
 class Reports {
  public:
@@ -23,28 +24,32 @@ class Reports {
 
   // The ExecID of the next report. An order's OrderID is that of the report that accepts it.
   uint64_t next_id() const { return last_id_ + 1; }
+  uint64_t take_id();
 
   void accepted(const Order& order);
-  void traded(const Order& order, Quantity quantity, Price price);
+  void traded(Fill& fill) { outbox_.send_fill(fill); }
   void expired(const Order& order);  // what an order that cannot rest has left
   void canceled(const Order& order, const fix::Message& request);
   void replaced(const Order& order, const fix::Message& request);
   void status(const Order& order, const fix::Message& request);
 
   void order_rejected(Session& session, const fix::Message& request, const Refusal& refusal);
+  void duplicate(const Order& namesake, const fix::Message& request);
+  void may_be_duplicate(Session& session, const fix::Message& request);
+  void from_before_reset(Session& session, const fix::Message& request);
   void status_unknown(Session& session, const fix::Message& request);
   void change_rejected(Session& session, const fix::Message& request, const Order* order,
                        const Refusal& refusal);
   void unsupported(Session& session, const fix::Message& request);
 
  private:
-  template <typename Fill>
-  void send_about(const Order& order, Fill fill);
+  void send_about(const Order& order, char exec_type);
   void add_order(fix::Builder& report, const Order& order, char exec_type, std::string_view client_id);
+  void reject_business(Session& session, const fix::Message& request, const Refusal& refusal);
   void send_change(const Order& order, char exec_type, const fix::Message& request);
   void send_without_order(Session& session, const fix::Message& request, char exec_type,
                           const Refusal& refusal);
-  void add_execution(fix::Builder& report, char exec_type, OrderStatus status);
+  Execution next_execution(char exec_type);
 
   Outbox& outbox_;
   uint64_t& last_id_;

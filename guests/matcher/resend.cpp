@@ -18,18 +18,17 @@ void Resend::search(const History& history) {
     if (sequence <= last_ && mark.count++ == 0) mark = {cursor.position, sequence, 1};
     cursor = {event->header.previous, sequence - 1};
   }
-  if (mark.count > 0) marks_.push_back(mark);
+  if (mark.count > 0) marks_.push_front(mark);
   cursor_ = cursor;
 }
 
-std::span<const History::Event> Resend::take(const History& history, Events& room) {
-  Mark mark = marks_.back();
-  marks_.pop_back();
+std::span<const History::Event> Resend::peek(const History& history, Events& room) {
+  Mark mark = marks_.front();
   size_t found = 0;
   while (found < mark.count) {
     const std::optional<History::Event> event = history.find(mark.position);
     if (!event) {
-      last_lost_ = mark.highest_sequence;
+      if (mark.highest_sequence >= next) last_lost_ = mark.highest_sequence;
       break;
     }
     room[room.size() - ++found] = *event;

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <array>
+#include <forward_list>
 #include <span>
-#include <vector>
 
 #include "guests/matcher/history.h"
 
@@ -12,6 +12,7 @@ namespace ccr::matcher {
 class Resend {
  public:
   static constexpr size_t kEventsPerStep = 32;
+  static constexpr size_t kHistoryBytesPerMarkByte = 64;  // at least
 
   // `newest` is the session's last event, and `next_sequence` its next number.
   Resend(uint64_t first, uint64_t last, History::Position newest, uint64_t next_sequence)
@@ -24,7 +25,8 @@ class Resend {
   // After that, one step: the next events, oldest first. Those that were overwritten meanwhile are left out.
   using Events = std::array<History::Event, kEventsPerStep>;
   bool has_more() const { return !marks_.empty(); }
-  std::span<const History::Event> take(const History& history, Events& room);
+  std::span<const History::Event> peek(const History& history, Events& room);
+  void pop() { marks_.pop_front(); }
 
   uint64_t first() const { return first_; }
   uint64_t last() const { return last_; }
@@ -44,7 +46,7 @@ class Resend {
   uint64_t first_;
   uint64_t last_;
   Mark cursor_;
-  std::vector<Mark> marks_;  // newest first
+  std::forward_list<Mark> marks_;  // oldest first
   uint64_t last_lost_ = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "guests/matcher/saved_state.h"
 
+#include <unordered_map>
+
 #include "guests/saved/stream.h"
 
 namespace ccr::matcher {
@@ -38,7 +40,8 @@ void load_list(Reader& in, auto take, auto approach, auto add) {
 
 void session_fields(auto& stream, auto& session) {
   stream(session.in.next_sequence, session.in.last_ahead, session.in.received_ms, session.in.peer_time_ms,
-         session.out.next_sequence, session.out.last_event, session.out.sent_ms, session.day);
+         session.out.next_sequence, session.out.last_event, session.out.milestone, session.out.sent_ms,
+         session.day, session.highest_forgotten, session.in_doubt);
 }
 
 void position_fields(auto& stream, auto& positions) {
@@ -47,20 +50,54 @@ void position_fields(auto& stream, auto& positions) {
     stream(positions.symbols[place], positions.shares[place]);
 }
 
+void terms_fields(auto& stream, auto& terms) {
+  stream(terms.price, terms.quantity, terms.symbol, terms.side, terms.type, terms.time_in_force);
+}
+
 void order_fields(auto& stream, auto& order) {
-  auto& terms = order.terms;
-  stream(terms.price, terms.quantity, terms.symbol, terms.side, terms.type, terms.time_in_force, order.filled,
-         order.status, order.filled_value, order.id);
+  terms_fields(stream, order.terms);
+  stream(order.filled, order.status, order.filled_value, order.id, order.indexed);
+}
+
+void fill_fields(auto& stream, auto& fill) {
+  terms_fields(stream, fill.after.terms);
+  stream(fill.after.average_price, fill.after.filled, fill.after.leaves, fill.after.status, fill.exec_id,
+         fill.price, fill.quantity, fill.sent, fill.again, fill.sequence, fill.time_ms, fill.position);
 }
 
 void connection_fields(auto& stream, auto& connection) {
   stream(connection.closing, connection.gone, connection.logged_out, connection.repeated_requests,
-         connection.logout_ahead, connection.heartbeat_ms, connection.waited_ms);
+         connection.logout_ahead, connection.heartbeat_ms, connection.waited_ms, connection.test_request,
+         connection.tested_at, connection.last_repeated, connection.skip_bytes);
 }
 
 void save_order(Writer& out, const Order& order) {
   out(kMore, order.session->name.view(), order.name.view());
   order_fields(out, order);
+  out(order.account != nullptr ? order.account->name.view() : "", order.route().fields());
+}
+
+struct SavedOrder {
+  Order was;
+  Name account;
+  fix::Route route;
+};
+
+using OrdersById = std::unordered_map<uint64_t, Order*>;
+
+// It is in no book, and if it is done, not closed yet. It joins `nameless` if another has taken its ClOrdID.
+Order& open_saved(Market& market, const SavedOrder& saved, OrdersById& nameless) {
+  const auto& [was, account, route] = saved;
+  market.slots.insist_on(Market::kMaxSlotsPerOrder);
+  Order& order = must(market.open(*was.session, was.name.view(), account.view(), was.terms, was.id, &route));
+  order.filled = was.filled;
+  order.filled_value = was.filled_value;
+  order.status = was.status;
+  if (!was.indexed) {
+    market.orders.forget(order);
+    nameless[order.id] = &order;
+  }
+  return order;
 }
 
 }  // namespace
@@ -72,7 +109,8 @@ struct SavedState {
     const History& history = matcher.history_;
     out(uint64_t{matcher.market_.books.symbols()}, uint64_t{history.capacity_}, history.end_);
     out.raw(history.ring_.get(), used_bytes(history));
-    out(matcher.market_.last_id, matcher.timer_, matcher.next_tick_ms_, matcher.day_, matcher.next_reset_ms_);
+    out(matcher.market_.last_id, matcher.timer_, matcher.next_tick_ms_, matcher.day_, matcher.last_reset_ms_,
+        matcher.next_reset_ms_);
     matcher.sessions_.for_each([&](const Session& session) {
       out(kMore, session.name.view());
       session_fields(out, session);
@@ -80,6 +118,9 @@ struct SavedState {
     out(kEnd);
     save_accounts(out, matcher.market_.accounts);
     save_orders(out, matcher.market_);
+    matcher.sessions_.for_each([&](const Session& session) { save_fills(out, session); });
+    out(kEnd);
+    save_former_names(out, matcher.market_.orders);
     matcher.connections_.for_each([&](const Connection& connection) { save_connection(out, connection); });
     out(kEnd);
   }
@@ -97,15 +138,19 @@ struct SavedState {
     }
     in(history.end_);
     in.raw(history.ring_.get(), used_bytes(history));
-    in(matcher.market_.last_id, matcher.timer_, matcher.next_tick_ms_, matcher.day_);
+    in(matcher.market_.last_id, matcher.timer_, matcher.next_tick_ms_, matcher.day_, matcher.last_reset_ms_);
     // A reset that is due, and has not happened yet, stays due unless its time of day has changed.
     const auto reset_ms = in.take<int64_t>();
     if (reset_ms != INT64_MAX && (matcher.next_reset_ms_ - reset_ms) % kDayMs == 0)
       matcher.next_reset_ms_ = reset_ms;
     while (in.take<bool>()) session_fields(in, take_session(in, matcher));
-    load_accounts(in, matcher.market_.accounts);
-    load_orders(in, matcher);
+    load_accounts(in, matcher.market_);
+    OrdersById nameless;
+    load_orders(in, matcher, nameless);
+    load_fills(in, matcher, nameless);
+    load_former_names(in, matcher, nameless);
     while (in.take<bool>()) load_connection(in, matcher);
+    matcher.market_.reserve.refill();
   }
 
  private:
@@ -114,6 +159,7 @@ struct SavedState {
   }
 
   static Session& take_session(Reader& in, Matcher& matcher) {
+    matcher.market_.slots.insist_on(1);
     return must(matcher.sessions_.find_or_add(in.text(Name::kMaxBytes)));
   }
 
@@ -128,16 +174,18 @@ struct SavedState {
     out(kEnd);
   }
 
-  static void load_accounts(Reader& in, Accounts& accounts) {
+  static void load_accounts(Reader& in, Market& market) {
+    Accounts& accounts = market.accounts;
     accounts.reserve_index(in.take<uint64_t>());
     while (in.take<bool>()) {
+      market.slots.insist_on(1);
       Account& account = must(accounts.find_or_add(in.text(Name::kMaxBytes)));
       account.has_traded = true;
       position_fields(in, account.positions);
     }
   }
 
-  // The resting ones in the order of their queues, and then those that are done, oldest first.
+  // The resting ones in the order of their queues, and then those that are retired, oldest first.
   static void save_orders(Writer& out, const Market& market) {
     out(uint64_t{market.orders.index_.size()});
     for (const Books::Book* book : market.books.books_) {
@@ -146,84 +194,106 @@ struct SavedState {
       save_levels(out, book->sells.root);
     }
     out(kEnd);
-    const Order* order = market.orders.done_.oldest;
-    for (size_t left = market.orders.done_.size; left > 0; --left) {
+    for_each_known(market.orders.done_, [&](const Order& order) { save_order(out, order); });
+    out(kEnd);
+  }
+
+  static void for_each_known(const OrderTable::Queue& queue, auto visit) {
+    const Order* order = queue.oldest;
+    for (size_t left = queue.size; left > 0; --left) {
       const Order* next = left > 1 ? static_cast<const Order*>(order->next) : order;
       prefetch_lines(*next);
-      if (order->indexed) save_order(out, *order);
+      if (order->indexed || order->former_names > 0) visit(*order);
       order = next;
     }
-    out(kEnd);
   }
 
   // NOLINTNEXTLINE(misc-no-recursion): a treap's depth is logarithmic
   static void save_levels(Writer& out, const Level* level) {
     for (; level != nullptr; level = level->worse) {
       save_levels(out, level->better);
-      for (const QueueLink* link = level->next; link != level; link = link->next) {
-        const Order& order = *static_cast<const Order*>(link);
-        save_order(out, order);
-        out(order.account != nullptr ? order.account->name.view() : "",
-            order.routed ? order.route->fields() : "");
-      }
+      for (const QueueLink* link = level->next; link != level; link = link->next)
+        save_order(out, *static_cast<const Order*>(link));
     }
   }
 
-  static void take_order(Reader& in, Matcher& matcher, Order& order) {
+  static void take_order(Reader& in, Matcher& matcher, SavedOrder& saved) {
+    Order& order = saved.was;
     order.session = &take_session(in, matcher);
     order.name = take_name(in);
     order_fields(in, order);
+    saved.account = take_name(in);
+    saved.route = take_route(in);
     matcher.market_.orders.prefetch(*order.session, order.name.view(), Prefetch::kBucket);
+    matcher.market_.accounts.prefetch(saved.account.view(), Prefetch::kBucket);
   }
 
-  static void load_orders(Reader& in, Matcher& matcher) {
-    matcher.market_.orders.reserve_index(in.take<uint64_t>());
-    load_resting_orders(in, matcher);
-    load_done_orders(in, matcher);
-  }
-
-  static void load_resting_orders(Reader& in, Matcher& matcher) {
-    struct Resting {
-      Order was;
-      Name account;
-      fix::Route route;
-    };
+  static void load_orders(Reader& in, Matcher& matcher, OrdersById& nameless) {
     Market& market = matcher.market_;
-    const auto take = [&](Resting& item) {
-      take_order(in, matcher, item.was);
-      item.account = take_name(in);
-      item.route = take_route(in);
-      market.accounts.prefetch(item.account.view(), Prefetch::kBucket);
+    market.orders.reserve_index(in.take<uint64_t>());
+    const auto take = [&](SavedOrder& saved) { take_order(in, matcher, saved); };
+    const auto approach = [&](const SavedOrder& saved) {
+      market.accounts.prefetch(saved.account.view(), Prefetch::kRecord);
     };
-    const auto approach = [&](const Resting& item) {
-      market.accounts.prefetch(item.account.view(), Prefetch::kRecord);
-    };
-    load_list<Resting>(in, take, approach, [&](const Resting& item) {
-      const auto& [was, account, route] = item;
-      Order& order =
-          must(market.open(*was.session, was.name.view(), account.view(), was.terms, was.id, &route));
-      order.filled = was.filled;
-      order.filled_value = was.filled_value;
-      order.status = was.status;
-      if (!market.books.reserve(order.terms.symbol)) throw std::bad_alloc();
-      market.books.add(order);
+    load_list<SavedOrder>(in, take, approach, [&](const SavedOrder& saved) {
+      market.books.add(open_saved(market, saved, nameless));
+    });
+    load_list<SavedOrder>(in, take, approach, [&](const SavedOrder& saved) {
+      market.close(open_saved(market, saved, nameless));
     });
   }
 
-  // While the queue's size reads 0, no order gives its slot to a later one.
-  static void load_done_orders(Reader& in, Matcher& matcher) {
+  // Each comes with its order, which is in no other list if it is done.
+  static void save_fills(Writer& out, const Session& session) {
+    for (const Fill* fill = session.fills.oldest; fill != nullptr; fill = fill->next) {
+      save_order(out, *fill->order);
+      out(fill->order->kept_fills, fill->name.view());
+      fill_fields(out, *fill);
+    }
+  }
+
+  static void load_fills(Reader& in, Matcher& matcher, OrdersById& nameless) {
+    Market& market = matcher.market_;
+    OrdersById unfinished;  // the done orders that have more fills to come
+    while (in.take<bool>()) {
+      SavedOrder saved{};
+      take_order(in, matcher, saved);
+      const Order& was = saved.was;
+      const auto kept_fills = in.take<uint32_t>();
+      Fill fill{.name = take_name(in)};
+      fill_fields(in, fill);
+      if (was.live()) {
+        fill.order = market.orders.find(*was.session, was.name.view());
+      } else {
+        Order*& done = unfinished[was.id];
+        if (done == nullptr) done = &open_saved(market, saved, nameless);
+        fill.order = done;
+      }
+      market.slots.insist_on(1);
+      KeptFills::append(was.session->fills, market.fills.add(fill));
+      if (was.live() || fill.order->kept_fills < kept_fills) continue;
+      unfinished.erase(was.id);
+      market.close(*fill.order);
+    }
+  }
+
+  static void save_former_names(Writer& out, const OrderTable& orders) {
+    for_each_known(orders.former_names_, [&](const Order& former) {
+      out(kMore, former.session->name.view(), former.name.view(), former.renamed().name.view(),
+          former.renamed().id);
+    });
+    out(kEnd);
+  }
+
+  static void load_former_names(Reader& in, Matcher& matcher, OrdersById& nameless) {
     OrderTable& orders = matcher.market_.orders;
-    OrderTable::DoneQueue done;
-    const auto take = [&](Order& order) { take_order(in, matcher, order); };
-    load_list<Order>(
-        in, take, [](const Order&) {},
-        [&](const Order& was) {
-          Order& order = must(orders.add(was));
-          if (done.size++ == 0) done.oldest = &order;
-          if (done.newest != nullptr) done.newest->next = &order;
-          done.newest = &order;
-        });
-    orders.done_ = done;
+    while (in.take<bool>()) {
+      Session& session = take_session(in, matcher);
+      const Name name = take_name(in);
+      Order* named = orders.find(session, take_name(in).view());
+      const auto id = in.take<uint64_t>();
+      orders.add_former_name(nameless.contains(id) ? *nameless[id] : must(named), name.view());
+    }
   }
 
   static void mark_fields(auto& stream, auto& mark) {
@@ -267,7 +337,7 @@ struct SavedState {
     out(arrears.resend.has_value());
     if (!arrears.resend) return;
     resend_fields(out, *arrears.resend);
-    out(uint64_t{arrears.resend->marks_.size()});
+    out(static_cast<uint64_t>(std::ranges::distance(arrears.resend->marks_)));
     for (const Resend::Mark& mark : arrears.resend->marks_) mark_fields(out, mark);
   }
 

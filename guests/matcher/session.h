@@ -5,7 +5,7 @@
 
 #include "guests/fix/frame.h"
 #include "guests/fix/route.h"
-#include "guests/matcher/history.h"
+#include "guests/matcher/fill.h"
 #include "guests/matcher/named_table.h"
 
 namespace ccr::matcher {
@@ -25,6 +25,10 @@ struct alignas(64) Connection {
   uint64_t logout_ahead = 0;      // the number of a Logout that waits for a gap to close
   int64_t heartbeat_ms = 0;       // 0 turns heartbeats off
   int64_t waited_ms = 0;          // for whatever the trader owes
+  uint64_t test_request = 0;      // the number of ours whose answer will show that fills have arrived, or 0
+  uint64_t tested_at = 0;         // the trader's next number when that last changed
+  uint64_t last_repeated = 0;     // the number of the last message that the trader's Reject brought again
+  size_t skip_bytes = 0;          // what is still to come of a message that is too long
   size_t partial_bytes = 0;
   struct Arrears* arrears = nullptr;
   fix::Route route{};                               // back to its Logon's sender
@@ -44,16 +48,21 @@ struct alignas(64) Session {
   struct Outbound {
     uint64_t next_sequence = 1;
     History::Position last_event = 0;
+    History::Position milestone = 0;  // for the next event's header
     int64_t sent_ms = 0;
   };
 
   Inbound in;
   Outbound out;
+  FillQueue fills;
+  uint64_t highest_forgotten = 0;    // OrderTable's summary of the ClOrdIDs that it has lost
   Connection* connection = nullptr;  // while logged on
   Session* next_in_bucket = nullptr;
   uint32_t hash = 0;
   uint32_t day = 0;  // to which `in` and `out` belong
-  Name name;         // the trader's SenderCompID
+  uint32_t live_orders = 0;
+  bool in_doubt = false;  // it has logged on, and not ended in good order since
+  Name name;              // the trader's SenderCompID
 };
 
 inline void Connection::release_session() {

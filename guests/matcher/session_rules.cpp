@@ -31,7 +31,8 @@ bool is_stale_session_message(const Message& message) {
 std::optional<ShortText> logon_refusal(const Message& logon, uint64_t next_out, int64_t now_ms) {
   if (logon.text(tag::kBeginString) != kVersion) return ShortText("Incorrect BeginString");
   if (const std::optional<Violation> violation = validate(logon)) {
-    return ShortText(describe(violation->reason), ": tag ", violation->tag);
+    return violation->text.empty() ? ShortText(describe(violation->reason), ": tag ", violation->tag)
+                                   : ShortText(violation->text);
   }
   if (sequence_of(logon) == 0) return ShortText("MsgSeqNum is missing or 0");
   if (std::abs(*logon.timestamp_ms(tag::kSendingTime) - now_ms) > kSendingTimeToleranceMs) {
@@ -111,6 +112,9 @@ void SessionRules::accept_logon(const Message& logon) {
                        .received_ms = outbox_.now_ms(),
                        .peer_time_ms = *logon.timestamp_ms(tag::kSendingTime)});
   if (resets) store(session().out, {});
+  store(session().in_doubt, true);
+  store(connection_.last_repeated, 0);
+  set_test_request(0);
   const uint64_t own_sequence = session().out.next_sequence;
   const std::optional<uint64_t> wanted = logon.number(tag::kNextExpectedMsgSeqNum);
   outbox_.send(session(), msg_type::kLogon, [&](Builder& reply) {
@@ -118,6 +122,10 @@ void SessionRules::accept_logon(const Message& logon) {
     if (resets) reply.character(tag::kResetSeqNumFlag, 'Y');
     if (wanted) reply.number(tag::kNextExpectedMsgSeqNum, session().in.next_sequence);
   });
+  if (resets) {
+    outbox_.settle_fills(session(), UINT64_MAX);
+    return resend_from(own_sequence + 1);
+  }
   // With NextExpectedMsgSeqNum, each side fills the other's gap unasked, up to and over its own Logon.
   if (wanted && *wanted < own_sequence) resend(*wanted, own_sequence);
   if (!wanted && sequence > expected) request_resend(sequence);
@@ -196,7 +204,11 @@ bool SessionRules::receive_in_sequence(const Message& message) {
 
   switch (message.type()) {
     case msg_type::kHeartbeat:
+      take_heartbeat(message);
+      break;
     case msg_type::kReject:
+      take_reject(message);
+      break;
     case msg_type::kBusinessMessageReject:  // to reject a reject could go on for ever
       break;
     case msg_type::kTestRequest:
@@ -213,7 +225,7 @@ bool SessionRules::receive_in_sequence(const Message& message) {
       confirm_logout();
       break;
     case msg_type::kLogon:
-      reject(message, {RejectReason::kOther}, "Already logged on");
+      reject(message, {RejectReason::kOther, 0, "Already logged on"});
       break;
     default:
       return true;
@@ -232,6 +244,7 @@ void SessionRules::confirm_logout_if_gap_is_closed() {
 void SessionRules::confirm_logout() {
   outbox_.send(session(), msg_type::kLogout, [](Builder&) {});
   store(session().connection, nullptr);
+  store(session().in_doubt, false);
   store(connection_.logout_ahead, 0);
   store(connection_.logged_out, true);
 }
@@ -239,6 +252,8 @@ void SessionRules::confirm_logout() {
 void SessionRules::receive_after_logout(const Message& message) {
   Session& ended = session();
   if (ended.connection != nullptr) return close();
+  // An engine logs out at the first message that it finds too old, and goes on to reject those behind it.
+  if (message.type() == msg_type::kReject && !validate(message)) return take_reject(message);
   if (message.type() != msg_type::kResendRequest || sequence_of(message) != ended.in.next_sequence) return;
   store(ended.connection, &connection_);
   if (check_header(message)) receive_in_sequence(message);
@@ -255,7 +270,57 @@ void SessionRules::answer_resend_request(const Message& request) {
   resend(first, end == 0 ? last_sent : std::min(end, last_sent));
 }
 
+void SessionRules::resend_from(uint64_t first) {
+  if (first < session().out.next_sequence) resend(first, session().out.next_sequence - 1);
+}
+
+// An engine takes messages in the order of their numbers, so its answer shows that it has all before this
+// one.
+void SessionRules::send_test_request() {
+  set_test_request(session().out.next_sequence);
+  outbox_.send(session(), msg_type::kTestRequest,
+               [&](Builder& request) { request.number(tag::kTestReqId, connection_.test_request); });
+}
+
+void SessionRules::set_test_request(uint64_t sequence) {
+  store(connection_.test_request, sequence);
+  store(connection_.tested_at, session().in.next_sequence);
+}
+
+void SessionRules::take_heartbeat(const Message& heartbeat) {
+  if (connection_.test_request == 0 || heartbeat.number(tag::kTestReqId) != connection_.test_request) return;
+  const uint64_t next = session().out.next_sequence;
+  outbox_.settle_fills(session(), connection_.test_request);
+  store(connection_.test_request, 0);
+  resend_from(next);
+}
+
+// Output may be held for so long that an engine finds it too old. It then counts the number, and never asks.
+void SessionRules::take_reject(const Message& reject) {
+  const uint64_t sequence = *reject.number(tag::kRefSeqNum);
+  if (reject.number(tag::kSessionRejectReason) != static_cast<uint64_t>(RejectReason::kSendingTimeAccuracy) ||
+      sequence <= connection_.last_repeated || sequence >= session().out.next_sequence) {
+    return;
+  }
+  store(connection_.last_repeated, sequence);
+  outbox_.repeat(session(), sequence);
+}
+
+// After a Logon or a resend it waits for another message, which may be a ResendRequest.
+void SessionRules::tend_fills() {
+  const uint64_t received = session().in.next_sequence - connection_.tested_at;
+  if (connection_.test_request == 0) {
+    if (received > 0 && outbox_.has_fills_to_settle(session())) send_test_request();
+  } else if (received >= kMaxMessagesBeforeAnswer) {
+    const uint64_t next = session().out.next_sequence;
+    outbox_.settle_old_fills(session(), connection_.test_request);
+    store(connection_.test_request, 0);
+    resend_from(next);
+  }
+}
+
 void SessionRules::resend(uint64_t first, uint64_t last) {
+  set_test_request(0);  // it may have come beyond a gap
   if (!connection_.gone && !outbox_.resend(session(), first, last)) log_out(kNoRoomToResend);
 }
 
@@ -271,10 +336,12 @@ void SessionRules::continue_resend() {
 void SessionRules::move_sequence(const Message& reset) {
   const uint64_t next = *reset.number(tag::kNewSeqNo);
   if (next < session().in.next_sequence) {
-    return reject(reset, {RejectReason::kValueOutOfRange, tag::kNewSeqNo},
-                  ShortText("Attempt to lower sequence number, invalid value NewSeqNo=", next).view());
+    return reject(reset,
+                  {RejectReason::kValueOutOfRange, tag::kNewSeqNo,
+                   ShortText("Attempt to lower sequence number, invalid value NewSeqNo=", next).view()});
   }
   store(session().in.next_sequence, next);
+  set_test_request(0);  // its answer may have been passed over
   store(session().in.last_ahead, 0);
 }
 
@@ -297,15 +364,13 @@ void SessionRules::tick() {
   if (connection_.logged_out) return wait_at_most(kDisconnectTimeoutMs, {});
   if (connection_.logout_ahead != 0) return wait_at_most(kResendTimeoutMs, "No answer to a ResendRequest");
   const int64_t interval_ms = connection_.heartbeat_ms;
-  if (interval_ms == 0) return;
+  tend_fills();
+  if (interval_ms == 0 || connection_.closing || connection_.arrears != nullptr) return;
 
   const int64_t now_ms = outbox_.now_ms();
   const int64_t patience_ms = interval_ms + interval_ms / 5;
   if (now_ms - session().in.received_ms >= patience_ms) {
-    if (connection_.waited_ms == 0) {
-      outbox_.send(session(), msg_type::kTestRequest,
-                   [&](Builder& request) { request.number(tag::kTestReqId, session().out.next_sequence); });
-    }
+    if (connection_.waited_ms == 0) send_test_request();
     wait_at_most(std::max(patience_ms, kMinTestRequestTimeoutMs), "No answer to a TestRequest");
   }
   if (!connection_.closing && now_ms - session().out.sent_ms >= interval_ms - kTickMs / 2) {
@@ -324,13 +389,13 @@ bool SessionRules::check_valid(const Message& message) {
   return !violation;
 }
 
-void SessionRules::reject(const Message& message, Violation violation, std::string_view text) {
+void SessionRules::reject(const Message& message, Violation violation) {
   outbox_.answer(session(), message, msg_type::kReject, [&](Builder& reply) {
     reply.number(tag::kRefSeqNum, sequence_of(message));
     if (violation.tag != 0) reply.number(tag::kRefTagId, violation.tag);
     if (message.has(tag::kMsgType)) reply.text(tag::kRefMsgType, message.text(tag::kMsgType));
     reply.number(tag::kSessionRejectReason, static_cast<uint64_t>(violation.reason));
-    reply.text(tag::kText, text.empty() ? describe(violation.reason) : text);
+    reply.text(tag::kText, violation.text.empty() ? describe(violation.reason) : violation.text);
   });
 }
 
@@ -347,7 +412,7 @@ void SessionRules::log_out_as_too_low(uint64_t received) {
 }
 
 void SessionRules::log_out(std::string_view reason) {
-  Outbox::abandon_resend(connection_);
+  outbox_.end_resend(connection_);
   if (connection_.session != nullptr && !connection_.logged_out) {
     outbox_.send(session(), msg_type::kLogout, [&](Builder& logout) {
       if (!reason.empty()) logout.text(tag::kText, reason);
@@ -356,8 +421,13 @@ void SessionRules::log_out(std::string_view reason) {
   close();
 }
 
+void SessionRules::log_out_for_the_day() {
+  if (session().connection == &connection_) store(session().in_doubt, false);
+  log_out("Sequence numbers start again");
+}
+
 void SessionRules::close() {
-  Outbox::abandon_resend(connection_);
+  outbox_.end_resend(connection_);
   connection_.release_session();
   store(connection_.closing, true);
   ccr_close(connection_.id);

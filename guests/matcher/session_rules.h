@@ -16,6 +16,8 @@ inline constexpr int64_t kDisconnectTimeoutMs = 2'000;  // after that
 inline constexpr uint8_t kMaxRepeatedRequests = 3;
 inline constexpr int64_t kMinTestRequestTimeoutMs = 3'000;
 inline constexpr int64_t kSendingTimeToleranceMs = 120'000;
+// A trader that sends this many messages after a TestRequest, and no answer, is taken not to answer any.
+inline constexpr uint64_t kMaxMessagesBeforeAnswer = 1 << 16;
 inline constexpr uint64_t kMaxHeartbeatSeconds = 86'400;
 
 class SessionRules {
@@ -37,6 +39,7 @@ class SessionRules {
 
   // Says why in a Logout, if the connection has a session, and closes it.
   void log_out(std::string_view reason);
+  void log_out_for_the_day();
 
  private:
   Session& session() const { return *connection_.session; }
@@ -53,11 +56,17 @@ class SessionRules {
   void confirm_logout();
   void answer_resend_request(const fix::Message& request);
   void resend(uint64_t first, uint64_t last);
+  void resend_from(uint64_t first);
+  void send_test_request();
+  void set_test_request(uint64_t sequence);
+  void take_heartbeat(const fix::Message& heartbeat);
+  void take_reject(const fix::Message& reject);
+  void tend_fills();
   void move_sequence(const fix::Message& reset);
   void request_resend(uint64_t seen, bool again = false);
 
   bool check_valid(const fix::Message& message);
-  void reject(const fix::Message& message, fix::Violation violation, std::string_view text = {});
+  void reject(const fix::Message& message, fix::Violation violation);
   void reject_and_log_out(const fix::Message& message, fix::Violation violation);
   void log_out_as_too_low(uint64_t received);
   void wait_at_most(int64_t limit_ms, std::string_view reason);

@@ -47,9 +47,11 @@ class FieldWalk {
       const Message::Field field = take();
       if (field.tag > kLastStandardTag) return Violation{RejectReason::kInvalidTag, field.tag};
       const FieldRule& rule = field_rule(field.tag);
-      if (rule.group != 0) return Violation{RejectReason::kGroupFieldOutOfOrder, field.tag};
-      if ((rule.messages & message_bit) == 0)
-        return Violation{RejectReason::kTagNotForMessageType, field.tag};
+      if ((rule.messages & message_bit) == 0) {  // RefMsgType is in a group of Logon, and by itself in Reject
+        return Violation{
+            rule.group != 0 ? RejectReason::kGroupFieldOutOfOrder : RejectReason::kTagNotForMessageType,
+            field.tag};
+      }
       if (seen[field.tag]) return Violation{RejectReason::kTagRepeated, field.tag};
       if (rule.section < section) return Violation{RejectReason::kTagOutOfOrder, field.tag};
       if (Verdict verdict = check_format(field.tag, rule.format, message_.value(field))) return verdict;

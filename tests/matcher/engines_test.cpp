@@ -22,6 +22,13 @@ TEST(Timestamps, HaveOneToTwelveDigitsOfASecond) {
   }
 }
 
+TEST(Rejects, MayNameTheTypeOfWhatTheyReject) {
+  Venue venue;
+  Trader trader(venue, "A");
+  EXPECT_THAT(trader.log_on("108=30|384=1|372=D|385=S"), Are("35=A"));
+  EXPECT_THAT(trader.send("35=3|45=1|371=52|372=A|373=5|58=why"), Are());
+}
+
 TEST(UserTags, AreIgnoredWhereverTheyStandIfAllowed) {
   Venue venue({.allow_user_tags = true});
   Trader trader(venue, "A");
@@ -88,9 +95,11 @@ TEST(Routing, AnOrderWhoseRouteFindsNoRoomIsRejected) {
   Venue venue;
   Trader trader(venue, "A");
   trader.log_on();
-  trader.request(kBuy);
   chunks_left = 0;
-  EXPECT_THAT(trader.request("115=ONE|" + kSell), Are("150=8|58=Out of memory|128=ONE"));
+  Fields answer;
+  for (int order = 0; order < 1000 && !has_fields(answer, "150=8"); ++order)
+    answer = trader.request(fmt::format("115=ONE|35=D|11={}|55=S1|54=1|38=1|40=2|44=20", order)).at(0);
+  EXPECT_THAT(answer, Has("150=8|58=Out of memory|128=ONE"));
 }
 
 // The fake runtime starts at 08:00:00.
@@ -140,6 +149,35 @@ TEST_F(DailyReset, KeepsOrdersAndTheReportsMadeSince) {
   other.request(kSell);
   EXPECT_THAT(log_on_afresh(), Are("35=A|34=2"));
   EXPECT_THAT(trader.send("35=2|7=1|16=0"), Are("35=8|34=1|150=F", "35=4|34=2|36=3"));
+}
+
+TEST_F(DailyReset, DoesNotRepeatTheOrdersOfAnEngineThatKeptItsNumbers) {
+  const std::string morning = timestamp();
+  trader.request(kSell);
+  venue.stall_for(9h - 1s);
+  const std::string by_a_fast_clock = timestamp(30s);
+  trader.request("35=D|11=c|55=S1|54=1|38=10|40=1");
+  venue.stall_for(1h);
+  venue.upgrade();
+  trader.reconnect();
+  EXPECT_THAT(trader.log_on("108=0"), Are("35=A|34=1", "35=2|7=1"));
+  const auto resend = [&](int sequence, const std::string& first_sent, const std::string& fields) {
+    return trader.request(fmt::format("34={}|43=Y|122={}|{}", sequence, first_sent, fields));
+  };
+  EXPECT_THAT(resend(1, morning, kBuy), Are("35=j|379=a"));
+  EXPECT_THAT(resend(2, by_a_fast_clock, "35=D|11=c|55=S1|54=1|38=10|40=1"), Are("150=I|39=4"));
+  EXPECT_THAT(resend(3, timestamp(-1s), kBuy), Are("150=0"));
+}
+
+TEST(Timer, IsSetAgainForANewConnectionIfItWasCanceled) {
+  Venue venue;
+  const Trader early(venue, "A");
+  runtime.timer_due_ns.reset();
+  venue.run_for(1s);
+  Trader trader(venue, "B");
+  trader.log_on("108=1");
+  venue.run_for(1100ms);
+  EXPECT_THAT(trader.replies(), Are("35=0"));
 }
 
 TEST(Options, TheResetIsAtATimeOfDay) {

@@ -55,7 +55,7 @@ TEST_F(NextExpected, OneThatIsNoSequenceNumberGetsALogout) {
 TEST_F(NextExpected, WithAResetItMustBeOne) {
   EXPECT_THAT(trader.log_on("34=1|108=30|141=Y|789=3"), Are("35=5|34=4"));
   trader.reconnect();
-  EXPECT_THAT(trader.log_on("34=1|108=30|141=Y|789=1"), Are("35=A|34=1|141=Y|789=2"));
+  EXPECT_THAT(trader.log_on("34=1|108=30|141=Y|789=1"), Are("35=A|34=1|141=Y|789=2", "35=8|34=2|150=F"));
   EXPECT_THAT(trader.log_on("34=1|108=30|141=Y|789=1"), Are("35=A|34=1|141=Y|789=2"));
 }
 
@@ -74,7 +74,8 @@ TEST_F(NextExpected, AnInboundGapThatStaysOpenIsAskedFor) {
 
 TEST_F(NextExpected, ReportsThatAreNoLongerHeldAreNamed) {
   for (int count = 0; count < 1000; ++count) other.request("35=H|11=b|55=S1|54=2");
-  EXPECT_THAT(trader.log_on("108=30|789=3"), Are("35=A|34=4", "35=4|34=3|36=5", "35=B|34=5"));
+  EXPECT_THAT(trader.log_on("108=30|789=2"),
+              Are("35=A|34=4", "35=4|34=2|36=3", "35=8|34=3|150=F", "35=4|34=4|36=5", "35=B|34=5"));
 }
 
 }  // namespace

@@ -302,8 +302,8 @@ TEST(FatalMessage, EndsTheSession) {
   EXPECT_THAT(answer_to("35=0|56=B"), Are("35=3|371=56|373=9", "35=5"));
   EXPECT_THAT(answer_to("35=0|52=" + timestamp(-121s)), Are("35=3|373=10", "35=5"));
   EXPECT_THAT(answer_to("35=0|52=" + timestamp(121s)), Are("35=3|373=10", "35=5"));
-  EXPECT_THAT(answer_to("35=1|112=" + std::string(5000, 'x')),
-              Are("35=5|58=Message is longer than 4096 bytes"));
+  EXPECT_THAT(answer_to("35=1|112=" + std::string(1 << 20, 'x')),
+              Are("35=3|45=2", "35=5|58=Message is longer than 4096 bytes"));
   EXPECT_THAT(answer([](Trader&) { return frame("35=0|34=2|", "FIX.4.2"); }),
               Are("35=5|58=Incorrect BeginString"));
 }

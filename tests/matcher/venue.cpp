@@ -11,6 +11,13 @@ extern "C" void* __wrap_aligned_alloc(size_t alignment, size_t size) {
   --ccr::testing::chunks_left;
   return __real_aligned_alloc(alignment, size);
 }
+
+extern "C" void* __real__Znwm(size_t size);
+extern "C" void* __wrap__Znwm(size_t size) {
+  if (ccr::testing::failing_news == 0) return __real__Znwm(size);
+  --ccr::testing::failing_news;
+  throw std::bad_alloc();
+}
 // NOLINTEND(bugprone-reserved-identifier)
 
 namespace ccr::testing {
@@ -20,6 +27,7 @@ matcher::Options with_fresh_runtime(const matcher::Options& options) {
   runtime = {};
   matcher::store_mode = options.stores;
   chunks_left = SIZE_MAX;
+  failing_news = 0;
   return options;
 }
 
@@ -114,8 +122,18 @@ Replies Trader::replies() {
   return replies;
 }
 
+Replies Trader::and_the_rest(Replies so_far) {
+  for (int quiet_ms = 0; quiet_ms < 20; ++quiet_ms) {
+    venue_.run_for(1ms);
+    Replies more = replies();
+    if (!more.empty()) quiet_ms = 0;
+    std::ranges::move(more, std::back_inserter(so_far));
+  }
+  return so_far;
+}
+
 void Trader::reconnect() {
-  venue_.matcher.on_close(connection_);
+  disconnect();
   connection_ = venue_.connect();
 }
 

@@ -17,6 +17,8 @@ using Replies = std::vector<Fields>;
 
 // The number of further chunks that the matcher's pools can get.
 inline size_t chunks_left = SIZE_MAX;
+// So many calls of `new` fail from now on.
+inline size_t failing_news = 0;
 
 std::string timestamp(std::chrono::milliseconds from_now = 0ms);
 
@@ -62,6 +64,9 @@ class Trader {
   Replies request(const std::string& fields);  // adds TransactTime where it belongs
   Replies replies();
 
+  Replies and_the_rest(Replies so_far);  // lets time pass, and adds what comes until nothing does
+
+  void disconnect() { venue_.matcher.on_close(connection_); }
   void reconnect();
   bool closed() const { return runtime.closed.contains(connection_); }
 

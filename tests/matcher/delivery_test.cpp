@@ -1,0 +1,193 @@
+// Each fill reaches its trader, however long that was away and whatever others send.
+#include <fmt/format.h>
+
+#include "tests/matcher/venue.h"
+
+namespace ccr::testing {
+namespace {
+
+const std::string kOffer = "35=D|11=offer|1=HOUSE|55=S1|54=2|38=100000|40=2|44=20";
+const std::string kTake = "35=D|11=take|55=S1|54=1|38=1|40=1";
+
+Replies with(const Replies& replies, const std::string& fields) {
+  Replies found;
+  std::ranges::copy_if(replies, std::back_inserter(found),
+                       [&](const Fields& reply) { return has_fields(reply, fields); });
+  return found;
+}
+
+// The trader has had a Logon and a New, so its first fill is its message 3.
+class Delivery : public ::testing::Test {
+ protected:
+  Delivery() {
+    trader.log_on("108=0");
+    other.log_on("108=0");
+    trader.request("50=desk|" + kOffer);
+  }
+
+  void trade(size_t times) {
+    for (size_t count = 0; count < times; ++count) other.request(kTake);
+  }
+
+  void wrap_the_history() {
+    for (int count = 0; count < 1000; ++count) other.request("35=H|11=none|55=S1|54=2");
+  }
+
+  Replies resend_from(uint64_t first) {
+    return trader.and_the_rest(trader.send(fmt::format("35=2|7={}|16=0", first)));
+  }
+
+  // Each number comes once and in order, and so does each share.
+  static void expect_fills(const Replies& replies, uint64_t first, size_t count) {
+    for (const Fields& reply : replies) {
+      ASSERT_EQ(reply.at(34), std::to_string(first));
+      first = reply.at(35) == "4" ? std::stoull(reply.at(36)) : first + 1;
+    }
+    const Replies fills = with(replies, "150=F");
+    ASSERT_EQ(fills.size(), count);
+    for (size_t fill = 0; fill < count; ++fill)
+      ASSERT_THAT(fills[fill], Has(fmt::format("11=offer|1=HOUSE|57=desk|32=1|31=20|14={}", fill + 1)));
+  }
+
+  std::string await_test_request() {
+    trader.send("35=0");
+    venue.run_for(1500ms);
+    const Replies requests = with(trader.replies(), "35=1");
+    EXPECT_EQ(requests.size(), 1);
+    return requests.empty() ? "" : requests[0].at(112);
+  }
+
+  Venue venue{{.history_bytes = 64 << 10, .reset_at = 17h}};  // the fake runtime starts at 08:00
+  Trader trader{venue, "A"};
+  Trader other{venue, "B"};
+};
+
+TEST_F(Delivery, FillsMadeWhileAwayOutlastTheHistoryAndAnUpgrade) {
+  trader.reconnect();
+  trade(3000);
+  venue.upgrade();
+  trader.log_on("108=0");
+  Replies replies = trader.send("35=2|7=3|16=0");
+  EXPECT_LT(replies.size(), 800);
+  venue.upgrade();
+  expect_fills(trader.and_the_rest(replies), 3, 3000);
+}
+
+TEST_F(Delivery, AFillSentIntoADeadConnectionComesAgainAsItWas) {
+  trade(1);
+  Fields original = trader.replies().at(0);
+  trader.request("35=G|11=smaller|41=offer|55=S1|54=2|38=50|40=2|44=21");
+  wrap_the_history();
+  trader.reconnect();
+  trader.log_on("108=0");
+  original[43] = "Y";
+  original[122] = original[52];
+  EXPECT_EQ(resend_from(3).at(0), original);
+}
+
+TEST_F(Delivery, ADoneOrderIsKnownUntilItsFillHasArrived) {
+  trader.request("35=D|11=bid|55=S2|54=1|38=5|40=2|44=20");
+  trader.reconnect();
+  other.request("35=D|11=hit|55=S2|54=2|38=5|40=1");
+  for (size_t order = 0; order <= matcher::OrderTable::kMinDoneOrders + 1; ++order)
+    other.request("35=D|11=x|55=S3|54=2|38=5|40=1");
+  trader.log_on("108=0");
+  EXPECT_THAT(trader.request("35=H|11=bid|55=S2|54=1"), Are("150=I|39=2|14=5"));
+}
+
+TEST_F(Delivery, OnlyTheAnswerToTheLatestTestRequestFreesFills) {
+  trade(1);
+  wrap_the_history();
+  const std::string id = await_test_request();
+  trader.send("35=0|112=wrong");
+  EXPECT_THAT(trader.send("35=2|7=3|16=3").at(0), Has("150=F"));
+  trader.send("35=0|112=" + id);  // an engine with a gap may answer before it has the resend
+  const std::string next_id = await_test_request();
+  EXPECT_THAT(trader.send("35=0|112=" + next_id), Are());
+  EXPECT_THAT(trader.send("35=2|7=3|16=3"), Are("35=4", "35=B"));
+}
+
+TEST_F(Delivery, ATraderThatPassesOverItsGapGetsTheFillsUnderNewNumbers) {
+  trader.reconnect();
+  trade(2);
+  wrap_the_history();
+  trader.log_on("108=0");
+  const std::string id = await_test_request();
+  expect_fills(trader.send("35=0|112=" + id), std::stoull(id) + 1, 2);
+}
+
+TEST_F(Delivery, ATraderThatNeverAnswersDoesNotHoldMemoryForEver) {
+  trade(1);
+  wrap_the_history();
+  await_test_request();
+  for (int count = 0; count < 1 << 16; ++count) trader.send("35=0");
+  venue.run_for(1s);
+  EXPECT_THAT(trader.send("35=2|7=3|16=3"), Are("35=4", "35=B"));
+}
+
+TEST_F(Delivery, AResetByTheTraderKeepsTheFillsThatWereNeverSent) {
+  trader.reconnect();
+  trade(1000);
+  trader.next_sequence = 1;
+  const Replies replies = trader.and_the_rest(trader.log_on("108=0|141=Y"));
+  expect_fills(replies, 1, 1000);
+  EXPECT_THAT(replies.back(), Has("97=Y"));
+  trader.next_sequence = 1;
+  EXPECT_THAT(trader.and_the_rest(trader.log_on("108=0|141=Y")), Are("35=A"));
+}
+
+TEST_F(Delivery, TheDailyResetKeepsTheFillsThatMayNotHaveArrived) {
+  trade(1);
+  trader.reconnect();
+  trade(1);
+  venue.stall_for(10h);
+  trader.reconnect();
+  trader.next_sequence = 1;
+  EXPECT_THAT(trader.log_on("108=0"), Are("35=A|34=3"));
+  expect_fills(resend_from(1), 1, 2);
+
+  other.reconnect();
+  other.next_sequence = 1;
+  EXPECT_THAT(other.log_on("108=0"), Are("35=A|34=1"));  // it was there to the end
+}
+
+TEST_F(Delivery, TheNewsOfALossOutlastsAResendThatBreaksOff) {
+  trader.reconnect();
+  trade(3000);
+  trader.log_on("108=0");
+  const Replies start = trader.send("35=2|7=2|16=0");
+  ASSERT_THAT(start.at(0), Has("35=4|34=2"));
+  trader.reconnect();
+  trader.log_on("108=0");
+  EXPECT_THAT(with(resend_from(3002), "35=B"), Are("43=Y"));
+}
+
+TEST_F(Delivery, AReportThatAnEngineFindsTooOldComesAgainUnderANewNumber) {
+  trade(1);
+  for (int count = 0; count < 300; ++count) trader.request("35=H|11=offer|55=S1|54=2");
+  venue.stall_for(3min);
+  trader.replies();
+  EXPECT_THAT(trader.send("35=3|45=1|373=10"), Are());
+  EXPECT_THAT(trader.send("35=3|45=2|373=5"), Are());
+  EXPECT_THAT(trader.send("35=3|45=2|372=8|373=10"),
+              Are("35=8|34=304|97=Y|43=|150=0|57=desk|52=" + timestamp()));
+  EXPECT_THAT(trader.send("35=5"), Are("35=5|34=305"));
+  EXPECT_THAT(trader.send("35=3|45=3|372=8|373=10"), Are());
+  EXPECT_THAT(trader.send("35=3|45=260|373=10"), Are());
+  trader.reconnect();
+  trader.next_sequence -= 2;
+  EXPECT_THAT(trader.log_on("108=0"), Are("35=A|34=308"));
+  EXPECT_THAT(resend_from(306), Are("34=306|97=Y|150=F|14=1", "34=307|97=Y|150=I", "35=4"));
+}
+
+TEST_F(Delivery, ACopyThatIsRejectedAtOnceIsNotSentYetAgain) {
+  trade(1);
+  trader.replies();
+  EXPECT_THAT(trader.send("35=3|45=2|372=8|373=10"), Are("34=4|150=0"));
+  EXPECT_THAT(trader.send("35=3|45=3|372=8|373=10"), Are("34=5|150=F"));
+  EXPECT_THAT(trader.send("35=3|45=4|373=10"), Are());
+  EXPECT_THAT(trader.send("35=3|45=5|373=10"), Are());
+}
+
+}  // namespace
+}  // namespace ccr::testing

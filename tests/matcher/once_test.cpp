@@ -1,0 +1,75 @@
+// No order trades twice, and an answer about a ClOrdID gives the state of the order that has it.
+#include <fmt/format.h>
+
+#include "tests/matcher/venue.h"
+
+namespace ccr::testing {
+namespace {
+
+std::string buy(const std::string& name) { return "35=D|55=S1|54=1|38=100|40=2|44=20|11=" + name; }
+
+std::string replace(const std::string& name, const std::string& by) {
+  return fmt::format("35=G|55=S1|54=1|38=100|40=2|44=21|41={}|11={}", name, by);
+}
+
+class Once : public ::testing::Test {
+ protected:
+  Once() {
+    trader.log_on("108=0");
+    other.log_on("108=0");
+  }
+
+  Venue venue;
+  Trader trader{venue, "A"};
+  Trader other{venue, "B"};
+};
+
+TEST_F(Once, APossibleResendUnderAnyFormerNameGetsTheStatus) {
+  trader.request(buy("first"));
+  trader.request(replace("first", "second"));
+  trader.request(replace("second", "third"));
+  venue.upgrade();
+  EXPECT_THAT(trader.request("97=Y|" + buy("first")), Are("150=I|37=1|39=0|11=third|41=first"));
+  EXPECT_THAT(trader.request("97=Y|" + replace("first", "second")), Are("150=I|37=1|11=third|41=second"));
+  EXPECT_THAT(other.request("35=D|11=s|55=S1|54=2|38=1000|40=1").back(), Has("150=4|14=100"));
+}
+
+TEST_F(Once, APossibleResendThatMayHaveBeenForgottenIsRefused) {
+  trader.request(buy("id7") + "|59=3");
+  for (size_t order = 0; order <= matcher::OrderTable::kMinDoneOrders; ++order)
+    other.request(buy("x") + "|59=3");
+  venue.upgrade();
+  EXPECT_THAT(trader.request("97=Y|" + buy("id7")), Are("35=j|372=D|379=id7|380=0"));
+  EXPECT_THAT(trader.request("35=H|55=S1|54=1|11=id7"),
+              Are("150=I|58=Unknown order: it never came, or is done and forgotten"));
+  EXPECT_THAT(trader.request("97=Y|" + buy("id8")), Are("150=0"));
+}
+
+TEST_F(Once, FormerNamesAreBoundedAndNeverEnteredAgain) {
+  constexpr size_t kKept = matcher::OrderTable::kMinDoneOrders;
+  auto go_on_to = [&, name = size_t{0}](size_t last) mutable {
+    for (; name < last; ++name) trader.request(replace(std::to_string(name), std::to_string(name + 1)));
+  };
+  trader.request(buy("0"));
+  go_on_to(kKept + 1);
+  const size_t chunks_before = chunks_left;
+  go_on_to(kKept + 3000);
+  EXPECT_EQ(chunks_left, chunks_before);
+  EXPECT_THAT(trader.request("97=Y|" + buy("0")), Are("35=j"));
+  EXPECT_THAT(trader.request("97=Y|" + buy("3001")), Are("150=I|37=1"));
+}
+
+TEST_F(Once, ADuplicateIsRefusedWithTheStateOfTheLiveOrder) {
+  trader.request(buy("a"));
+  other.request("35=D|11=s|55=S1|54=2|38=10|40=1");
+  EXPECT_THAT(trader.request(buy("a")).back(), Has("150=8|103=6|37=1|39=1|14=10|151=90"));
+}
+
+TEST_F(Once, ADoneOrderKeepsItsAccount) {
+  trader.request(buy("a") + "|1=HOUSE|59=3");
+  venue.upgrade();
+  EXPECT_THAT(trader.request("35=H|11=a|55=S1|54=1"), Are("150=I|39=4|1=HOUSE|58="));
+}
+
+}  // namespace
+}  // namespace ccr::testing
