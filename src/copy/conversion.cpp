@@ -11,6 +11,7 @@ using channel::GuestProcess;
 
 constexpr Duration kPollInterval = 1ms;
 constexpr int kPipeBytes = kMiB;
+constexpr size_t kKeptLogBytes = 512 * kKiB;
 constexpr size_t kShownLogBytes = 2 * kKiB;
 
 // Hands the output of each chunk that waits to `take`.
@@ -54,7 +55,7 @@ Result<> Conversion::Runner::check(std::string_view step) {
   const std::optional<channel::Crash> crash = process->check(Clock::now());
   std::array<char, 64 * kKiB> text;
   log.append(text.data(), std::max<ssize_t>(::read(process->log_fd(), text.data(), text.size()), 0));
-  log.erase(0, log.size() - std::min(log.size(), kShownLogBytes));
+  log.erase(0, log.size() - std::min(log.size(), crash ? kShownLogBytes : kKeptLogBytes));
   if (!crash) return {};
   log.erase(log.find_last_not_of('\n') + 1);
   return fail("{}{}{}{}", step, crash->reason, log.empty() ? "" : ": ", log);
@@ -99,15 +100,17 @@ Result<> Conversion::save_and_load(bool closes_connections, const std::string& f
   maker_.process = CCR_TRY(GuestProcess::start(loading, to_.spec.argv));
 
   const auto are_done = [&]() -> Result<bool> {
-    const bool is_loaded = maker_.process->ready();
+    const bool are_ready = maker_.process->ready() && saver.process->ready();
     Result<> loader_health = maker_.check("in ccr_on_load, ");
     CCR_TRY(saver.check("in ccr_on_save, "));  // the cause, if the stream was cut short
     CCR_TRY(std::move(loader_health));
     CCR_TRY(drain(*saver.process, [](ByteView) {}));
     CCR_TRY(drain(*maker_.process, [&](ByteView events) { add_output(streams, events); }));
-    return is_loaded && saver.process->ready();
+    return are_ready;
   };
-  return wait_until(are_done);
+  CCR_TRY(wait_until(are_done));
+  services_.logs.add(to_.spec, saver.log + maker_.log);
+  return {};
 }
 
 // The heap comes last, so that a size that is too small is refused quickly.

@@ -197,3 +197,22 @@ def test_a_drained_gateway_keeps_its_clients_and_accepts_no_others(site):
     assert "accepts connections again" in site.ccr("drain", "gateway1", "--undo")
     assert all(Client(site.scope, port).ask("PING") == "+PONG" for port in (site.ports[0], later))
     assert site.health() == 200
+
+
+def test_memory_is_returned_once_slow_clients_have_left(scope, cluster, binaries):
+    port = create(cluster, "kv", binaries / "ccr-kv")
+    status = Path(f"/proc/{cluster.process('gateway1')['pid']}/status")
+
+    def resident_mib():
+        return int(re.search(r"RssAnon:\s*(\d+)", status.read_text())[1]) >> 10
+
+    size = 8 << 20
+    assert Client(scope, port).ask(f"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${size}\r\n{'v' * size}") == "+OK"
+    with ExitStack() as slow:
+        for _ in range(60):
+            client = Client(slow, port)
+            client.tell("GET k")
+            assert client.hear() == f"${size}"
+            assert Client(scope, port).ask("PING") == "+PONG"  # it stays, and pins that part of the heap
+        assert resident_mib() > 150
+    wait_for("the memory to return", lambda: resident_mib() < 80, 60)

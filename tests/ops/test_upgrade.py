@@ -61,6 +61,12 @@ def test_state_connections_and_timer_carry_over_and_survive_a_failover(scope, cl
     assert client.ask("id") == "greet 4"
 
 
+def test_what_a_load_prints_reaches_the_log(scope, cluster):
+    start(scope, cluster)
+    ccr(cluster, "upgrade", "w", "--", NEW, "chatty")
+    assert "loaded all of it" in ccr(cluster, "logs", "w")
+
+
 def test_a_failure_leaves_the_old_program_untouched(scope, cluster):
     client = start(scope, cluster)
     assert "not for me" in ccr(cluster, "upgrade", "w", "--check", "--", NEW, "refuse", code=1)

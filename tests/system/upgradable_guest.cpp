@@ -88,5 +88,6 @@ void ccr_on_load(int argc, char** argv) {
   }
   state = saved;
   if (argc > 2) ::usleep(std::atoi(argv[2]) * 1000);
+  if (label == "chatty") std::fputs("loaded all of it\n", stderr);
   if (label == "greet") say(state.last, state.count);
 }
