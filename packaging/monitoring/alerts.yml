@@ -31,7 +31,7 @@ groups:
         expr: ccr:workload_state == 2
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.workload }} has only one replica"}
+        annotations: {summary: "{{ $labels.workload }} would not fail over unnoticed"}
 
       - alert: CcrWorkloadUnsteady
         expr: |
