@@ -11,7 +11,8 @@ Result<Cluster> Cluster::open(const Common& common) {
     return fail("name the cluster's secret, with --secret-file FILE or CCR_SECRET_FILE");
   }
   net::Security security = CCR_TRY(net::Security::load(common.secret_file));
-  std::shared_ptr<directory::Directory> directory = CCR_TRY(directory::Directory::open(common.etcd));
+  std::shared_ptr<directory::Directory> directory =
+      CCR_TRY(directory::Directory::open(common.etcd, security));
   return Cluster{std::move(directory), std::move(security), common.stop};
 }
 

@@ -27,7 +27,7 @@ void from_json(const Json& json, State& state) {
   state = found == kStateNames.end() ? State::kDown : static_cast<State>(found - kStateNames.begin());
 }
 
-CCR_JSON_FIELDS(Admission, spec, member, source, exposed, files_hash)
+CCR_JSON_FIELDS(Admission, spec, member, source, exposed, files_hash, source_progress)
 CCR_JSON_FIELDS(ResyncReport, role, host, done_bytes, total_bytes, seconds_left)
 CCR_JSON_FIELDS(Failover, unix_time, cause)
 CCR_JSON_FIELDS(Quantiles, p50_us, p99_us)

@@ -19,6 +19,9 @@ struct Admission {
   bool exposed =
       false;  // as in Need. Any other standby is refused with EBUSY while several are being filled.
   std::string files_hash;  // of the bundle that a new workload may read, or empty
+  // Streams::progress of `source`, if that has been read back whole. Only then may a spare give way to a
+  // restore.
+  std::optional<uint64_t> source_progress;
 };
 
 enum class State : uint8_t { kDown, kHolding, kUnprotected, kProtected };

@@ -35,6 +35,18 @@ bool has_room(const HostInfo& host, uint64_t used, uint64_t capacity, uint64_t n
   return used < capacity && (host.overcommit || needed <= capacity - used);
 }
 
+// Of memory, or for a witness of disk. The workload's own spares do not count, where they would give way.
+uint64_t room_taken(const HostInfo& host, const Need& need) {
+  const bool on_disk = need.role == Role::kWitness;
+  uint64_t used = on_disk ? host.disk_used : host.memory_used;
+  if (need.role == Role::kPrimary && !need.source_progress) return used;
+  for (const directory::Spare& spare : host.spares) {
+    if (spare.workload == need.spec.id)
+      used -= std::min(used, on_disk ? spare.disk_bytes : spare.memory_bytes);
+  }
+  return used;
+}
+
 // Empty if there is none.
 std::string obstacle(const HostInfo& host, const Need& need) {
   const uint64_t size = need.any_disk_with.value_or(need.spec.image_bytes);
@@ -44,11 +56,11 @@ std::string obstacle(const HostInfo& host, const Need& need) {
   }
   if (host.draining && !need.any_disk_with) return "draining";
   if (need.role == Role::kWitness) {
-    if (has_room(host, host.disk_used, host.disk_capacity, size)) return {};
+    if (has_room(host, room_taken(host, need), host.disk_capacity, size)) return {};
     return fmt::format("less than {} of disk free", format_size(size));
   }
   if ((need.spec.cpu_features & ~host.cpu_features) != 0) return "the CPU lacks features that the guest uses";
-  if (!has_room(host, host.memory_used, host.memory_capacity, need.spec.heap_bytes)) {
+  if (!has_room(host, room_taken(host, need), host.memory_capacity, need.spec.heap_bytes)) {
     return fmt::format("less than {} of memory free", format_size(need.spec.heap_bytes));
   }
   // A full link is shared fairly, so whoever names the host may have a part of it.

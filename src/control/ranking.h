@@ -8,12 +8,13 @@ namespace ccr::control {
 struct Need {
   protocol::Spec spec;
   protocol::Role role = protocol::Role::kPrimary;
-  std::vector<std::string> avoid;          // names of hosts that hold its other copies
-  std::string wanted;                      // if not empty, this host or none
-  std::optional<protocol::Member> source;  // the witness that a primary is restored from
-  bool successor = false;                  // a standby that is to become the primary by a switchover
-  bool exposed = false;                    // no other replica is in sync, so it waits for no turn
-  std::optional<uint64_t> any_disk_with;   // a witness that replies wait for: only these free bytes count
+  std::vector<std::string> avoid;           // names of hosts that hold its other copies
+  std::string wanted;                       // if not empty, this host or none
+  std::optional<protocol::Member> source;   // the witness that a primary is restored from
+  bool successor = false;                   // a standby that is to become the primary by a switchover
+  bool exposed = false;                     // no other replica is in sync, so it waits for no turn
+  std::optional<uint64_t> any_disk_with;    // a witness that replies wait for: only these free bytes count
+  std::optional<uint64_t> source_progress;  // as in Admission
 };
 
 // What counts against a host, whatever its load. Less is better.

@@ -117,10 +117,10 @@ net::Polling Copy::polling_wish() const {
   return entries_.is_thick() ? net::Polling::kYes : net::Polling::kNo;
 }
 
-// A whole witness or a bridge stays open until its folder's fate is settled, so that `ccr recover --force`
+// A whole replica or a bridge stays open until the host has settled its fate, so that `ccr recover --force`
 // finds it.
 void Copy::consider_closing(std::string reason) {
-  const bool is_of_use = is_bridge() || (disk_ != nullptr && node_->replica()->is_complete());
+  const bool is_of_use = is_bridge() || (node_->replica() != nullptr && node_->replica()->is_complete());
   if (!is_of_use) return discard(std::move(reason));
   node_->reprieve(Clock::now());
   in_background([&keeper = services_.keeper, id = member_.id,
@@ -134,6 +134,7 @@ void Copy::consider_closing(std::string reason) {
 Time Copy::step(Time now) {
   if (protocol::Replica* replica = node_->replica()) {
     if (disk_ != nullptr) disk_->set_replaceable(replica->is_following(now));
+    if (replica->is_following(now)) restore_obstacle_.clear();
     if (const Result<protocol::Ticket> stored = storage_->stored()) {
       replica->on_stored(*stored);
     } else {
@@ -268,18 +269,6 @@ void Copy::accept_resync(net::Incoming incoming) {
       [&services = services_, link = net::BlockingLink::accept(std::move(incoming)), sink,
        pages = spec_.image_bytes / kPageSize, mailbox = mailbox(),
        &node = *node_]() mutable { receive_resync(services, std::move(link), *sink, pages, mailbox, node); });
-}
-
-void Copy::accept_restore(protocol::Term term, net::Incoming incoming) {
-  std::optional<protocol::Index> index;
-  if (const protocol::Replica* replica = node_->replica(); disk_ != nullptr && replica->is_complete())
-    index = term == kWhileFollowing ? replica->holding()->applied : replica->restore_point(term);
-  if (!index) return incoming.refuse("this copy is not a witness in that term");
-  services_.workers.start([&services = services_, link = net::BlockingLink::accept(std::move(incoming)),
-                           store = disk_->store(), index = *index,
-                           hold = disk_->store()->hold(*index)]() mutable {
-    send_restore(services, std::move(link), *store, index);
-  });
 }
 
 }  // namespace ccr::copy

@@ -64,6 +64,8 @@ class Copy final : private protocol::Environment {
   void cancel_timer_once(protocol::Primary& primary);
   void on_message(protocol::PeerId from, protocol::Lane lane, const protocol::Message& message, size_t bytes);
   void accept_resync(net::Incoming incoming);
+  void place_restore(const protocol::HostWish& wish);
+  void on_restore_failed(const Error& error);
   void accept_restore(protocol::Term term, net::Incoming incoming);
   void watch_waits(const protocol::Primary& primary, Time now);
   void count_sent(Time now);
@@ -128,7 +130,9 @@ class Copy final : private protocol::Environment {
   bool must_reopen_ = false;
   std::optional<Time> next_room_check_;
   std::string discarded_;
-  bool backlogged_ = false;  // the storage, at this step
+  Time next_rehearsal_{};
+  std::string restore_obstacle_;  // since a primary last led this witness
+  bool backlogged_ = false;       // the storage, at this step
   Time next_trickle_{};
 
   // Since it last became the primary.

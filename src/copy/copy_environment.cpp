@@ -111,8 +111,8 @@ void Copy::send_pulse(const protocol::Member& to, const protocol::Pulse& pulse) 
 }
 
 void Copy::place(const protocol::HostWish& wish) {
+  if (wish.role == protocol::Role::kPrimary) return place_restore(wish);
   control::Need need{spec_, wish.role, wish.avoid, wish.wanted};
-  if (wish.role == protocol::Role::kPrimary) need.source = member_;
   need.successor = wish.role == protocol::Role::kStandby && services_.keeper.hands_primaries_on();
   need.exposed = wish.exposed;
   if (wish.any_disk) need.any_disk_with = image()->resident_bytes();
@@ -126,12 +126,9 @@ void Copy::place(const protocol::HostWish& wish) {
         return control::place(services.directory, services.security, need, program,
                               services.workers.stop_token());
       },
-      [this, term = node_->record().term, role = wish.role,
-       number = ++placements_](const Result<protocol::Member>& member) {
-        if (number != placements_) return;
+      [this, term = node_->record().term, number = ++placements_](const Result<protocol::Member>& member) {
         // A primary that has restarted meanwhile has asked anew.
-        if (role == protocol::Role::kPrimary || term == node_->record().term)
-          node_->on_placed(member, Clock::now());
+        if (number == placements_ && term == node_->record().term) node_->on_placed(member, Clock::now());
       });
 }
 

@@ -77,6 +77,7 @@ Result<control::CopyReport> Copy::report() {
     if (replica->holding()) describe(replica->holding()->log, replica->holding()->streams);
     report.term = replica->term();
     report.complete = replica->is_complete();
+    if (report.problem.empty()) report.problem = restore_obstacle_;
   } else if (const protocol::Handback* handback = node_->handback()) {
     report.term = handback->summary().term();
     report.index = handback->summary().history.last;

@@ -68,6 +68,16 @@ void Notebook::run(const std::stop_token& stop) {
   }
 }
 
+uint64_t Notebook::furthest(protocol::WorkloadId workload, uint64_t generation) {
+  const std::lock_guard lock(mutex_);
+  uint64_t progress = 0;
+  for (const auto& [copy, line] : lines_) {
+    if (line.note.workload == workload && line.note.released.generation == generation)
+      progress = std::max(progress, line.note.released.progress);
+  }
+  return progress;
+}
+
 std::vector<witness::Note> Notebook::due_orphans(Time now) {
   const std::lock_guard lock(mutex_);
   std::vector<witness::Note> orphans;

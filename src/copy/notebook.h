@@ -42,6 +42,8 @@ class Notebook {
   void load();                            // first; blocks
   void run(const std::stop_token& stop);  // saves what changes
 
+  uint64_t furthest(protocol::WorkloadId workload, uint64_t generation);  // the progress in any note, or 0
+
   // A note that no copy speaks for is an orphan. Somebody must pass it on, and then postpone or erase it.
   std::vector<witness::Note> due_orphans(Time now);
   void postpone(const witness::Note& orphan, Time until);

@@ -32,7 +32,7 @@ class Keeper {
   // The rest block.
   virtual Result<Bytes> load_program(const protocol::Spec& spec) = 0;  // then the file is sound too
   virtual void take_over_bridge(const Path& folder, const protocol::Record& known, bool is_discarded) = 0;
-  virtual bool would_delete(protocol::CopyId witness, const protocol::Record& known) = 0;
+  virtual bool would_delete(protocol::CopyId copy, const protocol::Record& known) = 0;
 };
 
 struct Services {

@@ -142,12 +142,11 @@ void receive_resync(Services& services, net::BlockingLink link, image::BlockSink
   if (!received) spdlog::debug("a resync's link ended: {}", received.error().message);
 }
 
-void send_restore(Services& services, net::BlockingLink link, witness::Store& store, Index index) {
+Result<> send_restore(Services& services, net::BlockingLink link, witness::Store& store, Index index) {
   const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
-  const Result<> sent = store.snapshot(index).and_then([&](const std::unique_ptr<image::Snapshot>& snapshot) {
+  return store.snapshot(index).and_then([&](const std::unique_ptr<image::Snapshot>& snapshot) {
     return resync::send_snapshot(link, *snapshot);
   });
-  if (!sent) spdlog::warn("could not send a copy for a restore: {}", sent.error().message);
 }
 
 Result<protocol::Checkpoint> fetch_restore(Services& services, const protocol::Member& witness,

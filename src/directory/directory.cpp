@@ -70,9 +70,11 @@ Result<> check_port(const Spec& spec, const Range& port) {
 
 }  // namespace
 
-Result<std::unique_ptr<Directory>> Directory::open(const Config& config) {
-  std::unique_ptr<Etcd> etcd = CCR_TRY(Etcd::open(config));
-  return std::unique_ptr<Directory>(new Directory(std::move(etcd)));
+Result<std::unique_ptr<Directory>> Directory::open(const Config& config,
+                                                   std::optional<net::Security> secret) {
+  std::unique_ptr<Directory> directory(new Directory(CCR_TRY(Etcd::open(config))));
+  directory->secret_ = std::move(secret);
+  return directory;
 }
 
 Directory::Directory(std::unique_ptr<Etcd> etcd) : etcd_(std::move(etcd)) {}
@@ -131,6 +133,10 @@ Result<bool> Directory::remove(const Spec& spec, std::optional<int64_t> revision
   Txn write{.then = {txn::put(keys::tombstone(spec.id), encode_value(spec.name)),
                      txn::erase_prefix(keys::floors(spec.id)), txn::nested(erase_record),
                      txn::nested(erase_port), mark_changed()}};
+  if (secret_) {
+    const net::Signature signature = secret_->sign(as_bytes(keys::tombstone(spec.id)));
+    write.then.push_back(txn::put(keys::signature(spec.id), encode_value(signature)));
+  }
   if (revision) write.when.push_back(txn::revision_is(keys::kWorkloads + spec.name, *revision));
   return CCR_TRY(etcd_->commit(write)).succeeded;
 }
@@ -153,6 +159,13 @@ Result<std::optional<Lookup>> Directory::find(const std::string& name) {
 Result<bool> Directory::is_deleted(WorkloadId id) {
   const TxnResult result = CCR_TRY(etcd_->read({txn::get(keys::tombstone(id))}));
   return result.ranges[0].first() != nullptr;
+}
+
+Result<bool> Directory::is_deleted_with_secret(WorkloadId id) {
+  const TxnResult result = CCR_TRY(etcd_->read({txn::get(keys::signature(id))}));
+  if (!secret_ || result.ranges[0].first() == nullptr) return false;
+  const Result<net::Signature> signature = decode_value<net::Signature>(*result.ranges[0].first());
+  return signature && secret_->accepts(as_bytes(keys::tombstone(id)), *signature);
 }
 
 Result<std::string> Directory::port_owner(uint16_t port) {

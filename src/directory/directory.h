@@ -25,6 +25,7 @@
 #include "base/error.h"
 #include "directory/config.h"
 #include "directory/nodes.h"
+#include "net/security.h"
 
 namespace ccr::directory {
 
@@ -56,8 +57,9 @@ struct Listing {
 
 class Directory {
  public:
-  // Checks the configuration, but does not contact etcd.
-  static Result<std::unique_ptr<Directory>> open(const Config& config);
+  // Checks the configuration, but does not contact etcd. `secret` signs tombstones, and checks them.
+  static Result<std::unique_ptr<Directory>> open(const Config& config,
+                                                 std::optional<net::Security> secret = {});
   ~Directory();
 
   // Linearizable. If the name now belongs to another id, this one is kDeleted or kMissing.
@@ -84,7 +86,8 @@ class Directory {
   Result<std::vector<protocol::Lookup>> list();  // by name; fails if any is unreadable
   Result<Listing> list_each();
   Result<bool> is_deleted(protocol::WorkloadId id);
-  Result<std::string> port_owner(uint16_t port);  // a name, or empty
+  Result<bool> is_deleted_with_secret(protocol::WorkloadId id);  // any writer to etcd can leave a tombstone
+  Result<std::string> port_owner(uint16_t port);                 // a name, or empty
 
   // Calls back on this thread until `stop`: once with every record as soon as etcd answers, even if there
   // are none, and then with what changed. Outlasts any failure of etcd. Only a tombstone removes a workload.
@@ -108,6 +111,7 @@ class Directory {
  private:
   explicit Directory(std::unique_ptr<Etcd> etcd);
   std::unique_ptr<Etcd> etcd_;
+  std::optional<net::Security> secret_;
 };
 
 }  // namespace ccr::directory

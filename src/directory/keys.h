@@ -24,6 +24,7 @@ inline const std::string kEventIndex = "/ccr/event-index/";
 inline std::string rack(const std::string& name) { return fmt::format("/ccr/racks/{}/", name); }
 inline std::string port(uint16_t number) { return fmt::format("/ccr/ports/{}", number); }
 inline std::string tombstone(protocol::WorkloadId id) { return fmt::format("/ccr/tombstones/{:016x}", id); }
+inline std::string signature(protocol::WorkloadId id) { return fmt::format("/ccr/signatures/{:016x}", id); }
 inline std::string floors(protocol::WorkloadId id) { return fmt::format("/ccr/floors/{:016x}/", id); }
 inline std::string floor(protocol::WorkloadId id, uint64_t generation) {
   return floors(id) + std::to_string(generation);

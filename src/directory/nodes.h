@@ -5,6 +5,15 @@
 
 namespace ccr::directory {
 
+// A whole copy that its record no longer names. A new copy of that workload may take its room (R11).
+struct Spare {
+  protocol::WorkloadId workload = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t disk_bytes = 0;
+
+  bool operator==(const Spare&) const = default;
+};
+
 struct HostInfo {
   std::string name;
   std::string address;  // ADDR:PORT, as others reach it
@@ -24,6 +33,7 @@ struct HostInfo {
   uint64_t resyncs = 0;   // copies here that are being filled
   uint64_t unusable = 0;  // folders and programs that it keeps, but cannot use
   bool draining = false;  // set by Directory::hosts(), from a key of its own; a host does not publish it
+  std::vector<Spare> spares{};  // counted in what is used
 
   bool has_role(protocol::Role role) const;
   uint64_t copies(protocol::Role role) const;

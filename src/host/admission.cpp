@@ -14,29 +14,72 @@ namespace {
 
 using protocol::Role;
 
-// Discards this host's copies of that kind that no primary counts on, and returns the image of one (R11).
-std::shared_ptr<image::Image> reclaim_spares(Copies& copies, const control::Admission& admission) {
-  std::shared_ptr<image::Image> reclaimed;
-  for (const CopyRef& old : copies.list(admission.spec.id)) {
-    if ((old.member().role == Role::kWitness) != (admission.member.role == Role::kWitness)) continue;
-    const Time asked = Clock::now();
-    bool taken = false;
-    const auto take = [&](Copy& copy) -> Result<bool> {
-      if (copy.node() == nullptr) return fail("it is starting");
-      if (copy.is_bridge()) return fail("it is a bridge");
-      copy.node()->refresh();
-      if (!copy.node()->is_spare(asked)) return false;
-      copy.discard("a resync takes its place");
-      if (old.spec().heap_bytes == admission.spec.heap_bytes &&
-          old.spec().image_bytes == admission.spec.image_bytes)
-        reclaimed = copy.image();
-      taken = true;
-      return true;
-    };
-    while (old.call(take) == false && Clock::now() - asked < 200ms) std::this_thread::sleep_for(10ms);
-    while (taken && reclaimed && copies.find(old.member().id)) std::this_thread::sleep_for(1ms);
+constexpr Duration kSpareAnswerLimit = 200ms;  // for its read of etcd
+constexpr Duration kFreeingLimit = 2s;
+
+void wait_while(const std::function<bool()>& condition, Duration limit) {
+  for (const Time end = Clock::now() + limit; condition() && Clock::now() < end;)
+    std::this_thread::sleep_for(1ms);
+}
+
+std::vector<CopyRef> copies_like(Copies& copies, const control::Admission& admission) {
+  std::vector<CopyRef> found = copies.list(admission.spec.id);
+  std::erase_if(found, [&](const CopyRef& old) {
+    return (old.member().role == Role::kWitness) != (admission.member.role == Role::kWitness);
+  });
+  return found;
+}
+
+// Closes it if no primary counts on it (R11), and then returns its image, which is null for a witness.
+std::optional<std::shared_ptr<image::Image>> close_if_spare(const CopyRef& old, std::string_view reason) {
+  std::optional<std::shared_ptr<image::Image>> taken;
+  const Time asked = Clock::now();
+  const auto take = [&](Copy& copy) -> Result<bool> {
+    if (copy.node() == nullptr) return fail("it is starting");
+    if (copy.is_bridge()) return fail("it is a bridge");
+    copy.node()->refresh();
+    if (!copy.node()->is_spare(asked)) return false;
+    copy.discard(std::string(reason));
+    taken = copy.image();
+    return true;
+  };
+  while (old.call(take) == false && Clock::now() - asked < kSpareAnswerLimit)
+    std::this_thread::sleep_for(10ms);
+  return taken;
+}
+
+// The primary that asks has all that a spare has, and a resync sends only what the spare's image lacks.
+Result<std::shared_ptr<image::Image>> image_for_standby(Services& services, Copies& copies,
+                                                        const control::Admission& admission) {
+  std::shared_ptr<image::Image> reused;
+  for (const CopyRef& old : copies_like(copies, admission)) {
+    const auto image = close_if_spare(old, "a resync takes its place");
+    if (!image || old.spec().heap_bytes != admission.spec.heap_bytes ||
+        old.spec().image_bytes != admission.spec.image_bytes)
+      continue;
+    reused = *image;
+    while (copies.find(old.member().id)) std::this_thread::sleep_for(1ms);
   }
-  return reclaimed;
+  if (reused) return reused;
+  return services.memory.create_image(admission.spec);
+}
+
+// A spare may be the last copy but one. It gives way only to a witness that is whole, and not rolled back.
+Result<std::shared_ptr<image::Image>> image_for_primary(Services& services, Copies& copies,
+                                                        const control::Admission& admission) {
+  const protocol::Spec& spec = admission.spec;
+  Result<std::shared_ptr<image::Image>> image = services.memory.create_image(spec);
+  if (image || !admission.source_progress) return image;
+  const protocol::Lookup stored = CCR_TRY(services.directory.lookup(spec.name, spec.id));
+  const uint64_t noted = services.notebook.furthest(spec.id, stored.record.generation);
+  if (*admission.source_progress < std::max(noted, stored.floor))
+    return fail("its memory holds an old copy, which stays because the witness lacks released replies");
+  for (const CopyRef& old : copies_like(copies, admission)) {
+    const std::weak_ptr<image::Image> freed =
+        close_if_spare(old, "a restore needs its memory").value_or(nullptr);
+    wait_while([&] { return !freed.expired(); }, kFreeingLimit);
+  }
+  return services.memory.create_image(spec);
 }
 
 Result<> record_and_lead(Services& services, const CopyRef& copy, const protocol::Streams& streams = {}) {
@@ -99,21 +142,36 @@ Result<> open_copy(Services& services, Copies& copies, const Path& folder, bool 
 
 }  // namespace
 
+void make_room_for_witness(Services& services, Copies& copies, const control::Admission& admission) {
+  if (!check_host(services, admission)) return;
+  for (const CopyRef& old : copies_like(copies, admission)) {
+    const protocol::CopyId id = old.member().id;
+    const Result<protocol::Record> known = old.call([](Copy& copy) -> Result<protocol::Record> {
+      if (copy.node() == nullptr || copy.is_bridge() || !copy.node()->replica()->is_filled())
+        return fail("it holds no image");
+      return copy.node()->record();
+    });
+    if (known && !services.custody.would_delete(id, *known)) continue;
+    if (!close_if_spare(old, "a resync takes its place")) continue;
+    std::error_code error;
+    wait_while([&] { return std::filesystem::exists(services.witness_path(id), error); }, kFreeingLimit);
+  }
+}
+
 Result<> admit(Services& services, Copies& copies, const control::Admission& admission,
                const std::function<bool()>& caller_gone) {
-  const auto& [spec, member, source, exposed, files_hash] = admission;
+  const protocol::Member& member = admission.member;
   CCR_TRY(check_host(services, admission));
-  std::shared_ptr<image::Image> image =
-      member.role == Role::kPrimary ? nullptr : reclaim_spares(copies, admission);
   if (member.role == Role::kWitness) return admit_witness(services, copies, admission);
 
-  if (!image) image = CCR_TRY(services.memory.create_image(spec));
-  const CopyRef added = CCR_TRY(copies.add(spec, member, [&](Copy& copy) {
+  const auto find_image = member.role == Role::kStandby ? image_for_standby : image_for_primary;
+  std::shared_ptr<image::Image> image = CCR_TRY(find_image(services, copies, admission));
+  const CopyRef added = CCR_TRY(copies.add(admission.spec, member, [&](Copy& copy) {
     if (admission.member.role == Role::kStandby) return copy.start_standby(std::move(image));
     return admission.source ? copy.start_restore(std::move(image), *admission.source)
                             : copy.start_guest(std::move(image), admission.files_hash);
   }));
-  if (member.role != Role::kPrimary || source) return {};
+  if (member.role != Role::kPrimary || admission.source) return {};
   return discard_on_error(added, create_workload(services, added, caller_gone));
 }
 

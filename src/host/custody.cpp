@@ -137,6 +137,13 @@ bool Custody::try_to_settle(const Path& folder, Ward& ward) {
         "needed";
     return false;
   }
+  if (verdict == Verdict::kStopped) {
+    ward.report.problem = fmt::format(
+        "etcd says that {} was deleted, but this cluster's secret did not sign that; remove it if that was "
+        "meant",
+        ward.report.record->spec.name);
+    return false;
+  }
   if (verdict < Verdict::kDeleted) {
     ward.standing = Standing::kWanted;  // `ccr recover --force` can use it, named or not
     return try_to_open(folder, ward);
@@ -178,7 +185,9 @@ Result<Custody::Verdict> Custody::judge(const Path& folder, Ward& ward) {
       return is_gone(files.manifest()) && is_gone(files.record()) ? Verdict::kNeverWhole : Verdict::kKeep;
   }
   const Lookup lookup = CCR_TRY(services_.directory.lookup(known->spec.name, known->spec.id));
-  if (lookup.state == Lookup::State::kDeleted) return Verdict::kDeleted;
+  if (lookup.state == Lookup::State::kDeleted)
+    return CCR_TRY(services_.directory.is_deleted_with_secret(known->spec.id)) ? Verdict::kDeleted
+                                                                               : Verdict::kStopped;
   if (lookup.state == Lookup::State::kMissing || lookup.record.version < known->version)
     return Verdict::kUnknown;
   if (lookup.record.names(ward.report.id)) {
@@ -225,20 +234,34 @@ void Custody::watch() {
   }
 }
 
+// By the disk, since a folder is nobody's while it passes from a copy to a ward. Nothing if one may need any.
+std::optional<std::set<std::string>> Custody::programs_of_folders() const {
+  std::set<std::string> needed;
+  for (const Path& parent : {services_.witness_folder(), services_.bridges_folder()}) {
+    const Result<std::vector<Path>> folders = list_directory(parent);
+    if (!folders) return std::nullopt;
+    for (const Path& folder : *folders) {
+      const Result<witness::Manifest> manifest = witness::Manifest::load({folder});
+      const std::optional<Record> record = witness::identify(folder, id_in_name(folder));
+      if (manifest) needed.insert(manifest->spec.program_hash);  // the record's is another after an upgrade
+      if (record) needed.insert(record->spec.program_hash);
+      if (!record && id_in_name(folder) != 0) return std::nullopt;
+    }
+  }
+  return needed;
+}
+
 // A host with no copy keeps the program of a workload that exists: the others' may be damaged.
 void Custody::remove_unused_programs() {
   Programs& programs = services_.programs;
   if (programs.idle().empty()) return;
-  std::set<std::string> needed;
-  for (const control::UnusableCopy& copy : unusable()) {
-    if (copy.record) needed.insert(copy.record->spec.program_hash);
-    if (!copy.record && copy.id != 0) return;  // it may need any of them
-  }
   const Result<std::vector<Lookup>> stored = services_.directory.list();
   if (!stored) return;
-  for (const Lookup& lookup : *stored) needed.insert(lookup.record.spec.program_hash);
+  std::optional<std::set<std::string>> needed = programs_of_folders();
+  if (!needed) return;
+  for (const Lookup& lookup : *stored) needed->insert(lookup.record.spec.program_hash);
   for (const Path& program : programs.idle()) {
-    if (needed.contains(program.filename())) {
+    if (needed->contains(program.filename())) {
       programs.touch(program.filename());
     } else if (witness::remove_file(program)) {
       spdlog::info("removed {}: no workload runs it", program.string());

@@ -27,7 +27,7 @@ class Custody {
   void retire(const Path& folder, const protocol::Record& known);  // its copy sees no more use for it
   void abandon(const Path& folder);  // this process began to fill it, and never finished
 
-  // Whether that copy's folder, if retired, would be deleted or set aside. Blocks.
+  // Whether a whole copy may close: one in memory is then gone, and a folder is deleted or set aside. Blocks.
   bool would_delete(protocol::CopyId copy, const protocol::Record& known);
   std::vector<control::UnusableCopy> unusable();
 
@@ -40,8 +40,17 @@ class Custody {
     bool busy = true;          // a thread tends it
     Time next_try{};
   };
-  // From kDeleted on, these are the only grounds for deleting a folder.
-  enum class Verdict : uint8_t { kUnknown, kNamed, kKeep, kPassedOver, kDeleted, kSuperseded, kNeverWhole };
+  // From kPassedOver on, a copy closes. From kDeleted on, these are the only grounds for deleting a folder.
+  enum class Verdict : uint8_t {
+    kUnknown,
+    kNamed,
+    kKeep,
+    kPassedOver,
+    kStopped,
+    kDeleted,
+    kSuperseded,
+    kNeverWhole
+  };
 
   bool take(const Path& folder, Ward ward);
   bool tend(const Path& folder);
@@ -50,6 +59,7 @@ class Custody {
   Result<Verdict> judge(const Path& folder, Ward& ward);
   std::vector<Path> find_folders(const Path& parent, bool at_start);
   void watch();
+  std::optional<std::set<std::string>> programs_of_folders() const;
   void remove_unused_programs();
 
   Services& services_;

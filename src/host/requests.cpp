@@ -18,6 +18,16 @@ bool is_holding(const control::CopyReport& report) {
   return report.primary && report.primary->state == control::State::kHolding;
 }
 
+std::optional<directory::Spare> as_spare(const Census::Row& row) {
+  const std::optional<control::CopyReport>& report = row.answer.report;
+  if (!report || !report->complete || report->primary || report->record.names(report->member.id))
+    return std::nullopt;
+  const protocol::Spec& spec = row.copy.spec();
+  if (row.answer.role != Role::kWitness) return {{spec.id, spec.heap_bytes}};
+  if (report->record.replica(Role::kWitness) == nullptr) return std::nullopt;  // no disk may hold more
+  return {{.workload = spec.id, .disk_bytes = row.answer.disk_bytes}};
+}
+
 }  // namespace
 
 bool Requests::has_program(const std::string& hash) {
@@ -42,6 +52,7 @@ std::vector<control::UnusableCopy> Requests::unusable() {
 Result<> Requests::admit(const control::Admission& admission, const std::function<bool()>& caller_gone) {
   CCR_TRY(check_spare_resources());
   if (admission.member.role == Role::kWitness) {
+    make_room_for_witness(services_, copies_, admission);
     const directory::HostInfo host = describe_host();
     if (host.disk_used + kLeastFreeDisk > host.disk_capacity) {
       return fail("its disk is full: {} of {} are taken", format_size(host.disk_used),
@@ -71,6 +82,7 @@ directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows
     ++(role == Role::kPrimary ? host.primaries : role == Role::kStandby ? host.standbys : host.witnesses);
     if (row.answer.filling) ++host.resyncs;
     host.disk_used += row.answer.disk_bytes;
+    if (const std::optional<directory::Spare> spare = as_spare(row)) host.spares.push_back(*spare);
   }
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(services_.options.data, error);

@@ -49,8 +49,8 @@ struct Services final : copy::Keeper, copy::Services {
     if (is_discarded) return custody.retire(folder, known);
     custody.reopen(folder);
   }
-  bool would_delete(protocol::CopyId witness, const protocol::Record& known) override {
-    return custody.would_delete(witness, known);
+  bool would_delete(protocol::CopyId copy, const protocol::Record& known) override {
+    return custody.would_delete(copy, known);
   }
 };
 

@@ -34,7 +34,10 @@ def has_stopped(pid):
 class Cluster:
     """It belongs to the thread that made it. Nodes are host0, gateway0, etcd0 and so on."""
 
-    def __init__(self, scope, binaries, logs, hosts=5, disks=False, flags=None, move_back=False, clocks=None):
+    def __init__(
+        self, scope, binaries, logs, hosts=5, disks=False, flags=None, move_back=False, clocks=None,
+        overcommit=True,
+    ):
         """With `disks` each host has a file system to itself. `flags` has more flags for some hosts.
 
         With `clocks` each host has a wall clock to itself, and those in it start that many seconds ahead.
@@ -70,7 +73,7 @@ class Cluster:
                 f"--listen={self.network.add(name).address}:{HOST_PORT}",
                 f"--data={self.folder(name)}",
                 "--log-limit=16MiB",  # so that faults meet merges
-                "--overcommit",
+                *(["--overcommit"] if overcommit else []),
                 *([] if move_back else ["--no-move-back"]),
                 *(flags or {}).get(name, []),
             )

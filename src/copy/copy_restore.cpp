@@ -1,0 +1,79 @@
+// How a Copy that is a witness gets its workload restored.
+#include <spdlog/spdlog.h>
+
+#include "control/placement.h"
+#include "copy/copy.h"
+
+namespace ccr::copy {
+namespace {
+
+bool holds_spare_in_memory(const directory::HostInfo& host, protocol::WorkloadId workload) {
+  return std::ranges::any_of(host.spares, [&](const directory::Spare& spare) {
+    return spare.workload == workload && spare.memory_bytes > 0;
+  });
+}
+
+// Reads all that a restore would, and returns its Streams::progress.
+Result<uint64_t> rehearse(witness::Store& store, protocol::Index index) {
+  const std::unique_ptr<image::Snapshot> snapshot = CCR_TRY(store.snapshot(index));
+  CCR_TRY(snapshot->walk([](BlockNumber, const uint8_t*) { return Result<>(); }));
+  return snapshot->checkpoint().streams.progress();
+}
+
+// A spare gives its memory up only if no host has other room, and `source` has just been read back whole
+// (R11).
+Result<protocol::Member> find_host(Services& services, control::Need need,
+                                   const std::weak_ptr<witness::Store>& source, protocol::Index index) {
+  const Bytes program = CCR_TRY(services.keeper.load_program(need.spec));
+  const auto place = [&] {
+    return control::place(services.directory, services.security, need, program,
+                          services.workers.stop_token());
+  };
+  Result<protocol::Member> placed = place();
+  const auto has_spare = [&](const auto& host) { return holds_spare_in_memory(host, need.spec.id); };
+  if (placed || std::ranges::none_of(CCR_TRY(services.directory.hosts()), has_spare)) return placed;
+  if (const std::shared_ptr<witness::Store> store = source.lock())
+    need.source_progress = CCR_TRY(rehearse(*store, index));
+  return need.source_progress ? place() : placed;
+}
+
+}  // namespace
+
+void Copy::place_restore(const protocol::HostWish& wish) {
+  const Time began = Clock::now();
+  // The other tries read no disk, or pass over the host of a failed restore, so their failure says less.
+  const bool is_thorough = wish.avoid.empty() && began >= next_rehearsal_;
+  const protocol::Log& log = node_->replica()->holding()->log;
+  in_background(
+      [&services = services_, need = control::Need{spec_, wish.role, wish.avoid, wish.wanted, member_},
+       source = std::weak_ptr(is_thorough ? disk_->store() : nullptr),
+       index = log.last_epoch_end(log.last().index)] { return find_host(services, need, source, index); },
+      [this, is_thorough, began](const Result<protocol::Member>& member) {
+        const Time now = Clock::now();
+        if (!member && is_thorough) {
+          next_rehearsal_ = now + (now - began);
+          on_restore_failed(member.error());
+        }
+        node_->on_placed(member, now);
+      });
+}
+
+void Copy::accept_restore(protocol::Term term, net::Incoming incoming) {
+  std::optional<protocol::Index> index;
+  if (const protocol::Replica* replica = node_->replica(); disk_ != nullptr && replica->is_complete())
+    index = term == kWhileFollowing ? replica->holding()->applied : replica->restore_point(term);
+  if (!index) return incoming.refuse("this copy is not a witness in that term");
+  services_.workers.start([this, &services = services_, link = net::BlockingLink::accept(std::move(incoming)),
+                           store = disk_->store(), index = *index, hold = disk_->store()->hold(*index),
+                           mailbox = mailbox()]() mutable {
+    if (const Result<> sent = send_restore(services, std::move(link), *store, index); !sent)
+      mailbox.post([this, sent] { on_restore_failed(sent.error()); });
+  });
+}
+
+void Copy::on_restore_failed(const Error& error) {
+  const std::string obstacle = "it could not be restored: " + error.message;
+  if (std::exchange(restore_obstacle_, obstacle) != obstacle) spdlog::warn("{}: {}", spec_.name, obstacle);
+}
+
+}  // namespace ccr::copy

@@ -1,0 +1,72 @@
+"""Hosts that have room for one copy of a workload, and whose own spare takes that room."""
+
+import random
+
+from fault_run.trial import PRIMARY, STANDBY, WITNESS
+from harness.processes import run
+from test_keeping import PATIENCE, Counter
+from test_stored_copies import flip
+
+ONE_COPY = ["--memory=96MiB"]
+
+
+def start_tight(start_cluster, *witness_flags):
+    flags = {PRIMARY: ONE_COPY, STANDBY: ONE_COPY, WITNESS: ["--roles=witness", *witness_flags]}
+    return start_cluster(hosts=3, overcommit=False, flags=flags)
+
+
+def depose_and_lose_the_successor(cluster, store):
+    cluster.freeze(PRIMARY)
+    store.count(20)
+    cluster.kill(STANDBY)
+
+
+def test_protection_returns_after_a_switchover_and_after_a_pause(start_cluster):
+    cluster = start_tight(start_cluster)
+    store = Counter(cluster)
+    run(cluster.control.command("switchover", "kv", "--no-wait"))
+    store.wait_for("protection", lambda row: row["state"] == "protected" and row["primary"] == STANDBY)
+    cluster.freeze(PRIMARY)
+    store.wait_for("the standby's loss", lambda row: not row["standby"])
+    cluster.repair()
+    store.wait_until_protected()
+    store.count()
+
+
+def test_a_dropped_witness_makes_room_for_its_successor(start_cluster):
+    cluster = start_tight(start_cluster, "--disk=100MiB")
+    store = Counter(cluster)
+    noise = random.Random(1)
+    for key in range(40):
+        store.ask(b"SET", b"%d" % key, noise.randbytes(1 << 20))
+    cluster.freeze(WITNESS)
+    store.wait_for("the witness's loss", lambda row: not row["witness"])
+    for _ in range(70):  # a bridge that long gives way to a witness on any disk
+        store.ask(b"SET", b"0", noise.randbytes(1 << 20))
+    cluster.repair()
+    assert store.wait_until_protected()["witness"] == WITNESS
+    assert not store.folder.exists()
+    store.count()
+
+
+def test_a_deposed_copy_makes_room_for_a_restore(start_cluster):
+    cluster = start_tight(start_cluster)
+    store = Counter(cluster)
+    depose_and_lose_the_successor(cluster, store)
+    cluster.repair(PRIMARY)
+    store.count()
+
+
+def test_a_deposed_copy_makes_no_room_for_a_damaged_witness(start_cluster):
+    cluster = start_tight(start_cluster)
+    store = Counter(cluster)
+    sound = store.told
+    depose_and_lose_the_successor(cluster, store)
+    store.wait_for("the obstacle to show", lambda row: "no host has room for a primary" in row["reason"])
+    flip(store.folder / "image", 40)
+    cluster.repair(PRIMARY)
+    cluster.processes[WITNESS].wait_for_output("cannot use the copy in", PATIENCE)
+    store.wait_until_named(store.folder / "image")
+    cluster.repair()
+    assert f"from the copy on {PRIMARY}" in run(cluster.control.command("recover", "kv", "--force", "--yes"))
+    assert int(store.ask(b"INCR", b"n")[1:]) > sound  # it may have run a request that waited for it
