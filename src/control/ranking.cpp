@@ -57,6 +57,7 @@ std::string obstacle(const HostInfo& host, const Need& need) {
   if (host.draining && !need.any_disk_with) return "draining";
   if (need.role == Role::kWitness) {
     if (has_room(host, room_taken(host, need), host.disk_capacity, size)) return {};
+    if (room_taken(host, need) >= host.disk_capacity) return "its disk is full";  // as the host would say
     return fmt::format("less than {} of disk free", format_size(size));
   }
   if ((need.spec.cpu_features & ~host.cpu_features) != 0) return "the CPU lacks features that the guest uses";
