@@ -45,6 +45,7 @@ class ApplyCommand : public Command {
         wanted, [&](const Blueprint& one) { return listing.find_unreadable(one.spec.name) != nullptr; });
     const FleetPlan plan = plan_fleet(wanted, running, upgrade_);
     CCR_TRY(check_ports(plan, running));
+    CCR_TRY(check_unclaimed(cluster, plan.missing));
     show(plan);
     if (!dry_run_) CCR_TRY(carry_out(cluster, plan));
     if (skipped > 0)
@@ -115,7 +116,7 @@ class ApplyCommand : public Command {
       CCR_TRY(
           confirm("--prune", "Destroy the workloads marked `delete`, and all of their state?", cluster.stop));
     return run_jobs(specs.size(), parallel_, cluster.stop,
-                    [&](size_t index) { return delete_workload(cluster, specs[index]); });
+                    [&](size_t index) { return delete_workload(cluster, {.spec = specs[index]}); });
   }
 
   Path file_;

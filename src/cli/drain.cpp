@@ -7,7 +7,7 @@
 #include "cli/jobs.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
-#include "control/ranking.h"
+#include "cli/vacancy.h"
 
 namespace ccr::cli {
 namespace {
@@ -16,13 +16,9 @@ using protocol::Record;
 using protocol::Role;
 
 constexpr Duration kRetryInterval = 2s;
+constexpr Duration kPassInterval = 500ms;
+constexpr Duration kIdleLimit = 30s;
 constexpr int kMaxRequests = 15;
-
-std::optional<Role> role_on(const Record& record, const std::string& host) {
-  if (record.primary.host == host) return Role::kPrimary;
-  const auto replica = std::ranges::find(record.replicas, host, &protocol::Member::host);
-  return replica == record.replicas.end() ? std::nullopt : std::optional(replica->role);
-}
 
 Result<std::vector<Record>> records_on(const Cluster& cluster, const std::string& host) {
   std::vector<Record> records;
@@ -31,33 +27,6 @@ Result<std::vector<Record>> records_on(const Cluster& cluster, const std::string
     if (role_on(lookup.record, host)) records.push_back(std::move(lookup.record));
   }
   return records;
-}
-
-// Only the host can say whether it has a part in a workload whose record cannot be read.
-Result<> check_unreadable(const Cluster& cluster, const std::string& name) {
-  const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
-  if (listing.unreadable.empty()) return {};
-  for (const directory::HostInfo& host : CCR_TRY(cluster.directory->hosts())) {
-    if (host.name != name) continue;
-    const control::HostReport report = CCR_TRY(cluster.host(host.address).report());
-    for (const control::CopyReport& copy : report.copies) {
-      if (const auto* record = listing.find_unreadable(copy.record.spec.name))
-        return fail("the {} of {} cannot move: {}", name_of(copy.member.role), record->name,
-                    record->describe());
-    }
-  }
-  for (const directory::UnreadableRecord& record : listing.unreadable) note("warning: " + record.describe());
-  return {};
-}
-
-Result<> check_room(const std::vector<directory::HostInfo>& hosts, const Record& record, Role leaving) {
-  // A primary leaves for its standby, which must then be replaced.
-  const control::Need need{record.spec, leaving == Role::kPrimary ? Role::kStandby : leaving,
-                           hosts_in(record)};
-  const control::Ranking ranking = control::rank_hosts(hosts, need, 0);
-  if (!ranking.hosts.empty()) return {};
-  return fail("no other host has room for a {} of {} ({})", name_of(need.role), record.spec.name,
-              ranking.obstacles);
 }
 
 // Asks again whenever the workload is in sync and idle with the copy still there, since a failure or a
@@ -75,7 +44,7 @@ class Evacuation {
     if (++requests_ > kMaxRequests)
       return fail("the {} of {} has not moved: {}", name_of(*role), record.spec.name, refusal_);
     const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster_.directory->hosts());
-    CCR_TRY(check_room(hosts, record, *role));
+    CCR_TRY(check_room(hosts, {record}, host_));
     const control::Client primary = cluster_.host(record.primary.address);
     const Result<> asked = role == Role::kPrimary ? primary.switchover(record.spec.id)
                                                   : primary.replace(record.spec.id, *role, "");
@@ -116,9 +85,7 @@ class DrainCommand : public ClusterCommand {
       return fail("no host named {} is running, and no gateway", host_);
     }
     CCR_TRY(check_secret(cluster, addresses_of(hosts)));
-    if (!undo_) {
-      for (const Record& record : records) CCR_TRY(check_room(hosts, record, *role_on(record, host_)));
-    }
+    if (!undo_) CCR_TRY(check_room(hosts, records, host_));
     CCR_TRY(cluster.directory->set_draining(host_, !undo_));
     if (was_draining == undo_)
       cluster.log_event("", host_ + (undo_ ? " takes copies again" : " is being drained"));
@@ -135,30 +102,22 @@ class DrainCommand : public ClusterCommand {
   }
 
   Result<> empty(const Cluster& cluster) const {
-    while (true) {
+    std::string awaited;
+    Time since = Clock::now();
+    for (bool was_clear = false;; CCR_TRY(cluster.pause(kPassInterval))) {
       const std::vector<Record> records = CCR_TRY(records_on(cluster, host_));
-      const bool expects_more = is_being_filled(cluster);
-      if (records.empty() && !expects_more) {
-        CCR_TRY(check_unreadable(cluster, host_));
-        return cluster.pause(0s);
-      }
       CCR_TRY(run_jobs(records.size(), parallel_, cluster.stop,
                        [&](size_t index) { return evacuate(cluster, records[index]); }));
-      CCR_TRY(cluster.pause(250ms));
+      const Remains remains = CCR_TRY(find_remains(cluster, host_));
+      // A copy that is filled looks like a spare for the moment until it is recorded.
+      const bool is_clear = records.empty() && remains.awaited.empty();
+      if (std::exchange(was_clear, is_clear) && is_clear) return {};
+      if (is_clear && !remains.has_spares) return {};
+      if (std::exchange(awaited, remains.awaited) != remains.awaited || !remains.is_at_rest)
+        since = Clock::now();
+      if (Clock::now() - since > kIdleLimit) return fail("{} is still needed: {}", host_, awaited);
+      if (!awaited.empty()) show_progress(host_ + ": " + awaited);
     }
-  }
-
-  // A copy that was admitted before the mark may be recorded after it.
-  bool is_being_filled(const Cluster& cluster) const {
-    for (const directory::HostInfo& host :
-         cluster.directory->hosts().value_or(std::vector<directory::HostInfo>())) {
-      if (host.name != host_) continue;
-      const Result<control::HostReport> report = cluster.host(host.address).report();
-      if (!report || report->host.resyncs == 0) return false;
-      show_progress(host_ + ": waiting for the copies that it is being sent");
-      return true;
-    }
-    return false;
   }
 
   Result<> evacuate(const Cluster& cluster, const Record& record) const {

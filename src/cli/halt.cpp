@@ -16,14 +16,10 @@ constexpr Duration kPollInterval = 50ms;
 Result<> suspend(const Cluster& cluster, const protocol::Spec& spec) {
   const protocol::Lookup stored = CCR_TRY(cluster.directory->lookup(spec.name, spec.id));
   if (!stored.record.is_halted_by_guest()) return {};
-  Evidence evidence{stored.record};
+  Evidence evidence{.stored = stored.record, .predates_restore = stored.predates_restore()};
   const Reports reports = ask_hosts(cluster, addresses_in(stored.record), kReportLimit);
   CCR_TRY(cluster.pause(0s));
-  for (const auto& [address, report] : reports) {
-    if (!report) continue;
-    std::ranges::copy_if(report->copies, std::back_inserter(evidence.copies),
-                         [&](const control::CopyReport& copy) { return copy.record.spec.id == spec.id; });
-  }
+  for (const auto& [address, report] : reports) evidence.add(address, report, spec.id);
   Result<Recovery> plan = plan_recovery(evidence, false);
   if (!plan) return fail("{} is halted, and cannot move: {}", spec.name, plan.error().message);
   plan->record.crash.suspended = true;

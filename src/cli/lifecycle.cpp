@@ -22,6 +22,7 @@ constexpr Duration kPollInterval = 25ms;
 constexpr Duration kGatewayLimit = 15s;  // outlasts a dead gateway's registration
 constexpr Duration kPlacementLimit = 2s;
 constexpr Duration kReleaseLimit = 10s;
+constexpr Duration kReportLimit = 2s;
 
 Result<> check_unused(const Cluster& cluster, const Spec& spec) {
   if (CCR_TRY(cluster.directory->find(spec.name)))
@@ -129,10 +130,8 @@ Result<WorkloadStatus> await_replicas(const Cluster& cluster, const Spec& spec) 
   });
 }
 
-Result<> bring_up(const Cluster& cluster, const Spec& spec, const Blueprint& blueprint,
-                  const std::vector<HostInfo>& candidates) {
-  const Spec placed = CCR_TRY(start_primary(cluster, spec, blueprint, candidates));
-  CCR_TRY(await_gateways(cluster, placed, true));
+Result<> bring_up(const Cluster& cluster, const Spec& spec) {
+  CCR_TRY(await_gateways(cluster, spec, true));
   const WorkloadStatus status = CCR_TRY(await_replicas(cluster, spec));
   CCR_TRY(check_named_hosts(status));
   say("{} is protected on port {}: primary {}, standby {}, witness {}", spec.name, spec.port,
@@ -141,12 +140,13 @@ Result<> bring_up(const Cluster& cluster, const Spec& spec, const Blueprint& blu
 }
 
 // A host that does not answer finds the tombstone by itself.
-void await_release(const Cluster& cluster, const Spec& spec, const std::string& address) {
+Result<> await_release(const Cluster& cluster, const Spec& spec, const std::string& address) {
   const control::Client host = cluster.host(address);
-  if (!host.refresh(spec.id)) return;
-  for (const Time limit = Clock::now() + kReleaseLimit; Clock::now() < limit;) {
+  if (!host.refresh(spec.id)) return {};
+  for (const Time limit = Clock::now() + kReleaseLimit;; CCR_TRY(cluster.pause(kPollInterval))) {
     const Result<control::HostReport> report = host.report(spec.id);
-    if (!report || !report->has_copies() || !cluster.pause(kPollInterval)) return;
+    if (!report || !report->has_copies()) return {};
+    if (Clock::now() >= limit) return fail("{} still has its copy", report->host.name);
   }
 }
 
@@ -154,16 +154,32 @@ void await_release(const Cluster& cluster, const Spec& spec, const std::string& 
 Result<> await_removal(const Cluster& cluster, const Spec& spec, const protocol::Record& last) {
   const std::set<std::string> holders = addresses_in(last);
   const std::vector<std::string> addresses(holders.begin(), holders.end());
+  std::vector<Result<>> releases(addresses.size());
   in_parallel(addresses.size(), addresses.size(),
-              [&](size_t index) { await_release(cluster, spec, addresses[index]); });
+              [&](size_t index) { releases[index] = await_release(cluster, spec, addresses[index]); });
+  for (Result<>& released : releases) CCR_TRY(released);
   return await_gateways(cluster, spec, false);
+}
+
+// Some host must vouch for the secret, and a primary that runs must be seen to stop.
+Result<> check_reach(const Cluster& cluster, const protocol::Record& record) {
+  std::set<std::string> addresses = addresses_of(CCR_TRY(cluster.directory->hosts()));
+  addresses.merge(addresses_in(record));
+  CCR_TRY(prove_secret(cluster, addresses));
+  if (record.primary.id == 0) return {};
+  Reports reports = ask_hosts(cluster, {record.primary.address}, kReportLimit);
+  for (const auto& [address, problem] : CCR_TRY(outwait_silent_hosts(cluster, reports)))
+    return fail("{}; nothing was changed", problem);
+  return {};
 }
 
 // Clients are served before a workload is protected, and what they were told must outlast a failed create.
 // A first disk, or a successor to a withdrawn primary, takes a swap, so the record must not change meanwhile.
-Result<> undo_create(const Cluster& cluster, const Spec& spec) {
+Result<> undo_create(const Cluster& cluster, const Spec& spec, bool was_started) {
   while (true) {
     const protocol::Lookup last = CCR_TRY(cluster.directory->lookup(spec.name, spec.id));
+    if (last.predates_restore() || (was_started && last.state == protocol::Lookup::State::kMissing))
+      return fail("etcd has gone back, so it may have served clients");
     std::optional<int64_t> revision;
     if (last.state == protocol::Lookup::State::kFound) {
       Result<> withdrawn = cluster.host(last.record.primary.address).withdraw(spec.id);
@@ -177,29 +193,52 @@ Result<> undo_create(const Cluster& cluster, const Spec& spec) {
 
 }  // namespace
 
+Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blueprints) {
+  if (blueprints.empty()) return {};
+  for (const protocol::Record& lost : CCR_TRY(find_lost_records(cluster))) {
+    for (const Blueprint& blueprint : blueprints) {
+      if (blueprint.spec.name != lost.spec.name && blueprint.spec.port != lost.spec.port) continue;
+      return fail(
+          "hosts still hold a workload {0} on port {1}, whose record etcd has lost: `ccr recover {0}` brings "
+          "it back, and `ccr delete {2}` destroys it",
+          lost.spec.name, lost.spec.port, id_text(lost.spec));
+    }
+  }
+  return {};
+}
+
 Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, PrimaryChooser& chooser) {
   Spec spec = blueprint.spec;
   spec.id = random_id();
   CCR_TRY(check_unused(cluster, spec));
   const std::vector<HostInfo> candidates = CCR_TRY(chooser.choose(spec));
   CCR_TRY(check_secret(cluster, addresses_of(candidates)));
-  Result<> created = bring_up(cluster, spec, blueprint, candidates);
+  const Result<Spec> started = start_primary(cluster, spec, blueprint, candidates);
+  Result<> created = started.and_then([&](const Spec& placed) { return bring_up(cluster, placed); });
   if (created) {
     cluster.log_event(spec.name,
                       fmt::format("created, with {} on port {}", format_size(spec.heap_bytes), spec.port));
     return {};
   }
-  const Result<> undone = undo_create(cluster.uninterruptible(), spec);
+  const Result<> undone = undo_create(cluster.uninterruptible(), spec, started.has_value());
   if (undone) return created;
   return fail("{}; {} stays until `ccr delete {} --yes`: {}", created.error().message, spec.name, spec.name,
               undone.error().message);
 }
 
-Result<> delete_workload(const Cluster& cluster, const Spec& spec) {
-  const protocol::Lookup last = CCR_TRY(cluster.directory->lookup(spec.name, spec.id));
+Result<> delete_workload(const Cluster& cluster, const protocol::Record& known) {
+  const Spec& spec = known.spec;
+  const protocol::Lookup stored = CCR_TRY(cluster.directory->lookup(spec.name, spec.id));
+  const protocol::Record& last = stored.state == protocol::Lookup::State::kFound ? stored.record : known;
+  CCR_TRY(check_reach(cluster, last));
   CCR_TRY(cluster.directory->remove(spec));
-  CCR_TRY(await_removal(cluster, spec, last.record));
   cluster.log_event(spec.name, "deleted");
+  if (const Result<> removed = await_removal(cluster, spec, last); !removed) {
+    return fail(
+        "{0} is deleted in etcd, but {1}; until all have read that, {0} may still answer clients, and all of "
+        "it will be lost",
+        spec.name, removed.error().message);
+  }
   say("{} is deleted", spec.name);
   return {};
 }

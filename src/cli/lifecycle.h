@@ -6,10 +6,15 @@
 
 namespace ccr::cli {
 
-// Returns once it is protected and every gateway serves its port. After a failure nothing of it is left.
+// Fails if hosts hold a workload with any of these names or ports that etcd has lost. Call it before
+// creating.
+Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blueprints);
+
+// Returns once it is protected and every gateway serves its port. After a failure nothing of it is left,
+// unless it may have served a client.
 Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, PrimaryChooser& chooser);
 
 // Returns once its name, port and room can be used again.
-Result<> delete_workload(const Cluster& cluster, const protocol::Spec& spec);
+Result<> delete_workload(const Cluster& cluster, const protocol::Record& known);
 
 }  // namespace ccr::cli

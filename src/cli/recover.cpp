@@ -1,10 +1,10 @@
-// `ccr recover`: gathers the evidence, and carries out what recovery.h makes of it.
+// `ccr recover`: carries out what rivals.h and recovery.h make of the evidence.
 #include "cli/await.h"
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/halt.h"
 #include "cli/jobs.h"
-#include "cli/recovery.h"
+#include "cli/rivals.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
 
@@ -13,93 +13,8 @@ namespace {
 
 using protocol::Lookup;
 
-constexpr Duration kRegistrationTime = 2s;  // for a host to notice that etcd has forgotten it
-constexpr Duration kReportLimit = 3s;
 constexpr size_t kAtOnce = 64;
-
-struct Case {
-  protocol::Spec spec;
-  Evidence evidence;
-  int64_t revision = 0;                                                 // of the stored record
-  std::vector<std::pair<std::string, control::UnusableCopy>> unusable;  // with their hosts' addresses
-  std::optional<directory::UnreadableRecord> unreadable;                // what etcd has under its name
-
-  bool has_primary() const {
-    return std::ranges::any_of(evidence.copies, [](const auto& copy) { return copy.primary.has_value(); });
-  }
-  std::string id_text() const { return fmt::format("{:016x}", spec.id); }
-};
-
-// Asks the registered hosts, and then any others that a record names.
-Result<Reports> ask_everyone(const Cluster& cluster, const std::vector<Lookup>& stored) {
-  const Ticker ticker("asking every host for its copies");
-  CCR_TRY(cluster.pause(kRegistrationTime));
-  std::set<std::string> unasked = addresses_of(CCR_TRY(cluster.directory->hosts()));
-  for (const Lookup& lookup : stored) unasked.merge(addresses_in(lookup.record));
-  Reports reports;
-  while (!unasked.empty()) {
-    reports.merge(ask_hosts(cluster, std::exchange(unasked, {}), kReportLimit));
-    for (const auto& [address, report] : reports) {
-      if (!report) continue;
-      for (const control::CopyReport& copy : report->copies) unasked.merge(addresses_in(copy.record));
-    }
-    std::erase_if(unasked, [&](const std::string& address) { return reports.contains(address); });
-  }
-  CCR_TRY(cluster.pause(0s));  // an interrupted request says nothing about its host
-  return reports;
-}
-
-// Records are read before copies, so a swap in between makes the later write fail.
-Result<std::vector<Case>> gather(const Cluster& cluster) {
-  const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
-  const std::vector<Lookup>& stored = listing.readable;
-  std::map<protocol::WorkloadId, Case> by_id;
-  for (const Lookup& lookup : stored)
-    by_id[lookup.record.spec.id] = {lookup.record.spec, {lookup.record}, lookup.revision};
-  for (const auto& [address, report] : CCR_TRY(ask_everyone(cluster, stored))) {
-    if (!report) continue;
-    for (const control::CopyReport& copy : report->copies) {
-      by_id.try_emplace(copy.record.spec.id, copy.record.spec).first->second.evidence.copies.push_back(copy);
-    }
-    for (const control::UnusableCopy& copy : report->unusable) {
-      if (copy.record) by_id.try_emplace(copy.record->spec.id, copy.record->spec);
-      for (auto& [id, found] : by_id) {
-        if (belongs_to(copy, found.evidence.stored.value_or(protocol::Record{found.spec})))
-          found.unusable.emplace_back(address, copy);
-      }
-    }
-  }
-  std::vector<Case> cases;
-  for (auto& [id, found] : by_id) {
-    if (const auto* unreadable = listing.find_unreadable(found.spec.name)) found.unreadable = *unreadable;
-    const bool deleted = !found.evidence.stored && CCR_TRY(cluster.directory->is_deleted(id));
-    if (!deleted) cases.push_back(std::move(found));
-  }
-  for (const directory::UnreadableRecord& record : listing.unreadable) {
-    const auto is_named = [&](const Case& found) { return found.spec.name == record.name; };
-    if (std::ranges::none_of(cases, is_named))
-      cases.push_back({.spec = {.name = record.name}, .unreadable = record});
-  }
-  return cases;
-}
-
-// A host that missed a delete keeps its copy, and the tombstone may have been lost with etcd.
-Result<Case> choose_among_namesakes(std::vector<Case> namesakes) {
-  const auto claim = [](const Case& candidate) {
-    return std::pair(candidate.evidence.stored.has_value(), candidate.has_primary());
-  };
-  std::ranges::sort(namesakes, std::greater(), claim);
-  if (namesakes.size() == 1 || claim(namesakes[0]) != claim(namesakes[1])) return std::move(namesakes[0]);
-  std::vector<std::string> choices;
-  choices.reserve(namesakes.size());
-  for (const Case& candidate : namesakes) {
-    choices.push_back(fmt::format("{} (on {})", candidate.id_text(),
-                                  candidate.evidence.copies.empty()
-                                      ? candidate.unusable[0].second.host
-                                      : candidate.evidence.copies[0].member.host));
-  }
-  return fail("several workloads had this name; recover one by its id: {}", fmt::join(choices, ", "));
-}
+constexpr int kMaxRounds = 3;
 
 // What is left of a bridge stands in for it, if it still goes further than its witness.
 void add_salvaged(Evidence& evidence, protocol::CopyId damaged, const control::CopyReport& saved) {
@@ -117,13 +32,18 @@ void add_salvaged(Evidence& evidence, protocol::CopyId damaged, const control::C
   for (control::CopyReport& copy : evidence.copies) stand_in(copy.record);
 }
 
+tl::unexpected<Error> overtaken() {
+  return tl::unexpected(
+      Error{"its record keeps changing; look at `ccr status`, and try again if need be", ESTALE});
+}
+
 Result<> write_record(const Cluster& cluster, const Case& found, const protocol::Record& record) {
   const Lookup after = CCR_TRY(found.unreadable        ? cluster.directory->replace(*found.unreadable, record)
                                : found.evidence.stored ? cluster.directory->swap(record, found.revision)
                                                        : cluster.directory->create(record));
-  if (after.state != Lookup::State::kFound || after.record.version < record.version) {
-    return fail("its record changed meanwhile; look at `ccr status`, and try again if need be");
-  }
+  const bool took = after.state == Lookup::State::kFound && !after.predates_restore() &&
+                    after.record.term >= record.term && after.record.version >= record.version;
+  if (!took) return overtaken();
   return {};
 }
 
@@ -133,9 +53,11 @@ class RecoverCommand : public ClusterCommand {
     CLI::App* app =
         add_command(parent, "recover", "Rebuild records from the copies, after etcd's loss or a halt",
                     "  ccr recover --all\n  ccr recover book --force --yes");
-    add_name(*app, "WORKLOAD", name_, "Its name");
+    add_name(*app, "WORKLOAD", name_, "Its name, or its id if several had that name");
     app->add_flag("--all", all_, "Every workload that needs it");
     app->add_flag("--force", force_, "If nothing is safe, use the most advanced copy; replies may be lost");
+    add_name(*app, "--from", side_,
+             "With --force, if its copies have gone two ways: a host of the way to keep");
     app->add_flag("--cancel-timer", cancel_timer_, "Restart one that its timer halted, with no timer set");
     app->add_flag("--dry-run", dry_run_, "Only say what would be done");
     app->add_flag("-y,--yes", yes_, "Do not ask before --force; needed without a terminal");
@@ -144,6 +66,7 @@ class RecoverCommand : public ClusterCommand {
 
   Result<> check_usage(const Common& /*common*/) const override {
     if (all_ != name_.empty()) return fail("name one workload, or give --all");
+    if (!side_.empty() && (all_ || !force_)) return fail("--from needs --force, and one workload");
     return {};
   }
 
@@ -155,21 +78,52 @@ class RecoverCommand : public ClusterCommand {
                       "--force may lose replies that clients have received, and resets them. Go on?",
                       cluster.stop));
     }
-    std::map<std::string, std::vector<Case>> by_name;
-    for (Case& found : CCR_TRY(gather(cluster))) {
-      if (all_ || found.spec.name == name_ || found.id_text() == name_)
-        by_name[found.spec.name].push_back(std::move(found));
+    std::set<protocol::WorkloadId> changed;
+    Result<> outcome = run_round(cluster, changed, false);
+    for (int round = 2; !changed.empty(); ++round) {
+      if (Result<> again = run_round(cluster, changed, round == kMaxRounds); !again) {
+        if (!outcome) note(outcome.error().message);
+        outcome = std::move(again);
+      }
     }
-    if (by_name.empty() && !all_) return fail("neither etcd nor any running host knows {}", name_);
-    if (by_name.empty()) say("neither etcd nor any running host knows a workload");
-    const std::vector<std::pair<std::string, std::vector<Case>>> jobs(by_name.begin(), by_name.end());
+    return outcome;
+  }
+
+  // Takes only those in `changed`, if there are any, and leaves there those whose records changed under it.
+  Result<> run_round(const Cluster& cluster, std::set<protocol::WorkloadId>& changed, bool is_last) const {
+    const std::set<protocol::WorkloadId> only = std::exchange(changed, {});
+    const std::vector<Case> cases = CCR_TRY(gather_cases(cluster));
+    std::vector<const Case*> jobs;
+    for (const Case& found : cases) {
+      const bool is_named = all_ || found.spec.name == name_ || id_text(found.spec) == name_;
+      if (only.empty() ? is_named : only.contains(found.spec.id)) jobs.push_back(&found);
+    }
+    if (jobs.empty() && !all_) return fail("neither etcd nor any running host knows {}", name_);
+    if (cases.empty()) say("neither etcd nor any running host knows a workload");
+    std::mutex mutex;
     return run_jobs(jobs.size(), kAtOnce, cluster.stop, [&](size_t index) -> Result<> {
-      const auto& [name, namesakes] = jobs[index];
-      const Result<> done = choose_among_namesakes(namesakes).and_then(
-          [&](const Case& found) { return recover(cluster, found); });
-      if (!done) return fail("cannot recover {}: {}", name, done.error().message);
+      const Case& found = *jobs[index];
+      const Result<> done = recover_among(cluster, found, cases);
+      if (done) return {};
+      if (done.error().code != ESTALE || is_last)
+        return fail("cannot recover {}: {}", found.spec.name, done.error().message);
+      const std::lock_guard lock(mutex);
+      changed.insert(found.spec.id);
       return {};
     });
+  }
+
+  Result<> recover_among(const Cluster& cluster, const Case& found, const std::vector<Case>& cases) const {
+    const std::string id = id_text(found.spec);
+    const Standing standing = CCR_TRY(judge_rivals(found, cases, id == name_));
+    if (!standing.gives_way) return recover(cluster, found, standing.beaten);
+    const std::string text =
+        fmt::format("{} looks deleted, and is left alone; `ccr delete {}` destroys what is left of it",
+                    found.describe(), id);
+    const auto is_namesake = [&](const Case& other) { return &other != &found && other.spec.name == name_; };
+    if (!all_ && std::ranges::none_of(cases, is_namesake)) return fail("{}", text);
+    say("{}", text);
+    return {};
   }
 
   // Only force may use part of a damaged copy, and only if nothing is safe.
@@ -177,10 +131,13 @@ class RecoverCommand : public ClusterCommand {
     const auto plan = [&](bool force) -> Result<Recovery> {
       if (!found.evidence.stored && found.evidence.copies.empty())
         return fail("no running host has a whole copy");
-      return plan_recovery(found.evidence, force);
+      return plan_recovery(found.evidence, force, side_);
     };
     Result<Recovery> first = plan(force_);
-    if (first && first->kind != Recovery::Kind::kForced) return first;
+    if (first && first->kind == Recovery::Kind::kNotNeeded) return first;
+    if (!found.unreached.empty())
+      return fail("{}; reach it or stop it, since it may hold the best copy", found.unreached);
+    if (first && first->kind == Recovery::Kind::kSafe) return first;
     std::string faults;
     for (const auto& [address, copy] : found.unusable) {
       faults += fmt::format("; on {}, {}", copy.host, copy.describe());
@@ -201,10 +158,13 @@ class RecoverCommand : public ClusterCommand {
     return second;
   }
 
-  Result<> recover(const Cluster& cluster, Case found) const {
+  Result<> recover(const Cluster& cluster, Case found, const std::vector<const Case*>& beaten) const {
     const std::string& name = found.spec.name;
     if (found.unreadable && found.unreadable->is_newer) return fail("{}", found.unreadable->problem);
     Result<Recovery> planned = make_plan(cluster, found);
+    if (found.evidence.stored && !(planned && planned->kind == Recovery::Kind::kNotNeeded) &&
+        CCR_TRY(cluster.directory->lookup(name, found.spec.id)).revision != found.revision)
+      return overtaken();
     if (!planned && found.unreadable)
       return fail("{}; and {}", found.unreadable->problem, planned.error().message);
     Recovery plan = CCR_TRY(planned);
@@ -215,7 +175,7 @@ class RecoverCommand : public ClusterCommand {
     const auto& stored = found.evidence.stored;
     const bool had_bad_timer =
         stored && (stored->is_halted_by_timer() || (stored->is_suspended() && stored->crash.in_timer));
-    std::string outcome = describe(plan);
+    std::string outcome = describe(plan, found.evidence);
     if (had_bad_timer) {
       outcome +=
           cancel_timer_ ? "; its timer is cancelled" : "; its timer is still set, and may crash it again";
@@ -227,6 +187,7 @@ class RecoverCommand : public ClusterCommand {
       say("{} would be {}", name, outcome);
       return {};
     }
+    for (const Case* rival : beaten) CCR_TRY(cluster.directory->set_aside(rival->spec));
     CCR_TRY(write_record(cluster, found, plan.record));
     cluster.log_event(name, outcome);
     say("{} is {}", name, outcome);
@@ -239,7 +200,7 @@ class RecoverCommand : public ClusterCommand {
     return {};
   }
 
-  static std::string describe(const Recovery& plan) {
+  static std::string describe(const Recovery& plan, const Evidence& evidence) {
     if (plan.kind == Recovery::Kind::kForced) {
       return fmt::format(
           "recovered by force from the copy on {}: replies may be lost, and all clients are reset ({})",
@@ -247,13 +208,16 @@ class RecoverCommand : public ClusterCommand {
     }
     std::vector<std::string> sources;
     sources.reserve(plan.record.replicas.size());
-    for (const auto& replica : plan.record.replicas)
-      sources.push_back(fmt::format("the {} on {}", name_of(replica.role), replica.host));
+    for (const auto& replica : plan.record.replicas) {
+      if (!evidence.silent.contains(replica.address))
+        sources.push_back(fmt::format("the {} on {}", name_of(replica.role), replica.host));
+    }
     if (sources.empty()) sources.push_back("the bridge on " + plan.record.bridge->log.host);
     return fmt::format("recovered from {}, with nothing lost", fmt::join(sources, " and "));
   }
 
   std::string name_;
+  std::string side_;
   bool all_ = false;
   bool force_ = false;
   bool cancel_timer_ = false;

@@ -27,16 +27,24 @@ const CopyReport* find_copy(const Evidence& evidence, protocol::CopyId id) {
   return found == evidence.copies.end() || found->member.id != id ? nullptr : &*found;
 }
 
-// The stored one, unless a copy has seen a later one.
-const Record& newest_record(const Evidence& evidence) {
-  const Record* newest = evidence.stored ? &*evidence.stored : &evidence.copies.at(0).record;
-  for (const CopyReport& copy : evidence.copies) {
-    if (std::tie(copy.record.generation, copy.record.version) >
-        std::tie(newest->generation, newest->version)) {
-      newest = &copy.record;
-    }
-  }
-  return *newest;
+bool is_silent(const Evidence& evidence, const Member& member) {
+  return evidence.stuck.contains(member.id) ||
+         (evidence.silent.contains(member.address) && find_copy(evidence, member.id) == nullptr);
+}
+
+// A copy in memory that has ended answers through its host's disk.
+bool has_answered(const Evidence& evidence, const Member& member) {
+  if (find_copy(evidence, member.id) != nullptr) return true;
+  return member.role != Role::kWitness && evidence.last_records.contains(member.host) &&
+         !evidence.stuck.contains(member.id);
+}
+
+std::vector<const Record*> known_records(const Evidence& evidence) {
+  std::vector<const Record*> records;
+  records.reserve(evidence.copies.size() + evidence.last_records.size());
+  for (const CopyReport& copy : evidence.copies) records.push_back(&copy.record);
+  for (const auto& [host, record] : evidence.last_records) records.push_back(&record);
+  return records;
 }
 
 bool is_running(const Evidence& evidence, const Record& record, control::State at_least) {
@@ -55,8 +63,74 @@ const CopyReport* usable_bridge(const Evidence& evidence, const Record& record) 
   return are_whole ? log : nullptr;
 }
 
+struct Fork {
+  const Record* one = nullptr;
+  const Record* other = nullptr;
+};
+
+// A forced recovery has settled any of an earlier generation.
+std::optional<Fork> find_fork(const Evidence& evidence, uint64_t generation) {
+  std::vector<const Record*> records = known_records(evidence);
+  std::erase_if(records, [&](const Record* record) { return record->generation != generation; });
+  std::ranges::sort(records, std::greater(), &Record::version);
+  for (const Record* one : records) {
+    for (const Record* other : records) {
+      if (are_forks(*one, *other)) return Fork{one, other};
+    }
+  }
+  return std::nullopt;
+}
+
+// The whole copies that have parted from that record.
+std::vector<std::string> describe_forks_of(const Evidence& evidence, const Record& record) {
+  std::vector<std::string> copies;
+  for (const CopyReport& copy : evidence.copies) {
+    if (copy.complete && are_forks(copy.record, record))
+      copies.push_back(fmt::format("{} (term {}, epoch {})", copy.member.host, copy.term, copy.epoch));
+  }
+  return copies;
+}
+
+// What force may choose from. Neither term nor length tells which fork has the replies that matter.
+Result<Evidence> keep_side(Evidence evidence, const Record& newest, const std::string& side) {
+  const std::optional<Fork> fork = find_fork(evidence, newest.generation);
+  if (!fork && side.empty()) return evidence;
+  if (!fork) return fail("its copies have not forked, so leave out --from");
+  const std::vector<std::string> first = describe_forks_of(evidence, *fork->other);
+  const std::vector<std::string> second = describe_forks_of(evidence, *fork->one);
+  if (side.empty() && (first.empty() || second.empty())) return evidence;
+  const auto chosen = std::ranges::find_if(evidence.copies, [&](const CopyReport& copy) {
+    return copy.member.host == side && copy.complete &&
+           (are_forks(copy.record, *fork->one) || are_forks(copy.record, *fork->other));
+  });
+  if (chosen == evidence.copies.end()) {
+    return fail(
+        "etcd went back, and it has since gone two ways, each of which may have answered clients: on {}; and "
+        "on {}. "
+        "`--force --from HOST` goes on from that host's, and keeps the other's disks",
+        fmt::join(first, ", "), fmt::join(second, ", "));
+  }
+  std::erase_if(evidence.copies,
+                [kept = chosen->record](const CopyReport& copy) { return are_forks(copy.record, kept); });
+  return evidence;
+}
+
+Result<> call_roll(const Evidence& evidence, const Record& record) {
+  std::vector<Member> members = record.replicas;
+  if (record.primary.id != 0) members.push_back(record.primary);
+  // A bridge goes on by itself once its primary has stopped, and its witness would know.
+  if (record.bridge && !is_running(evidence, record, control::State::kHolding))
+    members.push_back(record.bridge->witness);
+  for (const Member& member : members) {
+    if (has_answered(evidence, member)) continue;
+    return fail("the {} on {} is missing, and may have gone on without the others", name_of(member.role),
+                member.host);
+  }
+  return {};
+}
+
 // Only a member of a record can have replaced it. So it is the last one, and its replicas were never removed,
-// if etcd still has it, or if all its members are here and none knows of anything later.
+// if etcd has had it all along, or if all its members answer and none knows of anything later.
 Result<> check_is_last(const Evidence& evidence, const Record& record, bool is_stored) {
   if (record.version == 0) return fail("no copy remembers a record");
   for (const CopyReport& copy : evidence.copies) {
@@ -65,18 +139,11 @@ Result<> check_is_last(const Evidence& evidence, const Record& record, bool is_s
                   copy.term);
     }
   }
+  if (find_fork(evidence, record.generation)) return fail("etcd went back, and it has since gone two ways");
   if (is_stored) return {};
-  std::vector<Member> members = record.replicas;
-  if (record.primary.id != 0) members.push_back(record.primary);
-  // A bridge goes on by itself once its primary has stopped, and its witness would know.
-  if (record.bridge && !is_running(evidence, record, control::State::kHolding))
-    members.push_back(record.bridge->witness);
-  for (const Member& member : members) {
-    if (find_copy(evidence, member.id) != nullptr) continue;
-    return fail("the {} on {} is missing, and may have gone on without the others", name_of(member.role),
-                member.host);
-  }
-  return {};
+  if (evidence.stored && evidence.stored->version > record.version)
+    CCR_TRY(call_roll(evidence, *evidence.stored));
+  return call_roll(evidence, record);
 }
 
 Result<std::vector<Member>> safe_replicas(const Evidence& evidence, const Record& record, bool is_stored) {
@@ -91,6 +158,10 @@ Result<std::vector<Member>> safe_replicas(const Evidence& evidence, const Record
   const bool is_bridged =
       usable_bridge(evidence, record) != nullptr && record.bridge->witness.id != record.distrusted;
   if (replicas.empty() && !is_bridged) return fail("no recorded replica is present and whole");
+  // One that does not answer may be whole, and the only disk. The next primary drops it if it must (R3, R12).
+  std::ranges::copy_if(record.replicas, std::back_inserter(replicas), [&](const Member& member) {
+    return is_silent(evidence, member) && member.id != record.distrusted;
+  });
   return replicas;
 }
 
@@ -172,10 +243,12 @@ Record successor(const Evidence& evidence, Record record, std::vector<Member> re
     record.version = std::max(record.version, evidence.stored->version);
     record.term = std::max(record.term, evidence.stored->term);
   }
-  for (const CopyReport& copy : evidence.copies) {
-    record.version = std::max(record.version, copy.record.version);
-    record.term = std::max({record.term, copy.term, copy.record.term});
+  for (const Record* known : known_records(evidence)) {
+    record.version = std::max(record.version, known->version);
+    record.term = std::max(record.term, known->term);
   }
+  for (const CopyReport& copy : evidence.copies) record.term = std::max(record.term, copy.term);
+  record.ancestors.clear();
   record.version += margin;
   record.term += margin;
   record.primary = {};
@@ -192,17 +265,52 @@ Record successor(const Evidence& evidence, Record record, std::vector<Member> re
 
 }  // namespace
 
-Result<Recovery> plan_recovery(const Evidence& evidence, bool force) {
-  const Record& newest = newest_record(evidence);
-  const bool is_stored = evidence.stored && &newest == &*evidence.stored && !newest.is_objection();
-  const auto good_enough = force ? control::State::kUnprotected : control::State::kHolding;
-  if (is_stored && newest.halted.empty() && is_running(evidence, newest, good_enough))
+void Evidence::add(const std::string& address, const Result<control::HostReport>& report,
+                   protocol::WorkloadId workload) {
+  if (!report) return void(silent.insert(address));
+  std::ranges::copy_if(report->copies, std::back_inserter(copies),
+                       [&](const CopyReport& copy) { return copy.record.spec.id == workload; });
+  for (const control::StuckCopy& copy : report->stuck) stuck.insert(copy.id);
+  for (const Record& record : report->last_records) {
+    if (record.spec.id == workload) last_records[report->host.name] = record;
+  }
+}
+
+// The stored one, unless a copy has seen a later one. A swap may land in a restored etcd before that is
+// marked, and no copy takes up such a record, so there the copies go first.
+const Record& Evidence::newest_record() const {
+  const Record* newest = stored && !(predates_restore && !stored->is_objection()) ? &*stored : nullptr;
+  for (const Record* known : known_records(*this)) {
+    if (newest == nullptr ||
+        std::tie(known->generation, known->version) > std::tie(newest->generation, newest->version))
+      newest = known;
+  }
+  const bool is_outdated = predates_restore && stored && newest != nullptr &&
+                           (newest->version == 0 || newest->generation < stored->generation ||
+                            (stored->version > newest->version && !stored->halted.empty()));
+  return newest == nullptr || is_outdated ? *stored : *newest;
+}
+
+bool is_forsaken(const Evidence& evidence) {
+  if ((!evidence.stored && evidence.copies.empty()) || plan_recovery(evidence, false)) return false;
+  return std::ranges::any_of(evidence.newest_record().members(), [&](const Member& member) {
+    return member.role != Role::kWitness && !is_silent(evidence, member) && !has_answered(evidence, member);
+  });
+}
+
+Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::string& side) {
+  const Record& newest = evidence.newest_record();
+  const bool is_stored =
+      evidence.stored && &newest == &*evidence.stored && !newest.is_objection() && !evidence.predates_restore;
+  // A primary that holds its output has all of it, and goes on once it has replicas.
+  if (is_stored && newest.halted.empty() && is_running(evidence, newest, control::State::kHolding))
     return Recovery{.record = newest};
 
   const Result<std::vector<Member>> replicas = safe_replicas(evidence, newest, is_stored);
   if (replicas) return Recovery{Recovery::Kind::kSafe, successor(evidence, newest, *replicas, kSafeMargin)};
 
-  const Source source = CCR_TRY(most_advanced_source(evidence, newest));
+  const Evidence chosen = CCR_TRY(keep_side(evidence, newest, side));
+  const Source source = CCR_TRY(most_advanced_source(chosen, newest));
   const std::string& doubt = replicas.error().message;
   if (!force) {
     return fail("{}; if that cannot be mended, --force goes on from the copy on {}, which may lose replies",
@@ -217,7 +325,7 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force) {
     record.replicas.clear();
     record.bridge = {source.bridge->member, member};
   }
-  record.outdone = find_outdone(evidence, newest, source);
+  record.outdone = find_outdone(chosen, newest, source);
   ++record.generation;
   record.distrusted = 0;
   record.dispute = {};

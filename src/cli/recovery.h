@@ -1,6 +1,9 @@
 // Rule R11: what record to write for a workload, given what its copies say. A pure function.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "base/error.h"
 #include "control/messages.h"
 
@@ -9,6 +12,14 @@ namespace ccr::cli {
 struct Evidence {
   std::optional<protocol::Record> stored;  // what etcd has
   std::vector<control::CopyReport> copies;
+  bool predates_restore = false;                           // `stored` does
+  std::map<std::string, protocol::Record> last_records{};  // by host: what its primary or standby last knew
+  std::set<std::string> silent{};                          // addresses that did not answer
+  std::set<protocol::CopyId> stuck{};                      // and copies
+
+  void add(const std::string& address, const Result<control::HostReport>& report,
+           protocol::WorkloadId workload);
+  const protocol::Record& newest_record() const;  // needs a stored record or a copy
 };
 
 struct Recovery {
@@ -22,7 +33,11 @@ struct Recovery {
   std::string doubt;  // why it had to be forced
 };
 
-// With `force` it is still kSafe wherever that is possible. Needs a stored record or a copy.
-Result<Recovery> plan_recovery(const Evidence& evidence, bool force);
+// With `force` it is still kSafe wherever that is possible. Needs a stored record or a copy. Where its
+// copies have forked, force needs `side`, a host with a copy of the fork that is to go on.
+Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::string& side = "");
+
+// Whether it looks deleted: it cannot go on safely, and a host of its primary or standby has forgotten it.
+bool is_forsaken(const Evidence& evidence);
 
 }  // namespace ccr::cli

@@ -12,6 +12,8 @@ using protocol::Role;
 
 constexpr size_t kMaxHostsAtOnce = 1024;
 constexpr Duration kReportLimit = 2s;
+constexpr Duration kLapseLimit = 8s;  // outlasts a dead host's registration
+constexpr Duration kLapsePollInterval = 250ms;
 
 Result<const control::CopyReport*> live_primary(const protocol::Record& record, const Reports& reports) {
   const std::string& host = record.primary.host;
@@ -112,6 +114,19 @@ WorkloadStatus with_unreadable_record(const directory::UnreadableRecord& record,
   return without_primary({.spec = {.name = record.name}}, record.describe());
 }
 
+// False if no host answers.
+Result<bool> is_secret_accepted(const Cluster& cluster, const std::set<std::string>& addresses) {
+  if (!addresses.empty() && cluster.host(*addresses.begin()).report({}, kReportLimit)) return true;
+  Result<bool> verdict = false;
+  for (const auto& [address, report] : ask_hosts(cluster, addresses, kReportLimit)) {
+    if (report) return true;
+    if (report.error().code == EKEYREJECTED)
+      verdict = fail("{}; nothing was changed", report.error().message);
+  }
+  CCR_TRY(cluster.pause(0s));  // an interrupted request says nothing about its host
+  return verdict;
+}
+
 }  // namespace
 
 Reports ask_hosts(const Cluster& cluster, const std::set<std::string>& addresses, Duration timeout) {
@@ -124,6 +139,28 @@ Reports ask_hosts(const Cluster& cluster, const std::set<std::string>& addresses
   });
   return reports;
 }
+
+Result<std::map<std::string, std::string>> outwait_silent_hosts(const Cluster& cluster, Reports& reports) {
+  for (const Time limit = Clock::now() + kLapseLimit;; CCR_TRY(cluster.pause(kLapsePollInterval))) {
+    CCR_TRY(cluster.pause(0s));  // an interrupted request says nothing about its host
+    std::map<std::string, std::string> unreached;
+    if (std::ranges::all_of(reports, [](const auto& one) { return one.second.has_value(); }))
+      return unreached;
+    std::set<std::string> addresses;
+    for (const directory::HostInfo& host : CCR_TRY(cluster.directory->hosts())) {
+      const auto asked = reports.find(host.address);
+      if (asked == reports.end() || asked->second) continue;
+      addresses.insert(host.address);
+      unreached[host.address] = fmt::format("{} is running, but does not answer this command ({})", host.name,
+                                            asked->second.error().message);
+    }
+    if (unreached.empty() || Clock::now() >= limit) return unreached;
+    for (auto& [address, report] : ask_hosts(cluster, addresses, kReportLimit))
+      reports[address] = std::move(report);
+  }
+}
+
+std::string id_text(const protocol::Spec& spec) { return fmt::format("{:016x}", spec.id); }
 
 std::vector<std::string> hosts_in(const protocol::Record& record) {
   std::vector<std::string> names{record.primary.host};
@@ -152,19 +189,17 @@ directory::HostInfo with_report(const directory::HostInfo& listed, const control
 }
 
 Result<> check_secret(const Cluster& cluster, const std::set<std::string>& addresses) {
-  if (addresses.empty() || cluster.host(*addresses.begin()).report({}, kReportLimit)) return {};
-  Result<> verdict = {};
-  for (const auto& [address, report] : ask_hosts(cluster, addresses, kReportLimit)) {
-    if (report) return {};
-    if (report.error().code == EKEYREJECTED)
-      verdict = fail("{}; nothing was changed", report.error().message);
-  }
-  CCR_TRY(cluster.pause(0s));  // an interrupted request says nothing about its host
-  return verdict;
+  CCR_TRY(is_secret_accepted(cluster, addresses));
+  return {};
 }
 
 Result<> check_secret(const Cluster& cluster) {
   return check_secret(cluster, addresses_of(CCR_TRY(cluster.directory->hosts())));
+}
+
+Result<> prove_secret(const Cluster& cluster, const std::set<std::string>& addresses) {
+  if (CCR_TRY(is_secret_accepted(cluster, addresses))) return {};
+  return fail("no host answers, so the secret cannot be checked; nothing was changed");
 }
 
 bool belongs_to(const control::UnusableCopy& copy, const protocol::Record& record) {
@@ -221,6 +256,24 @@ Result<std::vector<WorkloadStatus>> lost_workloads(const Cluster& cluster, const
     if (copy.primary) status.report.state = State::kHolding;
     status.unusable = describe_unusable(copy.record, reports);
     lost.push_back(std::move(status));
+  }
+  return lost;
+}
+
+Result<std::vector<protocol::Record>> find_lost_records(const Cluster& cluster) {
+  const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
+  const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
+  std::vector<protocol::Record> records;
+  records.reserve(listing.readable.size());
+  for (const protocol::Lookup& lookup : listing.readable) records.push_back(lookup.record);
+  const std::set<std::string> suspects = hosts_with_unrecorded_copies(hosts, records);
+  Reports reports = ask_hosts(cluster, addresses_of(hosts), kReportLimit);
+  std::erase_if(reports, [&](const auto& one) { return !one.second && !suspects.contains(one.first); });
+  for (const auto& [address, problem] : CCR_TRY(outwait_silent_hosts(cluster, reports)))
+    return fail("{}, and it holds copies that etcd does not list", problem);
+  std::vector<protocol::Record> lost;
+  for (WorkloadStatus& status : CCR_TRY(lost_workloads(cluster, listing, reports, ""))) {
+    if (status.record.spec.id != 0) lost.push_back(std::move(status.record));
   }
   return lost;
 }

@@ -22,6 +22,10 @@ using Reports = std::map<std::string, Result<control::HostReport>>;  // by addre
 
 // All at once, so that any number of dead hosts costs one timeout.
 Reports ask_hosts(const Cluster& cluster, const std::set<std::string>& addresses, Duration timeout);
+// Asks again each registered host that was silent, until it answers or its registration has had time to
+// lapse. Returns what keeps this command from those that are left, by address: they are running.
+Result<std::map<std::string, std::string>> outwait_silent_hosts(const Cluster& cluster, Reports& reports);
+std::string id_text(const protocol::Spec& spec);
 std::vector<std::string> hosts_in(const protocol::Record& record);
 std::set<std::string> addresses_in(const protocol::Record& record);
 std::set<std::string> addresses_of(const std::vector<directory::HostInfo>& hosts);
@@ -31,6 +35,7 @@ directory::HostInfo with_report(const directory::HostInfo& listed, const control
 // rejects the secret and none accepts it. Dead hosts say nothing.
 Result<> check_secret(const Cluster& cluster, const std::set<std::string>& addresses);
 Result<> check_secret(const Cluster& cluster);  // with the registered hosts
+Result<> prove_secret(const Cluster& cluster, const std::set<std::string>& addresses);  // one must accept it
 
 bool belongs_to(const control::UnusableCopy& copy, const protocol::Record& record);
 
@@ -45,5 +50,7 @@ std::set<std::string> hosts_with_unrecorded_copies(const std::vector<directory::
 // empty.
 Result<std::vector<WorkloadStatus>> lost_workloads(const Cluster& cluster, const directory::Listing& listing,
                                                    const Reports& reports, const std::string& name);
+// The same, by asking every registered host. Fails if one that seems to hold such copies does not answer.
+Result<std::vector<protocol::Record>> find_lost_records(const Cluster& cluster);
 
 }  // namespace ccr::cli

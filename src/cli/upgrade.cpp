@@ -5,6 +5,7 @@
 #include "cli/await.h"
 #include "cli/command.h"
 #include "cli/flags.h"
+#include "cli/halt.h"
 #include "cli/terminal.h"
 
 namespace ccr::cli {
@@ -12,8 +13,6 @@ namespace {
 
 using protocol::Record;
 using protocol::Spec;
-
-constexpr Duration kOutcomeLimit = 5s;  // by then a host that is cut off has given up, or has been replaced
 
 // A host of 0.3.2 could take an old copy's memory for a new one of another size.
 Result<> check_hosts(const Cluster& cluster, const Record& record) {
@@ -33,15 +32,38 @@ bool runs_the_same(const Spec& one, const Spec& other) {
          one.heap_bytes == other.heap_bytes;
 }
 
-// Whether the swap was made, after all. Its host may have died before it could say so.
+// Whether the swap was made, after all. A host that did not answer may have died before it could say so, or
+// be about to make it, so that is barred first.
 Result<bool> has_changed(const Cluster& cluster, const Record& before, const Spec& wanted,
-                         const Error& error) {
-  const bool was_answered = error.code != EHOSTUNREACH;
-  for (const Time limit = Clock::now() + kOutcomeLimit;; CCR_TRY(cluster.pause(50ms))) {
-    const Record now = CCR_TRY(cluster.find(before.spec.name));
-    if (was_answered || now.term != before.term || Clock::now() >= limit)
-      return runs_the_same(now.spec, wanted) && !runs_the_same(before.spec, wanted);
+                         bool was_answered) {
+  protocol::Lookup now = CCR_TRY(cluster.directory->lookup(before.spec.name, before.spec.id));
+  while (true) {
+    const Record& record = now.record;
+    if (now.state != protocol::Lookup::State::kFound || now.predates_restore() || record.is_objection())
+      return fail("etcd has lost its record");
+    if (record.successions != before.successions) return runs_the_same(record.spec, wanted);
+    if (was_answered || record.term != before.term || record.successions_barred != before.successions_barred)
+      return runs_the_same(record.spec, wanted) && !runs_the_same(before.spec, wanted);
+    Record barred = protocol::descended_from(record, record);
+    ++barred.successions_barred;
+    now = CCR_TRY(cluster.directory->swap(barred, now.revision));
   }
+}
+
+// Only a primary can be succeeded. If the halt or a restart has destroyed it, a suspended one takes its
+// place.
+Result<Record> find_with_primary(const Cluster& cluster, const std::string& name) {
+  const Record record = CCR_TRY(cluster.find(name));
+  if (!record.is_halted_by_guest()) return record;
+  const Result<control::HostReport> report = cluster.host(record.primary.address).report(record.spec.id);
+  const auto is_whole_primary = [&](const control::CopyReport& copy) {
+    return copy.member.id == record.primary.id && copy.complete;
+  };
+  if (report && std::ranges::any_of(report->copies, is_whole_primary)) return record;
+  CCR_TRY(suspend(cluster, record.spec));
+  return CCR_TRY(await(cluster, record.spec, "in sync",
+                       [](const WorkloadStatus& now) { return now.report.in_sync; }))
+      .record;
 }
 
 // A program that crashes at once is protected for a moment in each term, until its guest has resumed.
@@ -138,7 +160,7 @@ Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, contr
   const std::string& name = wanted.spec.name;
   const bool is_resize = wanted.program.empty();
   const std::string_view done = is_resize ? "resized" : "upgraded";
-  const Record before = CCR_TRY(cluster.find(name));
+  const Record before = CCR_TRY(find_with_primary(cluster, name));
   how.workload = before.spec.id;
   how.heap_bytes = wanted.spec.heap_bytes;
   if (!is_resize) {
@@ -157,9 +179,11 @@ Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, contr
     return {};
   }
   if (!report) {
-    const Result<bool> changed = has_changed(cluster.uninterruptible(), before, wanted.spec, report.error());
+    const bool was_answered = report.error().code != EHOSTUNREACH && !cluster.stop.stop_requested();
+    const Result<bool> changed = has_changed(cluster.uninterruptible(), before, wanted.spec, was_answered);
     if (!changed)
-      return fail("{}; `ccr events {}` will show whether it was {}", report.error().message, name, done);
+      return fail("{}; {} may have been {} all the same: {}", report.error().message, name, done,
+                  changed.error().message);
     const std::string lost = report.error().code == EHOSTUNREACH ? "lost " + before.primary.host + ": " : "";
     if (!*changed) return fail("{} was not {}: {}{}", name, done, lost, report.error().message);
   }

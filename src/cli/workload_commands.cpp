@@ -48,6 +48,7 @@ class CreateCommand : public Command {
         CCR_TRY(from_.empty() ? BlueprintMaker().make(spec_, common.after_dashes, files_)
                               : restore.plan(spec_, given_, common.after_dashes, files_));
     const Cluster cluster = CCR_TRY(Cluster::open(common));
+    CCR_TRY(check_unclaimed(cluster, {&blueprint, 1}));
     PrimaryChooser chooser(cluster);
     CCR_TRY(create_workload(cluster, blueprint, chooser));
     warn_if_it_cannot_save(blueprint);
@@ -67,19 +68,34 @@ class DeleteCommand : public ClusterCommand {
   CLI::App* declare(CLI::App& parent) override {
     CLI::App* app = add_command(parent, "delete", "Stop a workload and destroy all of its state",
                                 "  ccr delete book --yes");
-    required(add_name(*app, "WORKLOAD", name_, "Its name"));
+    required(add_name(*app, "WORKLOAD", name_, "Its name, or its id if several had that name"));
     app->add_flag("-y,--yes", yes_, "Do not ask first; needed without a terminal");
     return app;
   }
 
  private:
   Result<> run_on(const Cluster& cluster) override {
-    const protocol::Record record = CCR_TRY(cluster.find(name_));
-    std::set<std::string> addresses = addresses_of(CCR_TRY(cluster.directory->hosts()));
-    addresses.merge(addresses_in(record));
-    CCR_TRY(check_secret(cluster, addresses));
-    if (!yes_) CCR_TRY(confirm("delete", "Destroy " + name_ + " and all of its state?", cluster.stop));
-    return delete_workload(cluster, record.spec);
+    CCR_TRY(check_secret(cluster));
+    const protocol::Record record = CCR_TRY(find(cluster));
+    if (!yes_)
+      CCR_TRY(confirm("delete", "Destroy " + record.spec.name + " and all of its state?", cluster.stop));
+    return delete_workload(cluster, record);
+  }
+
+  // A name in a restored etcd may be that of a workload that was deleted since, and created again.
+  Result<protocol::Record> find(const Cluster& cluster) const {
+    const std::optional<protocol::Lookup> named = CCR_TRY(cluster.directory->find(name_));
+    if (named && !named->predates_restore()) return named->record;
+    std::vector<protocol::Record> records = CCR_TRY(find_lost_records(cluster));
+    const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
+    for (const protocol::Lookup& lookup : listing.readable) records.push_back(lookup.record);
+    std::erase_if(records, [&](const protocol::Record& one) {
+      return one.spec.name != name_ && id_text(one.spec) != name_;
+    });
+    if (records.empty()) return fail("there is no workload named {}", name_);
+    if (records.size() > 1)
+      return fail("several workloads had the name {0}; `ccr recover {0} --dry-run` lists their ids", name_);
+    return records[0];
   }
 
   std::string name_;
@@ -113,11 +129,8 @@ class SwitchoverCommand : public ClusterCommand {
     const WorkloadStatus moved = CCR_TRY(await(cluster, before.spec, "moved", has_moved));
     say("{} has moved from {} to {}", name_, before.primary.host, moved.record.primary.host);
     if (no_wait_) return {};
-    if (const Result<WorkloadStatus> safe = await_protected(cluster, before.spec); !safe) {
-      note("warning: " + safe.error().message);
-    } else {
-      say("{} is protected: standby {}, witness {}", name_, safe->report.standby, safe->report.witness);
-    }
+    const WorkloadStatus safe = CCR_TRY(await_protected(cluster, before.spec));
+    say("{} is protected: standby {}, witness {}", name_, safe.report.standby, safe.report.witness);
     return {};
   }
 

@@ -134,6 +134,7 @@ struct HostReport {
   std::vector<CopyReport> copies;
   std::vector<StuckCopy> stuck;
   std::vector<UnusableCopy> unusable;
+  std::vector<protocol::Record> last_records{};  // that its primaries and standbys knew before they ended
 
   bool has_copies() const { return !copies.empty() || !stuck.empty(); }
 };

@@ -79,6 +79,7 @@ class Copy final : private protocol::Environment {
   void swap(const protocol::Record& record, int64_t expected_revision) override;
   void raise_floor(uint64_t generation, uint64_t progress) override;
   void remember(const protocol::Record& record) override;
+  void ask_etcd(std::function<Result<protocol::Lookup>()> request);
   protocol::Ticket store_term(protocol::Term term) override { return storage_->store_term(term); }
   protocol::Ticket store_entry(const protocol::Entry& entry) override { return storage_->store_entry(entry); }
   protocol::Ticket store_truncation(protocol::Index index) override {

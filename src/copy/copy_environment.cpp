@@ -11,6 +11,7 @@ namespace {
 
 // A backlogged copy still takes an entry this often, so that its primary can tell slow from stuck.
 constexpr Duration kTrickleInterval = 100ms;
+constexpr Duration kNoteLimit = 100ms;  // a primary outlives its disk
 
 // Asks neither for roles nor for etcd, so that it fails only if this host's disk will not do.
 Result<protocol::Member> place_witness_here(Services& services, const protocol::Spec& spec,
@@ -24,18 +25,35 @@ Result<protocol::Member> place_witness_here(Services& services, const protocol::
 
 }  // namespace
 
+// A new witness lets replies pass the old one by, so the primary's disk should know of it first.
+void Copy::ask_etcd(std::function<Result<protocol::Lookup>()> request) {
+  in_background(
+      [&notes = services_.last_records, request = std::move(request), known = node_->record(),
+       leads = primary() != nullptr] {
+        Result<protocol::Lookup> lookup = request();
+        if (lookup && lookup->state == protocol::Lookup::State::kDeleted) notes.forget(known.spec.id);
+        if (!lookup || !leads || lookup->predates_restore() || lookup->record.is_objection()) return lookup;
+        const protocol::Member* witness = lookup->record.replica(protocol::Role::kWitness);
+        if (witness != nullptr && !known.names(witness->id) && lookup->record.version > known.version) {
+          notes.note(lookup->record);
+          notes.await_saved(known.spec.id, kNoteLimit);
+        }
+        return lookup;
+      },
+      [this](const Result<protocol::Lookup>& lookup) { node_->on_lookup(lookup, Clock::now()); },
+      Workers::Thread::kReused);
+}
+
 void Copy::lookup() {
-  in_background([&directory = services_.directory, name = spec_.name,
-                 id = spec_.id] { return directory.lookup_if_writable(name, id); },
-                [this](const Result<protocol::Lookup>& lookup) { node_->on_lookup(lookup, Clock::now()); },
-                Workers::Thread::kReused);
+  ask_etcd([&directory = services_.directory, name = spec_.name, id = spec_.id] {
+    return directory.lookup_if_writable(name, id);
+  });
 }
 
 void Copy::swap(const protocol::Record& record, int64_t expected_revision) {
-  in_background([&directory = services_.directory, record,
-                 expected_revision] { return directory.swap(record, expected_revision); },
-                [this](const Result<protocol::Lookup>& lookup) { node_->on_lookup(lookup, Clock::now()); },
-                Workers::Thread::kReused);
+  ask_etcd([&directory = services_.directory, record, expected_revision] {
+    return directory.swap(record, expected_revision);
+  });
 }
 
 void Copy::raise_floor(uint64_t generation, uint64_t progress) {
@@ -49,6 +67,7 @@ void Copy::raise_floor(uint64_t generation, uint64_t progress) {
 
 void Copy::remember(const protocol::Record& record) {
   storage_->remember(record);
+  if (memory_ != nullptr) services_.last_records.note(record);
   if (bridge_) bridge_->remember(record, member_.id);
 }
 

@@ -3,6 +3,7 @@
 
 #include "copy/agreed_clock.h"
 #include "copy/guest_logs.h"
+#include "copy/last_records.h"
 #include "copy/memory_budget.h"
 #include "copy/notebook.h"
 #include "copy/scrubber.h"
@@ -48,6 +49,7 @@ struct Services {
   protocol::LateArrivals late_arrivals{};
   GuestLogs logs{};
   Notebook notebook{data};
+  LastRecords last_records{data};
   Scrubber scrubber{};
   net::Pollers pollers{};
   Workers workers{};

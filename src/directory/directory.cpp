@@ -28,8 +28,28 @@ std::string owner_value(const Spec& spec) { return encode_value(spec.name, order
 Json mark_changed() { return txn::put(keys::kChanged, encode_value(nullptr)); }
 
 std::vector<Json> lookup_reads(const std::string& name, WorkloadId id) {
-  return {txn::get(keys::kWorkloads + name), txn::get(keys::tombstone(id)),
-          txn::get_prefix(keys::floors(id))};
+  return {txn::get(keys::kWorkloads + name), txn::get(keys::tombstone(id)), txn::get_prefix(keys::floors(id)),
+          txn::get(keys::kRestored)};
+}
+
+// For Lookup::revision, and the conditions that it stands for.
+int64_t revision_of(const KeyValue& record, const Range& restore) {
+  return record.revision < restore.revision() ? -restore.revision() : record.revision;
+}
+std::vector<Json> is_unchanged(const std::string& name, int64_t revision) {
+  const std::string key = keys::kWorkloads + name;
+  if (revision < 0)
+    return {txn::revision_is(keys::kRestored, -revision), txn::revision_below(key, -revision)};
+  return {txn::revision_is(key, revision), txn::revision_below(keys::kRestored, revision)};
+}
+
+// Each does nothing if another workload has it by now.
+Json erase_record(const Spec& spec) {
+  return txn::nested({is_version_below(spec, UINT64_MAX), {txn::erase(keys::kWorkloads + spec.name)}});
+}
+Json erase_port(const Spec& spec) {
+  const std::string port = keys::port(spec.port);
+  return txn::nested({{txn::value_is(port, owner_value(spec))}, {txn::erase(port)}});
 }
 
 // Writes the record if the conditions hold, and ends with lookup_reads() either way.
@@ -44,20 +64,32 @@ Txn record_write(const Record& record, std::vector<Json> conditions) {
   return write;
 }
 
-Result<Lookup> decode_found(const KeyValue& entry) {
-  return Lookup{.record = CCR_TRY(decode_record(entry)), .revision = entry.revision};
+Result<Lookup> decode_found(const KeyValue& entry, const Range& restore) {
+  return Lookup{.record = CCR_TRY(decode_record(entry)), .revision = revision_of(entry, restore)};
 }
 
 Result<Lookup> decode_lookup(const TxnResult& result, WorkloadId id) {
   if (result.ranges[1].first() != nullptr) return Lookup{.state = Lookup::State::kDeleted};
   if (result.ranges[0].first() == nullptr) return Lookup{.state = Lookup::State::kMissing};
-  Lookup lookup = CCR_TRY(decode_found(*result.ranges[0].first()));
+  Lookup lookup = CCR_TRY(decode_found(*result.ranges[0].first(), result.ranges[3]));
   if (lookup.record.spec.id != id) return Lookup{.state = Lookup::State::kMissing};
   for (const KeyValue& entry : result.ranges[2].entries) {
     if (entry.key != keys::floor(id, lookup.record.generation)) continue;
     lookup.floor = CCR_TRY(decode_value<uint64_t>(entry));
   }
   return lookup;
+}
+
+// `call` ends with lookup_reads().
+Result<Lookup> look_up_by(Etcd& etcd, const std::string& name, WorkloadId id,
+                          const std::function<Result<TxnResult>()>& call) {
+  return decode_lookup(CCR_TRY(etcd.unless_restored(call, lookup_reads(name, id))), id);
+}
+
+// The records, and then the mark of a restore.
+Result<TxnResult> read_records(Etcd& etcd, Json records) {
+  const std::vector<Json> reads{std::move(records), txn::get(keys::kRestored)};
+  return etcd.unless_restored([&] { return etcd.read(reads); }, reads);
 }
 
 tl::unexpected<Error> taken(std::string message) { return tl::unexpected(Error{std::move(message), EEXIST}); }
@@ -81,19 +113,22 @@ Directory::Directory(std::unique_ptr<Etcd> etcd) : etcd_(std::move(etcd)) {}
 Directory::~Directory() = default;
 
 Result<Lookup> Directory::lookup(const std::string& name, WorkloadId id) {
-  return decode_lookup(CCR_TRY(etcd_->read(lookup_reads(name, id), Urgency::kFailover)), id);
+  return look_up_by(*etcd_, name, id,
+                    [&] { return etcd_->read(lookup_reads(name, id), Urgency::kFailover); });
 }
 
 Result<Lookup> Directory::lookup_if_writable(const std::string& name, WorkloadId id) {
-  return decode_lookup(CCR_TRY(etcd_->read_if_writable(lookup_reads(name, id), Urgency::kFailover)), id);
+  return look_up_by(*etcd_, name, id,
+                    [&] { return etcd_->read_if_writable(lookup_reads(name, id), Urgency::kFailover); });
 }
 
 // Revisions start again when etcd is rebuilt, so a stale one could match by chance. Versions do not.
 Result<Lookup> Directory::swap(const Record& record, int64_t expected_revision) {
   std::vector<Json> conditions = is_version_below(record.spec, record.version);
-  conditions.push_back(txn::revision_is(keys::kWorkloads + record.spec.name, expected_revision));
+  std::ranges::move(is_unchanged(record.spec.name, expected_revision), std::back_inserter(conditions));
   const Txn write = record_write(record, std::move(conditions));
-  return decode_lookup(CCR_TRY(etcd_->commit(write, Urgency::kFailover)), record.spec.id);
+  return look_up_by(*etcd_, record.spec.name, record.spec.id,
+                    [&] { return etcd_->commit(write, Urgency::kFailover); });
 }
 
 Result<Lookup> Directory::replace(const UnreadableRecord& damaged, const Record& record) {
@@ -111,7 +146,10 @@ Result<Lookup> Directory::create(const Record& record) {
       record, {txn::revision_is(keys::kWorkloads + spec.name, 0), txn::revision_is(keys::port(spec.port), 0),
                txn::revision_is(keys::tombstone(spec.id), 0)});
   write.then.push_back(txn::put(keys::port(spec.port), owner_value(spec)));
-  write.otherwise.push_back(txn::get(keys::port(spec.port)));
+  write.then.push_back(txn::erase(keys::set_aside(spec.id)));
+  const std::string draining = keys::kDraining + record.primary.host;
+  write.when.push_back(txn::revision_is(draining, 0));
+  write.otherwise.insert(write.otherwise.end(), {txn::get(draining), txn::get(keys::port(spec.port))});
   for (int race = 0; race < kMaxCreateRaces; ++race) {
     const TxnResult result = CCR_TRY(etcd_->commit(write));
     Lookup lookup = CCR_TRY(decode_lookup(result, spec.id));
@@ -120,6 +158,8 @@ Result<Lookup> Directory::create(const Record& record) {
     if (result.ranges[0].first() != nullptr)
       return taken("a workload named " + spec.name + " exists already");
     CCR_TRY(check_port(spec, result.ranges.back()));
+    if (result.ranges.rbegin()[1].first() != nullptr)
+      return tl::unexpected(Error{record.primary.host + " is being drained", EAGAIN});
     // Only the record was lost, and the port is still this workload's.
     write.when[1] = txn::revision_is(keys::port(spec.port), result.ranges.back().revision());
   }
@@ -127,18 +167,21 @@ Result<Lookup> Directory::create(const Record& record) {
 }
 
 Result<bool> Directory::remove(const Spec& spec, std::optional<int64_t> revision) {
-  const std::string port = keys::port(spec.port);
-  const Txn erase_record{is_version_below(spec, UINT64_MAX), {txn::erase(keys::kWorkloads + spec.name)}};
-  const Txn erase_port{{txn::value_is(port, owner_value(spec))}, {txn::erase(port)}};
   Txn write{.then = {txn::put(keys::tombstone(spec.id), encode_value(spec.name)),
-                     txn::erase_prefix(keys::floors(spec.id)), txn::nested(erase_record),
-                     txn::nested(erase_port), mark_changed()}};
+                     txn::erase_prefix(keys::floors(spec.id)), erase_record(spec), erase_port(spec),
+                     mark_changed()}};
   if (secret_) {
     const net::Signature signature = secret_->sign(as_bytes(keys::tombstone(spec.id)));
     write.then.push_back(txn::put(keys::signature(spec.id), encode_value(signature)));
   }
-  if (revision) write.when.push_back(txn::revision_is(keys::kWorkloads + spec.name, *revision));
+  if (revision) write.when = is_unchanged(spec.name, *revision);
   return CCR_TRY(etcd_->commit(write)).succeeded;
+}
+
+Result<> Directory::set_aside(const Spec& spec) {
+  CCR_TRY(etcd_->commit({.then = {txn::put(keys::set_aside(spec.id), encode_value(spec.name)),
+                                  erase_record(spec), erase_port(spec), mark_changed()}}));
+  return {};
 }
 
 Result<> Directory::raise_floor(WorkloadId id, uint64_t generation, uint64_t progress) {
@@ -151,9 +194,9 @@ Result<> Directory::raise_floor(WorkloadId id, uint64_t generation, uint64_t pro
 }
 
 Result<std::optional<Lookup>> Directory::find(const std::string& name) {
-  const TxnResult result = CCR_TRY(etcd_->read({txn::get(keys::kWorkloads + name)}));
+  const TxnResult result = CCR_TRY(read_records(*etcd_, txn::get(keys::kWorkloads + name)));
   if (result.ranges[0].first() == nullptr) return std::nullopt;
-  return CCR_TRY(decode_found(*result.ranges[0].first()));
+  return CCR_TRY(decode_found(*result.ranges[0].first(), result.ranges[1]));
 }
 
 Result<bool> Directory::is_deleted(WorkloadId id) {
@@ -175,10 +218,10 @@ Result<std::string> Directory::port_owner(uint16_t port) {
 }
 
 Result<Listing> Directory::list_each() {
-  const TxnResult result = CCR_TRY(etcd_->read({txn::get_prefix(keys::kWorkloads)}));
+  const TxnResult result = CCR_TRY(read_records(*etcd_, txn::get_prefix(keys::kWorkloads)));
   Listing listing;
   for (const KeyValue& entry : result.ranges[0].entries) {
-    if (Result<Lookup> found = decode_found(entry)) {
+    if (Result<Lookup> found = decode_found(entry, result.ranges[1])) {
       listing.readable.push_back(std::move(*found));
     } else {
       listing.unreadable.push_back({entry.key.substr(keys::kWorkloads.size()), found.error().message,

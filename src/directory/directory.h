@@ -3,7 +3,9 @@
 //
 // Each change is one transaction, and is safe to apply twice.
 //   Create: if the name, the port and the id's tombstone are absent, it writes the record and the port.
-//   Swap: if `mod_revision` is as expected, and the stored record has the same id and a lower version.
+//   Swap: if `mod_revision` is as expected, no restore was marked since the read, and the stored record has
+//   the
+//     same id and a lower version.
 //   Remove: writes the tombstone, and removes the floors, and the record and port if they have this id.
 // Under an alarm etcd answers reads and refuses writes. So once in 2 s a host makes a look-up as a write: a
 // put to `probe` whose condition never holds. An election renews every lease, so each day's first event also
@@ -73,11 +75,13 @@ class Directory {
   // Writes `record` over a damaged one, unless that has changed, and returns what is there afterwards.
   Result<protocol::Lookup> replace(const UnreadableRecord& damaged, const protocol::Record& record);
   // Fails with EEXIST if the name or port is another workload's, or this id was removed. Repeating it is
-  // harmless. After any other error it may still apply.
+  // harmless. After any other error it may still apply, but for EAGAIN: the primary's host is being drained.
   Result<protocol::Lookup> create(const protocol::Record& record);
   // Leaves a tombstone even if there is no record yet, so that a create still under way fails.
   // Returns false, and does nothing, if a revision is given and the record's is another.
   Result<bool> remove(const protocol::Spec& spec, std::optional<int64_t> revision = {});
+  // Frees its name and port for another workload, and closes the port. Its copies stay.
+  Result<> set_aside(const protocol::Spec& spec);
   // Never lowers it, and does nothing once the workload is removed.
   Result<> raise_floor(protocol::WorkloadId id, uint64_t generation, uint64_t progress);
 
@@ -90,7 +94,8 @@ class Directory {
   Result<std::string> port_owner(uint16_t port);                 // a name, or empty
 
   // Calls back on this thread until `stop`: once with every record as soon as etcd answers, even if there
-  // are none, and then with what changed. Outlasts any failure of etcd. Only a tombstone removes a workload.
+  // are none, and then with what changed. Outlasts any failure of etcd. A workload is removed only if it is
+  // deleted or set aside.
   void follow_workloads(const std::function<void(const WorkloadChanges&)>& callback,
                         const std::stop_token& stop);
 

@@ -10,6 +10,7 @@
 
 #include "base/hash.h"
 #include "directory/keys.h"
+#include "directory/restores.h"
 
 namespace ccr::directory {
 namespace {
@@ -19,7 +20,7 @@ constexpr Duration kElectionWindow = 600ms;  // in which a new leader is expecte
 constexpr Duration kShortestPatience = 50ms;
 constexpr Duration kLongestPatience = 300ms;
 constexpr Duration kPauseAfterRound = 25ms;  // in which every member failed
-constexpr size_t kMaxIdleSessions = 4;
+constexpr size_t kMaxIdleSessions = 16;
 constexpr size_t kMaxPemSize = 4 * kMiB;
 
 Result<std::string> normal_endpoint(const std::string& text) {
@@ -106,7 +107,7 @@ Result<Json> Etcd::call(std::string_view method, const Json& request, Urgency ur
     session = std::move(idle_.back());
     idle_.pop_back();
   }
-  if (!session) session = std::make_unique<HttpSession>(config_);
+  if (!session) session = std::make_unique<HttpSession>(config_, &connections_);
   Result<Json> reply = race(*session, method, request.dump(), urgency);
   session->abandon_all();
   const std::lock_guard lock(mutex_);
@@ -241,6 +242,21 @@ Result<TxnResult> Etcd::read(std::vector<Json> gets, Urgency urgency) {
   return result;
 }
 
+Result<TxnResult> Etcd::unless_restored(const std::function<Result<TxnResult>()>& first,
+                                        std::vector<Json> again) {
+  const uint64_t checked = checked_connections_;
+  TxnResult result = CCR_TRY(first());
+  if (checked == connections_ || !CCR_TRY(look_for_restore())) return result;
+  return read(std::move(again), Urgency::kFailover);
+}
+
+Result<bool> Etcd::look_for_restore() {
+  const uint64_t connections = connections_;
+  const bool was_restored = CCR_TRY(mark_any_restore(*this));
+  checked_connections_ = connections;
+  return was_restored;
+}
+
 Result<> Etcd::grant_lease(int64_t id, std::chrono::seconds life) {
   Json request = lease_request(id);
   request["TTL"] = std::to_string(life.count());
@@ -296,6 +312,7 @@ void Etcd::audit() {
     call_roll(session);
   }
   if (const std::string found = strays(); !found.empty()) spdlog::warn("ignoring a part of etcd: {}", found);
+  if (!look_for_restore()) return;
   if (proof_.claim(Clock::now())) std::ignore = prove_writes({}, Urgency::kRoutine);
 }
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 
 #include "directory/http.h"
@@ -30,6 +31,10 @@ class Etcd {
   Result<TxnResult> commit(const Txn& transaction, Urgency urgency = Urgency::kRoutine);
   Result<TxnResult> read(std::vector<Json> gets, Urgency urgency = Urgency::kRoutine);  // linearizable
 
+  // Makes the call, and returns what `again` reads instead if etcd may have been restored unmarked until
+  // then. No connection outlasts a restore, so this costs more only after a new one.
+  Result<TxnResult> unless_restored(const std::function<Result<TxnResult>()>& first, std::vector<Json> again);
+
   Result<> grant_lease(int64_t id, std::chrono::seconds life);  // succeeds too if it exists
   Result<bool> renew_lease(int64_t id);                         // false if it has expired
   Result<> revoke_lease(int64_t id);
@@ -40,7 +45,7 @@ class Etcd {
   // Fails while writes do. Of all of a process's calls, one every 2 s is a read_as_write().
   Result<TxnResult> read_if_writable(std::vector<Json> gets, Urgency urgency);
   Result<> check_writes() const { return proof_.verdict(); }  // as last tried; does not block
-  // For a daemon, now and then: logs strays, and tries a write if none was tried lately.
+  // For a daemon, now and then: logs strays, looks for a restore, and tries a write if none was tried lately.
   void audit();
 
   const Config& config() const { return config_; }
@@ -50,6 +55,7 @@ class Etcd {
  private:
   explicit Etcd(Config config);
   Result<Json> race(HttpSession& session, std::string_view method, const std::string& body, Urgency urgency);
+  Result<bool> look_for_restore();
   Roll roll();
   std::string strays();
   void call_roll(HttpSession& session);
@@ -62,6 +68,8 @@ class Etcd {
   const Config config_;
   std::atomic<size_t> preferred_;
   std::atomic<Duration> usual_latency_{};
+  std::atomic<uint64_t> connections_ = 0;
+  std::atomic<uint64_t> checked_connections_ = 0;  // the count before the last look for a restore
   WriteProof proof_;
   std::mutex mutex_;
   Roll roll_;

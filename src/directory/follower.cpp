@@ -77,12 +77,13 @@ class Follower {
       auto asked = next;
       std::vector<Json> reads;
       while (next != vanished.end() && reads.size() < kReadsPerTransaction) {
-        reads.push_back(txn::get(keys::tombstone(next++->first)));
+        reads.push_back(txn::get(keys::tombstone(next->first)));
+        reads.push_back(txn::get(keys::set_aside(next++->first)));
       }
       const TxnResult result = CCR_TRY(etcd_.read(std::move(reads)));
-      for (const Range& tombstone : result.ranges) {
-        if (tombstone.first() != nullptr) deleted.push_back(asked->first);
-        ++asked;
+      for (size_t read = 0; read < result.ranges.size(); read += 2, ++asked) {
+        if (result.ranges[read].first() != nullptr || result.ranges[read + 1].first() != nullptr)
+          deleted.push_back(asked->first);
       }
     }
     return deleted;

@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <array>
 
+#include "directory/authorities.h"
+#include "net/resolver.h"
+
 namespace ccr::directory {
 namespace {
 
@@ -21,6 +24,32 @@ void set_path(CURL* easy, CURLoption option, const Path& path) {
   if (!path.empty()) curl_easy_setopt(easy, option, path.c_str());
 }
 
+CURLcode set_authorities(CURL* /*easy*/, void* context, void* config) {
+  Path file = static_cast<const Config*>(config)->ca_file;
+  Path folder;
+  if (const curl_version_info_data* system = curl_version_info(CURLVERSION_NOW); file.empty()) {
+    file = system->cainfo != nullptr ? system->cainfo : "";
+    folder = system->capath != nullptr ? system->capath : "";
+  }
+  return trust_authorities(static_cast<SSL_CTX*>(context), file, folder) ? CURLE_OK
+                                                                         : CURLE_SSL_CACERT_BADFILE;
+}
+
+// For CURLOPT_RESOLVE, so that a new connection does not wait for DNS. Null until the name has resolved.
+curl_slist* known_addresses(const std::string& url) {
+  const size_t start = url.find("//") + 2;
+  std::string place = url.substr(start, url.find('/', start) - start);
+  if (place.find(':') == std::string::npos) place += url.starts_with("https") ? ":443" : ":80";
+  std::vector<std::string> hosts =
+      net::Address::parse(place).map(net::last_answers).value_or(std::vector<std::string>());
+  for (std::string& host : hosts) {
+    if (host.find(':') != std::string::npos) host = fmt::format("[{}]", host);
+  }
+  return hosts.empty()
+             ? nullptr
+             : curl_slist_append(nullptr, fmt::format("{}:{}", place, fmt::join(hosts, ",")).c_str());
+}
+
 int code_of(CURLcode code) {
   if (code == CURLE_COULDNT_CONNECT || code == CURLE_COULDNT_RESOLVE_HOST) return 0;
   const bool is_about_certificates = code == CURLE_PEER_FAILED_VERIFICATION ||
@@ -31,22 +60,31 @@ int code_of(CURLcode code) {
 }  // namespace
 
 struct HttpSession::Transfer {
-  Transfer(CURLM* owner, size_t given_tag) : multi(owner), tag(given_tag) { CCR_CHECK(easy != nullptr); }
+  Transfer(CURLM* owner, std::atomic<uint64_t>* count, size_t given_tag)
+      : multi(owner), connections(count), tag(given_tag) {
+    CCR_CHECK(easy != nullptr);
+  }
   Transfer(const Transfer&) = delete;
   ~Transfer() {
+    long opened = 0;
+    curl_easy_getinfo(easy, CURLINFO_NUM_CONNECTS, &opened);
+    if (connections != nullptr && opened > 0 && !body.empty()) ++*connections;
     curl_multi_remove_handle(multi, easy);
     curl_easy_cleanup(easy);
   }
 
   CURLM* multi;
+  std::atomic<uint64_t>* connections;
   CURL* easy = curl_easy_init();
   size_t tag;
   Time started = Clock::now();
   std::string body;
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> addresses{nullptr, curl_slist_free_all};
   std::array<char, CURL_ERROR_SIZE> error{};
 };
 
-HttpSession::HttpSession(const Config& config) : config_(config) {
+HttpSession::HttpSession(const Config& config, std::atomic<uint64_t>* connections)
+    : config_(config), connections_(connections) {
   static const CURLcode kInitialised = curl_global_init(CURL_GLOBAL_DEFAULT);
   multi_ = curl_multi_init();
   CCR_CHECK(kInitialised == CURLE_OK && multi_ != nullptr);
@@ -58,7 +96,7 @@ HttpSession::~HttpSession() {
 }
 
 void HttpSession::post(const std::string& url, const std::string& body, size_t tag) {
-  Transfer& transfer = transfers_.emplace_back(multi_, tag);
+  Transfer& transfer = transfers_.emplace_back(multi_, connections_, tag);
   CURL* easy = transfer.easy;
   curl_easy_setopt(easy, CURLOPT_URL, url.c_str());
   curl_easy_setopt(easy, CURLOPT_COPYPOSTFIELDS, body.c_str());
@@ -68,10 +106,16 @@ void HttpSession::post(const std::string& url, const std::string& body, size_t t
   curl_easy_setopt(easy, CURLOPT_WRITEFUNCTION, keep_reply);
   curl_easy_setopt(easy, CURLOPT_WRITEDATA, &transfer.body);
   curl_easy_setopt(easy, CURLOPT_ERRORBUFFER, transfer.error.data());
-  // The system's authorities come from their folder, one as it is needed. Their bundle would be parsed whole
-  // for each connection.
-  curl_easy_setopt(easy, config_.ca_file.empty() ? CURLOPT_CAINFO : CURLOPT_CAPATH, nullptr);
-  set_path(easy, CURLOPT_CAINFO, config_.ca_file);
+  curl_easy_setopt(easy, CURLOPT_CAINFO, nullptr);
+  curl_easy_setopt(easy, CURLOPT_CAPATH, nullptr);
+  curl_easy_setopt(easy, CURLOPT_SSL_CTX_FUNCTION, set_authorities);
+  curl_easy_setopt(easy, CURLOPT_SSL_CTX_DATA, &config_);
+  transfer.addresses.reset(known_addresses(url));
+  curl_easy_setopt(easy, CURLOPT_RESOLVE, transfer.addresses.get());
+#if CURL_AT_LEAST_VERSION(7, 87, 0)
+  curl_easy_setopt(easy, CURLOPT_CA_CACHE_TIMEOUT, 0L);
+  curl_easy_setopt(easy, CURLOPT_QUICK_EXIT, 1L);  // or abandoning a request would wait for DNS
+#endif
   set_path(easy, CURLOPT_SSLCERT, config_.cert_file);
   set_path(easy, CURLOPT_SSLKEY, config_.key_file);
   CCR_CHECK(curl_multi_add_handle(multi_, easy) == CURLM_OK);
@@ -93,7 +137,7 @@ std::optional<HttpReply> HttpSession::take_finished() {
   const auto transfer = std::ranges::find(transfers_, message->easy_handle, &Transfer::easy);
   long status = 0;
   curl_easy_getinfo(transfer->easy, CURLINFO_RESPONSE_CODE, &status);
-  HttpReply reply{transfer->tag, Clock::now() - transfer->started, status, std::move(transfer->body)};
+  HttpReply reply{transfer->tag, Clock::now() - transfer->started, status, transfer->body};
   if (const CURLcode code = message->data.result; code != CURLE_OK) {
     const bool detailed = transfer->error[0] != '\0' && code != CURLE_COULDNT_CONNECT;
     reply.status =

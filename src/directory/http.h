@@ -1,6 +1,7 @@
 // HTTP requests that run side by side over kept-alive connections. One thread at a time uses a session.
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <memory>
 #include <optional>
@@ -21,7 +22,8 @@ struct HttpReply {
 
 class HttpSession {
  public:
-  explicit HttpSession(const Config& config);  // which must outlive it
+  // Both must outlive it. It counts each connection that it opens, by the time of its first reply.
+  explicit HttpSession(const Config& config, std::atomic<uint64_t>* connections = nullptr);
   ~HttpSession();
 
   void post(const std::string& url, const std::string& body, size_t tag);
@@ -36,6 +38,7 @@ class HttpSession {
   std::optional<HttpReply> take_finished();
 
   const Config& config_;
+  std::atomic<uint64_t>* connections_;
   void* multi_;  // a CURLM
   std::list<Transfer> transfers_;
 };

@@ -13,14 +13,16 @@ inline constexpr int kFormat = 1;
 namespace keys {
 
 inline const std::string kWorkloads = "/ccr/workloads/";
-inline const std::string kChanged = "/ccr/changed";  // written together with any record
-inline const std::string kProbe = "/ccr/probe";      // named by writes that never apply
+inline const std::string kChanged = "/ccr/changed";    // written together with any record
+inline const std::string kProbe = "/ccr/probe";        // named by writes that never apply
+inline const std::string kRestored = "/ccr/restored";  // see restores.h
 inline const std::string kHosts = "/ccr/hosts/";
 inline const std::string kGateways = "/ccr/gateways/";
 inline const std::string kDraining = "/ccr/draining/";
 inline const std::string kEvents = "/ccr/events/";
 inline const std::string kEventIndex = "/ccr/event-index/";
 
+inline std::string set_aside(protocol::WorkloadId id) { return fmt::format("/ccr/set-aside/{:016x}", id); }
 inline std::string rack(const std::string& name) { return fmt::format("/ccr/racks/{}/", name); }
 inline std::string port(uint16_t number) { return fmt::format("/ccr/ports/{}", number); }
 inline std::string tombstone(protocol::WorkloadId id) { return fmt::format("/ccr/tombstones/{:016x}", id); }

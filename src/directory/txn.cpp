@@ -35,6 +35,13 @@ Json compare_value(std::string_view key, const char* result, std::string_view va
   return {{"key", to_base64(key)}, {"target", "VALUE"}, {"result", result}, {"value", to_base64(value)}};
 }
 
+Json compare_revision(std::string_view key, const char* result, int64_t revision) {
+  return {{"key", to_base64(key)},
+          {"target", "MOD"},
+          {"result", result},
+          {"mod_revision", std::to_string(revision)}};
+}
+
 const Json& array_or_empty(const Json& object, const char* field) {
   static const Json kEmpty = Json::array();
   return object.contains(field) ? object.at(field) : kEmpty;
@@ -53,11 +60,9 @@ Result<Range> decode_range(const Json& reply) {
 
 }  // namespace
 
-Json revision_is(std::string_view key, int64_t revision) {
-  return {{"key", to_base64(key)},
-          {"target", "MOD"},
-          {"result", "EQUAL"},
-          {"mod_revision", std::to_string(revision)}};
+Json revision_is(std::string_view key, int64_t revision) { return compare_revision(key, "EQUAL", revision); }
+Json revision_below(std::string_view key, int64_t revision) {
+  return compare_revision(key, "LESS", revision);
 }
 
 Json value_is(std::string_view key, std::string_view value) { return compare_value(key, "EQUAL", value); }

@@ -37,7 +37,8 @@ struct TxnResult {
 
 namespace txn {
 
-Json revision_is(std::string_view key, int64_t revision);  // 0: the key is absent
+Json revision_is(std::string_view key, int64_t revision);     // 0: the key is absent
+Json revision_below(std::string_view key, int64_t revision);  // or the key is absent
 // These compare bytes, and are false if the key is absent.
 Json value_is(std::string_view key, std::string_view value);
 Json value_above(std::string_view key, std::string_view value);

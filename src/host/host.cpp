@@ -126,6 +126,10 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, const std
     services.datagrams->receive(on_datagram, end);
   }));
   const std::future<void> notes_offered = start_notes(services);
+  services.last_records.load();
+  services.workers.start([&] { services.last_records.run(services.workers.stop_token()); });
+  services.workers.start(
+      [&] { services.last_records.sweep(services.directory, services.workers.stop_token()); });
   services.workers.start([&] { services.scrubber.run(services.workers.stop_token()); });
   services.workers.start([&] { relay_logs(services, copies); });
   take_stock(services, copies);  // before listening: a refusal tells a primary that the copy is gone

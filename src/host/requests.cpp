@@ -111,6 +111,12 @@ control::HostReport Requests::gather(std::optional<protocol::WorkloadId> only) {
       report.copies.push_back(*answer.report);
     }
   }
+  if (!only) report.last_records = services_.last_records.list();
+  std::erase_if(report.last_records, [&](const protocol::Record& record) {
+    return std::ranges::any_of(report.copies, [&](const control::CopyReport& copy) {
+      return copy.member.role != Role::kWitness && record.names(copy.member.id);  // it speaks for itself
+    });
+  });
   return report;
 }
 

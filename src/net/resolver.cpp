@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <map>
@@ -10,24 +11,39 @@
 #include <vector>
 
 #include "base/thread.h"
+#include "base/time.h"
 
 namespace ccr::net {
 namespace {
 
-Result<SocketAddress> look_up(const Address& address, int flags) {
+constexpr Duration kRefreshInterval = 2s;
+
+using Answers = std::vector<SocketAddress>;  // not empty, and those of IPv4 first
+
+Result<Answers> look_up_all(const Address& address, int flags) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* answers = nullptr;
   const int error =
       ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &answers);
   if (error != 0) return fail("cannot resolve {}: {}", address.host, ::gai_strerror(error));
 
-  const addrinfo* chosen = answers;
-  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
-  if (chosen == nullptr) chosen = answers;
-  SocketAddress result{.size = chosen->ai_addrlen};
-  std::memcpy(&result.storage, chosen->ai_addr, result.size);
+  Answers all;
+  for (const addrinfo* one = answers; one != nullptr; one = one->ai_next) {
+    all.push_back({.size = one->ai_addrlen});
+    std::memcpy(&all.back().storage, one->ai_addr, one->ai_addrlen);
+  }
   ::freeaddrinfo(answers);
-  return result;
+  std::ranges::stable_partition(all,
+                                [](const SocketAddress& one) { return one.storage.ss_family == AF_INET; });
+  return all;
+}
+
+Result<SocketAddress> first_of(const Result<Answers>& answers) {
+  return answers.map([](const Answers& all) { return all.front(); });
+}
+
+Result<SocketAddress> look_up(const Address& address, int flags) {
+  return first_of(look_up_all(address, flags));
 }
 
 // Runs at most one lookup of each name at a time, each on a thread that nobody waits for.
@@ -36,7 +52,8 @@ class Names {
   void resolve_name(const Address& address, OnResolved done) {
     std::unique_lock lock(mutex_);
     Name& name = names_[address];
-    const std::optional<SocketAddress> known = name.last_answer;
+    const std::optional<SocketAddress> known =
+        name.last_answers.empty() ? std::nullopt : std::optional(name.last_answers.front());
     const bool start = !std::exchange(name.in_progress, true);
     if (!known) name.waiting.push_back(std::exchange(done, nullptr));
     lock.unlock();
@@ -44,31 +61,49 @@ class Names {
     if (known) done(*known);
   }
 
+  Answers recall(const Address& address) {
+    std::unique_lock lock(mutex_);
+    Name& name = names_[address];
+    Answers known = name.last_answers;
+    const bool start = Clock::now() >= name.next_refresh && !std::exchange(name.in_progress, true);
+    lock.unlock();
+    if (start) start_lookup(address);
+    return known;
+  }
+
  private:
   struct Name {
-    std::optional<SocketAddress> last_answer;
+    Answers last_answers;
+    Time next_refresh{};
     bool in_progress = false;
     std::vector<OnResolved> waiting;
   };
 
   void start_lookup(const Address& address) {
-    const Result<> started = start_detached_thread([this, address] { finish(address, resolve(address)); });
+    const Result<> started =
+        start_detached_thread([this, address] { finish(address, look_up_all(address, 0)); });
     if (!started) finish(address, fail("cannot resolve {}: {}", address.host, started.error().message));
   }
 
-  void finish(const Address& address, const Result<SocketAddress>& answer) {
+  void finish(const Address& address, const Result<Answers>& answer) {
     std::unique_lock lock(mutex_);
     Name& name = names_[address];
-    if (answer) name.last_answer = *answer;
+    if (answer) name.last_answers = *answer;
+    name.next_refresh = Clock::now() + kRefreshInterval;
     name.in_progress = false;
     const std::vector<OnResolved> waiting = std::exchange(name.waiting, {});
     lock.unlock();
-    for (const OnResolved& done : waiting) done(answer);
+    for (const OnResolved& done : waiting) done(first_of(answer));
   }
 
   std::mutex mutex_;
   std::map<Address, Name> names_;
 };
+
+Names& names() {
+  static auto* const names = new Names;  // never freed, since a lookup may outlast main()
+  return *names;
+}
 
 }  // namespace
 
@@ -84,8 +119,14 @@ Result<SocketAddress> resolve(const Address& address) { return look_up(address, 
 
 void resolve_in_background(const Address& address, OnResolved done) {
   if (const auto numeric = look_up(address, AI_NUMERICHOST)) return done(numeric);
-  static auto* const names = new Names;  // never freed, since a lookup may outlast main()
-  names->resolve_name(address, std::move(done));
+  names().resolve_name(address, std::move(done));
+}
+
+std::vector<std::string> last_answers(const Address& address) {
+  std::vector<std::string> hosts;
+  if (look_up(address, AI_NUMERICHOST)) return hosts;
+  for (const SocketAddress& answer : names().recall(address)) hosts.push_back(answer.numeric().host);
+  return hosts;
 }
 
 }  // namespace ccr::net

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <functional>
+#include <vector>
 
 #include "net/address.h"
 
@@ -26,5 +27,9 @@ Result<SocketAddress> resolve(const Address& address);
 // Otherwise it runs on another thread.
 using OnResolved = std::function<void(const Result<SocketAddress>&)>;
 void resolve_in_background(const Address& address, OnResolved done);
+
+// Never waits. Every numeric host in a name's last answer, which is refreshed every few seconds while it is
+// asked for. Empty for a numeric address, and until the name has resolved.
+std::vector<std::string> last_answers(const Address& address);
 
 }  // namespace ccr::net

@@ -227,7 +227,7 @@ Time Primary::tick(Time now) {
     switching_since_.reset();
     yielded_ = false;
   }
-  if (followers_.all_answer(now)) context_.keeper.confirm(now);
+  if (followers_.all_answer(now)) context_.keeper.on_all_answered(now);
   if (!is_vetting(now)) {
     followers_.look_for_queue(now);
     release_.tend_bridge(now);

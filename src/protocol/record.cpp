@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "base/json.h"
 
 namespace ccr::protocol {
 namespace {
 
 constexpr std::string_view kObjection = "etcd has gone back to an old record: run `ccr recover`";
+constexpr size_t kMaxAncestors = 32;
 
 }  // namespace
 
@@ -60,17 +62,43 @@ Record as_version_0_3_keeps_it(Record record) {
   record.crash.timer_cancelled_in = 0;
   record.outdone.clear();
   record.dispute = {};
+  record.ancestors.clear();
+  record.successions = record.successions_barred = 0;
   return record;
 }
 
+uint16_t digest_of(const Record& record) {
+  std::string parts = fmt::format("{} {}", record.version, record.term);
+  for (const Member& member : record.members()) parts += fmt::format(" {}", member.id);
+  return static_cast<uint16_t>(checksum(as_bytes(parts)));
+}
+
 }  // namespace
+
+Record descended_from(const Record& last, Record next) {
+  next.version = last.version + 1;
+  next.ancestors = last.ancestors;
+  next.ancestors.insert(next.ancestors.begin(), digest_of(last));
+  next.ancestors.resize(std::min(next.ancestors.size(), kMaxAncestors));
+  return next;
+}
+
+bool are_forks(const Record& one, const Record& other) {
+  if (one.version > other.version) return are_forks(other, one);
+  if (one.version == 0 || one.is_objection() || other.is_objection()) return false;
+  const uint64_t steps = other.version - one.version;
+  if (steps == 0) return digest_of(one) != digest_of(other);
+  return steps <= other.ancestors.size() && other.ancestors[steps - 1] != digest_of(one);
+}
 
 // It keeps the later record, so that a recovery starts from that even if its last holder has gone by then.
 std::optional<Record> objection(const Record& known, const Record& stored) {
   const bool forks = known.version == stored.version && !stored.is_objection() &&
                      as_version_0_3_keeps_it(known) != as_version_0_3_keeps_it(stored);
-  if (known.version <= stored.version && known.term <= stored.term && !forks) return std::nullopt;
+  if (known.version <= stored.version && known.term <= stored.term && !forks && !are_forks(known, stored))
+    return std::nullopt;
   Record record = known;
+  record.ancestors.clear();
   record.version = std::max(known.version, stored.version + 1);
   record.term = std::max(known.term, stored.term);
   record.halted = kObjection;
@@ -100,6 +128,7 @@ CCR_JSON_FIELDS(CrashNote, count, term, reason, in_timer, poisoned, suspended, t
 CCR_JSON_FIELDS(DisputeNote, open, agreeing)
 CCR_JSON_FIELDS(Bridge, log, witness)
 CCR_JSON_FIELDS(Record, spec, version, term, primary, replicas, settled, generation, crash, halted,
-                distrusted, replies_lost, bridge, dispute, outdone)
+                distrusted, replies_lost, bridge, dispute, outdone, ancestors, successions,
+                successions_barred)
 
 }  // namespace ccr::protocol

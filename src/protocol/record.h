@@ -104,6 +104,9 @@ struct Record {
   std::optional<Bridge> bridge;
   DisputeNote dispute;
   std::vector<CopyId> outdone;  // the last forced recovery saw that these hold no more than the copy it took
+  std::vector<uint16_t> ancestors;  // digests of the versions just before this one, the latest first
+  uint64_t successions = 0;         // counts upgrades and resizes
+  uint64_t successions_barred = 0;  // raising it ends any that is under way
 
   const Member* replica(Role role) const;
   bool has_replica(CopyId id) const;
@@ -120,6 +123,11 @@ struct Record {
 
 // Why a workload is halted, if that crash halts it.
 std::string describe_halt(const CrashNote& crash, const std::string& workload);
+
+// `next` as the version that follows `last`.
+Record descended_from(const Record& last, Record next);
+// Whether they show that neither came of the other, so that etcd must have gone back between them.
+bool are_forks(const Record& one, const Record& other);
 
 // What to swap for `stored`, if `known` was seen before that was read, and shows that etcd has gone back
 // (R11).
@@ -138,8 +146,11 @@ struct Lookup {
   };
   State state = State::kFound;
   Record record;
-  int64_t revision = 0;  // mod_revision
+  int64_t revision = 0;  // what a swap must name: its mod_revision, or minus that of a later restore's mark
   uint64_t floor = 0;    // the highest Streams::progress known to have been released in this generation
+
+  // It came out of a backup, so only all of its members together can tell that it is the last (R11).
+  bool predates_restore() const { return revision < 0; }
 };
 
 // Fields that a document lacks keep their defaults. from_json throws nlohmann::json::exception.

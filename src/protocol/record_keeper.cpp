@@ -3,6 +3,12 @@
 #include "protocol/timing.h"
 
 namespace ccr::protocol {
+namespace {
+
+constexpr Duration kSlowAnswer = 250ms;  // a failover waits for a read and a swap
+constexpr int kMaxSlowAnswers = 3;       // an election delays fewer
+
+}  // namespace
 
 RecordKeeper::RecordKeeper(Environment& environment, Record known, int64_t revision)
     : environment_(environment), record_(std::move(known)), revision_(revision), wanted_(revision == 0) {}
@@ -10,6 +16,16 @@ RecordKeeper::RecordKeeper(Environment& environment, Record known, int64_t revis
 void RecordKeeper::confirm(Time now) {
   in_touch_at_ = now;
   doubted_until_ = {};
+}
+
+// Only a member can have replaced the record. A bridge that another primary left is one that does not answer
+// here, and it goes when a standby is recorded.
+void RecordKeeper::on_all_answered(Time now) {
+  confirm(now);
+  if (!restored_revision_ || asked_at_ || unsettled_ || hearsay_) return;
+  if (record_.bridge && record_.replica(Role::kStandby) == nullptr) return;
+  asked_at_ = now;
+  environment_.swap(descended_from(record_, record_), *std::exchange(restored_revision_, std::nullopt));
 }
 
 // Heartbeats that waited in a socket come in one burst, so only a steady run of them says anything about now.
@@ -34,6 +50,8 @@ bool RecordKeeper::is_cut_off(Time now) const {
   return failing_since_ && now - *failing_since_ >= kStuckAfter;
 }
 
+bool RecordKeeper::is_slow() const { return slow_answers_ >= kMaxSlowAnswers; }
+
 // After a failure it reads first: if etcd was restored meanwhile, the revision could match by chance.
 bool RecordKeeper::can_propose(Time now) const {
   return !asked_at_ && !failing_since_ && now >= next_request_ && revision_ != 0 && fault_.empty() &&
@@ -42,16 +60,16 @@ bool RecordKeeper::can_propose(Time now) const {
 
 void RecordKeeper::propose(Record record, Time now) {
   CCR_CHECK(can_propose(now));
-  record.version = record_.version + 1;
   settle_from_ = {};
   asked_at_ = proposed_at_ = now;
   unsettled_ = true;
-  environment_.swap(record, revision_);
+  environment_.swap(descended_from(record_, std::move(record)), revision_);
 }
 
 void RecordKeeper::on_lookup(const Result<Lookup>& lookup, Time now) {
   const Time asked_at = *std::exchange(asked_at_, std::nullopt);
   next_poll_ = now + kLookupInterval;
+  restored_revision_.reset();
   if (!lookup) {
     wanted_ = true;
     if (!failing_since_) failing_since_ = asked_at;
@@ -64,10 +82,14 @@ void RecordKeeper::on_lookup(const Result<Lookup>& lookup, Time now) {
   if (deleted_) return;
   note_touch(*lookup, asked_at, now);
   if (hearsay_ && asked_at <= heard_at_) return refresh();  // the read may be older than the news
-  if (lookup->state == Lookup::State::kMissing || object_to(*lookup, now) || lookup->record.is_objection()) {
-    next_request_ = now + kReopenAfter * 5;
-    return set_fault("etcd has lost this workload's record or holds an old one: run `ccr recover`");
+  if (lookup->state == Lookup::State::kMissing || object_to(*lookup, now) || lookup->record.is_objection())
+    return await_recovery("etcd has lost this workload's record or holds an old one: run `ccr recover`", now);
+  if (lookup->predates_restore()) {
+    if (lookup->record.version == record_.version) restored_revision_ = lookup->revision;
+    return await_recovery("etcd was restored, and this workload may have gone on since: run `ccr recover`",
+                          now);
   }
+  if (!fault_.empty()) next_request_ = now;
   set_fault("");
   hearsay_.reset();
   read_at_ = asked_at;
@@ -80,7 +102,13 @@ void RecordKeeper::on_lookup(const Result<Lookup>& lookup, Time now) {
 }
 
 void RecordKeeper::note_touch(const Lookup& lookup, Time asked_at, Time now) {
-  const bool was_away = !in_touch_at_ || now - *in_touch_at_ > kOutOfTouchAfter;
+  // A slow etcd keeps in touch a copy that asks again at once.
+  const bool is_unbroken =
+      answered_at_ && asked_at - *answered_at_ <= kSteadyGap && now - asked_at <= kOutOfTouchAfter;
+  const bool was_away = !in_touch_at_ || (now - *in_touch_at_ > kOutOfTouchAfter && !is_unbroken);
+  answered_at_ = now;
+  slow_answers_ = now - asked_at > kSlowAnswer ? std::min(slow_answers_ + 1, kMaxSlowAnswers) : 0;
+  wanted_ |= slow_answers_ > 0;
   // Unless a recovery has brought the record back, a restore has.
   const bool reappears = !fault_.empty() && lookup.state == Lookup::State::kFound &&
                          !lookup.record.is_objection() && lookup.record.version <= record_.version;
@@ -97,6 +125,11 @@ bool RecordKeeper::object_to(const Lookup& lookup, Time now) {
   asked_at_ = now;
   environment_.swap(*record, lookup.revision);
   return true;
+}
+
+void RecordKeeper::await_recovery(const std::string& fault, Time now) {
+  next_request_ = now + kReopenAfter * 5;
+  set_fault(fault);
 }
 
 // Without word from its peers, only etcd keeps this copy in touch.

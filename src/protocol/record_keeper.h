@@ -1,9 +1,10 @@
 // One copy's view of its record in etcd, and its swaps. A swap that failed may still apply, so it stays
 // unsettled until the record is seen at another revision (R3, R4).
 //
-// etcd may have been restored from a backup (R11). A copy that knows a later record swaps in an objection.
-// One that has been out of touch cannot tell, so it proposes nothing until all others have had time to
-// object.
+// etcd may have gone back (R11). A copy that knows a later record swaps in an objection. No copy acts on a
+// record that predates a restore, but a primary that all of its replicas answer writes it afresh. Data
+// folders that were rolled back leave no mark, so a copy that has been out of touch also gives the others
+// time to object.
 #pragma once
 
 #include "protocol/environment.h"
@@ -16,7 +17,8 @@ class RecordKeeper {
   RecordKeeper(Environment& environment, Record known, int64_t revision);
 
   void refresh() { wanted_ = true; }
-  void confirm(Time now);  // its peers show that no swap has passed this copy by
+  void confirm(Time now);          // its peers show that no swap has passed this copy by
+  void on_all_answered(Time now);  // to this primary, within their leases
   void on_heartbeat(const Heartbeat& heartbeat, Time now);
   void hear_of(const Record& record, Time now);  // from another copy
   bool is_in_doubt(Time now) const;
@@ -33,17 +35,20 @@ class RecordKeeper {
   bool unsettled() const { return unsettled_; }
   bool is_failing() const { return failing_since_.has_value(); }  // the last request did
   bool is_cut_off(Time now) const;  // all have, for so long that others must act
+  bool is_slow() const;             // etcd answers too late for a failover within a second
   bool read_since(Time time) const { return read_at_ && *read_at_ >= time; }
 
  private:
   void set_fault(const std::string& fault);
   void note_touch(const Lookup& lookup, Time asked_at, Time now);
   bool object_to(const Lookup& lookup, Time now);
+  void await_recovery(const std::string& fault, Time now);
   Time next_poll() const;
 
   Environment& environment_;
   Record record_;
   int64_t revision_;
+  std::optional<int64_t> restored_revision_;  // if etcd has record_, but from a backup
   uint64_t floor_ = 0;
   bool deleted_ = false;
   std::string fault_;
@@ -54,6 +59,8 @@ class RecordKeeper {
   std::optional<Time> asked_at_;     // of the request under way
   std::optional<Time> read_at_;      // when the last one that succeeded was made
   std::optional<Time> in_touch_at_;  // when etcd or its peers last vouched for the record
+  std::optional<Time> answered_at_;
+  int slow_answers_ = 0;  // in a row
   Time doubted_until_{};
   Time vouched_since_{};  // by heartbeats, without a gap
   Time vouched_at_{};

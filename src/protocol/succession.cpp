@@ -53,6 +53,7 @@ Time Succession::tick(Time now) {
   const Record& record = context_.record();
   if (!context_.keeper.unsettled()) proposed_ = false;
   if (record.term != term_) give_up("the workload failed over or restarted meanwhile");
+  if (record.successions_barred != barred_) give_up("its command has given it up");
   if (!context_.keeper.fault().empty()) give_up(context_.keeper.fault());
   for (const Heir& heir : heirs_) {
     if (now - heir.heard >= kHeirLostAfter)
@@ -79,6 +80,7 @@ void Succession::propose(Time now) {
   record = taken_over(std::move(record), successor);
   record.spec = *spec_;
   record.settled = true;
+  ++record.successions;
   record.bridge.reset();
   record.dispute = {};
   record.crash.in_timer = false;  // the new program gets its own two tries

@@ -9,7 +9,8 @@ namespace ccr::protocol {
 
 class Succession {
  public:
-  explicit Succession(const Context& context) : context_(context), term_(context.record().term) {}
+  explicit Succession(const Context& context)
+      : context_(context), term_(context.record().term), barred_(context.record().successions_barred) {}
   Succession(const Succession&) = delete;
   Succession& operator=(const Succession&) = delete;
   ~Succession();
@@ -40,6 +41,7 @@ class Succession {
 
   Context context_;
   Term term_;
+  uint64_t barred_;
   std::vector<Heir> heirs_;
   bool frozen_ = false;
   std::optional<Spec> spec_;

@@ -149,7 +149,7 @@ void Suspicion::excuse_itself(Time now) {
 }
 
 Readiness Suspicion::reach(Time now) const {
-  if (context_.keeper.is_cut_off(now)) return Readiness::kNoEtcd;
+  if (context_.keeper.is_cut_off(now) || context_.keeper.is_slow()) return Readiness::kNoEtcd;
   const bool misses_witness = context_.record().has_replica(witness_check_.unreachable());
   if (misses_witness) return Readiness::kNoWitness;
   const bool is_current = context_.record().has_replica(witness_check_.target());

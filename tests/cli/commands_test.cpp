@@ -103,7 +103,7 @@ TEST_F(Commands, AFailedCreateLeavesNothing) {
   }));
 }
 
-TEST_F(Commands, AWrongSecretChangesNothingButDeadHostsDoNotBlockADelete) {
+TEST_F(Commands, AWrongSecretChangesNothingEvenIfNoHostAnswers) {
   ASSERT_THAT(create("book", 15), HasSubstr("book is protected"));
   const Path wrong = folder.write("wrong", std::string(32, 'x'));
   const std::string prune =
@@ -114,7 +114,17 @@ TEST_F(Commands, AWrongSecretChangesNothingButDeadHostsDoNotBlockADelete) {
   EXPECT_EQ(workloads().size(), 1);
   EXPECT_EQ(ccr("status --hosts").find("draining"), std::string::npos);
   kill_all("host");
-  EXPECT_THAT(ccr("delete book --yes"), HasSubstr("book is deleted"));
+  for (const char* command : {"delete book --yes", prune.c_str()})
+    EXPECT_THAT(ccr(command, wrong), AllOf(StartsWith("failed"), HasSubstr("no host answers"))) << command;
+  EXPECT_EQ(workloads().size(), 1);
+
+  const std::vector<cli::LocalNode> nodes = manifest().processes;
+  const cli::LocalNode& host = *std::ranges::find(nodes, "host4", &cli::LocalNode::name);
+  const cli::Process restarted = must(cli::Process::spawn(host.argv, folder.path / "restarted.log"));
+  ASSERT_TRUE(
+      eventually([&] { return ccr("delete book --yes", wrong).find("wrong secret") != std::string::npos; }));
+  EXPECT_THAT(ccr("delete book --yes"), HasSubstr("book is deleted"));  // dead hosts do not block it
+  stop();
 }
 
 TEST_F(Commands, ApplyIsRepeatableAndDeletesOnlyWhenAsked) {

@@ -181,10 +181,63 @@ TEST_F(Recovery, CopiesOfARolledBackDiskNeedForce) {
 TEST_F(Recovery, ForcePrefersALaterTermToALongerLog) {
   add({8, Role::kStandby, "deposed"}, 900);
   ++record.term;
+  ++record.version;
   add({9, Role::kStandby, "removed"}, 800);
   add({10, Role::kStandby, "partial"}, 999).complete = false;
   evidence.stored = record;
   EXPECT_EQ(plan(true).record.replicas.at(0).host, "removed");
+}
+
+TEST_F(Recovery, ForceLeavesAloneAPrimaryThatHoldsItsOutput) {
+  evidence.stored = record;
+  add(primary).primary = {.state = control::State::kHolding};
+  EXPECT_EQ(plan(true).kind, Kind::kNotNeeded);
+}
+
+TEST_F(Recovery, ASilentWitnessStaysInTheRecord) {
+  evidence.stored = record;
+  evidence.silent = {primary.address, witness.address};
+  add(standby);
+  EXPECT_THAT(plan().record.replicas, ElementsAre(standby, witness));
+}
+
+TEST_F(Recovery, HostsAnswerForCopiesThatWereInMemory) {
+  evidence.stored = record;
+  evidence.predates_restore = true;
+  add(witness);
+  evidence.last_records["p"] = record;
+  EXPECT_THAT(refusal(), HasSubstr("the standby on s is missing"));
+  evidence.last_records["s"] = record;
+  EXPECT_THAT(plan().record.replicas, ElementsAre(witness));
+
+  protocol::Record later = record;
+  later.replicas[1] = {4, Role::kWitness, "x", "x:1"};
+  evidence.last_records["p"] = descended_from(record, later);
+  EXPECT_THAT(refusal(), HasSubstr("the witness on x is missing"));
+}
+
+TEST_F(Recovery, ASwapThatNoCopyTookUpExcusesNoMemberFromTheRoll) {
+  add(standby);
+  add(witness);
+  evidence.stored = descended_from(record, {.term = 5, .primary = standby, .replicas = {witness}});
+  evidence.predates_restore = true;
+  EXPECT_THAT(refusal(), HasSubstr("the primary on p is missing"));
+}
+
+TEST_F(Recovery, TheOperatorChoosesBetweenForks) {
+  const protocol::Record backup = record;
+  const Member current{4, Role::kWitness, "x", "x:1"};
+  record = descended_from(backup, {.term = 4, .primary = primary, .replicas = {current}});
+  add(current, 150).epoch = 150;
+  record = descended_from(backup, {.term = 5, .primary = standby, .replicas = {witness}});
+  evidence.stored = record = descended_from(record, record);
+  add(witness, 101).epoch = 101;
+  for (const bool force : {false, true})
+    EXPECT_THAT(refusal(force), HasSubstr("on w (term 5, epoch 101); and on x (term 4, epoch 150)"));
+  const protocol::Record chosen = must(cli::plan_recovery(evidence, true, "x")).record;
+  EXPECT_THAT(chosen.replicas, ElementsAre(current));
+  EXPECT_THAT(chosen.outdone, ElementsAre(current.id));
+  EXPECT_GT(chosen.term, 5);
 }
 
 TEST_F(Recovery, NothingComesFromNothing) {

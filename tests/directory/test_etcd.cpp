@@ -9,6 +9,14 @@
 #include "net/socket.h"
 
 namespace ccr::testing {
+namespace {
+
+void run_tool(const Path& folder, std::vector<std::string> words) {
+  words.insert(words.begin(), {must(cli::find_program("env")), "ETCDCTL_API=3"});
+  must(cli::Process::spawn(words, folder / "tools.log")).has_ended(Clock::now() + 1min);
+}
+
+}  // namespace
 
 bool eventually(const std::function<bool()>& condition) {
   for (const Time limit = Clock::now() + 1min; Clock::now() < limit; std::this_thread::sleep_for(10ms)) {
@@ -41,6 +49,13 @@ FreePorts::FreePorts() {
   }));
 }
 
+Path make_certificate(const Path& folder) {
+  run_tool(folder, {"openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+                    "-nodes", "-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1", "-keyout",
+                    folder / "key.pem", "-out", folder / "cert.pem"});
+  return folder / "cert.pem";
+}
+
 TestEtcd::TestEtcd(bool with_tls)
     : layout_{.folder = folder.path, .etcd = must(cli::find_program("etcd")), .port = ports_.first} {
   config.endpoints = layout_.etcd_endpoints();
@@ -51,15 +66,9 @@ TestEtcd::TestEtcd(bool with_tls)
 
 // One self-signed certificate serves as authority, server and client.
 void TestEtcd::make_certificates() {
-  config.ca_file = config.cert_file = folder.path / "cert.pem";
+  config.ca_file = config.cert_file = make_certificate(folder.path);
   config.key_file = folder.path / "key.pem";
   for (std::string& endpoint : config.endpoints) endpoint.replace(0, 4, "https");
-  must(cli::Process::spawn(
-           {must(cli::find_program("openssl")), "req", "-x509", "-newkey", "ec", "-pkeyopt",
-            "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=test", "-addext",
-            "subjectAltName=IP:127.0.0.1", "-keyout", config.key_file, "-out", config.cert_file},
-           folder.path / "openssl.log"))
-      .has_ended(Clock::now() + 1min);
 }
 
 void TestEtcd::start(const std::vector<std::string>& flags) {
@@ -101,6 +110,34 @@ void TestEtcd::stop() {
   for (const cli::Process& member : members_) member.signal(SIGKILL);
   for (const cli::Process& member : members_) member.has_ended(Clock::now() + 1min);
   members_.clear();
+}
+
+void TestEtcd::restart() {
+  for (const cli::Process& member : members_) member.signal(SIGTERM);  // they do not sync
+  for (const cli::Process& member : members_) member.has_ended(Clock::now() + 1min);
+  stop();
+  start();
+}
+
+// From a member that has applied everything.
+Path TestEtcd::back_up() const {
+  await_member(0);
+  Path backup = folder.path / fmt::format("{:x}.db", random_id());
+  run_tool(folder.path, {"etcdctl", "--endpoints", config.endpoints[0], "snapshot", "save", backup});
+  return backup;
+}
+
+void TestEtcd::restore(const Path& backup) {
+  stop();
+  for (const cli::LocalNode& node : layout_.manifest().processes) {
+    if (node.kind != "etcd") continue;
+    std::filesystem::remove_all(folder.path / node.name);
+    std::vector<std::string> words{"etcdctl", "snapshot", "restore", backup};
+    for (const char* flag : {"--name", "--data-dir", "--initial-cluster", "--initial-advertise-peer-urls"})
+      std::ranges::copy_n(std::ranges::find(node.argv, flag), 2, std::back_inserter(words));
+    run_tool(folder.path, words);
+  }
+  start();
 }
 
 void TestEtcd::restart_empty(const std::vector<std::string>& flags) {

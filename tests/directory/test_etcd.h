@@ -43,6 +43,8 @@ class FreePorts {
   Fd claim_;
 };
 
+Path make_certificate(const Path& folder);  // self-signed, for 127.0.0.1, with key.pem beside it
+
 class TestEtcd {
  public:
   explicit TestEtcd(bool with_tls = false);
@@ -51,6 +53,9 @@ class TestEtcd {
   size_t leader() const;
   void signal(size_t member, int number) const { members_.at(member).signal(number); }
   void stop();
+  void restart();
+  Path back_up() const;
+  void restore(const Path& backup);
   void restart_empty(const std::vector<std::string>& flags = {});
   // Restarts it as a cluster of its own: empty, or by force with its data and the old cluster's id.
   void make_stray(size_t member, bool keeps_data);

@@ -20,6 +20,20 @@ TEST(Objection, IsNotRaisedOverFieldsThatAnOlderHostDrops) {
   EXPECT_TRUE(objection(known, stored));
 }
 
+TEST(Objection, IsRaisedOverAForkHoweverFarThatHasOvertaken) {
+  const Record backup{.primary = {.id = 1}};
+  Record known = descended_from(backup, backup);
+  Record fork = descended_from(backup, {.term = 2, .primary = {.id = 2}});
+  Record heir = known;
+  for (int swaps = 0; swaps < 30; ++swaps) {
+    fork = descended_from(fork, fork);
+    heir = descended_from(heir, fork);
+    EXPECT_TRUE(objection(known, fork));
+    EXPECT_FALSE(objection(known, heir));
+    EXPECT_FALSE(objection(backup, fork));
+  }
+}
+
 TEST(ForcedRecovery, PassesOverWhatItDidNotTakeAndOutdoesWhatItCompared) {
   Record stored{.replicas = {{.id = 1}}, .generation = 1, .outdone = {2}};
   EXPECT_FALSE(passes_over(stored, 0, 1));

@@ -35,8 +35,9 @@ struct Host {
   int disk_stalls = 0;
   bool disk_full = false;
   bool has_slow_share = false;
-  bool keeps_mirrors = true;    // a host of 0.3.2 is never asked to
-  bool takes_witnesses = true;  // of other hosts
+  bool keeps_mirrors = true;            // a host of 0.3.2 is never asked to
+  bool takes_witnesses = true;          // of other hosts
+  std::optional<Record> last_record{};  // of its primaries and standbys, on its disk
   std::shared_ptr<LateArrivals> late_arrivals = std::make_shared<LateArrivals>();
   std::shared_ptr<copy::SharedLink> link = std::make_shared<copy::SharedLink>(0);
 };

@@ -225,6 +225,8 @@ void Copy::reopen_once_there_is_room() {
 
 void Copy::remember(const Record& record) {
   if (disk_) write(record);
+  if (!disk_ && (!host_.last_record || host_.last_record->version < record.version))
+    host_.last_record = record;
   if (!bridge_) return;
   bridge_->write(record);
   sync_bridge_soon();

@@ -4,7 +4,7 @@ namespace ccr::sim {
 
 void Etcd::put(const Record& record) {
   const uint64_t floor = record.generation == state_.record.generation ? state_.floor : 0;
-  state_ = {Lookup::State::kFound, record, state_.revision + 1, floor};
+  state_ = {Lookup::State::kFound, record, std::abs(state_.revision) + 1, floor};
   if (record.is_objection()) return world_.trace("etcd: an objection at version {}", record.version);
   forgotten_ = 0;
   on_change_(record);
@@ -15,6 +15,12 @@ void Etcd::lose_everything() { state_ = {Lookup::State::kMissing, state_.record,
 void Etcd::restore(const Lookup& backup) {
   forgotten_ = state_.record.version;
   state_ = backup;
+}
+
+Lookup Etcd::snapshot() const {
+  Lookup backup = state_;
+  backup.revision = -std::abs(state_.revision) - 1;
+  return backup;
 }
 
 void Etcd::lookup(Process& client, Reply reply) {
@@ -48,7 +54,7 @@ void Etcd::raise_floor(Process& client, uint64_t generation, uint64_t progress) 
 
 void Etcd::request(Process& client, const Action& effect, Reply reply) {
   const auto latency = [&] { return world_.random.between(300us, 2ms + client.machine().lag); };
-  world_.after(latency(), [this, &client, effect, reply = std::move(reply), way_back = latency()] {
+  world_.after(latency(), [this, &client, effect, reply = std::move(reply), way_back = latency() + slowness] {
     Random& random = world_.random;
     const bool arrives = client.machine().reaches(machine);
     if (arrives && machine.reaches(client.machine()) && (troubles == 0 || random.one_in(2))) {

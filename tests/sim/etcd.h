@@ -17,6 +17,7 @@ class Etcd {
   void put(const Record& record);
   void lose_everything();
   void restore(const Lookup& backup);
+  Lookup snapshot() const;  // a backup whose restore is seen, unlike one of data folders
   void lookup(Process& client, Reply reply);
   void swap(Process& client, const Record& record, int64_t expected_revision, Reply reply);
   void raise_floor(Process& client, uint64_t generation, uint64_t progress);
@@ -26,6 +27,7 @@ class Etcd {
 
   Machine machine;
   int unheard_swaps = 0;  // that applied, and whose makers went deaf too late to know of it
+  Duration slowness{};    // of every answer
   int troubles = 0;       // while not 0, half of all requests time out
   Duration swap_delay{};  // added to the way back of a swap's answer
 

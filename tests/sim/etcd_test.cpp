@@ -156,5 +156,71 @@ TEST_P(EtcdTrouble, APrimaryThatNeverLearntOfItsLastSwapOutwaitsARestoredEtcd) {
   EXPECT_EQ(record().is_objection(), applied);
 }
 
+TEST_P(EtcdTrouble, ASlowEtcdEndsProtectionAndStillLetsAStandbyTakeOver) {
+  const CopyId successor = cluster.holder(Role::kStandby)->id();
+  cluster.etcd.slowness = 1300ms;
+  world.run_for(10s);
+  EXPECT_EQ(status().state, Status::State::kUnprotected);
+  primary->machine.pause();
+  world.run_for(4s);
+  EXPECT_EQ(record().primary.id, successor);
+  cluster.etcd.slowness = {};
+  expect_back_unaided();
+}
+
+TEST_P(EtcdTrouble, AnOldWitnessWaitsForHostsThatBootLateAfterARestore) {
+  const Lookup backup = cluster.etcd.snapshot();
+  cluster.power_off(witness->machine);
+  expect_protected();
+  for (Machine* machine : cluster.machines()) {
+    if (machine != &cluster.etcd.machine) cluster.power_off(*machine);
+  }
+  const Record last = record();
+  cluster.restore_etcd(backup);
+  for (Host& host : cluster.hosts) {
+    if (host.machine.name() != last.replica(Role::kWitness)->host) cluster.start(host.machine);
+  }
+  for (Machine& gateway : cluster.gateway_machines) cluster.start(gateway);
+  world.run_for(1min);
+  EXPECT_EQ(record(), backup.record);
+  EXPECT_FALSE(recover(cluster, false));
+
+  for (Host& host : cluster.hosts) {
+    if (!host.machine.running) cluster.start(host.machine);
+  }
+  world.run_for(2s);
+  EXPECT_TRUE(recover(cluster, false));
+  expect_protected();
+  EXPECT_EQ(record().generation, 0);
+}
+
+TEST_P(EtcdTrouble, AStandbyThatWasAwayForAMomentDoesNotTakeOverFromASnapshot) {
+  const Lookup backup = cluster.etcd.snapshot();
+  standby->machine.pause();
+  world.run_for(1s);
+  ASSERT_GT(record().version, backup.record.version);
+  for (Machine* machine : cluster.machines()) {
+    if (machine != &cluster.etcd.machine && machine != &standby->machine && machine != &witness->machine)
+      machine->pause();
+  }
+  cluster.power_off(primary->machine);
+  cut(witness->machine, cluster.etcd.machine);
+  cluster.restore_etcd(backup);
+  standby->machine.resume();
+  world.run_for(20s);
+  EXPECT_EQ(record().term, backup.record.term);
+}
+
+TEST_P(EtcdTrouble, AWorkloadWhoseCopiesAllAnswerOutlastsARestoreUnaided) {
+  cluster.restore_etcd(cluster.etcd.snapshot());
+  world.run_for(kLookupInterval + 1s);
+  EXPECT_FALSE(cluster.etcd.state().predates_restore());
+  EXPECT_LT(cluster.longest_wait, 200ms);
+  expect_back_unaided();
+  cluster.power_off(primary->machine);
+  expect_back_unaided();
+  EXPECT_LT(cluster.longest_wait, 1s);
+}
+
 }  // namespace
 }  // namespace ccr::sim

@@ -279,18 +279,24 @@ void Faults::lose_etcd() {
   begin("lose etcd's data", [this] { recover(cluster_, false); });
 }
 
-bool Faults::restore_etcd() {
-  const Lookup backup = cluster_.etcd.state();
+void Faults::restore_etcd() {
+  const Lookup folders = cluster_.etcd.state();
+  const Lookup snapshot = cluster_.etcd.snapshot();
   for (uint64_t left = 1 + random_.below(3); left > 0; --left) {
     inject_lasting();
     world_.run_for(random_.between(0ms, 3s));
   }
   cluster_.etcd.machine.powered = false;
-  world_.run_for(kOutOfTouchAfter + random_.between(1s, 3s));
-  cluster_.etcd.machine.powered = true;
-  if (!cluster_.remembers_version(backup.record.version + 1)) return false;
-  cluster_.restore_etcd(backup);
-  return true;
+  const bool is_quick = random_.one_in(3);
+  world_.run_for(is_quick ? random_.between(kTimeToKnow, 1s) : kOutOfTouchAfter + random_.between(1s, 3s));
+  if (!is_quick && cluster_.remembers_version(folders.record.version + 1))
+    return cluster_.restore_etcd(folders);
+  // Whoever knows better may be away for any time.
+  for (Machine* machine : cluster_.machines()) {
+    if (machine != &cluster_.etcd.machine && random_.one_in(3)) take_down(*machine);
+  }
+  cluster_.restore_etcd(snapshot);
+  world_.run_for(random_.between(0s, 3 * kObjectionTime));
 }
 
 void Faults::wipe_disk() {
@@ -298,6 +304,7 @@ void Faults::wipe_disk() {
   take_down(host.machine);
   world_.trace("FAULT wipe the disk of {}", host.machine.name());
   for (const std::shared_ptr<Disk>& disk : host.disks) disk->facts().destroyed = true;
+  host.last_record.reset();
 }
 
 void Faults::roll_back_disk() {
@@ -317,6 +324,7 @@ void Faults::roll_back_everything() {
 }
 
 void Faults::roll_back(Host& host) {
+  host.last_record.reset();
   for (const std::shared_ptr<Disk>& disk : host.disks) {
     if (disk->roll_back()) world_.trace("FAULT roll back copy {}", disk->facts().member.id);
   }

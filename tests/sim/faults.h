@@ -19,7 +19,7 @@ class Faults {
   void force_mirror();
   void force_bridge();  // until heal(), only the primary's own host takes a witness
   void narrow_link();
-  bool restore_etcd();  // from before some lasting faults; false if nothing that runs could tell
+  void restore_etcd();
   void heal();
 
  private:

@@ -30,12 +30,19 @@ control::CopyReport report_of(Copy& copy) {
 
 bool recover(Cluster& cluster, bool force) {
   const Lookup stored = cluster.etcd.state();
-  cli::Evidence evidence;
+  cli::Evidence evidence{.predates_restore = stored.predates_restore()};
   if (stored.state == Lookup::State::kFound) evidence.stored = stored.record;
   for (const auto& [id, listener] : cluster.switchboard.listeners) {
     if (!listener->machine().paused()) evidence.copies.push_back(report_of(*cluster.find(id)));
   }
   if (!evidence.stored && evidence.copies.empty()) return false;
+  for (const Host& host : cluster.hosts) {
+    const bool answers = host.machine.running && !host.machine.paused();
+    if (answers && host.last_record) evidence.last_records[host.machine.name()] = *host.last_record;
+    for (const Member& member : stored.record.members()) {
+      if (!answers && member.host == host.machine.name()) evidence.stuck.insert(member.id);
+    }
+  }
   const Result<cli::Recovery> plan = cli::plan_recovery(evidence, force);
   cluster.world.trace("ccr recover{}: {}", force ? " --force" : "", plan ? "planned" : plan.error().message);
   if (!plan || plan->kind == cli::Recovery::Kind::kNotNeeded) return false;

@@ -173,12 +173,12 @@ Ending run_power_cuts(Cluster& cluster, Faults& faults) {
 void restore_etcd_under_running_hosts(Cluster& cluster, Faults& faults) {
   cluster.trading = true;
   if (cluster.world.random.one_in(4)) faults.force_bridge();
-  const bool restored = faults.restore_etcd();
+  faults.restore_etcd();
   faults.heal();
-  if (!restored) return void(comes_back(cluster, cluster.world.now()));
   cluster.world.run_for(2 * kObjectionTime);
-  require(cluster.record().is_objection() || !cluster.etcd.is_behind(),
-          "R11: nobody objected to a record from etcd's backup");
+  const bool is_held = cluster.record().is_objection() || cluster.etcd.state().predates_restore();
+  require(is_held || !cluster.etcd.is_behind(), "R11: nobody objected to a record from etcd's backup");
+  if (!is_held && comes_back(cluster, cluster.world.now())) return;
   if (recover(cluster, false))
     return require(settle(cluster), "`ccr recover` found a safe way after a restore of etcd, which failed");
   // A forced recovery from a primary that stops within an epoch finds no whole copy there.

@@ -1,0 +1,23 @@
+// What etcd and all hosts know of each workload, for `ccr recover`.
+#pragma once
+
+#include "cli/cluster.h"
+#include "cli/recovery.h"
+
+namespace ccr::cli {
+
+struct Case {
+  protocol::Spec spec;
+  Evidence evidence;
+  int64_t revision = 0;                                                 // of the stored record
+  std::vector<std::pair<std::string, control::UnusableCopy>> unusable;  // with their hosts' addresses
+  std::optional<directory::UnreadableRecord> unreadable;                // what etcd has under its name
+  std::string unreached;  // if not empty, a host of its record is running, but does not answer this command
+
+  std::string describe() const;  // tells it from a namesake
+};
+
+// All but the deleted. Blocks for seconds.
+Result<std::vector<Case>> gather_cases(const Cluster& cluster);
+
+}  // namespace ccr::cli

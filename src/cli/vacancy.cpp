@@ -1,0 +1,86 @@
+#include "cli/vacancy.h"
+
+#include "cli/survey.h"
+#include "control/ranking.h"
+
+namespace ccr::cli {
+namespace {
+
+using directory::HostInfo;
+using protocol::Record;
+using protocol::Role;
+
+constexpr Duration kReportLimit = 2s;
+
+// Whether that workload may still need a copy on the host.
+Result<Remains> judge_copy(const Cluster& cluster, const protocol::Spec& spec, const std::string& host) {
+  if (CCR_TRY(cluster.directory->is_deleted(spec.id))) return Remains{};
+  const Result<WorkloadStatus> status = status_of(cluster, spec);
+  if (!status) return fail("it holds a copy of {}, and {}", spec.name, status.error().message);
+  const control::PrimaryReport& report = status->report;
+  if (role_on(status->record, host) || (report.resync && report.resync->host == host))
+    return Remains{fmt::format("a copy of {} is arriving there", spec.name)};
+  if (status->is(control::State::kProtected) || report.in_sync) return Remains{};
+  return Remains{fmt::format("it holds a copy of {}, which is {}", spec.name, name_of(report.state)),
+                 !report.resync};
+}
+
+}  // namespace
+
+std::optional<Role> role_on(const Record& record, const std::string& host) {
+  const std::vector<protocol::Member> members = record.members();
+  if (record.primary.host == host) return Role::kPrimary;
+  const auto member = std::ranges::find(members, host, &protocol::Member::host);
+  if (member != members.end()) return member->role;
+  return record.bridge && record.bridge->log.host == host ? std::optional(Role::kWitness) : std::nullopt;
+}
+
+Result<> check_room(std::vector<HostInfo> hosts, std::vector<Record> records, const std::string& host) {
+  std::ranges::sort(records, std::greater(), [](const Record& record) { return record.spec.heap_bytes; });
+  for (const Record& record : records) {
+    // A primary leaves for its standby, which must then be replaced.
+    const Role role = role_on(record, host) == Role::kWitness ? Role::kWitness : Role::kStandby;
+    std::vector<std::string> avoid = hosts_in(record);
+    avoid.push_back(host);
+    const control::Ranking ranking = control::rank_hosts(hosts, {record.spec, role, avoid}, 0);
+    if (ranking.hosts.empty()) {
+      return fail("no other host has room for a {} of {} ({})", name_of(role), record.spec.name,
+                  ranking.obstacles);
+    }
+    HostInfo& target = *std::ranges::find(hosts, ranking.hosts[0].name, &HostInfo::name);
+    if (role == Role::kStandby && !target.overcommit) target.memory_used += record.spec.heap_bytes;
+  }
+  return {};
+}
+
+Result<Remains> find_remains(const Cluster& cluster, const std::string& host) {
+  std::vector<HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
+  std::erase_if(hosts, [&](const HostInfo& one) { return one.name != host; });
+  Reports reports = ask_hosts(cluster, addresses_of(hosts), kReportLimit);
+  for (const auto& [address, problem] : CCR_TRY(outwait_silent_hosts(cluster, reports)))
+    return fail("{}", problem);
+  if (reports.empty() || !reports.begin()->second) return Remains{};  // it has stopped already
+
+  const control::HostReport& report = *reports.begin()->second;
+  const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
+  std::vector<protocol::Spec> held;
+  for (const control::CopyReport& copy : report.copies) {
+    if (const auto* record = listing.find_unreadable(copy.record.spec.name))
+      return fail("the {} of {} cannot move: {}", name_of(copy.member.role), record->name,
+                  record->describe());
+    held.push_back(copy.record.spec);
+  }
+  for (const control::UnusableCopy& copy : report.unusable) {
+    if (copy.record && copy.id != 0) held.push_back(copy.record->spec);
+  }
+  if (!report.stuck.empty()) return Remains{"its copy of " + report.stuck[0].workload + " is stuck", true};
+  if (report.host.primaries + report.host.standbys + report.host.witnesses > report.copies.size())
+    return Remains{"a workload is starting there"};
+  if (report.host.resyncs > 0) return Remains{"a copy is arriving there"};
+  for (const protocol::Spec& spec : held) {
+    if (Remains remains = CCR_TRY(judge_copy(cluster, spec, host)); !remains.awaited.empty()) return remains;
+  }
+  return Remains{.has_spares = !report.copies.empty()};
+}
+
+}  // namespace ccr::cli

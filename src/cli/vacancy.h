@@ -1,0 +1,25 @@
+// What `ccr drain` must know of a host before it begins, and before it says that the host can be stopped.
+#pragma once
+
+#include "cli/cluster.h"
+
+namespace ccr::cli {
+
+// A bridge and its lapsed witness count as witnesses.
+std::optional<protocol::Role> role_on(const protocol::Record& record, const std::string& host);
+
+// Fails unless other hosts have room for all that these records put on `host`, together. A pure function.
+Result<> check_room(std::vector<directory::HostInfo> hosts, std::vector<protocol::Record> records,
+                    const std::string& host);
+
+struct Remains {
+  std::string awaited;      // if not empty, why the host is still needed, though that may pass
+  bool is_at_rest = false;  // and no copy is being made that could end that
+  bool has_spares = false;
+};
+
+// Asks the host itself, since etcd knows neither a copy that is on its way nor a last resort. Fails if
+// waiting cannot help. Blocks.
+Result<Remains> find_remains(const Cluster& cluster, const std::string& host);
+
+}  // namespace ccr::cli

@@ -1,0 +1,114 @@
+// Commands take neither etcd's word nor a host's silence for fact. Against a real etcd and hosts that are
+// mocks.
+#include "cli/command.h"
+#include "cli/command_line.h"
+#include "cli/vacancy.h"
+#include "directory/registration.h"
+#include "tests/control/mock_host.h"
+#include "tests/directory/records.h"
+
+namespace ccr::testing {
+namespace {
+
+using control::HostReport;
+using protocol::Record;
+using protocol::Role;
+using ::testing::HasSubstr;
+using ::testing::Return;
+
+class HostsWord : public ::testing::Test {
+ protected:
+  HostsWord() {
+    record.primary = {1, Role::kPrimary, "first", first.info.address};
+    record.replicas = {{2, Role::kStandby, "second", second.info.address}};
+    for (MockHost* host : {&first, &second}) {
+      registrations.push_back(must(directory::Registration::start(*etcd.directory, host->info)));
+      ON_CALL(*host, report).WillByDefault(Return(HostReport{host->info}));
+    }
+  }
+
+  void hold(MockHost& host, const protocol::Member& member) const {
+    const control::CopyReport copy{.member = member, .record = record, .term = record.term, .complete = true};
+    ON_CALL(host, report).WillByDefault(Return(HostReport{host.info, {copy}}));
+  }
+
+  std::string error_from(std::unique_ptr<cli::Command> command, std::vector<std::string> words) const {
+    std::vector<std::unique_ptr<cli::Command>> commands;
+    commands.push_back(std::move(command));
+    cli::Common common;
+    words.insert(words.end(), {"--etcd", etcd.config.endpoints[0], "--secret-file", secret});
+    return error_of(must(cli::parse_command_line(words, commands, "", common))->run(common));
+  }
+  Result<cli::Remains> remains_on_second() const {
+    return cli::find_remains({etcd.directory, security}, "second");
+  }
+
+  const TestEtcd etcd;
+  const Path secret = etcd.folder.write("secret", std::string(32, 's'));
+  const net::Security security = must(net::Security::load(secret));
+  Record record = record_of("book", 1, 9000);
+  MockHost first{security, "first"};
+  MockHost second{security, "second"};
+  std::vector<std::unique_ptr<directory::Registration>> registrations;
+};
+
+TEST_F(HostsWord, RecoverDeposesNoPrimaryThatOnlyItCannotReach) {
+  const protocol::Lookup before = must(etcd.directory->create(record));
+  hold(second, record.replicas[0]);
+  first.close();
+  EXPECT_THAT(error_from(cli::recover_command(), {"recover", "--all", "--force", "--yes"}),
+              HasSubstr("first is running, but does not answer"));
+  EXPECT_EQ(must(etcd.directory->find("book"))->revision, before.revision);
+}
+
+TEST_F(HostsWord, ApplyPutsNothingInThePlaceOfAWorkloadThatEtcdHasLost) {
+  hold(second, record.replicas[0]);
+  for (const char* line : {"book.port = 9001", "other.port = 9000"}) {
+    const Path fleet = etcd.folder.write(
+        "fleet.toml",
+        fmt::format("[defaults]\nprogram = '{}'\nmemory = '256M'\n[workloads]\n{}", CCR_GUEST, line));
+    EXPECT_THAT(error_from(cli::apply_command(), {"apply", fleet}),
+                HasSubstr("`ccr recover book` brings it back"));
+  }
+}
+
+TEST_F(HostsWord, DeleteFindsWhatEtcdHasLostAndFailsWhileAHostStillHasIt) {
+  hold(first, record.primary);
+  EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}),
+              HasSubstr("first still has its copy"));
+  EXPECT_TRUE(must(etcd.directory->is_deleted(record.spec.id)));
+}
+
+TEST_F(HostsWord, AHostIsNotEmptyWhileItMayHaveALastCopy) {
+  EXPECT_EQ(must(remains_on_second()).awaited, "");
+  hold(second, {9, Role::kWitness, "second", second.info.address});
+  EXPECT_THAT(error_of(remains_on_second()), HasSubstr("etcd has lost the record of book"));
+  record.replicas.clear();
+  must(etcd.directory->create(record));
+  EXPECT_THAT(must(remains_on_second()).awaited, HasSubstr("a copy of book, which is down"));
+}
+
+TEST_F(HostsWord, AWorkloadThatIsStartingHoldsUpADrainAndIsNotRecordedThere) {
+  directory::HostInfo starting = second.info;
+  starting.primaries = 1;
+  ON_CALL(second, report).WillByDefault(Return(HostReport{starting}));
+  EXPECT_THAT(must(remains_on_second()).awaited, HasSubstr("starting"));
+  must(etcd.directory->set_draining("first", true));
+  EXPECT_THAT(error_of(etcd.directory->create(record)), HasSubstr("first is being drained"));
+}
+
+TEST(Vacancy, ABridgeAndItsLapsedWitnessAreOnTheirHosts) {
+  const Record record{.bridge = {{{1, Role::kWitness, "log"}, {2, Role::kWitness, "lapsed"}}}};
+  for (const char* host : {"log", "lapsed"}) EXPECT_EQ(cli::role_on(record, host), Role::kWitness);
+}
+
+TEST(Vacancy, RoomIsCountedForAllWorkloadsTogether) {
+  const Record record{.spec = {.heap_bytes = 600 * kGiB}, .primary = {.id = 1, .host = "leaving"}};
+  const std::vector hosts{roomy_host("leaving"), roomy_host("spare")};
+  EXPECT_EQ(error_of(cli::check_room(hosts, {record}, "leaving")), "");
+  EXPECT_THAT(error_of(cli::check_room(hosts, {record, record}, "leaving")),
+              HasSubstr("no other host has room"));
+}
+
+}  // namespace
+}  // namespace ccr::testing

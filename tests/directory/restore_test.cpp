@@ -1,0 +1,66 @@
+// An etcd that is restored from a snapshot, and one that only restarts.
+#include <gmock/gmock.h>
+
+#include "directory/etcd.h"
+#include "tests/directory/records.h"
+#include "tests/directory/test_etcd.h"
+
+namespace ccr::testing {
+namespace {
+
+using protocol::Lookup;
+
+class RestoredEtcd : public ::testing::Test {
+ protected:
+  RestoredEtcd() {
+    last = must(etcd.directory->create(record_of("book", 1, 9000)));
+    go_on();
+  }
+  void go_on() {
+    for (int swaps = 0; swaps < 40; ++swaps) last = swap(last);
+  }
+  Lookup swap(const Lookup& from) const {
+    return must(etcd.directory->swap(next_version(from.record), from.revision));
+  }
+  Lookup look_afresh() const {
+    return must(must(directory::Directory::open(etcd.config))->lookup("book", 1));
+  }
+
+  TestEtcd etcd;
+  Lookup last;
+};
+
+TEST_F(RestoredEtcd, IsToldFromARestartByAProcessThatRemembersNothing) {
+  const Path backup = etcd.back_up();
+  etcd.restart();
+  EXPECT_EQ(look_afresh().revision, last.revision);
+
+  etcd.restore(backup);
+  EXPECT_TRUE(look_afresh().predates_restore());
+  for (int probes = 0; probes < 100; ++probes) must(etcd.directory->etcd().read_as_write({}));
+  EXPECT_TRUE(look_afresh().predates_restore()) << "the mark outlasts the sign";
+  EXPECT_TRUE(must(etcd.directory->list()).at(0).predates_restore());
+  EXPECT_EQ(swap(last).record, last.record) << "a swap from before it must lose";
+}
+
+TEST_F(RestoredEtcd, DoesNotConfirmASwapThatIsTheFirstToReachIt) {
+  const Path backup = etcd.back_up();
+  const Lookup stale = last;
+  go_on();
+  etcd.restore(backup);
+  EXPECT_TRUE(swap(stale).predates_restore());
+}
+
+TEST_F(RestoredEtcd, IsTrustedOnceARecordIsWrittenAfreshUntilTheNextRestore) {
+  etcd.restore(etcd.back_up());
+  last = swap(look_afresh());
+  go_on();
+  const Path backup = etcd.back_up();
+  etcd.restart();
+  EXPECT_FALSE(look_afresh().predates_restore());
+  etcd.restore(backup);
+  EXPECT_TRUE(look_afresh().predates_restore());
+}
+
+}  // namespace
+}  // namespace ccr::testing
