@@ -53,7 +53,7 @@ Result<bool> has_changed(const Cluster& cluster, const Record& before, const Spe
 // Only a primary can be succeeded. If the halt or a restart has destroyed it, a suspended one takes its
 // place.
 Result<Record> find_with_primary(const Cluster& cluster, const std::string& name) {
-  const Record record = CCR_TRY(cluster.find(name));
+  Record record = CCR_TRY(cluster.find(name));
   if (!record.is_halted_by_guest()) return record;
   const Result<control::HostReport> report = cluster.host(record.primary.address).report(record.spec.id);
   const auto is_whole_primary = [&](const control::CopyReport& copy) {

@@ -18,7 +18,7 @@ namespace {
 
 constexpr Duration kRefreshInterval = 2s;
 
-using Answers = std::vector<SocketAddress>;  // not empty, and those of IPv4 first
+using Answers = std::vector<SocketAddress>;  // not empty; it begins with one of IPv4, if there is any
 
 Result<Answers> look_up_all(const Address& address, int flags) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
@@ -33,8 +33,9 @@ Result<Answers> look_up_all(const Address& address, int flags) {
     std::memcpy(&all.back().storage, one->ai_addr, one->ai_addrlen);
   }
   ::freeaddrinfo(answers);
-  std::ranges::stable_partition(all,
-                                [](const SocketAddress& one) { return one.storage.ss_family == AF_INET; });
+  const auto first_ipv4 =
+      std::ranges::find_if(all, [](const SocketAddress& one) { return one.storage.ss_family == AF_INET; });
+  if (first_ipv4 != all.end()) std::rotate(all.begin(), first_ipv4, first_ipv4 + 1);
   return all;
 }
 
