@@ -54,6 +54,11 @@ void add_answers(Case& found, const Answers& answers) {
   for (const std::string& address : addresses_in(evidence.newest_record())) {
     if (answers.unreached.contains(address)) found.unreached = answers.unreached.at(address);
   }
+  for (const protocol::Member& member : evidence.newest_record().members()) {
+    if (member.role == protocol::Role::kWitness || !answers.unreached.contains(member.address)) continue;
+    found.unreached = answers.unreached.at(member.address);
+    found.unreached_may_serve = true;
+  }
 }
 
 }  // namespace

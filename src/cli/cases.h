@@ -13,6 +13,7 @@ struct Case {
   std::vector<std::pair<std::string, control::UnusableCopy>> unusable;  // with their hosts' addresses
   std::optional<directory::UnreadableRecord> unreadable;                // what etcd has under its name
   std::string unreached;  // if not empty, a host of its record is running, but does not answer this command
+  bool unreached_may_serve = false;  // one such has the primary or the standby
 
   std::string describe() const;  // tells it from a namesake
 };

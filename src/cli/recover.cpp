@@ -135,7 +135,8 @@ class RecoverCommand : public ClusterCommand {
     };
     Result<Recovery> first = plan(force_);
     if (first && first->kind == Recovery::Kind::kNotNeeded) return first;
-    if (!found.unreached.empty())
+    // Force may pass over a disk, which is then kept, but must depose nobody who may be serving.
+    if (!found.unreached.empty() && (!force_ || found.unreached_may_serve))
       return fail("{}; reach it or stop it, since it may hold the best copy", found.unreached);
     if (first && first->kind == Recovery::Kind::kSafe) return first;
     std::string faults;

@@ -213,8 +213,12 @@ Result<Source> most_advanced_source(const Evidence& evidence, const Record& reco
   };
   return std::ranges::max(sources, {}, [&](const Source& source) {
     const CopyReport& end = source.end();
-    return std::tuple(end.record.generation, is_wronged(source), end.term, end.index,
-                      end.member.role != Role::kWitness, source.copy->index);
+    // An upgrade that was only rehearsed, or failed, leaves whole copies with the term and index of real
+    // ones.
+    const bool runs_the_program = source.copy->spec.value_or(record.spec) == record.spec;
+    return std::tuple(end.record.generation, is_wronged(source), end.term, runs_the_program, end.index,
+                      record.names(source.copy->member.id), end.member.role != Role::kWitness,
+                      source.copy->index);
   });
 }
 

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/units.h"
+#include "channel/program.h"
 
 namespace ccr::control {
 namespace {
@@ -60,7 +61,9 @@ std::string obstacle(const HostInfo& host, const Need& need) {
     if (room_taken(host, need) >= host.disk_capacity) return "its disk is full";  // as the host would say
     return fmt::format("less than {} of disk free", format_size(size));
   }
-  if ((need.spec.cpu_features & ~host.cpu_features) != 0) return "the CPU lacks features that the guest uses";
+  const uint64_t lacking = need.spec.cpu_features & ~host.cpu_features;
+  if ((lacking & channel::kRunsVersion2) != 0) return "it runs ccr 0.3, which is older than the guest";
+  if (lacking != 0) return "the CPU lacks features that the guest uses";
   if (!has_room(host, room_taken(host, need), host.memory_capacity, need.spec.heap_bytes)) {
     return fmt::format("less than {} of memory free", format_size(need.spec.heap_bytes));
   }

@@ -33,9 +33,16 @@ void GuestLogs::keep(protocol::WorkloadId workload, const control::LogText& log)
   const uint64_t start = log.next_offset - log.text.size();
   const std::lock_guard lock(mutex_);
   Tail& tail = tails_[workload];
-  if (start != tail.end()) tail = {.offset = start};
-  tail.is_own = false;
-  tail.append(log.text);
+  // A piece may come twice, or late, and must then take nothing away.
+  const bool is_within = start >= tail.offset && start <= tail.end();
+  const std::string_view known =
+      is_within ? std::string_view(tail.text).substr(start - tail.offset, log.text.size()) : "";
+  if (!is_within || !log.text.starts_with(known)) {
+    tail = {.text = log.text, .offset = start, .is_own = false};
+  } else if (known.size() < log.text.size()) {
+    tail.is_own = false;
+    tail.append(std::string_view(log.text).substr(known.size()));
+  }
 }
 
 uint64_t GuestLogs::own_end(protocol::WorkloadId workload) {

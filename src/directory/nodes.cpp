@@ -20,7 +20,7 @@ CCR_JSON_FIELDS(HostInfo, name, address, roles, rack, overcommit, cpu_features, 
                 resyncs, unusable, draining, spares)
 CCR_JSON_FIELDS(PortFailure, workload, reason)
 CCR_JSON_FIELDS(ClientsLeft, workload, count, addresses)
-CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures, draining, left)
+CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures, draining, left, machine)
 CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms)
 
 }  // namespace ccr::directory

@@ -42,11 +42,13 @@ std::string published(HostInfo host) {
 class Registration::Keeper {
  public:
   // `second_key`, unless it is empty, gets the same value and lease.
-  Keeper(Etcd& etcd, std::string key, std::string second_key, std::string address, std::string value)
+  Keeper(Etcd& etcd, std::string key, std::string second_key, std::string address, std::string value,
+         std::string machine = {})
       : etcd_(etcd),
         key_(std::move(key)),
         second_key_(std::move(second_key)),
         address_(std::move(address)),
+        machine_(std::move(machine)),
         wanted_(std::move(value)) {}
 
   ~Keeper() {
@@ -136,11 +138,12 @@ class Registration::Keeper {
     return stored.first() != nullptr && stored.first()->lease == lease_ && stored.first()->value == value;
   }
 
-  // An entry with this address is left from before a restart.
+  // An entry with this address and machine is left from before a restart.
   Result<> check_owner(const Range& stored) const {
     if (stored.first() == nullptr) return {};
     const auto owner = CCR_TRY(decode_value<GatewayInfo>(*stored.first()));  // a host has these fields too
-    if (owner.address == address_ || (is_in_use_at_ && !is_in_use_at_(owner.address))) return {};
+    const bool is_own = owner.address == address_ && (owner.machine.empty() || owner.machine == machine_);
+    if (is_own || (is_in_use_at_ && !is_in_use_at_(owner.address))) return {};
     return tl::unexpected(Error{fmt::format("the name {} is in use at {} (it is free 5s after that stops)",
                                             owner.name, owner.address),
                                 EEXIST});
@@ -150,6 +153,7 @@ class Registration::Keeper {
   const std::string key_;
   const std::string second_key_;
   const std::string address_;
+  const std::string machine_;
   IsInUseAt is_in_use_at_;  // only while it starts, so that two hosts never take a name in turns
   std::atomic<bool> alive_ = false;
 
@@ -177,7 +181,7 @@ Result<std::unique_ptr<Registration>> Registration::start(Directory& directory, 
 Result<std::unique_ptr<Registration>> Registration::start(Directory& directory, const GatewayInfo& gateway,
                                                           const std::stop_token& stop) {
   return Keeper::start(std::make_unique<Keeper>(directory.etcd(), keys::kGateways + gateway.name, "",
-                                                gateway.address, encode_value(gateway)),
+                                                gateway.address, encode_value(gateway), gateway.machine),
                        stop);
 }
 

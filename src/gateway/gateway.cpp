@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
 #include "base/file.h"
 #include "base/hash.h"
 #include "base/heap.h"
@@ -25,10 +27,21 @@ Result<std::string> check_bind_address(const std::string& bind) {
   return net::local_address(probe.get()).host;
 }
 
+// For a wildcard address: the kernel's boot and the network namespace, which own its ports.
+Result<std::string> machine_behind(const std::string& bind) {
+  if (bind != "0.0.0.0" && bind != "::") return "";
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  std::error_code error;
+  const Path network = std::filesystem::read_symlink("/proc/self/ns/net", error);
+  if (error) return fail("cannot tell this machine from others: {}", error.message());
+  return boot + " " + network.string();
+}
+
 class Gateway {
  public:
   Gateway(const Options& options, directory::Directory& directory, const net::Security& security,
-          std::string bind, int descriptors)
+          std::string bind, std::string machine, int descriptors)
       : options_(options),
         directory_(directory),
         prober_(security),
@@ -40,7 +53,11 @@ class Gateway {
             .descriptor_limit = descriptors - descriptors / 4,
             .name = options.name,
             .prober = &prober_},
-        info_{.name = options.name, .address = options.bind, .rack = options.rack, .id = random_id()},
+        info_{.name = options.name,
+              .address = options.bind,
+              .rack = options.rack,
+              .id = random_id(),
+              .machine = std::move(machine)},
         ports_(surroundings_, std::move(bind), *options.metrics) {}
 
   Result<> start(const std::stop_token& stop) {
@@ -193,9 +210,10 @@ class Gateway {
 Result<> run(const Options& options, directory::Directory& directory, const net::Security& security,
              const std::stop_token& stop) {
   std::string bind = CCR_TRY(check_bind_address(options.bind));
+  std::string machine = CCR_TRY(machine_behind(bind));
   const int descriptors = CCR_TRY(prepare_descriptors());
-  const auto gateway =
-      CCR_TRY(construct<Gateway>(options, directory, security, std::move(bind), descriptors));
+  const auto gateway = CCR_TRY(
+      construct<Gateway>(options, directory, security, std::move(bind), std::move(machine), descriptors));
   CCR_TRY(gateway->start(stop));
   if (options.on_started) options.on_started();
   gateway->serve(stop);

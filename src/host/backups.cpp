@@ -35,7 +35,8 @@ Result<Pinned> pin_released_epoch(const CopyRef& witness) {
     const protocol::Holding& holding = *replica->holding();
     const Index last = holding.log.last_epoch_end(holding.log.last().index);
     wanted = std::min(wanted.value_or(last), last);
-    const bool is_halted = !copy.node()->record().halted.empty() && replica->is_synced();
+    const bool is_halted =
+        (!copy.node()->record().halted.empty() || copy.node()->awaits_recovery()) && replica->is_synced();
     if (!is_halted && holding.applied < *wanted) return Pinned{};
     const Index index = is_halted ? last : holding.applied;
     return Pinned{copy.store(), index, copy.store()->hold(index)};

@@ -41,6 +41,11 @@ Result<> pass_on(Services& services, const CopyRef& copy, Relay& relay) {
 
 }  // namespace
 
+void relay_log_now(Services& services, const CopyRef& primary) {
+  Relay relay{.seen = services.logs.own_end(primary.spec().id)};
+  std::ignore = pass_on(services, primary, relay);
+}
+
 void relay_logs(Services& services, Copies& copies) {
   std::map<protocol::CopyId, std::shared_ptr<Relay>> relays;
   while (sleep_unless_stopped(kRelayInterval, services.workers.stop_token())) {

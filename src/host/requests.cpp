@@ -5,6 +5,7 @@
 #include "base/shortage.h"
 #include "base/units.h"
 #include "host/admission.h"
+#include "host/log_relay.h"
 #include "host/verify.h"
 
 namespace ccr::host {
@@ -171,6 +172,7 @@ Result<> Requests::withdraw(protocol::WorkloadId workload) {
 }
 
 Result<> Requests::switchover(protocol::WorkloadId workload) {
+  relay_log_now(services_, CCR_TRY(find_primary(workload)));
   for (const Time limit = Clock::now() + protocol::kSwitchoverWait;;) {
     bool may_pass = false;
     Result<> asked = with_primary(workload, [&](protocol::Primary& primary) {

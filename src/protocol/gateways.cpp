@@ -275,7 +275,10 @@ void Gateways::release(Index index) {
   for (; !marks_.empty() && marks_.front().index <= index; marks_.pop_front()) {
     released_progress_ = marks_.front().progress;
     for (const auto& [id, offsets] : marks_.front().offsets) {
-      if (const auto found = gateways_.find(id); found != gateways_.end()) found->second.released = offsets;
+      const auto found = gateways_.find(id);
+      if (found == gateways_.end()) continue;
+      found->second.released = offsets;
+      has_served_ |= id != orphan_of(found->second.slot);
     }
   }
 }

@@ -34,6 +34,7 @@ class Gateways {
   bool awaits_greeting(Time now) const;    // from a gateway that is not yet due to be retired
   bool output_backlogged(Time now) const;  // the guest must wait for a release, or for a slow gateway
   size_t unreleased_epochs() const { return marks_.size(); }
+  bool has_served() const { return has_served_; }  // a real gateway, and not only a backup's orphans
   uint64_t released_progress() const { return released_progress_; }
 
  private:
@@ -105,6 +106,7 @@ class Gateways {
   uint64_t last_chunk_events_ = 0;
   std::deque<Mark> marks_;
   uint64_t released_progress_ = 0;
+  bool has_served_ = false;
   uint64_t announced_version_ = 0;
 };
 

@@ -63,7 +63,8 @@ class Node {
 
   const Member& self() const { return self_; }
   const Record& record() const { return keeper_.record(); }
-  const Record& latest_record() const { return keeper_.latest(); }  // `ccr recover` must exceed this one
+  const Record& latest_record() const { return keeper_.latest(); }   // `ccr recover` must exceed this one
+  bool awaits_recovery() const { return !keeper_.fault().empty(); }  // etcd has lost what it held
   // If not empty, what an operator must mend before this copy is of use.
   std::string problem() const;
   // What no takeover from a sound disk can undo. Only a primary and a recorded standby know.

@@ -198,7 +198,7 @@ void Primary::on_compared(std::optional<uint64_t> own, const std::vector<Digeste
 }
 
 Result<> Primary::withdraw() {
-  if (inherited_progress_ != 0 || gateways_.released_progress() != 0) return fail("it has served clients");
+  if (inherited_progress_ != 0 || gateways_.has_served()) return fail("it has served clients");
   withdrawn_ = true;
   return {};
 }

@@ -54,6 +54,15 @@ TEST_F(Recovery, ACopyFromBeforeAnUpgradeBringsItsOwnProgramBack) {
   EXPECT_EQ(plan(true).record.spec.program_hash, "old");
 }
 
+TEST_F(Recovery, ForcePrefersTheRealWitnessToTheCopiesOfARehearsal) {
+  record.spec.program_hash = "released";
+  add({8, Role::kWitness, "w", "w:1"}, 101).spec = protocol::Spec{.program_hash = "rehearsed"};
+  add({9, Role::kStandby, "s", "s:1"}).spec = record.spec;
+  add(witness).spec = record.spec;
+  EXPECT_THAT(plan(true).record.replicas, ElementsAre(witness));
+  EXPECT_EQ(plan(true).record.spec, record.spec);
+}
+
 TEST_F(Recovery, ForceGivesUpOnlyTheCopiesThatItCouldCompare) {
   evidence.stored = record;
   add({4, Role::kWitness, "x", "x:1"}, 90);

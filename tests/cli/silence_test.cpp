@@ -1,5 +1,6 @@
 // Commands take neither etcd's word nor a host's silence for fact. Against a real etcd and hosts that are
 // mocks.
+#include "cli/blueprint.h"
 #include "cli/command.h"
 #include "cli/command_line.h"
 #include "cli/vacancy.h"
@@ -36,7 +37,7 @@ class HostsWord : public ::testing::Test {
     std::vector<std::unique_ptr<cli::Command>> commands;
     commands.push_back(std::move(command));
     cli::Common common;
-    words.insert(words.end(), {"--etcd", etcd.config.endpoints[0], "--secret-file", secret});
+    words.insert(words.begin() + 1, {"--etcd", etcd.config.endpoints[0], "--secret-file", secret});
     return error_of(must(cli::parse_command_line(words, commands, "", common))->run(common));
   }
   Result<cli::Remains> remains_on_second() const {
@@ -77,6 +78,32 @@ TEST_F(HostsWord, DeleteFindsWhatEtcdHasLostAndFailsWhileAHostStillHasIt) {
   EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}),
               HasSubstr("first still has its copy"));
   EXPECT_TRUE(must(etcd.directory->is_deleted(record.spec.id)));
+}
+
+TEST_F(HostsWord, AnUpgradeToTheSameProgramIsKnownByItsSwap) {
+  record.spec.heap_bytes = 256 * kMiB;
+  record.spec = must(cli::BlueprintMaker().make(record.spec, {CCR_GUEST}, {})).spec;
+  const protocol::Lookup before = must(etcd.directory->create(record));
+  control::CopyReport copy{
+      .member = record.primary, .record = record, .term = record.term, .spec = record.spec};
+  copy.primary = {.state = control::State::kProtected};
+  ON_CALL(first, report).WillByDefault(Return(HostReport{first.info, {copy}}));
+  ON_CALL(first, has_program).WillByDefault(Return(true));
+  EXPECT_CALL(first, upgrade).WillOnce([&](const auto&, const auto&) -> Result<control::UpgradeReport> {
+    Record next = protocol::descended_from(record, record);
+    ++next.successions;
+    must(etcd.directory->swap(next, before.revision));
+    return fail("interrupted");
+  });
+  EXPECT_EQ(error_from(cli::upgrade_command(), {"upgrade", "book", "--", CCR_GUEST}), "");
+}
+
+TEST_F(HostsWord, AnUpgradeWhoseHostIsLostIsBarredBeforeItIsDenied) {
+  must(etcd.directory->create(record));
+  first.close();
+  EXPECT_THAT(error_from(cli::resize_command(), {"resize", "book", "--memory", "3G"}),
+              HasSubstr("was not resized"));
+  EXPECT_EQ(must(etcd.directory->find("book"))->record.successions_barred, 1);
 }
 
 TEST_F(HostsWord, AHostIsNotEmptyWhileItMayHaveALastCopy) {

@@ -23,5 +23,18 @@ TEST(GuestLogs, BinaryOutputIsReadInPiecesThatFitAFrame) {
   EXPECT_TRUE(read == written);
 }
 
+TEST(GuestLogs, ALatePieceTakesNothingAwayButAnotherHistoryReplaces) {
+  copy::GuestLogs logs;
+  logs.keep(1, {"one ", 4});
+  logs.keep(1, {"one two ", 8});
+  logs.take_up(1);
+  logs.add({.id = 1}, "three");
+  logs.keep(1, {"one ", 4});
+  EXPECT_EQ(logs.read(1, 0).text, "one two three");
+  EXPECT_EQ(logs.own_end(1), 13);
+  logs.keep(1, {"one two four", 12});
+  EXPECT_EQ(logs.read(1, 0).text, "one two four");
+}
+
 }  // namespace
 }  // namespace ccr::testing

@@ -1,5 +1,6 @@
 #include "control/ranking.h"
 
+#include "channel/program.h"
 #include "tests/control/mock_host.h"
 
 namespace ccr::testing {
@@ -44,6 +45,11 @@ TEST_F(Ranking, SaysWhyEachHostCannot) {
   EXPECT_EQ(obstacles(),
             "a: another copy is there; b: draining; e: less than 16GiB of memory free; c: no standby role; "
             "d: the CPU lacks features that the guest uses; f: the link is full");
+}
+
+TEST_F(Ranking, AHostThatIsOlderThanTheGuestIsNamedAsSuch) {
+  need.spec.cpu_features = channel::kRunsVersion2;
+  EXPECT_THAT(obstacles(), ::testing::HasSubstr("it runs ccr 0.3"));
 }
 
 TEST_F(Ranking, AWitnessNeedsOnlyDiskAndOvercommitReservesNothing) {

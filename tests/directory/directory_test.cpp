@@ -109,6 +109,16 @@ TEST_F(DirectoryTest, ANewerFormatOrNonsenseIsRefused) {
   }
 }
 
+TEST_F(DirectoryTest, AWildcardAddressOnAnotherMachineIsNoRestart) {
+  const auto edge_on = [](const std::string& machine) {
+    return directory::GatewayInfo{.name = "edge", .address = "0.0.0.0", .machine = machine};
+  };
+  const auto first = must(Registration::start(directory, edge_on("one")));
+  EXPECT_THAT(error_of(Registration::start(directory, edge_on("two"))), HasSubstr("in use at"));
+  first->leave_listed();
+  EXPECT_EQ(error_of(Registration::start(directory, edge_on("one"))), "");
+}
+
 TEST_F(DirectoryTest, ARegistrationHoldsItsNameAndWritesOnlyRealChanges) {
   directory::HostInfo host{.name = "a", .address = "a:1", .memory_capacity = 100 * kGiB};
   auto registration = must(Registration::start(directory, host));

@@ -82,6 +82,36 @@ def test_a_pipe_restores_beside_the_original(scope, binaries, cluster):
     assert [twin.ask("add"), twin.ask("add"), twin.ask("open"), client.ask("add")] == ["2", "3", "1", "2"]
 
 
+def test_an_interrupted_restore_leaves_nothing_though_old_connections_were_closed(
+    scope, binaries, tmp_path, cluster
+):
+    assert Client(scope, create(cluster, "kv", binaries / "ccr-kv")).ask("INCR n") == ":1"
+    run(cluster.control.command("backup", "kv", tmp_path / "kv.ccr"))
+    signal_host(cluster, "gateway2", signal.SIGSTOP)  # the command waits for it
+    scope.callback(signal_host, cluster, "gateway2", signal.SIGCONT)
+    words = cluster.control.command("create", "again", "--port", cluster.workload_ports[1])
+    restoring = scope.enter_context(subprocess.Popen([*map(str, words), "--from", tmp_path / "kv.ccr"]))
+    wait_for("its first release", lambda: cluster.control.status().get("again", {}).get("in_sync"))
+    restoring.send_signal(signal.SIGINT)
+    wait_for("it to go", lambda: "again" not in cluster.control.status())
+
+
+def test_a_workload_that_an_old_record_has_halted_can_be_backed_up(scope, binaries, tmp_path, cluster):
+    etcdctl = ["env", "ETCDCTL_API=3", "etcdctl", "--endpoints", cluster.control.etcd]
+    client = Client(scope, create(cluster, "kv", binaries / "ccr-kv"))
+    old = run([*etcdctl, "get", "--print-value-only", "/ccr/workloads/kv"]).strip()
+    run(cluster.control.command("switchover", "kv"))
+    cluster.control.wait_until_protected(60)
+    assert client.ask("INCR n") == ":1"
+    run([*etcdctl, "put", "/ccr/workloads/kv", old])
+    logs = list(cluster.control.secret_file.parent.glob("host*.log"))
+    wait_for("all to know", lambda: sum("holds an old one" in log.read_text() for log in logs) >= 3)
+    client.tell("INCR other")
+    run(cluster.control.command("backup", "kv", tmp_path / "kv.ccr"))
+    port = restore(cluster, "again", tmp_path / "kv.ccr")
+    assert Client(scope, port).ask("INCR n") == ":2"
+
+
 def test_the_sample_restores_and_damage_to_it_leaves_nothing(scope, tmp_path, cluster):
     """Its guest was linked with 0.3.2."""
     whole = lzma.decompress(SAMPLE.read_bytes())

@@ -6,7 +6,7 @@ import pytest
 from harness.local_cluster import LocalCluster
 from harness.processes import run
 from harness.scope import wait_for
-from operating import Client, create, fetch, metrics_address
+from operating import Client, create, fetch, metrics_address, signal_host
 
 MIB = 2**20
 
@@ -61,6 +61,18 @@ def test_a_full_heap_halts_the_workload_until_a_resize_and_closes_nobody(scope, 
     assert sorted(client.hear() for client in clients) == ["2", "3", "4", "5"]
     assert [client.ask("peer") for client in clients] == addresses
     cluster.control.verify("app")
+
+
+def test_a_halted_workload_is_resized_though_its_primary_is_gone(scope, cluster, binaries):
+    port = create(cluster, "app", binaries / "ccr-hoard-guest")
+    clients = [Client(scope, port) for _ in range(2)]
+    assert clients[0].ask(f"keep {60 * 1024}") == "1"
+    for client in clients:
+        client.tell(f"keep {5 * 1024}")
+    wait_for("the halt", lambda: "ccr resize app" in status(cluster)["reason"])
+    signal_host(cluster, status(cluster)["primary"])
+    run(cluster.control.command("resize", "app", "--memory", "128MiB"))
+    assert sorted(client.hear() for client in clients) == ["2", "3"]
 
 
 @pytest.mark.parametrize("greed", [f"keep {2**30}", "run away"])

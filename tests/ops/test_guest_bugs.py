@@ -94,6 +94,17 @@ def test_a_crash_names_its_functions_and_keeps_its_input(scope, binaries, cluste
     assert re.search("SIGABRT.* abort <- .*ccr_on_data", crash_events(cluster, 4)[-1])
 
 
+def test_a_switchover_loses_no_line_of_the_log(scope, binaries, cluster):
+    client = Client(scope, create(cluster, "tally", binaries / "ccr-tally-guest"))
+    lines = [f"line{number}" for number in range(6)]
+    for line in lines:
+        cluster.control.wait_until_protected(60)
+        assert client.ask(f"say {line}") == "ok"
+        wait_for("the line", lambda: line in run(cluster.control.command("logs", "tally")))
+        run(cluster.control.command("switchover", "tally"))
+    assert run(cluster.control.command("logs", "tally")).split() == lines
+
+
 def test_the_log_outlives_the_primary(scope, binaries, tmp_path, cluster):
     client = Client(scope, create(cluster, "tally", binaries / "ccr-tally-guest"))
     command = cluster.control.command

@@ -163,11 +163,22 @@ TEST_P(Bridging, ABridgeIsPartOfAForcedRecoveryAfterEtcdIsLost) {
   cluster.etcd.lose_everything();
   restart_all();
   world.run_for(1s);
+  for (Host& host : cluster.hosts) host.last_record.reset();  // a host of 0.3.2 keeps none
   EXPECT_FALSE(recover(cluster, false));
   EXPECT_TRUE(recover(cluster, true));
   ASSERT_TRUE(cluster.run_until([&] { return cluster.holder(Role::kWitness) != nullptr; }, 10s));
   EXPECT_GE(cluster.holder(Role::kWitness)->facts().held.index, log.held.index);
   expect_protected();
+}
+
+TEST_P(Bridging, ABridgeNeedsNoForceIfHostsKnowTheirLastRecord) {
+  bridge();
+  cluster.etcd.lose_everything();
+  restart_all();
+  world.run_for(1s);
+  EXPECT_TRUE(recover(cluster, false));
+  expect_protected();
+  EXPECT_EQ(record().generation, 0);
 }
 
 TEST_P(Bridging, ABridgeIsOfUseAgainOnceItsWitnessHasRoom) {

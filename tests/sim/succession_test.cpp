@@ -33,6 +33,16 @@ TEST_P(Upgrade, ReplacesEveryCopyAndTheOldOnesGo) {
   for (const Member& old : before.members()) EXPECT_EQ(cluster.find(old.id), nullptr) << old.host;
 }
 
+TEST_P(Upgrade, ThatItsCommandHasBarredNeverLands) {
+  begin();
+  Record barred = descended_from(record(), record());
+  ++barred.successions_barred;
+  cluster.etcd.put(barred);
+  world.run_for(5s);
+  EXPECT_FALSE(is_upgraded());
+  expect_back_unaided();
+}
+
 TEST_P(Upgrade, ThePrimaryMayDie) {
   run_part_of_one();
   cluster.power_off(primary->machine);

@@ -1,5 +1,7 @@
 """Power goes host by host, and every disk survives."""
 
+import shutil
+
 import pytest
 from fault_run.trial import PRIMARY, PROMISED_PAUSE, STANDBY, WITNESS
 from harness.processes import run
@@ -115,6 +117,8 @@ def test_recover_after_etcd_is_lost_too(trial):
     cluster.cut_power(PRIMARY, STANDBY, *cluster.etcd)
     for name in cluster.etcd:
         cluster.wipe(name)
+    for host in (PRIMARY, STANDBY):  # a host of 0.3.2 keeps none, and with them no force is needed
+        shutil.rmtree(cluster.folder(host) / "records")
     cluster.repair()
     output = run(cluster.control.command("recover", "chain", "--force", "--yes"))
     assert any(f"from the copy on {host}" in output for host in (PRIMARY, STANDBY))  # either bridge
