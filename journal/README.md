@@ -89,3 +89,134 @@ Each entry records one decision: the problem, the options with their measurement
 - [noisy-links](noisy-links.md): A noisy link is not a full one
 - [earlier-fleet-figures](earlier-fleet-figures.md): The fleet's earlier figures
 - [earlier-figures](earlier-figures.md): Figures of latency, failover, the codec and the link before 0.4.0
+
+## Bugs
+
+[promises-of-0.4](promises-of-0.4.md) lists what this version's documents newly promise. The README has the [open bugs](../README.md#known-issues). These are in doubt:
+
+- 19: `protected` while a standby's host keeps stalling. Its script no longer shows it, but a stall is still seen late.
+- 47: unfair shares on 10 Mbit/s, and a gateway left unheard behind a jam. It did not recur, and has no known cause.
+- 54: timed tests fail when the machine's CPU is stolen. Not reproduced.
+- 101: a client that retries a crashing request cancels every resync. Its script passes, and no change is known to have cured it.
+- 122: an idle workload stays `protected` with a dead witness disk. The same.
+
+Each of these has a page, which says how far it is fixed:
+
+- [1](bug-001-damaged-copy-deleted.md): one flipped bit made a host delete the last copy
+- [2](bug-002-unreadable-manifest.md): one failed open lost the witness and its program
+- [3](bug-003-copied-folder-wins.md): an operator's copy of a witness's folder took its place
+- [4](bug-004-dropped-witness-deleted-early.md): a dropped witness was deleted before its successor was filled
+- [5](bug-005-destroys-unasked.md): `delete` and `recover --force` destroyed data unasked
+- [6](bug-006-replies-on-memory-alone.md): replies rested on memory alone
+- [7](bug-007-damage-stays-protected.md): a running witness's damage went unnoticed
+- [9](bug-009-renamed-host-counts-twice.md): a renamed host was primary and witness at once
+- [10](bug-010-restored-etcd-late-host.md): after a restore of etcd, a stale copy served while the current one was still booting
+- [11](bug-011-restored-etcd-within-2s.md): a copy trusted an etcd that was restored within 2 s of its last contact
+- [12](bug-012-fill-lost-with-the-history.md): others' orders wrapped the history, and an absent trader's fill was never sent
+- [13](bug-013-damaged-program-runs.md): a stored program with a flipped bit ran
+- [14](bug-014-wrong-clock-lasts.md): one wrong reading of the wall clock lasted for ever
+- [15](bug-015-next-expected-ignored.md): a Logon with NextExpectedMsgSeqNum was not sent what it had missed
+- [16](bug-016-possresend-forgotten.md): an order that was resent with PossResend traded twice once it was forgotten
+- [17](bug-017-protected-on-unproven-paths.md): `protected` stood though a failover's paths did not work
+- [22](bug-022-waits-unreported.md): clients waited for seconds while status said that all was well
+- [23](bug-023-fix-departures.md): the matcher departed from FIX 4.4
+- [24](bug-024-doctor-passes-bad-setups.md): `doctor` passed set-ups on which `create` fails
+- [25](bug-025-unsigned-tombstone.md): one key in etcd destroyed every copy
+- [27](bug-027-moved-host-stays-down.md): a witness's host that moved left its workload down
+- [28](bug-028-stray-etcd-member.md): hosts followed one wiped member of etcd
+- [29](bug-029-timer-halts-for-good.md): a timer that crashed halted its workload for good
+- [30](bug-030-unreadable-record.md): one unreadable record failed commands for every workload
+- [31](bug-031-host-aborts-short-of-descriptors.md): a host with two spare descriptors aborted
+- [32](bug-032-full-heap-closes-innocents.md): a full heap closed innocent sessions one by one
+- [33](bug-033-etcd-learner.md): a learner of etcd 3.6 was taken for a final refusal
+- [36](bug-036-recover-refuses-whole-disks.md): plain `recover` refused after a power cut and the loss of etcd
+- [37](bug-037-write-protect-eagain.md): EAGAIN from `UFFDIO_WRITEPROTECT` would have ended the guest
+- [38](bug-038-strict-openssl-and-leftover-folder.md): a strict `openssl.cnf` broke every link, and a folder outlives `delete`
+- [39](bug-039-greedy-clients.md): one client's flood of large reads delayed the others by up to 28 s
+- [40](bug-040-one-workload-takes-descriptors.md): one workload's idle clients took every descriptor of a gateway
+- [41](bug-041-vanished-client.md): a client that vanished with output under way was closed after 940 s
+- [48](bug-048-scenarios-fail-on-some-seeds.md): three scenarios failed on 2% to 5% of 200 seeds
+- [50](bug-050-status-missed-a-folder.md): `ccr status NAME` missed a folder that `ccr status` had just named
+- [51](bug-051-directory-test-under-tsan.md): `directory_test` failed under ThreadSanitizer
+- [52](bug-052-connection-starves-behind-backlog.md): one connection starved behind a backlog for up to 2.4 s
+- [53](bug-053-probes-fill-thin-link.md): probes of paths filled a link of 2 Mbit/s
+- [55](bug-055-fill-drops-write-protection.md): a standby that was filled while the guest freed memory missed writes as a primary
+- [56](bug-056-witness-keeps-freed-bytes.md): a witness that was filled while the guest freed memory kept the old bytes
+- [59](bug-059-failed-create-deletes-replies.md): a failed `create` deleted a workload that had confirmed replies
+- [60](bug-060-recover-deposes-healthy.md): `recover` deposed a healthy primary that only it could not reach
+- [61](bug-061-drain-ignores-bridge.md): `drain` called a host empty while it had a lapsed witness
+- [62](bug-062-force-deposes-holding-primary.md): `recover --force` destroyed the only copy
+- [63](bug-063-apply-replaces-lost.md): after etcd was lost, `apply` served an empty workload under the same name
+- [64](bug-064-spare-deleted-while-down.md): an old copy deleted itself while its workload was down
+- [65](bug-065-program-deleted-while-reopening.md): every host deleted the program while a full witness reopened
+- [66](bug-066-read-error-deletes-copy.md): one passing EIO deleted the last copy
+- [67](bug-067-kv-wedged-when-full.md): a full ccr-kv refused every command for good
+- [68](bug-068-resend-on-a-full-heap.md): with a full heap, a ResendRequest got a Logout and no fills
+- [69](bug-069-news-gap-filled.md): the News that warned of lost reports was itself gap-filled
+- [70](bug-070-held-reports-too-old.md): engines rejected reports that were held for two minutes, and never got them again
+- [73](bug-073-fiber-stack-corrupts-checkpoint.md): a large `realloc` on a fiber's stack made replicas differ
+- [74](bug-074-large-constants-overwritten.md): with `-mcmodel=medium`, large constants read as garbage
+- [75](bug-075-restore-serves-deleted.md): after a restore of etcd, a deleted workload answered its namesake's clients
+- [76](bug-076-recover-gives-port-away.md): `recover --all --force` gave a live workload's port to a deleted one
+- [77](bug-077-possresend-after-replace.md): a replaced order that was resent with PossResend traded twice
+- [78](bug-078-replace-keeps-account.md): a replace with a new Account was confirmed, and its fills went to the old one
+- [79](bug-079-duplicate-says-order-is-dead.md): the refusal of a duplicate ClOrdID reported the live order as Rejected
+- [80](bug-080-ignored-order-terms.md): orders traded despite their ExpireTime, StopPx or PriceType
+- [81](bug-081-heap-stays-full.md): once the heap had been full, most symbols rejected orders for good
+- [82](bug-082-killed-gateway-closes-cleanly.md): a killed gateway gave an orderly end of file in the middle of a reply
+- [83](bug-083-half-close-loses-tail.md): a client that half-closed and read late lost the end of its reply
+- [84](bug-084-kv-inline-escapes.md): an inline SET with backslashes stored other bytes
+- [85](bug-085-kv-overwritten-values-kept.md): overwritten values kept their memory
+- [86](bug-086-kv-numbers.md): ZADD, ZPOPMIN and INCR read or wrote numbers unlike Redis
+- [87](bug-087-retired-secret-returns.md): an emptied secret file brought the retired secret back
+- [88](bug-088-foreign-next-secret.md): another user's `.next` file was taken as the secret
+- [89](bug-089-kv-rehash.md): a growing hash table froze the guest for seconds
+- [91](bug-091-calloc-after-free-hangs.md): `calloc` of a large block just freed counted as a hang
+- [92](bug-092-own-spare-blocks-standby.md): a workload's own dropped copy kept its new standby out
+- [93](bug-093-own-spare-blocks-witness.md): a workload's own dropped witness kept its new witness out
+- [94](bug-094-deposed-copy-blocks-restore.md): a deposed copy held the only room for a restore
+- [98](bug-098-restore-waits-on-stalled-host.md): an idle host's stalled disk held a restore up for 30 minutes
+- [102](bug-102-slow-etcd-never-fails-over.md): with etcd answering in 1.3 s, no failover ever came
+- [103](bug-103-etcd-name-lookup.md): a silent name server delayed a failover
+- [106](bug-106-recover-misses-recreated.md): after a restore of etcd, `recover` found no copy of a re-created workload
+- [110](bug-110-slow-link-to-gateway.md): at 2 Mbit/s to the gateways a reply of 1 MiB never arrived
+- [111](bug-111-slow-link-from-gateway.md): at 1 Mbit/s from the gateway a large request never arrived
+- [112](bug-112-new-clients-starve.md): busy senders kept any new client from being accepted
+- [113](bug-113-departed-clients.md): clients that left a workload that is down used up the gateway's descriptors
+- [114](bug-114-urgent-byte.md): input behind a TCP urgent byte was never read
+- [115](bug-115-long-message-locks-out.md): one message over 4,096 bytes locked its session out for good
+- [116](bug-116-few-logons-on-a-full-heap.md): with a full heap, most traders could not log on to cancel
+- [117](bug-117-stale-vdso-after-failover.md): `dlopen` and `dl_iterate_phdr` crashed after any failover
+- [118](bug-118-unlimited-stack-crashes-allowed-calls.md): on a host with an unlimited stack, `usleep` crashed the guest
+- [119](bug-119-lto-breaks-exceptions.md): with `-flto` and `fesetround`, every `throw` crashed
+- [120](bug-120-allowed-ids-and-clocks-crash.md): `getppid` and `times`, which the manual allows, ended the guest
+- [123](bug-123-late-swap-resets-clients.md): a late answer from etcd to a switchover reset every client
+- [124](bug-124-reset-link-drops-clients.md): 2.5 s of TCP resets dropped a live gateway's clients
+- [126](bug-126-system-authorities-slow.md): with the system's authorities, eight workloads failed over in 2 s
+- [127](bug-127-renewed-authority-missed.md): daemons missed a renewed `--etcd-ca`
+- [129](bug-129-delete-still-serves.md): `delete` succeeded while the workload went on confirming writes
+- [130](bug-130-drain-overbooks.md): `drain` moved three primaries with room for one standby
+- [131](bug-131-drain-misses-starting.md): `drain` called a host empty while a primary started there
+- [132](bug-132-doctor-passes-noexec.md): `doctor` passed a `noexec` data folder
+- [134](bug-134-gateway-keeps-memory.md): a gateway kept 2.3 GiB after its slow clients had left
+- [135](bug-135-idle-connections-block-health.md): twelve idle connections delayed `/health` by 15 s
+- [136](bug-136-two-gateways-one-name.md): two gateways with one name both ran
+- [137](bug-137-empty-heap-refuses-malloc.md): an emptied heap of 256 MiB gave at most 135
+- [138](bug-138-primary-keeps-freed-memory.md): the primary kept 77 MiB with nothing allocated
+- [140](bug-140-overflow-reported-as-mmap.md): a buffer overflow was reported as a refused `mmap`
+- [141](bug-141-aligned-global-cannot-start.md): a global aligned to 64 KiB failed `create` with "Bad address"
+- [142](bug-142-reader-behind-is-unheard.md): a trader that was reading a long resend could not cancel
+- [143](bug-143-hung-successor-holds-sockets.md): after a take-over that hung, the old gateway could close nothing
+- [144](bug-144-send-error-closes-cleanly.md): output that the kernel refused ended in an orderly close
+- [145](bug-145-drain-resets-waiting-clients.md): draining a gateway reset clients that waited behind a full window
+- [146](bug-146-new-guest-on-old-host.md): in a rolling upgrade, a host of 0.3.2 undid a new guest's crash with garbage
+- [147](bug-147-failed-restore-stays.md): a failed `create --from` left its workload running
+- [148](bug-148-backup-fails-when-halted.md): `backup` failed on a workload that a restore of etcd had halted
+- [149](bug-149-upgrade-denied-but-done.md): an interrupted upgrade to the same program was denied, though it was made
+- [150](bug-150-upgrade-lands-after-failure.md): an upgrade took place after its command had reported a failure
+- [151](bug-151-halted-cannot-resize.md): a halted workload whose primary was destroyed could not be resized
+- [152](bug-152-reset-replays-orders.md): after the daily reset, an engine that kept its numbers had its orders traded again
+- [153](bug-153-matcher-timer-never-set-again.md): after `--cancel-timer`, the matcher never set its timer again
+- [154](bug-154-force-runs-rehearsal.md): `recover --force` went on from the copy of a rehearsed upgrade
+- [155](bug-155-load-output-lost.md): what `ccr_on_save` and `ccr_on_load` printed was thrown away
+- [156](bug-156-switchover-loses-log-lines.md): a switchover lost the guest's last lines from `ccr logs`

@@ -1,0 +1,10 @@
+# Bug 10: after a restore of etcd, a stale copy served while the current one was still booting
+
+- **Found by:** earlier checks.
+- **Cause:** a copy waited only 4 s for objections to an old record.
+- **Fix:** a restore is seen itself: etcd's raft index then lies below its revision. The first to see it leaves a mark, and no copy takes over from a record that is older
+  than the mark, until all of that record's members have answered. Records also carry digests of their ancestors, so that a fork is known however far it has overtaken.
+- **Test:** `tests/directory/restore_test.cpp`, the scenario `AnOldWitnessWaitsForHostsThatBootLateAfterARestore`, and `tests/system/test_restored_etcd.py`.
+- **Cost:** one more request after each new connection to etcd, and up to 32 numbers in a record. After a restore, a workload with an absent member waits for it, or for
+  `recover --force`.
+- **Not covered:** a rollback of all of etcd's data folders leaves no such sign, and still rests on the 4 s.
