@@ -8,3 +8,5 @@
 - **Cost:** One more key for each delete. An operator must remove the folder after a delete by a command of 0.3.2, and on a host that was away from before a delete until after a change of the secret.
 
 Ignoring an unsigned tombstone would keep the copies in memory too. But a delete by 0.3.2 during an upgrade would then hold their memory for good, and `recover --all` would take the workload for lost.
+
+The fix first leaked 32 bytes when etcd's address was wrong, by returning from inside a `new` expression. `DirectoryConfig.MistakesAreNamed` showed that under ASan.

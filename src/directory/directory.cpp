@@ -104,7 +104,8 @@ Result<> check_port(const Spec& spec, const Range& port) {
 
 Result<std::unique_ptr<Directory>> Directory::open(const Config& config,
                                                    std::optional<net::Security> secret) {
-  std::unique_ptr<Directory> directory(new Directory(CCR_TRY(Etcd::open(config))));
+  std::unique_ptr<Etcd> etcd = CCR_TRY(Etcd::open(config));
+  std::unique_ptr<Directory> directory(new Directory(std::move(etcd)));
   directory->secret_ = std::move(secret);
   return directory;
 }
