@@ -154,6 +154,8 @@ Each of these has a page, which says how far it is fixed:
 - [68](bug-068-resend-on-a-full-heap.md): with a full heap, a ResendRequest got a Logout and no fills
 - [69](bug-069-news-gap-filled.md): the News that warned of lost reports was itself gap-filled
 - [70](bug-070-held-reports-too-old.md): engines rejected reports that were held for two minutes, and never got them again
+- [71](bug-071-torn-epoch-resumed.md): a standby that had failed on a damaged spill became primary on half an epoch
+- [72](bug-072-spill-unchecked.md): after a failed write-back, a client got bytes that the guest never sent
 - [73](bug-073-fiber-stack-corrupts-checkpoint.md): a large `realloc` on a fiber's stack made replicas differ
 - [74](bug-074-large-constants-overwritten.md): with `-mcmodel=medium`, large constants read as garbage
 - [75](bug-075-restore-serves-deleted.md): after a restore of etcd, a deleted workload answered its namesake's clients
@@ -194,6 +196,7 @@ Each of these has a page, which says how far it is fixed:
 - [124](bug-124-reset-link-drops-clients.md): 2.5 s of TCP resets dropped a live gateway's clients
 - [126](bug-126-system-authorities-slow.md): with the system's authorities, eight workloads failed over in 2 s
 - [127](bug-127-renewed-authority-missed.md): daemons missed a renewed `--etcd-ca`
+- [128](bug-128-full-disk-destroys-standby.md): a full disk and one large epoch destroyed a standby
 - [129](bug-129-delete-still-serves.md): `delete` succeeded while the workload went on confirming writes
 - [130](bug-130-drain-overbooks.md): `drain` moved three primaries with room for one standby
 - [131](bug-131-drain-misses-starting.md): `drain` called a host empty while a primary started there

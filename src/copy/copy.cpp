@@ -19,9 +19,15 @@ Copy::Copy(Services& services, protocol::Spec spec, const protocol::Member& memb
                 node_->on_link_lost(peer, lane, loss, Clock::now());
               }},
              &services.prober),
-      spill_(services.data) {}
+      spill_(services.data, [this] { return spare_memory(); }) {}
 
 Copy::~Copy() = default;
+
+// Half of what no image has claimed, and no more than a sound epoch needs.
+uint64_t Copy::spare_memory() const {
+  const uint64_t capacity = services_.memory.capacity();
+  return std::min((capacity - std::min(capacity, services_.memory.used())) / 2, 2 * spec_.image_bytes + kGiB);
+}
 
 void Copy::make_node(std::optional<protocol::Record> known, int64_t revision) {
   if (!known) known = protocol::Record{.spec = spec_, .version = 0, .term = 0};
@@ -140,7 +146,6 @@ Time Copy::step(Time now) {
     } else {
       replica->on_store_failed(stored.error().message);
     }
-    if (!spill_failure_.empty()) replica->on_store_failed(spill_failure_);
     const bool was_backlogged = std::exchange(backlogged_, storage_->backlogged());
     if (was_backlogged && !backlogged_) replica->on_more_credit();
   }

@@ -55,6 +55,7 @@ class Copy final : private protocol::Environment {
  private:
   void make_node(std::optional<protocol::Record> known = {}, int64_t revision = 0);
   void use_memory(std::shared_ptr<image::Image> image);
+  uint64_t spare_memory() const;
   net::Polling polling_wish() const;
   Time step(Time now);
   Time step_guest(protocol::Primary& primary, Time now);
@@ -88,7 +89,7 @@ class Copy final : private protocol::Environment {
   void apply(const protocol::Entry& entry) override { storage_->apply(entry); }
   protocol::Credit credit() override;
   protocol::Readiness readiness() override;
-  Blob spill(Blob bytes) override;
+  Result<protocol::Kept> spill(Blob bytes) override { return spill_.keep(std::move(bytes)); }
   protocol::Member open_bridge(const protocol::Position& base) override;
   void extend_bridge(const protocol::Entry& entry, protocol::Index released) override {
     bridge_->append(entry, released);
@@ -114,7 +115,6 @@ class Copy final : private protocol::Environment {
   SharedLink::Flow flow_{services_.link, member_.id};
   Notebook::Pen pen_{services_.notebook, member_.id, spec_};
   Spill spill_;
-  std::string spill_failure_;
   std::unique_ptr<Storage> storage_;
   MemoryStorage* memory_ = nullptr;  // storage_, as one or the other
   DiskStorage* disk_ = nullptr;

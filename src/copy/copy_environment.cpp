@@ -87,15 +87,6 @@ protocol::Credit Copy::credit() {
   return {credit.bytes_per_second, now >= next_trickle_ ? 1U : 0U};
 }
 
-// If the disk refuses, a replica fails in step(). A primary keeps the bytes, and its guest waits for their
-// release.
-Blob Copy::spill(Blob bytes) {
-  const Result<Blob> kept = spill_.keep(bytes.view());
-  if (!kept && node_->replica() != nullptr)
-    spill_failure_ = "no room for a large epoch: " + kept.error().message;
-  return kept.value_or(std::move(bytes));
-}
-
 protocol::Member Copy::open_bridge(const protocol::Position& base) {
   protocol::Member member{random_id(), protocol::Role::kWitness, member_.host, member_.address};
   bridge_.emplace(services_, loop_, member, node_->record(), base);
@@ -118,7 +109,6 @@ void Copy::read_bridge(protocol::Index after) {
 // The guest itself resumes in step(), once the image has caught up.
 void Copy::run_guest() {
   tenure_ = {};
-  spill_failure_.clear();
   if (node_->takeover_cause().empty()) return;
   tenure_.failover = {to_seconds(services_.clock->now()), node_->takeover_cause()};
 }

@@ -39,7 +39,7 @@ channel::GuestOptions MemoryStorage::guest_options() const {
 void MemoryStorage::apply(const protocol::Entry& entry) {
   if (!health_) return;
   backlog_.push_back(entry);
-  backlog_bytes_ += entry.body.size();
+  backlog_bytes_ += entry.size();
 }
 
 bool MemoryStorage::backlogged() const { return backlog_bytes_ > kMaxBacklogBytes; }
@@ -47,10 +47,11 @@ bool MemoryStorage::backlogged() const { return backlog_bytes_ > kMaxBacklogByte
 Result<> MemoryStorage::apply_backlog(Time until) {
   while (!backlog_.empty() && Clock::now() < until) {
     if (!mirror_) return fail("a former primary's copy cannot follow another primary");
-    const protocol::Entry& entry = backlog_.front();
+    protocol::Entry& entry = backlog_.front();
+    if (entry.is_spilled()) entry = CCR_TRY(entry.read_back());
     if (!CCR_TRY(mirror_->apply(entry))) break;
     if (entry.position.index == digest_at_) digest_ = CCR_TRY(mirror_->begin_digest());
-    backlog_bytes_ -= entry.body.size();
+    backlog_bytes_ -= entry.size();
     backlog_.pop_front();
   }
   return {};

@@ -2,28 +2,94 @@
 
 #include <fcntl.h>
 
+#include "base/hash.h"
+
 namespace ccr::copy {
 namespace {
 
 constexpr size_t kFileSize = 32 * kMiB;
 
+// Of the whole process, since its copies share one disk and one budget.
+std::atomic<uint64_t> disk_bytes = 0;
+std::atomic<uint64_t> memory_bytes = 0;
+
+// Adds to a total for as long as it lives.
+class Share {
+ public:
+  Share(std::atomic<uint64_t>& total, uint64_t bytes) : total_(total), bytes_(bytes) { total += bytes; }
+  Share(const Share&) = delete;
+  ~Share() { total_ -= bytes_; }
+
+ private:
+  std::atomic<uint64_t>& total_;
+  uint64_t bytes_;
+};
+
+class Loan final : public protocol::Kept::Place {
+ public:
+  explicit Loan(Blob bytes) : bytes_(std::move(bytes)) {}
+  Result<Blob> read() const override { return bytes_; }
+
+ private:
+  Blob bytes_;
+  Share share_{memory_bytes, bytes_.size()};
+};
+
 }  // namespace
 
-Result<Blob> Spill::keep(ByteView bytes) {
+struct Spill::File {
+  explicit File(Fd opened) : fd(std::move(opened)) {}
+
+  Fd fd;
+  Share share{disk_bytes, kFileSize};
+};
+
+// After a failed write-back Linux counts a page as clean, and once it has dropped it reads something else.
+class Spill::Extent final : public protocol::Kept::Place {
+ public:
+  Extent(std::shared_ptr<const File> file, size_t offset, ByteView bytes)
+      : file_(std::move(file)), offset_(offset), size_(bytes.size()), checksum_(checksum(bytes)) {}
+
+  Result<Blob> read() const override {
+    Bytes bytes(size_);
+    const Result<> read = read_at(file_->fd.get(), bytes, offset_);
+    if (read && checksum(bytes) == checksum_) return Blob(std::move(bytes));
+    return fail("its host's disk has lost what was spilled to it: {}",
+                read ? "a checksum fails" : read.error().message);
+  }
+
+ private:
+  std::shared_ptr<const File> file_;
+  size_t offset_;
+  size_t size_;
+  uint64_t checksum_;
+};
+
+Result<protocol::Kept> Spill::keep(Blob bytes) {
+  if (bytes.empty()) return protocol::Kept();
+  Result<protocol::Kept> written = write(bytes.view());
+  if (written) return written;
+  file_.reset();
+  const size_t size = bytes.size();
+  if (memory_bytes + size <= memory_limit_())
+    return protocol::Kept(size, std::make_shared<Loan>(std::move(bytes)));
+  return fail("its host has no memory to spare, and no disk: {}", written.error().message);
+}
+
+// Spills take at most half of the room, since other workloads' witnesses need that disk too.
+Result<protocol::Kept> Spill::write(ByteView bytes) {
   CCR_CHECK(bytes.size() <= kFileSize);
   std::shared_ptr<File> file = file_.lock();
   if (!file || used_ + bytes.size() > kFileSize) {
-    Fd fd = CCR_TRY(open_file(directory_, O_TMPFILE | O_RDWR));
-    Mapping mapping = CCR_TRY(Mapping::map(fd.get(), kFileSize));
-    if (file) file->fd = {};
-    file_ = file = std::make_shared<File>(File{std::move(fd), std::move(mapping)});
+    std::error_code error;
+    if (std::filesystem::space(directory_, error).available < disk_bytes + 2 * kFileSize)
+      return fail("too little of it is free");
+    file_ = file = std::make_shared<File>(CCR_TRY(open_file(directory_, O_TMPFILE | O_RDWR)));
     used_ = 0;
   }
-  CCR_TRY(
-      write_at(file->fd.get(), bytes, used_));  // unlike a store through the mapping, this can fail cleanly
-  const ByteView kept(file->mapping.data() + used_, bytes.size());
-  used_ += bytes.size();
-  return Blob(std::move(file), kept);
+  CCR_TRY(write_at(file->fd.get(), bytes, used_));
+  const size_t offset = std::exchange(used_, used_ + bytes.size());
+  return protocol::Kept(bytes.size(), std::make_shared<Extent>(std::move(file), offset, bytes));
 }
 
 }  // namespace ccr::copy

@@ -1,25 +1,31 @@
-// Moves bytes that must be kept for long into unnamed files, so that the kernel can page them out. It belongs
-// to one thread. A file goes when the last Blob in it does.
+// Keeps what is too large for a copy's own memory: in unnamed files, with checksums, or else in memory that
+// the host can spare. It belongs to one thread. A file goes when the last bytes in it do.
 #pragma once
 
+#include <atomic>
+#include <functional>
+
 #include "base/file.h"
-#include "base/mapping.h"
+#include "protocol/kept.h"
 
 namespace ccr::copy {
 
 class Spill {
  public:
-  explicit Spill(Path directory) : directory_(std::move(directory)) {}
+  // `memory_limit` is for all of this process's spills together.
+  Spill(Path directory, std::function<uint64_t()> memory_limit)
+      : directory_(std::move(directory)), memory_limit_(std::move(memory_limit)) {}
 
-  Result<Blob> keep(ByteView bytes);
+  Result<protocol::Kept> keep(Blob bytes);  // fails if there is room in neither
 
  private:
-  struct File {
-    Fd fd;
-    Mapping mapping;
-  };
+  struct File;
+  class Extent;
+
+  Result<protocol::Kept> write(ByteView bytes);
 
   Path directory_;
+  std::function<uint64_t()> memory_limit_;
   std::weak_ptr<File> file_;
   size_t used_ = 0;
 };

@@ -39,7 +39,11 @@ void BridgeKeeper::extend(const Log& log, Index released, Time now) {
   if (bytes_ >= context_.environment.bridge_limit_bytes() + context_.record().spec.image_bytes)
     return give_up("it grew too long");
   bytes_ += bytes;
-  while (written_ < log.last().index) context_.environment.extend_bridge(log.entry(++written_), released);
+  for (; written_ < log.last().index; ++written_) {
+    const Result<Entry> entry = log.entry(written_ + 1).read_back();
+    if (!entry) return give_up(entry.error().message);
+    context_.environment.extend_bridge(*entry, released);
+  }
 }
 
 void BridgeKeeper::close(BridgeEnd end) {

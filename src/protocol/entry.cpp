@@ -53,6 +53,11 @@ bool Entry::follows(const Position& previous) const {
   return position.index == previous.index + 1 && previous_checksum == previous.checksum;
 }
 
+Result<Entry> Entry::read_back() const {
+  if (!is_spilled()) return *this;
+  return spilled.read().map([&](Blob bytes) { return Entry{position, previous_checksum, std::move(bytes)}; });
+}
+
 ByteView Entry::pages() const { return Reader(body.view()).sized(); }
 
 ByteView Entry::streams() const {

@@ -4,6 +4,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/wire.h"
+#include "protocol/kept.h"
 #include "protocol/record.h"
 
 namespace ccr::protocol {
@@ -26,10 +27,19 @@ struct Position {
 struct Entry {
   Position position;
   uint64_t previous_checksum = 0;
-  Blob body;  // the encoded delta, sized, and then the compressed stream update
+  Blob body;       // the encoded delta, sized, and then the compressed stream update
+  Kept spilled{};  // in its place, in a Log
+  bool has_spilled_streams = false;
 
   static Entry after(const Position& previous, Term term, bool ends_epoch, ByteView pages, ByteView streams);
   bool follows(const Position& previous) const;
+
+  size_t size() const { return body.size() + spilled.size(); }
+  bool is_spilled() const { return spilled.size() != 0; }
+  Entry spilled_to(Kept kept) const {
+    return {position, previous_checksum, {}, std::move(kept), !streams().empty()};
+  }
+  Result<Entry> read_back() const;  // with its body, which the next two need
 
   ByteView pages() const;    // for codec::Decoder
   ByteView streams() const;  // for Streams::apply

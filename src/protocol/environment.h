@@ -40,11 +40,12 @@ class Environment {
   virtual Ticket store_term(Term term) = 0;
   virtual Ticket store_entry(const Entry& entry) = 0;
   virtual Ticket store_truncation(Index keep_through) = 0;
-  // In order, for entries that will never be dropped. A standby patches its image. A witness gets no body.
+  // In order, for entries that will never be dropped. A standby patches its image. A witness gets no body,
+  // and a standby's may be spilled.
   virtual void apply(const Entry& entry) = 0;
   virtual Credit credit() = 0;
-  virtual Readiness readiness() = 0;   // as far as the guest and the host's link go
-  virtual Blob spill(Blob bytes) = 0;  // the same bytes, not counted against memory
+  virtual Readiness readiness() = 0;           // as far as the guest and the host's link go
+  virtual Result<Kept> spill(Blob bytes) = 0;  // fails if the host has no room for them
 
   // A primary's bridge or a standby's mirror, one at a time; on_bridge_stored. It gets a new id, and its
   // entries follow `base`.

@@ -96,8 +96,10 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
       if (allowance_.limit() == pacing::Allowance::Limit::kWindow) window_shut_ = now;
       return;
     }
+    Result<Entry> entry = log.entry(next_).read_back();
+    if (!entry) return give_up("the primary lacks an entry for it: " + entry.error().message);
     network_->send(member_.id, Lane::kData,
-                   Append{heartbeat, allowance_.hungry(now), next_ == digest_at, log.entry(next_)});
+                   Append{heartbeat, allowance_.hungry(now), next_ == digest_at, std::move(*entry)});
     gauge_.on_sent(now);
   }
   allowance_.on_drained();

@@ -336,7 +336,12 @@ void Gateways::send_output(GatewayId id, Gateway& gateway, bool may_release) {
   gateway.output_sent = std::max(gateway.output_sent, gateway.output_confirmed);
   while (may_release && gateway.output_sent < gateway.released.output &&
          gateway.output_sent - gateway.output_confirmed < kOutputWindow) {
-    send(streams_.live().at(id).output.piece_at(gateway.output_sent));
+    Result<Blob> events = streams_.live().at(id).output.read_at(gateway.output_sent);
+    if (!events) {
+      retire(id, gateway, "the primary lacks its output: " + events.error().message);
+      return refuse(id, "the primary's disk has lost this gateway's output");
+    }
+    send(std::move(*events));
   }
   note_answered();
   if (gateway.owed_answer || gateway.input_reported < gateway.input_answered) send({});

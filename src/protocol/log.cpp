@@ -24,7 +24,7 @@ void History::extend(const Position& next) {
 
 void Log::append(Entry entry) {
   CCR_CHECK(entry.follows(last()));
-  const uint64_t total = total_bytes(last().index) + entry.body.size() + kEntryOverhead;
+  const uint64_t total = total_bytes(last().index) + entry.size() + kEntryOverhead;
   items_.push_back({std::move(entry), total});
 }
 

@@ -272,9 +272,10 @@ Time Node::tick_replica(Time now) {
   const bool is_named = current.primary.id == self_.id;
   was_named_ |= current.names(self_.id);
   if (is_named && current.term > led_term_ && current.term >= replica_->term() && replica_->is_complete()) {
-    Inheritance inheritance = replica_->bequeath();
-    if (parting_) inheritance.restored_from = parting_->unvetted;
-    become_primary(std::move(inheritance), now);
+    std::optional<Inheritance> inheritance = replica_->bequeath();
+    if (!inheritance) return now;
+    if (parting_) inheritance->restored_from = parting_->unvetted;
+    become_primary(std::move(*inheritance), now);
     return now;
   }
   if (parting_ && (!is_named || current.term != led_term_)) parting_.reset();

@@ -26,6 +26,11 @@ Keep Holding::keep(Environment& environment) const {
   return streams.held_bytes() > kSpillAbove ? std::bind_front(&Environment::spill, &environment) : Keep();
 }
 
+Result<Entry> Holding::keep(const Entry& entry, Environment& environment) const {
+  if (log.bytes() <= kSpillAbove) return entry;
+  return entry.spilled_to(CCR_TRY(environment.spill(entry.body)));
+}
+
 Primary::Primary(const Context& context, BridgeKeeper& bridge, Mirror& mirror, Inheritance inheritance,
                  Time now)
     : context_(context),

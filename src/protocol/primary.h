@@ -14,7 +14,8 @@ struct Holding {
   Streams streams;
   Index applied = 0;
 
-  Keep keep(Environment& environment) const;  // for the next update of `streams`
+  Keep keep(Environment& environment) const;                               // for the next update of `streams`
+  Result<Entry> keep(const Entry& entry, Environment& environment) const;  // for `log`
 };
 
 // Beyond this, a copy's entries or output go to Environment::spill.

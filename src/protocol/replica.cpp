@@ -111,14 +111,16 @@ void Replica::on_open(const Open& open) {
 
 void Replica::on_append(const Append& append) {
   if (reconciled_ && append.entry.follows(holding_->log.last())) {
-    Entry entry = append.entry;
+    const Entry& entry = append.entry;
+    Result<Entry> kept = context_.self.role == Role::kWitness
+                             ? Entry{entry.position, entry.previous_checksum, {}}
+                             : holding_->keep(entry, context_.environment);
+    // It stays whole, with all that it has acknowledged, and its primary goes on without it.
+    if (!kept)
+      return refuse(Lane::kData, Refusal::Cause::kUnusable,
+                    "no room for a large epoch: " + kept.error().message);
     writes_.push_back({context_.environment.store_entry(entry), entry.position.index});
-    if (context_.self.role == Role::kWitness) {
-      entry.body = {};
-    } else if (holding_->log.bytes() > kSpillAbove) {
-      entry.body = context_.environment.spill(entry.body);
-    }
-    holding_->log.append(std::move(entry));
+    holding_->log.append(std::move(*kept));
     on_stored(durable_);
   }
   on_heartbeat(Lane::kData, append.heartbeat);
@@ -131,9 +133,12 @@ void Replica::apply_through(Index index) {
   for (const Index end = log.last_epoch_end(index); holding_->applied < end && !is_broken();) {
     const Entry& entry = log.entry(++holding_->applied);
     const Keep keep = holding_->keep(context_.environment);
-    if (const Result<> applied = holding_->streams.apply(entry.streams(), keep); !applied) {
-      return on_store_failed(applied.error().message);
-    }
+    const auto apply_streams = [&](const Entry& read) {
+      return holding_->streams.apply(read.streams(), keep);
+    };
+    const Result<> applied =
+        entry.has_spilled_streams ? entry.read_back().and_then(apply_streams) : apply_streams(entry);
+    if (!applied) return on_store_failed(applied.error().message);
     context_.environment.apply(entry);
   }
   if (reconciled_) log.drop_through(holding_->applied);
@@ -177,12 +182,13 @@ std::optional<Index> Replica::restore_point(Term term) const {
   return holding_->log.last_epoch_end(stored_);
 }
 
-Inheritance Replica::bequeath() {
+std::optional<Inheritance> Replica::bequeath() {
   apply_released();
   reconciled_ = false;  // so that the log is kept for the other replica
   holding_->log.truncate_after(holding_->log.last_epoch_end(holding_->log.last().index));
   apply_through(holding_->log.last().index);
-  return {.holding = std::move(*holding_), .lease_free = answered_ + kLeaseOutwait};
+  if (is_broken()) return std::nullopt;
+  return Inheritance{.holding = std::move(*holding_), .lease_free = answered_ + kLeaseOutwait};
 }
 
 }  // namespace ccr::protocol

@@ -44,8 +44,9 @@ class Replica {
   const std::optional<Holding>& holding() const { return holding_; }
   // The last epoch end that a witness holds, once `term` has fenced it.
   std::optional<Index> restore_point(Term term) const;
-  // Applies every whole epoch and drops the rest. The replica is of no more use.
-  Inheritance bequeath();
+  // Applies every whole epoch and drops the rest. The replica is then of no more use. If that fails, it is
+  // broken.
+  std::optional<Inheritance> bequeath();
 
  private:
   std::optional<Index> common_index(const History& history) const;

@@ -24,8 +24,8 @@ void write_head(const StreamUpdate& update, Bytes& out) {
 
 }  // namespace
 
-void StreamBuffer::push(Blob piece) {
-  if (piece.empty()) return;
+void StreamBuffer::push(Kept piece) {
+  if (piece.size() == 0) return;
   end_ += piece.size();
   pieces_.push_back({end_, std::move(piece)});
 }
@@ -35,10 +35,11 @@ void StreamBuffer::drop_before(uint64_t offset) {
   while (!pieces_.empty() && pieces_.front().end <= begin_) pieces_.pop_front();
 }
 
-Blob StreamBuffer::piece_at(uint64_t offset) const {
+Result<Blob> StreamBuffer::read_at(uint64_t offset) const {
   CCR_CHECK(offset >= begin_ && offset < end_);
   const Piece& piece = *std::ranges::upper_bound(pieces_, offset, {}, &Piece::end);
-  return piece.bytes.slice(piece.bytes.view().last(piece.end - offset));
+  const Blob bytes = CCR_TRY(piece.bytes.read());
+  return bytes.slice(bytes.view().last(piece.end - offset));
 }
 
 Bytes Streams::encode(const std::vector<StreamUpdate>& updates, codec::Effort effort) {
@@ -72,23 +73,25 @@ Result<> Streams::apply(ByteView encoded, const Keep& keep) {
     const StreamUpdate update{reader.fixed<GatewayId>(), reader.varint(),      reader.varint(),
                               reader.varint(),           reader.varint() != 0, Blob::copy_of(reader.sized())};
     if (!reader.ok()) return fail("a stream update is cut short");
-    apply(update, keep);
+    if (std::optional<Error> error = apply(update, keep)) return tl::unexpected(std::move(*error));
   }
   return {};
 }
 
-void Streams::apply(const StreamUpdate& update, const Keep& keep) {
+std::optional<Error> Streams::apply(const StreamUpdate& update, const Keep& keep) {
   Stream& stream = live_[update.gateway];
   stream.slot = update.slot;
   next_slot_ = std::max(next_slot_, update.slot + 1);
   progress_ += update.consumed - stream.consumed + update.output.size();
   stream.consumed = update.consumed;
-  stream.output.push(keep ? keep(update.output) : update.output);
+  Result<Kept> kept = keep ? keep(update.output) : Kept(update.output);
+  stream.output.push(kept ? std::move(*kept) : Kept(update.output));
   stream.output.drop_before(update.confirmed);
   if (update.retire) {
     live_.erase(update.gateway);
     retired_.insert(update.gateway);
   }
+  return kept ? std::nullopt : std::optional(kept.error());
 }
 
 uint64_t Streams::held_bytes() const {
@@ -99,7 +102,12 @@ uint64_t Streams::held_bytes() const {
 
 Bytes Streams::save() const {
   Bytes saved;
-  Writer writer(saved);
+  CCR_CHECK(save(saved));
+  return saved;
+}
+
+Result<> Streams::save(Bytes& to) const {
+  Writer writer(to);
   writer.varint(next_slot_);
   writer.varint(progress_);
   writer.varint(retired_.size());
@@ -111,13 +119,13 @@ Bytes Streams::save() const {
     writer.varint(stream.consumed);
     writer.varint(stream.output.begin());
     for (uint64_t offset = stream.output.begin(); offset < stream.output.end();) {
-      const Blob piece = stream.output.piece_at(offset);
+      const Blob piece = CCR_TRY(stream.output.read_at(offset));
       writer.sized(piece.view());
       offset += piece.size();
     }
     writer.sized({});
   }
-  return saved;
+  return {};
 }
 
 Result<Streams> Streams::load(ByteView saved) {
@@ -141,10 +149,13 @@ Result<Streams> Streams::load(ByteView saved) {
 
 Bytes Checkpoint::save() const {
   Bytes saved;
-  Writer writer(saved);
-  writer.fixed(position);
-  writer.raw(streams.save());
+  CCR_CHECK(save(saved));
   return saved;
+}
+
+Result<> Checkpoint::save(Bytes& to) const {
+  Writer(to).fixed(position);
+  return streams.save(to);
 }
 
 Result<Checkpoint> Checkpoint::load(ByteView saved) {

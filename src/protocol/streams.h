@@ -17,10 +17,12 @@ class StreamBuffer {
  public:
   explicit StreamBuffer(uint64_t offset = 0) : begin_(offset), end_(offset) {}
 
-  void push(Blob piece);
+  void push(Blob piece) { push(Kept(std::move(piece))); }
+  void push(Kept piece);
   void drop_before(uint64_t offset);
-  Blob piece_at(
-      uint64_t offset) const;  // from there to the end of its piece; needs begin() <= offset < end()
+  // From there to the end of its piece; needs begin() <= offset < end(). Only a spilled piece can fail.
+  Result<Blob> read_at(uint64_t offset) const;
+  Blob piece_at(uint64_t offset) const { return read_at(offset).value(); }  // where none is spilled
 
   uint64_t begin() const { return begin_; }
   uint64_t end() const { return end_; }
@@ -30,7 +32,7 @@ class StreamBuffer {
  private:
   struct Piece {
     uint64_t end;
-    Blob bytes;
+    Kept bytes;
   };
   std::deque<Piece> pieces_;
   uint64_t begin_;
@@ -57,16 +59,18 @@ struct StreamUpdate {
 };
 
 // May move bytes that will be held for long out of memory.
-using Keep = std::function<Blob(Blob)>;
+using Keep = std::function<Result<Kept>(Blob)>;
 
 // Copying is cheap: output is shared.
 class Streams {
  public:
   static Bytes encode(const std::vector<StreamUpdate>& updates, codec::Effort effort = codec::Effort::kLight);
   Result<> apply(ByteView encoded, const Keep& keep = {});
-  void apply(const StreamUpdate& update, const Keep& keep = {});
+  // If `keep` fails, this returns why, but applies the update all the same.
+  std::optional<Error> apply(const StreamUpdate& update, const Keep& keep = {});
 
-  Bytes save() const;
+  Result<> save(Bytes& to) const;  // fails if spilled output cannot be read back
+  Bytes save() const;              // where none is spilled
   static Result<Streams> load(ByteView saved);
 
   const std::map<GatewayId, Stream>& live() const { return live_; }
@@ -88,6 +92,7 @@ struct Checkpoint {
   Position position;
   Streams streams;
 
+  Result<> save(Bytes& to) const;  // as for Streams
   Bytes save() const;
   static Result<Checkpoint> load(ByteView saved);
 };

@@ -74,7 +74,8 @@ void report_failure(net::BlockingLink& link, const Error& error) {
 }
 
 Result<> send_seed(net::BlockingLink& link, const protocol::Checkpoint& checkpoint, BlockNumber block_count) {
-  const Bytes saved = checkpoint.save();
+  Bytes saved;
+  CCR_TRY(checkpoint.save(saved));
   CCR_TRY(send(link, {.kind = Kind::kSeed, .value = checksum(saved), .count = block_count}));
   return link.send_large(saved);
 }

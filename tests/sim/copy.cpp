@@ -258,7 +258,7 @@ void Copy::apply(const Entry& entry) {
     return;
   }
   require(entry.follows(applied_), "R5: entry {} was applied out of order", entry.position.index);
-  image_.apply(entry.pages());
+  image_.apply(entry.read_back()->pages());
   applied_ = entry.position;
   stored_.pop_front();
 }

@@ -67,7 +67,7 @@ class Copy final : public Endpoint, private Environment {
   void apply(const Entry& entry) override;
   Credit credit() override;
   Readiness readiness() override;
-  Blob spill(Blob bytes) override { return bytes; }
+  Result<Kept> spill(Blob bytes) override { return Kept(std::move(bytes)); }
   Member open_bridge(const Position& base) override;
   void extend_bridge(const Entry& entry, Index released) override;
   void close_bridge(BridgeEnd end) override;

@@ -1,0 +1,75 @@
+// A standby that has spilled a part of an epoch.
+#include "protocol/replica.h"
+
+#include <gtest/gtest.h>
+
+namespace ccr::protocol {
+namespace {
+
+class Lost final : public Kept::Place {
+  Result<Blob> read() const override { return fail("a checksum fails"); }
+};
+
+class SpillingStandby : public testing::Test, Environment, Network {
+ protected:
+  // It has one whole epoch, which is not released, and whose second half was spilled.
+  Replica standby_with(const std::function<Kept(const Blob&)>& keep) const {
+    const Bytes streams = Streams::encode({{.gateway = 5, .consumed = 1}});
+    Holding holding{Log(Position{.term = 1}), {}};
+    holding.log.append(Entry::after(holding.log.last(), 1, false, {}, {}));
+    const Entry end = Entry::after(holding.log.last(), 1, true, {}, streams);
+    holding.log.append(end.spilled_to(keep(end.body)));
+    return {context_, std::move(holding), 1, Time()};
+  }
+
+ private:
+  void lookup() override {}
+  void swap(const Record&, int64_t) override {}
+  void raise_floor(uint64_t, uint64_t) override {}
+  void remember(const Record&) override {}
+  Ticket store_term(Term) override { return 0; }
+  Ticket store_entry(const Entry&) override { return 0; }
+  Ticket store_truncation(Index) override { return 0; }
+  void apply(const Entry&) override {}
+  Credit credit() override { return {}; }
+  Readiness readiness() override { return Readiness::kReady; }
+  Result<Kept> spill(Blob bytes) override { return Kept(std::move(bytes)); }
+  Member open_bridge(const Position&) override { return {}; }
+  void extend_bridge(const Entry&, Index) override {}
+  void close_bridge(BridgeEnd) override {}
+  void read_bridge(Index) override {}
+  void run_guest() override {}
+  bool push_event(const Event&) override { return false; }
+  LateArrivals& late_arrivals() override { return late_arrivals_; }
+  void send_pulse(const Member&, const Pulse&) override {}
+  void place(const HostWish&) override {}
+  void seek_company() override {}
+  void start_resync(const Member&, const Checkpoint&) override {}
+  void cancel_resync() override {}
+  void fetch(const Member&, Term) override {}
+  void note(const std::string&) override {}
+  void connect(const Member&) override {}
+  void disconnect(PeerId) override {}
+  void send(PeerId, Lane, const Message&) override {}
+
+  LateArrivals late_arrivals_;
+  const Member self_{2, Role::kStandby};
+  RecordKeeper keeper_{*this, {}, 0};
+  const Context context_{*this, *this, keeper_, self_};
+};
+
+TEST_F(SpillingStandby, TakesOverFromWhatItReadsBack) {
+  const std::optional<Inheritance> heir =
+      standby_with([](const Blob& body) { return Kept(body); }).bequeath();
+  EXPECT_TRUE(heir && heir->holding.streams.progress() == 1);
+}
+
+TEST_F(SpillingStandby, DoesNotTakeOverOnHalfAnEpoch) {
+  Replica standby =
+      standby_with([](const Blob& body) { return Kept(body.size(), std::make_shared<Lost>()); });
+  EXPECT_FALSE(standby.bequeath());
+  EXPECT_FALSE(standby.is_complete());
+}
+
+}  // namespace
+}  // namespace ccr::protocol
