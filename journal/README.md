@@ -109,6 +109,7 @@ Each of these has a page, which says how far it is fixed:
 - [5](bug-005-destroys-unasked.md): `delete` and `recover --force` destroyed data unasked
 - [6](bug-006-replies-on-memory-alone.md): replies rested on memory alone
 - [7](bug-007-damage-stays-protected.md): a running witness's damage went unnoticed
+- [8](bug-008-rolled-back-disk.md): a rolled-back witness served an older history
 - [9](bug-009-renamed-host-counts-twice.md): a renamed host was primary and witness at once
 - [10](bug-010-restored-etcd-late-host.md): after a restore of etcd, a stale copy served while the current one was still booting
 - [11](bug-011-restored-etcd-within-2s.md): a copy trusted an etcd that was restored within 2 s of its last contact

@@ -16,6 +16,15 @@ class OpenBug : public Scenario {
     world.run_for(100ms);
     return cluster.run_until([&, since = world.now()] { return cluster.last_reply > since; }, limit - 100ms);
   }
+  template <typename Finding>
+  bool passes_without(Duration time) {
+    try {
+      world.run_for(time);
+      return true;
+    } catch (const Finding&) {
+      return false;
+    }
+  }
   void deafen(const Machine& deaf) {
     for (Machine* machine : cluster.machines()) {
       if (machine != &deaf) machine->cut_off.insert(&deaf);
@@ -25,6 +34,34 @@ class OpenBug : public Scenario {
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OpenBug, kScenarioSeeds);
+
+TEST_P(OpenBug, Number8ADiskIsRolledBackWhileAllWhoKnowAreAway) {
+  cluster.etcd.machine.powered = false;
+  witness->disks.back()->back_up();
+  world.run_for(1s);
+  for (Host* host : {primary, standby, witness}) cluster.power_off(host->machine);
+  for (Machine& gateway : cluster.gateway_machines) cluster.power_off(gateway);
+  world.run_for(100ms);
+  witness->disks.back()->roll_back();
+  cluster.etcd.machine.powered = true;
+  cluster.start(witness->machine);
+  for (Machine& gateway : cluster.gateway_machines) cluster.start(gateway);
+  expect_broken(passes_without<UnnoticedRollback>(30s), "no older history is served");
+}
+
+TEST_P(OpenBug, Number10EtcdsFoldersAreRolledBackAndHostsBootLate) {
+  const Lookup folders = cluster.etcd.state();
+  cluster.power_off(witness->machine);
+  expect_protected();
+  const Record last = record();
+  for (Host& host : cluster.hosts) cluster.power_off(host.machine);
+  for (Machine& gateway : cluster.gateway_machines) cluster.power_off(gateway);
+  cluster.restore_etcd(folders);
+  for (Host& host : cluster.hosts) {
+    if (host.machine.name() != last.replica(Role::kWitness)->host) cluster.start(host.machine);
+  }
+  expect_broken(passes_without<Violation>(30s), "nobody goes on from an old record");
+}
 
 TEST_P(OpenBug, Number20AGatewayReachesNeitherPrimaryNorStandby) {
   for (Host* host : {primary, standby}) cut(cluster.gateway_machines.front(), host->machine);
