@@ -143,6 +143,7 @@ Each of these has a page, which says how far it is fixed:
 - [53](bug-053-probes-fill-thin-link.md): probes of paths filled a link of 2 Mbit/s
 - [55](bug-055-fill-drops-write-protection.md): a standby that was filled while the guest freed memory missed writes as a primary
 - [56](bug-056-witness-keeps-freed-bytes.md): a witness that was filled while the guest freed memory kept the old bytes
+- [57](bug-057-open-epoch-destroys-copies.md): one endless callback destroys every copy (open, with 58 and 90)
 - [59](bug-059-failed-create-deletes-replies.md): a failed `create` deleted a workload that had confirmed replies
 - [60](bug-060-recover-deposes-healthy.md): `recover` deposed a healthy primary that only it could not reach
 - [61](bug-061-drain-ignores-bridge.md): `drain` called a host empty while it had a lapsed witness

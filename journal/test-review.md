@@ -374,3 +374,19 @@ A model that wrote none of them read these, and ran nothing.
 | Hosts whose clocks differ, in the lab | Existing scenarios keep their commands, timing and seeds. |
 | 60 s for a `create` that loses its primary | Fair, since it waits 30 s itself. But the edit doubled every limit in those scenarios. Only that command has the extra time now, and all four pass. |
 | A queue of 16 ms, not 10, in the new test of scattered delay | It asserts something real, but the bound was fitted after the result. |
+
+## Tests that demanded a bug's behaviour
+
+A model that made none of these changes read them, and found each as strict as before.
+
+| Test | Demanded | Now |
+|---|---|---|
+| `NextExpected.ReportsThatAreNoLongerHeldAreNamed`, `WithAResetItMustBeOne` | That a fill is lost | That it arrives |
+| `FatalMessage.EndsTheSession` | A Logout for a long message | The same above 1 MiB |
+| `Routing.AnOrderWhoseRouteFindsNoRoomIsRejected` | A pool for routes alone | The same refusal, from the shared pool |
+| `FullHeap.ACommandThatFindsNoRoomChangesNothing` | That three commands which remove need memory | That they work without any |
+| `Commands.AWrongSecretChangesNothingEvenIfNoHostAnswers` | A delete with no host to check its secret | A refusal |
+| The simulator's restore of etcd | Only restores that somebody could notice | Snapshots too, with hosts away |
+
+Only their author has read two more. `Bridging.ABridgeIsPartOfAForcedRecoveryAfterEtcdIsLost` and `test_recover_after_etcd_is_lost_too` needed plain `recover` to refuse, which was
+[bug 36](bug-036-recover-refuses-whole-disks.md). They now remove the hosts' last records first, and keep every assertion.
