@@ -118,6 +118,10 @@ Result<> Client::replace(protocol::WorkloadId workload, protocol::Role role,
                    1min);
 }
 
+Result<HostRecollection> Client::recall(protocol::WorkloadId workload, Duration timeout) const {
+  return ask<HostRecollection>({{"request", "recall"}, {"workload", workload}}, timeout);
+}
+
 Result<> Client::testify(protocol::WorkloadId workload, const protocol::Released& released,
                          const std::string& host) const {
   return ask<void>({{"request", "testify"},

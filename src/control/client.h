@@ -28,6 +28,7 @@ class Client {
   Result<HostReport> report(std::optional<protocol::WorkloadId> only = {}, Duration timeout = 2s) const;
   Result<Bytes> program(const std::string& hash) const;  // checked against the hash
   Result<CopyReport> salvage(protocol::CopyId copy, bool keep) const;
+  Result<HostRecollection> recall(protocol::WorkloadId workload, Duration timeout) const;
   Result<> refresh(protocol::WorkloadId workload) const;
   Result<LogText> logs(protocol::WorkloadId workload, uint64_t offset) const;
   Result<> keep_log(protocol::WorkloadId workload, const LogText& log) const;

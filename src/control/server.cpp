@@ -110,6 +110,7 @@ Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& req
     const protocol::Released released{request.at("generation"), request.at("term"), request.at("progress")};
     return as_json(handler.testify(workload(), released, request.at("host")));
   }
+  if (name == "recall") return as_json(handler.recall(workload()));
   if (name == "verify") return as_json(handler.verify(workload()));
   if (name == "faults") return as_json(handler.faults(workload()));
   if (name == "digest") return as_json(handler.digest(request.at("copy"), request.at("index")));

@@ -27,7 +27,8 @@ class Handler {
   virtual Result<> admit(const Admission& admission, const std::function<bool()>& caller_gone) = 0;
 
   virtual Result<HostReport> report(std::optional<protocol::WorkloadId> only) = 0;
-  virtual Result<> refresh(protocol::WorkloadId workload) = 0;  // look at etcd now
+  virtual Result<HostRecollection> recall(protocol::WorkloadId workload) = 0;  // waits for no copy or disk
+  virtual Result<> refresh(protocol::WorkloadId workload) = 0;                 // look at etcd now
   // An offset that is no longer kept reads from the oldest that is.
   virtual Result<LogText> logs(protocol::WorkloadId workload, uint64_t offset) = 0;
   virtual Result<> keep_log(protocol::WorkloadId workload, const LogText& log) = 0;  // from its primary

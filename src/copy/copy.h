@@ -102,6 +102,7 @@ class Copy final : private protocol::Environment {
   void send_pulse(const protocol::Member& to, const protocol::Pulse& pulse) override;
   void place(const protocol::HostWish& wish) override;
   void seek_company() override;
+  void call_roll(const std::vector<protocol::Member>& members) override;
   void start_resync(const protocol::Member& target, const protocol::Checkpoint& start) override;
   void cancel_resync() override;
   void fetch(const protocol::Member& witness, protocol::Term term) override;

@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "control/placement.h"
 #include "copy/copy.h"
+#include "copy/recall.h"
 #include "peers/pulses.h"
 
 namespace ccr::copy {
@@ -148,6 +149,14 @@ void Copy::seek_company() {
                                          services.workers.stop_token());
       },
       [this](bool found) { node_->on_company(found, Clock::now()); });
+}
+
+void Copy::call_roll(const std::vector<protocol::Member>& members) {
+  in_background(
+      [&services = services_, members, record = node_->record(), self = member_.host] {
+        return recall_on_hosts(services, record, members, self);
+      },
+      [this](const std::vector<protocol::Recollection>& answers) { node_->on_roll(answers, Clock::now()); });
 }
 
 void Copy::start_resync(const protocol::Member& target, const protocol::Checkpoint& start) {

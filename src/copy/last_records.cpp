@@ -31,6 +31,7 @@ void LastRecords::load() {
       std::ignore = witness::remove_file(path);
     } else if (const Result<Record> record = load_file(path)) {
       records_[record->spec.id] = *record;
+      loaded_.insert(record->spec.id);
     } else {
       spdlog::warn("{}", record.error().message);
     }
@@ -85,6 +86,7 @@ void LastRecords::note(const Record& record) {
   const auto [entry, is_new] = records_.try_emplace(record.spec.id, record);
   if (!is_new && entry->second.version >= record.version) return;
   entry->second = record;
+  loaded_.erase(record.spec.id);
   unsaved_.insert(record.spec.id);
   changed_.notify_all();
 }
@@ -99,6 +101,11 @@ void LastRecords::forget(WorkloadId workload) {
 void LastRecords::await_saved(WorkloadId workload, Duration at_most) {
   std::unique_lock lock(mutex_);
   changed_.wait_for(lock, at_most, [&] { return !unsaved_.contains(workload); });
+}
+
+std::optional<Record> LastRecords::last(WorkloadId workload, Source source) {
+  const std::lock_guard lock(mutex_);
+  return source == Source::kThisProcess && loaded_.contains(workload) ? std::nullopt : find(workload);
 }
 
 std::vector<Record> LastRecords::list() {

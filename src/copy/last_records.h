@@ -14,6 +14,8 @@ namespace ccr::copy {
 
 class LastRecords {
  public:
+  enum class Source : uint8_t { kAny, kThisProcess };
+
   explicit LastRecords(const Path& data) : folder_(data / "records") {}
 
   void load();                                                               // first; blocks
@@ -23,6 +25,7 @@ class LastRecords {
   void note(const protocol::Record& record);  // unless it has a later one
   void forget(protocol::WorkloadId workload);
   void await_saved(protocol::WorkloadId workload, Duration at_most);  // or that the disk has refused it
+  std::optional<protocol::Record> last(protocol::WorkloadId workload, Source source);
   std::vector<protocol::Record> list();
 
  private:
@@ -34,6 +37,7 @@ class LastRecords {
   std::condition_variable_any changed_;
   std::map<protocol::WorkloadId, protocol::Record> records_;
   std::set<protocol::WorkloadId> unsaved_;
+  std::set<protocol::WorkloadId> loaded_;  // and not noted since
 };
 
 }  // namespace ccr::copy

@@ -4,6 +4,7 @@
 
 #include "base/shortage.h"
 #include "base/units.h"
+#include "copy/recall.h"
 #include "host/admission.h"
 #include "host/log_relay.h"
 #include "host/verify.h"
@@ -126,6 +127,11 @@ control::HostReport Requests::survey(std::optional<protocol::WorkloadId> only) {
   if (std::ranges::none_of(report.copies, is_holding)) return report;
   std::this_thread::sleep_for(protocol::kHeartbeatInterval);  // one late heartbeat is not worth an alarm
   return gather(only);
+}
+
+Result<control::HostRecollection> Requests::recall(protocol::WorkloadId workload) {
+  const auto [record, progress] = copy::recall(services_, workload, copy::LastRecords::Source::kAny);
+  return control::HostRecollection{identity_.name, record, progress};
 }
 
 Result<> Requests::refresh(protocol::WorkloadId workload) {

@@ -26,6 +26,7 @@ class Requests final : public control::Handler {
   Result<> withdraw(protocol::WorkloadId workload) override;
   Result<> switchover(protocol::WorkloadId workload) override;
   Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target) override;
+  Result<control::HostRecollection> recall(protocol::WorkloadId workload) override;
   Result<> testify(protocol::WorkloadId workload, const protocol::Released& released,
                    const std::string& host) override;
   Result<control::UpgradeReport> upgrade(const control::Upgrade& request,

@@ -5,6 +5,7 @@
 
 #include "protocol/late_arrivals.h"
 #include "protocol/messages.h"
+#include "protocol/released.h"
 #include "protocol/streams.h"
 
 namespace ccr::protocol {
@@ -66,6 +67,9 @@ class Environment {
   virtual void send_pulse(const Member& to, const Pulse& pulse) = 0;  // its on_pulse, unless that is lost
   virtual void place(const HostWish& wish) = 0;  // on_placed, unless another call follows first
   virtual void seek_company() = 0;               // does any other host answer? Tell on_company.
+  // on_roll, with one answer for each of their hosts that gives any. This host leaves out what it knows only
+  // from its disk.
+  virtual void call_roll(const std::vector<Member>& members) = 0;
   // The target gets on_seeded and on_filled, and then this end on_resynced. One at a time.
   virtual void start_resync(const Member& target, const Checkpoint& start) = 0;
   virtual void cancel_resync() = 0;

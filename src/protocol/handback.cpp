@@ -9,8 +9,8 @@ constexpr Duration kResendAfter = 500ms;  // in which the witness has stored not
 
 }  // namespace
 
-Handback::Handback(const Context& context, BridgeSummary summary, Time now)
-    : context_(context), summary_(std::move(summary)), started_(now), heard_(now) {
+Handback::Handback(const Context& context, const RollCall& roll_call, BridgeSummary summary, Time now)
+    : context_(context), roll_call_(roll_call), summary_(std::move(summary)), started_(now), heard_(now) {
   const Member* standby = context.record().replica(Role::kStandby);  // as its files remember
   if (standby != nullptr && standby->host == context.self.host) standby_ = standby->id;
 }
@@ -99,7 +99,7 @@ Time Handback::tick(Time now) {
   }
   if (rolled_back_ && record.primary.id == 0 && record.replicas.empty()) halt(now);
   if (now >= next_question_) ask_around(now);
-  if (invited_ && now - heard_ >= kTakeOverAloneAfter) {
+  if (invited_ && now - heard_ >= kTakeOverAloneAfter && roll_call_.lets_it_go_on()) {
     feed(now);
   } else {
     feeding_ = false;

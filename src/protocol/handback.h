@@ -3,7 +3,7 @@
 // The bridge never changes and no primary uses that witness, so all but the swap may start over at any point.
 #pragma once
 
-#include "protocol/record_keeper.h"
+#include "protocol/roll_call.h"
 
 namespace ccr::protocol {
 
@@ -19,7 +19,7 @@ struct BridgeSummary {
 
 class Handback {
  public:
-  Handback(const Context& context, BridgeSummary summary, Time now);
+  Handback(const Context& context, const RollCall& roll_call, BridgeSummary summary, Time now);
 
   void on_message(PeerId from, const Message& message, Time now);
   void on_read(const Result<std::vector<Entry>>& entries, Time now);
@@ -44,6 +44,7 @@ class Handback {
   void report(const std::string& cause);
 
   Context context_;
+  const RollCall& roll_call_;
   BridgeSummary summary_;
   Time started_;
   CopyId standby_ = 0;                 // that wrote it, if it is a mirror

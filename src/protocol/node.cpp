@@ -21,6 +21,7 @@ void Node::start_empty(Time now) {
 
 void Node::start_from_disk(Term term, const Position& base, const std::vector<Position>& entries, Time now) {
   is_from_disk_ = true;
+  roll_call_.demand_voucher();
   Holding holding{Log(base), {}, base.index};
   for (const Position& position : entries) holding.log.append({position, holding.log.last().checksum, {}});
   become_replica(std::move(holding), term, now, now);
@@ -33,13 +34,15 @@ void Node::start_restoring(const Member& source, Time now) {
 
 void Node::start_handing_back(BridgeSummary summary, Time now) {
   is_from_disk_ = true;
-  handback_ = std::make_unique<Handback>(context_, std::move(summary), now);
+  roll_call_.demand_voucher();
+  handback_ = std::make_unique<Handback>(context_, roll_call_, std::move(summary), now);
 }
 
 std::string Node::problem() const {
   if (relocation_.is_duplicate()) return relocation_.problem();
   if (replica_ && replica_->is_broken()) return replica_->failure();
-  return handback_ && !handback_->problem().empty() ? handback_->problem() : keeper_.fault();
+  if (handback_ && !handback_->problem().empty()) return handback_->problem();
+  return keeper_.fault().empty() ? roll_call_.problem() : keeper_.fault();
 }
 
 // A recruit applies entries before their release, but the set that records it holds them all (R5).
@@ -89,6 +92,7 @@ void Node::notice_stall(Time now) {
 void Node::on_message(PeerId from, Lane lane, const Message& message, Time now) {
   notice_stall(now);
   if (const auto* roster = std::get_if<Roster>(&message)) return on_roster(from, roster->record, now);
+  if (const auto* hello = std::get_if<Hello>(&message)) roll_call_.on_greeting(*hello);
   if (succession_ && succession_->on_message(from, message, now)) return;
   if (primary_) return primary_->on_message(from, lane, message, now);
   if (!relocation_.lets_through(from, lane, message)) return;
@@ -159,6 +163,8 @@ void Node::on_hello(GatewayId from, const Hello& hello, Time now) {
     // A lapsed witness sends no acknowledgements that could say so.
     context_.network.connect(record().primary);
     context_.network.send(record().primary.id, Lane::kProbe, Unreachable{record().term, record().primary.id});
+    // Gateways do not greet a bridge. If that has come from its disk, it keeps a link to this copy.
+    context_.network.send(record().bridge->log.id, Lane::kProbe, hello);
   }
   std::erase_if(rosters_sent_, [&](const auto& one) { return now - one.second >= kReachCheckInterval; });
   const bool is_news = rosters_sent_.try_emplace({from, record().version}, now).second;
@@ -259,7 +265,7 @@ Time Node::tick(Time now) {
   }
   const Time succession_due = succession_ ? tick_succession(now) : Time::max();
   if (primary_) due = primary_->tick(now);
-  due = std::min({due, succession_due, relocation_.tick(now)});
+  due = std::min({due, succession_due, relocation_.tick(now), roll_call_.tick(now)});
   compare_records(now);
   if (keeper_.is_in_doubt(now)) due = std::min(due, now + kReopenAfter);
   due = std::min({due, keeper_.tick(now), now + kLookupInterval});
@@ -313,7 +319,7 @@ void Node::part(Time now) {
 
 // R4. A witness cannot run a guest, so it finds a host that will restore from it.
 void Node::take_over(Time now) {
-  if (relocation_.stands_aside()) return;
+  if (relocation_.stands_aside() || !roll_call_.lets_it_go_on()) return;
   const Record& current = record();
   const bool halted = !current.halted.empty() && (current.distrusted == 0 || current.distrusted == self_.id);
   if (halted || !replica_->is_complete() || current.term < replica_->term()) return;

@@ -12,6 +12,7 @@
 #include "protocol/relocation.h"
 #include "protocol/replica.h"
 #include "protocol/restore.h"
+#include "protocol/roll_call.h"
 #include "protocol/stall_meter.h"
 #include "protocol/succession.h"
 #include "protocol/suspicion.h"
@@ -40,6 +41,7 @@ class Node {
   void on_lookup(const Result<Lookup>& lookup, Time now);
   void on_placed(const Result<Member>& member, Time now);
   void on_company(bool found, Time now);
+  void on_roll(const std::vector<Recollection>& answers, Time now) { roll_call_.on_answers(answers, now); }
   void on_fetched(Result<Checkpoint> checkpoint, Time now);
   void on_bridge_stored(const Result<Index>& held, Time now);
   void on_bridge_read(const Result<std::vector<Entry>>& entries, Time now) {
@@ -106,6 +108,7 @@ class Node {
   Mirror mirror_{context_};               // of that
   MirrorKeeper mirror_keeper_{context_};  // as a standby
   Relocation relocation_{context_};
+  RollCall roll_call_{context_};
 
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<Restore> restore_;

@@ -44,6 +44,7 @@ class SpillingStandby : public testing::Test, Environment, Network {
   void send_pulse(const Member&, const Pulse&) override {}
   void place(const HostWish&) override {}
   void seek_company() override {}
+  void call_roll(const std::vector<Member>&) override {}
   void start_resync(const Member&, const Checkpoint&) override {}
   void cancel_resync() override {}
   void fetch(const Member&, Term) override {}

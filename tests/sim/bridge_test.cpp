@@ -163,7 +163,7 @@ TEST_P(Bridging, ABridgeIsPartOfAForcedRecoveryAfterEtcdIsLost) {
   cluster.etcd.lose_everything();
   restart_all();
   world.run_for(1s);
-  for (Host& host : cluster.hosts) host.last_record.reset();  // a host of 0.3.2 keeps none
+  for (Host& host : cluster.hosts) host.lose_notes();  // a host of 0.3.2 keeps none
   EXPECT_FALSE(recover(cluster, false));
   EXPECT_TRUE(recover(cluster, true));
   ASSERT_TRUE(cluster.run_until([&] { return cluster.holder(Role::kWitness) != nullptr; }, 10s));

@@ -47,7 +47,29 @@ Cluster::Cluster(World& in, const Shape& of, const Cluster* beside)
 void Cluster::on_record(const Record& record) {
   world.trace("etcd: {}", describe(record));
   observer.on_record(record);
+  note_what_is_owed(record);
   announce(record);
+}
+
+// R8: a takeover from a disk must hear from a gateway that was served, or from one of the hosts that still
+// remember the term. `ccr recover`, which skips terms, need not.
+void Cluster::note_what_is_owed(const Record& next) {
+  const Record last = std::exchange(previous_, next);
+  if (next.term == last.term) return;
+  const uint64_t greeted = std::exchange(least_greeting, UINT64_MAX);
+  if (next.term != last.term + 1) return void(owed_ = 0);
+  std::optional<uint64_t> least;
+  for (const Member& member : last.members()) {
+    const Host& host = host_named(member.host);
+    const bool remembers = host.last_record && host.last_record->term >= last.term;
+    if (member.role == Role::kWitness || last.primary.id == 0 || !remembers) continue;
+    const uint64_t noted = host.note.generation == last.generation ? host.note.progress : 0;
+    least = std::min(least.value_or(noted), noted);
+  }
+  owed_ = std::max(owed_, std::min(least.value_or(0), greeted));
+  if (next.primary.id == 0) return;
+  uint64_t& told_of = observer.facts(next.primary.id).told_of;
+  told_of = std::max(told_of, owed_);
 }
 
 void Cluster::restore_etcd(const Lookup& backup) {
@@ -72,6 +94,10 @@ Copy* Cluster::find(CopyId id) {
 Copy* Cluster::holder(Role role) {
   const Member* member = role == Role::kPrimary ? &record().primary : record().replica(role);
   return member == nullptr ? nullptr : find(member->id);
+}
+
+Host& Cluster::host_named(const std::string& name) {
+  return *std::ranges::find(hosts, name, [](const Host& host) { return host.machine.name(); });
 }
 
 std::vector<Machine*> Cluster::machines() {
@@ -216,6 +242,7 @@ void Cluster::start(Machine& machine) {
   if (std::exchange(machine.running, true) || &machine == &etcd.machine) return;
   const auto host = std::ranges::find(hosts, &machine, [](Host& one) { return &one.machine; });
   if (host == hosts.end()) return void(gateways_.emplace_back(*this, machine));
+  host->has_noted_since_start = false;
   host->late_arrivals = std::make_shared<LateArrivals>();
   host->link = std::make_shared<copy::SharedLink>(0);
   std::erase_if(host->disks, [](const auto& disk) { return disk->facts().destroyed; });

@@ -38,8 +38,15 @@ struct Host {
   bool keeps_mirrors = true;            // a host of 0.3.2 is never asked to
   bool takes_witnesses = true;          // of other hosts
   std::optional<Record> last_record{};  // of its primaries and standbys, on its disk
+  Released note{};                      // the same
+  bool has_noted_since_start = false;   // that record
   std::shared_ptr<LateArrivals> late_arrivals = std::make_shared<LateArrivals>();
   std::shared_ptr<copy::SharedLink> link = std::make_shared<copy::SharedLink>(0);
+
+  void lose_notes() {
+    last_record.reset();
+    note = {};
+  }
 };
 
 class Cluster {
@@ -51,6 +58,7 @@ class Cluster {
   const Record& record() const { return etcd.state().record; }
   Copy* find(CopyId id);
   Copy* holder(Role role);  // by the record; null if that copy is not running
+  Host& host_named(const std::string& name);
   std::vector<Machine*> machines();
   bool is_protected();
   bool all_answered() const;
@@ -83,20 +91,24 @@ class Cluster {
   bool trading = true;
 
   Time last_reply{};
-  Duration longest_wait{};  // for a reply
-  int resets = 0;           // of a gateway's clients
+  Duration longest_wait{};               // for a reply
+  int resets = 0;                        // of a gateway's clients
+  uint64_t least_greeting = UINT64_MAX;  // the progress that a served gateway has shown a disk in this term
   int guest_crashes = 0;
   int bad_luck = 0;  // crashes that no input caused
 
  private:
   void on_record(const Record& record);
   void announce(const Record& record);
+  void note_what_is_owed(const Record& next);
   Copy& add_copy(Host& host, const Member& member, std::shared_ptr<Disk> disk, std::optional<Record> known,
                  int64_t revision = 0);
   void reclaim_spares(Host& host);
 
   std::deque<Machine> host_machines_;
   uint64_t last_id_ = 0;
+  Record previous_;
+  uint64_t owed_ = 0;        // progress that any later primary could have been told of
   std::deque<Copy> copies_;  // the dead too
   std::deque<Gateway> gateways_;
 };

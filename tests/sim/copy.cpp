@@ -65,7 +65,10 @@ Time Copy::step(Time now) {
     if (leading->has_room() && applied_.ends_epoch == 0) due = std::min(due, next_run_);
     due = std::min({due, next_timer_, std::max(next_run_, closes)});
   }
-  if (const auto note = node_->released()) observer_.on_note(facts_, *note);
+  if (const auto note = node_->released()) {
+    observer_.on_note(facts_, *note);
+    host_.note = *note;
+  }
   check_queues();
   if (!node_->discarded().empty()) discard(node_->discarded());
   return due;
@@ -148,6 +151,8 @@ void Copy::on_message(PeerId from, Lane lane, const Message& message) {
   if (hello != nullptr && primary() != nullptr && hello->progress_term < primary()->term()) {
     facts_.told_of = std::max(facts_.told_of, hello->progress);
   }
+  if (hello != nullptr && hello->progress != 0 && disk_)
+    cluster_.least_greeting = std::min(cluster_.least_greeting, hello->progress);
   const auto* append = std::get_if<Append>(&message);
   if (cluster_.shape.ballast == 0)
     flow_.on_message(message, append == nullptr ? 0 : frame_bytes(message), now());
@@ -225,8 +230,10 @@ void Copy::reopen_once_there_is_room() {
 
 void Copy::remember(const Record& record) {
   if (disk_) write(record);
-  if (!disk_ && (!host_.last_record || host_.last_record->version < record.version))
+  if (!disk_ && (!host_.last_record || host_.last_record->version < record.version)) {
     host_.last_record = record;
+    host_.has_noted_since_start = true;
+  }
   if (!bridge_) return;
   bridge_->write(record);
   sync_bridge_soon();

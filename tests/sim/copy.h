@@ -79,6 +79,7 @@ class Copy final : public Endpoint, private Environment {
   LateArrivals& late_arrivals() override;
   void send_pulse(const Member& to, const Pulse& pulse) override;
   void seek_company() override;
+  void call_roll(const std::vector<Member>& members) override;
   void start_resync(const Member& target, const Checkpoint& start) override;
   void cancel_resync() override { resync_target_ = 0; }
   void fetch(const Member& witness, Term term) override;

@@ -19,7 +19,9 @@ class Failover : public Scenario {
     witness->disks.back()->roll_back();
     cluster.gateway_machines.front().pause();
     cluster.etcd.machine.powered = true;
-    for (Machine* machine : {&witness->machine, &restarted}) cluster.start(*machine);
+    for (Host* wiped : {primary, standby}) wiped->lose_notes();
+    for (Machine* machine : {&primary->machine, &standby->machine, &witness->machine, &restarted})
+      cluster.start(*machine);
     return cluster.gateway_machines.front();
   }
 };

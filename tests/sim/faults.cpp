@@ -304,7 +304,7 @@ void Faults::wipe_disk() {
   take_down(host.machine);
   world_.trace("FAULT wipe the disk of {}", host.machine.name());
   for (const std::shared_ptr<Disk>& disk : host.disks) disk->facts().destroyed = true;
-  host.last_record.reset();
+  host.lose_notes();
 }
 
 void Faults::roll_back_disk() {
@@ -324,7 +324,7 @@ void Faults::roll_back_everything() {
 }
 
 void Faults::roll_back(Host& host) {
-  host.last_record.reset();
+  host.lose_notes();
   for (const std::shared_ptr<Disk>& disk : host.disks) {
     if (disk->roll_back()) world_.trace("FAULT roll back copy {}", disk->facts().member.id);
   }

@@ -45,11 +45,11 @@ struct Facts {
   bool is_heir = false;  // filled for an upgrade
   bool destroyed = false;
   bool rolled_back = false;  // its disk, or the one that it descends from
-  uint64_t told_of = 0;      // the highest released progress that etcd or a gateway has shown it
+  uint64_t told_of = 0;      // the highest released progress that etcd, a gateway or a host could show it
   Time answered{};
 };
 
-// The run is over: a rolled-back disk was served, and nothing that it could hear remembered better.
+// The run is over: a rolled-back disk was served, and whoever vouched for it knew nothing later.
 struct UnnoticedRollback {};
 
 class Observer {

@@ -35,31 +35,32 @@ class OpenBug : public Scenario {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OpenBug, kScenarioSeeds);
 
-TEST_P(OpenBug, Number8ADiskIsRolledBackWhileAllWhoKnowAreAway) {
+TEST_P(OpenBug, Number8AGatewayThatWasOutOfTouchVouchesForARolledBackDisk) {
   cluster.etcd.machine.powered = false;
+  cluster.gateway_machines.front().pause();
+  cut(cluster.gateway_machines.front(), primary->machine);
+  world.run_for(100ms);
   witness->disks.back()->back_up();
   world.run_for(1s);
   for (Host* host : {primary, standby, witness}) cluster.power_off(host->machine);
-  for (Machine& gateway : cluster.gateway_machines) cluster.power_off(gateway);
+  cluster.power_off(cluster.gateway_machines.back());
   world.run_for(100ms);
   witness->disks.back()->roll_back();
   cluster.etcd.machine.powered = true;
   cluster.start(witness->machine);
-  for (Machine& gateway : cluster.gateway_machines) cluster.start(gateway);
+  cluster.gateway_machines.front().resume();
   expect_broken(passes_without<UnnoticedRollback>(30s), "no older history is served");
 }
 
-TEST_P(OpenBug, Number10EtcdsFoldersAreRolledBackAndHostsBootLate) {
+// The standby went on alone, so the other two cannot tell this from a power cut that it did not survive.
+TEST_P(OpenBug, Number10EtcdsFoldersAreRolledBackWhileAllWhoKnowAreAway) {
   const Lookup folders = cluster.etcd.state();
-  cluster.power_off(witness->machine);
+  for (Host* host : {primary, witness}) cluster.power_off(host->machine);
   expect_protected();
-  const Record last = record();
   for (Host& host : cluster.hosts) cluster.power_off(host.machine);
   for (Machine& gateway : cluster.gateway_machines) cluster.power_off(gateway);
   cluster.restore_etcd(folders);
-  for (Host& host : cluster.hosts) {
-    if (host.machine.name() != last.replica(Role::kWitness)->host) cluster.start(host.machine);
-  }
+  for (Host* host : {primary, witness}) cluster.start(host->machine);
   expect_broken(passes_without<Violation>(30s), "nobody goes on from an old record");
 }
 

@@ -226,12 +226,27 @@ def test_any_other_disk_exposes_a_rollback(start_cluster, wiped):
     assert_halts_until_forced(cluster, counter)
 
 
-def test_a_disk_that_returns_late_still_exposes_a_rollback(start_cluster):
-    cluster = start_cluster(hosts=3)
+def roll_back_while_the_only_other_disk_is_away(cluster):
     counter = Counter(cluster, "app")
     roll_back_unseen(cluster, counter)
     cluster.wipe(STANDBY)
     cluster.repair(*cluster.processes.keys() - {PRIMARY})
+    row = counter.wait_for_status("the wait", lambda row: f"waits for {PRIMARY} or" in row["reason"])
+    assert row["state"] == "down"
+    return counter
+
+
+def test_a_witness_that_restarted_waits_for_a_disk_that_knows(start_cluster):
+    cluster = start_cluster(hosts=3)
+    counter = roll_back_while_the_only_other_disk_is_away(cluster)
+    cluster.repair()
+    assert_halts_until_forced(cluster, counter)
+
+
+def test_a_disk_that_returns_late_still_exposes_a_rollback(start_cluster):
+    cluster = start_cluster(hosts=3)
+    counter = roll_back_while_the_only_other_disk_is_away(cluster)
+    run(cluster.control.command("recover", "app"))
     told = counter.told
     assert counter.count_once_served() <= told
     while counter.told <= 2 * told:  # so that no floor can tell
