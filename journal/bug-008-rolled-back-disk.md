@@ -1,9 +1,13 @@
 # Bug 8: a rolled-back witness served an older history
 
 - **Found by:** earlier checks.
-- **Cause:** only gateways and a floor in etcd remembered how far output was released.
-- **Fix:** hosts also note that on their disks ([stored-copies.md](stored-copies.md)), and both scripts now pass.
-- **Test:** `test_any_other_disk_exposes_a_rollback`, and `test_a_disk_that_returns_late_still_exposes_a_rollback`.
-- **Cost:** a synced note on each host, off the reply's path.
-- **Still open:** a restore waits for no absent host, so the older history is served until one that knows returns.
-  `OpenBug.Number8ADiskIsRolledBackWhileAllWhoKnowAreAway` shows it.
+- **Cause:** only gateways and a floor in etcd remembered how far output was released, and a restore waited for nobody.
+- **Fix:** hosts also note that on their disks ([stored-copies.md](stored-copies.md)). A copy that came from a disk calls the roll (`RollCall`), and goes on only once a recorded host
+  that remembers the term, or a gateway that was served, has answered, and the floor covers what that one knows.
+- **Tried:** letting only hosts vouch. That is exact, but a workload then stays down whenever its witness's process restarts beside a stalled primary, though gateways that saw
+  everything are asking for it. It failed 3 of 8,000 seeds and two scenarios that demand service, so gateways vouch too.
+- **Test:** `tests/sim/roll_call_test.cpp`, `test_any_other_disk_exposes_a_rollback`, and `test_a_witness_that_restarted_waits_for_a_disk_that_knows`.
+- **Cost:** a synced note on each host, off the reply's path. If every host and gateway restarts, and neither the primary's nor the standby's host returns, it takes `ccr recover`.
+- **Still open:** the gateway that vouches may itself have been out of touch since before the lost replies, while etcd was down too. Neither it nor the witness can tell that from
+  a primary that died at that moment. `OpenBug.Number8AGatewayThatWasOutOfTouchVouchesForARolledBackDisk` shows it. A rollback of under 200 ms is later than every note, and only
+  a second synced disk on the reply's path could show it.

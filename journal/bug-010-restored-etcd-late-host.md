@@ -7,4 +7,8 @@
 - **Test:** `tests/directory/restore_test.cpp`, the scenario `AnOldWitnessWaitsForHostsThatBootLateAfterARestore`, and `tests/system/test_restored_etcd.py`.
 - **Cost:** one more request after each new connection to etcd, and up to 32 numbers in a record. After a restore, a workload with an absent member waits for it, or for
   `recover --force`.
-- **Not covered:** a rollback of all of etcd's data folders leaves no such sign, and still rests on the 4 s.
+- **Rolled-back folders** leave no such sign. The [roll call](bug-008-rolled-back-disk.md) covers most of that: a restarted witness waits for a recorded host, whose disk has any later
+  record that its primary or standby knew (`LateHosts.AHostsDiskShowsThatEtcdsFoldersWereRolledBack`).
+- **Still open:** all of etcd's folders are rolled back, one member had gone on without the others, and all who know that are away. Those that are present, and etcd, are then
+  exactly as after a power cut that this member did not survive. So the only fix is that no workload comes back unaided from a power cut that costs one machine, and that was not
+  chosen. `OpenBug.Number10EtcdsFoldersAreRolledBackWhileAllWhoKnowAreAway` shows it.
