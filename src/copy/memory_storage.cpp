@@ -8,6 +8,9 @@ namespace ccr::copy {
 namespace {
 
 constexpr uint64_t kMaxBacklogBytes = 32 * kMiB;
+// A few bytes may stand for minutes of work, so the backlog is bounded by its age too.
+constexpr Duration kMaxLag = 100ms;
+constexpr Duration kFarBehindAfter = 500ms;
 constexpr Duration kWorkSlice = 200us;
 
 }  // namespace
@@ -38,16 +41,23 @@ channel::GuestOptions MemoryStorage::guest_options() const {
 
 void MemoryStorage::apply(const protocol::Entry& entry) {
   if (!health_) return;
-  backlog_.push_back(entry);
+  backlog_.push_back({entry, Clock::now()});
   backlog_bytes_ += entry.size();
 }
 
-bool MemoryStorage::backlogged() const { return backlog_bytes_ > kMaxBacklogBytes; }
+Duration MemoryStorage::lag() const { return backlog_.empty() ? 0ns : Clock::now() - backlog_.front().since; }
+
+// During a fill entries wait for their blocks, and no takeover waits for them.
+bool MemoryStorage::backlogged() const {
+  return backlog_bytes_ > kMaxBacklogBytes || (lag() > kMaxLag && mirror_ && mirror_->filled());
+}
+
+bool MemoryStorage::is_far_behind() const { return lag() > kFarBehindAfter; }
 
 Result<> MemoryStorage::apply_backlog(Time until) {
   while (!backlog_.empty() && Clock::now() < until) {
     if (!mirror_) return fail("a former primary's copy cannot follow another primary");
-    protocol::Entry& entry = backlog_.front();
+    protocol::Entry& entry = backlog_.front().entry;
     if (entry.is_spilled()) entry = CCR_TRY(entry.read_back());
     if (!CCR_TRY(mirror_->apply(entry))) break;
     if (entry.position.index == digest_at_) digest_ = CCR_TRY(mirror_->begin_digest());

@@ -26,6 +26,7 @@ class MemoryStorage final : public Storage {
     return health_.map([] { return protocol::Ticket{0}; });
   }
   bool backlogged() const override;
+  bool is_far_behind() const override;
   Time work(Time now) override;
   std::shared_ptr<image::BlockSink> sink() override { return mirror_; }
   void mark_digest(protocol::Index index, Time now) override;
@@ -38,6 +39,12 @@ class MemoryStorage final : public Storage {
   Result<std::unique_ptr<channel::GuestProcess>> resume_guest();
 
  private:
+  struct Waiting {
+    protocol::Entry entry;
+    Time since;
+  };
+
+  Duration lag() const;
   Result<> apply_backlog(Time until);
   void keep_guest_parked(Time now);
   Result<bool> check_program();  // on another thread: false until that is done, and then true for one start
@@ -46,7 +53,7 @@ class MemoryStorage final : public Storage {
   const protocol::Spec& spec_;
   std::shared_ptr<image::Image> image_;
   std::shared_ptr<image::Mirror> mirror_;
-  std::deque<protocol::Entry> backlog_;
+  std::deque<Waiting> backlog_;
   uint64_t backlog_bytes_ = 0;
   Result<> health_;
 

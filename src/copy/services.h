@@ -3,12 +3,14 @@
 
 #include "copy/agreed_clock.h"
 #include "copy/guest_logs.h"
+#include "copy/host_stops.h"
 #include "copy/last_records.h"
 #include "copy/memory_budget.h"
 #include "copy/notebook.h"
 #include "copy/scrubber.h"
 #include "copy/shared_link.h"
 #include "copy/workers.h"
+#include "directory/contact.h"
 #include "net/datagrams.h"
 #include "net/pollers.h"
 #include "peers/prober.h"
@@ -46,6 +48,8 @@ struct Services {
   std::optional<net::Datagrams> datagrams{};  // from before the first copy
   std::optional<AgreedClock> clock{};         // likewise
   peers::Prober prober{security};
+  directory::Contact etcd_contact{};
+  HostStops stops{};
   protocol::LateArrivals late_arrivals{};
   GuestLogs logs{};
   Notebook notebook{data};

@@ -24,6 +24,7 @@ class Storage {
   virtual void apply(const protocol::Entry& entry) = 0;
   virtual void remember(const protocol::Record& /*record*/) {}
   virtual bool ready_to_run() const { return false; }
+  virtual bool is_far_behind() const { return false; }  // in applying, which a takeover must finish first
 
   virtual Result<protocol::Ticket> stored() = 0;  // what is durable; an error is final
   virtual bool backlogged() const = 0;            // entries come faster than it can absorb them

@@ -131,6 +131,9 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, const std
   services.workers.start(
       [&] { services.last_records.sweep(services.directory, services.workers.stop_token()); });
   services.workers.start([&] { services.scrubber.run(services.workers.stop_token()); });
+  services.workers.start(
+      [&] { services.etcd_contact.run(services.directory, services.workers.stop_token()); });
+  services.workers.start([&] { services.stops.run(services.workers.stop_token()); });
   services.workers.start([&] { relay_logs(services, copies); });
   take_stock(services, copies);  // before listening: a refusal tells a primary that the copy is gone
   notes_offered.wait_for(kNotesHeadStart);

@@ -212,7 +212,7 @@ Time GatewayStream::tick(Time now) {
     search(now);
     return now + (now - heard_ < 1s ? kRetryInterval / 4 : kHeartbeatInterval * 2);
   }
-  return std::min({sent_ + kGatewayKeepalive, next_check,
+  return std::min({sent_ + kGatewayKeepalive, next_check, heard_ + kGatewayAbsentAfter + 1ms,
                    input_.size() > 0 ? waiting_since_ + kImpatientAfter : Time::max()});
 }
 
@@ -223,7 +223,8 @@ void GatewayStream::send_input(Time now) {
     output_confirmed_ = output_received_;
   };
   while (input_sent_ < input_.end()) send(input_.piece_at(input_sent_));
-  if (now - sent_ >= kGatewayKeepalive || output_received_ - output_confirmed_ >= kConfirmEvery) {
+  const bool has_news = std::exchange(missed_standby_, misses_standby()) != misses_standby();
+  if (has_news || now - sent_ >= kGatewayKeepalive || output_received_ - output_confirmed_ >= kConfirmEvery) {
     send({});
     sent_ = now;
     if (misses_standby())
@@ -263,10 +264,20 @@ void GatewayStream::search(Time now) {
   if (complains && now >= next_complaint_) {
     has_complained_ = true;
     std::ranges::for_each(bystanders(), greet);
+    report_silence(now);
     next_complaint_ = now + kReopenAfter;
   }
   if (complains) inquire(now);
   tell_deposed(now);
+}
+
+// To the primary this gateway looks dead. The first complaint may only follow a stall of this process, or the
+// news of a term.
+void GatewayStream::report_silence(Time now) {
+  const std::pair silence(term_, heard_);
+  if (std::exchange(complained_of_, silence) != silence || now - heard_ <= kGatewayAbsentAfter) return;
+  for (const Member& replica : record_.replicas)
+    network_.send(replica.id, Lane::kGateway, Unreachable{term_, record_.primary.id});
 }
 
 // While etcd's answer to the successor is late, the old primary still has its lease, and would take this

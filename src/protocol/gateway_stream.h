@@ -83,6 +83,7 @@ class GatewayStream {
   void on_served(Time now);
   void look_up(Time now);
   void search(Time now);
+  void report_silence(Time now);
   void inquire(Time now);
   void tell_deposed(Time now);
   void forget_deposed();
@@ -105,6 +106,7 @@ class GatewayStream {
   uint64_t output_confirmed_ = 0;
 
   ReachCheck standby_check_{Role::kStandby, {Lane::kGateway}};
+  bool missed_standby_ = false;  // as the primary was last told
 
   bool connected_ = false;
   bool link_holds_ = false;  // since the last Welcome, so a Hello will arrive, however late
@@ -119,7 +121,8 @@ class GatewayStream {
   Time sent_{};
   Time next_hello_{};
   Time next_complaint_{};
-  std::set<CopyId> gone_;  // as their hosts have said since the last inquiry
+  std::pair<Term, Time> complained_of_;  // term_ and heard_, at the last
+  std::set<CopyId> gone_;                // as their hosts have said since the last inquiry
   Time next_inquiry_{};
   Time next_lookup_{};
   bool looking_up_ = false;

@@ -67,8 +67,8 @@ struct Opened {
   auto fields() { return std::tie(term, last); }
 };
 
-// Whether a standby could take over at once, or else why not. Of a witness's, only kSlowLink and kStalling
-// count. A value that the reader does not know means not ready.
+// Whether a standby could take over at once, or else why not. Of a witness's, only kSlowLink and the two
+// kinds of stall count. A value that the reader does not know means not ready.
 enum class Readiness : uint8_t {
   kNoGuest,
   kReady,
@@ -78,7 +78,9 @@ enum class Readiness : uint8_t {
   kStalling,  // its host has just been stalling
   kThinToWitness,
   kThinFromWitness,
-  kBlockedToWitness  // either way
+  kBlockedToWitness,  // either way
+  kBehind,            // in applying what it has acknowledged
+  kHasStalled,        // its host has lately stopped more than once, for long
 };
 
 struct Ack {
@@ -111,8 +113,8 @@ struct Refusal {
 //
 // A primary says no of itself if it has an earlier one's bridge, and cannot reach etcd or gateways reach only
 // the lapsed witness. A witness that hears no primary asks the standby. To test their links, a standby asks
-// its witness every second on all three lanes, and a gateway asks the standby. A copy that has moved (R13)
-// asks the primary, its bridge, and its own id at the recorded address.
+// its witness every 200 ms, and every second on all three lanes, and a gateway asks the standby. A copy that
+// has moved (R13) asks the primary, its bridge, and its own id at the recorded address.
 struct Ask {
   Term term = 0;
   auto fields() { return std::tie(term); }
@@ -175,8 +177,9 @@ struct Output {
 
 using pacing::Cadence;  // primary to gateway
 
-// Gateway to primary, every 250 ms while it holds: that standby has not answered it for over a second.
-// Also from a lapsed witness, about the primary itself, while a gateway is looking for that.
+// Gateway to primary, every 250 ms while it holds: that standby has not answered it for 600 ms. About the
+// primary itself, it goes from a gateway to the replicas, and a recorded one passes it on. A lapsed witness
+// sends one while any gateway is looking for the primary.
 struct Unreachable {
   Term term = 0;
   CopyId copy = 0;

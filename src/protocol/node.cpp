@@ -151,6 +151,10 @@ void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Ti
                  },
                  [&](const Answer& answer) { suspicion_->on_answer(from, answer, now); },
                  [&](const Hello& hello) { on_hello(from, hello, now); },
+                 [&](const Unreachable& report) {
+                   if (record().has_replica(self_.id) && report.copy == record().primary.id)
+                     context_.network.send(report.copy, Lane::kControl, report);
+                 },
                  [](const auto&) {},
              },
              message);

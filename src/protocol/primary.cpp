@@ -81,7 +81,8 @@ void Primary::on_message(PeerId from, Lane lane, const Message& message, Time no
   if (const auto* input = std::get_if<Input>(&message)) return gateways_.on_input(from, *input, now);
   if (const auto* hello = std::get_if<Hello>(&message)) return on_hello(from, *hello, now);
   if (const auto* unreachable = std::get_if<Unreachable>(&message)) {
-    if (unreachable->copy == context_.self.id) missed_until_ = now + kGatewayAbsentAfter;
+    if (unreachable->copy == context_.self.id)
+      (lane == Lane::kProbe ? missed_until_ : sought_until_) = now + kGatewayAbsentAfter;
     if (Follower* standby = followers_.find(unreachable->copy)) standby->on_missed_by_gateway(now);
     return;
   }
@@ -328,9 +329,11 @@ Status Primary::status(Time now) const {
   const Shortfalls shortfalls{context_, followers_, release_, replicas_, holding_.log, now};
   if (const auto reason = why_holding(shortfalls)) return {kHolding, *reason};
   if (const auto reason = shortfalls.why_unprotected()) return {kUnprotected, *reason};
-  const std::optional<std::string> reason =
+  std::optional<std::string> reason =
       dispute_.is_open() ? "`ccr verify` found that its copies differ: a failover would change its state"
                          : shortfalls.why_slow();
+  if (!reason && now < sought_until_)
+    reason = "a gateway cannot reach the primary: its clients are not served";
   return {.state = reason ? kUnprotected : kProtected, .reason = reason.value_or(""), .in_sync = true};
 }
 

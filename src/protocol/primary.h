@@ -114,6 +114,7 @@ class Primary {
   Holding holding_;
   Time started_;
   Time missed_until_{};  // by a gateway that reaches the lapsed witness
+  Time sought_until_{};  // by one that reaches a recorded replica
   Time lease_free_;
   CopyId restored_from_;
   uint64_t inherited_progress_;

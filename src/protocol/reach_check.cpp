@@ -5,8 +5,10 @@
 namespace ccr::protocol {
 namespace {
 
-constexpr Duration kRepeatAfter = 250ms;
-constexpr uint64_t kMaxUnanswered = 5;
+// A cut shows within 800 ms. Only the first lane is asked this often.
+constexpr Duration kAskAfter = 200ms;
+constexpr Duration kRepeatAfter = 150ms;
+constexpr uint64_t kMaxUnanswered = 4;
 
 }  // namespace
 
@@ -17,12 +19,15 @@ Time ReachCheck::tick(Network& network, const Record& record, Time now) {
     target_ = id;
   }
   if (target == nullptr) return Time::max();
-  const auto due = [&] { return asked_ + (unanswered_ == 0 ? kReachCheckInterval : kRepeatAfter); };
+  const auto due = [&] { return asked_ + (unanswered_ == 0 ? kAskAfter : kRepeatAfter); };
   if (now >= due()) {
     asked_ = now;
     ++unanswered_;
     network.connect(*target);
-    for (const Lane lane : lanes_) network.send(target_, lane, Ask{record.term});
+    const bool asks_all = unanswered_ > 1 || now >= asked_all_ + kReachCheckInterval;
+    if (asks_all) asked_all_ = now;
+    for (const Lane lane : std::span(lanes_).first(asks_all ? lanes_.size() : 1))
+      network.send(target_, lane, Ask{record.term});
   }
   if (now >= path_read_ + kRepeatAfter) {
     path_read_ = now;

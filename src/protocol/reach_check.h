@@ -25,6 +25,7 @@ class ReachCheck {
   PathState path_ = PathState::kClear;
   Time path_read_{};
   Time asked_{};
+  Time asked_all_{};
   uint64_t unanswered_ = 0;  // counted, not timed, so that a stall of this process proves nothing
 };
 

@@ -6,6 +6,7 @@ namespace {
 // A slow link must hide no other lack, because it alone leaves the workload in sync.
 Readiness graver_of(Readiness own, Readiness reach) {
   if (reach == Readiness::kStalling) return reach;
+  if (own == Readiness::kHasStalled) return own;
   const bool is_thin = reach == Readiness::kThinToWitness || reach == Readiness::kThinFromWitness;
   if (is_thin && own != Readiness::kReady) return own;
   return own == Readiness::kNoGuest || reach == Readiness::kReady ? own : reach;
@@ -146,10 +147,10 @@ void Replica::apply_through(Index index) {
 
 Time Replica::tick(Readiness reach, Time now) {
   const Time due = acknowledge(reach, now);
-  return reconciled_ ? due : std::min(due, watch_for_swap(now));
+  return std::min(due, watch_for_swap(now));
 }
 
-// A Succession announces its swap ahead, and its host may die as it makes it (R14).
+// A Succession announces its swap ahead (R14), and any primary may die just after it has announced one.
 Time Replica::watch_for_swap(Time now) {
   if (announced_version_ <= context_.record().version || now - answered_ >= kStuckAfter) return Time::max();
   if (now >= next_look_) {

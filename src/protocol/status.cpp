@@ -12,6 +12,8 @@ std::string_view describe(Readiness lack) {
     return "cannot use etcd: a failover would wait for the witness, or for etcd";
   if (lack == Readiness::kNoWitness) return "cannot reach the witness: a failover would be slow";
   if (lack == Readiness::kStalling) return "has been stalling: a failover would be slow";
+  if (lack == Readiness::kHasStalled) return "has been stalling for long: a failover would be slow";
+  if (lack == Readiness::kBehind) return "is behind in applying epochs: a failover would be slow";
   return "is not ready to run: a failover would be slow";
 }
 
@@ -74,7 +76,8 @@ std::optional<std::string> Shortfalls::why_unprotected() const {
                        describe(standby->member()));
   }
   const Follower* witness = followers.recorded(Role::kWitness);
-  const bool witness_stalls = witness->readiness() == Readiness::kStalling;
+  const bool witness_stalls =
+      witness->readiness() == Readiness::kStalling || witness->readiness() == Readiness::kHasStalled;
   const Follower* unready = !standby->ready() ? standby : witness_stalls ? witness : nullptr;
   if (unready != nullptr)
     return fmt::format("{} {}", describe(unready->member()), describe(unready->readiness()));

@@ -83,7 +83,7 @@ void Suspicion::on_answer(PeerId from, const Answer& answer, Time now) {
 // On a host that keeps stalling, the silence would take seconds to add up. So once the witness has agreed for
 // long enough, this copy's stalls excuse the primary no more.
 void Suspicion::on_witness_answer(bool hears_primary, Time now) {
-  witness_answered_ = true;
+  witness_answered_ |= now - spoke_ >= kAskWitnessAfter;  // an earlier answer may be from before a cut
   if (hears_primary) return witness_agreed_.reset();
   witness_agreed_ = witness_agreed_.value_or(now);
   if (next_question_ - *witness_agreed_ >= kAskWitnessAfter) heard_ = spoke_;

@@ -64,12 +64,6 @@ TEST_P(OpenBug, Number10EtcdsFoldersAreRolledBackWhileAllWhoKnowAreAway) {
   expect_broken(passes_without<Violation>(30s), "nobody goes on from an old record");
 }
 
-TEST_P(OpenBug, Number20AGatewayReachesNeitherPrimaryNorStandby) {
-  for (Host* host : {primary, standby}) cut(cluster.gateway_machines.front(), host->machine);
-  world.run_for(4s);
-  expect_broken(!cluster.is_protected(), "`protected` ends while a gateway's clients are not served");
-}
-
 TEST_P(OpenBug, Number34AStandbyGoesDeafAsItSwaps) {
   primary->machine.pause();
   step_until([&] { return record().term > 1; });
