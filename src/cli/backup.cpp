@@ -9,6 +9,7 @@
 #include "base/json.h"
 #include "base/units.h"
 #include "cli/backup_link.h"
+#include "cli/cases.h"
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/terminal.h"
@@ -90,6 +91,18 @@ class Target {
   uint64_t size_ = 0;
 };
 
+// Once etcd has gone back, only the hosts can tell which witness is the last one (R11).
+Result<protocol::Record> last_record(const Cluster& cluster, const protocol::Lookup& stored) {
+  if (!stored.predates_restore() && !stored.record.is_objection()) return stored.record;
+  const std::vector<Case> cases = CCR_TRY(gather_cases(cluster));
+  const auto found =
+      std::ranges::find(cases, stored.record.spec.id, [](const Case& one) { return one.spec.id; });
+  if (found == cases.end()) return fail("it has been deleted");
+  const Result<Recovery> plan = plan_recovery(found->evidence, false);
+  if (!plan) return fail("etcd has gone back, and `ccr recover` would say: {}", plan.error().message);
+  return plan->record;
+}
+
 class BackupCommand : public ClusterCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
@@ -103,15 +116,22 @@ class BackupCommand : public ClusterCommand {
 
  private:
   Result<> run_on(const Cluster& cluster) override {
-    const protocol::Record record = CCR_TRY(cluster.find(name_));
-    const protocol::Member* witness = record.replica(protocol::Role::kWitness);
+    const protocol::Spec spec = CCR_TRY(cluster.find(name_)).spec;
+    const protocol::Lookup stored = CCR_TRY(cluster.directory->lookup(name_, spec.id));
+    const Result<protocol::Record> record = last_record(cluster, stored);
+    if (!record) return fail("cannot back up {}: {}", name_, record.error().message);
+    const protocol::Member* witness = record->replica(protocol::Role::kWitness);
     if (witness == nullptr) return fail("cannot back up {} until it has a witness; see `ccr status`", name_);
-    if (!record.halted.empty()) note(fmt::format("warning: {} is halted: {}", name_, record.halted));
+    if (!stored.record.halted.empty())
+      note(fmt::format("warning: {} is halted: {}", name_, stored.record.halted));
+    const uint64_t floor = record->generation == stored.record.generation ? stored.floor : 0;
     Target target(path_, cluster.stop);
     CCR_TRY(target.open());
     const Result<> fetched =
         with_backup_link(cluster, witness->address, backup::kTakePurpose, [&](net::BlockingLink& link) {
-          return link.send_json({{"copy", witness->id}}).and_then([&] { return fetch(link, target); });
+          return link.send_json({{"copy", witness->id}, {"floor", floor}}).and_then([&] {
+            return fetch(link, target);
+          });
         });
     if (!fetched)
       return fail("cannot back up {} from its witness on {}: {}", name_, witness->host,

@@ -90,6 +90,8 @@ Result<std::vector<Case>> gather_cases(const Cluster& cluster) {
       if (copy.record) by_id.try_emplace(copy.record->spec.id, copy.record->spec);
     }
   }
+  for (const protocol::Record& record : records_of_absent_copies(answers.reports))
+    by_id.try_emplace(record.spec.id, record.spec);
   std::vector<Case> cases;
   for (auto& [id, found] : by_id) {
     add_answers(found, answers);

@@ -105,7 +105,7 @@ class StatusCommand : public ClusterCommand {
     if (seeks_lost) addresses = hosts_with_unrecorded_copies(registered, records);
     for (const directory::HostInfo& host : registered) {
       // A registration lags, so only the host itself can say that it keeps no folder of this workload.
-      if (host.unusable > 0 || !name_.empty()) addresses.insert(host.address);
+      if (host.unusable > 0 || !name_.empty() || records.empty()) addresses.insert(host.address);
     }
     for (const protocol::Record& record : records) addresses.insert(record.primary.address);
     for (const auto& [name, host] : listed) addresses.insert(host.address);

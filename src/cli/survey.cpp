@@ -98,6 +98,8 @@ std::map<protocol::WorkloadId, control::CopyReport> best_informed_copies(const R
       if (copy.record && copy.id != 0) consider({.record = *copy.record});
     }
   }
+  for (const protocol::Record& record : records_of_absent_copies(reports))
+    best.try_emplace(record.spec.id, control::CopyReport{.record = record});
   return best;
 }
 
@@ -158,6 +160,25 @@ Result<std::map<std::string, std::string>> outwait_silent_hosts(const Cluster& c
     for (auto& [address, report] : ask_hosts(cluster, addresses, kReportLimit))
       reports[address] = std::move(report);
   }
+}
+
+std::vector<protocol::Record> records_of_absent_copies(const Reports& reports) {
+  std::map<protocol::WorkloadId, const protocol::Record*> latest;
+  for (const auto& [address, report] : reports) {
+    if (!report) continue;
+    for (const protocol::Record& record : report->last_records) {
+      const protocol::Record*& known = latest[record.spec.id];
+      if (known == nullptr || known->version < record.version) known = &record;
+    }
+  }
+  const auto has_answered = [&](const std::string& address) {
+    return reports.contains(address) && reports.at(address).has_value();
+  };
+  std::vector<protocol::Record> records;
+  for (const auto& [id, record] : latest) {
+    if (!std::ranges::all_of(addresses_in(*record), has_answered)) records.push_back(*record);
+  }
+  return records;
 }
 
 std::string id_text(const protocol::Spec& spec) { return fmt::format("{:016x}", spec.id); }

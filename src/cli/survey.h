@@ -43,6 +43,8 @@ bool belongs_to(const control::UnusableCopy& copy, const protocol::Record& recor
 WorkloadStatus assess(const protocol::Record& record, const Reports& reports);
 Result<WorkloadStatus> status_of(const Cluster& cluster, const protocol::Spec& spec);
 
+// The last record that these hosts remember of each workload, if it names a host that has not answered.
+std::vector<protocol::Record> records_of_absent_copies(const Reports& reports);
 // Those with more copies than `records` give them. In a cluster that is well there are none, or a few spares.
 std::set<std::string> hosts_with_unrecorded_copies(const std::vector<directory::HostInfo>& hosts,
                                                    const std::vector<protocol::Record>& records);

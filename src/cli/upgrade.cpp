@@ -7,6 +7,7 @@
 #include "cli/flags.h"
 #include "cli/halt.h"
 #include "cli/terminal.h"
+#include "protocol/succession.h"
 
 namespace ccr::cli {
 namespace {
@@ -32,17 +33,16 @@ bool runs_the_same(const Spec& one, const Spec& other) {
          one.heap_bytes == other.heap_bytes;
 }
 
-// Whether the swap was made, after all. A host that did not answer may have died before it could say so, or
-// be about to make it, so that is barred first.
-Result<bool> has_changed(const Cluster& cluster, const Record& before, const Spec& wanted,
-                         bool was_answered) {
+// Whether the swap was made, after all. Whatever the host has said, the swap may still be on its way, so it
+// is barred first.
+Result<bool> has_changed(const Cluster& cluster, const Record& before, const Spec& wanted) {
   protocol::Lookup now = CCR_TRY(cluster.directory->lookup(before.spec.name, before.spec.id));
   while (true) {
     const Record& record = now.record;
     if (now.state != protocol::Lookup::State::kFound || now.predates_restore() || record.is_objection())
       return fail("etcd has lost its record");
     if (record.successions != before.successions) return runs_the_same(record.spec, wanted);
-    if (was_answered || record.term != before.term || record.successions_barred != before.successions_barred)
+    if (record.term != before.term || record.successions_barred != before.successions_barred)
       return runs_the_same(record.spec, wanted) && !runs_the_same(before.spec, wanted);
     Record barred = protocol::descended_from(record, record);
     ++barred.successions_barred;
@@ -162,6 +162,7 @@ Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, contr
   const std::string_view done = is_resize ? "resized" : "upgraded";
   const Record before = CCR_TRY(find_with_primary(cluster, name));
   how.workload = before.spec.id;
+  how.successions_barred = before.successions_barred;
   how.heap_bytes = wanted.spec.heap_bytes;
   if (!is_resize) {
     how.program_hash = wanted.spec.program_hash;
@@ -169,7 +170,9 @@ Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, contr
     how.files_hash = wanted.files_hash();
     warn_if_it_cannot_save(wanted);
   }
+  bool was_sent = false;
   const Result<control::UpgradeReport> report = check_hosts(cluster, before).and_then([&] {
+    was_sent = true;
     const Ticker ticker(name + (how.check ? ": rehearsing" : ": clients wait while its state is moved"));
     return cluster.host(before.primary.address).upgrade(how, wanted.program.view(), wanted.files.view());
   });
@@ -179,8 +182,9 @@ Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, contr
     return {};
   }
   if (!report) {
-    const bool was_answered = report.error().code != EHOSTUNREACH && !cluster.stop.stop_requested();
-    const Result<bool> changed = has_changed(cluster.uninterruptible(), before, wanted.spec, was_answered);
+    const bool has_begun = was_sent && report.error().message != protocol::kSuccessionUnderWay;
+    const Result<bool> changed =
+        has_begun ? has_changed(cluster.uninterruptible(), before, wanted.spec) : false;
     if (!changed)
       return fail("{}; {} may have been {} all the same: {}", report.error().message, name, done,
                   changed.error().message);

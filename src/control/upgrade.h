@@ -14,6 +14,7 @@ struct Upgrade {
   bool check = false;       // only rehearse
   bool close_connections = false;
   uint64_t timeout_ns = Duration(60s).count();  // of the pause
+  uint64_t successions_barred = 0;              // as the command has read it
 };
 
 struct UpgradeReport {

@@ -94,6 +94,8 @@ Result<> send_backup(Services& services, Copies& copies, net::BlockingLink& link
   pinned.store.reset();
 
   const protocol::Checkpoint& checkpoint = snapshot->checkpoint();
+  if (checkpoint.streams.progress() < request.at("floor").get<uint64_t>())
+    return fail("it lacks replies that clients have received");
   head.description.epoch = checkpoint.position.epoch;
   head.description.next_slot = checkpoint.streams.next_slot();
   for (const auto& [gateway, stream] : checkpoint.streams.live())

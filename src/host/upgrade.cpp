@@ -53,7 +53,7 @@ class Upgrader {
     CCR_TRY(plan());
     CCR_TRY(old_.call([&](Copy& copy) {
       record_ = copy.node()->record();
-      return copy.node()->begin_succession();
+      return copy.node()->begin_succession(request_.successions_barred);
     }));
     has_begun_ = true;
     CCR_TRY(make_room());

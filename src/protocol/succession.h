@@ -7,10 +7,13 @@
 
 namespace ccr::protocol {
 
+inline constexpr std::string_view kSuccessionUnderWay = "another upgrade or resize is under way";
+
 class Succession {
  public:
-  explicit Succession(const Context& context)
-      : context_(context), term_(context.record().term), barred_(context.record().successions_barred) {}
+  // `barred` is the record's count as the command read it, which this copy may not have seen yet.
+  Succession(const Context& context, uint64_t barred)
+      : context_(context), term_(context.record().term), barred_(barred) {}
   Succession(const Succession&) = delete;
   Succession& operator=(const Succession&) = delete;
   ~Succession();

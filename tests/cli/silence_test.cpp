@@ -5,6 +5,7 @@
 #include "cli/command_line.h"
 #include "cli/vacancy.h"
 #include "directory/registration.h"
+#include "protocol/succession.h"
 #include "tests/control/mock_host.h"
 #include "tests/directory/records.h"
 
@@ -73,6 +74,15 @@ TEST_F(HostsWord, ApplyPutsNothingInThePlaceOfAWorkloadThatEtcdHasLost) {
   }
 }
 
+TEST_F(HostsWord, AHostsLastRecordKeepsTheNameOfAWorkloadWhoseOnlyCopyIsAway) {
+  record.replicas.push_back({3, Role::kWitness, "late", "127.0.0.1:1"});
+  ON_CALL(first, report).WillByDefault(Return(HostReport{.host = first.info, .last_records = {record}}));
+  EXPECT_THAT(error_from(cli::create_command(),
+                         {"create", "book", "--port", "9001", "--memory", "256M", "--", CCR_GUEST}),
+              HasSubstr("`ccr recover book` brings it back"));
+  EXPECT_THAT(error_from(cli::recover_command(), {"recover", "--all"}), HasSubstr("cannot recover book"));
+}
+
 TEST_F(HostsWord, DeleteFindsWhatEtcdHasLostAndFailsWhileAHostStillHasIt) {
   hold(first, record.primary);
   EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}),
@@ -104,6 +114,18 @@ TEST_F(HostsWord, AnUpgradeWhoseHostIsLostIsBarredBeforeItIsDenied) {
   EXPECT_THAT(error_from(cli::resize_command(), {"resize", "book", "--memory", "3G"}),
               HasSubstr("was not resized"));
   EXPECT_EQ(must(etcd.directory->find("book"))->record.successions_barred, 1);
+}
+
+TEST_F(HostsWord, AnUpgradeThatItsHostCallsFailedIsBarredToo) {
+  must(etcd.directory->create(record));
+  EXPECT_CALL(first, upgrade)
+      .WillOnce(Return(fail("{}", protocol::kSuccessionUnderWay)))
+      .WillOnce(Return(fail("etcd has not answered the swap")));
+  for (const uint64_t barred : {0, 1}) {
+    EXPECT_THAT(error_from(cli::resize_command(), {"resize", "book", "--memory", "3G"}),
+                HasSubstr("was not resized"));
+    EXPECT_EQ(must(etcd.directory->find("book"))->record.successions_barred, barred);
+  }
 }
 
 TEST_F(HostsWord, AHostIsNotEmptyWhileItMayHaveALastCopy) {

@@ -4,7 +4,7 @@
 namespace ccr::sim {
 
 void Copy::upgrade() {
-  if (!node_->begin_succession()) return;
+  if (!node_->begin_succession(cluster_.record().successions_barred)) return;
   std::vector<Member> heirs;
   for (const auto& [role, in_place_of] : {std::pair(Role::kStandby, Role::kPrimary),
                                           {Role::kStandby, Role::kStandby},

@@ -43,6 +43,15 @@ TEST_P(Upgrade, ThatItsCommandHasBarredNeverLands) {
   expect_back_unaided();
 }
 
+TEST_P(Upgrade, ThatFollowsABarredOneAtOnceLands) {
+  Record barred = descended_from(record(), record());
+  ++barred.successions_barred;
+  cluster.etcd.put(barred);
+  begin();
+  world.run_for(5s);
+  EXPECT_TRUE(is_upgraded());
+}
+
 TEST_P(Upgrade, ThePrimaryMayDie) {
   run_part_of_one();
   cluster.power_off(primary->machine);

@@ -64,9 +64,11 @@ def test_an_old_witness_waits_for_the_hosts_that_know_better(start_cluster):
     restart_all(cluster, backup, late=[PRIMARY, STANDBY, "host3"])
     counter.wait_for("the restore to be seen", lambda row: "etcd was restored" in row["reason"])
     assert "is missing, and may have gone on" in failing(cluster, "recover", "--all")
+    assert "etcd has gone back" in failing(cluster, "backup", "kv", cluster.data / "kv.ccr")
     start(cluster, PRIMARY, STANDBY)
     assert "the witness on host3 is missing" in failing(cluster, "recover", "--all")
     start(cluster, "host3")
+    run(cluster.control.command("backup", "kv", cluster.data / "kv.ccr"))
     assert "from the witness on host3, with nothing lost" in run(cluster.control.command("recover", "--all"))
     counter.count()
 

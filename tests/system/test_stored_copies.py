@@ -212,6 +212,8 @@ def roll_back_unseen(cluster, counter):
 def assert_halts_until_forced(cluster, counter):
     row = counter.wait_for_status("a refusal", lambda row: "rolled back" in row["reason"])
     assert row["state"] == "down" and "etcd has seen" in row["reason"], "it must halt before any reply"
+    with pytest.raises(Failure, match="lacks replies"):
+        run(cluster.control.command("backup", "app", cluster.data / "app.ccr"))
     run(cluster.control.command("recover", "app", "--force", "--yes"))
     counter.wait_for_status("protection", lambda row: row["state"] == "protected")
 
