@@ -7,8 +7,16 @@ It showed when the fix of bug 70 passed its unit test, whose Reject lacked the t
 
 Two leads from reading the code were real: a done order's status lacked its Account, and an order that was refused for want of room had already displaced its done namesake.
 
-Session cases 6, 14m and 19 stay as [conformance.md](conformance.md) explains, since none gives a wrong or missing report. QuickFIX's acceptance cases were not run again.
+Three of FIX's session test cases were left:
 
-**Tests.** `Rejects.MayNameTheTypeOfWhatTheyReject`, `Once.ADoneOrderKeepsItsAccount` and `FullHeap.ARefusedOrderLeavesItsDoneNamesakeKnown`.
+- **6.** Any message answered a TestRequest. Now only a Heartbeat with its id does. So that a backlog logs nobody out, a message whose SendingTime is before the answer was due starts the wait again.
+- **14m.** A limit order with no Price got a rejecting ExecutionReport. It now gets a BusinessMessageReject with reason 5, and so does such a replace.
+- **19a** says to ignore a known PossResend. The standard's own text on NewOrderSingle says to acknowledge it with a status report, and no answer meets both. The matcher keeps to that text: the order
+  is not entered again, and silence would leave a trader that lost the first report with none.
+
+QuickFIX's acceptance cases were not run again.
+
+**Tests.** `Session.OnlyAHeartbeatWithItsIdAnswersATestRequest`, `Session.TheAnswerToATestRequestMayStandBehindABacklog`, `Orders.ALimitWithoutAPriceGetsABusinessMessageReject`,
+`Rejects.MayNameTheTypeOfWhatTheyReject`, `Once.ADoneOrderKeepsItsAccount` and `FullHeap.ARefusedOrderLeavesItsDoneNamesakeKnown`.
 
 **Cost.** An account that never traded lasts until its last order is forgotten.

@@ -65,11 +65,8 @@ except that ours also lets NoUnderlyings hold its two nested groups.
 | An engine should notice an endless loop of resends. | Asked for ever. | Logout after four requests with no progress |
 
 Left as they are: a canceled order keeps its ClOrdID, and a PossResend is recognised only while its order is remembered. Encryption
-is optional, and not supported. In three places the matcher departs from the test cases:
-
-- A known PossResend gets the order's status, not silence (19), since its sender is waiting for an answer.
-- A limit order with no Price gets a rejecting ExecutionReport, not a BusinessMessageReject (14m), like any other bad order.
-- Any message answers a TestRequest (6), since after a failover the Heartbeat may stand behind a backlog.
+is optional, and not supported. A known PossResend gets the order's status, as the text on NewOrderSingle asks, and not the silence of test case 19.
+Cases 6 and 14m were [mended later](bug-023-fix-departures.md).
 
 ## The manual's own caveats
 

@@ -135,6 +135,7 @@ Result<std::optional<Report>> Session::dispatch(const fix::Message& message, Tim
   switch (message.type()) {
     case msg_type::kExecutionReport:
     case msg_type::kOrderCancelReject:
+      if (message.flag(tag::kPossResend)) break;  // a fill of an earlier run, which ended without a receipt
       return CCR_TRY(parse_report(message));
     case msg_type::kTestRequest: {
       fix::Builder heartbeat(msg_type::kHeartbeat, header(next_out_++, now));

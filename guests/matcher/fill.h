@@ -15,7 +15,7 @@ struct Fill {
   bool sent = false;   // on some connection, under its present number
   bool again = false;  // it has had another number, so it goes with PossResend
   Standing after{};
-  uint64_t sequence = 0;
+  uint64_t sequence = 0;  // 0 if the numbers have started again on the connection that carried it
   int64_t time_ms = 0;
   History::Position position = 0;
   Name name;  // the order's ClOrdID at the time

@@ -34,6 +34,20 @@ void KeptFills::unlink_found(FillQueue& queue) {
   store(link, link->next);
 }
 
+bool KeptFills::doubt(FillQueue& queue, uint64_t sequence) {
+  Fill* fill = queue.oldest;
+  for (; fill != nullptr && fill->sequence < sequence; fill = fill->next) store(fill->sent, false);
+  return fill != queue.oldest;
+}
+
+bool KeptFills::unnumber_if_sent(FillQueue& queue) {
+  for (const Fill* fill = queue.oldest; fill != nullptr; fill = fill->next) {
+    if (!fill->sent) return false;
+  }
+  for (Fill* fill = queue.oldest; fill != nullptr; fill = fill->next) store(fill->sequence, 0);
+  return true;
+}
+
 void KeptFills::release(Fill& fill) {
   Order& order = *fill.order;
   slots_.give_back(fill);

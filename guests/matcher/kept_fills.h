@@ -11,8 +11,6 @@ class KeptFills {
  public:
   KeptFills(Slots& slots, OrderTable& orders) : slots_(slots), orders_(orders) {}
 
-  bool is_memory_short() const { return slots_.is_exhausted(); }
-
   // Copies it into a slot, which must be available. The copy is in no queue yet.
   Fill& add(const Fill& fill);
   static void append(FillQueue& queue, Fill& fill);
@@ -21,6 +19,12 @@ class KeptFills {
   // while `sequence` rises from call to call.
   static Fill* seek(FillQueue& queue, uint64_t sequence, int64_t& steps);
   static void unlink_found(FillQueue& queue);  // what `seek` has just returned
+
+  // Takes those before the number `sequence` as never sent. False if there are none.
+  static bool doubt(FillQueue& queue, uint64_t sequence);
+
+  // If all have been sent, takes their numbers away. Otherwise it changes nothing, and is false.
+  static bool unnumber_if_sent(FillQueue& queue);
 
   // Goes through the oldest fills, for as long as `is_due`. It lets go of those for which `has_arrived`, and
   // gives the others the session's next numbers, so that a resend brings them.

@@ -50,7 +50,8 @@ Outbox Matcher::open_outbox() {
   if (now >= next_reset_ms_) {
     Outbox outbox(history_, arrears_, market_.fills, now, day_);
     connections_.for_each([&](Connection& connection) {
-      if (connection.session != nullptr) SessionRules(sessions_, outbox, connection).log_out_for_the_day();
+      if (connection.session != nullptr)
+        SessionRules(sessions_, outbox, connection).log_out("Sequence numbers start again");
     });
     store(next_reset_ms_, next_daily(next_reset_ms_, now));
     store(last_reset_ms_, next_reset_ms_ - kDayMs);

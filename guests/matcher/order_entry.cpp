@@ -64,6 +64,8 @@ void OrderEntry::handle(const Message& request, std::optional<int64_t> reset_ms)
   if (!changes && type != msg_type::kNewOrderSingle && type != msg_type::kOrderStatusRequest) {
     return reports_.unsupported(session_, request);
   }
+  if (OrderType{request.character(tag::kOrdType)} == OrderType::kLimit && !request.has(tag::kPrice))
+    return reports_.lacks_price(session_, request);
   // An engine that keeps its numbers over a reset is asked for all that it has ever sent. Its clock may be
   // ahead.
   const int64_t after_reset_ms = reset_ms && request.flag(tag::kPossDupFlag)

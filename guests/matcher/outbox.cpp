@@ -8,7 +8,6 @@ namespace {
 
 using namespace fix;
 
-constexpr int64_t kDoubtMs = 120'000;  // how far a trader's reading may have lagged behind its last message
 constexpr int64_t kRecentMs = 1'000;
 
 // Reject is the only session message that FIX sends again.
@@ -47,16 +46,16 @@ void Outbox::add_route(Builder& message, const Session& session, const Route* ro
   }
 }
 
-// The reset is not the trader's choice, so it keeps the fills that a broken connection may have swallowed.
 void Outbox::start_day(Session& session) const {
-  const int64_t doubt_ms = session.in_doubt ? session.in.received_ms - kDoubtMs : INT64_MAX;
   store(session.in, {});
   store(session.out, {});
   store(session.day, day_);
-  store(session.in_doubt, false);
+  renumber_fills(session, UINT64_MAX);
+}
+
+void Outbox::renumber_fills(Session& session, uint64_t sequence) const {
   fills_.settle(
-      session, [](const Fill&) { return true; },
-      [&](const Fill& fill) { return fill.sent && fill.time_ms < doubt_ms; });
+      session, [&](const Fill& fill) { return fill.sequence < sequence; }, [](const Fill&) { return false; });
 }
 
 void Outbox::commit(Session& session, char type, Builder& message) {
@@ -85,8 +84,7 @@ void Outbox::send_fill(Fill& fill) {
 
 bool Outbox::has_fills_to_settle(const Session& session) const {
   const Fill* oldest = session.fills.oldest;
-  return oldest != nullptr && now_ms_ - oldest->time_ms >= kRecentMs &&
-         (fills_.is_memory_short() || !history_.find(oldest->position));
+  return oldest != nullptr && now_ms_ - oldest->time_ms >= kRecentMs;
 }
 
 void Outbox::settle_fills(Session& session, uint64_t sequence) {

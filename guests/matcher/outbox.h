@@ -40,13 +40,16 @@ class Outbox {
   // Takes one that is in no queue, and keeps it in its session's.
   void send_fill(Fill& fill);
 
-  // Whether the session's kept fills should now be settled, because they cost more than the history does.
+  // Whether one has waited so long that the trader should be asked for a receipt.
   bool has_fills_to_settle(const Session& session) const;
 
   // The trader has read all that was sent before the number `sequence`. Fills that were never sent get new
   // numbers, for the caller to resend.
   void settle_fills(Session& session, uint64_t sequence);
   void settle_old_fills(Session& session, uint64_t sequence);  // only those that have left the history
+
+  // Gives the next numbers to the fills before `sequence`, which may not have arrived, for a resend to bring.
+  void renumber_fills(Session& session, uint64_t sequence) const;
 
   // Sends a message again under a new number, with PossResend, or a News if it is no longer held.
   void repeat(Session& session, uint64_t sequence);

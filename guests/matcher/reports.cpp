@@ -13,6 +13,7 @@ constexpr Refusal kUnknownOrder{5, "Unknown order"};
 constexpr Refusal kMaybeForgotten{5, "Unknown order: it never came, or is done and forgotten"};
 // These codes are a BusinessRejectReason.
 constexpr Refusal kUnsupportedMessageType{3, "Unsupported message type"};
+constexpr Refusal kNoPrice{5, "A limit order must have a Price"};
 constexpr Refusal kFromBeforeReset{0, "Ignored: it was first sent before sequence numbers started again"};
 constexpr Refusal kMaybeDuplicate{0, "Not entered: an order with this ClOrdID may be done and forgotten"};
 
@@ -104,6 +105,10 @@ void Reports::change_rejected(Session& session, const Message& request, const Or
     reject.character(tag::kCxlRejResponseTo, request.type() == msg_type::kOrderCancelRequest ? '1' : '2');
     reject.number(tag::kCxlRejReason, refusal.code).text(tag::kText, refusal.text);
   });
+}
+
+void Reports::lacks_price(Session& session, const Message& request) {
+  reject_business(session, request, kNoPrice);
 }
 
 void Reports::unsupported(Session& session, const Message& request) {

@@ -40,6 +40,7 @@ class Reports {
   void status_unknown(Session& session, const fix::Message& request);
   void change_rejected(Session& session, const fix::Message& request, const Order* order,
                        const Refusal& refusal);
+  void lacks_price(Session& session, const fix::Message& request);
   void unsupported(Session& session, const fix::Message& request);
 
  private:

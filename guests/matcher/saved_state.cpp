@@ -41,7 +41,7 @@ void load_list(Reader& in, auto take, auto approach, auto add) {
 void session_fields(auto& stream, auto& session) {
   stream(session.in.next_sequence, session.in.last_ahead, session.in.received_ms, session.in.peer_time_ms,
          session.out.next_sequence, session.out.last_event, session.out.milestone, session.out.sent_ms,
-         session.day, session.highest_forgotten, session.in_doubt);
+         session.day, session.highest_forgotten);
 }
 
 void position_fields(auto& stream, auto& positions) {
@@ -68,7 +68,8 @@ void fill_fields(auto& stream, auto& fill) {
 void connection_fields(auto& stream, auto& connection) {
   stream(connection.closing, connection.gone, connection.logged_out, connection.repeated_requests,
          connection.logout_ahead, connection.heartbeat_ms, connection.waited_ms, connection.test_request,
-         connection.tested_at, connection.last_repeated, connection.skip_bytes);
+         connection.tested_at, connection.last_repeated, connection.answer_due_ms, connection.own_logon,
+         connection.first_carried, connection.skip_bytes);
 }
 
 void save_order(Writer& out, const Order& order) {

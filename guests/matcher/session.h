@@ -28,7 +28,10 @@ struct alignas(64) Connection {
   uint64_t test_request = 0;      // the number of ours whose answer will show that fills have arrived, or 0
   uint64_t tested_at = 0;         // the trader's next number when that last changed
   uint64_t last_repeated = 0;     // the number of the last message that the trader's Reject brought again
-  size_t skip_bytes = 0;          // what is still to come of a message that is too long
+  int64_t answer_due_ms = 0;      // if the TestRequest was for its silence, or else 0
+  uint64_t own_logon = 0;      // the number of the trader's Logon, or 0 once it has passed over earlier ones
+  uint64_t first_carried = 0;  // the lowest number of ours that was sent or asked for here
+  size_t skip_bytes = 0;       // what is still to come of a message that is too long
   size_t partial_bytes = 0;
   struct Arrears* arrears = nullptr;
   fix::Route route{};                               // back to its Logon's sender
@@ -61,8 +64,7 @@ struct alignas(64) Session {
   uint32_t hash = 0;
   uint32_t day = 0;  // to which `in` and `out` belong
   uint32_t live_orders = 0;
-  bool in_doubt = false;  // it has logged on, and not ended in good order since
-  Name name;              // the trader's SenderCompID
+  Name name;  // the trader's SenderCompID
 };
 
 inline void Connection::release_session() {

@@ -61,12 +61,12 @@ bool SessionRules::receive(const Message& message) {
     receive_after_logout(message);
     return false;
   }
-  if (connection_.waited_ms != 0) store(connection_.waited_ms, 0);
+  if (connection_.waited_ms != 0) restart_wait(message);
   if (!check_header(message)) return false;
 
   if (message.type() == msg_type::kLogon && message.flag(tag::kResetSeqNumFlag) &&
       !message.flag(tag::kPossDupFlag)) {
-    accept_logon(message);
+    accept_logon(message, true);
   } else if (is_reset(message)) {
     if (check_valid(message)) move_sequence(message);
   } else if (sequence_of(message) < session().in.next_sequence) {
@@ -77,6 +77,12 @@ bool SessionRules::receive(const Message& message) {
     return receive_in_sequence(message);
   }
   return false;
+}
+
+// The answer to a TestRequest may stand behind a backlog, but not behind what was sent after it was due.
+void SessionRules::restart_wait(const Message& message) {
+  if (connection_.answer_due_ms == 0 || message.timestamp_ms(tag::kSendingTime) < connection_.answer_due_ms)
+    store(connection_.waited_ms, 0);
 }
 
 // A stranger, or a second connection for one session, gets no Logout: it would use up a number.
@@ -92,10 +98,10 @@ void SessionRules::log_on(const Message& logon) {
   store(named->connection, &connection_);
   store(connection_.session, named);
   store(connection_.waited_ms, 0);
-  accept_logon(logon);
+  accept_logon(logon, false);
 }
 
-void SessionRules::accept_logon(const Message& logon) {
+void SessionRules::accept_logon(const Message& logon, bool is_logged_on) {
   store(connection_.route, Route::back_from(logon));
   if (const std::optional<ShortText> refusal =
           logon_refusal(logon, session().out.next_sequence, outbox_.now_ms())) {
@@ -112,10 +118,12 @@ void SessionRules::accept_logon(const Message& logon) {
                        .received_ms = outbox_.now_ms(),
                        .peer_time_ms = *logon.timestamp_ms(tag::kSendingTime)});
   if (resets) store(session().out, {});
-  store(session().in_doubt, true);
+  if (!resets) outbox_.renumber_fills(session(), 1);
   store(connection_.last_repeated, 0);
   set_test_request(0);
   const uint64_t own_sequence = session().out.next_sequence;
+  store(connection_.own_logon, sequence);
+  store(connection_.first_carried, own_sequence);
   const std::optional<uint64_t> wanted = logon.number(tag::kNextExpectedMsgSeqNum);
   outbox_.send(session(), msg_type::kLogon, [&](Builder& reply) {
     reply.number(tag::kEncryptMethod, 0).number(tag::kHeartBtInt, heartbeat_seconds);
@@ -123,7 +131,9 @@ void SessionRules::accept_logon(const Message& logon) {
     if (wanted) reply.number(tag::kNextExpectedMsgSeqNum, session().in.next_sequence);
   });
   if (resets) {
-    outbox_.settle_fills(session(), UINT64_MAX);
+    // What this connection has carried is repeated only if it breaks before the next receipt.
+    if (!is_logged_on || !KeptFills::unnumber_if_sent(session().fills))
+      outbox_.renumber_fills(session(), UINT64_MAX);
     return resend_from(own_sequence + 1);
   }
   // With NextExpectedMsgSeqNum, each side fills the other's gap unasked, up to and over its own Logon.
@@ -183,13 +193,18 @@ void SessionRules::receive_behind(const Message& message) {
   check_duplicate_times(message);
 }
 
-// The message is dropped, since the resend that is asked for has no end and brings it again. The two that a
-// peer never resends are acted on now.
+// The message is dropped, since the resend that is asked for has no end and brings it again. Those that a
+// peer may cover with a gap fill are acted on now.
 void SessionRules::receive_ahead(const Message& message) {
   const auto is = [&](char type) {
     return message.type() == type && !is_stale_session_message(message) && !validate(message);
   };
-  if (is(msg_type::kLogout)) store(connection_.logout_ahead, sequence_of(message));
+  if (is(msg_type::kLogout)) {
+    store(connection_.logout_ahead, sequence_of(message));
+    store(connection_.answer_due_ms, 0);
+    store(connection_.waited_ms, 0);
+  }
+  if (is(msg_type::kReject)) take_reject(message);
   // A peer that has a gap of its own may have dropped our request, and our answer covers it with a gap fill.
   const bool asks_too = is(msg_type::kResendRequest);
   if (asks_too) answer_resend_request(message);
@@ -241,12 +256,14 @@ void SessionRules::confirm_logout_if_gap_is_closed() {
 }
 
 // It is for the trader to disconnect, since our Logout may show it a gap. But it may log on again at once.
+// Its Logout does not show that it has read its last fills, so it is asked.
 void SessionRules::confirm_logout() {
+  if (session().fills.oldest != nullptr) send_test_request();
   outbox_.send(session(), msg_type::kLogout, [](Builder&) {});
   store(session().connection, nullptr);
-  store(session().in_doubt, false);
   store(connection_.logout_ahead, 0);
   store(connection_.logged_out, true);
+  store(connection_.waited_ms, 0);
 }
 
 void SessionRules::receive_after_logout(const Message& message) {
@@ -254,7 +271,8 @@ void SessionRules::receive_after_logout(const Message& message) {
   if (ended.connection != nullptr) return close();
   // An engine logs out at the first message that it finds too old, and goes on to reject those behind it.
   if (message.type() == msg_type::kReject && !validate(message)) return take_reject(message);
-  if (message.type() != msg_type::kResendRequest || sequence_of(message) != ended.in.next_sequence) return;
+  const bool is_served = message.type() == msg_type::kResendRequest || message.type() == msg_type::kHeartbeat;
+  if (!is_served || sequence_of(message) != ended.in.next_sequence) return;
   store(ended.connection, &connection_);
   if (check_header(message)) receive_in_sequence(message);
   store(ended.connection, nullptr);
@@ -285,13 +303,19 @@ void SessionRules::send_test_request() {
 void SessionRules::set_test_request(uint64_t sequence) {
   store(connection_.test_request, sequence);
   store(connection_.tested_at, session().in.next_sequence);
+  store(connection_.answer_due_ms, 0);
+}
+
+void SessionRules::end_test_request() {
+  store(connection_.test_request, 0);
+  store(connection_.answer_due_ms, 0);
 }
 
 void SessionRules::take_heartbeat(const Message& heartbeat) {
   if (connection_.test_request == 0 || heartbeat.number(tag::kTestReqId) != connection_.test_request) return;
   const uint64_t next = session().out.next_sequence;
   outbox_.settle_fills(session(), connection_.test_request);
-  store(connection_.test_request, 0);
+  end_test_request();
   resend_from(next);
 }
 
@@ -314,13 +338,14 @@ void SessionRules::tend_fills() {
   } else if (received >= kMaxMessagesBeforeAnswer) {
     const uint64_t next = session().out.next_sequence;
     outbox_.settle_old_fills(session(), connection_.test_request);
-    store(connection_.test_request, 0);
+    end_test_request();
     resend_from(next);
   }
 }
 
 void SessionRules::resend(uint64_t first, uint64_t last) {
   set_test_request(0);  // it may have come beyond a gap
+  store(connection_.first_carried, std::min(connection_.first_carried, first));
   if (!connection_.gone && !outbox_.resend(session(), first, last)) log_out(kNoRoomToResend);
 }
 
@@ -340,9 +365,14 @@ void SessionRules::move_sequence(const Message& reset) {
                   {RejectReason::kValueOutOfRange, tag::kNewSeqNo,
                    ShortText("Attempt to lower sequence number, invalid value NewSeqNo=", next).view()});
   }
+  const uint64_t first_passed = is_reset(reset) ? session().in.next_sequence : sequence_of(reset);
   store(session().in.next_sequence, next);
   set_test_request(0);  // its answer may have been passed over
   store(session().in.last_ahead, 0);
+  if (first_passed >= connection_.own_logon) return;
+  // What it sent into its last connection may have been the Reject of a fill, for which it will never ask.
+  store(connection_.own_logon, 0);
+  if (KeptFills::doubt(session().fills, connection_.first_carried)) send_test_request();
 }
 
 // Asks once for each gap. Numbers that start over show that the resend itself has a gap.
@@ -369,10 +399,13 @@ void SessionRules::tick() {
 
   const int64_t now_ms = outbox_.now_ms();
   const int64_t patience_ms = interval_ms + interval_ms / 5;
-  if (now_ms - session().in.received_ms >= patience_ms) {
-    if (connection_.waited_ms == 0) send_test_request();
-    wait_at_most(std::max(patience_ms, kMinTestRequestTimeoutMs), "No answer to a TestRequest");
+  const int64_t limit_ms = std::max(patience_ms, kMinTestRequestTimeoutMs);
+  if (connection_.answer_due_ms == 0 && now_ms - session().in.received_ms >= patience_ms) {
+    send_test_request();
+    store(connection_.answer_due_ms, now_ms + limit_ms);
+    store(connection_.waited_ms, 0);
   }
+  if (connection_.answer_due_ms != 0) wait_at_most(limit_ms, "No answer to a TestRequest");
   if (!connection_.closing && now_ms - session().out.sent_ms >= interval_ms - kTickMs / 2) {
     outbox_.send(session(), msg_type::kHeartbeat, [](Builder&) {});
   }
@@ -419,11 +452,6 @@ void SessionRules::log_out(std::string_view reason) {
     });
   }
   close();
-}
-
-void SessionRules::log_out_for_the_day() {
-  if (session().connection == &connection_) store(session().in_doubt, false);
-  log_out("Sequence numbers start again");
 }
 
 void SessionRules::close() {

@@ -39,12 +39,12 @@ class SessionRules {
 
   // Says why in a Logout, if the connection has a session, and closes it.
   void log_out(std::string_view reason);
-  void log_out_for_the_day();
 
  private:
   Session& session() const { return *connection_.session; }
 
-  void accept_logon(const fix::Message& logon);
+  void restart_wait(const fix::Message& message);
+  void accept_logon(const fix::Message& logon, bool is_logged_on);
   bool check_header(const fix::Message& message);
   bool sending_time_is_plausible(int64_t sending_time_ms) const;
   bool check_duplicate_times(const fix::Message& message);
@@ -59,6 +59,7 @@ class SessionRules {
   void resend_from(uint64_t first);
   void send_test_request();
   void set_test_request(uint64_t sequence);
+  void end_test_request();
   void take_heartbeat(const fix::Message& heartbeat);
   void take_reject(const fix::Message& reject);
   void tend_fills();

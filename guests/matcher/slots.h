@@ -17,11 +17,7 @@ class Slots {
   size_t available() const { return pool_.available(); }
 
   // Adds slots, unless that would cut into the reserve.
-  bool grow() {
-    store(exhausted_, !add(reserve_.spare_chunk()));
-    return !exhausted_;
-  }
-  bool is_exhausted() const { return exhausted_; }  // the last try failed
+  bool grow() { return add(reserve_.spare_chunk()); }
 
   // For what is there at the start, which may cut into it. Throws std::bad_alloc.
   void insist_on(size_t count) {
@@ -61,7 +57,6 @@ class Slots {
   Reserve& reserve_;
   Pool<Slot> pool_;
   size_t shares_ = 0;
-  bool exhausted_ = false;
 };
 
 }  // namespace ccr::matcher

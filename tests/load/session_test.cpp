@@ -62,6 +62,11 @@ TEST_F(SessionTest, AnUnbrokenConnectionAllowsNoGapRepeatOrResend) {
   EXPECT_EQ(receive(msg_type::kLogout, 3), "the server logged the session out");
 }
 
+TEST_F(SessionTest, TheFillsOfAnEarlierRunAreNotThisOnes) {
+  EXPECT_EQ(receive(msg_type::kExecutionReport, 2, {{tag::kPossResend, "Y"}}), "");
+  EXPECT_EQ(receive(msg_type::kOrderCancelReject, 3), "report");
+}
+
 TEST_F(SessionTest, AfterAReconnectEachSideGetsWhatItMissed) {
   for (int i = 0; i < 3; ++i) session_.submit({.intended = now_}, now_);
   session_.log_on(now_);

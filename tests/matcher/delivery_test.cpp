@@ -57,6 +57,12 @@ class Delivery : public ::testing::Test {
     return requests.empty() ? "" : requests[0].at(112);
   }
 
+  Replies start_again(const std::string& fields = "108=0|141=Y") {
+    trader.reconnect();
+    trader.next_sequence = 1;
+    return trader.and_the_rest(trader.log_on(fields));
+  }
+
   Venue venue{{.history_bytes = 64 << 10, .reset_at = 17h}};  // the fake runtime starts at 08:00
   Trader trader{venue, "A"};
   Trader other{venue, "B"};
@@ -136,10 +142,65 @@ TEST_F(Delivery, AResetByTheTraderKeepsTheFillsThatWereNeverSent) {
   EXPECT_THAT(trader.and_the_rest(trader.log_on("108=0|141=Y")), Are("35=A"));
 }
 
+TEST_F(Delivery, AResetByTheTraderKeepsTheFillsThatABrokenConnectionSwallowed) {
+  trade(2);
+  const Replies swallowed = trader.replies();
+  for (int time = 0; time < 2; ++time) {
+    const Replies replies = start_again();
+    expect_fills(replies, 1, 2);
+    for (size_t fill = 0; fill < 2; ++fill)
+      EXPECT_THAT(replies.at(fill + 1), Has("97=Y|17=" + swallowed.at(fill).at(17)));
+  }
+}
+
+TEST_F(Delivery, AResetRepeatsNoFillThatHasAReceipt) {
+  trade(1);
+  trader.send("35=0|112=" + await_test_request());
+  EXPECT_THAT(start_again(), Are("35=A"));
+}
+
+TEST_F(Delivery, ALogoutIsNoReceiptButBringsARequestForOne) {
+  trade(1);
+  EXPECT_THAT(trader.send("35=5"), Are("150=F", "35=1|112=4", "35=5"));
+  EXPECT_THAT(start_again(), Are("35=A", "150=F|97=Y"));
+
+  EXPECT_THAT(trader.send("35=5"), Are("35=1|112=3", "35=5"));
+  EXPECT_THAT(trader.send("35=0|112=3"), Are());
+  trader.reconnect();
+  EXPECT_THAT(trader.log_on("108=0"), Are("35=A|34=5"));  // the answer's number has counted
+  EXPECT_THAT(trader.send("35=5"), Are("35=5"));
+  EXPECT_THAT(start_again(), Are("35=A"));
+}
+
+TEST_F(Delivery, AResetAmidAConnectionRepeatsItsFillsOnlyIfItBreaks) {
+  trade(1);
+  trader.next_sequence = 1;
+  EXPECT_THAT(trader.log_on("108=0|141=Y"), Are("150=F", "35=A|34=1"));
+  venue.upgrade();
+  trader.reconnect();
+  const Replies replies = trader.log_on("108=0|789=1");
+  EXPECT_THAT(replies, Are("35=A|34=3", "35=4|34=1|36=2", "34=2|150=F|97=Y", "35=4|34=3|36=4"));
+
+  trader.next_sequence = 1;
+  EXPECT_THAT(trader.log_on("108=0|141=Y"), Are("35=A|34=1"));
+  trader.send("35=0|112=" + await_test_request());
+  EXPECT_THAT(start_again(), Are("35=A"));
+}
+
+TEST_F(Delivery, TheDailyResetKeepsAFillThatASilentConnectionSwallowed) {
+  venue.stall_for(9h - 1s);
+  trade(1);
+  venue.stall_for(1s);
+  EXPECT_THAT(start_again("108=0"), Are("35=A|34=2"));
+  expect_fills(resend_from(1), 1, 1);
+}
+
 TEST_F(Delivery, TheDailyResetKeepsTheFillsThatMayNotHaveArrived) {
   trade(1);
   trader.reconnect();
   trade(1);
+  venue.run_for(1500ms);
+  other.send("35=0|112=" + other.replies().at(0).at(112));
   venue.stall_for(10h);
   trader.reconnect();
   trader.next_sequence = 1;
@@ -148,7 +209,7 @@ TEST_F(Delivery, TheDailyResetKeepsTheFillsThatMayNotHaveArrived) {
 
   other.reconnect();
   other.next_sequence = 1;
-  EXPECT_THAT(other.log_on("108=0"), Are("35=A|34=1"));  // it was there to the end
+  EXPECT_THAT(other.log_on("108=0"), Are("35=A|34=1"));  // it has given a receipt
 }
 
 TEST_F(Delivery, TheNewsOfALossOutlastsAResendThatBreaksOff) {
@@ -170,14 +231,43 @@ TEST_F(Delivery, AReportThatAnEngineFindsTooOldComesAgainUnderANewNumber) {
   EXPECT_THAT(trader.send("35=3|45=1|373=10"), Are());
   EXPECT_THAT(trader.send("35=3|45=2|373=5"), Are());
   EXPECT_THAT(trader.send("35=3|45=2|372=8|373=10"),
-              Are("35=8|34=304|97=Y|43=|150=0|57=desk|52=" + timestamp()));
-  EXPECT_THAT(trader.send("35=5"), Are("35=5|34=305"));
+              Are("35=8|34=305|97=Y|43=|150=0|57=desk|52=" + timestamp()));
+  EXPECT_THAT(trader.send("35=5"), Are("35=1", "35=5|34=307"));
   EXPECT_THAT(trader.send("35=3|45=3|372=8|373=10"), Are());
   EXPECT_THAT(trader.send("35=3|45=260|373=10"), Are());
   trader.reconnect();
   trader.next_sequence -= 2;
-  EXPECT_THAT(trader.log_on("108=0"), Are("35=A|34=308"));
-  EXPECT_THAT(resend_from(306), Are("34=306|97=Y|150=F|14=1", "34=307|97=Y|150=I", "35=4"));
+  EXPECT_THAT(trader.log_on("108=0"), Are("35=A|34=310"));
+  EXPECT_THAT(resend_from(308), Are("34=308|97=Y|150=F|14=1", "34=309|97=Y|150=I", "35=4"));
+}
+
+TEST_F(Delivery, AFillComesAgainIfAGapFillMayHideItsReject) {
+  trade(1);
+  const Fields rejected = trader.replies().at(0);
+  trade(1);
+  trader.reconnect();
+  trader.encode("35=3|45=3|372=8|373=10");  // into the closed connection
+  EXPECT_THAT(trader.log_on("108=0"), Are("35=A|34=5", "35=2|7=3"));
+  EXPECT_THAT(trader.send("35=2|7=4|16=0"), Are("34=4|150=F|97=", "35=4", "35=2"));
+  venue.upgrade();
+  EXPECT_THAT(trader.send("35=4|34=3|43=Y|123=Y|36=6"), Are("35=1|112=8"));
+  EXPECT_THAT(trader.send("35=0|112=8"), Are("34=9|150=F|97=Y|17=" + rejected.at(17)));
+}
+
+TEST_F(Delivery, AGapFillOverTheLogonAloneRepeatsNoFill) {
+  trade(1);
+  trader.reconnect();
+  ++trader.next_sequence;
+  trader.log_on("108=0");
+  trader.request("35=H|34=3|43=Y|122=" + timestamp() + "|11=offer|55=S1|54=2");
+  EXPECT_THAT(trader.send("35=4|34=4|43=Y|123=Y|36=5"), Are());
+  EXPECT_THAT(trader.send("35=0|112=" + await_test_request()), Are());
+}
+
+TEST_F(Delivery, ARejectCountsBeyondAGapToo) {
+  trade(1);
+  trader.replies();
+  EXPECT_THAT(trader.send("35=3|34=9|45=3|372=8|373=10"), Are("150=F|97=Y", "35=2"));
 }
 
 TEST_F(Delivery, ACopyThatIsRejectedAtOnceIsNotSentYetAgain) {

@@ -160,7 +160,7 @@ TEST_F(DailyReset, DoesNotRepeatTheOrdersOfAnEngineThatKeptItsNumbers) {
   venue.stall_for(1h);
   venue.upgrade();
   trader.reconnect();
-  EXPECT_THAT(trader.log_on("108=0"), Are("35=A|34=1", "35=2|7=1"));
+  EXPECT_THAT(trader.log_on("108=0"), Are("35=A|34=3", "35=2|7=1"));  // after two fills with no receipt
   const auto resend = [&](int sequence, const std::string& first_sent, const std::string& fields) {
     return trader.request(fmt::format("34={}|43=Y|122={}|{}", sequence, first_sent, fields));
   };

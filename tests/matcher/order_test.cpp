@@ -34,7 +34,7 @@ TEST_F(Orders, BadTermsAreRejectedWithAReason) {
                                                  {"55=S1|54=1|38=0|40=1", "13"},
                                                  {"55=S1|54=1|38=1.5|40=1", "13"},
                                                  {"55=S1|54=1|38=4294967297|40=1", "13"},
-                                                 {"55=S1|54=1|38=1|40=2", "99"},
+                                                 {"55=S1|54=1|38=1|40=2|44=0", "99"},
                                                  {"55=S1|54=1|38=1|40=2|44=-1", "99"},
                                                  {"55=S1|54=1|38=1|40=2|44=1.00001", "99"},
                                                  {"55=S1|54=1|38=1|40=1|1=" + std::string(65, 'x'), "99"}};
@@ -42,6 +42,13 @@ TEST_F(Orders, BadTermsAreRejectedWithAReason) {
     EXPECT_THAT(trader.request("35=D|11=a|" + terms), Are("35=8|11=a|150=8|39=8|151=0|103=" + reason))
         << terms;
   }
+}
+
+TEST_F(Orders, ALimitWithoutAPriceGetsABusinessMessageReject) {
+  trader.request(resting_buy(1));
+  EXPECT_THAT(trader.request("35=D|11=a|55=S1|54=1|38=1|40=2"), Are("35=j|372=D|379=a|380=5"));
+  EXPECT_THAT(trader.request("35=G|11=a|41=1|55=S1|54=1|38=1|40=2"), Are("35=j|372=G|379=a|380=5"));
+  EXPECT_THAT(trader.request("35=H|11=1|55=S1|54=1"), Are("150=I|39=0"));
 }
 
 TEST_F(Orders, AConditionIsRefusedAndNeverIgnored) {

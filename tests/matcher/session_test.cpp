@@ -321,6 +321,32 @@ TEST_F(Session, SilenceBringsAHeartbeatThenATestRequestThenALogout) {
   EXPECT_TRUE(trader.closed());
 }
 
+TEST_F(Session, OnlyAHeartbeatWithItsIdAnswersATestRequest) {
+  venue.run_for(37s);
+  ASSERT_THAT(trader.replies(), Are("35=0", "35=1|112=3"));
+  Replies replies;
+  for (int second = 0; second < 75 && !trader.closed(); ++second) {
+    trader.send(second % 2 == 0 ? "35=0" : "35=0|112=other");
+    venue.run_for(1s);
+    replies = trader.replies();
+  }
+  EXPECT_THAT(replies, Are("35=5|58=No answer to a TestRequest"));
+}
+
+TEST_F(Session, TheAnswerToATestRequestMayStandBehindABacklog) {
+  venue.run_for(37s);
+  std::vector<std::string> backlog(10);
+  for (std::string& message : backlog) message = trader.encode("35=0");
+  backlog.push_back(trader.encode("35=0|112=3"));
+  for (const std::string& message : backlog) {
+    venue.run_for(30s);
+    venue.upgrade();
+    trader.send_bytes(message);
+  }
+  venue.run_for(30s);
+  EXPECT_FALSE(trader.closed());
+}
+
 TEST_F(Session, AnIntervalOfZeroTurnsHeartbeatsOff) {
   trader.reconnect();
   trader.log_on("108=0");
