@@ -79,6 +79,24 @@ void set_scores(SortedSet& set, Table<double> scores) {
   set.by_score.merge(added);
 }
 
+// SplitMix64
+uint64_t draw_number(uint64_t& draws) {
+  uint64_t bits = ++draws * 0x9e3779b97f4a7c15;
+  bits = (bits ^ bits >> 30) * 0xbf58476d1ce4e5b9;
+  bits = (bits ^ bits >> 27) * 0x94d049bb133111eb;
+  return bits ^ bits >> 31;
+}
+
+// A place among the hashes favours the member after a wide gap, so some steps from there even that out.
+Set::const_iterator draw_member(const Set& set, uint64_t& draws) {
+  constexpr size_t kMaxSteps = 64;
+  const auto wrap = [&](Set::const_iterator place) { return place != set.end() ? place : set.begin(); };
+  auto place = wrap(set.lower_bound(std::pair(draw_number(draws), std::string_view())));
+  for (size_t steps = draw_number(draws) % std::min(set.size(), kMaxSteps); steps > 0; --steps)
+    place = wrap(std::next(place));
+  return place;
+}
+
 auto find_member(const Set& set, std::string_view member) { return set.find(as_member(member)); }
 auto find_member(const Hash& hash, std::string_view field) { return hash.find(field); }
 
@@ -245,8 +263,7 @@ struct Call {
   void spop() {
     if (database.read<Set>(key()).empty()) return replies.null();
     database.shrink<Set>(key(), [&](Set& set) {
-      const auto drawn = set.lower_bound(as_member(std::to_string(++database.draws)));
-      const auto place = drawn != set.end() ? drawn : set.begin();
+      const auto place = draw_member(set, database.draws);
       replies.bulk(place->second);
       set.erase(place);
     });

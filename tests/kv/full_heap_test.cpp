@@ -93,10 +93,16 @@ TEST(FullHeap, ANewClientCanReadAndEmptyTheStore) {
   ask("FLUSHALL\n*3\r\n$3\r\nSET\r\n$100\r\n" + key + "\r\n$100000\r\n" + value +
           "\r\nRPUSH l a b\nSADD s a\nHSET h f 1\nZADD z 1 " + key + "\n",
       SIZE_MAX);
+  std::string most_words = "DEL";
+  while (most_words.size() + 2 < 64 << 10) most_words += " x";
+  std::string long_words = "EXISTS";
+  while (long_words.size() + 17 < 64 << 10) long_words += " " + std::string(16, 'x');
   for (const auto& [command, reply] : std::vector<std::pair<std::string, std::string>>{
            {"GET " + key, "$100000\r\n" + value},
            {"LRANGE l 0 -1", "*2\r\n$1\r\na\r\n$1\r\nb"},
            {"LLEN none", ":0"},
+           {most_words, ":0"},
+           {long_words, ":0"},
            {"GET l", "-WRONGTYPE Operation against a key holding the wrong kind of value"},
            {"LPOP l", "$1\r\na"},
            {"SPOP s", "$1\r\na"},

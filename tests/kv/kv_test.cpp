@@ -65,6 +65,23 @@ TEST_F(Store, SetsAndHashes) {
   EXPECT_EQ(run("HSET h f 1 g 2; HSET h f 3; HDEL h g; HGET h g; HGETALL h"), ":2 :0 :1 $-1 *2 $1 f $1 3");
 }
 
+TEST_F(Store, SpopDrawsAtRandom) {
+  for (int member = 1; member <= 1000; ++member) run("SADD ids " + std::to_string(member));
+  int rises = 0;
+  for (int draw = 0, last = 0; draw < 400; ++draw) {
+    const int member = std::stoi(run("SPOP ids").substr(3));
+    rises += std::exchange(last, member) < member ? 1 : 0;
+  }
+  EXPECT_NEAR(rises, 200, 40);
+
+  std::map<std::string, int> counts;
+  for (int draw = 0; draw < 4000; ++draw) {
+    run("SADD few a b c d");
+    ++counts[run("SPOP few")];
+  }
+  for (const std::string member : {"a", "b", "c", "d"}) EXPECT_NEAR(counts["$1 " + member], 1000, 200);
+}
+
 TEST_F(Store, SortedSets) {
   EXPECT_EQ(run("ZADD z 2 a 1.5 b; ZADD z 1 a; ZPOPMIN z; ZPOPMIN z; ZPOPMIN z"),
             ":2 :0 *2 $1 a $1 1 *2 $1 b $3 1.5 *0");
