@@ -9,7 +9,7 @@ namespace ccr::kv {
 namespace {
 
 constexpr size_t kMaxBytes = (32 << 10) * sizeof(ClientText);  // the most words that 64 KiB can bring
-constexpr size_t kRoomBytes = 4 * kMaxBytes;                   // so that one client leaves some for the others
+constexpr size_t kRoomBytes = 4 * kMaxBytes;  // so that one client leaves some for the others
 constexpr size_t kBlockBytes = 64;
 
 alignas(kBlockBytes) std::array<char, kRoomBytes> room;

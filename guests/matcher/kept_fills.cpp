@@ -34,10 +34,9 @@ void KeptFills::unlink_found(FillQueue& queue) {
   store(link, link->next);
 }
 
-bool KeptFills::doubt(FillQueue& queue, uint64_t sequence) {
-  Fill* fill = queue.oldest;
-  for (; fill != nullptr && fill->sequence < sequence; fill = fill->next) store(fill->sent, false);
-  return fill != queue.oldest;
+void KeptFills::doubt(FillQueue& queue, uint64_t sequence) {
+  for (Fill* fill = queue.oldest; fill != nullptr && fill->sequence < sequence; fill = fill->next)
+    store(fill->sent, false);
 }
 
 bool KeptFills::unnumber_if_sent(FillQueue& queue) {

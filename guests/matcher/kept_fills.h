@@ -20,8 +20,8 @@ class KeptFills {
   static Fill* seek(FillQueue& queue, uint64_t sequence, int64_t& steps);
   static void unlink_found(FillQueue& queue);  // what `seek` has just returned
 
-  // Takes those before the number `sequence` as never sent. False if there are none.
-  static bool doubt(FillQueue& queue, uint64_t sequence);
+  // Takes those before the number `sequence` as never sent.
+  static void doubt(FillQueue& queue, uint64_t sequence);
 
   // If all have been sent, takes their numbers away. Otherwise it changes nothing, and is false.
   static bool unnumber_if_sent(FillQueue& queue);

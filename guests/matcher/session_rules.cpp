@@ -10,6 +10,7 @@ namespace {
 
 using namespace fix;
 
+constexpr int64_t kRequestWaitMs = 1'000;
 constexpr std::string_view kNoRoomToResend = "Out of memory for a resend";
 
 // Meaningful once check_header has passed.
@@ -330,11 +331,12 @@ void SessionRules::take_reject(const Message& reject) {
   outbox_.repeat(session(), sequence);
 }
 
-// After a Logon or a resend it waits for another message, which may be a ResendRequest.
+// After a Logon or a resend it waits a while for another message, which may be a ResendRequest.
 void SessionRules::tend_fills() {
   const uint64_t received = session().in.next_sequence - connection_.tested_at;
   if (connection_.test_request == 0) {
-    if (received > 0 && outbox_.has_fills_to_settle(session())) send_test_request();
+    const bool has_waited = received > 0 || outbox_.now_ms() - session().in.received_ms >= kRequestWaitMs;
+    if (has_waited && outbox_.has_fills_to_settle(session())) send_test_request();
   } else if (received >= kMaxMessagesBeforeAnswer) {
     const uint64_t next = session().out.next_sequence;
     outbox_.settle_old_fills(session(), connection_.test_request);
@@ -372,7 +374,7 @@ void SessionRules::move_sequence(const Message& reset) {
   if (first_passed >= connection_.own_logon) return;
   // What it sent into its last connection may have been the Reject of a fill, for which it will never ask.
   store(connection_.own_logon, 0);
-  if (KeptFills::doubt(session().fills, connection_.first_carried)) send_test_request();
+  KeptFills::doubt(session().fills, connection_.first_carried);
 }
 
 // Asks once for each gap. Numbers that start over show that the resend itself has a gap.

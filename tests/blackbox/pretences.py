@@ -249,7 +249,7 @@ class Trader:
         self.send("D", f"11={self.name}{self.number}|55=S0|54={side}|60={{now}}|38={quantity}|40=2|44=100|")
 
     def hear(self):
-        """Each message until a silence, as its type, number and PossDupFlag."""
+        """Each message but a TestRequest until a silence, as its type, number and PossDupFlag."""
         text = b""
         self.link.settimeout(OUTLAST_S)
         with contextlib.suppress(socket.timeout):
@@ -257,7 +257,7 @@ class Trader:
                 text += piece
         messages = [each.split("\1")[1:-1] for each in text.decode().split("8=FIX.4.4")[1:]]
         fields = [dict(field.split("=", 1) for field in message) for message in messages]
-        return [(each["35"], int(each["34"]), each.get("43") == "Y") for each in fields]
+        return [(each["35"], int(each["34"]), each.get("43") == "Y") for each in fields if each["35"] != "1"]
 
 
 @scenario(hosts=3)

@@ -195,6 +195,19 @@ TEST_F(Delivery, TheDailyResetKeepsAFillThatASilentConnectionSwallowed) {
   expect_fills(resend_from(1), 1, 1);
 }
 
+TEST_F(Delivery, TheDailyResetKeepsAnOldFillWhoseResendWasNotRead) {
+  trader.reconnect();
+  trade(1);
+  venue.stall_for(1h);
+  trader.reconnect();
+  trader.log_on("108=0");
+  expect_fills(resend_from(3), 3, 1);
+  trader.reconnect();
+  venue.stall_for(9h);
+  EXPECT_THAT(start_again("108=0"), Are("35=A|34=2"));
+  expect_fills(resend_from(1), 1, 1);
+}
+
 TEST_F(Delivery, TheDailyResetKeepsTheFillsThatMayNotHaveArrived) {
   trade(1);
   trader.reconnect();
@@ -250,7 +263,9 @@ TEST_F(Delivery, AFillComesAgainIfAGapFillMayHideItsReject) {
   EXPECT_THAT(trader.log_on("108=0"), Are("35=A|34=5", "35=2|7=3"));
   EXPECT_THAT(trader.send("35=2|7=4|16=0"), Are("34=4|150=F|97=", "35=4", "35=2"));
   venue.upgrade();
-  EXPECT_THAT(trader.send("35=4|34=3|43=Y|123=Y|36=6"), Are("35=1|112=8"));
+  EXPECT_THAT(trader.send("35=4|34=3|43=Y|123=Y|36=6"), Are());
+  venue.run_for(1500ms);
+  EXPECT_THAT(trader.replies(), Are("35=1|112=8"));
   EXPECT_THAT(trader.send("35=0|112=8"), Are("34=9|150=F|97=Y|17=" + rejected.at(17)));
 }
 
