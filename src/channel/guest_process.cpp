@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/core_seeker.h"
+#include "channel/changed_pages.h"
 #include "channel/child.h"
 #include "channel/undo.h"
 #include "channel/watchdog.h"
@@ -75,7 +76,8 @@ struct GuestProcess::State {
   uint64_t chunks_read = 0;
   std::optional<ChunkHeader> peeked;
   uint64_t events_consumed = 0;
-  bool inside_epoch = false;
+  uint64_t epoch_start = 0;       // in the ring
+  bool has_open_changes = false;  // that were published since, so their pre-images may be gone
 
   Duration unix_offset{};
   uint64_t requests = 0;
@@ -188,6 +190,11 @@ Result<std::optional<Chunk>> GuestProcess::peek() {
               .dirty_pages = header.dirty_pages,
               .request = header.request,
               .pause = Duration(header.pause_ns)};
+  if (!chunk.ends_epoch) {
+    const auto note = [&](PageNumber, uint32_t) { chunk.changes_pages = true; };
+    if (!visit_changed_pages(chunk.delta, state.child->page_count(), note)) chunk.changes_pages = true;
+    state.has_open_changes |= chunk.changes_pages;
+  }
   if (header.first_send_ns != 0) chunk.first_send = Time(Duration(header.first_send_ns));
   return chunk;
 }
@@ -198,7 +205,10 @@ void GuestProcess::pop() {
   const ChunkHeader header = *std::exchange(state.peeked, std::nullopt);
   state.chunks_read += header.record_size();
   state.events_consumed = header.events_consumed;
-  state.inside_epoch = header.ends_epoch == 0;
+  if (header.ends_epoch != 0) {
+    state.epoch_start = state.chunks_read;
+    state.has_open_changes = false;
+  }
   state.shared.chunks.read.store(state.chunks_read);
   if (ChunkRing::fits(state.shared.chunks.written.load() - state.chunks_read, ChunkRing::kMaxRecord)) {
     state.child->wake(kForRoom);
@@ -264,6 +274,8 @@ std::optional<Crash> GuestProcess::check(Time now) {
   return state.crash;
 }
 
+void GuestProcess::condemn(std::string reason) { state_->watchdog.condemn(std::move(reason)); }
+
 void GuestProcess::stop() {
   state_->killed = true;
   state_->child->kill();
@@ -273,10 +285,13 @@ bool GuestProcess::stopped() const { return state_->child->is_dying() || state_-
 
 bool GuestProcess::roll_back() {
   const State& state = *state_;
-  if (!stopped() || state.inside_epoch || state.shared.chunks.written.load() != state.chunks_read)
+  if (!stopped() || state.has_open_changes || state.shared.chunks.written.load() != state.chunks_read)
     return false;
   const bool has_checkpoint = ready() || state.shared.setup.parked != 0;
-  return has_checkpoint && undo_open_epoch(*state.child, state.chunks_read);
+  // A guest starts its log anew before it publishes anything of the next epoch.
+  const bool is_logged =
+      state.epoch_start == state.chunks_read || state.shared.undo.ring_position.load() == state.epoch_start;
+  return has_checkpoint && is_logged && undo_open_epoch(*state.child, state.epoch_start);
 }
 
 FaultSample GuestProcess::sample_faults() const {

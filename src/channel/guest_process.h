@@ -42,6 +42,7 @@ struct Chunk {
   ByteView delta;   // a codec::DeltaWriter's output
   ByteView output;  // whole events
   bool ends_epoch = false;
+  bool changes_pages = false;    // set only where no epoch ends
   uint64_t events_consumed = 0;  // in total by this process; never falls, and never passes those pushed
   PageNumber window_end = 0;     // of the copy window that this chunk and all later ones honour
   // The rest is set only where an epoch ends.
@@ -138,10 +139,11 @@ class GuestProcess {
   // Call it on each wake-up and every few milliseconds. Kills a guest that has passed the hang limit. Once
   // it has reported a crash it always does. Chunks published before the crash can still be popped.
   std::optional<Crash> check(Time now);
-  void stop();           // kills it on purpose; check() reports nothing for that
+  void condemn(std::string reason);  // the next check() kills it, and reports a crash
+  void stop();                       // kills it on purpose; check() reports nothing for that
   bool stopped() const;  // it can no longer write: true within about a millisecond of a crash or stop()
   // Once stopped(), and all chunks are popped: puts the image back as it was at the end of the last epoch.
-  // False if part of the open epoch was already published, or it cannot be undone.
+  // False if a change of the open epoch was already published, or it cannot be undone.
   bool roll_back();
 
   GuestCounters counters() const;

@@ -5,7 +5,8 @@
 
 namespace ccr::channel {
 
-// The guest's chunk ring must end, at `ring_position`, with a whole epoch. False if the log is damaged.
+// The last whole epoch in the guest's chunk ring ends at `ring_position`, and no later chunk changes a page.
+// False if the log is damaged.
 bool undo_open_epoch(const Child& child, uint64_t ring_position);
 
 }  // namespace ccr::channel

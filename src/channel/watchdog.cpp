@@ -83,6 +83,7 @@ void blame_heap(const Shared& shared, Crash& crash) {
 
 std::optional<Crash> Watchdog::check(Time now, bool serving) {
   std::optional<std::string> reason = find_death(now);
+  if (!reason) reason = verdict_;
   if (!reason && serving && is_hung(now)) {
     reason = fmt::format("hung for more than {:g} s", to_seconds(hang_limit_));
   }

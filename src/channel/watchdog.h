@@ -11,6 +11,7 @@ class Watchdog {
 
   // The guest is killed if this finds anything. Only a `serving` guest can hang.
   std::optional<Crash> check(Time now, bool serving);
+  void condemn(std::string reason) { verdict_ = verdict_.value_or(std::move(reason)); }
 
  private:
   std::optional<std::string> find_death(Time now);
@@ -18,6 +19,7 @@ class Watchdog {
 
   const Child& child_;
   const Duration hang_limit_;
+  std::optional<std::string> verdict_;
   Time next_wait_;
   Time last_look_;
   uint64_t last_turn_ = 0;

@@ -47,7 +47,8 @@ Result<> Copy::start_guest(std::shared_ptr<image::Image> image, const std::strin
   channel::GuestOptions options = memory_->guest_options();
   options.files_fd = files.get();
   auto guest = CCR_TRY(channel::GuestProcess::start(options, spec_.argv));
-  driver_ = std::make_unique<GuestDriver>(services_, loop_, spec_, memory_->image(), std::move(guest));
+  driver_ =
+      std::make_unique<GuestDriver>(services_, loop_, spec_, spill_, memory_->image(), std::move(guest));
   return {};
 }
 
@@ -190,12 +191,13 @@ Time Copy::step_guest(protocol::Primary& primary, Time now) {
       return now;
     }
     if (!*guest) return now + kProgramPollInterval;
-    driver_ = std::make_unique<GuestDriver>(services_, loop_, spec_, memory_->image(), std::move(*guest));
+    driver_ =
+        std::make_unique<GuestDriver>(services_, loop_, spec_, spill_, memory_->image(), std::move(*guest));
     return now;
   }
   if (primary.stopping()) {
-    const std::optional<bool> intact = driver_->finish(primary, now);
-    if (!intact) return now + 200us;
+    const std::optional<bool> intact = driver_->finish();
+    if (!intact) return driver_->has_chunk() ? now : now + 200us;
     driver_.reset();
     node_->on_guest_stopped(*intact, now);
     return now;

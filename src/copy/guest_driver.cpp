@@ -15,7 +15,7 @@ constexpr int kReadsOfFullPipe = 4;
 
 }  // namespace
 
-GuestDriver::GuestDriver(Services& services, net::Loop& loop, const protocol::Spec& spec,
+GuestDriver::GuestDriver(Services& services, net::Loop& loop, const protocol::Spec& spec, Spill& spill,
                          std::shared_ptr<const image::Image> image,
                          std::unique_ptr<channel::GuestProcess> guest)
     : services_(services),
@@ -23,6 +23,7 @@ GuestDriver::GuestDriver(Services& services, net::Loop& loop, const protocol::Sp
       spec_(spec),
       image_(std::move(image)),
       guest_(std::move(guest)),
+      epoch_(*guest_, *image_, spill),
       pacer_(Duration(spec.fixed_epoch_ns)) {
   services.logs.take_up(spec.id);
   wake_watch_ = loop.watch(guest_->wake_fd(), EPOLLIN | EPOLLET, [](uint32_t) {});
@@ -50,49 +51,48 @@ Result<bool> GuestDriver::started() {
   return guest_->ready();
 }
 
-Result<bool> GuestDriver::take_chunk(protocol::Primary& primary, Time now) {
-  const std::optional<channel::Chunk> chunk = CCR_TRY(guest_->peek());
-  if (!chunk) return false;
-  encoded_.clear();
-  const Time began = Clock::now();
-  const codec::Effort effort = throttle_.effort(now);
-  const codec::Checks checks = primary.dispute().is_open() ? codec::Checks::kLeftOut : codec::Checks::kSent;
-  CCR_TRY(encoder_.encode(chunk->delta, image_->page_count(), effort, encoded_, checks));
-  const Duration encoding_time = Clock::now() - began;
-  encoding_total_ += encoding_time;
-  const bool digest = chunk->ends_epoch && digest_request_ != 0 && chunk->request >= digest_request_;
+void GuestDriver::take_piece(const OpenEpoch::Piece& piece, codec::Effort effort, protocol::Primary& primary,
+                             Time now) {
+  const channel::Chunk& chunk = piece.chunk;
+  encoding_total_ += piece.encoding_time;
+  const bool digest = chunk.ends_epoch && digest_request_ != 0 && chunk.request >= digest_request_;
   if (digest) digest_request_ = 0;
+  if (digest && piece.is_merged) end_digest();  // the guest's hashes may be of a moment that no entry ends
   const protocol::Index index =
-      primary.on_chunk({encoded_, chunk->output, chunk->ends_epoch, chunk->events_consumed, effort}, digest);
+      primary.on_chunk({chunk.delta, chunk.output, chunk.ends_epoch, chunk.events_consumed, effort},
+                       digest && !piece.is_merged);
   throttle_.on_chunk(
-      {chunk->delta.size(), primary.log().bytes_between(index - 1, index), encoding_time,
-       chunk->ends_epoch ? std::optional(chunk->dirty_pages) : std::nullopt, chunk->output.size()},
+      {piece.raw_bytes, primary.log().bytes_between(index - 1, index), piece.encoding_time,
+       chunk.ends_epoch ? std::optional(chunk.dirty_pages) : std::nullopt, chunk.output.size()},
       now);
-  guest_->pop();
 
-  if (chunk->ends_epoch) {
+  if (chunk.ends_epoch) {
     ++epochs_closed_;
-    pauses_.add(chunk->pause, now);
-    if (chunk->first_send) held_since_.emplace_back(index, *chunk->first_send);
+    satisfied_request_ = chunk.request;
+    pauses_.add(chunk.pause, now);
+    if (chunk.first_send) held_since_.emplace_back(index, *chunk.first_send);
   }
-  const auto is_done = [&](Waiter& waiter) { return waiter(*chunk, primary); };
+  const auto is_done = [&](Waiter& waiter) { return waiter(chunk, primary); };
   waiters_.remove_if(is_done);
   window_waiters_.remove_if(is_done);
-  return true;
 }
 
 void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
   guest_->stay_awake();
+  const codec::Checks checks = primary.dispute().is_open() ? codec::Checks::kLeftOut : codec::Checks::kSent;
   while (!garbled_ && (primary.has_room() || primary.stopping())) {
-    const Result<bool> taken = take_chunk(primary, now);
-    if (!taken) {
+    const codec::Effort effort = throttle_.effort(now);
+    const auto take = [&](const OpenEpoch::Piece& piece) { take_piece(piece, effort, primary, now); };
+    const Result<bool> advanced = epoch_.advance({effort, checks, std::ref(take)});
+    if (!advanced) {
       garbled_ = true;
-      primary.on_crash({"it overwrote the runtime's memory: " + taken.error().message}, now);
+      primary.on_crash({advanced.error().message}, now);
     }
-    if (!taken.value_or(false) || (!primary.stopping() && Clock::now() - now >= kChunkSlice)) break;
+    if (!advanced.value_or(false) || Clock::now() - now >= kChunkSlice) break;
     if (primary.replicas().awaits_epoch_end() && primary.log().last().ends_epoch != 0) break;
   }
   if (const std::optional<channel::Crash> crash = guest_->check(now)) {
+    crashed_ = true;
     if (!primary.stopping()) report_crash(services_, spec_, *crash);
     primary.on_crash({crash->reason, crash->in_timer, crash->event, crash->connection, crash->heap_full},
                      now);
@@ -103,14 +103,14 @@ Time GuestDriver::settle(protocol::Primary& primary, Time now) {
   const channel::GuestCounters counters = guest_->counters();
   channel::Pacing pacing =
       pacer_.pacing(epochs_closed_, primary.gateways().unreleased_epochs(), counters.faults, now);
-  pacing.paused = primary.guest_must_pause(now);
+  pacing.paused = primary.guest_must_pause(now) || epoch_.needs_pause();
   pacing.one_event_per_epoch = primary.gateways().careful();
   pacing.polls = polling_ == net::Polling::kWithGuest && !pacing.fixed;
   const std::optional<Time> batch_due = metronome_.pace(pacing, polling_ != net::Polling::kNo, now);
   primary.replicas().followers().survey_queues(queues_, now);
   throttle_.restrain(pacing, queues_, primary.has_room(), {counters.dirty_bytes, counters.blocked}, now);
   guest_->set_unix_offset(services_.clock->offset());
-  guest_->set_pacing(pacing);
+  set_pacing(pacing);
   guest_->flush();
   for (; !held_since_.empty() && held_since_.front().first <= primary.released(); held_since_.pop_front()) {
     const Duration held = now - held_since_.front().second;
@@ -126,13 +126,24 @@ Time GuestDriver::settle(protocol::Primary& primary, Time now) {
     throttle_.on_core_use(core_use);
     throttle_.on_distance(metronome_.has_far_replicas());
   }
+  if (primary.has_room() && epoch_.has_work()) return now;
   return guest_->arm(primary.has_room()) ? batch_due.value_or(Time::max()) : now;
 }
 
-std::optional<bool> GuestDriver::finish(protocol::Primary& primary, Time now) {
+void GuestDriver::set_pacing(const channel::Pacing& pacing) {
+  guest_->set_pacing(pacing);
+  if (pacing.paused) epoch_.on_paused();
+}
+
+// A live guest ends its epoch first: that may be too large to undo, and this copy may be the last.
+std::optional<bool> GuestDriver::finish() {
+  set_pacing({.paused = true});
+  if (!crashed_ && !garbled_ && guest_->ready()) {
+    if (last_request_ == 0) last_request_ = guest_->request_epoch();
+    if (satisfied_request_ < last_request_) return std::nullopt;
+  }
   guest_->stop();
-  if (!guest_->stopped()) return std::nullopt;
-  take_chunks(primary, now);
+  if (!guest_->stopped() || (!garbled_ && epoch_.has_work())) return std::nullopt;
   read_log();
   return !garbled_ && guest_->roll_back();
 }
@@ -176,6 +187,10 @@ void GuestDriver::begin_digest(const Promise<Digesting>& begun) {
   auto scan = std::make_shared<image::DigestScan>(image_, request->table.hashes, request->table.owner);
   waiters_.emplace_back([this, scan, begun](const channel::Chunk&, protocol::Primary& primary) {
     if (digest_request_ != 0) return false;
+    if (!digesting_) {
+      begun->set_value(fail("the guest was in a very large epoch: try again"));
+      return true;
+    }
     Digesting digesting{primary.log().last(), scan, {}};
     for (const protocol::Follower& follower : primary.replicas().followers()) {
       if (follower.recorded) digesting.replicas.push_back(follower.member());

@@ -6,7 +6,7 @@
 
 #include "base/priority.h"
 #include "channel/guest_process.h"
-#include "codec/delta.h"
+#include "copy/open_epoch.h"
 #include "copy/recent.h"
 #include "copy/services.h"
 #include "image/digest.h"
@@ -19,7 +19,7 @@ namespace ccr::copy {
 
 class GuestDriver {
  public:
-  GuestDriver(Services& services, net::Loop& loop, const protocol::Spec& spec,
+  GuestDriver(Services& services, net::Loop& loop, const protocol::Spec& spec, Spill& spill,
               std::shared_ptr<const image::Image> image, std::unique_ptr<channel::GuestProcess> guest);
 
   Result<bool> started();  // a new guest has returned from ccr_on_start
@@ -31,11 +31,12 @@ class GuestDriver {
   void flush_input() { guest_->flush(); }
   bool affords_polling() const { return metronome_.affords_polling(); }
   void set_polling(net::Polling polling) { polling_ = polling; }
-  bool has_chunk() { return guest_->peek().value_or(std::nullopt).has_value(); }
+  bool has_chunk() { return epoch_.has_work(); }
   void take_chunks(protocol::Primary& primary, Time now);
   Time settle(protocol::Primary& primary, Time now);
-  // For a primary that is stopping. Nothing until the guest has ended, and then whether the image is intact.
-  std::optional<bool> finish(protocol::Primary& primary, Time now);
+  // For a primary that is stopping, in place of settle. Nothing until the guest has ended, and then whether
+  // the image is intact.
+  std::optional<bool> finish();
 
   // As in resync::SenderHooks.
   void begin_copy() { guest_->begin_copy(); }
@@ -61,7 +62,8 @@ class GuestDriver {
   // Sees each chunk once it is an entry, until it returns true.
   using Waiter = std::function<bool(const channel::Chunk&, protocol::Primary&)>;
 
-  Result<bool> take_chunk(protocol::Primary& primary, Time now);
+  void take_piece(const OpenEpoch::Piece& piece, codec::Effort effort, protocol::Primary& primary, Time now);
+  void set_pacing(const channel::Pacing& pacing);
   bool read_log();
 
   Services& services_;
@@ -69,6 +71,7 @@ class GuestDriver {
   const protocol::Spec& spec_;
   std::shared_ptr<const image::Image> image_;
   std::unique_ptr<channel::GuestProcess> guest_;
+  OpenEpoch epoch_;
   net::Watch wake_watch_;
   net::Watch log_watch_;
   net::Timer log_timer_;
@@ -79,9 +82,10 @@ class GuestDriver {
   pacing::Pacer pacer_;
   pacing::Throttle throttle_{protocol::kMaxLogBytes};
   std::vector<pacing::Queue> queues_;
-  codec::Encoder encoder_;
-  Bytes encoded_;
   bool garbled_ = false;
+  bool crashed_ = false;
+  uint64_t satisfied_request_ = 0;
+  uint64_t last_request_ = 0;  // for the epoch with which it stops
   uint64_t epochs_closed_ = 0;
   std::list<Waiter> waiters_;
   std::list<Waiter> window_waiters_;

@@ -70,10 +70,14 @@ Result<protocol::Kept> Spill::keep(Blob bytes) {
   Result<protocol::Kept> written = write(bytes.view());
   if (written) return written;
   file_.reset();
-  const size_t size = bytes.size();
-  if (memory_bytes + size <= memory_limit_())
-    return protocol::Kept(size, std::make_shared<Loan>(std::move(bytes)));
+  if (std::optional<protocol::Kept> lent = lend(std::move(bytes))) return std::move(*lent);
   return fail("its host has no memory to spare, and no disk: {}", written.error().message);
+}
+
+std::optional<protocol::Kept> Spill::lend(Blob bytes) {
+  const size_t size = bytes.size();
+  if (memory_bytes + size > memory_limit_()) return std::nullopt;
+  return protocol::Kept(size, std::make_shared<Loan>(std::move(bytes)));
 }
 
 // Spills take at most half of the room, since other workloads' witnesses need that disk too.

@@ -16,7 +16,8 @@ class Spill {
   Spill(Path directory, std::function<uint64_t()> memory_limit)
       : directory_(std::move(directory)), memory_limit_(std::move(memory_limit)) {}
 
-  Result<protocol::Kept> keep(Blob bytes);  // fails if there is room in neither
+  Result<protocol::Kept> keep(Blob bytes);         // fails if there is room in neither
+  std::optional<protocol::Kept> lend(Blob bytes);  // only in memory
 
  private:
   struct File;

@@ -22,6 +22,7 @@ const Follower* Followers::recorded(Role role) const {
 
 void Followers::remove(CopyId id) {
   context_.network.disconnect(id);
+  opened_.erase(id);
   all_.remove_if([&](const Follower& follower) { return follower.member().id == id; });
 }
 
@@ -72,6 +73,12 @@ bool Followers::has_own_host(const Follower& follower) const {
 bool Followers::is_well(Role role, Time now) const {
   const Follower* holder = recorded(role);
   return holder != nullptr && !failure(*holder, now);
+}
+
+bool Followers::has_whole_copy(Time now) const {
+  return std::ranges::any_of(all_, [&](const Follower& one) {
+    return one.recorded && opened_.contains(one.member().id) && !failure(one, now);
+  });
 }
 
 bool Followers::all_answer(Time now) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "pacing/throttle.h"
 #include "protocol/follower.h"
@@ -37,6 +38,8 @@ class Followers {
   bool is_elsewhere(const Follower& follower) const { return follower.member().host != context_.self.host; }
   bool has_own_host(const Follower& follower) const;
   bool is_well(Role role, Time now) const;
+  void on_opened(const Follower& follower) { opened_.insert(follower.member().id); }
+  bool has_whole_copy(Time now) const;  // a recorded replica has shown one in this term, and is still well
 
   bool all_answer(Time now) const;       // so none that the record may name has taken over
   bool hears_no_backer(Time now) const;  // no replica that could back a reply
@@ -49,6 +52,7 @@ class Followers {
   Context context_;
   const Log& log_;
   std::list<Follower> all_;
+  std::set<CopyId> opened_;  // those that have a copy which this primary can go on with
 };
 
 }  // namespace ccr::protocol

@@ -54,9 +54,13 @@ Primary::Primary(const Context& context, BridgeKeeper& bridge, Mirror& mirror, I
 }
 
 void Primary::append(const GuestChunk& chunk, const std::vector<StreamUpdate>& updates) {
-  holding_.log.append(Entry::after(holding_.log.last(), term_, chunk.ends_epoch, chunk.pages,
-                                   Streams::encode(updates, chunk.effort)));
+  const Entry entry = Entry::after(holding_.log.last(), term_, chunk.ends_epoch, chunk.pages,
+                                   Streams::encode(updates, chunk.effort));
+  // Once it is stopping nothing drains the log. If that has no room, only a resync can follow this copy.
+  const Result<Entry> kept = stopping_ ? holding_.keep(entry, context_.environment) : entry;
+  holding_.log.append(kept.value_or(entry));
   holding_.applied = holding_.log.last().index;
+  if (!kept) holding_.log.drop_through(holding_.applied);
   const Keep keep = holding_.keep(context_.environment);
   for (const StreamUpdate& update : updates) holding_.streams.apply(update, keep);
   if (chunk.ends_epoch) gateways_.end_epoch(holding_.applied);
@@ -104,6 +108,7 @@ void Primary::on_replica_message(Follower& follower, const Message& message, Tim
     if (refusal->cause == Refusal::Cause::kNewerTerm) return;  // about an earlier term of this copy's
     if (refusal->cause == Refusal::Cause::kAhead) return refuse_rollback(follower.member().host);
   }
+  if (std::holds_alternative<Opened>(message)) followers_.on_opened(follower);
   follower.on_message(message, holding_.log, now);
 }
 
@@ -220,9 +225,10 @@ bool Primary::keeps_bridge(Time now) const {
          gateways_.are_out_of_reach(now);
 }
 
+// The last whole copy runs no callback: nothing could be released, and a crash might destroy it.
 bool Primary::guest_must_pause(Time now) const {
-  return stopping_ || frozen_ || switching_since_ || is_vetting(now) || gateways_.output_backlogged(now) ||
-         context_.record().is_suspended() || release_.awaits_disk(now);
+  return !followers_.has_whole_copy(now) || stopping_ || frozen_ || switching_since_ || is_vetting(now) ||
+         gateways_.output_backlogged(now) || context_.record().is_suspended() || release_.awaits_disk(now);
 }
 
 Time Primary::tick(Time now) {

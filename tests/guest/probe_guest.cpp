@@ -127,6 +127,21 @@ void release_hoard() {
   hoard.clear();
 }
 
+// Changes the first bytes of each page of the first allocation, again and again.
+void sweep(uint64_t passes, uint64_t bytes) {
+  auto* memory = static_cast<uint8_t*>(hoard.at(0));
+  const size_t size = malloc_usable_size(memory);
+  std::mt19937_64 random(memory[0]);
+  while (passes-- > 0) {
+    for (size_t page = 0; page < size / kPage; ++page) {
+      for (size_t offset = 0; offset < bytes; offset += sizeof(uint64_t)) {
+        const uint64_t word = random();
+        std::memcpy(memory + page * kPage + offset, &word, sizeof word);
+      }
+    }
+  }
+}
+
 // Writes to every other page: by plain stores, or by declared ones.
 void stripe(uint64_t pages, uint64_t declared) {
   for (size_t page = 0; page < pages; ++page) {
@@ -218,6 +233,7 @@ const std::map<std::string, void (*)(Number, Number)> kCommands = {
     {"take", take},
     {"release", [](Number, Number) { release_hoard(); }},
     {"stripe", stripe},
+    {"sweep", sweep},
     {"there-and-back",
      [](Number, Number) {
        for (const int step : {1, -1}) static_cast<volatile uint8_t&>(arena[0]) = arena[0] + step;
@@ -227,6 +243,7 @@ const std::map<std::string, void (*)(Number, Number)> kCommands = {
      [](Number, Number) {
        for (;; usleep(1000)) send_pattern(100'000);
      }},
+    {"send-and-abort", [](Number size, Number) { stripe(100, 0), send_pattern(size), std::abort(); }},
     {"send-to", [](Number connection, Number) { ccr_send(connection, "hello", 5); }},
     {"close", [](Number connection, Number) { ccr_close(connection), history += "asked "; }},
     {"history", [](Number, Number) { reply(std::exchange(history, {})); }},

@@ -124,7 +124,13 @@ void TestHost::drain() {
 void TestHost::apply(const channel::Chunk& chunk) {
   Bytes encoded;
   must(encoder_.encode(chunk.delta, mirror_->page_count(), codec::Effort::kLight, encoded));
-  for (const codec::Change& change : must(decoder_.decode(encoded, mirror_->page_count()))) {
+  channel::Chunk copy = chunk;
+  copy.delta = encoded;
+  apply_encoded(copy);
+}
+
+void TestHost::apply_encoded(const channel::Chunk& chunk) {
+  for (const codec::Change& change : must(decoder_.decode(chunk.delta, mirror_->page_count()))) {
     if (change.kind == codec::Change::Kind::kZero) {
       mirror_->clear(change.page, change.count);
     } else {

@@ -68,6 +68,7 @@ class TestHost {
   void run_for(Duration duration);
   channel::Crash run_until_crash();
   void drain();
+  void apply_encoded(const channel::Chunk& chunk);  // for a test that takes chunks itself
   std::string read_log();
 
   std::unique_ptr<channel::GuestProcess> park(const TestImage& image, BlockNumber unfilled_blocks = 0) const;

@@ -6,3 +6,6 @@ foreach(padding 1 70000)
   target_link_libraries(ccr-upgradable-guest-${padding} PRIVATE ccr::guest ccr_warnings)
   target_compile_definitions(ccr-upgradable-guest-${padding} PRIVATE PADDING=${padding})
 endforeach()
+
+add_executable(ccr-runaway-guest runaway_guest.c)
+target_link_libraries(ccr-runaway-guest PRIVATE ccr::guest)

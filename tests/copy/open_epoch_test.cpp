@@ -1,0 +1,152 @@
+#include "copy/open_epoch.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "image/threads.h"
+#include "tests/guest/test_host.h"
+
+namespace ccr::copy {
+namespace {
+
+using testing::must;
+using testing::TestHost;
+
+constexpr EpochLimits kLimits{.passed_bytes = 64 * kKiB, .own_bytes = 512 * kKiB, .output_beyond_image = 0};
+constexpr uint64_t kTableBytes = 48 * kMiB;  // more than a guest can undo
+
+class OpenEpochTest : public ::testing::Test {
+ protected:
+  OpenEpochTest() {
+    must(image::prepare_disposal());
+    host.ask(fmt::format("take {} 1", kTableBytes));
+    host.close_epoch();
+    host.guest().set_pacing({});
+    consumed = host.events_consumed;
+  }
+
+  // As a GuestDriver does. Returns early if the guest has crashed, and nothing is left of its chunks.
+  std::optional<channel::Crash> run_until(const std::function<bool()>& done) {
+    const auto take = [this](const OpenEpoch::Piece& piece) {
+      bytes += piece.chunk.delta.size();
+      merged |= piece.is_merged;
+      host.apply_encoded(piece.chunk);
+    };
+    while (!done()) {
+      const std::optional<channel::Crash> crash = host.guest().check(Clock::now());
+      const bool has_ended = crash && host.guest().stopped();
+      if (!must(epoch.advance({codec::Effort::kLight, codec::Checks::kSent, take}))) {
+        if (has_ended) return crash;
+        std::this_thread::sleep_for(100us);
+      }
+      if (!pauses && host.guest().counters().in_callback) continue;
+      host.guest().set_pacing({.paused = epoch.needs_pause()});
+      if (epoch.needs_pause()) epoch.on_paused();
+    }
+    return std::nullopt;
+  }
+  std::optional<channel::Crash> run_to_crash() {
+    return run_until([] { return false; });
+  }
+  void obey(std::string_view command) {
+    host.tell(command);
+    ++consumed;
+    ASSERT_FALSE(run_until([&] { return host.events_consumed == consumed; }));
+  }
+  void expect_same_images() {
+    ASSERT_FALSE(run_until([this, number = host.guest().request_epoch()] { return host.request >= number; }));
+    EXPECT_THAT(host.differences(), ::testing::IsEmpty());
+  }
+
+  TestHost host{{.heap_bytes = 64 * kMiB}};
+  image::Image image{Fd(::dup(host.image().fd())), host.image().page_count()};
+  uint64_t spare_bytes = kGiB;
+  Spill spill{"/absent", [this] { return spare_bytes; }};
+  OpenEpoch epoch{host.guest(), image, spill, kLimits};
+  uint64_t consumed = 0;
+  uint64_t bytes = 0;
+  bool merged = false;
+  bool pauses = true;
+};
+
+TEST_F(OpenEpochTest, SmallChangesWaitAndStaySmall) {
+  obey("sweep 2 64");
+  expect_same_images();
+  EXPECT_LT(bytes, kTableBytes / 10);
+}
+
+TEST_F(OpenEpochTest, WithoutRoomToWaitPagesGoWhole) {
+  spare_bytes = 0;
+  obey("sweep 2 64");
+  obey("scribble 1 100");
+  expect_same_images();
+  EXPECT_FALSE(merged);
+}
+
+TEST_F(OpenEpochTest, PagesThatAreRewrittenGoOnce) {
+  obey("sweep 4 4096");
+  expect_same_images();
+  EXPECT_LT(bytes, kTableBytes + 2 * kMiB);
+}
+
+TEST_F(OpenEpochTest, CallbacksThatRanBeforeThePauseJoinTheEpoch) {
+  spare_bytes = 0;
+  pauses = false;
+  host.guest().set_pacing({.one_event_per_epoch = true});
+  for (const char* command : {"sweep 1 64", "send 5", "scribble 1 100"}) host.tell(command);
+  consumed += 3;
+  obey("send 3");
+  expect_same_images();
+  EXPECT_EQ(host.received[TestHost::kClient], "abcdeabc");
+}
+
+TEST_F(OpenEpochTest, AnEndlessWriterPassesNoMoreThanTheLimit) {
+  const uint64_t before = host.guest().counters().dirty_bytes;
+  host.tell("sweep 1000000000 4096");
+  ASSERT_FALSE(run_until([&] { return host.guest().counters().dirty_bytes > before + 3 * kTableBytes; }));
+  EXPECT_LT(bytes, kLimits.passed_bytes + 256 * kKiB);
+  EXPECT_TRUE(epoch.needs_pause());
+}
+
+TEST_F(OpenEpochTest, ALargeReplyArrivesInOrder) {
+  obey("send 3000000");
+  const std::string& reply = host.received[TestHost::kClient];
+  ASSERT_EQ(reply.size(), 3000000);
+  for (size_t index = 0; index < reply.size(); ++index) ASSERT_EQ(reply[index], 'a' + index % 23);
+}
+
+TEST_F(OpenEpochTest, AnEpochThatHasOnlySentLeavesNoTraceAndIsUndone) {
+  const uint64_t chunks = host.chunks;
+  host.tell("send-and-abort 3000000");
+  run_to_crash();
+  EXPECT_EQ(host.chunks, chunks);
+  ASSERT_TRUE(host.guest().roll_back());
+  EXPECT_THAT(host.differences(), ::testing::IsEmpty());
+}
+
+TEST_F(OpenEpochTest, AnEpochWhoseChangesWerePublishedIsNotUndone) {
+  host.tell("sweep 1000000000 8");
+  run_until([&] { return bytes > 0; });
+  host.guest().condemn("was in the way");
+  run_to_crash();
+  EXPECT_FALSE(host.guest().roll_back());
+}
+
+TEST_F(OpenEpochTest, AnEndlessSenderIsEndedAtTheLimitOrWithoutRoom) {
+  for (const uint64_t spare : {kGiB, kMiB}) {
+    spare_bytes = spare;
+    TestHost sender{{.heap_bytes = 16 * kMiB}};
+    const image::Image small{Fd(::dup(sender.image().fd())), sender.image().page_count()};
+    OpenEpoch open{sender.guest(), small, spill, kLimits};
+    sender.tell("send-for-ever");
+    std::optional<channel::Crash> crash;
+    while (!(crash = sender.guest().check(Clock::now())))
+      must(open.advance({codec::Effort::kLight, codec::Checks::kSent, [](const auto&) { ADD_FAILURE(); }}));
+    EXPECT_THAT(crash->reason, ::testing::HasSubstr(spare == kGiB ? "may send more" : "no memory to spare"));
+    EXPECT_EQ(crash->event, EventKind::kData);
+  }
+}
+
+}  // namespace
+}  // namespace ccr::copy
