@@ -139,25 +139,32 @@ Result<> bring_up(const Cluster& cluster, const Spec& spec) {
   return {};
 }
 
-// A host that does not answer finds the tombstone by itself.
-Result<> await_release(const Cluster& cluster, const Spec& spec, const std::string& address) {
+// Whether that host is known to run no copy. One that does not answer finds the tombstone by itself.
+Result<bool> await_release(const Cluster& cluster, const Spec& spec, const std::string& address) {
   const control::Client host = cluster.host(address);
-  if (!host.refresh(spec.id)) return {};
+  if (const Result<> asked = host.refresh(spec.id); !asked) return control::is_not_running(asked.error());
   for (const Time limit = Clock::now() + kReleaseLimit;; CCR_TRY(cluster.pause(kPollInterval))) {
     const Result<control::HostReport> report = host.report(spec.id);
-    if (!report || !report->has_copies()) return {};
+    if (!report) return control::is_not_running(report.error());
+    if (!report->has_copies()) return true;
     if (Clock::now() >= limit) return fail("{} still has its copy", report->host.name);
   }
 }
 
-// `last` is the record that was removed.
+// `last` is the record that was removed. Without etcd, its primary goes on for as long as a replica answers.
 Result<> await_removal(const Cluster& cluster, const Spec& spec, const protocol::Record& last) {
   const std::set<std::string> holders = addresses_in(last);
   const std::vector<std::string> addresses(holders.begin(), holders.end());
-  std::vector<Result<>> releases(addresses.size());
+  std::vector<Result<bool>> releases(addresses.size());
   in_parallel(addresses.size(), addresses.size(),
               [&](size_t index) { releases[index] = await_release(cluster, spec, addresses[index]); });
-  for (Result<>& released : releases) CCR_TRY(released);
+  std::set<std::string> silent;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    if (!CCR_TRY(releases[index])) silent.insert(addresses[index]);
+  }
+  const auto is_silent = [&](const protocol::Member& member) { return silent.contains(member.address); };
+  if (is_silent(last.primary) && std::ranges::any_of(last.replicas, is_silent))
+    return fail("neither its primary on {} nor all of its replicas were seen to stop", last.primary.host);
   return await_gateways(cluster, spec, false);
 }
 

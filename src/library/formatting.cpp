@@ -1,5 +1,5 @@
 // Functions that format text into an array. The original formats on the stack, and the text is then copied.
-// Text that is too long for that is formatted again, in place: it fills pages, so its faults are few.
+// Text that is too long for that is formatted again, in place, and pays for its faults.
 #include <algorithm>
 #include <cstdarg>
 #include <cstdio>
@@ -16,7 +16,7 @@ int format_checked(char* to, size_t size, int flag, size_t room, const char* for
 
 namespace {
 
-constexpr size_t kDraftSize = 4096;
+constexpr size_t kDraftSize = 1024;  // a fiber's stack may be small, and has no guard page
 
 int draft(char (&text)[kDraftSize], size_t size, int flag, const char* format, va_list values) {
   va_list copy;

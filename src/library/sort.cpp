@@ -10,7 +10,7 @@ namespace ccr::library {
 namespace {
 
 using Compare = int (*)(const void*, const void*, void*);
-constexpr size_t kStackScratch = 32768;  // scratch on the heap is state, which has to be replicated
+constexpr size_t kStackScratch = 1024;  // as in glibc: a fiber's stack may be small, and has no guard page
 
 template <size_t Size>
 struct [[gnu::may_alias]] Element {

@@ -5,6 +5,7 @@
 #include "cli/command_line.h"
 #include "cli/vacancy.h"
 #include "directory/registration.h"
+#include "net/socket.h"
 #include "protocol/succession.h"
 #include "tests/control/mock_host.h"
 #include "tests/directory/records.h"
@@ -88,6 +89,19 @@ TEST_F(HostsWord, DeleteFindsWhatEtcdHasLostAndFailsWhileAHostStillHasIt) {
   EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}),
               HasSubstr("first still has its copy"));
   EXPECT_TRUE(must(etcd.directory->is_deleted(record.spec.id)));
+}
+
+TEST_F(HostsWord, DeleteFailsIfNeitherThePrimaryNorItsReplicaIsSeenToStop) {
+  const Fd silent = must(net::listen_on(must(net::resolve({"127.0.0.1", 0}))));
+  record.primary.address = record.replicas[0].address = net::local_address(silent.get()).text();
+  must(etcd.directory->create(record));
+  EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}), HasSubstr("were seen to stop"));
+}
+
+TEST_F(HostsWord, DeleteSucceedsIfTheHostsAreNotRunning) {
+  record.primary.address = record.replicas[0].address = "127.0.0.1:1";
+  must(etcd.directory->create(record));
+  EXPECT_EQ(error_from(cli::delete_command(), {"delete", "book", "--yes"}), "");
 }
 
 TEST_F(HostsWord, AnUpgradeToTheSameProgramIsKnownByItsSwap) {

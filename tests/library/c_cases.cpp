@@ -193,7 +193,9 @@ void tokens() {
 void printing() { print(static_cast<int>(below(300)), L"wide"); }
 
 // Around the size of the replacement's draft; and with a character that is an error in the C locale.
-void long_printing() { print(static_cast<int>(4040 + below(60)), below(4) == 0 ? L"\u20ac" : L""); }
+void long_printing() {
+  print(static_cast<int>(pick({968, 4040}) + below(60)), below(4) == 0 ? L"\u20ac" : L"");
+}
 
 void integers() {
   std::string text = pick({"", "", " \t", "\v\r\n\f", "\xa0"});
@@ -233,6 +235,18 @@ void sorting() {
     qsort_r(items, count, size, compare, &direction);
   }
   note({items, count * size + 4});
+}
+
+// A fiber may have little more stack than glibc needs.
+void sorting_depth() {
+  int items[] = {2, 1};
+  uintptr_t deepest = 0;
+  const auto compare = [](const void* /*one*/, const void* /*other*/, void* frame) {
+    *static_cast<uintptr_t*>(frame) = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
+    return 0;
+  };
+  qsort_r(items, 2, sizeof(int), compare, &deepest);
+  note(reinterpret_cast<uintptr_t>(items) - deepest < 2048 ? "shallow" : "deep");
 }
 
 void times() {

@@ -29,6 +29,7 @@ void note(T number) {
 }
 
 void strings(), tokens(), printing(), long_printing(), integers(), floats(), sorting(), times(), overflow();
+void sorting_depth();
 void trees(), lists(), hash_tables(), cxx_strings(), output_streams(), input_streams(), conversions();
 
 }  // namespace ccr::testing

@@ -70,6 +70,11 @@ TEST(LibraryFormatting, LongTextAndErrorsMatchTheRealOnes) {
   EXPECT_THAT(guest.differences(), ::testing::IsEmpty());
 }
 
+TEST(LibrarySorting, ItTakesLittleStack) {
+  TestHost guest({.program = kGuest});
+  EXPECT_THAT(guest.ask("sorting_depth 1 1"), HasSubstr("shallow"));
+}
+
 TEST(LibraryFortification, AnOverflowByOneByteEndsTheGuest) {
   for (int seed = 0; seed < 48; ++seed) {
     TestHost guest({.program = kGuest});

@@ -1,0 +1,7 @@
+# Bug 169: `delete` succeeded while a workload that was cut off went on serving
+
+- **Found by:** a model tester of the operator's tools.
+- **Cause:** a host whose registration had lapsed counted as stopped.
+- **Fix:** it fails unless the primary, or every replica, has dropped its copy or refuses connections.
+- **Test:** `HostsWord.DeleteFailsIfNeitherThePrimaryNorItsReplicaIsSeenToStop`.
+- **Cost:** deleting a workload whose machines are off exits with 1, though it is deleted.
