@@ -172,11 +172,11 @@ Time Copy::step(Time now) {
 }
 
 // A store's error is final, so its witness starts again from its files, as after a crash (R8). If its disk
-// has filled, it first waits for room.
+// has filled, it first waits for room, or for its primary to end.
 Time Copy::await_room(Time now) {
   if (disk_ == nullptr || disk_->stored()) return Time::max();
   if (next_room_check_ && now < *next_room_check_) return *next_room_check_;
-  if (next_room_check_ && (!is_lack_of_room(disk_->stored().error()) || services_.disk_has(kLeastFreeDisk)))
+  if (next_room_check_ && (!disk_->awaits_room(now) || services_.disk_has(kLeastFreeDisk)))
     leaving_ = must_reopen_ = true;
   return next_room_check_.emplace(now + kAwaitRoomInterval);
 }
@@ -243,6 +243,7 @@ void Copy::on_message(protocol::PeerId from, protocol::Lane lane, const protocol
   if (const auto* input = std::get_if<protocol::Input>(&message); input != nullptr && driver() != nullptr) {
     if (const auto cadence = driver_->on_input(from, *input, now)) peers_.send(from, lane, *cadence);
   }
+  if (lane == protocol::Lane::kData && disk_ != nullptr) disk_->on_entries_offered(now);
   if (lane == protocol::Lane::kGateway && primary() != nullptr) tenure_.waits.on_message(from, message, now);
   node_->on_message(from, lane, message, now);
 }

@@ -76,6 +76,7 @@ protocol::Readiness Copy::readiness() {
   using enum protocol::Readiness;
   const bool lacks_guest = !storage_->ready_to_run();
   if (lacks_guest && member_.role == protocol::Role::kStandby) return kNoGuest;
+  if (disk_ != nullptr && disk_->stall(Clock::now())) return kStalling;
   if (flow_.is_slow()) return kSlowLink;
   return lacks_guest ? kNoGuest : kReady;
 }
@@ -129,9 +130,7 @@ void Copy::place(const protocol::HostWish& wish) {
   in_background(
       [&services = services_, need, self = member_,
        image = wish.here ? image() : nullptr]() -> Result<protocol::Member> {
-        Result<Bytes> loaded = services.keeper.load_program(need.spec);
-        if (!loaded && need.any_disk_with) loaded = Bytes();  // this disk is bad, and the standby's has it
-        const Bytes program = CCR_TRY(std::move(loaded));
+        const Bytes program = CCR_TRY(services.keeper.load_program(need.spec));
         if (image) return place_witness_here(services, need.spec, self, image->resident_bytes());
         return control::place(services.directory, services.security, need, program,
                               services.workers.stop_token());

@@ -78,6 +78,8 @@ Result<control::CopyReport> Copy::report() {
     report.term = replica->term();
     report.complete = replica->is_complete();
     if (report.problem.empty()) report.problem = restore_obstacle_;
+    if (const std::string delay = disk_ != nullptr ? disk_->describe_delay(Clock::now()) : ""; !delay.empty())
+      report.problem += (report.problem.empty() ? "" : "; ") + delay;
   } else if (const protocol::Handback* handback = node_->handback()) {
     report.term = handback->summary().term();
     report.index = handback->summary().history.last;

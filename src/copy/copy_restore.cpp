@@ -65,8 +65,10 @@ void Copy::accept_restore(protocol::Term term, net::Incoming incoming) {
   if (!index) return incoming.refuse("this copy is not a witness in that term");
   services_.workers.start([this, &services = services_, link = net::BlockingLink::accept(std::move(incoming)),
                            store = disk_->store(), index = *index, hold = disk_->store()->hold(*index),
-                           mailbox = mailbox()]() mutable {
-    if (const Result<> sent = send_restore(services, std::move(link), *store, index); !sent)
+                           percent = disk_->begin_restore(), mailbox = mailbox()]() mutable {
+    if (const Result<> sent =
+            send_restore(services.workers.stop_token(), std::move(link), *store, index, *percent);
+        !sent)
       mailbox.post([this, sent] { on_restore_failed(sent.error()); });
   });
 }

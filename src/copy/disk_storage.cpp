@@ -5,6 +5,9 @@
 namespace ccr::copy {
 namespace {
 
+constexpr Duration kProbeInterval = 3s;
+constexpr Duration kStalledAfter = 2s;
+
 // A digest reads the image and the log, and a restart would need the rest too.
 Result<image::Digest> check_and_digest(witness::Store& store, protocol::Index index) {
   witness::ScrubCursor cursor{witness::ScrubCursor::Part::kManifestAndRecord};
@@ -21,6 +24,7 @@ DiskStorage::DiskStorage(Scrubber& scrubber, net::Loop& loop, std::shared_ptr<wi
       to_fill_(to_fill),
       watch_(loop.watch(store_->wake_fd(), EPOLLIN, [this](uint32_t) {
         stored_ = store_->poll();
+        last_write_ = Clock::now();
         if (!stored_) watch_ = {};
       })) {}
 
@@ -34,6 +38,30 @@ Result<protocol::Ticket> DiskStorage::stored() {
       Error{std::string(protocol::kCopyIsLost) + stored_.error().message, stored_.error().code});
 }
 
+protocol::Ticket DiskStorage::store_term(protocol::Term term) {
+  if (stored_.value_or(0) >= term_ticket_) term_asked_ = Clock::now();
+  return term_ticket_ = store_->accept_term(term);
+}
+
+std::optional<Duration> DiskStorage::stall(Time now) const {
+  const Time since =
+      std::min(stored_.value_or(0) < term_ticket_ ? term_asked_ : now, store_->is_probing() ? probed_ : now);
+  return now - since >= kStalledAfter ? std::optional(now - since) : std::nullopt;
+}
+
+std::shared_ptr<std::atomic<int>> DiskStorage::begin_restore() {
+  auto percent = std::make_shared<std::atomic<int>>();
+  restored_percent_ = percent;
+  return percent;
+}
+
+std::string DiskStorage::describe_delay(Time now) const {
+  if (const std::optional<Duration> waited = stall(now))
+    return fmt::format("a write has been waiting for its disk for {} s", *waited / 1s);
+  const auto percent = restored_percent_.lock();
+  return percent ? fmt::format("a restore has read {}% of it", percent->load()) : "";
+}
+
 void DiskStorage::apply(const protocol::Entry& entry) {
   if (entry.position.ends_epoch == 0) return;
   released_ = entry.position.index;
@@ -42,6 +70,11 @@ void DiskStorage::apply(const protocol::Entry& entry) {
 
 Time DiskStorage::work(Time now) {
   store_->flush();
+  if (stored_ && replaceable_ && !store_->is_probing() &&
+      now - std::max(last_write_, probed_) >= kProbeInterval) {
+    probed_ = now;
+    store_->probe();
+  }
   if (digest_hold_ && now >= digest_expiry_) digest_hold_.reset();
   return Time::max();
 }

@@ -9,13 +9,11 @@ namespace ccr::copy {
 
 inline constexpr Duration kAwaitRoomInterval = 1s;
 
-inline bool is_lack_of_room(const Error& error) { return error.code == ENOSPC || error.code == EDQUOT; }
-
 class DiskStorage final : public Storage {
  public:
   DiskStorage(Scrubber& scrubber, net::Loop& loop, std::shared_ptr<witness::Store> store, bool to_fill);
 
-  protocol::Ticket store_term(protocol::Term term) override { return store_->accept_term(term); }
+  protocol::Ticket store_term(protocol::Term term) override;
   protocol::Ticket store_entry(const protocol::Entry& entry) override { return store_->append(entry); }
   protocol::Ticket store_truncation(protocol::Index keep_through) override {
     return store_->truncate(keep_through);
@@ -35,6 +33,18 @@ class DiskStorage final : public Storage {
   // Damage fails it only while a primary could replace it. A restore may still get past a damaged file.
   void set_replaceable(bool replaceable) { replaceable_ = replaceable; }
   const std::shared_ptr<witness::Store>& store() const { return store_; }
+  // An idle witness tries a write now and then. Nothing unless that, or a term, has been waiting for too
+  // long.
+  std::optional<Duration> stall(Time now) const;
+  std::shared_ptr<std::atomic<int>>
+  begin_restore();                             // it sets how many percent are read, and then drops this
+  std::string describe_delay(Time now) const;  // of a restore, if there is any
+
+  // One that has failed for lack of room could still be restored from, once nobody has entries for it.
+  void on_entries_offered(Time now) { offered_ = now; }
+  bool awaits_room(Time now) const {
+    return witness::is_lack_of_room(stored_.error()) && now - offered_ < kAwaitRoomInterval;
+  }
 
  private:
   std::shared_ptr<witness::Store> store_;
@@ -47,6 +57,12 @@ class DiskStorage final : public Storage {
   protocol::Index digest_at_ = 0;
   witness::Hold digest_hold_;
   Time digest_expiry_;
+  protocol::Ticket term_ticket_ = 0;
+  Time term_asked_{};
+  Time last_write_ = Clock::now();
+  Time probed_{};
+  Time offered_{};
+  std::weak_ptr<std::atomic<int>> restored_percent_;
 };
 
 }  // namespace ccr::copy

@@ -33,7 +33,7 @@ class Keeper {
   virtual Path bridge_path(protocol::CopyId id) const = 0;
 
   // The rest block.
-  virtual Result<Bytes> load_program(const protocol::Spec& spec) = 0;  // then the file is sound too
+  virtual Result<Bytes> load_program(const protocol::Spec& spec) = 0;  // then program_path is sound too
   virtual void take_over_bridge(const Path& folder, const protocol::Record& known, bool is_discarded) = 0;
   virtual bool would_delete(protocol::CopyId copy, const protocol::Record& known) = 0;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "image/mirror.h"
+#include "resync/messages.h"
 #include "resync/receiver.h"
 #include "resync/restore.h"
 
@@ -13,6 +14,7 @@ using protocol::Index;
 
 constexpr Duration kDialTimeout = 2s;
 constexpr Duration kTransferTimeout = 10s;
+constexpr Duration kStalledRestoreAfter = 1min;  // without one read of the witness's disk
 constexpr Duration kReserveTimeout = 5min;
 
 Result<net::BlockingLink> dial(Services& services, const protocol::Member& member, nlohmann::json hello) {
@@ -56,6 +58,25 @@ class ReportingSink final : public image::BlockSink {
   image::BlockSink& sink_;
   const net::Mailbox& mailbox_;
   protocol::Node& node_;
+};
+
+// Reads at full speed, for as long as somebody waits for the result.
+class RestorePace final : public witness::Pace {
+ public:
+  RestorePace(resync::SnapshotSender& sender, net::Version version, std::atomic<int>& percent)
+      : sender_(sender), shows_progress_(version >= 3), percent_(percent) {}
+
+  Result<> admit(size_t /*bytes*/) override {
+    const Result<> shown = shows_progress_ ? sender_.show_progress() : Result<>();
+    return shown.map_error([](const Error& error) { return Error{error.message, ECANCELED}; });  // no damage
+  }
+  bool is_urgent() const override { return true; }
+  void report(double fraction_done) override { percent_ = static_cast<int>(100 * fraction_done); }
+
+ private:
+  resync::SnapshotSender& sender_;
+  const bool shows_progress_;
+  std::atomic<int>& percent_;
 };
 
 }  // namespace
@@ -142,17 +163,21 @@ void receive_resync(Services& services, net::BlockingLink link, image::BlockSink
   if (!received) spdlog::debug("a resync's link ended: {}", received.error().message);
 }
 
-Result<> send_restore(Services& services, net::BlockingLink link, witness::Store& store, Index index) {
-  const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
-  return store.snapshot(index).and_then([&](const std::unique_ptr<image::Snapshot>& snapshot) {
-    return resync::send_snapshot(link, *snapshot);
-  });
+Result<> send_restore(const std::stop_token& stop, net::BlockingLink link, witness::Store& store, Index index,
+                      std::atomic<int>& percent) {
+  const std::stop_callback on_stop(stop, link.canceller());
+  resync::SnapshotSender sender(link);
+  RestorePace pace(sender, link.version(), percent);
+  const Result<std::unique_ptr<image::Snapshot>> snapshot = store.snapshot(index, pace);
+  if (snapshot) return sender.send(**snapshot);
+  resync::report_failure(link, snapshot.error());
+  return tl::unexpected(snapshot.error());
 }
 
 Result<protocol::Checkpoint> fetch_restore(Services& services, const protocol::Member& witness,
                                            protocol::Term term, const std::shared_ptr<image::Image>& image) {
   net::BlockingLink link = CCR_TRY(dial(services, witness, {{"purpose", kRestorePurpose}, {"term", term}}));
-  link.set_timeout(6 * kTransferTimeout);  // the witness reads its whole log before it sends anything
+  link.set_timeout(kStalledRestoreAfter);
   const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
   return resync::receive_snapshot(link, image, std::bind_front(&MemoryBudget::has_room, &services.memory));
 }

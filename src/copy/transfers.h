@@ -59,8 +59,8 @@ class OutgoingResync {
 // The rest block. `node` is touched only on the thread of `mailbox`.
 void receive_resync(Services& services, net::BlockingLink link, image::BlockSink& sink, PageNumber page_count,
                     const net::Mailbox& mailbox, protocol::Node& node);
-Result<> send_restore(Services& services, net::BlockingLink link, witness::Store& store,
-                      protocol::Index index);
+Result<> send_restore(const std::stop_token& stop, net::BlockingLink link, witness::Store& store,
+                      protocol::Index index, std::atomic<int>& percent);
 Result<protocol::Checkpoint> fetch_restore(Services& services, const protocol::Member& witness,
                                            protocol::Term term, const std::shared_ptr<image::Image>& image);
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <random>
@@ -18,11 +19,23 @@ constexpr Duration kLeastRest = 10s;
 constexpr Duration kRetryInterval = 1s;
 constexpr int kRestPerByteNs = 100;  // 10 MB/s
 constexpr size_t kMaxHostsAsked = 8;
+constexpr Duration kHoldUnusedFor = 10s;
+
+Result<Fd> copy_to_memory(ByteView program) {
+  Fd memory(::memfd_create("ccr-program", MFD_CLOEXEC));
+  if (!memory) return fail_errno("cannot keep a program in memory");
+  CCR_TRY(write_at(memory.get(), program, 0));
+  return memory;
+}
+
+Path path_of(const Fd& memory) { return fmt::format("/proc/{}/fd/{}", ::getpid(), memory.get()); }
 
 }  // namespace
 
+Path Programs::file_of(const std::string& hash) const { return services_.programs_folder() / hash; }
+
 Result<Bytes> Programs::read(const std::string& hash) const {
-  const Path path = services_.program_path(hash);
+  const Path path = file_of(hash);
   Bytes program = CCR_TRY(read_file(path, control::kMaxProgramSize));
   if (sha256_hex(program) != hash) return fail("{} does not match its hash", path.string());
   std::error_code error;
@@ -34,18 +47,61 @@ Result<Bytes> Programs::read(const std::string& hash) const {
 }
 
 Result<> Programs::store(const std::string& hash, ByteView program) const {
-  return replace_file(services_.program_path(hash), program, S_IRWXU);
+  return replace_file(file_of(hash), program, S_IRWXU);
 }
 
 Result<Bytes> Programs::load(const protocol::Spec& spec) {
-  Result<Bytes> own = read(spec.program_hash);
-  if (own) return own;
-  Result<Bytes> fetched = fetch(spec);
-  const Result<> stored =
-      fetched.and_then([&](const Bytes& program) { return store(spec.program_hash, program); });
-  if (!stored) return fail("{}, and {}", own.error().message, stored.error().message);
-  spdlog::warn("{}: fetched its program again: {}", spec.name, own.error().message);
-  return fetched;
+  const std::string& hash = spec.program_hash;
+  Result<Bytes> own = read(hash);
+  if (own) {
+    std::ignore = hold(hash, *own, "");  // the file serves meanwhile, and each scrub tries again
+    return own;
+  }
+  Result<Bytes> spare = recall(hash);
+  if (!spare) spare = fetch(spec);
+  const Result<> stored = spare.and_then([&](const Bytes& program) { return store(hash, program); });
+  const std::string problem =
+      stored ? "" : fmt::format("{}, and {}", own.error().message, stored.error().message);
+  const bool is_held = spare && hold(hash, *spare, problem);
+  if (!stored && !is_held) return fail("{}", problem);
+  if (stored) spdlog::warn("{}: fetched its program again: {}", spec.name, own.error().message);
+  return spare;
+}
+
+Result<> Programs::hold(const std::string& hash, ByteView program, std::string file_problem) {
+  std::unique_lock lock(mutex_);
+  if (!held_.contains(hash)) {
+    lock.unlock();
+    Held fresh{CCR_TRY(copy_to_memory(program))};
+    lock.lock();
+    held_.try_emplace(hash, std::move(fresh));
+  }
+  Held& held = held_.at(hash);
+  held.last_used = Clock::now();
+  held.file_problem = std::move(file_problem);
+  return {};
+}
+
+Result<Bytes> Programs::recall(const std::string& hash) const {
+  std::unique_lock lock(mutex_);
+  if (!held_.contains(hash)) return fail("it is not in memory");
+  const Path path = path_of(held_.at(hash).memory);
+  lock.unlock();
+  Bytes program = CCR_TRY(read_file(path, control::kMaxProgramSize));
+  if (sha256_hex(program) != hash) return fail("it has left memory");
+  return program;
+}
+
+std::string Programs::file_problem(const std::string& hash) const {
+  const std::lock_guard lock(mutex_);
+  return held_.contains(hash) ? held_.at(hash).file_problem : "";
+}
+
+Path Programs::sound_path(const std::string& hash) const {
+  const std::lock_guard lock(mutex_);
+  const auto held = held_.find(hash);
+  return held == held_.end() || held->second.file_problem.empty() ? file_of(hash)
+                                                                  : path_of(held->second.memory);
 }
 
 // The hosts of the record come first. Any other may have held a copy once.
@@ -73,17 +129,23 @@ void Programs::scrub(const std::vector<protocol::Spec>& in_use) {
   for (const protocol::Spec& spec : in_use)
     uses[spec.program_hash] = in_use_ ? (*in_use_)[spec.program_hash] : Use{};
   in_use_ = uses;
+  for (auto& [hash, held] : held_) {
+    if (uses.contains(hash)) held.last_used = Clock::now();
+  }
+  std::erase_if(held_, [](const auto& one) { return Clock::now() - one.second.last_used >= kHoldUnusedFor; });
   lock.unlock();
   for (const protocol::Spec& spec : in_use) {
     Use& use = uses[spec.program_hash];
     if (Clock::now() < use.next_check) continue;
-    if (const Result<Bytes> program = load(spec)) {
+    const Result<Bytes> program = load(spec);
+    const std::string problem = program ? file_problem(spec.program_hash) : program.error().message;
+    if (problem.empty()) {
       use = {Clock::now() + std::max(kLeastRest, Duration(program->size() * kRestPerByteNs))};
     } else {
       use.next_check = Clock::now() + kRetryInterval;
       use.fault = {.host = services_.options.name,
-                   .path = services_.program_path(spec.program_hash),
-                   .problem = program.error().message,
+                   .path = file_of(spec.program_hash),
+                   .problem = problem,
                    .record = protocol::Record{.spec = spec, .version = 0}};
     }
   }
@@ -102,7 +164,7 @@ std::vector<control::UnusableCopy> Programs::unusable() {
 }
 
 void Programs::touch(const std::string& hash) const {
-  ::utimensat(AT_FDCWD, services_.program_path(hash).c_str(), nullptr, 0);
+  ::utimensat(AT_FDCWD, file_of(hash).c_str(), nullptr, 0);
 }
 
 std::vector<Path> Programs::idle() {

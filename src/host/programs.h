@@ -1,5 +1,6 @@
 // The guest programs on a host's disk, each named by its hash. None is run or passed on unchecked, and a bad
-// one is fetched again from another host. Any thread may call, and the calls block.
+// one is mended from memory or from another host. Those in use stay in memory, so that their copies outlive
+// the disk. Any thread may call, and the calls block.
 #pragma once
 
 #include <map>
@@ -18,7 +19,8 @@ class Programs {
 
   Result<Bytes> read(const std::string& hash) const;  // this host's, if it is sound
   Result<> store(const std::string& hash, ByteView program) const;
-  Result<Bytes> load(const protocol::Spec& spec);  // once it succeeds, this host's is sound
+  Result<Bytes> load(const protocol::Spec& spec);  // once it succeeds, sound_path is
+  Path sound_path(const std::string& hash) const;  // for use at once; does not block
 
   // Checks those that are due, so that damage is mended while another host still can.
   void scrub(const std::vector<protocol::Spec>& in_use);
@@ -33,10 +35,21 @@ class Programs {
     std::optional<control::UnusableCopy> fault;
   };
 
+  struct Held {
+    Fd memory;
+    Time last_used{};
+    std::string file_problem{};  // if not empty, it runs from memory
+  };
+
+  Path file_of(const std::string& hash) const;
+  Result<> hold(const std::string& hash, ByteView program, std::string file_problem);
+  Result<Bytes> recall(const std::string& hash) const;
+  std::string file_problem(const std::string& hash) const;
   Result<Bytes> fetch(const protocol::Spec& spec) const;
 
   Services& services_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  std::map<std::string, Held> held_;
   std::optional<std::map<std::string, Use>> in_use_;  // as of the last scrub
 };
 

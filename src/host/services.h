@@ -42,7 +42,7 @@ struct Services final : copy::Keeper, copy::Services {
   bool hands_primaries_on() const override {
     return options.move_back && !options.takes(protocol::Role::kPrimary);
   }
-  Path program_path(const std::string& hash) const override { return programs_folder() / hash; }
+  Path program_path(const std::string& hash) const override { return programs.sound_path(hash); }
   Path bridge_path(protocol::CopyId id) const override { return bridges_folder() / folder_name(id); }
   Result<Bytes> load_program(const protocol::Spec& spec) override { return programs.load(spec); }
   void take_over_bridge(const Path& folder, const protocol::Record& known, bool is_discarded) override {

@@ -10,8 +10,8 @@ Follower::Follower(Network& network, Member member, Index held, Time now)
 void Follower::on_message(const Message& message, const Log& log, Time now) {
   std::visit(Overloaded{
                  [&](const Ack& ack) { on_ack(ack, log, now); },
-                 [&](const Opened& opened) { on_opened(opened, log); },
-                 [&](const Refusal& refusal) { give_up(refusal.reason); },
+                 [&](const Opened& opened) { on_opened(opened, log, now); },
+                 [&](const Refusal& refusal) { on_refusal(refusal, now); },
                  [](const auto&) {},
              },
              message);
@@ -55,7 +55,26 @@ bool Follower::waits_for_link(const Log& log, Time now) const {
   return in_flight_bytes(log) >= (window_binds ? kLeastWindowBytes : pacing::kMinWindowBytes);
 }
 
-void Follower::on_opened(const Opened& opened, const Log& log) {
+void Follower::give_up(std::string reason) {
+  broken_ = std::move(reason);
+  may_reopen_ = false;
+}
+
+// A witness starts again from its files, and may be the only replica that there is room for.
+void Follower::on_refusal(const Refusal& refusal, Time now) {
+  if (!broken_) {
+    may_reopen_ = member_.role == Role::kWitness && recorded;
+    next_open_ = now + kReopenAfter;
+  }
+  broken_ = refusal.reason;
+  if (may_reopen_) next_ = 0;
+}
+
+void Follower::on_opened(const Opened& opened, const Log& log, Time now) {
+  if (std::exchange(may_reopen_, false)) {
+    broken_.reset();
+    heard_ = progressed_ = now;
+  }
   // An answer to an earlier Open may be out of date. Then entries are sent twice, which is harmless.
   if (next_ == 0 && opened.last <= log.last().index) next_ = std::max(opened.last, held_) + 1;
 }
@@ -79,7 +98,7 @@ void Follower::forgive(Duration stall) {
 void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now) {
   const Index last = log.last().index;
   if (held_ == last) progressed_ = now;
-  if (broken_) return;
+  if (broken_ && !may_reopen_) return;
   // Behind a queue, an answer to each Open would have the same entries sent again, and so keep it full.
   const bool queued = gauge_.is_full(now);
   const bool overdue =
@@ -87,7 +106,7 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
   if (overdue || next_ <= log.base().index) next_ = 0;
   if (next_ == 0) {
     if (now < next_open_) return;
-    next_open_ = now + (queued ? 2 * kReopenAfter : kRetryInterval);
+    next_open_ = now + (queued || broken_ ? 2 * kReopenAfter : kRetryInterval);
     return network_->send(member_.id, Lane::kData, Open{heartbeat.term, log.history(), held_});
   }
   const uint64_t window = gauge_.window_bytes(awaited() && !within_lease(now), now);

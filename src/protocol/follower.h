@@ -27,7 +27,7 @@ class Follower {
   void on_message(const Message& message, const Log& log, Time now);  // of the primary's term
   void on_pulse(const Pulse& pulse, Time now);
   void on_link_lost(Lane lane, Loss loss);
-  void give_up(std::string reason) { broken_ = std::move(reason); }
+  void give_up(std::string reason);  // for the rest of the term
   void forgive(Duration stall);
 
   void send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now);
@@ -81,7 +81,8 @@ class Follower {
   void on_ack(const Ack& ack, const Log& log, Time now);
   uint64_t in_flight_bytes(const Log& log) const;
   bool waits_for_link(const Log& log, Time now) const;
-  void on_opened(const Opened& opened, const Log& log);
+  void on_opened(const Opened& opened, const Log& log, Time now);
+  void on_refusal(const Refusal& refusal, Time now);
 
   Network* network_;
   Member member_;
@@ -98,6 +99,7 @@ class Follower {
   bool starved_ = false;  // it has stored all that reached it, so any delay is the link's
   bool gone_ = false;
   std::optional<std::string> broken_;
+  bool may_reopen_ = false;  // it is a witness, and only its own disk broke it
   Time lease_from_{};
   Time heard_;
   Time progressed_;

@@ -12,8 +12,15 @@ Restore::Restore(const Context& context, Member source, Time now)
 void Restore::on_message(PeerId from, const Message& message, Time now) {
   std::visit(Overloaded{
                  [&](const Ask& ask) { context_.network.send(from, Lane::kProbe, Answer{ask.term, true}); },
-                 [&](const Answer& answer) { invited_in_ = answer.hears_primary ? 0 : answer.term; },
+                 [&](const Answer& answer) {
+                   invited_in_ = answer.hears_primary ? 0 : answer.term;
+                   // Its disk is slow to take the term, and would be for the next one too. Only a standby can
+                   // do better.
+                   if (term_ != 0 && from == source_.id && now >= standby_heard_ + kRestoreAfter)
+                     heard_ = now;
+                 },
                  [&](const Ack& ack) {
+                   if (from != source_.id) standby_heard_ = now;
                    if (from != source_.id || ack.term != term_) return;
                    heard_ = now;
                    if (!std::exchange(fetching_, true)) context_.environment.fetch(source_, term_);
@@ -53,9 +60,9 @@ Time Restore::tick(Time now) {
       context_.network.send(replica.id, Lane::kControl,
                             Heartbeat{.term = term_, .record_version = record.version});
     }
-  } else if (record.version != 0) {
-    context_.network.send(source_.id, Lane::kProbe, Ask{record.term});
   }
+  if (term_ == 0 ? record.version != 0 : now - heard_ >= kTakeOverAfter)
+    context_.network.send(source_.id, Lane::kProbe, Ask{record.term});
   return next_message_;
 }
 

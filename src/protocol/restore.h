@@ -26,6 +26,7 @@ class Restore {
   Term invited_in_ = 0;  // the term whose primary the witness has given up on
   Term term_ = 0;
   bool fetching_ = false;
+  Time standby_heard_{};
   Time next_message_{};
   std::string failure_;
 };

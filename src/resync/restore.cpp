@@ -9,6 +9,15 @@
 namespace ccr::resync {
 namespace {
 
+constexpr Duration kProgressInterval = 1s;
+
+Result<Message> receive_past_signs(net::BlockingLink& link) {
+  while (true) {
+    const Message message = CCR_TRY(receive_any(link));
+    if (message.kind != Kind::kAlive) return message;
+  }
+}
+
 // What one end has seen of the blocks. The last message lets the two compare.
 struct Tally {
   uint32_t count = 0;
@@ -36,7 +45,7 @@ class BlockSource {
 
  private:
   Result<std::optional<image::BlockRun>> read() {
-    const Message message = CCR_TRY(receive_any(link_));
+    const Message message = CCR_TRY(receive_past_signs(link_));
     if (message.kind == Kind::kBlocks) {
       tally_.add(message);
       return CCR_TRY(read_blocks(message, block_count_));
@@ -55,27 +64,11 @@ class BlockSource {
   bool ended_ = false;
 };
 
-Result<> send_all(net::BlockingLink& link, image::Snapshot& snapshot) {
-  CCR_TRY(send_seed(link, snapshot.checkpoint(), 0));
-  std::mutex mutex;
-  Tally tally;
-  CCR_TRY(snapshot.walk([&](BlockNumber block, const uint8_t* contents) {
-    thread_local Bytes body;
-    write_block(contents, {}, body);
-    const Message message{.kind = Kind::kBlocks, .first = block, .count = 1, .body = body};
-    const std::lock_guard lock(mutex);
-    tally.add(message);
-    return send(link, message);
-  }));
-  CCR_TRY(send(link, {.kind = Kind::kFinish, .value = tally.sum, .count = tally.count}));
-  CCR_TRY(expect(link, Kind::kDone));
-  return {};
-}
-
 // The blocks go through a mapping, because the kernel lets only one thread at a time write to a memfd.
 Result<protocol::Checkpoint> receive_all(net::BlockingLink& link, const std::shared_ptr<image::Image>& image,
                                          const image::Room& room) {
-  const Message seed = CCR_TRY(expect(link, Kind::kSeed));
+  const Message seed = CCR_TRY(receive_past_signs(link));
+  if (seed.kind != Kind::kSeed) return unexpected_message(seed);
   protocol::Checkpoint checkpoint = CCR_TRY(receive_checkpoint(link, seed));
   const auto mirror = CCR_TRY(image::Mirror::to_fill(image, room));
   CCR_TRY(mirror->seed(checkpoint));
@@ -92,10 +85,38 @@ Result<protocol::Checkpoint> receive_all(net::BlockingLink& link, const std::sha
 
 }  // namespace
 
-Result<> send_snapshot(net::BlockingLink& link, image::Snapshot& snapshot) {
-  Result<> sent = send_all(link, snapshot);
-  if (!sent) report_failure(link, sent.error());
+Result<> SnapshotSender::show_progress() {
+  const std::lock_guard lock(mutex_);
+  if (Clock::now() < next_sign_) return {};
+  CCR_TRY(resync::send(link_, {Kind::kAlive}));
+  next_sign_ = Clock::now() + kProgressInterval;
+  return {};
+}
+
+Result<> SnapshotSender::send_all(image::Snapshot& snapshot) {
+  CCR_TRY(send_seed(link_, snapshot.checkpoint(), 0));
+  Tally tally;
+  CCR_TRY(snapshot.walk([&](BlockNumber block, const uint8_t* contents) {
+    thread_local Bytes body;
+    write_block(contents, {}, body);
+    const Message message{.kind = Kind::kBlocks, .first = block, .count = 1, .body = body};
+    const std::lock_guard lock(mutex_);
+    tally.add(message);
+    return resync::send(link_, message);
+  }));
+  CCR_TRY(resync::send(link_, {.kind = Kind::kFinish, .value = tally.sum, .count = tally.count}));
+  CCR_TRY(expect(link_, Kind::kDone));
+  return {};
+}
+
+Result<> SnapshotSender::send(image::Snapshot& snapshot) {
+  Result<> sent = send_all(snapshot);
+  if (!sent) report_failure(link_, sent.error());
   return sent;
+}
+
+Result<> send_snapshot(net::BlockingLink& link, image::Snapshot& snapshot) {
+  return SnapshotSender(link).send(snapshot);
 }
 
 Result<protocol::Checkpoint> receive_snapshot(net::BlockingLink& link,

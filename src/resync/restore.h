@@ -3,12 +3,30 @@
 // cancel its link.
 #pragma once
 
+#include <mutex>
+
 #include "image/mirror.h"
 #include "net/blocking_link.h"
 
 namespace ccr::resync {
 
-// Succeeds once the other end has it all.
+class SnapshotSender {
+ public:
+  explicit SnapshotSender(net::BlockingLink& link) : link_(link) {}
+
+  // From any thread, each time that the reading advances, until send has walked the snapshot. It keeps the
+  // other end waiting, and fails once that has gone.
+  Result<> show_progress();
+  Result<> send(image::Snapshot& snapshot);  // succeeds once the other end has it all
+
+ private:
+  Result<> send_all(image::Snapshot& snapshot);
+
+  net::BlockingLink& link_;
+  std::mutex mutex_;
+  Time next_sign_{};
+};
+
 Result<> send_snapshot(net::BlockingLink& link, image::Snapshot& snapshot);
 
 // `image` is empty, and of no use after a failure.

@@ -13,6 +13,7 @@ using codec::Change;
 constexpr size_t kArenaSize = 12 * kMiB;
 constexpr size_t kMaxPieceSize = 128 * kKiB;
 constexpr size_t kWriteSize = 512 * kKiB;
+constexpr uint64_t kRoomForLogs = 64 * kMiB;  // scratch files leave this free: a log that cannot grow fails
 constexpr size_t kPrefetchDistance = 16;
 // Compressing spares the disk and costs time. Urgent work does without, until the file outgrows the log by
 // this.
@@ -43,23 +44,22 @@ ChangeSorter::ChangeSorter(Path directory, PageNumber page_count, Pace& pace)
 
 Result<> ChangeSorter::add(const protocol::Entry& entry) {
   encoded_bytes_ += entry.body.size();
-  for (Change change : CCR_TRY(decoder_.decode(entry.pages(), page_count_))) {
-    for (const PageNumber end = change.page + change.count; change.page < end; change.page += change.count) {
-      change.count = std::min<uint32_t>(end - change.page, kPagesPerBlock - change.page % kPagesPerBlock);
-      CCR_TRY(add_change(entry.position.index, change));
-    }
-  }
+  for (const Change& change : CCR_TRY(decoder_.decode(entry.pages(), page_count_)))
+    CCR_TRY(
+        split_at_blocks(change, [&](const Change& part) { return add_change(entry.position.index, part); }));
   return {};
 }
 
 Result<> ChangeSorter::add_change(protocol::Index index, const Change& change) {
+  stripes_[change.page / kPagesPerStripe].changed = true;
+  if (given_up_) return {};
   if (arena_.size() == 0) arena_ = CCR_TRY(Mapping::map(-1, kArenaSize));
   const size_t size_or_count = change.kind == Change::Kind::kZero ? change.count : change.payload.size();
   CCR_CHECK(size_or_count <= UINT16_MAX);
   const ChangeHeader header{index, change.page, static_cast<uint16_t>(size_or_count), change.kind};
-  if (arena_used_ + header.record_size() > kArenaSize) {
-    if (!file_) file_ = CCR_TRY(DirectFile::open(directory_, O_RDWR | O_TMPFILE));
-    CCR_TRY(empty_arena());
+  if (arena_used_ + header.record_size() > kArenaSize && !spill_arena()) {
+    give_up();
+    return {};
   }
   uint8_t* record = arena_.data() + arena_used_;
   std::memcpy(record, &header, sizeof header);
@@ -69,11 +69,24 @@ Result<> ChangeSorter::add_change(protocol::Index index, const Change& change) {
   return {};
 }
 
-Result<> ChangeSorter::finish() {
-  if (!file_ && arena_used_ > 0) in_memory_ = CCR_TRY(Mapping::map(-1, arena_used_));
-  CCR_TRY(empty_arena());
+Result<> ChangeSorter::spill_arena() {
+  if (!file_) file_ = CCR_TRY(DirectFile::open(directory_, O_RDWR | O_TMPFILE));
+  return empty_arena();
+}
+
+void ChangeSorter::give_up() {
+  given_up_ = true;
+  file_.reset();
   arena_ = Mapping();
-  return write_staged(staged_.size());
+  in_memory_ = Mapping();
+}
+
+Result<> ChangeSorter::finish() {
+  if (given_up_) return {};
+  if (!file_ && arena_used_ > 0) in_memory_ = CCR_TRY(Mapping::map(-1, arena_used_));
+  if (!empty_arena() || !write_staged(staged_.size())) give_up();
+  arena_ = Mapping();
+  return {};
 }
 
 // A counting sort, which keeps the order within a stripe.
@@ -133,6 +146,7 @@ Result<> ChangeSorter::add_piece(Stripe& stripe, ByteView changes) {
 
 Result<> ChangeSorter::write_staged(size_t size) {
   if (!file_) return {};
+  if (CCR_TRY(file_->free_bytes()) < size + kRoomForLogs) return fail("the disk has no room to spare");
   CCR_TRY(file_->write(write_buffer_.padded(ByteView(staged_).first(size)), file_size_, pace_));
   file_size_ += size;
   staged_.erase(staged_.begin(), staged_.begin() + static_cast<ptrdiff_t>(size));

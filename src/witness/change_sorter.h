@@ -1,6 +1,7 @@
 // Turns the log's order into the image's, in bounded memory. Changes gather in an arena. When that is full
-// they are sorted into stripes of a few blocks, and go to a file without a name. One thread adds at a time;
-// after finish, any number may read.
+// they are sorted into stripes of a few blocks, and go to a file without a name. If the disk has no room to
+// spare for that, it gives up, and only notes which stripes change. One thread adds at a time; after finish,
+// any number may read.
 #pragma once
 
 #include <optional>
@@ -16,6 +17,16 @@ using StripeNumber = uint32_t;
 inline constexpr BlockNumber kBlocksPerStripe = 8;
 inline constexpr size_t kPagesPerStripe = kBlocksPerStripe * kPagesPerBlock;
 
+// Calls `take` for each part of a change that keeps to one block.
+template <typename Take>
+Result<> split_at_blocks(codec::Change change, const Take& take) {
+  for (const PageNumber end = change.page + change.count; change.page < end; change.page += change.count) {
+    change.count = std::min<uint32_t>(end - change.page, kPagesPerBlock - change.page % kPagesPerBlock);
+    CCR_TRY(take(change));
+  }
+  return {};
+}
+
 class ChangeSorter {
  public:
   ChangeSorter(Path directory, PageNumber page_count, Pace& pace);
@@ -23,7 +34,9 @@ class ChangeSorter {
   Result<> add(const protocol::Entry& entry);
   Result<> add_change(protocol::Index index, const codec::Change& change);  // one that keeps to its block
   Result<> finish();
-  bool has_changes(StripeNumber stripe) const { return !stripes_[stripe].pieces.empty(); }
+  bool has_changes(StripeNumber stripe) const { return stripes_[stripe].changed; }
+  void give_up();  // frees its file; no Cursor works from then on
+  bool has_given_up() const { return given_up_; }
 
   // Gives a stripe's changes in the order added. None reaches over the end of a block.
   class Cursor {
@@ -59,9 +72,11 @@ class ChangeSorter {
   struct Stripe {
     std::vector<Piece> pieces;
     uint32_t in_arena = 0;
+    bool changed = false;
   };
 
   std::vector<uint32_t> sorted_offsets() const;
+  Result<> spill_arena();
   Result<> empty_arena();
   Result<> add_piece(Stripe& stripe, ByteView changes);
   Result<> write_staged(size_t size);
@@ -74,6 +89,7 @@ class ChangeSorter {
   Mapping arena_;
   size_t arena_used_ = 0;
   uint64_t encoded_bytes_ = 0;
+  bool given_up_ = false;
 
   std::optional<DirectFile> file_;  // none, if all fitted in the arena
   Mapping in_memory_;  // then in its place; not from malloc, which would keep as much for each thread

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <bit>
@@ -94,6 +95,18 @@ Result<> DirectFile::allocate(uint64_t size) const {
     return fail_errno("{}: allocate", path_.string());
   }
   return {};
+}
+
+Result<> DirectFile::truncate(uint64_t size) const {
+  if (::ftruncate(fd_.get(), static_cast<off_t>(size)) != 0)
+    return fail_errno("{}: truncate", path_.string());
+  return {};
+}
+
+Result<uint64_t> DirectFile::free_bytes() const {
+  struct statvfs disk{};
+  if (::fstatvfs(fd_.get(), &disk) != 0) return fail_errno("{}: stat", path_.string());
+  return disk.f_bavail * disk.f_frsize;
 }
 
 Result<uint64_t> DirectFile::size() const {

@@ -15,6 +15,8 @@ inline constexpr size_t kSectorSize = 4096;
 
 constexpr uint64_t round_up(uint64_t size) { return (size + kSectorSize - 1) / kSectorSize * kSectorSize; }
 
+inline bool is_lack_of_room(const Error& error) { return error.code == ENOSPC || error.code == EDQUOT; }
+
 // Scratch memory that direct I/O can use.
 class AlignedBuffer {
  public:
@@ -60,7 +62,9 @@ class DirectFile {
   Result<> lock() const;
   Result<> sync() const;
   Result<> allocate(uint64_t size) const;
+  Result<> truncate(uint64_t size) const;
   Result<uint64_t> size() const;
+  Result<uint64_t> free_bytes() const;  // of its disk
   const Path& path() const { return path_; }
 
  private:

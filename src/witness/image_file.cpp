@@ -37,6 +37,12 @@ void ImageFile::free_all_but(const std::vector<ManifestPtr>& manifests) {
   }
 }
 
+Result<> ImageFile::shrink() {
+  CCR_TRY(file_.truncate(end_));
+  size_ = end_;
+  return {};
+}
+
 Result<Extent> ImageFile::write(BlockNumber block, protocol::Index version, ByteView encoded, Pace& pace) {
   // Freed after each block, this would go back to the system, and cost page faults for the next.
   thread_local SectorFrame frame;

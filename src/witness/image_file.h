@@ -20,6 +20,7 @@ class ImageFile {
 
   // Later writes may use any space that none of these names. No write may be running.
   void free_all_but(const std::vector<ManifestPtr>& manifests);
+  Result<> shrink();  // right after that: gives the free space at its end back to the disk
 
   Result<Extent> write(BlockNumber block, protocol::Index version, ByteView encoded, Pace& pace);
   // The encoded block, which lies in `buffer`.

@@ -24,11 +24,13 @@ bool was_cut_short(int result) {
 }  // namespace
 
 LogWriter::LogWriter(protocol::CopyId copy, LogEnd end, SegmentSupply& supply, Catalog& catalog,
-                     Merger& merger, Background& background, OpenAsyncWriter open_async, Duration quick_write)
+                     Merger& merger, RecordFile& record, Background& background, OpenAsyncWriter open_async,
+                     Duration quick_write)
     : copy_(copy),
       supply_(supply),
       catalog_(catalog),
       merger_(merger),
+      record_(record),
       background_(background),
       open_async_(open_async),
       quick_write_(quick_write),
@@ -120,7 +122,7 @@ void LogWriter::dispatch(Lock lock) {
 // Ordering a segment starts a thread, and taking one may wait for the disk.
 bool LogWriter::is_routine() const {
   return async_ != nullptr && queued_bytes_ <= kMostForLoop && !supply_.must_order(segment_) &&
-         segment_.end + kClosingSlack + queued_bytes_ <= segment_.capacity;
+         !record_.is_behind() && segment_.end + kClosingSlack + queued_bytes_ <= segment_.capacity;
 }
 
 // After a failure the batch is left for the thread.
@@ -198,10 +200,18 @@ bool LogWriter::await_turn(Lock& lock) {
   return false;
 }
 
+// A full disk takes no more entries. But a restore needs a new term, and the segment's slack has room for a
+// few.
 Result<> LogWriter::write_and_wait() {
+  const bool has_entries = !write_->batch.entries.empty();
+  if (has_entries && record_.is_behind()) CCR_TRY(record_.catch_up());
   std::optional<Segment> next;
-  if (segment_.end + kClosingSlack + write_->entry_bytes > segment_.capacity)
-    next = CCR_TRY(supply_.take(segment_.number + 1));
+  if (segment_.end + kClosingSlack + write_->entry_bytes > segment_.capacity) {
+    Result<Segment> taken = supply_.take(segment_.number + 1);
+    if (!taken && (has_entries || !is_lack_of_room(taken.error()))) return tl::unexpected(taken.error());
+    if (!taken && !write_->is_needed && !follows_entries_) return skip_write();
+    if (taken) next = std::move(*taken);
+  }
   write_->batch.closes_segment = next.has_value();
   CCR_TRY(encode());
   const Time began = Clock::now();
@@ -211,6 +221,14 @@ Result<> LogWriter::write_and_wait() {
   finish();
   if (is_awaited) background_.wake();
   if (next) segment_ = std::move(*next);
+  return {};
+}
+
+Result<> LogWriter::skip_write() {
+  CCR_TRY(segment_.file.sync());
+  durable_ += write_->step_count;
+  write_.reset();
+  background_.wake();
   return {};
 }
 
@@ -228,15 +246,18 @@ void LogWriter::add_step(Step& step, Write& write) {
   if (auto* entry = std::get_if<Entry>(&step.action)) {
     state_.last_index = entry->position.index;
     ++state_.next_serial;
+    write.is_needed = true;
     write.entry_bytes += size_of(*entry);
     write.batch.entries.push_back(std::move(*entry));
   } else if (const auto* accept = std::get_if<AcceptTerm>(&step.action)) {
+    write.is_needed |= accept->term > state_.term;
     state_.term = std::max(state_.term, accept->term);
   } else if (const Index keep_through = std::get<Truncate>(step.action).keep_through;
              keep_through < state_.last_index) {
     state_.last_index = keep_through;
     cuts_.push_back({state_.next_serial, keep_through});
     write.batch.cuts = cuts_;
+    write.is_needed = true;
   }
 }
 
@@ -256,6 +277,7 @@ Result<> LogWriter::encode() {
 void LogWriter::finish() {
   catalog_.note_batch(write_->batch, segment_.number, write_->sectors.size());
   segment_.end += write_->sectors.size();
+  follows_entries_ = !write_->batch.entries.empty();
   queued_bytes_ -= write_->entry_bytes;
   durable_ += write_->step_count;
   write_.reset();

@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "witness/merger.h"
+#include "witness/record_file.h"
 #include "witness/sector_frame.h"
 #include "witness/store.h"
 
@@ -15,7 +16,7 @@ namespace ccr::witness {
 class LogWriter {
  public:
   LogWriter(protocol::CopyId copy, LogEnd end, SegmentSupply& supply, Catalog& catalog, Merger& merger,
-            Background& background, OpenAsyncWriter open_async, Duration quick_write);
+            RecordFile& record, Background& background, OpenAsyncWriter open_async, Duration quick_write);
 
   // From any thread, before the first append, truncate or release.
   void start_at(const protocol::Position& position);
@@ -48,6 +49,7 @@ class LogWriter {
     Batch batch;
     uint64_t step_count = 0;
     uint64_t entry_bytes = 0;
+    bool is_needed = false;  // more than a test of the disk, a release mark, or the seal of those
     ByteView sectors;
   };
   enum class Turn : uint8_t { kNobody, kAsync, kLoop, kThread };
@@ -64,6 +66,7 @@ class LogWriter {
   Result<> run();
   bool await_turn(Lock& lock);
   Result<> write_and_wait();
+  Result<> skip_write();
 
   void take_steps();
   void add_step(Step& step, Write& write);
@@ -74,6 +77,7 @@ class LogWriter {
   SegmentSupply& supply_;
   Catalog& catalog_;
   Merger& merger_;
+  RecordFile& record_;
   Background& background_;
   const OpenAsyncWriter open_async_;
   const Duration quick_write_;  // see Options
@@ -101,6 +105,7 @@ class LogWriter {
   LogState state_;
   Duration write_time_ = 100us;  // lately, of those that were waited for
   uint64_t untimed_writes_ = 0;
+  bool follows_entries_ = false;  // the last batch had some
   Cuts cuts_;
   Segment segment_;
   std::optional<Write> write_;

@@ -1,5 +1,7 @@
 #include "witness/merger.h"
 
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
 #include "base/hash.h"
@@ -82,21 +84,36 @@ void Merger::consider() {
     threshold_ = draw_threshold(log_limit_);
     background_.spawn("witness-merge", [this] { return run(); });
   } else {
-    // A fill or a hold keeps merges back, and must not let the log grow for ever.
-    allow(surplus.released > 2 * log_limit_ + image_bytes_ ? 0 : UINT64_MAX);
+    // A fill or a hold keeps merges back, and must not let the log grow for ever. A full disk bounds it too.
+    allow(!lacks_room_ && surplus.released > 2 * log_limit_ + image_bytes_ ? 0 : UINT64_MAX);
   }
 }
 
 Result<> Merger::run() {
   lower_priority();
-  CCR_TRY(merge());
+  const Result<> merged = merge();
+  if (!merged && (!is_lack_of_room(merged.error()) || background_.stopped()))
+    return tl::unexpected(merged.error());
+  if (!merged) CCR_TRY(put_off(merged.error()));
   for (const SegmentNumber number : catalog_.take_merged_segments()) CCR_TRY(supply_.retire(number));
   {
     const std::scoped_lock lock(mutex_);
     merging_ = false;
+    lacks_room_ = !merged;
+    if (lacks_room_) threshold_ = catalog_.surplus().mergeable + draw_threshold(log_limit_) / 4;
   }
   consider();
   return {};
+}
+
+// The copy is whole without the merge, and may be needed for a restore. But a manifest that failed late may
+// have taken the old one's place, and then its blocks must stay.
+Result<> Merger::put_off(const Error& lack_of_room) {
+  if (CCR_TRY(Manifest::load(folder_)).checkpoint.position != catalog_.manifest()->checkpoint.position)
+    return tl::unexpected(lack_of_room);
+  spdlog::warn("a merge is put off: {}", lack_of_room.message);
+  image_->free_all_but(catalog_.manifests_in_use());
+  return image_->shrink();
 }
 
 Result<> Merger::merge() {

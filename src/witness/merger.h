@@ -37,6 +37,7 @@ class Merger {
 
   Result<> run();
   Result<> merge();
+  Result<> put_off(const Error& lack_of_room);
   void allow(uint64_t written_bytes);
 
   const Folder folder_;
@@ -51,6 +52,7 @@ class Merger {
   std::mutex mutex_;
   bool merging_ = false;
   uint64_t threshold_;
+  bool lacks_room_ = false;  // the last merge did
 };
 
 }  // namespace ccr::witness

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "witness/direct_file.h"
 #include "witness/frame.h"
 
 namespace ccr::witness {
@@ -18,21 +19,33 @@ Result<std::optional<protocol::Record>> load_record(const Folder& folder) {
 
 void RecordFile::save(const protocol::Record& record) {
   const std::scoped_lock lock(mutex_);
-  pending_ = record;
+  latest_ = record;
+  has_news_ = true;
   if (std::exchange(running_, true)) return;
   background_.spawn("witness-record", [this]() -> Result<> {
-    while (const std::optional<protocol::Record> latest = take_pending()) {
-      const std::string text = nlohmann::json(*latest).dump();
-      CCR_TRY(write_frame_file(folder_.record(), kRecordFrame, place_of({folder_.copy}), as_bytes(text)));
+    while (has_news()) {
+      if (Result<> written = catch_up(); !written && !is_lack_of_room(written.error())) return written;
     }
     return {};
   });
 }
 
-std::optional<protocol::Record> RecordFile::take_pending() {
+Result<> RecordFile::catch_up() {
+  const std::scoped_lock turn(writing_);
+  std::unique_lock lock(mutex_);
+  const protocol::Record record = latest_;
+  lock.unlock();
+  const std::string text = nlohmann::json(record).dump();
+  Result<> written =
+      write_frame_file(folder_.record(), kRecordFrame, place_of({folder_.copy}), as_bytes(text));
+  is_behind_ = !written;
+  return written;
+}
+
+bool RecordFile::has_news() {
   const std::scoped_lock lock(mutex_);
-  running_ = pending_.has_value();
-  return std::exchange(pending_, std::nullopt);
+  running_ = std::exchange(has_news_, false);
+  return running_;
 }
 
 }  // namespace ccr::witness

@@ -14,14 +14,21 @@ class RecordFile {
 
   // Does not block. A thread writes the latest one, even if the store is dropped meanwhile.
   void save(const protocol::Record& record);
+  // A full disk does not fail the store here, since a restore needs no record. It is then behind, and
+  // takes no entries until catch_up, which blocks, has succeeded.
+  Result<> catch_up();
+  bool is_behind() const { return is_behind_; }
 
  private:
-  std::optional<protocol::Record> take_pending();
+  bool has_news();
 
   const Folder folder_;
   Background& background_;
+  std::atomic<bool> is_behind_ = false;
+  std::mutex writing_;
   std::mutex mutex_;
-  std::optional<protocol::Record> pending_;
+  protocol::Record latest_;
+  bool has_news_ = false;
   bool running_ = false;
 };
 

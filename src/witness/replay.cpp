@@ -16,6 +16,7 @@ namespace {
 using protocol::Entry;
 
 constexpr size_t kSorters = 3;
+constexpr size_t kStripesInMemory = 32;  // 256 MiB, if all their blocks change
 
 constexpr Duration kHurryCheckInterval = 10ms;
 constexpr double kFirstPassShare = 0.5;  // of the whole work, roughly
@@ -42,12 +43,36 @@ class Replay::StripeBuilder {
         cursors_(replay.sorters_.begin(), replay.sorters_.end()) {}
 
   Result<> build(StripeNumber stripe, Blocks which, const Visit& visit) {
-    const BlockNumber first = stripe * kBlocksPerStripe;
-    for (BlockNumber block = first; block < first + kBlocksPerStripe; ++block)
-      slot(block) = {manifest_.as_of(block)};
+    begin(stripe);
     dense_ = &replay_.dense_.stripe(stripe);
     CCR_TRY(apply_changes(stripe));
-    for (BlockNumber block = first; block < first + kBlocksPerStripe; ++block) {
+    return finish(which, visit);
+  }
+
+  // In place of build: begin, apply for each of the stripe's changes in the log's order, and finish.
+  void begin(StripeNumber stripe) {
+    first_ = stripe * kBlocksPerStripe;
+    for (BlockNumber block = first_; block < first_ + kBlocksPerStripe; ++block)
+      slot(block) = {manifest_.as_of(block)};
+    dense_ = &no_runs_;
+  }
+
+  Result<> apply(protocol::Index index, const codec::Change& change) {
+    const BlockNumber block = change.page / kPagesPerBlock;
+    if (index <= slot(block).as_of) return {};
+    // The fill read live memory, so until it ended a page may be ahead of the entry that checks it.
+    if (change.kind == codec::Change::Kind::kCheck && index <= manifest_.exact_from) return {};
+    if (is_superseded(index, change)) return {};
+    if (!slot(block).loaded) CCR_TRY(load(block));
+    slot(block).changed |= change.kind != codec::Change::Kind::kCheck;
+    uint8_t* page = contents(block) + change.page % kPagesPerBlock * kPageSize;
+    if (change.kind != codec::Change::Kind::kZero) return decoder_.apply(change, page);
+    std::memset(page, 0, change.count * kPageSize);
+    return {};
+  }
+
+  Result<> finish(Blocks which, const Visit& visit) {
+    for (BlockNumber block = first_; block < first_ + kBlocksPerStripe; ++block) {
       if (!slot(block).changed && !(which == Blocks::kStored && manifest_.blocks.contains(block))) continue;
       if (!slot(block).loaded) CCR_TRY(load(block));
       CCR_TRY(visit(block, is_zero(contents(block)) ? nullptr : contents(block)));
@@ -91,20 +116,6 @@ class Replay::StripeBuilder {
     }
   }
 
-  Result<> apply(protocol::Index index, const codec::Change& change) {
-    const BlockNumber block = change.page / kPagesPerBlock;
-    if (index <= slot(block).as_of) return {};
-    // The fill read live memory, so until it ended a page may be ahead of the entry that checks it.
-    if (change.kind == codec::Change::Kind::kCheck && index <= manifest_.exact_from) return {};
-    if (is_superseded(index, change)) return {};
-    if (!slot(block).loaded) CCR_TRY(load(block));
-    slot(block).changed |= change.kind != codec::Change::Kind::kCheck;
-    uint8_t* page = contents(block) + change.page % kPagesPerBlock * kPageSize;
-    if (change.kind != codec::Change::Kind::kZero) return decoder_.apply(change, page);
-    std::memset(page, 0, change.count * kPageSize);
-    return {};
-  }
-
   // Until a run has replaced a page, the page may hold anything, so not even that run's checks count.
   bool is_superseded(protocol::Index index, const codec::Change& change) const {
     const protocol::Index replaced_at = dense_->replaced_at(change.page);
@@ -133,6 +144,8 @@ class Replay::StripeBuilder {
   Mapping memory_;
   std::vector<Cursor> cursors_;
   std::array<Slot, kBlocksPerStripe> slots_;
+  BlockNumber first_ = 0;
+  const DenseIndex::Stripe no_runs_{};
   const DenseIndex::Stripe* dense_ = nullptr;
   codec::Decoder decoder_;
   AlignedBuffer entry_buffer_;
@@ -163,19 +176,64 @@ Result<> Replay::read_log() {
   };
   rest_of_log_ = CCR_TRY(read_placed_entries(folder_, range, pace_, take_in));
   CCR_TRY(sorters_.back().finish());
-  return pipeline.finish();
+  CCR_TRY(pipeline.finish());
+  is_sorted_ = std::ranges::none_of(sorters_, &ChangeSorter::has_given_up);
+  if (!is_sorted_) std::ranges::for_each(sorters_, &ChangeSorter::give_up);
+  return {};
 }
 
 Result<> Replay::read_blocks(Blocks which, size_t thread_count, const Visit& visit) const {
   const std::vector<StripeNumber> stripes = stripes_with(which);
+  return is_sorted_ ? build_in_parallel(stripes, which, thread_count, visit)
+                    : build_from_log(stripes, which, visit);
+}
+
+void Replay::report_built(size_t done, size_t total) const {
+  pace_.report(std::lerp(kFirstPassShare, 1, static_cast<double>(done) / static_cast<double>(total)));
+}
+
+Result<> Replay::build_from_log(const std::vector<StripeNumber>& stripes, Blocks which,
+                                const Visit& visit) const {
+  const auto stripe_memory = [] { return Mapping::map(-1, kBlocksPerStripe * kBlockSize); };
+  std::map<StripeNumber, StripeBuilder> group;
+  codec::Decoder decoder;
+  const auto apply_entry = [&](const Entry& entry) -> Result<> {
+    const auto apply = [&](const codec::Change& change) {
+      const auto found = group.find(change.page / kPagesPerStripe);
+      return found == group.end() ? Result<>() : found->second.apply(entry.position.index, change);
+    };
+    for (const codec::Change& change : CCR_TRY(decoder.decode(entry.pages(), plan_.manifest->page_count())))
+      CCR_TRY(split_at_blocks(change, apply));
+    return {};
+  };
+  StripeBuilder unchanged(*this, CCR_TRY(stripe_memory()));
+  for (size_t next = 0; next < stripes.size();) {
+    for (group.clear(); next < stripes.size() && group.size() < kStripesInMemory; ++next) {
+      const StripeNumber stripe = stripes[next];
+      if (has_changes(stripe)) {
+        Mapping memory = CCR_TRY(stripe_memory());
+        group.try_emplace(stripe, *this, std::move(memory)).first->second.begin(stripe);
+      } else {
+        unchanged.begin(stripe);
+        CCR_TRY(unchanged.finish(which, visit));
+      }
+    }
+    if (!group.empty()) CCR_TRY(read_entries(folder_, plan_.range(), pace_, apply_entry));
+    for (auto& [stripe, builder] : group) CCR_TRY(builder.finish(which, visit));
+    report_built(next, stripes.size());
+  }
+  return {};
+}
+
+Result<> Replay::build_in_parallel(const std::vector<StripeNumber>& stripes, Blocks which,
+                                   size_t thread_count, const Visit& visit) const {
   std::atomic<size_t> taken = 0;
   std::atomic<size_t> done = 0;
   const auto build_stripes = [&]() -> Result<> {
     StripeBuilder builder(*this, CCR_TRY(Mapping::map(-1, kBlocksPerStripe * kBlockSize)));
     for (size_t next = taken++; next < stripes.size(); next = taken++) {
       CCR_TRY(builder.build(stripes[next], which, visit));
-      pace_.report(
-          std::lerp(kFirstPassShare, 1, static_cast<double>(++done) / static_cast<double>(stripes.size())));
+      report_built(++done, stripes.size());
     }
     return {};
   };
@@ -199,16 +257,19 @@ Result<> Replay::read_blocks(Blocks which, size_t thread_count, const Visit& vis
   return {};
 }
 
+bool Replay::has_changes(StripeNumber stripe) const {
+  return !dense_.stripe(stripe).runs().empty() ||
+         std::ranges::any_of(sorters_,
+                             [&](const ChangeSorter& sorter) { return sorter.has_changes(stripe); });
+}
+
 std::vector<StripeNumber> Replay::stripes_with(Blocks which) const {
   const Manifest& manifest = *plan_.manifest;
   std::vector<StripeNumber> stripes;
   for (StripeNumber stripe = 0; stripe * kBlocksPerStripe < manifest.block_count(); ++stripe) {
     const auto stored = manifest.blocks.lower_bound(stripe * kBlocksPerStripe);
     const bool has_stored = stored != manifest.blocks.end() && stored->first / kBlocksPerStripe == stripe;
-    const bool has_changes =
-        !dense_.stripe(stripe).runs().empty() ||
-        std::ranges::any_of(sorters_, [&](const ChangeSorter& sorter) { return sorter.has_changes(stripe); });
-    if (has_changes || (which == Blocks::kStored && has_stored)) stripes.push_back(stripe);
+    if (has_changes(stripe) || (which == Blocks::kStored && has_stored)) stripes.push_back(stripe);
   }
   return stripes;
 }

@@ -1,6 +1,7 @@
 // Rebuilds the copy as of one entry, from the image and the log. Merges and snapshots are both made of this.
 // The first pass reads the log once, in order. The second reads the image once, a stripe at a time, and the
-// dense entries that still matter.
+// dense entries that still matter. If the disk has no room to sort the log's changes, the second pass holds a
+// few stripes in memory at a time, and reads the whole log again for each such group.
 #pragma once
 
 #include "witness/dense_index.h"
@@ -42,6 +43,11 @@ class Replay {
   class StripeBuilder;
 
   std::vector<StripeNumber> stripes_with(Blocks which) const;
+  bool has_changes(StripeNumber stripe) const;
+  Result<> build_in_parallel(const std::vector<StripeNumber>& stripes, Blocks which, size_t thread_count,
+                             const Visit& visit) const;
+  Result<> build_from_log(const std::vector<StripeNumber>& stripes, Blocks which, const Visit& visit) const;
+  void report_built(size_t done, size_t total) const;
 
   const Folder folder_;
   const std::shared_ptr<const ImageFile> image_;
@@ -50,6 +56,7 @@ class Replay {
   const LogFiles log_files_;
   std::deque<ChangeSorter> sorters_;  // each has some of the entries, and the last the rest of the dense ones
   DenseIndex dense_;
+  bool is_sorted_ = true;
   protocol::Checkpoint checkpoint_;
   LogStart rest_of_log_;
 };

@@ -74,6 +74,7 @@ void SegmentSupply::order(SegmentNumber number, Duration time_left) {
   ordered_ = true;
   background_.spawn("witness-segment", [this, number, time_left]() -> Result<> {
     Result<Segment> segment = prepare(number, time_left);
+    if (!segment && is_lack_of_room(segment.error())) std::ignore = remove_file(folder_.segment(number));
     const std::scoped_lock lock(mutex_);
     ready_ = std::move(segment);
     changed_.notify_all();
@@ -81,7 +82,15 @@ void SegmentSupply::order(SegmentNumber number, Duration time_left) {
   });
 }
 
+// The disk may have been full when the segment was ordered, and have room now.
 Result<Segment> SegmentSupply::take(SegmentNumber number) {
+  const bool was_ordered = ordered_;
+  Result<Segment> segment = await(number);
+  if (!segment && was_ordered && is_lack_of_room(segment.error())) return await(number);
+  return segment;
+}
+
+Result<Segment> SegmentSupply::await(SegmentNumber number) {
   if (!ordered_) order(number, 0s);
   std::unique_lock lock(mutex_);
   wanted_ = true;

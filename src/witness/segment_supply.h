@@ -28,6 +28,7 @@ class SegmentSupply {
 
  private:
   void order(SegmentNumber number, Duration time_left);
+  Result<Segment> await(SegmentNumber number);
   Result<Segment> prepare(SegmentNumber number, Duration time_left);
   std::optional<SegmentNumber> take_spare();
   bool rest_unless_wanted(Duration rest);

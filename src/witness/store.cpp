@@ -1,5 +1,6 @@
 #include "witness/store.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 #include <sys/stat.h>
@@ -74,6 +75,12 @@ Result<std::optional<protocol::Record>> record_unless_damaged(const Folder& fold
   return std::nullopt;
 }
 
+Result<> write_and_discard(const Path& directory) {
+  AlignedBuffer buffer;
+  return CCR_TRY(DirectFile::open(directory, O_WRONLY | O_TMPFILE))
+      .write_durably(buffer.padded(as_bytes("probe")), 0);
+}
+
 Result<> make_new_directory(const Path& directory) {
   const Path parent = std::filesystem::absolute(directory / "").parent_path().parent_path();
   CCR_TRY(make_private_directory(parent));
@@ -120,8 +127,8 @@ struct Store::State {
         catalog(parts.log),
         supply(folder, options.log_limit, background),
         merger(folder, options.log_limit, parts.image_bytes, image, catalog, supply, background),
-        log(folder.copy, std::move(parts.log), supply, catalog, merger, background, options.open_async_writer,
-            options.quick_write) {}
+        log(folder.copy, std::move(parts.log), supply, catalog, merger, record, background,
+            options.open_async_writer, options.quick_write) {}
 
   void check_in_background() {
     background.spawn("witness-scrub", [this, whole = catalog.plan_scrub()] {
@@ -141,6 +148,7 @@ struct Store::State {
   Merger merger;
   LogWriter log;
   std::optional<Fill> fill;
+  std::atomic<bool> probing = false;
 };
 
 Result<std::unique_ptr<Store>> Store::create(const Path& directory, const protocol::Member& member,
@@ -237,6 +245,17 @@ Ticket Store::truncate(Index keep_through) { return state_->log.truncate(keep_th
 void Store::release(Index index) { state_->log.release(index); }
 void Store::save_record(const protocol::Record& record) { state_->record.save(record); }
 void Store::flush() { state_->log.flush(); }
+
+void Store::probe() {
+  if (state_->probing.exchange(true)) return;
+  state_->background.spawn("witness-probe", [state = state_.get()] {
+    Result<> written = write_and_discard(state->folder.path);
+    state->probing = false;
+    return written || written.error().code == EIO || written.error().code == EROFS ? written : Result<>();
+  });
+}
+
+bool Store::is_probing() const { return state_->probing; }
 
 int Store::wake_fd() const { return state_->background.wake_fd(); }
 

@@ -78,6 +78,8 @@ class Store final : public image::BlockSink {
   void release(protocol::Index index);               // rides on the next write; no merge passes it
   void save_record(const protocol::Record& record);  // durable soon, and needs no flush
   void flush();
+  void probe();  // tries a write that changes no file; a disk that is broken or read-only fails the store
+  bool is_probing() const;
 
   int wake_fd() const;    // readable when poll is due; later writes wait for that call
   Result<Ticket> poll();  // everything up to this ticket is durable; an error is final

@@ -47,6 +47,14 @@ TEST_F(RestoreTest, CarriesTheImageAndACheckpointLargerThanAFrame) {
   EXPECT_TRUE(contents_of(*image_) == contents_);
 }
 
+TEST_F(RestoreTest, SignsOfProgressMayComeBeforeAnyMessage) {
+  must(SnapshotSender(link_).show_progress());
+  send_beginning();
+  must(SnapshotSender(link_).show_progress());
+  must(send(link_, {.kind = Kind::kFinish, .count = 2}));
+  EXPECT_THAT(outcome().error().message, HasSubstr("the 1 blocks that came"));
+}
+
 TEST_F(RestoreTest, AFailedReadFailsBothEnds) {
   image::ToySnapshot snapshot(contents_, {}, kBlocks - 1);
   EXPECT_FALSE(send_snapshot(link_, snapshot));

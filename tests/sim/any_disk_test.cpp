@@ -88,6 +88,28 @@ TEST_P(AnyDisk, TheOldWitnessGoesOnWithoutAResync) {
   cluster.shape.transfer_time = usual_transfer_time;
 }
 
+TEST_P(AnyDisk, AWitnessThatWasFullGoesOnInTheSameTerm) {
+  const uint64_t version = record().version;
+  const Duration usual_transfer_time = std::exchange(cluster.shape.transfer_time, 10000h);
+  fill_disks();
+  expect_holding("its disk is full");
+  witness->disk_full = false;
+  expect_service();
+  EXPECT_EQ(record().version, version);
+  cluster.shape.transfer_time = usual_transfer_time;
+}
+
+TEST_P(AnyDisk, ARestoreWaitsForADiskThatIsSlowToTakeItsTerm) {
+  const Term term = record().term;
+  for (Host* host : {primary, standby}) cluster.kill(host->machine);
+  step_until([&] { return record().term > term; });
+  ++witness->disk_stalls;
+  world.run_for(10s);
+  --witness->disk_stalls;
+  expect_service();
+  EXPECT_EQ(record().term, term + 1);
+}
+
 TEST_P(AnyDisk, ABridgeGoesOnWhenItsDiskAnswersAgain) {
   standby->disk_full = spare->disk_full = true;
   cluster.kill(witness->machine);

@@ -107,3 +107,17 @@ def test_a_program_stays_while_a_folder_that_is_not_open_needs_it(cluster):
         wait_for("the unused program to go", lambda: not (needed.parent / (unused * 64)).exists(), PATIENCE)
     os.close(lock)
     assert needed.exists()
+
+
+def test_a_folder_whose_tombstone_is_lost_is_named_and_goes_at_a_second_delete(cluster):
+    store = Counter(cluster)
+    cluster.kill(WITNESS)
+    run(cluster.control.command("delete", "kv", "--yes"))
+    for kind in "tombstones", "signatures":
+        end = b64encode(f"/ccr/{kind}0".encode()).decode()
+        ask_etcd(cluster, "deleterange", f"/ccr/{kind}/", range_end=end)
+    cluster.repair()
+    store.wait_for("status to list it", lambda row: "etcd has lost" in row["reason"])
+    assert (store.folder / "manifest").exists()
+    run(cluster.control.command("delete", "kv", "--yes"))
+    wait_for("the folder to go", lambda: not store.folder.exists(), PATIENCE)

@@ -293,7 +293,7 @@ def test_without_a_terminal_nothing_is_destroyed_unasked(cluster):
 
 def test_an_interrupted_create_keeps_a_workload_only_if_it_has_answered(cluster):
     store = Counter(cluster)
-    cluster.freeze(STANDBY)  # so that no create ends
+    cluster.network.cut([STANDBY], [PRIMARY])  # so that no create ends, though etcd lists a host for each
 
     def interrupt_create(name, port, meanwhile):
         flags = ["--memory=64MiB", f"--port={port}", f"--primary={PRIMARY}", f"--witness={WITNESS}"]

@@ -1,7 +1,42 @@
 """A whole witness restores, and protection returns, whatever is wrong with other disks."""
 
+import os
+import random
+import signal
+import socket
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
-from test_keeping import Counter
+from harness.processes import run
+from test_keeping import PATIENCE, Counter, stop_all
+
+
+def large_request():
+    value = random.randbytes(2 << 20)
+    return b"*3\r\n$3\r\nSET\r\n$1\r\nv\r\n$%d\r\n%s\r\n" % (len(value), value)
+
+
+def overflow_last_witness(start_cluster):
+    """Leaves a primary whose only replica has failed on a full disk."""
+    cluster = start_cluster(hosts=3, disks=True, flags={WITNESS: ["--roles=witness"]})
+    store = Counter(cluster)
+    cluster.kill(STANDBY)
+    cluster.processes[PRIMARY].wait_for_output(f"kv: dropped standby {STANDBY}", PATIENCE)
+    store.count()
+    cluster.disks[WITNESS].fill()
+    connection = socket.create_connection((cluster.address("gateway0"), store.port))
+
+    def send():
+        with connection, suppress(OSError):
+            connection.sendall(large_request())  # more than the segments that a young log has ready
+            connection.recv(1)
+
+    threading.Thread(target=send, daemon=True).start()
+    cluster.processes[WITNESS].wait_for_output("this witness has failed.*No space left", PATIENCE)
+    return cluster, store
 
 
 def test_a_restore_passes_over_a_host_whose_disk_is_stalled(start_cluster):
@@ -13,3 +48,62 @@ def test_a_restore_passes_over_a_host_whose_disk_is_stalled(start_cluster):
     cluster.kill(PRIMARY, STANDBY)
     store.count()
     assert cluster.status()["kv"]["primary"] == "host4"
+
+
+def test_a_long_log_is_restored_from_a_full_disk(start_cluster):
+    cluster = start_cluster(hosts=3, disks=True)
+    store = Counter(cluster)
+    with socket.create_connection((cluster.address("gateway0"), store.port), PATIENCE) as connection:
+        replies = connection.makefile("rb")
+        for _ in range(48):  # more than a restore sorts in memory and in the segment that reopening frees
+            connection.sendall(large_request())
+            assert replies.readline() == b"+OK\r\n"
+    store.count()
+    folder = store.folder_on(store.wait_until_protected()["witness"])
+    stop_all(cluster)
+    cluster.disks[folder.parents[2].name].fill()
+    cluster.repair()
+    store.count()
+
+
+def test_a_witness_that_has_failed_on_a_full_disk_still_restores(start_cluster):
+    cluster, store = overflow_last_witness(start_cluster)
+    cluster.kill(PRIMARY)
+    cluster.repair()
+    store.count()
+
+
+def test_the_last_witness_goes_on_once_its_disk_has_a_little_room(start_cluster):
+    cluster, store = overflow_last_witness(start_cluster)
+    term = store.wait_for("held output", lambda row: row["state"] == "holding")["term"]
+    run(["chattr", "+i", store.folder.parent])  # so that it takes no second copy
+    filler = cluster.disks[WITNESS].folder / "filler"
+    os.truncate(filler, filler.stat().st_size - (32 << 20))
+    store.count()
+    assert cluster.status()["kv"]["term"] == term
+
+
+def test_a_standby_whose_disk_has_died_takes_over_and_fills_new_replicas(start_cluster):
+    cluster = start_cluster(hosts=5, disks=True)
+    store = Counter(cluster)
+    cluster.disks[STANDBY].lose_power()
+    store.wait_for("status to name its program", lambda row: "Input/output" in str(row.get("unusable")))
+    for children in Path(f"/proc/{cluster.processes[STANDBY].pid}/task").glob("*/children"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            for parked in children.read_text().split():
+                os.kill(int(parked), signal.SIGKILL)  # so it must start the program again too
+    cluster.processes[STANDBY].wait_for_output("the parked guest ended", PATIENCE)
+    cluster.freeze(PRIMARY, WITNESS)
+    cluster.kill(PRIMARY, WITNESS)
+    store.count()
+    assert store.wait_until_protected()["primary"] == STANDBY
+
+
+@pytest.mark.parametrize("fault", ["lose_power", "stall"])
+def test_an_idle_witness_whose_disk_fails_is_replaced(start_cluster, fault):
+    cluster = start_cluster(hosts=4, disks=True)
+    store = Counter(cluster)
+    getattr(cluster.disks[WITNESS], fault)()
+    store.wait_for("another witness", lambda row: row["state"] == "protected" and row["witness"] != WITNESS)
+    cluster.kill(PRIMARY)
+    store.count()
