@@ -105,7 +105,7 @@ void Market::close(Order& order) {
   Session& session = *order.session;
   store(session.live_orders, session.live_orders - 1);
   if (session.live_orders == 0) reserve.want_less(kReservedPerTrader);
-  orders.retire_if_settled(order);
+  orders.close(order);
 }
 
 }  // namespace ccr::matcher

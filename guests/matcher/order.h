@@ -57,7 +57,10 @@ struct QueueLink {
 };
 
 struct alignas(64) Order : QueueLink {
-  Level* level = nullptr;      // while it rests
+  union {
+    Level* level = nullptr;  // while it rests
+    uint64_t done_at;        // once it is closed: how many were before it
+  };
   Account* account = nullptr;  // if it named one
   Terms terms;
   Quantity filled = 0;

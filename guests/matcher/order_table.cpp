@@ -82,6 +82,12 @@ void OrderTable::forget(Order& order) {
   store(order.indexed, false);
 }
 
+void OrderTable::close(Order& order) {
+  store(order.done_at, closed_);
+  store(closed_, closed_ + 1);
+  retire_if_settled(order);
+}
+
 void OrderTable::retire_if_settled(Order& order) {
   if (!order.live() && order.kept_fills == 0) push(done_, order);
 }

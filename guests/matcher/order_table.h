@@ -34,9 +34,14 @@ class OrderTable {
   // Frees the ClOrdID of a done order or a former name, for another order.
   void forget(Order& order);
 
+  void close(Order& order);  // once it is done
   void retire_if_settled(Order& order);
 
-  bool has_surplus() const { return done_.size > kMinDoneOrders || former_names_.size > kMinDoneOrders; }
+  // An order that waited for its fills is retired after later ones, so its place does not tell its age.
+  bool has_surplus() const {
+    return (done_.size > kMinDoneOrders && closed_ - done_.oldest->done_at > kMinDoneOrders) ||
+           former_names_.size > kMinDoneOrders;
+  }
 
   // Gives up the oldest retired order or former name, whose slot is then the caller's. Null if there is none.
   Order* evict();
@@ -56,6 +61,7 @@ class OrderTable {
   void add_former_name(Order& order, std::string_view name);
 
   Slots& slots_;
+  uint64_t closed_ = 0;
   Queue done_;
   Queue former_names_;
   HashIndex<Order> index_;

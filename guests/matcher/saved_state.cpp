@@ -57,6 +57,7 @@ void terms_fields(auto& stream, auto& terms) {
 void order_fields(auto& stream, auto& order) {
   terms_fields(stream, order.terms);
   stream(order.filled, order.status, order.filled_value, order.id, order.indexed);
+  if (!order.live()) stream(order.done_at);
 }
 
 void fill_fields(auto& stream, auto& fill) {
@@ -101,6 +102,11 @@ Order& open_saved(Market& market, const SavedOrder& saved, OrdersById& nameless)
   return order;
 }
 
+void close_saved(Market& market, Order& order, const Order& was) {
+  market.close(order);
+  order.done_at = was.done_at;
+}
+
 }  // namespace
 
 // The friend of each class whose private state it carries.
@@ -121,6 +127,7 @@ struct SavedState {
     save_orders(out, matcher.market_);
     matcher.sessions_.for_each([&](const Session& session) { save_fills(out, session); });
     out(kEnd);
+    out(matcher.market_.orders.closed_);
     save_former_names(out, matcher.market_.orders);
     matcher.connections_.for_each([&](const Connection& connection) { save_connection(out, connection); });
     out(kEnd);
@@ -149,6 +156,7 @@ struct SavedState {
     OrdersById nameless;
     load_orders(in, matcher, nameless);
     load_fills(in, matcher, nameless);
+    in(matcher.market_.orders.closed_);
     load_former_names(in, matcher, nameless);
     while (in.take<bool>()) load_connection(in, matcher);
     matcher.market_.reserve.refill();
@@ -240,7 +248,7 @@ struct SavedState {
       market.books.add(open_saved(market, saved, nameless));
     });
     load_list<SavedOrder>(in, take, approach, [&](const SavedOrder& saved) {
-      market.close(open_saved(market, saved, nameless));
+      close_saved(market, open_saved(market, saved, nameless), saved.was);
     });
   }
 
@@ -274,7 +282,7 @@ struct SavedState {
       KeptFills::append(was.session->fills, market.fills.add(fill));
       if (was.live() || fill.order->kept_fills < kept_fills) continue;
       unfinished.erase(was.id);
-      market.close(*fill.order);
+      close_saved(market, *fill.order, was);
     }
   }
 

@@ -73,8 +73,9 @@ Result<WorkloadStatus> await(const Cluster& cluster, const protocol::Spec& spec,
 }
 
 Result<WorkloadStatus> await_protected(const Cluster& cluster, const protocol::Spec& spec) {
-  return await(cluster, spec, "protected",
-               [](const WorkloadStatus& now) { return now.is(State::kProtected); });
+  return await(cluster, spec, "protected", [](const WorkloadStatus& now) {
+    return now.is(State::kProtected) || (now.record.is_suspended() && now.report.in_sync);
+  });
 }
 
 }  // namespace ccr::cli

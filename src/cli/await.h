@@ -12,6 +12,7 @@ std::string describe_resync(const control::ResyncReport& resync);
 using Step = std::function<Result<bool>(const WorkloadStatus&)>;
 Result<WorkloadStatus> await(const Cluster& cluster, const protocol::Spec& spec, std::string_view goal,
                              const Step& step);
+// A suspended one stays `down`, so it need only be in sync.
 Result<WorkloadStatus> await_protected(const Cluster& cluster, const protocol::Spec& spec);
 
 }  // namespace ccr::cli

@@ -12,6 +12,7 @@
 #include "cli/cases.h"
 #include "cli/command.h"
 #include "cli/flags.h"
+#include "cli/halt.h"
 #include "cli/terminal.h"
 
 namespace ccr::cli {
@@ -117,7 +118,11 @@ class BackupCommand : public ClusterCommand {
  private:
   Result<> run_on(const Cluster& cluster) override {
     const protocol::Spec spec = CCR_TRY(cluster.find(name_)).spec;
-    const protocol::Lookup stored = CCR_TRY(cluster.directory->lookup(name_, spec.id));
+    protocol::Lookup stored = CCR_TRY(cluster.directory->lookup(name_, spec.id));
+    if (stored.record.is_halted_by_guest() && !stored.predates_restore()) {
+      CCR_TRY(renew_witness(cluster, stored.record));
+      stored = CCR_TRY(cluster.directory->lookup(name_, spec.id));
+    }
     const Result<protocol::Record> record = last_record(cluster, stored);
     if (!record) return fail("cannot back up {}: {}", name_, record.error().message);
     const protocol::Member* witness = record->replica(protocol::Role::kWitness);

@@ -1,5 +1,6 @@
 #include "cli/halt.h"
 
+#include "cli/await.h"
 #include "cli/recovery.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
@@ -28,6 +29,24 @@ Result<> suspend(const Cluster& cluster, const protocol::Spec& spec) {
   for (const auto& [address, report] : reports) {
     if (report) std::ignore = cluster.host(address).refresh(spec.id);  // it only saves them seconds
   }
+  return {};
+}
+
+bool is_whole(const Cluster& cluster, const protocol::Record& record, const protocol::Member& member) {
+  const Result<control::HostReport> report = cluster.host(member.address).report(record.spec.id);
+  return report && std::ranges::any_of(report->copies, [&](const control::CopyReport& copy) {
+           return copy.member.id == member.id && copy.complete;
+         });
+}
+
+Result<> renew_witness(const Cluster& cluster, const protocol::Record& record) {
+  const protocol::Member* old = record.replica(protocol::Role::kWitness);
+  if (old != nullptr && is_whole(cluster, record, *old)) return {};
+  CCR_TRY(suspend(cluster, record.spec));
+  CCR_TRY(await(cluster, record.spec, "on a witness's disk", [&](const WorkloadStatus& now) {
+    const protocol::Member* witness = now.record.replica(protocol::Role::kWitness);
+    return witness != nullptr && (!record.has_replica(witness->id) || now.report.in_sync);
+  }));
   return {};
 }
 

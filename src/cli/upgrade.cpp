@@ -54,12 +54,7 @@ Result<bool> has_changed(const Cluster& cluster, const Record& before, const Spe
 // place.
 Result<Record> find_with_primary(const Cluster& cluster, const std::string& name) {
   Record record = CCR_TRY(cluster.find(name));
-  if (!record.is_halted_by_guest()) return record;
-  const Result<control::HostReport> report = cluster.host(record.primary.address).report(record.spec.id);
-  const auto is_whole_primary = [&](const control::CopyReport& copy) {
-    return copy.member.id == record.primary.id && copy.complete;
-  };
-  if (report && std::ranges::any_of(report->copies, is_whole_primary)) return record;
+  if (!record.is_halted_by_guest() || is_whole(cluster, record, record.primary)) return record;
   CCR_TRY(suspend(cluster, record.spec));
   return CCR_TRY(await(cluster, record.spec, "in sync",
                        [](const WorkloadStatus& now) { return now.report.in_sync; }))

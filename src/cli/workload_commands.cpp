@@ -121,8 +121,10 @@ class SwitchoverCommand : public ClusterCommand {
     }
     const Time limit = Clock::now() + kTakeoverLimit;
     const auto has_moved = [&](const WorkloadStatus& now) -> Result<bool> {
-      if (now.record.primary.host != before.primary.host) return now.is_releasing();
-      if (Clock::now() < limit || !now.is_releasing()) return false;
+      // Only a live primary reports an epoch.
+      const bool has_primary = now.is_releasing() || (now.record.is_suspended() && now.epoch != 0);
+      if (now.record.primary.host != before.primary.host) return has_primary;
+      if (Clock::now() < limit || !has_primary) return false;
       return fail("{0} stays on {1}: its standby did not take over; see `ccr events {0}`", name_,
                   before.primary.host);
     };
@@ -130,7 +132,9 @@ class SwitchoverCommand : public ClusterCommand {
     say("{} has moved from {} to {}", name_, before.primary.host, moved.record.primary.host);
     if (no_wait_) return {};
     const WorkloadStatus safe = CCR_TRY(await_protected(cluster, before.spec));
-    say("{} is protected: standby {}, witness {}", name_, safe.report.standby, safe.report.witness);
+    say("{} is {}: standby {}, witness {}", name_,
+        safe.record.is_suspended() ? "in sync, and stays halted" : "protected", safe.report.standby,
+        safe.report.witness);
     return {};
   }
 

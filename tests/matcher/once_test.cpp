@@ -45,6 +45,23 @@ TEST_F(Once, APossibleResendThatMayHaveBeenForgottenIsRefused) {
   EXPECT_THAT(trader.request("97=Y|" + buy("id8")), Are("150=0"));
 }
 
+TEST_F(Once, OlderOrdersWhoseFillsAreFreedDoNotPushOutALaterOne) {
+  constexpr size_t kKept = matcher::OrderTable::kMinDoneOrders;
+  other.request("35=D|11=s|55=S1|54=2|38=1000000|40=2|44=20");
+  for (size_t order = 0; order < kKept + 100; ++order)
+    other.request(fmt::format("35=D|11={}|55=S1|54=1|38=1|40=1", order));
+  const std::string done_at_once = "35=D|55=S2|54=1|38=1|40=1|11=";
+  trader.request(done_at_once + "latest");
+  venue.run_for(1500ms);
+  other.send("35=0|112=" + other.replies().at(0).at(112));
+  venue.upgrade();
+  for (size_t order = 1; order < kKept; ++order) trader.request(done_at_once + "x");
+  trader.request(buy("rests"));
+  EXPECT_THAT(trader.request("35=H|55=S2|54=1|11=latest"), Are("150=I|39=4"));
+  for (int order = 0; order < 2; ++order) trader.request(done_at_once + "x");
+  EXPECT_THAT(trader.request("35=H|55=S2|54=1|11=latest"), Are("150=I|39=8"));
+}
+
 TEST_F(Once, FormerNamesAreBoundedAndNeverEnteredAgain) {
   constexpr size_t kKept = matcher::OrderTable::kMinDoneOrders;
   auto go_on_to = [&, name = size_t{0}](size_t last) mutable {

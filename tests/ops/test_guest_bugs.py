@@ -10,9 +10,10 @@ from harness.scope import Failure, wait_for
 from operating import Client, create, signal_host
 
 
-def halt(scope, binaries, cluster):
+def halt(scope, binaries, cluster, before=lambda: None):
     """Returns a client that has counted to 1, and the status of the halted workload."""
     client = Client(scope, create(cluster, "tally", binaries / "ccr-tally-guest"))
+    before()
     assert [client.ask("add"), client.ask("timer buggy")] == ["1", "ok"]
 
     def look():
@@ -80,6 +81,46 @@ def test_a_halted_workload_is_drained(scope, binaries, tmp_path, cluster, role, 
     run(command("recover", "tally", "--cancel-timer"))
     assert client.ask("add") == "2"
     assert cluster.control.status()["tally"]["crash"]["count"] == before["crash"]["count"]
+
+
+def test_a_drained_halted_workload_is_switched_over(scope, binaries, cluster):
+    client, halted = halt(scope, binaries, cluster)
+    command = cluster.control.command
+    run(command("drain", halted["primary"]))
+    before = cluster.control.status()["tally"]
+    assert "in sync, and stays halted" in run(command("switchover", "tally"), timeout=60)
+    after = cluster.control.status()["tally"]
+    assert (after["primary"], after["in_sync"], after["state"]) == (before["standby"], True, "down")
+    run(command("recover", "tally", "--cancel-timer"))
+    assert client.ask("add") == "2"
+
+
+@pytest.mark.parametrize("bridged", [True, False], ids=["before the halt", "after it"])
+def test_a_halted_workload_that_lost_its_witness_is_backed_up(scope, binaries, tmp_path, cluster, bridged):
+    command = cluster.control.command
+    spares = {"host1", "host2", "host3", "host4"}
+
+    def lose_the_witness():
+        row = cluster.control.status()["tally"]
+        spares.difference_update(row[role] for role in ("primary", "standby", "witness"))
+        run(command("drain", *spares))
+        signal_host(cluster, row["witness"])
+
+    def go_on_with_a_bridge():
+        lose_the_witness()
+        wait_for("the bridge", lambda: not cluster.control.status()["tally"]["witness"])
+
+    if bridged:
+        halt(scope, binaries, cluster, go_on_with_a_bridge)
+    else:
+        halt(scope, binaries, cluster)
+        lose_the_witness()
+    run(command("drain", *spares, "--undo"))
+    run(command("backup", "tally", tmp_path / "halted.ccr"))
+    assert cluster.control.status()["tally"]["state"] == "down"
+    port = cluster.workload_ports[1]
+    run(command("create", "copy", "--port", port, "--from", tmp_path / "halted.ccr", "--cancel-timer"))
+    assert Client(scope, port).ask("add") == "2"
 
 
 def test_a_crash_names_its_functions_and_keeps_its_input(scope, binaries, cluster):
