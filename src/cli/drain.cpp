@@ -29,6 +29,13 @@ Result<std::vector<Record>> records_on(const Cluster& cluster, const std::string
   return records;
 }
 
+// Any move would replace the state of one side with the other's.
+Result<> check_undisputed(const Record& record) {
+  if (!record.dispute.open) return {};
+  return fail("`ccr verify` found that the copies of {} differ, so choose which to keep first",
+              record.spec.name);
+}
+
 // Asks again whenever the workload is in sync and idle with the copy still there, since a failure or a
 // move of the host's own may have come between.
 class Evacuation {
@@ -40,6 +47,7 @@ class Evacuation {
     const Record& record = status.record;
     const std::optional<Role> role = role_on(record, host_);
     if (!role) return true;
+    CCR_TRY(check_undisputed(record));
     if (status.report.resync || Clock::now() < next_request_) return false;
     if (++requests_ > kMaxRequests)
       return fail("the {} of {} has not moved: {}", name_of(*role), record.spec.name, refusal_);
@@ -85,7 +93,10 @@ class DrainCommand : public ClusterCommand {
       return fail("no host named {} is running, and no gateway", host_);
     }
     CCR_TRY(check_secret(cluster, addresses_of(hosts)));
-    if (!undo_) CCR_TRY(check_room(hosts, records, host_));
+    if (!undo_) {
+      for (const Record& record : records) CCR_TRY(check_undisputed(record));
+      CCR_TRY(check_room(hosts, records, host_));
+    }
     CCR_TRY(cluster.directory->set_draining(host_, !undo_));
     if (was_draining == undo_)
       cluster.log_event("", host_ + (undo_ ? " takes copies again" : " is being drained"));

@@ -1,6 +1,7 @@
 #include "cli/recovery.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 #include <tuple>
 
@@ -297,9 +298,11 @@ const Record& Evidence::newest_record() const {
 
 bool is_forsaken(const Evidence& evidence) {
   if ((!evidence.stored && evidence.copies.empty()) || plan_recovery(evidence, false)) return false;
-  return std::ranges::any_of(evidence.newest_record().members(), [&](const Member& member) {
-    return member.role != Role::kWitness && !is_silent(evidence, member) && !has_answered(evidence, member);
+  std::vector<Member> heard = evidence.newest_record().members();
+  std::erase_if(heard, [&](const Member& member) {
+    return member.role == Role::kWitness || is_silent(evidence, member);
   });
+  return !heard.empty() && std::ranges::none_of(heard, std::bind_front(has_answered, std::cref(evidence)));
 }
 
 Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::string& side) {

@@ -37,7 +37,8 @@ struct Recovery {
 // copies have forked, force needs `side`, a host with a copy of the fork that is to go on.
 Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::string& side = "");
 
-// Whether it looks deleted: it cannot go on safely, and a host of its primary or standby has forgotten it.
+// Whether it looks deleted: it cannot go on safely, and the hosts of its primary and standby have forgotten
+// it, as far as they answer.
 bool is_forsaken(const Evidence& evidence);
 
 }  // namespace ccr::cli

@@ -44,6 +44,12 @@ TEST(Rivals, TheOperatorChoosesIfHostsCannotTell) {
   EXPECT_THAT(must(cli::judge_rivals(all[1], all, true)).beaten, ElementsAre(all.data()));
 }
 
+TEST(Rivals, OneWipedHostDoesNotMakeAWorkloadLookDeleted) {
+  std::vector<cli::Case> all{case_of(1, "book", 9000, false), case_of(2, "book", 9000, false)};
+  all[0].evidence.last_records.erase("s");
+  EXPECT_THAT(error_of(cli::judge_rivals(all[0], all, false)), HasSubstr("several workloads"));
+}
+
 TEST(Rivals, OneThatEtcdHasTakenInSinceIsNeitherPreferredNorSetAside) {
   std::vector<cli::Case> all{case_of(1, "book", 9000, false), case_of(2, "book", 9000, false)};
   all[1].evidence.stored = all[1].evidence.copies[0].record;

@@ -142,6 +142,13 @@ TEST_F(HostsWord, AnUpgradeThatItsHostCallsFailedIsBarredToo) {
   }
 }
 
+TEST_F(HostsWord, ADrainDoesNotChooseBetweenCopiesThatDiffer) {
+  record.dispute.open = true;
+  must(etcd.directory->create(record));
+  EXPECT_THAT(error_from(cli::drain_command(), {"drain", "first"}), HasSubstr("the copies of book differ"));
+  EXPECT_FALSE(must(etcd.directory->is_draining("first")));
+}
+
 TEST_F(HostsWord, AHostIsNotEmptyWhileItMayHaveALastCopy) {
   EXPECT_EQ(must(remains_on_second()).awaited, "");
   hold(second, {9, Role::kWitness, "second", second.info.address});
