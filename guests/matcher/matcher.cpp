@@ -44,6 +44,12 @@ Matcher::Matcher(const Options& options)
     next_reset_ms_ = next_daily(std::chrono::milliseconds(*options.reset_at).count(), now_ms());
 }
 
+Matcher::~Matcher() {
+  Connection* last = nullptr;  // the walk still needs the one that it visits
+  connections_.for_each([&](Connection& connection) { std::free(std::exchange(last, &connection)); });
+  std::free(last);
+}
+
 // Every callback that may send begins here, so no message of a new day has a number from the old one.
 Outbox Matcher::open_outbox() {
   const int64_t now = now_ms();
@@ -61,9 +67,12 @@ Outbox Matcher::open_outbox() {
 }
 
 Connection* Matcher::add_connection(ccr_conn id) {
-  if (connection_pool_.available() == 0) connection_pool_.add(market_.reserve.any_chunk());
-  Connection* connection = connection_pool_.take();
-  if (connection == nullptr) return nullptr;
+  Connection* connection = nullptr;
+  const bool has_room = market_.reserve.spend_on([&] {
+    connection = static_cast<Connection*>(std::aligned_alloc(alignof(Connection), sizeof(Connection)));
+    if (connection == nullptr) throw std::bad_alloc();
+  });
+  if (!has_room) return nullptr;
   const Connection opened{.id = id, .hash = hash_of(id)};
   store_bytes(connection, &opened, offsetof(Connection, partial));
   connections_.insert(*connection);
@@ -202,7 +211,7 @@ void Matcher::on_close(ccr_conn id) {
   }
   connection->release_session();
   connections_.erase(*connection);
-  connection_pool_.give_back(*connection);
+  std::free(connection);
 }
 
 void Matcher::on_timer() {

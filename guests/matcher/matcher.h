@@ -12,6 +12,9 @@ class Matcher {
  public:
   // Throws std::bad_alloc if the heap is too small for the options.
   explicit Matcher(const Options& options);
+  Matcher(const Matcher&) = delete;
+  Matcher& operator=(const Matcher&) = delete;
+  ~Matcher();
 
   void on_open(ccr_conn id);
   void on_data(ccr_conn id, std::string_view data);
@@ -37,7 +40,6 @@ class Matcher {
   History history_;
   Sessions sessions_{market_.slots};
   HashIndex<Connection> connections_;
-  Pool<Connection> connection_pool_;
   ArrearsLine arrears_{market_.reserve};
   enum class Timer : uint8_t { kOff, kForTick, kForArrears } timer_ = Timer::kOff;
   int64_t next_tick_ms_ = 0;  // 0 if none is due

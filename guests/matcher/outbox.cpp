@@ -159,9 +159,9 @@ bool Outbox::resend_step(Session& session, Resend& resend) {
   Resend::Events room;
   line_.charge(1);
   for (const History::Event& event : resend.peek(history_, room)) {
-    if (event.header.sequence < resend.next) continue;
-    if (!resend_fills(session, resend, event.header.sequence)) return false;
-    resend_event(session, resend, event);
+    // A kept fill goes before its event, which lacks the Logon's route if the trader was away.
+    if (!resend_fills(session, resend, event.header.sequence + 1)) return false;
+    if (event.header.sequence >= resend.next) resend_event(session, resend, event);
   }
   return true;
 }

@@ -2,4 +2,4 @@ ccr_test(matcher_test SOURCES delivery_test.cpp engines_test.cpp full_heap_test.
                               once_test.cpp order_test.cpp outages_test.cpp random_test.cpp reference.cpp
                               resend_test.cpp session_test.cpp terms_test.cpp venue.cpp
          LINKS ccr_matcher ccr_fake_runtime fmt::fmt)
-target_link_options(matcher_test PRIVATE -Wl,--wrap=aligned_alloc,--wrap=_Znwm)
+target_link_options(matcher_test PRIVATE -Wl,--wrap=aligned_alloc,--wrap=free,--wrap=_Znwm)

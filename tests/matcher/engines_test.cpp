@@ -57,6 +57,20 @@ TEST(Routing, EveryFieldComesBackAsItsOpposite) {
   EXPECT_THAT(trader.send("35=1|112=x"), Are("35=0|50=|57=|128="));
 }
 
+TEST(Routing, AFillMadeWhileAwayTakesThatOfTheLogon) {
+  Venue venue;
+  Trader trader(venue, "A");
+  Trader other(venue, "B");
+  const std::string logon = "35=A|50=desk|98=0|108=30";
+  trader.send(logon);
+  other.log_on();
+  trader.request(kBuy);
+  trader.reconnect();
+  other.request(kSell);
+  trader.send(logon);
+  EXPECT_THAT(trader.send("35=2|7=2|16=3"), Are("150=0|57=desk", "150=F|57=desk"));
+}
+
 TEST(Routing, AFillGoesToWhoeverEnteredTheOrderAlsoInAResend) {
   Venue venue;
   Trader hub(venue, "HUB");

@@ -47,6 +47,15 @@ TEST_F(FullHeap, EveryTraderWithAnOrderCanLogOnAndCancel) {
   EXPECT_THAT(Trader(venue, "NEW").log_on(), Are("35=A"));
 }
 
+TEST_F(FullHeap, ConnectionsThatHaveClosedLeaveTheReserveWhole) {
+  fill_heap(2);
+  std::list<Trader> idle;
+  while (!idle.emplace_back(venue, "IDLE").closed()) continue;
+  for (Trader& trader : idle) trader.disconnect();
+  chunks_left += 1;  // which orders get only once the reserve is whole
+  EXPECT_THAT(runaway.request(buy(1'000'000)), Are("150=0"));
+}
+
 TEST_F(FullHeap, WhatCanceledOrdersHeldServesEveryKindOfOrder) {
   const size_t accepted = fill_heap(10);
   for (size_t order = 0; order < accepted; ++order) runaway.request(cancel(order));

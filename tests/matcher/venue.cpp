@@ -1,15 +1,40 @@
 #include "tests/matcher/venue.h"
 
 #include <ctime>
+#include <unordered_map>
 
 #include "guests/matcher/saved_state.h"
+
+namespace {
+
+constexpr size_t kChunkBytes = ccr::matcher::Reserve::kChunkBytes;
+std::unordered_map<void*, size_t> aligned_sizes;
+size_t aligned_bytes = 0;
+
+// False if that takes more chunks than are left.
+bool set_aligned_bytes(size_t bytes) {
+  size_t& left = ccr::testing::chunks_left;
+  const size_t before = (aligned_bytes + kChunkBytes - 1) / kChunkBytes;
+  const size_t after = (bytes + kChunkBytes - 1) / kChunkBytes;
+  if (after > before && after - before > left) return false;
+  left = after > before ? left - (after - before) : left + std::min(before - after, SIZE_MAX - left);
+  aligned_bytes = bytes;
+  return true;
+}
+
+}  // namespace
 
 // NOLINTBEGIN(bugprone-reserved-identifier): the linker chooses these names
 extern "C" void* __real_aligned_alloc(size_t alignment, size_t size);
 extern "C" void* __wrap_aligned_alloc(size_t alignment, size_t size) {
-  if (ccr::testing::chunks_left == 0) return nullptr;
-  --ccr::testing::chunks_left;
-  return __real_aligned_alloc(alignment, size);
+  if (!set_aligned_bytes(aligned_bytes + size)) return nullptr;
+  return aligned_sizes.emplace(__real_aligned_alloc(alignment, size), size).first->first;
+}
+
+extern "C" void __real_free(void* memory);
+extern "C" void __wrap_free(void* memory) {
+  if (const auto known = aligned_sizes.extract(memory)) set_aligned_bytes(aligned_bytes - known.mapped());
+  __real_free(memory);
 }
 
 extern "C" void* __real__Znwm(size_t size);
