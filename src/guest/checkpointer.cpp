@@ -13,6 +13,7 @@ using channel::DirtyPage;
 using channel::PageRun;
 
 constexpr Duration kDirtyWindow = 25ms;
+constexpr uint64_t kSpillsOfEachPage = 2;  // on average, after which pages stay open and go whole
 constexpr size_t kPrefetchPages = 8;
 constexpr size_t kPrefetchedRingBytes = kKiB;
 constexpr size_t kMaxPrefetchedOutput = 4 * kKiB;  // the CPU finds longer runs by itself
@@ -64,7 +65,15 @@ void Checkpointer::spill() {
   publish();
   spilled_pages_ += tracker_.added_pages();
   count_dirty_pages(monotonic_now());
-  tracker_.reset(false);
+  for (const DirtyPage& dirty : tracker_.dirty())
+    distinct_spilled_pages_ += spilled_.insert(dirty.page) ? 1 : 0;
+  // A callback that keeps coming back to its pages, as a rehash does, would fault at nearly every store.
+  if (spilled_pages_ > kSpillsOfEachPage * distinct_spilled_pages_ || tracker_.is_releasing()) {
+    shared().undo.ring_position.store(UINT64_MAX);  // even if no change has been published
+    tracker_.release();
+  } else {
+    tracker_.reset(false);
+  }
   window_ = host_window();
 }
 
@@ -75,6 +84,7 @@ void Checkpointer::close_epoch(const EpochEnd& end) {
 
   begin_chunk();
   write_dirty_pages();
+  if (tracker_.is_releasing()) write_released_pages();
   for (const PageRun run : end.freed) write_freed(run);
   start_digest(end.request);
   const Time built = monotonic_now();
@@ -90,7 +100,8 @@ void Checkpointer::close_epoch(const EpochEnd& end) {
   for (const PageRun run : end.freed) Image::clear(run);
   window_ = host_window();
   log.ring_position.store(shared().chunks.written.load(), std::memory_order_release);
-  spilled_pages_ = 0;
+  spilled_pages_ = distinct_spilled_pages_ = 0;
+  spilled_.clear();
   checks_.hash_some(end.now, image_.page_count(), end.holes);
   prefetch_ring(0, kPrefetchedRingBytes);
   last_cleanup_ = monotonic_now() - built;
@@ -165,6 +176,15 @@ void Checkpointer::write_dirty_pages() {
       write_changes(index);
     }
   }
+}
+
+// Each was digested when it was spilled, and going whole mends whatever a resync has read of it.
+void Checkpointer::write_released_pages() {
+  tracker_.released().for_each([this](PageNumber page) {
+    if (!delta_.has_room()) count(shared().status.turns);  // this takes long, and is no hang
+    make_room();
+    delta_.whole(page, image_.page(page));
+  });
 }
 
 void Checkpointer::write_changes(size_t index) {

@@ -41,6 +41,7 @@ class Checkpointer {
   void publish(channel::ChunkHeader header = {});
 
   void write_dirty_pages();
+  void write_released_pages();
   void write_changes(size_t index);
   void write_freed(channel::PageRun run);
   bool must_go_whole(PageNumber page);
@@ -60,6 +61,8 @@ class Checkpointer {
   uint8_t* const output_ = allocate_private<uint8_t>(channel::kMaxChunkOutput);
 
   uint64_t spilled_pages_ = 0;
+  uint64_t distinct_spilled_pages_ = 0;
+  PageSet spilled_{image_.page_count()};
   Duration last_cleanup_{};
 
   uint32_t copy_number_ = 0;

@@ -83,7 +83,11 @@ void* Heap::reallocate(void* memory, size_t size) {
   if (stays) return memory;
   void* moved = allocate(size);
   if (moved == nullptr) return size <= old_size ? memory : nullptr;
-  tracker_.store(moved, memory, std::min(size, old_size));
+  if (std::min(size, old_size) > kMaxSmallSize) {
+    pages_.copy(pages_.owner(moved), id);
+  } else {
+    tracker_.store(moved, memory, std::min(size, old_size));
+  }
   release(memory);
   return moved;
 }

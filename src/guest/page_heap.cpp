@@ -9,7 +9,7 @@ namespace {
 using channel::PageRun;
 
 constexpr size_t kQuickTries = 8;
-constexpr uint32_t kPagesWorthASeek = 256;
+constexpr uint32_t kPagesForEachSeek = 64;  // of a copy
 
 // One bin for each size below 16 pages, then eight for each doubling.
 constexpr size_t bin_of(uint64_t pages) {
@@ -215,6 +215,24 @@ void PageHeap::mark_stale(PageRun run) {
   tracker_.edit(state_.stale_pages) += run.count;
 }
 
+// Copying a hole would give memory to both pages.
+void PageHeap::copy(SpanId to, SpanId from) {
+  const auto first_of = [this](SpanId id) { return first_image_page_ + span(id).first; };
+  const auto holes_at = [this](PageNumber page) { return image_.skip_holes(page) - page; };
+  const uint32_t count = std::min(span(to).pages, span(from).pages);
+  for (uint32_t done = 0; done < count;) {
+    const PageNumber source = first_of(from) + done;
+    const PageNumber target = first_of(to) + done;
+    uint32_t step = holes_at(source);
+    if (step != 0) step = std::min(step, holes_at(target));
+    if (step == 0) {
+      step = std::min(kPagesForEachSeek, count - done);
+      tracker_.store(image_.page(target), image_.page(source), size_t{step} * kPageSize);
+    }
+    done += step;
+  }
+}
+
 // A freed page is stale whether or not it was ever written. Zeroing one that is a hole would give it memory.
 void PageHeap::clear_stale(PageRun run, bool zeroed) {
   PageNumber next_data = 0;
@@ -225,7 +243,7 @@ void PageHeap::clear_stale(PageRun run, bool zeroed) {
     tracker_.edit(state_.stale_pages) -= std::popcount(bits);
     for (; zeroed && bits != 0; bits &= bits - 1) {
       const PageNumber page = first_image_page_ + word * 64 + std::countr_zero(bits);
-      if (page > next_data && run.count >= kPagesWorthASeek) next_data = image_.skip_holes(page);
+      if (page > next_data) next_data = image_.skip_holes(page);
       if (page >= next_data) tracker_.store_zeros(image_.page(page), kPageSize);
     }
   });

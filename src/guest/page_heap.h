@@ -44,6 +44,7 @@ class PageHeap {
   SpanId allocate(uint64_t pages, size_t alignment, bool zeroed);
   bool resize(SpanId id, uint64_t pages);  // in place, if it can
   void release(SpanId id);
+  void copy(SpanId to, SpanId from);  // as much as both have
   void make_slab(SpanId id, uint8_t size_class);
 
   // Right for any address in a slab, and for the start of a large span. Otherwise any record, or 0.

@@ -59,7 +59,7 @@ bool Tracker::handle_fault(uintptr_t address, mcontext_t& context) {
 
   // A page that is written again and again is cheaper to compare in each epoch than to fault on.
   const bool hot = hot_pages_.note_fault(page);
-  if (!hot && finish_store(page, context)) return true;
+  if (!hot && !is_releasing_ && finish_store(page, context)) return true;
   open(page);
   if (hot) log().dirty[touch(page)].lease = kLeaseEpochs;
   return true;
@@ -214,11 +214,39 @@ void Tracker::reset(bool may_keep) {
   for (DirtyPage& dirty : std::span(log().dirty, log().dirty_count)) {
     table_[dirty.table_slot] = 0;
     if (dirty.lease != 0 && !dirty.guessed) dirty.lease = kLeaseEpochs;
-    if (!may_keep || kept_count_ == kMaxKeptPages) dirty.lease = 0;
+    if (!may_keep || is_releasing_ || kept_count_ == kMaxKeptPages) dirty.lease = 0;
     if (dirty.lease != 0) ++kept_count_;
   }
   protect_unleased();
+  if (is_releasing_) protect_released();
   keep_leased();
+}
+
+void Tracker::release() {
+  is_releasing_ = true;
+  line_table().limit = 0;
+  forget_lines();
+  for (const DirtyPage& dirty : std::span(log().dirty, log().dirty_count)) {
+    table_[dirty.table_slot] = 0;
+    if (dirty.streak != 0) released_.insert(dirty.page);
+  }
+  log().dirty_count = kept_count_ = sheet_count_ = 0;
+}
+
+// Protects `run` first if the page is too far beyond it.
+void Tracker::extend_protection(PageRun& run, PageNumber page) const {
+  if (run.count != 0 && page > run.first + run.count + kProtectGap) image_.protect(std::exchange(run, {}));
+  if (run.count == 0) run.first = page;
+  run.count = page + 1 - run.first;
+}
+
+void Tracker::protect_released() {
+  PageRun run{};
+  released_.for_each([&](PageNumber page) { extend_protection(run, page); });
+  if (run.count != 0) image_.protect(run);
+  released_.clear();
+  is_releasing_ = false;
+  start();
 }
 
 void Tracker::protect_unleased() {
@@ -226,11 +254,11 @@ void Tracker::protect_unleased() {
   for (const uint64_t entry : std::span(sorted_, log().dirty_count)) {
     const DirtyPage& dirty = log().dirty[static_cast<uint32_t>(entry)];
     if (dirty.streak == 0) continue;
-    const bool ends_run = dirty.lease != 0 || dirty.page > run.first + run.count + kProtectGap;
-    if (ends_run && run.count != 0) image_.protect(std::exchange(run, {}));
-    if (dirty.lease != 0) continue;
-    if (run.count == 0) run.first = dirty.page;
-    run.count = dirty.page + 1 - run.first;
+    if (dirty.lease == 0) {
+      extend_protection(run, dirty.page);
+    } else if (run.count != 0) {
+      image_.protect(std::exchange(run, {}));
+    }
   }
   if (run.count != 0) image_.protect(run);
 }

@@ -14,6 +14,7 @@
 #include "guest/fault_history.h"
 #include "guest/image.h"
 #include "guest/line_table.h"
+#include "guest/page_set.h"
 
 namespace ccr::guest {
 
@@ -32,8 +33,8 @@ inline uintptr_t prepare_store(uintptr_t to, size_t size) {
 
 class Tracker {
  public:
-  // `spill` is called when the pool is full, perhaps in the fault handler. It must end with reset().
-  // `begins_free_run` keeps it from opening free pages on a guess, which would give them memory.
+  // `spill` is called when the pool is full, perhaps in the fault handler. It must end with reset() or
+  // release(). `begins_free_run` keeps it from opening free pages on a guess, which would give them memory.
   Tracker(const Image& image, void (*spill)(), bool (*begins_free_run)(PageNumber))
       : image_(image),
         base_(reinterpret_cast<uintptr_t>(image.page(0))),
@@ -78,6 +79,11 @@ class Tracker {
 
   // After sort_dirty(): protects the open pages again and empties the pool, all but the kept if `may_keep`.
   void reset(bool may_keep);
+  // In its place: empties the pool, but leaves the open pages open, with no pre-images, until the next
+  // reset(). Meanwhile instrumented stores open their pages too.
+  void release();
+  bool is_releasing() const { return is_releasing_; }
+  const PageSet& released() const { return released_; }
 
  private:
   friend uintptr_t ccr_prepare_store(uintptr_t to, size_t size);
@@ -167,6 +173,8 @@ class Tracker {
   static void forget_lines();
   void save(size_t index, uint64_t lines, const uint8_t* contents);
   void protect_unleased();
+  void protect_released();
+  void extend_protection(channel::PageRun& run, PageNumber page) const;
   void keep_leased();
   uint8_t streak_of(PageNumber page) const;
   void store_by_pages(void* to, const void* from, size_t size);
@@ -182,6 +190,8 @@ class Tracker {
   uint16_t sheet_count_ = 0;
   alignas(kLineSize) uint8_t spread_[kPageSize];
   uint16_t table_[kTableSize] = {};  // 1 + an index in dirty(), by open addressing
+  bool is_releasing_ = false;
+  PageSet released_{image_.page_count()};
   HotPages hot_pages_;
   StoreSites sites_;
   StoreSites::Site finished_by_[channel::kPoolPages];  // by index in dirty(), while the page is protected

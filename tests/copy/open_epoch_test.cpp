@@ -36,7 +36,9 @@ class OpenEpochTest : public ::testing::Test {
     while (!done()) {
       const std::optional<channel::Crash> crash = host.guest().check(Clock::now());
       const bool has_ended = crash && host.guest().stopped();
-      if (!must(epoch.advance({codec::Effort::kLight, codec::Checks::kSent, take}))) {
+      if (must(epoch.advance({codec::Effort::kLight, codec::Checks::kSent, take}))) {
+        ++steps;
+      } else {
         if (has_ended) return crash;
         std::this_thread::sleep_for(100us);
       }
@@ -65,6 +67,7 @@ class OpenEpochTest : public ::testing::Test {
   Spill spill{"/absent", [this] { return spare_bytes; }};
   OpenEpoch epoch{host.guest(), image, spill, kLimits};
   uint64_t consumed = 0;
+  uint64_t steps = 0;
   uint64_t bytes = 0;
   bool merged = false;
   bool pauses = true;
@@ -102,9 +105,8 @@ TEST_F(OpenEpochTest, CallbacksThatRanBeforeThePauseJoinTheEpoch) {
 }
 
 TEST_F(OpenEpochTest, AnEndlessWriterPassesNoMoreThanTheLimit) {
-  const uint64_t before = host.guest().counters().dirty_bytes;
   host.tell("sweep 1000000000 4096");
-  ASSERT_FALSE(run_until([&] { return host.guest().counters().dirty_bytes > before + 3 * kTableBytes; }));
+  ASSERT_FALSE(run_until([&] { return steps > 1000; }));  // well into its second pass
   EXPECT_LT(bytes, kLimits.passed_bytes + 256 * kKiB);
   EXPECT_TRUE(epoch.needs_pause());
 }

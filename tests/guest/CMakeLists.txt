@@ -4,6 +4,11 @@ target_link_libraries(ccr-probe-guest PRIVATE ccr::guest ccr_warnings)
 target_link_options(ccr-probe-guest PRIVATE -Wl,--wrap=clock_gettime)
 target_link_libraries(ccr-ordinary-guest PRIVATE ccr::guest ccr_warnings sqlite3)
 
+add_executable(ccr-probe-guest-instrumented probe_guest.cpp)
+target_link_libraries(ccr-probe-guest-instrumented PRIVATE ccr::guest ccr::instrument)
+target_link_options(ccr-probe-guest-instrumented PRIVATE -Wl,--wrap=clock_gettime)
+set_target_properties(ccr-probe-guest-instrumented PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+
 add_executable(ccr-odd-guest odd_guest.cpp)
 target_link_libraries(ccr-odd-guest PRIVATE ccr::guest ccr_warnings)
 set(odd_flags -O2 -mcmodel=medium -fstack-protector-strong $<$<CXX_COMPILER_ID:GNU>:-flto>)
@@ -20,4 +25,4 @@ endif()
 set(runtime ${PROJECT_SOURCE_DIR}/src/guest)
 ccr_test(guest_test SOURCES ${sources} ${runtime}/signal_return.cpp ${runtime}/store_decoder.cpp
          LINKS ccr_test_host)
-add_dependencies(guest_test ccr-probe-guest ccr-ordinary-guest ccr-odd-guest)
+add_dependencies(guest_test ccr-probe-guest ccr-probe-guest-instrumented ccr-ordinary-guest ccr-odd-guest)

@@ -127,6 +127,20 @@ TEST(Heap, CallocGivesNoMemoryToFreedPagesThatWereNeverWritten) {
   EXPECT_THAT(differences_at_rest(host), IsEmpty());
 }
 
+TEST(Heap, CallocGivesNoMemoryToSmallTablesEither) {
+  TestHost host(kOdd);
+  host.ask("calloc-many 1000");
+  EXPECT_LT(host.image().resident_pages().size(), 2000);
+  EXPECT_THAT(differences_at_rest(host), IsEmpty());
+}
+
+TEST(Heap, ReallocGivesNoMemoryToHoles) {
+  TestHost host(kOdd);
+  EXPECT_EQ(host.ask("realloc 96"), "3");
+  EXPECT_LT(host.image().resident_pages().size(), 3000);
+  EXPECT_THAT(differences_at_rest(host), IsEmpty());
+}
+
 TEST(Heap, EmptySlabsDoNotCutIt) {
   TestHost host(kOdd);
   host.ask("use-middle 120");

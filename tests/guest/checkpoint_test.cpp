@@ -52,6 +52,36 @@ TEST(Checkpoint, AFullPoolStreamsTheOpenEpoch) {
   EXPECT_THAT(host.differences(), IsEmpty());
 }
 
+TEST(Checkpoint, ACallbackThatKeepsReturningToItsPagesStopsFaulting) {
+  constexpr uint64_t kPages = 3 * channel::kPoolPages;
+  TestHost host;
+  host.ask(fmt::format("take {} 1", kPages * kPageSize));
+  for (int round = 0; round < 2; ++round) {
+    const uint64_t before = host.guest().counters().faults;
+    host.ask(fmt::format("scatter {} 1", 30 * kPages));
+    EXPECT_LT(host.guest().counters().faults - before, 6 * kPages);
+    EXPECT_THAT(differences_at_rest(host), IsEmpty());
+    host.ask("scatter 5000 1");  // they are tracked again
+    EXPECT_THAT(differences_at_rest(host), IsEmpty());
+  }
+}
+
+TEST(Checkpoint, InstrumentedStoresThatKeepReturningAreNotSentAgainAndAgain) {
+  constexpr uint64_t kPages = 3 * channel::kPoolPages;
+  TestHost host({.program = "ccr-probe-guest-instrumented"});
+  host.ask(fmt::format("take {} 1", kPages * kPageSize));
+  uint64_t changes = 0;
+  host.on_change = [&](const Change&) { ++changes; };
+  host.ask(fmt::format("scatter {} 1", 30 * kPages));
+  EXPECT_LT(changes, 10 * kPages);
+  EXPECT_THAT(differences_at_rest(host), IsEmpty());
+
+  const uint64_t faults = host.guest().counters().faults;
+  host.ask("scatter 5000 1");
+  EXPECT_LT(host.guest().counters().faults - faults, 100);
+  EXPECT_THAT(differences_at_rest(host), IsEmpty());
+}
+
 TEST(Checkpoint, ThePoolCanFillInsideTheAllocator) {
   TestHost host;
   host.ask("churn 1 30000");

@@ -128,6 +128,29 @@ Number fill_pool_inside_a_store(Number mib) {
   return 1;
 }
 
+Number renew_small_tables(Number count) {
+  std::vector<char*> tables(count);
+  for (int round = 0; round < 2; ++round) {
+    for (char* table : tables) std::free(table);
+    for (char*& table : tables) table = opaque(static_cast<char*>(std::calloc(25, kPage)));
+  }
+  return count;
+}
+
+// Marks one page in each 32 MiB, moves the table to where other bytes were, and sums it there.
+Number move_sparse_table(Number mib) {
+  char* table = opaque(static_cast<char*>(std::calloc(mib, kMiB)));
+  opaque(static_cast<char*>(std::malloc(kMiB)));
+  char* litter = opaque(static_cast<char*>(std::malloc(2 * kMiB)));
+  for (size_t offset = 0; offset < mib * kMiB; offset += 32 * kMiB) table[offset] = 1;
+  std::memset(litter, 1, 2 * kMiB);
+  std::free(opaque(litter));
+  table = opaque(static_cast<char*>(std::realloc(table, (mib + 8) * kMiB)));
+  Number sum = 0;
+  for (size_t offset = 0; offset < mib * kMiB; offset += kMiB) sum += table[offset];
+  return sum;
+}
+
 // Writes one page in each 64 MiB, and counts those that calloc then gives back as they were.
 Number free_and_calloc(Number mib) {
   char* table = allocate(mib * kMiB);
@@ -177,6 +200,8 @@ const std::map<std::string, Number (*)(Number)> kCommands = {
     {"send", [](Number size) -> Number { return reply(std::string(size, '1')), 1; }},
     {"interrupt-store", fill_pool_inside_a_store},
     {"calloc", free_and_calloc},
+    {"calloc-many", renew_small_tables},
+    {"realloc", move_sparse_table},
     {"use-middle", use_and_free_the_middle},
     {"malloc", [](Number mib) -> Number { return allocate(mib * kMiB) != nullptr; }},
     {"take", take_blocks},

@@ -142,6 +142,21 @@ void sweep(uint64_t passes, uint64_t bytes) {
   }
 }
 
+// Adds to words all over the first allocation, as a rehash does. One store in 16 is declared.
+void scatter(uint64_t stores, uint64_t step) {
+  auto* words = static_cast<volatile uint64_t*>(hoard.at(0));
+  const size_t count = malloc_usable_size(hoard[0]) / sizeof *words;
+  for (std::mt19937_64 random(stores); stores > 0; --stores) {
+    volatile uint64_t& word = words[random() % count];
+    const uint64_t value = word + step;
+    if (stores % 16 == 0) {
+      ccr_store(const_cast<uint64_t*>(&word), &value, sizeof value);
+    } else {
+      word = value;
+    }
+  }
+}
+
 // Writes to every other page: by plain stores, or by declared ones.
 void stripe(uint64_t pages, uint64_t declared) {
   for (size_t page = 0; page < pages; ++page) {
@@ -234,6 +249,7 @@ const std::map<std::string, void (*)(Number, Number)> kCommands = {
     {"release", [](Number, Number) { release_hoard(); }},
     {"stripe", stripe},
     {"sweep", sweep},
+    {"scatter", scatter},
     {"there-and-back",
      [](Number, Number) {
        for (const int step : {1, -1}) static_cast<volatile uint8_t&>(arena[0]) = arena[0] + step;
