@@ -76,8 +76,12 @@ protocol::Readiness Copy::readiness() {
   using enum protocol::Readiness;
   const bool lacks_guest = !storage_->ready_to_run();
   if (lacks_guest && member_.role == protocol::Role::kStandby) return kNoGuest;
-  if (disk_ != nullptr && disk_->stall(Clock::now())) return kStalling;
+  const Time now = Clock::now();
+  if (disk_ != nullptr && disk_->stall(now)) return kStalling;
+  if (services_.stops.keeps_stopping(now)) return kHasStalled;
+  if (storage_->is_far_behind()) return kBehind;
   if (flow_.is_slow()) return kSlowLink;
+  if (!lacks_guest && services_.etcd_contact.is_lost(now)) return kNoEtcd;
   return lacks_guest ? kNoGuest : kReady;
 }
 
