@@ -147,6 +147,8 @@ Time Copy::step(Time now) {
     } else {
       replica->on_store_failed(stored.error().message);
     }
+    if (const std::string why = memory_ != nullptr ? memory_->take_parking_failure() : ""; !why.empty())
+      replica->step_aside(why);
     const bool was_backlogged = std::exchange(backlogged_, storage_->backlogged());
     if (was_backlogged && !backlogged_) replica->on_more_credit();
   }
@@ -186,8 +188,9 @@ Time Copy::step_guest(protocol::Primary& primary, Time now) {
     if (!memory_->caught_up()) return now;
     if (node_->record().crash.timer_cancelled_in == primary.term()) cancel_timer_once(primary);
     Result<std::unique_ptr<channel::GuestProcess>> guest = memory_->resume_guest();
-    if (!guest) {
-      discard("its guest could not be resumed: " + guest.error().message);
+    if (!guest) {  // the image may be the last one
+      if (!primary.stopping()) primary.stop("its guest could not be resumed: " + guest.error().message);
+      node_->on_guest_stopped(memory_->stored().has_value(), now);
       return now;
     }
     if (!*guest) return now + kProgramPollInterval;

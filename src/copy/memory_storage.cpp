@@ -114,7 +114,9 @@ void MemoryStorage::keep_guest_parked(Time now) {
   } else if (auto parked = channel::GuestProcess::park(guest_options())) {
     parked_ = std::move(*parked);
   } else {
-    health_ = tl::unexpected(parked.error());
+    parking_failure_ = "its guest cannot start: " + parked.error().message;
+    spdlog::warn("{}: {}", spec_.name, parking_failure_);
+    next_parking_check_ = now + 1s;
   }
 }
 

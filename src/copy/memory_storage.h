@@ -34,6 +34,7 @@ class MemoryStorage final : public Storage {
 
   const std::shared_ptr<image::Image>& image() const { return image_; }
   channel::GuestOptions guest_options() const;
+  std::string take_parking_failure() { return std::exchange(parking_failure_, {}); }  // it tries again
   bool caught_up() const { return backlog_.empty(); }
   // Once caught_up(). Null while its program is being checked. From then on only the guest writes the image.
   Result<std::unique_ptr<channel::GuestProcess>> resume_guest();
@@ -60,6 +61,7 @@ class MemoryStorage final : public Storage {
   std::unique_ptr<channel::GuestProcess> parked_;
   std::future<Result<channel::ProgramInfo>> program_check_;
   Time next_parking_check_{};
+  std::string parking_failure_;
   bool guest_follows_fill_ = true;  // until its program is known
 
   protocol::Index digest_at_ = 0;

@@ -8,8 +8,8 @@ constexpr Duration kAnswerLimit = 500ms;  // `ccr status` waits 750 ms for the w
 Census::Answer describe(Copy& copy) {
   Census::Answer answer{.disk_bytes = copy.disk_bytes()};
   if (copy.node() != nullptr) answer.role = copy.node()->self().role;
-  answer.filling =
-      answer.role != protocol::Role::kPrimary && !copy.is_bridge() && !copy.node()->replica()->is_complete();
+  const protocol::Replica* replica = copy.node() != nullptr ? copy.node()->replica() : nullptr;
+  answer.filling = replica != nullptr && !replica->is_filled() && !replica->is_broken();
   if (Result<control::CopyReport> report = copy.report()) answer.report = std::move(*report);
   return answer;
 }

@@ -70,6 +70,7 @@ class Primary {
   bool has_room() const { return holding_.log.bytes() < kMaxLogBytes; }
   Index on_chunk(const GuestChunk& chunk, bool digest = false);
   void on_crash(const GuestCrash& crash, Time now);
+  void stop(const std::string& reason);  // and leaves the next term to another copy
   bool guest_must_pause(Time now) const;
   void set_frozen(bool frozen) { frozen_ = frozen; }  // for a Succession
 
@@ -98,7 +99,6 @@ class Primary {
   void on_hello(GatewayId id, const Hello& hello, Time now);
   void on_replica_message(Follower& follower, const Message& message, Time now);
   void refuse_rollback(const std::string& evidence);
-  void stop(const std::string& reason);
   bool is_vetting(Time now) const;
   std::optional<std::string> why_holding(const Shortfalls& shortfalls) const;
   bool keeps_bridge(Time now) const;

@@ -116,10 +116,7 @@ void Replica::on_append(const Append& append) {
     Result<Entry> kept = context_.self.role == Role::kWitness
                              ? Entry{entry.position, entry.previous_checksum, {}}
                              : holding_->keep(entry, context_.environment);
-    // It stays whole, with all that it has acknowledged, and its primary goes on without it.
-    if (!kept)
-      return refuse(Lane::kData, Refusal::Cause::kUnusable,
-                    "no room for a large epoch: " + kept.error().message);
+    if (!kept) return step_aside("no room for a large epoch: " + kept.error().message);
     writes_.push_back({context_.environment.store_entry(entry), entry.position.index});
     holding_->log.append(std::move(*kept));
     on_stored(durable_);

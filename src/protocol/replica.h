@@ -18,6 +18,8 @@ class Replica {
   void on_stored(Ticket ticket);
   void on_more_credit() { owes_data_ack_ |= reconciled_; }
   void on_store_failed(const std::string& reason);
+  // It stays whole, with all that it has acknowledged, and its primary goes on without it.
+  void step_aside(const std::string& reason) { refuse(Lane::kData, Refusal::Cause::kUnusable, reason); }
 
   // Of a primary's message. False if it was refused.
   bool admit(PeerId from, Lane lane, Term term, Time now);

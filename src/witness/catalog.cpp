@@ -84,11 +84,6 @@ ReplayPlan Catalog::plan_merge() const {
   return {manifest_, cuts_, std::max(merge_target(), manifest_->checkpoint.position.index)};
 }
 
-ReplayPlan Catalog::plan_scrub() const {
-  const std::scoped_lock lock(mutex_);
-  return {manifest_, cuts_, state_.last_index};
-}
-
 Result<ReplayPlan> Catalog::plan_snapshot(Index index) const {
   const std::scoped_lock lock(mutex_);
   if (!manifest_) return fail("the witness is still being filled");

@@ -36,9 +36,7 @@ class Catalog {
     uint64_t mergeable = 0;  // as things are
   };
   Surplus surplus() const;
-  // These two need a manifest.
-  ReplayPlan plan_merge() const;
-  ReplayPlan plan_scrub() const;
+  ReplayPlan plan_merge() const;  // needs a manifest
   Result<ReplayPlan> plan_snapshot(protocol::Index index) const;
 
   uint64_t log_bytes() const { return log_bytes_; }

@@ -130,11 +130,15 @@ struct Store::State {
         log(folder.copy, std::move(parts.log), supply, catalog, merger, record, background,
             options.open_async_writer, options.quick_write) {}
 
+  // By the slice, so that merges can free the log meanwhile.
   void check_in_background() {
-    background.spawn("witness-scrub", [this, whole = catalog.plan_scrub()] {
+    background.spawn("witness-scrub", [this]() -> Result<> {
       lower_priority();
       GentlePace pace(background);
-      return scrub(folder, *image, whole, pace);
+      for (const ScrubCursor::Part part : {ScrubCursor::Part::kLog, ScrubCursor::Part::kImage}) {
+        for (ScrubCursor cursor{part}; !cursor.finished;) CCR_TRY(scrub_slice(folder, catalog, cursor, pace));
+      }
+      return {};
     });
   }
 

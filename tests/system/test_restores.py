@@ -1,5 +1,6 @@
 """A whole witness restores, and protection returns, whatever is wrong with other disks."""
 
+import json
 import os
 import random
 import signal
@@ -17,6 +18,17 @@ from test_keeping import PATIENCE, Counter, stop_all
 def large_request():
     value = random.randbytes(2 << 20)
     return b"*3\r\n$3\r\nSET\r\n$1\r\nv\r\n$%d\r\n%s\r\n" % (len(value), value)
+
+
+def kill_guests(cluster, host):
+    for children in Path(f"/proc/{cluster.processes[host].pid}/task").glob("*/children"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            for guest in children.read_text().split():
+                os.kill(int(guest), signal.SIGKILL)
+
+
+def forbid_programs(cluster, host, forbidden=True):
+    run(["mount", "-o", "remount,noexec" if forbidden else "remount,exec", cluster.disks[host].folder])
 
 
 def overflow_last_witness(start_cluster):
@@ -51,11 +63,11 @@ def test_a_restore_passes_over_a_host_whose_disk_is_stalled(start_cluster):
 
 
 def test_a_long_log_is_restored_from_a_full_disk(start_cluster):
-    cluster = start_cluster(hosts=3, disks=True)
+    cluster = start_cluster(hosts=3, disks=True, log_limit="1GiB")
     store = Counter(cluster)
     with socket.create_connection((cluster.address("gateway0"), store.port), PATIENCE) as connection:
         replies = connection.makefile("rb")
-        for _ in range(48):  # more than a restore sorts in memory and in the segment that reopening frees
+        for _ in range(36):  # more than a restore sorts in memory and in the segment that reopening frees
             connection.sendall(large_request())
             assert replies.readline() == b"+OK\r\n"
     store.count()
@@ -77,6 +89,8 @@ def test_the_last_witness_goes_on_once_its_disk_has_a_little_room(start_cluster)
     cluster, store = overflow_last_witness(start_cluster)
     term = store.wait_for("held output", lambda row: row["state"] == "holding")["term"]
     run(["chattr", "+i", store.folder.parent])  # so that it takes no second copy
+    hosts = json.loads(run(cluster.control.command("status", "--hosts", "--json")))["hosts"]
+    assert not any(host["resyncs"] for host in hosts), "four of those would keep standbys away"
     filler = cluster.disks[WITNESS].folder / "filler"
     os.truncate(filler, filler.stat().st_size - (32 << 20))
     store.count()
@@ -88,10 +102,7 @@ def test_a_standby_whose_disk_has_died_takes_over_and_fills_new_replicas(start_c
     store = Counter(cluster)
     cluster.disks[STANDBY].lose_power()
     store.wait_for("status to name its program", lambda row: "Input/output" in str(row.get("unusable")))
-    for children in Path(f"/proc/{cluster.processes[STANDBY].pid}/task").glob("*/children"):
-        with suppress(FileNotFoundError, ProcessLookupError):
-            for parked in children.read_text().split():
-                os.kill(int(parked), signal.SIGKILL)  # so it must start the program again too
+    kill_guests(cluster, STANDBY)  # so it must start the program again too
     cluster.processes[STANDBY].wait_for_output("the parked guest ended", PATIENCE)
     cluster.freeze(PRIMARY, WITNESS)
     cluster.kill(PRIMARY, WITNESS)
@@ -106,4 +117,24 @@ def test_an_idle_witness_whose_disk_fails_is_replaced(start_cluster, fault):
     getattr(cluster.disks[WITNESS], fault)()
     store.wait_for("another witness", lambda row: row["state"] == "protected" and row["witness"] != WITNESS)
     cluster.kill(PRIMARY)
+    store.count()
+
+
+@pytest.mark.parametrize("resumes", ["too early", "in time"])
+def test_a_standby_that_cannot_start_its_guest_keeps_the_last_image(start_cluster, resumes):
+    cluster = start_cluster(hosts=3, disks=True)
+    store = Counter(cluster)
+    cluster.freeze(*cluster.etcd)  # so that it stays in the record
+    forbid_programs(cluster, STANDBY)
+    kill_guests(cluster, STANDBY)
+    cluster.processes[STANDBY].wait_for_output("Permission denied", PATIENCE)
+    cluster.freeze(PRIMARY, WITNESS)
+    cluster.kill(PRIMARY, WITNESS)
+    cluster.wipe(WITNESS)
+    forbid_programs(cluster, STANDBY, resumes == "too early")
+    cluster.repair()
+    if resumes == "too early":
+        cluster.processes[STANDBY].wait_for_output("could not be resumed", PATIENCE)
+        forbid_programs(cluster, STANDBY, False)
+        run(cluster.control.command("recover", "kv", "--force", "--yes"))
     store.count()

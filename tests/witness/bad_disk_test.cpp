@@ -113,6 +113,26 @@ TEST_F(StoreTest, DamageDeepInALargeCopyIsFoundAfterItOpens) {
   EXPECT_THAT(error_of(wait_for(*store_, 1)), HasSubstr("block 1 of"));
 }
 
+// The check takes 10 s to reach the damage that ends it.
+TEST_F(StoreTest, TheCheckOfALargeCopyKeepsNoMergedSegment) {
+  constexpr BlockNumber kBlocks = 160;
+  store_ = Store::create(directory_, test_member(), test_spec(kBlocks * kBlockSize), {}).value();
+  ASSERT_OK(store_->seed({}));
+  for (BlockNumber block = 0; block < kBlocks; ++block)
+    ASSERT_OK(store_->put({.first = block, .encoded = Blob(Bytes(kBlockSize, 1))}));
+  ASSERT_OK(store_->finish());
+  close();
+  ASSERT_OK(
+      write_at(open_file(directory_ / "image", O_WRONLY)->get(), as_bytes("rot"), kBlocks * kBlockSize));
+  ASSERT_OK(reopen(kTinyLog));
+  for (protocol::Position last; std::filesystem::exists(directory_ / "log-00000000");) {
+    const auto entry = protocol::Entry::after(last, 1, true, {}, {});
+    store_->release(std::exchange(last, entry.position).index);
+    ASSERT_OK(wait_for(*store_, store_->append(entry)));
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
 TEST_F(StoreTest, ACreateThatFailsLeavesNothing) {
   const SimulatedDisk disk(directory_, [](const SimulatedDisk::Operation& operation) {
     return SimulatedDisk::Verdict{operation.call == Call::kAllocate ? ENOSPC : 0};

@@ -36,7 +36,7 @@ class Cluster:
 
     def __init__(
         self, scope, binaries, logs, hosts=5, disks=False, flags=None, move_back=False, clocks=None,
-        overcommit=True,
+        overcommit=True, log_limit="16MiB",
     ):
         """With `disks` each host has a file system to itself. `flags` has more flags for some hosts.
 
@@ -72,7 +72,7 @@ class Cluster:
                 name,
                 f"--listen={self.network.add(name).address}:{HOST_PORT}",
                 f"--data={self.folder(name)}",
-                "--log-limit=16MiB",  # so that faults meet merges
+                f"--log-limit={log_limit}",  # small, so that faults meet merges
                 *(["--overcommit"] if overcommit else []),
                 *([] if move_back else ["--no-move-back"]),
                 *(flags or {}).get(name, []),
