@@ -11,7 +11,9 @@ namespace {
 using control::CopyDigest;
 using control::Verification;
 
-constexpr int kMaxTries = 6;  // a move back can take four moves
+constexpr int kMaxTries = 6;        // a move back can take four moves
+constexpr Duration kSwapWait = 3s;  // a primary stops answering before the record says why
+constexpr Duration kPollInterval = 50ms;
 
 bool has_difference(const Verification& verification) {
   std::set<uint64_t> digests;
@@ -41,7 +43,7 @@ class VerifyCommand : public ClusterCommand {
     protocol::Record record = CCR_TRY(cluster.find(name_));
     Result<Verification> verification = compare(cluster, record);
     for (int tries = 1; tries < kMaxTries && !(verification && is_conclusive(*verification)); ++tries) {
-      std::optional<protocol::Record> moved = await_moved(cluster, record);
+      std::optional<protocol::Record> moved = await_moved(cluster, record, verification ? 0s : kSwapWait);
       if (!moved) break;
       record = std::move(*moved);
       verification = compare(cluster, record);
@@ -59,8 +61,12 @@ class VerifyCommand : public ClusterCommand {
   }
 
   // The new record, if copies have moved since `before` and the workload is protected again.
-  std::optional<protocol::Record> await_moved(const Cluster& cluster, const protocol::Record& before) const {
-    const Result<protocol::Record> now = cluster.find(name_);
+  std::optional<protocol::Record> await_moved(const Cluster& cluster, const protocol::Record& before,
+                                              Duration wait) const {
+    const Time limit = Clock::now() + wait;
+    Result<protocol::Record> now = cluster.find(name_);
+    while (now && now->version == before.version && Clock::now() < limit && cluster.pause(kPollInterval))
+      now = cluster.find(name_);
     if (!now || now->version == before.version) return std::nullopt;
     note(name_ + ": its copies have moved meanwhile, so the comparison starts again");
     const Result<WorkloadStatus> settled = await_protected(cluster, before.spec);

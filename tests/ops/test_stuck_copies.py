@@ -1,10 +1,15 @@
 """Commands end by themselves when a copy's thread does not answer."""
 
+import os
+import signal
+import threading
 from contextlib import ExitStack
+from functools import partial
 
 import pytest
 from harness.processes import run
 from harness.scope import Failure, wait_for
+from harness.usage import children
 from operating import create, frozen_threads
 
 HOSTS = {"primary": "host1", "standby": "host2", "witness": "host3"}
@@ -12,6 +17,10 @@ HOSTS = {"primary": "host1", "standby": "host2", "witness": "host3"}
 
 def freeze(scope, cluster, role):
     scope.enter_context(frozen_threads(cluster.process(HOSTS[role])["pid"], f"{role[0]}:book"))
+
+
+def only_child(pid):
+    return found if len(found := children(pid)) == 1 else None
 
 
 def test_a_stuck_primary_is_named_and_does_not_obey_later(cluster, binaries):
@@ -25,6 +34,16 @@ def test_a_stuck_primary_is_named_and_does_not_obey_later(cluster, binaries):
     row = cluster.control.wait_until_protected(60)["book"]
     assert "switchover" not in (row["last_failover"] or {}).get("cause", "")
     cluster.control.verify("book")
+
+
+def test_verify_starts_again_after_a_crash_of_the_guest(cluster, binaries):
+    create(cluster, "book", binaries / "ccr-kv", **HOSTS)
+    for _ in range(3):
+        primary = cluster.control.wait_until_protected(60)["book"]["primary"]
+        (guest,) = wait_for("one guest", partial(only_child, cluster.process(primary)["pid"]))
+        os.kill(guest, signal.SIGSTOP)  # so that the comparison is under way when it ends
+        threading.Timer(0.5, os.kill, (guest, signal.SIGKILL)).start()
+        assert "copies of book are equal" in run(cluster.control.command("verify", "book"), 60)
 
 
 @pytest.mark.parametrize("role", ["standby", "witness"])
