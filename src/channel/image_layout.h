@@ -15,6 +15,10 @@ inline constexpr size_t kMaxArgumentsSize = 256 * kKiB;  // strings and pointers
 inline constexpr size_t kMaxConnections = size_t{1} << 18;
 inline constexpr size_t kSpanRecordSize = 64;
 inline constexpr size_t kTimerOffset = 24;  // in the runtime's page, of every version: when it is due, or 0
+// There too: how often the table of connections has doubled.
+inline constexpr size_t kDoublingsOffset = 36;
+inline constexpr size_t kOldDoublingsOffset = 44;  // of version 1
+inline constexpr size_t kFirstConnectionSlots = 512;
 
 constexpr uint64_t round_up(uint64_t value, uint64_t unit) { return (value + unit - 1) / unit * unit; }
 

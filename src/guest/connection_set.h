@@ -1,4 +1,5 @@
 // The connections that are open. It is state, and has room of its own, so a full heap cannot lose one.
+// Hosts read it, by channel::read_open_connections.
 #pragma once
 
 #include "guest/tracker.h"
@@ -28,11 +29,9 @@ class ConnectionSet {
   }
 
  private:
-  static constexpr size_t kFirstCapacity = 512;
-
   // Open addressing, of each id plus 1. A table of n slots lies at offset n, so growing needs no allocation.
   std::span<const uint64_t> table() const {
-    const size_t capacity = kFirstCapacity << state_.doublings;
+    const size_t capacity = channel::kFirstConnectionSlots << state_.doublings;
     return {area_ + capacity, capacity};
   }
   size_t wrap(size_t slot) const { return slot & (table().size() - 1); }

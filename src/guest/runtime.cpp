@@ -253,14 +253,21 @@ void Runtime::begin_work(uint32_t activity) {
   if (!epoch_.opened) epoch_.opened = now_;
 }
 
-// Callbacks never nest, so each ccr_on_close waits until here. It may close more.
+// Callbacks never nest, so each ccr_on_close waits until here. It may close more. Each has a hang limit of
+// its own, and one for another connection than the event's takes the blame for its own crash.
 void Runtime::end_work() {
+  channel::Status& status = shared().status;
   for (size_t index = 0; index < closing_count_; ++index) {
+    count(status.turns);
+    if (status.activity.load() == channel::Status::kInTimer || status.connection.load() != closing_[index]) {
+      status.connection.store(closing_[index]);
+      status.activity.store(static_cast<uint32_t>(EventKind::kClose));
+    }
     if (ccr_on_close != nullptr) ccr_on_close(closing_[index]);
     peers_.remove(closing_[index]);
   }
   closing_count_ = 0;
-  shared().status.activity.store(0, std::memory_order_relaxed);
+  status.activity.store(0, std::memory_order_relaxed);
 }
 
 void Runtime::close_epoch() {

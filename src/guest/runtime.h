@@ -57,6 +57,7 @@ class Runtime {
   };
   static_assert(sizeof(State) <= kPageSize);
   static_assert(offsetof(State, clock.timer_due) == channel::kTimerOffset);
+  static_assert(offsetof(State, connections.doublings) == channel::kDoublingsOffset);
 
   [[noreturn]] void load(int argc, char** argv);
   void seal_state();

@@ -61,6 +61,8 @@ class Environment {
   // stopping, pass on its last chunks, and then call on_guest_stopped.
   virtual void run_guest() = 0;
   virtual bool push_event(const Event& event) = 0;  // false if there is no room now
+  // Nothing if it cannot tell yet. While the guest runs, the list may be out of date or lack some.
+  virtual std::optional<std::vector<ConnectionId>> open_connections() { return std::vector<ConnectionId>(); }
 
   // Other hosts.
   virtual LateArrivals& late_arrivals() = 0;

@@ -15,6 +15,7 @@ constexpr Duration kRecoveryTime = 6s;
 constexpr Duration kLongestExcuse = 30s;
 constexpr uint64_t kBacklogParts = 256;
 constexpr uint64_t kLeastEventsAhead = 4;
+constexpr ConnectionId kNoConnection = 0;  // gateways count from 1
 constexpr const char* kSilentTooLong = "this gateway was silent for too long";
 
 EventKind abort_kind(const Poison& poison) {
@@ -23,27 +24,44 @@ EventKind abort_kind(const Poison& poison) {
 
 }  // namespace
 
-Gateways::Gateways(const Context& context, Term term, const Streams& streams, Time now)
+Gateways::Gateways(const Context& context, Term term, const Streams& streams, const Silences& silences, Time now)
     : context_(context),
       term_(term),
       streams_(streams),
-      after_crash_(context.record().crash.count > 0 && context.record().crash.term + 1 == term),
+      after_crash_(context.record().crash.came_before(term)),
+      queue_seen_(silences.queue_seen),
       gather_until_(now + kGatherLimit),
       unsent_aborts_(context.record().crash.poisoned),
+      closes_first_(std::ranges::all_of(
+          streams.live(), [](const auto& one) { return one.first == orphan_of(one.second.slot); })),
       next_slot_(streams.next_slot()) {
   for (const auto& [id, stream] : streams.live()) {
+    const auto silence = silences.of.find(id);
+    const Time heard = silence == silences.of.end() ? now : now - silence->second;
     gateways_[id] = {.slot = stream.slot,
                      .input = StreamBuffer(stream.consumed),
                      .consumed = stream.consumed,
                      .fed = true,
                      .output_confirmed = stream.output.begin(),
-                     .heard = now,
-                     .retire_at = now + kRetireSilentAfter};
-    if (id != orphan_of(stream.slot)) continue;
-    gateways_[id].greeted = true;
-    gateways_[id].retirement = Gateway::Retirement::kFed;
-    orphans_.push_back(id);
+                     .heard = heard,
+                     .retire_at = heard + kRetireSilentAfter};
+    if (id == orphan_of(stream.slot)) add_orphan(stream.slot, now);
   }
+}
+
+void Gateways::add_orphan(uint64_t slot, Time now) {
+  Gateway& orphan = gateways_[orphan_of(slot)];
+  orphan.slot = slot;
+  orphan.greeted = true;
+  orphan.heard = now - kLongestExcuse;
+  orphan.retirement = Gateway::Retirement::kDecided;
+  orphan.closing.emplace(slot, Duration(context_.record().spec.fixed_epoch_ns));
+}
+
+Silences Gateways::silences(Time now) const {
+  Silences silences{.queue_seen = queue_seen_};
+  for (const auto& [id, gateway] : gateways_) silences.of[id] = now - gateway.heard;
+  return silences;
 }
 
 uint64_t Gateways::output_end(GatewayId id) const {
@@ -135,19 +153,44 @@ bool Gateways::feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_
   if (!context_.environment.push_event(event)) return false;
   gateway.fed = true;
   gateway.input.drop_before(gateway.input.begin() + input_size);
-  fed_.push_back({id, gateway.input.begin(), event.kind == EventKind::kCloseSlot});
+  fed_.push_back({id, gateway.input.begin(), event.kind, event.connection & kLocalConnectionMask});
+  if (event.kind >= EventKind::kAbort) ++aborts_in_flight_;
+  return true;
+}
+
+// A gateway is retired in one step, and an orphan takes over its slot until all its connections are closed.
+// So no later primary serves a gateway whose closes have begun.
+void Gateways::feed_retirement(GatewayId id, Gateway& gateway, Time now) {
+  const auto feed_one = [&](const Event& event) { return feed(id, gateway, event, 0); };
+  if (!gateway.closing) {
+    if (!feed_one({EventKind::kClose, kNoConnection, {}})) return;
+    gateway.retirement = Gateway::Retirement::kFed;
+    add_orphan(gateway.slot, now);
+    return feed_retirement(orphan_of(gateway.slot), gateways_.at(orphan_of(gateway.slot)), now);
+  }
+  if (gateway.closing->feed(context_.environment, feed_one, !streams_.live().contains(id), now))
+    gateway.retirement = Gateway::Retirement::kFed;
+}
+
+bool Gateways::feed_aborts() {
+  for (; !unsent_aborts_.empty(); unsent_aborts_.pop_back()) {
+    const Poison& poison = unsent_aborts_.back();
+    const auto found = gateways_.find(poison.gateway);
+    if (found == gateways_.end()) continue;
+    if (!feed(poison.gateway, found->second, {abort_kind(poison), poison.connection, {}}, 0)) return false;
+  }
   return true;
 }
 
 void Gateways::feed_guest(bool link_is_short, Time now) {
-  for (; !orphans_.empty(); orphans_.pop_back()) {
-    if (!feed(orphans_.back(), gateways_.at(orphans_.back()), {EventKind::kCloseSlot, 0, {}}, 0)) return;
-  }
-  for (; !unsent_aborts_.empty(); unsent_aborts_.pop_back()) {
-    const Poison& poison = unsent_aborts_.back();
-    const auto found = gateways_.find(poison.gateway);
-    if (found == gateways_.end() || found->second.retirement >= Gateway::Retirement::kFed) continue;
-    if (!feed(poison.gateway, found->second, {abort_kind(poison), poison.connection, {}}, 0)) return;
+  if (!feed_aborts()) return;
+  if (std::exchange(closes_first_, false)) {
+    for (auto& [id, gateway] : gateways_) {
+      if (!gateway.closing || gateway.retirement != Gateway::Retirement::kDecided) continue;
+      feed_retirement(id, gateway, now);
+      closes_first_ |= gateway.retirement == Gateway::Retirement::kDecided;
+    }
+    if (closes_first_) return;
   }
   // After a takeover each gateway resends its backlog in one go. Fed as it came, one's clients would hear
   // nothing until another's had all been answered. So the backlogs are gathered, and then mixed in
@@ -155,14 +198,14 @@ void Gateways::feed_guest(bool link_is_short, Time now) {
   if (awaits_resent_input(now)) return;
   // In turns the feed can only double with each epoch, and fixed epochs may be long.
   takes_turns_ |= link_is_short && context_.record().spec.fixed_epoch_ns == 0;
-  if (takes_turns_) return feed_in_turns();
+  if (takes_turns_) return feed_in_turns(now);
   bool resending = false;
   for (auto& [id, gateway] : gateways_) {
     gateway.backlog = gateway.input.piece_count();
     resending |= gateway.backlog > 0 && gateway.input.begin() < gateway.resent_until;
   }
   for (uint64_t parts_left = resending ? kBacklogParts : 1; parts_left > 0;) {
-    if (!feed_all_but(--parts_left)) return;
+    if (!feed_all_but(--parts_left, now)) return;
   }
 }
 
@@ -177,17 +220,17 @@ bool Gateways::awaits_resent_input(Time now) const {
 
 // The guest's ring could hold many seconds of work, and a gateway whose input came a moment late would wait
 // behind all of it. So the backlog stays here, but for about two epochs.
-void Gateways::feed_in_turns() {
+void Gateways::feed_in_turns(Time now) {
   while (fed_.size() < std::max(kLeastEventsAhead, 2 * last_chunk_events_)) {
     const size_t before = fed_.size();
-    if (!feed_all_but(0, 1)) return;
+    if (!feed_all_but(0, now, 1)) return;
     takes_turns_ = fed_.size() > before;
     if (!takes_turns_) return;
   }
 }
 
 // Leaves that many parts of each backlog. False if the ring is full.
-bool Gateways::feed_all_but(uint64_t parts, size_t most_each) {
+bool Gateways::feed_all_but(uint64_t parts, Time now, size_t most_each) {
   bool has_room = true;
   // Gateways take turns to go first, so that a full ring starves none.
   auto next = gateways_.upper_bound(fed_first_);
@@ -198,10 +241,7 @@ bool Gateways::feed_all_but(uint64_t parts, size_t most_each) {
     const size_t to_leave = gateway.backlog * parts / kBacklogParts;
     if (gateway.retirement == Gateway::Retirement::kNone)
       has_room &= feed_input(id, gateway, to_leave, most_each);
-    if (gateway.retirement == Gateway::Retirement::kDecided &&
-        feed(id, gateway, {EventKind::kCloseSlot, 0, {}}, 0)) {
-      gateway.retirement = Gateway::Retirement::kFed;
-    }
+    if (gateway.retirement == Gateway::Retirement::kDecided) feed_retirement(id, gateway, now);
   }
   return has_room;
 }
@@ -212,7 +252,7 @@ bool Gateways::feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave
     const Blob piece = gateway.input.piece_at(gateway.input.begin());
     for (ByteView events = piece.view(); !events.empty();) {
       std::optional<Event> event = take_event(events);
-      if (!event || event->kind > EventKind::kClose) {
+      if (!event || event->kind > EventKind::kClose || (event->connection & kLocalConnectionMask) == kNoConnection) {
         retire(id, gateway, "its input is malformed");
         return true;
       }
@@ -236,14 +276,43 @@ std::optional<GatewayId> Gateways::gateway_of(ConnectionId connection) const {
   return std::nullopt;
 }
 
+ConnectionId Gateways::id_of(const Poison& poison) const {
+  return gateways_.at(poison.gateway).slot << kSlotShift | poison.connection;
+}
+
+bool Gateways::owes_abort(const Poison& poison) const {
+  return gateways_.contains(poison.gateway) && !aborted_.contains({poison.gateway, poison.connection});
+}
+
+// A gateway opens its connections in the order of their ids.
+bool Gateways::is_spent(const Poison& poison) const {
+  const auto found = gateways_.find(poison.gateway);
+  if (found == gateways_.end()) return streams_.is_retired(poison.gateway);
+  return !owes_abort(poison) && (found->second.closing || found->second.newest >= poison.connection);
+}
+
+void Gateways::on_consumed(const Fed& fed) {
+  Gateway& gateway = gateways_.at(fed.gateway);
+  if (std::exchange(gateway.consumed, fed.input_after) != fed.input_after)
+    gateway.newest = std::max(gateway.newest, fed.connection);
+  gateway.changed = true;
+  if (fed.kind >= EventKind::kAbort) {
+    --aborts_in_flight_;
+    aborted_.insert({fed.gateway, fed.connection});
+  } else if (gateway.closing) {
+    gateway.closing->on_consumed();
+    if (fed.kind == EventKind::kCloseSlot) gateway.retirement = Gateway::Retirement::kConsumed;
+  } else if (fed.connection == kNoConnection) {
+    gateway.retirement = Gateway::Retirement::kConsumed;
+    gateways_.at(orphan_of(gateway.slot)).changed = true;
+  }
+}
+
 std::vector<StreamUpdate> Gateways::take_updates(ByteView output, uint64_t events_consumed) {
   if (events_consumed > events_consumed_) last_chunk_events_ = events_consumed - events_consumed_;
   for (; events_consumed_ < events_consumed; ++events_consumed_, fed_.pop_front()) {
     CCR_CHECK(!fed_.empty());
-    Gateway& gateway = gateways_.at(fed_.front().gateway);
-    gateway.consumed = fed_.front().input_after;
-    gateway.changed = true;
-    if (fed_.front().retires) gateway.retirement = Gateway::Retirement::kConsumed;
+    on_consumed(fed_.front());
   }
   while (const std::optional<Event> event = take_event(output)) {
     if (const std::optional<GatewayId> id = gateway_of(event->connection))
@@ -347,10 +416,15 @@ void Gateways::send_output(GatewayId id, Gateway& gateway, bool may_release) {
   if (gateway.owed_answer || gateway.input_reported < gateway.input_answered) send({});
 }
 
+// An abort that shared its epoch with the next crash would be undone by it.
 bool Gateways::careful() const {
-  return after_crash_ && std::ranges::any_of(gateways_, [](const auto& one) {
-           return one.second.consumed < one.second.resent_until;
-         });
+  const auto has_resent_input = [](const auto& one) { return one.second.consumed < one.second.resent_until; };
+  return after_crash_ && (aborts_in_flight_ > 0 || std::ranges::any_of(gateways_, has_resent_input));
+}
+
+std::optional<Poison> Gateways::input_under_test() const {
+  if (!careful() || fed_.empty() || fed_.front().connection == kNoConnection) return std::nullopt;
+  return Poison{fed_.front().gateway, fed_.front().connection, fed_.front().kind >= EventKind::kClose};
 }
 
 size_t Gateways::count_heard(Duration within, Time now) const {

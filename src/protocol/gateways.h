@@ -2,21 +2,29 @@
 // stream updates, and sends that output once it is released.
 #pragma once
 
+#include "protocol/closing.h"
 #include "protocol/record_keeper.h"
 #include "protocol/trickle.h"
 
 namespace ccr::protocol {
 
+// What a primary that restarts in place knows of its gateways. Otherwise crashes would keep a dead one alive.
+struct Silences {
+  std::map<GatewayId, Duration> of;
+  std::optional<Time> queue_seen;
+};
+
 class Gateways {
  public:
   // `streams` is the state after the last entry. The primary applies each update from take_updates to it.
-  Gateways(const Context& context, Term term, const Streams& streams, Time now);
+  Gateways(const Context& context, Term term, const Streams& streams, const Silences& silences, Time now);
 
   void on_hello(GatewayId id, const Hello& hello, Time now);
   void on_input(GatewayId id, const Input& input, Time now);
   void on_link_lost(GatewayId id);
   void forgive(Duration stall);
   void close();
+  Silences silences(Time now) const;
 
   void feed_guest(bool link_is_short, Time now);
   std::vector<StreamUpdate> take_updates(ByteView output, uint64_t events_consumed);
@@ -26,7 +34,11 @@ class Gateways {
 
   // R10: the input that was resent after a crash goes in one event an epoch.
   bool careful() const;
+  std::optional<Poison> input_under_test() const;  // the one whose epoch is open, while it is careful
   std::optional<GatewayId> gateway_of(ConnectionId connection) const;
+  ConnectionId id_of(const Poison& poison) const;  // in the guest, for one that has just been found
+  bool owes_abort(const Poison& poison) const;     // the guest has not consumed one in this term
+  bool is_spent(const Poison& poison) const;       // that connection is closed, and no input will open it
 
   bool knows_any() const { return !gateways_.empty(); }
   bool are_out_of_reach(Time now) const;  // as of the last tick
@@ -49,6 +61,7 @@ class Gateways {
     uint64_t consumed = 0;
     uint64_t resent_until = 0;  // the end of what it had when it greeted this primary
     Bytes output;               // of the chunk being taken
+    ConnectionId newest = 0;    // of the connections whose input was consumed in this term
     bool changed = false;
     bool fed = false;
     Offsets released;
@@ -65,11 +78,13 @@ class Gateways {
     Time heard;
     Time retire_at;
     Trickle trickle;
+    std::optional<Closing> closing;  // of an orphan
   };
   struct Fed {
     GatewayId gateway;
     uint64_t input_after;
-    bool retires;
+    EventKind kind;
+    ConnectionId connection;  // without its slot
   };
   struct Mark {
     Index index;
@@ -78,9 +93,13 @@ class Gateways {
   };
 
   bool feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_size);
+  void add_orphan(uint64_t slot, Time now);
+  void feed_retirement(GatewayId id, Gateway& gateway, Time now);
+  bool feed_aborts();
+  void on_consumed(const Fed& fed);
   bool awaits_resent_input(Time now) const;
-  void feed_in_turns();
-  bool feed_all_but(uint64_t parts, size_t most_each = SIZE_MAX);
+  void feed_in_turns(Time now);
+  bool feed_all_but(uint64_t parts, Time now, size_t most_each = SIZE_MAX);
   bool feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave, size_t most_events);
   void hear_trickle(GatewayId id, Gateway& gateway, Time now);
   void send_output(GatewayId id, Gateway& gateway, bool may_release);
@@ -96,7 +115,9 @@ class Gateways {
   std::optional<Time> queue_seen_;  // on the primary's own link
   Time gather_until_;
   std::vector<Poison> unsent_aborts_;
-  std::vector<GatewayId> orphans_;  // whose connections close before any input is fed
+  size_t aborts_in_flight_ = 0;
+  std::set<std::pair<GatewayId, ConnectionId>> aborted_;
+  bool closes_first_;  // it has only orphans, as from a backup, whose connections close before any input is fed
   std::map<GatewayId, Gateway> gateways_;
   uint64_t next_slot_;
   GatewayId fed_first_ = 0;

@@ -122,11 +122,13 @@ std::optional<Member> HostSearch::on_placed(const Result<Member>& member, const 
   refusals_.clear();
   unplaceable_.reset();
   obstacle_.clear();
+  noted_.erase(wish->role);
   return *member;
 }
 
 void HostSearch::on_refused(const HostWish& wish, const std::string& reason, const Cover& cover, Time now) {
-  if (std::exchange(resort_ ? refusals_[*resort_] : obstacle_, reason) != reason)
+  if (!resort_) obstacle_ = reason;
+  if (std::exchange(resort_ ? refusals_[*resort_] : noted_[wish.role], reason) != reason)
     context_.environment.note(reason);
   if (wish.here) own_disk_shunned_until_ = now + kAskOwnDiskAgainAfter;
   if (!resort_ && wish.role == Role::kWitness) plan_resorts(cover);

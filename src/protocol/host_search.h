@@ -74,6 +74,7 @@ class HostSearch {
   bool own_disk_failed_ = false;  // at the last try
   Time own_disk_shunned_until_{};
   std::string obstacle_;
+  std::map<Role, std::string> noted_;  // the roles take turns, and each obstacle is one event
 };
 
 }  // namespace ccr::protocol

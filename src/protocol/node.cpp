@@ -284,7 +284,10 @@ Time Node::tick_replica(Time now) {
   if (is_named && current.term > led_term_ && current.term >= replica_->term() && replica_->is_complete()) {
     std::optional<Inheritance> inheritance = replica_->bequeath();
     if (!inheritance) return now;
-    if (parting_) inheritance->restored_from = parting_->unvetted;
+    if (parting_) {
+      inheritance->restored_from = parting_->unvetted;
+      inheritance->silences = parting_->silences;
+    }
     become_primary(std::move(*inheritance), now);
     return now;
   }
@@ -312,6 +315,7 @@ void Node::part(Time now) {
   if (!keeper_.can_propose(now)) return;
   const bool restarts = replica_->is_complete() && parting_->halted.empty();
   Record next = restarts ? taken_over(record(), self_) : record();
+  next.settled = record().settled;  // the primary and its replicas are the same
   next.crash = parting_->crash;
   next.halted = parting_->halted;
   next.dispute = parting_->dispute;

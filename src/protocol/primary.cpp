@@ -7,7 +7,6 @@
 namespace ccr::protocol {
 namespace {
 
-constexpr size_t kMaxPoisoned = 64;
 constexpr GuestChunk kEmptyEpoch{.ends_epoch = true};
 
 std::optional<Term> term_of(const Message& message) {
@@ -42,7 +41,8 @@ Primary::Primary(const Context& context, BridgeKeeper& bridge, Mirror& mirror, I
       lease_free_(inheritance.lease_free),
       restored_from_(inheritance.restored_from),
       inherited_progress_(holding_.streams.progress()),
-      gateways_(context, term_, holding_.streams, now),
+      gateways_(context, term_, holding_.streams, inheritance.silences, now),
+      blame_(context, term_, gateways_, now),
       followers_(context, holding_.log, now),
       release_(context, followers_, bridge, mirror, holding_.log),
       replicas_(context, followers_, release_, holding_.log, holding_.streams) {
@@ -161,27 +161,9 @@ void Primary::refuse_rollback(const std::string& evidence) {
 
 void Primary::on_crash(const GuestCrash& crash, Time now) {
   if (stopping_) return;
-  const Record& record = context_.record();
-  const bool crashed_before = record.crash.count > 0 && record.crash.term + 1 == term_;
-  Parting parting{{record.crash.count + 1, term_, crash.reason, crash.in_timer, record.crash.poisoned}};
-
-  const bool recent = now - started_ < Duration(record.spec.hang_limit_ns) + kRetireSilentAfter;
-  if (crashed_before && recent && crash.in_timer && record.crash.in_timer) {
-    parting.halted = describe_halt(parting.crash, record.spec.name);
-  }
-  const bool in_close = crash.event >= EventKind::kClose;
-  const std::optional<GatewayId> gateway = gateways_.gateway_of(crash.connection);
-  const bool input_did_it_twice =
-      crashed_before && crash.event && gateway && (gateways_.careful() || crash.event > EventKind::kClose);
-  if (input_did_it_twice && crash.heap_full) {
-    parting.halted = describe_halt(parting.crash, record.spec.name);
-  } else if (input_did_it_twice) {
-    std::vector<Poison>& poisoned = parting.crash.poisoned;
-    if (poisoned.size() >= kMaxPoisoned) poisoned.erase(poisoned.begin());
-    poisoned.push_back({*gateway, crash.connection & kLocalConnectionMask, in_close});
-    parting.crash.reason +=
-        fmt::format("; closed connection {}, whose input did that twice", crash.connection);
-  }
+  Blame::Verdict verdict = blame_.judge(crash, now);
+  Parting parting{std::move(verdict.crash), std::move(verdict.halted)};
+  parting.silences = gateways_.silences(now);
   if (is_vetting(now)) parting.unvetted = restored_from_;
   parting_ = parting;
   stop(parting.crash.reason);
@@ -239,6 +221,7 @@ Time Primary::tick(Time now) {
     switching_since_.reset();
     yielded_ = false;
   }
+  if (blame_.watches_timer()) blame_.tick(guest_must_pause(now), now);
   if (followers_.all_answer(now)) context_.keeper.on_all_answered(now);
   if (!is_vetting(now)) {
     followers_.look_for_queue(now);

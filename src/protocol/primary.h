@@ -1,8 +1,8 @@
 // The role that runs the guest: it turns the guest's chunks into entries, and releases their output.
 #pragma once
 
+#include "protocol/blame.h"
 #include "protocol/dispute.h"
-#include "protocol/gateways.h"
 #include "protocol/released.h"
 #include "protocol/status.h"
 
@@ -29,14 +29,6 @@ struct GuestChunk {
   codec::Effort effort = codec::Effort::kLight;  // to spend on the output
 };
 
-struct GuestCrash {
-  std::string reason;
-  bool in_timer = false;
-  std::optional<EventKind> event;
-  ConnectionId connection = 0;
-  bool heap_full = false;  // so any input might have done it
-};
-
 // What a primary that has stopped leaves in the record, unless another has taken over meanwhile.
 struct Parting {
   CrashNote crash;
@@ -45,12 +37,14 @@ struct Parting {
   bool replies_lost = false;
   CopyId unvetted = 0;  // not for the record: a restart inherits this as `restored_from`
   DisputeNote dispute;
+  Silences silences;  // nor is this
 };
 
 struct Inheritance {
   Holding holding;           // with everything applied
   Time lease_free{};         // when any earlier primary's lease from this copy has run out (R6)
   CopyId restored_from = 0;  // the witness, if the copy came from disk
+  Silences silences;
 };
 
 class Primary {
@@ -120,6 +114,7 @@ class Primary {
   uint64_t inherited_progress_;
   Dispute dispute_{context_};
   Gateways gateways_;
+  Blame blame_;
   Followers followers_;
   Release release_;
   ReplicaSet replicas_;

@@ -66,10 +66,13 @@ struct CrashNote {
   Term term = 0;  // of the primary whose guest crashed last
   std::string reason;
   bool in_timer = false;
-  std::vector<Poison> poisoned;  // the most recent ones
+  std::vector<Poison> poisoned;  // those that may still be needed
   bool suspended = false;        // see Record::is_suspended
   Term timer_cancelled_in = 0;   // that term's primary unsets the timer before its guest resumes
+  bool in_close = false;         // of a connection that was not blamed for it
+  uint64_t doubts = 0;           // crashes in a row for which a suspect was let off
 
+  bool came_before(Term next) const { return count > 0 && term + 1 == next; }
   bool operator==(const CrashNote&) const = default;
 };
 

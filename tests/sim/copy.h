@@ -75,6 +75,9 @@ class Copy final : public Endpoint, private Environment {
   void read_bridge(Index after) override;
   void run_guest() override;
   bool push_event(const Event& event) override { return guest_ && guest_->push(event); }
+  std::optional<std::vector<ConnectionId>> open_connections() override {
+    return guest_ ? std::optional(guest_->open_connections()) : std::nullopt;
+  }
   void place(const HostWish& wish) override;
   LateArrivals& late_arrivals() override;
   void send_pulse(const Member& to, const Pulse& pulse) override;

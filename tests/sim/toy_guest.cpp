@@ -27,6 +27,14 @@ bool ToyGuest::push(const Event& event) {
   return true;
 }
 
+std::vector<ConnectionId> ToyGuest::open_connections() const {
+  std::vector<ConnectionId> open;
+  for (const Image::Connection& connection : image_.connections) {
+    if (connection.id != 0) open.push_back(connection.id);
+  }
+  return open;
+}
+
 std::optional<ToyGuest::Chunk> ToyGuest::run(uint64_t most_events) {
   if (chunks_.empty() && has_work()) run_epoch(most_events);
   if (chunks_.empty()) return std::nullopt;

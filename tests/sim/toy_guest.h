@@ -61,6 +61,7 @@ class ToyGuest {
   void doom() { doomed_ = true; }  // its next callback crashes, whatever it is
   bool has_work() const { return !crash_ && (timer_due_ || !inbox_.empty() || !chunks_.empty()); }
   size_t waiting_events() const { return inbox_.size(); }
+  std::vector<ConnectionId> open_connections() const;
   std::optional<Chunk> run(uint64_t most_events);
   const std::optional<GuestCrash>& crash() const { return crash_; }
   bool hangs() const { return hangs_; }

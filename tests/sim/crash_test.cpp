@@ -1,0 +1,76 @@
+// A guest that keeps crashing (R10).
+#include "tests/sim/scenario.h"
+
+namespace ccr::sim {
+namespace {
+
+class Crashes : public Scenario {
+ protected:
+  Gateway& gateway(size_t number) { return *cluster.gateway_on(cluster.gateway_machines.at(number)); }
+
+  void crash_by_input() {
+    const size_t before = record().crash.count;
+    while (record().crash.count == before) {
+      gateway(0).handle([&] { gateway(0).send_request(Request::Effect::kCrash); });
+      world.run_for(300ms);
+    }
+  }
+  void crash(const GuestCrash& crash) {
+    Copy& copy = *cluster.holder(Role::kPrimary);
+    const size_t before = record().crash.count;
+    copy.handle([&] { copy.primary()->on_crash(crash, primary->machine.clock()); });
+    step_until([&] { return record().crash.count > before; });
+    if (record().halted.empty()) step_until([&] { return copy.primary() != nullptr; });
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Crashes, kScenarioSeeds);
+
+TEST_P(Crashes, KeepNoDeadGatewayAlive) {
+  const GatewayId dead = gateway(1).id();
+  cluster.gateway_machines.at(1).pause();
+  for (const Time end = world.now() + 8s; world.now() < end; world.run_for(500ms)) crash_by_input();
+  step_until([&] { return cluster.holder(Role::kPrimary)->primary() != nullptr; });
+  EXPECT_TRUE(cluster.holder(Role::kPrimary)->primary()->streams().is_retired(dead));
+  EXPECT_EQ(cluster.resets, 0);
+}
+
+TEST_P(Crashes, KeepNoDroppedCopyAlive) {
+  const CopyId dropped = cluster.holder(Role::kStandby)->id();
+  standby->machine.pause();
+  expect_protected();
+  crash_by_input();
+  expect_protected();
+  standby->machine.resume();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.find(dropped) == nullptr; }, 15s));
+}
+
+TEST_P(Crashes, LeaveOnlyTheLastCulpritsInTheRecord) {
+  for (int times = 0; times < 20; ++times) crash_by_input();
+  EXPECT_LE(record().crash.poisoned.size(), 2);
+}
+
+TEST_P(Crashes, ATimerThatTakesLongToCrashAgainHalts) {
+  crash({.reason = "bad timer", .in_timer = true});
+  world.run_for(60s);
+  crash({.reason = "bad timer", .in_timer = true, .lasted = 59s});
+  EXPECT_TRUE(record().is_halted_by_timer());
+}
+
+TEST_P(Crashes, ATimerThatWasSoundForLongGetsAnotherTry) {
+  crash({.reason = "bad timer", .in_timer = true});
+  world.run_for(60s);
+  crash({.reason = "bad timer", .in_timer = true, .lasted = 1s});
+  expect_protected();
+}
+
+TEST_P(Crashes, OnlyManyKillsInARowAreBlamedOnTheTimer) {
+  for (int kills = 0; kills < 5; ++kills) {
+    ASSERT_EQ(record().halted, "");
+    crash({.reason = "killed", .in_timer = true, .was_killed = true});
+  }
+  EXPECT_TRUE(record().is_halted_by_timer());
+}
+
+}  // namespace
+}  // namespace ccr::sim
