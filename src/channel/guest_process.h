@@ -60,8 +60,10 @@ struct Crash {
   std::optional<EventKind> event;  // the input being handled, if any
   ConnectionId connection = 0;     // of that input
   std::shared_ptr<const Remains> remains;
-  std::string peer{};      // that client's address, if the guest has it
-  bool heap_full = false;  // an allocation had just failed, and the input is not to blame for that
+  std::string peer{};       // that client's address, if the guest has it
+  bool heap_full = false;   // an allocation had just failed, and the input is not to blame for that
+  bool was_killed = false;  // by a signal that it never saw
+  Duration lasted{};        // its last turn, with any waits
 };
 
 struct GuestCounters {

@@ -92,6 +92,8 @@ std::optional<Crash> Watchdog::check(Time now, bool serving) {
   const Status& status = child_.shared().status;
   const uint32_t activity = status.activity.load();
   Crash crash{.reason = "the guest " + *reason, .in_timer = activity == Status::kInTimer};
+  crash.was_killed = reason->starts_with("was killed");
+  if (working_since_ && last_turn_ == status.turns.load()) crash.lasted = now - *working_since_;
   if (activity >= static_cast<uint32_t>(EventKind::kOpen) &&
       activity <= static_cast<uint32_t>(EventKind::kForget)) {
     crash.event = static_cast<EventKind>(activity);
@@ -122,9 +124,11 @@ bool Watchdog::is_hung(Time now) {
   const uint64_t turn = child_.shared().status.turns.load();
   if (std::exchange(last_turn_, turn) != turn) {
     stuck_ = 0ns;
+    working_since_.reset();
   } else if (child_.shared().guest_sleeps.load() == 0) {
     stuck_ += elapsed;
   }
+  if (!working_since_ && child_.shared().status.activity.load() != 0) working_since_ = now;
   return stuck_ > hang_limit_;
 }
 

@@ -23,7 +23,8 @@ class Watchdog {
   Time next_wait_;
   Time last_look_;
   uint64_t last_turn_ = 0;
-  Duration stuck_{};  // awake, in that one turn of its loop
+  std::optional<Time> working_since_;  // on a callback of that turn
+  Duration stuck_{};                   // awake, in that one turn of its loop
 };
 
 }  // namespace ccr::channel

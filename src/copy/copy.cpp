@@ -1,6 +1,7 @@
 // A Copy's life and its event loop.
 #include "copy/copy.h"
 
+#include "channel/open_connections.h"
 #include "control/client.h"
 #include "copy/timer.h"
 
@@ -43,6 +44,7 @@ void Copy::use_memory(std::shared_ptr<image::Image> image) {
 
 Result<> Copy::start_guest(std::shared_ptr<image::Image> image, const std::string& files_hash) {
   use_memory(std::move(image));
+  CCR_TRY(memory_->inspect_program());
   const Fd files = CCR_TRY(open_files(services_, files_hash));
   channel::GuestOptions options = memory_->guest_options();
   options.files_fd = files.get();
@@ -208,6 +210,12 @@ Time Copy::step_guest(protocol::Primary& primary, Time now) {
   if (next_resync_) begin_resync();
   if (now >= tenure_.next_count) count_sent(now);
   return driver_->settle(primary, now);
+}
+
+std::optional<std::vector<ConnectionId>> Copy::open_connections() {
+  if (!driver_) return std::nullopt;
+  return channel::read_open_connections(image()->fd(), memory_->program(), spec_.heap_bytes)
+      .value_or(std::vector<ConnectionId>());
 }
 
 // The change is an epoch like any other. If it is lost with this host, the timer halts the workload again.

@@ -98,6 +98,7 @@ class Copy final : private protocol::Environment {
   void read_bridge(protocol::Index after) override;
   void run_guest() override;
   bool push_event(const Event& event) override { return driver_ && driver_->push(event); }
+  std::optional<std::vector<ConnectionId>> open_connections() override;
   protocol::LateArrivals& late_arrivals() override { return services_.late_arrivals; }
   void send_pulse(const protocol::Member& to, const protocol::Pulse& pulse) override;
   void place(const protocol::HostWish& wish) override;

@@ -182,10 +182,12 @@ void Copy::fetch(const protocol::Member& witness, protocol::Term term) {
 
 void Copy::note(const std::string& event) {
   spdlog::info("{}: {}", spec_.name, event);
+  const std::optional<std::string> text = services_.events.admit(spec_.name, event, Clock::now());
+  if (!text) return;
   const auto unix_ms = services_.clock->now() / 1ms;
   services_.workers.try_start(
       [&directory = services_.directory,
-       logged = directory::LoggedEvent{spec_.name, member_.host, event, unix_ms}](const Result<>& thread) {
+       logged = directory::LoggedEvent{spec_.name, member_.host, *text, unix_ms}](const Result<>& thread) {
         const Result<> added = thread ? directory.add_event(logged) : thread;
         if (!added) spdlog::debug("could not log an event in etcd: {}", added.error().message);
       },

@@ -71,8 +71,10 @@ void report_crash(Services& services, const protocol::Spec& spec, const channel:
     lower_priority();
     const std::string text = describe(services, spec, crash, when);
     spdlog::warn("{}: {}", spec.name, text);
-    const Result<> added =
-        services.directory.add_event({spec.name, services.keeper.housed_here({}).host, text, when / 1ms});
+    const std::optional<std::string> admitted = services.events.admit(spec.name, text, Clock::now());
+    if (!admitted) return;
+    const Result<> added = services.directory.add_event(
+        {spec.name, services.keeper.housed_here({}).host, *admitted, when / 1ms});
     if (!added) spdlog::debug("could not log a crash in etcd: {}", added.error().message);
   });
 }

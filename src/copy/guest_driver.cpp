@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kChunkSlice = 500us;  // then acknowledgements and heartbeats get their turn
 constexpr Duration kLogInterval = 5ms;   // a guest that floods its log is slowed, and its host is not
-constexpr int kReadsOfFullPipe = 4;
 
 }  // namespace
 
@@ -45,7 +44,7 @@ bool GuestDriver::read_log() {
 
 Result<bool> GuestDriver::started() {
   if (const std::optional<channel::Crash> crash = guest_->check(Clock::now())) {
-    for (int reads = 0; reads < kReadsOfFullPipe; ++reads) read_log();
+    while (read_log()) continue;
     return fail("{}", describe_failed_start(crash->reason, services_.logs, spec_.id));
   }
   return guest_->ready();
@@ -94,7 +93,8 @@ void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
   if (const std::optional<channel::Crash> crash = guest_->check(now)) {
     crashed_ = true;
     if (!primary.stopping()) report_crash(services_, spec_, *crash);
-    primary.on_crash({crash->reason, crash->in_timer, crash->event, crash->connection, crash->heap_full},
+    primary.on_crash({crash->reason, crash->in_timer, crash->event, crash->connection, crash->heap_full,
+                      crash->was_killed, crash->lasted},
                      now);
   }
 }
@@ -144,7 +144,7 @@ std::optional<bool> GuestDriver::finish() {
   }
   guest_->stop();
   if (!guest_->stopped() || (!garbled_ && epoch_.has_work())) return std::nullopt;
-  read_log();
+  while (read_log()) continue;
   return !garbled_ && guest_->roll_back();
 }
 

@@ -80,6 +80,11 @@ Time MemoryStorage::work(Time now) {
   return program_check_.valid() && mirror_ ? now + kProgramPollInterval : Time::max();
 }
 
+Result<> MemoryStorage::inspect_program() {
+  program_ = CCR_TRY(services_.keeper.load_program(spec_).and_then(channel::inspect_program));
+  return {};
+}
+
 Result<bool> MemoryStorage::check_program() {
   if (!program_check_.valid()) {
     std::promise<Result<channel::ProgramInfo>> checked;
@@ -90,7 +95,7 @@ Result<bool> MemoryStorage::check_program() {
         });
   }
   if (program_check_.wait_for(0s) != std::future_status::ready) return false;
-  guest_follows_fill_ = CCR_TRY(program_check_.get()).protects_after_fill;
+  program_ = CCR_TRY(program_check_.get());
   return true;
 }
 
@@ -99,7 +104,7 @@ Result<bool> MemoryStorage::check_program() {
 void MemoryStorage::keep_guest_parked(Time now) {
   const BlockNumber unfilled = mirror_->unfilled_blocks();
   if (parked_) parked_->set_unfilled_blocks(unfilled);
-  const bool wanted = unfilled == 0 || (guest_follows_fill_ && unfilled < image_->block_count());
+  const bool wanted = unfilled == 0 || (program_.protects_after_fill && unfilled < image_->block_count());
   if (!wanted || now < next_parking_check_) return;
   next_parking_check_ = now + 200ms;
   if (parked_) {
@@ -109,7 +114,7 @@ void MemoryStorage::keep_guest_parked(Time now) {
     parked_.reset();
   } else if (const Result<bool> sound = check_program(); sound != true) {
     next_parking_check_ = sound ? now : now + 1s;  // without a sound program it is not ready to run
-  } else if (unfilled > 0 && !guest_follows_fill_) {
+  } else if (unfilled > 0 && !program_.protects_after_fill) {
     next_parking_check_ = now;
   } else if (auto parked = channel::GuestProcess::park(guest_options())) {
     parked_ = std::move(*parked);

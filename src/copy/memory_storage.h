@@ -35,6 +35,9 @@ class MemoryStorage final : public Storage {
   const std::shared_ptr<image::Image>& image() const { return image_; }
   channel::GuestOptions guest_options() const;
   std::string take_parking_failure() { return std::exchange(parking_failure_, {}); }  // it tries again
+  // For a new guest. Otherwise the program is known by the time that one resumes.
+  Result<> inspect_program();
+  const channel::ProgramInfo& program() const { return program_; }
   bool caught_up() const { return backlog_.empty(); }
   // Once caught_up(). Null while its program is being checked. From then on only the guest writes the image.
   Result<std::unique_ptr<channel::GuestProcess>> resume_guest();
@@ -62,7 +65,7 @@ class MemoryStorage final : public Storage {
   std::future<Result<channel::ProgramInfo>> program_check_;
   Time next_parking_check_{};
   std::string parking_failure_;
-  bool guest_follows_fill_ = true;  // until its program is known
+  channel::ProgramInfo program_{.protects_after_fill = true};  // until it is known
 
   protocol::Index digest_at_ = 0;
   std::shared_ptr<image::DigestScan> digest_;

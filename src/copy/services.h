@@ -2,6 +2,7 @@
 #pragma once
 
 #include "copy/agreed_clock.h"
+#include "copy/event_ration.h"
 #include "copy/guest_logs.h"
 #include "copy/host_stops.h"
 #include "copy/last_records.h"
@@ -52,6 +53,7 @@ struct Services {
   HostStops stops{};
   protocol::LateArrivals late_arrivals{};
   GuestLogs logs{};
+  EventRation events{};
   Notebook notebook{data};
   LastRecords last_records{data};
   Scrubber scrubber{};

@@ -34,6 +34,12 @@ constexpr size_t kPrefetchedInput = 5 * kLineSize;
 bool is_resumed() { return shared().control.resumed.load(); }
 bool is_parked() { return !is_resumed(); }
 
+bool is_abort_next() {
+  ByteView bytes(shared().input.at(shared().input.read.load()), InputRing::kMaxRecord);
+  const std::optional<Event> event = take_event(bytes);
+  return event && event->kind >= EventKind::kAbort;
+}
+
 // Warming a large image takes as long as filling it, so the two overlap.
 BlockNumber warm_behind_fill(const Image& image) {
   BlockNumber resident = 0;
@@ -152,10 +158,12 @@ bool Runtime::is_trim_due() const {
   return !pacing_.paused && now_ >= next_trim_ && heap_.pages().has_excess();
 }
 
-// The timer and input take turns, so that neither can starve the other.
+// The timer and input take turns, so that neither can starve the other. An abort goes first, since the timer
+// may be what closed that connection and crashed.
 bool Runtime::run_callback() {
   const bool input = has_input();
-  timer_ran_last_ = !pacing_.paused && clock_.timer_due() <= now_ && !(timer_ran_last_ && input);
+  timer_ran_last_ =
+      !pacing_.paused && clock_.timer_due() <= now_ && !(input && (timer_ran_last_ || is_abort_next()));
   if (timer_ran_last_) {
     begin_work(channel::Status::kInTimer);
     clock_.take_timer();

@@ -68,7 +68,8 @@ Blame::Verdict Blame::judge(const GuestCrash& crash, Time now) const {
   } else {
     add_poison(note.poisoned, *culprit);
     note.in_close = false;  // the next one gets its own two tries
-    note.reason += fmt::format("; closed connection {}, whose input did that twice", gateways_.id_of(*culprit));
+    note.reason +=
+        fmt::format("; closed connection {}, whose input did that twice", gateways_.id_of(*culprit));
   }
   return verdict;
 }

@@ -1,6 +1,6 @@
-// Closes the connections that a retired gateway has left in the guest (R7). Each close is an event of its own,
-// so it has its own hang limit and takes the blame for its own crash, under any version of the runtime. They
-// go in batches, so that other gateways' clients are served in between.
+// Closes the connections that a retired gateway has left in the guest (R7). Each close is an event of its
+// own, so it has its own hang limit and takes the blame for its own crash, under any version of the runtime.
+// They go in batches, so that other gateways' clients are served in between.
 #pragma once
 
 #include "protocol/environment.h"

@@ -24,7 +24,8 @@ EventKind abort_kind(const Poison& poison) {
 
 }  // namespace
 
-Gateways::Gateways(const Context& context, Term term, const Streams& streams, const Silences& silences, Time now)
+Gateways::Gateways(const Context& context, Term term, const Streams& streams, const Silences& silences,
+                   Time now)
     : context_(context),
       term_(term),
       streams_(streams),
@@ -252,7 +253,8 @@ bool Gateways::feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave
     const Blob piece = gateway.input.piece_at(gateway.input.begin());
     for (ByteView events = piece.view(); !events.empty();) {
       std::optional<Event> event = take_event(events);
-      if (!event || event->kind > EventKind::kClose || (event->connection & kLocalConnectionMask) == kNoConnection) {
+      if (!event || event->kind > EventKind::kClose ||
+          (event->connection & kLocalConnectionMask) == kNoConnection) {
         retire(id, gateway, "its input is malformed");
         return true;
       }

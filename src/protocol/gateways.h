@@ -117,7 +117,8 @@ class Gateways {
   std::vector<Poison> unsent_aborts_;
   size_t aborts_in_flight_ = 0;
   std::set<std::pair<GatewayId, ConnectionId>> aborted_;
-  bool closes_first_;  // it has only orphans, as from a backup, whose connections close before any input is fed
+  bool closes_first_;  // it has only orphans, as from a backup, whose connections close before any input is
+                       // fed
   std::map<GatewayId, Gateway> gateways_;
   uint64_t next_slot_;
   GatewayId fed_first_ = 0;

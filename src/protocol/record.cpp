@@ -126,7 +126,8 @@ CCR_JSON_FIELDS(Spec, id, name, heap_bytes, image_bytes, port, program_hash, arg
                 fixed_epoch_ns, hang_limit_ns, client_buffer_bytes, rack, preferred_primary,
                 preferred_standby, preferred_witness)
 CCR_JSON_FIELDS(Poison, gateway, connection, skip_on_close)
-CCR_JSON_FIELDS(CrashNote, count, term, reason, in_timer, poisoned, suspended, timer_cancelled_in, in_close, doubts)
+CCR_JSON_FIELDS(CrashNote, count, term, reason, in_timer, poisoned, suspended, timer_cancelled_in, in_close,
+                doubts)
 CCR_JSON_FIELDS(DisputeNote, open, agreeing)
 CCR_JSON_FIELDS(Bridge, log, witness)
 CCR_JSON_FIELDS(Record, spec, version, term, primary, replicas, settled, generation, crash, halted,

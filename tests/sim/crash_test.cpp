@@ -17,6 +17,7 @@ class Crashes : public Scenario {
   }
   void crash(const GuestCrash& crash) {
     Copy& copy = *cluster.holder(Role::kPrimary);
+    step_until([&] { return copy.primary()->log().last().ends_epoch != 0; });  // so that it can be undone
     const size_t before = record().crash.count;
     copy.handle([&] { copy.primary()->on_crash(crash, primary->machine.clock()); });
     step_until([&] { return record().crash.count > before; });

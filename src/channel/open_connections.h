@@ -1,0 +1,16 @@
+// Reads a guest's set of open connections from its image, for any version of the runtime.
+#pragma once
+
+#include <vector>
+
+#include "base/error.h"
+#include "base/event.h"
+#include "channel/image_layout.h"
+
+namespace ccr::channel {
+
+// While the guest runs, this may miss some, or name some that have closed.
+Result<std::vector<ConnectionId>> read_open_connections(int image_fd, const ProgramInfo& program,
+                                                        uint64_t heap_bytes);
+
+}  // namespace ccr::channel
