@@ -77,4 +77,14 @@ std::optional<Move> next_move(const Record& record, const std::vector<HostInfo>&
   return std::nullopt;
 }
 
+std::optional<Move> make_way_for_standby(const Record& record, const std::vector<HostInfo>& hosts,
+                                         uint64_t seed) {
+  const HostInfo* witness = holder(record, Role::kWitness, hosts);
+  if (witness == nullptr || !rank_hosts(hosts, need_for(record, Role::kStandby), seed).hosts.empty())
+    return std::nullopt;
+  if (rank_hosts({*witness}, {record.spec, Role::kStandby, {record.primary.host}}, seed).hosts.empty())
+    return std::nullopt;
+  return move_to_any(rank_hosts(hosts, need_for(record, Role::kWitness), seed).hosts, Role::kWitness);
+}
+
 }  // namespace ccr::control

@@ -1,4 +1,4 @@
-// Which copy of a protected workload is out of place, and where it should go. Pure functions.
+// Which copy of a workload is out of place, and where it should go. Pure functions.
 #pragma once
 
 #include "control/ranking.h"
@@ -19,5 +19,9 @@ bool is_out_of_place(const protocol::Record& record, const std::vector<directory
 // there is no room, or while the hosts that have room are busy with resyncs.
 std::optional<Move> next_move(const protocol::Record& record, const std::vector<directory::HostInfo>& hosts,
                               uint64_t seed);
+
+// For a workload without a standby, if only its witness's host could take one.
+std::optional<Move> make_way_for_standby(const protocol::Record& record,
+                                         const std::vector<directory::HostInfo>& hosts, uint64_t seed);
 
 }  // namespace ccr::control

@@ -23,13 +23,16 @@ bool is_protected(const control::CopyReport& report) {
   return report.primary->state == control::State::kProtected;
 }
 
+bool lacks_only_standby(const protocol::Record& record) {
+  return record.replica(Role::kStandby) == nullptr && record.replica(Role::kWitness) != nullptr;
+}
+
 }  // namespace
 
 Homing::Homing(Services& services, Requests& requests)
     : services_(services), requests_(requests), random_(random_id()) {}
 
 void Homing::step(Time now) {
-  if (!services_.options.move_back || takes_any_role(services_.options)) return;
   std::vector<protocol::Record> due;
   int under_way = 0;
   for (const control::CopyReport& report : requests_.survey().copies) {
@@ -50,7 +53,11 @@ bool Homing::is_due(const control::CopyReport& report, Time now) {
   Watch& watch = watches_[report.record.spec.id];
   watch.last_seen = now;
   if (now - watch.last_move > kForgetMovesAfter) watch.recent_moves = 0;
-  const uint64_t version = is_protected(report) && !report.primary->resync ? report.record.version : 0;
+  const bool moves_back = services_.options.move_back && !takes_any_role(services_.options);
+  const bool may_move = lacks_only_standby(report.record)
+                            ? report.primary->state == control::State::kUnprotected
+                            : moves_back && is_protected(report);
+  const uint64_t version = may_move && !report.primary->resync ? report.record.version : 0;
   if (std::exchange(watch.version, version) != version) {
     watch.at_rest_since = now;
     watch.next_look = now + jittered(kLeastRest * (1 << std::min(watch.recent_moves, kMaxDoublings)));
@@ -64,16 +71,19 @@ Result<bool> Homing::look_at(const protocol::Record& record, Time now) {
   Watch& watch = watches_[record.spec.id];
   watch.next_look =
       now + jittered(std::clamp<Duration>((now - watch.at_rest_since) / 8, kLeastRest, kLongestLookInterval));
-  if (!control::is_out_of_place(record, CCR_TRY(services_.directory.hosts_of(record)))) {
+  const bool makes_way = lacks_only_standby(record);
+  if (!makes_way && !control::is_out_of_place(record, CCR_TRY(services_.directory.hosts_of(record)))) {
     watch.next_look = Time::max();
     return false;
   }
-  const auto move = control::next_move(record, CCR_TRY(services_.directory.hosts()), random_());
+  const auto plan = makes_way ? control::make_way_for_standby : control::next_move;
+  const auto move = plan(record, CCR_TRY(services_.directory.hosts()), random_());
   if (!move) return false;
   CCR_TRY(move->role == Role::kPrimary ? requests_.switchover(record.spec.id)
                                        : requests_.replace(record.spec.id, move->role, move->target));
   watch = {.recent_moves = watch.recent_moves + 1, .last_seen = now, .last_move = now};
-  const std::string event = fmt::format("moving the {} back, to {}", name_of(move->role), move->target);
+  const std::string event = fmt::format("moving the {} {}, to {}", name_of(move->role),
+                                        makes_way ? "out of the standby's way" : "back", move->target);
   spdlog::info("{}: {}", record.spec.name, event);
   std::ignore = services_.directory.add_event({record.spec.name, services_.options.name, event});
   return true;

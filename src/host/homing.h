@@ -1,5 +1,6 @@
-// Moves copies back to where they belong once a failure is over, for the workloads whose primary is on this
-// host. One thread calls it, about once a second. It blocks on etcd, and on the copies' threads.
+// Moves copies back to where they belong once a failure is over, and a witness off the only host for a
+// standby, for the workloads whose primary is on this host. One thread calls it, about once a second. It
+// blocks on etcd, and on the copies' threads.
 #pragma once
 
 #include <random>
@@ -17,7 +18,7 @@ class Homing {
 
  private:
   struct Watch {
-    uint64_t version = 0;  // of the record, while the workload is protected and at rest; else 0
+    uint64_t version = 0;  // of the record, while the workload is at rest and may move; else 0
     Time at_rest_since{};
     Time next_look{};
     int recent_moves = 0;

@@ -44,7 +44,10 @@ bool HostSearch::is_due(const Cover& cover, Time now) {
 HostWish HostSearch::vacancy(const Cover& cover, Time now) const {
   const bool standby = cover.standby.is_vacant;
   const bool witness = cover.witness.is_vacant;
-  if (!standby && !witness) return *replacement_;
+  // A witness may have to make way for the standby.
+  const bool makes_way =
+      replacement_ && replacement_->role == Role::kWitness && unplaceable_ == Role::kStandby;
+  if (!witness && (!standby || makes_way)) return *replacement_;
   if (!standby || !witness) return HostWish{standby ? Role::kStandby : Role::kWitness};
   const bool standby_first = cover.has_disk()
                                  ? unplaceable_ != Role::kStandby
@@ -136,7 +139,7 @@ void HostSearch::on_refused(const HostWish& wish, const std::string& reason, con
   // A host that is shunned for the other role may be the only one for this, so that is not yet a full turn.
   if (shunned_.empty() || !unplaceable_) unplaceable_ = wish.role;
   if (resorts_.empty()) shunned_.clear();
-  replacement_.reset();
+  if (replacement_ && replacement_->role == wish.role) replacement_.reset();
   next_placement_ = now + kPlaceAgainAfter;
 }
 

@@ -39,6 +39,17 @@ TEST_F(Moves, AWorkloadInPlaceStays) {
   EXPECT_EQ(next(), std::nullopt);
 }
 
+TEST_F(Moves, AWitnessLeavesTheOnlyHostForAStandby) {
+  place("a1", "as", "a2");
+  record.replicas.erase(record.replicas.begin());
+  EXPECT_EQ(control::make_way_for_standby(record, hosts, 0), std::nullopt);
+  hosts = {host("a1"), host("a2"), host("b1")};
+  host("b1").roles = {Role::kWitness};
+  EXPECT_EQ(control::make_way_for_standby(record, hosts, 0), (Move{Role::kWitness, "b1"}));
+  host("a2").roles = {Role::kWitness};
+  EXPECT_EQ(control::make_way_for_standby(record, hosts, 0), std::nullopt);
+}
+
 TEST_F(Moves, APrimaryLeavesAStandbyHostByWayOfItsStandby) {
   place("as", "bs", "a2");
   EXPECT_TRUE(control::is_out_of_place(record, hosts));

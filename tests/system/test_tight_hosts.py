@@ -33,6 +33,16 @@ def test_protection_returns_after_a_switchover_and_after_a_pause(start_cluster):
     store.count()
 
 
+def test_a_witness_leaves_the_only_host_that_can_take_the_standby(start_cluster):
+    cluster = start_cluster(hosts=4, flags={"host3": ["--roles=witness"]})
+    store = Counter(cluster)
+    cluster.kill(STANDBY)
+    store.wait_for("the standby's loss", lambda row: not row["standby"])
+    row = store.wait_until_protected()
+    assert (row["standby"], row["witness"]) == (WITNESS, "host3")
+    store.count()
+
+
 def test_a_dropped_witness_makes_room_for_its_successor(start_cluster):
     cluster = start_tight(start_cluster, "--disk=100MiB")
     store = Counter(cluster)
