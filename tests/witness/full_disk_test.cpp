@@ -41,11 +41,15 @@ TEST_F(FullDisk, TakesNewTermsAndAnyNumberOfTests) {
     store_->save_record({test_spec()});
     ASSERT_OK(wait_for(*store_, store_->accept_term(term)));
   }
-  const uint64_t before = log_end();
-  for (int left = 20; left > 0; --left) ASSERT_OK(wait_for(*store_, store_->accept_term(5)));
-  ASSERT_OK(check_snapshot(*store_, history_, history_.last() - 1));
-  close();
-  EXPECT_EQ(log_end(), before);
+  std::set<uint64_t> ends;
+  for (int round = 0; round < 2; ++round) {  // the first may use up what entries have left of the segment
+    ASSERT_OK(reopen(kLongLog));
+    for (int left = 20; left > 0; --left) ASSERT_OK(wait_for(*store_, store_->accept_term(5)));
+    ASSERT_OK(check_snapshot(*store_, history_, history_.last() - 1));
+    close();
+    ends.insert(log_end());
+  }
+  EXPECT_EQ(ends.size(), 1U);
 }
 
 TEST_F(FullDisk, TakesNoEntryUntilItsRecordIsSaved) {
