@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kAnswerLimit = 750ms;  // so that the whole command takes under a second
 constexpr Duration kWatchInterval = 1s;
-constexpr int kUnknown = 3;  // to a monitoring system
 
 // A dead host is listed for as long as a record names it, although its registration has lapsed.
 std::map<std::string, directory::HostInfo> known_hosts(const std::vector<directory::HostInfo>& registered,
@@ -116,7 +115,9 @@ class StatusCommand : public ClusterCommand {
     if (seeks_lost) workloads = CCR_TRY(lost_workloads(cluster, listing, reports, name_));
     if (!name_.empty() && records.empty() && workloads.empty())
       return fail("there is no workload named {}", name_);
-    for (const protocol::Record& record : records) workloads.push_back(assess(record, reports));
+    for (const protocol::Record& record : records)
+      workloads.emplace_back(assess(record, reports)).is_unknown =
+          may_be_running(record, reports, registered);
     std::vector<HostStatus> hosts;
     hosts.reserve(listed.size());
     for (const auto& [name, host] : listed) hosts.push_back(host_status(host, reports.at(host.address)));

@@ -38,10 +38,14 @@ double heap_share(const WorkloadStatus& status) {
          static_cast<double>(std::max<uint64_t>(status.record.spec.heap_bytes, 1));
 }
 
+std::string_view state_name(const WorkloadStatus& status) {
+  return status.is_unknown ? "unknown" : name_of(status.report.state);
+}
+
 Row workload_row(const WorkloadStatus& status) {
   const PrimaryReport& report = status.report;
   Row row{status.record.spec.name,
-          std::string(name_of(report.state)),
+          std::string(state_name(status)),
           std::to_string(status.record.spec.port),
           or_dash(status.record.primary.host),
           or_dash(report.standby),
@@ -91,9 +95,9 @@ std::vector<std::string> remarks(const WorkloadStatus& status, double unix_now) 
 
 std::string summary(const std::vector<WorkloadStatus>& workloads) {
   std::vector<std::string> counts;
-  for (const State state : {State::kDown, State::kHolding, State::kUnprotected, State::kProtected}) {
-    const auto count = std::ranges::count_if(workloads, [&](const auto& status) { return status.is(state); });
-    if (count > 0) counts.push_back(fmt::format("{} {}", count, name_of(state)));
+  for (const std::string_view state : {"down", "unknown", "holding", "unprotected", "protected"}) {
+    const auto count = std::ranges::count(workloads, state, state_name);
+    if (count > 0) counts.push_back(fmt::format("{} {}", count, state));
   }
   return fmt::to_string(fmt::join(counts, ", "));
 }
@@ -141,9 +145,11 @@ std::string gateways_text(const std::vector<directory::GatewayInfo>& gateways) {
 
 Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
   Json list = Json::array();
-  for (const auto& [record, report, epoch, unusable] : workloads) {
+  for (const WorkloadStatus& status : workloads) {
+    const auto& [record, report, epoch, unusable, is_unknown] = status;
     Json entry = report;
     entry.update({{"name", record.spec.name},
+                  {"state", state_name(status)},
                   {"port", record.spec.port},
                   {"memory_bytes", record.spec.heap_bytes},
                   {"term", record.term},
@@ -205,10 +211,11 @@ std::string hosts_text(std::vector<HostStatus> hosts, const std::vector<director
 int monitoring_code(const std::vector<WorkloadStatus>& workloads) {
   int code = 0;
   for (const WorkloadStatus& status : workloads) {
+    if (status.is_unknown) continue;
     const bool is_well = status.is(State::kProtected) && status.report.waits.long_waits.empty();
     code = std::max(code, is_well ? 0 : status.is_releasing() ? 1 : 2);
   }
-  return code;
+  return code < 2 && std::ranges::any_of(workloads, &WorkloadStatus::is_unknown) ? kUnknown : code;
 }
 
 }  // namespace ccr::cli

@@ -18,7 +18,9 @@ std::string workloads_text(std::vector<WorkloadStatus> workloads, double unix_no
 Json hosts_json(const std::vector<HostStatus>& hosts);
 std::string hosts_text(std::vector<HostStatus> hosts, const std::vector<directory::GatewayInfo>& gateways);
 
-// As monitoring plug-ins exit: 0 if all are protected, 2 if any is holding or down, and otherwise 1.
+// As monitoring plug-ins exit: 2 if any is holding or down, or else kUnknown if any is that, and 0 only if
+// all are protected.
+inline constexpr int kUnknown = 3;
 int monitoring_code(const std::vector<WorkloadStatus>& workloads);
 
 }  // namespace ccr::cli

@@ -137,7 +137,11 @@ Reports ask_hosts(const Cluster& cluster, const std::set<std::string>& addresses
   slots.reserve(addresses.size());
   for (const std::string& address : addresses) slots.push_back(reports.try_emplace(address).first);
   in_parallel(slots.size(), kMaxHostsAtOnce, [&](size_t index) {
-    slots[index]->second = cluster.host(slots[index]->first).report({}, timeout);
+    auto& [address, report] = *slots[index];
+    const Time deadline = Clock::now() + timeout;
+    report = cluster.host(address).report({}, timeout);
+    if (!report && report.error().code == EHOSTUNREACH && Clock::now() >= deadline)
+      report.error().code = ETIMEDOUT;
   });
   return reports;
 }
@@ -234,6 +238,14 @@ WorkloadStatus assess(const protocol::Record& record, const Reports& reports) {
   WorkloadStatus status = without_primary(record, primary.error().message + details);
   status.unusable = describe_unusable(record, reports);
   return status;
+}
+
+bool may_be_running(const protocol::Record& record, const Reports& reports,
+                    const std::vector<directory::HostInfo>& registered) {
+  if (!record.halted.empty() || record.primary.id == 0) return false;
+  const Result<control::HostReport>& report = reports.at(record.primary.address);
+  return !report && report.error().code == ETIMEDOUT &&
+         addresses_of(registered).contains(record.primary.address);
 }
 
 Result<WorkloadStatus> status_of(const Cluster& cluster, const protocol::Spec& spec) {

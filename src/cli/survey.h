@@ -13,6 +13,7 @@ struct WorkloadStatus {
   control::PrimaryReport report;  // if no primary reports: `down`, why, and the record's replicas
   uint64_t epoch = 0;
   std::vector<std::string> unusable;  // a line on each of its files that a host keeps, but cannot use
+  bool is_unknown = false;            // only `ccr status` says so, in place of `down`
 
   bool is(control::State state) const { return report.state == state; }
   bool is_releasing() const { return report.state >= control::State::kUnprotected; }
@@ -20,7 +21,7 @@ struct WorkloadStatus {
 
 using Reports = std::map<std::string, Result<control::HostReport>>;  // by address
 
-// All at once, so that any number of dead hosts costs one timeout.
+// All at once, so that any number of dead hosts costs one timeout. Those that outlast it have ETIMEDOUT.
 Reports ask_hosts(const Cluster& cluster, const std::set<std::string>& addresses, Duration timeout);
 // Asks again each registered host that was silent, until it answers or its registration has had time to
 // lapse. Returns what keeps this command from those that are left, by address: they are running.
@@ -41,6 +42,9 @@ bool belongs_to(const control::UnusableCopy& copy, const protocol::Record& recor
 
 // Rule R9: only a live report from the record's primary, in the record's term, says more than `down`.
 WorkloadStatus assess(const protocol::Record& record, const Reports& reports);
+// The primary's host is listed in etcd, and was only too slow to answer. It may be serving.
+bool may_be_running(const protocol::Record& record, const Reports& reports,
+                    const std::vector<directory::HostInfo>& registered);
 Result<WorkloadStatus> status_of(const Cluster& cluster, const protocol::Spec& spec);
 
 // The last record that these hosts remember of each workload, if it names a host that has not answered.

@@ -26,6 +26,7 @@ void Contact::run(Directory& directory, const std::stop_token& stop) {
     if (!wanted_.exchange(false) && !is_failing) continue;
     if (!is_failing) unanswered_since_ = Clock::now();
     if (!directory.etcd().read_if_writable({txn::get(keys::kProbe)}, Urgency::kFailover)) continue;
+    if (directory.etcd().has_slow_writes()) continue;
     const Duration gap = Clock::now() - unanswered_since_.exchange(Time::max());
     if (gap >= kLostAfter) spdlog::info("etcd was of no use for {} ms", gap / 1ms);
   }

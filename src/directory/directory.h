@@ -12,7 +12,8 @@
 // deletes the expired ones. A day whose counts under `event-index` and `events` differ is read from `events`.
 //
 // A daemon renews its lease every 1.5 s, and checks its entry every 10 s. A host never watches: it looks up
-// its copies' records every 3 s, or every second while their peers are silent. A gateway watches `changed`,
+// its copies' records every 3 s, or every second while their peers are silent. While it has a standby, it
+// reads `probe` every 200 ms. A gateway watches `changed`,
 // and reads it every 200 ms too; it fetches all records once a minute, and its draining mark every second.
 // Look-ups and swaps are repeated at the next member after 50 ms, or later if etcd has been slow, and other
 // requests after 300 ms.

@@ -302,7 +302,7 @@ Result<TxnResult> Etcd::read_if_writable(std::vector<Json> gets, Urgency urgency
 
 Result<TxnResult> Etcd::prove_writes(std::vector<Json> gets, Urgency urgency) {
   Result<TxnResult> result = read_as_write(std::move(gets), urgency);
-  proof_.report(result ? Result<>() : tl::unexpected(result.error()));
+  proof_.report(result ? Result<>() : tl::unexpected(result.error()), Clock::now());
   return result;
 }
 

@@ -45,6 +45,7 @@ class Etcd {
   // Fails while writes do. Of all of a process's calls, one every 2 s is a read_as_write().
   Result<TxnResult> read_if_writable(std::vector<Json> gets, Urgency urgency);
   Result<> check_writes() const { return proof_.verdict(); }  // as last tried; does not block
+  bool has_slow_writes() const { return proof_.is_slow(); }   // likewise
   // For a daemon, now and then: logs strays, looks for a restore, and tries a write if none was tried lately.
   void audit();
 

@@ -11,6 +11,7 @@ namespace ccr::directory {
 class WriteProof {
  public:
   static constexpr Duration kInterval = 2s;
+  static constexpr Duration kSlow = 650ms;  // for a failover's swap
 
   // If true, the caller must try a write and report(). One caller in each interval gets that.
   bool claim(Time now) {
@@ -21,10 +22,12 @@ class WriteProof {
     return true;
   }
 
-  // While no member answers, another try costs etcd nothing, and the end of that must show at once.
-  void report(Result<> outcome) {
+  // While no member answers, another try costs etcd nothing, and the end of that must show at once. So must
+  // the end of slow writes.
+  void report(Result<> outcome, Time now) {
     const std::lock_guard lock(mutex_);
-    due_ = claimed_at_ + (!outcome && outcome.error().code == EHOSTUNREACH ? 0s : kInterval);
+    is_slow_ = outcome && now - claimed_at_ >= kSlow;
+    due_ = claimed_at_ + (is_slow_ || (!outcome && outcome.error().code == EHOSTUNREACH) ? 0s : kInterval);
     verdict_ = std::move(outcome);
   }
 
@@ -33,11 +36,17 @@ class WriteProof {
     return verdict_;
   }
 
+  bool is_slow() const {
+    const std::lock_guard lock(mutex_);
+    return is_slow_;
+  }
+
  private:
   mutable std::mutex mutex_;
   Time due_{};
   Time claimed_at_{};
   Result<> verdict_;
+  bool is_slow_ = false;  // the last write
 };
 
 }  // namespace ccr::directory

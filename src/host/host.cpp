@@ -16,6 +16,7 @@
 #include "host/exporter.h"
 #include "host/homing.h"
 #include "host/log_relay.h"
+#include "host/outreach.h"
 #include "host/requests.h"
 #include "host/testimony.h"
 #include "metrics/server.h"
@@ -150,9 +151,11 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, const std
   spdlog::info("host {} is listening on {}", services.options.name, server->address().text());
 
   Homing homing(services, requests);
+  Outreach outreach(services, requests);
   while (sleep_unless_stopped(kPublishInterval, stop)) {
     registration->update(requests.describe_host());
     homing.step(Clock::now());
+    outreach.step(Clock::now());
     heap.step(Clock::now());
   }
   return {};

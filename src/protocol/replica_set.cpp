@@ -67,9 +67,14 @@ void ReplicaSet::tick(bool may_swap, Time now) {
 }
 
 Cover ReplicaSet::cover(Time now) const {
+  // Neither of two that stall can be dropped, so a new replica must come first.
+  const auto stalls = [&](Role role) {
+    return followers_.is_well(role, now) && followers_.recorded(role)->keeps_stalling(now);
+  };
+  const bool both_stall = stalls(Role::kStandby) && stalls(Role::kWitness);
   const auto holder = [&](Role role) {
     const bool well = followers_.is_well(role, now);
-    return Cover::Holder{well, !well || !followers_.has_own_host(*followers_.recorded(role))};
+    return Cover::Holder{well, !well || both_stall || !followers_.has_own_host(*followers_.recorded(role))};
   };
   const Follower* standby = followers_.recorded(Role::kStandby);
   return {.standby = holder(Role::kStandby),

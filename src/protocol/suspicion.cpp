@@ -170,14 +170,15 @@ Time Suspicion::tick(Time now) {
   if (context_.self.role == Role::kWitness && gap >= kTakeOverAfter) check_standby(now);
   if (gap >= kLookAfter && gap < kTakeOverAloneAfter && !stuck_) look_for_packets(now);
   if (gap >= kAskWitnessAfter && gap < kTakeOverAloneAfter) excuse_itself(now);
-  const Duration until_overdue = kAskWitnessAfter - strain_.silence(spoke_, now);
+  const Duration until_overdue = kAskWitnessAfter - (now - spoke_);
   const bool consults = relies_on_witness && until_overdue <= 0ns && silence(now) < kTakeOverAloneAfter;
   if (!probing_ && !consults) {
     const Time look = gap < kLookAfter ? std::min(heard_ + kLookAfter, next_watch(now)) : now + kReopenAfter;
     return until_overdue > 0ns ? std::min(look, now + until_overdue) : look;
   }
   if (now >= next_question_) {
-    next_question_ = now + (probing_ ? kQuestionInterval : kRetryInterval / 2);
+    const Duration usual = strain_.lasts_at(now) ? 2 * kReopenAfter : kRetryInterval / 2;  // a full link
+    next_question_ = now + (probing_ ? kQuestionInterval : usual);
     if (probing_) ask(context_.record().primary);
     if (consults) ask(*witness);
   }
@@ -197,7 +198,9 @@ std::string Suspicion::verdict(Time now) const {
   const Duration patience = confirmed ? agreed : goes_first ? kTakeOverAloneAfter : kRestoreAfter;
   // It has strained the path at the primary's end, which therefore has not dropped it.
   const bool is_excused = !confirmed && swamped_ > heard_;
-  if ((is_excused ? now - heard_ - kStrainFor : silence(now)) < patience) return "";
+  // A queue on this copy's path alone does not explain the witness's silence.
+  const bool outweighs_strain = witness_agreed_ && now - heard_ >= kTakeOverSenderAfter;
+  if (!outweighs_strain && (is_excused ? now - heard_ - kStrainFor : silence(now)) < patience) return "";
   return fmt::format("primary {} was silent for {} ms", record.primary.host, (now - spoke_) / 1ms);
 }
 

@@ -33,6 +33,22 @@ TEST_F(Status, ComesOnlyFromTheRecordsPrimaryInItsTerm) {
   EXPECT_EQ(status().report.reason, record.halted);
 }
 
+TEST_F(Status, IsUnknownWhileAListedHostIsOnlySlowToAnswer) {
+  const std::vector<directory::HostInfo> listed{{.name = "p", .address = "p:1"}};
+  const Reports late{{"p:1", tl::unexpected(Error{"timed out", ETIMEDOUT})}};
+  EXPECT_TRUE(may_be_running(record, late, listed));
+  EXPECT_FALSE(may_be_running(record, late, {}));
+  EXPECT_FALSE(may_be_running(record, {{"p:1", tl::unexpected(Error{"refused", EHOSTUNREACH})}}, listed));
+
+  const WorkloadStatus down = assess(record, late);
+  WorkloadStatus unknown = down;
+  unknown.is_unknown = true;
+  EXPECT_EQ(workloads_json({unknown}).at(0).at("state"), "unknown");
+  EXPECT_THAT(workloads_text({unknown, down}, 0), HasSubstr("1 down, 1 unknown"));
+  EXPECT_EQ(monitoring_code({status(), unknown}), kUnknown);
+  EXPECT_EQ(monitoring_code({down, unknown}), 2);
+}
+
 TEST_F(Status, SaysWhatTheReplicasOfAWorkloadThatIsDownKnow) {
   Reports reports{{"p:1", control::HostReport{}}, {"w:1", control::HostReport{}}};
   EXPECT_THAT(assess(record, reports).report.reason, HasSubstr("witness w: its copy is gone or damaged"));

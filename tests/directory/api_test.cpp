@@ -123,6 +123,19 @@ TEST(EtcdQuota, AFullEtcdCountsAsUnusableUntilItsAlarmIsDisarmed) {
       [&] { return registration->alive() && directory.lookup_if_writable("book", 1).has_value(); }));
 }
 
+TEST(EtcdWrites, CountAsSlowUntilAQuickOneWhichIsTriedAtOnce) {
+  directory::WriteProof proof;
+  const Time start = Clock::now();
+  ASSERT_TRUE(proof.claim(start));
+  proof.report({}, start + 1s);
+  EXPECT_TRUE(proof.verdict());
+  ASSERT_TRUE(proof.claim(start + 1s));
+  EXPECT_TRUE(proof.is_slow());
+  proof.report({}, start + 1010ms);
+  EXPECT_FALSE(proof.is_slow());
+  EXPECT_FALSE(proof.claim(start + 2s));
+}
+
 TEST(EtcdWrites, AreProvenOncePerProcessAndStoreNothing) {
   const TestEtcd etcd;
   const auto directory = etcd.member_alone(etcd.leader());

@@ -73,18 +73,9 @@ TEST_P(OpenBug, Number34AStandbyGoesDeafAsItSwaps) {
   expect_broken(serves_within(30s), "a whole copy that reaches etcd, a gateway and spare hosts serves");
 }
 
-TEST_P(OpenBug, Number35NoGatewayReachesAnyCopy) {
-  for (Machine& gateway : cluster.gateway_machines) {
-    for (Host* host : {primary, standby, witness}) cut(gateway, host->machine);
-  }
-  expect_broken(serves_within(30s), "a workload moves to the hosts that its gateways reach");
-}
-
-TEST_P(OpenBug, Number43ThePrimaryDiesAsAQueueForms) {
-  standby->machine.queue = 100ms;
-  step_until([&] { return !cluster.is_protected(); });
-  world.run_for(200ms);
-  standby->machine.queue.reset();
+TEST_P(OpenBug, Number43ThePrimaryDiesBehindItsOwnQueue) {
+  primary->machine.queue = 100ms;
+  world.run_for(500ms);
   cluster.power_off(primary->machine);
   expect_broken(serves_within(1s), "a primary's death costs under a second");
 }

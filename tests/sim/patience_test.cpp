@@ -15,6 +15,13 @@ class Patience : public Scenario {
   void keep_stalling(Host* host, Duration time) {
     for (const Time end = world.now() + time; world.now() < end; world.run_for(3ms)) freeze(host);
   }
+  void stall_both(Duration stall, int64_t times) {
+    for (; times > 0; --times, world.run_for(5ms)) {
+      for (Host* host : {standby, witness}) host->machine.pause();
+      world.run_for(stall);
+      for (Host* host : {standby, witness}) host->machine.resume();
+    }
+  }
   void jam(Host* host) {
     host->machine.queue = 300ms;
     world.run_for(1s);
@@ -139,15 +146,29 @@ TEST_P(Patience, OneStallIsNotTakenForAQueue) {
   }
 }
 
-TEST_P(Patience, ReplicasThatStallAlikeAreKept) {
-  const uint64_t version = record().version;
-  for (int stall = 0; stall < 60; ++stall) {
-    for (Host* host : {standby, witness}) host->machine.pause();
-    world.run_for(45ms);
-    for (Host* host : {standby, witness}) host->machine.resume();
-    world.run_for(5ms);
+TEST_P(Patience, ReplicasThatStallAlikeAreKeptIfNoHostIsIdle) {
+  for (Host& host : cluster.hosts) {
+    if (&host != primary && &host != standby && &host != witness) cluster.power_off(host.machine);
   }
+  const uint64_t version = record().version;
+  stall_both(45ms, 60);
   EXPECT_EQ(record().version, version);
+}
+
+TEST_P(Patience, ReplicasThatStallAlikeGiveWayToIdleHosts) {
+  for (const Duration stall : {45ms, 300ms}) {
+    stall_both(stall, 3s / stall);
+    EXPECT_TRUE(cluster.is_protected()) << status().reason;
+    for (const Member& replica : record().replicas) {
+      EXPECT_NE(replica.host, standby->machine.name());
+      EXPECT_NE(replica.host, witness->machine.name());
+    }
+    world.run_for(15s);
+    standby = &cluster.holder(Role::kStandby)->host();
+    witness = &cluster.holder(Role::kWitness)->host();
+  }
+  EXPECT_EQ(record().term, 1);
+  EXPECT_LT(cluster.longest_wait, 1s);
 }
 
 TEST_P(Patience, OneStallAndThenAQueueDropNoReplica) {

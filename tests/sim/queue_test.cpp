@@ -94,10 +94,33 @@ TEST_P(Queue, AStandbyThatAloneHasSeenOneStillGoesFirst) {
   EXPECT_EQ(record().primary.id, successor);
 }
 
+TEST_P(Queue, SoDoesOneThatFindsEtcdAgainAfterTheWitness) {
+  const CopyId successor = cluster.holder(Role::kStandby)->id();
+  cluster.etcd.machine.powered = false;
+  cluster.power_off(primary->machine);
+  world.run_for(5s);
+  standby->machine.cut_off.insert(&cluster.etcd.machine);
+  cluster.etcd.machine.powered = true;
+  world.run_for(1500ms);
+  standby->machine.cut_off.clear();
+  world.run_for(6s);
+  EXPECT_EQ(record().primary.id, successor);
+}
+
+TEST_P(Queue, OneThatOnlyTheStandbyHasSeenDelaysNoFailoverPastASecond) {
+  standby->machine.queue = 100ms;
+  step_until([&] { return !cluster.is_protected(); });
+  world.run_for(200ms);
+  standby->machine.queue.reset();
+  cluster.power_off(primary->machine);
+  world.run_for(100ms);
+  EXPECT_TRUE(cluster.run_until([&, since = world.now()] { return cluster.last_reply > since; }, 900ms));
+}
+
 TEST_P(Queue, TheWitnessRestoresIfThatStandbyDiesToo) {
   jam(*standby, 1s);
   cluster.power_off(primary->machine);
-  world.run_for(1s);
+  world.run_for(450ms);  // it has told the witness that it goes first
   ASSERT_EQ(record().term, 1);
   cluster.power_off(standby->machine);
   world.run_for(kRestoreAfter + 400ms);

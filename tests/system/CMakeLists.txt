@@ -1,6 +1,9 @@
 add_executable(ccr-chain-guest chain_guest.cpp)
 target_link_libraries(ccr-chain-guest PRIVATE ccr::guest ccr_warnings)
 
+add_executable(ccr-sparse-guest sparse_guest.cpp)
+target_link_libraries(ccr-sparse-guest PRIVATE ccr::guest ccr_warnings)
+
 foreach(padding 1 70000)
   add_executable(ccr-upgradable-guest-${padding} upgradable_guest.cpp)
   target_link_libraries(ccr-upgradable-guest-${padding} PRIVATE ccr::guest ccr_warnings)

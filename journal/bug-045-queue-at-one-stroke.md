@@ -1,0 +1,7 @@
+# Bug 45: a queue that forms at one stroke passes for a death
+
+- **Found by:** the black-box check.
+- **Cause:** until its first packet comes through such a queue, a live primary's replicas see exactly what a dead one's see.
+- **Not fixed, and no fix exists** beside promise 6: a takeover must begin within a second, so a queue of a second must cause one. Waiting 800 ms in place of 200 would cover shorter queues, and leave a failover no margin.
+  It costs a pause and a resync, and no reply.
+- **Test:** `OpenBug.Number45AQueueFormsAtOneStroke`, expected to fail.

@@ -1,0 +1,32 @@
+// Looks for a host that the gateways reach, for each primary here that a running gateway serves and none
+// reaches. It moves the standby from host to host. A gateway that finds it says so, and it then takes over.
+// One thread calls it, about once a second. It blocks on etcd, and on the copies' threads.
+#pragma once
+
+#include "host/requests.h"
+
+namespace ccr::host {
+
+class Outreach {
+ public:
+  Outreach(Services& services, Requests& requests) : services_(services), requests_(requests) {}
+
+  void step(Time now);  // begins at most one move
+
+ private:
+  struct Search {
+    Time next_move;
+    bool was_served = false;  // at the last look
+    size_t moves = 0;
+    std::vector<std::string> tried{};
+  };
+
+  Result<bool> move(const protocol::Record& record, Search& search, Time now);  // true if it began one
+
+  Services& services_;
+  Requests& requests_;
+  std::map<protocol::WorkloadId, Search> searches_;
+  Time next_look_{};
+};
+
+}  // namespace ccr::host

@@ -1,0 +1,30 @@
+"""Gateways that run, and reach no copy of a workload."""
+
+import socket
+
+from fault_run.trial import PRIMARY, STANDBY, WITNESS
+from harness.control import ROLES, Workload
+from harness.processes import program
+from harness.scope import wait_for
+
+PORT = 9000
+PATIENCE_SECONDS = 60
+
+
+def ask(cluster, request):
+    try:
+        with socket.create_connection((cluster.address("gateway0"), PORT), 2) as client:
+            client.sendall(request + b"\r\n")
+            return client.recv(100)
+    except OSError:
+        return None
+
+
+def test_a_workload_moves_to_a_host_that_its_gateways_reach(start_cluster):
+    cluster = start_cluster(hosts=4)
+    store = Workload("store", PORT, "64MiB", [program(cluster.binaries, "ccr-kv")])
+    cluster.control.create(store, dict(zip(ROLES, (PRIMARY, STANDBY, WITNESS))))
+    assert wait_for("a reply", lambda: ask(cluster, b"SET key kept"), PATIENCE_SECONDS) == b"+OK\r\n"
+    cluster.network.cut(cluster.gateways, [PRIMARY, STANDBY, WITNESS])
+    assert wait_for("a reply", lambda: ask(cluster, b"GET key"), PATIENCE_SECONDS) == b"$4\r\nkept\r\n"
+    assert cluster.status()["store"]["primary"] == "host3"
