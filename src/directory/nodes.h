@@ -64,7 +64,7 @@ struct GatewayInfo {
   std::vector<PortFailure> failures;
   bool draining = false;
   std::vector<ClientsLeft> left{};  // while it drains
-  std::string machine{};            // if its address is a wildcard, and so says nothing of that
+  std::string machine{};            // of which its address may say nothing
 
   // For Directory::set_draining. No host has such a name.
   static std::string mark_of(const std::string& name) { return "gateway/" + name; }

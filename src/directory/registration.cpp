@@ -17,6 +17,7 @@ namespace ccr::directory {
 namespace {
 
 constexpr std::chrono::seconds kLeaseLife = 5s;
+constexpr Duration kLongestLeftOver = kLeaseLife + 2s;  // etcd extends leases when it starts
 constexpr Duration kRenewalInterval = 1500ms;
 constexpr Duration kAuditInterval = 10s;  // of the entry itself, which a restored etcd may have lost
 constexpr Duration kRetryInterval = 250ms;
@@ -43,12 +44,13 @@ class Registration::Keeper {
  public:
   // `second_key`, unless it is empty, gets the same value and lease.
   Keeper(Etcd& etcd, std::string key, std::string second_key, std::string address, std::string value,
-         std::string machine = {})
+         std::string machine = {}, IsRival is_rival = {})
       : etcd_(etcd),
         key_(std::move(key)),
         second_key_(std::move(second_key)),
         address_(std::move(address)),
         machine_(std::move(machine)),
+        is_rival_(std::move(is_rival)),
         wanted_(std::move(value)) {}
 
   ~Keeper() {
@@ -60,7 +62,7 @@ class Registration::Keeper {
                                                      const std::stop_token& stop,
                                                      const IsInUseAt& is_in_use_at = {}) {
     keeper->is_in_use_at_ = is_in_use_at;
-    CCR_TRY(outwait_etcd([&] { return keeper->keep(keeper->wanted_); }, stop));
+    CCR_TRY(keeper->list(stop));
     keeper->is_in_use_at_ = {};
     keeper->alive_ = true;
     keeper->thread_ =
@@ -83,6 +85,17 @@ class Registration::Keeper {
   bool alive() const { return alive_; }
 
  private:
+  // An entry with this address may be left from before a reboot, or be that of a process that is ending.
+  Result<> list(const std::stop_token& stop) {
+    const auto attempt = [&] { return outwait_etcd([&] { return keep(wanted_); }, stop); };
+    Result<> listed = attempt();
+    const Time deadline = Clock::now() + kLongestLeftOver;
+    while (!listed && listed.error().code == EEXIST && owner_has_this_address_ && Clock::now() < deadline &&
+           sleep_unless_stopped(kRetryInterval, stop))
+      listed = attempt();
+    return listed;
+  }
+
   void run(const std::stop_token& stop) {
     while (sleep_unless_stopped(alive_ ? kWriteSpacing : kRetryInterval, stop)) {
       std::unique_lock lock(mutex_);
@@ -138,11 +151,13 @@ class Registration::Keeper {
     return stored.first() != nullptr && stored.first()->lease == lease_ && stored.first()->value == value;
   }
 
-  // An entry with this address and machine is left from before a restart.
-  Result<> check_owner(const Range& stored) const {
+  // An entry with this address and machine is left from before a restart, unless its process runs.
+  Result<> check_owner(const Range& stored) {
     if (stored.first() == nullptr) return {};
     const auto owner = CCR_TRY(decode_value<GatewayInfo>(*stored.first()));  // a host has these fields too
-    const bool is_own = owner.address == address_ && (owner.machine.empty() || owner.machine == machine_);
+    owner_has_this_address_ = owner.address == address_;
+    const bool is_here = owner_has_this_address_ && (owner.machine.empty() || owner.machine == machine_);
+    const bool is_own = is_here && !(is_rival_ && is_rival_(owner.id));
     if (is_own || (is_in_use_at_ && !is_in_use_at_(owner.address))) return {};
     return tl::unexpected(Error{fmt::format("the name {} is in use at {} (it is free 5s after that stops)",
                                             owner.name, owner.address),
@@ -154,6 +169,7 @@ class Registration::Keeper {
   const std::string second_key_;
   const std::string address_;
   const std::string machine_;
+  const IsRival is_rival_;
   IsInUseAt is_in_use_at_;  // only while it starts, so that two hosts never take a name in turns
   std::atomic<bool> alive_ = false;
 
@@ -164,6 +180,7 @@ class Registration::Keeper {
   // The thread's own.
   int64_t lease_ = 0;
   std::string written_;
+  bool owner_has_this_address_ = false;
   Time next_renewal_{};
   Time next_audit_{};
   std::jthread thread_;
@@ -179,10 +196,11 @@ Result<std::unique_ptr<Registration>> Registration::start(Directory& directory, 
 }
 
 Result<std::unique_ptr<Registration>> Registration::start(Directory& directory, const GatewayInfo& gateway,
-                                                          const std::stop_token& stop) {
-  return Keeper::start(std::make_unique<Keeper>(directory.etcd(), keys::kGateways + gateway.name, "",
-                                                gateway.address, encode_value(gateway), gateway.machine),
-                       stop);
+                                                          const std::stop_token& stop, IsRival is_rival) {
+  return Keeper::start(
+      std::make_unique<Keeper>(directory.etcd(), keys::kGateways + gateway.name, "", gateway.address,
+                               encode_value(gateway), gateway.machine, std::move(is_rival)),
+      stop);
 }
 
 Registration::Registration(std::unique_ptr<Keeper> keeper) : keeper_(std::move(keeper)) {}

@@ -11,14 +11,16 @@ namespace ccr::directory {
 class Registration {
  public:
   using IsInUseAt = std::function<bool(const std::string& address)>;
+  using IsRival = std::function<bool(protocol::GatewayId listed)>;  // any thread calls it
 
   // Blocks until registered. Waits for etcd as outwait_etcd() does. Fails if the name is listed at another
   // address, unless `is_in_use_at` denies that.
   static Result<std::unique_ptr<Registration>> start(Directory& directory, const HostInfo& host,
                                                      const std::stop_token& stop = {},
                                                      const IsInUseAt& is_in_use_at = {});
+  // It also fails if another machine, or a rival on this one, keeps the name listed at the same address.
   static Result<std::unique_ptr<Registration>> start(Directory& directory, const GatewayInfo& gateway,
-                                                     const std::stop_token& stop = {});
+                                                     const std::stop_token& stop = {}, IsRival is_rival = {});
   ~Registration();  // unlists it
 
   // Any thread may call, as often as it likes, and is not blocked. Only a change is written, and a host's

@@ -59,6 +59,13 @@ std::vector<std::string> Clients::addresses(size_t most) const {
   return peers;
 }
 
+std::vector<Blob> Clients::unsent_output() {
+  std::vector<Blob> chunks;
+  for (auto& [id, client] : clients_)
+    std::ranges::move(client.backlog.contents(), std::back_inserter(chunks));
+  return chunks;
+}
+
 void Clients::bequeath(std::vector<ClientState>& states, std::vector<int>& sockets) {
   for (auto& [id, client] : clients_) {
     states.push_back({id, client.peer, client.input_ended, client.output_ended, client.guest_closed,

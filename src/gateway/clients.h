@@ -37,6 +37,8 @@ class Clients {
   size_t count() const { return clients_.size(); }
   std::vector<std::string> addresses(size_t most) const;
 
+  std::vector<Blob> unsent_output();
+
   // For a handover, after serve(). Sockets that another process may own are left as they are. One that hangs
   // in a handover keeps its descriptors, so this one never relies on its own close to end a socket.
   void bequeath(std::vector<ClientState>& states, std::vector<int>& sockets);

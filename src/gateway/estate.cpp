@@ -1,5 +1,6 @@
 #include "gateway/estate.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include "base/file.h"
@@ -12,7 +13,7 @@ namespace ccr::gateway {
 namespace {
 
 constexpr uint64_t kMagic = 0x7461747365726363;  // "ccrestat"
-constexpr uint64_t kVersion = 1;
+constexpr uint64_t kVersion = 2;
 constexpr uint64_t kMaxIndexBytes = 256 * kMiB;
 constexpr size_t kInlineBelow = 4 * kKiB;  // larger pieces are not copied twice
 
@@ -23,25 +24,16 @@ struct Header {
   uint64_t checksum;
 };
 
-struct Encoder {
-  void piece(const Blob& bytes) {
-    writer.varint(bytes.size());
-    bytes.size() < kInlineBelow ? writer.raw(bytes.view()) : large.push_back(bytes.view());
-  }
-  void pieces(const std::vector<Blob>& all) {
-    writer.varint(all.size());
-    for (const Blob& bytes : all) piece(bytes);
-  }
-
-  Bytes index;
-  Writer writer{index};
-  std::vector<ByteView> large;
-};
-
 struct Decoder {
   Blob piece() {
     const uint64_t size = index.varint();
-    return file.slice((size < kInlineBelow ? index : large).raw(size));
+    if (size < kInlineBelow) return file.slice(index.raw(size));
+    if (version == 1) return file.slice(large.raw(size));
+    Reader whole(file.view());
+    whole.raw(index.varint());
+    const ByteView bytes = whole.raw(size);
+    within_file &= whole.ok();
+    return file.slice(bytes);
   }
   std::vector<Blob> pieces() {
     std::vector<Blob> all;
@@ -51,27 +43,10 @@ struct Decoder {
 
   Blob file;
   Reader index;
-  Reader large;
+  Reader large;  // of version 1
+  uint64_t version;
+  bool within_file = true;
 };
-
-void encode(const Estate& estate, Encoder& to) {
-  const protocol::GatewayStream::Saved& stream = estate.stream;
-  to.writer.sized(as_bytes(json_text(stream.record)));
-  for (const uint64_t number : {stream.id, stream.progress, stream.progress_term, stream.next_connection,
-                                stream.output_received, stream.input_begin})
-    to.writer.varint(number);
-  to.pieces(stream.input);
-  to.writer.varint(estate.clients.size());
-  for (const ClientState& client : estate.clients) {
-    to.writer.varint(client.id);
-    to.writer.sized(as_bytes(client.peer));
-    for (const bool flag : {client.input_ended, client.output_ended, client.guest_closed})
-      to.writer.varint(flag ? 1 : 0);
-    to.writer.varint(client.window_bytes);
-    to.piece(client.held_input);
-    to.pieces(client.unsent_output);
-  }
-}
 
 Result<Estate> decode(Decoder& from) {
   Estate estate;
@@ -93,26 +68,93 @@ Result<Estate> decode(Decoder& from) {
     client.held_input = from.piece();
     client.unsent_output = from.pieces();
   }
-  if (!from.index.finished() || !from.large.finished()) return fail("the old gateway's state is malformed");
+  if (!from.index.finished() || !from.large.finished() || !from.within_file)
+    return fail("the old gateway's state is malformed");
   return estate;
 }
 
 }  // namespace
 
-Result<Fd> write_estate(const Estate& estate) {
-  Encoder encoder;
-  encode(estate, encoder);
-  if (encoder.index.size() > kMaxIndexBytes) return fail("there is too much state to hand over");
-  Bytes header;
-  Writer(header).fixed(Header{kMagic, kVersion, encoder.index.size(), checksum(encoder.index)});
-  encoder.large.insert(encoder.large.begin(), {header, encoder.index});
+class EstateFile::Encoder {
+ public:
+  Encoder(EstateFile& file, Bytes& index) : file_(file), index_(index) {}
 
+  Result<> encode(const Estate& estate) {
+    const protocol::GatewayStream::Saved& stream = estate.stream;
+    index_.sized(as_bytes(json_text(stream.record)));
+    for (const uint64_t number : {stream.id, stream.progress, stream.progress_term, stream.next_connection,
+                                  stream.output_received, stream.input_begin})
+      index_.varint(number);
+    CCR_TRY(pieces(stream.input));
+    index_.varint(estate.clients.size());
+    for (const ClientState& client : estate.clients) {
+      index_.varint(client.id);
+      index_.sized(as_bytes(client.peer));
+      for (const bool flag : {client.input_ended, client.output_ended, client.guest_closed})
+        index_.varint(flag ? 1 : 0);
+      index_.varint(client.window_bytes);
+      CCR_TRY(piece(client.held_input));
+      CCR_TRY(pieces(client.unsent_output));
+    }
+    return {};
+  }
+
+ private:
+  Result<> piece(const Blob& bytes) {
+    index_.varint(bytes.size());
+    if (bytes.size() < kInlineBelow) {
+      index_.raw(bytes.view());
+    } else {
+      index_.varint(CCR_TRY(file_.place(bytes)));
+    }
+    return {};
+  }
+  Result<> pieces(const std::vector<Blob>& all) {
+    index_.varint(all.size());
+    for (const Blob& bytes : all) CCR_TRY(piece(bytes));
+    return {};
+  }
+
+  EstateFile& file_;
+  Writer index_;
+};
+
+EstateFile::EstateFile(Fd file) : file_(std::move(file)), size_(sizeof(Header)) {}
+
+Result<std::shared_ptr<EstateFile>> EstateFile::create() {
   Fd file(::memfd_create("ccr-estate", MFD_CLOEXEC));
   if (!file) return fail_errno("cannot make a file in memory");
-  uint64_t offset = 0;
-  for (const ByteView part : encoder.large)
-    CCR_TRY(write_at(file.get(), part, std::exchange(offset, offset + part.size())));
-  return file;
+  return std::shared_ptr<EstateFile>(new EstateFile(std::move(file)));
+}
+
+// Returns where the piece begins in the file.
+Result<uint64_t> EstateFile::place(const Blob& piece) {
+  Stored& stored = stored_[piece.view().data() + piece.size()];
+  if (stored.piece.size() < piece.size()) {
+    CCR_TRY(write_at(file_.get(), piece.view(), size_));
+    size_ += piece.size();
+    stored = {piece, size_};
+  }
+  return stored.end - piece.size();
+}
+
+Result<uint64_t> EstateFile::store_ahead(const Blob& piece) {
+  const uint64_t before = size_;
+  if (piece.size() >= kInlineBelow) CCR_TRY(place(piece));
+  return size_ - before;
+}
+
+Result<Fd> EstateFile::finish(const Estate& estate) {
+  Bytes index;
+  CCR_TRY(Encoder(*this, index).encode(estate));
+  if (index.size() > kMaxIndexBytes) return fail("there is too much state to hand over");
+  Bytes header;
+  Writer(header).fixed(Header{kMagic, kVersion, index.size(), checksum(index)});
+  CCR_TRY(write_at(file_.get(), index, size_));
+  CCR_TRY(write_at(file_.get(), header, 0));
+  Fd copy(::fcntl(file_.get(), F_DUPFD_CLOEXEC, 0));
+  if (!copy) return fail_errno("cannot pass on the file in memory");
+  return copy;
 }
 
 Result<Estate> read_estate(int file) {
@@ -125,11 +167,12 @@ Result<Estate> read_estate(int file) {
   if (header.magic == kMagic && header.version > kVersion)
     return fail("the old gateway's state has version {}, and this ccr reads up to {}", header.version,
                 kVersion);
+  if (header.version > 1) reader.raw(whole.size() - sizeof header - header.index_bytes);
   const ByteView index = reader.raw(header.index_bytes);
   if (header.magic != kMagic || !reader.ok() || index.size() > kMaxIndexBytes ||
       checksum(index) != header.checksum)
     return fail("the old gateway's state is damaged");
-  Decoder decoder{whole, Reader(index), Reader(reader.rest())};
+  Decoder decoder{whole, Reader(index), Reader(reader.rest()), header.version};
   return decode(decoder);
 }
 

@@ -2,6 +2,8 @@
 // (docs/formats/handover.md).
 #pragma once
 
+#include <unordered_map>
+
 #include "base/fd.h"
 #include "protocol/gateway_stream.h"
 
@@ -23,8 +25,31 @@ struct Estate {
   std::vector<ClientState> clients;
 };
 
-Result<Fd> write_estate(const Estate& estate);  // to a file in memory
-Result<Estate> read_estate(int file);           // which stays mapped while anything of the result lasts
+// A file in memory for one estate. Its bulk can be stored ahead, while the clients are still served. One
+// thread at a time.
+class EstateFile {
+ public:
+  static Result<std::shared_ptr<EstateFile>> create();
+
+  Result<uint64_t> store_ahead(const Blob& piece);  // returns how many bytes that added
+  Result<Fd> finish(const Estate& estate);
+
+ private:
+  struct Stored {
+    Blob piece;  // so that its address is not used again
+    uint64_t end = 0;
+  };
+  class Encoder;
+
+  explicit EstateFile(Fd file);
+  Result<uint64_t> place(const Blob& piece);
+
+  Fd file_;
+  uint64_t size_;
+  std::unordered_map<const uint8_t*, Stored> stored_;  // by their ends, since pieces shrink from the front
+};
+
+Result<Estate> read_estate(int file);  // which stays mapped while anything of the result lasts
 
 // What a paused workload offers. The sockets stay its own.
 struct Bequest {

@@ -11,7 +11,7 @@ void add_workload(metrics::Page& page, const WorkloadCounters& counters) {
   };
   page.add_known_workload(counters.workload, counters.term.get());
   add("listening", "1 if it listens on the workload's port, or is drained", counters.listening);
-  add("connected", "1 if it has a link to the primary", counters.connected);
+  if (counters.dials.get() != 0) add("connected", "1 if it has a link to the primary", counters.connected);
   add("connections", "Clients connected", counters.connections);
   add("unreleased_bytes", "Input that is kept in case of a failover", counters.unreleased_bytes);
   add("unsent_bytes", "Output that waits for clients to read", counters.unsent_bytes);

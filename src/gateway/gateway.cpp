@@ -27,9 +27,8 @@ Result<std::string> check_bind_address(const std::string& bind) {
   return net::local_address(probe.get()).host;
 }
 
-// For a wildcard address: the kernel's boot and the network namespace, which own its ports.
-Result<std::string> machine_behind(const std::string& bind) {
-  if (bind != "0.0.0.0" && bind != "::") return "";
+// The kernel's boot and the network namespace, which own the ports. An address may be on several machines.
+Result<std::string> this_machine() {
   std::string boot;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   std::error_code error;
@@ -102,6 +101,7 @@ class Gateway {
     set_draining(CCR_TRY(is_marked()));
     Takeover takeover = CCR_TRY(Takeover::begin(old->id, surroundings_.security));
     if (takeover.old_metrics_address() != metrics_address()) CCR_TRY(start_exporter());
+    predecessor_ = old->id;
     unconfirmed_ = old->serving;
     CCR_TRY(start_followers());  // what they find waits in the mailbox
     CCR_TRY(takeover.take(ports_));
@@ -147,7 +147,10 @@ class Gateway {
   }
 
   Result<> start_registration(const std::stop_token& stop) {
-    registration_ = CCR_TRY(directory::Registration::start(directory_, info_, stop));
+    const auto is_rival = [own = info_.id, replaced = predecessor_](protocol::GatewayId listed) {
+      return listed != own && listed != replaced && runs_on_this_machine(listed);
+    };
+    registration_ = CCR_TRY(directory::Registration::start(directory_, info_, stop, is_rival));
     return {};
   }
 
@@ -195,6 +198,7 @@ class Gateway {
   directory::GatewayInfo info_;
   std::optional<metrics::Server> exporter_;
   std::unique_ptr<directory::Registration> registration_;
+  protocol::GatewayId predecessor_ = 0;
   std::string missing_;
   net::Loop loop_;
   Ports ports_;
@@ -210,7 +214,7 @@ class Gateway {
 Result<> run(const Options& options, directory::Directory& directory, const net::Security& security,
              const std::stop_token& stop) {
   std::string bind = CCR_TRY(check_bind_address(options.bind));
-  std::string machine = CCR_TRY(machine_behind(bind));
+  std::string machine = CCR_TRY(this_machine());
   const int descriptors = CCR_TRY(prepare_descriptors());
   const auto gateway = CCR_TRY(
       construct<Gateway>(options, directory, security, std::move(bind), std::move(machine), descriptors));

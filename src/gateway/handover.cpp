@@ -1,5 +1,6 @@
 #include "gateway/handover.h"
 
+#include <fcntl.h>
 #include <sys/eventfd.h>
 
 #include "base/hash.h"
@@ -13,10 +14,16 @@ constexpr Duration kSuccessorsPatience = 10s;
 constexpr Duration kPauseLimit = 400ms;
 constexpr Duration kPausePerWorkload = 2ms;
 constexpr Duration kPausePerSocket = 20us;
+constexpr Duration kProgressInterval = 500ms;
+// Files that a successor opens only once it has taken over: for etcd, its metrics, and the links to copies.
+constexpr size_t kSpareFiles = 24;
+constexpr size_t kSpareFilesPerWorkload = 4;
 
 Result<Json> expect(net::LocalSocket& socket, std::string_view step, Time deadline,
                     std::vector<Fd>* descriptors = nullptr) {
   Json message = CCR_TRY(socket.receive(deadline, descriptors));
+  while (step == "offer" && message["step"] == "storing")
+    message = CCR_TRY(socket.receive(Clock::now() + kSuccessorsPatience, descriptors));
   if (message["step"] == step) return message;
   if (message["error"].is_string())
     return fail("the other process says: {}", message["error"].get<std::string>());
@@ -89,11 +96,30 @@ bool take_token(const Fd& token) {
   return ::eventfd_read(token.get(), &value) == 0;
 }
 
+Result<Ports::EstateFiles> store_ahead(net::LocalSocket& successor, Ports& ports) {
+  Time told = Clock::now();
+  return ports.store_ahead([&]() -> Result<> {
+    if (Clock::now() < told + kProgressInterval) return {};
+    told = Clock::now();
+    return successor.send({{"step", "storing"}}, told + kGreetingLimit);
+  });
+}
+
+Result<> check_spare_files(const Fd& any, size_t workloads) {
+  std::vector<Fd> spare(kSpareFiles + kSpareFilesPerWorkload * workloads);
+  for (Fd& file : spare) {
+    file = Fd(::fcntl(any.get(), F_DUPFD_CLOEXEC, 0));
+    if (!file) return fail("too many open files: it needs {} beside the clients' sockets", spare.size());
+  }
+  return {};
+}
+
 Result<> pause_and_offer(net::LocalSocket& successor, Ports& ports) {
+  const Ports::EstateFiles files = CCR_TRY(store_ahead(successor, ports));  // slow to free: after the pause
   const Fd token(::eventfd(1, EFD_NONBLOCK | EFD_CLOEXEC));
   if (!token) return fail_errno("cannot make a token");
   std::promise<bool> ours;
-  const Result<> offered = offer(successor, ports.pause(ours.get_future().share()), token);
+  const Result<> offered = offer(successor, ports.pause(ours.get_future().share(), files), token);
   const bool kept = take_token(token);
   ours.set_value(kept);
   if (kept) return offered ? fail("the new process did not take the token") : offered;
@@ -106,6 +132,11 @@ Result<> pause_and_offer(net::LocalSocket& successor, Ports& ports) {
 
 std::string handover_socket_name(protocol::GatewayId listed_id) {
   return fmt::format("@ccr-gateway-{:016x}", listed_id);
+}
+
+bool runs_on_this_machine(protocol::GatewayId listed_id) {
+  const Result<Fd> socket = net::listen_locally(handover_socket_name(listed_id));
+  return !socket && socket.error().code == EADDRINUSE;
 }
 
 Result<> hand_over(net::LocalSocket& successor, const net::Security& security,
@@ -142,11 +173,12 @@ Result<> Takeover::take(Ports& ports) {
 }
 
 Result<> Takeover::inherit_all(Ports& ports, const Workload::Verdict& verdict) {
-  const Time deadline = Clock::now() + kSuccessorsPatience;
+  Time deadline = Clock::now() + kSuccessorsPatience;
   CCR_TRY(old_.send({{"step", "request"}}, deadline));
   std::vector<Fd> token;
   Json offer = CCR_TRY(expect(old_, "offer", deadline, &token));
   if (token.size() != 1 || !offer["workloads"].is_number_unsigned()) return fail("the offer is malformed");
+  deadline = Clock::now() + kSuccessorsPatience;
   for (size_t left = offer["workloads"]; left > 0; --left) {
     std::vector<Fd> sockets;
     CCR_TRY(expect(old_, "workload", deadline, &sockets));
@@ -155,6 +187,7 @@ Result<> Takeover::inherit_all(Ports& ports, const Workload::Verdict& verdict) {
     sockets.pop_back();
     CCR_TRY(ports.inherit({std::move(estate), std::move(sockets)}, verdict));
   }
+  CCR_TRY(check_spare_files(token[0], offer["workloads"]));
   if (!take_token(token[0])) return fail("the old process has gone on, because this one was too slow");
   return {};
 }

@@ -11,6 +11,7 @@
 //   new: `proof`, with `proof` and its own `challenge`
 //   old: `proof`, with `proof` and its address for `metrics`
 //   new: `request`
+//   old, twice a second while it stores unsent output and serves on: `storing`
 //   old, now paused: `offer`, with the count of `workloads`, and the token, an eventfd that holds 1
 //   old, for each: `workload`, with the clients' sockets, the listener unless it drains, and the estate
 //   new: `receipt`
@@ -28,6 +29,7 @@
 namespace ccr::gateway {
 
 std::string handover_socket_name(protocol::GatewayId listed_id);
+bool runs_on_this_machine(protocol::GatewayId listed_id);  // even if it is frozen
 
 // The old process's side. After a failure its workloads run again, and otherwise they are gone.
 Result<> hand_over(net::LocalSocket& successor, const net::Security& security,

@@ -27,6 +27,7 @@ struct WorkloadCounters {
 
   // Present values.
   Counter listening;  // 0 or 1
+  Counter dials;      // 0 until it first listens or inherits clients, and then 1
   Counter connected;  // to the primary: 0 or 1
   Counter term;
   Counter connections;

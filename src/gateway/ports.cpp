@@ -6,6 +6,9 @@ namespace ccr::gateway {
 namespace {
 
 constexpr Duration kListingLimit = 1s;
+// What piles up during one round of storing is left to the next, and what is left at the end to the pause.
+constexpr int kMostRounds = 4;
+constexpr uint64_t kShortRoundBytes = 16 * kMiB;
 
 }  // namespace
 
@@ -91,11 +94,35 @@ void Ports::describe(directory::GatewayInfo& info) const {
   }
 }
 
-std::vector<std::future<Result<Bequest>>> Ports::pause(const Workload::Verdict& verdict) {
-  std::vector<std::future<Result<Bequest>>> bequests;
+Result<Ports::EstateFiles> Ports::store_ahead(const std::function<Result<>()>& on_progress) {
+  EstateFiles files;
   for (const auto& [id, port] : ports_) {
-    if (port.workload) bequests.push_back(port.workload->pause(verdict));
+    if (port.workload) files[id] = CCR_TRY(EstateFile::create());
   }
+  for (int round = 0; round < kMostRounds; ++round) {
+    if (CCR_TRY(store_round(files, on_progress)) < kShortRoundBytes) break;
+  }
+  return files;
+}
+
+Result<uint64_t> Ports::store_round(const EstateFiles& files, const std::function<Result<>()>& on_progress) {
+  uint64_t added = 0;
+  for (const auto& [id, file] : files) {
+    std::future<std::vector<Blob>> unsent = ports_.at(id).workload->list_unsent_output();
+    if (unsent.wait_for(kListingLimit) != std::future_status::ready) continue;
+    for (const Blob& chunk : unsent.get()) {
+      added += CCR_TRY(file->store_ahead(chunk));
+      metrics_.last_turn = Clock::now();
+      CCR_TRY(on_progress());
+    }
+  }
+  return added;
+}
+
+std::vector<std::future<Result<Bequest>>> Ports::pause(const Workload::Verdict& verdict,
+                                                       const EstateFiles& files) {
+  std::vector<std::future<Result<Bequest>>> bequests;
+  for (const auto& [id, file] : files) bequests.push_back(ports_.at(id).workload->pause(verdict, file));
   return bequests;
 }
 

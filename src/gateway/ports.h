@@ -20,8 +20,10 @@ class Ports {
   void start_missing();  // tries each port that is not served yet, or closes those that are while it drains
   void describe(directory::GatewayInfo& info) const;  // fills in all that follows its id
 
-  // For a handover.
-  std::vector<std::future<Result<Bequest>>> pause(const Workload::Verdict& verdict);
+  // For a handover. Clients are served while their unsent output is stored, which may take long.
+  using EstateFiles = std::map<protocol::WorkloadId, std::shared_ptr<EstateFile>>;
+  Result<EstateFiles> store_ahead(const std::function<Result<>()>& on_progress);
+  std::vector<std::future<Result<Bequest>>> pause(const Workload::Verdict& verdict, const EstateFiles& files);
   Result<> inherit(Inheritance inheritance, const Workload::Verdict& verdict);
 
  private:
@@ -36,6 +38,7 @@ class Ports {
   Port& note(const protocol::Record& record);
   void open(Port& port);
   Result<> listen(Port& port, const net::Address& address);
+  Result<uint64_t> store_round(const EstateFiles& files, const std::function<Result<>()>& on_progress);
   void publish_counters();
 
   const Surroundings& surroundings_;

@@ -52,6 +52,7 @@ Result<std::unique_ptr<Workload>> Workload::create(const Surroundings& surroundi
 
 Result<> Workload::start_thread() {
   thread_ = CCR_TRY(ccr::start_thread([this](const std::stop_token& stop) { run(stop); }));
+  counters_.dials.set(1);
   return {};
 }
 
@@ -90,17 +91,26 @@ void Workload::listen(Fd listener) {
       [this, listener = std::move(listener)]() mutable { clients_.listen(std::move(listener)); });
 }
 
-std::future<directory::ClientsLeft> Workload::list_clients() {
-  std::packaged_task<directory::ClientsLeft()> task([this] {
-    return directory::ClientsLeft{counters_.workload, clients_.count(), clients_.addresses(kListedClients)};
-  });
-  std::future<directory::ClientsLeft> answer = task.get_future();
+template <typename Question>
+auto Workload::ask(Question question) {
+  std::packaged_task<decltype(question())()> task(std::move(question));
+  auto answer = task.get_future();
   loop_->mailbox().post(std::move(task));
   return answer;
 }
 
-std::future<Result<Bequest>> Workload::pause(Verdict verdict) {
-  std::promise<Result<Bequest>> bequest;
+std::future<directory::ClientsLeft> Workload::list_clients() {
+  return ask([this] {
+    return directory::ClientsLeft{counters_.workload, clients_.count(), clients_.addresses(kListedClients)};
+  });
+}
+
+std::future<std::vector<Blob>> Workload::list_unsent_output() {
+  return ask([this] { return clients_.unsent_output(); });
+}
+
+std::future<Result<Bequest>> Workload::pause(Verdict verdict, std::shared_ptr<EstateFile> file) {
+  std::packaged_task<Result<Bequest>()> bequest([this, file = std::move(file)] { return bequeath(*file); });
   std::future<Result<Bequest>> answer = bequest.get_future();
   loop_->mailbox().post([this, verdict = std::move(verdict), bequest = std::move(bequest)]() mutable {
     verdict_ = std::move(verdict);
@@ -109,17 +119,17 @@ std::future<Result<Bequest>> Workload::pause(Verdict verdict) {
   return answer;
 }
 
-Result<Bequest> Workload::bequeath() {
+Result<Bequest> Workload::bequeath(EstateFile& file) {
   Estate estate{stream_.save(), {}};
   Bequest bequest;
   clients_.bequeath(estate.clients, bequest.sockets);
-  bequest.estate = CCR_TRY(write_estate(estate));
+  bequest.estate = CCR_TRY(file.finish(estate));
   return bequest;
 }
 
 // Between two turns of the loop, when no output is left in the links' messages.
 bool Workload::await_verdict() {
-  if (wanted_bequest_) std::exchange(wanted_bequest_, {})->set_value(bequeath());
+  if (wanted_bequest_.valid()) std::exchange(wanted_bequest_, {})();
   const bool owned = std::exchange(verdict_, {}).get();
   clients_.set_owned(owned);
   return owned;

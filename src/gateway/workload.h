@@ -40,8 +40,10 @@ class Workload final : private protocol::GatewayEnvironment {
   void update(const protocol::Record& record);
   void listen(Fd listener);  // with none, it stops
   std::future<directory::ClientsLeft> list_clients();
-  std::future<Result<Bequest>> pause(Verdict verdict);  // until that is there
-  void request_stop() { thread_.request_stop(); }       // lets many workloads wind down at once
+  std::future<std::vector<Blob>> list_unsent_output();
+  // Until the verdict is there.
+  std::future<Result<Bequest>> pause(Verdict verdict, std::shared_ptr<EstateFile> file);
+  void request_stop() { thread_.request_stop(); }  // lets many workloads wind down at once
 
  private:
   Workload(const Surroundings& surroundings, std::unique_ptr<net::Loop> loop,
@@ -51,7 +53,9 @@ class Workload final : private protocol::GatewayEnvironment {
                                                   const protocol::GatewayStream::Saved& stream,
                                                   WorkloadCounters& counters);
   Result<> start_thread();
-  Result<Bequest> bequeath();
+  Result<Bequest> bequeath(EstateFile& file);
+  template <typename Question>
+  auto ask(Question question);
   bool await_verdict();
   peers::Peers::Handlers link_handlers();
   void run(const std::stop_token& stop);
@@ -78,7 +82,7 @@ class Workload final : private protocol::GatewayEnvironment {
   WaitMeter waits_;
   bool missed_standby_ = false;
   Verdict verdict_;  // valid while a handover is undecided
-  std::optional<std::promise<Result<Bequest>>> wanted_bequest_;
+  std::packaged_task<Result<Bequest>()> wanted_bequest_;
   std::jthread thread_;
 };
 

@@ -1,6 +1,10 @@
 #include "metrics/server.h"
 
+#include <fcntl.h>
 #include <microhttpd.h>
+
+#include <list>
+#include <mutex>
 
 #include "net/socket.h"
 
@@ -10,7 +14,7 @@ namespace {
 // No thread waits for a connection, so idle ones cost only descriptors.
 constexpr unsigned kThreads = 2;
 constexpr unsigned kMaxConnections = 96;
-constexpr unsigned kMaxConnectionsOfOneAddress = 32;
+constexpr size_t kKeptConnections = 32;  // fewer than one thread may have
 constexpr unsigned kIdleSeconds = 5;
 
 struct Response {
@@ -44,6 +48,32 @@ Result<Fd> listen_on(const net::Address& address) {
 
 }  // namespace
 
+// The oldest connection makes way for a new one, so that no number of idle ones keeps out a health check.
+class Server::Connections {
+ public:
+  static void notify(void* self, MHD_Connection* connection, void** /*state*/,
+                     MHD_ConnectionNotificationCode code) {
+    Connections& all = *static_cast<Connections*>(self);
+    const std::lock_guard lock(all.mutex_);
+    all.open_.remove_if([&](const Open& one) { return one.connection == connection; });
+    if (code != MHD_CONNECTION_NOTIFY_STARTED) return;
+    if (all.open_.size() == kKeptConnections) {
+      ::shutdown(all.open_.front().socket.get(), SHUT_RDWR);
+      all.open_.pop_front();
+    }
+    const int socket = MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
+    all.open_.push_back({connection, Fd(::fcntl(socket, F_DUPFD_CLOEXEC, 0))});
+  }
+
+ private:
+  struct Open {
+    const MHD_Connection* connection;
+    Fd socket;  // a duplicate, whose number no other thread can free
+  };
+  std::mutex mutex_;
+  std::list<Open> open_;
+};
+
 void Server::Stop::operator()(MHD_Daemon* daemon) const { MHD_stop_daemon(daemon); }
 
 Result<Server> Server::start(const std::optional<net::Address>& address, Source source) {
@@ -52,13 +82,14 @@ Result<Server> Server::start(const std::optional<net::Address>& address, Source 
   Result<Fd> listener = listen_on(*address);
   if (!listener) return fail("--metrics: {}", listener.error().message);
   server.source_ = std::make_unique<Source>(std::move(source));
-  server.daemon_.reset(MHD_start_daemon(MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC, 0, nullptr, nullptr,
-                                        on_request, server.source_.get(),                                 //
-                                        MHD_OPTION_LISTEN_SOCKET, listener->release(),                    //
-                                        MHD_OPTION_THREAD_POOL_SIZE, kThreads,                            //
-                                        MHD_OPTION_CONNECTION_LIMIT, kMaxConnections,                     //
-                                        MHD_OPTION_PER_IP_CONNECTION_LIMIT, kMaxConnectionsOfOneAddress,  //
-                                        MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds, MHD_OPTION_END));
+  server.connections_ = std::make_shared<Connections>();
+  server.daemon_.reset(MHD_start_daemon(
+      MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC, 0, nullptr, nullptr, on_request, server.source_.get(),  //
+      MHD_OPTION_LISTEN_SOCKET, listener->release(),                                                      //
+      MHD_OPTION_THREAD_POOL_SIZE, kThreads,                                                              //
+      MHD_OPTION_CONNECTION_LIMIT, kMaxConnections,                                                       //
+      MHD_OPTION_NOTIFY_CONNECTION, &Connections::notify, server.connections_.get(),                      //
+      MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds, MHD_OPTION_END));
   if (!server.daemon_) return fail("--metrics: cannot serve on {}", address->text());
   return server;
 }

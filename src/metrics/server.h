@@ -27,7 +27,10 @@ class Server {
   struct Stop {
     void operator()(MHD_Daemon* daemon) const;
   };
+  class Connections;
+
   std::unique_ptr<Source> source_;
+  std::shared_ptr<Connections> connections_;
   std::unique_ptr<MHD_Daemon, Stop> daemon_;
 };
 

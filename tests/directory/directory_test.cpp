@@ -119,6 +119,13 @@ TEST_F(DirectoryTest, AWildcardAddressOnAnotherMachineIsNoRestart) {
   EXPECT_EQ(error_of(Registration::start(directory, edge_on("one"))), "");
 }
 
+TEST_F(DirectoryTest, AGatewayOutwaitsItsEntryFromBeforeAReboot) {
+  directory::GatewayInfo edge{.name = "edge", .address = "0.0.0.0", .machine = "first boot"};
+  must(Registration::start(directory, edge))->leave_listed();
+  edge.machine = "second boot";
+  EXPECT_EQ(error_of(Registration::start(directory, edge)), "");
+}
+
 TEST_F(DirectoryTest, ARegistrationHoldsItsNameAndWritesOnlyRealChanges) {
   directory::HostInfo host{.name = "a", .address = "a:1", .memory_capacity = 100 * kGiB};
   auto registration = must(Registration::start(directory, host));

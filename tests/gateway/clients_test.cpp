@@ -47,7 +47,7 @@ class ClientsTest : public testing::Test {
   // Stops the gateway's thread. It goes on if the result is true, and otherwise ends as if it were killed.
   void while_stopped(const std::function<bool()>& function) {
     std::promise<bool> goes_on;
-    workload->pause(goes_on.get_future().share()).wait();
+    workload->pause(goes_on.get_future().share(), EstateFile::create().value()).wait();
     goes_on.set_value(function());
   }
 
@@ -116,7 +116,8 @@ TEST_F(ClientsTest, AHungSuccessorKeepsNoSocketAlive) {
   const Fd other = connect();
   ASSERT_TRUE(echoes(deaf) && echoes(other));
   std::promise<bool> goes_on;
-  const Bequest bequest = workload->pause(goes_on.get_future().share()).get().value();
+  const Bequest bequest =
+      workload->pause(goes_on.get_future().share(), EstateFile::create().value()).get().value();
   std::vector<Fd> successors;
   successors.reserve(bequest.sockets.size());
   for (const int socket : bequest.sockets) successors.emplace_back(::dup(socket));

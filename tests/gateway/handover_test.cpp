@@ -111,6 +111,42 @@ TEST_F(HandoverTest, InputThatWasNotReleasedIsSentAgain) {
   EXPECT_TRUE(echoes(client));
 }
 
+TEST_F(HandoverTest, UnsentOutputIsStoredWhileClientsAreServed) {
+  const Fd other = connect();
+  const Fd behind = connect();
+  const int buffer = 256 * kKiB;  // or the kernel may grow it until it holds the rest
+  ASSERT_EQ(::setsockopt(behind.get(), SOL_SOCKET, SO_RCVBUF, &buffer, sizeof buffer), 0);
+  const Bytes bytes = random_bytes(30 * kMiB, 1);
+  send_all(behind, bytes);
+  wait_until([&] { return counters().input_bytes.get() == bytes.size(); });
+  ASSERT_TRUE(echoes(other));
+
+  size_t taken = 0;
+  const auto go_on = [&]() -> Result<> {
+    if (taken > 0) return {};
+    taken = 10 * kMiB + 1;
+    EXPECT_TRUE(receive(behind, taken) == as_text(bytes).substr(0, taken));
+    EXPECT_TRUE(echoes(other));
+    return {};
+  };
+  const Ports::EstateFiles files = old->ports.store_ahead(go_on).value();
+  ASSERT_GT(taken, 0);
+  const auto file_size = [](const Fd& file) { return ::lseek(file.get(), 0, SEEK_END); };
+  const off_t before_pause = file_size(files.at(1)->finish({}).value());
+
+  std::promise<bool> verdict;
+  const Bequest bequest = old->ports.pause(verdict.get_future().share(), files).at(0).get().value();
+  verdict.set_value(true);
+  EXPECT_LT(file_size(bequest.estate), before_pause + kMiB);
+  const Estate estate = read_estate(bequest.estate.get()).value();
+  std::string unsent;
+  for (const ClientState& client : estate.clients) {
+    for (const Blob& chunk : client.unsent_output) unsent += as_text(chunk.view());
+  }
+  EXPECT_GT(unsent.size(), kMiB);
+  EXPECT_TRUE(as_text(bytes).ends_with(unsent));
+}
+
 TEST_F(HandoverTest, AnotherSecretIsRefused) {
   std::future<Result<>> offered = offer();
   const SecretFile other(2);
@@ -145,8 +181,8 @@ TEST_F(HandoverTest, ASuccessorThatFailsHalfwayLeavesTheSocketsAlone) {
   EXPECT_EQ(ending.bytes.size(), 8 * kMiB);
 }
 
-TEST(Estate, TheSampleOfVersion1IsReadAndDamageIsRefused) {
-  Bytes sample = read_file(Path(CCR_SAMPLES) / "handover-v1" / "estate", kMiB).value();
+void check_sample(const std::string& name, size_t byte_of_index) {
+  Bytes sample = read_file(Path(CCR_SAMPLES) / name / "estate", kMiB).value();
   const Fd file(::memfd_create("sample", MFD_CLOEXEC));
   ASSERT_TRUE(write_at(file.get(), sample, 0));
   const Estate estate = read_estate(file.get()).value();
@@ -162,10 +198,13 @@ TEST(Estate, TheSampleOfVersion1IsReadAndDamageIsRefused) {
   EXPECT_EQ(as_text(client.held_input.view()), "held");
   EXPECT_EQ(as_text(client.unsent_output.at(0).view()), std::string(4096, 'o'));
 
-  sample[40] ^= 1;
+  sample.at(byte_of_index) ^= 1;
   ASSERT_TRUE(write_at(file.get(), sample, 0));
   EXPECT_EQ(read_estate(file.get()).error().message, "the old gateway's state is damaged");
 }
+
+TEST(Estate, TheSampleOfVersion1IsReadAndDamageIsRefused) { check_sample("handover-v1", 40); }
+TEST(Estate, TheSampleOfVersion2IsReadAndDamageIsRefused) { check_sample("handover-v2", 4136); }
 
 }  // namespace
 }  // namespace ccr::gateway::test

@@ -1,5 +1,6 @@
 #include "gateway/ports.h"
 
+#include "gateway/exporter.h"
 #include "tests/gateway/toy_primary.h"
 
 namespace ccr::gateway::test {
@@ -39,6 +40,16 @@ TEST_F(PortsTest, APortInUseIsReportedAndTakenOnceFree) {
   EXPECT_THAT(info.serving, ElementsAre(7));
   EXPECT_TRUE(info.failures.empty());
   EXPECT_TRUE(echoes(connect_plainly(port.address())));
+}
+
+TEST_F(PortsTest, AGatewayThatStartsDrainedReportsNoLinkAsLost) {
+  const auto page = [&] { return metrics_source("edge", metrics).page().text(); };
+  ports.set_draining(true);
+  after({.changed = {record(7)}});
+  EXPECT_THAT(page(), testing::Not(HasSubstr("ccr_gateway_connected")));
+  ports.set_draining(false);
+  after({});
+  EXPECT_THAT(page(), HasSubstr("ccr_gateway_connected"));
 }
 
 TEST_F(PortsTest, ADeletedWorkloadResetsItsClientsAndFreesItsPort) {

@@ -158,6 +158,27 @@ def test_the_old_process_goes_on_whenever_the_new_one_fails(site):
     assert all(client.ask("PING") == "+PONG" for client in crowd)
 
 
+def test_a_successor_takes_over_only_with_files_to_spare_for_its_links(site):
+    crowd = [Client(site.scope, site.ports[0]) for _ in range(100)]
+    assert all(client.ask("PING") == "+PONG" for client in crowd)
+    for limit in range(110, 200):
+        successor = site.start_successor("prlimit", f"--nofile={limit}")
+        wait_for("its verdict", lambda: re.search("gateway1 serves|cannot take over", successor.output()))
+        if "gateway1 serves" in successor.output():
+            break
+        site.clients.check()
+    assert limit > 110
+    site.expect_takeover(successor)
+    assert all(client.ask("PING") == "+PONG" for client in crowd)
+
+
+def test_a_gateway_that_runs_is_not_started_again(site):
+    at = site.argv.index("--metrics")
+    argv = site.argv[:at] + site.argv[at + 2:]
+    site.expect_refusal(Process(site.scope, "second", argv, site.folder), "the name gateway1 is in use")
+    assert "has 4 left" in site.ccr("drain", "gateway1")
+
+
 def test_the_units_reload_names_the_new_process_and_reports_a_failure(site):
     unit = (ROOT / "packaging/systemd/ccr-gateway.service").read_text()
     assert "\nNotifyAccess=all\n" in unit

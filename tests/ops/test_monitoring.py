@@ -66,6 +66,20 @@ def test_idle_connections_delay_no_health_check(scope, cluster, sent):
                 connection.recv(1, socket.MSG_DONTWAIT)
 
 
+@pytest.mark.parametrize("addresses", [1, 30])
+def test_no_number_of_idle_connections_keeps_out_a_health_check(scope, cluster, addresses):
+    address = metrics_address(cluster, "gateway1")
+    host, port = address.split(":")
+    idle = []
+    for number in range(300):
+        source = (f"127.0.1.{number % addresses + 1}", 0)
+        idle.append(scope.enter_context(socket.create_connection((host, port), source_address=source)))
+    assert fetch(address, "/health")[0] == 200
+    for connection in idle[-24:]:  # none of the newest was refused, or had to time out first
+        with pytest.raises(BlockingIOError):
+            connection.recv(1, socket.MSG_DONTWAIT)
+
+
 def test_rules_fire_when_they_should():
     checked = subprocess.run(
         ["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")],
