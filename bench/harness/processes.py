@@ -88,6 +88,12 @@ class Process:
         self._retired = True
         self.signal(signal.SIGKILL)
 
+    def set_flag(self, flag: str, value: str) -> None:
+        """From its next restart."""
+        words = list(self._command)
+        words[words.index(flag) + 1] = value
+        self._command = words
+
     def restart(self) -> None:
         self.kill()
         self._child = self._spawn()

@@ -11,25 +11,26 @@ using protocol::Recollection;
 constexpr Duration kAnswerTime = 1s;
 
 // A host of 0.3.2 refuses the request, and remembers nothing. A host of another name may be the same one
-// renamed, so what it remembers counts, and that it remembers nothing does not.
+// renamed, so what it remembers counts, and that it remembers nothing does not. If that is this host, it
+// cannot vouch for its own disk.
 std::optional<Recollection> ask(Services& services, protocol::WorkloadId workload, const std::string& host,
-                                const std::string& address) {
+                                const std::string& address, const std::string& self) {
   const Result<control::HostRecollection> answer =
       control::Client(services.security, address, services.workers.stop_token())
           .recall(workload, kAnswerTime);
   if (!answer) return answer.error().code == 0 ? std::optional(Recollection{}) : std::nullopt;
-  if (answer->host != host && !answer->record) return std::nullopt;
+  if (answer->host == self || (answer->host != host && !answer->record)) return std::nullopt;
   return Recollection{answer->record, answer->progress};
 }
 
 std::optional<Recollection> ask_where_it_is(Services& services, const protocol::Record& record,
-                                            const protocol::Member& member) {
+                                            const protocol::Member& member, const std::string& self) {
   const protocol::WorkloadId workload = record.spec.id;
-  if (std::optional<Recollection> answer = ask(services, workload, member.host, member.address))
+  if (std::optional<Recollection> answer = ask(services, workload, member.host, member.address, self))
     return answer;
   for (const HostInfo& host : services.directory.hosts_of(record).value_or(std::vector<HostInfo>())) {
     if (host.name == member.host && host.address != member.address)
-      return ask(services, workload, host.name, host.address);
+      return ask(services, workload, host.name, host.address, self);
   }
   return std::nullopt;
 }
@@ -48,7 +49,7 @@ std::vector<Recollection> recall_on_hosts(Services& services, const protocol::Re
   for (const protocol::Member& member : members) {
     if (member.host == self) {
       answers.push_back(recall(services, record.spec.id, LastRecords::Source::kThisProcess));
-    } else if (std::optional<Recollection> answer = ask_where_it_is(services, record, member)) {
+    } else if (std::optional<Recollection> answer = ask_where_it_is(services, record, member, self)) {
       answers.push_back(std::move(*answer));
     }
   }

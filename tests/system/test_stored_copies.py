@@ -245,6 +245,24 @@ def test_a_witness_that_restarted_waits_for_a_disk_that_knows(start_cluster):
     assert_halts_until_forced(cluster, counter)
 
 
+def test_a_renamed_host_does_not_vouch_for_its_own_bridge(start_cluster):
+    cluster = start_cluster(hosts=3)
+    counter = Counter(cluster, "app")
+    cluster.kill(WITNESS)
+    counter.wait_for_status("a bridge", lambda row: "a bridge on the primary's disk" in row["reason"])
+    counter.count_for(0.1)
+    cluster.freeze(PRIMARY, STANDBY)
+    cluster.kill(PRIMARY, STANDBY, *cluster.gateways)
+    cluster.processes[PRIMARY].set_flag("--name", "renamed")
+    cluster.repair(*cluster.processes.keys() - {STANDBY})
+    counter.wait_for_status("the wait", lambda row: "to show that its disk is up to date" in row["reason"])
+    time.sleep(8)  # a handback would begin once no objection has come
+    assert "handing the bridge back" not in cluster.processes[PRIMARY].output()
+    cluster.repair()
+    told = counter.told
+    assert counter.count_once_served() == told + 1
+
+
 def test_a_disk_that_returns_late_still_exposes_a_rollback(start_cluster):
     cluster = start_cluster(hosts=3)
     counter = roll_back_while_the_only_other_disk_is_away(cluster)
