@@ -36,6 +36,13 @@ static const char* audit(void) {
   return "sound";
 }
 
+// Leaves a resync time to read what it has written, before the crash undoes that.
+static void scribble(void) {
+  for (size_t index = 0; index < noise_words; index += 1 << 17) ++((volatile uint64_t*)noise)[index];
+  for (const uint64_t end = ccr_now_ns() + 150000000; ccr_now_ns() < end;) continue;
+  abort();
+}
+
 static const char* number(uint64_t value) {
   static char text[24];
   snprintf(text, sizeof text, "%" PRIu64, value);
@@ -52,6 +59,7 @@ static const char* obey(ccr_conn conn, const char* line) {
   if (strncmp(line, "say ", 4) == 0) puts(line + 4);
   if (strncmp(line, "crash", 5) == 0) go_wrong();
   if (strcmp(line, "abort") == 0) abort();
+  if (strcmp(line, "scribble") == 0) scribble();
   if (strncmp(line, "timer ", 6) == 0) {
     timer_is_buggy = strcmp(line + 6, "buggy") == 0;
     ccr_set_timer(300000000);
