@@ -3,5 +3,5 @@
 - **Found by:** a model tester of leads.
 - **Cause:** an obstacle was left out only if it equalled the last one, and the two roles take turns.
 - **Fix:** each role has its own last obstacle. [104](bug-104-crash-loop-fills-etcd.md) bounds any other flood.
-- **Test:** `test_a_lone_primary_tells_each_obstacle_once`.
+- **Test:** the scenario `Lone.APrimaryTellsEachObstacleOnce`.
 - **Cost:** none.

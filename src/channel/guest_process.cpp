@@ -294,6 +294,8 @@ bool GuestProcess::roll_back() {
   return has_checkpoint && is_logged && undo_open_epoch(*state.child, state.epoch_start);
 }
 
+std::vector<PageNumber> GuestProcess::undone_pages() const { return logged_pages(*state_->child); }
+
 FaultSample GuestProcess::sample_faults() const {
   const Shared& shared = state_->shared;
   FaultSample sample{.total = shared.status.faults.load()};

@@ -147,6 +147,7 @@ class GuestProcess {
   // Once stopped(), and all chunks are popped: puts the image back as it was at the end of the last epoch.
   // False if a change of the open epoch was already published, or it cannot be undone.
   bool roll_back();
+  std::vector<PageNumber> undone_pages() const;  // after that: all that it may have changed, in rising order
 
   GuestCounters counters() const;
   FaultSample sample_faults() const;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 namespace ccr::channel {
 namespace {
@@ -52,6 +53,15 @@ bool undo_open_epoch(const Child& child, uint64_t ring_position) {
   const UndoLog& log = child.shared().undo;
   return log.ring_position.load() == ring_position ? restore_lines(child, log)
                                                    : clear_freed_pages(child, log);
+}
+
+std::vector<PageNumber> logged_pages(const Child& child) {
+  const UndoLog& log = child.shared().undo;
+  std::set<PageNumber> pages;
+  for (const DirtyPage& dirty : std::span(log.dirty, std::min<size_t>(log.dirty_count, kOldPoolPages))) {
+    if (dirty.saved_lines != 0 && dirty.page < child.page_count()) pages.insert(dirty.page);
+  }
+  return {pages.begin(), pages.end()};
 }
 
 }  // namespace ccr::channel

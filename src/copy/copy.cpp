@@ -198,11 +198,13 @@ Time Copy::step_guest(protocol::Primary& primary, Time now) {
     if (!*guest) return now + kProgramPollInterval;
     driver_ =
         std::make_unique<GuestDriver>(services_, loop_, spec_, spill_, memory_->image(), std::move(*guest));
+    if (resync_) resync_->window().attach(*driver_);
     return now;
   }
   if (primary.stopping()) {
     const std::optional<bool> intact = driver_->finish();
     if (!intact) return driver_->has_chunk() ? now : now + 200us;
+    if (resync_) pause_resync(primary, *intact);
     driver_.reset();
     node_->on_guest_stopped(*intact, now);
     return now;
@@ -232,13 +234,24 @@ void Copy::begin_resync() {
   auto [target, start] = *std::exchange(next_resync_, std::nullopt);
   const auto on_end = [this, id = target.id](const Result<>& result) {
     const Time now = Clock::now();
-    count_sent(now);
+    if (primary() != nullptr) count_sent(now);
     resync_.reset();
-    primary()->replicas().on_resynced(id, result, now);
+    node_->on_resynced(id, result, now);
   };
   tenure_.counted_bytes.erase(0);
   resync_ = std::make_unique<OutgoingResync>(services_, mailbox(), *driver_, memory_->image(),
                                              std::move(target), std::move(start), on_end);
+}
+
+// It goes on if the guest restarts here, and the node cancels it otherwise.
+void Copy::pause_resync(protocol::Primary& primary, bool is_intact) {
+  const bool may_restart = is_intact && primary.parting() && primary.log().last().ends_epoch != 0;
+  const Result<> paused =
+      may_restart ? resync_->window().detach(primary) : fail("the guest will not restart here");
+  if (paused) return;
+  const protocol::CopyId target = resync_->target().id;
+  resync_.reset();
+  node_->on_resynced(target, paused, Clock::now());
 }
 
 void Copy::on_message(protocol::PeerId from, protocol::Lane lane, const protocol::Message& message,

@@ -62,6 +62,7 @@ class Copy final : private protocol::Environment {
   Time await_room(Time now);
   void consider_closing(std::string reason);
   void begin_resync();
+  void pause_resync(protocol::Primary& primary, bool is_intact);
   void cancel_timer_once(protocol::Primary& primary);
   void on_message(protocol::PeerId from, protocol::Lane lane, const protocol::Message& message, size_t bytes);
   void accept_resync(net::Incoming incoming);

@@ -115,6 +115,7 @@ void Copy::read_bridge(protocol::Index after) {
 // The guest itself resumes in step(), once the image has caught up.
 void Copy::run_guest() {
   tenure_ = {};
+  if (resync_) tenure_.counted_bytes[0] = resync_->sent_bytes();
   if (node_->takeover_cause().empty()) return;
   tenure_.failover = {to_seconds(services_.clock->now()), node_->takeover_cause()};
 }
@@ -139,9 +140,8 @@ void Copy::place(const protocol::HostWish& wish) {
         return control::place(services.directory, services.security, need, program,
                               services.workers.stop_token());
       },
-      [this, term = node_->record().term, number = ++placements_](const Result<protocol::Member>& member) {
-        // A primary that has restarted meanwhile has asked anew.
-        if (number == placements_ && term == node_->record().term) node_->on_placed(member, Clock::now());
+      [this, number = ++placements_](const Result<protocol::Member>& member) {
+        if (number == placements_) node_->on_placed(member, Clock::now());
       });
 }
 

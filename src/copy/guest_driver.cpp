@@ -5,12 +5,14 @@
 #include "channel/window_opening.h"
 #include "copy/crash_report.h"
 #include "copy/failed_start.h"
+#include "copy/whole_pages.h"
 
 namespace ccr::copy {
 namespace {
 
 constexpr Duration kChunkSlice = 500us;  // then acknowledgements and heartbeats get their turn
 constexpr Duration kLogInterval = 5ms;   // a guest that floods its log is slowed, and its host is not
+constexpr size_t kUndonePagesPerEntry = 32;
 
 }  // namespace
 
@@ -148,20 +150,19 @@ std::optional<bool> GuestDriver::finish() {
   return !garbled_ && guest_->roll_back();
 }
 
-void GuestDriver::open_window(PageNumber first, PageNumber end, Promise<protocol::Index> as_of) {
+void GuestDriver::open_window(PageNumber first, PageNumber end, OnEntry as_of) {
   window_waiters_.emplace_back(
       [opening = channel::WindowOpening(*guest_, first, end), as_of = std::move(as_of)](
           const channel::Chunk& chunk, protocol::Primary& primary) mutable {
         const std::optional<protocol::Index> index = opening.on_chunk(chunk, primary.log().last().index);
-        if (index) as_of->set_value(*index);
+        if (index) as_of(*index);
         return index.has_value();
       });
 }
 
-void GuestDriver::close_window(Promise<protocol::Index> epoch_end) {
+void GuestDriver::close_window(OnEntry epoch_end) {
   guest_->set_copy_window(0, 0);
-  await_epoch(std::move(epoch_end));
-  window_waiters_.splice(window_waiters_.end(), waiters_, std::prev(waiters_.end()));
+  window_waiters_.push_back(epoch_waiter(std::move(epoch_end)));
 }
 
 void GuestDriver::abandon_window() {
@@ -169,13 +170,29 @@ void GuestDriver::abandon_window() {
   window_waiters_.clear();
 }
 
+// Each entry leaves the image as it was, so each may end an epoch.
+Result<> GuestDriver::send_undone_pages(protocol::Primary& primary, PageNumber end) {
+  std::vector<PageNumber> pages = guest_->undone_pages();
+  std::erase_if(pages, [&](PageNumber page) { return page >= end; });
+  for (size_t done = 0; done < pages.size(); done += kUndonePagesPerEntry) {
+    const auto some = std::span(pages).subspan(done, std::min(kUndonePagesPerEntry, pages.size() - done));
+    primary.on_chunk({.pages = CCR_TRY(encode_whole_pages(*image_, some)), .ends_epoch = true});
+  }
+  return {};
+}
+
 void GuestDriver::await_epoch(Promise<protocol::Index> epoch_end) {
-  waiters_.emplace_back([request = guest_->request_epoch(), epoch_end = std::move(epoch_end)](
-                            const channel::Chunk& chunk, protocol::Primary& primary) {
+  waiters_.push_back(epoch_waiter(
+      [epoch_end = std::move(epoch_end)](protocol::Index index) { epoch_end->set_value(index); }));
+}
+
+GuestDriver::Waiter GuestDriver::epoch_waiter(OnEntry epoch_end) {
+  return [request = guest_->request_epoch(), epoch_end = std::move(epoch_end)](const channel::Chunk& chunk,
+                                                                               protocol::Primary& primary) {
     if (!chunk.ends_epoch || chunk.request < request) return false;
-    epoch_end->set_value(primary.log().last().index);
+    epoch_end(primary.log().last().index);
     return true;
-  });
+  };
 }
 
 void GuestDriver::begin_digest(const Promise<Digesting>& begun) {

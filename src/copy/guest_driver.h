@@ -39,11 +39,14 @@ class GuestDriver {
   std::optional<bool> finish();
 
   // As in resync::SenderHooks.
+  using OnEntry = std::function<void(protocol::Index)>;
   void begin_copy() { guest_->begin_copy(); }
-  void open_window(PageNumber first, PageNumber end, Promise<protocol::Index> as_of);
-  void close_window(Promise<protocol::Index> epoch_end);
+  void open_window(PageNumber first, PageNumber end, OnEntry as_of);
+  void close_window(OnEntry epoch_end);
   void await_epoch(Promise<protocol::Index> epoch_end);  // one that closes after this call
   void abandon_window();
+  // Once finish() has rolled the image back: those before `end` go whole.
+  Result<> send_undone_pages(protocol::Primary& primary, PageNumber end);
 
   struct Digesting {
     protocol::Position position;
@@ -64,6 +67,7 @@ class GuestDriver {
 
   void take_piece(const OpenEpoch::Piece& piece, codec::Effort effort, protocol::Primary& primary, Time now);
   void set_pacing(const channel::Pacing& pacing);
+  Waiter epoch_waiter(OnEntry epoch_end);
   bool read_log();
 
   Services& services_;

@@ -2,8 +2,7 @@
 
 #include "base/file.h"
 #include "channel/program.h"
-#include "codec/delta.h"
-#include "codec/diff.h"
+#include "copy/whole_pages.h"
 
 namespace ccr::copy {
 
@@ -14,14 +13,7 @@ Result<Bytes> cancel_timer(image::Image& image, ByteView program, const protocol
   CCR_TRY(image.read(page, contents));
   std::fill_n(contents.begin() + channel::kTimerOffset, sizeof(Duration), 0);
   CCR_TRY(write_at(image.fd(), contents, layout.runtime));
-
-  alignas(kLineSize) std::array<uint8_t, codec::DeltaWriter::kMaxChangeSize> raw;
-  codec::DeltaWriter delta(raw, codec::Simd::kPortable);
-  delta.whole(page, contents.data());
-  Bytes encoded;
-  CCR_TRY(codec::Encoder().encode(ByteView(raw).first(delta.size()), image.page_count(),
-                                  codec::Effort::kLight, encoded));
-  return encoded;
+  return encode_whole_pages(image, {&page, 1});
 }
 
 }  // namespace ccr::copy

@@ -113,37 +113,37 @@ OutgoingResync::OutgoingResync(Services& services, const net::Mailbox& mailbox, 
                                std::shared_ptr<const image::Image> image, protocol::Member target,
                                protocol::Checkpoint start, OnEnd on_end)
     : target_(std::move(target)),
-      shared_(new Shared{&driver, std::move(on_end)}),
+      window_(driver),
+      shared_(new Shared{&window_, std::move(on_end)}),
       sender_(std::make_shared<resync::Sender>(std::move(image), std::move(start),
                                                hooks(services, mailbox, shared_, target_))) {
-  driver.begin_copy();
   services.workers.start([mailbox, shared = shared_, sender = sender_] {
     mailbox.post([shared, result = sender->run()] {
-      if (shared->driver != nullptr) shared->on_end(result);
+      if (shared->window != nullptr) shared->on_end(result);
     });
   });
 }
 
 OutgoingResync::~OutgoingResync() {
   sender_->cancel();
-  std::exchange(shared_->driver, nullptr)->abandon_window();
+  shared_->window = nullptr;
 }
 
 resync::SenderHooks OutgoingResync::hooks(Services& services, const net::Mailbox& mailbox,
                                           const std::shared_ptr<Shared>& shared,
                                           const protocol::Member& target) {
-  const auto with_driver = [mailbox, shared](const std::function<void(GuestDriver&, Promise<Index>)>& step) {
+  const auto with_window = [mailbox, shared](const std::function<void(CopyWindow&, Promise<Index>)>& step) {
     return wait_on<Index>(mailbox, [&](Promise<Index> promise) {
-      if (shared->driver != nullptr) step(*shared->driver, std::move(promise));
+      if (shared->window != nullptr) step(*shared->window, std::move(promise));
     });
   };
-  const auto open_window = [with_driver](PageNumber first, PageNumber end) {
-    return with_driver(
-        [&](GuestDriver& driver, Promise<Index> as_of) { driver.open_window(first, end, std::move(as_of)); });
+  const auto open_window = [with_window](PageNumber first, PageNumber end) {
+    return with_window(
+        [&](CopyWindow& window, Promise<Index> as_of) { window.open(first, end, std::move(as_of)); });
   };
   return {.dial = [&services, target] { return dial(services, target, {{"purpose", kResyncPurpose}}); },
           .open_window = open_window,
-          .close_window = [with_driver] { return with_driver(&GuestDriver::close_window); },
+          .close_window = [with_window] { return with_window(&CopyWindow::close); },
           .sent = [shared](size_t bytes) { shared->sent_bytes += bytes; }};
 }
 

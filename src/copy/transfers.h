@@ -1,7 +1,7 @@
 // Whole images on the move: the threads at both ends of a resync and of a restore.
 #pragma once
 
-#include "copy/guest_driver.h"
+#include "copy/copy_window.h"
 #include "image/page_sizes.h"
 #include "protocol/node.h"
 #include "resync/sender.h"
@@ -27,7 +27,7 @@ std::unique_ptr<resync::Sender> still_image_sender(Services& services,
                                                    protocol::Checkpoint checkpoint);
 
 // A primary's end of a resync. It belongs to the copy's thread. Dropping it cancels the resync, and `driver`
-// must outlive it.
+// must outlive it, unless its window is detached.
 class OutgoingResync {
  public:
   using OnEnd = std::function<void(const Result<>&)>;  // on the copy's thread; may drop this
@@ -38,12 +38,13 @@ class OutgoingResync {
   ~OutgoingResync();
 
   const protocol::Member& target() const { return target_; }
+  CopyWindow& window() { return window_; }
   uint64_t sent_bytes() const { return shared_->sent_bytes; }
   control::ResyncReport report(Time now) const;
 
  private:
   struct Shared {
-    GuestDriver* driver;  // null once cancelled; for the copy's thread only
+    CopyWindow* window;  // null once cancelled; for the copy's thread only
     OnEnd on_end;
     std::atomic<uint64_t> sent_bytes = 0;
   };
@@ -52,6 +53,7 @@ class OutgoingResync {
 
   protocol::Member target_;
   Time started_ = Clock::now();
+  CopyWindow window_;
   std::shared_ptr<Shared> shared_;
   std::shared_ptr<resync::Sender> sender_;
 };

@@ -72,7 +72,8 @@ class Environment {
   // on_roll, with one answer for each of their hosts that gives any. This host leaves out what it knows only
   // from its disk.
   virtual void call_roll(const std::vector<Member>& members) = 0;
-  // The target gets on_seeded and on_filled, and then this end on_resynced. One at a time.
+  // The target gets on_seeded and on_filled, and then this end on_resynced. One at a time. It must
+  // outlast a restart of the guest.
   virtual void start_resync(const Member& target, const Checkpoint& start) = 0;
   virtual void cancel_resync() = 0;
   virtual void fetch(const Member& witness, Term term) = 0;  // its copy at restore_point(); on_fetched

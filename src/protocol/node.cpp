@@ -73,7 +73,13 @@ void Node::become_primary(Inheritance inheritance, Time now) {
   context_.environment.note(fmt::format("became primary of term {} at epoch {}{}{}", led_term_,
                                         inheritance.holding.log.last().epoch,
                                         takeover_cause_.empty() ? "" : ": ", takeover_cause_));
-  primary_ = std::make_unique<Primary>(context_, bridge_, mirror_, std::move(inheritance), now);
+  if (!repair_) repair_.emplace(context_);
+  primary_ = std::make_unique<Primary>(context_, bridge_, mirror_, *repair_, std::move(inheritance), now);
+}
+
+void Node::end_repair() {
+  if (repair_ && repair_->recruit) context_.environment.cancel_resync();
+  repair_.reset();
 }
 
 void Node::discard(const std::string& reason) {
@@ -217,10 +223,17 @@ void Node::on_lookup(const Result<Lookup>& lookup, Time now) {
 
 void Node::on_placed(const Result<Member>& member, Time now) {
   notice_stall(now);
-  if (primary_ && !primary_->stopping()) primary_->replicas().on_placed(member, now);
+  if (repair_) repair_->placed = member;
+  if (primary_ && !primary_->stopping()) primary_->replicas().take_answers(now);
   if (!std::exchange(placing_, false)) return;
   restored_on_ = member ? member->host : "";
   next_restore_ = now + (member ? kRestoreAfter : kTakeOverAfter);
+}
+
+void Node::on_resynced(CopyId target, const Result<>& result, Time now) {
+  if (!repair_ || !repair_->recruit || repair_->recruit->member.id != target) return;
+  repair_->resynced = result;
+  if (primary_ && !primary_->stopping()) primary_->replicas().take_answers(now);
 }
 
 void Node::on_company(bool found, Time now) {
@@ -252,6 +265,7 @@ void Node::on_guest_stopped(bool intact, Time now) {
   std::optional<Holding> holding = primary_->take_holding();
   if (!intact || primary_->has_lost_dispute() || holding->log.last().ends_epoch == 0) holding.reset();
   become_replica(std::move(holding), led_term_, now - kLeaseOutwait, now);
+  if (!parting_ || !parting_->halted.empty() || !replica_->is_complete()) end_repair();
   keeper_.refresh();
 }
 
@@ -284,6 +298,7 @@ Time Node::tick_replica(Time now) {
   if (is_named && current.term > led_term_ && current.term >= replica_->term() && replica_->is_complete()) {
     std::optional<Inheritance> inheritance = replica_->bequeath();
     if (!inheritance) return now;
+    if (!parting_ || current.term != led_term_ + 1) end_repair();
     if (parting_) {
       inheritance->restored_from = parting_->unvetted;
       inheritance->silences = parting_->silences;
@@ -295,6 +310,7 @@ Time Node::tick_replica(Time now) {
   if (!parting_ || !replica_->is_complete()) {  // the guest will not restart
     bridge_.close(BridgeEnd::kHandBack);
     mirror_.forget();
+    end_repair();
   }
   mirror_keeper_.tick(*replica_, now);
   if (parting_) {

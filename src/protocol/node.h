@@ -40,6 +40,7 @@ class Node {
   void on_link_lost(PeerId peer, Lane lane, Loss loss, Time now);
   void on_lookup(const Result<Lookup>& lookup, Time now);
   void on_placed(const Result<Member>& member, Time now);
+  void on_resynced(CopyId target, const Result<>& result, Time now);
   void on_company(bool found, Time now);
   void on_roll(const std::vector<Recollection>& answers, Time now) { roll_call_.on_answers(answers, now); }
   void on_fetched(Result<Checkpoint> checkpoint, Time now);
@@ -86,6 +87,7 @@ class Node {
  private:
   void become_replica(std::optional<Holding> holding, Term term, Time answered, Time now);
   void become_primary(Inheritance inheritance, Time now);
+  void end_repair();
   void discard(const std::string& reason);
   void notice_stall(Time now);
   bool was_passed_over(const Lookup& lookup) const;
@@ -110,6 +112,7 @@ class Node {
   Relocation relocation_{context_};
   RollCall roll_call_{context_};
 
+  std::optional<Repair> repair_;  // while it is the primary, or will be again
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<Restore> restore_;
   std::unique_ptr<Handback> handback_;

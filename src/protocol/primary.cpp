@@ -30,8 +30,8 @@ Result<Entry> Holding::keep(const Entry& entry, Environment& environment) const 
   return entry.spilled_to(CCR_TRY(environment.spill(entry.body)));
 }
 
-Primary::Primary(const Context& context, BridgeKeeper& bridge, Mirror& mirror, Inheritance inheritance,
-                 Time now)
+Primary::Primary(const Context& context, BridgeKeeper& bridge, Mirror& mirror, Repair& repair,
+                 Inheritance inheritance, Time now)
     : context_(context),
       bridge_(bridge),
       mirror_(mirror),
@@ -45,7 +45,7 @@ Primary::Primary(const Context& context, BridgeKeeper& bridge, Mirror& mirror, I
       blame_(context, term_, gateways_, now),
       followers_(context, holding_.log, now),
       release_(context, followers_, bridge, mirror, holding_.log),
-      replicas_(context, followers_, release_, holding_.log, holding_.streams) {
+      replicas_(context, followers_, release_, holding_.log, holding_.streams, repair, now) {
   // Once every replica has this entry it has reconciled, and all that was inherited may be released (R5).
   append(kEmptyEpoch, {});
   first_index_ = holding_.applied;

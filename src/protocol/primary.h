@@ -49,7 +49,8 @@ struct Inheritance {
 
 class Primary {
  public:
-  Primary(const Context& context, BridgeKeeper& bridge, Mirror& mirror, Inheritance inheritance, Time now);
+  Primary(const Context& context, BridgeKeeper& bridge, Mirror& mirror, Repair& repair,
+          Inheritance inheritance, Time now);
 
   void on_message(PeerId from, Lane lane, const Message& message, Time now);
   void on_pulse(CopyId from, const Pulse& pulse, Time now);

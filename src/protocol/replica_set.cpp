@@ -12,17 +12,29 @@ constexpr Index kCaughtUpWithin = 8;  // entries
 }  // namespace
 
 ReplicaSet::ReplicaSet(const Context& context, Followers& followers, const Release& release, const Log& log,
-                       const Streams& streams)
+                       const Streams& streams, Repair& repair, Time now)
     : context_(context),
       followers_(followers),
       release_(release),
       log_(log),
       streams_(streams),
-      first_index_(log.last().index + 1) {}
+      first_index_(log.last().index + 1),
+      repair_(repair) {
+  if (recruit_ && recruit_->started) resume_recruit(now);
+}
+
+// This log goes on where the last term's ended, so all that the recruit has applied still stands (R5).
+void ReplicaSet::resume_recruit(Time now) {
+  if (context_.record().has_replica(recruit_->member.id)) {
+    search_.on_recorded(recruit_->member.role);
+    return recruit_.reset();
+  }
+  followers_.add(recruit_->member, recruit_->held, now);
+  // Each term gives it the full time to answer, and terms may be shorter than that.
+  if (now - recruit_->answered >= kDropRecruitAfter) drop_recruit("it stopped answering", now);
+}
 
 void ReplicaSet::close() {
-  if (recruit_) context_.environment.cancel_resync();
-  recruit_.reset();
   while (followers_.size() > 0) followers_.remove(followers_.begin()->member().id);
 }
 
@@ -61,6 +73,7 @@ void ReplicaSet::follow_record(Time now) {
 bool ReplicaSet::joins_alone(Time now) const { return !recruit_->has_standby && !cover(now).has_disk(); }
 
 void ReplicaSet::tick(bool may_swap, Time now) {
+  take_answers(now);
   if (recruit_) advance_recruit(now);
   if (may_swap && context_.keeper.can_propose(now)) change_record(now);
   if (!recruit_ && !context_.keeper.unsettled()) seek_recruit(now);
@@ -98,15 +111,16 @@ void ReplicaSet::seek_recruit(Time now) {
   search_.begin(current, std::move(taken), failing, now);
 }
 
-void ReplicaSet::on_placed(const Result<Member>& member, Time now) {
-  if (std::optional<Member> found = search_.on_placed(member, cover(now), now))
-    recruit_ = Recruit{std::move(*found), now, followers_.is_well(Role::kStandby, now)};
-}
-
-void ReplicaSet::on_resynced(CopyId target, const Result<>& result, Time now) {
-  if (!recruit_ || recruit_->member.id != target) return;
-  if (!result) return drop_recruit(result.error().message, now);
-  recruit_->filled = now;
+void ReplicaSet::take_answers(Time now) {
+  if (const std::optional<Result<>> result = std::exchange(repair_.resynced, std::nullopt);
+      result && recruit_) {
+    if (*result) recruit_->filled = now;
+    if (!*result) drop_recruit(result->error().message, now);
+  }
+  if (const std::optional<Result<Member>> member = std::exchange(repair_.placed, std::nullopt)) {
+    if (std::optional<Member> found = search_.on_placed(*member, cover(now), now))
+      recruit_ = Recruit{std::move(*found), now, followers_.is_well(Role::kStandby, now)};
+  }
 }
 
 void ReplicaSet::advance_recruit(Time now) {
@@ -114,11 +128,15 @@ void ReplicaSet::advance_recruit(Time now) {
   if (!recruit_->started) {
     if (last.ends_epoch == 0) return;
     recruit_->started = true;
+    recruit_->held = last.index;
+    recruit_->answered = now;
     followers_.add(recruit_->member, last.index, now);
     context_.environment.note("resyncing a new " + describe(recruit_->member));
     return context_.environment.start_resync(recruit_->member, {last, streams_});
   }
   Follower& follower = *followers_.find(recruit_->member.id);
+  if (std::exchange(recruit_->held, follower.held()) < follower.held() || follower.within_lease(now))
+    recruit_->answered = now;
   if (follower.proposed) return;
   if (const std::optional<Failure> failure = followers_.failure(follower, now))
     return drop_recruit(follower.explain(*failure), now);
@@ -168,6 +186,7 @@ void ReplicaSet::drop_recruit(const std::string& reason, Time now) {
 
 void ReplicaSet::dismiss_recruit() {
   context_.environment.cancel_resync();
+  repair_.resynced.reset();
   followers_.remove(std::exchange(recruit_, std::nullopt)->member.id);
 }
 

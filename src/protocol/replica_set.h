@@ -4,23 +4,22 @@
 
 #include <set>
 
-#include "protocol/host_search.h"
 #include "protocol/release.h"
+#include "protocol/repair.h"
 
 namespace ccr::protocol {
 
 class ReplicaSet {
  public:
   ReplicaSet(const Context& context, Followers& followers, const Release& release, const Log& log,
-             const Streams& streams);
+             const Streams& streams, Repair& repair, Time now);
 
   Followers& followers() { return followers_; }
   Follower* find(CopyId id) { return followers_.find(id); }
 
-  void on_placed(const Result<Member>& member, Time now);
-  void on_resynced(CopyId target, const Result<>& result, Time now);
   Result<> replace(Role role, const std::string& host) { return search_.replace(role, host); }
-  void close();
+  void close();                 // the Repair goes on
+  void take_answers(Time now);  // that the Repair has
 
   void follow_record(Time now);  // after each lookup
   void tick(bool may_swap, Time now);
@@ -35,14 +34,9 @@ class ReplicaSet {
   std::string describe_loss(Role role) const;
 
  private:
-  struct Recruit {
-    Member member;
-    Time placed;
-    bool has_standby = false;  // one was well when it was placed
-    bool started = false;
-    std::optional<Time> filled;
-  };
+  using Recruit = Repair::Recruit;
 
+  void resume_recruit(Time now);
   bool joins_alone(Time now) const;
   Cover cover(Time now) const;
   void seek_recruit(Time now);
@@ -62,10 +56,11 @@ class ReplicaSet {
   const Streams& streams_;
   Index first_index_;  // of this term
 
-  std::optional<Recruit> recruit_;
+  Repair& repair_;
+  std::optional<Recruit>& recruit_ = repair_.recruit;
   std::optional<Time> failure_noticed_;  // of a replica that is still awaited
   std::map<Role, Time> spare_again_;     // from when a recruit may again be dismissed
-  HostSearch search_{context_};
+  HostSearch& search_ = repair_.search;
   std::map<Role, std::string> losses_;
   std::set<std::string> stalling_hosts_;  // that have lost a replica that way
 };

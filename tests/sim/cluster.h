@@ -94,6 +94,7 @@ class Cluster {
   Duration longest_wait{};               // for a reply
   int resets = 0;                        // of a gateway's clients
   uint64_t least_greeting = UINT64_MAX;  // the progress that a served gateway has shown a disk in this term
+  std::map<std::string, int> events;     // how often each was noted
   int guest_crashes = 0;
   int bad_luck = 0;  // crashes that no input caused
 

@@ -296,6 +296,9 @@ void Copy::run_guest() {
   next_run_ = next_timer_ = now() + world_.random.between(1ms, 20ms);
 }
 
-void Copy::note(const std::string& event) { world_.trace("{} {}: {}", machine().name(), id(), event); }
+void Copy::note(const std::string& event) {
+  ++cluster_.events[event];
+  world_.trace("{} {}: {}", machine().name(), id(), event);
+}
 
 }  // namespace ccr::sim

@@ -46,6 +46,19 @@ TEST_P(Crashes, KeepNoDroppedCopyAlive) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.find(dropped) == nullptr; }, 15s));
 }
 
+TEST_P(Crashes, CancelNoResync) {
+  cluster.shape.transfer_time = 5s;
+  const Role role = GetParam() % 2 == 0 ? Role::kStandby : Role::kWitness;
+  const CopyId lost = cluster.holder(role)->id();
+  cluster.power_off(cluster.holder(role)->host().machine);
+  const auto is_replaced = [&] { return record().replica(role) != nullptr && !record().has_replica(lost); };
+  for (const Time end = world.now() + 20s; world.now() < end && !is_replaced();) crash_by_input();
+  EXPECT_TRUE(is_replaced());
+  int resyncs = 0;
+  for (const auto& [text, count] : cluster.events) resyncs += text.starts_with("resyncing") ? count : 0;
+  EXPECT_EQ(resyncs, 2 + 1);
+}
+
 TEST_P(Crashes, LeaveOnlyTheLastCulpritsInTheRecord) {
   for (int times = 0; times < 20; ++times) crash_by_input();
   EXPECT_LE(record().crash.poisoned.size(), 2);
@@ -71,6 +84,20 @@ TEST_P(Crashes, OnlyManyKillsInARowAreBlamedOnTheTimer) {
     crash({.reason = "killed", .in_timer = true, .was_killed = true});
   }
   EXPECT_TRUE(record().is_halted_by_timer());
+}
+
+class Lone : public Scenario {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Lone, kScenarioSeeds);
+
+TEST_P(Lone, APrimaryTellsEachObstacleOnce) {
+  for (Host& host : cluster.hosts) {
+    if (&host != primary) cluster.power_off(host.machine);
+  }
+  world.run_for(20s);
+  const auto told = cluster.events;
+  world.run_for(60s);
+  EXPECT_EQ(cluster.events, told);
 }
 
 }  // namespace

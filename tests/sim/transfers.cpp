@@ -16,12 +16,10 @@ void Copy::reach(CopyId other, Duration duration, const std::function<void(Copy&
 }
 
 void Copy::place(const HostWish& wish) {
-  const auto choose = [this, wish, term = node_->record().term,
-                       number = ++placements_](const Result<Lookup>& listed) {
+  const auto choose = [this, wish, number = ++placements_](const Result<Lookup>& listed) {
     const Result<Member> member = listed ? cluster_.place(*this, wish) : tl::unexpected(listed.error());
-    post(world_.random.between(1ms, 40ms), [this, wish, term, number, member] {
-      if (number != placements_) return;
-      if (wish.role == Role::kPrimary || term == node_->record().term) node_->on_placed(member, now());
+    post(world_.random.between(1ms, 40ms), [this, number, member] {
+      if (number == placements_) node_->on_placed(member, now());
     });
   };
   if (wish.here) return post(1ms, [choose] { choose(Lookup()); });
@@ -101,7 +99,7 @@ void Copy::fill(CopyId target) {
 }
 
 void Copy::end_resync(CopyId target, const Result<>& result) {
-  if (resync_target_ == target) primary()->replicas().on_resynced(target, result, now());
+  if (resync_target_ == target) node_->on_resynced(target, result, now());
 }
 
 void Copy::fetch(const Member& witness, Term term) {
