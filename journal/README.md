@@ -94,11 +94,8 @@ Each entry records one decision: the problem, the options with their measurement
 
 [promises-of-0.4](promises-of-0.4.md) lists what this version's documents newly promise. The README has the [open bugs](../README.md#known-issues). These are in doubt:
 
-- 19: `protected` while a standby's host keeps stalling. Its script no longer shows it, but a stall is still seen late.
 - 47: unfair shares on 10 Mbit/s, and a gateway left unheard behind a jam. It did not recur, and has no known cause.
 - 54: timed tests fail when the machine's CPU is stolen. Not reproduced.
-- 101: a client that retries a crashing request cancels every resync. Its script passes, and no change is known to have cured it.
-- 122: an idle workload stays `protected` with a dead witness disk. The same.
 
 Each of these has a page, which says how far it is fixed:
 
@@ -119,6 +116,10 @@ Each of these has a page, which says how far it is fixed:
 - [15](bug-015-next-expected-ignored.md): a Logon with NextExpectedMsgSeqNum was not sent what it had missed
 - [16](bug-016-possresend-forgotten.md): an order that was resent with PossResend traded twice once it was forgotten
 - [17](bug-017-protected-on-unproven-paths.md): `protected` stood though a failover's paths did not work
+- [18](bug-018-protected-while-standby-is-cut.md): `protected` stood for seconds after the standby was cut off
+- [19](bug-019-standby-keeps-stopping.md): `protected` stood for a replica whose host kept stopping
+- [20](bug-020-gateway-reaches-neither.md): `protected` stood while a gateway reached neither primary nor standby
+- [21](bug-021-live-primary-called-down.md): `status` said `down` of a live primary behind a slow link
 - [22](bug-022-waits-unreported.md): clients waited for seconds while status said that all was well
 - [23](bug-023-fix-departures.md): the matcher departed from FIX 4.4
 - [24](bug-024-doctor-passes-bad-setups.md): `doctor` passed set-ups on which `create` fails
@@ -130,20 +131,27 @@ Each of these has a page, which says how far it is fixed:
 - [31](bug-031-host-aborts-short-of-descriptors.md): a host with two spare descriptors aborted
 - [32](bug-032-full-heap-closes-innocents.md): a full heap closed innocent sessions one by one
 - [33](bug-033-etcd-learner.md): a learner of etcd 3.6 was taken for a final refusal
+- [34](bug-034-deaf-as-it-swaps.md): both replicas are cut off just as one takes over
+- [35](bug-035-no-gateway-reaches-any-copy.md): nobody was served while no gateway reached any copy
 - [36](bug-036-recover-refuses-whole-disks.md): plain `recover` refused after a power cut and the loss of etcd
 - [37](bug-037-write-protect-eagain.md): EAGAIN from `UFFDIO_WRITEPROTECT` would have ended the guest
 - [38](bug-038-strict-openssl-and-leftover-folder.md): a strict `openssl.cnf` broke every link, and a folder outlives `delete`
 - [39](bug-039-greedy-clients.md): one client's flood of large reads delayed the others by up to 28 s
 - [40](bug-040-one-workload-takes-descriptors.md): one workload's idle clients took every descriptor of a gateway
 - [41](bug-041-vanished-client.md): a client that vanished with output under way was closed after 940 s
+- [43](bug-043-death-behind-a-queue.md): a primary that died just after a queue cost 2 s more
+- [45](bug-045-queue-at-one-stroke.md): a queue that forms at one stroke passes for a death
+- [46](bug-046-replicas-stall-alike.md): two replicas that stalled alike were kept
 - [48](bug-048-scenarios-fail-on-some-seeds.md): three scenarios failed on 2% to 5% of 200 seeds
+- [49](bug-049-documents-disagree.md): the documents disagreed in sixteen places
 - [50](bug-050-status-missed-a-folder.md): `ccr status NAME` missed a folder that `ccr status` had just named
 - [51](bug-051-directory-test-under-tsan.md): `directory_test` failed under ThreadSanitizer
 - [52](bug-052-connection-starves-behind-backlog.md): one connection starved behind a backlog for up to 2.4 s
 - [53](bug-053-probes-fill-thin-link.md): probes of paths filled a link of 2 Mbit/s
 - [55](bug-055-fill-drops-write-protection.md): a standby that was filled while the guest freed memory missed writes as a primary
 - [56](bug-056-witness-keeps-freed-bytes.md): a witness that was filled while the guest freed memory kept the old bytes
-- [57](bug-057-open-epoch-destroys-copies.md): one endless callback destroys every copy (open, with 58 and 90)
+- [57](bug-057-open-epoch-destroys-copies.md): one endless callback destroyed every copy
+- [58](bug-058-crash-after-large-reply.md): a crash after a reply of 300 KiB destroyed both copies in memory
 - [59](bug-059-failed-create-deletes-replies.md): a failed `create` deleted a workload that had confirmed replies
 - [60](bug-060-recover-deposes-healthy.md): `recover` deposed a healthy primary that only it could not reach
 - [61](bug-061-drain-ignores-bridge.md): `drain` called a host empty while it had a lapsed witness
@@ -174,15 +182,27 @@ Each of these has a page, which says how far it is fixed:
 - [86](bug-086-kv-numbers.md): ZADD, ZPOPMIN and INCR read or wrote numbers unlike Redis
 - [87](bug-087-retired-secret-returns.md): an emptied secret file brought the retired secret back
 - [88](bug-088-foreign-next-secret.md): another user's `.next` file was taken as the secret
-- [89](bug-089-kv-rehash.md): a growing hash table froze the guest for seconds
+- [89, in ccr-kv](bug-089-kv-rehash.md): a growing hash table froze the guest for seconds
+- [89, in the runtime](bug-089-rehash-counts-as-hang.md): a sound rehash counted as a hang
+- [90](bug-090-endless-send.md): an endless `ccr_send` filled its host's disk, and then its memory
 - [91](bug-091-calloc-after-free-hangs.md): `calloc` of a large block just freed counted as a hang
 - [92](bug-092-own-spare-blocks-standby.md): a workload's own dropped copy kept its new standby out
 - [93](bug-093-own-spare-blocks-witness.md): a workload's own dropped witness kept its new witness out
 - [94](bug-094-deposed-copy-blocks-restore.md): a deposed copy held the only room for a restore
+- [95](bug-095-slow-restore-never-ends.md): a restore from a slow disk started again for ever
+- [96](bug-096-restore-needs-scratch.md): a witness with too little free disk could never restore
+- [97](bug-097-full-last-witness-never-rejoins.md): the last witness never rejoined after its disk had been full
 - [98](bug-098-restore-waits-on-stalled-host.md): an idle host's stalled disk held a restore up for 30 minutes
+- [99](bug-099-dead-disk-no-replicas.md): a primary whose disk had died could place no replica
+- [101](bug-101-crashes-cancel-resync.md): a client that retried a crashing request cancelled every resync
 - [102](bug-102-slow-etcd-never-fails-over.md): with etcd answering in 1.3 s, no failover ever came
 - [103](bug-103-etcd-name-lookup.md): a silent name server delayed a failover
+- [104](bug-104-crash-loop-fills-etcd.md): one client's crashing requests filled etcd
+- [105](bug-105-lone-primary-floods-etcd.md): a primary with no replicas wrote three events a second
 - [106](bug-106-recover-misses-recreated.md): after a restore of etcd, `recover` found no copy of a re-created workload
+- [107](bug-107-many-closes-count-as-hang.md): a dead gateway's closes counted as one hung callback
+- [108](bug-108-close-crash-loop.md): a fatal `ccr_on_close` and a dead gateway crashed the guest for ever
+- [109](bug-109-slow-timer-crash-never-halts.md): a timer that waited for the link and then crashed never halted
 - [110](bug-110-slow-link-to-gateway.md): at 2 Mbit/s to the gateways a reply of 1 MiB never arrived
 - [111](bug-111-slow-link-from-gateway.md): at 1 Mbit/s from the gateway a large request never arrived
 - [112](bug-112-new-clients-starve.md): busy senders kept any new client from being accepted
@@ -194,8 +214,11 @@ Each of these has a page, which says how far it is fixed:
 - [118](bug-118-unlimited-stack-crashes-allowed-calls.md): on a host with an unlimited stack, `usleep` crashed the guest
 - [119](bug-119-lto-breaks-exceptions.md): with `-flto` and `fesetround`, every `throw` crashed
 - [120](bug-120-allowed-ids-and-clocks-crash.md): `getppid` and `times`, which the manual allows, ended the guest
+- [121](bug-121-standby-backlog.md): a standby that was far behind in applying was `protected`
+- [122](bug-122-idle-witness-dead-disk.md): an idle workload stayed `protected` with a dead witness disk
 - [123](bug-123-late-swap-resets-clients.md): a late answer from etcd to a switchover reset every client
 - [124](bug-124-reset-link-drops-clients.md): 2.5 s of TCP resets dropped a live gateway's clients
+- [125](bug-125-crashes-keep-dead-gateway.md): crashes kept a dead gateway's sessions open
 - [126](bug-126-system-authorities-slow.md): with the system's authorities, eight workloads failed over in 2 s
 - [127](bug-127-renewed-authority-missed.md): daemons missed a renewed `--etcd-ca`
 - [128](bug-128-full-disk-destroys-standby.md): a full disk and one large epoch destroyed a standby
@@ -203,11 +226,13 @@ Each of these has a page, which says how far it is fixed:
 - [130](bug-130-drain-overbooks.md): `drain` moved three primaries with room for one standby
 - [131](bug-131-drain-misses-starting.md): `drain` called a host empty while a primary started there
 - [132](bug-132-doctor-passes-noexec.md): `doctor` passed a `noexec` data folder
+- [133](bug-133-crash-keeps-spare-copies.md): after a crash, dropped copies were never freed
 - [134](bug-134-gateway-keeps-memory.md): a gateway kept 2.3 GiB after its slow clients had left
 - [135](bug-135-idle-connections-block-health.md): twelve idle connections delayed `/health` by 15 s
 - [136](bug-136-two-gateways-one-name.md): two gateways with one name both ran
 - [137](bug-137-empty-heap-refuses-malloc.md): an emptied heap of 256 MiB gave at most 135
 - [138](bug-138-primary-keeps-freed-memory.md): the primary kept 77 MiB with nothing allocated
+- [139](bug-139-last-log-lines-lost.md): the lines that explained a crash were missing from the log
 - [140](bug-140-overflow-reported-as-mmap.md): a buffer overflow was reported as a refused `mmap`
 - [141](bug-141-aligned-global-cannot-start.md): a global aligned to 64 KiB failed `create` with "Bad address"
 - [142](bug-142-reader-behind-is-unheard.md): a trader that was reading a long resend could not cancel
@@ -225,3 +250,41 @@ Each of these has a page, which says how far it is fixed:
 - [154](bug-154-force-runs-rehearsal.md): `recover --force` went on from the copy of a rehearsed upgrade
 - [155](bug-155-load-output-lost.md): what `ccr_on_save` and `ccr_on_load` printed was thrown away
 - [156](bug-156-switchover-loses-log-lines.md): a switchover lost the guest's last lines from `ccr logs`
+- [157](bug-157-daily-reset-drops-fill.md): `--reset-at` dropped a fill that had gone to a dead gateway
+- [158](bug-158-reject-into-closed-connection.md): a paused engine rejected a fill into a closed connection, and never got it again
+- [159](bug-159-spop-not-random.md): SPOP drew a set of the numbers 1 to N in order
+- [160](bug-160-full-kv-refuses-many-keys.md): a full `ccr-kv` refused a DEL of 4,096 short keys
+- [161](bug-161-late-witness-name-taken.md): after etcd was lost, `apply` took the name of a workload whose witness booted late
+- [162](bug-162-backup-of-old-witness.md): `backup` read a superseded witness after a restore of etcd
+- [163](bug-163-upgrade-lands-after-denial.md): an upgrade whose swap was unanswered was denied, and then took place
+- [164](bug-164-stale-answer-is-company.md): a standby that reached no host deposed a live primary
+- [165](bug-165-heir-misses-its-record.md): a primary's death just after an upgrade cost 1.4 s
+- [166](bug-166-many-rejects-lose-fills.md): of 100,000 fills that an engine rejected as too old, 98% never came again
+- [167](bug-167-daily-reset-drops-resent-fill.md): `--reset-at` dropped an old fill whose resend had not been read
+- [168](bug-168-stale-last-record.md): plain `recover` trusts the last record on a disk that had stopped (open)
+- [169](bug-169-delete-of-cut-off-hosts.md): `delete` succeeded while a workload that was cut off went on serving
+- [170](bug-170-restore-hidden-by-health-checks.md): health checks hid a restore of a young etcd
+- [171](bug-171-drained-gateway-false-alert.md): a gateway that was restarted while drained fired `CcrGatewayCutOff`
+- [172](bug-172-qsort-overflows-fiber-stack.md): `qsort` overflowed a fiber's stack
+- [173](bug-173-force-after-lost-etcd.md): with etcd lost too, `recover --force` destroyed a primary inside a large epoch
+- [174](bug-174-slow-etcd-writes.md): `protected` stood while only etcd's writes were slow
+- [175](bug-175-gateway-run-twice.md): a gateway's command could be run twice, and `ccr drain` then said that it could be stopped
+- [176](bug-176-idle-connections-keep-out-health.md): 32 idle connections from one address, or 96 from several, kept out `/health`
+- [177](bug-177-take-over-behind-slow-readers.md): a take-over paused all clients for as long as it took to copy what some had not read
+- [178](bug-178-latest-done-order-forgotten.md): the latest done order was forgotten when older orders' fills were freed
+- [179](bug-179-successor-short-of-files.md): a successor with room only for the inherited sockets took over, and served nobody
+- [180](bug-180-absent-fill-lacks-route.md): a fill made while its trader was away lacked the Logon's routing fields
+- [181](bug-181-halted-switchover-hangs.md): a switchover of a drained, halted workload did not return
+- [182](bug-182-halted-without-witness-no-backup.md): a halted workload that had lost its witness could never be backed up
+- [185](bug-185-witness-in-the-standbys-way.md): a witness stayed on the only host that could take the standby
+- [186](bug-186-small-sparse-tables.md): `calloc` of many sparse tables under 1 MiB counted as a hang
+- [187](bug-187-connections-keep-their-memory.md): a burst of connections took the matcher's heap for good
+- [188](bug-188-wiped-host-looks-deleted.md): `recover` called a live workload deleted, and advised destroying it
+- [189](bug-189-drain-settles-dispute.md): `drain` chose between copies that differ
+- [190](bug-190-failed-spawn-destroys-image.md): a guest that could not start cost its copy the image
+- [191](bug-191-check-keeps-merged-log.md): the check of a reopened witness kept its whole log
+- [192](bug-192-broken-witnesses-count-as-resyncs.md): four failed witnesses made their host refuse standbys
+- [196](bug-196-verify-fails-at-a-crash.md): `verify` failed when the guest crashed under it
+- [197](bug-197-kills-blame-the-innocent.md): two kills of a guest from outside closed an innocent connection
+- [198](bug-198-poison-evicted.md): the 65th crashing connection could bring back the first
+- [199](bug-199-renamed-host-vouches-for-itself.md): a renamed host vouched for its own rolled-back bridge
