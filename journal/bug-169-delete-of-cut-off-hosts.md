@@ -2,6 +2,6 @@
 
 - **Found by:** a model tester of the operator's tools.
 - **Cause:** a host whose registration had lapsed counted as stopped.
-- **Fix:** it fails unless the primary, or every replica, has dropped its copy or refuses connections.
+- **Fix:** it fails unless the primary or a replica says that it has dropped its copy.
 - **Test:** `HostsWord.DeleteFailsIfNeitherThePrimaryNorItsReplicaIsSeenToStop`.
-- **Cost:** deleting a workload whose machines are off exits with 1, though it is deleted.
+- **Cost:** deleting a workload whose hosts are all off exits with 1, though it is deleted.

@@ -139,19 +139,19 @@ Result<> bring_up(const Cluster& cluster, const Spec& spec) {
   return {};
 }
 
-// Whether that host is known to run no copy. One that does not answer finds the tombstone by itself.
+// Whether that host says that it has no copy. One that does not answer finds the tombstone by itself. A refused connection proves nothing, since it may come from a firewall.
 Result<bool> await_release(const Cluster& cluster, const Spec& spec, const std::string& address) {
   const control::Client host = cluster.host(address);
-  if (const Result<> asked = host.refresh(spec.id); !asked) return control::is_not_running(asked.error());
+  if (!host.refresh(spec.id)) return false;
   for (const Time limit = Clock::now() + kReleaseLimit;; CCR_TRY(cluster.pause(kPollInterval))) {
     const Result<control::HostReport> report = host.report(spec.id);
-    if (!report) return control::is_not_running(report.error());
+    if (!report) return false;
     if (!report->has_copies()) return true;
     if (Clock::now() >= limit) return fail("{} still has its copy", report->host.name);
   }
 }
 
-// `last` is the record that was removed. Without etcd, its primary goes on for as long as a replica answers.
+// `last` is the record that was removed. Without etcd, its primary goes on for as long as all its replicas answer (R6).
 Result<> await_removal(const Cluster& cluster, const Spec& spec, const protocol::Record& last) {
   const std::set<std::string> holders = addresses_in(last);
   const std::vector<std::string> addresses(holders.begin(), holders.end());
@@ -163,8 +163,8 @@ Result<> await_removal(const Cluster& cluster, const Spec& spec, const protocol:
     if (!CCR_TRY(releases[index])) silent.insert(addresses[index]);
   }
   const auto is_silent = [&](const protocol::Member& member) { return silent.contains(member.address); };
-  if (is_silent(last.primary) && std::ranges::any_of(last.replicas, is_silent))
-    return fail("neither its primary on {} nor all of its replicas were seen to stop", last.primary.host);
+  if (is_silent(last.primary) && !last.replicas.empty() && std::ranges::all_of(last.replicas, is_silent))
+    return fail("neither its primary on {} nor a replica was seen to stop", last.primary.host);
   return await_gateways(cluster, spec, false);
 }
 

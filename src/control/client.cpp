@@ -36,10 +36,6 @@ Result<Json> exchange(net::BlockingLink& link, const Json& request, ByteView pro
 
 }  // namespace
 
-bool is_not_running(const Error& error) {
-  return error.code == EHOSTUNREACH && error.message.ends_with(std::generic_category().message(ECONNREFUSED));
-}
-
 Client::Client(const net::Security& security, std::string address, std::stop_token stop)
     : security_(security), address_(std::move(address)), stop_(std::move(stop)) {}
 

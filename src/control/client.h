@@ -17,9 +17,6 @@ namespace ccr::control {
 
 inline constexpr size_t kMaxProgramSize = 512 * kMiB;
 
-// Whether a request failed because nothing listens at the host's address.
-bool is_not_running(const Error& error);
-
 class Client {
  public:
   // `security` must outlive it. Once `stop` is requested, a call that waits for its answer hangs up.

@@ -158,6 +158,7 @@ struct HostRecollection {
   std::string host;
   std::optional<protocol::Record> record;  // these two are as in protocol::Recollection
   uint64_t progress = 0;
+  std::vector<protocol::CopyId> authors;  // of its notes
 };
 
 struct LogText {

@@ -78,6 +78,15 @@ uint64_t Notebook::furthest(protocol::WorkloadId workload, uint64_t generation) 
   return progress;
 }
 
+std::vector<protocol::CopyId> Notebook::authors(protocol::WorkloadId workload) {
+  const std::lock_guard lock(mutex_);
+  std::vector<protocol::CopyId> copies;
+  for (const auto& [copy, line] : lines_) {
+    if (line.note.workload == workload) copies.push_back(copy);
+  }
+  return copies;
+}
+
 std::vector<witness::Note> Notebook::due_orphans(Time now) {
   const std::lock_guard lock(mutex_);
   std::vector<witness::Note> orphans;

@@ -43,6 +43,7 @@ class Notebook {
   void run(const std::stop_token& stop);  // saves what changes
 
   uint64_t furthest(protocol::WorkloadId workload, uint64_t generation);  // the progress in any note, or 0
+  std::vector<protocol::CopyId> authors(protocol::WorkloadId workload);
 
   // A note that no copy speaks for is an orphan. Somebody must pass it on, and then postpone or erase it.
   std::vector<witness::Note> due_orphans(Time now);

@@ -1,5 +1,9 @@
 #include "copy/recall.h"
 
+#include <algorithm>
+#include <random>
+
+#include "base/hash.h"
 #include "control/client.h"
 
 namespace ccr::copy {
@@ -9,15 +13,19 @@ using directory::HostInfo;
 using protocol::Recollection;
 
 constexpr Duration kAnswerTime = 1s;
+constexpr size_t kStrangersAsked = 3;
+
+Result<control::HostRecollection> recall_at(Services& services, protocol::WorkloadId workload,
+                                            const std::string& address) {
+  return control::Client(services.security, address, services.workers.stop_token()).recall(workload, kAnswerTime);
+}
 
 // A host of 0.3.2 refuses the request, and remembers nothing. A host of another name may be the same one
 // renamed, so what it remembers counts, and that it remembers nothing does not. If that is this host, it
 // cannot vouch for its own disk.
 std::optional<Recollection> ask(Services& services, protocol::WorkloadId workload, const std::string& host,
                                 const std::string& address, const std::string& self) {
-  const Result<control::HostRecollection> answer =
-      control::Client(services.security, address, services.workers.stop_token())
-          .recall(workload, kAnswerTime);
+  const Result<control::HostRecollection> answer = recall_at(services, workload, address);
   if (!answer) return answer.error().code == 0 ? std::optional(Recollection{}) : std::nullopt;
   if (answer->host == self || (answer->host != host && !answer->record)) return std::nullopt;
   return Recollection{answer->record, answer->progress};
@@ -31,6 +39,25 @@ std::optional<Recollection> ask_where_it_is(Services& services, const protocol::
   for (const HostInfo& host : services.directory.hosts_of(record).value_or(std::vector<HostInfo>())) {
     if (host.name == member.host && host.address != member.address)
       return ask(services, workload, host.name, host.address, self);
+  }
+  return std::nullopt;
+}
+
+// A host that has both another name and another address is known by a note of its former copy.
+std::optional<Recollection> ask_strangers(Services& services, const protocol::Record& record,
+                                          const std::string& self) {
+  std::vector<HostInfo> hosts = services.directory.hosts(record.spec.rack).value_or(std::vector<HostInfo>());
+  const std::vector<protocol::Member> members = record.members();
+  std::erase_if(hosts, [&](const HostInfo& host) {
+    return host.name == self || std::ranges::count(members, host.name, &protocol::Member::host) > 0;
+  });
+  std::ranges::shuffle(hosts, std::mt19937_64(random_id()));
+  hosts.resize(std::min(hosts.size(), kStrangersAsked));
+  const auto is_named = [&](protocol::CopyId copy) { return record.names(copy); };
+  for (const HostInfo& host : hosts) {
+    const Result<control::HostRecollection> answer = recall_at(services, record.spec.id, host.address);
+    if (answer && answer->host != self && answer->record && std::ranges::any_of(answer->authors, is_named))
+      return Recollection{answer->record, answer->progress};
   }
   return std::nullopt;
 }
@@ -53,6 +80,10 @@ std::vector<Recollection> recall_on_hosts(Services& services, const protocol::Re
       answers.push_back(std::move(*answer));
     }
   }
+  const auto remembers = [](const Recollection& answer) { return answer.record.has_value(); };
+  if (answers.size() == members.size() || std::ranges::any_of(answers, remembers)) return answers;
+  if (std::optional<Recollection> answer = ask_strangers(services, record, self))
+    answers.push_back(std::move(*answer));
   return answers;
 }
 

@@ -131,7 +131,7 @@ control::HostReport Requests::survey(std::optional<protocol::WorkloadId> only) {
 
 Result<control::HostRecollection> Requests::recall(protocol::WorkloadId workload) {
   const auto [record, progress] = copy::recall(services_, workload, copy::LastRecords::Source::kAny);
-  return control::HostRecollection{identity_.name, record, progress};
+  return control::HostRecollection{identity_.name, record, progress, services_.notebook.authors(workload)};
 }
 
 Result<> Requests::refresh(protocol::WorkloadId workload) {

@@ -93,13 +93,17 @@ TEST_F(HostsWord, DeleteFindsWhatEtcdHasLostAndFailsWhileAHostStillHasIt) {
 
 TEST_F(HostsWord, DeleteFailsIfNeitherThePrimaryNorItsReplicaIsSeenToStop) {
   const Fd silent = must(net::listen_on(must(net::resolve({"127.0.0.1", 0}))));
-  record.primary.address = record.replicas[0].address = net::local_address(silent.get()).text();
-  must(etcd.directory->create(record));
-  EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}), HasSubstr("were seen to stop"));
+  for (const std::string& address : {net::local_address(silent.get()).text(), std::string("127.0.0.1:1")}) {
+    ++record.spec.id;
+    record.primary.address = record.replicas[0].address = address;
+    must(etcd.directory->create(record));
+    EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}), HasSubstr("was seen to stop"));
+  }
 }
 
-TEST_F(HostsWord, DeleteSucceedsIfTheHostsAreNotRunning) {
-  record.primary.address = record.replicas[0].address = "127.0.0.1:1";
+TEST_F(HostsWord, DeleteSucceedsOnceOneReplicaHasStopped) {
+  record.primary.address = "127.0.0.1:1";
+  record.replicas.push_back({3, Role::kWitness, "third", "127.0.0.1:1"});
   must(etcd.directory->create(record));
   EXPECT_EQ(error_from(cli::delete_command(), {"delete", "book", "--yes"}), "");
 }

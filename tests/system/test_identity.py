@@ -185,3 +185,14 @@ def test_a_primary_that_slept_through_a_rename_does_not_keep_the_old_name(counte
     counter.count()
     counter.start(STANDBY)
     counter.expect_protected()
+
+
+def test_hosts_with_new_names_and_addresses_vouch_for_a_restarted_witness(counter):
+    notes = list(Path(counter.flag(PRIMARY, "data")).glob("progress-*"))
+    wait_for("a note", lambda: any(b"app" in note.read_bytes() for note in notes))
+    term = counter.control.status()["app"]["term"]
+    for gateway in "gateway1", "gateway2":
+        signal_group(counter.cluster.process(gateway)["pid"], signal.SIGKILL)
+    counter.restart_all(
+        {host: {"name": f"new-{host}", "listen": next(counter.addresses)} for host in (PRIMARY, STANDBY)})
+    wait_for("a restore", lambda: counter.control.status()["app"]["term"] > term, RECOVERY_SECONDS)
