@@ -139,7 +139,8 @@ Result<> bring_up(const Cluster& cluster, const Spec& spec) {
   return {};
 }
 
-// Whether that host says that it has no copy. One that does not answer finds the tombstone by itself. A refused connection proves nothing, since it may come from a firewall.
+// Whether that host says that it has no copy. One that does not answer finds the tombstone by itself. A
+// refused connection proves nothing, since it may come from a firewall.
 Result<bool> await_release(const Cluster& cluster, const Spec& spec, const std::string& address) {
   const control::Client host = cluster.host(address);
   if (!host.refresh(spec.id)) return false;
@@ -151,7 +152,8 @@ Result<bool> await_release(const Cluster& cluster, const Spec& spec, const std::
   }
 }
 
-// `last` is the record that was removed. Without etcd, its primary goes on for as long as all its replicas answer (R6).
+// `last` is the record that was removed. Without etcd, its primary goes on for as long as all its replicas
+// answer (R6).
 Result<> await_removal(const Cluster& cluster, const Spec& spec, const protocol::Record& last) {
   const std::set<std::string> holders = addresses_in(last);
   const std::vector<std::string> addresses(holders.begin(), holders.end());

@@ -17,7 +17,8 @@ constexpr size_t kStrangersAsked = 3;
 
 Result<control::HostRecollection> recall_at(Services& services, protocol::WorkloadId workload,
                                             const std::string& address) {
-  return control::Client(services.security, address, services.workers.stop_token()).recall(workload, kAnswerTime);
+  return control::Client(services.security, address, services.workers.stop_token())
+      .recall(workload, kAnswerTime);
 }
 
 // A host of 0.3.2 refuses the request, and remembers nothing. A host of another name may be the same one

@@ -97,7 +97,8 @@ TEST_F(HostsWord, DeleteFailsIfNeitherThePrimaryNorItsReplicaIsSeenToStop) {
     ++record.spec.id;
     record.primary.address = record.replicas[0].address = address;
     must(etcd.directory->create(record));
-    EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}), HasSubstr("was seen to stop"));
+    EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}),
+                HasSubstr("was seen to stop"));
   }
 }
 

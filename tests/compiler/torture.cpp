@@ -3,8 +3,10 @@
 //
 //   checked SEED    the kinds that a pass must cover
 //   all SEED        those, and the kinds that fault
-//   overflow SEED   all, over more pages than the pool holds, and just as it fills
+//   overflow SEED   all, over more pages than the pool holds
 //   crash SEED      the same, and then it aborts
+//   rehash SEED     overflow, once the callback has come back to its pages so often that they stay open
+//   brink SEED      one kind just as the pool fills; any 64 seeds in a row give each, at both places
 //   missed          the checked kinds that have faulted
 #include <ccr/guest.h>
 #include <immintrin.h>
@@ -266,12 +268,16 @@ void store_checked(Random& random) {
   }
 }
 
-// Makes the pool spill within each kind, at its first page and at its second. Filling it changes no byte.
+// Makes the pool spill within a kind, at its first page or at its second. Filling it changes no byte.
 void store_at_the_brink(Random& random) {
-  for (size_t step = 0; step < 2 * std::size(kKinds); ++step) {
-    for (volatile uint8_t* byte = arena; room_in_pool() > step % 2; byte += kPage) *byte = *byte;
-    kKinds[step / 2](arena + (kPages - 4 * step) * kPage - 1, random());
-  }
+  static_assert(2 * std::size(kKinds) <= 64);
+  const size_t step = random.state % (2 * std::size(kKinds));
+  for (volatile uint8_t* byte = arena; room_in_pool() > step % 2; byte += kPage) *byte = *byte;
+  kKinds[step / 2](arena + (kPages - 4 * step) * kPage - 1, random());
+}
+
+void come_back_to_every_page() {
+  for (size_t step = 0; step < 4 * kPages; ++step) ++arena[step % kPages * kPage + step / kPages * 64];
 }
 
 void store_all(Random& random, bool overflow) {
@@ -299,9 +305,11 @@ uint64_t obey(const char* line) {
   Random random{std::strtoull(line + command.size(), nullptr, 10)};
   if (command == "checked") {
     store_checked(random);
+  } else if (command == "brink") {
+    store_at_the_brink(random);
   } else {
+    if (command == "rehash") come_back_to_every_page();
     store_all(random, command != "all");
-    if (command == "overflow") store_at_the_brink(random);
   }
   if (command == "crash") std::abort();
   return hash_state();

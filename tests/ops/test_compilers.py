@@ -14,7 +14,13 @@ from operating import NICE, ROOT, Client, create, signal_host
 COMPILERS = {"gcc": ("gcc-12", "g++-12"), "clang": ("clang-19", "clang++-19")}
 LEVELS = {"o0": ["-O0"], "o2": ["-O2"], "native": ["-O3", "-march=native"], "lto": ["-O2", "-flto"]}
 TORTURE = [ROOT / "tests/compiler/torture.cpp", "-std=c++20", "-fno-strict-aliasing", f"-I{ROOT}/src"]
-SCRIPT = ["checked 1", "all 2", "overflow 3", "all 4", "all 5", "overflow 6", "checked 7"]
+
+
+def overflows(seed):
+    return [f"overflow {seed}", *(f"brink {100 * seed + step}" for step in range(64)), f"rehash {seed}"]
+
+
+SCRIPT = ["checked 1", "all 2", *overflows(3), "all 4", "all 5", *overflows(6), "checked 7"]
 
 
 @pytest.fixture(scope="module")
@@ -59,7 +65,7 @@ def torture(scope, cluster, programs, answers):
 
     ask("checked 1")
     assert {name: client.ask("missed") for name, client in clients.items()} == dict.fromkeys(clients, "0")
-    ask("all 2", "overflow 3")
+    ask("all 2", *overflows(3))
 
     for port in ports.values():  # what it wrote before it crashed must be undone
         assert Client(scope, port).ask("crash 99") == ""
@@ -71,7 +77,7 @@ def torture(scope, cluster, programs, answers):
 
     assert {row["primary"] for row in cluster.control.status().values()} == {"host1"}
     signal_host(cluster, "host1")
-    ask("overflow 6", "checked 7")
+    ask(*overflows(6), "checked 7")
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
