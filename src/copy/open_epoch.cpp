@@ -1,5 +1,6 @@
 #include "copy/open_epoch.h"
 
+#include "base/thread.h"
 #include "base/units.h"
 #include "channel/changed_pages.h"
 #include "codec/diff.h"
@@ -86,6 +87,12 @@ void OpenEpoch::hold_changes(const Piece& piece) {
 }
 
 // Nothing is dropped even if the guest is killed for it, since its ring may hold the epoch's end already.
+// Gigabytes take most of a second, in which a replica would take over before the crash is recorded.
+OpenEpoch::~OpenEpoch() {
+  if (output_bytes_ <= limits_.own_bytes && held_bytes_ <= limits_.own_bytes) return;
+  std::ignore = start_detached_thread([output = std::move(output_), held = std::move(held_)] {});
+}
+
 void OpenEpoch::hold_output(ByteView output) {
   if (output.empty()) return;
   const Blob bytes = Blob::copy_of(output);

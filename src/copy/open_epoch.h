@@ -40,6 +40,7 @@ class OpenEpoch {
 
   OpenEpoch(channel::GuestProcess& guest, const image::Image& image, Spill& spill, EpochLimits limits = {})
       : guest_(guest), image_(image), spill_(spill), limits_(limits) {}
+  ~OpenEpoch();  // another thread frees what was spilled
 
   // Does a chunk's worth of work, which makes at most one piece. False if there is none. An error is final.
   Result<bool> advance(const Step& step);

@@ -150,5 +150,28 @@ TEST_F(OpenEpochTest, AnEndlessSenderIsEndedAtTheLimitOrWithoutRoom) {
   }
 }
 
+Duration own_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+// The copy's thread must record the crash before a replica takes its silence for a death.
+TEST_F(OpenEpochTest, WhatAnEndlessSenderLeftIsFreedOnAnotherThread) {
+  Spill on_disk{::testing::TempDir(), [] { return kGiB; }};
+  std::optional<OpenEpoch> open;
+  open.emplace(host.guest(), image, on_disk,
+               EpochLimits{.own_bytes = kMiB, .output_beyond_image = 256 * kMiB});
+  host.tell("send-for-ever");
+  const Time began(own_cpu_time());
+  while (!host.guest().check(Clock::now())) {
+    if (!must(open->advance({codec::Effort::kLight, codec::Checks::kSent, [](const auto&) {}})))
+      std::this_thread::sleep_for(100us);
+  }
+  const Time filled(own_cpu_time());
+  open.reset();
+  EXPECT_LT(50 * (Time(own_cpu_time()) - filled).count(), (filled - began).count());
+}
+
 }  // namespace
 }  // namespace ccr::copy
