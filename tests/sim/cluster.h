@@ -23,6 +23,7 @@ struct Shape {
   size_t ring_events = 24;
   Duration fixed_epoch{};       // only the record says so
   bool fragile_images = false;  // a guest that stops may spoil its image
+  bool hides_culprits = false;  // a crash names no input
   bool carries_pulses = true;
   uint64_t bridge_limit_bytes = 2 * kGiB;
   size_t first_host = 0;

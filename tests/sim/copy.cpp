@@ -92,7 +92,7 @@ void Copy::step_guest(Primary& primary, Time now) {
   }
   if (guest_->crash()) {
     ++cluster_.guest_crashes;
-    return primary.on_crash(*guest_->crash(), now);
+    return primary.on_crash(cluster_.shape.hides_culprits ? GuestCrash{"damaged"} : *guest_->crash(), now);
   }
   if (now < pacing_.settle(primary, *guest_, now) && applied_.ends_epoch != 0) return;
   if (!primary.has_room()) return;

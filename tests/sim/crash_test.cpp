@@ -86,6 +86,17 @@ TEST_P(Crashes, OnlyManyKillsInARowAreBlamedOnTheTimer) {
   EXPECT_TRUE(record().is_halted_by_timer());
 }
 
+// As when it overwrites the runtime's memory, and the guest dies as it closes that epoch.
+TEST_P(Crashes, AnInputThatFailsOutsideItsCallbackIsClosedInTheEnd) {
+  cluster.shape.hides_culprits = true;
+  cluster.trading = false;
+  expect_protected();
+  crash_by_input();
+  expect_protected();
+  EXPECT_EQ(record().crash.poisoned.size(), 1);
+  EXPECT_EQ(record().crash.count, 5);
+}
+
 class Lone : public Scenario {};
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Lone, kScenarioSeeds);
