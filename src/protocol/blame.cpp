@@ -10,6 +10,11 @@ namespace {
 constexpr size_t kMaxPoisoned = 64;
 constexpr uint64_t kMaxDoubts = 3;
 
+// Ends the reason of a crash in a close.
+std::string closing(ConnectionId connection) {
+  return fmt::format("; while closing connection {}", connection);
+}
+
 }  // namespace
 
 void Blame::tick(bool guest_is_paused, Time now) {
@@ -30,8 +35,10 @@ std::optional<Poison> Blame::input_that_did_it_twice(const GuestCrash& crash) co
   // An input may damage the runtime, which then fails as it closes that input's epoch.
   if (!crash.event) return crash.was_killed ? std::nullopt : gateways_.input_under_test();
   // Closes also come of a timer or a retired gateway, and are then no resent input.
+  const CrashNote& last = context_.record().crash;
+  const bool closed_before = last.in_close && last.reason.ends_with(closing(crash.connection));
   const bool is_repeat = gateways_.careful() || crash.event > EventKind::kClose ||
-                         (crash.event == EventKind::kClose && context_.record().crash.in_close);
+                         (crash.event == EventKind::kClose && closed_before);
   const std::optional<GatewayId> gateway = gateways_.gateway_of(crash.connection);
   if (!is_repeat || !gateway) return std::nullopt;
   return Poison{*gateway, crash.connection & kLocalConnectionMask, crash.event >= EventKind::kClose};
@@ -56,6 +63,7 @@ Blame::Verdict Blame::judge(const GuestCrash& crash, Time now) const {
   CrashNote& note = verdict.crash;
   std::erase_if(note.poisoned, [&](const Poison& one) { return gateways_.is_spent(one); });
   note.in_close = crash.event == EventKind::kClose;
+  if (note.in_close) note.reason += closing(crash.connection);
 
   const std::optional<Poison> culprit = input_that_did_it_twice(crash);
   if (!culprit && !timer_did_it_twice(crash, now)) return verdict;
@@ -67,7 +75,7 @@ Blame::Verdict Blame::judge(const GuestCrash& crash, Time now) const {
     verdict.halted = describe_halt(note, record.spec.name);
   } else {
     add_poison(note.poisoned, *culprit);
-    note.in_close = false;  // the next one gets its own two tries
+    note.in_close = false;
     note.reason +=
         fmt::format("; closed connection {}, whose input did that twice", gateways_.id_of(*culprit));
   }

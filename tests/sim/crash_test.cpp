@@ -64,6 +64,17 @@ TEST_P(Crashes, LeaveOnlyTheLastCulpritsInTheRecord) {
   EXPECT_LE(record().crash.poisoned.size(), 2);
 }
 
+TEST_P(Crashes, EachCloseGetsItsOwnTwoTries) {
+  const auto crash_closing = [&](ConnectionId local) {
+    crash({.reason = "bad close", .event = EventKind::kClose, .connection = 1ULL << kSlotShift | local});
+    expect_protected();
+    return record().crash.poisoned.size();
+  };
+  EXPECT_EQ(crash_closing(1000), 0);
+  EXPECT_EQ(crash_closing(1001), 0);
+  EXPECT_EQ(crash_closing(1001), 1);
+}
+
 TEST_P(Crashes, ATimerThatTakesLongToCrashAgainHalts) {
   crash({.reason = "bad timer", .in_timer = true});
   world.run_for(60s);
