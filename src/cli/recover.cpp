@@ -203,9 +203,17 @@ class RecoverCommand : public ClusterCommand {
 
   static std::string describe(const Recovery& plan, const Evidence& evidence) {
     if (plan.kind == Recovery::Kind::kForced) {
+      const protocol::Spec& spec = plan.record.spec;
+      const std::string origin = spec == evidence.newest_record().spec
+                                     ? ""
+                                     : fmt::format(
+                                           "; that copy is from before an upgrade, or from one that was "
+                                           "rehearsed or failed, and runs `{}`",
+                                           fmt::join(spec.argv, " "));
       return fmt::format(
-          "recovered by force from the copy on {}: replies may be lost, and all clients are reset ({})",
-          plan.record.bridge ? plan.record.bridge->log.host : plan.record.replicas[0].host, plan.doubt);
+          "recovered by force from the copy on {}: replies may be lost, and all clients are reset ({}){}",
+          plan.record.bridge ? plan.record.bridge->log.host : plan.record.replicas[0].host, plan.doubt,
+          origin);
     }
     std::vector<std::string> sources;
     sources.reserve(plan.record.replicas.size());

@@ -105,6 +105,7 @@ class Upgrader {
 
   Result<> plan() {
     spec_ = old_.spec();
+    spec_.conversion = random_id();
     if (request_.heap_bytes != 0) spec_.heap_bytes = request_.heap_bytes;
     if (spec_.heap_bytes > channel::kMaxHeapSize) return fail("that is more memory than a guest can have");
     program_bytes_ = CCR_TRY(services_.programs.load(spec_));

@@ -60,6 +60,7 @@ namespace {
 Record as_version_0_3_keeps_it(Record record) {
   record.crash.suspended = false;
   record.crash.timer_cancelled_in = 0;
+  record.spec.conversion = 0;
   record.crash.in_close = false;
   record.crash.doubts = 0;
   record.outdone.clear();
@@ -124,7 +125,7 @@ void from_json(const nlohmann::json& json, Role& role) {
 CCR_JSON_FIELDS(Member, id, role, host, address)
 CCR_JSON_FIELDS(Spec, id, name, heap_bytes, image_bytes, port, program_hash, argv, cpu_features,
                 fixed_epoch_ns, hang_limit_ns, client_buffer_bytes, rack, preferred_primary,
-                preferred_standby, preferred_witness)
+                preferred_standby, preferred_witness, conversion)
 CCR_JSON_FIELDS(Poison, gateway, connection, skip_on_close)
 CCR_JSON_FIELDS(CrashNote, count, term, reason, in_timer, poisoned, suspended, timer_cancelled_in, in_close,
                 doubts)

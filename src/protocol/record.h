@@ -46,6 +46,7 @@ struct Spec {
   std::string preferred_primary;  // hosts' names; empty where placement chooses
   std::string preferred_standby;
   std::string preferred_witness;
+  uint64_t conversion = 0;  // drawn by each upgrade, resize or rehearsal, whose image fits no other's entries
 
   bool operator==(const Spec&) const = default;
 };

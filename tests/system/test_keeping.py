@@ -283,6 +283,27 @@ def test_force_takes_what_is_left_of_a_bridge(cluster):
     store.count()
 
 
+def test_force_lays_no_bridge_on_the_copy_of_a_rehearsal(cluster):
+    """The program is the same, but loading has put its state elsewhere in the heap."""
+    store = Counter(cluster)
+    for number in range(40):
+        store.ask(b"SET", b"key%d" % number, b"v" * 100 * (number % 2))
+    run(cluster.control.command("upgrade", "kv", "--check", "--", program(cluster.binaries, "ccr-kv")))
+    cluster.kill(WITNESS)
+    store.wait_for("a bridge", lambda row: "a bridge on the primary's disk" in row["reason"])
+    rehearsed = store.told
+    store.count(10)
+    store.mark_log()
+    stop_all(cluster)
+    shutil.rmtree(store.folder)
+    cluster.repair()
+    said = run(cluster.control.command("recover", "kv", "--force", "--yes"))
+    store.told = rehearsed
+    store.count()
+    assert store.ask(b"DBSIZE") == ":41"
+    assert "one that was rehearsed" in said
+
+
 def test_without_a_terminal_nothing_is_destroyed_unasked(cluster):
     store = Counter(cluster)
     for words in (["delete", "kv"], ["recover", "kv", "--force"]):
