@@ -116,6 +116,7 @@ void GatewayStream::on_output(const Output& output, Time now) {
     connected_ = false;
     return;
   }
+  connected_ = true;  // after a silence, the Welcome may stand behind seconds of output
   heard_ = waiting_since_ = now;
   const bool releases_input = output.input_released > input_.begin();
   if (releases_input || output.offset + output.events.size() > output_received_) on_served(now);

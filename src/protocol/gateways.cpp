@@ -86,9 +86,12 @@ void Gateways::on_hello(GatewayId id, const Hello& hello, Time now) {
     return refuse(id, "this gateway's streams were retired");
 
   if (!std::exchange(gateway.greeted, true)) gateway.resent_until = hello.input_end;
-  gateway.connected = true;
+  // While the link holds, what was sent is still on its way. If it was replaced unseen, the gateway takes the
+  // Welcome, sends an Input, finds a gap, and greets again from the same offset.
+  const bool found_gap = std::exchange(gateway.stuck_at, std::nullopt) == hello.output_received;
+  gateway.greeted_at = hello.output_received;
   gateway.output_confirmed = std::max(gateway.output_confirmed, hello.output_received);
-  gateway.output_sent = gateway.output_confirmed;
+  if (!std::exchange(gateway.connected, true) || found_gap) gateway.output_sent = gateway.output_confirmed;
   gateway.input_reported = 0;
   context_.network.send(id, Lane::kGateway, Welcome{term_, gateway.input.end()});
 }
@@ -104,6 +107,7 @@ void Gateways::on_input(GatewayId id, const Input& input, Time now) {
   gateway.heard = now;
   gateway.retire_at = now + kRetireSilentAfter;
   gateway.accepted_term = true;
+  gateway.stuck_at = gateway.greeted_at;
   gateway.owed_answer |= input.events.empty();
   gateway.output_confirmed =
       std::max(gateway.output_confirmed, std::min(input.output_received, output_end(id)));

@@ -70,6 +70,8 @@ class Gateways {
     uint64_t input_reported = 0;
     uint64_t output_sent = 0;
     uint64_t output_confirmed = 0;
+    uint64_t greeted_at = 0;           // the output that it had, at its last Hello
+    std::optional<uint64_t> stuck_at;  // the same, once an Input has followed
     bool greeted = false;
     bool connected = false;
     bool accepted_term = false;

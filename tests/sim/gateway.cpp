@@ -54,7 +54,11 @@ bool Gateway::all_answered() const {
 }
 
 void Gateway::on_message(PeerId from, Lane /*lane*/, const Message& message) {
-  if (const auto* output = std::get_if<Output>(&message)) output_term_ = output->term;
+  if (const auto* output = std::get_if<Output>(&message)) {
+    output_term_ = output->term;
+    repeated_outputs_ += output->offset < output_end_ ? 1 : 0;
+    output_end_ = std::max(output_end_, output->offset + output->events.size());
+  }
   stream_.on_message(from, message, now());
 }
 

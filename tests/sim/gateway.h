@@ -20,6 +20,7 @@ class Gateway final : public Endpoint, private GatewayEnvironment {
   bool connected() const { return stream_.connected(); }
   Step last_answer() const { return last_answer_; }
   uint64_t answers() const { return answers_; }
+  uint64_t repeated_outputs() const { return repeated_outputs_; }
 
  private:
   struct Client {
@@ -49,6 +50,8 @@ class Gateway final : public Endpoint, private GatewayEnvironment {
   std::map<ConnectionId, Client> clients_;
   Step last_answer_ = 0;
   uint64_t answers_ = 0;
+  uint64_t output_end_ = 0;
+  uint64_t repeated_outputs_ = 0;
   Term output_term_ = 0;  // of the message being handled
 };
 

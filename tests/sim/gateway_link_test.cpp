@@ -36,6 +36,22 @@ TEST_P(TwoGateways, ALinkThatIsResetIsNoDeath) {
   expect_back_unaided();
 }
 
+TEST_P(TwoGateways, ABlipOnASlowLinkHasNothingSentTwice) {
+  Machine& machine = cluster.gateway_machines.front();
+  Gateway& gateway = *cluster.gateway_on(machine);
+  cluster.trading = false;
+  machine.in.bytes_per_second = 100'000;
+  gateway.handle([&] { gateway.send_burst(32'000); });
+  world.run_for(2s);
+  primary->machine.cut_off.insert(&machine);
+  world.run_for(1s);
+  primary->machine.cut_off.clear();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.all_answered(); }, 60s));
+  world.run_for(10s);
+  EXPECT_EQ(gateway.repeated_outputs(), 0);
+  EXPECT_EQ(cluster.resets, 0);
+}
+
 TEST_P(TwoGateways, APrimaryThatTheyKnowToBeDeposedRetiresNone) {
   const Term term = record().term;
   cut(primary->machine, cluster.etcd.machine);
