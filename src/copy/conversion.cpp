@@ -97,7 +97,6 @@ Result<> Conversion::save_and_load(bool closes_connections, const std::string& f
   channel::GuestOptions loading = options_for(to_, Errand::kLoad);
   loading.stream_fd = reading.get();
   loading.files_fd = files.get();
-  maker_.process = CCR_TRY(GuestProcess::start(loading, to_.spec.argv));
 
   const auto are_done = [&]() -> Result<bool> {
     const bool are_ready = maker_.process->ready() && saver.process->ready();
@@ -108,7 +107,13 @@ Result<> Conversion::save_and_load(bool closes_connections, const std::string& f
     CCR_TRY(drain(*maker_.process, [&](ByteView events) { add_output(streams, events); }));
     return are_ready;
   };
-  CCR_TRY(wait_until(are_done));
+  Result<> outcome =
+      GuestProcess::start(loading, to_.spec.argv).and_then([&](std::unique_ptr<GuestProcess> loader) {
+        maker_.process = std::move(loader);
+        return wait_until(are_done);
+      });
+  for (saver.process->stop(); !saver.process->stopped();) std::this_thread::sleep_for(kPollInterval);
+  CCR_TRY(std::move(outcome));
   services_.logs.add(to_.spec, saver.log + maker_.log);
   return {};
 }

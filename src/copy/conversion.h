@@ -19,6 +19,7 @@ class Conversion {
       : services_(services), from_(std::move(from)), to_(std::move(to)), may_go_on_(std::move(may_go_on)) {}
 
   // One of these comes first, and the new image is whole after it. What ccr_on_load sends joins `streams`.
+  // The process that saves has ended by the return, also after a failure.
   Result<> save_and_load(bool closes_connections, const std::string& files_hash, protocol::Streams& streams);
   Result<> resize(const channel::ProgramInfo& program);
   // Between these the image may be read. After them a guest may run on it.

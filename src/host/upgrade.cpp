@@ -65,9 +65,7 @@ class Upgrader {
     if (!request_.check) CCR_TRY(freeze());
     copy::Conversion conversion(services_, {old_.spec(), source_}, {spec_, image_},
                                 [this] { return may_go_on(); });
-    CCR_TRY(is_resize() ? conversion.resize(program_)
-                        : conversion.save_and_load(request_.close_connections, request_.files_hash,
-                                                   checkpoint_.streams));
+    CCR_TRY(is_resize() ? conversion.resize(program_) : save_and_load(conversion));
     if (reservation_) CCR_TRY(reservation_->trim());
     conversion.begin_huge_pages();
     const Duration converted = Clock::now() - began;
@@ -236,6 +234,21 @@ class Upgrader {
       source_ = copy.image();
       return {};
     });
+  }
+
+  Result<> save_and_load(copy::Conversion& conversion) {
+    const auto set_saving = [this](bool saving) {
+      return with_succession([&](Succession& succession) -> Result<> {
+        if (saving && !succession.failure().empty()) return fail("{}", succession.failure());
+        succession.set_saving(saving);
+        return {};
+      });
+    };
+    CCR_TRY(set_saving(true));
+    Result<> outcome =
+        conversion.save_and_load(request_.close_connections, request_.files_hash, checkpoint_.streams);
+    std::ignore = set_saving(false);  // it fails only if the copy is gone
+    return outcome;
   }
 
   Result<> fill_replicas() {

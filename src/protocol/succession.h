@@ -21,14 +21,16 @@ class Succession {
   // In this order. An heir is an unrecorded replica, and all are filled by the commit.
   void add_heir(const Member& heir, Time now);
   void freeze() { frozen_ = true; }
+  void set_saving(bool saving) { saving_ = saving; }  // another process maps the guest's image
   void commit(Spec spec, const Member& primary);
   void give_up(const std::string& reason);  // a swap that is under way may still win
 
   bool on_message(PeerId from, const Message& message, Time now);  // false unless it is an heir's
   Time tick(Time now);
 
-  // The guest must not run: the heirs lack what it would do.
-  bool freezes_guest() const { return frozen_ && (failure_.empty() || is_undecided()); }
+  // The guest must not run: the heirs lack what it would do. And Linux would stop tracking a page that it
+  // freed while another process mapped it.
+  bool freezes_guest() const { return frozen_ && (failure_.empty() || is_undecided() || saving_); }
   bool is_undecided() const { return proposed_ && context_.keeper.unsettled(); }
   bool has_won() const;
   const std::string& failure() const { return failure_; }  // final unless is_undecided() or has_won()
@@ -47,6 +49,7 @@ class Succession {
   uint64_t barred_;
   std::vector<Heir> heirs_;
   bool frozen_ = false;
+  bool saving_ = false;
   std::optional<Spec> spec_;
   CopyId successor_ = 0;
   bool proposed_ = false;

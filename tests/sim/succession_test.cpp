@@ -52,6 +52,21 @@ TEST_P(Upgrade, ThatFollowsABarredOneAtOnceLands) {
   EXPECT_TRUE(is_upgraded());
 }
 
+TEST_P(Upgrade, ThatIsGivenUpLeavesTheGuestFrozenWhileItsImageIsSaved) {
+  Copy& old = *cluster.holder(Role::kPrimary);
+  Node& node = old.node();
+  old.handle([&] {
+    ASSERT_TRUE(node.begin_succession(record().successions_barred));
+    node.succession()->freeze();
+    node.succession()->set_saving(true);
+    node.succession()->give_up("a new copy failed");
+  });
+  world.run_for(100ms);
+  EXPECT_TRUE(old.primary()->guest_must_pause(primary->machine.clock()));
+  old.handle([&] { node.succession()->set_saving(false); });
+  expect_service();
+}
+
 TEST_P(Upgrade, ThePrimaryMayDie) {
   run_part_of_one();
   cluster.power_off(primary->machine);
