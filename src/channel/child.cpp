@@ -10,6 +10,9 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <functional>
+#include <mutex>
+#include <shared_mutex>
 
 #include "base/thread.h"
 
@@ -58,6 +61,17 @@ void pin_stack_limit() {
   ::setrlimit(RLIMIT_STACK, &limit);
 }
 
+// Until its exec, a child holds all of the host's descriptors. If one of them was just used to write another
+// program, Linux calls that file busy. So the second try waits until no other start is under way.
+int spawn_despite_others(const std::function<int()>& spawn) {
+  static std::shared_mutex starts;
+  std::shared_lock beside_others(starts);
+  if (const int error = spawn(); error != ETXTBSY) return error;
+  beside_others.unlock();
+  const std::lock_guard alone(starts);
+  return spawn();
+}
+
 // `descriptors` become the guest's 1, 2, and so on, but for any -1. posix_spawn shares the host's memory
 // until the exec, so it copies no page tables.
 Result<int> run_program(const Path& program, const std::vector<std::string>& arguments,
@@ -88,8 +102,10 @@ Result<int> run_program(const Path& program, const std::vector<std::string>& arg
 
   pin_stack_limit();
   pid_t pid = 0;
-  const int error = ::posix_spawn(&pid, program.c_str(), &actions, &attributes, argv.data(),
-                                  const_cast<char**>(kEnvironment));
+  const int error = spawn_despite_others([&] {
+    return ::posix_spawn(&pid, program.c_str(), &actions, &attributes, argv.data(),
+                         const_cast<char**>(kEnvironment));
+  });
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
   if (error == EAGAIN) note_shortage(Resource::kThreads, "cannot start a guest");
