@@ -276,6 +276,7 @@ Each of these has a page, which says how far it is fixed:
 - [180](bug-180-absent-fill-lacks-route.md): a fill made while its trader was away lacked the Logon's routing fields
 - [181](bug-181-halted-switchover-hangs.md): a switchover of a drained, halted workload did not return
 - [182](bug-182-halted-without-witness-no-backup.md): a halted workload that had lost its witness could never be backed up
+- [184](bug-184-blip-floods-gateway-link.md): one blip had a slow gateway's output sent again and again
 - [185](bug-185-witness-in-the-standbys-way.md): a witness stayed on the only host that could take the standby
 - [186](bug-186-small-sparse-tables.md): `calloc` of many sparse tables under 1 MiB counted as a hang
 - [187](bug-187-connections-keep-their-memory.md): a burst of connections took the matcher's heap for good
@@ -284,7 +285,16 @@ Each of these has a page, which says how far it is fixed:
 - [190](bug-190-failed-spawn-destroys-image.md): a guest that could not start cost its copy the image
 - [191](bug-191-check-keeps-merged-log.md): the check of a reopened witness kept its whole log
 - [192](bug-192-broken-witnesses-count-as-resyncs.md): four failed witnesses made their host refuse standbys
+- [193](bug-193-guest-thaws-beside-saver.md): a guest ran again while an upgrade's saver still mapped its image
+- [194](bug-194-large-reply-destroys-full-standby.md): a large reply destroys a standby that has no memory and no disk to spare (open)
+- [195](bug-195-bridge-on-a-rehearsal.md): `recover --force` laid a bridge on the copy of a rehearsal, and destroyed it
 - [196](bug-196-verify-fails-at-a-crash.md): `verify` failed when the guest crashed under it
 - [197](bug-197-kills-blame-the-innocent.md): two kills of a guest from outside closed an innocent connection
 - [198](bug-198-poison-evicted.md): the 65th crashing connection could bring back the first
 - [199](bug-199-renamed-host-vouches-for-itself.md): a renamed host vouched for its own rolled-back bridge
+- [200](bug-200-returned-hosts-cannot-vouch.md): hosts that returned with a new name and address could not vouch for a witness
+- [201](bug-201-delete-behind-rejecting-firewall.md): `delete` took a firewall's reset for a stopped host
+- [202](bug-202-endless-send-crash-loop.md): an endless `ccr_send` crashed its guest term after term
+- [203](bug-203-close-blamed-at-first-crash.md): a connection lost its `ccr_on_close` at its first crash
+- [204](bug-204-crash-storm-starves-far-gateway.md): while clients keep crashing the guest, a distant gateway gets no reply
+- [205](bug-205-text-file-busy.md): a guest failed to start with "Text file busy"

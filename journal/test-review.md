@@ -388,5 +388,21 @@ A model that made none of these changes read them, and found each as strict as b
 | `Commands.AWrongSecretChangesNothingEvenIfNoHostAnswers` | A delete with no host to check its secret | A refusal |
 | The simulator's restore of etcd | Only restores that somebody could notice | Snapshots too, with hosts away |
 
-Only their author has read two more. `Bridging.ABridgeIsPartOfAForcedRecoveryAfterEtcdIsLost` and `test_recover_after_etcd_is_lost_too` needed plain `recover` to refuse, which was
+Another found two more as strict as before. `Bridging.ABridgeIsPartOfAForcedRecoveryAfterEtcdIsLost` and `test_recover_after_etcd_is_lost_too` needed plain `recover` to refuse, which was
 [bug 36](bug-036-recover-refuses-whole-disks.md). They now remove the hosts' last records first, and keep every assertion.
+
+## Tests that changed with the later fixes
+
+Models that made none of these changes read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Patience.ReplicasThatStallAlikeAreKept` | Holds only with no idle host, beside a new case | It demanded bug 46 |
+| `Queue.TheWitnessRestoresIfThatStandbyDiesToo` | The standby dies after 450 ms, not 1 s | It demanded bug 43. The deadline is the same |
+| `test_a_disk_that_returns_late_still_exposes_a_rollback` | Needs `recover` before the older history is served | Stricter |
+| Two `Failover` cases with a frozen gateway | The other hosts return with wiped disks | The same assertions, but they no longer cover those hosts staying away. `LateHosts` does: there the witness waits |
+| `test_an_interrupted_create_...` | Cuts a host, where it froze it and raced its registration | As strict |
+| A witness's test of its log's size | Reads the log only while the store is closed | It was racy. Slightly weaker: growth in the first 20 terms goes unseen |
+| The script of bug 38's folder | Replaced by a case in `test_custody.py` | It demanded a deletion without evidence. The new case wipes only tombstones |
+
+No second reader has yet judged the changes to the matcher's `Delivery`, `DailyReset` and `Orders` cases, to `OpenEpochTest`, or to `tests/compiler/torture.cpp`.
