@@ -17,10 +17,11 @@ TORTURE = [ROOT / "tests/compiler/torture.cpp", "-std=c++20", "-fno-strict-alias
 
 
 def overflows(seed):
-    return [f"overflow {seed}", *(f"brink {100 * seed + step}" for step in range(64)), f"rehash {seed}"]
+    return [f"overflow {seed}", *(f"brink {100 * seed + step}" for step in range(64))]
 
 
-SCRIPT = ["checked 1", "all 2", *overflows(3), "all 4", "all 5", *overflows(6), "checked 7"]
+SCRIPT = ["checked 1", "all 2", *overflows(3), "rehash 3", "all 4", "all 5"]
+SCRIPT += [*overflows(6), "checked 7", "rehash 6"]
 
 
 @pytest.fixture(scope="module")
@@ -66,6 +67,7 @@ def torture(scope, cluster, programs, answers):
     ask("checked 1")
     assert {name: client.ask("missed") for name, client in clients.items()} == dict.fromkeys(clients, "0")
     ask("all 2", *overflows(3))
+    ask("rehash 3")  # it sends every page whole, which would hide a store that escaped before
 
     for port in ports.values():  # what it wrote before it crashed must be undone
         assert Client(scope, port).ask("crash 99") == ""
@@ -78,6 +80,7 @@ def torture(scope, cluster, programs, answers):
     assert {row["primary"] for row in cluster.control.status().values()} == {"host1"}
     signal_host(cluster, "host1")
     ask(*overflows(6), "checked 7")
+    ask("rehash 6")
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
