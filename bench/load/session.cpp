@@ -131,11 +131,20 @@ Result<bool> Session::is_next(const fix::Message& message, uint64_t sequence) co
   return fail("MsgSeqNum should be {}", next_in_);
 }
 
+// A fill that had no receipt comes again with its old ExecID. One that precedes every report is an earlier
+// run's.
+bool Session::is_old_fill(const fix::Message& message) const {
+  const bool is_fill = message.character(tag::kExecType) == static_cast<char>(ReportKind::kTrade);
+  if (!is_fill || !message.flag(tag::kPossResend)) return false;
+  return latest_execution_ == 0 || message.number(tag::kExecId) <= latest_execution_;
+}
+
 Result<std::optional<Report>> Session::dispatch(const fix::Message& message, Time now) {
   switch (message.type()) {
     case msg_type::kExecutionReport:
     case msg_type::kOrderCancelReject:
-      if (message.flag(tag::kPossResend)) break;  // a fill of an earlier run, which ended without a receipt
+      if (is_old_fill(message)) break;
+      latest_execution_ = std::max(latest_execution_, message.number(tag::kExecId).value_or(0));
       return CCR_TRY(parse_report(message));
     case msg_type::kTestRequest: {
       fix::Builder heartbeat(msg_type::kHeartbeat, header(next_out_++, now));

@@ -45,6 +45,7 @@ class Session {
   void resend_from(uint64_t sequence, Time now);
   Result<> accept_logon(const fix::Message& message, uint64_t sequence, Time now);
   Result<bool> is_next(const fix::Message& message, uint64_t sequence) const;
+  bool is_old_fill(const fix::Message& message) const;
   Result<std::optional<Report>> dispatch(const fix::Message& message, Time now);
 
   std::string sender_;
@@ -53,7 +54,8 @@ class Session {
   bool leaving_ = false;
   uint64_t next_out_ = 1;
   uint64_t next_in_ = 1;
-  uint64_t missing_until_ = 0;  // the number of a Logon that came ahead of its turn
+  uint64_t missing_until_ = 0;     // the number of a Logon that came ahead of its turn
+  uint64_t latest_execution_ = 0;  // the highest ExecID so far
   Time last_sent_;
   std::deque<Request> unanswered_;
   std::string output_;

@@ -62,9 +62,18 @@ TEST_F(SessionTest, AnUnbrokenConnectionAllowsNoGapRepeatOrResend) {
   EXPECT_EQ(receive(msg_type::kLogout, 3), "the server logged the session out");
 }
 
-TEST_F(SessionTest, TheFillsOfAnEarlierRunAreNotThisOnes) {
-  EXPECT_EQ(receive(msg_type::kExecutionReport, 2, {{tag::kPossResend, "Y"}}), "");
-  EXPECT_EQ(receive(msg_type::kOrderCancelReject, 3), "report");
+TEST_F(SessionTest, OnlyAFillThatIsOldIsSkippedForPossResend) {
+  const auto resent = [](std::string_view type, std::string_view id) {
+    return Fields{{tag::kPossResend, "Y"}, {tag::kExecType, type}, {tag::kExecId, id},
+                  {tag::kOrderId, "1"},    {tag::kAvgPx, "10"},    {tag::kSymbol, "S1"},
+                  {tag::kCumQty, "1"},     {tag::kLeavesQty, "1"}, {tag::kLastQty, "1"},
+                  {tag::kLastPx, "10"}};
+  };
+  EXPECT_EQ(receive(msg_type::kExecutionReport, 2, resent("F", "5")), "");  // an earlier run's
+  EXPECT_EQ(receive(msg_type::kOrderCancelReject, 3, {{tag::kPossResend, "Y"}}), "report");
+  EXPECT_EQ(receive(msg_type::kExecutionReport, 4, resent("0", "7")), "report");
+  EXPECT_EQ(receive(msg_type::kExecutionReport, 5, resent("F", "8")), "report");
+  EXPECT_EQ(receive(msg_type::kExecutionReport, 6, resent("F", "8")), "");
 }
 
 TEST_F(SessionTest, AfterAReconnectEachSideGetsWhatItMissed) {
