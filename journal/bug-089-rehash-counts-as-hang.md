@@ -6,5 +6,5 @@
   The guest marks its undo log as void first, since it may not have published any change yet. That rehash now takes 4 to 5 s on a machine with three times more work than cores.
 - **Not done:** a stored program of 0.3.2 keeps its runtime. Its rehash can still pass the hang limit, which closes that connection and [loses nothing](bug-057-open-epoch-destroys-copies.md).
   Excusing the time of its faults would let an endless writer run for ever.
-- **Test:** `Checkpoint.ACallbackThatKeepsReturningToItsPagesStopsFaulting`, and the one after it. None shows the void log: a try passed without it, since its callback did publish a change.
+- **Test:** `Checkpoint.ACallbackThatKeepsReturningToItsPagesStopsFaulting`, and the one after it. `RollBack.RefusesAnEpochThatLeftPagesOpenThoughItPublishedNoChange` fails if the log is not marked as void.
 - **Cost:** such an epoch sends whole pages, however little of each has changed. It needs a rebuilt guest.

@@ -5,4 +5,5 @@
   one process maps it while another frees it, as in bug 55, so a later store could reach no replica.
 - **Fix:** the guest stays frozen until that process has ended.
 - **Test:** `Upgrade.ThatIsGivenUpLeavesTheGuestFrozenWhileItsImageIsSaved`.
+  It fails without the fix. No test shows that the host reports the saver's start and end, since that race lasts 20 ms and cannot be forced from outside.
 - **Cost:** about 20 ms more of a failed upgrade's pause.

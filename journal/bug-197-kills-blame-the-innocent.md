@@ -5,5 +5,5 @@
 - **Fix:** a kill is blamed only the fifth time in a row, since an input may cause it by taking the machine's memory. The same rule now ends a loop in which an input
   damages the runtime, which then dies outside any callback.
 - **Test:** `test_only_many_kills_in_a_row_are_blamed_on_the_input`, and the scenarios `Crashes.OnlyManyKillsInARowAreBlamedOnTheTimer`
-  and `AnInputThatFailsOutsideItsCallbackIsClosedInTheEnd`.
+  and `AnInputThatFailsOutsideItsCallbackIsClosedInTheEnd`. Each fails without its part of the fix.
 - **Cost:** an input that gets its guest killed costs five restarts, not two.

@@ -35,12 +35,16 @@ class HostsWord : public ::testing::Test {
     ON_CALL(host, report).WillByDefault(Return(HostReport{host.info, {copy}}));
   }
 
-  std::string error_from(std::unique_ptr<cli::Command> command, std::vector<std::string> words) const {
+  Result<int> exit_code_from(std::unique_ptr<cli::Command> command, std::vector<std::string> words) const {
     std::vector<std::unique_ptr<cli::Command>> commands;
     commands.push_back(std::move(command));
     cli::Common common;
     words.insert(words.begin() + 1, {"--etcd", etcd.config.endpoints[0], "--secret-file", secret});
-    return error_of(must(cli::parse_command_line(words, commands, "", common))->run(common));
+    CCR_TRY(must(cli::parse_command_line(words, commands, "", common))->run(common));
+    return commands[0]->exit_code();
+  }
+  std::string error_from(std::unique_ptr<cli::Command> command, std::vector<std::string> words) const {
+    return error_of(exit_code_from(std::move(command), std::move(words)));
   }
   Result<cli::Remains> remains_on_second() const {
     return cli::find_remains({etcd.directory, security}, "second");
@@ -62,6 +66,18 @@ TEST_F(HostsWord, RecoverDeposesNoPrimaryThatOnlyItCannotReach) {
   EXPECT_THAT(error_from(cli::recover_command(), {"recover", "--all", "--force", "--yes"}),
               HasSubstr("first is running, but does not answer"));
   EXPECT_EQ(must(etcd.directory->find("book"))->revision, before.revision);
+}
+
+TEST_F(HostsWord, StatusCallsASilentPrimaryDownOnlyOnceItsHostIsUnlisted) {
+  const Fd silent = must(net::listen_on(must(net::resolve({"127.0.0.1", 0}))));
+  directory::HostInfo slow = roomy_host("slow");
+  slow.address = net::local_address(silent.get()).text();
+  auto listing = must(directory::Registration::start(*etcd.directory, slow));
+  record.primary = {1, Role::kPrimary, slow.name, slow.address};
+  must(etcd.directory->create(record));
+  EXPECT_EQ(must(exit_code_from(cli::status_command(), {"status", "--check"})), 3);
+  listing.reset();
+  EXPECT_EQ(must(exit_code_from(cli::status_command(), {"status", "--check"})), 2);
 }
 
 TEST_F(HostsWord, ApplyPutsNothingInThePlaceOfAWorkloadThatEtcdHasLost) {

@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <thread>
 
+#include "directory/contact.h"
 #include "directory/etcd.h"
 #include "directory/keys.h"
 #include "directory/registration.h"
@@ -18,14 +20,16 @@ using ::testing::HasSubstr;
 struct Reply {
   int status;
   std::string body;
+  Duration delay{};
 };
 
-// Gives its replies in turn, and then the last one again.
+// Gives its replies in turn, and then the last one again. With several threads it must have only one.
 class ScriptedMember {
  public:
-  explicit ScriptedMember(std::deque<Reply> replies) : replies_(std::move(replies)) {
+  explicit ScriptedMember(std::deque<Reply> replies, const char* threads = "1")
+      : replies_(std::move(replies)) {
     const mg_callbacks callbacks{.begin_request = answer};
-    std::array<const char*, 5> options{"listening_ports", "127.0.0.1:0", "num_threads", "1", nullptr};
+    std::array<const char*, 5> options{"listening_ports", "127.0.0.1:0", "num_threads", threads, nullptr};
     server_.reset(mg_start(&callbacks, this, options.data()));
     mg_server_port listening{};
     CCR_CHECK(mg_get_server_ports(server_.get(), 1, &listening) == 1);
@@ -43,6 +47,7 @@ class ScriptedMember {
     if (replies.size() > 1) replies.pop_front();
     std::array<char, 4096> request{};
     mg_read(connection, request.data(), request.size());
+    std::this_thread::sleep_for(reply.delay);
     const std::string text = fmt::format("HTTP/1.1 {} -\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}",
                                          reply.status, reply.body.size(), reply.body);
     mg_write(connection, text.data(), text.size());
@@ -134,6 +139,19 @@ TEST(EtcdWrites, CountAsSlowUntilAQuickOneWhichIsTriedAtOnce) {
   proof.report({}, start + 1010ms);
   EXPECT_FALSE(proof.is_slow());
   EXPECT_FALSE(proof.claim(start + 2s));
+}
+
+TEST(EtcdWrites, ThatSucceedSlowlyGiveAStandbyNoContactInBetween) {
+  const ScriptedMember member({{200, R"({"header":{"revision":"7"},"responses":[{"response_range":{}}]})",
+                                directory::WriteProof::kSlow}},
+                              "16");
+  const auto directory = must(directory::Directory::open({{member.address}}));
+  directory::Contact contact;
+  const std::jthread reader([&](const std::stop_token& stop) { contact.run(*directory, stop); });
+  ASSERT_TRUE(
+      eventually([&] { return contact.is_lost(Clock::now()) && directory->etcd().has_slow_writes(); }));
+  for (const Time end = Clock::now() + 2s; Clock::now() < end; std::this_thread::sleep_for(10ms))
+    ASSERT_TRUE(contact.is_lost(Clock::now()));
 }
 
 TEST(EtcdWrites, AreProvenOncePerProcessAndStoreNothing) {

@@ -142,6 +142,17 @@ void sweep(uint64_t passes, uint64_t bytes) {
   }
 }
 
+// Stores to each page of the first allocation what it holds already, again and again. Only then does it
+// change them, and crash.
+void retouch_and_abort() {
+  auto* memory = static_cast<volatile uint8_t*>(hoard.at(0));
+  const size_t size = malloc_usable_size(hoard[0]);
+  for (const int step : {0, 0, 0, 0, 0, 0, 1}) {
+    for (size_t offset = 0; offset < size; offset += kPage) memory[offset] = memory[offset] + step;
+  }
+  std::abort();
+}
+
 // Adds to words all over the first allocation, as a rehash does. One store in 16 is declared.
 void scatter(uint64_t stores, uint64_t step) {
   auto* words = static_cast<volatile uint64_t*>(hoard.at(0));
@@ -320,5 +331,7 @@ void ccr_on_timer() { run(std::string(timer_command)); }
 
 void ccr_on_data(ccr_conn conn, const void* data, size_t size) {
   client = conn;
-  run(std::string(static_cast<const char*>(data), size));
+  const std::string_view command(static_cast<const char*>(data), size);
+  if (command == "retouch-and-abort") retouch_and_abort();  // parsing it would change the state
+  run(std::string(command));
 }

@@ -3,6 +3,7 @@
 #include <random>
 #include <thread>
 
+#include "channel/shared.h"
 #include "tests/guest/test_host.h"
 
 namespace ccr::testing {
@@ -109,6 +110,17 @@ TEST(RollBack, RefusesALiveGuestAndAPartlyStreamedEpoch) {
   host.tell("poke 8");
   host.run_until_crash();
   host.drain();
+  EXPECT_FALSE(host.guest().roll_back());
+}
+
+TEST(RollBack, RefusesAnEpochThatLeftPagesOpenThoughItPublishedNoChange) {
+  TestHost host;
+  host.ask(fmt::format("take {} 1", 3 * channel::kPoolPages * kPageSize));
+  host.on_chunk = [](const channel::Chunk& chunk) { EXPECT_FALSE(chunk.changes_pages); };
+  host.tell("retouch-and-abort");
+  host.run_until_crash();
+  host.drain();
+  EXPECT_THAT(host.differences(), Not(IsEmpty()));
   EXPECT_FALSE(host.guest().roll_back());
 }
 

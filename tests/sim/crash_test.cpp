@@ -64,6 +64,26 @@ TEST_P(Crashes, LeaveOnlyTheLastCulpritsInTheRecord) {
   EXPECT_LE(record().crash.poisoned.size(), 2);
 }
 
+// Each crash comes before the guest has got as far as the first culprit's abort.
+TEST_P(Crashes, ManyCulpritsPushOutNoneThatTheGuestHasYetToHearOf) {
+  constexpr ConnectionId kFirst = 1000;
+  cluster.trading = false;
+  expect_protected();
+  crash({.reason = "before"});
+  for (ConnectionId local = kFirst; local < kFirst + 70; ++local)
+    crash({.reason = "bad close", .event = EventKind::kAbort, .connection = 1ULL << kSlotShift | local});
+  EXPECT_EQ(record().crash.poisoned.at(0).connection, kFirst);
+
+  // No input was resent, and still the aborts have an epoch each, so that no crash can undo those before it.
+  const Gateways& gateways = cluster.holder(Role::kPrimary)->primary()->gateways();
+  const Poison first = record().crash.poisoned.front();
+  const Poison last = record().crash.poisoned.back();
+  step_until([&] { return !gateways.owes_abort(last); });
+  EXPECT_TRUE(gateways.careful());
+  step_until([&] { return !gateways.owes_abort(first); });
+  EXPECT_FALSE(gateways.careful());
+}
+
 TEST_P(Crashes, EachCloseGetsItsOwnTwoTries) {
   const auto crash_closing = [&](ConnectionId local) {
     crash({.reason = "bad close", .event = EventKind::kClose, .connection = 1ULL << kSlotShift | local});

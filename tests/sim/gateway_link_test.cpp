@@ -23,7 +23,21 @@ TEST_P(GatewayLink, InputWhoseFramesTakeSecondsIsOnlyLate) {
   EXPECT_EQ(cluster.resets, 0);
 }
 
-class TwoGateways : public Scenario {};
+class TwoGateways : public Scenario {
+ protected:
+  Gateway& blip_behind_output() {
+    Machine& machine = cluster.gateway_machines.front();
+    Gateway& gateway = *cluster.gateway_on(machine);
+    cluster.trading = false;
+    machine.in.bytes_per_second = 100'000;
+    gateway.handle([&] { gateway.send_burst(32'000); });
+    world.run_for(2s);
+    primary->machine.cut_off.insert(&machine);
+    world.run_for(1s);
+    primary->machine.cut_off.clear();
+    return gateway;
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TwoGateways, kScenarioSeeds);
 
@@ -37,19 +51,18 @@ TEST_P(TwoGateways, ALinkThatIsResetIsNoDeath) {
 }
 
 TEST_P(TwoGateways, ABlipOnASlowLinkHasNothingSentTwice) {
-  Machine& machine = cluster.gateway_machines.front();
-  Gateway& gateway = *cluster.gateway_on(machine);
-  cluster.trading = false;
-  machine.in.bytes_per_second = 100'000;
-  gateway.handle([&] { gateway.send_burst(32'000); });
-  world.run_for(2s);
-  primary->machine.cut_off.insert(&machine);
-  world.run_for(1s);
-  primary->machine.cut_off.clear();
+  Gateway& gateway = blip_behind_output();
   EXPECT_TRUE(cluster.run_until([&] { return cluster.all_answered(); }, 60s));
   world.run_for(10s);
   EXPECT_EQ(gateway.repeated_outputs(), 0);
   EXPECT_EQ(cluster.resets, 0);
+}
+
+TEST_P(TwoGateways, OutputInOrderConnectsAGatewayWhoseWelcomeStandsBehindIt) {
+  Gateway& gateway = blip_behind_output();
+  step_until([&] { return !gateway.connected(); });
+  step_until([&, before = gateway.answers()] { return gateway.answers() > before; });
+  EXPECT_TRUE(gateway.connected());
 }
 
 TEST_P(TwoGateways, APrimaryThatTheyKnowToBeDeposedRetiresNone) {

@@ -36,6 +36,17 @@ TEST_P(Protected, EndsWhenTheStandbyIsCutFromAGateway) {
   expect_soon("a gateway cannot reach standby");
 }
 
+TEST_P(Protected, AGatewayTellsOfThatBeforeItsNextKeepalive) {
+  for (int times = 0; times < 5; ++times) {
+    world.run_for(world.random.between(0s, 1s));
+    cut(standby->machine, gateway);
+    world.run_for(850ms);
+    EXPECT_FALSE(cluster.is_protected());
+    for (Machine* machine : cluster.machines()) machine->cut_off.clear();
+    expect_protected();
+  }
+}
+
 TEST_P(Protected, EndsWhenAGatewayReachesNeitherPrimaryNorStandby) {
   for (Host* host : {primary, standby}) cut(gateway, host->machine);
   expect_soon("a gateway cannot reach the primary");

@@ -27,6 +27,7 @@ TEST_P(Upgrade, ReplacesEveryCopyAndTheOldOnesGo) {
     world.run_for(1s);
   }
   ASSERT_TRUE(is_upgraded());
+  EXPECT_EQ(record().successions, before.successions + 1);
   expect_back_unaided();
   EXPECT_LT(cluster.longest_wait, 400ms);
   world.run_for(10s);
