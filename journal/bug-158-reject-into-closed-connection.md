@@ -5,4 +5,4 @@
 - **Fix:** a gap fill over messages from before the Logon makes the kept fills of earlier connections count as never sent, unless the trader has asked for them. They come again with PossResend.
   A Reject beyond a gap is also acted on. A least age for such fills was rejected, since each engine sets its own tolerance.
 - **Tests:** `Delivery.AFillComesAgainIfAGapFillMayHideItsReject`, `Delivery.AGapFillOverTheLogonAloneRepeatsNoFill` and `Delivery.ARejectCountsBeyondAGapToo`.
-- **Cost:** after a broken connection that lost a Heartbeat, the last second's fills may come twice, under the same ExecID. A report other than a fill still comes again only if its Reject arrives.
+- **Cost:** after a broken connection that lost a Heartbeat, the last second's fills may come twice, under the same ExecID. Other reports get [a News](bug-206-hidden-reject-of-other-reports.md).

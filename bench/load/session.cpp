@@ -162,6 +162,10 @@ Result<std::optional<Report>> Session::dispatch(const fix::Message& message, Tim
     case msg_type::kHeartbeat:
     case msg_type::kResendRequest:
       break;
+    case msg_type::kNews:  // this client rejects nothing
+      if (resumed_ && message.text(tag::kHeadline).find("may have been rejected") != std::string_view::npos)
+        break;
+      [[fallthrough]];
     default:
       return fail("nothing that was sent calls for this message");
   }

@@ -119,6 +119,12 @@ void Outbox::repeat(Session& session, uint64_t sequence) {
   commit(session, event->header.type, message.append(event->body));
 }
 
+void Outbox::doubt(Session& session, uint64_t sequence) {
+  KeptFills::doubt(session.fills, sequence);
+  if (sequence > 1 && history_.find_by_number(session.out.last_event, sequence - 1) != 0)
+    announce(session, 1, sequence - 1, "may have been rejected: a gap fill hides your answers");
+}
+
 bool Outbox::resend(Session& session, uint64_t first, uint64_t last) {
   if (!line_.join(*session.connection)) return false;
   session.connection->arrears->resend.emplace(first, last, session.out.last_event, session.out.next_sequence);
@@ -201,8 +207,12 @@ Fill* Outbox::seek_fill(Session& session, uint64_t sequence) const {
 
 // A gap fill alone would tell the trader that those numbers held nothing that matters.
 void Outbox::announce_loss(Session& session, uint64_t first, uint64_t last) {
+  announce(session, first, last, "are no longer held");
+}
+
+void Outbox::announce(Session& session, uint64_t first, uint64_t last, std::string_view fate) {
   send(session, msg_type::kNews, [&](Builder& news) {
-    news.text(tag::kHeadline, ShortText("Reports from ", first, " to ", last, " are no longer held").view());
+    news.text(tag::kHeadline, ShortText("Reports from ", first, " to ", last, " ", fate).view());
     news.number(tag::kLinesOfText, 1)
         .text(tag::kText, "No fill is lost. Ask for the status of each open order");
   });

@@ -54,6 +54,10 @@ class Outbox {
   // Sends a message again under a new number, with PossResend, or a News if it is no longer held.
   void repeat(Session& session, uint64_t sequence);
 
+  // The trader may have rejected any message before the number `sequence`, unheard. Its kept fills will come
+  // again. Nothing tells which other reports it lacks, so if it has had any, it gets a News.
+  void doubt(Session& session, uint64_t sequence);
+
   // Sends the numbers `first` to `last` again, with gap fills for those that are not held, and then a News if
   // reports may have been among them. What the line has no credit for is left in the connection's arrears.
   // False, with nothing sent, if the heap is exhausted.
@@ -70,6 +74,7 @@ class Outbox {
   void resend_event(Session& session, Resend& resend, const History::Event& event) const;
   Fill* seek_fill(Session& session, uint64_t sequence) const;
   void announce_loss(Session& session, uint64_t first, uint64_t last);
+  void announce(Session& session, uint64_t first, uint64_t last, std::string_view fate);
   void fill_gap(const Session& session, uint64_t first, uint64_t next) const;
 
   History& history_;

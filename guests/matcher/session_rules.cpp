@@ -372,9 +372,9 @@ void SessionRules::move_sequence(const Message& reset) {
   set_test_request(0);  // its answer may have been passed over
   store(session().in.last_ahead, 0);
   if (first_passed >= connection_.own_logon) return;
-  // What it sent into its last connection may have been the Reject of a fill, for which it will never ask.
+  // What it sent into its last connection may have been the Reject of a report, for which it will never ask.
   store(connection_.own_logon, 0);
-  KeptFills::doubt(session().fills, connection_.first_carried);
+  outbox_.doubt(session(), connection_.first_carried);
 }
 
 // Asks once for each gap. Numbers that start over show that the resend itself has a gap.

@@ -94,6 +94,14 @@ TEST_F(SessionTest, AfterAReconnectEachSideGetsWhatItMissed) {
   EXPECT_EQ(receive(msg_type::kOrderCancelReject, 7), "MsgSeqNum should be 6");
 }
 
+TEST_F(SessionTest, OnlyANewsAboutHiddenRejectsIsNoLoss) {
+  session_.log_on(now_);
+  EXPECT_EQ(receive(msg_type::kLogon, 2), "");
+  EXPECT_EQ(receive(msg_type::kNews, 3, {{tag::kHeadline, "Reports from 1 to 1 may have been rejected"}}),
+            "");
+  EXPECT_NE(receive(msg_type::kNews, 4, {{tag::kHeadline, "Reports from 1 to 1 are no longer held"}}), "");
+}
+
 TEST_F(SessionTest, AServerThatForgotWhatItSentIsCaughtAtTheNextLogon) {
   EXPECT_EQ(receive(msg_type::kOrderCancelReject, 2), "report");
   session_.log_on(now_);

@@ -263,10 +263,31 @@ TEST_F(Delivery, AFillComesAgainIfAGapFillMayHideItsReject) {
   EXPECT_THAT(trader.log_on("108=0"), Are("35=A|34=5", "35=2|7=3"));
   EXPECT_THAT(trader.send("35=2|7=4|16=0"), Are("34=4|150=F|97=", "35=4", "35=2"));
   venue.upgrade();
-  EXPECT_THAT(trader.send("35=4|34=3|43=Y|123=Y|36=6"), Are());
+  EXPECT_THAT(trader.send("35=4|34=3|43=Y|123=Y|36=6"), Are("35=B|34=8"));
   venue.run_for(1500ms);
-  EXPECT_THAT(trader.replies(), Are("35=1|112=8"));
-  EXPECT_THAT(trader.send("35=0|112=8"), Are("34=9|150=F|97=Y|17=" + rejected.at(17)));
+  EXPECT_THAT(trader.replies(), Are("35=1|112=9"));
+  EXPECT_THAT(trader.send("35=0|112=9"), Are("34=10|150=F|97=Y|17=" + rejected.at(17)));
+}
+
+TEST_F(Delivery, AnyOtherReportWhoseRejectAGapFillMayHideGetsANews) {
+  for (const bool is_held : {true, false}) {
+    if (!is_held) wrap_the_history();
+    trader.reconnect();
+    const uint64_t lost = trader.next_sequence;
+    trader.encode("35=3|45=2|372=8|373=10");
+    const uint64_t logon = std::stoull(trader.log_on("108=0").at(0).at(34));
+    EXPECT_THAT(trader.send(fmt::format("35=4|34={}|43=Y|123=Y|36={}", lost, trader.next_sequence)),
+                Are(fmt::format("35=B|148=Reports from 1 to {} may have been rejected: a gap fill hides "
+                                "your answers",
+                                logon - 1)));
+  }
+}
+
+TEST_F(Delivery, ATraderThatHasHadNoReportGetsNoNews) {
+  other.reconnect();
+  other.encode("35=0");
+  other.log_on("108=0");
+  EXPECT_THAT(other.send("35=4|34=2|43=Y|123=Y|36=4"), Are());
 }
 
 TEST_F(Delivery, AGapFillOverTheLogonAloneRepeatsNoFill) {
