@@ -15,7 +15,7 @@ struct Fill {
   bool sent = false;   // on some connection, under its present number
   bool again = false;  // it has had another number, so it goes with PossResend
   Standing after{};
-  uint64_t sequence = 0;  // 0 if the numbers have started again on the connection that carried it
+  uint64_t sequence = 0;  // a saved state of version 1 may have 0, after a reset amid a connection
   int64_t time_ms = 0;
   History::Position position = 0;
   Name name;  // the order's ClOrdID at the time

@@ -39,14 +39,6 @@ void KeptFills::doubt(FillQueue& queue, uint64_t sequence) {
     store(fill->sent, false);
 }
 
-bool KeptFills::unnumber_if_sent(FillQueue& queue) {
-  for (const Fill* fill = queue.oldest; fill != nullptr; fill = fill->next) {
-    if (!fill->sent) return false;
-  }
-  for (Fill* fill = queue.oldest; fill != nullptr; fill = fill->next) store(fill->sequence, 0);
-  return true;
-}
-
 void KeptFills::release(Fill& fill) {
   Order& order = *fill.order;
   slots_.give_back(fill);

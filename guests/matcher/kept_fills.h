@@ -23,9 +23,6 @@ class KeptFills {
   // Takes those before the number `sequence` as never sent.
   static void doubt(FillQueue& queue, uint64_t sequence);
 
-  // If all have been sent, takes their numbers away. Otherwise it changes nothing, and is false.
-  static bool unnumber_if_sent(FillQueue& queue);
-
   // Goes through the oldest fills, for as long as `is_due`. It lets go of those for which `has_arrived`, and
   // gives the others the session's next numbers, so that a resend brings them.
   void settle(Session& session, auto is_due, auto has_arrived) {

@@ -68,11 +68,13 @@ void OrderEntry::handle(const Message& request, std::optional<int64_t> reset_ms)
     return reports_.lacks_price(session_, request);
   // An engine that keeps its numbers over a reset is asked for all that it has ever sent. Its clock may be
   // ahead.
-  const int64_t after_reset_ms = reset_ms && request.flag(tag::kPossDupFlag)
-                                     ? *request.timestamp_ms(tag::kOrigSendingTime) - *reset_ms
-                                     : INT64_MAX;
-  if (after_reset_ms < 0) return reports_.from_before_reset(session_, request);
-  const bool is_resent = request.flag(tag::kPossResend) || after_reset_ms <= kSendingTimeToleranceMs;
+  bool is_resent = request.flag(tag::kPossResend);
+  if (request.flag(tag::kPossDupFlag)) {
+    const int64_t sent_ms = *request.timestamp_ms(tag::kOrigSendingTime);
+    if (sent_ms < std::max(session_.reset_ms, reset_ms.value_or(0)))
+      return reports_.from_before_reset(session_, request);
+    is_resent |= sent_ms == session_.reset_ms || (reset_ms && sent_ms <= *reset_ms + kSendingTimeToleranceMs);
+  }
 
   const Order* namesake = find_name(request);
   if (namesake != nullptr && namesake->is_former_name())

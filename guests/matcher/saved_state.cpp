@@ -11,7 +11,7 @@ using saved::Reader;
 using saved::Writer;
 
 constexpr std::string_view kProgram = "ccr-matcher";
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersion = 2;
 constexpr int64_t kDayMs = 86'400'000;
 // A list is its items, each after a `true`, and then a `false`.
 constexpr bool kMore = true;
@@ -39,7 +39,7 @@ void load_list(Reader& in, auto take, auto approach, auto add) {
 }
 
 void session_fields(auto& stream, auto& session) {
-  stream(session.in.next_sequence, session.in.last_ahead, session.in.received_ms, session.in.peer_time_ms,
+  stream(session.in.next_sequence, session.reset_ms, session.in.received_ms, session.in.peer_time_ms,
          session.out.next_sequence, session.out.last_event, session.out.milestone, session.out.sent_ms,
          session.day, session.highest_forgotten);
 }
@@ -151,7 +151,7 @@ struct SavedState {
     const auto reset_ms = in.take<int64_t>();
     if (reset_ms != INT64_MAX && (matcher.next_reset_ms_ - reset_ms) % kDayMs == 0)
       matcher.next_reset_ms_ = reset_ms;
-    while (in.take<bool>()) session_fields(in, take_session(in, matcher));
+    while (in.take<bool>()) load_session(in, matcher);
     load_accounts(in, matcher.market_);
     OrdersById nameless;
     load_orders(in, matcher, nameless);
@@ -170,6 +170,13 @@ struct SavedState {
   static Session& take_session(Reader& in, Matcher& matcher) {
     matcher.market_.slots.insist_on(1);
     return must(matcher.sessions_.find_or_add(in.text(Name::kMaxBytes)));
+  }
+
+  static void load_session(Reader& in, Matcher& matcher) {
+    Session& session = take_session(in, matcher);
+    session_fields(in, session);
+    // Version 1 had the last number beyond a gap in that place. Without it, the gap is asked for once more.
+    if (in.version() == 1) session.reset_ms = 0;
   }
 
   // One that has not traded comes back with its orders.
@@ -318,6 +325,7 @@ struct SavedState {
     out(kMore, connection.id, connection.route.fields(),
         std::string_view(connection.partial.data(), connection.partial_bytes));
     connection_fields(out, connection);
+    out(connection.last_ahead);
     const Session* session = connection.session;
     out(session != nullptr);
     if (session != nullptr) out(session->name.view(), session->connection == &connection);
@@ -331,6 +339,7 @@ struct SavedState {
     auto& partial = connection.partial;
     connection.partial_bytes = in.text(partial.size()).copy(partial.data(), partial.size());
     connection_fields(in, connection);
+    if (in.version() > 1) in(connection.last_ahead);
     if (in.take<bool>()) {
       connection.session = &take_session(in, matcher);
       if (in.take<bool>()) connection.session->connection = &connection;

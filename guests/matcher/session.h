@@ -22,6 +22,7 @@ struct alignas(64) Connection {
   bool gone = false;              // closed, with input still to be handled
   bool logged_out = false;        // the session has let go of it, and the trader is to disconnect
   uint8_t repeated_requests = 0;  // for one gap
+  uint64_t last_ahead = 0;        // the latest number seen beyond a gap, or 0 if there is no gap
   uint64_t logout_ahead = 0;      // the number of a Logout that waits for a gap to close
   int64_t heartbeat_ms = 0;       // 0 turns heartbeats off
   int64_t waited_ms = 0;          // for whatever the trader owes
@@ -44,7 +45,6 @@ struct alignas(64) Connection {
 struct alignas(64) Session {
   struct Inbound {
     uint64_t next_sequence = 1;
-    uint64_t last_ahead = 0;   // the latest number seen beyond a gap, or 0 if there is no gap
     int64_t received_ms = 0;   // of the latest message, by our clock
     int64_t peer_time_ms = 0;  // of the same, by its SendingTime
   };
@@ -58,7 +58,8 @@ struct alignas(64) Session {
   Inbound in;
   Outbound out;
   FillQueue fills;
-  uint64_t highest_forgotten = 0;    // OrderTable's summary of the ClOrdIDs that it has lost
+  uint64_t highest_forgotten = 0;  // OrderTable's summary of the ClOrdIDs that it has lost
+  int64_t reset_ms = 0;  // by SendingTimes: no request from before its last ResetSeqNumFlag is later
   Connection* connection = nullptr;  // while logged on
   Session* next_in_bucket = nullptr;
   uint32_t hash = 0;

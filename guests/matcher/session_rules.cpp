@@ -67,7 +67,7 @@ bool SessionRules::receive(const Message& message) {
 
   if (message.type() == msg_type::kLogon && message.flag(tag::kResetSeqNumFlag) &&
       !message.flag(tag::kPossDupFlag)) {
-    accept_logon(message, true);
+    accept_logon(message);
   } else if (is_reset(message)) {
     if (check_valid(message)) move_sequence(message);
   } else if (sequence_of(message) < session().in.next_sequence) {
@@ -99,10 +99,10 @@ void SessionRules::log_on(const Message& logon) {
   store(named->connection, &connection_);
   store(connection_.session, named);
   store(connection_.waited_ms, 0);
-  accept_logon(logon, false);
+  accept_logon(logon);
 }
 
-void SessionRules::accept_logon(const Message& logon, bool is_logged_on) {
+void SessionRules::accept_logon(const Message& logon) {
   store(connection_.route, Route::back_from(logon));
   if (const std::optional<ShortText> refusal =
           logon_refusal(logon, session().out.next_sequence, outbox_.now_ms())) {
@@ -115,11 +115,15 @@ void SessionRules::accept_logon(const Message& logon, bool is_logged_on) {
 
   const uint64_t heartbeat_seconds = *logon.number(tag::kHeartBtInt);
   store(connection_.heartbeat_ms, static_cast<int64_t>(heartbeat_seconds) * 1000);
+  const int64_t sent_ms = *logon.timestamp_ms(tag::kSendingTime);
+  // The engine that had the old numbers may be another, whose clock is ahead.
+  if (resets) store(session().reset_ms, std::max({session().reset_ms, session().in.peer_time_ms, sent_ms}));
   store(session().in, {.next_sequence = sequence == expected ? expected + 1 : expected,
                        .received_ms = outbox_.now_ms(),
-                       .peer_time_ms = *logon.timestamp_ms(tag::kSendingTime)});
+                       .peer_time_ms = sent_ms});
   if (resets) store(session().out, {});
-  if (!resets) outbox_.renumber_fills(session(), 1);
+  if (!resets) outbox_.renumber_fills(session(), 1);  // those that have no number
+  store(connection_.last_ahead, 0);
   store(connection_.last_repeated, 0);
   set_test_request(0);
   const uint64_t own_sequence = session().out.next_sequence;
@@ -132,9 +136,7 @@ void SessionRules::accept_logon(const Message& logon, bool is_logged_on) {
     if (wanted) reply.number(tag::kNextExpectedMsgSeqNum, session().in.next_sequence);
   });
   if (resets) {
-    // What this connection has carried is repeated only if it breaks before the next receipt.
-    if (!is_logged_on || !KeptFills::unnumber_if_sent(session().fills))
-      outbox_.renumber_fills(session(), UINT64_MAX);
+    outbox_.renumber_fills(session(), UINT64_MAX);
     return resend_from(own_sequence + 1);
   }
   // With NextExpectedMsgSeqNum, each side fills the other's gap unasked, up to and over its own Logon.
@@ -214,7 +216,7 @@ void SessionRules::receive_ahead(const Message& message) {
 
 bool SessionRules::receive_in_sequence(const Message& message) {
   store(session().in.next_sequence, sequence_of(message) + 1);
-  if (session().in.last_ahead != 0) store(session().in.last_ahead, 0);
+  if (connection_.last_ahead != 0) store(connection_.last_ahead, 0);
   if (!check_valid(message) || !check_duplicate_times(message) || is_stale_session_message(message))
     return false;
 
@@ -370,7 +372,7 @@ void SessionRules::move_sequence(const Message& reset) {
   const uint64_t first_passed = is_reset(reset) ? session().in.next_sequence : sequence_of(reset);
   store(session().in.next_sequence, next);
   set_test_request(0);  // its answer may have been passed over
-  store(session().in.last_ahead, 0);
+  store(connection_.last_ahead, 0);
   if (first_passed >= connection_.own_logon) return;
   // What it sent into its last connection may have been the Reject of a report, for which it will never ask.
   store(connection_.own_logon, 0);
@@ -379,8 +381,8 @@ void SessionRules::move_sequence(const Message& reset) {
 
 // Asks once for each gap. Numbers that start over show that the resend itself has a gap.
 void SessionRules::request_resend(uint64_t seen, bool again) {
-  const uint64_t seen_before = session().in.last_ahead;
-  store(session().in.last_ahead, seen);
+  const uint64_t seen_before = connection_.last_ahead;
+  store(connection_.last_ahead, seen);
   if (seen_before != 0 && seen > seen_before && !again) return;
   store(connection_.repeated_requests, seen_before == 0 ? 0 : connection_.repeated_requests + 1);
   if (connection_.repeated_requests > kMaxRepeatedRequests) return log_out("Resends do not close the gap");

@@ -44,7 +44,7 @@ class SessionRules {
   Session& session() const { return *connection_.session; }
 
   void restart_wait(const fix::Message& message);
-  void accept_logon(const fix::Message& logon, bool is_logged_on);
+  void accept_logon(const fix::Message& logon);
   bool check_header(const fix::Message& message);
   bool sending_time_is_plausible(int64_t sending_time_ms) const;
   bool check_duplicate_times(const fix::Message& message);

@@ -59,9 +59,12 @@ class Reader {
   Reader(std::string_view program, uint32_t newest_version) {
     if (take<uint32_t>() != program.size() || view(program.size()) != program)
       throw std::runtime_error("the saved state is another program's");
-    if (const auto version = take<uint32_t>(); version > newest_version)
-      throw std::runtime_error("the saved state has the newer version " + std::to_string(version));
+    get(version_);
+    if (version_ > newest_version)
+      throw std::runtime_error("the saved state has the newer version " + std::to_string(version_));
   }
+
+  uint32_t version() const { return version_; }
 
   template <typename... Values>
   void operator()(Values&... values) {
@@ -111,6 +114,7 @@ class Reader {
     if (end_ < needed) throw std::runtime_error("the saved state is cut short");
   }
 
+  uint32_t version_ = 0;
   size_t begin_ = 0;
   size_t end_ = 0;
   std::array<char, kBufferBytes> buffer_;

@@ -138,6 +138,7 @@ TEST_F(Delivery, AResetByTheTraderKeepsTheFillsThatWereNeverSent) {
   const Replies replies = trader.and_the_rest(trader.log_on("108=0|141=Y"));
   expect_fills(replies, 1, 1000);
   EXPECT_THAT(replies.back(), Has("97=Y"));
+  trader.send("35=0|112=" + await_test_request());
   trader.next_sequence = 1;
   EXPECT_THAT(trader.and_the_rest(trader.log_on("108=0|141=Y")), Are("35=A"));
 }
@@ -172,18 +173,22 @@ TEST_F(Delivery, ALogoutIsNoReceiptButBringsARequestForOne) {
   EXPECT_THAT(start_again(), Are("35=A"));
 }
 
-TEST_F(Delivery, AResetAmidAConnectionRepeatsItsFillsOnlyIfItBreaks) {
+TEST_F(Delivery, AResetAmidAConnectionRepeatsEachFillWithNoReceipt) {
   trade(1);
+  trader.reconnect();  // the first fill is swallowed, and the second stands beyond that gap
+  trader.log_on("108=0");
+  trade(1);
+  trader.replies();
   trader.next_sequence = 1;
-  EXPECT_THAT(trader.log_on("108=0|141=Y"), Are("150=F", "35=A|34=1"));
+  expect_fills(trader.log_on("108=0|141=Y"), 1, 2);
   venue.upgrade();
   trader.reconnect();
-  const Replies replies = trader.log_on("108=0|789=1");
-  EXPECT_THAT(replies, Are("35=A|34=3", "35=4|34=1|36=2", "34=2|150=F|97=Y", "35=4|34=3|36=4"));
+  EXPECT_THAT(trader.log_on("108=0|789=1"),
+              Are("35=A|34=4", "35=4|34=1|36=2", "34=2|150=F|97=Y", "34=3|150=F|97=Y", "35=4|34=4|36=5"));
 
+  trader.send("35=0|112=" + await_test_request());
   trader.next_sequence = 1;
   EXPECT_THAT(trader.log_on("108=0|141=Y"), Are("35=A|34=1"));
-  trader.send("35=0|112=" + await_test_request());
   EXPECT_THAT(start_again(), Are("35=A"));
 }
 

@@ -56,7 +56,7 @@ TEST_F(NextExpected, WithAResetItMustBeOne) {
   EXPECT_THAT(trader.log_on("34=1|108=30|141=Y|789=3"), Are("35=5|34=4"));
   trader.reconnect();
   EXPECT_THAT(trader.log_on("34=1|108=30|141=Y|789=1"), Are("35=A|34=1|141=Y|789=2", "35=8|34=2|150=F"));
-  EXPECT_THAT(trader.log_on("34=1|108=30|141=Y|789=1"), Are("35=A|34=1|141=Y|789=2"));
+  EXPECT_THAT(trader.log_on("34=1|108=30|141=Y|789=1"), Are("35=A|34=1|141=Y|789=2", "34=2|150=F|97=Y"));
 }
 
 TEST_F(NextExpected, AnInboundGapIsLeftForTheTraderToFill) {

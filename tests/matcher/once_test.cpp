@@ -82,6 +82,26 @@ TEST_F(Once, ADuplicateIsRefusedWithTheStateOfTheLiveOrder) {
   EXPECT_THAT(trader.request(buy("a")).back(), Has("150=8|103=6|37=1|39=1|14=10|151=90"));
 }
 
+TEST_F(Once, AnEngineWithTheNumbersFromBeforeAResetRepeatsNoOrder) {
+  const std::string first_sent = timestamp(60s);  // its clock is ahead of the spare engine's
+  const std::string last_sent = timestamp(61s);
+  trader.request("52=" + first_sent + "|" + buy("a") + "|59=3");
+  trader.request("52=" + last_sent + "|" + buy("b") + "|59=3");
+  for (int resets = 0; resets < 2; ++resets) {
+    venue.stall_for(5s);
+    trader.reconnect();
+    trader.next_sequence = 1;
+    trader.log_on("108=0|141=Y");
+  }
+  venue.upgrade();
+  venue.stall_for(1min);
+  trader.reconnect();
+  EXPECT_THAT(trader.log_on("34=5|108=0"), Are("35=A", "35=2|7=2"));
+  EXPECT_THAT(trader.request("43=Y|122=" + first_sent + "|" + buy("a")), Are("35=j|379=a"));
+  EXPECT_THAT(trader.request("43=Y|122=" + last_sent + "|" + buy("b")), Are("150=I|39=4"));
+  EXPECT_THAT(trader.request("43=Y|122=" + timestamp() + "|" + buy("a")), Are("150=0"));
+}
+
 TEST_F(Once, ADoneOrderKeepsItsAccount) {
   trader.request(buy("a") + "|1=HOUSE|59=3");
   venue.upgrade();

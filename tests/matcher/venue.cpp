@@ -76,8 +76,13 @@ Venue::Venue(const matcher::Options& options) : matcher(with_fresh_runtime(optio
 
 void Venue::upgrade() {
   runtime.saved.clear();
-  runtime.loaded_bytes = 0;
   save_state(matcher);
+  load(runtime.saved);
+}
+
+void Venue::load(std::string saved) {
+  runtime.saved = std::move(saved);
+  runtime.loaded_bytes = 0;
   options_.prefill_bytes = 0;
   options_.history_bytes = matcher::History::kMinBytes;  // the saved size counts
   std::destroy_at(&matcher);

@@ -39,7 +39,8 @@ class Venue {
   ccr_conn connect();
   void run_for(std::chrono::milliseconds time);
   void stall_for(std::chrono::milliseconds time);  // as in a failover: the clock jumps, then the timer fires
-  void upgrade();                                  // to a new matcher, through the saved state
+  void load(std::string saved);
+  void upgrade();  // to a new matcher, through the saved state
 
   matcher::Matcher matcher;
 
