@@ -129,3 +129,11 @@ answer to a Hello, which came after 700 ms of silence. It now says so as it reti
 ## The soak of version 0.2.0
 
 `tests/system/soak 500 --clusters 7 --seed 8123` broke no promise, and every copy was equal. The longest wait was 523 ms for the faults that it holds to a second, and 929 ms for a primary that failed in a huge epoch.
+
+## Hosts with no room to spare
+
+Millions of replies under these faults showed none of the losses that testers then found in 0.3.2. So `soak --tight` has three hosts, each with room for one copy of each workload,
+and also draws frees during a fill, and a crash in a huge epoch while a replica is lost. A seed without the flag draws what it did. Restores of etcd with late hosts are the simulator's.
+
+`soak 24 --tight --seed 1` and `soak 80 --tight --seed 2 --clusters 2` broke no promise. On 0.3.2, the first switchover left the workload unprotected for good, and the first such crash left it down.
+Its first fill also ended for lack of room, so the run is not shown to find [bug 55](bug-055-fill-drops-write-protection.md).

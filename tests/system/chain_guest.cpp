@@ -39,6 +39,8 @@ std::map<ccr_conn, std::string> unread;
 Word damaged = 0;
 Word random_state = 0;
 Word noisy_pages = 0;  // rewritten at each tick
+std::vector<Block> heaped;
+Word most_heaped = 0;
 bool timer_crashes = false;
 
 Word mix(Word hash, Word word) {
@@ -71,9 +73,22 @@ void rewrite(size_t index) {
   checksums[index] = hash_of(pages[index]);
 }
 
+void read_back(const Block& block) {
+  if (std::ranges::count(block.words, block.fill) != std::ssize(block.words)) ++damaged;
+}
+
+// Takes 64 KiB at each tick, and in the end frees so much at once that the runtime gives the pages back.
+void heap_up() {
+  if (heaped.size() < most_heaped) {
+    const Word fill = draw();
+    return heaped.push_back({std::vector<Word>(8192, fill), fill});
+  }
+  for (; !heaped.empty(); heaped.pop_back()) read_back(heaped.back());
+}
+
 void replace_a_block() {
   Block& block = blocks[draw() % blocks.size()];
-  if (std::ranges::count(block.words, block.fill) != std::ssize(block.words)) ++damaged;
+  read_back(block);
   block.fill = draw();
   block.words = std::vector<Word>(draw() % (Word{1} << draw() % 14), block.fill);
 }
@@ -127,6 +142,7 @@ std::string obey(const std::string& command, Word argument) {
   if (command == "crash") std::abort();
   if (command == "crash-in-timer") timer_crashes = true;
   if (command == "noise") noisy_pages = argument;
+  if (command == "heap-up") most_heaped = argument;
   if (command == "spin") spin(argument);
   while (command == "hang") ccr_now_ns();
   for (size_t index = 0; index < kPages && command == "audit"; ++index) read_back(index);
@@ -177,6 +193,7 @@ void ccr_on_close(ccr_conn conn) { unread.erase(conn); }
 void ccr_on_timer() {
   if (timer_crashes) std::abort();
   stir();
+  heap_up();
   for (Word page = 0; page < noisy_pages; ++page) rewrite(draw() % kPages);
   ccr_set_timer(kTimerNs);
 }

@@ -82,6 +82,26 @@ class Faults:
         assert client.receive()
         self._go_on()
 
+    def huge_epoch_crashes_while_a_replica_is_lost(self):
+        self._hit(self._status["chain"][self._random.choice(ROLES[1:])])
+        self._wait_up_to(1.2)
+        assert self._trial.client(exchanges=[]).ask("overrun-heap") is None
+        self._go_on()
+
+    def guest_frees_during_a_fill(self):
+        """The new standby then takes over, and writes to the pages that were freed."""
+        client = self._trial.client()
+        assert client.ask("heap-up", self._random.randint(200, 400))
+        standby = self._status["chain"]["standby"]
+        self._cluster.kill(standby)
+        self._cluster.network.limit(standby, self._random.uniform(3e7, 1e8))
+        self._cluster.repair()
+        self._trial.wait_until_protected()
+        self._cluster.network.unlimit(standby)
+        self._hit(self._trial.wait_until_protected()["chain"]["primary"])
+        self._trial.serve_for(1)
+        assert client.ask("heap-up", 0)
+
     def second_fault_during_recovery(self):
         """The second host's memory is spared, since it may hold the only copy."""
         first, second = self._random.sample(self._cluster.hosts, 2)
@@ -171,4 +191,15 @@ SLOW = [
     Faults.links_are_cut,
     Faults.link_is_slow,
     Faults.gateway_fails,
+]
+# For three hosts, each with room for one copy of each workload.
+TIGHT = [
+    Faults.primary_fails,
+    Faults.replica_fails,
+    Faults.switchover,
+    Faults.input_crashes_the_guest,
+    Faults.huge_epoch_crashes_while_a_replica_is_lost,
+    Faults.guest_frees_during_a_fill,
+    Faults.second_fault_during_recovery,
+    Faults.power_loss,
 ]
