@@ -130,12 +130,7 @@ void Replica::apply_through(Index index) {
   if (index >= log.last().index && log.last().ends_epoch == 0 && log.last().epoch == log.base().epoch) return;
   for (const Index end = log.last_epoch_end(index); holding_->applied < end && !is_broken();) {
     const Entry& entry = log.entry(++holding_->applied);
-    const Keep keep = holding_->keep(context_.environment);
-    const auto apply_streams = [&](const Entry& read) {
-      return holding_->streams.apply(read.streams(), keep);
-    };
-    const Result<> applied =
-        entry.has_spilled_streams ? entry.read_back().and_then(apply_streams) : apply_streams(entry);
+    const Result<> applied = holding_->streams.apply(entry, holding_->keep(context_.environment));
     if (!applied) return on_store_failed(applied.error().message);
     context_.environment.apply(entry);
   }

@@ -22,6 +22,40 @@ void write_head(const StreamUpdate& update, Bytes& out) {
   writer.varint(update.output.size());
 }
 
+// `visit` gets each update's number in `encoded`, and the update.
+template <typename Visit>
+Result<> for_each_update(ByteView encoded, Visit visit) {
+  if (encoded.empty()) return {};
+  Bytes scratch;
+  Reader reader(CCR_TRY(codec::decompress(encoded, kMaxUpdateSize, scratch)));
+  for (size_t number = 0; !reader.finished(); ++number) {
+    // The output is copied, so that a silent gateway's few bytes do not pin every other gateway's.
+    const StreamUpdate update{reader.fixed<GatewayId>(), reader.varint(),      reader.varint(),
+                              reader.varint(),           reader.varint() != 0, Blob::copy_of(reader.sized())};
+    if (!reader.ok()) return fail("a stream update is cut short");
+    visit(number, update);
+  }
+  return {};
+}
+
+class OutputInEntry final : public Kept::Place {
+ public:
+  OutputInEntry(Entry entry, size_t update_number) : entry_(std::move(entry)), number_(update_number) {}
+
+  Result<Blob> read() const override {
+    const Entry entry = CCR_TRY(entry_.read_back());
+    Blob output;
+    CCR_TRY(for_each_update(entry.streams(), [&](size_t number, const StreamUpdate& update) {
+      if (number == number_) output = update.output;
+    }));
+    return output;
+  }
+
+ private:
+  Entry entry_;
+  size_t number_;
+};
+
 }  // namespace
 
 void StreamBuffer::push(Kept piece) {
@@ -64,21 +98,24 @@ Bytes Streams::encode(const std::vector<StreamUpdate>& updates, codec::Effort ef
   return compressed;
 }
 
-Result<> Streams::apply(ByteView encoded, const Keep& keep) {
-  if (encoded.empty()) return {};
-  Bytes scratch;
-  const ByteView plain = CCR_TRY(codec::decompress(encoded, kMaxUpdateSize, scratch));
-  for (Reader reader(plain); !reader.finished();) {
-    // The output is copied, so that a silent gateway's few bytes do not pin every other gateway's.
-    const StreamUpdate update{reader.fixed<GatewayId>(), reader.varint(),      reader.varint(),
-                              reader.varint(),           reader.varint() != 0, Blob::copy_of(reader.sized())};
-    if (!reader.ok()) return fail("a stream update is cut short");
-    if (std::optional<Error> error = apply(update, keep)) return tl::unexpected(std::move(*error));
-  }
-  return {};
+Result<> Streams::apply(ByteView encoded) {
+  return for_each_update(encoded, [this](size_t, const StreamUpdate& update) { apply(update); });
 }
 
-std::optional<Error> Streams::apply(const StreamUpdate& update, const Keep& keep) {
+Result<> Streams::apply(const Entry& entry, const Keep& keep) {
+  if (entry.is_spilled() && !entry.has_spilled_streams) return {};
+  const Entry read = CCR_TRY(entry.read_back());
+  if (!keep) return apply(read.streams());
+  return for_each_update(read.streams(), [&](size_t number, const StreamUpdate& update) {
+    apply(update, [&](const Blob& output) -> Result<Kept> {
+      Result<Kept> kept = keep(output);
+      if (kept || (!entry.is_spilled() && output.size() <= entry.size())) return kept;
+      return Kept(output.size(), std::make_shared<OutputInEntry>(entry, number));
+    });
+  });
+}
+
+void Streams::apply(const StreamUpdate& update, const Keep& keep) {
   Stream& stream = live_[update.gateway];
   stream.slot = update.slot;
   next_slot_ = std::max(next_slot_, update.slot + 1);
@@ -91,7 +128,6 @@ std::optional<Error> Streams::apply(const StreamUpdate& update, const Keep& keep
     live_.erase(update.gateway);
     retired_.insert(update.gateway);
   }
-  return kept ? std::nullopt : std::optional(kept.error());
 }
 
 uint64_t Streams::held_bytes() const {

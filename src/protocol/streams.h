@@ -65,9 +65,11 @@ using Keep = std::function<Result<Kept>(Blob)>;
 class Streams {
  public:
   static Bytes encode(const std::vector<StreamUpdate>& updates, codec::Effort effort = codec::Effort::kLight);
-  Result<> apply(ByteView encoded, const Keep& keep = {});
-  // If `keep` fails, this returns why, but applies the update all the same.
-  std::optional<Error> apply(const StreamUpdate& update, const Keep& keep = {});
+  Result<> apply(ByteView encoded);
+  // Output for which `keep` has no room stays in the entry, spilled or compressed as that is. So this needs
+  // no room that the entry did not have, and fails only if that cannot be read.
+  Result<> apply(const Entry& entry, const Keep& keep);
+  void apply(const StreamUpdate& update, const Keep& keep = {});  // if `keep` fails, output stays in memory
 
   Result<> save(Bytes& to) const;  // fails if spilled output cannot be read back
   Bytes save() const;              // where none is spilled

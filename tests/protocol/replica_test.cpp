@@ -1,4 +1,4 @@
-// A standby that has spilled a part of an epoch.
+// A standby that has spilled a part of an epoch, or has no room to.
 #include "protocol/replica.h"
 
 #include <gtest/gtest.h>
@@ -22,6 +22,25 @@ class SpillingStandby : public testing::Test, Environment, Network {
     return {context_, std::move(holding), 1, Time()};
   }
 
+  // It has one whole epoch, in which two gateways got more output than a copy holds by itself.
+  Replica standby_after_large_reply(bool has_spilled_it) const {
+    Holding holding{Log(Position{.term = 1}), {}};
+    for (uint64_t number = 0; number < kPieces; ++number) {
+      const Bytes streams = Streams::encode({{.gateway = 5, .slot = 1, .output = piece(5, number)},
+                                             {.gateway = 6, .slot = 2, .output = piece(6, number)}});
+      const Entry entry = Entry::after(holding.log.last(), 1, number + 1 == kPieces, {}, streams);
+      holding.log.append(has_spilled_it ? entry.spilled_to(Kept(entry.body)) : entry);
+    }
+    return {context_, std::move(holding), 1, Time()};
+  }
+  static Blob piece(GatewayId gateway, uint64_t number) {
+    return Blob(Bytes(kPieceSize, static_cast<uint8_t>(gateway * 100 + number)));
+  }
+
+  static constexpr size_t kPieceSize = 128 * kKiB;
+  static constexpr uint64_t kPieces = kSpillAbove / kPieceSize;
+  bool has_room = true;
+
  private:
   void lookup() override {}
   void swap(const Record&, int64_t) override {}
@@ -33,7 +52,10 @@ class SpillingStandby : public testing::Test, Environment, Network {
   void apply(const Entry&) override {}
   Credit credit() override { return {}; }
   Readiness readiness() override { return Readiness::kReady; }
-  Result<Kept> spill(Blob bytes) override { return Kept(std::move(bytes)); }
+  Result<Kept> spill(Blob bytes) override {
+    if (!has_room) return fail("no room");
+    return Kept(std::move(bytes));
+  }
   Member open_bridge(const Position&) override { return {}; }
   void extend_bridge(const Entry&, Index) override {}
   void close_bridge(BridgeEnd) override {}
@@ -70,6 +92,22 @@ TEST_F(SpillingStandby, DoesNotTakeOverOnHalfAnEpoch) {
       standby_with([](const Blob& body) { return Kept(body.size(), std::make_shared<Lost>()); });
   EXPECT_FALSE(standby.bequeath());
   EXPECT_FALSE(standby.is_complete());
+}
+
+TEST_F(SpillingStandby, StaysWholeWithNoRoomForALargeReply) {
+  has_room = false;
+  for (const bool has_spilled_it : {false, true}) {
+    const std::optional<Inheritance> heir = standby_after_large_reply(has_spilled_it).bequeath();
+    if (!heir) FAIL() << "it is broken";
+    for (const GatewayId gateway : {5, 6}) {
+      const StreamBuffer& output = heir->holding.streams.live().at(gateway).output;
+      ASSERT_EQ(output.size(), kPieces * kPieceSize);
+      for (uint64_t number = 0; number < kPieces; ++number) {
+        ASSERT_TRUE(std::ranges::equal(output.piece_at(number * kPieceSize + 1).view(),
+                                       piece(gateway, number).view().subspan(1)));
+      }
+    }
+  }
 }
 
 }  // namespace
