@@ -2,19 +2,18 @@
 
 namespace ccr::channel {
 
-WindowOpening::WindowOpening(GuestProcess& guest, PageNumber first, PageNumber end)
-    : guest_(guest), end_(end) {
+WindowOpening::WindowOpening(GuestProcess& guest, PageNumber first, PageNumber end) : end_(end) {
   guest.set_copy_window(first, end);
   request_ = guest.request_epoch();
 }
 
 // A guest clears freed pages only after the last chunk of the close that zeroes them, and may honour the
 // window in the middle of that close. So the image can lag behind `as_of` until the guest is seen to have
-// gone on. An epoch that was asked for frees nothing.
+// gone on. An epoch that was asked for frees nothing. And a standby applies only whole epochs, so a block
+// that was read sooner would wait there for as long as a callback takes.
 std::optional<uint64_t> WindowOpening::on_chunk(const Chunk& chunk, uint64_t entry) {
   if (!as_of_ && chunk.window_end >= end_) as_of_ = entry - 1;
-  const bool has_cleared = (chunk.ends_epoch && chunk.request >= request_) || guest_.counters().in_callback;
-  return has_cleared ? as_of_ : std::nullopt;
+  return chunk.ends_epoch && chunk.request >= request_ ? as_of_ : std::nullopt;
 }
 
 }  // namespace ccr::channel

@@ -14,7 +14,6 @@ class WindowOpening {
   std::optional<uint64_t> on_chunk(const Chunk& chunk, uint64_t entry);
 
  private:
-  const GuestProcess& guest_;
   PageNumber end_;
   uint64_t request_ = 0;
   std::optional<uint64_t> as_of_;

@@ -283,6 +283,7 @@ void Primary::send_to_replicas(Time now) {
                       .record_version = context_.keeper.is_in_doubt(now) ? 0 : context_.record().version,
                       .stuck = release_.is_stuck(now) || is_out_of_reach(now),
                       .yield = yielded_};
+  if (beats) replicas_.reassure_recruit(heartbeat);
   for (Follower& follower : followers_) {
     // A recruit is recorded only once the whole set holds a later entry, so none of these is ever dropped
     // (R5).

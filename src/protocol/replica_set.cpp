@@ -35,6 +35,7 @@ void ReplicaSet::resume_recruit(Time now) {
 }
 
 void ReplicaSet::close() {
+  if (recruit_ && !recruit_->started) context_.network.disconnect(recruit_->member.id);
   while (followers_.size() > 0) followers_.remove(followers_.begin()->member().id);
 }
 
@@ -77,6 +78,12 @@ void ReplicaSet::tick(bool may_swap, Time now) {
   if (recruit_) advance_recruit(now);
   if (may_swap && context_.keeper.can_propose(now)) change_record(now);
   if (!recruit_ && !context_.keeper.unsettled()) seek_recruit(now);
+}
+
+void ReplicaSet::reassure_recruit(const Heartbeat& heartbeat) {
+  if (!recruit_ || recruit_->started) return;
+  context_.network.connect(recruit_->member);
+  context_.network.send(recruit_->member.id, Lane::kControl, heartbeat);
 }
 
 Cover ReplicaSet::cover(Time now) const {

@@ -23,6 +23,8 @@ class ReplicaSet {
 
   void follow_record(Time now);  // after each lookup
   void tick(bool may_swap, Time now);
+  // An empty copy that hears nothing is discarded, and a recruit may wait long for the end of an epoch.
+  void reassure_recruit(const Heartbeat& heartbeat);
 
   bool wants_fresh_epoch() const;
   bool is_resyncing() const { return recruit_.has_value(); }

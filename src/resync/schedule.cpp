@@ -25,6 +25,11 @@ Result<std::optional<BlockNumber>> Schedule::wait_for_backlog(size_t limit) {
   return backlog_.front().job.first;
 }
 
+bool Schedule::is_idle() {
+  const std::lock_guard lock(mutex_);
+  return backlog_.empty();
+}
+
 void Schedule::end() {
   const std::lock_guard lock(mutex_);
   ended_ = true;

@@ -28,6 +28,7 @@ class Schedule {
   void add(const Job& job);
   // Waits until at most `limit` jobs remain, counting all from the oldest unconfirmed one. Returns its block.
   Result<std::optional<BlockNumber>> wait_for_backlog(size_t limit);
+  bool is_idle();
   void end();  // take() gives kEnd from now on
 
   // A link's. The first two give up after a second, so that the link can show that it is alive.

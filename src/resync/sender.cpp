@@ -1,9 +1,11 @@
 #include "resync/sender.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/priority.h"
 #include "base/thread.h"
+#include "base/time.h"
 #include "image/pages.h"
 #include "image/threads.h"
 #include "resync/lane.h"
@@ -14,6 +16,9 @@ namespace {
 // The window is a few steps long, so that the lanes have work while it moves.
 constexpr size_t kMinStepBlocks = 4;
 constexpr size_t kStepsPerWindow = 4;
+// A move waits for the end of an epoch. Steps grow while that leaves the lanes idle for long.
+constexpr Duration kSlowMove = 1s;
+constexpr size_t kStepGrowth = 4;
 // Clearing this much of an old copy takes a fraction of a second, well inside a link's timeout.
 constexpr uint32_t kMaxZeroBlocks = 1024;
 constexpr uint64_t kUrgentWeight = 8;  // an urgent copy gets the lanes of one this many times as large
@@ -58,14 +63,18 @@ Result<> Sender::plan(size_t lane_count) {
   schedule.add({Job::Kind::kSeed});
   CCR_TRY(schedule.wait_for_backlog(0));
 
-  const size_t step = std::max(lane_count, kMinStepBlocks);
+  const size_t least_step = std::max(lane_count, kMinStepBlocks);
+  size_t step = least_step;
   for (BlockNumber covered = 0; covered < transfer_->image->block_count();) {
     const BlockNumber first =
         CCR_TRY(schedule.wait_for_backlog((kStepsPerWindow - 1) * step)).value_or(covered);
     const BlockNumber end = end_of_step(covered, step);
-    add_jobs(covered, end,
-             CCR_TRY(transfer_->hooks.open_window(image::first_page(first), image::first_page(end))));
-    covered = end;
+    const Time began = Clock::now();
+    const protocol::Index as_of =
+        CCR_TRY(transfer_->hooks.open_window(image::first_page(first), image::first_page(end)));
+    const bool starves = Clock::now() - began >= kSlowMove && schedule.is_idle();
+    step = starves ? step * kStepGrowth : std::max(step / 2, least_step);
+    add_jobs(std::exchange(covered, end), end, as_of);
   }
   CCR_TRY(schedule.wait_for_backlog(0));
 

@@ -106,15 +106,17 @@ TEST(Fill, AWindowThatMovesWhileFreedPagesAreSentReadsThemCleared) {
   }
 }
 
-TEST(Fill, AWindowOpensInsideALongCallback) {
+// A standby applies only whole epochs, and gives up a block whose entry it cannot apply in time.
+TEST(Fill, AWindowThatMovesInsideALongCallbackOpensAtTheEndOfThatEpoch) {
   TestHost host;
-  host.tell("send-for-ever");
-  host.run_until([&] { return !host.received[TestHost::kClient].empty(); });
+  host.tell("send 20000000");  // several times what the ring holds
+  while (!host.guest().counters().in_callback) std::this_thread::yield();
   host.guest().begin_copy();
   channel::WindowOpening opening(host.guest(), 0, 100);
   for (bool is_open = false; !is_open;) {
     if (const auto chunk = must(host.guest().peek())) {
       is_open = opening.on_chunk(*chunk, 1).has_value();
+      ASSERT_TRUE(!is_open || chunk->ends_epoch);
       host.guest().pop();
     }
     ASSERT_FALSE(host.guest().check(Clock::now()));

@@ -147,6 +147,25 @@ TEST(Resync, TheWindowStaysSmallAndLeavesOnlyBlocksThatArrived) {
   EXPECT_TRUE(Sender(source, {}, hooks).run());
 }
 
+TEST(Resync, StepsGrowWhileEachWaitsForALongEpoch) {
+  const auto source = must(Image::create(96 * kMiB));
+  must(write_at(source->fd(), Bytes(source->size(), 1), 0));
+  Standby standby(must(Image::create(source->size())));
+  SenderHooks hooks = idle_hooks(standby);
+  uint64_t opened_bytes = 0;
+  int steps = 0;
+  hooks.open_window = [&](PageNumber, PageNumber end) {
+    while (standby.mirror->image()->resident_bytes() < opened_bytes) std::this_thread::sleep_for(1ms);
+    std::this_thread::sleep_for(1s);
+    opened_bytes = end * kPageSize;
+    ++steps;
+    return Result<protocol::Index>(0);
+  };
+  must(Sender(source, {}, hooks).run());
+  EXPECT_LE(steps, 8);  // and not 24
+  EXPECT_TRUE(contents_of(*standby.mirror->image()) == contents_of(*source));
+}
+
 TEST(Resync, WithNoCreditOneBlockIsOnTheWire) {
   const auto source = must(Image::create(32 * kMiB));
   must(write_at(source->fd(), Bytes(source->size(), 1), 0));

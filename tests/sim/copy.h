@@ -25,7 +25,8 @@ class Copy final : public Endpoint, private Environment {
   std::string throttled() const { return pacing_.reason(now()); }
   Host& host() const { return host_; }
   const Facts& facts() const { return facts_; }
-  void upgrade();  // within handle()
+  void upgrade();                                                       // within handle()
+  void hold_guest(Duration duration) { next_run_ = now() + duration; }  // as a long callback does
   void kill();
   void discard(const std::string& reason);
   void fail_storage(const std::string& reason);

@@ -130,6 +130,18 @@ def test_large_epochs_meet_a_resync(start, runtime):
     assert [client.ask("audit"), client.ask("add")] == [1, 2]
 
 
+def test_a_standby_is_replaced_between_steps_of_five_seconds(start):
+    cluster, client = start()
+    assert client.ask("steps 5000") == 1
+    cluster.kill("host1")
+    wait_for("the standby's loss", lambda: not cluster.status()["runaway"]["standby"])
+    cluster.repair()
+    wait_for("a new standby", lambda: cluster.status()["runaway"]["standby"], 180)
+    assert client.ask("steps 0") == 1
+    cluster.control.wait_until_protected()
+    cluster.control.verify("runaway")
+
+
 def test_a_primary_that_is_deposed_in_a_large_epoch_keeps_its_copy(start, scope):
     cluster, client = start()
     client.send("write slowly")
