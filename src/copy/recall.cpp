@@ -21,30 +21,37 @@ Result<control::HostRecollection> recall_at(Services& services, protocol::Worklo
       .recall(workload, kAnswerTime);
 }
 
-// A host of 0.3.2 refuses the request, and remembers nothing. A host of another name may be the same one
-// renamed, so what it remembers counts, and that it remembers nothing does not. If that is this host, it
-// cannot vouch for its own disk.
-std::optional<Recollection> ask(Services& services, protocol::WorkloadId workload, const std::string& host,
+// A renamed host is known by a note of its former copy, since a dropped standby's host has a last record too.
+// A later record is worth hearing from anybody.
+bool counts_under_any_name(const control::HostRecollection& answer, const protocol::Record& record) {
+  const auto is_named = [&](protocol::CopyId copy) { return record.names(copy); };
+  return answer.record &&
+         (answer.record->version > record.version || std::ranges::any_of(answer.authors, is_named));
+}
+
+// A host of 0.3.2 refuses the request, and remembers nothing. This host cannot vouch for its own disk,
+// whatever name it had.
+std::optional<Recollection> ask(Services& services, const protocol::Record& record, const std::string& host,
                                 const std::string& address, const std::string& self) {
-  const Result<control::HostRecollection> answer = recall_at(services, workload, address);
+  const Result<control::HostRecollection> answer = recall_at(services, record.spec.id, address);
   if (!answer) return answer.error().code == 0 ? std::optional(Recollection{}) : std::nullopt;
-  if (answer->host == self || (answer->host != host && !answer->record)) return std::nullopt;
+  if (answer->host == self || (answer->host != host && !counts_under_any_name(*answer, record)))
+    return std::nullopt;
   return Recollection{answer->record, answer->progress};
 }
 
 std::optional<Recollection> ask_where_it_is(Services& services, const protocol::Record& record,
                                             const protocol::Member& member, const std::string& self) {
-  const protocol::WorkloadId workload = record.spec.id;
-  if (std::optional<Recollection> answer = ask(services, workload, member.host, member.address, self))
+  if (std::optional<Recollection> answer = ask(services, record, member.host, member.address, self))
     return answer;
   for (const HostInfo& host : services.directory.hosts_of(record).value_or(std::vector<HostInfo>())) {
     if (host.name == member.host && host.address != member.address)
-      return ask(services, workload, host.name, host.address, self);
+      return ask(services, record, host.name, host.address, self);
   }
   return std::nullopt;
 }
 
-// A host that has both another name and another address is known by a note of its former copy.
+// For a host that has both another name and another address.
 std::optional<Recollection> ask_strangers(Services& services, const protocol::Record& record,
                                           const std::string& self) {
   std::vector<HostInfo> hosts = services.directory.hosts(record.spec.rack).value_or(std::vector<HostInfo>());
@@ -54,10 +61,9 @@ std::optional<Recollection> ask_strangers(Services& services, const protocol::Re
   });
   std::ranges::shuffle(hosts, std::mt19937_64(random_id()));
   hosts.resize(std::min(hosts.size(), kStrangersAsked));
-  const auto is_named = [&](protocol::CopyId copy) { return record.names(copy); };
   for (const HostInfo& host : hosts) {
     const Result<control::HostRecollection> answer = recall_at(services, record.spec.id, host.address);
-    if (answer && answer->host != self && answer->record && std::ranges::any_of(answer->authors, is_named))
+    if (answer && answer->host != self && counts_under_any_name(*answer, record))
       return Recollection{answer->record, answer->progress};
   }
   return std::nullopt;

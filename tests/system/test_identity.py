@@ -196,3 +196,27 @@ def test_hosts_with_new_names_and_addresses_vouch_for_a_restarted_witness(counte
     counter.restart_all(
         {host: {"name": f"new-{host}", "listen": next(counter.addresses)} for host in (PRIMARY, STANDBY)})
     wait_for("a restore", lambda: counter.control.status()["app"]["term"] > term, RECOVERY_SECONDS)
+
+
+def test_a_dropped_standby_at_the_primarys_address_vouches_for_nothing(counter):
+    records = Path(counter.flag(STANDBY, "data")) / "records"
+    wait_for("the standby's last record", lambda: any(records.glob("*")))
+    counter.kill(STANDBY)
+    elsewhere = {"data": counter.folder / "spare", "listen": next(counter.addresses)}
+    spare, _ = counter.spawn(STANDBY, "spare", name="spare", **elsewhere)
+    wait_for("a new standby", lambda: counter.control.status()["app"]["standby"] == "spare", RECOVERY_SECONDS)
+    term = counter.control.wait_until_protected(RECOVERY_SECONDS)["app"]["term"]
+    others = [spare.pid, *(counter.cluster.process(name)["pid"] for name in ("gateway1", "gateway2"))]
+    for pid in *others, counter.pids[PRIMARY], counter.pids[WITNESS]:
+        signal_group(pid, signal.SIGSTOP)
+    for pid in others:
+        signal_group(pid, signal.SIGKILL)
+    counter.kill(PRIMARY, WITNESS)
+    counter.start(STANDBY, listen=counter.flag(PRIMARY, "listen"))
+    counter.start(WITNESS)
+
+    def verdict():
+        row = counter.control.status()["app"]
+        return row if row["term"] > term or "to show that its disk is up to date" in row["reason"] else None
+
+    assert wait_for("the roll call", verdict, RECOVERY_SECONDS)["term"] == term
