@@ -1,15 +1,16 @@
 """A primary's death costs under a second, however many workloads its host has.
 
-Trigger: a host with 100 primaries is killed. The control has ten.
+Trigger: a host with 60 primaries is killed, and the whole cluster has four cores. The control has ten.
 """
 
+import os
 import time
 
 from lab import Counter, main, say, until
 
 
 def scenario(lab, trigger):
-    ports = range(9000, 9100 if trigger else 9010)
+    ports = range(9000, 9060 if trigger else 9010)
     for port in ports:
         lab.create(f"kv{port}", port, "16MiB")
     counters = [Counter(port, pace=0.1) for port in ports]
@@ -23,4 +24,5 @@ def scenario(lab, trigger):
     return worst > 1 and f"all were protected, and a client waited {worst:.1f} s"
 
 
+os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-4:])
 main(scenario)
