@@ -24,16 +24,27 @@ void Blame::tick(bool guest_is_paused, Time now) {
 
 // The timer that crashed is due at once, or after an epoch's worth of sound ticks. How long the callback then
 // takes says nothing, since it may wait for the link.
-bool Blame::timer_did_it_twice(const GuestCrash& crash, Time now) const {
+bool Blame::came_soon(const GuestCrash& crash, Time now) const {
   const Duration before_it = ran_ + (now - ticked_) - crash.lasted;
-  return watches_timer() && crash.in_timer &&
-         before_it < Duration(context_.record().spec.hang_limit_ns) + kRetireSilentAfter;
+  return crashed_before() && before_it < Duration(context_.record().spec.hang_limit_ns) + kRetireSilentAfter;
+}
+
+bool Blame::timer_did_it_twice(const GuestCrash& crash, Time now) const {
+  return watches_timer() && crash.in_timer && came_soon(crash, now);
+}
+
+// No callback runs for such a connection.
+bool Blame::is_forgotten(const Poison& suspect) const {
+  return suspect.skip_on_close && std::ranges::count(context_.record().crash.poisoned, suspect) > 0;
 }
 
 std::optional<Poison> Blame::input_that_did_it_twice(const GuestCrash& crash) const {
   if (!crashed_before() || crash.in_timer) return std::nullopt;
   // An input may damage the runtime, which then fails as it closes that input's epoch.
-  if (!crash.event) return crash.was_killed ? std::nullopt : gateways_.input_under_test();
+  if (!crash.event) {
+    const std::optional<Poison> suspect = gateways_.input_under_test();
+    return crash.was_killed || !suspect || is_forgotten(*suspect) ? std::nullopt : suspect;
+  }
   // Closes also come of a timer or a retired gateway, and are then no resent input.
   const CrashNote& last = context_.record().crash;
   const bool closed_before = last.in_close && last.reason.ends_with(closing(crash.connection));
@@ -57,7 +68,7 @@ void Blame::add_poison(std::vector<Poison>& poisoned, const Poison& poison) cons
   poisoned.push_back(poison);
 }
 
-Blame::Verdict Blame::judge(const GuestCrash& crash, Time now) const {
+Blame::Verdict Blame::judge(const GuestCrash& crash, bool has_served, Time now) const {
   const Record& record = context_.record();
   Verdict verdict{{record.crash.count + 1, term_, crash.reason, crash.in_timer, record.crash.poisoned}};
   CrashNote& note = verdict.crash;
@@ -66,12 +77,16 @@ Blame::Verdict Blame::judge(const GuestCrash& crash, Time now) const {
   if (note.in_close) note.reason += closing(crash.connection);
 
   const std::optional<Poison> culprit = input_that_did_it_twice(crash);
-  if (!culprit && !timer_did_it_twice(crash, now)) return verdict;
+  const bool is_outside = !crash.in_timer && !crash.event;
+  // A kill may stop at any time. The runtime's own death, with nothing done, comes of the state itself.
+  const bool is_stuck = is_outside && !crash.was_killed && !has_served && came_soon(crash, now);
+  if (!culprit && !is_stuck && !timer_did_it_twice(crash, now)) return verdict;
   // What was running may be innocent of these. If it is not, the crashes must still end.
-  const bool is_doubtful = crash.was_killed || (!crash.in_timer && !crash.event);
+  const bool is_doubtful = crash.was_killed || is_outside;
   if (is_doubtful && record.crash.doubts < kMaxDoubts) {
     note.doubts = record.crash.doubts + 1;
   } else if (!culprit || crash.heap_full) {
+    if (!culprit && is_stuck) note.reason += kOutsideCallbacks;
     verdict.halted = describe_halt(note, record.spec.name);
   } else {
     add_poison(note.poisoned, *culprit);

@@ -27,12 +27,15 @@ class Blame {
 
   bool watches_timer() const { return crashed_before() && context_.record().crash.in_timer; }
   void tick(bool guest_is_paused, Time now);  // while it does
-  Verdict judge(const GuestCrash& crash, Time now) const;
+  // `has_served`: in this term, the guest has consumed input or made output.
+  Verdict judge(const GuestCrash& crash, bool has_served, Time now) const;
 
  private:
   bool crashed_before() const { return context_.record().crash.came_before(term_); }
+  bool came_soon(const GuestCrash& crash, Time now) const;
   bool timer_did_it_twice(const GuestCrash& crash, Time now) const;
   std::optional<Poison> input_that_did_it_twice(const GuestCrash& crash) const;
+  bool is_forgotten(const Poison& suspect) const;
   void add_poison(std::vector<Poison>& poisoned, const Poison& poison) const;
 
   Context context_;

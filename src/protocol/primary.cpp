@@ -161,7 +161,7 @@ void Primary::refuse_rollback(const std::string& evidence) {
 
 void Primary::on_crash(const GuestCrash& crash, Time now) {
   if (stopping_) return;
-  Blame::Verdict verdict = blame_.judge(crash, now);
+  Blame::Verdict verdict = blame_.judge(crash, holding_.streams.progress() != inherited_progress_, now);
   Parting parting{std::move(verdict.crash), std::move(verdict.halted)};
   parting.silences = gateways_.silences(now);
   if (is_vetting(now)) parting.unvetted = restored_from_;

@@ -61,6 +61,8 @@ struct Poison {
 };
 
 inline constexpr std::string_view kTimerHalt = "the guest's timer crashed it twice: ";
+// Ends the reason of a crash that halts the workload, and for which no callback can be blamed.
+inline constexpr std::string_view kOutsideCallbacks = "; it keeps dying outside its callbacks";
 
 struct CrashNote {
   uint64_t count = 0;
@@ -119,7 +121,8 @@ struct Record {
   bool is_full() const;       // its primary has recorded both replicas, and each copy has a host of its own
   bool is_objection() const;  // not to be acted on: only `ccr recover` may replace it
   bool is_halted_by_timer() const { return halted.starts_with(kTimerHalt); }
-  bool is_halted_by_guest() const;  // by its timer or its full heap
+  bool is_halted_by_guest() const;  // by its timer, its full heap, or deaths outside its callbacks
+  bool may_blame_timer() const;     // for that halt, also while it is suspended
   // After such a halt: a primary keeps the copies, and its guest gets no callback.
   bool is_suspended() const { return crash.suspended; }
   bool operator==(const Record&) const = default;
