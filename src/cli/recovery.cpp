@@ -178,6 +178,7 @@ struct Source {
 // came of a handback, or of a restore that was refused.
 bool can_extend(const Record& record, const CopyReport& bridge, const CopyReport& copy) {
   if (!bridge.follows || is_spoilt(bridge) || copy.member.role != Role::kWitness) return false;
+  if (bridge.index < copy.complete_at) return false;
   if (copy.index < *bridge.follows || (copy.spec && bridge.spec && copy.spec != bridge.spec)) return false;
   if (copy.member.id == record.distrusted) return copy.index <= bridge.index;  // a restore adds an entry
   const bool is_lapsed = record.bridge && record.bridge->witness.id == copy.member.id;
@@ -190,13 +191,13 @@ std::vector<Source> find_sources(const Evidence& evidence, const Record& record)
   const CopyReport* named = usable_bridge(evidence, record);
   std::vector<Source> sources;
   for (const CopyReport& copy : evidence.copies) {
-    if (!copy.complete) continue;
+    if (!copy.complete && !copy.complete_at) continue;
     const size_t before = sources.size();
     for (const CopyReport& bridge : evidence.copies) {
       const bool is_recorded = &bridge == named && copy.member.id == record.bridge->witness.id;
       if (is_recorded || can_extend(record, bridge, copy)) sources.push_back({&copy, &bridge});
     }
-    if (sources.size() == before) sources.push_back({&copy});
+    if (sources.size() == before && copy.complete) sources.push_back({&copy});
   }
   return sources;
 }

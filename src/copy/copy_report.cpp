@@ -76,7 +76,9 @@ Result<control::CopyReport> Copy::report() {
   } else if (const protocol::Replica* replica = node_->replica()) {
     if (replica->holding()) describe(replica->holding()->log, replica->holding()->streams);
     report.term = replica->term();
-    report.complete = replica->is_complete();
+    if (replica->is_complete() && disk_ != nullptr && report.index < disk_->store()->exact_from())
+      report.complete_at = disk_->store()->exact_from();
+    report.complete = replica->is_complete() && !report.complete_at;
     if (report.problem.empty()) report.problem = restore_obstacle_;
     if (const std::string delay = disk_ != nullptr ? disk_->describe_delay(Clock::now()) : ""; !delay.empty())
       report.problem += (report.problem.empty() ? "" : "; ") + delay;

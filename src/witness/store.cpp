@@ -277,6 +277,11 @@ uint64_t Store::disk_bytes() const {
   return state_->image->size() + state_->catalog.log_bytes() + state_->supply.spare_bytes();
 }
 
+Index Store::exact_from() const {
+  const ManifestPtr manifest = state_->catalog.manifest();
+  return manifest ? manifest->exact_from : 0;
+}
+
 Hold Store::hold(Index index) {
   state_->catalog.add_hold(index);
   return {this, [weak = std::weak_ptr(state_), index](const void*) {

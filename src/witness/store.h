@@ -86,6 +86,8 @@ class Store final : public image::BlockSink {
 
   uint64_t queued_bytes() const;  // appended and not yet durable
   uint64_t disk_bytes() const;
+  // A fill can end before the log has this entry, and until then the image is not of one moment.
+  protocol::Index exact_from() const;
   bool backlogged() const;  // the merge is behind: slow the guest. wake_fd fires when this ends.
 
   // From any thread. Hold does not block. Take it before releasing past `index`, or it may come too late.

@@ -16,6 +16,7 @@ from harness.processes import Process, program, run
 from harness.scope import Failure, wait_for
 
 PATIENCE = 30
+SECTOR = 4096
 
 
 class Counter:
@@ -367,4 +368,26 @@ def test_a_restore_waits_for_a_sound_program_on_any_host(cluster):
     assert row["state"] == "down"
     shutil.copy(program(cluster.binaries, "ccr-kv"), stored_program(cluster, STANDBY))
     assert store.ask(b"PING") == "+PONG"
+    store.count()
+
+
+def test_force_passes_over_a_witness_whose_log_ends_before_its_fill(start_cluster):
+    cluster = start_cluster(hosts=4)
+    store = Counter(cluster)
+    cluster.kill(WITNESS)
+    store.wait_for("a new witness", lambda row: row["state"] == "protected" and row["witness"] == "host3")
+    stop_all(cluster)
+    first, *later = sorted(store.folder_on("host3").glob("log-*"))
+    first.write_bytes(first.read_bytes()[:SECTOR].ljust(first.stat().st_size, b"\0"))  # only its header
+    for path in later:
+        path.unlink()
+    for host in (PRIMARY, STANDBY):
+        cluster.wipe(host)
+    cluster.repair(WITNESS, "host3")
+    for host in (WITNESS, "host3"):
+        wait_for("its start", lambda: cluster.processes[host].output().count("is listening on") > 1, PATIENCE)
+    command = cluster.control.command("recover", "kv", "--force", "--yes")
+    assert f"by force from the copy on {WITNESS}" in run([*command, "--dry-run"])
+    cluster.repair()
+    run(command, timeout=60)
     store.count()
