@@ -173,9 +173,7 @@ class RecoverCommand : public ClusterCommand {
       say("{} is running, and needs no recovery", name);
       return {};
     }
-    const auto& stored = found.evidence.stored;
-    const bool had_bad_timer =
-        stored && (stored->is_halted_by_timer() || (stored->is_suspended() && stored->crash.in_timer));
+    const bool had_bad_timer = was_stopped_by_timer(found.evidence);
     std::string outcome = describe(plan, found.evidence);
     if (had_bad_timer) {
       outcome +=

@@ -297,6 +297,13 @@ const Record& Evidence::newest_record() const {
   return newest == nullptr || is_outdated ? *stored : *newest;
 }
 
+// An objection takes the place of the halt's reason, so the crash's own note decides.
+bool was_stopped_by_timer(const Evidence& evidence) {
+  const Record& record = evidence.newest_record();
+  return record.is_halted_by_timer() ||
+         (record.crash.in_timer && (record.is_suspended() || record.crash.term == record.term));
+}
+
 bool is_forsaken(const Evidence& evidence) {
   if ((!evidence.stored && evidence.copies.empty()) || plan_recovery(evidence, false)) return false;
   std::vector<Member> heard = evidence.newest_record().members();

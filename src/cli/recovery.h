@@ -37,6 +37,9 @@ struct Recovery {
 // copies have forked, force needs `side`, a host with a copy of the fork that is to go on.
 Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::string& side = "");
 
+// Whether its guest has not run since its timer crashed it. Needs a stored record or a copy.
+bool was_stopped_by_timer(const Evidence& evidence);
+
 // Whether it looks deleted: it cannot go on safely, and the hosts of its primary and standby have forgotten
 // it, as far as they answer.
 bool is_forsaken(const Evidence& evidence);

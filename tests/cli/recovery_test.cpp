@@ -85,6 +85,21 @@ TEST_F(Recovery, AWitnessWhoseLogEndsBeforeItsFillNeedsABridgeThatGoesOn) {
   EXPECT_EQ(plan(true).record.bridge, (protocol::Bridge{bridge, evidence.copies[1].member}));
 }
 
+TEST_F(Recovery, KnowsOfATimersHaltThatEtcdHasForgotten) {
+  const protocol::Record old = record;
+  record.version += 3;
+  record.crash = {.count = 2, .term = record.term, .in_timer = true};
+  record.halted = describe_halt(record.crash, "book");
+  add(witness);
+  EXPECT_TRUE(cli::was_stopped_by_timer(evidence));
+  evidence.stored = old;
+  EXPECT_TRUE(cli::was_stopped_by_timer(evidence));
+  evidence.stored = objection(record, old);
+  EXPECT_TRUE(cli::was_stopped_by_timer(evidence));
+  evidence.stored = plan(true).record;
+  EXPECT_FALSE(cli::was_stopped_by_timer(evidence));
+}
+
 TEST_F(Recovery, RebuildsALostRecordWithoutResettingClients) {
   add_all();
   const cli::Recovery recovery = plan(true);

@@ -55,6 +55,14 @@ def test_a_halted_workload_is_backed_up_and_restarted_without_its_timer(scope, b
     assert cluster.control.status()["tally"]["crash"]["count"] == before["crash"]["count"]
 
 
+def test_the_timer_is_cancelled_though_etcd_has_lost_the_record(scope, binaries, cluster):
+    client, _ = halt(scope, binaries, cluster)
+    etcdctl = ["env", "ETCDCTL_API=3", "etcdctl", "--endpoints", cluster.control.etcd]
+    run([*etcdctl, "del", "/ccr/workloads/tally"])
+    assert "its timer is cancelled" in run(cluster.control.command("recover", "tally", "--cancel-timer"))
+    assert client.ask("add") == "2"
+
+
 @pytest.mark.parametrize("role, dies", [("primary", False), ("standby", False), ("witness", True)])
 def test_a_halted_workload_is_drained(scope, binaries, tmp_path, cluster, role, dies):
     client, before = halt(scope, binaries, cluster)
