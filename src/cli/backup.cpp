@@ -24,6 +24,14 @@ using backup::Reply;
 // So the file goes to the disk in small pieces, one at a time (journal/backups.md).
 constexpr size_t kPieceSize = 128 * kKiB;
 
+// The kernel must follow it too, since it refuses links that another user may have planted.
+Result<Path> follow_link(const Path& link) {
+  std::error_code error;
+  Path file = std::filesystem::canonical(link, error);
+  if (!error && std::filesystem::equivalent(link, file, error)) return file;
+  return fail("{} is a link that leads to no file; name the file itself", link.string());
+}
+
 // Standard output, or a draft that takes the file's name only once it is whole and on disk.
 class Target {
  public:
@@ -41,6 +49,8 @@ class Target {
     if (const auto status = std::filesystem::status(path_, ignored);
         exists(status) && !is_regular_file(status))
       return fail("{} is not a regular file; give - to write to a pipe", path_.string());
+    if (std::filesystem::is_symlink(path_, ignored)) path_ = CCR_TRY(follow_link(path_));
+    draft_ = fmt::format("{}.{:x}.new", path_.string(), random_id());
     file_ = CCR_TRY(open_file(draft_, O_WRONLY | O_CREAT | O_EXCL));
     return {};
   }
@@ -85,8 +95,8 @@ class Target {
     return {};
   }
 
-  const Path path_;
-  const Path draft_ = fmt::format("{}.{:x}.new", path_.string(), random_id());
+  Path path_;
+  Path draft_;
   std::stop_token stop_;
   Fd file_;
   uint64_t size_ = 0;

@@ -183,3 +183,15 @@ def test_the_new_primary_dies_during_a_restore(scope, cluster):
     signal_host(cluster, "host1")
     creating.communicate(whole[-100:], timeout=60)
     assert creating.returncode == 1 and cluster.control.status() == {}
+
+
+def test_a_backup_replaces_the_file_behind_a_link(scope, binaries, tmp_path, cluster):
+    assert Client(scope, create(cluster, "tally", binaries / "ccr-tally-guest")).ask("add") == "1"
+    file, link = tmp_path / "vault.ccr", tmp_path / "latest.ccr"
+    link.symlink_to(file.name)
+    with pytest.raises(Failure, match="leads to no file"):
+        run(cluster.control.command("backup", "tally", link))
+    file.write_text("old")
+    run(cluster.control.command("backup", "tally", link))
+    assert link.is_symlink()
+    assert Client(scope, restore(cluster, "copy", file)).ask("add") == "2"
