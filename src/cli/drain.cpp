@@ -83,8 +83,9 @@ class DrainCommand : public ClusterCommand {
 
  private:
   Result<> run_on(const Cluster& cluster) override {
-    if (gateway_) return drain_gateway(cluster, host_, undo_);
     const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
+    CCR_TRY(check_secret(cluster, addresses_of(hosts)));
+    if (gateway_) return drain_gateway(cluster, host_, undo_);
     const std::vector<Record> records = CCR_TRY(records_on(cluster, host_));
     const bool was_draining = CCR_TRY(cluster.directory->is_draining(host_));
     if (!was_draining && records.empty() &&
@@ -92,7 +93,6 @@ class DrainCommand : public ClusterCommand {
       if (CCR_TRY(is_gateway(cluster, host_))) return drain_gateway(cluster, host_, undo_);
       return fail("no host named {} is running, and no gateway", host_);
     }
-    CCR_TRY(check_secret(cluster, addresses_of(hosts)));
     if (!undo_) {
       for (const Record& record : records) CCR_TRY(check_undisputed(record));
       CCR_TRY(check_room(hosts, records, host_));

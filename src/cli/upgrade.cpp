@@ -20,6 +20,8 @@ Result<> check_hosts(const Cluster& cluster, const Record& record) {
   if (record.primary.id == 0) return fail("it is down");
   for (const protocol::Member& member : record.members()) {
     const Result<control::HostReport> report = cluster.host(member.address).report(record.spec.id);
+    if (!report && member.id == record.primary.id)
+      return fail("its primary on {} does not answer: {}", member.host, report.error().message);
     const auto is_old = [](const control::CopyReport& copy) { return !copy.spec; };
     if (report && std::ranges::any_of(report->copies, is_old))
       return fail("its {} on {} runs ccr 0.3 or older: upgrade that host first", name_of(member.role),
@@ -177,7 +179,8 @@ Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, contr
     return {};
   }
   if (!report) {
-    const bool has_begun = was_sent && report.error().message != protocol::kSuccessionUnderWay;
+    const bool has_begun = was_sent && report.error().code != control::kNotBegun &&
+                           report.error().message != protocol::kSuccessionUnderWay;
     const Result<bool> changed =
         has_begun ? has_changed(cluster.uninterruptible(), before, wanted.spec) : false;
     if (!changed)

@@ -18,6 +18,12 @@ tl::unexpected<Error> unreachable(const Error& cause) {
   return tl::unexpected(Error{cause.message, cause.code == EKEYREJECTED ? EKEYREJECTED : EHOSTUNREACH});
 }
 
+int code_in(const Json& refusal) {
+  if (refusal.value("not_begun", false)) return kNotBegun;
+  if (refusal.value("busy", false)) return EBUSY;
+  return refusal.value("short", false) ? EAGAIN : 0;
+}
+
 // Returns the frame that ends the request.
 Result<Json> exchange(net::BlockingLink& link, const Json& request, ByteView program, Bytes* received,
                       ByteView files, Duration timeout) {
@@ -51,10 +57,8 @@ Result<T> Client::ask(const Json& request, Duration timeout, ByteView program, B
   const Result<Json> answer = exchange(*link, request, program, received, files, timeout);
   if (!answer) return unreachable(answer.error());
   return reading_json("the answer from " + address_, [&]() -> Result<T> {
-    if (answer->contains("error")) {
-      const int code = answer->value("busy", false) ? EBUSY : answer->value("short", false) ? EAGAIN : 0;
-      return tl::unexpected(Error{answer->at("error").get<std::string>(), code});
-    }
+    if (answer->contains("error"))
+      return tl::unexpected(Error{answer->at("error").get<std::string>(), code_in(*answer)});
     if constexpr (std::is_void_v<T>) {
       return {};
     } else {

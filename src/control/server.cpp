@@ -72,8 +72,10 @@ Result<> admit(net::BlockingLink& link, Handler& handler, const Admission& admis
 }
 
 Result<UpgradeReport> upgrade(net::BlockingLink& link, Handler& handler, const Upgrade& request) {
-  if (!request.program_hash.empty()) CCR_TRY(fetch_program(link, handler, request.program_hash));
-  if (!request.files_hash.empty()) CCR_TRY(fetch_program(link, handler, request.files_hash, true));
+  if (!request.program_hash.empty())
+    CCR_TRY(fetch_program(link, handler, request.program_hash).map_error(as_not_begun));
+  if (!request.files_hash.empty())
+    CCR_TRY(fetch_program(link, handler, request.files_hash, true).map_error(as_not_begun));
   const Pulse pulse(link);
   CCR_TRY(pulse.started());
   return handler.upgrade(request, [&] { return pulse.caller_gone(); });
@@ -126,6 +128,7 @@ void serve(net::BlockingLink& link, Handler& handler) {
     const Json answer = result ? Json{{"result", *result}}
                                : Json{{"error", result.error().message},
                                       {"busy", result.error().code == EBUSY},
+                                      {"not_begun", result.error().code == kNotBegun},
                                       {"short", is_shortage(result.error())}};
     if (!link.send_json(answer)) return;
   }

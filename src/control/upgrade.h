@@ -1,9 +1,14 @@
 // What `ccr upgrade` and `ccr resize` ask of a primary's host, and what it answers.
 #pragma once
 
+#include "base/error.h"
 #include "protocol/record.h"
 
 namespace ccr::control {
+
+// The code of an error that came before the upgrade began, so that no swap can follow. No errno has it.
+inline constexpr int kNotBegun = -1;
+inline Error as_not_begun(Error error) { return {std::move(error.message), kNotBegun}; }
 
 struct Upgrade {
   protocol::WorkloadId workload = 0;

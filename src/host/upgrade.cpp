@@ -50,12 +50,7 @@ class Upgrader {
   }
 
   Result<control::UpgradeReport> run() {
-    CCR_TRY(plan());
-    CCR_TRY(old_.call([&](Copy& copy) {
-      record_ = copy.node()->record();
-      return copy.node()->begin_succession(request_.successions_barred);
-    }));
-    has_begun_ = true;
+    CCR_TRY(begin().map_error(control::as_not_begun));
     CCR_TRY(make_room());
     if (request_.check) CCR_TRY(fetch_from_witness());
     CCR_TRY(reserve_memory());
@@ -99,6 +94,16 @@ class Upgrader {
       if (succession.failure().empty()) return {};
       return fail("{}", succession.failure());
     });
+  }
+
+  Result<> begin() {
+    CCR_TRY(plan());
+    CCR_TRY(old_.call([&](Copy& copy) {
+      record_ = copy.node()->record();
+      return copy.node()->begin_succession(request_.successions_barred);
+    }));
+    has_begun_ = true;
+    return {};
   }
 
   Result<> plan() {
@@ -334,9 +339,8 @@ class Upgrader {
 
 Result<control::UpgradeReport> upgrade(Services& services, Copies& copies, const control::Upgrade& request,
                                        const std::function<bool()>& caller_gone) {
-  return Upgrader(services, copies, CCR_TRY(find_incumbent(services, copies, request.workload)), request,
-                  caller_gone)
-      .run();
+  CopyRef old = CCR_TRY(find_incumbent(services, copies, request.workload).map_error(control::as_not_begun));
+  return Upgrader(services, copies, std::move(old), request, caller_gone).run();
 }
 
 }  // namespace ccr::host

@@ -51,7 +51,7 @@ class HostsWord : public ::testing::Test {
   }
 
   const TestEtcd etcd;
-  const Path secret = etcd.folder.write("secret", std::string(32, 's'));
+  Path secret = etcd.folder.write("secret", std::string(32, 's'));
   const net::Security security = must(net::Security::load(secret));
   Record record = record_of("book", 1, 9000);
   MockHost first{security, "first"};
@@ -145,10 +145,44 @@ TEST_F(HostsWord, AnUpgradeToTheSameProgramIsKnownByItsSwap) {
 
 TEST_F(HostsWord, AnUpgradeWhoseHostIsLostIsBarredBeforeItIsDenied) {
   must(etcd.directory->create(record));
+  EXPECT_CALL(first, report).WillOnce([&](const auto&) {  // the last question before the request
+    first.close();
+    return HostReport{first.info};
+  });
+  EXPECT_THAT(error_from(cli::resize_command(), {"resize", "book", "--memory", "3G"}),
+              HasSubstr("was not resized: lost first"));
+  EXPECT_EQ(must(etcd.directory->find("book"))->record.successions_barred, 1);
+}
+
+TEST_F(HostsWord, AnUpgradeThatWasNeverSentBarsNoOther) {
+  const protocol::Lookup before = must(etcd.directory->create(record));
   first.close();
   EXPECT_THAT(error_from(cli::resize_command(), {"resize", "book", "--memory", "3G"}),
               HasSubstr("was not resized"));
-  EXPECT_EQ(must(etcd.directory->find("book"))->record.successions_barred, 1);
+  EXPECT_EQ(must(etcd.directory->find("book"))->revision, before.revision);
+}
+
+TEST_F(HostsWord, AnUpgradeWhoseProgramIsNotTakenBarsNoOther) {
+  record.spec.heap_bytes = 256 * kMiB;
+  const protocol::Lookup before = must(etcd.directory->create(record));
+  ON_CALL(first, has_program).WillByDefault(Return(false));
+  EXPECT_CALL(first, store_program).WillOnce(Return(fail("its disk is full")));
+  EXPECT_THAT(error_from(cli::upgrade_command(), {"upgrade", "book", "--", CCR_GUEST}),
+              HasSubstr("was not upgraded: its disk is full"));
+  EXPECT_EQ(must(etcd.directory->find("book"))->revision, before.revision);
+}
+
+TEST_F(HostsWord, ARejectedSecretChangesNeitherAGatewayNorARecord) {
+  const protocol::Lookup before = must(etcd.directory->create(record));
+  const std::string mark = directory::GatewayInfo::mark_of("edge");
+  must(etcd.directory->set_draining(mark, true));
+  secret = etcd.folder.write("another", std::string(32, 'x'));
+  EXPECT_THAT(error_from(cli::drain_command(), {"drain", "edge", "--undo"}), HasSubstr("secret"));
+  EXPECT_THAT(error_from(cli::drain_command(), {"drain", "edge", "--undo", "--gateway"}),
+              HasSubstr("secret"));
+  EXPECT_TRUE(must(etcd.directory->is_draining(mark)));
+  EXPECT_THAT(error_from(cli::resize_command(), {"resize", "book", "--memory", "3G"}), HasSubstr("secret"));
+  EXPECT_EQ(must(etcd.directory->find("book"))->revision, before.revision);
 }
 
 TEST_F(HostsWord, AnUpgradeThatItsHostCallsFailedIsBarredToo) {

@@ -94,6 +94,15 @@ def test_a_failure_leaves_the_old_program_untouched(scope, cluster):
     cluster.control.verify("w")
 
 
+def test_an_upgrade_that_cannot_begin_leaves_a_running_one_alone(scope, cluster, tmp_path):
+    client = start(scope, cluster)
+    running = begin(cluster, "upgrade", "w", "--", NEW, "new", 3000)
+    wait_for("its new witness", lambda: len(list(tmp_path.glob("cluster/host*/witness/*"))) > 1)
+    assert "has no ccr_on_load" in ccr(cluster, "upgrade", "w", "--", "ccr-chain-guest", code=1)
+    assert "is upgraded" in running.communicate(timeout=60)[0]
+    assert client.ask("add") == "new 1"
+
+
 def test_programs_that_cannot_save_are_named(cluster, binaries, tmp_path):
     first_version = tmp_path / "first-version"
     note = b"\4\0\0\0\x0c\0\0\0\1\0\0\0ccr\0"
