@@ -13,6 +13,7 @@
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/halt.h"
+#include "cli/rivals.h"
 #include "cli/terminal.h"
 
 namespace ccr::cli {
@@ -102,14 +103,17 @@ class Target {
   uint64_t size_ = 0;
 };
 
-// Once etcd has gone back, only the hosts can tell which witness is the last one (R11).
+// Once etcd has gone back, only the hosts can tell which witness is the last one, and whose the name is.
 Result<protocol::Record> last_record(const Cluster& cluster, const protocol::Lookup& stored) {
-  if (!stored.predates_restore() && !stored.record.is_objection()) return stored.record;
+  if (!has_gone_back(stored)) return stored.record;
   const std::vector<Case> cases = CCR_TRY(gather_cases(cluster));
-  const auto found =
-      std::ranges::find(cases, stored.record.spec.id, [](const Case& one) { return one.spec.id; });
-  if (found == cases.end()) return fail("it has been deleted");
-  const Result<Recovery> plan = plan_recovery(found->evidence, false);
+  const Case* found = find_case(cases, stored.record.spec.id);
+  if (found == nullptr) return fail("it has been deleted");
+  const Result<Recovery> plan =
+      judge_rivals(*found, cases, false).and_then([&](const Standing& standing) -> Result<Recovery> {
+        if (standing.gives_way) return fail("{} looks deleted", found->describe());
+        return plan_recovery(found->evidence, false);
+      });
   if (!plan) return fail("etcd has gone back, and `ccr recover` would say: {}", plan.error().message);
   return plan->record;
 }

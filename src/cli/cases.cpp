@@ -107,4 +107,13 @@ Result<std::vector<Case>> gather_cases(const Cluster& cluster) {
   return cases;
 }
 
+bool has_gone_back(const Lookup& stored) {
+  return stored.state == Lookup::State::kMissing || stored.predates_restore() || stored.record.is_objection();
+}
+
+const Case* find_case(const std::vector<Case>& cases, protocol::WorkloadId workload) {
+  const auto found = std::ranges::find(cases, workload, [](const Case& one) { return one.spec.id; });
+  return found == cases.end() ? nullptr : &*found;
+}
+
 }  // namespace ccr::cli

@@ -21,4 +21,8 @@ struct Case {
 // All but the deleted. Blocks for seconds.
 Result<std::vector<Case>> gather_cases(const Cluster& cluster);
 
+// Whether only the hosts can tell which record is the last (R11).
+bool has_gone_back(const protocol::Lookup& stored);
+const Case* find_case(const std::vector<Case>& cases, protocol::WorkloadId workload);  // or null
+
 }  // namespace ccr::cli

@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "base/units.h"
 #include "cli/await.h"
+#include "cli/cases.h"
 #include "cli/jobs.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
@@ -238,11 +239,22 @@ Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, Pri
 Result<> delete_workload(const Cluster& cluster, const protocol::Record& known) {
   const Spec& spec = known.spec;
   const protocol::Lookup stored = CCR_TRY(cluster.directory->lookup(spec.name, spec.id));
-  const protocol::Record& last = stored.state == protocol::Lookup::State::kFound ? stored.record : known;
+  protocol::Record last = stored.state == protocol::Lookup::State::kFound ? stored.record : known;
+  bool is_last = true;
+  const std::vector<Case> cases =
+      has_gone_back(stored) ? CCR_TRY(gather_cases(cluster)) : std::vector<Case>();
+  if (const Case* found = find_case(cases, spec.id);
+      found != nullptr && (found->evidence.stored || !found->evidence.copies.empty())) {
+    last = found->evidence.newest_record();
+    is_last = has_no_unknown_primary(found->evidence);
+  }
   CCR_TRY(check_reach(cluster, last));
   CCR_TRY(cluster.directory->remove(spec));
   cluster.log_event(spec.name, "deleted");
-  if (const Result<> removed = await_removal(cluster, spec, last); !removed) {
+  Result<> removed = await_removal(cluster, spec, last);
+  if (removed && !is_last)
+    removed = fail("etcd had gone back, and it may have moved to hosts that are not known");
+  if (!removed) {
     return fail(
         "{0} is deleted in etcd, but {1}; until all have read that, {0} may still answer clients, and all of "
         "it will be lost",

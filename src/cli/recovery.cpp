@@ -297,6 +297,12 @@ const Record& Evidence::newest_record() const {
   return newest == nullptr || is_outdated ? *stored : *newest;
 }
 
+bool has_no_unknown_primary(const Evidence& evidence) {
+  const Record& record = evidence.newest_record();
+  return is_running(evidence, record, control::State::kUnprotected) || call_roll(evidence, record) ||
+         is_forsaken(evidence);
+}
+
 // An objection takes the place of the halt's reason, so the crash's own note decides.
 bool was_stopped_by_timer(const Evidence& evidence) {
   const Record& record = evidence.newest_record();

@@ -37,6 +37,9 @@ struct Recovery {
 // copies have forked, force needs `side`, a host with a copy of the fork that is to go on.
 Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::string& side = "");
 
+// Whether no primary can be running under a later record than the newest, whatever etcd has forgotten.
+bool has_no_unknown_primary(const Evidence& evidence);
+
 // Whether its guest has not run since its timer crashed it. Needs a stored record or a copy.
 bool was_stopped_by_timer(const Evidence& evidence);
 

@@ -125,6 +125,31 @@ TEST_F(HostsWord, DeleteSucceedsOnceOneReplicaHasStopped) {
   EXPECT_EQ(error_from(cli::delete_command(), {"delete", "book", "--yes"}), "");
 }
 
+TEST_F(HostsWord, DeleteTakesNoWordOfHostsThatAWorkloadHadLeftBeforeEtcdWentBack) {
+  Record moved = protocol::descended_from(record, record);
+  moved.primary = {7, Role::kPrimary, "far", "127.0.0.1:1"};
+  moved.replicas[0].id = 8;
+  ON_CALL(first, report).WillByDefault(Return(HostReport{.host = first.info, .last_records = {moved}}));
+  ON_CALL(second, report).WillByDefault(Return(HostReport{.host = second.info, .last_records = {moved}}));
+  must(etcd.directory->create(*protocol::objection(record, {.spec = record.spec, .version = 0})));
+  EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}), HasSubstr("may still answer"));
+}
+
+TEST_F(HostsWord, BackupDoesNotChooseBetweenNamesakesOnceEtcdHasGoneBack) {
+  record.replicas = {{3, Role::kWitness, "second", second.info.address}};
+  must(etcd.directory->create(*protocol::objection(record, {.spec = record.spec, .version = 0})));
+  hold(second, record.replicas[0]);
+  const Record deleted = record;
+  ++record.spec.id;
+  record.primary.id = 5;
+  record.replicas.clear();
+  const control::CopyReport copy{.member = record.primary, .record = record, .complete = true};
+  ON_CALL(first, report)
+      .WillByDefault(Return(HostReport{.host = first.info, .copies = {copy}, .last_records = {deleted}}));
+  EXPECT_THAT(error_from(cli::backup_command(), {"backup", "book", etcd.folder.write("book.ccr", "")}),
+              HasSubstr("several workloads claim its name"));
+}
+
 TEST_F(HostsWord, AnUpgradeToTheSameProgramIsKnownByItsSwap) {
   record.spec.heap_bytes = 256 * kMiB;
   record.spec = must(cli::BlueprintMaker().make(record.spec, {CCR_GUEST}, {})).spec;
