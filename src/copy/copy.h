@@ -60,6 +60,7 @@ class Copy final : private protocol::Environment {
   Time step(Time now);
   Time step_guest(protocol::Primary& primary, Time now);
   Time await_room(Time now);
+  bool is_disk_full(Time now);
   void consider_closing(std::string reason);
   void begin_resync();
   void pause_resync(protocol::Primary& primary, bool is_intact);
@@ -133,6 +134,8 @@ class Copy final : private protocol::Environment {
   bool leaving_ = false;
   bool must_reopen_ = false;
   std::optional<Time> next_room_check_;
+  Time next_disk_check_{};
+  bool disk_is_full_ = false;
   std::string discarded_;
   Time next_rehearsal_{};
   std::string restore_obstacle_;  // since a primary last led this witness

@@ -72,6 +72,15 @@ void Copy::remember(const protocol::Record& record) {
   if (bridge_) bridge_->remember(record, member_.id);
 }
 
+// A witness can go on for long in the room that its log has. But a takeover needs a new file.
+bool Copy::is_disk_full(Time now) {
+  if (now >= next_disk_check_) {
+    next_disk_check_ = now + kAwaitRoomInterval / 2;
+    disk_is_full_ = !services_.disk_has(kMiB);
+  }
+  return disk_is_full_;
+}
+
 protocol::Readiness Copy::readiness() {
   using enum protocol::Readiness;
   const bool lacks_guest = !storage_->ready_to_run();
@@ -79,6 +88,7 @@ protocol::Readiness Copy::readiness() {
   const Time now = Clock::now();
   if (disk_ != nullptr && disk_->stall(now)) return kStalling;
   if (services_.stops.keeps_stopping(now)) return kHasStalled;
+  if (disk_ != nullptr && is_disk_full(now)) return kDiskFull;
   if (storage_->is_far_behind()) return kBehind;
   if (flow_.is_slow()) return kSlowLink;
   if (!lacks_guest && services_.etcd_contact.is_lost(now)) return kNoEtcd;

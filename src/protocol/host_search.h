@@ -13,7 +13,7 @@ namespace ccr::protocol {
 struct Cover {
   struct Holder {
     bool is_well = false;
-    bool is_vacant = true;  // it is not well, or shares a host with another copy
+    bool is_vacant = true;  // it is not well, or should give way to another
   };
   Holder standby;
   Holder witness;

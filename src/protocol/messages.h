@@ -81,6 +81,7 @@ enum class Readiness : uint8_t {
   kBlockedToWitness,  // either way
   kBehind,            // in applying what it has acknowledged
   kHasStalled,        // its host has lately stopped more than once, for long
+  kDiskFull,          // a witness that could not store a takeover's record
 };
 
 struct Ack {

@@ -6,7 +6,7 @@ namespace {
 // A slow link must hide no other lack, because it alone leaves the workload in sync.
 Readiness graver_of(Readiness own, Readiness reach) {
   if (reach == Readiness::kStalling) return reach;
-  if (own == Readiness::kHasStalled) return own;
+  if (own == Readiness::kHasStalled || own == Readiness::kDiskFull) return own;
   const bool is_thin = reach == Readiness::kThinToWitness || reach == Readiness::kThinFromWitness;
   if (is_thin && own != Readiness::kReady) return own;
   return own == Readiness::kNoGuest || reach == Readiness::kReady ? own : reach;

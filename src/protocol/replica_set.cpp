@@ -93,8 +93,10 @@ Cover ReplicaSet::cover(Time now) const {
   };
   const bool both_stall = stalls(Role::kStandby) && stalls(Role::kWitness);
   const auto holder = [&](Role role) {
-    const bool well = followers_.is_well(role, now);
-    return Cover::Holder{well, !well || both_stall || !followers_.has_own_host(*followers_.recorded(role))};
+    if (!followers_.is_well(role, now)) return Cover::Holder{false, true};
+    const Follower& one = *followers_.recorded(role);
+    return Cover::Holder{
+        true, both_stall || !followers_.has_own_host(one) || one.readiness() == Readiness::kDiskFull};
   };
   const Follower* standby = followers_.recorded(Role::kStandby);
   return {.standby = holder(Role::kStandby),

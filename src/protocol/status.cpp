@@ -13,6 +13,7 @@ std::string_view describe(Readiness lack) {
   if (lack == Readiness::kNoWitness) return "cannot reach the witness: a failover would be slow";
   if (lack == Readiness::kStalling) return "has been stalling: a failover would be slow";
   if (lack == Readiness::kHasStalled) return "has been stalling for long: a failover would be slow";
+  if (lack == Readiness::kDiskFull) return "has a full disk: a failover would wait for a new witness";
   if (lack == Readiness::kBehind) return "is behind in applying epochs: a failover would be slow";
   return "is not ready to run: a failover would be slow";
 }
@@ -76,9 +77,10 @@ std::optional<std::string> Shortfalls::why_unprotected() const {
                        describe(standby->member()));
   }
   const Follower* witness = followers.recorded(Role::kWitness);
-  const bool witness_stalls =
-      witness->readiness() == Readiness::kStalling || witness->readiness() == Readiness::kHasStalled;
-  const Follower* unready = !standby->ready() ? standby : witness_stalls ? witness : nullptr;
+  const bool witness_is_unfit = witness->readiness() == Readiness::kStalling ||
+                                witness->readiness() == Readiness::kHasStalled ||
+                                witness->readiness() == Readiness::kDiskFull;
+  const Follower* unready = !standby->ready() ? standby : witness_is_unfit ? witness : nullptr;
   if (unready != nullptr)
     return fmt::format("{} {}", describe(unready->member()), describe(unready->readiness()));
   return if_any(standby->paths().why_blocked(context.record(), now));

@@ -138,3 +138,19 @@ def test_a_standby_that_cannot_start_its_guest_keeps_the_last_image(start_cluste
         forbid_programs(cluster, STANDBY, False)
         run(cluster.control.command("recover", "kv", "--force", "--yes"))
     store.count()
+
+
+@pytest.mark.parametrize("hosts", [3, 4])
+def test_an_idle_witness_whose_disk_fills_ends_protection(start_cluster, hosts):
+    cluster = start_cluster(hosts=hosts, disks=True, flags={WITNESS: ["--roles=witness"]})
+    store = Counter(cluster)
+    cluster.disks[WITNESS].fill()
+    if hosts == 3:
+        store.wait_for("the reason", lambda row: f"{WITNESS} has a full disk" in row["reason"])
+        assert cluster.status()["kv"]["state"] == "unprotected"
+        (cluster.disks[WITNESS].folder / "filler").unlink()
+        store.wait_until_protected()
+    else:
+        store.wait_for("a new witness", lambda row: row["state"] == "protected" and row["witness"] != WITNESS)
+    cluster.kill(PRIMARY)
+    store.count()
