@@ -6,7 +6,8 @@
 namespace ccr::net {
 namespace {
 
-constexpr Duration kHandshakeTimeout = 500ms;
+constexpr Duration kConnectTimeout = 500ms;  // a new dial is quicker than the kernel's second SYN
+constexpr Duration kHandshakeTimeout = 1s;   // on top of that
 constexpr Duration kAnswerTimeout = 5s;
 // A queue that waited for the loop would outgrow the cache, and take page faults in a burst.
 constexpr size_t kSendAtOnce = 192 * kKiB;
@@ -21,7 +22,7 @@ class Link::State final : public Loop::Output, public std::enable_shared_from_th
 
   void start_dialing(const Address& address) {
     peer_ = address.text();
-    expect(Phase::kSecuring, kHandshakeTimeout, "no connection within 500 ms");
+    timer_ = loop_.at(Clock::now() + kConnectTimeout, [this] { shared_from_this()->check_connected(); });
     resolve_in_background(address, [mailbox = loop_.mailbox(), weak = weak_from_this()](const auto& found) {
       mailbox.post([weak, found] {
         if (const auto self = weak.lock()) self->connect(found);
@@ -70,6 +71,13 @@ class Link::State final : public Loop::Output, public std::enable_shared_from_th
     phase_ = phase;
     timer_ = loop_.at(Clock::now() + timeout,
                       [this, otherwise] { shared_from_this()->close({Closed::Cause::kTimeout, otherwise}); });
+  }
+
+  // A socket takes no byte before it is connected.
+  void check_connected() {
+    if (connection_->sent_bytes() == 0)
+      return close({Closed::Cause::kTimeout, "no connection within 500 ms"});
+    expect(Phase::kSecuring, kHandshakeTimeout, "no handshake within 1.5 s");
   }
 
   void connect(const Result<SocketAddress>& address) {

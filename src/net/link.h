@@ -23,7 +23,7 @@ class Link {
     std::function<void()> on_open;  // optional: the peer accepted this dialer's hello
   };
 
-  // Fails with kTimeout unless the connection and the TLS handshake are done in 500 ms, and the hello,
+  // Fails with kTimeout unless it is connected in 500 ms, the TLS handshake is done in 1.5 s, and the hello,
   // which is an object, is answered within 5 s more.
   static Link dial(Loop& loop, const Security& security, const Address& address, const nlohmann::json& hello,
                    Handlers handlers);

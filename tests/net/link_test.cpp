@@ -130,6 +130,16 @@ TEST_F(LinkTest, ASilentPeerTimesOut) {
   EXPECT_EQ(BlockingLink::dial(security, port.address(), {}, 20ms).error().code, ETIMEDOUT);
 }
 
+// TCP's handshake and TLS's take a round trip each, and a proxy may answer the first at once.
+TEST_F(LinkTest, APeerThatHasConnectedGetsTimeForTwoLongRoundTrips) {
+  const ReservedPort port;
+  port.listen_in_silence();
+  const Time dialed = Clock::now();
+  const Link out = dial(port.address());
+  EXPECT_EQ(ending(dialer).cause, Cause::kTimeout);
+  EXPECT_GT(Clock::now() - dialed, 1s);
+}
+
 TEST_F(LinkTest, AWrongSecretIsNamed) {
   const Link out = Link::dial(loop, SecretFile(2).load(), reception.address(), {}, dialer.handlers());
   EXPECT_THAT(ending(dialer).message, HasSubstr("wrong secret"));
