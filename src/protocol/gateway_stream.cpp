@@ -103,7 +103,7 @@ void GatewayStream::on_welcome(PeerId from, const Welcome& welcome, Time now) {
   on_served(now);
   forget_deposed();
   environment_.accepted(term_, record_.primary);
-  connected_ = link_holds_ = true;
+  connected_ = link_holds_ = confirms_at_once_ = true;
   next_hello_ = now;
   primary_ = from;
   input_sent_ = welcome.input_offset;
@@ -132,6 +132,7 @@ void GatewayStream::on_output(const Output& output, Time now) {
     event->connection &= kLocalConnectionMask;
     environment_.deliver(*event);
   }
+  if (!output.events.empty() && std::exchange(confirms_at_once_, false)) sent_ = {};
   if (releases_input) others_progress_ = output.progress - output.input_released - output_received_;
 }
 

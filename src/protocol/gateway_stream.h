@@ -109,8 +109,9 @@ class GatewayStream {
   bool missed_standby_ = false;  // as the primary was last told
 
   bool connected_ = false;
-  bool link_holds_ = false;  // since the last Welcome, so a Hello will arrive, however late
-  PeerId primary_ = 0;       // the copy that welcomed this gateway last
+  bool link_holds_ = false;        // since the last Welcome, so a Hello will arrive, however late
+  bool confirms_at_once_ = false;  // the first output after a Welcome, which a restarted primary may await
+  PeerId primary_ = 0;             // the copy that welcomed this gateway last
   Time heard_;
   Trickle trickle_;
   std::optional<Member> deposed_;  // a primary that may not know of its successor, which has yet to answer

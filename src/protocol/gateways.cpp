@@ -11,6 +11,8 @@ constexpr uint64_t kOutputWindow = 4 * kMiB;
 constexpr uint64_t kMaxUnconfirmedOutput = 16 * kMiB;
 constexpr uint64_t kMaxUnfedInput = 32 * kMiB;  // far more than a gateway's own window
 constexpr Duration kGatherLimit = 100ms;  // most of it passes anyway while the old primary's lease runs out
+constexpr Duration kCatchUpLimit = 2s;    // five round trips, from a restart to confirmed output
+constexpr Duration kRedialTime = 3s;      // a link that was cut may take 2 s to end
 constexpr Duration kRecoveryTime = 6s;
 constexpr Duration kLongestExcuse = 30s;
 constexpr uint64_t kBacklogParts = 256;
@@ -31,7 +33,7 @@ Gateways::Gateways(const Context& context, Term term, const Streams& streams, co
       streams_(streams),
       after_crash_(context.record().crash.came_before(term)),
       queue_seen_(silences.queue_seen),
-      gather_until_(now + kGatherLimit),
+      started_(now),
       unsent_aborts_(context.record().crash.poisoned),
       closes_first_(std::ranges::all_of(
           streams.live(), [](const auto& one) { return one.first == orphan_of(one.second.slot); })),
@@ -43,11 +45,13 @@ Gateways::Gateways(const Context& context, Term term, const Streams& streams, co
                      .input = StreamBuffer(stream.consumed),
                      .consumed = stream.consumed,
                      .fed = true,
+                     .inherited = {stream.consumed, stream.output.end()},
                      .output_confirmed = stream.output.begin(),
                      .heard = heard,
                      .retire_at = heard + kRetireSilentAfter};
     if (id == orphan_of(stream.slot)) add_orphan(stream.slot, now);
   }
+  for (const GatewayId id : silences.passed_over) passed_over_[id] = now - silences.of.at(id);
 }
 
 void Gateways::add_orphan(uint64_t slot, Time now) {
@@ -61,7 +65,11 @@ void Gateways::add_orphan(uint64_t slot, Time now) {
 
 Silences Gateways::silences(Time now) const {
   Silences silences{.queue_seen = queue_seen_};
-  for (const auto& [id, gateway] : gateways_) silences.of[id] = now - gateway.heard;
+  for (const auto& [id, gateway] : gateways_) {
+    silences.of[id] = now - gateway.heard;
+    if (gateway.retirement == Gateway::Retirement::kNone && !gateway.has_had_turn())
+      silences.passed_over.insert(id);
+  }
   return silences;
 }
 
@@ -200,7 +208,7 @@ void Gateways::feed_guest(bool link_is_short, Time now) {
   // After a takeover each gateway resends its backlog in one go. Fed as it came, one's clients would hear
   // nothing until another's had all been answered. So the backlogs are gathered, and then mixed in
   // proportion.
-  if (awaits_resent_input(now)) return;
+  if (awaits_resent_input(now) || awaits_passed_over(now)) return;
   // In turns the feed can only double with each epoch, and fixed epochs may be long.
   takes_turns_ |= link_is_short && context_.record().spec.fixed_epoch_ns == 0;
   if (takes_turns_) return feed_in_turns(now);
@@ -215,12 +223,25 @@ void Gateways::feed_guest(bool link_is_short, Time now) {
 }
 
 bool Gateways::awaits_resent_input(Time now) const {
-  return now < gather_until_ && std::ranges::any_of(
-                                    gateways_,
-                                    [](const auto& one) {
-                                      return !one.second.greeted ||
-                                             one.second.input.end() < one.second.resent_until;
-                                    });
+  return now - started_ < kGatherLimit && std::ranges::any_of(
+                                              gateways_,
+                                              [](const auto& one) {
+                                                return !one.second.greeted ||
+                                                       one.second.input.end() < one.second.resent_until;
+                                              });
+}
+
+// Near clients that keep crashing the guest would end every term before a distant gateway had a reply.
+bool Gateways::awaits_passed_over(Time now) const {
+  if (now - started_ >= kCatchUpLimit) return false;
+  return std::ranges::any_of(passed_over_, [&](const auto& one) {
+    const auto found = gateways_.find(one.first);
+    if (found == gateways_.end())
+      return now - one.second < kCatchUpLimit;  // the guest has had no input of it
+    const Gateway& gateway = found->second;
+    return gateway.retirement == Gateway::Retirement::kNone && !gateway.has_caught_up() &&
+           now - gateway.heard < kCatchUpLimit;
+  });
 }
 
 // The guest's ring could hold many seconds of work, and a gateway whose input came a moment late would wait
@@ -378,7 +399,9 @@ void Gateways::tick(bool may_release, bool behind_queue, Time now) {
   const bool record_changed =
       std::exchange(announced_version_, context_.record().version) != context_.record().version;
   // Gateways leave a primary whose successor they know, and that successor would inherit their retirement.
-  const bool may_retire = may_release && context_.keeper.latest().term <= term_;
+  // And after a cut of its own, its replicas may be back before they are.
+  const bool may_retire =
+      may_release && context_.keeper.latest().term <= term_ && now >= isolated_ + kRedialTime;
   for (auto& [id, gateway] : gateways_) {
     if (gateway.connected) hear_trickle(id, gateway, now);
     if (now >= gateway.retire_at && !is_excused(gateway, now) && may_retire &&

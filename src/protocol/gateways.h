@@ -8,10 +8,12 @@
 
 namespace ccr::protocol {
 
-// What a primary that restarts in place knows of its gateways. Otherwise crashes would keep a dead one alive.
+// What a primary that restarts in place knows of its gateways. Otherwise crashes would keep a dead one alive,
+// and starve a distant one.
 struct Silences {
   std::map<GatewayId, Duration> of;
   std::optional<Time> queue_seen;
+  std::set<GatewayId> passed_over{};  // the term ended before their turn
 };
 
 class Gateways {
@@ -23,6 +25,7 @@ class Gateways {
   void on_input(GatewayId id, const Input& input, Time now);
   void on_link_lost(GatewayId id);
   void forgive(Duration stall);
+  void on_isolated(Time now) { isolated_ = now; }  // no other host is heard
   void close();
   Silences silences(Time now) const;
 
@@ -64,6 +67,7 @@ class Gateways {
     ConnectionId newest = 0;    // of the connections whose input was consumed in this term
     bool changed = false;
     bool fed = false;
+    Offsets inherited;
     Offsets released;
     Offsets being_sent;           // an earlier value of `released`
     uint64_t input_answered = 0;  // released, and its output sent
@@ -81,6 +85,14 @@ class Gateways {
     Time retire_at;
     Trickle trickle;
     std::optional<Closing> closing;  // of an orphan
+
+    // It has resent its input, and taken the output of earlier terms.
+    bool has_caught_up() const {
+      return accepted_term && input.end() >= resent_until && output_confirmed >= inherited.output;
+    }
+    bool has_had_turn() const {
+      return has_caught_up() && (consumed > inherited.input || consumed >= resent_until);
+    }
   };
   struct Fed {
     GatewayId gateway;
@@ -100,6 +112,7 @@ class Gateways {
   bool feed_aborts();
   void on_consumed(const Fed& fed);
   bool awaits_resent_input(Time now) const;
+  bool awaits_passed_over(Time now) const;
   void feed_in_turns(Time now);
   bool feed_all_but(uint64_t parts, Time now, size_t most_each = SIZE_MAX);
   bool feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave, size_t most_events);
@@ -115,7 +128,9 @@ class Gateways {
   const Streams& streams_;
   bool after_crash_;
   std::optional<Time> queue_seen_;  // on the primary's own link
-  Time gather_until_;
+  Time started_;
+  std::map<GatewayId, Time> passed_over_;  // in the last term, and when each was heard
+  Time isolated_{};                        // when this primary last heard no replica
   std::vector<Poison> unsent_aborts_;
   size_t aborts_in_flight_ = 0;
   std::set<std::pair<GatewayId, ConnectionId>> aborted_;

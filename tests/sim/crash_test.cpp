@@ -36,6 +36,20 @@ TEST_P(Crashes, KeepNoDeadGatewayAlive) {
   EXPECT_EQ(cluster.resets, 0);
 }
 
+TEST_P(Crashes, StarveNoDistantGateway) {
+  const size_t far = GetParam() % 2;
+  cluster.gateway_machines.at(far).lag = 200ms;
+  for (int round = 0; round < 4; ++round) {
+    const uint64_t answers = gateway(far).answers();
+    const size_t crashes = record().crash.count;
+    for (const Time end = world.now() + 5s; world.now() < end; world.run_for(1ms))
+      gateway(1 - far).handle([&] { gateway(1 - far).send_request(Request::Effect::kCrash); });
+    EXPECT_GT(gateway(far).answers(), answers);
+    EXPECT_GT(record().crash.count, crashes + 2);
+  }
+  EXPECT_EQ(cluster.resets, 0);
+}
+
 TEST_P(Crashes, KeepNoDroppedCopyAlive) {
   const CopyId dropped = cluster.holder(Role::kStandby)->id();
   standby->machine.pause();

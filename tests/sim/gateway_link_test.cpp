@@ -50,6 +50,26 @@ TEST_P(TwoGateways, ALinkThatIsResetIsNoDeath) {
   expect_back_unaided();
 }
 
+TEST_P(TwoGateways, APrimaryThatWasCutOffItselfGivesThemTimeToReturn) {
+  const Term term = record().term;
+  for (Host& host : cluster.hosts) {
+    cut(host.machine, cluster.etcd.machine);
+    if (&host != primary) cut(host.machine, primary->machine);
+  }
+  for (Machine& machine : cluster.gateway_machines) cut(machine, primary->machine);
+  world.run_for(8s);
+  for (Host& host : cluster.hosts) {
+    host.machine.cut_off.erase(&primary->machine);
+    primary->machine.cut_off.erase(&host.machine);
+  }
+  world.run_for(1500ms);  // their dials are slower
+  for (Machine& machine : cluster.gateway_machines) machine.cut_off.clear();
+  primary->machine.cut_off = {&cluster.etcd.machine};
+  expect_service();
+  EXPECT_EQ(record().term, term);
+  EXPECT_EQ(cluster.resets, 0);
+}
+
 TEST_P(TwoGateways, ABlipOnASlowLinkHasNothingSentTwice) {
   Gateway& gateway = blip_behind_output();
   EXPECT_TRUE(cluster.run_until([&] { return cluster.all_answered(); }, 60s));
