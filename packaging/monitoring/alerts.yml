@@ -55,8 +55,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.workload }} is being slowed"}
 
+      # The gauge covers a halt and a crash before the first sample, and the counter a copy that has gone.
       - alert: CcrGuestCrashed
-        expr: delta((max by (cluster, workload) (ccr_primary_guest_crashes_total))[10m:5s]) > 0
+        expr: |
+          max by (cluster, workload) (ccr_host_guest_crashed) > 0
+          or delta((max by (cluster, workload) (ccr_primary_guest_crashes_total))[10m:5s]) > 0
         labels: {severity: warning}
         annotations: {summary: "The guest of {{ $labels.workload }} crashed"}
 

@@ -204,6 +204,7 @@ Time Copy::step_guest(protocol::Primary& primary, Time now) {
   if (primary.stopping()) {
     const std::optional<bool> intact = driver_->finish();
     if (!intact) return driver_->has_chunk() ? now : now + 200us;
+    if (primary.parting() && primary.parting()->crash.count > node_->record().crash.count) last_crash_ = now;
     if (resync_) pause_resync(primary, *intact);
     driver_.reset();
     node_->on_guest_stopped(*intact, now);

@@ -141,6 +141,7 @@ class Copy final : private protocol::Environment {
   std::string restore_obstacle_;  // since a primary last led this witness
   bool backlogged_ = false;       // the storage, at this step
   Time next_trickle_{};
+  std::optional<Time> last_crash_;
 
   // Since it last became the primary.
   struct Tenure {

@@ -4,6 +4,8 @@
 namespace ccr::copy {
 namespace {
 
+constexpr Duration kCrashIsNewsFor = 10min;
+
 control::State state_of(protocol::Status::State state) {
   using State = protocol::Status::State;
   if (state == State::kHolding) return control::State::kHolding;
@@ -63,6 +65,7 @@ Result<control::CopyReport> Copy::report() {
   if (!node_) return fail("the guest is starting");
   control::CopyReport report{
       .member = node_->self(), .record = node_->latest_record(), .problem = node_->problem(), .spec = spec_};
+  report.crashed_lately = last_crash_ && Clock::now() - *last_crash_ < kCrashIsNewsFor;
   const auto describe = [&](const protocol::Log& log, const protocol::Streams& streams) {
     report.index = log.last().index;
     report.epoch = log.last().epoch;

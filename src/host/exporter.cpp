@@ -99,6 +99,11 @@ metrics::Page metrics_page(const control::HostReport& report, bool registered) {
     page.add_known_workload(copy.record.spec.name, term_seen(copy));
     if (copy.primary) add_primary(page, copy);
   }
+  std::ranges::sort(copies, {}, &control::CopyReport::crashed_lately);
+  for (const control::CopyReport& copy : copies) {
+    page.add("host_guest_crashed", "1 if a guest of a copy here has crashed in the last 10 minutes",
+             copy.crashed_lately, {{"workload", copy.record.spec.name}});
+  }
   return page;
 }
 

@@ -151,6 +151,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="CcrGuestCrashed"}', value: 1}
 
+  - name: a guest that crashed before the first sample, and one that crashed long ago
+    interval: 5s
+    input_series:
+      - {series: 'ccr_host_guest_crashed{host="a", workload="book"}', values: 1x20}
+      - {series: 'ccr_primary_guest_crashes_total{host="a", workload="book"}', values: 2x20}
+      - {series: 'ccr_host_guest_crashed{host="a", workload="old"}', values: 0x20}
+      - {series: 'ccr_primary_guest_crashes_total{host="a", workload="old"}', values: 2x20}
+    promql_expr_test:
+      - expr: count by (alertname, workload) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="CcrGuestCrashed", workload="book"}', value: 1}
+
   - name: a link fills, beside one of unknown capacity
     interval: 5s
     input_series:

@@ -117,6 +117,19 @@ def test_prometheus_fills_the_dashboard_and_sees_a_workload_go_down(scope, clust
     prometheus.wait_for('ALERTS{alertname="CcrWorkloadDown", workload="kv"}')
 
 
+def test_a_crash_shows_though_it_has_halted_the_workload(scope, cluster, binaries):
+    client = Client(scope, create(cluster, "tally", binaries / "ccr-tally-guest", primary="host1"))
+
+    def shows(value):
+        page = fetch(metrics_address(cluster, "host1"), "/metrics")[1]
+        return f'ccr_host_guest_crashed{{host="host1",workload="tally"}} {value}' in page
+
+    wait_for("the gauge", lambda: shows(0))
+    assert client.ask("timer buggy") == "ok"
+    wait_for("a halt", lambda: "crashed it twice" in cluster.control.status()["tally"]["reason"])
+    wait_for("the crash to show", lambda: shows(1))
+
+
 def test_pages_are_valid_and_documented(cluster, binaries):
     create(cluster, "kv", binaries / "ccr-kv", primary="host1")
     for node in ("host1", "gateway1"):
