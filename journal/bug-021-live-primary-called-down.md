@@ -6,4 +6,11 @@
   Waiting longer would only move the limit, and the replicas may be behind the same link as the primary.
 - **Test:** `Status.IsUnknownWhileAListedHostIsOnlySlowToAnswer`. `HostsWord.StatusCallsASilentPrimaryDownOnlyOnceItsHostIsUnlisted` runs the whole command. Both fail without the fix.
 - **Cost:** a fifth word in `state`. A frozen host that nobody can succeed is `unknown` for 5 s.
-- **Not fixed:** two reasons can mislead for 0.6 s, with the right state. A host's first stalls look like a full link, and `no host has room` counts a host that is merely being avoided.
+
+## Two wrong reasons, with the right state
+
+- **Cause:** a host's first stalls were called a full link, since both only make answers late. And a host that was being avoided after a failure counted towards `no host has room`, as if it held a copy.
+- **Fix:** where only late answers are known, the reason and `throttled` name both causes. Placement names a host that it passes over as such.
+- **Tried:** on paper, naming the link alone once stalls have had time to show. A host reports only stalls that add up, and milder ones strain its path for good.
+- **Test:** `Patience.AStallIsNotBlamedOnTheLinkAlone`, `Patience.AHostThatIsPassedOverIsNotSaidToLackRoom`, `ThrottleTest.LateAnswersAloneDoNotProveAFullLink` and `Requests.AHostThatIsOnlyShunnedIsNotSaidToLackRoom` fail without the fix.
+- **Cost:** a link that really is full gets the same two-fold reason.

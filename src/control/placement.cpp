@@ -76,7 +76,8 @@ Result<protocol::Member> offer(Ranking ranking, const net::Security& security, c
     return tl::unexpected(Error{fmt::format("a new {} is waiting for its turn", name_of(need.role)), EBUSY});
   }
   if (!ranking.obstacles.empty()) reasons.push_back(ranking.obstacles);
-  return fail("no host has room for a {} ({})", name_of(need.role), fmt::join(reasons, "; "));
+  return fail("no host has {} a {} ({})", ranking.passes_over ? "yet taken" : "room for", name_of(need.role),
+              fmt::join(reasons, "; "));
 }
 
 Result<protocol::Member> offer_until_its_turn(const Ranking& ranking, const net::Security& security,

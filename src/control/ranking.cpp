@@ -14,6 +14,7 @@ namespace {
 using directory::HostInfo;
 using protocol::Role;
 
+constexpr const char* kShunned = "it has just failed, and is passed over for now";
 constexpr double kFullLink = 0.9;
 constexpr size_t kNamesPerObstacle = 3;
 // Load is counted in copies of the role.
@@ -51,6 +52,7 @@ uint64_t room_taken(const HostInfo& host, const Need& need) {
 // Empty if there is none.
 std::string obstacle(const HostInfo& host, const Need& need) {
   const uint64_t size = need.any_disk_with.value_or(need.spec.image_bytes);
+  if (std::ranges::count(need.shunned, host.name) > 0) return kShunned;
   if (std::ranges::count(need.avoid, host.name) > 0) return "another copy is there";
   if (!host.has_role(need.role) && !can_stand_in(host, need) && !need.any_disk_with) {
     return fmt::format("no {} role", name_of(need.role));
@@ -154,7 +156,7 @@ Ranking rank_hosts(const std::vector<HostInfo>& hosts, const Need& need, uint64_
                                     blurred(load(host, eventual_role(need)), need, chance(random))),
                          &host);
   }
-  Ranking ranking{.obstacles = describe(by_obstacle)};
+  Ranking ranking{.obstacles = describe(by_obstacle), .passes_over = by_obstacle.contains(kShunned)};
   for (const auto& [order, host] : by_drawbacks) ranking.hosts.push_back(*host);
   if (by_drawbacks.empty() && by_obstacle.empty()) {
     ranking.obstacles =

@@ -15,6 +15,7 @@ struct Need {
   bool exposed = false;                     // no other replica is in sync, so it waits for no turn
   std::optional<uint64_t> any_disk_with;    // a witness that replies wait for: only these free bytes count
   std::optional<uint64_t> source_progress;  // as in Admission
+  std::vector<std::string> shunned{};       // as in HostWish
 };
 
 // What counts against a host, whatever its load. Less is better.
@@ -28,7 +29,8 @@ struct Drawbacks {
 
 struct Ranking {
   std::vector<directory::HostInfo> hosts;
-  std::string obstacles;  // why the others cannot, in one line
+  std::string obstacles;     // why the others cannot, in one line
+  bool passes_over = false;  // one of those is shunned, and may well have room
 };
 
 protocol::Role eventual_role(const Need& need);

@@ -141,6 +141,7 @@ void Copy::place(const protocol::HostWish& wish) {
   control::Need need{spec_, wish.role, wish.avoid, wish.wanted};
   need.successor = wish.role == protocol::Role::kStandby && services_.keeper.hands_primaries_on();
   need.exposed = wish.exposed;
+  need.shunned = wish.shunned;
   if (wish.any_disk) need.any_disk_with = image()->resident_bytes();
   in_background(
       [&services = services_, need, self = member_,

@@ -79,7 +79,8 @@ std::string blame(const Queue* queue) {
   if (queue == nullptr) return "a new replica is catching up";
   const std::string name = fmt::format("{} {}", queue->role, queue->host);
   if (queue->allowance->replica_is_slow()) return name + " takes epochs too slowly";
-  return fmt::format("the link to {} is full", name);
+  const bool is_certain = queue->allowance->limit() == Allowance::Limit::kRate;  // else only answers are late
+  return fmt::format("the link to {} is full{}", name, is_certain ? "" : ", or that host stalls");
 }
 
 }  // namespace

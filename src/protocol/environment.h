@@ -16,10 +16,11 @@ using Ticket = uint64_t;
 struct HostWish {
   Role role = Role::kStandby;  // kPrimary: to restore from this copy
   std::vector<std::string> avoid;
-  std::string wanted;     // if not empty, this host or none
-  bool exposed = false;   // no replica is in sync
-  bool here = false;      // a witness on the primary's own host, whatever that host's roles
-  bool any_disk = false;  // the same on any other host with room
+  std::string wanted;                  // if not empty, this host or none
+  bool exposed = false;                // no replica is in sync
+  bool here = false;                   // a witness on the primary's own host, whatever that host's roles
+  bool any_disk = false;               // the same on any other host with room
+  std::vector<std::string> shunned{};  // those of `avoid` that hold no copy, but have failed lately
 };
 
 enum class BridgeEnd : uint8_t {

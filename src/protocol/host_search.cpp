@@ -1,5 +1,7 @@
 #include "protocol/host_search.h"
 
+#include <algorithm>
+
 namespace ccr::protocol {
 namespace {
 
@@ -55,11 +57,19 @@ HostWish HostSearch::vacancy(const Cover& cover, Time now) const {
   return HostWish{standby_first ? Role::kStandby : Role::kWitness};
 }
 
+void HostSearch::avoid_shunned(HostWish& wish) const {
+  for (const auto& [host, until] : shunned_) {
+    if (std::ranges::count(wish.avoid, host) > 0) continue;
+    wish.avoid.push_back(host);
+    wish.shunned.push_back(host);
+  }
+}
+
 HostWish HostSearch::wish_for(Resort resort, const Cover& cover) const {
   if (resort == Resort::kOwnDisk) return {.role = Role::kWitness, .here = true};
   HostWish wish{.role = Role::kWitness, .avoid = {context_.self.host}, .any_disk = true};
   if (resort == Resort::kStandbysDisk) wish.wanted = cover.standby_host;
-  for (const auto& [host, until] : shunned_) wish.avoid.push_back(host);
+  avoid_shunned(wish);
   return wish;
 }
 
@@ -80,9 +90,7 @@ void HostSearch::begin(const Cover& cover, std::vector<std::string> taken,
     for (const std::string& host : failing) shun(host, now);  // its removal may not be recorded yet
   }
   std::erase_if(shunned_, [&](const auto& host) { return host.second <= now; });
-  if (placing_->wanted.empty()) {
-    for (const auto& [host, until] : shunned_) placing_->avoid.push_back(host);
-  }
+  if (placing_->wanted.empty()) avoid_shunned(*placing_);
   context_.environment.place(*placing_);
 }
 

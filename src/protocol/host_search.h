@@ -52,6 +52,7 @@ class HostSearch {
   enum class Resort : uint8_t { kOwnDisk, kStandbysDisk, kAnyDisk };
 
   HostWish vacancy(const Cover& cover, Time now) const;
+  void avoid_shunned(HostWish& wish) const;
   HostWish wish_for(Resort resort, const Cover& cover) const;
   bool doubts_own_disk(const Cover& cover) const { return own_disk_failed_ || cover.bridge_has_failed; }
   bool may_try_own_disk(const Cover& cover, Time now) const;

@@ -101,6 +101,14 @@ TEST_F(Requests, PlacementGoesPastDeadAndFullHosts) {
               AllOf(HasSubstr("(full: no memory; dead: "), HasSubstr("a: another copy is there")));
 }
 
+TEST_F(Requests, AHostThatIsOnlyShunnedIsNotSaidToLackRoom) {
+  const TestEtcd etcd;
+  const auto registration = must(directory::Registration::start(*etcd.directory, host.info));
+  const control::Need need{.spec = admission.spec, .role = Role::kStandby, .avoid = {"a"}, .shunned = {"a"}};
+  EXPECT_EQ(error_of(control::place(*etcd.directory, security, need, program)),
+            "no host has yet taken a standby (a: it has just failed, and is passed over for now)");
+}
+
 TEST_F(Requests, AStandbyWaitsForABusySpareRatherThanBurdenALoadedHost) {
   const TestEtcd etcd;
   MockHost loaded(security, "loaded");

@@ -80,5 +80,17 @@ TEST_F(ThrottleTest, PausesAGuestBehindAShortLinkAndSaysWhy) {
   EXPECT_EQ(throttle_.reason(now_), "the link to standby far is full");
 }
 
+TEST_F(ThrottleTest, LateAnswersAloneDoNotProveAFullLink) {
+  allowance_.on_credit({.bytes_per_second = 1'000'000});
+  for (; now_ < kStart + 1s; now_ += 10ms) {
+    allowance_.spend(8 * kKiB, 0, now_);
+    allowance_.on_acknowledged(8 * kKiB, now_ + 8ms);
+  }
+  ASSERT_FALSE(allowance_.spend(kKiB, 64 * kMiB, now_));
+  queue_.has_stopped = true;
+  for (; now_ < kStart + 2s; now_ += 10ms) restrain();
+  EXPECT_EQ(throttle_.reason(now_), "the link to standby far is full, or that host stalls");
+}
+
 }  // namespace
 }  // namespace ccr::pacing

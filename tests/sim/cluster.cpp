@@ -195,6 +195,7 @@ Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
     return (host->machine.name() == shape.standby_host) != (wish.role == Role::kStandby);
   };
   if (!std::ranges::all_of(candidates, is_misplaced)) std::erase_if(candidates, is_misplaced);
+  if (candidates.empty() && !wish.shunned.empty()) return fail("{} is passed over", wish.shunned.front());
   if (candidates.empty()) return fail("no host has room for a {}", name_of(wish.role));
 
   Host& host = *world.random.pick(candidates);

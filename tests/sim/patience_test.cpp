@@ -87,6 +87,24 @@ TEST_P(Patience, AReplicaThatKeepsStallingCausesNoFailoverWithoutEtcd) {
   EXPECT_EQ(record().term, 1);
 }
 
+TEST_P(Patience, AStallIsNotBlamedOnTheLinkAlone) {
+  freeze(standby);
+  for (int step = 0; step < 100; ++step, world.run_for(10ms)) {
+    const std::string reason = status().reason;
+    ASSERT_TRUE(reason.find("is full") == std::string::npos || reason.find("stalls") != std::string::npos)
+        << reason;
+  }
+}
+
+TEST_P(Patience, AHostThatIsPassedOverIsNotSaidToLackRoom) {
+  for (Host& host : cluster.hosts) {
+    if (&host != primary && &host != witness) cluster.power_off(host.machine);
+  }
+  step_until([&] { return status().reason.find("; ") != std::string::npos; });
+  EXPECT_NE(status().reason.find(standby->machine.name() + " is passed over"), std::string::npos)
+      << status().reason;
+}
+
 TEST_P(Patience, ShortStallsEndProtectionAndThenTheReplica) {
   const CopyId old = cluster.holder(Role::kStandby)->id();
   for (int stall = 0; stall < 20; ++stall) {
