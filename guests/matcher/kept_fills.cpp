@@ -5,6 +5,17 @@ namespace {
 
 Fill*& link_after(FillQueue& queue, Fill* fill) { return fill != nullptr ? fill->next : queue.oldest; }
 
+Fill* seek_waiting(FillQueue& queue) {
+  int64_t steps = 0;
+  return KeptFills::has_waiting(queue) ? KeptFills::seek(queue, Fill::kWaiting, steps) : nullptr;
+}
+
+void make_wait(Fill& fill) {
+  store(fill.sequence, Fill::kWaiting);
+  store(fill.sent, false);
+  store(fill.again, true);
+}
+
 }  // namespace
 
 Fill& KeptFills::add(const Fill& fill) {
@@ -15,9 +26,14 @@ Fill& KeptFills::add(const Fill& fill) {
 }
 
 void KeptFills::append(FillQueue& queue, Fill& fill) {
-  store(fill.next, nullptr);
-  store(link_after(queue, queue.newest), &fill);
-  store(queue.newest, &fill);
+  Fill* const next = fill.sequence != Fill::kWaiting ? seek_waiting(queue) : nullptr;
+  store(fill.next, next);
+  store(link_after(queue, next != nullptr ? queue.passed : queue.newest), &fill);
+  if (next == nullptr) store(queue.newest, &fill);
+}
+
+bool KeptFills::has_waiting(const FillQueue& queue) {
+  return queue.newest != nullptr && queue.newest->sequence == Fill::kWaiting;
 }
 
 Fill* KeptFills::seek(FillQueue& queue, uint64_t sequence, int64_t& steps) {
@@ -35,8 +51,36 @@ void KeptFills::unlink_found(FillQueue& queue) {
 }
 
 void KeptFills::doubt(FillQueue& queue, uint64_t sequence) {
-  for (Fill* fill = queue.oldest; fill != nullptr && fill->sequence < sequence; fill = fill->next)
-    store(fill->sent, false);
+  for (Fill* fill = queue.oldest; fill != nullptr && fill->sequence < sequence; fill = fill->next) {
+    if (fill->sent) store(fill->sent, false);
+  }
+}
+
+void KeptFills::unnumber(FillQueue& queue) {
+  for (Fill* fill = queue.oldest; fill != nullptr && fill->sequence != Fill::kWaiting; fill = fill->next)
+    make_wait(*fill);
+}
+
+void KeptFills::number_batch(Session& session) {
+  Fill* fill = seek_waiting(session.fills);
+  for (size_t count = 0; fill != nullptr && count < kBatch; ++count, fill = fill->next) {
+    store(fill->sequence, session.out.next_sequence);
+    store(session.out.next_sequence, fill->sequence + 1);
+  }
+}
+
+void KeptFills::take_receipt(FillQueue& queue, uint64_t sequence) {
+  while (queue.oldest != nullptr && queue.oldest->sequence < sequence) {
+    Fill& fill = *queue.oldest;
+    store(queue.passed, nullptr);
+    unlink_found(queue);
+    if (fill.sent) {
+      release(fill);
+    } else {
+      make_wait(fill);
+      append(queue, fill);
+    }
+  }
 }
 
 void KeptFills::release(Fill& fill) {
@@ -44,15 +88,6 @@ void KeptFills::release(Fill& fill) {
   slots_.give_back(fill);
   store(order.kept_fills, order.kept_fills - 1);
   orders_.retire_if_settled(order);
-}
-
-void KeptFills::renumber(Session& session, Fill& fill) {
-  store(fill.sequence, session.out.next_sequence);
-  store(fill.position, 0);
-  store(fill.sent, false);
-  store(fill.again, true);
-  store(session.out.next_sequence, fill.sequence + 1);
-  append(session.fills, fill);
 }
 
 }  // namespace ccr::matcher

@@ -1,5 +1,5 @@
-// Keeps each fill, and with it its order, until its trader is known to have the report. No other session's
-// traffic displaces it.
+// Keeps each fill, and with it its order, until its trader is known to have the report. Only `take_receipt`
+// lets go of one: no time, traffic or want of memory does.
 #pragma once
 
 #include "guests/matcher/order_table.h"
@@ -9,11 +9,16 @@ namespace ccr::matcher {
 
 class KeptFills {
  public:
+  // So many get new numbers at a time. A gateway holds that much for a slow reader, and a connection that
+  // breaks loses no more progress.
+  static constexpr size_t kBatch = 4096;
+
   KeptFills(Slots& slots, OrderTable& orders) : slots_(slots), orders_(orders) {}
 
   // Copies it into a slot, which must be available. The copy is in no queue yet.
   Fill& add(const Fill& fill);
-  static void append(FillQueue& queue, Fill& fill);
+  static void append(FillQueue& queue, Fill& fill);  // its number is the highest, or kWaiting
+  static bool has_waiting(const FillQueue& queue);
 
   // The oldest whose number is `sequence` or above, or null. It adds its steps to `steps`, which are few
   // while `sequence` rises from call to call.
@@ -23,23 +28,18 @@ class KeptFills {
   // Takes those before the number `sequence` as never sent.
   static void doubt(FillQueue& queue, uint64_t sequence);
 
-  // Goes through the oldest fills, for as long as `is_due`. It lets go of those for which `has_arrived`, and
-  // gives the others the session's next numbers, so that a resend brings them.
-  void settle(Session& session, auto is_due, auto has_arrived) {
-    FillQueue& queue = session.fills;
-    const Fill* const last = queue.newest;
-    for (bool more = last != nullptr; more && is_due(*queue.oldest);) {
-      Fill& fill = *queue.oldest;
-      more = &fill != last;
-      store(queue.passed, nullptr);
-      unlink_found(queue);
-      has_arrived(fill) ? release(fill) : renumber(session, fill);
-    }
-  }
+  // For when numbers start again: all wait for new ones.
+  static void unnumber(FillQueue& queue);
+
+  // Gives the session's next numbers to a batch of those that wait, for a resend to bring.
+  static void number_batch(Session& session);
+
+  // The trader has taken its messages in order, up to the number `sequence`. Of the fills before that, those
+  // that were sent go, and the others wait for new numbers.
+  void take_receipt(FillQueue& queue, uint64_t sequence);
 
  private:
   void release(Fill& fill);
-  static void renumber(Session& session, Fill& fill);
 
   Slots& slots_;
   OrderTable& orders_;

@@ -66,10 +66,12 @@ void OrderEntry::handle(const Message& request, std::optional<int64_t> reset_ms)
   }
   if (OrderType{request.character(tag::kOrdType)} == OrderType::kLimit && !request.has(tag::kPrice))
     return reports_.lacks_price(session_, request);
-  // An engine that keeps its numbers over a reset is asked for all that it has ever sent. Its clock may be
-  // ahead.
   bool is_resent = request.flag(tag::kPossResend);
+  if (is_resent && !session_.uses_poss_resend) store(session_.uses_poss_resend, true);
   if (request.flag(tag::kPossDupFlag)) {
+    is_resent |= session_.uses_poss_resend;  // another engine's copy may have overtaken it
+    // An engine that keeps its numbers over a reset is asked for all that it has ever sent. Its clock may be
+    // ahead.
     const int64_t sent_ms = *request.timestamp_ms(tag::kOrigSendingTime);
     if (sent_ms < std::max(session_.reset_ms, reset_ms.value_or(0)))
       return reports_.from_before_reset(session_, request);

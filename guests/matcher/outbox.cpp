@@ -48,14 +48,15 @@ void Outbox::add_route(Builder& message, const Session& session, const Route* ro
 
 void Outbox::start_day(Session& session) const {
   store(session.in, {});
-  store(session.out, {});
   store(session.day, day_);
-  renumber_fills(session, UINT64_MAX);
+  restart_numbers(session);
+  KeptFills::number_batch(session);
 }
 
-void Outbox::renumber_fills(Session& session, uint64_t sequence) const {
-  fills_.settle(
-      session, [&](const Fill& fill) { return fill.sequence < sequence; }, [](const Fill&) { return false; });
+void Outbox::restart_numbers(Session& session) {
+  if (session.out.next_sequence > 1) store(session.restarts, session.restarts % UINT16_MAX + 1);
+  store(session.out, {});
+  KeptFills::unnumber(session.fills);
 }
 
 void Outbox::commit(Session& session, char type, Builder& message) {
@@ -77,7 +78,6 @@ void Outbox::send_fill(Fill& fill) {
   send(session, msg_type::kExecutionReport, [&](Builder& report) { add_fill(report, fill); }, &route);
   store(fill.sequence, session.out.next_sequence - 1);
   store(fill.time_ms, now_ms_);
-  store(fill.position, session.out.last_event);
   store(fill.sent, session.connection != nullptr && !session.connection->gone);
   KeptFills::append(session.fills, fill);
 }
@@ -87,26 +87,20 @@ bool Outbox::has_fills_to_settle(const Session& session) const {
   return oldest != nullptr && now_ms_ - oldest->time_ms >= kRecentMs;
 }
 
-void Outbox::settle_fills(Session& session, uint64_t sequence) {
-  fills_.settle(
-      session, [&](const Fill& fill) { return fill.sequence < sequence; },
-      [](const Fill& fill) { return fill.sent; });
+// A copy that is rejected at once is not late, and another would fare no better. A fill then waits until the
+// trader has taken a TestRequest.
+bool Outbox::repeat_fill(Session& session, uint64_t sequence) {
+  Fill* fill = seek_fill(session, sequence);
+  if (fill == nullptr || fill->sequence != sequence) return false;
+  store(fill->sent, false);
+  if (fill->again && now_ms_ - fill->time_ms < kRecentMs) return true;
+  KeptFills::unlink_found(session.fills);
+  store(fill->again, true);
+  send_fill(*fill);
+  return true;
 }
 
-void Outbox::settle_old_fills(Session& session, uint64_t sequence) {
-  const Fill* held = session.fills.oldest;
-  while (held != nullptr && !history_.find(held->position)) held = held->next;
-  settle_fills(session, held != nullptr ? std::min(sequence, held->sequence) : sequence);
-}
-
-// A copy that is rejected at once is not late, and another would fare no better.
 void Outbox::repeat(Session& session, uint64_t sequence) {
-  if (Fill* fill = seek_fill(session, sequence); fill != nullptr && fill->sequence == sequence) {
-    if (fill->again && now_ms_ - fill->time_ms < kRecentMs) return;
-    KeptFills::unlink_found(session.fills);
-    store(fill->again, true);
-    return send_fill(*fill);
-  }
   const History::Position position = history_.find_by_number(session.out.last_event, sequence);
   const std::optional<History::Event> event = history_.find(position);
   if (position != 0 && !event) return announce_loss(session, sequence, sequence);

@@ -43,15 +43,15 @@ class Outbox {
   // Whether one has waited so long that the trader should be asked for a receipt.
   bool has_fills_to_settle(const Session& session) const;
 
-  // The trader has read all that was sent before the number `sequence`. Fills that were never sent get new
-  // numbers, for the caller to resend.
-  void settle_fills(Session& session, uint64_t sequence);
-  void settle_old_fills(Session& session, uint64_t sequence);  // only those that have left the history
+  // Starts the session's own numbers again. Its kept fills wait for new ones.
+  static void restart_numbers(Session& session);
 
-  // Gives the next numbers to the fills before `sequence`, which may not have arrived, for a resend to bring.
-  void renumber_fills(Session& session, uint64_t sequence) const;
+  // The trader has answered the TestRequest with the number `sequence`.
+  void take_receipt(Session& session, uint64_t sequence) { fills_.take_receipt(session.fills, sequence); }
 
-  // Sends a message again under a new number, with PossResend, or a News if it is no longer held.
+  // Each sends a message again under a new number, with PossResend. The first is false if that is no kept
+  // fill. The second sends a News if it is no longer held.
+  bool repeat_fill(Session& session, uint64_t sequence);
   void repeat(Session& session, uint64_t sequence);
 
   // The trader may have rejected any message before the number `sequence`, unheard. Its kept fills will come

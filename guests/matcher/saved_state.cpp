@@ -11,7 +11,7 @@ using saved::Reader;
 using saved::Writer;
 
 constexpr std::string_view kProgram = "ccr-matcher";
-constexpr uint32_t kVersion = 2;
+constexpr uint32_t kVersion = 3;
 constexpr int64_t kDayMs = 86'400'000;
 // A list is its items, each after a `true`, and then a `false`.
 constexpr bool kMore = true;
@@ -24,6 +24,8 @@ Record& must(Record* record) {
 }
 
 Name take_name(Reader& in) { return Name(in.text(Name::kMaxBytes)); }
+// Earlier versions did not count them, so there may have been one.
+uint16_t take_restarts(Reader& in) { return in.version() > 2 ? in.take<uint16_t>() : 1; }
 fix::Route take_route(Reader& in) { return fix::Route::of(in.text(fix::Route::kMaxBytes)); }
 
 // Each item would miss the cache two or three times in a row. So a batch goes through each step together, and
@@ -63,7 +65,7 @@ void order_fields(auto& stream, auto& order) {
 void fill_fields(auto& stream, auto& fill) {
   terms_fields(stream, fill.after.terms);
   stream(fill.after.average_price, fill.after.filled, fill.after.leaves, fill.after.status, fill.exec_id,
-         fill.price, fill.quantity, fill.sent, fill.again, fill.sequence, fill.time_ms, fill.position);
+         fill.price, fill.quantity, fill.sent, fill.again, fill.sequence, fill.time_ms);
 }
 
 void connection_fields(auto& stream, auto& connection) {
@@ -121,6 +123,7 @@ struct SavedState {
     matcher.sessions_.for_each([&](const Session& session) {
       out(kMore, session.name.view());
       session_fields(out, session);
+      out(session.restarts, session.uses_poss_resend);
     });
     out(kEnd);
     save_accounts(out, matcher.market_.accounts);
@@ -177,6 +180,8 @@ struct SavedState {
     session_fields(in, session);
     // Version 1 had the last number beyond a gap in that place. Without it, the gap is asked for once more.
     if (in.version() == 1) session.reset_ms = 0;
+    session.restarts = take_restarts(in);
+    if (in.version() > 2) in(session.uses_poss_resend);
   }
 
   // One that has not traded comes back with its orders.
@@ -278,6 +283,12 @@ struct SavedState {
       const auto kept_fills = in.take<uint32_t>();
       Fill fill{.name = take_name(in)};
       fill_fields(in, fill);
+      if (in.version() < 3) in.take<History::Position>();
+      if (fill.sequence == 0) {  // in version 1, after a reset amid a connection
+        fill.sequence = Fill::kWaiting;
+        fill.sent = false;
+        fill.again = true;
+      }
       if (was.live()) {
         fill.order = market.orders.find(*was.session, was.name.view());
       } else {
@@ -325,7 +336,7 @@ struct SavedState {
     out(kMore, connection.id, connection.route.fields(),
         std::string_view(connection.partial.data(), connection.partial_bytes));
     connection_fields(out, connection);
-    out(connection.last_ahead);
+    out(connection.last_ahead, connection.restarts);
     const Session* session = connection.session;
     out(session != nullptr);
     if (session != nullptr) out(session->name.view(), session->connection == &connection);
@@ -340,6 +351,7 @@ struct SavedState {
     connection.partial_bytes = in.text(partial.size()).copy(partial.data(), partial.size());
     connection_fields(in, connection);
     if (in.version() > 1) in(connection.last_ahead);
+    connection.restarts = take_restarts(in);
     if (in.take<bool>()) {
       connection.session = &take_session(in, matcher);
       if (in.take<bool>()) connection.session->connection = &connection;

@@ -6,6 +6,7 @@
 #include "guests/fix/frame.h"
 #include "guests/fix/route.h"
 #include "guests/matcher/fill.h"
+#include "guests/matcher/history.h"
 #include "guests/matcher/named_table.h"
 
 namespace ccr::matcher {
@@ -22,6 +23,7 @@ struct alignas(64) Connection {
   bool gone = false;              // closed, with input still to be handled
   bool logged_out = false;        // the session has let go of it, and the trader is to disconnect
   uint8_t repeated_requests = 0;  // for one gap
+  uint16_t restarts = 0;          // its session's, as of its Logon
   uint64_t last_ahead = 0;        // the latest number seen beyond a gap, or 0 if there is no gap
   uint64_t logout_ahead = 0;      // the number of a Logout that waits for a gap to close
   int64_t heartbeat_ms = 0;       // 0 turns heartbeats off
@@ -65,6 +67,8 @@ struct alignas(64) Session {
   uint32_t hash = 0;
   uint32_t day = 0;  // to which `in` and `out` belong
   uint32_t live_orders = 0;
+  uint16_t restarts = 0;  // changes whenever used numbers start again, and never back to 0
+  bool uses_poss_resend = false;
   Name name;  // the trader's SenderCompID
 };
 

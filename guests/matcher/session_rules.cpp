@@ -121,8 +121,10 @@ void SessionRules::accept_logon(const Message& logon) {
   store(session().in, {.next_sequence = sequence == expected ? expected + 1 : expected,
                        .received_ms = outbox_.now_ms(),
                        .peer_time_ms = sent_ms});
-  if (resets) store(session().out, {});
-  if (!resets) outbox_.renumber_fills(session(), 1);  // those that have no number
+  resets ? Outbox::restart_numbers(session()) : KeptFills::number_batch(session());
+  store(connection_.restarts, session().restarts);
+  // Its engine may have counted from before a restart, and would then pass over what it has never read.
+  if (session().restarts != 0) KeptFills::doubt(session().fills, Fill::kWaiting);
   store(connection_.last_ahead, 0);
   store(connection_.last_repeated, 0);
   set_test_request(0);
@@ -135,10 +137,7 @@ void SessionRules::accept_logon(const Message& logon) {
     if (resets) reply.character(tag::kResetSeqNumFlag, 'Y');
     if (wanted) reply.number(tag::kNextExpectedMsgSeqNum, session().in.next_sequence);
   });
-  if (resets) {
-    outbox_.renumber_fills(session(), UINT64_MAX);
-    return resend_from(own_sequence + 1);
-  }
+  if (resets) return send_waiting_fills();
   // With NextExpectedMsgSeqNum, each side fills the other's gap unasked, up to and over its own Logon.
   if (wanted && *wanted < own_sequence) resend(*wanted, own_sequence);
   if (!wanted && sequence > expected) request_resend(sequence);
@@ -269,9 +268,15 @@ void SessionRules::confirm_logout() {
   store(connection_.waited_ms, 0);
 }
 
+// After its Logout: whether another connection has the session, or has started its numbers again.
+bool SessionRules::is_superseded() const {
+  return connection_.logged_out &&
+         (session().connection != nullptr || session().restarts != connection_.restarts);
+}
+
 void SessionRules::receive_after_logout(const Message& message) {
   Session& ended = session();
-  if (ended.connection != nullptr) return close();
+  if (is_superseded()) return close();
   // An engine logs out at the first message that it finds too old, and goes on to reject those behind it.
   if (message.type() == msg_type::kReject && !validate(message)) return take_reject(message);
   const bool is_served = message.type() == msg_type::kResendRequest || message.type() == msg_type::kHeartbeat;
@@ -291,8 +296,13 @@ void SessionRules::answer_resend_request(const Message& request) {
   resend(first, end == 0 ? last_sent : std::min(end, last_sent));
 }
 
-void SessionRules::resend_from(uint64_t first) {
-  if (first < session().out.next_sequence) resend(first, session().out.next_sequence - 1);
+// The next batch follows the receipt for this one.
+void SessionRules::send_waiting_fills() {
+  const uint64_t first = session().out.next_sequence;
+  KeptFills::number_batch(session());
+  if (first == session().out.next_sequence) return;
+  resend(first, session().out.next_sequence - 1);
+  if (!connection_.closing && KeptFills::has_waiting(session().fills)) send_test_request();
 }
 
 // An engine takes messages in the order of their numbers, so its answer shows that it has all before this
@@ -309,42 +319,33 @@ void SessionRules::set_test_request(uint64_t sequence) {
   store(connection_.answer_due_ms, 0);
 }
 
-void SessionRules::end_test_request() {
-  store(connection_.test_request, 0);
-  store(connection_.answer_due_ms, 0);
-}
-
 void SessionRules::take_heartbeat(const Message& heartbeat) {
   if (connection_.test_request == 0 || heartbeat.number(tag::kTestReqId) != connection_.test_request) return;
-  const uint64_t next = session().out.next_sequence;
-  outbox_.settle_fills(session(), connection_.test_request);
-  end_test_request();
-  resend_from(next);
+  outbox_.take_receipt(session(), connection_.test_request);
+  store(connection_.test_request, 0);
+  store(connection_.answer_due_ms, 0);
+  if (!connection_.logged_out) send_waiting_fills();
 }
 
 // Output may be held for so long that an engine finds it too old. It then counts the number, and never asks.
 void SessionRules::take_reject(const Message& reject) {
   const uint64_t sequence = *reject.number(tag::kRefSeqNum);
   if (reject.number(tag::kSessionRejectReason) != static_cast<uint64_t>(RejectReason::kSendingTimeAccuracy) ||
-      sequence <= connection_.last_repeated || sequence >= session().out.next_sequence) {
+      sequence >= session().out.next_sequence) {
     return;
   }
+  if (sequence == connection_.test_request) set_test_request(0);
+  if (outbox_.repeat_fill(session(), sequence) || sequence <= connection_.last_repeated) return;
   store(connection_.last_repeated, sequence);
   outbox_.repeat(session(), sequence);
 }
 
 // After a Logon or a resend it waits a while for another message, which may be a ResendRequest.
 void SessionRules::tend_fills() {
-  const uint64_t received = session().in.next_sequence - connection_.tested_at;
-  if (connection_.test_request == 0) {
-    const bool has_waited = received > 0 || outbox_.now_ms() - session().in.received_ms >= kRequestWaitMs;
-    if (has_waited && outbox_.has_fills_to_settle(session())) send_test_request();
-  } else if (received >= kMaxMessagesBeforeAnswer) {
-    const uint64_t next = session().out.next_sequence;
-    outbox_.settle_old_fills(session(), connection_.test_request);
-    end_test_request();
-    resend_from(next);
-  }
+  const bool has_waited = session().in.next_sequence != connection_.tested_at ||
+                          outbox_.now_ms() - session().in.received_ms >= kRequestWaitMs;
+  if (connection_.test_request == 0 && has_waited && outbox_.has_fills_to_settle(session()))
+    send_test_request();
 }
 
 void SessionRules::resend(uint64_t first, uint64_t last) {
@@ -355,7 +356,7 @@ void SessionRules::resend(uint64_t first, uint64_t last) {
 
 void SessionRules::continue_resend() {
   Session& own = session();
-  if (connection_.logged_out && own.connection != nullptr) return close();
+  if (is_superseded()) return close();
   store(own.connection, &connection_);
   if (!outbox_.continue_resend(own)) return log_out(kNoRoomToResend);
   if (connection_.logged_out) store(own.connection, nullptr);

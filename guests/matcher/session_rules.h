@@ -16,8 +16,6 @@ inline constexpr int64_t kDisconnectTimeoutMs = 2'000;  // after that
 inline constexpr uint8_t kMaxRepeatedRequests = 3;
 inline constexpr int64_t kMinTestRequestTimeoutMs = 3'000;
 inline constexpr int64_t kSendingTimeToleranceMs = 120'000;
-// A trader that sends this many messages after a TestRequest, and no answer, is taken not to answer any.
-inline constexpr uint64_t kMaxMessagesBeforeAnswer = 1 << 16;
 inline constexpr uint64_t kMaxHeartbeatSeconds = 86'400;
 
 class SessionRules {
@@ -52,14 +50,14 @@ class SessionRules {
   void receive_behind(const fix::Message& message);
   void receive_ahead(const fix::Message& message);
   bool receive_in_sequence(const fix::Message& message);
+  bool is_superseded() const;
   void receive_after_logout(const fix::Message& message);
   void confirm_logout();
   void answer_resend_request(const fix::Message& request);
   void resend(uint64_t first, uint64_t last);
-  void resend_from(uint64_t first);
+  void send_waiting_fills();
   void send_test_request();
   void set_test_request(uint64_t sequence);
-  void end_test_request();
   void take_heartbeat(const fix::Message& heartbeat);
   void take_reject(const fix::Message& reject);
   void tend_fills();

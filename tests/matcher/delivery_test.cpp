@@ -1,6 +1,7 @@
 // Each fill reaches its trader, however long that was away and whatever others send.
 #include <fmt/format.h>
 
+#include "guests/matcher/saved_state.h"
 #include "tests/matcher/venue.h"
 
 namespace ccr::testing {
@@ -122,13 +123,80 @@ TEST_F(Delivery, ATraderThatPassesOverItsGapGetsTheFillsUnderNewNumbers) {
   expect_fills(trader.send("35=0|112=" + id), std::stoull(id) + 1, 2);
 }
 
-TEST_F(Delivery, ATraderThatNeverAnswersDoesNotHoldMemoryForEver) {
+TEST_F(Delivery, AFillWaitsForItsReceiptHoweverLateThatIs) {
   trade(1);
   wrap_the_history();
-  await_test_request();
-  for (int count = 0; count < 1 << 16; ++count) trader.send("35=0");
+  const std::string id = await_test_request();
+  for (int count = 0; count < 1 << 17; ++count) trader.send("35=0");
   venue.run_for(1s);
+  EXPECT_THAT(trader.replies(), Are());
+  runtime.saved.clear();
+  save_state(venue.matcher);
+  const std::string unanswered = runtime.saved;
+  EXPECT_THAT(trader.send("35=2|7=3|16=3").at(0), Has("150=F"));
+
+  venue.load(unanswered);
+  --trader.next_sequence;
+  trader.send("35=0|112=" + id);
   EXPECT_THAT(trader.send("35=2|7=3|16=3"), Are("35=4", "35=B"));
+}
+
+TEST_F(Delivery, ATraderThatResetsAtEachLogonGetsThroughALongBacklog) {
+  constexpr size_t kBatch = 4096;
+  trader.reconnect();
+  trade(3 * kBatch);
+  for (size_t batch = 0; batch < 3; ++batch) {
+    start_again();  // and it breaks before the receipt
+    venue.upgrade();
+    const Replies replies = start_again();
+    const Replies fills = with(replies, "150=F|97=Y");
+    ASSERT_EQ(fills.size(), kBatch);
+    EXPECT_THAT(fills[0], Has(fmt::format("34=2|14={}", batch * kBatch + 1)));
+    trader.send("35=0|112=" + (batch < 2 ? replies.back().at(112) : await_test_request()));
+  }
+  EXPECT_THAT(start_again(), Are("35=A"));
+}
+
+TEST_F(Delivery, ANewFillPassesThoseThatWaitForAReceipt) {
+  trader.reconnect();
+  trade(5000);
+  const std::string id = start_again().back().at(112);
+  trade(1);
+  EXPECT_THAT(trader.replies(), Are("34=4099|150=F|97=|14=5001"));
+  EXPECT_THAT(resend_from(4099), Are("14=5001"));
+  EXPECT_THAT(trader.send("35=0|112=" + id), Are());  // the resend has voided it
+  const Replies rest = trader.and_the_rest(trader.send("35=0|112=" + await_test_request()));
+  ASSERT_EQ(rest.size(), 5000 - 4096);
+  EXPECT_THAT(rest.back(), Has("97=Y|14=5000"));
+}
+
+TEST_F(Delivery, AnEngineWithTheNumbersFromBeforeAResetGetsTheFillsThatTheyPassOver) {
+  trader.request("35=H|11=offer|55=S1|54=2");  // each side's next number is now 4
+  trader.disconnect();
+  Trader spare(venue, "A");
+  spare.log_on("108=0|141=Y");
+  trade(1);
+  spare.send("35=0");
+  EXPECT_THAT(spare.send("35=5"), Are("35=1", "35=5|34=4"));
+  venue.upgrade();
+  trader.reconnect();
+  EXPECT_THAT(trader.log_on("108=0"), Are("35=A|34=5"));
+  EXPECT_THAT(resend_from(4), Are("35=4"));
+  EXPECT_THAT(trader.send("35=0|112=" + await_test_request()), Are("150=F|97=Y"));
+}
+
+TEST_F(Delivery, AnAnswerAfterALogoutIsNoReceiptOnceAnotherEngineHasReset) {
+  trade(1);
+  EXPECT_THAT(trader.send("35=5"), Are("150=F", "35=1|112=4", "35=5"));
+  Trader spare(venue, "A");
+  spare.log_on("108=0|141=Y");
+  trade(1);
+  spare.send("35=0");
+  spare.send("35=0");
+  spare.disconnect();
+  venue.upgrade();
+  trader.send("35=0|112=4");
+  EXPECT_THAT(with(start_again(), "14=2"), Are("150=F"));
 }
 
 TEST_F(Delivery, AResetByTheTraderKeepsTheFillsThatWereNeverSent) {
@@ -318,6 +386,16 @@ TEST_F(Delivery, ACopyThatIsRejectedAtOnceIsNotSentYetAgain) {
   EXPECT_THAT(trader.send("35=3|45=3|372=8|373=10"), Are("34=5|150=F"));
   EXPECT_THAT(trader.send("35=3|45=4|373=10"), Are());
   EXPECT_THAT(trader.send("35=3|45=5|373=10"), Are());
+}
+
+TEST_F(Delivery, NoReceiptCoversAFillThatWasRejectedAsTooOld) {
+  trade(2);
+  trader.replies();
+  EXPECT_THAT(trader.send("35=3|45=4|373=10"), Are("34=5|14=2"));
+  EXPECT_THAT(trader.send("35=3|45=3|373=10"), Are("34=6|14=1"));
+  EXPECT_THAT(trader.send("35=3|45=6|373=10"), Are());
+  EXPECT_THAT(trader.send("35=3|45=" + await_test_request() + "|373=10"), Are());
+  EXPECT_THAT(trader.send("35=0|112=" + await_test_request()), Are("150=F|97=Y|14=1"));
 }
 
 }  // namespace

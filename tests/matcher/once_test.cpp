@@ -102,6 +102,18 @@ TEST_F(Once, AnEngineWithTheNumbersFromBeforeAResetRepeatsNoOrder) {
   EXPECT_THAT(trader.request("43=Y|122=" + timestamp() + "|" + buy("a")), Are("150=0"));
 }
 
+TEST_F(Once, AnOrderThatItsPossibleResendHasOvertakenIsNotEnteredAgain) {
+  const std::string sent = timestamp();  // as number 4, into a dead gateway
+  trader.reconnect();
+  venue.stall_for(5s);
+  trader.log_on("108=0");  // the spare engine
+  EXPECT_THAT(trader.request("97=Y|" + buy("a") + "|59=3"), Are("150=0", "150=4"));
+  venue.upgrade();
+  trader.reconnect();
+  EXPECT_THAT(trader.log_on("34=9|108=0"), Are("35=A", "35=2|7=4"));
+  EXPECT_THAT(trader.request("43=Y|122=" + sent + "|" + buy("a")), Are("150=I|39=4"));
+}
+
 TEST_F(Once, ADoneOrderKeepsItsAccount) {
   trader.request(buy("a") + "|1=HOUSE|59=3");
   venue.upgrade();
