@@ -11,6 +11,7 @@
 
 - **Cause:** a host's first stalls were called a full link, since both only make answers late. And a host that was being avoided after a failure counted towards `no host has room`, as if it held a copy.
 - **Fix:** where only late answers are known, the reason and `throttled` name both causes. Placement names a host that it passes over as such.
-- **Tried:** on paper, naming the link alone once stalls have had time to show. A host reports only stalls that add up, and milder ones strain its path for good.
-- **Test:** `Patience.AStallIsNotBlamedOnTheLinkAlone`, `Patience.AHostThatIsPassedOverIsNotSaidToLackRoom`, `ThrottleTest.LateAnswersAloneDoNotProveAFullLink` and `Requests.AHostThatIsOnlyShunnedIsNotSaidToLackRoom` fail without the fix.
-- **Cost:** a link that really is full gets the same two-fold reason.
+- **Tried:** on paper, naming the link alone once stalls have had time to show. A host reports only stalls that add up, and ones of 45 ms in each 90 look like a slow link for good.
+- **Test:** `SteadyWriter.LateAnswersAreNotBlamedOnTheLinkAlone`, `Patience.AHostThatIsPassedOverIsNotSaidToLackRoom`, `ThrottleTest.LateAnswersAloneDoNotProveAFullLink` and `Requests.AHostThatIsOnlyShunnedIsNotSaidToLackRoom` fail without the fix.
+  The simulator's stalls never looked like a full link, so its test uses a slow one. On a real cluster, stalls of 45 ms under a light load gave the old reason, and give the new.
+- **Cost:** a slow link that delays no echo gets the same two-fold reason.

@@ -87,15 +87,6 @@ TEST_P(Patience, AReplicaThatKeepsStallingCausesNoFailoverWithoutEtcd) {
   EXPECT_EQ(record().term, 1);
 }
 
-TEST_P(Patience, AStallIsNotBlamedOnTheLinkAlone) {
-  freeze(standby);
-  for (int step = 0; step < 100; ++step, world.run_for(10ms)) {
-    const std::string reason = status().reason;
-    ASSERT_TRUE(reason.find("is full") == std::string::npos || reason.find("stalls") != std::string::npos)
-        << reason;
-  }
-}
-
 TEST_P(Patience, AHostThatIsPassedOverIsNotSaidToLackRoom) {
   for (Host& host : cluster.hosts) {
     if (&host != primary && &host != witness) cluster.power_off(host.machine);
@@ -358,6 +349,21 @@ TEST_P(CloseClocks, ANewPrimarysStampsDoNotMakeTheDeadOneLookLate) {
     cluster.start(dead);
     world.run_for(3s);
   }
+}
+
+class SteadyWriter : public Scenario {
+ protected:
+  SteadyWriter() : Scenario({.ballast = 16 * kKiB, .ring_events = 4096}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SteadyWriter, kScenarioSeeds);
+
+// Short stalls look just like this to a real primary.
+TEST_P(SteadyWriter, LateAnswersAreNotBlamedOnTheLinkAlone) {
+  standby->machine.in.bytes_per_second = 550'000;
+  Gateway& gateway = *cluster.gateway_on(cluster.gateway_machines[0]);
+  gateway.handle([&] { gateway.send_burst(500); });
+  step_until([&] { return status().reason.find("is full, or that host stalls") != std::string::npos; });
 }
 
 }  // namespace
