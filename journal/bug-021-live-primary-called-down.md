@@ -14,4 +14,4 @@
 - **Tried:** on paper, naming the link alone once stalls have had time to show. A host reports only stalls that add up, and ones of 45 ms in each 90 look like a slow link for good.
 - **Test:** `SteadyWriter.LateAnswersAreNotBlamedOnTheLinkAlone`, `Patience.AHostThatIsPassedOverIsNotSaidToLackRoom`, `ThrottleTest.LateAnswersAloneDoNotProveAFullLink` and `Requests.AHostThatIsOnlyShunnedIsNotSaidToLackRoom` fail without the fix.
   The simulator's stalls never looked like a full link, so its test uses a slow one. On a real cluster, stalls of 45 ms under a light load gave the old reason, and give the new.
-- **Cost:** a slow link that delays no echo gets the same two-fold reason.
+- **Cost:** a link that really is full gets the same two-fold reason.

@@ -95,9 +95,9 @@ std::optional<std::string> Shortfalls::why_slow() const {
   };
   for (const Follower* one : {standby, followers.recorded(Role::kWitness)}) {
     if (one->gauge().is_strained() || one->has_slow_link() || lags(*one)) {
-      // Only an echo tells the two apart, and a host owns up only to stalls that have added up.
-      return fmt::format("the link to {} is full{}: a failover would be slow", describe(one->member()),
-                         one->gauge().is_strained() ? "" : ", or that host stalls");
+      // From here the two look alike, and a host owns up only to stalls that have added up.
+      return fmt::format("the link to {} is full, or that host stalls: a failover would be slow",
+                         describe(one->member()));
     }
   }
   return if_any(standby->paths().why_thin(context.record(), now));
