@@ -1,6 +1,8 @@
 # What is installed beside the programs, and the Debian package. The target `deb` builds no test.
 install(FILES monitoring/alerts.yml monitoring/dashboard.json DESTINATION share/ccr)
 install(DIRECTORY ../docs/ ../examples DESTINATION share/doc/ccr)
+install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/ccr)
+install(SCRIPT relink_manual.cmake)
 
 # These belong at fixed places, so only the package has them.
 set(package_only COMPONENT system EXCLUDE_FROM_ALL)

@@ -42,6 +42,14 @@ def test_it_has_what_an_operator_needs(unpacked):
     )
 
 
+def test_its_manual_has_no_dead_link(unpacked):
+    manual = unpacked / "usr/share/doc/ccr"
+    assert (manual / "README.md").is_file() and (manual / "CHANGELOG.md").is_file()
+    for page in manual.rglob("*.md"):
+        for target in re.findall(r"\]\((?!https?:)([\w./-]+)[#)]", page.read_text()):
+            assert (page.parent / target).exists(), page
+
+
 @pytest.mark.parametrize("compiler", ["g++-12", "clang++-19"])
 def test_its_compilers_build_a_guest(unpacked, tmp_path, compiler):
     flags = run(["pkg-config", "--cflags", "--libs", unpacked / "usr/lib/pkgconfig/ccr-guest.pc"]).split()
@@ -67,7 +75,7 @@ def test_the_configuration_says_what_it_lacks(unpacked, tmp_path, daemon):
         run([unpacked / "usr/bin/ccr", daemon, "--config", shipped])
     edited.write_text(re.sub(r"^#(?=\w)", "", shipped.read_text(), flags=re.MULTILINE))
     with pytest.raises(Failure, match=f"{tmp_path}/secret"):  # which is read before anything is contacted
-        run([unpacked / "usr/bin/ccr", daemon, "--config", edited, "--etcd", "http://127.0.0.1:1"])
+        run([unpacked / "usr/bin/ccr", daemon, "--config", edited, "--etcd", "https://127.0.0.1:1"])
 
 
 def test_an_ordinary_user_fails_a_workload_over(scope, unpacked):
