@@ -143,6 +143,10 @@ class BackupCommand : public ClusterCommand {
     if (witness == nullptr) return fail("cannot back up {} until it has a witness; see `ccr status`", name_);
     if (!stored.record.halted.empty())
       note(fmt::format("warning: {} is halted: {}", name_, stored.record.halted));
+    if (stored.record.dispute.open) {
+      note(fmt::format("warning: `ccr verify` found that the copies of {} differ, and this is the witness's",
+                       name_));
+    }
     const uint64_t floor = record->generation == stored.record.generation ? stored.floor : 0;
     Target target(path_, cluster.stop);
     CCR_TRY(target.open());

@@ -135,6 +135,23 @@ TEST_F(HostsWord, DeleteTakesNoWordOfHostsThatAWorkloadHadLeftBeforeEtcdWentBack
   EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}), HasSubstr("may still answer"));
 }
 
+TEST_F(HostsWord, SwitchoverSaysWhyAWorkloadIsHalted) {
+  record.halted = "its heap is full";
+  must(etcd.directory->create(record));
+  ON_CALL(first, switchover).WillByDefault(Return(fail("host first is not its primary")));
+  EXPECT_THAT(error_from(cli::switchover_command(), {"switchover", "book"}),
+              HasSubstr("book is halted: its heap is full"));
+}
+
+TEST_F(HostsWord, BackupWarnsOfCopiesThatDiffer) {
+  record.replicas = {{3, Role::kWitness, "second", "127.0.0.1:1"}};
+  record.dispute.open = true;
+  must(etcd.directory->create(record));
+  ::testing::internal::CaptureStderr();
+  error_from(cli::backup_command(), {"backup", "book", etcd.folder.write("book.ccr", "")});
+  EXPECT_THAT(::testing::internal::GetCapturedStderr(), HasSubstr("the copies of book differ"));
+}
+
 TEST_F(HostsWord, BackupDoesNotChooseBetweenNamesakesOnceEtcdHasGoneBack) {
   record.replicas = {{3, Role::kWitness, "second", second.info.address}};
   must(etcd.directory->create(*protocol::objection(record, {.spec = record.spec, .version = 0})));
