@@ -5,11 +5,17 @@
 
 namespace ccr::cli {
 
-Result<Cluster> Cluster::open(const Common& common) {
+Result<> Cluster::check_settings(const Common& common) {
   if (common.etcd.endpoints.empty()) return fail("say where etcd is, with --etcd URL or CCR_ETCD");
   if (common.secret_file.empty()) {
     return fail("name the cluster's secret, with --secret-file FILE or CCR_SECRET_FILE");
   }
+  CCR_TRY(directory::normalize(common.etcd));
+  return {};
+}
+
+Result<Cluster> Cluster::open(const Common& common) {
+  CCR_TRY(check_settings(common));
   net::Security security = CCR_TRY(net::Security::load(common.secret_file));
   std::shared_ptr<directory::Directory> directory =
       CCR_TRY(directory::Directory::open(common.etcd, security));

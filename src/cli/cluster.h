@@ -16,6 +16,7 @@ struct Common {
 };
 
 struct Cluster {
+  static Result<> check_settings(const Common& common);  // reads no file, and contacts nothing
   static Result<Cluster> open(const Common& common);
 
   control::Client host(const std::string& address) const { return {security, address, stop}; }

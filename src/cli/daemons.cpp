@@ -31,6 +31,12 @@ std::vector<Role> parse_roles(const std::vector<std::string>& names) {
   return roles;
 }
 
+// What waiting cannot mend is a wrong call, after which the units do not restart a daemon.
+Result<> check_daemon_usage(const Common& common, const std::optional<net::Address>& metrics) {
+  if (metrics && metrics->is_ipv6()) return fail("--metrics: {} is not an IPv4 address", metrics->text());
+  return Cluster::check_settings(common);
+}
+
 class DaemonCommand : public ClusterCommand {
   virtual Result<> serve(const Cluster& cluster) = 0;
 
@@ -60,7 +66,8 @@ class HostCommand : public DaemonCommand {
         ->type_name("ROLE")
         ->delimiter(',')
         ->allow_extra_args(false)
-        ->transform(CLI::IsMember({"primary", "standby", "witness"}, CLI::ignore_case).description(""));
+        ->transform(CLI::IsMember({"primary", "standby", "witness"}, CLI::ignore_case).description(""))
+        ->transform([](const std::string& name) { return CLI::detail::trim_copy(name); });  // runs first
     app->add_option("--rack", options_.rack, "Placement keeps a workload within a rack where it can");
     add_size(*app, "--memory", options_.memory_bytes, "For all its primaries and standbys (the machine's)");
     add_size(*app, "--disk", options_.disk_bytes, "For all its witnesses (the file system's)");
@@ -71,6 +78,12 @@ class HostCommand : public DaemonCommand {
     add_address(*app, "--metrics", options_.metrics, "Serve Prometheus metrics and a health check");
     app->add_flag("--no-move-back", stay_, "Leave a workload here after it has failed over");
     return app;
+  }
+
+  Result<> check_usage(const Common& common) const override {
+    const net::Address address = options_.advertise.value_or(options_.listen);
+    if (address.is_wildcard()) return fail("others cannot reach {}: give --advertise", address.text());
+    return check_daemon_usage(common, options_.metrics);
   }
 
  private:
@@ -106,6 +119,12 @@ class GatewayCommand : public DaemonCommand {
                   "Take the connections of the running gateway of this name, which then exits");
     app->add_flag("--detach", detach_, "Return once it serves, and leave it running");
     return app;
+  }
+
+  Result<> check_usage(const Common& common) const override {
+    if (!net::is_host(options_.bind))
+      return fail("--bind: '{}' is not a plain address, with no port or brackets", options_.bind);
+    return check_daemon_usage(common, options_.metrics_address);
   }
 
   Result<> prepare() override {

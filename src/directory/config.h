@@ -15,4 +15,7 @@ struct Config {
   Path key_file;
 };
 
+// With each endpoint once, in its full form. Fails if it could never work, and reads no file.
+Result<Config> normalize(Config config);
+
 }  // namespace ccr::directory

@@ -71,7 +71,7 @@ Json lease_request(int64_t id) { return {{"ID", std::to_string(id)}}; }
 
 }  // namespace
 
-Result<std::unique_ptr<Etcd>> Etcd::open(Config config) {
+Result<Config> normalize(Config config) {
   if (config.endpoints.empty()) return fail("no etcd address was given");
   if (config.cert_file.empty() != config.key_file.empty()) {
     return fail("a client certificate for etcd and its key must be given together");
@@ -85,6 +85,11 @@ Result<std::unique_ptr<Etcd>> Etcd::open(Config config) {
   }
   std::set<std::string> seen;  // no member votes twice
   std::erase_if(config.endpoints, [&](const std::string& endpoint) { return !seen.insert(endpoint).second; });
+  return config;
+}
+
+Result<std::unique_ptr<Etcd>> Etcd::open(Config config) {
+  config = CCR_TRY(normalize(std::move(config)));
   for (const Path& file : {config.ca_file, config.cert_file, config.key_file}) {
     if (!file.empty()) CCR_TRY(read_file(file, kMaxPemSize));
   }

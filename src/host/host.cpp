@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include "backup/links.h"
 #include "base/heap.h"
@@ -42,16 +43,18 @@ Result<Fd> claim_data_folder(const Services& services) {
   CCR_TRY(make_private_directory(services.witness_folder()));
   CCR_TRY(make_private_directory(services.bridges_folder()));
   CCR_TRY(sync_directory(services.options.data));
-  CCR_TRY(sync_directory(services.options.data / ".."));
+  // The folder's own name must last too. A parent that may not be listed cannot be synced alone.
+  if (const Result<> synced = sync_directory(services.options.data / ".."); !synced) {
+    if (synced.error().code != EACCES) return tl::unexpected(synced.error());
+    if (::syncfs(lock.get()) != 0) return fail_errno("sync {}", services.options.data.string());
+  }
   return lock;
 }
 
 Result<directory::HostInfo> identify(const Services& services) {
   const Options& options = services.options;
-  const net::Address address = services.address();
-  if (address.is_wildcard()) return fail("others cannot reach {}: give --advertise", address.text());
   directory::HostInfo host{.name = options.name,
-                           .address = address.text(),
+                           .address = services.address().text(),
                            .roles = options.roles,
                            .rack = options.rack,
                            .overcommit = options.overcommit,
@@ -142,12 +145,16 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, const std
       services.options.listen, services.security, [&](const nlohmann::json& hello, net::Incoming incoming) {
         route(services, copies, requests, hello, std::move(incoming));
       }));
-  const auto registration =
+  std::unique_ptr<directory::Registration> registration;
+  std::atomic<bool> has_registration = false;  // the exporter answers while the host waits for etcd
+  const auto is_listed = [&] { return has_registration && registration->alive(); };
+  const auto exporter = CCR_TRY(metrics::Server::start(
+      services.options.metrics, {[&] { return metrics_page(requests.survey(), is_listed()); },
+                                 [&] { return check_health(requests.survey()); }}));
+  registration =
       CCR_TRY(directory::Registration::start(services.directory, requests.describe_host(), stop,
                                              std::bind_front(has_namesake_at, std::cref(services))));
-  const auto exporter = CCR_TRY(metrics::Server::start(
-      services.options.metrics, {[&] { return metrics_page(requests.survey(), registration->alive()); },
-                                 [&] { return check_health(requests.survey()); }}));
+  has_registration = true;
   spdlog::info("host {} is listening on {}", services.options.name, server->address().text());
 
   Homing homing(services, requests);

@@ -1,13 +1,22 @@
 #include "net/address.h"
 
+#include <arpa/inet.h>
+
 #include <algorithm>
 #include <charconv>
+#include <optional>
 
 namespace ccr::net {
 namespace {
 
 bool is_host_character(unsigned char character) {
   return std::isalnum(character) != 0 || std::string_view(".-_:%").find(character) != std::string_view::npos;
+}
+
+std::optional<in6_addr> as_ipv6(const std::string& host) {
+  in6_addr address{};
+  if (::inet_pton(AF_INET6, host.substr(0, host.find('%')).c_str(), &address) != 1) return std::nullopt;
+  return address;
 }
 
 }  // namespace
@@ -35,6 +44,18 @@ std::string Address::text() const {
   return fmt::format("{}:{}", host, port);
 }
 
-bool Address::is_wildcard() const { return host == "0.0.0.0" || host == "::"; }
+bool Address::is_ipv6() const { return as_ipv6(host).has_value(); }
+
+bool Address::is_wildcard() const {
+  if (const std::optional<in6_addr> six = as_ipv6(host))
+    return IN6_IS_ADDR_UNSPECIFIED(&*six) || (IN6_IS_ADDR_V4MAPPED(&*six) && six->s6_addr32[3] == 0);
+  in_addr four{};
+  return ::inet_aton(host.c_str(), &four) != 0 && four.s_addr == 0;
+}
+
+bool is_host(const std::string& text) {
+  if (text.find(':') != std::string::npos) return as_ipv6(text).has_value();
+  return !text.empty() && std::ranges::all_of(text, is_host_character);
+}
 
 }  // namespace ccr::net
