@@ -15,6 +15,7 @@ constexpr Duration kCatchUpLimit = 2s;    // five round trips, from a restart to
 constexpr Duration kRedialTime = 3s;      // a link that was cut may take 2 s to end
 constexpr Duration kRecoveryTime = 6s;
 constexpr Duration kLongestExcuse = 30s;
+constexpr Duration kBusyFor = 2s;  // after a gateway's last input
 constexpr uint64_t kBacklogParts = 256;
 constexpr uint64_t kLeastEventsAhead = 4;
 constexpr ConnectionId kNoConnection = 0;  // gateways count from 1
@@ -116,6 +117,7 @@ void Gateways::on_input(GatewayId id, const Input& input, Time now) {
   gateway.retire_at = now + kRetireSilentAfter;
   gateway.accepted_term = true;
   gateway.stuck_at = gateway.greeted_at;
+  if (!input.events.empty()) gateway.sent_input = now;
   gateway.owed_answer |= input.events.empty();
   gateway.output_confirmed =
       std::max(gateway.output_confirmed, std::min(input.output_received, output_end(id)));
@@ -211,7 +213,7 @@ void Gateways::feed_guest(bool link_is_short, Time now) {
   if (awaits_resent_input(now) || awaits_passed_over(now)) return;
   // In turns the feed can only double with each epoch, and fixed epochs may be long.
   takes_turns_ |= link_is_short && context_.record().spec.fixed_epoch_ns == 0;
-  if (takes_turns_) return feed_in_turns(now);
+  if (takes_turns_) return feed_in_turns(link_is_short, now);
   bool resending = false;
   for (auto& [id, gateway] : gateways_) {
     gateway.backlog = gateway.input.piece_count();
@@ -246,12 +248,30 @@ bool Gateways::awaits_passed_over(Time now) const {
 
 // The guest's ring could hold many seconds of work, and a gateway whose input came a moment late would wait
 // behind all of it. So the backlog stays here, but for about two epochs.
-void Gateways::feed_in_turns(Time now) {
-  while (fed_.size() < std::max(kLeastEventsAhead, 2 * last_chunk_events_)) {
+// So could the log. A full link delays input too, so that counts while a busy gateway has none here.
+void Gateways::feed_in_turns(bool link_is_short, Time now) {
+  const uint64_t most_ahead = std::max(kLeastEventsAhead, 2 * last_chunk_events_);
+  while (fed_.size() < most_ahead) {
+    const uint64_t unreleased = events_consumed_ - events_released_ + fed_.size();
+    if (link_is_short && unreleased >= most_ahead && expects_input(now)) return feed_the_answered();
     const size_t before = fed_.size();
     if (!feed_all_but(0, now, 1)) return;
     takes_turns_ = fed_.size() > before;
     if (!takes_turns_) return;
+  }
+}
+
+bool Gateways::expects_input(Time now) const {
+  return std::ranges::any_of(gateways_, [&](const auto& one) {
+    return one.second.input.size() == 0 && now < one.second.sent_input + kBusyFor;
+  });
+}
+
+// One event of each gateway that has none unreleased.
+void Gateways::feed_the_answered() {
+  for (auto& [id, gateway] : gateways_) {
+    if (gateway.retirement == Gateway::Retirement::kNone && gateway.input.begin() <= gateway.released.input)
+      feed_input(id, gateway, 0, 1);
   }
 }
 
@@ -362,7 +382,7 @@ std::vector<StreamUpdate> Gateways::take_updates(ByteView output, uint64_t event
 }
 
 void Gateways::end_epoch(Index index) {
-  Mark& mark = marks_.emplace_back(Mark{index, streams_.progress(), {}});
+  Mark& mark = marks_.emplace_back(Mark{index, streams_.progress(), events_consumed_, {}});
   for (const auto& [id, stream] : streams_.live())
     mark.offsets.push_back({id, {stream.consumed, stream.output.end()}});
 }
@@ -370,6 +390,7 @@ void Gateways::end_epoch(Index index) {
 void Gateways::release(Index index) {
   for (; !marks_.empty() && marks_.front().index <= index; marks_.pop_front()) {
     released_progress_ = marks_.front().progress;
+    events_released_ = marks_.front().events;
     for (const auto& [id, offsets] : marks_.front().offsets) {
       const auto found = gateways_.find(id);
       if (found == gateways_.end()) continue;

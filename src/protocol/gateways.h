@@ -83,6 +83,7 @@ class Gateways {
     enum class Retirement : uint8_t { kNone, kDecided, kFed, kConsumed } retirement = Retirement::kNone;
     Time heard;
     Time retire_at;
+    Time sent_input{};
     Trickle trickle;
     std::optional<Closing> closing;  // of an orphan
 
@@ -103,6 +104,7 @@ class Gateways {
   struct Mark {
     Index index;
     uint64_t progress;
+    uint64_t events;
     std::vector<std::pair<GatewayId, Offsets>> offsets;
   };
 
@@ -113,7 +115,9 @@ class Gateways {
   void on_consumed(const Fed& fed);
   bool awaits_resent_input(Time now) const;
   bool awaits_passed_over(Time now) const;
-  void feed_in_turns(Time now);
+  void feed_in_turns(bool link_is_short, Time now);
+  bool expects_input(Time now) const;
+  void feed_the_answered();
   bool feed_all_but(uint64_t parts, Time now, size_t most_each = SIZE_MAX);
   bool feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave, size_t most_events);
   void hear_trickle(GatewayId id, Gateway& gateway, Time now);
@@ -142,6 +146,7 @@ class Gateways {
   bool takes_turns_ = false;  // since a link was short, and until the backlog is fed
   std::deque<Fed> fed_;
   uint64_t events_consumed_ = 0;
+  uint64_t events_released_ = 0;
   uint64_t last_chunk_events_ = 0;
   std::deque<Mark> marks_;
   uint64_t released_progress_ = 0;

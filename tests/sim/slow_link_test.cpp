@@ -71,6 +71,23 @@ TEST_P(SlowLink, AfterALateEchoNoRateIsEnoughForASecond) {
 
 TEST_P(SlowLink, AGatewayDoesNotWaitBehindAnothersBacklog) { EXPECT_GT(lead_of_late_gateway(), 500); }
 
+// The link that is full loses the gateways' packets too.
+TEST_P(SlowLink, ABusyGatewayWhoseInputIsDelayedKeepsItsTurn) {
+  cluster.trading = false;
+  const Gateway& late = burst(1, 1);
+  step_until([&] { return cluster.all_answered(); });
+  standby->machine.pause();
+  world.run_for(100ms);
+  const Step before = late.last_answer();
+  burst(0, 1000);
+  world.run_for(200ms);
+  burst(1, 1);
+  world.run_for(50ms);
+  standby->machine.resume();
+  expect_protected();
+  EXPECT_LT(late.last_answer(), before + 100);
+}
+
 TEST_P(SlowLink, GatewaysStillTakeTurnsJustAfterAQueueHasDrained) {
   cluster.trading = false;
   standby->machine.queue = 300ms;
