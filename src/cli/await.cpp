@@ -74,7 +74,7 @@ Result<WorkloadStatus> await(const Cluster& cluster, const protocol::Spec& spec,
 
 Result<WorkloadStatus> await_protected(const Cluster& cluster, const protocol::Spec& spec) {
   return await(cluster, spec, "protected", [](const WorkloadStatus& now) {
-    return now.is(State::kProtected) || (now.record.is_suspended() && now.report.in_sync);
+    return now.is_protected_but_for_epochs() || (now.record.is_suspended() && now.report.in_sync);
   });
 }
 

@@ -127,7 +127,7 @@ Result<WorkloadStatus> await_replicas(const Cluster& cluster, const Spec& spec) 
       CCR_TRY(check_room_for_missing_replica(cluster, now.record));
       last_activity = Clock::now();
     }
-    return now.is(control::State::kProtected);
+    return now.is_protected_but_for_epochs();
   });
 }
 

@@ -67,7 +67,7 @@ Result<Record> find_with_primary(const Cluster& cluster, const std::string& name
 Result<WorkloadStatus> await_lasting_protection(const Cluster& cluster, const Spec& spec) {
   protocol::Term protected_in = 0;
   return await(cluster, spec, "protected", [&](const WorkloadStatus& now) {
-    return now.is(control::State::kProtected) &&
+    return now.is_protected_but_for_epochs() &&
            std::exchange(protected_in, now.record.term) == now.record.term;
   });
 }

@@ -62,6 +62,7 @@ void GuestDriver::take_piece(const OpenEpoch::Piece& piece, codec::Effort effort
   const protocol::Index index =
       primary.on_chunk({chunk.delta, chunk.output, chunk.ends_epoch, chunk.events_consumed, effort},
                        digest && !piece.is_merged);
+  rework_.on_entry(index, chunk.ends_epoch);
   throttle_.on_chunk(
       {piece.raw_bytes, primary.log().bytes_between(index - 1, index), piece.encoding_time,
        chunk.ends_epoch ? std::optional(chunk.dirty_pages) : std::nullopt, chunk.output.size()},
@@ -80,6 +81,7 @@ void GuestDriver::take_piece(const OpenEpoch::Piece& piece, codec::Effort effort
 
 void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
   guest_->stay_awake();
+  rework_.on_look(epoch_.has_work() || guest_->counters().in_callback, now);
   const codec::Checks checks = primary.dispute().is_open() ? codec::Checks::kLeftOut : codec::Checks::kSent;
   while (!garbled_ && (primary.has_room() || primary.stopping())) {
     const codec::Effort effort = throttle_.effort(now);
@@ -119,6 +121,7 @@ Time GuestDriver::settle(protocol::Primary& primary, Time now) {
     holds_.add(held, now);
     metronome_.on_release(held);
   }
+  rework_.on_released(primary.released(), now);
   dirty_rate_.sample(counters.dirty_bytes, now);
   fault_rate_.sample(counters.faults, now);
   epoch_rate_.sample(epochs_closed_, now);
@@ -233,6 +236,10 @@ void GuestDriver::report(control::PrimaryReport& report, Time now) {
   report.hold_p99_us = holds_.p99_us(now);
   report.guest_pause_p99_us = pauses_.p99_us(now);
   report.throttled = throttle_.reason(now);
+  if (const auto reason = rework_.why_slow(now); reason && report.state == control::State::kProtected) {
+    report.state = control::State::kUnprotected;
+    report.reason = *reason;
+  }
 }
 
 }  // namespace ccr::copy

@@ -8,6 +8,7 @@
 #include "channel/guest_process.h"
 #include "copy/open_epoch.h"
 #include "copy/recent.h"
+#include "copy/rework.h"
 #include "copy/services.h"
 #include "image/digest.h"
 #include "pacing/metronome.h"
@@ -95,6 +96,7 @@ class GuestDriver {
   std::list<Waiter> window_waiters_;
   bool digesting_ = false;
   uint64_t digest_request_ = 0;
+  Rework rework_;
 
   std::deque<std::pair<protocol::Index, Time>> held_since_;
   Duration encoding_total_{};

@@ -5,6 +5,9 @@
 
 namespace ccr::protocol {
 
+// Begins the reason of a workload that lacks nothing else. It may come and go for as long as the guest runs.
+inline constexpr std::string_view kLongEpochReason = "the guest's epoch is very long or large: ";
+
 struct Status {
   enum class State : uint8_t { kHolding, kUnprotected, kProtected } state;
   std::string reason;

@@ -142,6 +142,16 @@ def test_a_standby_is_replaced_between_steps_of_five_seconds(start):
     cluster.control.verify("runaway")
 
 
+@pytest.mark.parametrize("runtime", [1, 2])
+def test_a_long_callback_is_not_protected(start, runtime):
+    cluster, client = start(runtime)
+    assert client.ask("wait slowly") == 1
+    cluster.control.wait_until_protected()
+    client.send("wait slowly for ever")
+    wait_for("the reason", lambda: "run it again" in cluster.status()["runaway"]["reason"], 30)
+    assert cluster.status()["runaway"]["state"] != "protected"
+
+
 def test_a_primary_that_is_deposed_in_a_large_epoch_keeps_its_copy(start, scope):
     cluster, client = start()
     client.send("write slowly")
