@@ -31,6 +31,7 @@ class OpenEpochTest : public ::testing::Test {
     const auto take = [this](const OpenEpoch::Piece& piece) {
       bytes += piece.chunk.delta.size();
       merged |= piece.is_merged;
+      is_at_epoch_end = piece.chunk.ends_epoch;
       host.apply_encoded(piece.chunk);
     };
     while (!done()) {
@@ -70,6 +71,7 @@ class OpenEpochTest : public ::testing::Test {
   uint64_t steps = 0;
   uint64_t bytes = 0;
   bool merged = false;
+  bool is_at_epoch_end = true;  // of what was passed on
   bool pauses = true;
 };
 
@@ -102,6 +104,24 @@ TEST_F(OpenEpochTest, CallbacksThatRanBeforeThePauseJoinTheEpoch) {
   obey("send 3");
   expect_same_images();
   EXPECT_EQ(host.received[TestHost::kClient], "abcdeabc");
+}
+
+// Its image is that of an epoch end which no replica has. Only the log tells a node not to keep such a copy.
+TEST_F(OpenEpochTest, AGuestKilledBetweenTwoEndsOfPagesThatGoWholeLeavesTheLogInMidEpoch) {
+  spare_bytes = 0;
+  host.tell("sweep 1 4096");
+  const auto take = [this](const OpenEpoch::Piece& piece) { is_at_epoch_end = piece.chunk.ends_epoch; };
+  for (bool has_ended = false; !has_ended;) {  // with no pause, so that the end is not one that was asked for
+    const std::optional<channel::Chunk> chunk = must(host.guest().peek());
+    if (!chunk) continue;
+    has_ended = chunk->ends_epoch && chunk->events_consumed > consumed;
+    must(epoch.advance({codec::Effort::kLight, codec::Checks::kSent, take}));
+  }
+  host.guest().condemn("was in the way");
+  while (!host.guest().check(Clock::now()) || !host.guest().stopped()) std::this_thread::yield();
+  run_to_crash();
+  EXPECT_TRUE(host.guest().roll_back());
+  EXPECT_FALSE(is_at_epoch_end);
 }
 
 TEST_F(OpenEpochTest, AnEndlessWriterPassesNoMoreThanTheLimit) {
