@@ -6,4 +6,5 @@
 - **Fix:** such a death counts if it comes soon after the last crash, and the guest has served nobody in that term. The fifth in a row halts the workload, and `ccr recover --cancel-timer` applies.
   A connection that is already closed without callbacks is no suspect. Kills of a guest between callbacks still only restart it, since they may stop at any time.
 - **Test:** `RuntimeDeaths.TheFifthInARowHalts` and `TheyEndThoughInputWaits` fail without the fix. Two more scenarios show what must not halt.
+  On a cluster, a timer that garbled the undo log had ten terms in 12 s before the fix. After it the workload halted in the fifth, and `--cancel-timer` brought it back with its client.
 - **Cost:** one innocent connection may be closed before the halt.

@@ -307,7 +307,7 @@ bool has_no_unknown_primary(const Evidence& evidence) {
 bool was_stopped_by_timer(const Evidence& evidence) {
   const Record& record = evidence.newest_record();
   return record.is_halted_by_timer() ||
-         (record.crash.in_timer && (record.is_suspended() || record.crash.term == record.term));
+         (record.crash.may_be_timers() && (record.is_suspended() || record.crash.term == record.term));
 }
 
 bool is_forsaken(const Evidence& evidence) {

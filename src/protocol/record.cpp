@@ -49,11 +49,6 @@ bool Record::is_halted_by_guest() const {
   return is_halted_by_timer() || halted == describe_halt(crash, spec.name);
 }
 
-bool Record::may_blame_timer() const {
-  return (is_halted_by_guest() || is_suspended()) &&
-         (is_halted_by_timer() || crash.in_timer || crash.reason.ends_with(kOutsideCallbacks));
-}
-
 std::string describe_halt(const CrashNote& crash, const std::string& workload) {
   if (crash.in_timer) return std::string(kTimerHalt) + crash.reason;
   if (crash.reason.ends_with(kOutsideCallbacks))

@@ -75,6 +75,7 @@ struct CrashNote {
   bool in_close = false;         // of a connection that was not blamed for it
   uint64_t doubts = 0;           // crashes in a row for which a suspect was let off
 
+  bool may_be_timers() const { return in_timer || reason.ends_with(kOutsideCallbacks); }
   bool came_before(Term next) const { return count > 0 && term + 1 == next; }
   bool operator==(const CrashNote&) const = default;
 };
@@ -122,7 +123,6 @@ struct Record {
   bool is_objection() const;  // not to be acted on: only `ccr recover` may replace it
   bool is_halted_by_timer() const { return halted.starts_with(kTimerHalt); }
   bool is_halted_by_guest() const;  // by its timer, its full heap, or deaths outside its callbacks
-  bool may_blame_timer() const;     // for that halt, also while it is suspended
   // After such a halt: a primary keeps the copies, and its guest gets no callback.
   bool is_suspended() const { return crash.suspended; }
   bool operator==(const Record&) const = default;

@@ -32,7 +32,7 @@ TEST_P(RuntimeDeaths, TheFifthInARowHalts) {
     die({"damaged"}, 100ms);
   }
   EXPECT_TRUE(record().is_halted_by_guest());
-  EXPECT_TRUE(record().may_blame_timer());
+  EXPECT_TRUE(record().crash.may_be_timers());
   EXPECT_TRUE(record().crash.poisoned.empty());
 }
 
