@@ -21,11 +21,13 @@ struct Fill {
   Name name;  // the order's ClOrdID at the time
 };
 
-// By number, so those that wait for one are last.
 struct FillQueue {
+  // Those that have a number, in its order.
   Fill* oldest = nullptr;
   Fill* newest = nullptr;
   Fill* passed = nullptr;  // where the last search stopped, or null
+
+  Fill* last_waiting = nullptr;  // of a ring, in which the first follows it
 };
 
 }  // namespace ccr::matcher

@@ -5,15 +5,29 @@ namespace {
 
 Fill*& link_after(FillQueue& queue, Fill* fill) { return fill != nullptr ? fill->next : queue.oldest; }
 
-Fill* seek_waiting(FillQueue& queue) {
-  int64_t steps = 0;
-  return KeptFills::has_waiting(queue) ? KeptFills::seek(queue, Fill::kWaiting, steps) : nullptr;
+Fill& take_oldest(FillQueue& queue) {
+  Fill& fill = *queue.oldest;
+  store(queue.oldest, fill.next);
+  if (queue.newest == &fill) store(queue.newest, nullptr);
+  if (queue.passed == &fill) store(queue.passed, nullptr);
+  return fill;
 }
 
-void make_wait(Fill& fill) {
+Fill& take_first_waiting(FillQueue& queue) {
+  Fill& fill = *queue.last_waiting->next;
+  store(queue.last_waiting->next, fill.next);
+  if (queue.last_waiting == &fill) store(queue.last_waiting, nullptr);
+  return fill;
+}
+
+void make_wait(FillQueue& queue, Fill& fill) {
   store(fill.sequence, Fill::kWaiting);
   store(fill.sent, false);
   store(fill.again, true);
+  Fill* const last = queue.last_waiting;
+  store(fill.next, last != nullptr ? last->next : &fill);
+  if (last != nullptr) store(last->next, &fill);
+  store(queue.last_waiting, &fill);
 }
 
 }  // namespace
@@ -26,14 +40,11 @@ Fill& KeptFills::add(const Fill& fill) {
 }
 
 void KeptFills::append(FillQueue& queue, Fill& fill) {
-  Fill* const next = fill.sequence != Fill::kWaiting ? seek_waiting(queue) : nullptr;
-  store(fill.next, next);
-  store(link_after(queue, next != nullptr ? queue.passed : queue.newest), &fill);
-  if (next == nullptr) store(queue.newest, &fill);
-}
-
-bool KeptFills::has_waiting(const FillQueue& queue) {
-  return queue.newest != nullptr && queue.newest->sequence == Fill::kWaiting;
+  if (fill.sequence == Fill::kWaiting) return make_wait(queue, fill);
+  store(fill.next, nullptr);
+  store(link_after(queue, queue.newest), &fill);
+  store(queue.newest, &fill);
+  while (fill.sequence - queue.oldest->sequence >= kWindow) make_wait(queue, take_oldest(queue));
 }
 
 Fill* KeptFills::seek(FillQueue& queue, uint64_t sequence, int64_t& steps) {
@@ -57,29 +68,24 @@ void KeptFills::doubt(FillQueue& queue, uint64_t sequence) {
 }
 
 void KeptFills::unnumber(FillQueue& queue) {
-  for (Fill* fill = queue.oldest; fill != nullptr && fill->sequence != Fill::kWaiting; fill = fill->next)
-    make_wait(*fill);
+  Fill* const last = queue.last_waiting;
+  while (queue.oldest != nullptr) make_wait(queue, take_oldest(queue));
+  if (last != nullptr) store(queue.last_waiting, last);  // so those that had numbers come first
 }
 
 void KeptFills::number_batch(Session& session) {
-  Fill* fill = seek_waiting(session.fills);
-  for (size_t count = 0; fill != nullptr && count < kBatch; ++count, fill = fill->next) {
-    store(fill->sequence, session.out.next_sequence);
-    store(session.out.next_sequence, fill->sequence + 1);
+  for (size_t count = 0; count < kBatch && has_waiting(session.fills); ++count) {
+    Fill& fill = take_first_waiting(session.fills);
+    store(fill.sequence, session.out.next_sequence);
+    store(session.out.next_sequence, fill.sequence + 1);
+    append(session.fills, fill);
   }
 }
 
 void KeptFills::take_receipt(FillQueue& queue, uint64_t sequence) {
   while (queue.oldest != nullptr && queue.oldest->sequence < sequence) {
-    Fill& fill = *queue.oldest;
-    store(queue.passed, nullptr);
-    unlink_found(queue);
-    if (fill.sent) {
-      release(fill);
-    } else {
-      make_wait(fill);
-      append(queue, fill);
-    }
+    Fill& fill = take_oldest(queue);
+    fill.sent ? release(fill) : make_wait(queue, fill);
   }
 }
 

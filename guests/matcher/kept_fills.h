@@ -12,13 +12,23 @@ class KeptFills {
   // So many get new numbers at a time. A gateway holds that much for a slow reader, and a connection that
   // breaks loses no more progress.
   static constexpr size_t kBatch = 4096;
+  // A fill that is so many numbers older than the newest waits for a new one. That bounds every walk.
+  static constexpr uint64_t kWindow = 1 << 20;
 
   KeptFills(Slots& slots, OrderTable& orders) : slots_(slots), orders_(orders) {}
 
   // Copies it into a slot, which must be available. The copy is in no queue yet.
   Fill& add(const Fill& fill);
   static void append(FillQueue& queue, Fill& fill);  // its number is the highest, or kWaiting
-  static bool has_waiting(const FillQueue& queue);
+  static bool has_waiting(const FillQueue& queue) { return queue.last_waiting != nullptr; }
+
+  static void for_each(const FillQueue& queue, auto visit) {
+    for (const Fill* fill = queue.oldest; fill != nullptr; fill = fill->next) visit(*fill);
+    for (const Fill* fill = queue.last_waiting; fill != nullptr;) {
+      visit(*(fill = fill->next));
+      if (fill == queue.last_waiting) break;
+    }
+  }
 
   // The oldest whose number is `sequence` or above, or null. It adds its steps to `steps`, which are few
   // while `sequence` rises from call to call.

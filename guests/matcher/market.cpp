@@ -11,19 +11,18 @@ constexpr size_t kReservedPerTrader = sizeof(Connection) + 2048;
 }  // namespace
 
 bool Market::make_room_for(const Terms& terms, Quantity leaves) {
-  if (orders.has_surplus()) forget_oldest();
+  forget(orders.evict_surplus());
   return make_room(kSlotsForSessions + kMaxSlotsPerOrder + 2 * books.count_matches(terms, leaves));
 }
 
 bool Market::make_room(size_t count) {
   while (slots.available() < count) {
-    if (!(orders.has_surplus() && forget_oldest()) && !slots.grow() && !forget_oldest()) return false;
+    if (!forget(orders.evict_surplus()) && !slots.grow() && !forget(orders.evict())) return false;
   }
   return true;
 }
 
-bool Market::forget_oldest() {
-  Order* order = orders.evict();
+bool Market::forget(Order* order) {
   if (order == nullptr) return false;
   if (order->account != nullptr) accounts.release(*order->account);
   if (order->routed) order->kept_route->give_back(slots);

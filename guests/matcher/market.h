@@ -49,7 +49,7 @@ struct Market {
  private:
   void fill(Order& order, Quantity quantity, Price price, Reports& reports);
   bool make_room(size_t count);
-  bool forget_oldest();
+  bool forget(Order* order);  // one that was evicted; false if it is null
 };
 
 }  // namespace ccr::matcher

@@ -94,8 +94,23 @@ void OrderTable::retire_if_settled(Order& order) {
 
 // A former name points to its order, and so must go before it.
 Order* OrderTable::evict() {
-  if (done_.size > 0 && done_.oldest->former_names == 0 && former_names_.size <= kMinDoneOrders)
-    return &pop(done_);
+  return done_.size > 0 && done_.oldest->former_names == 0 ? &pop(done_) : evict_former_name();
+}
+
+// An order that waited for its fills or its former names stands behind later ones, so its place does not tell
+// its age. The loop ends, since there are more orders than names.
+Order* OrderTable::evict_surplus() {
+  if (former_names_.size > kMinDoneOrders) return evict_former_name();
+  while (done_.size > kMinDoneOrders && closed_ - done_.oldest->done_at > kMinDoneOrders) {
+    Order& order = *done_.oldest;
+    if (order.former_names == 0) return &pop(done_);
+    store(done_, {static_cast<Order*>(order.next), done_.newest, done_.size - 1});
+    push(done_, order);
+  }
+  return nullptr;
+}
+
+Order* OrderTable::evict_former_name() {
   if (former_names_.size == 0) return nullptr;
   Order& former = pop(former_names_);
   store(former.renamed().former_names, former.renamed().former_names - 1);

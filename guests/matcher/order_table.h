@@ -37,14 +37,9 @@ class OrderTable {
   void close(Order& order);  // once it is done
   void retire_if_settled(Order& order);
 
-  // An order that waited for its fills is retired after later ones, so its place does not tell its age.
-  bool has_surplus() const {
-    return (done_.size > kMinDoneOrders && closed_ - done_.oldest->done_at > kMinDoneOrders) ||
-           former_names_.size > kMinDoneOrders;
-  }
-
   // Gives up the oldest retired order or former name, whose slot is then the caller's. Null if there is none.
   Order* evict();
+  Order* evict_surplus();  // only one that kMinDoneOrders of its kind have followed
 
  private:
   friend struct SavedState;
@@ -55,6 +50,7 @@ class OrderTable {
     size_t size = 0;
   };
 
+  Order* evict_former_name();
   static void push(Queue& queue, Order& order);
   Order& pop(Queue& queue);
   static void note_forgotten(Session& session, std::string_view name);

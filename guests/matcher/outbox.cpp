@@ -67,9 +67,10 @@ void Outbox::commit(Session& session, char type, Builder& message) {
         history_.append({out.last_event, out.milestone, out.next_sequence, now_ms_, type}, message.body());
   }
   ++out.next_sequence;
-  out.sent_ms = now_ms_;
   store(session.out, out);
-  if (session.connection != nullptr) transmit_new(*session.connection, message.finish());
+  if (session.connection == nullptr) return;
+  store(session.connection->sent_ms, now_ms_);
+  transmit_new(*session.connection, message.finish());
 }
 
 void Outbox::send_fill(Fill& fill) {
@@ -84,7 +85,8 @@ void Outbox::send_fill(Fill& fill) {
 
 bool Outbox::has_fills_to_settle(const Session& session) const {
   const Fill* oldest = session.fills.oldest;
-  return oldest != nullptr && now_ms_ - oldest->time_ms >= kRecentMs;
+  return KeptFills::has_waiting(session.fills) ||
+         (oldest != nullptr && now_ms_ - oldest->time_ms >= kRecentMs);
 }
 
 // A copy that is rejected at once is not late, and another would fare no better. A fill then waits until the
@@ -138,7 +140,7 @@ bool Outbox::continue_resend(Session& session) {
 
   fill_gap(session, resend.next, resend.last() + 1);
   resend.next = resend.last() + 1;
-  store(session.out.sent_ms, now_ms_);
+  store(session.connection->sent_ms, now_ms_);
   end_resend(*session.connection);
   return true;
 }

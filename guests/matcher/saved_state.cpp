@@ -40,10 +40,11 @@ void load_list(Reader& in, auto take, auto approach, auto add) {
   }
 }
 
-void session_fields(auto& stream, auto& session) {
+// `sent_ms` belongs to its connection.
+void session_fields(auto& stream, auto& session, auto& sent_ms) {
   stream(session.in.next_sequence, session.reset_ms, session.in.received_ms, session.in.peer_time_ms,
-         session.out.next_sequence, session.out.last_event, session.out.milestone, session.out.sent_ms,
-         session.day, session.highest_forgotten);
+         session.out.next_sequence, session.out.last_event, session.out.milestone, sent_ms, session.day,
+         session.highest_forgotten);
 }
 
 void position_fields(auto& stream, auto& positions) {
@@ -87,6 +88,7 @@ struct SavedOrder {
   fix::Route route;
 };
 
+using SentTimes = std::unordered_map<const Session*, int64_t>;
 using OrdersById = std::unordered_map<uint64_t, Order*>;
 
 // It is in no book, and if it is done, not closed yet. It joins `nameless` if another has taken its ClOrdID.
@@ -122,7 +124,8 @@ struct SavedState {
         matcher.next_reset_ms_);
     matcher.sessions_.for_each([&](const Session& session) {
       out(kMore, session.name.view());
-      session_fields(out, session);
+      const int64_t sent_ms = session.connection != nullptr ? session.connection->sent_ms : 0;
+      session_fields(out, session, sent_ms);
       out(session.restarts, session.uses_poss_resend);
     });
     out(kEnd);
@@ -154,14 +157,15 @@ struct SavedState {
     const auto reset_ms = in.take<int64_t>();
     if (reset_ms != INT64_MAX && (matcher.next_reset_ms_ - reset_ms) % kDayMs == 0)
       matcher.next_reset_ms_ = reset_ms;
-    while (in.take<bool>()) load_session(in, matcher);
+    SentTimes sent_times;
+    while (in.take<bool>()) load_session(in, matcher, sent_times);
     load_accounts(in, matcher.market_);
     OrdersById nameless;
     load_orders(in, matcher, nameless);
     load_fills(in, matcher, nameless);
     in(matcher.market_.orders.closed_);
     load_former_names(in, matcher, nameless);
-    while (in.take<bool>()) load_connection(in, matcher);
+    while (in.take<bool>()) load_connection(in, matcher, sent_times);
     matcher.market_.reserve.refill();
   }
 
@@ -175,9 +179,11 @@ struct SavedState {
     return must(matcher.sessions_.find_or_add(in.text(Name::kMaxBytes)));
   }
 
-  static void load_session(Reader& in, Matcher& matcher) {
+  static void load_session(Reader& in, Matcher& matcher, SentTimes& sent_times) {
     Session& session = take_session(in, matcher);
-    session_fields(in, session);
+    int64_t sent_ms = 0;
+    session_fields(in, session, sent_ms);
+    if (sent_ms != 0) sent_times[&session] = sent_ms;
     // Version 1 had the last number beyond a gap in that place. Without it, the gap is asked for once more.
     if (in.version() == 1) session.reset_ms = 0;
     session.restarts = take_restarts(in);
@@ -266,11 +272,11 @@ struct SavedState {
 
   // Each comes with its order, which is in no other list if it is done.
   static void save_fills(Writer& out, const Session& session) {
-    for (const Fill* fill = session.fills.oldest; fill != nullptr; fill = fill->next) {
-      save_order(out, *fill->order);
-      out(fill->order->kept_fills, fill->name.view());
-      fill_fields(out, *fill);
-    }
+    KeptFills::for_each(session.fills, [&](const Fill& fill) {
+      save_order(out, *fill.order);
+      out(fill.order->kept_fills, fill.name.view());
+      fill_fields(out, fill);
+    });
   }
 
   static void load_fills(Reader& in, Matcher& matcher, OrdersById& nameless) {
@@ -284,11 +290,7 @@ struct SavedState {
       Fill fill{.name = take_name(in)};
       fill_fields(in, fill);
       if (in.version() < 3) in.take<History::Position>();
-      if (fill.sequence == 0) {  // in version 1, after a reset amid a connection
-        fill.sequence = Fill::kWaiting;
-        fill.sent = false;
-        fill.again = true;
-      }
+      if (fill.sequence == 0) fill.sequence = Fill::kWaiting;  // version 1, after a reset amid a connection
       if (was.live()) {
         fill.order = market.orders.find(*was.session, was.name.view());
       } else {
@@ -344,7 +346,7 @@ struct SavedState {
     if (connection.arrears != nullptr) save_arrears(out, *connection.arrears);
   }
 
-  static void load_connection(Reader& in, Matcher& matcher) {
+  static void load_connection(Reader& in, Matcher& matcher, SentTimes& sent_times) {
     Connection& connection = must(matcher.add_connection(in.take<ccr_conn>()));
     connection.route = take_route(in);
     auto& partial = connection.partial;
@@ -354,6 +356,7 @@ struct SavedState {
     connection.restarts = take_restarts(in);
     if (in.take<bool>()) {
       connection.session = &take_session(in, matcher);
+      connection.sent_ms = sent_times[connection.session];
       if (in.take<bool>()) connection.session->connection = &connection;
     }
     if (!in.take<bool>()) return;

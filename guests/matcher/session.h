@@ -27,6 +27,7 @@ struct alignas(64) Connection {
   uint64_t last_ahead = 0;        // the latest number seen beyond a gap, or 0 if there is no gap
   uint64_t logout_ahead = 0;      // the number of a Logout that waits for a gap to close
   int64_t heartbeat_ms = 0;       // 0 turns heartbeats off
+  int64_t sent_ms = 0;            // of our latest message
   int64_t waited_ms = 0;          // for whatever the trader owes
   uint64_t test_request = 0;      // the number of ours whose answer will show that fills have arrived, or 0
   uint64_t tested_at = 0;         // the trader's next number when that last changed
@@ -54,7 +55,6 @@ struct alignas(64) Session {
     uint64_t next_sequence = 1;
     History::Position last_event = 0;
     History::Position milestone = 0;  // for the next event's header
-    int64_t sent_ms = 0;
   };
 
   Inbound in;

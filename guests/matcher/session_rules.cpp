@@ -124,7 +124,7 @@ void SessionRules::accept_logon(const Message& logon) {
   resets ? Outbox::restart_numbers(session()) : KeptFills::number_batch(session());
   store(connection_.restarts, session().restarts);
   // Its engine may have counted from before a restart, and would then pass over what it has never read.
-  if (session().restarts != 0) KeptFills::doubt(session().fills, Fill::kWaiting);
+  if (session().restarts != 0) KeptFills::doubt(session().fills, UINT64_MAX);
   store(connection_.last_ahead, 0);
   store(connection_.last_repeated, 0);
   set_test_request(0);
@@ -411,7 +411,7 @@ void SessionRules::tick() {
     store(connection_.waited_ms, 0);
   }
   if (connection_.answer_due_ms != 0) wait_at_most(limit_ms, "No answer to a TestRequest");
-  if (!connection_.closing && now_ms - session().out.sent_ms >= interval_ms - kTickMs / 2) {
+  if (!connection_.closing && now_ms - connection_.sent_ms >= interval_ms - kTickMs / 2) {
     outbox_.send(session(), msg_type::kHeartbeat, [](Builder&) {});
   }
 }

@@ -398,5 +398,25 @@ TEST_F(Delivery, NoReceiptCoversAFillThatWasRejectedAsTooOld) {
   EXPECT_THAT(trader.send("35=0|112=" + await_test_request()), Are("150=F|97=Y|14=1"));
 }
 
+// No callback goes through more than the fills that have numbers.
+TEST(KeptFills, OnlyAWindowOfThemHaveNumbers) {
+  using matcher::Fill;
+  using matcher::KeptFills;
+  matcher::Session session;
+  std::array<Fill, 8> fills;
+  for (Fill& fill : fills) {
+    fill.sequence = session.out.next_sequence += KeptFills::kWindow / 2;
+    KeptFills::append(session.fills, fill);
+  }
+  EXPECT_EQ(session.fills.oldest, &fills[6]);
+
+  KeptFills::unnumber(session.fills);
+  session.out = {};
+  KeptFills::number_batch(session);
+  std::vector<uint64_t> numbers;
+  std::ranges::transform(fills, std::back_inserter(numbers), &Fill::sequence);
+  EXPECT_THAT(numbers, ::testing::ElementsAre(3, 4, 5, 6, 7, 8, 1, 2));
+}
+
 }  // namespace
 }  // namespace ccr::testing

@@ -62,6 +62,19 @@ TEST_F(Once, OlderOrdersWhoseFillsAreFreedDoNotPushOutALaterOne) {
   EXPECT_THAT(trader.request("35=H|55=S2|54=1|11=latest"), Are("150=I|39=8"));
 }
 
+TEST_F(Once, FormerNamesAreNotPushedOutByDoneOrders) {
+  trader.request(buy("first"));
+  trader.request(replace("first", "second"));
+  other.request(buy("a"));
+  other.request(replace("a", "b"));
+  other.request("35=F|11=c|41=b|55=S1|54=1");
+  for (size_t order = 0; order < matcher::OrderTable::kMinDoneOrders + 10; ++order)
+    other.request(buy("x") + "|59=3");
+  venue.upgrade();
+  EXPECT_THAT(trader.request("97=Y|" + buy("first")), Are("150=I|39=0|11=second"));
+  EXPECT_THAT(other.request("97=Y|" + buy("a")), Are("150=I|39=4|11=b"));
+}
+
 TEST_F(Once, FormerNamesAreBoundedAndNeverEnteredAgain) {
   constexpr size_t kKept = matcher::OrderTable::kMinDoneOrders;
   auto go_on_to = [&, name = size_t{0}](size_t last) mutable {
