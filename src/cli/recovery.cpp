@@ -297,10 +297,11 @@ const Record& Evidence::newest_record() const {
   return newest == nullptr || is_outdated ? *stored : *newest;
 }
 
+// Hosts that were wiped have forgotten it too, so only what a delete has left behind speaks for one.
 bool has_no_unknown_primary(const Evidence& evidence) {
   const Record& record = evidence.newest_record();
   return is_running(evidence, record, control::State::kUnprotected) || call_roll(evidence, record) ||
-         is_forsaken(evidence);
+         (is_forsaken(evidence) && !evidence.copies.empty());
 }
 
 // An objection takes the place of the halt's reason, so the crash's own note decides.
@@ -328,7 +329,11 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::
     return Recovery{.record = newest};
 
   const Result<std::vector<Member>> replicas = safe_replicas(evidence, newest, is_stored);
-  if (replicas) return Recovery{Recovery::Kind::kSafe, successor(evidence, newest, *replicas, kSafeMargin)};
+  if (replicas) {
+    Record record = successor(evidence, newest, *replicas, kSafeMargin);
+    record.ancestors = {digest_of_unseen_swap(newest)};
+    return Recovery{Recovery::Kind::kSafe, std::move(record)};
+  }
 
   const Evidence chosen = CCR_TRY(keep_side(evidence, newest, side));
   const Source source = CCR_TRY(most_advanced_source(chosen, newest));

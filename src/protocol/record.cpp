@@ -88,12 +88,20 @@ Record descended_from(const Record& last, Record next) {
   return next;
 }
 
+uint16_t digest_of_unseen_swap(const Record& last) {
+  const Member* witness = last.replica(Role::kWitness);
+  if (witness == nullptr && last.bridge) witness = &last.bridge->witness;
+  return static_cast<uint16_t>(checksum(as_bytes(std::to_string(witness == nullptr ? 0 : witness->id))));
+}
+
 bool are_forks(const Record& one, const Record& other) {
   if (one.version > other.version) return are_forks(other, one);
   if (one.version == 0 || one.is_objection() || other.is_objection()) return false;
   const uint64_t steps = other.version - one.version;
   if (steps == 0) return digest_of(one) != digest_of(other);
-  return steps <= other.ancestors.size() && other.ancestors[steps - 1] != digest_of(one);
+  if (steps > other.ancestors.size()) return false;
+  const uint16_t ancestor = other.ancestors[steps - 1];
+  return ancestor != digest_of(one) && ancestor != digest_of_unseen_swap(one);
 }
 
 // It keeps the later record, so that a recovery starts from that even if its last holder has gone by then.

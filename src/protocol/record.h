@@ -133,6 +133,9 @@ std::string describe_halt(const CrashNote& crash, const std::string& workload);
 
 // `next` as the version that follows `last`.
 Record descended_from(const Record& last, Record next);
+// Stands among the ancestors for any version after `last` that has the same witness. Under one with another,
+// replies may have passed that witness by.
+uint16_t digest_of_unseen_swap(const Record& last);
 // Whether they show that neither came of the other, so that etcd must have gone back between them.
 bool are_forks(const Record& one, const Record& other);
 

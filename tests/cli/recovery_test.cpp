@@ -100,6 +100,31 @@ TEST_F(Recovery, KnowsOfATimersHaltThatEtcdHasForgotten) {
   EXPECT_FALSE(cli::was_stopped_by_timer(evidence));
 }
 
+TEST_F(Recovery, HostsThatKnowNothingDoNotProveThatAWorkloadHasStopped) {
+  evidence.stored = record;
+  evidence.predates_restore = true;
+  EXPECT_FALSE(cli::has_no_unknown_primary(evidence));
+  add(witness);
+  EXPECT_TRUE(cli::has_no_unknown_primary(evidence));
+}
+
+TEST_F(Recovery, AnUnseenSwapIsAForkOnlyIfItNamedAnotherWitness) {
+  add_all();
+  const protocol::Record recovered = plan().record;
+  const protocol::Record later = descended_from(recovered, recovered);
+  protocol::Record unseen = descended_from(record, record);
+  unseen.replicas = {witness};
+  EXPECT_FALSE(objection(unseen, later));
+  unseen.replicas = {standby};
+  unseen.bridge = {{4, Role::kWitness, "p", "p:1"}, witness};
+  EXPECT_FALSE(objection(unseen, later));
+  unseen.bridge.reset();
+  unseen.replicas = {{5, Role::kWitness, "x", "x:1"}};
+  EXPECT_TRUE(objection(unseen, recovered));
+  EXPECT_TRUE(objection(unseen, later));
+  EXPECT_FALSE(objection(record, later));
+}
+
 TEST_F(Recovery, RebuildsALostRecordWithoutResettingClients) {
   add_all();
   const cli::Recovery recovery = plan(true);

@@ -53,6 +53,26 @@ def test_plain_recover_needs_only_whole_disks(start_cluster):
     counter.count()
 
 
+def test_a_witness_that_recover_could_not_know_of_halts_the_workload(start_cluster):
+    cluster = start_cluster(hosts=4, disks=True)
+    counter = Counter(cluster)
+    for host in (PRIMARY, STANDBY):
+        wait_for("a note", lambda: notes_on(cluster, host))
+    run(["sync", "--file-system", cluster.folder(PRIMARY)])
+    cluster.disks[PRIMARY].lose_power()
+    cluster.freeze(STANDBY, WITNESS)
+    cluster.kill(STANDBY, WITNESS)
+    counter.count(20)
+    cluster.cut_power(PRIMARY)
+    restart_all(cluster, late=["host3"])
+    run(cluster.control.command("recover", "--all"))  # bug 168
+    counter.wait_until_protected()
+    start(cluster, "host3")
+    counter.wait_for("a halt", lambda row: "etcd has gone back" in row["reason"])
+    run(cluster.control.command("recover", "kv", "--force", "--yes", "--from", "host3"), timeout=60)
+    counter.count()
+
+
 def test_an_old_witness_waits_for_the_hosts_that_know_better(start_cluster):
     cluster = start_cluster(hosts=4)
     counter = Counter(cluster)
