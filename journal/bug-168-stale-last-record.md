@@ -4,6 +4,12 @@
 - **Trigger:** the primary's disk stops taking writes, both replicas' hosts fail at once, and the primary goes on with two others. Then power fails, etcd is lost, the disk works again,
   and `recover` runs while the two new hosts are still away.
 - **Cause:** no host of the old record could note the new one, so all three answer with the old record, exactly as after a plain power cut.
-- **No fix without a worse loss:** `recover` could refuse whenever a primary's process has ended, which is [bug 36](bug-036-recover-refuses-whole-disks.md). Or the primary could record
-  no new replica until an old member has noted that, which leaves the only copy in its memory. Holding only its output does not do: the new witness would restore, and go on.
+- **Why no answer can tell:** take the same run, but cut all power at the moment when the disk stops. The three disks are then the same, byte for byte, and nothing is lost. `recover` sees only those disks, so it must treat both runs alike.
+  That also rules out a host that notes its disk's failure on its return: a disk that took no write shows no sign. So either the primary must not go on, or `recover` must refuse in both runs.
+- **Tried: the primary goes on only once its disk has the record.** `test_a_standby_whose_disk_has_died_takes_over_and_fills_new_replicas` then got no reply. It is the same state, in which ccr promises to resume.
+  Nor would holding output do: the new witness would restore after a power cut, and go on. And recording no new witness leaves the only copy in memory.
+- **Tried on paper: `recover` asks every host that could have been recruited.** The three disks can list only hosts that were known before they stopped, and the usual repair is a host that is added afterwards.
+  Recruiting only listed hosts leaves the only copy in memory again. A list would also make every dead spare block every recovery.
+- **Refusing in both runs** is [bug 36](bug-036-recover-refuses-whole-disks.md). Every power cut with a lost etcd would need `--force`, which takes the same copy, so nothing would be saved.
+- **What limits it:** once a later witness returns, it halts the workload and is kept, and `--force --from HOST` goes on from it. With one spare host it was deleted instead, which was [bug 237](bug-237-late-witness-deleted.md).
 - **Test:** `bug_168` in `tests/open_bugs` is expected to fail.
