@@ -12,7 +12,6 @@ constexpr uint64_t kMaxUnconfirmedOutput = 16 * kMiB;
 constexpr uint64_t kMaxUnfedInput = 32 * kMiB;  // far more than a gateway's own window
 constexpr Duration kGatherLimit = 100ms;  // most of it passes anyway while the old primary's lease runs out
 constexpr Duration kCatchUpLimit = 2s;    // five round trips, from a restart to confirmed output
-constexpr Duration kRedialTime = 3s;      // a link that was cut may take 2 s to end
 constexpr Duration kRecoveryTime = 6s;
 constexpr Duration kLongestExcuse = 30s;
 constexpr Duration kBusyFor = 2s;  // after a gateway's last input
@@ -35,13 +34,14 @@ Gateways::Gateways(const Context& context, Term term, const Streams& streams, co
       after_crash_(context.record().crash.came_before(term)),
       queue_seen_(silences.queue_seen),
       started_(now),
+      discounted_until_(now),
       unsent_aborts_(context.record().crash.poisoned),
       closes_first_(std::ranges::all_of(
           streams.live(), [](const auto& one) { return one.first == orphan_of(one.second.slot); })),
       next_slot_(streams.next_slot()) {
   for (const auto& [id, stream] : streams.live()) {
-    const auto silence = silences.of.find(id);
-    const Time heard = silence == silences.of.end() ? now : now - silence->second;
+    const Silences::Silence silence = silences.of.contains(id) ? silences.of.at(id) : Silences::Silence();
+    const Time heard = now - silence.total;
     gateways_[id] = {.slot = stream.slot,
                      .input = StreamBuffer(stream.consumed),
                      .consumed = stream.consumed,
@@ -49,10 +49,17 @@ Gateways::Gateways(const Context& context, Term term, const Streams& streams, co
                      .inherited = {stream.consumed, stream.output.end()},
                      .output_confirmed = stream.output.begin(),
                      .heard = heard,
-                     .retire_at = heard + kRetireSilentAfter};
+                     .retire_at = heard + kRetireSilentAfter,
+                     .isolated = silence.isolated};
     if (id == orphan_of(stream.slot)) add_orphan(stream.slot, now);
   }
-  for (const GatewayId id : silences.passed_over) passed_over_[id] = now - silences.of.at(id);
+  for (const GatewayId id : silences.passed_over) passed_over_[id] = now - silences.of.at(id).total;
+}
+
+void Gateways::Gateway::hear(Time when) {
+  heard = when;
+  retire_at = when + kRetireSilentAfter;
+  isolated = {};
 }
 
 void Gateways::add_orphan(uint64_t slot, Time now) {
@@ -67,7 +74,7 @@ void Gateways::add_orphan(uint64_t slot, Time now) {
 Silences Gateways::silences(Time now) const {
   Silences silences{.queue_seen = queue_seen_};
   for (const auto& [id, gateway] : gateways_) {
-    silences.of[id] = now - gateway.heard;
+    silences.of[id] = {now - gateway.heard, gateway.isolated};
     if (gateway.retirement == Gateway::Retirement::kNone && !gateway.has_had_turn())
       silences.passed_over.insert(id);
   }
@@ -86,8 +93,7 @@ void Gateways::on_hello(GatewayId id, const Hello& hello, Time now) {
   const auto [place, is_new] = gateways_.try_emplace(id);
   Gateway& gateway = place->second;
   if (is_new) gateway.slot = next_slot_++;
-  gateway.heard = now;
-  gateway.retire_at = now + kRetireSilentAfter;
+  gateway.hear(now);
   if (hello.input_begin > gateway.consumed || hello.output_received > output_end(id)) {
     retire(id, gateway, "it has seen output that this copy lacks");
   }
@@ -113,8 +119,7 @@ void Gateways::on_input(GatewayId id, const Input& input, Time now) {
     gateway.connected = false;  // the gateway hears nothing more, and says Hello again
     return;
   }
-  gateway.heard = now;
-  gateway.retire_at = now + kRetireSilentAfter;
+  gateway.hear(now);
   gateway.accepted_term = true;
   gateway.stuck_at = gateway.greeted_at;
   if (!input.events.empty()) gateway.sent_input = now;
@@ -134,12 +139,20 @@ void Gateways::on_link_lost(GatewayId id) {
 void Gateways::hear_trickle(GatewayId id, Gateway& gateway, Time now) {
   const Time since = gateway.trickle.look(context_.network, id, now);
   if (since <= gateway.heard) return;
-  gateway.heard = since;
-  gateway.retire_at = since + kRetireSilentAfter;
+  gateway.hear(since);
   gateway.owed_answer = true;
 }
 
+// The cut is this primary's own, and its replicas may be back before its gateways are.
+void Gateways::discount_isolation(bool is_isolated, Time now) {
+  const Time since = std::exchange(discounted_until_, now);
+  if (!is_isolated) return;
+  for (auto& [id, gateway] : gateways_)
+    gateway.isolated += std::max(now - std::max(since, gateway.heard), 0ns);
+}
+
 void Gateways::forgive(Duration stall) {
+  discounted_until_ += stall;
   for (auto& [id, gateway] : gateways_) {
     gateway.heard += stall;
     gateway.retire_at += stall;
@@ -420,12 +433,10 @@ void Gateways::tick(bool may_release, bool behind_queue, Time now) {
   const bool record_changed =
       std::exchange(announced_version_, context_.record().version) != context_.record().version;
   // Gateways leave a primary whose successor they know, and that successor would inherit their retirement.
-  // And after a cut of its own, its replicas may be back before they are.
-  const bool may_retire =
-      may_release && context_.keeper.latest().term <= term_ && now >= isolated_ + kRedialTime;
+  const bool may_retire = may_release && context_.keeper.latest().term <= term_;
   for (auto& [id, gateway] : gateways_) {
     if (gateway.connected) hear_trickle(id, gateway, now);
-    if (now >= gateway.retire_at && !is_excused(gateway, now) && may_retire &&
+    if (now >= gateway.retire_at + gateway.isolated && !is_excused(gateway, now) && may_retire &&
         gateway.retirement == Gateway::Retirement::kNone) {
       retire(id, gateway, "it has stopped answering");
       refuse(id, kSilentTooLong);  // a frozen gateway finds this as it wakes, before it takes new clients

@@ -11,7 +11,11 @@ namespace ccr::protocol {
 // What a primary that restarts in place knows of its gateways. Otherwise crashes would keep a dead one alive,
 // and starve a distant one.
 struct Silences {
-  std::map<GatewayId, Duration> of;
+  struct Silence {
+    Duration total{};
+    Duration isolated{};  // the part in which the primary heard no replica either
+  };
+  std::map<GatewayId, Silence> of;
   std::optional<Time> queue_seen;
   std::set<GatewayId> passed_over{};  // the term ended before their turn
 };
@@ -25,7 +29,7 @@ class Gateways {
   void on_input(GatewayId id, const Input& input, Time now);
   void on_link_lost(GatewayId id);
   void forgive(Duration stall);
-  void on_isolated(Time now) { isolated_ = now; }  // no other host is heard
+  void discount_isolation(bool is_isolated, Time now);  // at each tick: whether no other host is heard
   void close();
   Silences silences(Time now) const;
 
@@ -83,10 +87,12 @@ class Gateways {
     enum class Retirement : uint8_t { kNone, kDecided, kFed, kConsumed } retirement = Retirement::kNone;
     Time heard;
     Time retire_at;
+    Duration isolated{};  // of its silence; that postpones its retirement
     Time sent_input{};
     Trickle trickle;
     std::optional<Closing> closing;  // of an orphan
 
+    void hear(Time when);
     // It has resent its input, and taken the output of earlier terms.
     bool has_caught_up() const {
       return accepted_term && input.end() >= resent_until && output_confirmed >= inherited.output;
@@ -134,7 +140,7 @@ class Gateways {
   std::optional<Time> queue_seen_;  // on the primary's own link
   Time started_;
   std::map<GatewayId, Time> passed_over_;  // in the last term, and when each was heard
-  Time isolated_{};                        // when this primary last heard no replica
+  Time discounted_until_;
   std::vector<Poison> unsent_aborts_;
   size_t aborts_in_flight_ = 0;
   std::set<std::pair<GatewayId, ConnectionId>> aborted_;

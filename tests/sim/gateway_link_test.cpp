@@ -70,6 +70,41 @@ TEST_P(TwoGateways, APrimaryThatWasCutOffItselfGivesThemTimeToReturn) {
   EXPECT_EQ(cluster.resets, 0);
 }
 
+TEST_P(TwoGateways, ThatTimeOutlastsACrashOfTheGuest) {
+  Machine& late = cluster.gateway_machines.front();
+  for (Host& host : cluster.hosts) {
+    cut(host.machine, late);
+    if (&host == primary) continue;
+    cut(host.machine, cluster.etcd.machine);
+    cut(host.machine, primary->machine);
+  }
+  cut(primary->machine, cluster.etcd.machine);
+  world.run_for(8s);
+  cluster.etcd.machine.cut_off.clear();
+  for (Host& host : cluster.hosts) host.machine.cut_off = {&late};
+  expect_service();
+  Copy& copy = *cluster.holder(Role::kPrimary);
+  step_until([&] { return copy.primary()->log().last().ends_epoch != 0; });
+  copy.handle([&] { copy.primary()->on_crash({.reason = "bad luck"}, copy.machine().clock()); });
+  world.run_for(1s);
+  late.cut_off.clear();
+  for (Host& host : cluster.hosts) host.machine.cut_off.clear();
+  expect_back_unaided();
+}
+
+TEST_P(TwoGateways, ShortCutsOfThePrimaryKeepNoDeadOneAlive) {
+  const GatewayId dead = cluster.gateway_on(cluster.gateway_machines.front())->id();
+  for (Host& host : cluster.hosts) cut(host.machine, cluster.etcd.machine);
+  cluster.gateway_machines.front().pause();
+  for (int stalls = 0; stalls < 4; ++stalls) {
+    for (Host* host : {standby, witness}) host->machine.pause();
+    world.run_for(600ms);
+    for (Host* host : {standby, witness}) host->machine.resume();
+    world.run_for(1400ms);
+  }
+  EXPECT_TRUE(cluster.holder(Role::kPrimary)->primary()->streams().is_retired(dead));
+}
+
 TEST_P(TwoGateways, ABlipOnASlowLinkHasNothingSentTwice) {
   Gateway& gateway = blip_behind_output();
   EXPECT_TRUE(cluster.run_until([&] { return cluster.all_answered(); }, 60s));
