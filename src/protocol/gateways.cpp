@@ -11,7 +11,8 @@ constexpr uint64_t kOutputWindow = 4 * kMiB;
 constexpr uint64_t kMaxUnconfirmedOutput = 16 * kMiB;
 constexpr uint64_t kMaxUnfedInput = 32 * kMiB;  // far more than a gateway's own window
 constexpr Duration kGatherLimit = 100ms;  // most of it passes anyway while the old primary's lease runs out
-constexpr Duration kCatchUpLimit = 2s;    // five round trips, from a restart to confirmed output
+constexpr Duration kCatchUpLimit = 3s;    // five round trips, from a restart to confirmed output
+constexpr Duration kGreetingLimit = 2s;   // three of them, and the silence before
 constexpr Duration kRecoveryTime = 6s;
 constexpr Duration kLongestExcuse = 30s;
 constexpr Duration kBusyFor = 2s;  // after a gateway's last input
@@ -252,10 +253,10 @@ bool Gateways::awaits_passed_over(Time now) const {
   return std::ranges::any_of(passed_over_, [&](const auto& one) {
     const auto found = gateways_.find(one.first);
     if (found == gateways_.end())
-      return now - one.second < kCatchUpLimit;  // the guest has had no input of it
+      return now - one.second < kGreetingLimit;  // the guest has had no input of it
     const Gateway& gateway = found->second;
     return gateway.retirement == Gateway::Retirement::kNone && !gateway.has_caught_up() &&
-           now - gateway.heard < kCatchUpLimit;
+           now - gateway.heard < kGreetingLimit;
   });
 }
 

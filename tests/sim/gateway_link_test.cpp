@@ -25,6 +25,15 @@ TEST_P(GatewayLink, InputWhoseFramesTakeSecondsIsOnlyLate) {
 
 class TwoGateways : public Scenario {
  protected:
+  Copy& crash_guest() {
+    Copy& copy = *cluster.holder(Role::kPrimary);
+    step_until([&] { return copy.primary()->log().last().ends_epoch != 0; });
+    const Term term = record().term;
+    copy.handle([&] { copy.primary()->on_crash({.reason = "bad luck"}, copy.machine().clock()); });
+    step_until([&] { return copy.primary() != nullptr && copy.primary()->term() > term; });
+    return copy;
+  }
+
   Gateway& blip_behind_output() {
     Machine& machine = cluster.gateway_machines.front();
     Gateway& gateway = *cluster.gateway_on(machine);
@@ -83,13 +92,28 @@ TEST_P(TwoGateways, ThatTimeOutlastsACrashOfTheGuest) {
   cluster.etcd.machine.cut_off.clear();
   for (Host& host : cluster.hosts) host.machine.cut_off = {&late};
   expect_service();
-  Copy& copy = *cluster.holder(Role::kPrimary);
-  step_until([&] { return copy.primary()->log().last().ends_epoch != 0; });
-  copy.handle([&] { copy.primary()->on_crash({.reason = "bad luck"}, copy.machine().clock()); });
+  crash_guest();
   world.run_for(1s);
   late.cut_off.clear();
   for (Host& host : cluster.hosts) host.machine.cut_off.clear();
   expect_back_unaided();
+}
+
+// As one does that is nearly 500 ms away. This one only greets.
+TEST_P(TwoGateways, CrashesAwaitOneThatTakesFiveLongRoundTrips) {
+  const Gateway& near = *cluster.gateway_on(cluster.gateway_machines.front());
+  const GatewayId far = cluster.gateway_on(cluster.gateway_machines.back())->id();
+  cluster.gateway_machines.back().pause();
+  crash_guest();
+  Copy& copy = crash_guest();
+  world.run_for(1500ms);
+  const Hello hello{.term = record().term, .generation = record().generation};
+  copy.handle([&] { copy.primary()->on_message(far, Lane::kGateway, hello, copy.machine().clock()); });
+  const uint64_t answers = near.answers();
+  world.run_for(1s);
+  EXPECT_EQ(near.answers(), answers);
+  world.run_for(1s);
+  EXPECT_GT(near.answers(), answers);
 }
 
 TEST_P(TwoGateways, ShortCutsOfThePrimaryKeepNoDeadOneAlive) {
