@@ -183,6 +183,35 @@ Result<> check_reach(const Cluster& cluster, const protocol::Record& record) {
   return {};
 }
 
+struct Removal {
+  protocol::Record last;
+  bool is_last = true;  // or else etcd has gone back, and there may be a later record
+};
+
+// The checks take seconds, in which the workload may move, and the hosts that it left cannot say that it
+// has stopped. So only the record that was read is removed.
+Result<Removal> remove_record(const Cluster& cluster, const protocol::Record& known) {
+  const Spec& spec = known.spec;
+  Removal removal{known};
+  for (std::optional<protocol::CopyId> reached;; CCR_TRY(cluster.pause(kPollInterval))) {
+    const protocol::Lookup stored = CCR_TRY(cluster.directory->lookup(spec.name, spec.id));
+    std::optional<int64_t> revision;
+    if (stored.state == protocol::Lookup::State::kFound) {
+      removal = {stored.record};
+      revision = stored.revision;
+    }
+    const std::vector<Case> cases =
+        has_gone_back(stored) ? CCR_TRY(gather_cases(cluster)) : std::vector<Case>();
+    if (const Case* found = find_case(cases, spec.id);
+        found != nullptr && (found->evidence.stored || !found->evidence.copies.empty())) {
+      removal = {found->evidence.newest_record(), has_no_unknown_primary(found->evidence)};
+    }
+    if (std::exchange(reached, removal.last.primary.id) != removal.last.primary.id)
+      CCR_TRY(check_reach(cluster, removal.last));
+    if (CCR_TRY(cluster.directory->remove(spec, revision))) return removal;
+  }
+}
+
 // Clients are served before a workload is protected, and what they were told must outlast a failed create.
 // A first disk, or a successor to a withdrawn primary, takes a swap, so the record must not change meanwhile.
 Result<> undo_create(const Cluster& cluster, const Spec& spec, bool was_started) {
@@ -236,21 +265,11 @@ Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, Pri
               undone.error().message);
 }
 
-Result<> delete_workload(const Cluster& cluster, const protocol::Record& known) {
+Result<> delete_workload(const Cluster& cluster, const protocol::Record& known, bool by_id) {
   const Spec& spec = known.spec;
-  const protocol::Lookup stored = CCR_TRY(cluster.directory->lookup(spec.name, spec.id));
-  protocol::Record last = stored.state == protocol::Lookup::State::kFound ? stored.record : known;
-  bool is_last = true;
-  const std::vector<Case> cases =
-      has_gone_back(stored) ? CCR_TRY(gather_cases(cluster)) : std::vector<Case>();
-  if (const Case* found = find_case(cases, spec.id);
-      found != nullptr && (found->evidence.stored || !found->evidence.copies.empty())) {
-    last = found->evidence.newest_record();
-    is_last = has_no_unknown_primary(found->evidence);
-  }
-  CCR_TRY(check_reach(cluster, last));
-  CCR_TRY(cluster.directory->remove(spec));
-  cluster.log_event(spec.name, "deleted");
+  const std::string name = by_id ? id_text(spec) : spec.name;
+  const auto [last, is_last] = CCR_TRY(remove_record(cluster, known));
+  cluster.log_event(spec.name, by_id ? "the one with the id " + name + " is deleted" : "deleted");
   Result<> removed = await_removal(cluster, spec, last);
   if (removed && !is_last)
     removed = fail("etcd had gone back, and it may have moved to hosts that are not known");
@@ -258,9 +277,9 @@ Result<> delete_workload(const Cluster& cluster, const protocol::Record& known) 
     return fail(
         "{0} is deleted in etcd, but {1}; until all have read that, {0} may still answer clients, and all of "
         "it will be lost",
-        spec.name, removed.error().message);
+        name, removed.error().message);
   }
-  say("{} is deleted", spec.name);
+  say("{} is deleted", name);
   return {};
 }
 

@@ -14,7 +14,8 @@ Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blue
 // unless it may have served a client.
 Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, PrimaryChooser& chooser);
 
-// Returns once its name, port and room can be used again.
-Result<> delete_workload(const Cluster& cluster, const protocol::Record& known);
+// Returns once its name, port and room can be used again. `by_id` reports its id, since the name may be
+// another's.
+Result<> delete_workload(const Cluster& cluster, const protocol::Record& known, bool by_id = false);
 
 }  // namespace ccr::cli

@@ -79,7 +79,7 @@ class DeleteCommand : public ClusterCommand {
     const protocol::Record record = CCR_TRY(find(cluster));
     if (!yes_)
       CCR_TRY(confirm("delete", "Destroy " + record.spec.name + " and all of its state?", cluster.stop));
-    return delete_workload(cluster, record);
+    return delete_workload(cluster, record, name_ != record.spec.name);
   }
 
   // A name in a restored etcd may be that of a workload that was deleted since, and created again.

@@ -3,6 +3,8 @@
 #include "cli/blueprint.h"
 #include "cli/command.h"
 #include "cli/command_line.h"
+#include "cli/lifecycle.h"
+#include "cli/survey.h"
 #include "cli/vacancy.h"
 #include "directory/registration.h"
 #include "net/socket.h"
@@ -133,6 +135,27 @@ TEST_F(HostsWord, DeleteTakesNoWordOfHostsThatAWorkloadHadLeftBeforeEtcdWentBack
   ON_CALL(second, report).WillByDefault(Return(HostReport{.host = second.info, .last_records = {moved}}));
   must(etcd.directory->create(*protocol::objection(record, {.spec = record.spec, .version = 0})));
   EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}), HasSubstr("may still answer"));
+}
+
+TEST_F(HostsWord, DeleteTakesNoWordOfHostsThatAWorkloadLeavesMeanwhile) {
+  const protocol::Lookup before = must(etcd.directory->create(record));
+  Record moved = protocol::descended_from(record, record);
+  moved.primary = {7, Role::kPrimary, "far", "127.0.0.1:1"};
+  moved.replicas = {{8, Role::kWitness, "farther", "127.0.0.1:1"}};
+  ON_CALL(first, report).WillByDefault([this, moved, before](const auto&) {
+    must(etcd.directory->swap(moved, before.revision));  // only the first has an effect
+    return HostReport{first.info};
+  });
+  EXPECT_THAT(error_of(cli::delete_workload({etcd.directory, security}, record)),
+              HasSubstr("neither its primary on far"));
+}
+
+TEST_F(HostsWord, DeleteByIdDoesNotCallANamesakeDeleted) {
+  hold(second, record.replicas[0]);
+  ON_CALL(second, refresh).WillByDefault(Return(fail("it is busy")));
+  must(etcd.directory->create(record_of("book", 2, 9001)));
+  const std::string id = cli::id_text(record.spec);
+  EXPECT_THAT(error_from(cli::delete_command(), {"delete", id, "--yes"}), HasSubstr(id + " is deleted"));
 }
 
 TEST_F(HostsWord, SwitchoverSaysWhyAWorkloadIsHalted) {
