@@ -29,6 +29,7 @@ Result<Checkpoint> Node::frozen_checkpoint() const {
 
 void Node::end_succession() {
   succession_->give_up("it was ended");
+  succession_->set_saving(false);  // its saver has ended, though the word of that may have been lost
   succession_ends_ = true;
 }
 

@@ -68,6 +68,20 @@ TEST_P(Upgrade, ThatIsGivenUpLeavesTheGuestFrozenWhileItsImageIsSaved) {
   expect_service();
 }
 
+// The call that says so is withdrawn if the copy is stuck at that moment.
+TEST_P(Upgrade, ItsEndThawsAGuestThatWasNotToldOfTheSaversEnd) {
+  Copy& old = *cluster.holder(Role::kPrimary);
+  Node& node = old.node();
+  old.handle([&] {
+    ASSERT_TRUE(node.begin_succession(record().successions_barred));
+    node.succession()->freeze();
+    node.succession()->set_saving(true);
+  });
+  world.run_for(100ms);
+  old.handle([&] { node.end_succession(); });
+  expect_service();
+}
+
 TEST_P(Upgrade, ThePrimaryMayDie) {
   run_part_of_one();
   cluster.power_off(primary->machine);
