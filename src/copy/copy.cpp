@@ -151,7 +151,8 @@ Time Copy::step(Time now) {
     }
     if (const std::string why = memory_ != nullptr ? memory_->take_parking_failure() : ""; !why.empty())
       replica->step_aside(why);
-    const bool was_backlogged = std::exchange(backlogged_, storage_->backlogged());
+    const bool was_backlogged =
+        std::exchange(backlogged_, storage_->backlogged() || replica->lag(now) > protocol::kMaxApplyLag);
     if (was_backlogged && !backlogged_) replica->on_more_credit();
   }
   if (const auto stored = bridge_ ? bridge_->stored() : std::nullopt) node_->on_bridge_stored(*stored, now);
@@ -169,7 +170,8 @@ Time Copy::step(Time now) {
   if (protocol::Primary* leading = primary()) due = std::min(due, step_guest(*leading, now));
   loop_.flush();
   if (bridge_) bridge_->flush();
-  if (protocol::Replica* replica = node_->replica()) replica->apply_released();
+  if (protocol::Replica* replica = node_->replica(); replica != nullptr && replica->apply_released(now))
+    due = now;
   if (const protocol::Primary* leading = primary()) watch_waits(*leading, now);
   pen_.write(node_->released());
   return std::min({due, storage_->work(now), await_room(now)});

@@ -3,14 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/heap.h"
+#include "protocol/timing.h"
 
 namespace ccr::copy {
 namespace {
 
 constexpr uint64_t kMaxBacklogBytes = 32 * kMiB;
-// A few bytes may stand for minutes of work, so the backlog is bounded by its age too.
-constexpr Duration kMaxLag = 100ms;
-constexpr Duration kFarBehindAfter = 500ms;
 constexpr Duration kWorkSlice = 200us;
 
 }  // namespace
@@ -49,10 +47,11 @@ Duration MemoryStorage::lag() const { return backlog_.empty() ? 0ns : Clock::now
 
 // During a fill entries wait for their blocks, and no takeover waits for them.
 bool MemoryStorage::backlogged() const {
-  return backlog_bytes_ > kMaxBacklogBytes || (lag() > kMaxLag && mirror_ && mirror_->filled());
+  return backlog_bytes_ > kMaxBacklogBytes ||
+         (lag() > protocol::kMaxApplyLag && mirror_ && mirror_->filled());
 }
 
-bool MemoryStorage::is_far_behind() const { return lag() > kFarBehindAfter; }
+bool MemoryStorage::is_far_behind() const { return lag() > protocol::kFarBehindAfter; }
 
 Result<> MemoryStorage::apply_backlog(Time until) {
   while (!backlog_.empty() && Clock::now() < until) {

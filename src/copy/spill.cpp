@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/hash.h"
+#include "image/threads.h"
 
 namespace ccr::copy {
 namespace {
@@ -39,6 +40,7 @@ class Loan final : public protocol::Kept::Place {
 
 struct Spill::File {
   explicit File(Fd opened) : fd(std::move(opened)) {}
+  ~File() { image::dispose(std::make_shared<Fd>(std::move(fd))); }  // gigabytes may go at once
 
   Fd fd;
   Share share{disk_bytes, kFileSize};
@@ -88,6 +90,7 @@ Result<protocol::Kept> Spill::write(ByteView bytes) {
     std::error_code error;
     if (std::filesystem::space(directory_, error).available < disk_bytes + 2 * kFileSize)
       return fail("too little of it is free");
+    CCR_TRY(image::prepare_disposal());
     file_ = file = std::make_shared<File>(CCR_TRY(open_file(directory_, O_TMPFILE | O_RDWR)));
     used_ = 0;
   }

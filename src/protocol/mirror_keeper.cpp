@@ -33,7 +33,7 @@ void MirrorKeeper::tick(const Replica& replica, Time now) {
   } else {
     const Holding& holding = *replica.holding();
     if (is_pending_ && replica.is_reconciled()) open(holding.log, now);
-    files_.extend(holding.log, holding.applied, now);
+    files_.extend(holding.log, replica.released(), now);
   }
   if (primary_ != 0 && replica.primary() == primary_) report(replica.term());
 }

@@ -3,6 +3,8 @@
 namespace ccr::protocol {
 namespace {
 
+constexpr uint64_t kOutputPerTurn = 2 * kMiB;  // a millisecond or two
+
 // A slow link must hide no other lack, because it alone leaves the workload in sync.
 Readiness graver_of(Readiness own, Readiness reach) {
   if (reach == Readiness::kStalling) return reach;
@@ -56,7 +58,7 @@ bool Replica::admit(PeerId from, Lane lane, Term term, Time now) {
     return false;
   }
   if (term > term_) {
-    apply_released();
+    note_released();
     term_ = term;
     reconciled_ = false;
     stamp_ = 0;
@@ -72,16 +74,32 @@ void Replica::on_heartbeat(Lane lane, const Heartbeat& heartbeat) {
   stamp_ = std::max(stamp_, heartbeat.stamp);
   announced_version_ = heartbeat.record_version;
   owes_control_ack_ |= lane == Lane::kControl;
-  if (reconciled_) released_ = std::max(released_.value_or(0), heartbeat.released);
+  if (reconciled_) heard_released_ = std::max(heard_released_.value_or(0), heartbeat.released);
 }
 
-void Replica::apply_released() {
-  if (const std::optional<Index> index = std::exchange(released_, std::nullopt)) apply_through(*index);
+void Replica::note_released() {
+  const std::optional<Index> index = std::exchange(heard_released_, std::nullopt);
+  if (!index) return;
+  const Log& log = holding_->log;
+  // A long epoch has no end yet, and looking for one at each of its entries would take quadratic time.
+  const bool is_in_next_epoch =
+      log.last().ends_epoch == 0 && log.last().epoch == log.position(released()).epoch;
+  if (*index < log.last().index || !is_in_next_epoch)
+    released_ = std::max(released_, log.last_epoch_end(*index));
+}
+
+bool Replica::apply_released(Time now) {
+  if (!holding_) return false;
+  note_released();
+  apply_through(released(), kOutputPerTurn);
+  const bool has_more = holding_->applied < released_ && !is_broken();
+  applying_since_ = has_more ? std::optional(applying_since_.value_or(now)) : std::nullopt;
+  return has_more;
 }
 
 std::optional<Index> Replica::common_index(const History& history) const {
   const Log& log = holding_->log;
-  for (Index index = std::min(log.last().index, history.last); index >= holding_->applied; --index) {
+  for (Index index = std::min(log.last().index, history.last); index >= released(); --index) {
     if (history.term_at(index) == log.position(index).term) return index;
     if (index == 0) break;
   }
@@ -90,12 +108,12 @@ std::optional<Index> Replica::common_index(const History& history) const {
 
 void Replica::on_open(const Open& open) {
   if (!holding_) return;
-  apply_released();
+  note_released();
   Log& log = holding_->log;
   const Index base = open.history.runs.front().first;
   const bool extends = reconciled_ || log.last().term == term_;
   const std::optional<Index> common = extends ? log.last().index : common_index(open.history);
-  if (!common && holding_->applied >= base) return refuse(Lane::kData, Refusal::Cause::kAhead, {});
+  if (!common && released() >= base) return refuse(Lane::kData, Refusal::Cause::kAhead, {});
   if (!common || *common < std::max(base, open.acknowledged)) {
     return refuse(Lane::kData, Refusal::Cause::kUnusable, std::string(kCopyIsLost) + "it is too old");
   }
@@ -124,11 +142,10 @@ void Replica::on_append(const Append& append) {
   on_heartbeat(Lane::kData, append.heartbeat);
 }
 
-void Replica::apply_through(Index index) {
+void Replica::apply_through(Index index, uint64_t most_bytes) {
   Log& log = holding_->log;
-  // A long epoch has no end yet, and looking for one at each of its entries would take quadratic time.
-  if (index >= log.last().index && log.last().ends_epoch == 0 && log.last().epoch == log.base().epoch) return;
-  for (const Index end = log.last_epoch_end(index); holding_->applied < end && !is_broken();) {
+  const uint64_t before = holding_->streams.progress();
+  while (holding_->applied < index && !is_broken() && holding_->streams.progress() - before < most_bytes) {
     const Entry& entry = log.entry(++holding_->applied);
     const Result<> applied = holding_->streams.apply(entry, holding_->keep(context_.environment));
     if (!applied) return on_store_failed(applied.error().message);
@@ -162,7 +179,7 @@ Time Replica::acknowledge(Readiness reach, Time now) {
                 reconciled_,
                 stored_,
                 environment.credit(),
-                graver_of(environment.readiness(), reach),
+                graver_of(lag(now) > kFarBehindAfter ? Readiness::kBehind : environment.readiness(), reach),
                 now < wanted_until_,
                 !writes_.empty()};
   if (std::exchange(owes_data_ack_, false)) context_.network.send(primary_, Lane::kData, ack);
@@ -176,10 +193,11 @@ std::optional<Index> Replica::restore_point(Term term) const {
 }
 
 std::optional<Inheritance> Replica::bequeath() {
-  apply_released();
+  note_released();
+  apply_through(released(), UINT64_MAX);
   reconciled_ = false;  // so that the log is kept for the other replica
   holding_->log.truncate_after(holding_->log.last_epoch_end(holding_->log.last().index));
-  apply_through(holding_->log.last().index);
+  apply_through(holding_->log.last().index, UINT64_MAX);
   if (is_broken()) return std::nullopt;
   return Inheritance{.holding = std::move(*holding_), .lease_free = answered_ + kLeaseOutwait};
 }

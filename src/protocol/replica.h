@@ -29,7 +29,10 @@ class Replica {
   void on_gateway(Time now) { wanted_until_ = now + 4 * kReopenAfter; }
   Time tick(Readiness reach, Time now);  // as from Suspicion::reach
   // Call it after each tick, once that tick's acknowledgements have been sent: no reply waits for this work.
-  void apply_released();
+  // It does a part of a large epoch's, and returns whether more is left.
+  bool apply_released(Time now);
+  Duration lag(Time now) const { return applying_since_ ? now - *applying_since_ : 0ns; }  // of that work
+  Index released() const { return std::max(released_, holding_->applied); }  // an epoch's end, never dropped
 
   bool is_filled() const { return filled_; }
   bool is_complete() const { return holding_ && filled_ && broken_.empty(); }
@@ -54,7 +57,8 @@ class Replica {
   std::optional<Index> common_index(const History& history) const;
   Time acknowledge(Readiness reach, Time now);
   Time watch_for_swap(Time now);
-  void apply_through(Index index);
+  void note_released();
+  void apply_through(Index index, uint64_t most_bytes);
   void refuse(Lane lane, Refusal::Cause cause, const std::string& reason);
 
   Context context_;
@@ -82,7 +86,9 @@ class Replica {
   Ticket durable_ = 0;
   Ticket barrier_ = 0;  // of the term and any truncation
   Index stored_ = 0;
-  std::optional<Index> released_;  // as heard since the last apply_released
+  std::optional<Index> heard_released_;  // since the last note_released
+  Index released_ = 0;
+  std::optional<Time> applying_since_;
 };
 
 }  // namespace ccr::protocol

@@ -22,6 +22,10 @@ inline constexpr Duration kRestoreAfter = 1500ms;       // unless the standby an
 inline constexpr Duration kUsualDelay = 25ms;  // a busy machine adds this much to a message
 inline constexpr Duration kStrainFor = 2s;     // one entry can fill such a queue again, without warning
 
+// A few bytes may stand for minutes of work, so what a standby has yet to apply is bounded by its age too.
+inline constexpr Duration kMaxApplyLag = 100ms;
+inline constexpr Duration kFarBehindAfter = 500ms;
+
 inline constexpr Duration kDropReplicaAfter = 500ms;
 inline constexpr Duration kDropStallingAfter = 400ms;  // from its first report of that
 inline constexpr Duration kOpenBridgeAfter = 250ms;    // so that it is ready, or soon given up, by the drop

@@ -3,7 +3,10 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "base/hash.h"
+#include "image/threads.h"
 
 namespace ccr::copy {
 namespace {
@@ -37,6 +40,17 @@ TEST_F(SpillTest, BytesThatTheDiskHasLostAreNotGivenBack) {
   EXPECT_FALSE(kept.read());
   ASSERT_EQ(::ftruncate(file.get(), 0), 0);
   EXPECT_FALSE(kept.read());
+}
+
+// A gateway may confirm gigabytes at once, and closing their files takes longer than a primary may be silent.
+TEST_F(SpillTest, AFileIsClosedOnAnotherThread) {
+  ASSERT_TRUE(image::prepare_disposal());
+  std::promise<void> go_on;
+  image::dispose(
+      std::shared_ptr<const void>(this, [held = go_on.get_future().share()](auto) { held.wait(); }));
+  EXPECT_TRUE(Spill(folder, [] { return 0; }).keep(bytes));
+  EXPECT_GE(reopen_file().get(), 0);
+  go_on.set_value();
 }
 
 TEST_F(SpillTest, WithoutADiskItTakesWhatMemoryIsSpare) {

@@ -110,5 +110,26 @@ TEST_F(SpillingStandby, StaysWholeWithNoRoomForALargeReply) {
   }
 }
 
+// It must answer its primary meanwhile.
+TEST_F(SpillingStandby, AppliesALargeReplyInManyTurnsAndNeverDropsIt) {
+  Replica standby = standby_after_large_reply(false);
+  const Holding& holding = standby.holding().value();  // NOLINT(bugprone-unchecked-optional-access)
+  ASSERT_TRUE(standby.admit(1, Lane::kData, 1, Time()));
+  standby.on_open({1, holding.log.history(), 0});
+  standby.on_heartbeat(Lane::kData, {.term = 1, .released = kPieces});
+  ASSERT_TRUE(standby.apply_released(Time()));
+  EXPECT_LE(holding.streams.progress(), 4 * kMiB);
+  EXPECT_EQ(standby.lag(Time(1s)), 1s);
+
+  ASSERT_TRUE(standby.admit(3, Lane::kData, 2, Time()));
+  standby.on_open(
+      {2, History{{{1, 0}, {2, kPieces / 2}}, kPieces / 2}, 0});  // as from a disk that was rolled back
+  EXPECT_FALSE(standby.is_reconciled());
+
+  while (standby.apply_released(Time())) continue;
+  EXPECT_EQ(holding.streams.progress(), 2 * kPieces * kPieceSize);
+  EXPECT_EQ(standby.lag(Time(1s)), 0s);
+}
+
 }  // namespace
 }  // namespace ccr::protocol

@@ -55,7 +55,7 @@ void Copy::fail_storage(const std::string& reason) {
 Time Copy::step(Time now) {
   if (Primary* leading = primary()) step_guest(*leading, now);
   Time due = node_->tick(now);
-  if (Replica* replica = node_->replica()) replica->apply_released();
+  if (Replica* replica = node_->replica(); replica != nullptr && replica->apply_released(now)) due = now;
   if (Primary* leading = primary()) {
     observe(*leading);
     if (world_.random.one_in(4)) check_status(*leading);
