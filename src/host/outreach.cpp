@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "control/ranking.h"
+#include "protocol/status.h"
 
 namespace ccr::host {
 namespace {
@@ -14,6 +15,7 @@ using protocol::Role;
 constexpr Duration kLeastWait = 8s;
 constexpr size_t kMaxDoublings = 7;
 constexpr Duration kLookInterval = 2s;
+constexpr Duration kRememberFor = 1min;  // a new standby counts as reached until a gateway has tried it
 
 }  // namespace
 
@@ -25,12 +27,22 @@ void Outreach::step(Time now) {
   std::vector<const protocol::Record*> due;
   bool is_resyncing = false;
   for (const control::CopyReport& copy : survey.copies) {
-    if (!copy.primary || copy.primary->gateways > 0) continue;
+    if (!copy.primary) continue;
     const protocol::WorkloadId id = copy.record.spec.id;
-    searches_.insert(before.extract(id));
-    const Search& search = searches_.try_emplace(id, now + kLeastWait).first->second;
+    const bool has_gateways = copy.primary->gateways > 0;
+    const bool misses_standby = copy.primary->reason.starts_with(protocol::kMissedStandbyReason);
+    if (auto old = before.extract(id);
+        old && old.mapped().has_gateways == has_gateways && now - old.mapped().last_needed < kRememberFor)
+      searches_.insert(std::move(old));
+    if (has_gateways && !misses_standby) {
+      if (const auto resting = searches_.find(id); resting != searches_.end())
+        resting->second.next_move = std::max(resting->second.next_move, now + kLeastWait);
+      continue;
+    }
+    Search& search = searches_.try_emplace(id, now + kLeastWait, has_gateways).first->second;
+    search.last_needed = now;
     is_resyncing |= copy.primary->resync.has_value();
-    if (now >= search.next_move && copy.primary->in_sync) due.push_back(&copy.record);
+    if (now >= search.next_move && (copy.primary->in_sync || has_gateways)) due.push_back(&copy.record);
   }
   if (due.empty() || is_resyncing) return;
   const auto gateways = services_.directory.gateways();
@@ -59,7 +71,9 @@ Result<bool> Outreach::move(const protocol::Record& record, Search& search, Time
   ++search.moves;
   search.tried = std::move(need.avoid);
   search.tried.push_back(target);
-  const std::string event = fmt::format("no gateway reaches any copy: trying the standby on {}", target);
+  const std::string event = fmt::format(
+      "{}: trying the standby on {}",
+      search.has_gateways ? "a gateway cannot reach the standby" : "no gateway reaches any copy", target);
   spdlog::info("{}: {}", record.spec.name, event);
   std::ignore = services_.directory.add_event({record.spec.name, services_.options.name, event});
   return true;

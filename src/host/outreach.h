@@ -1,5 +1,6 @@
 // Looks for a host that the gateways reach, for each primary here that a running gateway serves and none
 // reaches. It moves the standby from host to host. A gateway that finds it says so, and it then takes over.
+// It does the same for a standby that a gateway of its primary cannot reach, as after such a takeover.
 // One thread calls it, about once a second. It blocks on etcd, and on the copies' threads.
 #pragma once
 
@@ -16,6 +17,8 @@ class Outreach {
  private:
   struct Search {
     Time next_move;
+    bool has_gateways = false;  // so only the standby is out of reach
+    Time last_needed{};
     bool was_served = false;  // at the last look
     size_t moves = 0;
     std::vector<std::string> tried{};

@@ -73,8 +73,8 @@ std::optional<std::string> Shortfalls::why_unprotected() const {
     return missing(Role::kWitness, "hold replies until a new replica is filled");
   }
   if (standby->is_missed_by_gateway(now)) {
-    return fmt::format("a gateway cannot reach {}: a failover would cut off its clients",
-                       describe(standby->member()));
+    return fmt::format("{}{}: a failover would cut off its clients", kMissedStandbyReason,
+                       standby->member().host);
   }
   const Follower* witness = followers.recorded(Role::kWitness);
   const bool witness_is_unfit = witness->readiness() == Readiness::kStalling ||

@@ -8,6 +8,9 @@ namespace ccr::protocol {
 // Begins the reason of a workload that lacks nothing else. It may come and go for as long as the guest runs.
 inline constexpr std::string_view kLongEpochReason = "the guest's epoch is very long or large: ";
 
+// Begins the reason of one whose standby should be on another host.
+inline constexpr std::string_view kMissedStandbyReason = "a gateway cannot reach standby ";
+
 struct Status {
   enum class State : uint8_t { kHolding, kUnprotected, kProtected } state;
   std::string reason;

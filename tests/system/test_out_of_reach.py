@@ -28,3 +28,16 @@ def test_a_workload_moves_to_a_host_that_its_gateways_reach(start_cluster):
     cluster.network.cut(cluster.gateways, [PRIMARY, STANDBY, WITNESS])
     assert wait_for("a reply", lambda: ask(cluster, b"GET key"), PATIENCE_SECONDS) == b"$4\r\nkept\r\n"
     assert cluster.status()["store"]["primary"] == "host3"
+
+
+def test_a_standby_moves_to_a_host_that_the_gateways_reach(start_cluster):
+    cluster = start_cluster(hosts=4)
+    store = Workload("store", PORT, "64MiB", [program(cluster.binaries, "ccr-kv")])
+    cluster.control.create(store, dict(zip(ROLES, (PRIMARY, STANDBY, WITNESS))))
+    cluster.network.cut(cluster.gateways, [STANDBY])
+
+    def has_moved():
+        row = cluster.status()["store"]
+        return (row["state"], row["standby"]) == ("protected", "host3")
+
+    wait_for("the move", has_moved, PATIENCE_SECONDS)
