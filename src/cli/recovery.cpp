@@ -158,6 +158,14 @@ Result<std::vector<Member>> safe_replicas(const Evidence& evidence, const Record
   }
   const bool is_bridged =
       usable_bridge(evidence, record) != nullptr && record.bridge->witness.id != record.distrusted;
+  // A bridge is not reported while its primary writes it, but that primary has all that it has released. One
+  // on another host may have gone on without it.
+  const bool has_own_bridge = record.bridge && record.bridge->log.host == record.primary.host;
+  if (replicas.empty() && !is_stored && has_own_bridge &&
+      is_running(evidence, record, control::State::kDown)) {
+    replicas.push_back(find_copy(evidence, record.primary.id)->member);
+    replicas.back().role = Role::kStandby;  // once the new record has deposed it
+  }
   if (replicas.empty() && !is_bridged) return fail("no recorded replica is present and whole");
   // One that does not answer may be whole, and the only disk. The next primary drops it if it must (R3, R12).
   std::ranges::copy_if(record.replicas, std::back_inserter(replicas), [&](const Member& member) {

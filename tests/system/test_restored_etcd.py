@@ -73,6 +73,22 @@ def test_a_witness_that_recover_could_not_know_of_halts_the_workload(start_clust
     counter.count()
 
 
+@pytest.mark.parametrize("witness_returns", [True, False])
+def test_plain_recover_goes_on_from_a_primary_that_writes_a_bridge(start_cluster, witness_returns):
+    cluster = start_cluster(hosts=3)
+    counter = Counter(cluster)
+    wait_for("a note", lambda: notes_on(cluster, STANDBY))
+    cluster.kill(WITNESS)
+    counter.count(20)
+    cluster.kill(*cluster.etcd)
+    cluster.kill(STANDBY)
+    for name in cluster.etcd:
+        cluster.wipe(name)
+    start(cluster, *cluster.etcd, STANDBY, *[WITNESS] * witness_returns)
+    assert "with nothing lost" in run(cluster.control.command("recover", "--all"), timeout=60)
+    counter.count()
+
+
 def test_an_old_witness_waits_for_the_hosts_that_know_better(start_cluster):
     cluster = start_cluster(hosts=4)
     counter = Counter(cluster)
