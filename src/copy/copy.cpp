@@ -280,7 +280,9 @@ void Copy::accept(const nlohmann::json& hello, net::Incoming incoming) {
   try {
     const std::string purpose = hello.at("purpose");
     if (purpose == kResyncPurpose) return accept_resync(std::move(incoming));
-    if (purpose == kRestorePurpose) return accept_restore(hello.at("term"), std::move(incoming));
+    if (purpose == kRestorePurpose)
+      return accept_restore(hello.at("term"), hello.value("at_least", protocol::Index{0}),
+                            std::move(incoming));
     if (purpose == kReservePurpose) {
       const image::HugeRun run{hello.at("first"), hello.at("count")};
       return services_.workers.start(

@@ -69,7 +69,7 @@ class Copy final : private protocol::Environment {
   void accept_resync(net::Incoming incoming);
   void place_restore(const protocol::HostWish& wish);
   void on_restore_failed(const Error& error);
-  void accept_restore(protocol::Term term, net::Incoming incoming);
+  void accept_restore(protocol::Term term, protocol::Index at_least, net::Incoming incoming);
   void watch_waits(const protocol::Primary& primary, Time now);
   void count_sent(Time now);
   control::PrimaryReport report_primary(protocol::Primary& primary, Time now);
@@ -98,6 +98,7 @@ class Copy final : private protocol::Environment {
   }
   void close_bridge(protocol::BridgeEnd end) override;
   void read_bridge(protocol::Index after) override;
+  void copy_witness(const protocol::Member& source, protocol::Index at_least) override;
   void run_guest() override;
   bool push_event(const Event& event) override { return driver_ && driver_->push(event); }
   std::optional<std::vector<ConnectionId>> open_connections() override;

@@ -164,19 +164,21 @@ void receive_resync(Services& services, net::BlockingLink link, image::BlockSink
 }
 
 Result<> send_restore(const std::stop_token& stop, net::BlockingLink link, witness::Store& store, Index index,
-                      std::atomic<int>& percent) {
+                      std::atomic<int>& percent, bool amid_epoch) {
   const std::stop_callback on_stop(stop, link.canceller());
   resync::SnapshotSender sender(link);
   RestorePace pace(sender, link.version(), percent);
-  const Result<std::unique_ptr<image::Snapshot>> snapshot = store.snapshot(index, pace);
+  const Result<std::unique_ptr<image::Snapshot>> snapshot = store.snapshot(index, pace, amid_epoch);
   if (snapshot) return sender.send(**snapshot);
   resync::report_failure(link, snapshot.error());
   return tl::unexpected(snapshot.error());
 }
 
 Result<protocol::Checkpoint> fetch_restore(Services& services, const protocol::Member& witness,
-                                           protocol::Term term, const std::shared_ptr<image::Image>& image) {
-  net::BlockingLink link = CCR_TRY(dial(services, witness, {{"purpose", kRestorePurpose}, {"term", term}}));
+                                           protocol::Term term, const std::shared_ptr<image::Image>& image,
+                                           Index at_least) {
+  net::BlockingLink link = CCR_TRY(
+      dial(services, witness, {{"purpose", kRestorePurpose}, {"term", term}, {"at_least", at_least}}));
   link.set_timeout(kStalledRestoreAfter);
   const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
   return resync::receive_snapshot(link, image, std::bind_front(&MemoryBudget::has_room, &services.memory));

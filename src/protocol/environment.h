@@ -57,6 +57,9 @@ class Environment {
   // Besides the image's size, since it must outlast a resync.
   virtual uint64_t bridge_limit_bytes() const { return 2 * kGiB; }
   virtual void read_bridge(Index after) = 0;  // for a Handback: one or more entries; on_bridge_read
+  // For a Handback too: fills a new witness on any disk with that one's copy as of entry `at_least`, or its
+  // last released one if that is later. on_placed if it gets that far, and in any case on_resynced.
+  virtual void copy_witness(const Member& source, Index at_least) = 0;
 
   // A primary's guest. It runs on the image once all that was given to apply is in it. When the primary is
   // stopping, pass on its last chunks, and then call on_guest_stopped.

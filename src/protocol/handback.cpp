@@ -1,11 +1,13 @@
 #include "protocol/handback.h"
 
+#include "protocol/follower.h"
 #include "protocol/timing.h"
 
 namespace ccr::protocol {
 namespace {
 
 constexpr Duration kResendAfter = 500ms;  // in which the witness has stored nothing
+constexpr Duration kCopyAgainAfter = 3s;  // meanwhile the lapsed witness may get room
 
 }  // namespace
 
@@ -30,33 +32,66 @@ bool Handback::is_over() const {
 
 void Handback::on_message(PeerId from, const Message& message, Time now) {
   if (!is_named()) return;
-  if (from == witness().id) return on_witness_message(message, now);
-  if (const auto* answer = std::get_if<Answer>(&message); answer != nullptr && answer->hears_primary)
+  const auto* answer = std::get_if<Answer>(&message);
+  if (heir_ && from == heir_->id) heir_heard_ = now;
+  if (answer == nullptr) return from == target().id ? on_witness_message(message, now) : void();
+  if (from == witness().id) {
+    invited_ |= answer->term == term_ && !answer->hears_primary;
+  } else if (answer->hears_primary) {
     heard_ = now;
+  }
 }
 
 void Handback::on_witness_message(const Message& message, Time now) {
-  std::visit(
-      Overloaded{
-          [&](const Answer& answer) { invited_ |= answer.term == term_ && !answer.hears_primary; },
-          [&](const Opened& opened) {
-            if (opened.term != term_ || sent_) return;
-            sent_ = opened.last;
-            next_open_ = now + kResendAfter;
-          },
-          [&](const Ack& ack) {
-            if (ack.term != term_ || !ack.reconciled || ack.stored <= stored_) return;
-            stored_ = ack.stored;
-            next_open_ = now + kResendAfter;
-          },
-          [&](const Refusal& refusal) {
-            if (refusal.cause == Refusal::Cause::kNewerTerm) return context_.keeper.refresh();
-            rolled_back_ |= refusal.cause == Refusal::Cause::kAhead;
-            report(rolled_back_ ? "it was rolled back" : "the witness cannot go on: " + refusal.reason);
-          },
-          [](const auto&) {},
-      },
-      message);
+  std::visit(Overloaded{
+                 [&](const Opened& opened) {
+                   if (opened.term != term_ || sent_) return;
+                   sent_ = opened.last;
+                   next_open_ = now + kResendAfter;
+                 },
+                 [&](const Ack& ack) {
+                   if (ack.term != term_ || !ack.reconciled || ack.stored <= stored_) return;
+                   stored_ = ack.stored;
+                   next_open_ = now + kResendAfter;
+                 },
+                 [&](const Refusal& refusal) { on_refusal(refusal, now); },
+                 [](const auto&) {},
+             },
+             message);
+}
+
+void Handback::on_refusal(const Refusal& refusal, Time now) {
+  if (refusal.cause == Refusal::Cause::kNewerTerm) return context_.keeper.refresh();
+  rolled_back_ |= refusal.cause == Refusal::Cause::kAhead;
+  if (copying_in_) return;
+  report(rolled_back_ ? "it was rolled back" : "the witness cannot go on: " + refusal.reason);
+  if (heir_) return drop_heir(now);
+  // The heir may begin amid an epoch, and a restore needs the end of one.
+  const bool may_help = !rolled_back_ && !refusal.reason.starts_with(kCopyIsLost) && summary_.ends_an_epoch;
+  if (!feeding_ || !may_help || now < next_copy_) return;
+  copying_in_ = term_;
+  feeding_ = false;
+  context_.environment.copy_witness(witness(), summary_.history.runs.front().first);
+}
+
+void Handback::on_placed(const Member& heir) {
+  if (copying_in_ != term_) return;
+  heir_ = heir;
+  context_.network.connect(heir);
+}
+
+void Handback::on_copied(const Result<>& result, Time now) {
+  copying_in_.reset();
+  heir_heard_ = now;
+  if (result) return;
+  context_.environment.note("cannot copy the lapsed witness to another disk: " + result.error().message);
+  drop_heir(now);
+}
+
+void Handback::drop_heir(Time now) {
+  if (heir_) context_.network.disconnect(std::exchange(heir_, std::nullopt)->id);
+  feeding_ = false;
+  next_copy_ = now + kCopyAgainAfter;
 }
 
 void Handback::on_read(const Result<std::vector<Entry>>& entries, Time now) {
@@ -71,7 +106,7 @@ void Handback::on_read(const Result<std::vector<Entry>>& entries, Time now) {
                             .released = summary_.released,
                             .record_version = context_.record().version};
   for (const Entry& entry : *entries)
-    context_.network.send(witness().id, Lane::kData, Append{.heartbeat = heartbeat, .entry = entry});
+    context_.network.send(target().id, Lane::kData, Append{.heartbeat = heartbeat, .entry = entry});
   sent_ = entries->back().position.index;
   next_open_ = now + kResendAfter;
 }
@@ -96,10 +131,15 @@ Time Handback::tick(Time now) {
   if (std::exchange(term_, record.term) != record.term) {
     heard_ = now;
     invited_ = false;
+    if (heir_) drop_heir(now);
+  }
+  if (heir_) {  // or it would discard itself
+    context_.network.send(heir_->id, Lane::kControl,
+                          Heartbeat{.term = term_, .record_version = record.version});
   }
   if (rolled_back_ && record.primary.id == 0 && record.replicas.empty()) halt(now);
   if (now >= next_question_) ask_around(now);
-  if (invited_ && now - heard_ >= kTakeOverAloneAfter && roll_call_.lets_it_go_on()) {
+  if (invited_ && !copying_in_ && now - heard_ >= kTakeOverAloneAfter && roll_call_.lets_it_go_on()) {
     feed(now);
   } else {
     feeding_ = false;
@@ -127,13 +167,14 @@ void Handback::ask_around(Time now) {
 // One read's worth of entries is under way at a time. A witness that stalls is asked where it stands.
 void Handback::feed(Time now) {
   const bool begins = !std::exchange(feeding_, true);
-  if (begins) context_.environment.note("handing the bridge back to witness " + witness().host);
+  if (begins) context_.environment.note("handing the bridge back to witness " + target().host);
   if (begins || (now >= next_open_ && !reading_)) {
     sent_ = stored_ = std::nullopt;
     next_open_ = now + kReopenAfter;
-    context_.network.send(witness().id, Lane::kData, Open{term_, summary_.history});
+    context_.network.send(target().id, Lane::kData, Open{term_, summary_.history});
   }
   if (stored_ >= summary_.history.last) return record_witness(now);
+  if (heir_ && now - heir_heard_ >= kDiscardAfter) return drop_heir(now);
   if (sent_ && stored_ >= sent_ && !std::exchange(reading_, true)) context_.environment.read_bridge(*sent_);
 }
 
@@ -141,8 +182,10 @@ void Handback::record_witness(Time now) {
   problem_.clear();
   if (!context_.keeper.can_propose(now)) return;
   Record record = context_.record();
-  std::erase_if(record.replicas, [](const Member& replica) { return replica.role == Role::kWitness; });
-  record.replicas.push_back(witness());
+  // An heir's image may have entries that were never released, and that a standby lacks (R5).
+  std::erase_if(record.replicas,
+                [&](const Member& replica) { return heir_ || replica.role == Role::kWitness; });
+  record.replicas.push_back(target());
   record.bridge.reset();
   record.primary = {};
   record.term += 1;

@@ -1,6 +1,7 @@
 // The role of a bridge whose primary has ended (R12). If no other copy goes on, it brings the lapsed witness
 // up to its own last entry, and records that witness again under the next term. An ordinary restore follows.
 // The bridge never changes and no primary uses that witness, so all but the swap may start over at any point.
+// If that witness cannot store the entries, it is copied to a new one, the heir, which takes its place.
 #pragma once
 
 #include "protocol/roll_call.h"
@@ -11,8 +12,9 @@ inline constexpr std::string_view kHandbackFailed = "cannot hand the bridge back
 
 // What a bridge's files hold.
 struct BridgeSummary {
-  History history;     // from the entry that it follows
-  Index released = 0;  // no more than was, and 0 if none of its own is known to have been
+  History history;             // from the entry that it follows
+  Index released = 0;          // no more than was, and 0 if none of its own is known to have been
+  bool ends_an_epoch = false;  // one of its entries does
 
   Term term() const { return history.runs.back().term; }
 };
@@ -23,6 +25,8 @@ class Handback {
 
   void on_message(PeerId from, const Message& message, Time now);
   void on_read(const Result<std::vector<Entry>>& entries, Time now);
+  void on_placed(const Member& heir);
+  void on_copied(const Result<>& result, Time now);
   Time tick(Time now);
   void reprieve(Time now) { unnamed_since_ = now; }  // it is over again after the next read of etcd
 
@@ -32,11 +36,14 @@ class Handback {
 
  private:
   const Member& witness() const { return context_.record().bridge->witness; }
+  const Member& target() const { return heir_ ? *heir_ : witness(); }
   bool is_named() const {
     return context_.record().bridge && context_.record().bridge->log.id == context_.self.id;
   }
   bool is_out_of_use() const;
   void on_witness_message(const Message& message, Time now);
+  void on_refusal(const Refusal& refusal, Time now);
+  void drop_heir(Time now);
   void halt(Time now);
   void ask_around(Time now);
   void feed(Time now);
@@ -62,6 +69,11 @@ class Handback {
   std::optional<Index> stored_;
   bool reading_ = false;
   Time next_open_{};
+
+  std::optional<Term> copying_in_;
+  std::optional<Member> heir_;
+  Time heir_heard_{};
+  Time next_copy_{};
 };
 
 }  // namespace ccr::protocol

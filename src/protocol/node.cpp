@@ -223,6 +223,7 @@ void Node::on_lookup(const Result<Lookup>& lookup, Time now) {
 
 void Node::on_placed(const Result<Member>& member, Time now) {
   notice_stall(now);
+  if (handback_ && member) return handback_->on_placed(*member);
   if (repair_) repair_->placed = member;
   if (primary_ && !primary_->stopping()) primary_->replicas().take_answers(now);
   if (!std::exchange(placing_, false)) return;
@@ -231,6 +232,7 @@ void Node::on_placed(const Result<Member>& member, Time now) {
 }
 
 void Node::on_resynced(CopyId target, const Result<>& result, Time now) {
+  if (handback_) return handback_->on_copied(result, now);
   if (!repair_ || !repair_->recruit || repair_->recruit->member.id != target) return;
   repair_->resynced = result;
   if (primary_ && !primary_->stopping()) primary_->replicas().take_answers(now);

@@ -35,6 +35,7 @@ Result<OpenedBridge> open_bridge(const Path& directory) {
   const LogRange whole{.after = base, .through = recovered.base.index + recovered.entries.size()};
   CCR_TRY(read_entries(folder, whole, Pace::full_speed(), [&](const Entry& entry) {
     summary.history.extend(entry.position);
+    summary.ends_an_epoch |= entry.position.ends_epoch != 0;
     return Result<>();
   }));
   return OpenedBridge{std::move(store), std::move(recovered), std::move(summary),

@@ -60,6 +60,7 @@ class SpillingStandby : public testing::Test, Environment, Network {
   void extend_bridge(const Entry&, Index) override {}
   void close_bridge(BridgeEnd) override {}
   void read_bridge(Index) override {}
+  void copy_witness(const Member&, Index) override {}
   void run_guest() override {}
   bool push_event(const Event&) override { return false; }
   LateArrivals& late_arrivals() override { return late_arrivals_; }

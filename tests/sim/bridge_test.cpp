@@ -197,6 +197,25 @@ TEST_P(Bridging, ABridgeIsOfUseAgainOnceItsWitnessHasRoom) {
   EXPECT_TRUE(record().bridge);
 }
 
+TEST_P(Bridging, AWitnessWithNoRoomForItsBridgeIsCopiedToAnotherDisk) {
+  bridge();
+  witness->disk_full = true;
+  restart_all();
+  expect_service();
+  expect_back_unaided();
+}
+
+TEST_P(Bridging, PowerMayFailAtAnyPointOfThatCopy) {
+  bridge();
+  witness->disk_full = true;
+  for (int cuts = 0; cuts < 5; ++cuts) {
+    restart_all();
+    world.run_for(world.random.between(4s, 7s));
+  }
+  expect_service();
+  expect_back_unaided();
+}
+
 TEST_P(Bridging, ARecoveryThatChoseARolledBackBridgeHalts) {
   bridge();
   const std::shared_ptr<Disk> log = primary->disks.back();

@@ -258,7 +258,10 @@ void Cluster::reopen(Host& host, const std::shared_ptr<Disk>& disk) {
   Copy& copy = add_copy(host, disk->facts().member, disk, contents.record);
   if (disk->facts().bridge_base) {
     BridgeSummary summary{Log(base).history(), contents.released};
-    for (const Position& entry : entries) summary.history.extend(entry);
+    for (const Position& entry : entries) {
+      summary.history.extend(entry);
+      summary.ends_an_epoch |= entry.ends_epoch != 0;
+    }
     copy.node().start_handing_back(std::move(summary), host.machine.clock());
   } else {
     copy.node().start_from_disk(contents.term, base, entries, host.machine.clock());

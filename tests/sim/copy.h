@@ -74,6 +74,7 @@ class Copy final : public Endpoint, private Environment {
   void close_bridge(BridgeEnd end) override;
   uint64_t bridge_limit_bytes() const override;
   void read_bridge(Index after) override;
+  void copy_witness(const Member& source, Index at_least) override;
   void run_guest() override;
   bool push_event(const Event& event) override { return guest_ && guest_->push(event); }
   std::optional<std::vector<ConnectionId>> open_connections() override {

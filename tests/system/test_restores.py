@@ -85,6 +85,23 @@ def test_a_witness_that_has_failed_on_a_full_disk_still_restores(start_cluster):
     store.count()
 
 
+def test_a_lapsed_witness_with_no_room_for_its_bridge_still_restores(start_cluster):
+    cluster = start_cluster(hosts=3, disks=True)
+    store = Counter(cluster)
+    cluster.disks[WITNESS].fill()
+    value = random.randbytes(2 << 20)
+    assert store.ask(b"SET", b"v", value) == "+OK"
+    store.count()
+    stop_all(cluster)
+    cluster.repair()
+    store.count()
+    address = (cluster.address("gateway0"), store.port)
+    with socket.create_connection(address, PATIENCE) as connection:
+        connection.sendall(b"GET v\r\n")
+        replies = connection.makefile("rb")
+        assert replies.read(int(replies.readline()[1:])) == value
+
+
 def test_the_last_witness_goes_on_once_its_disk_has_a_little_room(start_cluster):
     cluster, store = overflow_last_witness(start_cluster)
     term = store.wait_for("held output", lambda row: row["state"] == "holding")["term"]
