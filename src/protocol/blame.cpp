@@ -10,9 +10,10 @@ namespace {
 constexpr size_t kMaxPoisoned = 64;
 constexpr uint64_t kMaxDoubts = 3;
 
-// Ends the reason of a crash in a close.
-std::string closing(ConnectionId connection) {
-  return fmt::format("; while closing connection {}", connection);
+// Ends the reason of a crash in a connection's callback, until that connection is blamed.
+std::string whose(const GuestCrash& crash) {
+  return fmt::format("; while {} connection {}", crash.event == EventKind::kClose ? "closing" : "serving",
+                     crash.connection);
 }
 
 }  // namespace
@@ -38,7 +39,11 @@ bool Blame::is_forgotten(const Poison& suspect) const {
   return suspect.skip_on_close && std::ranges::count(context_.record().crash.poisoned, suspect) > 0;
 }
 
-std::optional<Poison> Blame::input_that_did_it_twice(const GuestCrash& crash) const {
+bool Blame::ran_last_time_too(const GuestCrash& crash) const {
+  return context_.record().crash.reason.ends_with(whose(crash));
+}
+
+std::optional<Poison> Blame::input_that_did_it_twice(const GuestCrash& crash, Time now) const {
   if (!crashed_before() || crash.in_timer) return std::nullopt;
   // An input may damage the runtime, which then fails as it closes that input's epoch.
   if (!crash.event) {
@@ -46,10 +51,9 @@ std::optional<Poison> Blame::input_that_did_it_twice(const GuestCrash& crash) co
     return crash.was_killed || !suspect || is_forgotten(*suspect) ? std::nullopt : suspect;
   }
   // Closes also come of a timer or a retired gateway, and are then no resent input.
-  const CrashNote& last = context_.record().crash;
-  const bool closed_before = last.in_close && last.reason.ends_with(closing(crash.connection));
-  const bool is_repeat = gateways_.careful() || crash.event > EventKind::kClose ||
-                         (crash.event == EventKind::kClose && closed_before);
+  const bool is_repeat =
+      gateways_.careful() || crash.event > EventKind::kClose ||
+      (crash.event == EventKind::kClose && (ran_last_time_too(crash) || came_soon(crash, now)));
   const std::optional<GatewayId> gateway = gateways_.gateway_of(crash.connection);
   if (!is_repeat || !gateway) return std::nullopt;
   return Poison{*gateway, crash.connection & kLocalConnectionMask, crash.event >= EventKind::kClose};
@@ -74,15 +78,16 @@ Blame::Verdict Blame::judge(const GuestCrash& crash, bool has_served, Time now) 
   CrashNote& note = verdict.crash;
   std::erase_if(note.poisoned, [&](const Poison& one) { return gateways_.is_spent(one); });
   note.in_close = crash.event == EventKind::kClose;
-  if (note.in_close) note.reason += closing(crash.connection);
+  const bool is_connections = crash.event && *crash.event <= EventKind::kClose;
+  if (is_connections) note.reason += whose(crash);
 
-  const std::optional<Poison> culprit = input_that_did_it_twice(crash);
+  const std::optional<Poison> culprit = input_that_did_it_twice(crash, now);
   const bool is_outside = !crash.in_timer && !crash.event;
   // A kill may stop at any time. The runtime's own death, with nothing done, comes of the state itself.
   const bool is_stuck = is_outside && !crash.was_killed && !has_served && came_soon(crash, now);
   if (!culprit && !is_stuck && !timer_did_it_twice(crash, now)) return verdict;
-  // What was running may be innocent of these. If it is not, the crashes must still end.
-  const bool is_doubtful = crash.was_killed || is_outside;
+  // What was running may be innocent of these, or have crashed only once. The crashes must still end.
+  const bool is_doubtful = crash.was_killed || is_outside || (is_connections && !ran_last_time_too(crash));
   if (is_doubtful && record.crash.doubts < kMaxDoubts) {
     note.doubts = record.crash.doubts + 1;
   } else if (!culprit || crash.heap_full) {
@@ -91,8 +96,8 @@ Blame::Verdict Blame::judge(const GuestCrash& crash, bool has_served, Time now) 
   } else {
     add_poison(note.poisoned, *culprit);
     note.in_close = false;
-    note.reason +=
-        fmt::format("; closed connection {}, whose input did that twice", gateways_.id_of(*culprit));
+    note.reason = fmt::format("{}; closed connection {}, whose input did that twice", crash.reason,
+                              gateways_.id_of(*culprit));
   }
   return verdict;
 }

@@ -23,6 +23,16 @@ class Crashes : public Scenario {
     step_until([&] { return record().crash.count > before; });
     if (record().halted.empty()) step_until([&] { return copy.primary() != nullptr; });
   }
+  void crash_among_resent_input(ConnectionId local) {
+    const auto is_ready = [&] {
+      const Primary* leader = cluster.holder(Role::kPrimary)->primary();
+      return leader != nullptr && leader->gateways().careful() && leader->log().last().ends_epoch != 0;
+    };
+    if (record().crash.count > 0) step_until(is_ready);
+    for (int count = 0; count < 20; ++count)
+      gateway(0).handle([&] { gateway(0).send_request(Request::Effect::kNone); });
+    crash({.reason = "bad input", .event = EventKind::kData, .connection = 1ULL << kSlotShift | local});
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Crashes, kScenarioSeeds);
@@ -107,6 +117,29 @@ TEST_P(Crashes, EachCloseGetsItsOwnTwoTries) {
   EXPECT_EQ(crash_closing(1000), 0);
   EXPECT_EQ(crash_closing(1001), 0);
   EXPECT_EQ(crash_closing(1001), 1);
+}
+
+TEST_P(Crashes, ResentInputGetsItsOwnTwoTries) {
+  crash_among_resent_input(1000);
+  crash_among_resent_input(1001);
+  EXPECT_EQ(record().crash.poisoned.size(), 0);
+  crash_among_resent_input(1001);
+  EXPECT_EQ(record().crash.poisoned.size(), 1);
+}
+
+TEST_P(Crashes, CulpritsThatTakeTurnsAreClosedInTheEnd) {
+  for (ConnectionId turn = 0; turn < 5; ++turn) crash_among_resent_input(1000 + turn % 2);
+  EXPECT_EQ(record().crash.poisoned.size(), 1);
+}
+
+// As when a timer closes a connection that it draws at random.
+TEST_P(Crashes, SoAreClosesThatNeverRepeat) {
+  cluster.trading = false;
+  for (ConnectionId local = 1000; local < 1005; ++local) {
+    expect_protected();
+    crash({.reason = "bad close", .event = EventKind::kClose, .connection = 1ULL << kSlotShift | local});
+  }
+  EXPECT_EQ(record().crash.poisoned.size(), 1);
 }
 
 TEST_P(Crashes, ATimerThatTakesLongToCrashAgainHalts) {
