@@ -92,10 +92,7 @@ Each entry records one decision: the problem, the options with their measurement
 
 ## Bugs
 
-[promises-of-0.4](promises-of-0.4.md) lists what this version's documents newly promise. The README has the [open bugs](../README.md#known-issues). These are in doubt:
-
-- 47: unfair shares on 10 Mbit/s, and a gateway left unheard behind a jam. It did not recur, and has no known cause.
-- 54: timed tests fail when the machine's CPU is stolen. Not reproduced.
+[promises-of-0.4](promises-of-0.4.md) lists what this version's documents newly promise. The README has the [open bugs](../README.md#known-issues). [One suspected loss](killed-between-epoch-ends.md) was no bug.
 
 Each of these has a page, which says how far it is fixed:
 
@@ -139,15 +136,19 @@ Each of these has a page, which says how far it is fixed:
 - [39](bug-039-greedy-clients.md): one client's flood of large reads delayed the others by up to 28 s
 - [40](bug-040-one-workload-takes-descriptors.md): one workload's idle clients took every descriptor of a gateway
 - [41](bug-041-vanished-client.md): a client that vanished with output under way was closed after 940 s
+- [42](bug-042-failover-in-a-large-epoch.md): a failover in a very large epoch took over a second while `protected`
 - [43](bug-043-death-behind-a-queue.md): a primary that died just after a queue cost 2 s more
+- [44](bug-044-many-failovers-at-once.md): many workloads that fail over at once, on few cores
 - [45](bug-045-queue-at-one-stroke.md): a queue that forms at one stroke passes for a death
 - [46](bug-046-replicas-stall-alike.md): two replicas that stalled alike were kept
+- [47](bug-047-gateway-unheard-behind-a-jam.md): behind a jam, one gateway's clients went unheard for 5 s
 - [48](bug-048-scenarios-fail-on-some-seeds.md): three scenarios failed on 2% to 5% of 200 seeds
 - [49](bug-049-documents-disagree.md): the documents disagreed in sixteen places
 - [50](bug-050-status-missed-a-folder.md): `ccr status NAME` missed a folder that `ccr status` had just named
 - [51](bug-051-directory-test-under-tsan.md): `directory_test` failed under ThreadSanitizer
 - [52](bug-052-connection-starves-behind-backlog.md): one connection starved behind a backlog for up to 2.4 s
 - [53](bug-053-probes-fill-thin-link.md): probes of paths filled a link of 2 Mbit/s
+- [54](bug-054-stolen-cpu.md): timed tests fail when the machine's CPU is stolen
 - [55](bug-055-fill-drops-write-protection.md): a standby that was filled while the guest freed memory missed writes as a primary
 - [56](bug-056-witness-keeps-freed-bytes.md): a witness that was filled while the guest freed memory kept the old bytes
 - [57](bug-057-open-epoch-destroys-copies.md): one endless callback destroyed every copy
@@ -182,8 +183,6 @@ Each of these has a page, which says how far it is fixed:
 - [86](bug-086-kv-numbers.md): ZADD, ZPOPMIN and INCR read or wrote numbers unlike Redis
 - [87](bug-087-retired-secret-returns.md): an emptied secret file brought the retired secret back
 - [88](bug-088-foreign-next-secret.md): another user's `.next` file was taken as the secret
-- [89, in ccr-kv](bug-089-kv-rehash.md): a growing hash table froze the guest for seconds
-- [89, in the runtime](bug-089-rehash-counts-as-hang.md): a sound rehash counted as a hang
 - [90](bug-090-endless-send.md): an endless `ccr_send` filled its host's disk, and then its memory
 - [91](bug-091-calloc-after-free-hangs.md): `calloc` of a large block just freed counted as a hang
 - [92](bug-092-own-spare-blocks-standby.md): a workload's own dropped copy kept its new standby out
@@ -194,6 +193,7 @@ Each of these has a page, which says how far it is fixed:
 - [97](bug-097-full-last-witness-never-rejoins.md): the last witness never rejoined after its disk had been full
 - [98](bug-098-restore-waits-on-stalled-host.md): an idle host's stalled disk held a restore up for 30 minutes
 - [99](bug-099-dead-disk-no-replicas.md): a primary whose disk had died could place no replica
+- [100](bug-100-long-epochs-never-resync.md): with epochs of 5 s no new replica was made
 - [101](bug-101-crashes-cancel-resync.md): a client that retried a crashing request cancelled every resync
 - [102](bug-102-slow-etcd-never-fails-over.md): with etcd answering in 1.3 s, no failover ever came
 - [103](bug-103-etcd-name-lookup.md): a silent name server delayed a failover
@@ -286,7 +286,7 @@ Each of these has a page, which says how far it is fixed:
 - [191](bug-191-check-keeps-merged-log.md): the check of a reopened witness kept its whole log
 - [192](bug-192-broken-witnesses-count-as-resyncs.md): four failed witnesses made their host refuse standbys
 - [193](bug-193-guest-thaws-beside-saver.md): a guest ran again while an upgrade's saver still mapped its image
-- [194](bug-194-large-reply-destroys-full-standby.md): a large reply destroys a standby that has no memory and no disk to spare (open)
+- [194](bug-194-large-reply-destroys-full-standby.md): a large reply destroyed a standby that had no memory and no disk to spare
 - [195](bug-195-bridge-on-a-rehearsal.md): `recover --force` laid a bridge on the copy of a rehearsal, and destroyed it
 - [196](bug-196-verify-fails-at-a-crash.md): `verify` failed when the guest crashed under it
 - [197](bug-197-kills-blame-the-innocent.md): two kills of a guest from outside closed an innocent connection
@@ -296,5 +296,45 @@ Each of these has a page, which says how far it is fixed:
 - [201](bug-201-delete-behind-rejecting-firewall.md): `delete` took a firewall's reset for a stopped host
 - [202](bug-202-endless-send-crash-loop.md): an endless `ccr_send` crashed its guest term after term
 - [203](bug-203-close-blamed-at-first-crash.md): a connection lost its `ccr_on_close` at its first crash
-- [204](bug-204-crash-storm-starves-far-gateway.md): while clients keep crashing the guest, a distant gateway gets no reply
+- [204](bug-204-crash-storm-starves-far-gateway.md): while clients kept crashing the guest, a distant gateway got no reply
 - [205](bug-205-text-file-busy.md): a guest failed to start with "Text file busy"
+- [206](bug-206-hidden-reject-of-other-reports.md): a report whose Reject was lost never came again, and no News said so
+- [207](bug-207-reset-flag-replays-orders.md): after ResetSeqNumFlag, an engine with the older numbers had its orders traded again
+- [208](bug-208-reset-amid-connection-loses-fill.md): a reset amid a connection freed a fill that it had never carried
+- [209](bug-209-returning-primary-resets-clients.md): a primary that came back from a cut reset the clients of healthy gateways
+- [210](bug-210-dropped-standby-vouches.md): a dropped standby at the primary's old address vouched for a rolled-back witness
+- [211](bug-211-force-takes-unfinished-fill.md): `recover --force` chose a witness whose log ended before its fill
+- [212](bug-212-cancel-timer-ignored.md): `recover --cancel-timer` was ignored once etcd had lost the record
+- [213](bug-213-failed-upgrade-bars-another.md): an upgrade that failed before it began ended one that was running
+- [214](bug-214-full-lapsed-witness.md): a lapsed witness with a full disk could not take its bridge
+- [215](bug-215-dies-outside-callbacks.md): a guest that died outside its callbacks was restarted for ever
+- [216](bug-216-distant-gateway-never-served.md): a gateway 300 ms from the hosts was never served
+- [217](bug-217-rejected-secret-changes-etcd.md): `drain GATEWAY`, `upgrade` and `resize` changed etcd with a secret that the hosts reject
+- [218](bug-218-backup-replaces-link.md): `backup` replaced a symbolic link, and left its file stale
+- [219](bug-219-full-witness-stays-protected.md): a quiet witness on a full disk stayed `protected`, and failed with the primary
+- [220](bug-220-delete-trusts-restored-record.md): `delete` trusted a restored etcd's old record, and succeeded while the workload served
+- [221](bug-221-backup-of-deleted-namesake.md): after etcd was restored, `backup` read a deleted workload of the same name
+- [222](bug-222-crash-alert-missed.md): `CcrGuestCrashed` missed a timer's halt, and a crash before the first sample
+- [223](bug-223-late-receipt-frees-unread-fills.md): an engine that was behind in reading lost fills, and was told that none was lost
+- [224](bug-224-reset-never-catches-up.md): an engine that reset at each Logon never got through a long backlog of fills
+- [225](bug-225-receipt-that-proved-nothing.md): a receipt freed fills that its engine had never taken
+- [226](bug-226-resend-overtakes-its-original.md): an order traded twice when its PossResend copy arrived first
+- [227](bug-227-first-crash-blamed.md): resent input was blamed at its first crash
+- [228](bug-228-no-health-without-etcd.md): a host that started while etcd was down served neither `/health` nor metrics
+- [229](bug-229-wrong-settings-restart.md): settings that could never work exited with 1, so the units restarted for ever
+- [230](bug-230-unlistable-parent.md): a host would not start if it could not list its data folder's parent, though `doctor` passed
+- [231](bug-231-wildcard-spellings.md): `--listen 0:7000` and `[::0]:7000` were advertised to others, and `--roles` refused a space
+- [232](bug-232-package-lacks-readme.md): the package lacked the README and the changelog, to which its manual sends readers
+- [233](bug-233-switchover-of-halted.md): `switchover` of a halted workload said that its primary's host was not its primary
+- [234](bug-234-backup-of-disputed.md): `backup` did not say that `verify` had found the copies to differ
+- [235](bug-235-walk-of-all-kept-fills.md): one message made the matcher go through all of a session's kept fills
+- [236](bug-236-former-names-dropped-early.md): ClOrdIDs that a replace had ended were forgotten too early
+- [237](bug-237-late-witness-deleted.md): after a plain `recover`, the only witness with later replies was deleted as it returned
+- [238](bug-238-unreached-standby-stays.md): a standby that no gateway reached was never moved
+- [239](bug-239-large-reply-stalls-copies.md): one large reply stalled a healthy standby until it was dropped
+- [240](bug-240-guest-frozen-after-upgrade.md): a guest could stay frozen after a failed upgrade
+- [241](bug-241-delete-stale-record.md): `delete` could succeed on the word of hosts that the workload had left while it waited
+- [242](bug-242-delete-by-id-message.md): `delete ID` said that the name was deleted, while a namesake lived on
+- [243](bug-243-recover-refuses-bridged-primary.md): after etcd was lost, plain `recover` refused a running primary with a bridge and no standby
+- [244](bug-244-witness-without-inodes.md): a witness whose disk has no inodes left stays `protected` (open)
+- [245](bug-245-thawed-gateway-unlisted.md): `drain` overlooks a gateway that lost its name while frozen (open)

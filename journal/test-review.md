@@ -405,4 +405,6 @@ Models that made none of these changes read them.
 | A witness's test of its log's size | Reads the log only while the store is closed | It was racy. Slightly weaker: growth in the first 20 terms goes unseen |
 | The script of bug 38's folder | Replaced by a case in `test_custody.py` | It demanded a deletion without evidence. The new case wipes only tombstones |
 
-No second reader has yet judged the changes to the matcher's `Delivery`, `DailyReset` and `Orders` cases, to `OpenEpochTest`, or to `tests/compiler/torture.cpp`.
+The changes to the matcher's `Delivery`, `DailyReset` and `Orders` cases, and to `OpenEpochTest`, were found as strict. Those to `tests/compiler/torture.cpp` and the load client were found weaker, and have been mended.
+
+No second reader has yet judged the tests that changed with bugs 100 (`Fill.AWindowOpensInsideALongCallback`), 206, 208 and 223 (`Delivery`, `NextExpected`, `Outages`), 213 (`HostsWord`) and 229.

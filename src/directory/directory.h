@@ -1,6 +1,5 @@
 // The cluster's records in etcd; docs/formats/etcd.md has the keys. Any thread may call. Every call blocks:
-// usually for a few milliseconds, and for about two seconds before it fails, or four behind a crowd of
-// others.
+// usually for a few milliseconds, and for about two seconds before it fails.
 //
 // Each change is one transaction, and is safe to apply twice.
 //   Create: if the name, the port and the id's tombstone are absent, it writes the record and the port.

@@ -20,6 +20,7 @@ constexpr Duration kElectionWindow = 600ms;  // in which a new leader is expecte
 constexpr Duration kShortestPatience = 50ms;
 constexpr Duration kLongestPatience = 300ms;
 constexpr Duration kPauseAfterRound = 25ms;  // in which every member failed
+constexpr size_t kMaxIdleSessions = 16;
 constexpr size_t kMaxPemSize = 4 * kMiB;
 
 Result<std::string> normal_endpoint(const std::string& text) {
@@ -106,14 +107,17 @@ std::string Etcd::url(size_t member, std::string_view method) const {
 }
 
 Result<Json> Etcd::call(std::string_view method, const Json& request, Urgency urgency) {
-  const SessionPool::Loan session = (urgency == Urgency::kFailover ? urgent_ : routine_).borrow(kCallLimit);
-  if (!session) return unreachable("earlier calls still have no answer", EHOSTUNREACH);
-  return race(*session, method, request.dump(), urgency);
-}
-
-tl::unexpected<Error> Etcd::unreachable(std::string_view problem, int code) const {
-  return tl::unexpected(
-      Error{fmt::format("cannot reach etcd at {}: {}", fmt::join(config_.endpoints, ","), problem), code});
+  std::unique_ptr<HttpSession> session;
+  if (const std::lock_guard lock(mutex_); !idle_.empty()) {
+    session = std::move(idle_.back());
+    idle_.pop_back();
+  }
+  if (!session) session = std::make_unique<HttpSession>(config_, &connections_);
+  Result<Json> reply = race(*session, method, request.dump(), urgency);
+  session->abandon_all();
+  const std::lock_guard lock(mutex_);
+  if (idle_.size() < kMaxIdleSessions) idle_.push_back(std::move(session));
+  return reply;
 }
 
 Result<Json> Etcd::race(HttpSession& session, std::string_view method, const std::string& body,
@@ -154,8 +158,10 @@ Result<Json> Etcd::race(HttpSession& session, std::string_view method, const std
   }
   if (useless.size() < members) problem += aside;
   if (const std::string found = strays(); !found.empty()) problem += "; " + found;
+  const std::string endpoints = fmt::to_string(fmt::join(config_.endpoints, ","));
   const bool none_fits = std::cmp_equal(std::ranges::count(useless | std::views::values, EPROTO), members);
-  return unreachable(problem, none_fits ? EPROTO : EHOSTUNREACH);
+  return tl::unexpected(Error{fmt::format("cannot reach etcd at {}: {}", endpoints, problem),
+                              none_fits ? EPROTO : EHOSTUNREACH});
 }
 
 Roll Etcd::roll() {

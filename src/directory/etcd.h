@@ -11,7 +11,6 @@
 
 #include "directory/http.h"
 #include "directory/roll.h"
-#include "directory/session_pool.h"
 #include "directory/txn.h"
 #include "directory/write_proof.h"
 
@@ -57,7 +56,6 @@ class Etcd {
  private:
   explicit Etcd(Config config);
   Result<Json> race(HttpSession& session, std::string_view method, const std::string& body, Urgency urgency);
-  tl::unexpected<Error> unreachable(std::string_view problem, int code) const;
   Result<bool> look_for_restore();
   Roll roll();
   std::string strays();
@@ -76,8 +74,7 @@ class Etcd {
   WriteProof proof_;
   std::mutex mutex_;
   Roll roll_;
-  SessionPool urgent_{config_, connections_};
-  SessionPool routine_{config_, connections_};  // apart, so that no failover waits for these
+  std::vector<std::unique_ptr<HttpSession>> idle_;
 };
 
 // Tells early that a key has probably changed. It may stay silent, so read the key regularly as well.
