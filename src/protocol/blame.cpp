@@ -10,12 +10,6 @@ namespace {
 constexpr size_t kMaxPoisoned = 64;
 constexpr uint64_t kMaxDoubts = 3;
 
-// Ends the reason of a crash in a connection's callback, until that connection is blamed.
-std::string whose(const GuestCrash& crash) {
-  return fmt::format("; while {} connection {}", crash.event == EventKind::kClose ? "closing" : "serving",
-                     crash.connection);
-}
-
 }  // namespace
 
 void Blame::tick(bool guest_is_paused, Time now) {
@@ -37,6 +31,14 @@ bool Blame::timer_did_it_twice(const GuestCrash& crash, Time now) const {
 // No callback runs for such a connection.
 bool Blame::is_forgotten(const Poison& suspect) const {
   return suspect.skip_on_close && std::ranges::count(context_.record().crash.poisoned, suspect) > 0;
+}
+
+// Ends the reason of a crash in a connection's callback, until that connection is blamed. The guest's id for
+// it would not do: a gateway whose first input is undone may get another slot in the next term.
+std::string Blame::whose(const GuestCrash& crash) const {
+  return fmt::format(
+      " was being {} (number {} of gateway {:016x})", crash.event == EventKind::kClose ? "closed" : "served",
+      crash.connection & kLocalConnectionMask, gateways_.gateway_of(crash.connection).value_or(0));
 }
 
 bool Blame::ran_last_time_too(const GuestCrash& crash) const {
@@ -79,7 +81,7 @@ Blame::Verdict Blame::judge(const GuestCrash& crash, bool has_served, Time now) 
   std::erase_if(note.poisoned, [&](const Poison& one) { return gateways_.is_spent(one); });
   note.in_close = crash.event == EventKind::kClose;
   const bool is_connections = crash.event && *crash.event <= EventKind::kClose;
-  if (is_connections) note.reason += whose(crash);
+  if (is_connections) note.reason += fmt::format("; connection {}{}", crash.connection, whose(crash));
 
   const std::optional<Poison> culprit = input_that_did_it_twice(crash, now);
   const bool is_outside = !crash.in_timer && !crash.event;

@@ -34,6 +34,7 @@ class Blame {
   bool crashed_before() const { return context_.record().crash.came_before(term_); }
   bool came_soon(const GuestCrash& crash, Time now) const;
   bool timer_did_it_twice(const GuestCrash& crash, Time now) const;
+  std::string whose(const GuestCrash& crash) const;
   bool ran_last_time_too(const GuestCrash& crash) const;
   std::optional<Poison> input_that_did_it_twice(const GuestCrash& crash, Time now) const;
   bool is_forgotten(const Poison& suspect) const;

@@ -127,6 +127,22 @@ TEST_P(Crashes, ResentInputGetsItsOwnTwoTries) {
   EXPECT_EQ(record().crash.poisoned.size(), 1);
 }
 
+// Slots go to new gateways in the order of their greetings, which may differ from term to term.
+TEST_P(Crashes, AGatewaysFirstInputGetsTwoTriesWhateverItsSlot) {
+  cluster.trading = false;
+  expect_protected();
+  for (Machine& machine : cluster.gateway_machines) cluster.power_off(machine);
+  for (Machine& machine : cluster.gateway_machines) {
+    cluster.start(machine);
+    world.run_for(5s);
+  }
+  cluster.gateway_machines.at(0).lag = 10ms;
+  crash_by_input();
+  expect_protected();
+  EXPECT_EQ(record().crash.poisoned.size(), 1);
+  EXPECT_EQ(record().crash.count, 2);
+}
+
 TEST_P(Crashes, CulpritsThatTakeTurnsAreClosedInTheEnd) {
   for (ConnectionId turn = 0; turn < 5; ++turn) crash_among_resent_input(1000 + turn % 2);
   EXPECT_EQ(record().crash.poisoned.size(), 1);
