@@ -36,6 +36,8 @@ Fill& KeptFills::add(const Fill& fill) {
   Fill& kept = slots_.take<Fill>();
   store_named(kept, fill);
   store(fill.order->kept_fills, fill.order->kept_fills + 1);
+  FillQueue& queue = fill.order->session->fills;
+  store(queue.size, queue.size + 1);
   return kept;
 }
 
@@ -93,6 +95,7 @@ void KeptFills::release(Fill& fill) {
   Order& order = *fill.order;
   slots_.give_back(fill);
   store(order.kept_fills, order.kept_fills - 1);
+  store(order.session->fills.size, order.session->fills.size - 1);
   orders_.retire_if_settled(order);
 }
 

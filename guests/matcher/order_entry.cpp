@@ -20,6 +20,7 @@ constexpr Refusal kBadQuantity{13, "OrderQty must be whole, from 1 to 1000000000
 constexpr Refusal kBadPrice{kOtherCode, "Price must be from 0.0001 to 1000000000, with at most 4 decimals"};
 constexpr Refusal kLongName{kOtherCode, "ClOrdID and Account must be at most 64 bytes"};
 constexpr Refusal kNoRoom{kOtherCode, "Out of memory"};
+constexpr Refusal kNoReceipts{kOtherCode, kTooManyFills};
 
 constexpr Refusal kTooLate{0, "Too late: the order is done"};
 constexpr Refusal kUnknownOrder{1, "Unknown order"};
@@ -113,6 +114,7 @@ OrderEntry::Verdict OrderEntry::enter(const Message& request) {
   Terms terms;
   if (!names_fit(request)) return kLongName;
   if (const Verdict refusal = read_terms(request, terms)) return refusal;
+  if (!market_.may_add_orders(session_)) return kNoReceipts;
   if (!market_.make_room_for(terms, terms.quantity)) return kNoRoom;
 
   Order* namesake = find_name(request);  // anew, since it may have made the room
@@ -153,6 +155,7 @@ OrderEntry::Verdict OrderEntry::replace(const Message& request, Order& order) {
       (order.account == nullptr || order.account->name.view() != request.text(tag::kAccount))) {
     return kOtherAccount;
   }
+  if (!Market::keeps_place(order, terms) && !market_.may_add_orders(session_)) return kNoReceipts;
   const bool has_room = market_.make_room_for(terms, terms.quantity - order.filled);
   if (!has_room && !Market::keeps_place(order, terms)) return kNoRoom;
   if (Order* namesake = find_name(request)) market_.orders.forget(*namesake);

@@ -40,6 +40,7 @@ class OrderTable {
   // Gives up the oldest retired order or former name, whose slot is then the caller's. Null if there is none.
   Order* evict();
   Order* evict_surplus();  // only one that kMinDoneOrders of its kind have followed
+  size_t evictable() const { return done_.size + former_names_.size; }
 
  private:
   friend struct SavedState;

@@ -40,10 +40,15 @@ void load_list(Reader& in, auto take, auto approach, auto add) {
   }
 }
 
-// `sent_ms` belongs to its connection.
-void session_fields(auto& stream, auto& session, auto& sent_ms) {
-  stream(session.in.next_sequence, session.reset_ms, session.in.received_ms, session.in.peer_time_ms,
-         session.out.next_sequence, session.out.last_event, session.out.milestone, sent_ms, session.day,
+// These belong to a connection, and are saved with its session.
+struct Times {
+  int64_t received_ms = 0;
+  int64_t sent_ms = 0;
+};
+
+void session_fields(auto& stream, auto& session, auto& times) {
+  stream(session.in.next_sequence, session.reset_ms, times.received_ms, session.in.peer_time_ms,
+         session.out.next_sequence, session.out.last_event, session.out.milestone, times.sent_ms, session.day,
          session.highest_forgotten);
 }
 
@@ -88,7 +93,7 @@ struct SavedOrder {
   fix::Route route;
 };
 
-using SentTimes = std::unordered_map<const Session*, int64_t>;
+using SessionTimes = std::unordered_map<const Session*, Times>;
 using OrdersById = std::unordered_map<uint64_t, Order*>;
 
 // It is in no book, and if it is done, not closed yet. It joins `nameless` if another has taken its ClOrdID.
@@ -124,8 +129,10 @@ struct SavedState {
         matcher.next_reset_ms_);
     matcher.sessions_.for_each([&](const Session& session) {
       out(kMore, session.name.view());
-      const int64_t sent_ms = session.connection != nullptr ? session.connection->sent_ms : 0;
-      session_fields(out, session, sent_ms);
+      const Connection* connection = session.connection;
+      const Times times =
+          connection != nullptr ? Times{connection->received_ms, connection->sent_ms} : Times{};
+      session_fields(out, session, times);
       out(session.restarts, session.uses_poss_resend);
     });
     out(kEnd);
@@ -157,15 +164,15 @@ struct SavedState {
     const auto reset_ms = in.take<int64_t>();
     if (reset_ms != INT64_MAX && (matcher.next_reset_ms_ - reset_ms) % kDayMs == 0)
       matcher.next_reset_ms_ = reset_ms;
-    SentTimes sent_times;
-    while (in.take<bool>()) load_session(in, matcher, sent_times);
+    SessionTimes session_times;
+    while (in.take<bool>()) load_session(in, matcher, session_times);
     load_accounts(in, matcher.market_);
     OrdersById nameless;
     load_orders(in, matcher, nameless);
     load_fills(in, matcher, nameless);
     in(matcher.market_.orders.closed_);
     load_former_names(in, matcher, nameless);
-    while (in.take<bool>()) load_connection(in, matcher, sent_times);
+    while (in.take<bool>()) load_connection(in, matcher, session_times);
     matcher.market_.reserve.refill();
   }
 
@@ -179,11 +186,11 @@ struct SavedState {
     return must(matcher.sessions_.find_or_add(in.text(Name::kMaxBytes)));
   }
 
-  static void load_session(Reader& in, Matcher& matcher, SentTimes& sent_times) {
+  static void load_session(Reader& in, Matcher& matcher, SessionTimes& session_times) {
     Session& session = take_session(in, matcher);
-    int64_t sent_ms = 0;
-    session_fields(in, session, sent_ms);
-    if (sent_ms != 0) sent_times[&session] = sent_ms;
+    Times times;
+    session_fields(in, session, times);
+    if (times.sent_ms != 0) session_times[&session] = times;
     // Version 1 had the last number beyond a gap in that place. Without it, the gap is asked for once more.
     if (in.version() == 1) session.reset_ms = 0;
     session.restarts = take_restarts(in);
@@ -346,7 +353,7 @@ struct SavedState {
     if (connection.arrears != nullptr) save_arrears(out, *connection.arrears);
   }
 
-  static void load_connection(Reader& in, Matcher& matcher, SentTimes& sent_times) {
+  static void load_connection(Reader& in, Matcher& matcher, SessionTimes& session_times) {
     Connection& connection = must(matcher.add_connection(in.take<ccr_conn>()));
     connection.route = take_route(in);
     auto& partial = connection.partial;
@@ -356,7 +363,9 @@ struct SavedState {
     connection.restarts = take_restarts(in);
     if (in.take<bool>()) {
       connection.session = &take_session(in, matcher);
-      connection.sent_ms = sent_times[connection.session];
+      const Times& times = session_times[connection.session];
+      connection.received_ms = times.received_ms;
+      connection.sent_ms = times.sent_ms;
       if (in.take<bool>()) connection.session->connection = &connection;
     }
     if (!in.take<bool>()) return;

@@ -28,6 +28,7 @@ struct alignas(64) Connection {
   uint64_t logout_ahead = 0;      // the number of a Logout that waits for a gap to close
   int64_t heartbeat_ms = 0;       // 0 turns heartbeats off
   int64_t sent_ms = 0;            // of our latest message
+  int64_t received_ms = 0;        // of the trader's, by our clock
   int64_t waited_ms = 0;          // for whatever the trader owes
   uint64_t test_request = 0;      // the number of ours whose answer will show that fills have arrived, or 0
   uint64_t tested_at = 0;         // the trader's next number when that last changed
@@ -48,8 +49,7 @@ struct alignas(64) Connection {
 struct alignas(64) Session {
   struct Inbound {
     uint64_t next_sequence = 1;
-    int64_t received_ms = 0;   // of the latest message, by our clock
-    int64_t peer_time_ms = 0;  // of the same, by its SendingTime
+    int64_t peer_time_ms = 0;  // the SendingTime of the latest message
   };
   struct Outbound {
     uint64_t next_sequence = 1;

@@ -118,9 +118,9 @@ void SessionRules::accept_logon(const Message& logon) {
   const int64_t sent_ms = *logon.timestamp_ms(tag::kSendingTime);
   // The engine that had the old numbers may be another, whose clock is ahead.
   if (resets) store(session().reset_ms, std::max({session().reset_ms, session().in.peer_time_ms, sent_ms}));
-  store(session().in, {.next_sequence = sequence == expected ? expected + 1 : expected,
-                       .received_ms = outbox_.now_ms(),
-                       .peer_time_ms = sent_ms});
+  store(session().in,
+        {.next_sequence = sequence == expected ? expected + 1 : expected, .peer_time_ms = sent_ms});
+  store(connection_.received_ms, outbox_.now_ms());
   resets ? Outbox::restart_numbers(session()) : KeptFills::number_batch(session());
   store(connection_.restarts, session().restarts);
   // Its engine may have counted from before a restart, and would then pass over what it has never read.
@@ -161,10 +161,8 @@ bool SessionRules::check_header(const Message& message) {
   } else if (sending_time_ms && !sending_time_is_plausible(*sending_time_ms)) {
     reject_and_log_out(message, {RejectReason::kSendingTimeAccuracy, tag::kSendingTime});
   } else {
-    Session::Inbound in = session().in;
-    in.received_ms = outbox_.now_ms();
-    in.peer_time_ms = sending_time_ms.value_or(in.peer_time_ms);
-    store(session().in, in);
+    store(connection_.received_ms, outbox_.now_ms());
+    if (sending_time_ms) store(session().in.peer_time_ms, *sending_time_ms);
     return true;
   }
   return false;
@@ -343,7 +341,7 @@ void SessionRules::take_reject(const Message& reject) {
 // After a Logon or a resend it waits a while for another message, which may be a ResendRequest.
 void SessionRules::tend_fills() {
   const bool has_waited = session().in.next_sequence != connection_.tested_at ||
-                          outbox_.now_ms() - session().in.received_ms >= kRequestWaitMs;
+                          outbox_.now_ms() - connection_.received_ms >= kRequestWaitMs;
   if (connection_.test_request == 0 && has_waited && outbox_.has_fills_to_settle(session()))
     send_test_request();
 }
@@ -405,7 +403,7 @@ void SessionRules::tick() {
   const int64_t now_ms = outbox_.now_ms();
   const int64_t patience_ms = interval_ms + interval_ms / 5;
   const int64_t limit_ms = std::max(patience_ms, kMinTestRequestTimeoutMs);
-  if (connection_.answer_due_ms == 0 && now_ms - session().in.received_ms >= patience_ms) {
+  if (connection_.answer_due_ms == 0 && now_ms - connection_.received_ms >= patience_ms) {
     send_test_request();
     store(connection_.answer_due_ms, now_ms + limit_ms);
     store(connection_.waited_ms, 0);
