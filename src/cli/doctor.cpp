@@ -183,6 +183,10 @@ Finding check_gateways(const Cluster& cluster) {
     if (!gateway.failures.empty())
       return failure(gateway.name + ": " + gateway.failures[0].reason, "free that port");
   }
+  for (const directory::GatewayInfo& gateway : *gateways) {
+    if (std::ranges::count(*gateways, gateway.name, &directory::GatewayInfo::name) > 1)
+      return warning("several are named " + gateway.name, "stop all but one, or give them other names");
+  }
   const std::string text = fmt::format("{} running", gateways->size());
   return gateways->size() < 2 ? warning(text, "run two, so that clients have one to reconnect to")
                               : good(text);

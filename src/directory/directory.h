@@ -104,7 +104,8 @@ class Directory {
   Result<std::vector<HostInfo>> hosts(const std::string& rack = "");       // all, unless a rack is given
   Result<std::vector<HostInfo>> hosts_of(const protocol::Record& record);  // leaves `draining` false
   Result<std::vector<GatewayInfo>> gateways();
-  Result<std::optional<GatewayInfo>> gateway(const std::string& name);
+  // The name's owner comes first. There are others only if it took the name while their leases had lapsed.
+  Result<std::vector<GatewayInfo>> gateways_named(const std::string& name);
   Result<> set_draining(const std::string& host, bool draining);  // outlives the host's registration
   Result<bool> is_draining(const std::string& host);
 

@@ -24,6 +24,10 @@ inline const std::string kEventIndex = "/ccr/event-index/";
 
 inline std::string set_aside(protocol::WorkloadId id) { return fmt::format("/ccr/set-aside/{:016x}", id); }
 inline std::string rack(const std::string& name) { return fmt::format("/ccr/racks/{}/", name); }
+inline std::string namesakes(const std::string& gateway) { return kGateways + gateway + "/"; }
+inline std::string namesake(const std::string& gateway, protocol::GatewayId id) {
+  return fmt::format("{}{:016x}", namesakes(gateway), id);
+}
 inline std::string port(uint16_t number) { return fmt::format("/ccr/ports/{}", number); }
 inline std::string tombstone(protocol::WorkloadId id) { return fmt::format("/ccr/tombstones/{:016x}", id); }
 inline std::string signature(protocol::WorkloadId id) { return fmt::format("/ccr/signatures/{:016x}", id); }

@@ -36,10 +36,14 @@ Result<std::vector<GatewayInfo>> Directory::gateways() {
   return decode_readable<GatewayInfo>(result.ranges[0]);
 }
 
-Result<std::optional<GatewayInfo>> Directory::gateway(const std::string& name) {
-  const TxnResult result = CCR_TRY(etcd_->read({txn::get(keys::kGateways + name)}));
-  if (result.ranges[0].first() == nullptr) return std::nullopt;
-  return CCR_TRY(decode_value<GatewayInfo>(*result.ranges[0].first()));
+Result<std::vector<GatewayInfo>> Directory::gateways_named(const std::string& name) {
+  const TxnResult result =
+      CCR_TRY(etcd_->read({txn::get(keys::kGateways + name), txn::get_prefix(keys::namesakes(name))}));
+  std::vector<GatewayInfo> gateways;
+  for (const Range& range : result.ranges) {
+    for (const KeyValue& entry : range.entries) gateways.push_back(CCR_TRY(decode_value<GatewayInfo>(entry)));
+  }
+  return gateways;
 }
 
 Result<> Directory::set_draining(const std::string& host, bool draining) {

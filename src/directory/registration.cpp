@@ -42,16 +42,19 @@ std::string published(HostInfo host) {
 
 class Registration::Keeper {
  public:
-  // `second_key`, unless it is empty, gets the same value and lease.
+  // `second_key`, unless it is empty, gets the same value and lease. `own_key`, unless it is empty, stands in
+  // for `key` while another process has that, once this one serves.
   Keeper(Etcd& etcd, std::string key, std::string second_key, std::string address, std::string value,
-         std::string machine = {}, IsRival is_rival = {})
+         std::string machine = {}, IsRival is_rival = {}, std::string own_key = {}, bool serves = false)
       : etcd_(etcd),
         key_(std::move(key)),
         second_key_(std::move(second_key)),
+        own_key_(std::move(own_key)),
         address_(std::move(address)),
         machine_(std::move(machine)),
         is_rival_(std::move(is_rival)),
-        wanted_(std::move(value)) {}
+        wanted_(std::move(value)),
+        serves_(serves) {}
 
   ~Keeper() {
     thread_ = {};
@@ -64,6 +67,7 @@ class Registration::Keeper {
     keeper->is_in_use_at_ = is_in_use_at;
     CCR_TRY(keeper->list(stop));
     keeper->is_in_use_at_ = {};
+    keeper->serves_ = true;
     keeper->alive_ = true;
     keeper->thread_ =
         CCR_TRY(start_thread([raw = keeper.get()](const std::stop_token& end) { raw->run(end); }));
@@ -121,7 +125,7 @@ class Registration::Keeper {
     if (doubtful || value != written_) {
       CCR_TRY(publish(value));
       written_ = value;
-      if (doubtful) next_audit_ = now + kAuditInterval;
+      if (doubtful) next_audit_ = now + (is_displaced_ ? kRenewalInterval : kAuditInterval);
     }
     return etcd_.check_writes();
   }
@@ -135,14 +139,39 @@ class Registration::Keeper {
 
   // Writes by compare-and-swap, so that a try that arrives late cannot undo a newer one.
   Result<> publish(const std::string& value) {
-    Range stored = CCR_TRY(etcd_.read({txn::get(key_)})).ranges[0];
+    const Range stored = CCR_TRY(etcd_.read({txn::get(key_)})).ranges[0];
     if (is_current(stored, value)) return {};
-    CCR_TRY(check_owner(stored));
-    Txn write{{txn::revision_is(key_, stored.revision())},
-              {txn::put(key_, value, lease_), txn::get(key_)},
-              {txn::get(key_)}};
+    if (Result<> owned = check_owner(stored); !owned) {
+      if (owned.error().code != EEXIST || !serves_ || own_key_.empty()) return owned;
+      if (!std::exchange(is_displaced_, true))
+        spdlog::warn("another gateway has taken this one's name; both serve, and `ccr drain` drains both");
+      return publish_beside(stored, value);
+    }
+    Txn write = swap(key_, stored, value);
     if (!second_key_.empty()) write.then.push_back(txn::put(second_key_, value, lease_));
-    stored = CCR_TRY(etcd_.commit(write)).ranges[0];
+    if (is_displaced_) write.then.push_back(txn::erase(own_key_));
+    CCR_TRY(commit(write, value));
+    is_displaced_ = false;
+    return {};
+  }
+
+  // Only while the namesake's entry stands, so that a late try cannot list this process twice.
+  Result<> publish_beside(const Range& namesake, const std::string& value) {
+    const Range stored = CCR_TRY(etcd_.read({txn::get(own_key_)})).ranges[0];
+    if (is_current(stored, value)) return {};
+    Txn write = swap(own_key_, stored, value);
+    write.when.push_back(txn::revision_is(key_, namesake.revision()));
+    return commit(write, value);
+  }
+
+  Txn swap(const std::string& key, const Range& stored, const std::string& value) const {
+    return {{txn::revision_is(key, stored.revision())},
+            {txn::put(key, value, lease_), txn::get(key)},
+            {txn::get(key)}};
+  }
+
+  Result<> commit(const Txn& write, const std::string& value) {
+    const Range stored = CCR_TRY(etcd_.commit(write)).ranges[0];
     if (!is_current(stored, value)) return fail("{} was written by another process", key_);
     return {};
   }
@@ -167,6 +196,7 @@ class Registration::Keeper {
   Etcd& etcd_;
   const std::string key_;
   const std::string second_key_;
+  const std::string own_key_;
   const std::string address_;
   const std::string machine_;
   const IsRival is_rival_;
@@ -178,6 +208,8 @@ class Registration::Keeper {
   std::string wanted_;
 
   // The thread's own.
+  bool serves_;
+  bool is_displaced_ = false;  // `own_key_` may be listed
   int64_t lease_ = 0;
   std::string written_;
   bool owner_has_this_address_ = false;
@@ -196,10 +228,12 @@ Result<std::unique_ptr<Registration>> Registration::start(Directory& directory, 
 }
 
 Result<std::unique_ptr<Registration>> Registration::start(Directory& directory, const GatewayInfo& gateway,
-                                                          const std::stop_token& stop, IsRival is_rival) {
+                                                          const std::stop_token& stop, IsRival is_rival,
+                                                          bool serves) {
   return Keeper::start(
       std::make_unique<Keeper>(directory.etcd(), keys::kGateways + gateway.name, "", gateway.address,
-                               encode_value(gateway), gateway.machine, std::move(is_rival)),
+                               encode_value(gateway), gateway.machine, std::move(is_rival),
+                               keys::namesake(gateway.name, gateway.id), serves),
       stop);
 }
 

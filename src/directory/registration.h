@@ -19,8 +19,10 @@ class Registration {
                                                      const std::stop_token& stop = {},
                                                      const IsInUseAt& is_in_use_at = {});
   // It also fails if another machine, or a rival on this one, keeps the name listed at the same address.
+  // A gateway that `serves` clients already, or loses its name later, is listed beside its namesake instead.
   static Result<std::unique_ptr<Registration>> start(Directory& directory, const GatewayInfo& gateway,
-                                                     const std::stop_token& stop = {}, IsRival is_rival = {});
+                                                     const std::stop_token& stop = {}, IsRival is_rival = {},
+                                                     bool serves = false);
   ~Registration();  // unlists it
 
   // Any thread may call, as often as it likes, and is not blocked. Only a change is written, and a host's

@@ -94,8 +94,12 @@ class Gateway {
 
  private:
   Result<> take_over() {
-    const std::optional<directory::GatewayInfo> old = CCR_TRY(directory_.gateway(info_.name));
-    if (!old) return fail("it is not running");
+    const std::vector<directory::GatewayInfo> listed = CCR_TRY(directory_.gateways_named(info_.name));
+    if (listed.empty()) return fail("it is not running");
+    auto old = std::ranges::find_if(listed, [&](const directory::GatewayInfo& gateway) {
+      return gateway.address == info_.address && runs_on_this_machine(gateway.id);
+    });
+    if (old == listed.end()) old = listed.begin();
     if (old->address != info_.address || old->rack != info_.rack)
       return fail("it has --bind {} and --rack '{}', which must stay", old->address, old->rack);
     set_draining(CCR_TRY(is_marked()));
@@ -150,7 +154,8 @@ class Gateway {
     const auto is_rival = [own = info_.id, replaced = predecessor_](protocol::GatewayId listed) {
       return listed != own && listed != replaced && runs_on_this_machine(listed);
     };
-    registration_ = CCR_TRY(directory::Registration::start(directory_, info_, stop, is_rival));
+    registration_ =
+        CCR_TRY(directory::Registration::start(directory_, info_, stop, is_rival, options_.take_over));
     return {};
   }
 

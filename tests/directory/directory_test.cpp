@@ -126,6 +126,22 @@ TEST_F(DirectoryTest, AGatewayOutwaitsItsEntryFromBeforeAReboot) {
   EXPECT_EQ(error_of(Registration::start(directory, edge)), "");
 }
 
+TEST_F(DirectoryTest, AGatewayThatServesIsListedBesideItsNamesakeUntilTheNameIsFree) {
+  const directory::GatewayInfo first{.name = "edge", .address = "10.0.0.1", .id = 1};
+  const directory::GatewayInfo second{.name = "edge", .address = "10.0.0.2", .id = 2};
+  auto owner = must(Registration::start(directory, first));
+  const auto displaced = must(Registration::start(directory, second, {}, {}, true));
+  EXPECT_THAT(must(directory.gateways_named("edge")), ::testing::UnorderedElementsAre(first, second));
+  EXPECT_TRUE(must(directory.gateways_named("edg")).empty());
+
+  owner.reset();
+  EXPECT_TRUE(eventually([&] {
+    const auto read = must(directory.etcd().read(
+        {directory::txn::get("/ccr/gateways/edge"), directory::txn::get_prefix("/ccr/gateways/")}));
+    return read.ranges[0].count == 1 && read.ranges[1].count == 1;
+  }));
+}
+
 TEST_F(DirectoryTest, ARegistrationHoldsItsNameAndWritesOnlyRealChanges) {
   directory::HostInfo host{.name = "a", .address = "a:1", .memory_capacity = 100 * kGiB};
   auto registration = must(Registration::start(directory, host));

@@ -1,5 +1,6 @@
 """Patching and draining a gateway under its clients, with the installed commands."""
 
+import json
 import os
 import re
 import shutil
@@ -218,6 +219,34 @@ def test_a_drained_gateway_keeps_its_clients_and_accepts_no_others(site):
     assert "accepts connections again" in site.ccr("drain", "gateway1", "--undo")
     assert all(Client(site.scope, port).ask("PING") == "+PONG" for port in (site.ports[0], later))
     assert site.health() == 200
+
+
+def test_a_gateway_that_lost_its_name_is_still_drained_and_patched(scope, cluster, binaries, tmp_path):
+    def listed():
+        gateways = json.loads(run(cluster.control.command("status", "--hosts", "--json")))["gateways"]
+        return sorted(gateway["address"] for gateway in gateways if gateway["name"] == "gateway1")
+
+    def drain():
+        return run(cluster.control.command("drain", "gateway1"))
+
+    first = cluster.process("gateway1")
+    os.kill(first["pid"], signal.SIGSTOP)
+    try:
+        wait_for("its lease to end", lambda: listed() == [])
+        namesake = Process(scope, "namesake", replaced(first["argv"], "--bind", "127.0.0.3"), tmp_path)
+        namesake.wait_for_output("gateway gateway1 serves")
+    finally:
+        os.kill(first["pid"], signal.SIGCONT)
+    wait_for("both to be listed", lambda: listed() == [GATEWAYS[0], "127.0.0.3"])
+    client = Client(scope, create(cluster, "kv", binaries / "ccr-kv"))
+    assert client.ask("INCR n") == ":1"
+    assert "has 1 left" in drain()
+
+    Process(scope, "successor", [*first["argv"], "--take-over"], tmp_path).wait_for_output("gateway1 serves")
+    namesake.kill()
+    wait_for("the successor alone to be listed", lambda: listed() == [GATEWAYS[0]])
+    assert "has 1 left" in drain()
+    assert client.ask("INCR n") == ":2"
 
 
 def test_memory_is_returned_once_slow_clients_have_left(scope, cluster, binaries):
