@@ -36,9 +36,9 @@ bool Blame::is_forgotten(const Poison& suspect) const {
 // Ends the reason of a crash in a connection's callback, until that connection is blamed. The guest's id for
 // it would not do: a gateway whose first input is undone may get another slot in the next term.
 std::string Blame::whose(const GuestCrash& crash) const {
-  return fmt::format(
-      " was being {} (number {} of gateway {:016x})", crash.event == EventKind::kClose ? "closed" : "served",
-      crash.connection & kLocalConnectionMask, gateways_.gateway_of(crash.connection).value_or(0));
+  return fmt::format(" was being {} (number {} of gateway {:016x})",
+                     crash.event == EventKind::kClose ? "closed" : "served",
+                     crash.connection & kLocalConnectionMask, gateways_.last_owner_of(crash.connection));
 }
 
 bool Blame::ran_last_time_too(const GuestCrash& crash) const {

@@ -337,6 +337,12 @@ std::optional<GatewayId> Gateways::gateway_of(ConnectionId connection) const {
   return std::nullopt;
 }
 
+// A gateway and its orphan share a slot until the epoch of its retirement ends.
+GatewayId Gateways::last_owner_of(ConnectionId connection) const {
+  const GatewayId orphan = orphan_of(connection >> kSlotShift);
+  return gateways_.contains(orphan) ? orphan : gateway_of(connection).value_or(orphan);
+}
+
 ConnectionId Gateways::id_of(const Poison& poison) const {
   return gateways_.at(poison.gateway).slot << kSlotShift | poison.connection;
 }

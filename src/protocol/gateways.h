@@ -43,6 +43,7 @@ class Gateways {
   bool careful() const;
   std::optional<Poison> input_under_test() const;  // the one whose epoch is open, while it is careful
   std::optional<GatewayId> gateway_of(ConnectionId connection) const;
+  GatewayId last_owner_of(ConnectionId connection) const;
   ConnectionId id_of(const Poison& poison) const;  // in the guest, for one that has just been found
   bool owes_abort(const Poison& poison) const;     // the guest has not consumed one in this term
   bool is_spent(const Poison& poison) const;       // that connection is closed, and no input will open it
