@@ -1,6 +1,7 @@
 #include "guests/matcher/history.h"
 
 #include <algorithm>
+#include <cstddef>
 
 #include "guests/matcher/hash_index.h"
 
@@ -26,6 +27,11 @@ History::Position History::append(Header header, std::string_view body) {
   prefetch_lines(reinterpret_cast<const std::array<char, kPrefetchBytes>&>(
       ring_[std::min(position % capacity_ + size, capacity_ - kPrefetchBytes)]));
   return position;
+}
+
+void History::mark_repeated(Position position) {
+  const bool repeated = true;
+  store_bytes(&ring_[position % capacity_ + offsetof(Header, repeated)], &repeated, sizeof repeated);
 }
 
 std::optional<History::Event> History::find(Position position) const {

@@ -19,7 +19,8 @@ class History {
     uint64_t sequence;
     int64_t time_ms;
     char type;
-    char padding[3] = {};
+    bool repeated = false;  // a Reject has brought it again, under a new number
+    char padding[2] = {};
     uint32_t body_bytes = 0;  // set by append
   };
   struct Event {
@@ -33,6 +34,8 @@ class History {
   explicit History(size_t bytes);
 
   Position append(Header header, std::string_view body);
+
+  void mark_repeated(Position position);  // of an event that is held
 
   // Nothing if the event has been overwritten.
   std::optional<Event> find(Position position) const;

@@ -106,10 +106,11 @@ void Outbox::repeat(Session& session, uint64_t sequence) {
   const History::Position position = history_.find_by_number(session.out.last_event, sequence);
   const std::optional<History::Event> event = history_.find(position);
   if (position != 0 && !event) return announce_loss(session, sequence, sequence);
-  if (!event || event->header.sequence != sequence) return;
+  if (!event || event->header.sequence != sequence || event->header.repeated) return;
   const bool is_copy =
       event->body.starts_with("97=Y") || event->body.find("97=Y") != std::string_view::npos;
   if (is_copy && now_ms_ - event->header.time_ms < kRecentMs) return;
+  history_.mark_repeated(position);  // a Reject beyond a gap comes twice
   Builder message(event->header.type, {kCompId, session.name.view(), session.out.next_sequence, now_ms_});
   if (!is_copy) message.character(tag::kPossResend, 'Y');
   commit(session, event->header.type, message.append(event->body));

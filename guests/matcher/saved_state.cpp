@@ -75,9 +75,10 @@ void fill_fields(auto& stream, auto& fill) {
 }
 
 void connection_fields(auto& stream, auto& connection) {
+  uint64_t unused = 0;
   stream(connection.closing, connection.gone, connection.logged_out, connection.repeated_requests,
          connection.logout_ahead, connection.heartbeat_ms, connection.waited_ms, connection.test_request,
-         connection.tested_at, connection.last_repeated, connection.answer_due_ms, connection.own_logon,
+         connection.tested_at, unused, connection.answer_due_ms, connection.own_logon,
          connection.first_carried, connection.skip_bytes);
 }
 

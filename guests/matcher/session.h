@@ -32,7 +32,6 @@ struct alignas(64) Connection {
   int64_t waited_ms = 0;          // for whatever the trader owes
   uint64_t test_request = 0;      // the number of ours whose answer will show that fills have arrived, or 0
   uint64_t tested_at = 0;         // the trader's next number when that last changed
-  uint64_t last_repeated = 0;     // the number of the last message that the trader's Reject brought again
   int64_t answer_due_ms = 0;      // if the TestRequest was for its silence, or else 0
   uint64_t own_logon = 0;      // the number of the trader's Logon, or 0 once it has passed over earlier ones
   uint64_t first_carried = 0;  // the lowest number of ours that was sent or asked for here

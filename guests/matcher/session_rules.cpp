@@ -126,7 +126,6 @@ void SessionRules::accept_logon(const Message& logon) {
   // Its engine may have counted from before a restart, and would then pass over what it has never read.
   if (session().restarts != 0) KeptFills::doubt(session().fills, UINT64_MAX);
   store(connection_.last_ahead, 0);
-  store(connection_.last_repeated, 0);
   set_test_request(0);
   const uint64_t own_sequence = session().out.next_sequence;
   store(connection_.own_logon, sequence);
@@ -333,9 +332,7 @@ void SessionRules::take_reject(const Message& reject) {
     return;
   }
   if (sequence == connection_.test_request) set_test_request(0);
-  if (outbox_.repeat_fill(session(), sequence) || sequence <= connection_.last_repeated) return;
-  store(connection_.last_repeated, sequence);
-  outbox_.repeat(session(), sequence);
+  if (!outbox_.repeat_fill(session(), sequence)) outbox_.repeat(session(), sequence);
 }
 
 // After a Logon or a resend it waits a while for another message, which may be a ResendRequest.

@@ -379,6 +379,15 @@ TEST_F(Delivery, ARejectCountsBeyondAGapToo) {
   EXPECT_THAT(trader.send("35=3|34=9|45=3|372=8|373=10"), Are("150=F|97=Y", "35=2"));
 }
 
+TEST_F(Delivery, EachRejectedReportComesAgainOnceInWhateverOrderTheRejectsCome) {
+  trader.request("35=D|11=second|55=S1|54=2|38=1|40=2|44=20");
+  EXPECT_THAT(trader.send("35=3|45=3|373=10"), Are("34=4|97=Y|150=0|11=second"));
+  EXPECT_THAT(trader.send("35=3|45=2|373=10"), Are("34=5|97=Y|150=0|11=offer"));
+  venue.upgrade();
+  EXPECT_THAT(trader.send("35=3|45=3|373=10"), Are());
+  EXPECT_THAT(trader.send("35=3|45=2|373=10"), Are());
+}
+
 TEST_F(Delivery, ACopyThatIsRejectedAtOnceIsNotSentYetAgain) {
   trade(1);
   trader.replies();
