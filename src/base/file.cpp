@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include "base/hash.h"
 
@@ -111,6 +112,13 @@ Result<> sync_directory(const Path& path) {
 
 Result<> make_private_directory(const Path& path) {
   return make_directory(std::filesystem::absolute(path), S_IRWXU);
+}
+
+Result<uint64_t> room_for_files(const Path& path, uint64_t files) {
+  struct statvfs disk{};
+  if (::statvfs(path.c_str(), &disk) != 0) return fail_errno("{}: stat", path.string());
+  const bool lacks_inodes = disk.f_files != 0 && disk.f_favail < files;  // btrfs counts none
+  return lacks_inodes ? 0 : uint64_t{disk.f_bavail} * disk.f_frsize;
 }
 
 Result<int> prepare_descriptors() {

@@ -13,6 +13,7 @@ namespace {
 // A backlogged copy still takes an entry this often, so that its primary can tell slow from stuck.
 constexpr Duration kTrickleInterval = 100ms;
 constexpr Duration kNoteLimit = 100ms;  // a primary outlives its disk
+constexpr uint64_t kInodesForTakeover = 8;
 
 // Asks neither for roles nor for etcd, so that it fails only if this host's disk will not do.
 Result<protocol::Member> place_witness_here(Services& services, const protocol::Spec& spec,
@@ -76,7 +77,7 @@ void Copy::remember(const protocol::Record& record) {
 bool Copy::is_disk_full(Time now) {
   if (now >= next_disk_check_) {
     next_disk_check_ = now + kAwaitRoomInterval / 2;
-    disk_is_full_ = !services_.disk_has(kMiB);
+    disk_is_full_ = !services_.disk_has(kMiB, kInodesForTakeover);
   }
   return disk_is_full_;
 }

@@ -21,6 +21,7 @@
 namespace ccr::copy {
 
 inline constexpr uint64_t kLeastFreeDisk = 16 * kMiB;  // for a witness to start, or to start again
+inline constexpr uint64_t kLeastFreeInodes = 64;       // likewise
 
 // What a copy asks of the host that keeps it.
 class Keeper {
@@ -60,9 +61,8 @@ struct Services {
   net::Pollers pollers{};
   Workers workers{};
 
-  bool disk_has(uint64_t bytes) const {
-    std::error_code error;
-    return std::filesystem::space(data, error).available >= bytes;
+  bool disk_has(uint64_t bytes, uint64_t files = kLeastFreeInodes) const {
+    return room_for_files(data, files).value_or(bytes) >= bytes;
   }
 };
 

@@ -86,9 +86,8 @@ directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows
     host.disk_used += row.answer.disk_bytes;
     if (const std::optional<directory::Spare> spare = as_spare(row)) host.spares.push_back(*spare);
   }
-  std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(services_.options.data, error);
-  const uint64_t reachable = error ? 0 : host.disk_used + space.available;
+  const Result<uint64_t> room = room_for_files(services_.options.data, copy::kLeastFreeInodes);
+  const uint64_t reachable = room ? host.disk_used + *room : 0;
   host.disk_capacity =
       std::min(reachable, services_.options.disk_bytes != 0 ? services_.options.disk_bytes : UINT64_MAX);
 

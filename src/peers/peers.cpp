@@ -24,6 +24,16 @@ net::Version least_version_for(const protocol::Message& message) {
   return is_of_version_2 ? 2 : 0;  // a link has version 0 until it is accepted
 }
 
+// A primary of 0.3.2 ignores a witness's full disk. Of the lacks that it knows, this one ends `protected` and
+// yet keeps the witness, which may be the last disk.
+std::optional<protocol::Message> reworded_for(net::Version version, const protocol::Message& message) {
+  const auto* ack = std::get_if<protocol::Ack>(&message);
+  if (version > 2 || ack == nullptr || ack->readiness != protocol::Readiness::kDiskFull) return std::nullopt;
+  protocol::Ack reworded = *ack;
+  reworded.readiness = protocol::Readiness::kSlowLink;
+  return reworded;
+}
+
 Loss loss_of(const net::Closed& closed) {
   switch (closed.cause) {
     case net::Closed::Cause::kRefused:
@@ -129,7 +139,8 @@ void Peers::send(PeerId to, Lane lane, const protocol::Message& message) {
   if (line.link.queued_bytes() > kMaxQueuedBytes) return;
   if (line.link.version() < least_version_for(message)) return;
   scratch_.clear();
-  const ByteView body = protocol::encode_head(message, scratch_);
+  const std::optional<protocol::Message> reworded = reworded_for(line.link.version(), message);
+  const ByteView body = protocol::encode_head(reworded ? *reworded : message, scratch_);
   line.link.send({scratch_, body});
 }
 

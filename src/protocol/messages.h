@@ -67,8 +67,8 @@ struct Opened {
   auto fields() { return std::tie(term, last); }
 };
 
-// Whether a standby could take over at once, or else why not. Of a witness's, only kSlowLink and the two
-// kinds of stall count. A value that the reader does not know means not ready.
+// Whether a standby could take over at once, or else why not. Of a witness's, only kSlowLink, kDiskFull and
+// the two kinds of stall count. A value that the reader does not know means not ready.
 enum class Readiness : uint8_t {
   kNoGuest,
   kReady,
@@ -81,7 +81,7 @@ enum class Readiness : uint8_t {
   kBlockedToWitness,  // either way
   kBehind,            // in applying what it has acknowledged
   kHasStalled,        // its host has lately stopped more than once, for long
-  kDiskFull,          // a witness that could not store a takeover's record
+  kDiskFull,  // a witness that could not store a takeover's record; sent as kSlowLink before version 3
 };
 
 struct Ack {

@@ -4,8 +4,7 @@
 #include <future>
 
 #include "base/shortage.h"
-#include "base/wire.h"
-#include "tests/net/support.h"
+#include "tests/net/raw_peer.h"
 
 namespace ccr::net::test {
 namespace {
@@ -24,34 +23,6 @@ std::unique_ptr<Server> start_welcoming(const Security& security) {
 Result<BlockingLink> call(const Security& security, const Server& server) {
   return BlockingLink::dial(security, server.address(), {{"welcome", true}}, kPatience);
 }
-
-// Knows the secret, and then says what it likes.
-class RawPeer {
- public:
-  RawPeer(const Security& security, const Address& address)
-      : socket_(connect_plainly(address)), tls_(security.new_tls()) {
-    SSL_set_fd(tls_.get(), socket_.get());
-    CCR_CHECK(SSL_connect(tls_.get()) == 1);
-  }
-  void send_frame(size_t claimed_size, ByteView payload) {
-    Bytes bytes;
-    Writer(bytes).fixed(static_cast<uint32_t>(claimed_size));
-    append(bytes, payload);
-    CCR_CHECK(SSL_write(tls_.get(), bytes.data(), static_cast<int>(bytes.size())) > 0);
-  }
-  Answer say_hello(ByteView hello) {
-    send_frame(hello.size(), hello);
-    Bytes reply(kKiB);
-    reply.resize(std::max(0, SSL_read(tls_.get(), reply.data(), static_cast<int>(reply.size()))));
-    ByteView rest = reply;
-    return decode_answer(take_frame(rest, kKiB).value().value()).value();
-  }
-  SSL* tls() const { return tls_.get(); }
-
- private:
-  Fd socket_;
-  Tls tls_;
-};
 
 class ServerTest : public testing::Test {
  protected:

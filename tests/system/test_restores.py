@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import threading
@@ -169,5 +170,16 @@ def test_an_idle_witness_whose_disk_fills_ends_protection(start_cluster, hosts):
         store.wait_until_protected()
     else:
         store.wait_for("a new witness", lambda row: row["state"] == "protected" and row["witness"] != WITNESS)
+    cluster.kill(PRIMARY)
+    store.count()
+
+
+def test_a_witness_whose_disk_runs_out_of_inodes_ends_protection(start_cluster):
+    cluster = start_cluster(hosts=3, disks=True, flags={WITNESS: ["--roles=witness"]})
+    store = Counter(cluster)
+    hoard = cluster.disks[WITNESS].take_inodes(but=4)  # for the host's own notes, which come and go
+    store.wait_for("the reason", lambda row: f"{WITNESS} has a full disk" in row["reason"])
+    shutil.rmtree(hoard)
+    store.wait_until_protected()
     cluster.kill(PRIMARY)
     store.count()

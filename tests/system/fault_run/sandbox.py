@@ -119,6 +119,14 @@ class Disk:
                 except OSError:
                     return
 
+    def take_inodes(self, but):
+        """Leaves the free blocks. Returns the folder that has the inodes."""
+        hoard = self.folder / "inodes"
+        hoard.mkdir()
+        for number in range(os.statvfs(self.folder).f_favail - but):
+            os.mknod(f"{hoard}/{number}")
+        return hoard
+
     def stall(self):
         assert self.folder.is_mount()
         run(["fsfreeze", "--freeze", self.folder])
