@@ -28,7 +28,9 @@ def test_heap_use_is_shown_also_after_a_switchover(scope, cluster, binaries):
     now = status(cluster)
     assert 56 * MIB < now["heap_used_bytes"] < 57 * MIB
     table = run(cluster.control.command("status"))
-    assert re.search(r"HEAP\n.* 88%\n +the heap is nearly full, with 56\S* of 64\S* in use", table), table
+    remarks = r"(?: +.*\n)*"  # a slow switchover leaves some on its wait
+    warning = r" +the heap is nearly full, with 56\S* of 64\S* in use"
+    assert re.search(rf"HEAP\n.* 88%\n{remarks}{warning}", table), table
     page = fetch(metrics_address(cluster, now["primary"]), "/metrics")[1]
     used, capacity = (
         float(re.search(rf"ccr_primary_heap_{name}_bytes{{.*}} (\S+)", page)[1])

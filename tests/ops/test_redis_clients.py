@@ -30,4 +30,5 @@ def test_the_comparison_runs(binaries):
     table = run([sys.executable, ROOT / "bench/kv", "--bin", binaries, "--rounds", 20, "--repeats", 1], 120)
     rows = [line.split() for line in table.replace("valkey", "redis").splitlines()[1:]]
     assert [row[3] for row in rows] == ["unreplicated", "ccr"] * 6 + ["redis", "ccr"] * 2
-    assert abs(float(rows[-1][7].removesuffix("x")) - float(rows[-1][4]) / float(rows[-2][4])) < 0.1
+    peer, own, ratio = float(rows[-2][4]), float(rows[-1][4]), float(rows[-1][7].removesuffix("x"))
+    assert (own - 0.5) / (peer + 0.5) - 0.005 <= ratio <= (own + 0.5) / (peer - 0.5) + 0.005  # by rounding

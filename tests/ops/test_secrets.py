@@ -6,6 +6,7 @@ import os
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -52,7 +53,8 @@ def test_files_are_private_and_the_secret_goes_nowhere(scope, binaries, tmp_path
     folder = control.secret_file.parent
     assert any(path.is_file() for path in folder.glob("host3/witness/*/*"))
     for path in [folder, control.secret_file, *folder.glob("host?"), *folder.glob("host?/**/*")]:
-        assert path.stat().st_mode & 0o077 == 0, path
+        with suppress(FileNotFoundError):  # a draft has been renamed meanwhile
+            assert path.stat().st_mode & 0o077 == 0, path
 
     (guest,), (parked,) = (children(cluster.process(host)["pid"]) for host in ("host1", "host2"))
     seen = {"guest": resident_memory(guest), "parked guest": resident_memory(parked)}

@@ -35,6 +35,18 @@ def start(scope, cluster, name="w", command=(OLD, "old"), number=0, **options):
     return Client(scope, port)
 
 
+def begin_upgrade(cluster, *command):
+    """Returns once it is under way, which its new witness shows."""
+
+    def witnesses():
+        return set(cluster.control.secret_file.parent.glob("host*/witness/*"))
+
+    before = witnesses()
+    upgrade = begin(cluster, "upgrade", "w", "--", *command)
+    wait_for("its new witness", lambda: witnesses() - before)
+    return upgrade
+
+
 def number(client, line):
     return int(client.ask(line).split()[1])
 
@@ -84,8 +96,8 @@ def test_a_failure_leaves_the_old_program_untouched(scope, cluster):
         assert re.search(reason, ccr(cluster, "upgrade", "w", "--timeout", limit, "--", *command, code=1))
         assert client.ask("add") == f"old {count}"
 
-    command = begin(cluster, "upgrade", "w", "--", NEW, "new")  # the save still hangs
-    time.sleep(1)
+    command = begin_upgrade(cluster, NEW, "new")  # the save still hangs
+    time.sleep(1)  # to interrupt it there, though any other step must give the same
     assert "under way" in ccr(cluster, "resize", "w", "--memory", "32MiB", code=1)
     command.kill()
     command.communicate()
@@ -94,10 +106,9 @@ def test_a_failure_leaves_the_old_program_untouched(scope, cluster):
     cluster.control.verify("w")
 
 
-def test_an_upgrade_that_cannot_begin_leaves_a_running_one_alone(scope, cluster, tmp_path):
+def test_an_upgrade_that_cannot_begin_leaves_a_running_one_alone(scope, cluster):
     client = start(scope, cluster)
-    running = begin(cluster, "upgrade", "w", "--", NEW, "new", 3000)
-    wait_for("its new witness", lambda: len(list(tmp_path.glob("cluster/host*/witness/*"))) > 1)
+    running = begin_upgrade(cluster, NEW, "new", 3000)
     assert "has no ccr_on_load" in ccr(cluster, "upgrade", "w", "--", "ccr-chain-guest", code=1)
     assert "is upgraded" in running.communicate(timeout=60)[0]
     assert client.ask("add") == "new 1"

@@ -188,8 +188,8 @@ def test_a_primary_that_slept_through_a_rename_does_not_keep_the_old_name(counte
 
 
 def test_hosts_with_new_names_and_addresses_vouch_for_a_restarted_witness(counter):
-    notes = list(Path(counter.flag(PRIMARY, "data")).glob("progress-*"))
-    wait_for("a note", lambda: any(b"app" in note.read_bytes() for note in notes))
+    data = Path(counter.flag(PRIMARY, "data"))
+    wait_for("a note", lambda: any(b"app" in note.read_bytes() for note in data.glob("progress-*")))
     term = counter.control.status()["app"]["term"]
     for gateway in "gateway1", "gateway2":
         signal_group(counter.cluster.process(gateway)["pid"], signal.SIGKILL)
@@ -200,7 +200,7 @@ def test_hosts_with_new_names_and_addresses_vouch_for_a_restarted_witness(counte
 
 def test_a_dropped_standby_at_the_primarys_address_vouches_for_nothing(counter):
     records = Path(counter.flag(STANDBY, "data")) / "records"
-    wait_for("the standby's last record", lambda: any(records.glob("*")))
+    wait_for("the standby's last record", lambda: any(records.glob("?" * 16)))  # and no draft
     counter.kill(STANDBY)
     elsewhere = {"data": counter.folder / "spare", "listen": next(counter.addresses)}
     spare, _ = counter.spawn(STANDBY, "spare", name="spare", **elsewhere)
