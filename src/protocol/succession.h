@@ -13,7 +13,10 @@ class Succession {
  public:
   // `barred` is the record's count as the command read it, which this copy may not have seen yet.
   Succession(const Context& context, uint64_t barred)
-      : context_(context), term_(context.record().term), barred_(barred) {}
+      : context_(context),
+        term_(context.record().term),
+        barred_(barred),
+        was_disputed_(context.record().dispute.open) {}
   Succession(const Succession&) = delete;
   Succession& operator=(const Succession&) = delete;
   ~Succession();
@@ -47,6 +50,7 @@ class Succession {
   Context context_;
   Term term_;
   uint64_t barred_;
+  bool was_disputed_;  // then the operator has chosen the primary's state, which is all that the heirs get
   std::vector<Heir> heirs_;
   bool frozen_ = false;
   bool saving_ = false;

@@ -53,6 +53,16 @@ TEST_P(Upgrade, ThatFollowsABarredOneAtOnceLands) {
   EXPECT_TRUE(is_upgraded());
 }
 
+TEST_P(Upgrade, DoesNotSettleADifferenceThatIsFoundMeanwhile) {
+  begin();
+  Record disputed = descended_from(record(), record());
+  disputed.dispute.open = true;
+  cluster.etcd.put(disputed);
+  world.run_for(5s);
+  EXPECT_FALSE(is_upgraded());
+  expect_service();
+}
+
 TEST_P(Upgrade, ThatIsGivenUpLeavesTheGuestFrozenWhileItsImageIsSaved) {
   Copy& old = *cluster.holder(Role::kPrimary);
   Node& node = old.node();
