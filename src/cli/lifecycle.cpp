@@ -200,11 +200,13 @@ Result<Removal> remove_record(const Cluster& cluster, const protocol::Record& kn
       removal = {stored.record};
       revision = stored.revision;
     }
-    const std::vector<Case> cases =
-        has_gone_back(stored) ? CCR_TRY(gather_cases(cluster)) : std::vector<Case>();
-    if (const Case* found = find_case(cases, spec.id);
-        found != nullptr && (found->evidence.stored || !found->evidence.copies.empty())) {
-      removal = {found->evidence.newest_record(), has_no_unknown_primary(found->evidence)};
+    if (has_gone_back(stored)) {
+      const std::vector<Case> cases = CCR_TRY(gather_cases(cluster));
+      const Case* found = find_case(cases, spec.id);
+      Evidence evidence = found != nullptr ? found->evidence : Evidence{};
+      if (!evidence.stored && evidence.copies.empty()) evidence.stored = known;  // from a host's note
+      const bool is_left_over = found != nullptr && !found->unusable.empty() && is_forsaken(evidence);
+      removal = {evidence.newest_record(), is_left_over || has_no_unknown_primary(evidence)};
     }
     if (std::exchange(reached, removal.last.primary.id) != removal.last.primary.id)
       CCR_TRY(check_reach(cluster, removal.last));

@@ -1,5 +1,6 @@
 // `ccr create`, `delete` and `switchover`.
 #include "cli/await.h"
+#include "cli/cases.h"
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/lifecycle.h"
@@ -77,15 +78,17 @@ class DeleteCommand : public ClusterCommand {
   Result<> run_on(const Cluster& cluster) override {
     CCR_TRY(check_secret(cluster));
     const protocol::Record record = CCR_TRY(find(cluster));
-    if (!yes_)
-      CCR_TRY(confirm("delete", "Destroy " + record.spec.name + " and all of its state?", cluster.stop));
-    return delete_workload(cluster, record, name_ != record.spec.name);
+    const bool by_id = name_ != record.spec.name;
+    const std::string which =
+        by_id ? fmt::format("{} ({} on port {})", name_, record.spec.name, record.spec.port) : name_;
+    if (!yes_) CCR_TRY(confirm("delete", "Destroy " + which + " and all of its state?", cluster.stop));
+    return delete_workload(cluster, record, by_id);
   }
 
   // A name in a restored etcd may be that of a workload that was deleted since, and created again.
   Result<protocol::Record> find(const Cluster& cluster) const {
     const std::optional<protocol::Lookup> named = CCR_TRY(cluster.directory->find(name_));
-    if (named && !named->predates_restore()) return named->record;
+    if (named && !has_gone_back(*named)) return named->record;
     std::vector<protocol::Record> records = CCR_TRY(find_lost_records(cluster));
     const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
     for (const protocol::Lookup& lookup : listing.readable) records.push_back(lookup.record);

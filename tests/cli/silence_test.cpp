@@ -137,6 +137,13 @@ TEST_F(HostsWord, DeleteTakesNoWordOfHostsThatAWorkloadHadLeftBeforeEtcdWentBack
   EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}), HasSubstr("may still answer"));
 }
 
+TEST_F(HostsWord, DeleteDoesNotTakeOneHostsOldNoteForTheLastRecord) {
+  record.replicas[0].address = "127.0.0.1:1";
+  ON_CALL(first, report).WillByDefault(Return(HostReport{.host = first.info, .last_records = {record}}));
+  EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}), HasSubstr("may still answer"));
+  EXPECT_TRUE(must(etcd.directory->is_deleted(record.spec.id)));
+}
+
 TEST_F(HostsWord, DeleteTakesNoWordOfHostsThatAWorkloadLeavesMeanwhile) {
   const protocol::Lookup before = must(etcd.directory->create(record));
   Record moved = protocol::descended_from(record, record);
@@ -156,6 +163,14 @@ TEST_F(HostsWord, DeleteByIdDoesNotCallANamesakeDeleted) {
   must(etcd.directory->create(record_of("book", 2, 9001)));
   const std::string id = cli::id_text(record.spec);
   EXPECT_THAT(error_from(cli::delete_command(), {"delete", id, "--yes"}), HasSubstr(id + " is deleted"));
+}
+
+TEST_F(HostsWord, DeleteDoesNotTakeALeftoverThatHasObjectedForItsNamesake) {
+  hold(second, record.replicas[0]);
+  const Record earlier = record_of("book", 2, 9000);
+  must(etcd.directory->create(*protocol::objection(earlier, {.spec = earlier.spec, .version = 0})));
+  EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}), HasSubstr("several workloads"));
+  EXPECT_FALSE(must(etcd.directory->is_deleted(earlier.spec.id)));
 }
 
 TEST_F(HostsWord, SwitchoverSaysWhyAWorkloadIsHalted) {
@@ -267,6 +282,18 @@ TEST_F(HostsWord, ADrainDoesNotChooseBetweenCopiesThatDiffer) {
   must(etcd.directory->create(record));
   EXPECT_THAT(error_from(cli::drain_command(), {"drain", "first"}), HasSubstr("the copies of book differ"));
   EXPECT_FALSE(must(etcd.directory->is_draining("first")));
+}
+
+TEST_F(HostsWord, AnUpgradeChoosesBetweenCopiesThatDifferOnlyIfToldTo) {
+  record.dispute.open = true;
+  must(etcd.directory->create(record));
+  EXPECT_CALL(first, upgrade).WillOnce(Return(fail("it was asked")));
+  EXPECT_THAT(error_from(cli::resize_command(), {"resize", "book", "--memory", "3G"}),
+              HasSubstr("the copies of book differ"));
+  EXPECT_THAT(error_from(cli::upgrade_command(), {"upgrade", "book", "--memory", "3G", "--", CCR_GUEST}),
+              HasSubstr("the copies of book differ"));
+  EXPECT_THAT(error_from(cli::resize_command(), {"resize", "book", "--memory", "3G", "--keep-primary"}),
+              HasSubstr("it was asked"));
 }
 
 TEST_F(HostsWord, AHostIsNotEmptyWhileItMayHaveALastCopy) {
