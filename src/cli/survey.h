@@ -17,9 +17,7 @@ struct WorkloadStatus {
   bool is_unknown = false;            // only `ccr status` says so, in place of `down`
 
   bool is(control::State state) const { return report.state == state; }
-  bool is_protected_but_for_epochs() const {  // which is all that a command can wait for
-    return is(control::State::kProtected) || report.reason.starts_with(protocol::kLongEpochReason);
-  }
+  bool is_protected_but_for_epochs() const { return report.is_protected_but_for_epochs(); }
   bool is_releasing() const { return report.state >= control::State::kUnprotected; }
 };
 

@@ -7,6 +7,7 @@
 
 #include "directory/nodes.h"
 #include "protocol/released.h"
+#include "protocol/status.h"
 
 namespace ccr::control {
 
@@ -96,6 +97,11 @@ struct PrimaryReport {
   uint64_t longest_callback_us = 0;
   uint64_t heap_used_bytes = 0;     // 0 if the guest does not say
   uint64_t failed_allocations = 0;  // since its process started
+
+  // All that a command or a move can wait for, since long epochs may come and go for ever.
+  bool is_protected_but_for_epochs() const {
+    return state == State::kProtected || reason.starts_with(protocol::kLongEpochReason);
+  }
 };
 
 struct CopyReport {

@@ -19,10 +19,6 @@ bool takes_any_role(const Options& options) {
   return options.takes(Role::kPrimary) && options.takes(Role::kStandby) && options.takes(Role::kWitness);
 }
 
-bool is_protected(const control::CopyReport& report) {
-  return report.primary->state == control::State::kProtected;
-}
-
 bool lacks_only_standby(const protocol::Record& record) {
   return record.replica(Role::kStandby) == nullptr && record.replica(Role::kWitness) != nullptr;
 }
@@ -37,7 +33,7 @@ void Homing::step(Time now) {
   int under_way = 0;
   for (const control::CopyReport& report : requests_.survey().copies) {
     if (!report.primary) continue;
-    if (is_protected(report) && report.primary->resync) ++under_way;
+    if (report.primary->is_protected_but_for_epochs() && report.primary->resync) ++under_way;
     if (is_due(report, now)) due.push_back(report.record);
   }
   std::erase_if(watches_, [&](const auto& one) { return now - one.second.last_seen > kForgetMovesAfter; });
@@ -56,7 +52,7 @@ bool Homing::is_due(const control::CopyReport& report, Time now) {
   const bool moves_back = services_.options.move_back && !takes_any_role(services_.options);
   const bool may_move = lacks_only_standby(report.record)
                             ? report.primary->state == control::State::kUnprotected
-                            : moves_back && is_protected(report);
+                            : moves_back && report.primary->is_protected_but_for_epochs();
   const uint64_t version = may_move && !report.primary->resync ? report.record.version : 0;
   if (std::exchange(watch.version, version) != version) {
     watch.at_rest_since = now;

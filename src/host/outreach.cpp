@@ -65,7 +65,10 @@ Result<bool> Outreach::move(const protocol::Record& record, Search& search, Time
   const control::Ranking ranking =
       control::rank_hosts(CCR_TRY(services_.directory.hosts()), need, random_id());
   search.next_move = now + kLeastWait * (1 << std::min(search.moves, kMaxDoublings));
-  if (ranking.hosts.empty()) return false;
+  if (ranking.hosts.empty()) {
+    // One of those that were tried may have been mended since.
+    return std::exchange(search.tried, {}).empty() ? false : move(record, search, now);
+  }
   const std::string& target = ranking.hosts.front().name;
   CCR_TRY(requests_.replace(record.spec.id, Role::kStandby, target));
   ++search.moves;

@@ -66,9 +66,12 @@ void Handback::on_refusal(const Refusal& refusal, Time now) {
   if (copying_in_) return;
   report(rolled_back_ ? "it was rolled back" : "the witness cannot go on: " + refusal.reason);
   if (heir_) return drop_heir(now);
-  // The heir may begin amid an epoch, and a restore needs the end of one.
-  const bool may_help = !rolled_back_ && !refusal.reason.starts_with(kCopyIsLost) && summary_.ends_an_epoch;
+  const bool may_help = !rolled_back_ && !refusal.reason.starts_with(kCopyIsLost);
   if (!feeding_ || !may_help || now < next_copy_) return;
+  if (!summary_.ends_an_epoch) {  // it needs no room, but reopens only once it is left alone
+    next_feed_ = now + kCopyAgainAfter;
+    return;
+  }
   copying_in_ = term_;
   feeding_ = false;
   context_.environment.copy_witness(witness(), summary_.history.runs.front().first);
@@ -139,7 +142,8 @@ Time Handback::tick(Time now) {
   }
   if (rolled_back_ && record.primary.id == 0 && record.replicas.empty()) halt(now);
   if (now >= next_question_) ask_around(now);
-  if (invited_ && !copying_in_ && now - heard_ >= kTakeOverAloneAfter && roll_call_.lets_it_go_on()) {
+  if (invited_ && !copying_in_ && now >= next_feed_ && now - heard_ >= kTakeOverAloneAfter &&
+      roll_call_.lets_it_go_on()) {
     feed(now);
   } else {
     feeding_ = false;
@@ -173,7 +177,7 @@ void Handback::feed(Time now) {
     next_open_ = now + kReopenAfter;
     context_.network.send(target().id, Lane::kData, Open{term_, summary_.history});
   }
-  if (stored_ >= summary_.history.last) return record_witness(now);
+  if (stored_ >= summary_.last_needed()) return record_witness(now);
   if (heir_ && now - heir_heard_ >= kDiscardAfter) return drop_heir(now);
   if (sent_ && stored_ >= sent_ && !std::exchange(reading_, true)) context_.environment.read_bridge(*sent_);
 }

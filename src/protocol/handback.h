@@ -17,6 +17,8 @@ struct BridgeSummary {
   bool ends_an_epoch = false;  // one of its entries does
 
   Term term() const { return history.runs.back().term; }
+  // Entries that end no epoch were never released, and a restore would drop them.
+  Index last_needed() const { return ends_an_epoch ? history.last : history.runs.front().first; }
 };
 
 class Handback {
@@ -65,6 +67,7 @@ class Handback {
   bool invited_ = false;  // the witness knows of this term, and hears no primary either
 
   bool feeding_ = false;
+  Time next_feed_{};
   std::optional<Index> sent_;  // nothing until the witness has answered an Open
   std::optional<Index> stored_;
   bool reading_ = false;

@@ -35,6 +35,7 @@ struct Host {
   std::vector<std::shared_ptr<Disk>> disks;
   int disk_stalls = 0;
   bool disk_full = false;
+  bool log_full = false;  // a witness can store all but entries
   bool has_slow_share = false;
   bool keeps_mirrors = true;            // a host of 0.3.2 is never asked to
   bool takes_witnesses = true;          // of other hosts

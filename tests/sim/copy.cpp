@@ -153,6 +153,7 @@ void Copy::on_message(PeerId from, Lane lane, const Message& message) {
   }
   if (hello != nullptr && hello->progress != 0 && disk_)
     cluster_.least_greeting = std::min(cluster_.least_greeting, hello->progress);
+  if (lane == Lane::kData) offered_ = now();
   const auto* append = std::get_if<Append>(&message);
   if (cluster_.shape.ballast == 0)
     flow_.on_message(message, append == nullptr ? 0 : frame_bytes(message), now());
@@ -222,7 +223,7 @@ void Copy::sync_soon() {
 
 void Copy::reopen_once_there_is_room() {
   post(1s, [this] {
-    if (host_.disk_full) return reopen_once_there_is_room();
+    if (host_.disk_full || (host_.log_full && now() - offered_ < 1s)) return reopen_once_there_is_room();
     kill();
     if (!facts_.destroyed) cluster_.reopen(host_, disk_);
   });
@@ -246,6 +247,11 @@ Ticket Copy::store_term(Term term) {
 }
 
 Ticket Copy::store_entry(const Entry& entry) {
+  if (disk_ && host_.log_full) {
+    fail_storage("its disk is full");
+    reopen_once_there_is_room();
+    return UINT64_MAX;
+  }
   if (disk_) return write(entry);
   facts_.held = stored_.emplace_back(entry.position);
   return 0;

@@ -96,6 +96,7 @@ class Copy final : public Endpoint, private Environment {
   Facts& facts_;
   std::shared_ptr<Disk> disk_;
   bool syncing_ = false;
+  Time offered_{};  // anything on the lane for entries
   Time ready_at_{};
   std::shared_ptr<copy::SharedLink> link_;
   copy::SharedLink::Flow flow_;

@@ -23,5 +23,24 @@ TEST_P(LongEpochs, ARecruitWaitsForTheEndOfOne) {
   for (const auto& [text, count] : cluster.events) EXPECT_FALSE(text.starts_with("the resync of")) << text;
 }
 
+TEST_P(LongEpochs, AFullWitnessNeedsNothingOfABridgeThatEndsNone) {
+  Copy& copy = *cluster.holder(Role::kPrimary);
+  const Log& log = copy.primary()->log();
+  const Log& received = cluster.holder(Role::kWitness)->node().replica()->holding()->log;
+  step_until([&] {
+    return log.last_epoch_end(log.last().index) == log.base().index && log.last().ends_epoch == 0 &&
+           received.last().index < log.last().index;
+  });
+  copy.hold_guest(1min);
+  witness->log_full = true;
+  step_until([&] { return record().bridge.has_value(); });
+  for (Host* host : {primary, standby}) cluster.power_off(host->machine);
+  for (Host* host : {primary, standby}) cluster.start(host->machine);
+  expect_service();
+  witness->log_full = false;
+  expect_protected();
+  EXPECT_EQ(record().generation, 0);
+}
+
 }  // namespace
 }  // namespace ccr::sim

@@ -152,6 +152,17 @@ def test_a_long_callback_is_not_protected(start, runtime):
     assert cluster.status()["runaway"]["state"] != "protected"
 
 
+def test_a_long_callback_does_not_keep_a_workload_from_moving_back(start):
+    roles = {"host0": "primary,witness", "host1": "standby", "host2": "primary,witness"}
+    cluster, client = start(move_back=True, flags={host: [f"--roles={its}"] for host, its in roles.items()})
+    cluster.kill("host0")
+    assert client.ask("add") == 2
+    cluster.repair()
+    cluster.control.wait_until_protected()
+    client.send("wait slowly for ever")
+    cluster.processes["host1"].wait_for_output("moving the primary back", 40)
+
+
 def test_a_primary_that_is_deposed_in_a_large_epoch_keeps_its_copy(start, scope):
     cluster, client = start()
     client.send("write slowly")

@@ -41,3 +41,12 @@ def test_a_standby_moves_to_a_host_that_the_gateways_reach(start_cluster):
         return (row["state"], row["standby"]) == ("protected", "host3")
 
     wait_for("the move", has_moved, PATIENCE_SECONDS)
+
+
+def test_a_host_that_was_out_of_reach_is_tried_again(start_cluster):
+    cluster = start_cluster(hosts=4)
+    store = Workload("store", PORT, "64MiB", [program(cluster.binaries, "ccr-kv")])
+    cluster.control.create(store, dict(zip(ROLES, (PRIMARY, STANDBY, WITNESS))))
+    cluster.network.cut(cluster.gateways, [STANDBY, "host3"])
+    for host in ("host3", STANDBY):
+        cluster.processes[PRIMARY].wait_for_output(f"trying the standby on {host}", PATIENCE_SECONDS)
