@@ -15,6 +15,7 @@ using protocol::Record;
 using protocol::WorkloadId;
 
 constexpr Duration kSweepInterval = 10min;
+constexpr Duration kRetryInterval = 1s;
 
 Result<Record> load_file(const Path& path) {
   const WorkloadId workload = std::strtoull(path.filename().c_str(), nullptr, 16);
@@ -41,12 +42,21 @@ void LastRecords::load() {
 void LastRecords::run(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "records");
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [&] { return !unsaved_.empty(); })) {
+  std::set<WorkloadId> refused;
+  const auto has_work = [&] { return !unsaved_.empty(); };
+  while (true) {
+    if (!refused.empty() && !changed_.wait_for(lock, stop, kRetryInterval, has_work) &&
+        !stop.stop_requested())
+      unsaved_ = refused;
+    if (!changed_.wait(lock, stop, has_work)) return;
     const WorkloadId workload = *unsaved_.begin();
     const std::optional<Record> record = find(workload);
     lock.unlock();
-    if (const Result<> saved = save(workload, record); !saved) {
-      spdlog::warn("cannot note a workload's record: {}", saved.error().message);
+    if (const Result<> saved = save(workload, record)) {
+      refused.erase(workload);
+    } else {
+      if (refused.insert(workload).second)
+        spdlog::warn("cannot note a workload's record: {}", saved.error().message);
       std::ignore = save(workload, std::nullopt);  // an old one would say that the copy went no further
     }
     lock.lock();

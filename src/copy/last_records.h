@@ -18,8 +18,8 @@ class LastRecords {
 
   explicit LastRecords(const Path& data) : folder_(data / "records") {}
 
-  void load();                                                               // first; blocks
-  void run(const std::stop_token& stop);                                     // saves what changes
+  void load();                            // first; blocks
+  void run(const std::stop_token& stop);  // saves what changes, until it can
   void sweep(directory::Directory& directory, const std::stop_token& stop);  // forgets deleted workloads
 
   void note(const protocol::Record& record);  // unless it has a later one

@@ -96,6 +96,11 @@ bool Followers::hears_no_backer(Time now) const {
   });
 }
 
+bool Followers::awaits_silent_one(Time now) const {
+  return std::ranges::any_of(
+      all_, [&](const Follower& one) { return one.awaited() && one.is_silent(now, kDeafAfter); });
+}
+
 bool Followers::is_behind_queue(Time now) const {
   const auto is_clear = [&](const Follower& one) {
     return one.recorded && is_elsewhere(one) && !one.gauge().is_full(now) && !one.is_silent(now, kDeafAfter);

@@ -43,6 +43,7 @@ class Followers {
 
   bool all_answer(Time now) const;       // so none that the record may name has taken over
   bool hears_no_backer(Time now) const;  // no replica that could back a reply
+  bool awaits_silent_one(Time now) const;
   // The primary's own link seems full, so etcd and gateways may only be slow to get through.
   bool is_behind_queue(Time now) const;
   bool is_held_back(Time now) const;  // by a link that is slow or strained, or has just stopped

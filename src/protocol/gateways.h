@@ -13,7 +13,7 @@ namespace ccr::protocol {
 struct Silences {
   struct Silence {
     Duration total{};
-    Duration isolated{};  // the part in which the primary heard no replica either
+    Duration isolated{};  // the part in which the primary missed a replica too
   };
   std::map<GatewayId, Silence> of;
   std::optional<Time> queue_seen;
@@ -29,7 +29,7 @@ class Gateways {
   void on_input(GatewayId id, const Input& input, Time now);
   void on_link_lost(GatewayId id);
   void forgive(Duration stall);
-  void discount_isolation(bool is_isolated, Time now);  // at each tick: whether no other host is heard
+  void discount_isolation(bool is_isolated, Time now);  // at each tick: whether it misses a replica
   void close();
   Silences silences(Time now) const;
 

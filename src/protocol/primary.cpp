@@ -233,7 +233,7 @@ Time Primary::tick(Time now) {
   bridge_.extend(holding_.log, released_, now);
   mirror_.tick(holding_.log, now);
 
-  gateways_.discount_isolation(followers_.hears_no_backer(now), now);
+  gateways_.discount_isolation(followers_.hears_no_backer(now) || followers_.awaits_silent_one(now), now);
   gateways_.tick(release(now), followers_.is_behind_queue(now), now);
   gateways_.feed_guest(followers_.is_held_back(now), now);
   send_to_replicas(now);

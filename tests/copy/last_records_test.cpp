@@ -34,6 +34,24 @@ TEST(LastRecords, KeepTheLatestAcrossARestartUntilTheyAreForgotten) {
   std::filesystem::remove_all(data);
 }
 
+TEST(LastRecords, OneThatTheDiskRefusedIsSavedOnceItCanBe) {
+  const Path data = Path(testing::TempDir()) / fmt::format("ccr-records-{:x}", random_id());
+  ASSERT_TRUE(make_private_directory(data));
+  ASSERT_TRUE(replace_file(data / "records", as_bytes("in the way")));
+  {
+    LastRecords records(data);
+    const std::jthread writer(std::bind_front(&LastRecords::run, &records));
+    records.note(kBook);
+    records.await_saved(kBook.spec.id, 1min);
+    std::filesystem::remove(data / "records");
+    const Path file = data / "records" / "0000000000000005";
+    for (const Time limit = Clock::now() + 30s; !std::filesystem::exists(file) && Clock::now() < limit;)
+      std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_THAT(load_from(data), ElementsAre(kBook));
+  std::filesystem::remove_all(data);
+}
+
 TEST(LastRecords, OfVersion1StillOpen) {
   EXPECT_THAT(load_from(Path(CCR_SAMPLES) / "records-v1"), ElementsAre(kBook));
 }

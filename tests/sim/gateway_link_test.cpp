@@ -79,6 +79,27 @@ TEST_P(TwoGateways, APrimaryThatWasCutOffItselfGivesThemTimeToReturn) {
   EXPECT_EQ(cluster.resets, 0);
 }
 
+TEST_P(TwoGateways, SoDoesOneThatWasCutOffWithAReplica) {
+  Host* const neighbour = GetParam() % 2 == 0 ? standby : witness;
+  const auto is_in_rack = [&](const Host& host) { return &host == primary || &host == neighbour; };
+  for (Host& host : cluster.hosts) cut(host.machine, cluster.etcd.machine);
+  for (Host* inside : {primary, neighbour}) {
+    for (Host& host : cluster.hosts) {
+      if (!is_in_rack(host)) cut(host.machine, inside->machine);
+    }
+    for (Machine& machine : cluster.gateway_machines) cut(machine, inside->machine);
+  }
+  world.run_for(8s);
+  for (Host& host : cluster.hosts) {
+    for (Host& other : cluster.hosts) host.machine.cut_off.erase(&other.machine);
+  }
+  world.run_for(1500ms);  // their dials are slower
+  for (Machine& machine : cluster.gateway_machines) machine.cut_off.clear();
+  for (Host& host : cluster.hosts) host.machine.cut_off = {&cluster.etcd.machine};
+  expect_service();
+  EXPECT_EQ(cluster.resets, 0);
+}
+
 TEST_P(TwoGateways, ThatTimeOutlastsACrashOfTheGuest) {
   Machine& late = cluster.gateway_machines.front();
   for (Host& host : cluster.hosts) {
