@@ -28,6 +28,15 @@ std::optional<CopyId> Dispute::judge(std::optional<uint64_t> own, const std::vec
   return std::nullopt;
 }
 
+bool Dispute::leaves_witness_alone() const {
+  const auto agreed = [&](const Member* one) {
+    return one != nullptr && std::ranges::count(note_.agreeing, one->id) > 0;
+  };
+  const Record& record = context_.record();
+  return agreed(record.replica(Role::kWitness)) && !agreed(record.replica(Role::kStandby)) &&
+         !agreed(&record.primary);
+}
+
 void Dispute::tick(Time now) {
   if (outvoted_ != 0 && !context_.record().names(outvoted_)) {
     outvoted_ = 0;

@@ -22,6 +22,7 @@ class Dispute {
   void tick(Time now);
 
   bool is_open() const { return note_.open; }
+  bool leaves_witness_alone() const;  // it outvoted the primary with a standby that is gone
   bool is_recorded() const { return note_ == context_.record().dispute; }
   const DisputeNote& note() const { return note_; }
 

@@ -32,6 +32,7 @@ class HostSearch {
   explicit HostSearch(const Context& context) : context_(context) {}
 
   Result<> replace(Role role, const std::string& host);  // a replica that is well
+  void cancel_replacement() { replacement_.reset(); }
 
   bool is_wanted(Role role, const Cover& cover) const;
   bool is_due(const Cover& cover, Time now);

@@ -180,6 +180,11 @@ Result<> Primary::switch_over(Time now) {
   if (const Status current = status(now); !current.in_sync) {
     return fail("a switchover needs both replicas in sync: {}", current.reason);
   }
+  if (dispute_.leaves_witness_alone()) {
+    return fail(
+        "its copies differ, and its new standby is a copy of the primary: only the witness has the "
+        "replicas' state. `ccr backup` saves that, and `ccr verify` gives it up");
+  }
   if (!switching_since_) switching_since_ = now;
   return {};
 }

@@ -34,6 +34,12 @@ void ReplicaSet::resume_recruit(Time now) {
   if (now - recruit_->answered >= kDropRecruitAfter) drop_recruit("it stopped answering", now);
 }
 
+// A new replica is a copy of the primary, which may be the one that is wrong.
+Result<> ReplicaSet::replace(Role role, const std::string& host) {
+  if (context_.record().dispute.open) return fail("`ccr verify` found that its copies differ: choose first");
+  return search_.replace(role, host);
+}
+
 void ReplicaSet::close() {
   if (recruit_ && !recruit_->started) context_.network.disconnect(recruit_->member.id);
   while (followers_.size() > 0) followers_.remove(followers_.begin()->member().id);
@@ -74,6 +80,7 @@ void ReplicaSet::follow_record(Time now) {
 bool ReplicaSet::joins_alone(Time now) const { return !recruit_->has_standby && !cover(now).has_disk(); }
 
 void ReplicaSet::tick(bool may_swap, Time now) {
+  if (context_.record().dispute.open) search_.cancel_replacement();
   take_answers(now);
   if (recruit_) advance_recruit(now);
   if (may_swap && context_.keeper.can_propose(now)) change_record(now);
@@ -183,7 +190,7 @@ bool ReplicaSet::is_superfluous(const Follower& recruit, Time now) const {
   if (context_.keeper.unsettled() || search_.is_wanted(role, cover(now))) return false;
   const auto again = spare_again_.find(role);
   return followers_.recorded(role)->held() >= log_.base().index &&
-         (again == spare_again_.end() || recruit_->placed >= again->second);
+         (context_.record().dispute.open || again == spare_again_.end() || recruit_->placed >= again->second);
 }
 
 void ReplicaSet::drop_recruit(const std::string& reason, Time now) {

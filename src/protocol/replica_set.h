@@ -17,7 +17,7 @@ class ReplicaSet {
   Followers& followers() { return followers_; }
   Follower* find(CopyId id) { return followers_.find(id); }
 
-  Result<> replace(Role role, const std::string& host) { return search_.replace(role, host); }
+  Result<> replace(Role role, const std::string& host);
   void close();                 // the Repair goes on
   void take_answers(Time now);  // that the Repair has
 
