@@ -263,8 +263,9 @@ TEST_F(ClientsTest, AClientThatVanishesWithOutputUnderWayIsClosedButNotOneThatOn
 TEST_F(ClientsTest, AClientThatReadsMayGoOverTheLimit) {
   start(4 * kMiB);
   const Fd client = connect();
+  Bytes room(25 * kMiB);  // growing it on the way would be a pause in reading
   send_all(client, as_bytes("bye 24"));
-  EXPECT_EQ(read_to_end(client).bytes.size(), 24 * kMiB);
+  EXPECT_EQ(::recv(client.get(), room.data(), room.size(), MSG_WAITALL), 24 * kMiB);
 }
 
 TEST_F(ClientsTest, InputStopsAtTheWindowAndResumesAfterAFailover) {
