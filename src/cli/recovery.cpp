@@ -232,6 +232,17 @@ Result<Source> most_advanced_source(const Evidence& evidence, const Record& reco
   });
 }
 
+// Freeing a disk may be all that such a bridge needs, so the operator must hear of it before using force.
+std::string describe_spoilt_bridges(const Evidence& evidence) {
+  std::string text;
+  for (const CopyReport& copy : evidence.copies) {
+    if (!is_spoilt(copy)) continue;
+    text += fmt::format("; the bridge on {} may hold later replies, and is passed over ({})",
+                        copy.member.host, copy.problem);
+  }
+  return text;
+}
+
 // The copies that may be deleted once `best` goes on. A bridge and its witness are of use only together, so
 // neither counts without the other.
 std::vector<protocol::CopyId> find_outdone(const Evidence& evidence, const Record& record,
@@ -344,8 +355,11 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::
   }
 
   const Evidence chosen = CCR_TRY(keep_side(evidence, newest, side));
-  const Source source = CCR_TRY(most_advanced_source(chosen, newest));
-  const std::string& doubt = replicas.error().message;
+  const std::string passed_over = describe_spoilt_bridges(chosen);
+  const Result<Source> best = most_advanced_source(chosen, newest);
+  if (!best) return fail("{}{}", best.error().message, passed_over);
+  const Source& source = *best;
+  const std::string doubt = replicas.error().message + passed_over;
   if (!force) {
     return fail("{}; if that cannot be mended, --force goes on from the copy on {}, which may lose replies",
                 doubt, source.end().member.host);

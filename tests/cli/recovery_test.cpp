@@ -161,6 +161,19 @@ TEST_F(Recovery, ABridgeCountsOnlyWithItsWitness) {
   EXPECT_FALSE(plan(true).record.bridge);
 }
 
+TEST_F(Recovery, ABridgeThatIsPassedOverIsNamedWithItsProblem) {
+  record.replicas = {standby};
+  record.bridge = {{4, Role::kWitness, "b", "b:1"}, witness};
+  evidence.stored = record;
+  add_bridge(4, 40, 90);
+  evidence.copies[0].problem = std::string(protocol::kHandbackFailed) + "no room";
+  const auto names_it = HasSubstr("the bridge on b may hold later replies, and is passed over (cannot hand");
+  EXPECT_THAT(refusal(true), names_it);
+  add(witness, 50);
+  EXPECT_THAT(refusal(), names_it);
+  EXPECT_THAT(plan(true).doubt, names_it);
+}
+
 TEST_F(Recovery, ForceTakesAMirrorThatTheRecordDoesNotName) {
   record.replicas = {standby};
   record.bridge = {{4, Role::kWitness, "p", "p:1"}, witness};
