@@ -18,7 +18,9 @@ constexpr uint64_t kSlowestUplink = 1000;  // bytes a second
 template <typename Address>
 CLI::Option* add_address(CLI::App& app, const std::string& flag, Address& address, const std::string& help) {
   return add_parsed(app, flag, "ADDR:PORT", help, [&address](const std::string& text) -> Result<> {
-    address = CCR_TRY(net::Address::parse(text));
+    const net::Address parsed = CCR_TRY(net::Address::parse(text));
+    if (!net::is_host(parsed.host)) return fail("'{}' is not an IPv6 address", parsed.host);
+    address = parsed;
     return {};
   });
 }
@@ -83,6 +85,8 @@ class HostCommand : public DaemonCommand {
   Result<> check_usage(const Common& common) const override {
     const net::Address address = options_.advertise.value_or(options_.listen);
     if (address.is_wildcard()) return fail("others cannot reach {}: give --advertise", address.text());
+    if (address.port == 0) return fail("others cannot reach port 0");
+    if (options_.metrics == options_.listen) return fail("--listen and --metrics need different ports");
     return check_daemon_usage(common, options_.metrics);
   }
 
