@@ -275,9 +275,72 @@ Times are in ms, and a cell lists every run. The commands are those of [the pres
 
 The skeleton had a p99 of 1.75, 1.21 and 1.08 ms †, or 0.54, 0.45 and 0.49 without a disk.
 
-## What the present table leaves out
+## 0.4.0 before its fixes (553d6b4 and 4bb8b5e)
 
-These are from 4bb8b5e, on the second machine of [that table](../docs/performance.md).
+Times are in ms. A p99 is the worst server's, from order to reply. Cells give the median and range of all runs: three, or six in the first row. Ratios are of medians.
+
+| `bench/rack` with | Figure | 0.3.2 | 0.4.0 | Ratio | Target |
+|---|---|---|---|---|---|
+| `--guests 20 --burst` | p99 | 434 (315–827) | **195** (158–573) | 0.45 | Missed: 0.2 |
+| | p99 † | 414 (406–573) | **182** (166–324) | 0.44 | Missed |
+| and `--epoch fixed:25ms` | p99 | | 262 (231–328) | | |
+| and `--floor` | p99 | | 37 (29–52) | | |
+| `--guests 20` | p99 | 21 (16–168) | **19** (14–57) | 0.92 | Missed: 0.5 |
+| | p99 † | 34 (22–35) | **18** (16–19) | 0.51 | Missed |
+| | p99.9 | 36 (25–213) | 29 (25–102) | 0.79 | Met: 3 p99s |
+| | Gbit/s | 1.0 (1.0–1.5) | 2.0 | 2.0 | Met: 2.5 |
+| and `--epoch fixed:25ms` | p99 | | 40 (34–86) | | |
+| and `--floor` | p99 | | 3.0 (1.1–6.0) | | |
+| `--guests 10 --burst` | p99 | 94 (81–125) | **46** (31–48) | 0.48 | Missed: 0.2 |
+| `--guests 10` | p99 | 8.2 (7.9–9.7) | **7.4** (6.7–15) | 0.90 | Missed: a tenth of fixed epochs |
+| `--guests 4 --burst` | p99 | 8.5 (7.7–15) | **6.6** (4.8–44) | 0.78 | Missed: 0.5 |
+| `--guests 4` | p99 | 2.9 (2.9–3.3) | **3.1** (2.4–15) | 1.04 | Missed: 0.5 |
+| | p99 † | 3.2 (3.0–3.4) | **2.9** (2.7–3.4) | 0.91 | Missed |
+| | p99.9 | 11 (7.9–14) | 7.7 (5.8–23) | 0.73 | Missed once: 3 p99s |
+| and `--witness-dir tmpfs` | p99 | 3.0 (2.9–4.2) | **1.4** (0.47–34) | 0.45 | Missed twice: 1.5 skeletons |
+| and `--epoch fixed:25ms` | p99 | | 29 (29–31) | | |
+| and `--fault kill`, 20 tries † | Pause | | **72** (69–80) | | Borderline: 80 |
+| | Others' longest | | Up to 69 | | Met: 100 |
+| and `--fault freeze`, 20 tries † | Pause | | **232** (223–241) | | Missed: 200 |
+| | Others' longest | | Up to 555 | | Missed: 250 |
+| A kill in a burst † | Pause | | **123** (103–131) | | Met: 150 |
+| | Until p99 is back | | 240 (150–250) | | Met: 1,000 |
+| | Others' p99, times an undisturbed burst's | | 2.4 (1.6–2.6) | | Missed: 2 |
+| Overload, µs of CPU a request † | Hosts, gateways | 7.7 (7.6–7.9) | 6.6 (6.5–7.2) | 0.86 | Missed: 0.5 |
+| | Guest | 5.3 (4.6–5.5) | 3.8 (3.3–4.0) | 0.71 | Met: 1 |
+| Key-value SETs, times Redis's † | 1 client | | 1.20 (1.15–1.23) | | Met: 1 |
+| | 50 clients | | 2.38 (2.29–2.39) | | Missed: 3 |
+| `records` †, one run | Slowest guest, MB/s | 70 | 114 | 1.6 | Missed: 300 |
+| | CPU, ns a byte | 18 | 13 | 0.72 | Missed: 0.5 |
+| `noise` †, one run | Link used | 53% | 79% | 1.5 | Missed: 90% |
+| | CPU, ns a byte | 19 | 13 | 0.67 | Missed: 0.5 |
+| `neighbours` †, one run | p99, times alone | 8.8 | 4.4 | 0.50 | Missed: 2 |
+
+A third machine ran the older e87ddb3 in turn with 4bb8b5e. It gave **0.4.0's worst steady figures**, for a reason not found. Cells list each p99; [some runs are missing](#against-e87ddb3).
+
+| Guests | e87ddb3 | 0.4.0 |
+|---|---|---|
+| 20, burst | 606, 1,311, 1,638 | 258 |
+| 20 | 623, 868, 885 | 76, 75 |
+| 4 | 4.2, 5.6 | 3.6, 4.1 |
+
+A skeleton of the reply path had a p99 of 2.9 (1.1–11), or 0.56 (0.47–1.6) without disk.
+
+| | |
+|---|---|
+| Machines | Virtual: 32 AMD EPYC vCPUs (family 25), Linux 6.18. † marks a second one. The hypervisor took 2.7 cores in one turn of 0.4.0 and 1.1 in one of 0.3.2, hence the wide ranges; on †, up to 1.2. |
+| Versions | 3858574 in turn with 553d6b4, or 4bb8b5e on †, always with 0.4.0's clients |
+| Command | [`bench/rack`](../docs/benchmarks.md) `--resident 256MiB --warm-up 2 --seconds 6 --seed N`. For 0.3.2, add `--bin OLD --load-bin NEW --stores declared`. |
+| Load | 25,000 requests a second for each matcher. A burst is four times that for 200 ms. |
+| A kill in a burst | `--guests 10 --fault kill --load-arg='--burst-at=0.95 --burst-at=2.95'`. Others' p99 is their worst in 100 ms. |
+| Overload | `taskset -c 0-7 bench/rack --guests 5 --rate 100000 --warm-up 1 --seconds 3` |
+| Key-value | `bench/kv --peer-only --repeats 1 --data /var/tmp`, against a replicated Redis that syncs each SET |
+| The last three | `bench/link --scale 1 --case NAME` |
+| Checks | In the finished runs, every answer was right, copies were equal, and nothing failed over without a fault. |
+
+## What that table leaves out
+
+These are from 4bb8b5e, on its second machine.
 
 | Run | Result |
 |---|---|

@@ -407,4 +407,17 @@ Models that made none of these changes read them.
 
 The changes to the matcher's `Delivery`, `DailyReset` and `Orders` cases, and to `OpenEpochTest`, were found as strict. Those to `tests/compiler/torture.cpp` and the load client were found weaker, and have been mended.
 
-No second reader has yet judged the tests that changed with bugs 100 (`Fill.AWindowOpensInsideALongCallback`), 206, 208 and 223 (`Delivery`, `NextExpected`, `Outages`), 213 (`HostsWord`) and 229.
+One more model read these, and had written none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Fill.AWindowOpensInsideALongCallback` (100) | Now `...OpensAtTheEndOfThatEpoch`, with a callback that ends | It demanded a cause of bug 100. As strict for the new rule: the window must open, and only on a chunk that ends an epoch. The full ring forces the order |
+| `Delivery.ATraderThatNeverAnswersDoesNotHoldMemoryForEver` (223) | Now `AFillWaitsForItsReceiptHoweverLateThatIs` | It demanded bug 223. As strict: it keeps the check that a fill is freed, now after the receipt |
+| `Delivery.AResetAmidAConnection...`, `AResetByTheTraderKeeps...`, `NextExpected.WithAResetItMustBeOne` (208) | Expect a fill again after a reset, or give a receipt first | They relied on bug 208. As strict: the replies are still matched exactly |
+| `Delivery.AFillComesAgainIfAGapFillMayHideItsReject` (206) | Expects a News, and numbers one higher | It demanded bug 206. As strict |
+| `Outages.LoseNoFillAndRepeatNoOrder` (223) | Uses the shared `Engine` | The same seeds, steps and assertions. Stricter on ResendRequests, Rejects and Logouts, which now count out of sequence too. Its engine now logs on again if the matcher closes without a Logout; the old one did not look either |
+| `HostsWord.AnUpgradeWhoseHostIsLostIsBarredBeforeItIsDenied` (213) | Loses its host just before the request | Stricter: the same bar, and a longer message. The old order demanded bug 213, and has its own case |
+| `test_the_configuration_says_what_it_lacks` (229) | Its etcd is `https://` | As strict: the same error is demanded |
+| `test_no_store_escapes` | Compares the copies before each rehash | Stricter: no command is dropped, and there are two more comparisons |
+| `SessionTest.TheFillsOfAnEarlierRunAreNotThisOnes` | Now `OnlyAFillThatIsOldIsSkippedForPossResend` | Stricter. The load client does now pass over one kind of News, only after a reconnect, which bug 206's fix sends; a new case holds it to that |
+| `bug_044_many_workloads_fail_over.py` | 60 workloads on four cores, not 100 on all | The same limit and verdict, but another trigger, harsher for each core. A fix must also be run at 100 workloads. It is an expected failure, and gates nothing |
