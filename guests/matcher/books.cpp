@@ -1,6 +1,9 @@
 #include "guests/matcher/books.h"
 
+#include <algorithm>
 #include <limits>
+
+#include "guests/matcher/session.h"
 
 namespace ccr::matcher {
 namespace {
@@ -169,21 +172,22 @@ bool Books::can_fill(const Terms& incoming) const {
   return false;
 }
 
-size_t Books::count_matches(const Terms& incoming, Quantity shares) const {
-  if (books_[incoming.symbol] == nullptr || first_match(incoming) == nullptr) return 0;
-  if (incoming.time_in_force == TimeInForce::kFillOrKill && !can_fill(incoming)) return 0;
+Books::Matches Books::count_matches(const Terms& incoming, Quantity shares) const {
+  if (books_[incoming.symbol] == nullptr || first_match(incoming) == nullptr) return {};
+  if (incoming.time_in_force == TimeInForce::kFillOrKill && !can_fill(incoming)) return {};
   const Level* root = opposite_side(incoming).root;
-  size_t count = 0;
+  Matches matches;
   for (const Level* level = best_level(root); level != nullptr && level->rank <= reach_of(incoming);
        level = level_after(root, level->rank)) {
     for (const QueueLink* link = level->next; link != level; link = link->next) {
-      ++count;
-      const Quantity leaves = static_cast<const Order*>(link)->leaves();
-      if (leaves >= shares) return count;
-      shares -= leaves;
+      const Order& resting = *static_cast<const Order*>(link);
+      ++matches.count;
+      matches.most_kept_fills = std::max(matches.most_kept_fills, resting.session->fills.size);
+      if (resting.leaves() >= shares) return matches;
+      shares -= resting.leaves();
     }
   }
-  return count;
+  return matches;
 }
 
 }  // namespace ccr::matcher

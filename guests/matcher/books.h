@@ -49,8 +49,12 @@ class Books {
 
   bool can_fill(const Terms& incoming) const;
 
-  // The number of resting orders that so many shares of an incoming one would trade with.
-  size_t count_matches(const Terms& incoming, Quantity shares) const;
+  // The resting orders that so many shares of an incoming one would trade with.
+  struct Matches {
+    size_t count = 0;
+    uint64_t most_kept_fills = 0;  // of any of their sessions
+  };
+  Matches count_matches(const Terms& incoming, Quantity shares) const;
 
  private:
   friend struct SavedState;

@@ -29,13 +29,8 @@ void add_order(Builder& report, const Order& order, const Standing& standing, Ex
 
 void add_fill(Builder& report, const Fill& fill) {
   if (fill.again) report.character(tag::kPossResend, 'Y');
-  const char type = fill.quantity > 0 ? exec_type::kTrade : exec_type::kCanceled;
-  add_order(report, *fill.order, fill.after, {type, fill.exec_id}, fill.name.view());
-  if (fill.quantity > 0) {
-    report.number(tag::kLastQty, fill.quantity).price(tag::kLastPx, fill.price);
-  } else {
-    report.text(tag::kText, kTooManyFills);
-  }
+  add_order(report, *fill.order, fill.after, {exec_type::kTrade, fill.exec_id}, fill.name.view());
+  report.number(tag::kLastQty, fill.quantity).price(tag::kLastPx, fill.price);
 }
 
 }  // namespace ccr::matcher

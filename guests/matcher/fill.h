@@ -1,11 +1,9 @@
-// All that it takes to report one side of a trade again, or an unsolicited cancel. KeptFills owns it.
+// All that it takes to report one side of a trade again. KeptFills owns it.
 #pragma once
 
 #include "guests/matcher/order.h"
 
 namespace ccr::matcher {
-
-inline constexpr std::string_view kTooManyFills = "Too many fills without a receipt: answer the TestRequest";
 
 struct Fill {
   static constexpr uint64_t kWaiting = UINT64_MAX;  // for a number, under which it is to come again
@@ -14,9 +12,9 @@ struct Fill {
   Order* order = nullptr;
   uint64_t exec_id = 0;
   Price price = 0;
-  Quantity quantity = 0;  // 0 for a cancel
-  bool sent = false;      // under its present number, and nothing since suggests that it went unread
-  bool again = false;     // it has had another number, so it goes with PossResend
+  Quantity quantity = 0;
+  bool sent = false;   // under its present number, and nothing since suggests that it went unread
+  bool again = false;  // it has had another number, so it goes with PossResend
   Standing after{};
   uint64_t sequence = 0;  // or kWaiting
   int64_t time_ms = 0;

@@ -7,31 +7,36 @@ namespace {
 
 // For a session with live orders: its connection, and what a resend takes besides its marks.
 constexpr size_t kReservedPerTrader = sizeof(Connection) + 2048;
-// So many kept fills are not held against a session, since any trader has some on their way.
-constexpr size_t kOrdinaryFills = 4096;
+
+// Any trader has some fills on their way, so the first are not held against it.
+size_t excess_of(uint64_t kept_fills) {
+  constexpr uint64_t kOrdinaryFills = 4096;
+  return kept_fills - std::min(kept_fills, kOrdinaryFills);
+}
 
 }  // namespace
 
-bool Market::make_room_for(const Terms& terms, Quantity leaves) {
+Market::Shortage Market::make_room_for(const Session& session, const Terms& terms, Quantity leaves) {
   forget(orders.evict_surplus());
-  return make_room(kSlotsForSessions + kMaxSlotsPerOrder + 2 * books.count_matches(terms, leaves));
-}
-
-bool Market::make_room(size_t count) {
-  while (slots.available() < count) {
-    if (!forget(orders.evict_surplus()) && !slots.grow() && !forget(orders.evict())) return false;
-  }
-  return true;
-}
-
-size_t Market::excess_fills(const Session& session) {
-  return session.fills.size - std::min<size_t>(session.fills.size, kOrdinaryFills);
+  if (!has_room_left(2 * excess_of(session.fills.size))) return Shortage::kOwnFills;
+  // One resting order can add fills without end, a share at a time.
+  const Books::Matches matches = books.count_matches(terms, leaves);
+  if (!has_room_left(excess_of(matches.most_kept_fills) / 2)) return Shortage::kCounterpartysFills;
+  return make_room(kSlotsForSessions + kMaxSlotsPerOrder + 2 * matches.count) ? Shortage::kNone
+                                                                              : Shortage::kHeap;
 }
 
 // A guest learns what the heap has left only by taking it. The slots then serve anybody.
 bool Market::has_room_left(size_t count) {
   while (slots.available() + orders.evictable() < count) {
     if (!slots.grow()) return false;
+  }
+  return true;
+}
+
+bool Market::make_room(size_t count) {
+  while (slots.available() < count) {
+    if (!forget(orders.evict_surplus()) && !slots.grow() && !forget(orders.evict())) return false;
   }
   return true;
 }
@@ -69,7 +74,6 @@ void Market::execute(Order& order, Reports& reports) {
     const Quantity quantity = std::min(order.leaves(), resting->leaves());
     fill(order, quantity, resting->terms.price, reports);
     fill(*resting, quantity, resting->terms.price, reports);
-    if (resting->live()) cancel_if_crowding(*resting, reports);
     if (!resting->live()) close(*resting);
   }
   if (order.live()) {
@@ -90,18 +94,6 @@ void Market::fill(Order& order, Quantity quantity, Price price, Reports& reports
     const int64_t shares = quantity;
     order.account->trade(order.terms.symbol, order.terms.side == Side::kBuy ? shares : -shares);
   }
-  report_and_keep(order, quantity, price, reports);
-}
-
-// One resting order can add fills without end, a share at a time. The report takes the slot that was found
-// for the level of the incoming order, which is filled and needs none.
-void Market::cancel_if_crowding(Order& resting, Reports& reports) {
-  if (has_room_left(excess_fills(*resting.session) / 2)) return;
-  cancel(resting);
-  report_and_keep(resting, 0, 0, reports);
-}
-
-void Market::report_and_keep(Order& order, Quantity quantity, Price price, Reports& reports) {
   reports.traded(fills.add({.order = &order,
                             .exec_id = reports.take_id(),
                             .price = price,

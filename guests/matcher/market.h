@@ -15,13 +15,13 @@ struct Market {
 
   explicit Market(size_t symbols) : books(symbols, reserve, slots) {}
 
-  // Comes before an order is opened or replaced, and finds all the slots that this and its fills can take. It
-  // may forget retired orders. False if the heap is exhausted.
-  bool make_room_for(const Terms& terms, Quantity leaves);
-  void make_room_for_a_session() { make_room(1); }
+  // Kept fills may not take the heap from all others, so a session that has too many gets no more.
+  enum class Shortage : uint8_t { kNone, kHeap, kOwnFills, kCounterpartysFills };
 
-  // False if its kept fills hold about as much of the heap as is left for all others.
-  bool may_add_orders(const Session& session) { return has_room_left(2 * excess_fills(session)); }
+  // Comes before an order is opened or replaced, and finds all the slots that this and its fills can take. It
+  // may forget retired orders.
+  Shortage make_room_for(const Session& session, const Terms& terms, Quantity leaves);
+  void make_room_for_a_session() { make_room(1); }
 
   // Makes a live order that is in no book yet. An empty account is none. Null if there are too many accounts.
   Order* open(Session& session, std::string_view name, std::string_view account, const Terms& terms,
@@ -51,9 +51,6 @@ struct Market {
 
  private:
   void fill(Order& order, Quantity quantity, Price price, Reports& reports);
-  void report_and_keep(Order& order, Quantity quantity, Price price, Reports& reports);
-  void cancel_if_crowding(Order& resting, Reports& reports);
-  static size_t excess_fills(const Session& session);
   bool has_room_left(size_t count);
   bool make_room(size_t count);
   bool forget(Order* order);  // one that was evicted; false if it is null

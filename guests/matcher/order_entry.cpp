@@ -20,7 +20,9 @@ constexpr Refusal kBadQuantity{13, "OrderQty must be whole, from 1 to 1000000000
 constexpr Refusal kBadPrice{kOtherCode, "Price must be from 0.0001 to 1000000000, with at most 4 decimals"};
 constexpr Refusal kLongName{kOtherCode, "ClOrdID and Account must be at most 64 bytes"};
 constexpr Refusal kNoRoom{kOtherCode, "Out of memory"};
-constexpr Refusal kNoReceipts{kOtherCode, kTooManyFills};
+constexpr Refusal kOwnFills{kOtherCode, "Too many fills without a receipt: answer the TestRequest"};
+constexpr Refusal kCounterpartysFills{
+    kOtherCode, "It would trade with a session that has too many fills without a receipt"};
 
 constexpr Refusal kTooLate{0, "Too late: the order is done"};
 constexpr Refusal kUnknownOrder{1, "Unknown order"};
@@ -32,6 +34,12 @@ constexpr Refusal kAlreadyFilled{kOtherCode, "OrderQty must be above CumQty"};
 template <typename Enum>
 bool is_one_of(Enum value, std::initializer_list<Enum> allowed) {
   return std::find(allowed.begin(), allowed.end(), value) != allowed.end();
+}
+
+std::optional<Refusal> refusal_for(Market::Shortage shortage) {
+  if (shortage == Market::Shortage::kNone) return std::nullopt;
+  if (shortage == Market::Shortage::kHeap) return kNoRoom;
+  return shortage == Market::Shortage::kOwnFills ? kOwnFills : kCounterpartysFills;
 }
 
 bool names_fit(const Message& request) {
@@ -114,8 +122,8 @@ OrderEntry::Verdict OrderEntry::enter(const Message& request) {
   Terms terms;
   if (!names_fit(request)) return kLongName;
   if (const Verdict refusal = read_terms(request, terms)) return refusal;
-  if (!market_.may_add_orders(session_)) return kNoReceipts;
-  if (!market_.make_room_for(terms, terms.quantity)) return kNoRoom;
+  if (const Verdict refusal = refusal_for(market_.make_room_for(session_, terms, terms.quantity)))
+    return refusal;
 
   Order* namesake = find_name(request);  // anew, since it may have made the room
   const Route route = Route::back_from(request);
@@ -155,12 +163,11 @@ OrderEntry::Verdict OrderEntry::replace(const Message& request, Order& order) {
       (order.account == nullptr || order.account->name.view() != request.text(tag::kAccount))) {
     return kOtherAccount;
   }
-  if (!Market::keeps_place(order, terms) && !market_.may_add_orders(session_)) return kNoReceipts;
-  const bool has_room = market_.make_room_for(terms, terms.quantity - order.filled);
-  if (!has_room && !Market::keeps_place(order, terms)) return kNoRoom;
+  const Verdict no_room = refusal_for(market_.make_room_for(session_, terms, terms.quantity - order.filled));
+  if (no_room && !Market::keeps_place(order, terms)) return no_room;
   if (Order* namesake = find_name(request)) market_.orders.forget(*namesake);
 
-  market_.orders.rename(order, request.text(tag::kClOrdId), has_room);
+  market_.orders.rename(order, request.text(tag::kClOrdId), !no_room);
   const bool lost_place = market_.amend(order, terms);
   reports_.replaced(order, request);
   if (lost_place) market_.execute(order, reports_);

@@ -84,24 +84,28 @@ TEST_F(Unconfirmed, TheRefusalOutlastsAnUpgrade) {
   EXPECT_THAT(silent.request("35=D|11=next|55=S0|54=1|38=1|40=1"), Are("150=0", "150=F", "150=F"));
 }
 
-TEST_F(Unconfirmed, AnAbsentTradersOrderIsCanceledBeforeItsFillsTakeAllAndTheReportIsKept) {
+TEST_F(Unconfirmed, AnAbsentTraderKeepsItsOrderAndStopsOnlyThoseThatWouldTradeWithIt) {
+  const std::string refusal = "58=It would trade with a session that has too many fills without a receipt";
   silent.request("35=D|11=offer|55=S0|54=2|38=1000000|40=2|44=20");
-  silent.request("35=D|11=untouched|55=S1|54=2|38=1|40=2|44=20");
   silent.disconnect();
   let_other_buy("55=S0|40=1", kMoreThanFits);
-  EXPECT_EQ(other_firm.order_ids.size(), kMoreThanFits);
   const size_t bought = other_firm.fills.size();
   EXPECT_GT(bought, 20'000);
+  let_other_buy("55=S1|40=2|44=5", 5000);
+  EXPECT_EQ(other_firm.order_ids.size(), bought + 5000);
 
-  chunks_left = SIZE_MAX;
-  venue.upgrade();
-  silent.reconnect();
-  Replies reports = silent.and_the_rest(silent.log_on("108=0|789=1"));
-  std::erase_if(reports, [](const Fields& report) { return !report.contains(150); });
-  ASSERT_EQ(reports.size(), bought + 1);
-  EXPECT_THAT(reports[bought - 1], Has(fmt::format("150=F|39=1|14={}", bought)));
-  EXPECT_THAT(reports[bought], Has(fmt::format("11=offer|150=4|39=4|151=0|32=|14={}|{}", bought, kRefusal)));
-  EXPECT_THAT(silent.request("35=H|11=untouched|55=S1|54=2"), Are("150=I|39=0"));
+  Trader third(venue, "THIRD");
+  third.log_on("108=0");
+  EXPECT_THAT(third.request("35=D|11=better|55=S0|54=2|38=2|40=2|44=19"), Are("150=0"));
+  EXPECT_THAT(third.request("35=D|11=both|55=S0|54=1|38=3|40=1"), Are("150=8|" + refusal));
+  EXPECT_THAT(third.request("35=D|11=one|55=S0|54=1|38=2|40=1"), Are("150=0", "150=F", "150=F"));
+  EXPECT_THAT(third.request("35=D|11=bid|55=S0|54=1|38=1|40=2|44=5"), Are("150=0"));
+  EXPECT_THAT(third.request("35=G|11=up|41=bid|55=S0|54=1|38=1|40=2|44=20"), Are("35=9|39=0|" + refusal));
+
+  catch_up();
+  EXPECT_EQ(silent_firm.fills.size(), bought);
+  third.replies();
+  EXPECT_THAT(third.request("35=G|11=up|41=bid|55=S0|54=1|38=1|40=2|44=20"), Are("150=5", "150=F|31=20"));
 }
 
 TEST_F(Unconfirmed, AFewFillsCostNothingWhenOthersHaveFilledTheHeap) {
