@@ -183,6 +183,8 @@ Each of these has a page, which says how far it is fixed:
 - [86](bug-086-kv-numbers.md): ZADD, ZPOPMIN and INCR read or wrote numbers unlike Redis
 - [87](bug-087-retired-secret-returns.md): an emptied secret file brought the retired secret back
 - [88](bug-088-foreign-next-secret.md): another user's `.next` file was taken as the secret
+- [89](bug-089-kv-rehash.md): in ccr-kv: a growing hash table froze the guest for seconds
+- [89](bug-089-rehash-counts-as-hang.md): in the runtime: a sound rehash counted as a hang
 - [90](bug-090-endless-send.md): an endless `ccr_send` filled its host's disk, and then its memory
 - [91](bug-091-calloc-after-free-hangs.md): `calloc` of a large block just freed counted as a hang
 - [92](bug-092-own-spare-blocks-standby.md): a workload's own dropped copy kept its new standby out
@@ -336,5 +338,19 @@ Each of these has a page, which says how far it is fixed:
 - [241](bug-241-delete-stale-record.md): `delete` could succeed on the word of hosts that the workload had left while it waited
 - [242](bug-242-delete-by-id-message.md): `delete ID` said that the name was deleted, while a namesake lived on
 - [243](bug-243-recover-refuses-bridged-primary.md): after etcd was lost, plain `recover` refused a running primary with a bridge and no standby
-- [244](bug-244-witness-without-inodes.md): a witness whose disk has no inodes left stays `protected` (open)
-- [245](bug-245-thawed-gateway-unlisted.md): `drain` overlooks a gateway that lost its name while frozen (open)
+- [244](bug-244-witness-without-inodes.md): a witness whose disk had no inodes left stayed `protected`
+- [245](bug-245-thawed-gateway-unlisted.md): `drain` overlooked a gateway that lost its name while frozen
+- [246](bug-246-silent-trader-fills-the-heap.md): one trader that gave no receipts filled the heap, and everybody's orders were refused
+- [247](bug-247-slot-changes-between-crashes.md): a new gateway's input could crash the guest three times, not two
+- [248](bug-248-reject-out-of-order.md): a report that was rejected as too old after a later one never came again
+- [249](bug-249-bridge-amid-epoch.md): a full lapsed witness kept the workload down if its bridge held no epoch's end
+- [250](bug-250-tried-hosts-never-retried.md): the search for a host that gateways reach never tried one twice
+- [251](bug-251-long-callbacks-never-move-back.md): a guest with regular long callbacks never moved back
+- [252](bug-252-note-never-retried.md): a note that a full disk had refused was never written again
+- [253](bug-253-rack-cut-resets-clients.md): a primary that was cut off with a replica reset healthy gateways' clients
+- [254](bug-254-upgrade-settles-dispute.md): `resize` and `upgrade` chose between copies that differ
+- [255](bug-255-delete-trusts-old-note.md): after etcd's loss, `delete` succeeded on one host's old note
+- [256](bug-256-delete-picks-namesake.md): `delete NAME` took an earlier namesake whose leftover had objected
+- [257](bug-257-outreach-settles-dispute.md): the move of an unreached standby chose between copies that differ
+- [258](bug-258-recover-hides-bridge.md): `recover` did not name a bridge that it passed over
+- [259](bug-259-more-hopeless-settings.md): four more settings that could never work did not exit with 2
