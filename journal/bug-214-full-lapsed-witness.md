@@ -7,4 +7,4 @@
 - **Tried:** on paper, a reserve on the witness's disk: a bridge may be as long as the workload's memory plus 2 GiB. And keeping the entries in the witness's memory: the record would name a disk that lacks replies.
 - **Test:** `test_a_lapsed_witness_with_no_room_for_its_bridge_still_restores` fails without the fix. `Bridging.AWitnessWithNoRoomForItsBridgeIsCopiedToAnotherDisk` and `PowerMayFailAtAnyPointOfThatCopy` check the promises throughout.
 - **Cost:** the image is read twice, and the bridge's host needs memory for it. Without that, or another disk, the workload still waits for room. Both hosts must run 0.4.
-  The full witness cannot note the new record. If the bridge's disk is full too, a lost etcd in the next seconds is a case of [bug 168](bug-168-stale-last-record.md).
+  The full witness cannot note the new record. With a full bridge too, that was [bug 260](bug-260-heir-unknown-to-recover.md).

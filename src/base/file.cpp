@@ -1,6 +1,7 @@
 #include "base/file.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -112,6 +113,15 @@ Result<> sync_directory(const Path& path) {
 
 Result<> make_private_directory(const Path& path) {
   return make_directory(std::filesystem::absolute(path), S_IRWXU);
+}
+
+Result<Fd> keep_program_in_memory(ByteView program) {
+  constexpr unsigned kExecutable = 0x10;  // MFD_EXEC, of Linux 6.3
+  Fd memory(::memfd_create("ccr-program", MFD_CLOEXEC | kExecutable));
+  if (!memory) memory = Fd(::memfd_create("ccr-program", MFD_CLOEXEC));  // it can still be read and sent
+  if (!memory) return fail_errno("cannot keep a program in memory");
+  CCR_TRY(write_at(memory.get(), program, 0));
+  return memory;
 }
 
 Result<uint64_t> room_for_files(const Path& path, uint64_t files) {

@@ -26,6 +26,8 @@ Result<std::vector<Path>> list_directory(const Path& path);
 Result<> sync_directory(const Path& path);
 // With its parents, durably. A new one is its owner's alone.
 Result<> make_private_directory(const Path& path);
+Result<Fd> keep_program_in_memory(ByteView program);  // executable, unless the system forbids that
+
 // The bytes that are free for new files on that disk, which are none unless it has so many inodes left.
 Result<uint64_t> room_for_files(const Path& path, uint64_t files);
 

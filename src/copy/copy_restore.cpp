@@ -9,6 +9,7 @@ namespace ccr::copy {
 namespace {
 
 constexpr Duration kReopenLimit = 5s;
+constexpr Duration kForgetLimit = 30s;
 
 bool holds_spare_in_memory(const directory::HostInfo& host, protocol::WorkloadId workload) {
   return std::ranges::any_of(host.spares, [&](const directory::Spare& spare) {
@@ -64,7 +65,11 @@ Result<> copy_to_any_disk(Services& services, const protocol::Spec& spec, const 
   const auto sender = still_image_sender(services, image, heir, std::move(checkpoint));
   const std::stop_callback on_stop(stop, [&] { sender->cancel(); });
   sender->hurry();
-  return sender->run();
+  CCR_TRY(sender->run());
+  // No disk of this record may have room for the next. `ccr recover` must not take it for the last (R11).
+  services.last_records.forget(spec.id);
+  services.last_records.await_saved(spec.id, kForgetLimit);
+  return {};
 }
 
 }  // namespace

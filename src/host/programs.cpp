@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <random>
@@ -20,13 +19,6 @@ constexpr Duration kRetryInterval = 1s;
 constexpr int kRestPerByteNs = 100;  // 10 MB/s
 constexpr size_t kMaxHostsAsked = 8;
 constexpr Duration kHoldUnusedFor = 10s;
-
-Result<Fd> copy_to_memory(ByteView program) {
-  Fd memory(::memfd_create("ccr-program", MFD_CLOEXEC));
-  if (!memory) return fail_errno("cannot keep a program in memory");
-  CCR_TRY(write_at(memory.get(), program, 0));
-  return memory;
-}
 
 Path path_of(const Fd& memory) { return fmt::format("/proc/{}/fd/{}", ::getpid(), memory.get()); }
 
@@ -72,7 +64,7 @@ Result<> Programs::hold(const std::string& hash, ByteView program, std::string f
   std::unique_lock lock(mutex_);
   if (!held_.contains(hash)) {
     lock.unlock();
-    Held fresh{CCR_TRY(copy_to_memory(program))};
+    Held fresh{CCR_TRY(keep_program_in_memory(program))};
     lock.lock();
     held_.try_emplace(hash, std::move(fresh));
   }

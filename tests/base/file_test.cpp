@@ -1,6 +1,10 @@
 #include "base/file.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
 
 #include "tests/directory/test_etcd.h"
 
@@ -18,6 +22,30 @@ extern "C" int __wrap_fsync(int fd) {
 
 namespace ccr::testing {
 namespace {
+
+int exit_code_of(const std::function<int()>& work) {
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(work());
+  int status = -1;
+  ::waitpid(child, &status, 0);
+  return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+}
+
+// The setting belongs to a pid namespace, so the test makes one of its own.
+TEST(ProgramInMemory, IsExecutableWhereThatIsNotTheDefault) {
+  constexpr int kCannotTry = 77;
+  const auto check = [] {
+    const Fd setting(::open("/proc/sys/vm/memfd_noexec", O_WRONLY | O_CLOEXEC));
+    if (::getpid() != 1 || ::write(setting.get(), "1", 1) != 1) return kCannotTry;
+    const Result<Fd> program = keep_program_in_memory(as_bytes("program"));
+    struct stat file{};
+    return program && ::fstat(program->get(), &file) == 0 && (file.st_mode & S_IXUSR) != 0 ? 0 : 1;
+  };
+  const int code =
+      exit_code_of([&] { return ::unshare(CLONE_NEWPID) == 0 ? exit_code_of(check) : kCannotTry; });
+  if (code == kCannotTry) GTEST_SKIP() << "it needs root and Linux 6.3";
+  EXPECT_EQ(code, 0);
+}
 
 TEST(PrivateDirectory, EveryNewLevelIsSyncedIntoItsParent) {
   const Folder folder;

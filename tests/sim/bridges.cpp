@@ -78,7 +78,10 @@ void Copy::copy_witness(const Member& source, Index at_least) {
       copy.disk_->seed(snapshot);
       copy.node_->replica()->on_seeded(snapshot.checkpoint);
       copy.node_->replica()->on_filled();
-      post(1ms, [this] { node_->on_resynced(0, {}, now()); });
+      post(1ms, [this] {
+        host_.last_record.reset();
+        node_->on_resynced(0, {}, now());
+      });
     };
     reach(heir.id, cluster_.shape.transfer_time, finish, failed);
   };

@@ -1,5 +1,9 @@
 """Power fails, and etcd comes back empty or from a snapshot."""
 
+import random
+import re
+from contextlib import suppress
+
 import pytest
 from fault_run.cluster import ETCD_PORT
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
@@ -8,7 +12,7 @@ from harness.etcd import member_command
 from harness.processes import program, run
 from harness.scope import wait_for
 from test_etcd import failing
-from test_keeping import Counter
+from test_keeping import Counter, stop_all
 
 ETCDCTL = ("env", "ETCDCTL_API=3", "etcdctl")
 
@@ -70,6 +74,31 @@ def test_a_witness_that_recover_could_not_know_of_halts_the_workload(start_clust
     start(cluster, "host3")
     counter.wait_for("a halt", lambda row: "etcd has gone back" in row["reason"])
     run(cluster.control.command("recover", "kv", "--force", "--yes", "--from", "host3"), timeout=60)
+    counter.count()
+
+
+def test_a_bridge_that_replaces_its_witness_leaves_no_note_of_the_old_record(start_cluster):
+    cluster = start_cluster(hosts=3, disks=True)
+    counter = Counter(cluster)
+    [name] = wait_for("a note", lambda: notes_on(cluster, PRIMARY))
+    cluster.disks[WITNESS].fill()
+    assert counter.ask(b"SET", b"v", random.randbytes(2 << 20)) == "+OK"
+    counter.count()
+    stop_all(cluster)
+    note = cluster.folder(PRIMARY) / "records" / name
+    old = note.read_bytes()
+    cluster.repair()
+
+    def has_heir():
+        log = cluster.processes[PRIMARY].output()
+        return re.search(f"handing the bridge back to witness (?!{WITNESS})", log)
+
+    def is_served():  # without that, if a stall of the primary's disk has put another in the bridge's place
+        return cluster.status().get("kv", {}).get("state") in ("unprotected", "protected")
+
+    wait_for("an heir", lambda: has_heir() or is_served(), 60)
+    with suppress(FileNotFoundError):
+        assert not has_heir() or note.read_bytes() != old
     counter.count()
 
 
