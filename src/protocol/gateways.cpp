@@ -15,7 +15,8 @@ constexpr Duration kCatchUpLimit = 3s;    // five round trips, from a restart to
 constexpr Duration kGreetingLimit = 2s;   // three of them, and the silence before
 constexpr Duration kRecoveryTime = 6s;
 constexpr Duration kLongestExcuse = 30s;
-constexpr Duration kBusyFor = 2s;  // after a gateway's last input
+constexpr Duration kTimeToGiveWay = kRetireSilentAfter - kOutOfReachAfter;  // as with no excuse
+constexpr Duration kBusyFor = 2s;                                           // after a gateway's last input
 constexpr uint64_t kBacklogParts = 256;
 constexpr uint64_t kLeastEventsAhead = 4;
 constexpr ConnectionId kNoConnection = 0;  // gateways count from 1
@@ -439,8 +440,10 @@ void Gateways::tick(bool may_release, bool behind_queue, Time now) {
   if (behind_queue) queue_seen_ = now;
   const bool record_changed =
       std::exchange(announced_version_, context_.record().version) != context_.record().version;
+  // An excuse also keeps this primary from giving way to a replica that they reach, which must come first.
+  if (count_heard(kOutOfReachAfter, now) == 0 && !are_out_of_reach(now)) retires_from_ = now + kTimeToGiveWay;
   // Gateways leave a primary whose successor they know, and that successor would inherit their retirement.
-  const bool may_retire = may_release && context_.keeper.latest().term <= term_;
+  const bool may_retire = may_release && context_.keeper.latest().term <= term_ && now >= retires_from_;
   for (auto& [id, gateway] : gateways_) {
     if (gateway.connected) hear_trickle(id, gateway, now);
     if (now >= gateway.retire_at + gateway.isolated && !is_excused(gateway, now) && may_retire &&

@@ -142,6 +142,7 @@ class Gateways {
   Time started_;
   std::map<GatewayId, Time> passed_over_;  // in the last term, and when each was heard
   Time discounted_until_;
+  Time retires_from_ = Time::min();
   std::vector<Poison> unsent_aborts_;
   size_t aborts_in_flight_ = 0;
   std::set<std::pair<GatewayId, ConnectionId>> aborted_;

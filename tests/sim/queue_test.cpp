@@ -73,6 +73,15 @@ TEST_P(Queue, ResetsNoClient) {
   EXPECT_EQ(cluster.resets, 0);
 }
 
+TEST_P(Queue, NorDoesOneThatHidesACutFromTheGateways) {
+  for (Machine& machine : cluster.gateway_machines) cut(machine, primary->machine);
+  jam(*primary, 1s);
+  world.run_for(10s);
+  EXPECT_EQ(record().term, 2);
+  expect_service();
+  EXPECT_EQ(cluster.resets, 0);
+}
+
 TEST_P(Queue, WithoutPulsesLooksLikeACut) {
   cluster.switchboard.carries_pulses = false;
   jam(*primary, 3s);
