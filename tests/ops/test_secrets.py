@@ -52,7 +52,9 @@ def test_files_are_private_and_the_secret_goes_nowhere(scope, binaries, tmp_path
 
     folder = control.secret_file.parent
     assert any(path.is_file() for path in folder.glob("host3/witness/*/*"))
-    for path in [folder, control.secret_file, *folder.glob("host?"), *folder.glob("host?/**/*")]:
+    for path in [folder, control.secret_file, *folder.glob("host?")]:
+        assert path.stat().st_mode & 0o077 == 0, path
+    for path in folder.glob("host?/**/*"):
         with suppress(FileNotFoundError):  # a draft has been renamed meanwhile
             assert path.stat().st_mode & 0o077 == 0, path
 
