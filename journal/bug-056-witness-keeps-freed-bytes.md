@@ -8,6 +8,6 @@ past the entry that zeroed them, so the witness skipped that entry.
 **Fix.** `channel::WindowOpening` keeps that `as_of`, since an earlier one would apply a patch twice. It lets the sender read only once the guest is seen inside a callback, or has ended the epoch that the
 host asked for, which frees nothing. This is all on the host, so it holds for programs of every version.
 
-**Tests.** `Fill.AWindowThatMovesWhileFreedPagesAreSentReadsThemCleared` is seeded, runs a real guest, and failed at its first seed without the wait. `Fill.AWindowOpensInsideALongCallback` shows that a fill still advances during one.
+**Tests.** `Fill.AWindowThatMovesWhileFreedPagesAreSentReadsThemCleared` is seeded, runs a real guest, and failed at its first seed without the wait. [Bug 100](bug-100-long-epochs-never-resync.md) covers a fill during a long callback.
 
 **Cost.** A step of a fill may wait for one more epoch.

@@ -638,11 +638,11 @@ waited 2 s more and the witness did not. The judge does not ask which copy took 
 In `small-share-given-primary`: 100 Mbit/s, a queue of 100 ms, and a frozen primary. All six guests took over within 0.23 s. From 0.25 s until the link was widened at 2 s, five answered 158 to 186 requests each.
 The last to take over answered 37, with `witness h3 takes epochs too slowly`. The longest silence was 0.74 s, and the state had been `unprotected`, so promise 6 holds. The changelog's line that standbys share a link fairly from the start does not.
 
-The other three failovers of six guests were even. Two of them were at `protected`, with silences of 0.44 and 0.37 s. The last round saw starvation in three of nine runs with `--uplink`, so one even run does not show that it is gone there.
+The other three failovers of six guests were even. Two of them were at `protected`, with silences of 0.44 and 0.37 s. The previous check saw starvation in three of nine runs with `--uplink`, so one even run does not show that it is gone there.
 
 ### No slow share was `protected`
 
-At 2 MB/s a guest, the last `protected` sample came 0.13 s into the surge. All three runs drew a queue of 100 ms, so the last round's case, with 5 ms, was not met. Two single guests behind a queue of 2 ms stayed
+At 2 MB/s a guest, the last `protected` sample came 0.13 s into the surge. All three runs drew a queue of 100 ms, so the previous check's case, with 5 ms, was not met. Two single guests behind a queue of 2 ms stayed
 `protected` for over a second while their replies were 100 ms behind 4 MB/s. Both ran at close to that rate, where the manual allows either state.
 
 ## The check on 3c9b906
@@ -706,7 +706,7 @@ scenarios that kill every host. Any fault of the standby since the last `protect
 The rule also lets a witness restore once a standby has not taken over for 4 s. The judge accepts no such restore if the standby was well, because that standby has then failed at its one job.
 
 Judged again, 1,199 kept records of all versions show 1,527 restores. The standby was not recorded in 818, lost in 685, cut from etcd in 8 and well in 16. Those 16 are in ten records: six of the
-eight of `etcd-down`, and four on full links. None is in a scenario of chaos or power cuts. The last round's record of `short-and-lost-primary-primary` was not kept.
+eight of `etcd-down`, and four on full links. None is in a scenario of chaos or power cuts. The previous check's record of `short-and-lost-primary-primary` was not kept.
 
 ### The median is not enough
 

@@ -62,7 +62,7 @@ and no session needs a buffer of unbounded size.
 ## Two switches that are off
 
 `--reset-at` starts sequence numbers again each day. Engines on a daily schedule need it, but the time is the venue's to choose, and engines that keep their numbers would be surprised.
-`--allow-user-tags` lets tags from 5000 up through. Without it a mistyped tag is rejected, as before. With all of that round's FIX changes a request took 14.0 to 14.4 µs, against 13.1 to 14.5.
+`--allow-user-tags` lets tags from 5000 up through. Without it a mistyped tag is rejected, as before. With all of these FIX changes a request took 14.0 to 14.4 µs, against 13.1 to 14.5.
 
 ## What a request costs on 0.4.0
 

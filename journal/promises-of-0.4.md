@@ -1,6 +1,6 @@
 ## L. Promised by the documents of 0.4.0
 
-These go beyond sections A to K. A source of "same" is that of the row above.
+These go beyond what the documents of 0.3.2 promised. A source of "same" is that of the row above.
 
 |id|Promise|Assumes, or except|Source|
 |-|-|-|-|
