@@ -143,7 +143,7 @@ class BackupCommand : public ClusterCommand {
     if (witness == nullptr) return fail("cannot back up {} until it has a witness; see `ccr status`", name_);
     if (!stored.record.halted.empty())
       note(fmt::format("warning: {} is halted: {}", name_, stored.record.halted));
-    if (stored.record.dispute.open) {
+    if (record->dispute.open) {
       note(fmt::format("warning: `ccr verify` found that the copies of {} differ, and this is the witness's",
                        name_));
     }

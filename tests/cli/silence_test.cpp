@@ -190,6 +190,20 @@ TEST_F(HostsWord, BackupWarnsOfCopiesThatDiffer) {
   EXPECT_THAT(::testing::internal::GetCapturedStderr(), HasSubstr("the copies of book differ"));
 }
 
+TEST_F(HostsWord, BackupWarnsOfADifferenceThatEtcdHasForgotten) {
+  record.replicas = {{3, Role::kWitness, "second", "127.0.0.1:1"}};
+  must(etcd.directory->create(*protocol::objection(record, {.spec = record.spec, .version = 0})));
+  record.version += 5;
+  record.dispute.open = true;
+  hold(first, record.primary);
+  hold(second, record.replicas[0]);
+  ::testing::internal::CaptureStderr();
+  const std::string error =
+      error_from(cli::backup_command(), {"backup", "book", etcd.folder.write("book.ccr", "")});
+  EXPECT_THAT(::testing::internal::GetCapturedStderr(), HasSubstr("the copies of book differ"));
+  EXPECT_THAT(error, HasSubstr("from its witness on second"));
+}
+
 TEST_F(HostsWord, BackupDoesNotChooseBetweenNamesakesOnceEtcdHasGoneBack) {
   record.replicas = {{3, Role::kWitness, "second", second.info.address}};
   must(etcd.directory->create(*protocol::objection(record, {.spec = record.spec, .version = 0})));
