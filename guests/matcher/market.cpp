@@ -26,12 +26,10 @@ Market::Shortage Market::make_room_for(const Session& session, const Terms& term
                                                                               : Shortage::kHeap;
 }
 
-// A guest learns what the heap has left only by taking it. The slots then serve anybody.
+// A guest learns what the heap has left only by taking it. In the reserve, it serves orders and logons.
 bool Market::has_room_left(size_t count) {
-  while (slots.available() + orders.evictable() < count) {
-    if (!slots.grow()) return false;
-  }
-  return true;
+  const size_t at_hand = slots.available() + orders.evictable();
+  return at_hand >= count || reserve.refill((count - at_hand) * Slots::kBytes);
 }
 
 bool Market::make_room(size_t count) {

@@ -20,7 +20,7 @@ constexpr Refusal kBadQuantity{13, "OrderQty must be whole, from 1 to 1000000000
 constexpr Refusal kBadPrice{kOtherCode, "Price must be from 0.0001 to 1000000000, with at most 4 decimals"};
 constexpr Refusal kLongName{kOtherCode, "ClOrdID and Account must be at most 64 bytes"};
 constexpr Refusal kNoRoom{kOtherCode, "Out of memory"};
-constexpr Refusal kOwnFills{kOtherCode, "Too many fills without a receipt: answer the TestRequest"};
+constexpr Refusal kOwnFills{kOtherCode, "Too many fills without a receipt: answer the next TestRequest"};
 constexpr Refusal kCounterpartysFills{
     kOtherCode, "It would trade with a session that has too many fills without a receipt"};
 

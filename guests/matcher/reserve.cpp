@@ -18,8 +18,8 @@ Reserve::~Reserve() {
 void Reserve::want_more(size_t bytes) { store(wanted_bytes_, wanted_bytes_ + bytes); }
 void Reserve::want_less(size_t bytes) { store(wanted_bytes_, wanted_bytes_ - bytes); }
 
-bool Reserve::refill() {
-  while (held_bytes_ < wanted_bytes_) {
+bool Reserve::refill(size_t spare_bytes) {
+  while (held_bytes_ < wanted_bytes_ + spare_bytes) {
     auto* chunk = static_cast<Chunk*>(new_chunk());
     if (chunk == nullptr) return false;
     store(chunk->next, chunks_);

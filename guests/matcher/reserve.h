@@ -18,7 +18,8 @@ class Reserve {
 
   void want_more(size_t bytes);
   void want_less(size_t bytes);
-  bool refill();  // false if the heap has too little
+  // Makes it whole, with so much to spare. False if the heap has too little.
+  bool refill(size_t spare_bytes = 0);
 
   // Each starts at a page, and is null if there is none. A spare one leaves the reserve whole.
   void* spare_chunk();

@@ -1,6 +1,8 @@
 // A trader that gives no receipts cannot take the heap from the others, and loses no fill.
 #include <fmt/format.h>
 
+#include <list>
+
 #include "tests/matcher/engine.h"
 
 namespace ccr::testing {
@@ -8,7 +10,7 @@ namespace {
 
 constexpr size_t kChunks = 24;  // about 32,000 slots
 constexpr int kMoreThanFits = 40'000;
-const std::string kRefusal = "58=Too many fills without a receipt: answer the TestRequest";
+const std::string kRefusal = "58=Too many fills without a receipt: answer the next TestRequest";
 
 class Unconfirmed : public ::testing::Test {
  protected:
@@ -72,6 +74,13 @@ TEST_F(Unconfirmed, OnlyItsOwnOrdersAreRefusedAndOnlyUntilItAnswers) {
   successor.request("35=D|11=again|55=S0|54=1|38=1|40=2|44=5");
   successor.read(SIZE_MAX);
   EXPECT_TRUE(silent_firm.order_ids.contains("again"));
+}
+
+TEST_F(Unconfirmed, WhatItLeavesServesLogonsToo) {
+  trade_with_itself_until_refused();
+  std::list<Trader> traders;
+  for (int number = 0; number < 900; ++number)  // the reserve alone holds about 600
+    ASSERT_THAT(traders.emplace_back(venue, fmt::format("T{}", number)).log_on(), Are("35=A")) << number;
 }
 
 TEST_F(Unconfirmed, TheRefusalOutlastsAnUpgrade) {
