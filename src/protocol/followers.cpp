@@ -4,7 +4,8 @@
 
 namespace ccr::protocol {
 
-Followers::Followers(const Context& context, const Log& log, Time now) : context_(context), log_(log) {
+Followers::Followers(const Context& context, const Log& log, Time now)
+    : context_(context), log_(log), timely_at_(now) {
   for (const Member& replica : context_.record().replicas)
     all_.emplace_back(context_.network, replica, 0, now).recorded = true;
 }
@@ -31,6 +32,7 @@ void Followers::remove(CopyId id) {
 void Followers::look_for_queue(Time now) {
   const auto answers = [&](const Follower& one) { return is_elsewhere(one) && one.within_lease(now); };
   const bool one_answers = std::ranges::any_of(all_, answers);
+  if (one_answers || count_heard(now) == 0) timely_at_ = now;
   for (Follower& follower : all_) {
     LinkGauge& gauge = follower.gauge();
     const std::string_view from = one_answers ? follower.member().host : std::string_view();
@@ -99,6 +101,15 @@ bool Followers::hears_no_backer(Time now) const {
 bool Followers::awaits_silent_one(Time now) const {
   return std::ranges::any_of(
       all_, [&](const Follower& one) { return one.awaited() && one.is_silent(now, kDeafAfter); });
+}
+
+ptrdiff_t Followers::count_heard(Time now) const {
+  return std::ranges::count_if(
+      all_, [&](const Follower& one) { return is_elsewhere(one) && !one.is_silent(now, kDeafAfter); });
+}
+
+bool Followers::are_all_late(Time now) const {
+  return now - timely_at_ >= kTooFarAfter && count_heard(now) >= 2;
 }
 
 bool Followers::is_behind_queue(Time now) const {

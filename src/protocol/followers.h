@@ -44,15 +44,20 @@ class Followers {
   bool all_answer(Time now) const;       // so none that the record may name has taken over
   bool hears_no_backer(Time now) const;  // no replica that could back a reply
   bool awaits_silent_one(Time now) const;
+  // Two have long answered too late for the lease, and none in time. So the delay seems to be this host's.
+  bool are_all_late(Time now) const;
   // The primary's own link seems full, so etcd and gateways may only be slow to get through.
   bool is_behind_queue(Time now) const;
   bool is_held_back(Time now) const;  // by a link that is slow or strained, or has just stopped
   void survey_queues(std::vector<pacing::Queue>& queues, Time now) const;
 
  private:
+  ptrdiff_t count_heard(Time now) const;  // on other hosts
+
   Context context_;
   const Log& log_;
   std::list<Follower> all_;
+  Time timely_at_;           // when one on another host last had a lease, or none was heard
   std::set<CopyId> opened_;  // those that have a copy which this primary can go on with
 };
 

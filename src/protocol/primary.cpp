@@ -287,7 +287,7 @@ void Primary::send_to_replicas(Time now) {
   Heartbeat heartbeat{.term = term_,
                       .stamp = stamp_of(now),
                       .record_version = context_.keeper.is_in_doubt(now) ? 0 : context_.record().version,
-                      .stuck = release_.is_stuck(now) || is_out_of_reach(now),
+                      .stuck = release_.is_stuck(now) || is_out_of_reach(now) || followers_.are_all_late(now),
                       .yield = yielded_};
   if (beats) replicas_.reassure_recruit(heartbeat);
   for (Follower& follower : followers_) {

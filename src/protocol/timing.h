@@ -37,6 +37,7 @@ inline constexpr Duration kDropRecruitAfter = 5s;    // while it delays nobody
 inline constexpr Duration kReopenAfter = 100ms;
 inline constexpr Duration kStuckAfter = 1s;    // a primary that cannot serve for this long invites a takeover
 inline constexpr Duration kDeafAfter = 400ms;  // so does one that hears no replica
+inline constexpr Duration kTooFarAfter = 20s;  // or gets no answer within the lease
 inline constexpr Duration kOutOfReachAfter = 600ms;  // or no gateway, while one is looking for it
 inline constexpr Duration kDiscardAfter = 3s;
 inline constexpr Duration kSwitchoverWait = 2s;  // for a moment of `holding` to pass

@@ -129,7 +129,8 @@ void Endpoint::transmit(Socket& from, Packet packet) {
 
 void Endpoint::propagate(Socket& from, Packet packet) {
   const Duration lag = from.other->machine == from.machine ? 0ns : from.machine->lag;
-  const Duration delay = world_.random.between(20us, switchboard_.latency + lag);
+  const Duration delay = world_.random.between(20us, switchboard_.latency + lag) +
+                         from.machine->distance_to(*from.other->machine);
   from.sent.emplace_back(world_.now() + delay, std::move(packet));
   if (from.sent.size() == 1) world_.after(delay, [this, &from] { carry(from); });
 }

@@ -28,11 +28,15 @@ class Machine {
 
   bool reaches(const Machine& other) const { return other.powered && !cut_off.contains(&other); }
   bool talks_to(const Machine& other) const { return reaches(other) && other.reaches(*this); }
+  Duration distance_to(const Machine& other) const {
+    return &other == this ? 0ns : distance + other.distance;
+  }
 
   bool powered = true;
   bool running = true;                    // its daemon
   std::multiset<const Machine*> cut_off;  // what it sends there is lost
   Duration lag{};                         // at most this is added to what it sends to others
+  Duration distance{};                    // this is added to messages and pulses, each way
   Duration entry_time{};                  // a narrow link brings it queued entries this far apart
   std::optional<Duration> queue;          // pulses to it wait this long, and its links carry nothing
   Wire in;
