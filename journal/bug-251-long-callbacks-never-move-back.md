@@ -2,6 +2,6 @@
 
 - **Found by:** a model tester of the fix for [42](bug-042-failover-in-a-large-epoch.md), which caused it.
 - **Cause:** a move back waits for some seconds of `protected`, and each long callback now began that wait again.
-- **Fix:** it disregards long epochs, as commands do.
-- **Test:** `test_a_long_callback_does_not_keep_a_workload_from_moving_back` fails without the fix.
-- **Cost:** none. As before, a switchover that meets a long callback gives up, and is tried again later.
+- **Fix:** long epochs no longer end that wait.
+- **Test:** `test_long_callbacks_do_not_keep_a_workload_from_moving_back` fails without the fix.
+- **Cost:** its first form caused [bug 267](bug-267-move-back-reruns-callback.md).

@@ -58,7 +58,10 @@ bool Homing::is_due(const control::CopyReport& report, Time now) {
     watch.at_rest_since = now;
     watch.next_look = now + jittered(kLeastRest * (1 << std::min(watch.recent_moves, kMaxDoublings)));
   }
-  return version != 0 && now >= watch.next_look;
+  // A long epoch does not end the rest, but a move would run it again.
+  const bool is_good_moment =
+      lacks_only_standby(report.record) || report.primary->state == control::State::kProtected;
+  return version != 0 && now >= watch.next_look && is_good_moment;
 }
 
 // A workload that is in place costs one small read each time its record changes. Only the others list the

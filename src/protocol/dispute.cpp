@@ -22,8 +22,12 @@ std::optional<CopyId> Dispute::judge(std::optional<uint64_t> own, const std::vec
     outvoted_ = std::ranges::find_if(replicas, [&](const Digested& one) { return one.digest != own; })->copy;
     return outvoted_;
   }
+  const Member* witness = context_.record().replica(Role::kWitness);
   for (const Digested& replica : replicas) {
-    if (replica.digest && digests.count(*replica.digest) > 1) note_.agreeing.push_back(replica.copy);
+    const bool is_sole_witness =
+        own && digests.size() == 2 && witness != nullptr && witness->id == replica.copy;
+    if (replica.digest && (is_sole_witness || digests.count(*replica.digest) > 1))
+      note_.agreeing.push_back(replica.copy);
   }
   return std::nullopt;
 }

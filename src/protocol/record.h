@@ -83,7 +83,8 @@ struct CrashNote {
 // `ccr verify` found that the copies differ, and they are not known to be equal again.
 struct DisputeNote {
   bool open = false;
-  std::vector<CopyId> agreeing;  // the replicas, if they equalled each other
+  std::vector<CopyId>
+      agreeing;  // the replicas, if they equalled each other, or the witness if it alone answered
 
   bool operator==(const DisputeNote&) const = default;
 };

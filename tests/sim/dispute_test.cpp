@@ -36,5 +36,14 @@ TEST_P(Outvoted, ASwitchoverDoesNotPassACopyOfThePrimaryOffAsTheReplicas) {
   EXPECT_FALSE(leader().switch_over(primary->machine.clock()));
 }
 
+TEST_P(Outvoted, NorAfterAComparisonThatTheStandbyMissed) {
+  if (GetParam() % 2 == 0) verify();
+  cluster.power_off(standby->machine);
+  step_until([&] { return record().replica(Role::kStandby) == nullptr; });
+  leader().on_compared(1, {{record().replica(Role::kWitness)->id, 2}});
+  ASSERT_TRUE(cluster.run_until([&] { return status().in_sync; }, 10s));
+  EXPECT_FALSE(leader().switch_over(primary->machine.clock()));
+}
+
 }  // namespace
 }  // namespace ccr::sim

@@ -3,6 +3,7 @@
 import lzma
 import re
 import socket
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -152,15 +153,39 @@ def test_a_long_callback_is_not_protected(start, runtime):
     assert cluster.status()["runaway"]["state"] != "protected"
 
 
-def test_a_long_callback_does_not_keep_a_workload_from_moving_back(start):
+MOVE_BACK = "moving the primary back"
+
+
+def fail_over_to_a_standby_host(start):
     roles = {"host0": "primary,witness", "host1": "standby", "host2": "primary,witness"}
     cluster, client = start(move_back=True, flags={host: [f"--roles={its}"] for host, its in roles.items()})
     cluster.kill("host0")
     assert client.ask("add") == 2
+    return cluster, client
+
+
+def test_long_callbacks_do_not_keep_a_workload_from_moving_back(start):
+    cluster, client = fail_over_to_a_standby_host(start)
+    cluster.repair()
+    cluster.control.wait_until_protected()
+
+    def has_moved():
+        assert client.ask("wait slowly") == 2
+        return MOVE_BACK in cluster.processes["host1"].output()
+
+    wait_for("the move", has_moved, 90, interval=1.5)  # the gaps are shorter than the rest before a move
+
+
+def test_a_workload_does_not_move_back_amid_a_long_callback(start):
+    cluster, client = fail_over_to_a_standby_host(start)
+    earliest_move = time.monotonic() + 3
     cluster.repair()
     cluster.control.wait_until_protected()
     client.send("wait slowly for ever")
-    cluster.processes["host1"].wait_for_output("moving the primary back", 40)
+    wait_for("the reason", lambda: "run it again" in str(cluster.status()), 30)
+    if time.monotonic() < earliest_move:  # or it may have begun before the callback
+        time.sleep(9)
+        assert MOVE_BACK not in cluster.processes["host1"].output()
 
 
 def test_a_primary_that_is_deposed_in_a_large_epoch_keeps_its_copy(start, scope):
