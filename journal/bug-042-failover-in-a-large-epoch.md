@@ -7,4 +7,5 @@
   applying it says so itself. The replicas count as in sync, so a switchover or drain goes ahead, and commands that wait for protection accept this reason.
 - **Test:** `test_a_long_callback_is_not_protected`, which fails without the fix, and `ReworkTest`. The tester's script passes. A primary that was frozen at the last `protected` moment before such an epoch added 0.1 s to the request,
   and at the first one after it paused clients for 0.2 s.
+- **Still open:** the pause. `tests/open_bugs/bug_042_failover_in_a_long_callback.py` is its expected failure: a kill 2 s into a callback added 2.0 s, and one at its start 0.07 s.
 - **Cost:** a guest with callbacks of over 400 ms is `unprotected` during them, which `ccr status --check` and the metrics show. The pause itself is as long as before.
