@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <filesystem>
+#include <fstream>
 #include <utility>
 
 #include "tests/fake_runtime/fake_runtime.h"
@@ -137,6 +139,29 @@ TEST_F(Store, ABrokenStreamIsClosed) {
     EXPECT_THAT(send(input), StartsWith("-ERR Protocol error: "));
     EXPECT_TRUE(runtime.closed.contains(kConnection));
   }
+}
+
+// Never edit the sample: a new format gets a new one.
+TEST_F(Store, TheSavedStateOfVersion1LoadsWhole) {
+  ccr_on_close(kConnection);
+  std::ifstream file(CCR_SAMPLES "/kv-v1/state", std::ios::binary);
+  runtime.saved.assign(std::istreambuf_iterator<char>(file), {});
+  ccr_on_load(0, nullptr);
+  EXPECT_EQ(runtime.loaded_bytes, runtime.saved.size());
+  EXPECT_EQ(send("lf\r\n"), "+OK\r\n");
+  EXPECT_EQ(run("DBSIZE; GET cut; GET text; LRANGE list 0 -1; HGETALL hash"),
+            ":6 $4 half $3 a b *2 $1 b $1 a *4 $1 f $1 1 $1 g $1 2");
+  EXPECT_EQ(run("SCARD set; SISMEMBER set x; SISMEMBER set y; ZPOPMIN ranks; ZPOPMIN ranks"),
+            ":2 :1 :1 *2 $1 z $4 -1.5 *2 $1 a $1 2");
+}
+
+// Writes tests/samples/kv-new: a key of each type, and a half-read command.
+TEST_F(Store, DISABLED_WriteSample) {
+  run("SET text 'a b'; RPUSH list b a; HSET hash f 1 g 2; SADD set x y; ZADD ranks 2 a -1.5 z");
+  send("*3\r\n$3\r\nSET\r\n$3\r\ncut\r\n$4\r\nha");
+  ccr_on_save();
+  std::filesystem::create_directory(CCR_SAMPLES "/kv-new");
+  std::ofstream(CCR_SAMPLES "/kv-new/state", std::ios::binary) << runtime.saved;
 }
 
 }  // namespace
