@@ -145,6 +145,20 @@ def test_the_sample_restores_and_damage_to_it_leaves_nothing(scope, tmp_path, cl
     assert Client(scope, restore(cluster, "again", file)).ask("add") == "5"
 
 
+def test_a_stored_guest_of_runtime_version_2_runs_and_upgrades(scope, tmp_path, cluster):
+    """The sample is a backup of upgradable_guest.cpp, as 0.4.0 linked it, with a timer and one connection."""
+    file = tmp_path / "counter.ccr"
+    file.write_bytes(lzma.decompress((ROOT / "tests/samples/guest-v2/counter.ccr.xz").read_bytes()))
+    client = Client(scope, restore(cluster, "counter", file))
+    assert client.ask("add") == "kept 4"
+    wait_for("the old connection's close", lambda: client.ask("closes") == "kept 1")
+    cluster.control.wait_until_protected(60)
+    run(cluster.control.command("upgrade", "counter", "--", "ccr-upgradable-guest-70000", "new"))
+    assert client.ask("add") == "new 5"
+    ticks = client.ask("ticks")
+    wait_for("the timer", lambda: client.ask("ticks") != ticks)
+
+
 @pytest.mark.parametrize("victim", ["primary", "witness"])
 def test_a_host_dies_during_a_backup(scope, binaries, tmp_path, cluster, victim):
     port = cluster.workload_ports[0]
