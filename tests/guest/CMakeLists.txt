@@ -26,3 +26,4 @@ set(runtime ${PROJECT_SOURCE_DIR}/src/guest)
 ccr_test(guest_test SOURCES ${sources} ${runtime}/signal_return.cpp ${runtime}/store_decoder.cpp
          LINKS ccr_test_host)
 add_dependencies(guest_test ccr-probe-guest ccr-probe-guest-instrumented ccr-ordinary-guest ccr-odd-guest)
+target_compile_definitions(guest_test PRIVATE CCR_SAMPLES="${PROJECT_SOURCE_DIR}/tests/samples")
