@@ -354,3 +354,12 @@ Each of these has a page, which says how far it is fixed:
 - [257](bug-257-outreach-settles-dispute.md): the move of an unreached standby chose between copies that differ
 - [258](bug-258-recover-hides-bridge.md): `recover` did not name a bridge that it passed over
 - [259](bug-259-more-hopeless-settings.md): four more settings that could never work did not exit with 2
+- [260](bug-260-heir-unknown-to-recover.md): plain `recover` trusted the old record after a bridge had replaced its full witness
+- [261](bug-261-memfd-noexec.md): a program in memory could not run under `vm.memfd_noexec=1`
+- [262](bug-262-retired-as-the-primary-gives-way.md): after a queue, a primary reset its gateways' clients just as it gave way
+- [263](bug-263-far-primary-holds-for-ever.md): a primary that was too far from its replicas held output for ever
+- [264](bug-264-room-taken-ahead.md): the room that the matcher took ahead never served logons again
+- [265](bug-265-backup-misses-dispute.md): `backup` did not warn of a difference that a restored etcd had forgotten
+- [266](bug-266-verify-without-standby.md): a `verify` without the standby let `switchover` keep the primary's state
+- [267](bug-267-move-back-reruns-callback.md): the move back ran a long callback again
+- [268](bug-268-upgrade-misses-late-verify.md): an upgrade missed a `verify` that ended just as it began

@@ -6,3 +6,4 @@
 - **Tried:** on paper, calling every unseen swap a fork. A primary that dies just after an ordinary swap would then halt a sound recovery.
 - **Test:** `test_a_witness_that_recover_could_not_know_of_halts_the_workload` fails without the fix. `Recovery.AnUnseenSwapIsAForkOnlyIfItNamedAnotherWitness` has the harmless swaps.
 - **Cost:** a needless halt, if etcd is lost within moments of recording a witness that then misses the recovery. The digest lasts like any other: for 32 swaps, and not past another recovery or a host of 0.3.2.
+- **Still open:** after that, such a witness is deleted as before. A fix needs a stored field that outlasts the digests. The expected failure is `Recovery.OpenBugNumber237AForkIsForgottenAfterManySwaps`.

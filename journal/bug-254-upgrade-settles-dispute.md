@@ -5,4 +5,4 @@
 - **Fix:** they refuse, as does `apply --upgrade`, and the primary gives up one during which a dispute opens. `--keep-primary` makes the choice.
 - **Tried:** on paper, a refusal with no flag. A guest that keeps making undeclared stores never settles on the primary's state, and an upgrade is its cure.
 - **Test:** `HostsWord.AnUpgradeChoosesBetweenCopiesThatDifferOnlyIfToldTo` and `Upgrade.DoesNotSettleADifferenceThatIsFoundMeanwhile` were seen to fail without the fix.
-- **Cost:** one flag. A `verify` that ends between the command's look at the record and the start on the host is still missed.
+- **Cost:** one flag. Its first form left [bug 268](bug-268-upgrade-misses-late-verify.md).

@@ -421,3 +421,18 @@ One more model read these, and had written none of them.
 | `test_no_store_escapes` | Compares the copies before each rehash | Stricter: no command is dropped, and there are two more comparisons |
 | `SessionTest.TheFillsOfAnEarlierRunAreNotThisOnes` | Now `OnlyAFillThatIsOldIsSkippedForPossResend` | Stricter. The load client does now pass over one kind of News, only after a reconnect, which bug 206's fix sends; a new case holds it to that |
 | `bug_044_many_workloads_fail_over.py` | 60 workloads on four cores, not 100 on all | The same limit and verdict, but another trigger, harsher for each core. A fix must also be run at 100 workloads. It is an expected failure, and gates nothing |
+
+## Tests that depended on luck
+
+A model repeated the cluster tests on a busy machine, and changed these. Another found them as strict as before, or stricter.
+It found the third too wide, since it excused a missing secret too. That was narrowed.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_heap_use_is_shown_also_after_a_switchover` | Other remarks may precede the heap's | A wait of over a second adds a remark above it. The test is of the heap; `test_switchover` limits the pause |
+| `test_a_failure_leaves_the_old_program_untouched` | Waits for the upgrade's new witness, as well as the second that it slept | A command that took a second to start let the resize in first. `test_an_upgrade_that_cannot_begin...` shares the helper, unchanged in effect |
+| `test_files_are_private_and_the_secret_goes_nowhere` | Passes over a file in a host's folder that is gone between listing and `stat` | Drafts of records are renamed in the background |
+| `test_the_comparison_runs` | The ratio must lie within what rounding allows, not within 0.1 | Low rates on a slow disk round by more. At usual rates this is stricter |
+| `test_hosts_with_new_names_and_addresses_vouch...` | Lists the notes at each look | They are made at the first write, so the one list could be empty for good |
+| `test_a_dropped_standby_at_the_primarys_address...` | Waits for the last record itself, not its draft | It could pass with no record. Stricter |
+| `ClientsTest.AClientThatReadsMayGoOverTheLimit` | Reads into a buffer made beforehand | It failed once under TSan: growing the buffer pauses the reader (70-110 ms measured), and 250 ms is a stall. The same size and end are demanded |

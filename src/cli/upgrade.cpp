@@ -90,7 +90,7 @@ class UpgradeCommand : public Command {
     app->add_flag("--check", how_.check, "Only rehearse on a copy, and print the pause to expect");
     app->add_flag("--close-connections", how_.close_connections,
                   "Close all connections before the state is saved");
-    declare_shared_flags(*app, how_, keeps_primary_);
+    declare_shared_flags(*app, how_);
     return app;
   }
 
@@ -105,12 +105,11 @@ class UpgradeCommand : public Command {
     const Cluster cluster = CCR_TRY(Cluster::open(common));
     Spec spec = CCR_TRY(cluster.find(name_)).spec;
     spec.heap_bytes = heap_bytes_ != 0 ? heap_bytes_ : spec.heap_bytes;
-    return upgrade_workload(cluster, CCR_TRY(BlueprintMaker().make(spec, common.after_dashes, files_)), how_,
-                            keeps_primary_);
+    return upgrade_workload(cluster, CCR_TRY(BlueprintMaker().make(spec, common.after_dashes, files_)), how_);
   }
 
-  static void declare_shared_flags(CLI::App& app, control::Upgrade& how, bool& keeps_primary) {
-    app.add_flag("--keep-primary", keeps_primary, "If its copies differ, go on from the primary's state");
+  static void declare_shared_flags(CLI::App& app, control::Upgrade& how) {
+    app.add_flag("--keep-primary", how.keeps_primary, "If its copies differ, go on from the primary's state");
     add_parsed(
         app, "--timeout", "DURATION", "Give up, and go on as before, after a pause this long (60s)",
         [&how](const std::string& text) {
@@ -123,7 +122,6 @@ class UpgradeCommand : public Command {
   uint64_t heap_bytes_ = 0;
   std::vector<std::string> files_;
   control::Upgrade how_;
-  bool keeps_primary_ = false;
 };
 
 class ResizeCommand : public ClusterCommand {
@@ -134,7 +132,7 @@ class ResizeCommand : public ClusterCommand {
                     "  ccr resize book --memory 32GiB");
     required(add_name(*app, "WORKLOAD", name_, "Its name"));
     required(add_size(*app, "--memory", heap_bytes_, "The most that the guest may allocate"));
-    UpgradeCommand::declare_shared_flags(*app, how_, keeps_primary_);
+    UpgradeCommand::declare_shared_flags(*app, how_);
     return app;
   }
 
@@ -146,24 +144,22 @@ class ResizeCommand : public ClusterCommand {
       return {};
     }
     CCR_TRY(check_settings(wanted.spec));
-    return upgrade_workload(cluster, wanted, how_, keeps_primary_);
+    return upgrade_workload(cluster, wanted, how_);
   }
 
   std::string name_;
   uint64_t heap_bytes_ = 0;
   control::Upgrade how_;
-  bool keeps_primary_ = false;
 };
 
 }  // namespace
 
-Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, control::Upgrade how,
-                          bool keeps_primary) {
+Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, control::Upgrade how) {
   const std::string& name = wanted.spec.name;
   const bool is_resize = wanted.program.empty();
   const std::string_view done = is_resize ? "resized" : "upgraded";
   const Record before = CCR_TRY(find_with_primary(cluster, name));
-  if (before.dispute.open && !keeps_primary) {
+  if (before.dispute.open && !how.keeps_primary) {
     return fail(
         "`ccr verify` found that the copies of {0} differ: `ccr switchover {0}` keeps the replicas' state, "
         "and `upgrade` or `resize` with --keep-primary the primary's",

@@ -10,9 +10,7 @@ namespace ccr::cli {
 inline constexpr int kChangedButUnprotected = ENOTRECOVERABLE;
 
 // `wanted` gives the program, its arguments, its files and the size; with no program this is a resize. `how`
-// gives the rest. Returns once the workload is protected. It refuses one whose copies differ, unless it
-// `keeps_primary`.
-Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, control::Upgrade how = {},
-                          bool keeps_primary = false);
+// gives the rest. Returns once the workload is protected.
+Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, control::Upgrade how = {});
 
 }  // namespace ccr::cli

@@ -100,7 +100,7 @@ class Upgrader {
     CCR_TRY(plan());
     CCR_TRY(old_.call([&](Copy& copy) {
       record_ = copy.node()->record();
-      return copy.node()->begin_succession(request_.successions_barred);
+      return copy.node()->begin_succession(request_.successions_barred, request_.keeps_primary);
     }));
     has_begun_ = true;
     return {};

@@ -54,7 +54,7 @@ class Node {
   Time tick(Time now);
 
   // R14, on a primary that has released in its term, or whose guest has halted it.
-  Result<> begin_succession(uint64_t barred);
+  Result<> begin_succession(uint64_t barred, bool keeps_primary = false);
   Succession* succession() { return succession_.get(); }  // until end_succession
   Result<Checkpoint> frozen_checkpoint() const;           // once the guest has closed an epoch while frozen
   void end_succession();

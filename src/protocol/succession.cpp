@@ -54,7 +54,7 @@ Time Succession::tick(Time now) {
   if (!context_.keeper.unsettled()) proposed_ = false;
   if (record.term != term_) give_up("the workload failed over or restarted meanwhile");
   if (record.successions_barred > barred_) give_up("its command has given it up");
-  if (record.dispute.open && !was_disputed_) give_up("`ccr verify` has found that its copies differ");
+  if (record.dispute.open && !keeps_primary_) give_up("`ccr verify` has found that its copies differ");
   if (!context_.keeper.fault().empty()) give_up(context_.keeper.fault());
   for (const Heir& heir : heirs_) {
     if (now - heir.heard >= kHeirLostAfter)

@@ -12,11 +12,8 @@ inline constexpr std::string_view kSuccessionUnderWay = "another upgrade or resi
 class Succession {
  public:
   // `barred` is the record's count as the command read it, which this copy may not have seen yet.
-  Succession(const Context& context, uint64_t barred)
-      : context_(context),
-        term_(context.record().term),
-        barred_(barred),
-        was_disputed_(context.record().dispute.open) {}
+  Succession(const Context& context, uint64_t barred, bool keeps_primary)
+      : context_(context), term_(context.record().term), barred_(barred), keeps_primary_(keeps_primary) {}
   Succession(const Succession&) = delete;
   Succession& operator=(const Succession&) = delete;
   ~Succession();
@@ -50,7 +47,7 @@ class Succession {
   Context context_;
   Term term_;
   uint64_t barred_;
-  bool was_disputed_;  // then the operator has chosen the primary's state, which is all that the heirs get
+  bool keeps_primary_;  // the operator has chosen the primary's state, which is all that the heirs get
   std::vector<Heir> heirs_;
   bool frozen_ = false;
   bool saving_ = false;

@@ -125,6 +125,27 @@ TEST_F(Recovery, AnUnseenSwapIsAForkOnlyIfItNamedAnotherWitness) {
   EXPECT_FALSE(objection(record, later));
 }
 
+// An expected failure: it is skipped while the bug shows, and fails once that is fixed.
+TEST_F(Recovery, OpenBugNumber237AForkIsForgottenAfterManySwaps) {
+  add_all();
+  protocol::Record later = plan().record;
+  protocol::Record unseen = descended_from(record, record);
+  unseen.replicas = {{5, Role::kWitness, "x", "x:1"}};
+  ASSERT_TRUE(objection(unseen, later));
+  for (int swaps = 0; swaps < 100; ++swaps) later = descended_from(later, later);
+  ASSERT_FALSE(objection(unseen, later)) << "this holds now";
+  GTEST_SKIP() << "expected failure: a witness with later replies objects, however late it returns";
+}
+
+// So is this. A workload that has moved on leaves the same evidence as one that was deleted.
+TEST_F(Recovery, OpenBugNumber220AWitnessThatWasLeftBehindPassesForADeletion) {
+  evidence.stored = record;
+  evidence.predates_restore = true;
+  add(witness);
+  ASSERT_TRUE(cli::has_no_unknown_primary(evidence)) << "this holds now";
+  GTEST_SKIP() << "expected failure: wiped hosts do not prove that a workload has stopped";
+}
+
 TEST_F(Recovery, RebuildsALostRecordWithoutResettingClients) {
   add_all();
   const cli::Recovery recovery = plan(true);

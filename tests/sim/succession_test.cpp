@@ -63,6 +63,19 @@ TEST_P(Upgrade, DoesNotSettleADifferenceThatIsFoundMeanwhile) {
   expect_service();
 }
 
+TEST_P(Upgrade, NorOneThatItsCommandHadNotSeen) {
+  Record disputed = descended_from(record(), record());
+  disputed.dispute.open = true;
+  cluster.etcd.put(disputed);
+  Copy& old = *cluster.holder(Role::kPrimary);
+  old.handle([&] { old.node().refresh(); });
+  step_until([&] { return old.node().record().dispute.open; });
+  begin();
+  world.run_for(5s);
+  EXPECT_FALSE(is_upgraded());
+  expect_service();
+}
+
 TEST_P(Upgrade, ThatIsGivenUpLeavesTheGuestFrozenWhileItsImageIsSaved) {
   Copy& old = *cluster.holder(Role::kPrimary);
   Node& node = old.node();
