@@ -363,3 +363,5 @@ Each of these has a page, which says how far it is fixed:
 - [266](bug-266-verify-without-standby.md): a `verify` without the standby let `switchover` keep the primary's state
 - [267](bug-267-move-back-reruns-callback.md): the move back ran a long callback again
 - [268](bug-268-upgrade-misses-late-verify.md): an upgrade missed a `verify` that ended just as it began
+- [269](bug-269-heir-after-recover.md): 260 remained if a plain `recover` had made the bridge's record
+- [270](bug-270-late-heir-erases-note.md): a slow copy of a witness removed a later copy's note

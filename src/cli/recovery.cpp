@@ -120,13 +120,16 @@ Result<> call_roll(const Evidence& evidence, const Record& record) {
   std::vector<Member> members = record.replicas;
   if (record.primary.id != 0) members.push_back(record.primary);
   // A bridge goes on by itself once its primary has stopped, and its witness would know.
-  if (record.bridge && !is_running(evidence, record, control::State::kHolding))
-    members.push_back(record.bridge->witness);
+  const bool has_free_bridge = record.bridge && !is_running(evidence, record, control::State::kHolding);
+  if (has_free_bridge) members.push_back(record.bridge->witness);
   for (const Member& member : members) {
     if (has_answered(evidence, member)) continue;
     return fail("the {} on {} is missing, and may have gone on without the others", name_of(member.role),
                 member.host);
   }
+  // Unless it replaced that witness, before which its host removes its note.
+  if (has_free_bridge && !evidence.last_records.contains(record.bridge->log.host))
+    return fail("the bridge on {} may have gone on without the others", record.bridge->log.host);
   return {};
 }
 

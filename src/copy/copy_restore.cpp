@@ -42,8 +42,9 @@ Result<protocol::Member> find_host(Services& services, control::Need need,
 }
 
 // The copy passes through this host's memory. A witness that has just failed refuses until it has reopened.
-Result<> copy_to_any_disk(Services& services, const protocol::Spec& spec, const protocol::Member& source,
-                          protocol::Index at_least, const std::function<void(protocol::Member)>& on_placed) {
+Result<> copy_to_any_disk(Services& services, const protocol::Spec& spec, protocol::Term term,
+                          const protocol::Member& source, protocol::Index at_least,
+                          const std::function<void(protocol::Member)>& on_placed) {
   const std::stop_token stop = services.workers.stop_token();
   const Bytes program = CCR_TRY(services.keeper.load_program(spec));
   const std::shared_ptr<image::Image> image = CCR_TRY(services.memory.create_image(spec));
@@ -67,7 +68,7 @@ Result<> copy_to_any_disk(Services& services, const protocol::Spec& spec, const 
   sender->hurry();
   CCR_TRY(sender->run());
   // No disk of this record may have room for the next. `ccr recover` must not take it for the last (R11).
-  services.last_records.forget(spec.id);
+  services.last_records.forget(spec.id, term);
   services.last_records.await_saved(spec.id, kForgetLimit);
   return {};
 }
@@ -78,8 +79,8 @@ void Copy::copy_witness(const protocol::Member& source, protocol::Index at_least
   const auto on_placed = [this, mailbox = mailbox()](protocol::Member heir) {
     mailbox.post([this, heir = std::move(heir)] { node_->on_placed(heir, Clock::now()); });
   };
-  in_background([&services = services_, spec = spec_, source, at_least,
-                 on_placed] { return copy_to_any_disk(services, spec, source, at_least, on_placed); },
+  in_background([&services = services_, spec = spec_, term = node_->record().term, source, at_least,
+                 on_placed] { return copy_to_any_disk(services, spec, term, source, at_least, on_placed); },
                 [this](const Result<>& copied) { node_->on_resynced(0, copied, Clock::now()); });
 }
 

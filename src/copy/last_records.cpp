@@ -101,9 +101,11 @@ void LastRecords::note(const Record& record) {
   changed_.notify_all();
 }
 
-void LastRecords::forget(WorkloadId workload) {
+void LastRecords::forget(WorkloadId workload, protocol::Term up_to) {
   const std::lock_guard lock(mutex_);
-  if (records_.erase(workload) == 0) return;
+  const auto found = records_.find(workload);
+  if (found == records_.end() || found->second.term > up_to) return;
+  records_.erase(found);
   unsaved_.insert(workload);
   changed_.notify_all();
 }

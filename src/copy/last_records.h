@@ -22,8 +22,8 @@ class LastRecords {
   void run(const std::stop_token& stop);  // saves what changes, until it can
   void sweep(directory::Directory& directory, const std::stop_token& stop);  // forgets deleted workloads
 
-  void note(const protocol::Record& record);  // unless it has a later one
-  void forget(protocol::WorkloadId workload);
+  void note(const protocol::Record& record);                                      // unless it has a later one
+  void forget(protocol::WorkloadId workload, protocol::Term up_to = UINT64_MAX);  // unless it is later
   void await_saved(protocol::WorkloadId workload, Duration at_most);  // or that the disk has refused it
   std::optional<protocol::Record> last(protocol::WorkloadId workload, Source source);
   std::vector<protocol::Record> list();

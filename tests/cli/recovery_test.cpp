@@ -182,6 +182,17 @@ TEST_F(Recovery, ABridgeCountsOnlyWithItsWitness) {
   EXPECT_FALSE(plan(true).record.bridge);
 }
 
+TEST_F(Recovery, ARecordWithOnlyABridgeIsTheLastIfItsHostStillHasItsNote) {
+  record.primary = {};
+  record.replicas.clear();
+  record.bridge = {{4, Role::kWitness, "b", "b:1"}, witness};
+  add_bridge(4, 40, 90);
+  add(witness, 50);
+  EXPECT_THAT(refusal(), HasSubstr("the bridge on b may have gone on"));
+  evidence.last_records["b"] = record;
+  EXPECT_EQ(plan().kind, Kind::kSafe);
+}
+
 TEST_F(Recovery, ABridgeThatIsPassedOverIsNamedWithItsProblem) {
   record.replicas = {standby};
   record.bridge = {{4, Role::kWitness, "b", "b:1"}, witness};

@@ -34,6 +34,15 @@ TEST(LastRecords, KeepTheLatestAcrossARestartUntilTheyAreForgotten) {
   std::filesystem::remove_all(data);
 }
 
+TEST(LastRecords, AnEarlierTermsBridgeRemovesNoLaterNote) {
+  LastRecords records(testing::TempDir());
+  records.note({.spec = kBook.spec, .version = 9, .term = 3});
+  records.forget(kBook.spec.id, 2);
+  EXPECT_EQ(records.list().size(), 1);
+  records.forget(kBook.spec.id, 3);
+  EXPECT_EQ(records.list().size(), 0);
+}
+
 TEST(LastRecords, OneThatTheDiskRefusedIsSavedOnceItCanBe) {
   const Path data = Path(testing::TempDir()) / fmt::format("ccr-records-{:x}", random_id());
   ASSERT_TRUE(make_private_directory(data));
