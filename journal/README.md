@@ -366,3 +366,4 @@ Each of these has a page, which says how far it is fixed:
 - [269](bug-269-heir-after-recover.md): 260 remained if a plain `recover` had made the bridge's record
 - [270](bug-270-late-heir-erases-note.md): a slow copy of a witness removed a later copy's note
 - [271](bug-271-matcher-upgrade-needs-history.md): a small matcher's upgrade fails unless `--history` is repeated (open)
+- [272](bug-272-live-standby-hides-note.md): plain `recover` refused a live standby whose mirror was the bridge

@@ -436,3 +436,13 @@ It found the third too wide, since it excused a missing secret too. That was nar
 | `test_hosts_with_new_names_and_addresses_vouch...` | Lists the notes at each look | They are made at the first write, so the one list could be empty for good |
 | `test_a_dropped_standby_at_the_primarys_address...` | Waits for the last record itself, not its draft | It could pass with no record. Stricter |
 | `ClientsTest.AClientThatReadsMayGoOverTheLimit` | Reads into a buffer made beforehand | It failed once under TSan: growing the buffer pauses the reader (70-110 ms measured), and 250 ms is a stall. The same size and end are demanded |
+
+## Tests of the last fixes
+
+A model that wrote none of them found the changes to `test_secrets`, `sample_test` and `test_configuration` as strict or stricter. It judged these weaker:
+
+| Test | Verdict |
+|---|---|
+| `Unconfirmed.AnAbsentTrader...` (246) | Rewritten when the first fix's cancel was taken out. Its fills no longer cross an upgrade |
+| `test_long_callbacks_do_not_keep_a_workload_from_moving_back` (251) | It demanded bug 267. It now allows 90 s, not 40 |
+| The cluster tests of 260 and 267 | They check nothing of their bug if no heir is made, or if the setup takes over 3 s |

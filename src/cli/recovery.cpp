@@ -116,6 +116,15 @@ Result<Evidence> keep_side(Evidence evidence, const Record& newest, const std::s
   return evidence;
 }
 
+// A host does not report the note of a primary or standby that is running.
+bool has_note(const Evidence& evidence, const Record& record, const std::string& host) {
+  return evidence.last_records.contains(host) ||
+         std::ranges::any_of(evidence.copies, [&](const CopyReport& copy) {
+           return copy.member.host == host && copy.member.role != Role::kWitness &&
+                  record.names(copy.member.id);
+         });
+}
+
 Result<> call_roll(const Evidence& evidence, const Record& record) {
   std::vector<Member> members = record.replicas;
   if (record.primary.id != 0) members.push_back(record.primary);
@@ -128,7 +137,7 @@ Result<> call_roll(const Evidence& evidence, const Record& record) {
                 member.host);
   }
   // Unless it replaced that witness, before which its host removes its note.
-  if (has_free_bridge && !evidence.last_records.contains(record.bridge->log.host))
+  if (has_free_bridge && !has_note(evidence, record, record.bridge->log.host))
     return fail("the bridge on {} may have gone on without the others", record.bridge->log.host);
   return {};
 }

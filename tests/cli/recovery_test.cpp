@@ -193,6 +193,15 @@ TEST_F(Recovery, ARecordWithOnlyABridgeIsTheLastIfItsHostStillHasItsNote) {
   EXPECT_EQ(plan().kind, Kind::kSafe);
 }
 
+TEST_F(Recovery, ALiveStandbySpeaksForTheNoteBesideItsMirror) {
+  record.replicas = {standby};
+  record.bridge = {{4, Role::kWitness, "s", "s:1"}, witness};
+  evidence.last_records["p"] = record;
+  add(standby);
+  add(witness, 50);
+  EXPECT_THAT(plan().record.replicas, ElementsAre(standby));
+}
+
 TEST_F(Recovery, ABridgeThatIsPassedOverIsNamedWithItsProblem) {
   record.replicas = {standby};
   record.bridge = {{4, Role::kWitness, "b", "b:1"}, witness};
