@@ -42,7 +42,7 @@ class Etcd {
   // Under an alarm etcd answers reads as ever, and refuses the write that a failover needs. This read takes
   // a write's path, through the quota, the alarms and a majority's disks, but stores nothing.
   Result<TxnResult> read_as_write(std::vector<Json> gets, Urgency urgency = Urgency::kRoutine);
-  // Fails while writes do. Of all of a process's calls, one every 2 s is a read_as_write().
+  // Fails while writes do. Of all of a process's calls, WriteProof picks those that are a read_as_write().
   Result<TxnResult> read_if_writable(std::vector<Json> gets, Urgency urgency);
   Result<> check_writes() const { return proof_.verdict(); }  // as last tried; does not block
   bool has_slow_writes() const { return proof_.is_slow(); }   // likewise

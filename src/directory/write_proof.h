@@ -11,7 +11,8 @@ namespace ccr::directory {
 class WriteProof {
  public:
   static constexpr Duration kInterval = 2s;
-  static constexpr Duration kSlow = 650ms;  // for a failover's swap
+  static constexpr Duration kIntervalIfRefused = 400ms;  // a takeover waits for the end of that to show
+  static constexpr Duration kSlow = 650ms;               // for a failover's swap
 
   // If true, the caller must try a write and report(). One caller in each interval gets that.
   bool claim(Time now) {
@@ -27,7 +28,9 @@ class WriteProof {
   void report(Result<> outcome, Time now) {
     const std::lock_guard lock(mutex_);
     is_slow_ = outcome && now - claimed_at_ >= kSlow;
-    due_ = claimed_at_ + (is_slow_ || (!outcome && outcome.error().code == EHOSTUNREACH) ? 0s : kInterval);
+    due_ = claimed_at_;
+    if (outcome && !is_slow_) due_ += kInterval;
+    if (!outcome && outcome.error().code != EHOSTUNREACH) due_ += kIntervalIfRefused;
     verdict_ = std::move(outcome);
   }
 

@@ -141,6 +141,19 @@ TEST(EtcdWrites, CountAsSlowUntilAQuickOneWhichIsTriedAtOnce) {
   EXPECT_FALSE(proof.claim(start + 2s));
 }
 
+TEST(EtcdWrites, ThatAreRefusedAreTriedAgainWithinHalfASecond) {
+  directory::WriteProof proof;
+  const Time start = Clock::now();
+  ASSERT_TRUE(proof.claim(start));
+  proof.report(fail("etcd is out of space"), start + 10ms);
+  EXPECT_FALSE(proof.claim(start + 100ms));
+  EXPECT_FALSE(proof.verdict());
+  ASSERT_TRUE(proof.claim(start + 500ms));
+  proof.report({}, start + 510ms);
+  EXPECT_TRUE(proof.verdict());
+  EXPECT_FALSE(proof.claim(start + 2s));
+}
+
 TEST(EtcdWrites, ThatSucceedSlowlyGiveAStandbyNoContactInBetween) {
   const ScriptedMember member({{200, R"({"header":{"revision":"7"},"responses":[{"response_range":{}}]})",
                                 directory::WriteProof::kSlow}},
