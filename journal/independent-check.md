@@ -996,3 +996,13 @@ strained the path. Promise 6 excuses so recent a queue, and the demand did not. 
 - A `ccr create` whose primary is lost before it has a witness waits 30 s, then fails and leaves nothing.
 - After a power cut, `ccr recover --force` keeps and names two bridge folders that have no manifest.
 - Two new scenarios were wrong at first. One allowed a create only those 30 s. One demanded that a kept folder keep its spare segment, which holds no batch.
+
+## After the fixes of 0.4.0: f3b6e76
+
+On a machine that was busy with builds, 242 of 248 scenarios passed, and the judge caught all 32 forgeries. No reply was wrong, lost or repeated, but for the scenario that forces a loss.
+
+| Failed | Cause |
+|---|---|
+| Two of `followers-alarm` | [Bug 273](bug-273-end-of-alarm-shows-late.md) |
+| `short-shared-2mbit-5ms` | Bug 47: a connection heard nothing for 5.5 s |
+| Three of `forced-recovery-keeps` | The scenario was out of date. Hosts' notes now prove that recovery lossless, so the earlier witness's folder rightly went. It now keeps the primary's host away, demands that plain `recover` refuses, and passes |

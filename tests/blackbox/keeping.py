@@ -348,13 +348,14 @@ def all_copies_differ(lab, way):
 
 @scenario(("away",), ("damaged",), ("silent",))
 def forced_recovery_keeps(lab, way):
-    """The folder is an earlier witness's, so no reply is lost. But `recover` cannot know that."""
+    """The folder is an earlier witness's, so no reply is lost. But `recover` cannot know that,
+    since the primary's host is away and might know a later record."""
     host = lab.await_protected()[2]
     folder = the_folder(lab, host)
     lab.mark.phase("witness killed")
     lab.kill(host)
     sleep(OUTLAST_S)
-    lab.settle()
+    absent = lab.settle()[0]
     power_cut(lab, f"etcd is lost, and a folder is {way}", 3 * LONGER_S, GATEWAYS)
     lab.replace_etcd(from_backup=False)
     sound = shutil.copytree(folder, lab.scratch / "sound")
@@ -364,9 +365,13 @@ def forced_recovery_keeps(lab, way):
         HARMS["manifest-emptied"](folder)
     lab.restore()
     lab.await_nodes()
+    lab.kill(absent)
     if way == "silent":
         lab.freeze(host)
+    plain = lab.ccr("recover", "--all")
+    lab.mark.expect("the recovery needs force", plain.returncode != 0, plain.stdout + plain.stderr)
     lab.must("recover", "--all", "--force", "--yes")
+    lab.start(absent)
     lab.settle()
     lab.kill(host)
     shutil.copytree(sound, folder, dirs_exist_ok=True)
