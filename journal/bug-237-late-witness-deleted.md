@@ -2,8 +2,10 @@
 
 - **Found by:** a model fixer, who played [bug 168](bug-168-stale-last-record.md) with one spare host in place of two.
 - **Cause:** a safe recovery skips one version, for a swap that nobody saw, and kept no digest of it. A copy that knew exactly that version saw no fork. It took itself for a dropped witness, and was deleted once the older history was protected.
-- **Fix:** the recovered record says which witness that skipped version must have. One with another is a fork, so its copy halts the workload, and `--force --from HOST` chooses.
+  The first fix kept that digest, which lasts for 32 swaps and not past another recovery. And a folder that failed to open was deleted at once, since only a running copy looked for a fork.
+- **Fix:** the record notes each such recovery for the rest of its generation: the version that it came after, and that version's witness. A copy that knows a later record without the note halts the workload, and `--force --from HOST` chooses. `Custody` keeps a fork's folder that does not open.
 - **Tried:** on paper, calling every unseen swap a fork. A primary that dies just after an ordinary swap would then halt a sound recovery.
-- **Test:** `test_a_witness_that_recover_could_not_know_of_halts_the_workload` fails without the fix. `Recovery.AnUnseenSwapIsAForkOnlyIfItNamedAnotherWitness` has the harmless swaps.
-- **Cost:** a needless halt, if etcd is lost within moments of recording a witness that then misses the recovery. The digest lasts like any other: for 32 swaps, and not past another recovery or a host of 0.3.2.
-- **Still open:** after that, such a witness is deleted as before. A fix needs a stored field that outlasts the digests. The expected failure is `Recovery.OpenBugNumber237AForkIsForgottenAfterManySwaps`.
+  Also on paper, keeping every witness whose descent cannot be proved. A host of 0.3.2 drops all proof at each swap, so a rolling upgrade would leave dropped witnesses on the disks for good, as in [bug 93](bug-093-own-spare-blocks-witness.md).
+- **Test:** each case of `test_a_witness_that_recover_could_not_know_of_halts_the_workload` fails without its part of the fix. `Recovery.AForkOutlastsTheDigestsAndFurtherRecoveries` has 100 swaps, and the stale records that must not object.
+- **Cost:** a needless halt, if etcd is lost within moments of recording a witness that then misses the recovery. A new field, which grows by about 45 bytes with each recovery from a lost or restored etcd.
+- **Still open:** a host of 0.3.2 that writes the record drops the note, and such a witness is then deleted as before. The expected failure is `Recovery.OpenBugNumber237AnOlderHostMakesTheRecordForgetAFork`.

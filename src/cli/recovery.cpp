@@ -363,6 +363,7 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::
   if (replicas) {
     Record record = successor(evidence, newest, *replicas, kSafeMargin);
     record.ancestors = {digest_of_unseen_swap(newest)};
+    if (!is_stored) record.recoveries.push_back({record.version - kSafeMargin, newest.last_witness()});
     return Recovery{Recovery::Kind::kSafe, std::move(record)};
   }
 
@@ -387,6 +388,7 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::
   }
   record.outdone = find_outdone(chosen, newest, source);
   ++record.generation;
+  record.recoveries.clear();
   record.distrusted = 0;
   record.dispute = {};
   record.replies_lost = false;

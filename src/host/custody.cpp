@@ -195,6 +195,7 @@ Result<Custody::Verdict> Custody::judge(const Path& folder, Ward& ward) {
     return Verdict::kNamed;
   }
   if (passes_over(lookup.record, known->generation, ward.report.id)) return Verdict::kPassedOver;
+  if (are_forks(*known, lookup.record)) return Verdict::kKeep;  // it cannot object while it does not open
   return has_working_witness(services_, lookup.record) ? Verdict::kSuperseded : Verdict::kKeep;
 }
 

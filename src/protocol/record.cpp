@@ -1,6 +1,7 @@
 #include "protocol/record.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/hash.h"
 #include "base/json.h"
@@ -20,6 +21,11 @@ std::string_view name_of(Role role) {
 const Member* Record::replica(Role role) const {
   const auto found = std::ranges::find(replicas, role, &Member::role);
   return found == replicas.end() ? nullptr : &*found;
+}
+
+CopyId Record::last_witness() const {
+  if (const Member* witness = replica(Role::kWitness)) return witness->id;
+  return bridge ? bridge->witness.id : 0;
 }
 
 bool Record::has_replica(CopyId id) const {
@@ -68,6 +74,7 @@ Record as_version_0_3_keeps_it(Record record) {
   record.outdone.clear();
   record.dispute = {};
   record.ancestors.clear();
+  record.recoveries.clear();
   record.successions = record.successions_barred = 0;
   return record;
 }
@@ -76,6 +83,14 @@ uint16_t digest_of(const Record& record) {
   std::string parts = fmt::format("{} {}", record.version, record.term);
   for (const Member& member : record.members()) parts += fmt::format(" {}", member.id);
   return static_cast<uint16_t>(checksum(as_bytes(parts)));
+}
+
+// Whether that record was written after the version that the recovery took for the last, and without it.
+bool was_missed_by(const Record& record, const RecoveryNote& recovery) {
+  if (record.version <= recovery.after) return false;
+  if (record.version == recovery.after + 1) return record.last_witness() != recovery.witness;
+  // A host of 0.3.2 drops the note, and the ancestors with it.
+  return !record.ancestors.empty() && std::ranges::count(record.recoveries, recovery) == 0;
 }
 
 }  // namespace
@@ -89,9 +104,7 @@ Record descended_from(const Record& last, Record next) {
 }
 
 uint16_t digest_of_unseen_swap(const Record& last) {
-  const Member* witness = last.replica(Role::kWitness);
-  if (witness == nullptr && last.bridge) witness = &last.bridge->witness;
-  return static_cast<uint16_t>(checksum(as_bytes(std::to_string(witness == nullptr ? 0 : witness->id))));
+  return static_cast<uint16_t>(checksum(as_bytes(std::to_string(last.last_witness()))));
 }
 
 bool are_forks(const Record& one, const Record& other) {
@@ -99,7 +112,10 @@ bool are_forks(const Record& one, const Record& other) {
   if (one.version == 0 || one.is_objection() || other.is_objection()) return false;
   const uint64_t steps = other.version - one.version;
   if (steps == 0) return digest_of(one) != digest_of(other);
-  if (steps > other.ancestors.size()) return false;
+  if (steps > other.ancestors.size()) {
+    return one.generation >= other.generation &&
+           std::ranges::any_of(other.recoveries, std::bind_front(was_missed_by, std::cref(one)));
+  }
   const uint16_t ancestor = other.ancestors[steps - 1];
   return ancestor != digest_of(one) && ancestor != digest_of_unseen_swap(one);
 }
@@ -141,8 +157,9 @@ CCR_JSON_FIELDS(CrashNote, count, term, reason, in_timer, poisoned, suspended, t
                 doubts)
 CCR_JSON_FIELDS(DisputeNote, open, agreeing)
 CCR_JSON_FIELDS(Bridge, log, witness)
+CCR_JSON_FIELDS(RecoveryNote, after, witness)
 CCR_JSON_FIELDS(Record, spec, version, term, primary, replicas, settled, generation, crash, halted,
                 distrusted, replies_lost, bridge, dispute, outdone, ancestors, successions,
-                successions_barred)
+                successions_barred, recoveries)
 
 }  // namespace ccr::protocol

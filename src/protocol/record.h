@@ -97,6 +97,14 @@ struct Bridge {
   bool operator==(const Bridge&) const = default;
 };
 
+// A safe recovery after etcd had gone back. It took that version for the last, on the word of its hosts.
+struct RecoveryNote {
+  uint64_t after = 0;
+  CopyId witness = 0;  // of that version, if only a lapsed one
+
+  bool operator==(const RecoveryNote&) const = default;
+};
+
 struct Record {
   Spec spec;
   uint64_t version = 1;  // counts swaps, and unlike a revision outlives the loss of etcd
@@ -112,10 +120,12 @@ struct Record {
   std::optional<Bridge> bridge;
   DisputeNote dispute;
   std::vector<CopyId> outdone;  // the last forced recovery saw that these hold no more than the copy it took
-  std::vector<uint16_t> ancestors;  // digests of the versions just before this one, the latest first
-  uint64_t successions = 0;         // counts upgrades and resizes
-  uint64_t successions_barred = 0;  // raising it ends any that is under way
+  std::vector<uint16_t> ancestors;       // digests of the versions just before this one, the latest first
+  uint64_t successions = 0;              // counts upgrades and resizes
+  uint64_t successions_barred = 0;       // raising it ends any that is under way
+  std::vector<RecoveryNote> recoveries;  // all of this generation, so they outlast the digests
 
+  CopyId last_witness() const;  // the recorded one, or else the lapsed one, or else 0
   const Member* replica(Role role) const;
   bool has_replica(CopyId id) const;
   bool names(CopyId id) const;  // in any part

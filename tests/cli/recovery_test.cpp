@@ -14,6 +14,11 @@ using protocol::Role;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
+protocol::Record after_swaps(protocol::Record record, int swaps) {
+  for (int swap = 0; swap < swaps; ++swap) record = descended_from(record, record);
+  return record;
+}
+
 class Recovery : public ::testing::Test {
  protected:
   control::CopyReport& add(const Member& member, uint64_t index = 100) {
@@ -125,16 +130,57 @@ TEST_F(Recovery, AnUnseenSwapIsAForkOnlyIfItNamedAnotherWitness) {
   EXPECT_FALSE(objection(record, later));
 }
 
+TEST_F(Recovery, AForkOutlastsTheDigestsAndFurtherRecoveries) {
+  add_all();
+  const protocol::Record last = record;
+  const protocol::Record harmless = descended_from(last, last);
+  protocol::Record unseen = harmless;
+  unseen.replicas = {{5, Role::kWitness, "x", "x:1"}};
+  const protocol::Record further = after_swaps(unseen, 5);
+  const protocol::Record recovered = plan().record;
+  const protocol::Record descendant = after_swaps(recovered, 1);
+  protocol::Record stripped = descendant;  // as a host of 0.3.2 reports it
+  stripped.ancestors.clear();
+  stripped.recoveries.clear();
+
+  record = after_swaps(recovered, 100);
+  const protocol::Record much_later = record;
+  evidence.copies.clear();
+  add_all();
+  for (const protocol::Record& stored : {much_later, plan().record}) {
+    for (const protocol::Record& fork : {unseen, further}) EXPECT_TRUE(objection(fork, stored));
+    for (const protocol::Record& stale : {last, harmless, recovered, descendant, stripped, much_later})
+      EXPECT_FALSE(objection(stale, stored)) << stale.version;
+  }
+
+  record = unseen;
+  add(unseen.replicas[0]);
+  EXPECT_THAT(refusal(), HasSubstr("gone two ways"));
+  const protocol::Record chosen = must(cli::plan_recovery(evidence, true, "x")).record;
+  EXPECT_EQ(chosen.replicas, unseen.replicas);
+  EXPECT_FALSE(objection(much_later, chosen));
+  EXPECT_FALSE(objection(unseen, must(cli::plan_recovery(evidence, true, "w")).record));
+}
+
+TEST_F(Recovery, ClearingAHaltDoesNotGrowTheRecord) {
+  record.halted = "its timer crashes the guest";
+  evidence.stored = record;
+  add(witness);
+  EXPECT_TRUE(plan().record.recoveries.empty());
+}
+
 // An expected failure: it is skipped while the bug shows, and fails once that is fixed.
-TEST_F(Recovery, OpenBugNumber237AForkIsForgottenAfterManySwaps) {
+TEST_F(Recovery, OpenBugNumber237AnOlderHostMakesTheRecordForgetAFork) {
   add_all();
   protocol::Record later = plan().record;
   protocol::Record unseen = descended_from(record, record);
   unseen.replicas = {{5, Role::kWitness, "x", "x:1"}};
   ASSERT_TRUE(objection(unseen, later));
-  for (int swaps = 0; swaps < 100; ++swaps) later = descended_from(later, later);
+  later = after_swaps(later, 1);  // by a host of 0.3.2
+  later.ancestors.clear();
+  later.recoveries.clear();
   ASSERT_FALSE(objection(unseen, later)) << "this holds now";
-  GTEST_SKIP() << "expected failure: a witness with later replies objects, however late it returns";
+  GTEST_SKIP() << "expected failure: a witness with later replies objects, whoever has written the record";
 }
 
 // So is this. A workload that has moved on leaves the same evidence as one that was deleted.

@@ -1,6 +1,7 @@
 // What earlier versions wrote to etcd must stay readable. etcd-v1 is what `etcdctl get --prefix /ccr/`
 // printed after a failover, a guest crash, a drain and a delete. etcd-v1-additions has the fields and keys
-// that are new in 0.4.0. Never edit a sample: a new format gets a new one.
+// that are new in 0.4.0, but for that of etcd-v1-recoveries. Never edit a sample: a new format gets a new
+// one.
 #include <gtest/gtest.h>
 
 #include <atomic>
@@ -95,6 +96,16 @@ TEST_F(EtcdSample, AnAncestorIsStillKnownByItsDigest) {
   EXPECT_TRUE(protocol::are_forks(parent, book));
 }
 
+TEST_F(EtcdSample, ARecoveryStillKnowsWhatItMissed) {
+  load("etcd-v1-recoveries");
+  const protocol::Record book = must(directory_.lookup("book", 1)).record;
+  expect_whole(keys::kWorkloads, std::vector{book});
+  protocol::Record unseen{.version = 4, .replicas = book.replicas};
+  EXPECT_FALSE(protocol::are_forks(unseen, book));
+  ++unseen.replicas[1].id;
+  EXPECT_TRUE(protocol::are_forks(unseen, book));
+}
+
 // A record that is merely lost is never announced as removed.
 TEST_F(EtcdSample, AWorkloadThatWasSetAsideIsRemoved) {
   must(directory_.create(kAside));
@@ -133,6 +144,7 @@ protocol::Record record_with_every_addition() {
   record.outdone = {8, 9};
   record.successions = 4;
   record.successions_barred = 5;
+  record.recoveries = {{.after = 3, .witness = 13}};
   return record;
 }
 

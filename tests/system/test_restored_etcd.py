@@ -2,10 +2,12 @@
 
 import random
 import re
+import time
 from contextlib import suppress
 
 import pytest
 from fault_run.cluster import ETCD_PORT
+from fault_run.damage import flip
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.control import ROLES, Workload
 from harness.etcd import member_command
@@ -57,7 +59,8 @@ def test_plain_recover_needs_only_whole_disks(start_cluster):
     counter.count()
 
 
-def test_a_witness_that_recover_could_not_know_of_halts_the_workload(start_cluster):
+@pytest.mark.parametrize("returns", ["at once", "after another recovery", "damaged"])
+def test_a_witness_that_recover_could_not_know_of_halts_the_workload(start_cluster, returns):
     cluster = start_cluster(hosts=4, disks=True)
     counter = Counter(cluster)
     for host in (PRIMARY, STANDBY):
@@ -71,7 +74,22 @@ def test_a_witness_that_recover_could_not_know_of_halts_the_workload(start_clust
     restart_all(cluster, late=["host3"])
     run(cluster.control.command("recover", "--all"))  # bug 168
     counter.wait_until_protected()
+    if returns == "after another recovery":  # which drops the digests of earlier records
+        cluster.kill(*cluster.etcd)
+        for name in cluster.etcd:
+            cluster.wipe(name)
+        start(cluster, *cluster.etcd)
+        counter.wait_for("etcd to answer", lambda row: "etcd has lost" in row["reason"])
+        run(cluster.control.command("recover", "--all"), timeout=60)
+        counter.wait_until_protected()
+    images = list(cluster.folder("host3").glob("witness/*/image")) if returns == "damaged" else []
+    for image in images:
+        flip(image, 40)
     start(cluster, "host3")
+    for image in images:
+        time.sleep(3)  # its host has judged it by then
+        if image.exists():
+            flip(image, 40)
     counter.wait_for("a halt", lambda row: "etcd has gone back" in row["reason"])
     run(cluster.control.command("recover", "kv", "--force", "--yes", "--from", "host3"), timeout=60)
     counter.count()
