@@ -33,6 +33,11 @@ std::vector<Role> parse_roles(const std::vector<std::string>& names) {
   return roles;
 }
 
+bool overlap(const net::Address& one, const net::Address& other) {
+  const bool has_wildcard = one.is_wildcard() || other.is_wildcard();
+  return one == other || (one.port == other.port && has_wildcard && one.is_ipv6() == other.is_ipv6());
+}
+
 // What waiting cannot mend is a wrong call, after which the units do not restart a daemon.
 Result<> check_daemon_usage(const Common& common, const std::optional<net::Address>& metrics) {
   if (metrics && metrics->is_ipv6()) return fail("--metrics: {} is not an IPv4 address", metrics->text());
@@ -86,7 +91,8 @@ class HostCommand : public DaemonCommand {
     const net::Address address = options_.advertise.value_or(options_.listen);
     if (address.is_wildcard()) return fail("others cannot reach {}: give --advertise", address.text());
     if (address.port == 0) return fail("others cannot reach port 0");
-    if (options_.metrics == options_.listen) return fail("--listen and --metrics need different ports");
+    if (options_.metrics && overlap(*options_.metrics, options_.listen))
+      return fail("--listen and --metrics need different ports");
     return check_daemon_usage(common, options_.metrics);
   }
 

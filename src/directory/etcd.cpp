@@ -27,7 +27,7 @@ Result<std::string> normal_endpoint(const std::string& text) {
   static const std::regex kForm(R"(\s*(https?://)?((?:[\w.-]+|\[[0-9a-fA-F:.]+\])(?::(\d{1,5}))?)/?\s*)");
   std::smatch parts;
   if (text.size() > 1000 || !std::regex_match(text, parts, kForm) ||
-      (parts[3].matched && std::stoi(parts[3]) > UINT16_MAX)) {
+      (parts[3].matched && (std::stoi(parts[3]) == 0 || std::stoi(parts[3]) > UINT16_MAX))) {
     return fail("'{}' is not an etcd address such as http://10.0.0.1:2379", text);
   }
   return (parts[1].matched ? parts[1].str() : "http://") + parts[2].str();

@@ -44,6 +44,8 @@ def start(scope, binaries, tmp_path):
         ("host", {"advertise": "127.0.0.1:0"}, "cannot reach port 0"),
         ("host", {"listen": "[::zz]:1"}, "is not an IPv6 address"),
         ("host", {"listen": "127.0.0.1:1", "metrics": "127.0.0.1:1"}, "need different ports"),
+        ("host", {"listen": "127.0.0.1:1", "metrics": "0.0.0.0:1"}, "need different ports"),
+        ("gateway", {"etcd": "127.0.0.1:0"}, "is not an etcd address"),
         ("gateway", {"etcd": "127.0.0.1:99999"}, "is not an etcd address"),
         ("host", {"metrics": "[::1]:1"}, "is not an IPv4 address"),
         ("gateway", {"metrics": "[::1]:1"}, "is not an IPv4 address"),
