@@ -1,10 +1,12 @@
 #include "guest/files.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstring>
 
 namespace ccr::guest {
@@ -34,8 +36,8 @@ std::optional<long> Files::answer(int call, const std::array<long, 4>& arguments
     const std::optional<ByteView> contents = find(second);
     return contents ? describe(*contents, third) : -EPERM;
   }
-  constexpr std::array kOnDescriptors{SYS_read,  SYS_pread64, SYS_lseek,     SYS_fstat,
-                                      SYS_close, SYS_fcntl,   SYS_newfstatat};
+  constexpr std::array kOnDescriptors{SYS_read,  SYS_pread64, SYS_lseek, SYS_fstat,
+                                      SYS_close, SYS_fcntl,   SYS_ioctl, SYS_newfstatat};
   if (std::ranges::count(kOnDescriptors, call) == 0 || static_cast<unsigned>(fd) < kFirstFd)
     return std::nullopt;
   const size_t slot = static_cast<unsigned>(fd) - kFirstFd;
@@ -55,6 +57,13 @@ std::optional<long> Files::answer(int call, const std::array<long, 4>& arguments
       return describe(file.contents, second);
     case SYS_newfstatat:
       return describe(file.contents, third);
+    case SYS_ioctl: {  // without an answer, `readsome` would go on to poll
+      if (second != FIONREAD) return -ENOTTY;
+      const size_t left = file.contents.size() - std::min(file.position, file.contents.size());
+      const auto answer = static_cast<int>(std::min<size_t>(left, INT_MAX));
+      std::memcpy(reinterpret_cast<void*>(third), &answer, sizeof answer);
+      return 0;
+    }
     case SYS_close:
       opened_[slot].reset();
       return 0;

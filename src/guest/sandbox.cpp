@@ -121,12 +121,13 @@ constexpr Filter kFilter = [] {
   filter.allow_outside_state(SYS_clock_nanosleep, 3);
 
   for (const int call : {SYS_read, SYS_write, SYS_close}) filter.allow_with(call, 0, channel::kStreamFd);
-  for (const int call : {SYS_lseek, SYS_fstat, SYS_newfstatat}) filter.trap_lent_files(call);
+  for (const int call : {SYS_lseek, SYS_fstat, SYS_newfstatat, SYS_ioctl}) filter.trap_lent_files(call);
 
   // Libraries ask these in passing, and carry on without an answer.
   filter.fail(SYS_ioctl, ENOTTY);
   filter.fail(SYS_lseek, ESPIPE);
-  for (const int call : {SYS_newfstatat, SYS_fstat, SYS_getcwd, SYS_rt_sigprocmask}) filter.fail(call, EPERM);
+  for (const int call : {SYS_newfstatat, SYS_fstat, SYS_getcwd, SYS_rt_sigprocmask, SYS_dup})
+    filter.fail(call, EPERM);
   filter.refuse_the_rest();
   return filter;
 }();

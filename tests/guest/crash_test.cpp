@@ -67,6 +67,12 @@ TEST(Crash, ReadingAFileFailsAndIsLogged) {
   EXPECT_THAT(host.read_log(), HasSubstr("openat, because files cannot be replicated: /dev/null"));
 }
 
+TEST(Crash, PerrorIsNone) {
+  TestHost host;
+  EXPECT_EQ(host.ask("perror"), "done");
+  EXPECT_THAT(host.read_log(), HasSubstr("config: Operation not permitted"));
+}
+
 TEST(Crash, AKillFromOutsideIsSeen) {
   TestHost host;
   ::kill(host.guest().pid(), SIGKILL);

@@ -281,6 +281,7 @@ const std::map<std::string, void (*)(Number, Number)> kCommands = {
     {"ask-kernel-more", [](Number, Number) { ask_kernel_more(); }},
     {"sleep", [](Number call, Number) { sleep_with_remainder(static_cast<long>(call)); }},
     {"print", [](Number number, Number) { std::printf("number %lu\n", number); }},
+    {"perror", [](Number, Number) { errno = EPERM, std::perror("config"), reply("done"); }},
     {"read-file", [](Number, Number) { reply(std::to_string(open("/dev/null", O_RDONLY))); }},
     {"write-file", [](Number, Number) { open("/dev/null", O_WRONLY); }},
     {"socket", [](Number, Number) { socket(AF_UNIX, SOCK_STREAM, 0); }},

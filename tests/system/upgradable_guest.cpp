@@ -46,7 +46,8 @@ void ccr_on_start(int /*argc*/, char** argv) {
   label = argv[1];
   if (!label.ends_with(".txt")) return;
   std::ifstream file(label, std::ios::ate);
-  file.seekg(-5, std::ios::cur) >> label;
+  if (file.seekg(-5, std::ios::cur) && file.rdbuf()->in_avail() != 5) std::abort();
+  file >> label;
 }
 
 void ccr_on_data(ccr_conn conn, const void* data, size_t size) {
