@@ -1,6 +1,8 @@
-# Bug 271: a small matcher's upgrade fails unless `--history` is repeated (open)
+# Bug 271: a small matcher's upgrade failed unless `--history` was repeated
 
 - **Found by:** a model tester of the matcher.
-- **Cause:** the new program allocates the default history of 32 MiB before it loads the saved one. With 24 or 34 MiB of memory the upgrade is refused, and with 36 it passes. The old program goes on.
-- **Fix:** none was tried.
-- **Test:** none yet.
+- **Cause:** the new program was built from its arguments, with the default history of 32 MiB, before it read the saved size. The reserve, a 64th of the history, also kept the default's size.
+- **Fix:** the load reads the saved sizes first, and builds the matcher once, with them. A wrong `--history` is now named as such even if it would not fit.
+- **Tried:** no other argument has the mistake. `--prefill` is ignored, fewer `--symbols` are refused with the number, and ccr-kv has no arguments.
+- **Test:** `test_a_small_matcher_is_upgraded_without_its_history_flag`, seen to fail without the fix.
+- **Cost:** none.

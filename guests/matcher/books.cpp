@@ -74,10 +74,14 @@ void Books::Book::give_back(Level& level) {
 }
 
 void Books::prepare(Symbol symbol) {
+  const Book* book = books_[symbol];
+  if (book == nullptr || (book->spare == nullptr && book->pages < kMaxPagesPerBook)) extend(symbol);
+}
+
+void Books::extend(Symbol symbol) {
+  if (takes_pages_ && pages_.available() == 0) pages_.add(reserve_.spare_chunk());
+  Page* page = takes_pages_ ? pages_.take() : nullptr;
   Book*& book = books_[symbol];
-  if (book != nullptr && (book->spare != nullptr || book->pages == kMaxPagesPerBook)) return;
-  if (pages_.available() == 0) pages_.add(reserve_.spare_chunk());
-  Page* page = pages_.take();
   if (book == nullptr) {
     store(book, page != nullptr ? &page->book : &slots_.take<Book>());
     store(*book, {});

@@ -80,6 +80,7 @@ class Books {
     std::array<Level, (kPageBytes - sizeof(Book)) / sizeof(Level)> levels;
   };
 
+  void extend(Symbol symbol);  // by a page, if there is one; a new book otherwise takes a slot
   BookSide& own_side(const Terms& terms) const;
   const BookSide& opposite_side(const Terms& terms) const;
   Level& find_or_add_level(const Terms& terms);
@@ -88,6 +89,7 @@ class Books {
   Reserve& reserve_;
   Slots& slots_;
   Pool<Page> pages_;
+  bool takes_pages_ = true;  // but not while saved orders are loaded
 };
 
 }  // namespace ccr::matcher

@@ -12,10 +12,9 @@ namespace {
 ccr::matcher::Matcher* matcher = nullptr;
 
 void start(int argc, char** argv, bool from_saved_state) try {
-  ccr::matcher::Options options = ccr::matcher::parse_options(argc, argv);
-  if (from_saved_state) options.prefill_bytes = 0;
-  matcher = new ccr::matcher::Matcher(options);
-  if (from_saved_state) load_state(*matcher, options);
+  const ccr::matcher::Options options = ccr::matcher::parse_options(argc, argv);
+  const auto make = [](const ccr::matcher::Options& with) { return new ccr::matcher::Matcher(with); };
+  matcher = from_saved_state ? load_state(options, make) : make(options);
   ccr::matcher::store_mode = options.stores;
 } catch (const std::bad_alloc&) {
   std::fputs("ccr-matcher: out of memory: raise --memory, or lower --prefill or --history\n", stderr);

@@ -11,7 +11,7 @@ using saved::Reader;
 using saved::Writer;
 
 constexpr std::string_view kProgram = "ccr-matcher";
-constexpr uint32_t kVersion = 3;
+constexpr uint32_t kVersion = 4;
 constexpr int64_t kDayMs = 86'400'000;
 // A list is its items, each after a `true`, and then a `false`.
 constexpr bool kMore = true;
@@ -138,6 +138,7 @@ struct SavedState {
     });
     out(kEnd);
     save_accounts(out, matcher.market_.accounts);
+    save_books(out, matcher.market_.books);
     save_orders(out, matcher.market_);
     matcher.sessions_.for_each([&](const Session& session) { save_fills(out, session); });
     out(kEnd);
@@ -147,17 +148,8 @@ struct SavedState {
     out(kEnd);
   }
 
-  static void load(Matcher& matcher, const Options& options) {
-    Reader in(kProgram, kVersion);
+  static void load(Reader& in, Matcher& matcher) {
     History& history = matcher.history_;
-    if (const auto symbols = in.take<uint64_t>(); symbols > matcher.market_.books.symbols())
-      throw std::runtime_error("--symbols must be at least " + std::to_string(symbols));
-    if (const auto capacity = in.take<uint64_t>(); capacity != history.capacity_) {
-      if (options.history_is_given)
-        throw std::runtime_error("--history must stay at " + std::to_string(capacity) + " bytes");
-      std::destroy_at(&history);
-      std::construct_at(&history, capacity);  // positions depend on it
-    }
     in(history.end_);
     in.raw(history.ring_.get(), used_bytes(history));
     in(matcher.market_.last_id, matcher.timer_, matcher.next_tick_ms_, matcher.day_, matcher.last_reset_ms_);
@@ -168,12 +160,14 @@ struct SavedState {
     SessionTimes session_times;
     while (in.take<bool>()) load_session(in, matcher, session_times);
     load_accounts(in, matcher.market_);
+    if (in.version() > 3) load_books(in, matcher.market_);
     OrdersById nameless;
     load_orders(in, matcher, nameless);
     load_fills(in, matcher, nameless);
     in(matcher.market_.orders.closed_);
     load_former_names(in, matcher, nameless);
     while (in.take<bool>()) load_connection(in, matcher, session_times);
+    matcher.market_.books.takes_pages_ = true;
     matcher.market_.reserve.refill();
   }
 
@@ -218,6 +212,25 @@ struct SavedState {
       account.has_traded = true;
       position_fields(in, account.positions);
     }
+  }
+
+  static void save_books(Writer& out, const Books& books) {
+    for (size_t symbol = 0; symbol < books.symbols(); ++symbol) {
+      if (const Books::Book* book = books.books_[symbol])
+        out(kMore, static_cast<Symbol>(symbol), static_cast<uint8_t>(book->pages));
+    }
+    out(kEnd);
+  }
+
+  // Each gets the pages that it had. The heap is still empty, and more would take the room of later orders.
+  static void load_books(Reader& in, Market& market) {
+    while (in.take<bool>()) {
+      const auto symbol = in.take<Symbol>();
+      if (symbol >= market.books.symbols()) throw std::runtime_error("the saved state is damaged");
+      market.slots.insist_on(1);
+      for (auto pages = in.take<uint8_t>(); pages > 0; --pages) market.books.extend(symbol);
+    }
+    market.books.takes_pages_ = false;
   }
 
   // The resting ones in the order of their queues, and then those that are retired, oldest first.
@@ -397,6 +410,19 @@ struct SavedState {
 };
 
 void save_state(const Matcher& matcher) { SavedState::save(matcher); }
-void load_state(Matcher& matcher, const Options& options) { SavedState::load(matcher, options); }
+
+Matcher* load_state(Options options, const std::function<Matcher*(const Options&)>& make) {
+  Reader in(kProgram, kVersion);
+  if (const auto symbols = in.take<uint64_t>(); symbols > options.symbols)
+    throw std::runtime_error("--symbols must be at least " + std::to_string(symbols));
+  const auto history_bytes = in.take<uint64_t>();  // positions depend on it
+  if (options.history_is_given && options.history_bytes != history_bytes)
+    throw std::runtime_error("--history must stay at " + std::to_string(history_bytes) + " bytes");
+  options.history_bytes = history_bytes;
+  options.prefill_bytes = 0;
+  Matcher* matcher = make(options);
+  SavedState::load(in, *matcher);
+  return matcher;
+}
 
 }  // namespace ccr::matcher

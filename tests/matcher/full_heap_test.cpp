@@ -69,6 +69,28 @@ TEST_F(FullHeap, WhatCanceledOrdersHeldServesEveryKindOfOrder) {
               Are("150=0", "31=1009", "11=r1999", "31=1008", "11=r1998"));
 }
 
+// The first book has pages for its levels, and most others came when only slots were left.
+TEST_F(FullHeap, AnUpgradeNeedsNoMoreOfIt) {
+  for (size_t price = 10; price < 200; ++price) runaway.request(buy(1'000'000 + price, 0, price));
+  fill_heap(10);
+  for (size_t order = 0; order < 3010; ++order) runaway.request(cancel(order));
+  for (size_t symbol = 0; symbol < 1000; ++symbol)
+    ASSERT_THAT(runaway.request(buy(2'000'000 + symbol, symbol)), Are("150=0"));
+  const auto count_logons = [&] {
+    std::list<Trader> traders;
+    while (!traders.emplace_back(venue, fmt::format("T{}", traders.size())).closed() &&
+           traders.back().log_on("108=0|141=Y").size() == 1) {
+    }
+    for (Trader& trader : traders) trader.disconnect();
+    return traders.size();
+  };
+  const size_t before = count_logons();
+  venue.upgrade();
+  EXPECT_GE(count_logons(), before);
+  EXPECT_THAT(Trader(venue, "LAST").log_on(), Are("35=A"));
+  EXPECT_THAT(runaway.request("35=H|11=r2000999|55=S999|54=1"), Are("150=I|39=0"));
+}
+
 TEST_F(FullHeap, AnOrderIsRefusedWholeIfItsFillsCouldNotBeKept) {
   fill_heap(2);
   for (size_t order = 0; order < 20; ++order) runaway.request(cancel(order));

@@ -111,6 +111,7 @@ TEST_F(Unconfirmed, AnAbsentTraderKeepsItsOrderAndStopsOnlyThoseThatWouldTradeWi
   EXPECT_THAT(third.request("35=D|11=bid|55=S0|54=1|38=1|40=2|44=5"), Are("150=0"));
   EXPECT_THAT(third.request("35=G|11=up|41=bid|55=S0|54=1|38=1|40=2|44=20"), Are("35=9|39=0|" + refusal));
 
+  venue.upgrade();
   catch_up();
   EXPECT_EQ(silent_firm.fills.size(), bought);
   third.replies();

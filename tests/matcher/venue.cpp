@@ -83,10 +83,10 @@ void Venue::upgrade() {
 void Venue::load(std::string saved) {
   runtime.saved = std::move(saved);
   runtime.loaded_bytes = 0;
-  options_.prefill_bytes = 0;
-  options_.history_bytes = matcher::History::kMinBytes;  // the saved size counts
-  std::destroy_at(&matcher);
-  load_state(*std::construct_at(&matcher, options_), options_);
+  load_state(options_, [&](const matcher::Options& options) {
+    std::destroy_at(&matcher);
+    return std::construct_at(&matcher, options);
+  });
   EXPECT_EQ(runtime.loaded_bytes, runtime.saved.size());
 }
 

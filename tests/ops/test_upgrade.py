@@ -232,6 +232,14 @@ def test_the_store_keeps_every_type_and_a_half_read_command(scope, cluster):
     assert answers == [":42", ":2", ":0", ":0", ":0", ":5"]
 
 
+def test_a_small_matcher_is_upgraded_without_its_history_flag(scope, cluster):
+    start(scope, cluster, command=["ccr-matcher", "--history", "1MiB"])
+    ccr(cluster, "upgrade", "w", "--", "ccr-matcher")
+    for other in "2MiB", "64MiB":
+        refusal = ccr(cluster, "upgrade", "w", "--", "ccr-matcher", "--history", other, code=1)
+        assert "--history must stay at 1048576 bytes" in refusal
+
+
 def test_apply_upgrades_what_differs_and_lends_files(scope, cluster, tmp_path):
     label, fleet = tmp_path / "label.txt", tmp_path / "fleet.toml"
 

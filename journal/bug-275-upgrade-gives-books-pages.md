@@ -1,0 +1,8 @@
+# Bug 275: a full matcher needed more heap after an upgrade than before
+
+- **Found by:** a model tester of the clients. After an upgrade to the same program fewer traders could log on, and with 3000 symbols the upgrade was refused.
+- **Cause:** a book that begins in a full heap takes a slot of 192 bytes. At a load the heap is still empty, so each took a page, and the later orders cut into the reserve.
+- **Fix:** the saved state says how many pages each book has, and the load gives it just those.
+- **Tried:** on paper, no pages at a load. A price level then takes a whole slot, so deep books would need more heap than before.
+- **Test:** `FullHeap.AnUpgradeNeedsNoMoreOfIt`. Without the fix 392 traders log on where 673 did.
+- **Cost:** the saved state has version 4, with a sample, and an earlier matcher refuses it. A state of an earlier version loads as it did.
