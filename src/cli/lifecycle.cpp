@@ -205,8 +205,7 @@ Result<Removal> remove_record(const Cluster& cluster, const protocol::Record& kn
       const Case* found = find_case(cases, spec.id);
       Evidence evidence = found != nullptr ? found->evidence : Evidence{};
       if (!evidence.stored && evidence.copies.empty()) evidence.stored = known;  // from a host's note
-      const bool is_left_over = found != nullptr && !found->unusable.empty() && is_forsaken(evidence);
-      removal = {evidence.newest_record(), is_left_over || has_no_unknown_primary(evidence)};
+      removal = {evidence.newest_record(), has_no_unknown_primary(evidence)};
     }
     if (std::exchange(reached, removal.last.primary.id) != removal.last.primary.id)
       CCR_TRY(check_reach(cluster, removal.last));

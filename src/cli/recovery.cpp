@@ -328,11 +328,10 @@ const Record& Evidence::newest_record() const {
   return newest == nullptr || is_outdated ? *stored : *newest;
 }
 
-// Hosts that were wiped have forgotten it too, so only what a delete has left behind speaks for one.
+// To be forsaken is no proof: a workload that has moved on leaves the same behind, if its hosts were wiped.
 bool has_no_unknown_primary(const Evidence& evidence) {
   const Record& record = evidence.newest_record();
-  return is_running(evidence, record, control::State::kUnprotected) || call_roll(evidence, record) ||
-         (is_forsaken(evidence) && !evidence.copies.empty());
+  return is_running(evidence, record, control::State::kUnprotected) || call_roll(evidence, record);
 }
 
 // An objection takes the place of the halt's reason, so the crash's own note decides.

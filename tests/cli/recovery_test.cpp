@@ -109,7 +109,9 @@ TEST_F(Recovery, HostsThatKnowNothingDoNotProveThatAWorkloadHasStopped) {
   evidence.stored = record;
   evidence.predates_restore = true;
   EXPECT_FALSE(cli::has_no_unknown_primary(evidence));
-  add(witness);
+  add(witness);  // which it may have left behind
+  EXPECT_FALSE(cli::has_no_unknown_primary(evidence));
+  evidence.last_records = {{"p", record}, {"s", record}};
   EXPECT_TRUE(cli::has_no_unknown_primary(evidence));
 }
 
@@ -181,15 +183,6 @@ TEST_F(Recovery, OpenBugNumber237AnOlderHostMakesTheRecordForgetAFork) {
   later.recoveries.clear();
   ASSERT_FALSE(objection(unseen, later)) << "this holds now";
   GTEST_SKIP() << "expected failure: a witness with later replies objects, whoever has written the record";
-}
-
-// So is this. A workload that has moved on leaves the same evidence as one that was deleted.
-TEST_F(Recovery, OpenBugNumber220AWitnessThatWasLeftBehindPassesForADeletion) {
-  evidence.stored = record;
-  evidence.predates_restore = true;
-  add(witness);
-  ASSERT_TRUE(cli::has_no_unknown_primary(evidence)) << "this holds now";
-  GTEST_SKIP() << "expected failure: wiped hosts do not prove that a workload has stopped";
 }
 
 TEST_F(Recovery, RebuildsALostRecordWithoutResettingClients) {

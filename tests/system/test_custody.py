@@ -11,7 +11,7 @@ from base64 import b64decode, b64encode
 import pytest
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import run
-from harness.scope import wait_for
+from harness.scope import Failure, wait_for
 from test_keeping import PATIENCE, Counter, stop_all, stored_program
 
 
@@ -119,5 +119,6 @@ def test_a_folder_whose_tombstone_is_lost_is_named_and_goes_at_a_second_delete(c
     cluster.repair()
     store.wait_for("status to list it", lambda row: "etcd has lost" in row["reason"])
     assert (store.folder / "manifest").exists()
-    run(cluster.control.command("delete", "kv", "--yes"))
+    with pytest.raises(Failure, match="is deleted in etcd, but etcd had gone back"):
+        run(cluster.control.command("delete", "kv", "--yes"))
     wait_for("the folder to go", lambda: not store.folder.exists(), PATIENCE)

@@ -12,7 +12,7 @@ from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.control import ROLES, Workload
 from harness.etcd import member_command
 from harness.processes import program, run
-from harness.scope import wait_for
+from harness.scope import Failure, wait_for
 from test_etcd import failing
 from test_keeping import Counter, stop_all
 
@@ -173,5 +173,6 @@ def test_a_deleted_workload_does_not_get_its_port_back(start_cluster, name, rest
     outcome = run(cluster.control.command("recover", "--all"))
     assert "looks deleted" in outcome and "with nothing lost" in outcome
     counter.count()
-    run(cluster.control.command("delete", outcome.partition("`ccr delete ")[2][:16], "--yes"))
+    with pytest.raises(Failure, match="is deleted in etcd, but etcd had gone back"):
+        run(cluster.control.command("delete", outcome.partition("`ccr delete ")[2][:16], "--yes"))
     counter.count()
