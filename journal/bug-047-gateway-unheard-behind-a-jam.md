@@ -6,4 +6,5 @@
 - **Tried:** that scenario still fails 5 runs in 20, against 4 in 14, with a connection that hears nothing for 5.0 to 5.7 s. Its limit is stricter than the manual's 10 s. Its six guests then get few replies on either gateway, and its own `ccr status` takes a third of the link.
   The bug's other half, a guest with 30% of the mean share on 10 Mbit/s, did not show: the least in 12 runs was 55%. Its cause is not known.
 - **Test:** `SlowLink.ABusyGatewayWhoseInputIsDelayedKeepsItsTurn`. Without the fix the late gateway waits behind 1,000 requests, and with it behind 15.
+  The rest is expected to fail in `tests/open_bugs/bug_047_unheard_on_a_shared_link.py`, which showed it in 4 runs of 6 on a busy machine.
 - **Cost:** in that state the other gateways have only about two epochs in flight.
