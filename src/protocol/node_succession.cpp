@@ -35,7 +35,7 @@ void Node::end_succession() {
 
 // It outlasts its end until its swap is settled, and the guest stays frozen for as long (R3).
 Time Node::tick_succession(Time now) {
-  const Time due = succession_->tick(now);
+  const Time due = succession_->tick(now, primary_ && primary_->dispute().is_open());
   if (primary_) primary_->set_frozen(succession_->freezes_guest());
   if (succession_ends_ && !succession_->is_undecided()) succession_.reset();
   return due;

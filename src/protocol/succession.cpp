@@ -49,12 +49,13 @@ bool Succession::on_message(PeerId from, const Message& message, Time now) {
   return true;
 }
 
-Time Succession::tick(Time now) {
+Time Succession::tick(Time now, bool is_disputed) {
   const Record& record = context_.record();
   if (!context_.keeper.unsettled()) proposed_ = false;
   if (record.term != term_) give_up("the workload failed over or restarted meanwhile");
   if (record.successions_barred > barred_) give_up("its command has given it up");
-  if (record.dispute.open && !keeps_primary_) give_up("`ccr verify` has found that its copies differ");
+  if ((is_disputed || record.dispute.open) && !keeps_primary_)
+    give_up("`ccr verify` has found that its copies differ");
   if (!context_.keeper.fault().empty()) give_up(context_.keeper.fault());
   for (const Heir& heir : heirs_) {
     if (now - heir.heard >= kHeirLostAfter)

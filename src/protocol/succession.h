@@ -26,7 +26,7 @@ class Succession {
   void give_up(const std::string& reason);  // a swap that is under way may still win
 
   bool on_message(PeerId from, const Message& message, Time now);  // false unless it is an heir's
-  Time tick(Time now);
+  Time tick(Time now, bool is_disputed);  // as the primary knows, though etcd may not yet
 
   // The guest must not run: the heirs lack what it would do. And Linux would stop tracking a page that it
   // freed while another process mapped it.

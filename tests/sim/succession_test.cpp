@@ -76,6 +76,18 @@ TEST_P(Upgrade, NorOneThatItsCommandHadNotSeen) {
   expect_service();
 }
 
+TEST_P(Upgrade, NorOneThatEtcdHasNotTakenYet) {
+  Copy& old = *cluster.holder(Role::kPrimary);
+  Node& node = old.node();
+  old.handle([&] {
+    ASSERT_TRUE(node.begin_succession(record().successions_barred));
+    old.primary()->on_compared(1, {{record().replicas.at(0).id, 2}, {record().replicas.at(1).id, 2}});
+    node.tick(primary->machine.clock());
+    ASSERT_FALSE(node.record().dispute.open);
+    EXPECT_TRUE(node.succession()->failure().ends_with("its copies differ"));
+  });
+}
+
 TEST_P(Upgrade, ThatIsGivenUpLeavesTheGuestFrozenWhileItsImageIsSaved) {
   Copy& old = *cluster.holder(Role::kPrimary);
   Node& node = old.node();
