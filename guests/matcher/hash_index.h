@@ -4,6 +4,7 @@
 // exhausted its chains lengthen instead: an insert never fails.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -35,6 +36,10 @@ class HashIndex {
 
   size_t size() const { return size_; }
 
+  size_t needed_buckets() const { return std::min(size_, bucket_count_); }  // of those that it has
+
+  void set_growing(bool grows) { grows_ = grows; }  // by inserts
+
   void reserve(size_t records) {
     while (bucket_count_ < records && split_bucket()) continue;
   }
@@ -56,7 +61,7 @@ class HashIndex {
   void insert(Record& record) {
     push(chain_of(record.hash), record);
     store(size_, size_ + 1);
-    if (size_ > bucket_count_) split_bucket();
+    if (size_ > bucket_count_ && grows_) split_bucket();
   }
 
   void erase(const Record& record) {
@@ -124,6 +129,7 @@ class HashIndex {
 
   size_t size_ = 0;
   size_t bucket_count_ = 1;
+  bool grows_ = true;
   Bucket first_bucket_;
   std::array<Bucket*, 64> segments_{};  // segment n holds the buckets whose number has n bits
 };

@@ -35,6 +35,8 @@ class NamedTable {
   }
 
  private:
+  friend struct SavedState;
+
   Slots& slots_;
   HashIndex<Record> index_;
 };

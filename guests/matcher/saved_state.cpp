@@ -159,6 +159,7 @@ struct SavedState {
       matcher.next_reset_ms_ = reset_ms;
     SessionTimes session_times;
     while (in.take<bool>()) load_session(in, matcher, session_times);
+    set_indexes_growing(matcher.market_, false);
     load_accounts(in, matcher.market_);
     if (in.version() > 3) load_books(in, matcher.market_);
     OrdersById nameless;
@@ -168,12 +169,19 @@ struct SavedState {
     load_former_names(in, matcher, nameless);
     while (in.take<bool>()) load_connection(in, matcher, session_times);
     matcher.market_.books.takes_pages_ = true;
+    set_indexes_growing(matcher.market_, true);
     matcher.market_.reserve.refill();
   }
 
  private:
   static size_t used_bytes(const History& history) {
     return std::min<size_t>(history.end_ - 2 * history.capacity_, history.capacity_);
+  }
+
+  // A load must not give them the buckets that a full heap had denied them.
+  static void set_indexes_growing(Market& market, bool grows) {
+    market.accounts.index_.set_growing(grows);
+    market.orders.index_.set_growing(grows);
   }
 
   static Session& take_session(Reader& in, Matcher& matcher) {
@@ -194,7 +202,7 @@ struct SavedState {
 
   // One that has not traded comes back with its orders.
   static void save_accounts(Writer& out, const Accounts& accounts) {
-    out(uint64_t{accounts.size()});
+    out(uint64_t{accounts.index_.needed_buckets()});
     accounts.for_each([&](const Account& account) {
       if (!account.has_traded) return;
       out(kMore, account.name.view());
@@ -235,7 +243,7 @@ struct SavedState {
 
   // The resting ones in the order of their queues, and then those that are retired, oldest first.
   static void save_orders(Writer& out, const Market& market) {
-    out(uint64_t{market.orders.index_.size()});
+    out(uint64_t{market.orders.index_.needed_buckets()});
     for (const Books::Book* book : market.books.books_) {
       if (book == nullptr) continue;
       save_levels(out, book->buys.root);

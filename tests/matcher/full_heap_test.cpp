@@ -91,6 +91,20 @@ TEST_F(FullHeap, AnUpgradeNeedsNoMoreOfIt) {
   EXPECT_THAT(runaway.request("35=H|11=r2000999|55=S999|54=1"), Are("150=I|39=0"));
 }
 
+TEST_F(FullHeap, AnUpgradeGivesTheIndexesOnlyTheRoomThatTheyHad) {
+  constexpr size_t kBytes = 4096;
+  const auto enter = [&](size_t name) { return runaway.request(fmt::format("{}|1=A{}", buy(name), name)); };
+  malloc_limit = kBytes;
+  for (size_t name = 0; name < 3000; ++name) ASSERT_THAT(enter(name), Are("150=0"));
+  malloc_limit = SIZE_MAX;
+  largest_malloc = 0;
+  venue.upgrade();
+  EXPECT_EQ(largest_malloc, kBytes);
+  EXPECT_THAT(enter(3000), Are("150=0"));
+  EXPECT_GT(largest_malloc, kBytes);
+  for (size_t name = 0; name <= 3000; ++name) ASSERT_THAT(runaway.request(cancel(name)), Are("150=4"));
+}
+
 TEST_F(FullHeap, AnOrderIsRefusedWholeIfItsFillsCouldNotBeKept) {
   fill_heap(2);
   for (size_t order = 0; order < 20; ++order) runaway.request(cancel(order));

@@ -37,6 +37,13 @@ extern "C" void __wrap_free(void* memory) {
   __real_free(memory);
 }
 
+extern "C" void* __real_malloc(size_t size);
+extern "C" void* __wrap_malloc(size_t size) {
+  if (size > ccr::testing::malloc_limit) return nullptr;
+  ccr::testing::largest_malloc = std::max(ccr::testing::largest_malloc, size);
+  return __real_malloc(size);
+}
+
 extern "C" void* __real__Znwm(size_t size);
 extern "C" void* __wrap__Znwm(size_t size) {
   if (ccr::testing::failing_news == 0) return __real__Znwm(size);
@@ -52,6 +59,7 @@ matcher::Options with_fresh_runtime(const matcher::Options& options) {
   runtime = {};
   matcher::store_mode = options.stores;
   chunks_left = SIZE_MAX;
+  malloc_limit = SIZE_MAX;
   failing_news = 0;
   return options;
 }

@@ -17,6 +17,9 @@ using Replies = std::vector<Fields>;
 
 // The number of further chunks that the matcher's pools can get.
 inline size_t chunks_left = SIZE_MAX;
+// A larger `malloc` fails. The indexes grow by those.
+inline size_t malloc_limit = SIZE_MAX;
+inline size_t largest_malloc = 0;
 // So many calls of `new` fail from now on.
 inline size_t failing_news = 0;
 
