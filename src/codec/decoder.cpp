@@ -184,7 +184,7 @@ Result<> Decoder::apply(const Change& change, uint8_t* page) {
       return {};
     case Change::Kind::kCheck:
       if (Reader(change.payload).fixed<uint64_t>() == hash_page(page)) return {};
-      return fail("page {} differs from the primary's", change.page);
+      return fail("page {} {}", change.page, kFailedCheck);
   }
   return fail("the change to page {} is malformed", change.page);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <string_view>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -21,6 +22,10 @@ enum class Effort : uint8_t {
 
 // A replica that fails a page's check is refilled from the primary, so the checks need a trusted one.
 enum class Checks : uint8_t { kSent, kLeftOut };
+
+// By its text, which is all that a replica tells its primary.
+inline constexpr std::string_view kFailedCheck = "differs from the primary's";
+inline bool is_failed_check(std::string_view problem) { return problem.ends_with(kFailedCheck); }
 
 class Encoder {
  public:

@@ -98,6 +98,7 @@ class Copy final : private protocol::Environment {
   }
   void close_bridge(protocol::BridgeEnd end) override;
   void read_bridge(protocol::Index after) override;
+  void test_witness(const protocol::Member& witness, protocol::Index index) override;
   void copy_witness(const protocol::Member& source, protocol::Index at_least) override;
   void run_guest() override;
   bool push_event(const Event& event) override { return driver_ && driver_->push(event); }

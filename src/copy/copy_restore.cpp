@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/stop.h"
+#include "control/client.h"
 #include "control/placement.h"
 #include "copy/copy.h"
 
@@ -82,6 +83,13 @@ void Copy::copy_witness(const protocol::Member& source, protocol::Index at_least
   in_background([&services = services_, spec = spec_, term = node_->record().term, source, at_least,
                  on_placed] { return copy_to_any_disk(services, spec, term, source, at_least, on_placed); },
                 [this](const Result<>& copied) { node_->on_resynced(0, copied, Clock::now()); });
+}
+
+void Copy::test_witness(const protocol::Member& witness, protocol::Index index) {
+  services_.workers.start([&services = services_, witness, index] {
+    std::ignore = control::Client(services.security, witness.address, services.workers.stop_token())
+                      .digest(witness.id, index);
+  });
 }
 
 void Copy::place_restore(const protocol::HostWish& wish) {

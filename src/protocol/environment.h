@@ -80,6 +80,9 @@ class Environment {
   // outlast a restart of the guest.
   virtual void start_resync(const Member& target, const Checkpoint& start) = 0;
   virtual void cancel_resync() = 0;
+  // Asks a witness for its digest at that entry, so that it replays its log. It refuses entries if that
+  // fails.
+  virtual void test_witness(const Member& /*witness*/, Index /*index*/) {}
   virtual void fetch(const Member& witness, Term term) = 0;  // its copy at restore_point(); on_fetched
 
   virtual void note(const std::string& event) = 0;  // what changed, and why

@@ -107,9 +107,24 @@ void Primary::on_replica_message(Follower& follower, const Message& message, Tim
   if (const auto* refusal = std::get_if<Refusal>(&message)) {
     if (refusal->cause == Refusal::Cause::kNewerTerm) return;  // about an earlier term of this copy's
     if (refusal->cause == Refusal::Cause::kAhead) return refuse_rollback(follower.member().host);
+    const bool is_news = follower.explain(Failure::kGivenUp).empty();
+    doubts_witness_ |=
+        is_news && follower.member().role == Role::kStandby && codec::is_failed_check(refusal->reason);
   }
   if (std::holds_alternative<Opened>(message)) followers_.on_opened(follower);
   follower.on_message(message, holding_.log, now);
+}
+
+// If this copy is the one that changed, the check that the standby failed is in the witness's log too, and no
+// restore could get past it.
+void Primary::test_witness() {
+  if (!doubts_witness_ || frozen_ || holding_.log.last().ends_epoch == 0) return;
+  doubts_witness_ = false;
+  const Follower* witness = followers_.recorded(Role::kWitness);
+  if (witness == nullptr) return;
+  append(kEmptyEpoch, {});
+  digest_at_ = holding_.applied;
+  context_.environment.test_witness(witness->member(), digest_at_);
 }
 
 void Primary::on_pulse(CopyId from, const Pulse& pulse, Time now) {
@@ -235,6 +250,7 @@ Time Primary::tick(Time now) {
     dispute_.tick(now);
   }
   if (replicas_.wants_fresh_epoch()) append(kEmptyEpoch, {});
+  test_witness();
   bridge_.extend(holding_.log, released_, now);
   mirror_.tick(holding_.log, now);
 

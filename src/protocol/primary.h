@@ -93,6 +93,7 @@ class Primary {
   void append(const GuestChunk& chunk, const std::vector<StreamUpdate>& updates);
   void on_hello(GatewayId id, const Hello& hello, Time now);
   void on_replica_message(Follower& follower, const Message& message, Time now);
+  void test_witness();
   void refuse_rollback(const std::string& evidence);
   bool is_vetting(Time now) const;
   std::optional<std::string> why_holding(const Shortfalls& shortfalls) const;
@@ -129,6 +130,7 @@ class Primary {
   Time next_floor_{};
   uint64_t floor_ = 0;
   std::optional<Time> switching_since_;
+  bool doubts_witness_ = false;
   bool yielded_ = false;
   bool frozen_ = false;
   bool withdrawn_ = false;

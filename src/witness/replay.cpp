@@ -60,6 +60,7 @@ class Replay::StripeBuilder {
   Result<> apply(protocol::Index index, const codec::Change& change) {
     const BlockNumber block = change.page / kPagesPerBlock;
     if (index <= slot(block).as_of) return {};
+    if (change.kind == codec::Change::Kind::kCheck && !replay_.plan_.checks_pages) return {};
     // The fill read live memory, so until it ended a page may be ahead of the entry that checks it.
     if (change.kind == codec::Change::Kind::kCheck && index <= manifest_.exact_from) return {};
     if (is_superseded(index, change)) return {};

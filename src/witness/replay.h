@@ -14,6 +14,7 @@ struct ReplayPlan {
   ManifestPtr manifest;
   Cuts cuts;
   protocol::Index through = 0;
+  bool checks_pages = true;  // against the hashes that the primary sent
 
   LogRange range() const { return {manifest->log_start, cuts, manifest->checkpoint.position, through}; }
 };

@@ -66,9 +66,10 @@ Result<Remains> find_remains(const Path& directory) {
   const Position last = last_epoch_end(log, *manifest);
   if (last.index < manifest->earliest_snapshot() || last.ends_epoch == 0)
     return fail("the log in {} breaks off before its first whole epoch", directory.string());
+  // A page that fails its check may have changed on the primary alone, and no earlier epoch would be better.
   return Remains{folder,
                  std::move(lock),
-                 {manifest, log.cuts, last.index},
+                 {.manifest = manifest, .cuts = log.cuts, .through = last.index, .checks_pages = false},
                  {manifest->spec, std::max(log.term, last.term), last}};
 }
 

@@ -67,6 +67,24 @@ Result<> scrub(const Folder& folder, const ImageFile& image, const ReplayPlan& p
   return {};
 }
 
+// Only a replay tests the primary's hashes of pages. Its other failures are left to whoever next needs one.
+Result<> check_pages(const Folder& folder, std::shared_ptr<const ImageFile> image, const ReplayPlan& plan) {
+  Replay replay(folder, std::move(image), plan, Pace::full_speed());
+  const Result<> replayed = replay.read_log().and_then([&] {
+    return replay.read_blocks(Replay::Blocks::kChanged, kSnapshotThreads,
+                              [](BlockNumber, const uint8_t*) { return Result<>(); });
+  });
+  return replayed || !codec::is_failed_check(replayed.error().message) ? Result<>() : replayed;
+}
+
+protocol::Index last_epoch_end(const LogEnd& log) {
+  protocol::Index last = log.state.released.index;
+  for (const protocol::Position& position : log.unreleased) {
+    if (position.ends_epoch != 0) last = position.index;
+  }
+  return last;
+}
+
 // Nothing else rests on it, and the copy writes it again once it has read etcd.
 Result<std::optional<protocol::Record>> record_unless_damaged(const Folder& folder) {
   Result<std::optional<protocol::Record>> record = load_record(folder);
@@ -185,6 +203,9 @@ Result<Store::Opened> Store::open(const Path& directory, const Options& options)
   if (at_once) {
     const ReplayPlan whole{std::make_shared<const Manifest>(manifest), log.cuts, log.state.last_index};
     CCR_TRY(scrub(folder, *image, whole, Pace::full_speed()));
+    if (const protocol::Index end = last_epoch_end(log);
+        options.check_at_once && end > manifest.earliest_snapshot())
+      CCR_TRY(check_pages(folder, image, {whole.manifest, log.cuts, end}));
   }
 
   // Up to here no file has changed.

@@ -27,7 +27,7 @@ struct Options {
   // While writes and their syncs take less than this, flush makes them itself. If the disk then stalls, so
   // does the caller. That suits a witness, which has nothing else to do, and not a primary's bridge.
   Duration quick_write{};
-  bool check_at_once = false;  // open checks even a large copy whole before it returns
+  bool check_at_once = false;  // open checks even a large copy whole, and replays its log
 };
 
 // What a copy held when its host stopped.

@@ -1,6 +1,7 @@
 """What is read from a disk is not trusted: files that rot under a running host, and disks that go back."""
 
 import os
+import re
 import shutil
 import socket
 import time
@@ -183,6 +184,37 @@ def test_three_copies_that_differ_stay_unprotected_through_a_failover(start_clus
     with pytest.raises(Failure, match="differ"):
         run(cluster.control.command("verify", "app"))
     counter.wait_for_status("protection", lambda row: row["state"] == "protected")
+    cluster.control.verify("app")
+
+
+def flip_value_on_primary(counter):
+    """Stores a value on pages that nothing writes again, and has a running check find it changed."""
+    value = os.urandom(16).hex().encode()
+    padding = b"." * 8192
+    with socket.create_connection((counter.cluster.address("gateway0"), counter.port), 60) as link:
+        link.sendall(b"SET v " + padding + value + padding + b"\r\n")
+        assert link.makefile("rb").readline() == b"+OK\r\n"
+    primary = counter.cluster.processes[PRIMARY]
+    for descriptor in Path(f"/proc/{primary.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if "ccr-image" in os.readlink(descriptor):
+                for found in re.finditer(value, descriptor.read_bytes()):
+                    flip(descriptor, found.start())
+                break
+
+    def has_failed():
+        counter.count_for(0.2)  # checks come only with epochs
+        return "differs from the primary" in primary.output()
+
+    wait_for("a failed check", has_failed, 120)
+
+
+def test_a_witness_that_shares_a_failed_check_is_replaced_too(start_cluster):
+    cluster = start_cluster(hosts=4)
+    counter = Counter(cluster, "app")
+    flip_value_on_primary(counter)
+    wait_for("the old witness to go", lambda: not counter.folder.exists())
+    cluster.control.wait_until_protected()
     cluster.control.verify("app")
 
 

@@ -1,5 +1,7 @@
 #include "witness/salvage.h"
 
+#include <gmock/gmock.h>
+
 #include "tests/witness/fixture.h"
 #include "tests/witness/simulated_disk.h"
 #include "witness/direct_file.h"
@@ -37,6 +39,24 @@ TEST_F(StoreTest, ASalvageEndsJustBeforeTheDamagedBatchAndChangesNothing) {
     }
   }
   EXPECT_GE(reached.size(), kEpochs);
+}
+
+TEST_F(StoreTest, ACopyThatFailsAPagesCheckStaysClosedAndIsSalvagedWhole) {
+  store_ = create_filled(directory_, history_, {}).value();
+  const Bytes check = encode_delta([](codec::DeltaWriter& writer) { writer.check(700, 1); }, History::kPages);
+  const auto entry = protocol::Entry::after(history_.at(History::kFirst).entry.position, 1, true, check, {});
+  ASSERT_OK(wait_for(*store_, store_->append(entry)));
+  close();
+  const Path source = scratch_ / "differs";
+  write_files(source, read_files(directory_));
+  EXPECT_THAT(error_of(Store::open(source, {.check_at_once = true})),
+              ::testing::HasSubstr("page 700 differs"));
+
+  ASSERT_OK(Store::destroy(directory_));
+  const Result<Salvaged> salvaged = salvage(source, directory_, {7, protocol::Role::kWitness});
+  ASSERT_OK(salvaged);
+  EXPECT_EQ(salvaged->position, entry.position);
+  ASSERT_OK(Store::open(directory_, {.check_at_once = true}));
 }
 
 }  // namespace
