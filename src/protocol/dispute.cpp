@@ -16,6 +16,7 @@ std::optional<CopyId> Dispute::judge(std::optional<uint64_t> own, const std::vec
     if (digests.size() == replicas.size() + 1) note_ = {};
     return std::nullopt;
   }
+  if (would_outvote_standby(own, replicas)) return std::nullopt;
   note_ = {.open = true};
   outvoted_ = 0;
   if (own && digests.count(*own) > 1) {
@@ -32,10 +33,23 @@ std::optional<CopyId> Dispute::judge(std::optional<uint64_t> own, const std::vec
   return std::nullopt;
 }
 
-bool Dispute::leaves_witness_alone() const {
-  const auto agreed = [&](const Member* one) {
-    return one != nullptr && std::ranges::count(note_.agreeing, one->id) > 0;
+bool Dispute::agreed(const Member* member) const {
+  return member != nullptr && std::ranges::count(note_.agreeing, member->id) > 0;
+}
+
+// A witness that was filled since the last comparison is a copy of the primary, and no second vote.
+bool Dispute::would_outvote_standby(std::optional<uint64_t> own,
+                                    const std::vector<Digested>& replicas) const {
+  const Record& record = context_.record();
+  const Member* witness = record.replica(Role::kWitness);
+  if (!own || witness == nullptr || agreed(witness) || agreed(&record.primary)) return false;
+  const auto sides_with_primary = [&](const Digested& one) {
+    return one.copy == witness->id && one.digest == own;
   };
+  return agreed(record.replica(Role::kStandby)) && std::ranges::any_of(replicas, sides_with_primary);
+}
+
+bool Dispute::leaves_witness_alone() const {
   const Record& record = context_.record();
   return agreed(record.replica(Role::kWitness)) && !agreed(record.replica(Role::kStandby)) &&
          !agreed(&record.primary);

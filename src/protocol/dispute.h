@@ -27,6 +27,9 @@ class Dispute {
   const DisputeNote& note() const { return note_; }
 
  private:
+  bool agreed(const Member* member) const;  // with the majority that outvoted the primary
+  bool would_outvote_standby(std::optional<uint64_t> own, const std::vector<Digested>& replicas) const;
+
   Context context_;
   DisputeNote note_;
   CopyId outvoted_ = 0;  // it ends once no record names this copy

@@ -45,5 +45,18 @@ TEST_P(Outvoted, NorAfterAComparisonThatTheStandbyMissed) {
   EXPECT_FALSE(leader().switch_over(primary->machine.clock()));
 }
 
+TEST_P(Outvoted, ANewWitnessDoesNotOutvoteTheStandby) {
+  verify();
+  const CopyId kept = record().replica(Role::kStandby)->id;
+  const CopyId lost = record().replica(Role::kWitness)->id;
+  cluster.power_off(witness->machine);
+  ASSERT_TRUE(cluster.run_until([&] { return !record().names(lost) && status().in_sync; }, 10s));
+  leader().on_compared(1, {{kept, 2}, {record().replica(Role::kWitness)->id, 1}});
+  world.run_for(1s);
+  EXPECT_TRUE(record().has_replica(kept));
+  EXPECT_TRUE(record().dispute.open);
+  EXPECT_TRUE(leader().switch_over(primary->machine.clock()));
+}
+
 }  // namespace
 }  // namespace ccr::sim
