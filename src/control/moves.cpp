@@ -18,9 +18,10 @@ const HostInfo* holder(const Record& record, Role role, const std::vector<HostIn
   return found == hosts.end() ? nullptr : &*found;
 }
 
-Need need_for(const Record& record, Role role) {
+Need need_for(const Record& record, Role role, const std::set<std::string>& out_of_reach = {}) {
   Need need{record.spec, role, {record.primary.host}};
   for (const protocol::Member& replica : record.replicas) need.avoid.push_back(replica.host);
+  if (role == Role::kStandby) need.avoid.insert(need.avoid.end(), out_of_reach.begin(), out_of_reach.end());
   return need;
 }
 
@@ -43,8 +44,9 @@ std::optional<Move> move_to_any(const std::vector<HostInfo>& targets, Role role)
 
 // The primary leaves by way of its standby, and its host then takes the standby back with a resync.
 std::optional<Move> move_primary(const Record& record, const HostInfo& primary, const HostInfo& standby,
-                                 const std::vector<HostInfo>& hosts, uint64_t seed) {
-  Need need = need_for(record, Role::kStandby);
+                                 const std::vector<HostInfo>& hosts,
+                                 const std::set<std::string>& out_of_reach, uint64_t seed) {
+  Need need = need_for(record, Role::kStandby, out_of_reach);
   need.successor = true;
   const std::vector<HostInfo> better = better_hosts(standby, need, hosts, seed);
   if (!better.empty()) return move_to_any(better, Role::kStandby);
@@ -64,15 +66,18 @@ bool is_out_of_place(const Record& record, const std::vector<HostInfo>& hosts) {
   });
 }
 
-std::optional<Move> next_move(const Record& record, const std::vector<HostInfo>& hosts, uint64_t seed) {
+std::optional<Move> next_move(const Record& record, const std::vector<HostInfo>& hosts,
+                              const std::set<std::string>& out_of_reach, uint64_t seed) {
   const HostInfo* primary = holder(record, Role::kPrimary, hosts);
   const HostInfo* standby = holder(record, Role::kStandby, hosts);
   const HostInfo* witness = holder(record, Role::kWitness, hosts);
   if (primary == nullptr || standby == nullptr || witness == nullptr) return std::nullopt;
-  if (!primary->has_role(Role::kPrimary)) return move_primary(record, *primary, *standby, hosts, seed);
+  if (!primary->has_role(Role::kPrimary))
+    return move_primary(record, *primary, *standby, hosts, out_of_reach, seed);
   for (const auto& [role, host] : {std::pair(Role::kStandby, standby), std::pair(Role::kWitness, witness)}) {
     if (is_in_place(*host, record.spec, role)) continue;
-    if (auto move = move_to_any(better_hosts(*host, need_for(record, role), hosts, seed), role)) return move;
+    const Need need = need_for(record, role, out_of_reach);
+    if (auto move = move_to_any(better_hosts(*host, need, hosts, seed), role)) return move;
   }
   return std::nullopt;
 }

@@ -1,6 +1,8 @@
 // Which copy of a workload is out of place, and where it should go. Pure functions.
 #pragma once
 
+#include <set>
+
 #include "control/ranking.h"
 
 namespace ccr::control {
@@ -16,9 +18,10 @@ struct Move {
 bool is_out_of_place(const protocol::Record& record, const std::vector<directory::HostInfo>& hosts);
 
 // Each move leaves a copy in a strictly better place, so none is ever undone by another. Gives nothing while
-// there is no room, or while the hosts that have room are busy with resyncs.
+// there is no room, or while the hosts that have room are busy with resyncs. The standby goes to none of
+// `out_of_reach`.
 std::optional<Move> next_move(const protocol::Record& record, const std::vector<directory::HostInfo>& hosts,
-                              uint64_t seed);
+                              const std::set<std::string>& out_of_reach, uint64_t seed);
 
 // For a workload without a standby, if only its witness's host could take one.
 std::optional<Move> make_way_for_standby(const protocol::Record& record,

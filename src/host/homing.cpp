@@ -25,8 +25,8 @@ bool lacks_only_standby(const protocol::Record& record) {
 
 }  // namespace
 
-Homing::Homing(Services& services, Requests& requests)
-    : services_(services), requests_(requests), random_(random_id()) {}
+Homing::Homing(Services& services, Requests& requests, const Outreach& outreach)
+    : services_(services), requests_(requests), outreach_(outreach), random_(random_id()) {}
 
 void Homing::step(Time now) {
   std::vector<protocol::Record> due;
@@ -75,8 +75,10 @@ Result<bool> Homing::look_at(const protocol::Record& record, Time now) {
     watch.next_look = Time::max();
     return false;
   }
-  const auto plan = makes_way ? control::make_way_for_standby : control::next_move;
-  const auto move = plan(record, CCR_TRY(services_.directory.hosts()), random_());
+  const std::vector<directory::HostInfo> hosts = CCR_TRY(services_.directory.hosts());
+  const auto move =
+      makes_way ? control::make_way_for_standby(record, hosts, random_())
+                : control::next_move(record, hosts, outreach_.out_of_reach(record.spec.id), random_());
   if (!move) return false;
   CCR_TRY(move->role == Role::kPrimary ? requests_.switchover(record.spec.id)
                                        : requests_.replace(record.spec.id, move->role, move->target));

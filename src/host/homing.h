@@ -6,13 +6,14 @@
 #include <random>
 
 #include "control/moves.h"
+#include "host/outreach.h"
 #include "host/requests.h"
 
 namespace ccr::host {
 
 class Homing {
  public:
-  Homing(Services& services, Requests& requests);
+  Homing(Services& services, Requests& requests, const Outreach& outreach);
 
   void step(Time now);  // begins at most one move
 
@@ -32,6 +33,7 @@ class Homing {
 
   Services& services_;
   Requests& requests_;
+  const Outreach& outreach_;
   std::map<protocol::WorkloadId, Watch> watches_;  // outlive the copies, so that flapping is seen
   std::mt19937_64 random_;
 };

@@ -157,8 +157,8 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, const std
   has_registration = true;
   spdlog::info("host {} is listening on {}", services.options.name, server->address().text());
 
-  Homing homing(services, requests);
   Outreach outreach(services, requests);
+  Homing homing(services, requests, outreach);
   while (sleep_unless_stopped(kPublishInterval, stop)) {
     registration->update(requests.describe_host());
     homing.step(Clock::now());

@@ -29,6 +29,7 @@ void Outreach::step(Time now) {
   for (const control::CopyReport& copy : survey.copies) {
     if (!copy.primary) continue;
     const protocol::WorkloadId id = copy.record.spec.id;
+    if (const auto missed = missed_.find(id); missed != missed_.end()) missed->second.last_led = now;
     const bool has_gateways = copy.primary->gateways > 0;
     const bool misses_standby = copy.primary->reason.starts_with(protocol::kMissedStandbyReason);
     if (auto old = before.extract(id);
@@ -44,6 +45,7 @@ void Outreach::step(Time now) {
     is_resyncing |= copy.primary->resync.has_value();
     if (now >= search.next_move && (copy.primary->in_sync || has_gateways)) due.push_back(&copy.record);
   }
+  std::erase_if(missed_, [&](const auto& one) { return now - one.second.last_led >= kRememberFor; });
   if (due.empty() || is_resyncing) return;
   const auto gateways = services_.directory.gateways();
   if (!gateways) return;
@@ -59,6 +61,11 @@ void Outreach::step(Time now) {
   }
 }
 
+std::set<std::string> Outreach::out_of_reach(protocol::WorkloadId id) const {
+  const auto missed = missed_.find(id);
+  return missed == missed_.end() ? std::set<std::string>() : missed->second.hosts;
+}
+
 Result<bool> Outreach::move(const protocol::Record& record, Search& search, Time now) {
   control::Need need{record.spec, Role::kStandby, search.tried};
   for (const protocol::Member& member : record.members()) need.avoid.push_back(member.host);
@@ -71,6 +78,11 @@ Result<bool> Outreach::move(const protocol::Record& record, Search& search, Time
   }
   const std::string& target = ranking.hosts.front().name;
   CCR_TRY(requests_.replace(record.spec.id, Role::kStandby, target));
+  if (const protocol::Member* left = record.replica(Role::kStandby); left != nullptr && search.has_gateways) {
+    Missed& missed = missed_[record.spec.id];
+    missed.hosts.insert(left->host);
+    missed.last_led = now;
+  }
   ++search.moves;
   search.tried = std::move(need.avoid);
   search.tried.push_back(target);

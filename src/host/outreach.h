@@ -4,6 +4,8 @@
 // One thread calls it, about once a second. It blocks on etcd, and on the copies' threads.
 #pragma once
 
+#include <set>
+
 #include "host/requests.h"
 
 namespace ccr::host {
@@ -13,6 +15,9 @@ class Outreach {
   Outreach(Services& services, Requests& requests) : services_(services), requests_(requests) {}
 
   void step(Time now);  // begins at most one move
+  // The hosts that its standby has left because a gateway missed them. Only a standby could show a mended
+  // path.
+  std::set<std::string> out_of_reach(protocol::WorkloadId id) const;
 
  private:
   struct Search {
@@ -24,11 +29,17 @@ class Outreach {
     std::vector<std::string> tried{};
   };
 
+  struct Missed {
+    std::set<std::string> hosts;
+    Time last_led{};  // its primary was here
+  };
+
   Result<bool> move(const protocol::Record& record, Search& search, Time now);  // true if it began one
 
   Services& services_;
   Requests& requests_;
   std::map<protocol::WorkloadId, Search> searches_;
+  std::map<protocol::WorkloadId, Missed> missed_;
   Time next_look_{};
 };
 

@@ -27,9 +27,10 @@ class Moves : public ::testing::Test {
   directory::HostInfo& host(const std::string& name) {
     return *std::ranges::find(hosts, name, &directory::HostInfo::name);
   }
-  std::optional<Move> next() const { return control::next_move(record, hosts, 0); }
+  std::optional<Move> next() const { return control::next_move(record, hosts, out_of_reach, 0); }
 
   std::vector<directory::HostInfo> hosts;
+  std::set<std::string> out_of_reach;
   protocol::Record record{.spec = {.heap_bytes = kGiB, .image_bytes = kGiB, .rack = "a"}};
 };
 
@@ -62,6 +63,14 @@ TEST_F(Moves, ReplicasReturnToTheirRoleAndRack) {
   place("a1", "b1", "b2");
   EXPECT_EQ(next(), (Move{Role::kStandby, "as"}));
   place("a1", "as", "b2");
+  EXPECT_EQ(next(), (Move{Role::kWitness, "a2"}));
+}
+
+TEST_F(Moves, OnlyAWitnessReturnsToAHostThatAGatewayMissed) {
+  out_of_reach = {"a1", "a2", "as"};
+  place("as", "bs", "b2");
+  EXPECT_EQ(next(), (Move{Role::kStandby, "b1"}));
+  place("a1", "bs", "b2");
   EXPECT_EQ(next(), (Move{Role::kWitness, "a2"}));
 }
 

@@ -1,6 +1,7 @@
 """Gateways that run, and reach no copy of a workload."""
 
 import socket
+import time
 
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.control import ROLES, Workload
@@ -50,3 +51,14 @@ def test_a_host_that_was_out_of_reach_is_tried_again(start_cluster):
     cluster.network.cut(cluster.gateways, [STANDBY, "host3"])
     for host in ("host3", STANDBY):
         cluster.processes[PRIMARY].wait_for_output(f"trying the standby on {host}", PATIENCE_SECONDS)
+
+
+def test_a_standby_does_not_move_back_to_a_host_that_the_gateways_missed(start_cluster):
+    cluster = start_cluster(hosts=4, flags={PRIMARY: ["--roles=primary"]}, move_back=True)
+    store = Workload("store", PORT, "64MiB", [program(cluster.binaries, "ccr-kv")])
+    cluster.control.create(store, dict(zip(ROLES, (PRIMARY, STANDBY, WITNESS))))
+    cluster.network.cut(cluster.gateways, [STANDBY])
+    cluster.processes[PRIMARY].wait_for_output("cannot reach the standby: trying", PATIENCE_SECONDS)
+    before = len(cluster.processes[PRIMARY].output())
+    time.sleep(12)  # a move back would begin within 6 s of the resync
+    assert f"moving the standby back, to {STANDBY}" not in cluster.processes[PRIMARY].output()[before:]
