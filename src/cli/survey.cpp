@@ -286,7 +286,8 @@ Result<std::vector<WorkloadStatus>> lost_workloads(const Cluster& cluster, const
     if (lookup.state != protocol::Lookup::State::kMissing) continue;
     WorkloadStatus status = without_primary(
         copy.record, fmt::format("etcd has lost its record: run `ccr recover {}`", copy.record.spec.name));
-    if (copy.primary) status.report.state = State::kHolding;
+    // It goes on until its next read of etcd.
+    if (copy.primary) status.report.state = std::min(copy.primary->state, State::kUnprotected);
     status.unusable = describe_unusable(copy.record, reports);
     lost.push_back(std::move(status));
   }

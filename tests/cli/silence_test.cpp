@@ -82,6 +82,19 @@ TEST_F(HostsWord, StatusCallsASilentPrimaryDownOnlyOnceItsHostIsUnlisted) {
   EXPECT_EQ(must(exit_code_from(cli::status_command(), {"status", "--check"})), 2);
 }
 
+TEST_F(HostsWord, StatusSaysHoldingOnlyOnceThePrimaryKnowsThatItsRecordIsLost) {
+  using enum control::State;
+  for (const auto& [reported, shown] : {std::pair(kProtected, kUnprotected), std::pair(kHolding, kHolding)}) {
+    control::CopyReport copy{.member = record.primary, .record = record, .term = record.term};
+    copy.primary = {.state = reported};
+    const cli::Reports reports{{first.info.address, HostReport{first.info, {copy}}}};
+    const auto lost = must(cli::lost_workloads({etcd.directory, security}, {}, reports, ""));
+    ASSERT_EQ(lost.size(), 1);
+    EXPECT_EQ(lost[0].report.state, shown);
+    EXPECT_THAT(lost[0].report.reason, HasSubstr("ccr recover book"));
+  }
+}
+
 TEST_F(HostsWord, ApplyPutsNothingInThePlaceOfAWorkloadThatEtcdHasLost) {
   hold(second, record.replicas[0]);
   for (const char* line : {"book.port = 9001", "other.port = 9000"}) {
