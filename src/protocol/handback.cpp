@@ -86,8 +86,9 @@ void Handback::on_placed(const Member& heir) {
 void Handback::on_copied(const Result<>& result, Time now) {
   copying_in_.reset();
   heir_heard_ = now;
-  if (result) return;
-  context_.environment.note("cannot copy the lapsed witness to another disk: " + result.error().message);
+  if (result) return copy_problem_.clear();
+  copy_problem_ = "cannot copy the lapsed witness to another disk: " + result.error().message;
+  context_.environment.note(copy_problem_);
   drop_heir(now);
 }
 
@@ -112,6 +113,10 @@ void Handback::on_read(const Result<std::vector<Entry>>& entries, Time now) {
     context_.network.send(target().id, Lane::kData, Append{.heartbeat = heartbeat, .entry = entry});
   sent_ = entries->back().position.index;
   next_open_ = now + kResendAfter;
+}
+
+std::string Handback::problem() const {
+  return problem_.empty() || copy_problem_.empty() ? problem_ : problem_ + "; " + copy_problem_;
 }
 
 void Handback::report(const std::string& cause) {

@@ -33,8 +33,8 @@ class Handback {
   void reprieve(Time now) { unnamed_since_ = now; }  // it is over again after the next read of etcd
 
   const BridgeSummary& summary() const { return summary_; }
-  const std::string& problem() const { return problem_; }  // why the witness could not be brought up to date
-  bool is_over() const;                                    // no record names this bridge, and none ever will
+  std::string problem() const;  // why the witness could not be brought up to date
+  bool is_over() const;         // no record names this bridge, and none ever will
 
  private:
   const Member& witness() const { return context_.record().bridge->witness; }
@@ -59,6 +59,7 @@ class Handback {
   CopyId standby_ = 0;                 // that wrote it, if it is a mirror
   std::optional<Time> unnamed_since_;  // and out of use
   std::string problem_;
+  std::string copy_problem_;  // why the last try left no heir
   bool rolled_back_ = false;  // its witness holds released entries that it lacks
 
   Term term_ = 0;  // the record's, which all below is about

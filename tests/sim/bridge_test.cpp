@@ -205,6 +205,18 @@ TEST_P(Bridging, AWitnessWithNoRoomForItsBridgeIsCopiedToAnotherDisk) {
   expect_back_unaided();
 }
 
+TEST_P(Bridging, ABridgeSaysWhyThatCopyFails) {
+  bridge();
+  for (Host& host : cluster.hosts) host.disk_full = true;
+  const CopyId log = record().bridge->log.id;
+  restart_all();
+  const auto says_why = [&] {
+    Copy* copy = cluster.find(log);
+    return copy != nullptr && copy->node().problem().ends_with("to another disk: it could not be copied");
+  };
+  EXPECT_TRUE(cluster.run_until(says_why, 20s));
+}
+
 TEST_P(Bridging, PowerMayFailAtAnyPointOfThatCopy) {
   bridge();
   witness->disk_full = true;
