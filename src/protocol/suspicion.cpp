@@ -10,6 +10,8 @@ constexpr Duration kQuestionInterval = 3ms;
 constexpr Duration kLookAfter = 2 * kHeartbeatInterval;
 // A primary that is cut off one way repeats packets too, and its failover must stay well within a second.
 constexpr Duration kTakeOverSenderAfter = 600ms;
+// Pulses come through a queue. So once the witness too has had none for this long, no strain excuses that.
+constexpr Duration kTakeOverStrainedAfter = 700ms;
 // A stall shows only as a tick that comes late. So after a sign of one, ticks come closer together.
 constexpr Duration kSuspiciousDelay = 10ms;
 constexpr Duration kWatchFor = 1s;
@@ -177,7 +179,7 @@ Time Suspicion::tick(Time now) {
     return until_overdue > 0ns ? std::min(look, now + until_overdue) : look;
   }
   if (now >= next_question_) {
-    const Duration usual = strain_.lasts_at(now) ? 2 * kReopenAfter : kRetryInterval / 2;  // a full link
+    const Duration usual = strain_.lasts_at(now) ? kReopenAfter / 2 : kRetryInterval / 2;  // a full link
     next_question_ = now + (probing_ ? kQuestionInterval : usual);
     if (probing_) ask(context_.record().primary);
     if (consults) ask(*witness);
@@ -218,7 +220,8 @@ bool Suspicion::hears_primary(PeerId asker, const Ask& ask, bool is_whole, Time 
     return is_whole && (verdict(now).empty() || context_.keeper.read_since(now - kRestoreAfter));
   // A queue may hold only packets for this host, and the standby then has no sign of it.
   const Duration lately = still_sends_ ? kTakeOverSenderAfter : kAskWitnessAfter - 2 * kHeartbeatInterval;
-  return !gone_ && (stuck_ ? now - heard_ : silence(now)) < lately;
+  if (gone_ || now - heard_ >= kTakeOverStrainedAfter) return false;
+  return (stuck_ ? now - heard_ : silence(now)) < lately;
 }
 
 }  // namespace ccr::protocol

@@ -73,13 +73,6 @@ TEST_P(OpenBug, Number34AStandbyGoesDeafAsItSwaps) {
   expect_broken(serves_within(30s), "a whole copy that reaches etcd, a gateway and spare hosts serves");
 }
 
-TEST_P(OpenBug, Number43ThePrimaryDiesBehindItsOwnQueue) {
-  primary->machine.queue = 100ms;
-  world.run_for(500ms);
-  cluster.power_off(primary->machine);
-  expect_broken(serves_within(1s), "a primary's death costs under a second");
-}
-
 TEST_P(OpenBug, Number45AQueueFormsAtOneStroke) {
   const Term term = record().term;
   primary->machine.queue = 900ms;

@@ -126,6 +126,14 @@ TEST_P(Queue, OneThatOnlyTheStandbyHasSeenDelaysNoFailoverPastASecond) {
   EXPECT_TRUE(cluster.run_until([&, since = world.now()] { return cluster.last_reply > since; }, 900ms));
 }
 
+TEST_P(Queue, NorDoesThePrimarysOwn) {
+  primary->machine.queue = 100ms;
+  world.run_for(500ms);
+  cluster.power_off(primary->machine);
+  world.run_for(100ms);
+  EXPECT_TRUE(cluster.run_until([&, since = world.now()] { return cluster.last_reply > since; }, 900ms));
+}
+
 TEST_P(Queue, TheWitnessRestoresIfThatStandbyDiesToo) {
   jam(*standby, 1s);
   cluster.power_off(primary->machine);
