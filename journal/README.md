@@ -365,5 +365,15 @@ Each of these has a page, which says how far it is fixed:
 - [268](bug-268-upgrade-misses-late-verify.md): an upgrade missed a `verify` that ended just as it began
 - [269](bug-269-heir-after-recover.md): 260 remained if a plain `recover` had made the bridge's record
 - [270](bug-270-late-heir-erases-note.md): a slow copy of a witness removed a later copy's note
-- [271](bug-271-matcher-upgrade-needs-history.md): a small matcher's upgrade fails unless `--history` is repeated (open)
+- [271](bug-271-matcher-upgrade-needs-history.md): a small matcher's upgrade failed unless `--history` was repeated
 - [272](bug-272-live-standby-hides-note.md): plain `recover` refused a live standby whose mirror was the bridge
+- [273](bug-273-end-of-alarm-shows-late.md): a failover waited up to 2 s too long after etcd's alarm was disarmed
+- [274](bug-274-perror-ends-a-guest.md): `perror`, or `readsome` on a `--file`, ended a guest
+- [275](bug-275-upgrade-gives-books-pages.md): a full matcher needed more heap after an upgrade than before
+- [276](bug-276-ports-that-cannot-work.md): two ports that can never work were taken for passing faults
+- [277](bug-277-failed-check-leaves-witness.md): a failed running check left the witness unreadable
+- [278](bug-278-standby-moves-back-out-of-reach.md): a standby kept moving back to a host that a gateway cannot reach
+- [279](bug-279-holding-while-replies-flow.md): status said `holding` while replies flowed
+- [280](bug-280-status-omits-failed-copy.md): status omitted why a lapsed witness could not be copied
+- [281](bug-281-new-witness-outvotes-standby.md): a new witness outvoted the last good copy
+- [282](bug-282-upgrade-beats-unrecorded-dispute.md): an upgrade settled a difference that etcd had not recorded yet
