@@ -24,6 +24,8 @@ class Dispute {
   bool is_open() const { return note_.open; }
   bool leaves_witness_alone() const;  // it outvoted the primary with a standby that is gone
   bool is_recorded() const { return note_ == context_.record().dispute; }
+  // A replica that is replaced meanwhile may be one with the state that the operator wants.
+  bool must_be_recorded_first() const { return is_open() && outvoted_ == 0 && !is_recorded(); }
   const DisputeNote& note() const { return note_; }
 
  private:

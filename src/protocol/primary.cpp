@@ -246,7 +246,7 @@ Time Primary::tick(Time now) {
   if (!is_vetting(now)) {
     followers_.look_for_queue(now);
     release_.tend_bridge(now);
-    replicas_.tick(!keeps_bridge(now), now);
+    replicas_.tick(!keeps_bridge(now) && !dispute_.must_be_recorded_first(), now);
     dispute_.tick(now);
   }
   if (replicas_.wants_fresh_epoch()) append(kEmptyEpoch, {});

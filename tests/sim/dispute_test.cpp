@@ -28,6 +28,19 @@ TEST_P(Outvoted, NoReplicaMoves) {
   expect_protected();
 }
 
+TEST_P(Outvoted, NorOneWhoseSuccessorWaitedForEtcd) {
+  const std::vector<Member> before = record().replicas;
+  ASSERT_TRUE(leader().replicas().replace(GetParam() % 2 == 0 ? Role::kStandby : Role::kWitness, ""));
+  step_until([&] { return leader().replicas().is_resyncing(); });
+  cluster.etcd.machine.powered = false;
+  world.run_for(3s);
+  leader().on_compared(1, {{before.at(0).id, 2}, {before.at(1).id, 2}});
+  cluster.etcd.machine.powered = true;
+  world.run_for(10s);
+  EXPECT_TRUE(record().dispute.open);
+  EXPECT_EQ(record().replicas, before);
+}
+
 TEST_P(Outvoted, ASwitchoverDoesNotPassACopyOfThePrimaryOffAsTheReplicas) {
   verify();
   cluster.power_off(standby->machine);
