@@ -369,7 +369,7 @@ def forced_recovery_keeps(lab, way):
     if way == "silent":
         lab.freeze(host)
     plain = lab.ccr("recover", "--all")
-    lab.mark.expect("the recovery needs force", plain.returncode != 0, plain.stdout + plain.stderr)
+    lab.mark.expect("the recovery needs force", "is missing" in plain.stderr, plain.stdout + plain.stderr)
     lab.must("recover", "--all", "--force", "--yes")
     lab.start(absent)
     lab.settle()
