@@ -16,14 +16,17 @@ def test_redis_benchmark_runs_through_a_failover(scope, cluster, binaries, tmp_p
     def count():
         return int(run(["redis-cli", *server, "GET", "counter:__rand_int__"]).strip() or 0)
 
-    load = Process(
-        scope, "load", ["redis-benchmark", *server, "-t", "incr", "-n", REQUESTS, "-c", 20], tmp_path
-    )
+    # It runs again if it ends before the host does.
+    again = 'until [ -e "$0" ]; do "$@" || exit; echo a whole run; done'
+    killed = tmp_path / "killed"
+    benchmark = ["redis-benchmark", *server, "-t", "incr", "-n", REQUESTS, "-c", 20]
+    load = Process(scope, "load", ["sh", "-c", again, killed, *benchmark], tmp_path)
     wait_for("the load to start", count)
     signal_host(cluster, "host1")
     assert load.running()
+    killed.touch()
     assert load.wait(120) == 0
-    assert count() == REQUESTS
+    assert count() == REQUESTS * load.output().count("a whole run")
 
 
 def test_the_comparison_runs(binaries):

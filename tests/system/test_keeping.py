@@ -5,6 +5,7 @@ import random
 import shutil
 import signal
 import socket
+import struct
 import time
 from contextlib import suppress
 
@@ -17,6 +18,7 @@ from harness.scope import Failure, wait_for
 
 PATIENCE = 30
 SECTOR = 4096
+BATCH = struct.Struct("<4s4xQ64xQBB")  # the frame's header, and what precedes the cuts
 
 
 class Counter:
@@ -77,8 +79,23 @@ def cluster(start_cluster):
     return start_cluster(hosts=3)
 
 
-def stop_all(cluster):
-    time.sleep(0.3)  # a witness seals its log once that is quiet
+def is_sealed(folder):
+    """Whether a batch without entries follows the last entry of that log."""
+    batches = []
+    for path in folder.glob("log-*"):
+        with suppress(FileNotFoundError):
+            log = path.read_bytes()
+            for offset in range(SECTOR, len(log), SECTOR):
+                magic, size, next_serial, flags, cuts = BATCH.unpack_from(log, offset)
+                if magic == b"ccwB":
+                    batches.append((next_serial, size == (BATCH.size + 16 * cuts if flags & 1 else BATCH.size - 1)))
+    return not batches or max(batches)[1]
+
+
+def stop_all(cluster, *sealed):
+    """`sealed` has the folders whose logs the test will damage. A witness seals its log once that is quiet."""
+    time.sleep(0.3)
+    wait_for("the seals", lambda: all(map(is_sealed, sealed)), PATIENCE)
     cluster.freeze(*cluster.hosts)
     cluster.kill(*cluster.hosts)
 
@@ -107,7 +124,7 @@ def test_a_damaged_witness_is_kept_and_named_and_serves_once_it_is_mended(cluste
     stores = {name: Counter(cluster, name, 9000 + index) for index, name in enumerate(names)}
     mark = stores["log"].mark_log()
     stores["log"].count(5)
-    stop_all(cluster)
+    stop_all(cluster, stores["log"].folder)
     flips = {name: (stores[name].folder / name, 40) for name in names[:3]}
     flips["log"] = find_in_log(stores["log"].folder, mark)
     for path, offset in flips.values():
@@ -248,7 +265,7 @@ def test_force_takes_the_last_epoch_that_checks_out_or_says_why_none_does(cluste
     store, hopeless = Counter(cluster), Counter(cluster, "hopeless", 9001)
     mark, sound = store.mark_log(), store.told
     store.count(10)
-    stop_all(cluster)
+    stop_all(cluster, store.folder)
     flip(*find_in_log(store.folder, mark))
     flip(hopeless.folder / "image", 40)
     cluster.repair()
@@ -273,8 +290,9 @@ def test_force_takes_what_is_left_of_a_bridge(cluster):
     store.count(10)
     mark, sound = store.mark_log(), store.told
     store.count(10)
-    stop_all(cluster)
-    log, offset = find_in_log(next(cluster.folder(PRIMARY).glob("bridges/*")), mark)
+    bridge = next(cluster.folder(PRIMARY).glob("bridges/*"))
+    stop_all(cluster, bridge)
+    log, offset = find_in_log(bridge, mark)
     flip(log, offset)
     shutil.rmtree(cluster.folder(STANDBY) / "bridges")  # the mirror is whole, and would be taken
     cluster.repair()
@@ -376,7 +394,7 @@ def test_force_passes_over_a_witness_whose_log_ends_before_its_fill(start_cluste
     store = Counter(cluster)
     cluster.kill(WITNESS)
     store.wait_for("a new witness", lambda row: row["state"] == "protected" and row["witness"] == "host3")
-    stop_all(cluster)
+    stop_all(cluster, store.folder_on("host3"))
     first, *later = sorted(store.folder_on("host3").glob("log-*"))
     first.write_bytes(first.read_bytes()[:SECTOR].ljust(first.stat().st_size, b"\0"))  # only its header
     for path in later:

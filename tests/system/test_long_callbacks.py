@@ -12,6 +12,7 @@ from fault_run.cluster import succeeds
 from harness.control import ROLES, Workload
 from harness.processes import run
 from harness.scope import wait_for
+from test_custody import read_key
 
 PORT = 9000
 MIB = 1 << 20
@@ -38,13 +39,13 @@ class Client:
 
 @pytest.fixture
 def start(start_cluster, scope, binaries, root, tmp_path):
-    def start_runaway(runtime=2, hang_limit="60s", **options):
+    def start_runaway(runtime=2, hang_limit="60s", hosts=3, **options):
         program = binaries / "ccr-runaway-guest"
         if runtime == 1:
             program = tmp_path / "runaway"
             program.write_bytes(lzma.decompress((root / "tests/samples/guest-v1/runaway.xz").read_bytes()))
             program.chmod(0o755)
-        cluster = start_cluster(hosts=3, **options)
+        cluster = start_cluster(hosts=hosts, **options)
         roles = dict(zip(ROLES, cluster.hosts))
         workload = Workload("runaway", PORT, "128MiB", [program])
         cluster.control.create(workload, {**roles, "hang-limit": hang_limit})
@@ -153,39 +154,45 @@ def test_a_long_callback_is_not_protected(start, runtime):
     assert cluster.status()["runaway"]["state"] != "protected"
 
 
-MOVE_BACK = "moving the primary back"
+LONGEST_REST = 6  # seconds before a first move, and between looks for a host to move to
 
 
-def fail_over_to_a_standby_host(start):
-    roles = {"host0": "primary,witness", "host1": "standby", "host2": "primary,witness"}
-    cluster, client = start(move_back=True, flags={host: [f"--roles={its}"] for host, its in roles.items()})
+def fail_over_to_a_standby_host(start, *roles, **options):
+    roles = ("primary,witness", "standby", *roles)
+    flags = {f"host{index}": [f"--roles={its}"] for index, its in enumerate(roles)}
+    cluster, client = start(hosts=len(roles), move_back=True, flags=flags, **options)
     cluster.kill("host0")
     assert client.ask("add") == 2
     return cluster, client
 
 
 def test_long_callbacks_do_not_keep_a_workload_from_moving_back(start):
-    cluster, client = fail_over_to_a_standby_host(start)
+    cluster, client = fail_over_to_a_standby_host(start, "primary,witness")
     cluster.repair()
     cluster.control.wait_until_protected()
-
-    def has_moved():
+    record, gaps = None, 0
+    for _ in range(16):
         assert client.ask("wait slowly") == 2
-        return MOVE_BACK in cluster.processes["host1"].output()
-
-    wait_for("the move", has_moved, 90, interval=1.5)  # the gaps are shorter than the rest before a move
+        if "moving the primary back" in cluster.processes["host1"].output():
+            return
+        # The rest is over by the end of the second callback. A busy host may miss the gap after that.
+        latest = read_key(cluster, "/ccr/workloads/runaway")
+        record, gaps = latest, gaps + 1 if latest == record else 0  # a new record begins a new rest
+        assert gaps < 4
+        time.sleep(1.5)  # longer than from one look to the next, and shorter than any rest
+    pytest.fail("the record never came to rest")
 
 
 def test_a_workload_does_not_move_back_amid_a_long_callback(start):
-    cluster, client = fail_over_to_a_standby_host(start)
-    earliest_move = time.monotonic() + 3
-    cluster.repair()
+    """No move is possible until host0 returns, and by then the callback has begun."""
+    cluster, client = fail_over_to_a_standby_host(start, "witness", "standby", hang_limit="600s")
     cluster.control.wait_until_protected()
     client.send("wait slowly for ever")
     wait_for("the reason", lambda: "run it again" in str(cluster.status()), 30)
-    if time.monotonic() < earliest_move:  # or it may have begun before the callback
-        time.sleep(9)
-        assert MOVE_BACK not in cluster.processes["host1"].output()
+    cluster.repair()
+    wait_for("host0", lambda: cluster.processes["host0"].output().count("is listening on") == 2)
+    time.sleep(LONGEST_REST + 3)
+    assert " back, to " not in cluster.processes["host1"].output()
 
 
 def test_a_primary_that_is_deposed_in_a_large_epoch_keeps_its_copy(start, scope):

@@ -1,6 +1,10 @@
 """Damage to the files of a host."""
 
+import shutil
+from contextlib import suppress
 from random import Random
+
+from harness.scope import wait_for
 
 
 def flip(path, offset):
@@ -11,6 +15,24 @@ def flip(path, offset):
     draft.write_bytes(contents)
     draft.chmod(path.stat().st_mode)
     draft.rename(path)
+
+
+def copy_live(folder, target):
+    """Copies a folder that a running host writes, at a moment when it does not."""
+
+    def stamps():
+        return {path: path.stat().st_mtime_ns for path in [folder, *folder.iterdir()]}
+
+    def try_to_copy():
+        shutil.rmtree(target, ignore_errors=True)
+        with suppress(FileNotFoundError, shutil.Error):
+            before = stamps()
+            shutil.copytree(folder, target)
+            return stamps() == before
+        return False
+
+    wait_for(f"{folder} to rest", try_to_copy)
+    return target
 
 
 def damage_some(folder, seed):
