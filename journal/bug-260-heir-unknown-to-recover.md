@@ -5,5 +5,5 @@
   After a power cut with a lost etcd, while the new hosts were away, all of them answered with the old record.
 - **Fix:** before that swap, the bridge's host removes its note of the last record, which a full disk allows. `recover` then misses that host's copy, and refuses.
 - **Tried:** on paper, giving the lapsed witness the next term: a forced recovery would prefer it to its heir. And noting the new record: a rolled-back host could then vouch for a witness.
-- **Test:** `test_a_bridge_that_replaces_its_witness_leaves_no_note_of_the_old_record` fails without the fix. The whole case was run outside CI, and `recover` now refuses.
+- **Test:** `test_a_bridge_that_replaces_its_witness_leaves_no_note_of_the_old_record` fails without the fix. It fills the standby's disk too, so that an heir is always made. The whole case was run outside CI, and `recover` now refuses.
 - **Cost:** if etcd is lost between that removal and the swap, `recover` needs `--force`. A disk that takes no write at all is still [bug 168](bug-168-stale-last-record.md).

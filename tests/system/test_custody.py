@@ -3,12 +3,12 @@
 import fcntl
 import json
 import os
-import shutil
 import time
 import urllib.request
 from base64 import b64decode, b64encode
 
 import pytest
+from fault_run.damage import copy_live
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import run
 from harness.scope import Failure, wait_for
@@ -39,7 +39,7 @@ def test_the_status_of_one_workload_asks_a_host_whose_registration_lags(start_cl
     cluster = start_cluster(hosts=4)
     store = Counter(cluster)
     twin = cluster.folder("host3") / "witness" / ("f" * 16)
-    shutil.copytree(store.folder, cluster.data / "twin").rename(twin)
+    copy_live(store.folder, cluster.data / "twin").rename(twin)
     store.wait_for("the folder to show", lambda row: str(twin) in str(row["unusable"]))
     key = "/ccr/hosts/host3"
 

@@ -88,12 +88,13 @@ def is_sealed(folder):
             for offset in range(SECTOR, len(log), SECTOR):
                 magic, size, next_serial, flags, cuts = BATCH.unpack_from(log, offset)
                 if magic == b"ccwB":
-                    batches.append((next_serial, size == (BATCH.size + 16 * cuts if flags & 1 else BATCH.size - 1)))
+                    empty_size = BATCH.size + 16 * cuts if flags & 1 else BATCH.size - 1
+                    batches.append((next_serial, size == empty_size))
     return not batches or max(batches)[1]
 
 
 def stop_all(cluster, *sealed):
-    """`sealed` has the folders whose logs the test will damage. A witness seals its log once that is quiet."""
+    """`sealed` has the folders whose logs the test will damage. A log is sealed once it is quiet."""
     time.sleep(0.3)
     wait_for("the seals", lambda: all(map(is_sealed, sealed)), PATIENCE)
     cluster.freeze(*cluster.hosts)

@@ -99,24 +99,25 @@ def test_a_bridge_that_replaces_its_witness_leaves_no_note_of_the_old_record(sta
     cluster = start_cluster(hosts=3, disks=True)
     counter = Counter(cluster)
     [name] = wait_for("a note", lambda: notes_on(cluster, PRIMARY))
+    # Or a stall of the primary's disk would put a witness there, in the bridge's place.
+    cluster.disks[STANDBY].fill()
+    counter.wait_for("the first witness", lambda row: row["witness"] == WITNESS)
     cluster.disks[WITNESS].fill()
     assert counter.ask(b"SET", b"v", random.randbytes(2 << 20)) == "+OK"
     counter.count()
     stop_all(cluster)
     note = cluster.folder(PRIMARY) / "records" / name
     old = note.read_bytes()
+    (cluster.disks[STANDBY].folder / "filler").unlink()
     cluster.repair()
 
     def has_heir():
         log = cluster.processes[PRIMARY].output()
         return re.search(f"handing the bridge back to witness (?!{WITNESS})", log)
 
-    def is_served():  # without that, if a stall of the primary's disk has put another in the bridge's place
-        return cluster.status().get("kv", {}).get("state") in ("unprotected", "protected")
-
-    wait_for("an heir", lambda: has_heir() or is_served(), 60)
+    wait_for("an heir", has_heir, 60)
     with suppress(FileNotFoundError):
-        assert not has_heir() or note.read_bytes() != old
+        assert note.read_bytes() != old
     counter.count()
 
 

@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from fault_run.damage import copy_live
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.control import ROLES, Workload
 from harness.processes import run
@@ -234,7 +235,7 @@ def test_the_scrub_replaces_a_damaged_bridge(start_cluster):
 def roll_back_unseen(cluster, counter):
     """Undoes replies that etcd has not heard of, and leaves every node killed."""
     cluster.kill(*cluster.etcd)
-    backup = shutil.copytree(counter.folder, cluster.data / "backup")
+    backup = copy_live(counter.folder, cluster.data / "backup")
     counter.count_for(NOTICED_ROLLBACK_SECONDS)
     cluster.cut_power(*cluster.hosts, *cluster.gateways)
     shutil.rmtree(counter.folder)
@@ -316,7 +317,7 @@ def test_a_stale_bridge_shuts_out_neither_its_original_nor_its_mirror(start_clus
     bridges = {counter.name: counter.bridge_on(PRIMARY) for counter in counters}
     mirrors = [counter.bridge_on(STANDBY) for counter in counters]
     for counter in counters:
-        shutil.copytree(bridges[counter.name], cluster.data / "stale" / counter.name)
+        copy_live(bridges[counter.name], cluster.data / "stale" / counter.name)
         counter.count_for(2 * NOTICED_ROLLBACK_SECONDS)
     cluster.freeze(PRIMARY, STANDBY)
     cluster.kill(PRIMARY, STANDBY)
