@@ -377,3 +377,4 @@ Each of these has a page, which says how far it is fixed:
 - [280](bug-280-status-omits-failed-copy.md): status omitted why a lapsed witness could not be copied
 - [281](bug-281-new-witness-outvotes-standby.md): a new witness outvoted the last good copy
 - [282](bug-282-upgrade-beats-unrecorded-dispute.md): an upgrade settled a difference that etcd had not recorded yet
+- [283](bug-283-replacement-beats-unrecorded-dispute.md): a replacement beat an unrecorded dispute

@@ -439,10 +439,17 @@ It found the third too wide, since it excused a missing secret too. That was nar
 
 ## Tests of the last fixes
 
-A model that wrote none of them found the changes to `test_secrets`, `sample_test` and `test_configuration` as strict or stricter. It judged these weaker:
+A model that wrote none of them found the changes to `test_secrets`, `sample_test` and `test_configuration` as strict or stricter. It judged the tests of 246, 251, 260 and 267 weaker, and they were mended.
+Each change below was read by a model that had not written it.
 
-| Test | Verdict |
-|---|---|
-| `Unconfirmed.AnAbsentTrader...` (246) | Rewritten when the first fix's cancel was taken out. Its fills no longer cross an upgrade |
-| `test_long_callbacks_do_not_keep_a_workload_from_moving_back` (251) | It demanded bug 267. It now allows 90 s, not 40 |
-| The cluster tests of 260 and 267 | They check nothing of their bug if no heir is made, or if the setup takes over 3 s |
+| Test | Change | Verdict |
+|---|---|---|
+| `Unconfirmed.AnAbsentTrader...` (246) | Its fills cross an upgrade again | Stricter |
+| `test_long_callbacks_do_not_keep_a_workload_from_moving_back` (251) | Allows four gaps between callbacks after the record's last change, not 90 s | Stricter |
+| `test_a_workload_does_not_move_back_amid_a_long_callback` (267) | The only host to move to returns after the callback has begun | Stricter: it always checks, and forbids any move back |
+| `test_a_bridge_that_replaces_its_witness_leaves_no_note...` (260) | The standby's disk is full too, and an heir is demanded | Stricter: it always checks |
+| Four tests of `test_keeping.py` that damage a log | Also wait for the log's seal | As strict |
+| Five tests that copy a running witness's folder | Copy again if a file changed meanwhile | As strict |
+| `test_redis_benchmark_runs_through_a_failover` | The benchmark runs again if it ends before the kill | As strict, and the count is still exact. A kill between two runs checks less, where it used to fail |
+| `OpenBug.Number43...` | Now `Queue.NorDoesThePrimarysOwn`, which must pass | The same steps and limit |
+| The black-box `forced-recovery-keeps` | Keeps the primary's host away, so that the recovery needs force | The old one demanded a folder that a lossless recovery may remove. The same final checks |
