@@ -9,3 +9,4 @@
   With no standby at the flip, `recover --force` brought back the last count and the value from before the flip.
 - **Cost:** a replay on the witness for each such standby, and for each opening after damage. Replies wait while a failed witness is replaced.
   A check that no standby sees still goes unnoticed until a merge or `verify`, and a power cut before that needs `--force`.
+  So does a primary that dies just after the failed check, as a second model tester showed. No confirmed count was lost.
