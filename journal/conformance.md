@@ -66,7 +66,7 @@ except that ours also lets NoUnderlyings hold its two nested groups.
 
 Left as they are: a canceled order keeps its ClOrdID, and a PossResend is recognised only while its order is remembered. Encryption
 is optional, and not supported. A known PossResend gets the order's status, as the text on NewOrderSingle asks, and not the silence of test case 19.
-Cases 6 and 14m were [mended later](bug-023-fix-departures.md).
+Cases 6 and 14m were [mended later](bugs/bug-023-fix-departures.md).
 
 ## The manual's own caveats
 

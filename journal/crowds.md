@@ -1,6 +1,6 @@
 # Crowds of workloads
 
-Each workload acts alone, so a host's death makes hundreds want the cores and etcd at one moment ([bug 44](bug-044-many-failovers-at-once.md)). `bench/many-hosts` has the cases:
+Each workload acts alone, so a host's death makes hundreds want the cores and etcd at one moment ([bug 44](bugs/bug-044-many-failovers-at-once.md)). `bench/many-hosts` has the cases:
 
     bench/many-hosts idle
     taskset -c 0-7 bench/many-hosts kill --primary host0
@@ -32,7 +32,7 @@ The steps were not timed one by one. Each removes something that a profile showe
 6. **A process's links take turns at an address that refuses,** so a dead host costs twenty dials a second, however many copies it had.
 7. **Repairs wait behind takeovers** on the same host, for 3 s at most.
 
-I expected etcd's queue to be the cause. But lookups and swaps were already batched, with lanes of their own for swaps and leases ([bug 291](bug-291-etcd-retry-storm.md)). etcd was slow because the hosts starved it, until it held elections.
+I expected etcd's queue to be the cause. But lookups and swaps were already batched, with lanes of their own for swaps and leases ([bug 291](bugs/bug-291-etcd-retry-storm.md)). etcd was slow because the hosts starved it, until it held elections.
 
 Each repair also reads and hashes the program about five times. Remembering the hash was rejected: the check exists to find a file that has gone bad since.
 

@@ -21,7 +21,7 @@ election dominates both. It lost by reasoning, not by measurement: once etcd's a
 timeout, as with a slow disk or a new TLS connection under load, it abandons every try and never succeeds.
 Overlapping tries never abandon one. Their price is that every request must be safe to apply twice and late, which
 is why the client picks lease ids itself and registrations are written by compare-and-swap. The gap between tries
-follows etcd's recent latency, so that repeats do not multiply the load on an etcd that is merely busy. That was not enough: see [bug 291](bug-291-etcd-retry-storm.md).
+follows etcd's recent latency, so that repeats do not multiply the load on an etcd that is merely busy. That was not enough: see [bug 291](bugs/bug-291-etcd-retry-storm.md).
 
 ## A revision is not enough for a swap
 

@@ -136,4 +136,4 @@ Millions of replies under these faults showed none of the losses that testers th
 and also draws frees during a fill, and a crash in a huge epoch while a replica is lost. A seed without the flag draws what it did. Restores of etcd with late hosts are the simulator's.
 
 `soak 24 --tight --seed 1` and `soak 80 --tight --seed 2 --clusters 2` broke no promise. On 0.3.2, the first switchover left the workload unprotected for good, and the first such crash left it down.
-Its first fill also ended for lack of room, so the run is not shown to find [bug 55](bug-055-fill-drops-write-protection.md).
+Its first fill also ended for lack of room, so the run is not shown to find [bug 55](bugs/bug-055-fill-drops-write-protection.md).

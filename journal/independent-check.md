@@ -1003,7 +1003,7 @@ On a machine that was busy with builds, 242 of 248 scenarios passed, and the jud
 
 | Failed | Cause |
 |---|---|
-| Two of `followers-alarm` | [Bug 273](bug-273-end-of-alarm-shows-late.md) |
+| Two of `followers-alarm` | [Bug 273](bugs/bug-273-end-of-alarm-shows-late.md) |
 | `short-shared-2mbit-5ms` | Bug 47: a connection heard nothing for 5.5 s |
 | Three of `forced-recovery-keeps` | The scenario was out of date. Hosts' notes now prove that recovery lossless, so the earlier witness's folder rightly went. It now keeps the primary's host away, demands that plain `recover` refuses, and passes |
 

@@ -38,7 +38,7 @@ The cost is 0.8 MB in a C++ program. `qsort` is a merge sort, since programs rel
 tree's shape. It found that `getline` into an array must leave it alone when an exception passes. Built at `-O1` it hid that
 `setw` and `setfill` were prebuilt, so it is built at `-O0`.
 
-Left to fault: `qsort_r` and `timegm` (since [bug 290](bug-290-own-libc-function.md)), `scanf`, wide strings, `istream::ignore`, formatted text of 4 KiB or more, and libc's own variables (locks,
+Left to fault: `qsort_r` and `timegm` (since [bug 290](bugs/bug-290-own-libc-function.md)), `scanf`, wide strings, `istream::ignore`, formatted text of 4 KiB or more, and libc's own variables (locks,
 `uselocale`). The last are a few pages, which mostly stay open: `uselocale` took all of the order book's 240 faults a second.
 
 ## Naming what faults

@@ -3,8 +3,8 @@
 ## The problem
 
 0.4.0 acted on a record as soon as it had won its swap in etcd, and noted it on disks afterwards. So when etcd was lost or went back, ccr had to guess whether the record that it
-found was the last. Bugs [8](bug-008-rolled-back-disk.md), [10](bug-010-restored-etcd-late-host.md), [168](bug-168-stale-last-record.md) and
-[237](bug-237-late-witness-deleted.md) each lost confirmed replies by a wrong guess. Three of those pages end with the same argument: two runs leave the same bytes on every disk
+found was the last. Bugs [8](bugs/bug-008-rolled-back-disk.md), [10](bugs/bug-010-restored-etcd-late-host.md), [168](bugs/bug-168-stale-last-record.md) and
+[237](bugs/bug-237-late-witness-deleted.md) each lost confirmed replies by a wrong guess. Three of those pages end with the same argument: two runs leave the same bytes on every disk
 in reach, and only one has lost replies. No cleverer guess can work, so the runs must be made to differ.
 
 ## The options

@@ -2,8 +2,8 @@
 
 ## The problem
 
-0.4.0's planner guessed the last record from a roll call of its members, and then leapt two versions past it. Bugs [168](bug-168-stale-last-record.md), [285](bug-285-recover-misses-heir.md) and
-[286](bug-286-recover-drops-recovered-side.md) were wrong guesses. [Notaries](notaries.md) can prove which record is the last. But they also make workloads wait that used to go on, so `--force` is needed more often,
+0.4.0's planner guessed the last record from a roll call of its members, and then leapt two versions past it. Bugs [168](bugs/bug-168-stale-last-record.md), [285](bugs/bug-285-recover-misses-heir.md) and
+[286](bugs/bug-286-recover-drops-recovered-side.md) were wrong guesses. [Notaries](notaries.md) can prove which record is the last. But they also make workloads wait that used to go on, so `--force` is needed more often,
 and must say what it costs. [An earlier page](forced-recovery.md) has which copies it may delete; that is unchanged.
 
 ## Finding the last record
@@ -38,7 +38,7 @@ Reaching the note is no proof, since a note trails the replies by up to 100 ms. 
 | **By the operator's clock, but above every id that was seen** | Chosen. With a wrong clock the earlier may win. The loser's disks are kept either way. |
 
 The first version told only the new notaries. The old ones that it left out then stayed a quorum for good, and a later loss of etcd could have led plain `recover` back to them.
-So force tells every host that holds a record of the workload, and a notary that was away learns it from etcd. [Bug 301](bug-301-forced-recovery-forgotten.md) has what happens if etcd loses the forced record before they return.
+So force tells every host that holds a record of the workload, and a notary that was away learns it from etcd. [Bug 301](bugs/bug-301-forced-recovery-forgotten.md) has what happens if etcd loses the forced record before they return.
 
 ## A serving workload that has lost its quorum
 
@@ -52,5 +52,5 @@ It goes on until its next fault, and only force can give it new notaries.
 
 ## Records of 0.4.0
 
-They have no notaries, so plain `recover` needs all their hosts, even when etcd shows no sign of having gone back. 0.4.0 took etcd's word then, which is [bug 10](bug-010-restored-etcd-late-host.md).
+They have no notaries, so plain `recover` needs all their hosts, even when etcd shows no sign of having gone back. 0.4.0 took etcd's word then, which is [bug 10](bugs/bug-010-restored-etcd-late-host.md).
 The price is that, during an upgrade, a halted workload with a dead host needs `--force`.

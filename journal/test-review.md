@@ -389,7 +389,7 @@ A model that made none of these changes read them, and found each as strict as b
 | The simulator's restore of etcd | Only restores that somebody could notice | Snapshots too, with hosts away |
 
 Another found two more as strict as before. `Bridging.ABridgeIsPartOfAForcedRecoveryAfterEtcdIsLost` and `test_recover_after_etcd_is_lost_too` needed plain `recover` to refuse, which was
-[bug 36](bug-036-recover-refuses-whole-disks.md). They now remove the hosts' last records first, and keep every assertion.
+[bug 36](bugs/bug-036-recover-refuses-whole-disks.md). They now remove the hosts' last records first, and keep every assertion.
 
 ## Tests that changed with the later fixes
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In 0.4.0 one disk held the image. A power cut and the loss of that disk ended the workload ([bug 284](bug-284-power-cut-and-one-disk.md)), and a rollback of it could be noticed only by asking others what they remembered ([bug 8](bug-008-rolled-back-disk.md)).
+In 0.4.0 one disk held the image. A power cut and the loss of that disk ended the workload ([bug 284](bugs/bug-284-power-cut-and-one-disk.md)), and a rollback of it could be noticed only by asking others what they remembered ([bug 8](bugs/bug-008-rolled-back-disk.md)).
 
 When the witness failed, the primary opened a bridge: a log that went on where the witness's ended. The standby kept a mirror of that, and a lapsed witness with a full disk got an heir.
 Each of these came with rules for the record, for `recover` and for deletion, and bugs 214, 249, 258, 260, 269 and 270 were all in those rules.

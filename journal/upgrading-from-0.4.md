@@ -3,8 +3,8 @@
 ## The problem
 
 Notaries prove that a record is the last. A *legacy* record has none. That is every record that 0.4.0 or 0.3.2 stored, and every one written while a daemon of 0.4.0 is listed.
-0.4.0 guarded those with a roll call, vouchers, 4 s waits for objections, digests, notes of progress and floors, and still lost replies (bugs [8](bug-008-rolled-back-disk.md) and
-[10](bug-010-restored-etcd-late-host.md)). The aim was one small guard that is at least as safe, also beside daemons that still do all of that, and that the next release can delete.
+0.4.0 guarded those with a roll call, vouchers, 4 s waits for objections, digests, notes of progress and floors, and still lost replies (bugs [8](bugs/bug-008-rolled-back-disk.md) and
+[10](bugs/bug-010-restored-etcd-late-host.md)). The aim was one small guard that is at least as safe, also beside daemons that still do all of that, and that the next release can delete.
 
 ## The rule
 
@@ -47,8 +47,8 @@ A workload that was created with notaries uses none of it.
 | etcd's floors | The notes would not reach a restore on a host of 0.4.0, which reads only the floor. And nothing would expose a rollback of all three hosts. |
 | Publishing notes (`testify`) | A witness of 0.4.0 that a stale gateway has vouched for ignores the hosts' answers. Only the floor, or a late word to its primary, stops it. |
 | Objections, also by gateways | A copy of 0.4.0 goes on after 4 s unless one appears. Putting a later legacy record back would not do, since that may not be the last either. |
-| Ancestors and notes of recoveries | A new daemon would drop them, and 0.4.0 would delete a fork's witness: [bug 237](bug-237-late-witness-deleted.md) with the parts exchanged. |
-| The mark of a restored snapshot | A restore within 2 s puts nobody in doubt ([bug 11](bug-011-restored-etcd-within-2s.md)). |
+| Ancestors and notes of recoveries | A new daemon would drop them, and 0.4.0 would delete a fork's witness: [bug 237](bugs/bug-237-late-witness-deleted.md) with the parts exchanged. |
+| The mark of a restored snapshot | A restore within 2 s puts nobody in doubt ([bug 11](bugs/bug-011-restored-etcd-within-2s.md)). |
 | `Handback` | A stored bridge holds the only copy of its replies. |
 
 The next release deletes `src/legacy`, `host/legacy`, `record/legacy*`, `record/released.h`, `replication/handback`, `witness/{notes_file,bridge_log}` and `directory/restores`, and refuses format 1.
@@ -84,7 +84,7 @@ A new primary opens no bridge, so a witness that it loses holds replies until an
 ## What it cannot see
 
 - A fork that 0.4.0 had already hidden, so that no host that answers knows of it.
-- Under a legacy record: a rollback of the one witness by under 200 ms, and [bug 168](bug-168-stale-last-record.md), in which etcd goes back, the primary's disk took no writes, and all who know are away.
+- Under a legacy record: a rollback of the one witness by under 200 ms, and [bug 168](bugs/bug-168-stale-last-record.md), in which etcd goes back, the primary's disk took no writes, and all who know are away.
   `LegacyRecord.OpenBug8*` and `OpenBug168*` show them, and are expected to fail. Closing either would take a second disk or a quorum, which 0.4.0 cannot read.
 
 ## Tests

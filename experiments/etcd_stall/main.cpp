@@ -1,5 +1,5 @@
 // What hosts ask of an etcd with TLS, without the guests, so that 200 workloads fit on four cores. See
-// journal/bug-291-etcd-retry-storm.md. etcd's members share the first core.
+// journal/bugs/bug-291-etcd-retry-storm.md. etcd's members share the first core.
 //   experiment-etcd-stall WORKLOADS stall SECONDS    how soon all are in touch after a stall of every member
 //   experiment-etcd-stall WORKLOADS FAULT            how long it takes one host to take over all of them
 // FAULT is none, kill-leader, freeze-leader, kill-member or freeze-member: the member is the one in use.

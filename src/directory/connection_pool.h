@@ -1,5 +1,6 @@
 // A process's connections to etcd's members, and the thread that moves their requests along. It bounds the
-// requests under way and the rate of dials, whatever its callers do: see journal/bug-291-etcd-retry-storm.md.
+// requests under way and the rate of dials, whatever its callers do: see
+// journal/bugs/bug-291-etcd-retry-storm.md.
 //
 // Ending an HTTP/1.1 request closes its connection, and the next one costs etcd a TLS handshake. So a request
 // that has been sent goes on when its caller has left. Any thread may call.

@@ -1,0 +1,306 @@
+# Bugs
+
+[promises-of-0.4](../promises-of-0.4.md) lists what this version's documents newly promise. The README has the [open bugs](../../README.md#known-issues). [One suspected loss](../killed-between-epoch-ends.md) was no bug.
+
+Each of these has a page, which says how far it is fixed:
+
+- [1](bug-001-damaged-copy-deleted.md): one flipped bit made a host delete the last copy
+- [2](bug-002-unreadable-manifest.md): one failed open lost the witness and its program
+- [3](bug-003-copied-folder-wins.md): an operator's copy of a witness's folder took its place
+- [4](bug-004-dropped-witness-deleted-early.md): a dropped witness was deleted before its successor was filled
+- [5](bug-005-destroys-unasked.md): `delete` and `recover --force` destroyed data unasked
+- [6](bug-006-replies-on-memory-alone.md): replies rested on memory alone
+- [7](bug-007-damage-stays-protected.md): a running witness's damage went unnoticed
+- [8](bug-008-rolled-back-disk.md): a rolled-back witness served an older history
+- [9](bug-009-renamed-host-counts-twice.md): a renamed host was primary and witness at once
+- [10](bug-010-restored-etcd-late-host.md): after a restore of etcd, a stale copy served while the current one was still booting
+- [11](bug-011-restored-etcd-within-2s.md): a copy trusted an etcd that was restored within 2 s of its last contact
+- [12](bug-012-fill-lost-with-the-history.md): others' orders wrapped the history, and an absent trader's fill was never sent
+- [13](bug-013-damaged-program-runs.md): a stored program with a flipped bit ran
+- [14](bug-014-wrong-clock-lasts.md): one wrong reading of the wall clock lasted for ever
+- [15](bug-015-next-expected-ignored.md): a Logon with NextExpectedMsgSeqNum was not sent what it had missed
+- [16](bug-016-possresend-forgotten.md): an order that was resent with PossResend traded twice once it was forgotten
+- [17](bug-017-protected-on-unproven-paths.md): `protected` stood though a failover's paths did not work
+- [18](bug-018-protected-while-standby-is-cut.md): `protected` stood for seconds after the standby was cut off
+- [19](bug-019-standby-keeps-stopping.md): `protected` stood for a replica whose host kept stopping
+- [20](bug-020-gateway-reaches-neither.md): `protected` stood while a gateway reached neither primary nor standby
+- [21](bug-021-live-primary-called-down.md): `status` said `down` of a live primary behind a slow link
+- [22](bug-022-waits-unreported.md): clients waited for seconds while status said that all was well
+- [23](bug-023-fix-departures.md): the matcher departed from FIX 4.4
+- [24](bug-024-doctor-passes-bad-setups.md): `doctor` passed set-ups on which `create` fails
+- [25](bug-025-unsigned-tombstone.md): one key in etcd destroyed every copy
+- [27](bug-027-moved-host-stays-down.md): a witness's host that moved left its workload down
+- [28](bug-028-stray-etcd-member.md): hosts followed one wiped member of etcd
+- [29](bug-029-timer-halts-for-good.md): a timer that crashed halted its workload for good
+- [30](bug-030-unreadable-record.md): one unreadable record failed commands for every workload
+- [31](bug-031-host-aborts-short-of-descriptors.md): a host with two spare descriptors aborted
+- [32](bug-032-full-heap-closes-innocents.md): a full heap closed innocent sessions one by one
+- [33](bug-033-etcd-learner.md): a learner of etcd 3.6 was taken for a final refusal
+- [34](bug-034-deaf-as-it-swaps.md): both replicas are cut off just as one takes over
+- [35](bug-035-no-gateway-reaches-any-copy.md): nobody was served while no gateway reached any copy
+- [36](bug-036-recover-refuses-whole-disks.md): plain `recover` refused after a power cut and the loss of etcd
+- [37](bug-037-write-protect-eagain.md): EAGAIN from `UFFDIO_WRITEPROTECT` would have ended the guest
+- [38](bug-038-strict-openssl-and-leftover-folder.md): a strict `openssl.cnf` broke every link, and a folder outlives `delete`
+- [39](bug-039-greedy-clients.md): one client's flood of large reads delayed the others by up to 28 s
+- [40](bug-040-one-workload-takes-descriptors.md): one workload's idle clients took every descriptor of a gateway
+- [41](bug-041-vanished-client.md): a client that vanished with output under way was closed after 940 s
+- [42](bug-042-failover-in-a-large-epoch.md): a failover in a very large epoch took over a second while `protected`
+- [43](bug-043-death-behind-a-queue.md): a primary that died just after a queue cost 2 s more
+- [44](bug-044-many-failovers-at-once.md): many workloads that fail over at once, on few cores
+- [45](bug-045-queue-at-one-stroke.md): a queue that forms at one stroke passes for a death
+- [46](bug-046-replicas-stall-alike.md): two replicas that stalled alike were kept
+- [47](bug-047-gateway-unheard-behind-a-jam.md): behind a jam, one gateway's clients went unheard for 5 s
+- [48](bug-048-scenarios-fail-on-some-seeds.md): three scenarios failed on 2% to 5% of 200 seeds
+- [49](bug-049-documents-disagree.md): the documents disagreed in sixteen places
+- [50](bug-050-status-missed-a-folder.md): `ccr status NAME` missed a folder that `ccr status` had just named
+- [51](bug-051-directory-test-under-tsan.md): `directory_test` failed under ThreadSanitizer
+- [52](bug-052-connection-starves-behind-backlog.md): one connection starved behind a backlog for up to 2.4 s
+- [53](bug-053-probes-fill-thin-link.md): probes of paths filled a link of 2 Mbit/s
+- [54](bug-054-stolen-cpu.md): timed tests fail when the machine's CPU is stolen
+- [55](bug-055-fill-drops-write-protection.md): a standby that was filled while the guest freed memory missed writes as a primary
+- [56](bug-056-witness-keeps-freed-bytes.md): a witness that was filled while the guest freed memory kept the old bytes
+- [57](bug-057-open-epoch-destroys-copies.md): one endless callback destroyed every copy
+- [58](bug-058-crash-after-large-reply.md): a crash after a reply of 300 KiB destroyed both copies in memory
+- [59](bug-059-failed-create-deletes-replies.md): a failed `create` deleted a workload that had confirmed replies
+- [60](bug-060-recover-deposes-healthy.md): `recover` deposed a healthy primary that only it could not reach
+- [61](bug-061-drain-ignores-bridge.md): `drain` called a host empty while it had a lapsed witness
+- [62](bug-062-force-deposes-holding-primary.md): `recover --force` destroyed the only copy
+- [63](bug-063-apply-replaces-lost.md): after etcd was lost, `apply` served an empty workload under the same name
+- [64](bug-064-spare-deleted-while-down.md): an old copy deleted itself while its workload was down
+- [65](bug-065-program-deleted-while-reopening.md): every host deleted the program while a full witness reopened
+- [66](bug-066-read-error-deletes-copy.md): one passing EIO deleted the last copy
+- [67](bug-067-kv-wedged-when-full.md): a full ccr-kv refused every command for good
+- [68](bug-068-resend-on-a-full-heap.md): with a full heap, a ResendRequest got a Logout and no fills
+- [69](bug-069-news-gap-filled.md): the News that warned of lost reports was itself gap-filled
+- [70](bug-070-held-reports-too-old.md): engines rejected reports that were held for two minutes, and never got them again
+- [71](bug-071-torn-epoch-resumed.md): a standby that had failed on a damaged spill became primary on half an epoch
+- [72](bug-072-spill-unchecked.md): after a failed write-back, a client got bytes that the guest never sent
+- [73](bug-073-fiber-stack-corrupts-checkpoint.md): a large `realloc` on a fiber's stack made replicas differ
+- [74](bug-074-large-constants-overwritten.md): with `-mcmodel=medium`, large constants read as garbage
+- [75](bug-075-restore-serves-deleted.md): after a restore of etcd, a deleted workload answered its namesake's clients
+- [76](bug-076-recover-gives-port-away.md): `recover --all --force` gave a live workload's port to a deleted one
+- [77](bug-077-possresend-after-replace.md): a replaced order that was resent with PossResend traded twice
+- [78](bug-078-replace-keeps-account.md): a replace with a new Account was confirmed, and its fills went to the old one
+- [79](bug-079-duplicate-says-order-is-dead.md): the refusal of a duplicate ClOrdID reported the live order as Rejected
+- [80](bug-080-ignored-order-terms.md): orders traded despite their ExpireTime, StopPx or PriceType
+- [81](bug-081-heap-stays-full.md): once the heap had been full, most symbols rejected orders for good
+- [82](bug-082-killed-gateway-closes-cleanly.md): a killed gateway gave an orderly end of file in the middle of a reply
+- [83](bug-083-half-close-loses-tail.md): a client that half-closed and read late lost the end of its reply
+- [84](bug-084-kv-inline-escapes.md): an inline SET with backslashes stored other bytes
+- [85](bug-085-kv-overwritten-values-kept.md): overwritten values kept their memory
+- [86](bug-086-kv-numbers.md): ZADD, ZPOPMIN and INCR read or wrote numbers unlike Redis
+- [87](bug-087-retired-secret-returns.md): an emptied secret file brought the retired secret back
+- [88](bug-088-foreign-next-secret.md): another user's `.next` file was taken as the secret
+- [89](bug-089-kv-rehash.md): in ccr-kv: a growing hash table froze the guest for seconds
+- [89](bug-089-rehash-counts-as-hang.md): in the runtime: a sound rehash counted as a hang
+- [90](bug-090-endless-send.md): an endless `ccr_send` filled its host's disk, and then its memory
+- [91](bug-091-calloc-after-free-hangs.md): `calloc` of a large block just freed counted as a hang
+- [92](bug-092-own-spare-blocks-standby.md): a workload's own dropped copy kept its new standby out
+- [93](bug-093-own-spare-blocks-witness.md): a workload's own dropped witness kept its new witness out
+- [94](bug-094-deposed-copy-blocks-restore.md): a deposed copy held the only room for a restore
+- [95](bug-095-slow-restore-never-ends.md): a restore from a slow disk started again for ever
+- [96](bug-096-restore-needs-scratch.md): a witness with too little free disk could never restore
+- [97](bug-097-full-last-witness-never-rejoins.md): the last witness never rejoined after its disk had been full
+- [98](bug-098-restore-waits-on-stalled-host.md): an idle host's stalled disk held a restore up for 30 minutes
+- [99](bug-099-dead-disk-no-replicas.md): a primary whose disk had died could place no replica
+- [100](bug-100-long-epochs-never-resync.md): with epochs of 5 s no new replica was made
+- [101](bug-101-crashes-cancel-resync.md): a client that retried a crashing request cancelled every resync
+- [102](bug-102-slow-etcd-never-fails-over.md): with etcd answering in 1.3 s, no failover ever came
+- [103](bug-103-etcd-name-lookup.md): a silent name server delayed a failover
+- [104](bug-104-crash-loop-fills-etcd.md): one client's crashing requests filled etcd
+- [105](bug-105-lone-primary-floods-etcd.md): a primary with no replicas wrote three events a second
+- [106](bug-106-recover-misses-recreated.md): after a restore of etcd, `recover` found no copy of a re-created workload
+- [107](bug-107-many-closes-count-as-hang.md): a dead gateway's closes counted as one hung callback
+- [108](bug-108-close-crash-loop.md): a fatal `ccr_on_close` and a dead gateway crashed the guest for ever
+- [109](bug-109-slow-timer-crash-never-halts.md): a timer that waited for the link and then crashed never halted
+- [110](bug-110-slow-link-to-gateway.md): at 2 Mbit/s to the gateways a reply of 1 MiB never arrived
+- [111](bug-111-slow-link-from-gateway.md): at 1 Mbit/s from the gateway a large request never arrived
+- [112](bug-112-new-clients-starve.md): busy senders kept any new client from being accepted
+- [113](bug-113-departed-clients.md): clients that left a workload that is down used up the gateway's descriptors
+- [114](bug-114-urgent-byte.md): input behind a TCP urgent byte was never read
+- [115](bug-115-long-message-locks-out.md): one message over 4,096 bytes locked its session out for good
+- [116](bug-116-few-logons-on-a-full-heap.md): with a full heap, most traders could not log on to cancel
+- [117](bug-117-stale-vdso-after-failover.md): `dlopen` and `dl_iterate_phdr` crashed after any failover
+- [118](bug-118-unlimited-stack-crashes-allowed-calls.md): on a host with an unlimited stack, `usleep` crashed the guest
+- [119](bug-119-lto-breaks-exceptions.md): with `-flto` and `fesetround`, every `throw` crashed
+- [120](bug-120-allowed-ids-and-clocks-crash.md): `getppid` and `times`, which the manual allows, ended the guest
+- [121](bug-121-standby-backlog.md): a standby that was far behind in applying was `protected`
+- [122](bug-122-idle-witness-dead-disk.md): an idle workload stayed `protected` with a dead witness disk
+- [123](bug-123-late-swap-resets-clients.md): a late answer from etcd to a switchover reset every client
+- [124](bug-124-reset-link-drops-clients.md): 2.5 s of TCP resets dropped a live gateway's clients
+- [125](bug-125-crashes-keep-dead-gateway.md): crashes kept a dead gateway's sessions open
+- [126](bug-126-system-authorities-slow.md): with the system's authorities, eight workloads failed over in 2 s
+- [127](bug-127-renewed-authority-missed.md): daemons missed a renewed `--etcd-ca`
+- [128](bug-128-full-disk-destroys-standby.md): a full disk and one large epoch destroyed a standby
+- [129](bug-129-delete-still-serves.md): `delete` succeeded while the workload went on confirming writes
+- [130](bug-130-drain-overbooks.md): `drain` moved three primaries with room for one standby
+- [131](bug-131-drain-misses-starting.md): `drain` called a host empty while a primary started there
+- [132](bug-132-doctor-passes-noexec.md): `doctor` passed a `noexec` data folder
+- [133](bug-133-crash-keeps-spare-copies.md): after a crash, dropped copies were never freed
+- [134](bug-134-gateway-keeps-memory.md): a gateway kept 2.3 GiB after its slow clients had left
+- [135](bug-135-idle-connections-block-health.md): twelve idle connections delayed `/health` by 15 s
+- [136](bug-136-two-gateways-one-name.md): two gateways with one name both ran
+- [137](bug-137-empty-heap-refuses-malloc.md): an emptied heap of 256 MiB gave at most 135
+- [138](bug-138-primary-keeps-freed-memory.md): the primary kept 77 MiB with nothing allocated
+- [139](bug-139-last-log-lines-lost.md): the lines that explained a crash were missing from the log
+- [140](bug-140-overflow-reported-as-mmap.md): a buffer overflow was reported as a refused `mmap`
+- [141](bug-141-aligned-global-cannot-start.md): a global aligned to 64 KiB failed `create` with "Bad address"
+- [142](bug-142-reader-behind-is-unheard.md): a trader that was reading a long resend could not cancel
+- [143](bug-143-hung-successor-holds-sockets.md): after a take-over that hung, the old gateway could close nothing
+- [144](bug-144-send-error-closes-cleanly.md): output that the kernel refused ended in an orderly close
+- [145](bug-145-drain-resets-waiting-clients.md): draining a gateway reset clients that waited behind a full window
+- [146](bug-146-new-guest-on-old-host.md): in a rolling upgrade, a host of 0.3.2 undid a new guest's crash with garbage
+- [147](bug-147-failed-restore-stays.md): a failed `create --from` left its workload running
+- [148](bug-148-backup-fails-when-halted.md): `backup` failed on a workload that a restore of etcd had halted
+- [149](bug-149-upgrade-denied-but-done.md): an interrupted upgrade to the same program was denied, though it was made
+- [150](bug-150-upgrade-lands-after-failure.md): an upgrade took place after its command had reported a failure
+- [151](bug-151-halted-cannot-resize.md): a halted workload whose primary was destroyed could not be resized
+- [152](bug-152-reset-replays-orders.md): after the daily reset, an engine that kept its numbers had its orders traded again
+- [153](bug-153-matcher-timer-never-set-again.md): after `--cancel-timer`, the matcher never set its timer again
+- [154](bug-154-force-runs-rehearsal.md): `recover --force` went on from the copy of a rehearsed upgrade
+- [155](bug-155-load-output-lost.md): what `ccr_on_save` and `ccr_on_load` printed was thrown away
+- [156](bug-156-switchover-loses-log-lines.md): a switchover lost the guest's last lines from `ccr logs`
+- [157](bug-157-daily-reset-drops-fill.md): `--reset-at` dropped a fill that had gone to a dead gateway
+- [158](bug-158-reject-into-closed-connection.md): a paused engine rejected a fill into a closed connection, and never got it again
+- [159](bug-159-spop-not-random.md): SPOP drew a set of the numbers 1 to N in order
+- [160](bug-160-full-kv-refuses-many-keys.md): a full `ccr-kv` refused a DEL of 4,096 short keys
+- [161](bug-161-late-witness-name-taken.md): after etcd was lost, `apply` took the name of a workload whose witness booted late
+- [162](bug-162-backup-of-old-witness.md): `backup` read a superseded witness after a restore of etcd
+- [163](bug-163-upgrade-lands-after-denial.md): an upgrade whose swap was unanswered was denied, and then took place
+- [164](bug-164-stale-answer-is-company.md): a standby that reached no host deposed a live primary
+- [165](bug-165-heir-misses-its-record.md): a primary's death just after an upgrade cost 1.4 s
+- [166](bug-166-many-rejects-lose-fills.md): of 100,000 fills that an engine rejected as too old, 98% never came again
+- [167](bug-167-daily-reset-drops-resent-fill.md): `--reset-at` dropped an old fill whose resend had not been read
+- [168](bug-168-stale-last-record.md): plain `recover` trusts the last record on a disk that had stopped
+- [169](bug-169-delete-of-cut-off-hosts.md): `delete` succeeded while a workload that was cut off went on serving
+- [170](bug-170-restore-hidden-by-health-checks.md): health checks hid a restore of a young etcd
+- [171](bug-171-drained-gateway-false-alert.md): a gateway that was restarted while drained fired `CcrGatewayCutOff`
+- [172](bug-172-qsort-overflows-fiber-stack.md): `qsort` overflowed a fiber's stack
+- [173](bug-173-force-after-lost-etcd.md): with etcd lost too, `recover --force` destroyed a primary inside a large epoch
+- [174](bug-174-slow-etcd-writes.md): `protected` stood while only etcd's writes were slow
+- [175](bug-175-gateway-run-twice.md): a gateway's command could be run twice, and `ccr drain` then said that it could be stopped
+- [176](bug-176-idle-connections-keep-out-health.md): 32 idle connections from one address, or 96 from several, kept out `/health`
+- [177](bug-177-take-over-behind-slow-readers.md): a take-over paused all clients for as long as it took to copy what some had not read
+- [178](bug-178-latest-done-order-forgotten.md): the latest done order was forgotten when older orders' fills were freed
+- [179](bug-179-successor-short-of-files.md): a successor with room only for the inherited sockets took over, and served nobody
+- [180](bug-180-absent-fill-lacks-route.md): a fill made while its trader was away lacked the Logon's routing fields
+- [181](bug-181-halted-switchover-hangs.md): a switchover of a drained, halted workload did not return
+- [182](bug-182-halted-without-witness-no-backup.md): a halted workload that had lost its witness could never be backed up
+- [184](bug-184-blip-floods-gateway-link.md): one blip had a slow gateway's output sent again and again
+- [185](bug-185-witness-in-the-standbys-way.md): a witness stayed on the only host that could take the standby
+- [186](bug-186-small-sparse-tables.md): `calloc` of many sparse tables under 1 MiB counted as a hang
+- [187](bug-187-connections-keep-their-memory.md): a burst of connections took the matcher's heap for good
+- [188](bug-188-wiped-host-looks-deleted.md): `recover` called a live workload deleted, and advised destroying it
+- [189](bug-189-drain-settles-dispute.md): `drain` chose between copies that differ
+- [190](bug-190-failed-spawn-destroys-image.md): a guest that could not start cost its copy the image
+- [191](bug-191-check-keeps-merged-log.md): the check of a reopened witness kept its whole log
+- [192](bug-192-broken-witnesses-count-as-resyncs.md): four failed witnesses made their host refuse standbys
+- [193](bug-193-guest-thaws-beside-saver.md): a guest ran again while an upgrade's saver still mapped its image
+- [194](bug-194-large-reply-destroys-full-standby.md): a large reply destroyed a standby that had no memory and no disk to spare
+- [195](bug-195-bridge-on-a-rehearsal.md): `recover --force` laid a bridge on the copy of a rehearsal, and destroyed it
+- [196](bug-196-verify-fails-at-a-crash.md): `verify` failed when the guest crashed under it
+- [197](bug-197-kills-blame-the-innocent.md): two kills of a guest from outside closed an innocent connection
+- [198](bug-198-poison-evicted.md): the 65th crashing connection could bring back the first
+- [199](bug-199-renamed-host-vouches-for-itself.md): a renamed host vouched for its own rolled-back bridge
+- [200](bug-200-returned-hosts-cannot-vouch.md): hosts that returned with a new name and address could not vouch for a witness
+- [201](bug-201-delete-behind-rejecting-firewall.md): `delete` took a firewall's reset for a stopped host
+- [202](bug-202-endless-send-crash-loop.md): an endless `ccr_send` crashed its guest term after term
+- [203](bug-203-close-blamed-at-first-crash.md): a connection lost its `ccr_on_close` at its first crash
+- [204](bug-204-crash-storm-starves-far-gateway.md): while clients kept crashing the guest, a distant gateway got no reply
+- [205](bug-205-text-file-busy.md): a guest failed to start with "Text file busy"
+- [206](bug-206-hidden-reject-of-other-reports.md): a report whose Reject was lost never came again, and no News said so
+- [207](bug-207-reset-flag-replays-orders.md): after ResetSeqNumFlag, an engine with the older numbers had its orders traded again
+- [208](bug-208-reset-amid-connection-loses-fill.md): a reset amid a connection freed a fill that it had never carried
+- [209](bug-209-returning-primary-resets-clients.md): a primary that came back from a cut reset the clients of healthy gateways
+- [210](bug-210-dropped-standby-vouches.md): a dropped standby at the primary's old address vouched for a rolled-back witness
+- [211](bug-211-force-takes-unfinished-fill.md): `recover --force` chose a witness whose log ended before its fill
+- [212](bug-212-cancel-timer-ignored.md): `recover --cancel-timer` was ignored once etcd had lost the record
+- [213](bug-213-failed-upgrade-bars-another.md): an upgrade that failed before it began ended one that was running
+- [214](bug-214-full-lapsed-witness.md): a lapsed witness with a full disk could not take its bridge
+- [215](bug-215-dies-outside-callbacks.md): a guest that died outside its callbacks was restarted for ever
+- [216](bug-216-distant-gateway-never-served.md): a gateway 300 ms from the hosts was never served
+- [217](bug-217-rejected-secret-changes-etcd.md): `drain GATEWAY`, `upgrade` and `resize` changed etcd with a secret that the hosts reject
+- [218](bug-218-backup-replaces-link.md): `backup` replaced a symbolic link, and left its file stale
+- [219](bug-219-full-witness-stays-protected.md): a quiet witness on a full disk stayed `protected`, and failed with the primary
+- [220](bug-220-delete-trusts-restored-record.md): `delete` trusted a restored etcd's old record, and succeeded while the workload served
+- [221](bug-221-backup-of-deleted-namesake.md): after etcd was restored, `backup` read a deleted workload of the same name
+- [222](bug-222-crash-alert-missed.md): `CcrGuestCrashed` missed a timer's halt, and a crash before the first sample
+- [223](bug-223-late-receipt-frees-unread-fills.md): an engine that was behind in reading lost fills, and was told that none was lost
+- [224](bug-224-reset-never-catches-up.md): an engine that reset at each Logon never got through a long backlog of fills
+- [225](bug-225-receipt-that-proved-nothing.md): a receipt freed fills that its engine had never taken
+- [226](bug-226-resend-overtakes-its-original.md): an order traded twice when its PossResend copy arrived first
+- [227](bug-227-first-crash-blamed.md): resent input was blamed at its first crash
+- [228](bug-228-no-health-without-etcd.md): a host that started while etcd was down served neither `/health` nor metrics
+- [229](bug-229-wrong-settings-restart.md): settings that could never work exited with 1, so the units restarted for ever
+- [230](bug-230-unlistable-parent.md): a host would not start if it could not list its data folder's parent, though `doctor` passed
+- [231](bug-231-wildcard-spellings.md): `--listen 0:7000` and `[::0]:7000` were advertised to others, and `--roles` refused a space
+- [232](bug-232-package-lacks-readme.md): the package lacked the README and the changelog, to which its manual sends readers
+- [233](bug-233-switchover-of-halted.md): `switchover` of a halted workload said that its primary's host was not its primary
+- [234](bug-234-backup-of-disputed.md): `backup` did not say that `verify` had found the copies to differ
+- [235](bug-235-walk-of-all-kept-fills.md): one message made the matcher go through all of a session's kept fills
+- [236](bug-236-former-names-dropped-early.md): ClOrdIDs that a replace had ended were forgotten too early
+- [237](bug-237-late-witness-deleted.md): after a plain `recover`, the only witness with later replies was deleted as it returned
+- [238](bug-238-unreached-standby-stays.md): a standby that no gateway reached was never moved
+- [239](bug-239-large-reply-stalls-copies.md): one large reply stalled a healthy standby until it was dropped
+- [240](bug-240-guest-frozen-after-upgrade.md): a guest could stay frozen after a failed upgrade
+- [241](bug-241-delete-stale-record.md): `delete` could succeed on the word of hosts that the workload had left while it waited
+- [242](bug-242-delete-by-id-message.md): `delete ID` said that the name was deleted, while a namesake lived on
+- [243](bug-243-recover-refuses-bridged-primary.md): after etcd was lost, plain `recover` refused a running primary with a bridge and no standby
+- [244](bug-244-witness-without-inodes.md): a witness whose disk had no inodes left stayed `protected`
+- [245](bug-245-thawed-gateway-unlisted.md): `drain` overlooked a gateway that lost its name while frozen
+- [246](bug-246-silent-trader-fills-the-heap.md): one trader that gave no receipts filled the heap, and everybody's orders were refused
+- [247](bug-247-slot-changes-between-crashes.md): a new gateway's input could crash the guest three times, not two
+- [248](bug-248-reject-out-of-order.md): a report that was rejected as too old after a later one never came again
+- [249](bug-249-bridge-amid-epoch.md): a full lapsed witness kept the workload down if its bridge held no epoch's end
+- [250](bug-250-tried-hosts-never-retried.md): the search for a host that gateways reach never tried one twice
+- [251](bug-251-long-callbacks-never-move-back.md): a guest with regular long callbacks never moved back
+- [252](bug-252-note-never-retried.md): a note that a full disk had refused was never written again
+- [253](bug-253-rack-cut-resets-clients.md): a primary that was cut off with a replica reset healthy gateways' clients
+- [254](bug-254-upgrade-settles-dispute.md): `resize` and `upgrade` chose between copies that differ
+- [255](bug-255-delete-trusts-old-note.md): after etcd's loss, `delete` succeeded on one host's old note
+- [256](bug-256-delete-picks-namesake.md): `delete NAME` took an earlier namesake whose leftover had objected
+- [257](bug-257-outreach-settles-dispute.md): the move of an unreached standby chose between copies that differ
+- [258](bug-258-recover-hides-bridge.md): `recover` did not name a bridge that it passed over
+- [259](bug-259-more-hopeless-settings.md): four more settings that could never work did not exit with 2
+- [260](bug-260-heir-unknown-to-recover.md): plain `recover` trusted the old record after a bridge had replaced its full witness
+- [261](bug-261-memfd-noexec.md): a program in memory could not run under `vm.memfd_noexec=1`
+- [262](bug-262-retired-as-the-primary-gives-way.md): after a queue, a primary reset its gateways' clients just as it gave way
+- [263](bug-263-far-primary-holds-for-ever.md): a primary that was too far from its replicas held output for ever
+- [264](bug-264-room-taken-ahead.md): the room that the matcher took ahead never served logons again
+- [265](bug-265-backup-misses-dispute.md): `backup` did not warn of a difference that a restored etcd had forgotten
+- [266](bug-266-verify-without-standby.md): a `verify` without the standby let `switchover` keep the primary's state
+- [267](bug-267-move-back-reruns-callback.md): the move back ran a long callback again
+- [268](bug-268-upgrade-misses-late-verify.md): an upgrade missed a `verify` that ended just as it began
+- [269](bug-269-heir-after-recover.md): 260 remained if a plain `recover` had made the bridge's record
+- [270](bug-270-late-heir-erases-note.md): a slow copy of a witness removed a later copy's note
+- [271](bug-271-matcher-upgrade-needs-history.md): a small matcher's upgrade failed unless `--history` was repeated
+- [272](bug-272-live-standby-hides-note.md): plain `recover` refused a live standby whose mirror was the bridge
+- [273](bug-273-end-of-alarm-shows-late.md): a failover waited up to 2 s too long after etcd's alarm was disarmed
+- [274](bug-274-perror-ends-a-guest.md): `perror`, or `readsome` on a `--file`, ended a guest
+- [275](bug-275-upgrade-gives-books-pages.md): a full matcher needed more heap after an upgrade than before
+- [276](bug-276-ports-that-cannot-work.md): two ports that can never work were taken for passing faults
+- [277](bug-277-failed-check-leaves-witness.md): a failed running check left the witness unreadable
+- [278](bug-278-standby-moves-back-out-of-reach.md): a standby kept moving back to a host that a gateway cannot reach
+- [279](bug-279-holding-while-replies-flow.md): status said `holding` while replies flowed
+- [280](bug-280-status-omits-failed-copy.md): status omitted why a lapsed witness could not be copied
+- [281](bug-281-new-witness-outvotes-standby.md): a new witness outvoted the last good copy
+- [282](bug-282-upgrade-beats-unrecorded-dispute.md): an upgrade settled a difference that etcd had not recorded yet
+- [283](bug-283-replacement-beats-unrecorded-dispute.md): a replacement beat an unrecorded dispute
+- [284](bug-284-power-cut-and-one-disk.md): a power cut and one dead disk lost the workload
+- [285](bug-285-recover-misses-heir.md): plain `recover` trusted a cut-off primary whose inherited bridge had gone on without it
+- [286](bug-286-recover-drops-recovered-side.md): plain `recover` chose the longer of two histories that had both answered clients
+- [287](bug-287-delete-beside-damaged-record.md): after etcd's loss, `delete` succeeded on the word of a witness that had lost its record
+- [288](bug-288-reused-ids.md): a restored guest gave out old ids again
+- [289](bug-289-refused-transaction.md): ccr-kv applied a transaction that it had refused
+- [290](bug-290-own-libc-function.md): a guest's own snprintf was replaced in silence
+- [291](bug-291-etcd-retry-storm.md): with TLS, retries kept a stalled etcd down
+- [292](bug-292-hello-refused.md): node-redis could not connect to ccr-kv
+- [297](bug-297-status-misses-unlisted-primary.md): `status` said `down` while replies flowed
+- [298](bug-298-deleted-workload-stays-down.md): a workload that had moved and was deleted showed as `down` for good
+- [293](bug-293-meson.md): Meson could not link a guest
+- [294](bug-294-lld.md): lld made a guest that crashed
+- [295](bug-295-response-file.md): a response file made a guest slow
+- [296](bug-296-fortified-percent-n.md): a correct guest aborted under _FORTIFY_SOURCE=2
+- [299](bug-299-apply-passes-dead-workload.md): `apply` succeeded though a workload was only a record
+- [300](bug-300-drain-leaves-no-quorum.md): a drained host was still needed for a failover
+- [301](bug-301-forced-recovery-forgotten.md): hosts that missed a forced recovery can go on without it (open)
