@@ -333,7 +333,8 @@ GuestCounters GuestProcess::counters() const {
           .turns = status.turns.load(),
           .in_callback = status.activity.load() != 0,
           .heap_used_bytes = status.heap.used_bytes.load(),
-          .failed_allocations = status.heap.refusals.load()};
+          .failed_allocations = status.heap.refusals.load(),
+          .peer_table = status.peer_table.load()};
 }
 
 }  // namespace ccr::channel

@@ -80,6 +80,7 @@ struct GuestCounters {
   bool in_callback = false;
   uint64_t heap_used_bytes = 0;  // at its last checkpoint; these two are 0 too before 0.4
   uint64_t failed_allocations = 0;
+  uint64_t peer_table = 0;  // for read_peer
 };
 
 // One slot for each page of the image, all 0 at first. Any thread may hold it, and use std::atomic_ref.

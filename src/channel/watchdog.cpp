@@ -8,7 +8,7 @@
 #include "channel/post_mortem.h"
 
 #include "base/units.h"
-#include "channel/peer_table.h"
+#include "channel/open_connections.h"
 
 namespace ccr::channel {
 namespace {
@@ -41,23 +41,6 @@ std::optional<std::string> describe(const LastWords& words) {
       return printable_line(words.text) + ": " + std::generic_category().message(number);
   }
   return "overwrote its channel to the host";
-}
-
-std::string read_peer(const Child& child, ConnectionId connection) {
-  constexpr int kLongestChain = 1000;  // the guest may have overwritten its table
-  const uint64_t table = child.shared().status.peer_table.load();
-  const auto read = [&](auto& value, uint64_t offset) {
-    return read_at(child.image_fd(), {reinterpret_cast<uint8_t*>(&value), sizeof value}, table + offset);
-  };
-  PeerTable::Record record{};
-  const uint64_t bucket =
-      offsetof(PeerTable, buckets) + PeerTable::bucket_of(connection) * sizeof record.next;
-  if (table == 0 || !read(record.next, bucket)) return {};
-  for (int step = 0; step < kLongestChain && record.next != 0; ++step) {
-    if (!read(record, offsetof(PeerTable, records) + record.next * sizeof record)) break;
-    if (record.connection == connection) return printable_line(record.address);
-  }
-  return {};
 }
 
 // A table that doubles asks for twice what it has, whoever's request fills it. An input that wants more than
@@ -99,7 +82,8 @@ std::optional<Crash> Watchdog::check(Time now, bool serving) {
       activity <= static_cast<uint32_t>(kLastEventKind)) {
     crash.event = static_cast<EventKind>(activity);
     crash.connection = status.connection.load();
-    crash.peer = read_peer(child_, guests_id(crash.connection));
+    crash.peer =
+        printable_line(read_peer(child_.image_fd(), status.peer_table.load(), guests_id(crash.connection)));
   }
   blame_heap(child_.shared(), crash);
   child_.kill();

@@ -30,6 +30,7 @@ void from_json(const Json& json, State& state) {
 CCR_JSON_FIELDS(Admission, spec, member, source, exposed, files_hash, source_progress)
 CCR_JSON_FIELDS(ResyncReport, role, host, done_bytes, total_bytes, seconds_left)
 CCR_JSON_FIELDS(LagReport, role, host, lacking_bytes, age_us, reason)
+CCR_JSON_FIELDS(ArchiveReport, url, lag_us, max_lag_us, problem)
 CCR_JSON_FIELDS(Failover, unix_time, cause)
 CCR_JSON_FIELDS(Quantiles, p50_us, p99_us)
 CCR_JSON_FIELDS(LongWait, stage, longest_us, cause)
@@ -39,7 +40,8 @@ CCR_JSON_FIELDS(PrimaryReport, state, reason, in_sync, standby, witness, dirty_b
                 witness_bytes, encoding_us, faults, faults_per_second, dirty_bytes_per_second,
                 wire_bytes_per_second, epochs_per_second, hold_p99_us, guest_pause_p99_us, throttled, resync,
                 upgrade, gateways, loop_stalls, last_failover, waits, guest_busy_share, longest_callback_us,
-                heap_used_bytes, failed_allocations, unprotected_us, holding_us, ended, lags, lag_count)
+                heap_used_bytes, failed_allocations, unprotected_us, holding_us, ended, lags, lag_count,
+                archives)
 CCR_JSON_FIELDS(CopyReport, member, record, term, index, epoch, complete, progress, primary, problem, follows,
                 spec, complete_at, crashed_lately, awaited, whole)
 CCR_JSON_FIELDS(StuckCopy, id, workload)

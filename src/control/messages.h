@@ -45,6 +45,13 @@ struct LagReport {
   std::string reason;
 };
 
+struct ArchiveReport {
+  std::string url;
+  uint64_t lag_us = 0;  // all that was released longer ago can be restored from it
+  uint64_t max_lag_us = 0;
+  std::string problem;
+};
+
 struct Failover {
   double unix_time = 0;  // seconds
   std::string cause;
@@ -103,6 +110,7 @@ struct PrimaryReport {
   std::optional<ResyncReport> resync;
   std::string upgrade;  // what an upgrade or a resize is doing, or empty
   std::vector<LagReport> lags;
+  std::vector<ArchiveReport> archives;
   uint64_t lag_count = 0;  // since this primary started
   uint64_t gateways = 0;   // connected
   uint64_t loop_stalls = 0;

@@ -57,7 +57,7 @@ control::PrimaryReport Copy::report_primary(protocol::Primary& primary, Time now
       .longest_callback_us = whole_us(tenure_.load.longest_callback(now))};
   if (node_->record().is_suspended()) {
     report.state = control::State::kDown;
-    report.reason = describe_halt(node_->record().crash, spec_);
+    report.reason = node_->record().why_suspended();
   }
   for (const protocol::Laggard& one : primary.replicas().laggards(now))
     report.lags.push_back({one.member.role, one.member.host, one.bytes, whole_us(one.age), one.reason});

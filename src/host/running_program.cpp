@@ -13,7 +13,7 @@ Result<Bytes> ask(const CopyRef& primary, EventKind kind, ByteView data) {
   Result<Bytes> answer = primary.wait<Bytes>(kAnswerLimit, [&](Copy& copy, const Promise<Bytes>& promise) {
     if (copy.primary() == nullptr) return;
     if (const protocol::Record& record = copy.node()->record(); record.is_suspended())
-      return promise->set_value(fail("it is halted: {}", describe_halt(record.crash, spec)));
+      return promise->set_value(fail("it is halted: {}", record.why_suspended()));
     copy.primary()->queries().add(kind, Bytes(data.begin(), data.end()),
                                   [promise](Result<Bytes> result) { promise->set_value(std::move(result)); });
   });

@@ -44,6 +44,11 @@ LogTail Catalog::tail() const {
   return tail_;
 }
 
+Durable Catalog::durable() const {
+  const std::scoped_lock lock(mutex_);
+  return {manifest_, cuts_, state_, tail_};
+}
+
 std::vector<ManifestPtr> Catalog::manifests_in_use() {
   const std::scoped_lock lock(mutex_);
   std::vector<ManifestPtr> in_use;
@@ -73,6 +78,12 @@ void Catalog::add_hold(Index index) {
 void Catalog::remove_hold(Index index) {
   const std::scoped_lock lock(mutex_);
   holds_.erase(holds_.find(index));
+}
+
+void Catalog::keep_log(uint64_t reader, Index after, uint64_t most_bytes) {
+  const std::scoped_lock lock(mutex_);
+  readers_[reader] = after;
+  most_kept_bytes_ = most_bytes;
 }
 
 Catalog::Surplus Catalog::surplus() const {
@@ -106,7 +117,13 @@ Result<ReplayPlan> Catalog::plan_snapshot(Index index) const {
 }
 
 Index Catalog::merge_target() const {
-  return holds_.empty() ? state_.released.index : std::min(state_.released.index, *holds_.begin());
+  const Index released = state_.released.index;
+  Index target = holds_.empty() ? released : std::min(released, *holds_.begin());
+  for (const auto& [reader, after] : readers_) {
+    const bool is_in_log = manifest_ && after >= manifest_->checkpoint.position.index && after < target;
+    if (is_in_log && bytes_before(released) - bytes_before(after) <= most_kept_bytes_) target = after;
+  }
+  return target;
 }
 
 // The unmerged segments that come before the one with entry `index`.

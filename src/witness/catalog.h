@@ -2,6 +2,7 @@
 // none touches the disk.
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -15,6 +16,14 @@ struct LogTail {
   uint64_t offset = 0;
 };
 
+// All that is durable at one moment.
+struct Durable {
+  ManifestPtr manifest;
+  Cuts cuts;
+  LogState state;
+  LogTail tail;
+};
+
 class Catalog {
  public:
   explicit Catalog(const LogEnd& end);
@@ -23,12 +32,15 @@ class Catalog {
   void install(Manifest manifest);  // one that is durable
   ManifestPtr manifest() const;     // null until the fill has finished
   LogTail tail() const;
+  Durable durable() const;
   std::vector<ManifestPtr> manifests_in_use();
   // Forgets the segments that no manifest in use needs, and returns them.
   std::vector<SegmentNumber> take_merged_segments();
 
   void add_hold(protocol::Index index);
   void remove_hold(protocol::Index index);
+  // A hold that lapses while over `most_bytes` of log follow it. It replaces that reader's last one.
+  void keep_log(uint64_t reader, protocol::Index after, uint64_t most_bytes);
 
   // Bytes of log that a merge could free.
   struct Surplus {
@@ -60,6 +72,8 @@ class Catalog {
   LogTail tail_;
   std::deque<SegmentSummary> segments_;
   std::multiset<protocol::Index> holds_;
+  std::map<uint64_t, protocol::Index> readers_;
+  uint64_t most_kept_bytes_ = 0;
 };
 
 }  // namespace ccr::witness

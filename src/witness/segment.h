@@ -27,6 +27,11 @@ class SegmentReader {
 
   // Fails if the header is damaged, or the file is shorter than it says.
   Result<uint64_t> read_capacity();
+  // In place of that: goes on from the batch at `offset`, and reads nothing from `end` on.
+  void confine(uint64_t offset, uint64_t end) {
+    offset_ = offset;
+    size_ = std::min(size_, end);
+  }
   // Nothing, if no whole batch is at offset().
   Result<std::optional<Batch>> next();
   // Whether a whole batch lies anywhere past offset(). This ends the reading.

@@ -11,6 +11,7 @@
 #include "witness/record_file.h"
 #include "witness/scrub.h"
 #include "witness/snapshot.h"
+#include "witness/stored_files.h"
 
 namespace ccr::witness {
 namespace {
@@ -131,6 +132,7 @@ struct Store::State {
 
   State(Parts parts, const Options& options, Fd event)
       : folder(std::move(parts.folder)),
+        log_limit(options.log_limit),
         lock(std::move(parts.lock)),
         image(std::move(parts.image)),
         background(std::move(event)),
@@ -162,6 +164,7 @@ struct Store::State {
   }
 
   const Folder folder;
+  const uint64_t log_limit;
   const Fd lock;
   const std::shared_ptr<ImageFile> image;
   Background background;
@@ -319,6 +322,17 @@ Hold Store::hold(Index index) {
               state->merger.consider();
             }
           }};
+}
+
+void Store::keep_log(uint64_t reader, Index after) {
+  state_->catalog.keep_log(reader, after, state_->log_limit);
+}
+
+Result<StoredFiles> Store::files() const {
+  CCR_TRY(state_->background.status());
+  Durable durable = state_->catalog.durable();
+  if (!durable.manifest) return fail("the witness is still being filled");
+  return StoredFiles(state_->folder, state_->image, std::move(durable));
 }
 
 Result<std::unique_ptr<image::Snapshot>> Store::snapshot(Index index) {

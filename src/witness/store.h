@@ -17,6 +17,7 @@
 namespace ccr::witness {
 
 class Pace;
+class StoredFiles;
 struct ScrubCursor;
 
 // Handing a write to another thread takes about this long, and now and then milliseconds.
@@ -96,6 +97,9 @@ class Store final : public image::BlockSink {
 
   // From any thread. Hold does not block. Take it before releasing past `index`, or it may come too late.
   Hold hold(protocol::Index index);
+  // For an archive: the same, until that reader's next call, or until a log limit of entries follows.
+  void keep_log(uint64_t reader, protocol::Index after);
+  Result<StoredFiles> files() const;  // as they are now; does not block
   // The copy as of a durable epoch end that no merge has passed. Blocks. The result may outlive the store,
   // but may need its files. Any other index fails with ERANGE.
   Result<std::unique_ptr<image::Snapshot>> snapshot(protocol::Index index);

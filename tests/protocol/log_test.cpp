@@ -55,6 +55,18 @@ TEST(Entry, DoesNotFollowAnotherHistory) {
   EXPECT_FALSE(next.follows(other.position));
 }
 
+TEST(Entry, AnAnnotationChangesNeitherPagesNorStreams) {
+  for (const std::string_view streams : {"streams", ""}) {
+    const Entry entry =
+        Entry::after({}, 5, true, as_bytes("pages"), as_bytes(streams), {7s, as_bytes("opens")});
+    EXPECT_EQ(as_text(entry.pages()), "pages");
+    EXPECT_EQ(as_text(entry.streams()), streams);
+    EXPECT_EQ(entry.annotation().unix_time, 7s);
+    EXPECT_EQ(as_text(entry.annotation().arrivals), "opens");
+    EXPECT_EQ(Entry::after({}, 5, true, {}, as_bytes(streams)).annotation().unix_time, 0s);
+  }
+}
+
 TEST(Entry, EveryFlippedBitIsNoticed) {
   const Entry entry = Entry::after({}, 5, true, as_bytes("pages"), as_bytes("streams"));
   Bytes written;

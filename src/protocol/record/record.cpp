@@ -89,6 +89,11 @@ bool Record::is_halted_by_guest() const {
   return is_halted_by_timer() || halted == describe_halt(crash, spec);
 }
 
+std::string Record::why_suspended() const {
+  return handed_over.empty() ? describe_halt(crash, spec)
+                             : "it was handed over to another site, through " + handed_over;
+}
+
 Result<> check_cluster_version(const Spec& spec, const Record& record) {
   if (!spec.needs_notaries() || record.has_notaries()) return {};
   return fail(
@@ -141,13 +146,15 @@ CCR_JSON_FIELDS(CrashNote, count, term, reason, in_timer, poisoned, suspended, t
 CCR_JSON_FIELDS(DisputeNote, open, agreeing)
 CCR_JSON_FIELDS(Bridge, log, witness)
 CCR_JSON_FIELDS(RecoveryNote, after, witness)
+CCR_JSON_FIELDS(ArchiveNote, url, max_lag_us)
 
 namespace {
 
 struct RecordFields : Record {};
 CCR_JSON_FIELDS(RecordFields, spec, version, term, primary, replicas, settled, generation, crash, halted,
                 distrusted, replies_lost, bridge, dispute, outdone, successions, successions_barred,
-                recoveries, lagging, notaries, sealers, floor, generation_id, notarised_at, former_notaries)
+                recoveries, lagging, notaries, sealers, floor, generation_id, notarised_at, former_notaries,
+                archives, handed_over)
 
 }  // namespace
 

@@ -148,6 +148,14 @@ struct RecoveryNote {
   bool operator==(const RecoveryNote&) const = default;
 };
 
+// A place where `ccr archive` keeps the workload's history.
+struct ArchiveNote {
+  std::string url;
+  uint64_t max_lag_us = 0;
+
+  bool operator==(const ArchiveNote&) const = default;
+};
+
 struct Record {
   Spec spec;
   uint64_t version = 1;  // counts swaps, and unlike a revision outlives the loss of etcd
@@ -171,6 +179,8 @@ struct Record {
   std::vector<CopyId> outdone;  // the last forced recovery saw that these hold no more than the copy it took
   uint64_t successions = 0;     // counts upgrades and resizes
   uint64_t successions_barred = 0;  // raising it ends any that is under way
+  std::vector<ArchiveNote> archives;
+  std::string handed_over;  // if not empty, the archive from which another site may go on with it
   // These tell a fork among records without notaries (legacy.h), and never change once there are some.
   std::vector<uint16_t> ancestors;  // digests of the last such versions before this one, the latest first
   std::vector<RecoveryNote> recoveries;  // all of this generation, so they outlast the digests
@@ -191,8 +201,9 @@ struct Record {
   bool is_objection() const;  // not to be acted on: only `ccr recover` may replace it
   bool is_halted_by_timer() const { return halted.starts_with(kTimerHalt); }
   bool is_halted_by_guest() const;  // by its timer, its full heap, or deaths outside its callbacks
-  // After such a halt: a primary keeps the copies, and its guest gets no callback.
-  bool is_suspended() const { return crash.suspended; }
+  // After such a halt, or a hand-over: a primary keeps the copies, and its guest gets no callback.
+  bool is_suspended() const { return crash.suspended || !handed_over.empty(); }
+  std::string why_suspended() const;
   bool operator==(const Record&) const = default;
 };
 

@@ -6,6 +6,7 @@ namespace ccr::protocol {
 namespace {
 
 constexpr uint64_t kEndsEpochBit = uint64_t{1} << 63;
+constexpr uint8_t kAnnotated = 0;  // as a stream it would be empty, and empty updates are left out
 
 struct Header {
   uint64_t checksum;  // of the other fields and the body
@@ -32,13 +33,27 @@ uint64_t checksum_of(const Header& header, ByteView body) {
   return checksum(fields.subspan(sizeof header.checksum), checksum(body));
 }
 
+// Leaves the reader at the stream updates.
+Annotation read_annotation(Reader& body) {
+  body.sized();
+  if (body.remaining() == 0 || Reader(body).fixed<uint8_t>() != kAnnotated) return {};
+  body.raw(sizeof kAnnotated);
+  return {Duration(body.fixed<int64_t>()), body.sized()};
+}
+
 }  // namespace
 
-Entry Entry::after(const Position& previous, Term term, bool ends_epoch, ByteView pages, ByteView streams) {
+Entry Entry::after(const Position& previous, Term term, bool ends_epoch, ByteView pages, ByteView streams,
+                   const Annotation& annotation) {
   Bytes body;
-  body.reserve(pages.size() + streams.size() + sizeof(uint64_t));
+  body.reserve(pages.size() + annotation.arrivals.size() + streams.size() + 3 * sizeof(uint64_t));
   Writer writer(body);
   writer.sized(pages);
+  if (annotation.unix_time != 0ns) {
+    writer.fixed(kAnnotated);
+    writer.fixed<int64_t>(annotation.unix_time.count());
+    writer.sized(annotation.arrivals);
+  }
   writer.raw(streams);
   CCR_CHECK(body.size() <= kMaxEntryBody && term <= UINT32_MAX);
 
@@ -62,8 +77,13 @@ ByteView Entry::pages() const { return Reader(body.view()).sized(); }
 
 ByteView Entry::streams() const {
   Reader reader(body.view());
-  reader.sized();
+  read_annotation(reader);
   return reader.rest();
+}
+
+Annotation Entry::annotation() const {
+  Reader reader(body.view());
+  return read_annotation(reader);
 }
 
 void write_header(Writer& writer, const Entry& entry) { writer.fixed(header_of(entry)); }

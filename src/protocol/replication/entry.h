@@ -23,14 +23,21 @@ struct Position {
   bool operator==(const Position&) const = default;
 };
 
+// What an entry tells an archive. No replica needs it.
+struct Annotation {
+  Duration unix_time{};  // when the entry was made; 0 if it has no annotation
+  ByteView arrivals{};   // the kOpen events that were fed since the last entry
+};
+
 struct Entry {
   Position position;
   uint64_t previous_checksum = 0;
-  Blob body;       // the encoded delta, sized, and then the compressed stream update
+  Blob body;       // the encoded delta, sized, any annotation, and the compressed stream update
   Kept spilled{};  // in its place, in a Log
   bool has_spilled_streams = false;
 
-  static Entry after(const Position& previous, Term term, bool ends_epoch, ByteView pages, ByteView streams);
+  static Entry after(const Position& previous, Term term, bool ends_epoch, ByteView pages, ByteView streams,
+                     const Annotation& annotation = {});
   bool follows(const Position& previous) const;
 
   size_t size() const { return body.size() + spilled.size(); }
@@ -43,6 +50,7 @@ struct Entry {
 
   ByteView pages() const;    // for codec::Decoder
   ByteView streams() const;  // for Streams::apply
+  Annotation annotation() const;
 };
 
 // On the wire and on disk, an entry is this header and then its body.

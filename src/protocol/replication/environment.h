@@ -35,6 +35,7 @@ class ReplicationEnvironment {
   virtual Result<Kept> spill(Blob bytes) = 0;  // fails if the host has no room for them
   // This copy keeps that much in memory for laggards now, in all. False if the host has no room for more.
   virtual bool retain(uint64_t bytes) = 0;
+  virtual Duration unix_time() { return {}; }  // only for annotations; 0 leaves them out
 
   virtual void read_bridge(Index after) = 0;  // for a Handback: one or more entries; on_bridge_read
 

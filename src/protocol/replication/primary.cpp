@@ -68,9 +68,12 @@ Checkpoint Primary::take_checkpoint() {
 }
 
 void Primary::append(const GuestChunk& chunk, const std::vector<StreamUpdate>& updates) {
+  const Bytes arrivals = gateways_.take_arrivals();
+  const Annotation annotation{has_notaries() ? context_.environment.unix_time() : 0ns, arrivals};
   const Entry entry = Entry::after(holding_.log.last(), term_, chunk.ends_epoch, chunk.pages,
                                    has_notaries() ? Streams::encode_beside(chunk.pages, updates, chunk.effort)
-                                                  : Streams::encode(updates, chunk.effort));
+                                                  : Streams::encode(updates, chunk.effort),
+                                   annotation);
   // Once it is stopping nothing drains the log. If that has no room, only a resync can follow this copy.
   const Result<Entry> kept = stopping_ ? holding_.keep(entry, context_.environment) : entry;
   holding_.log.append(kept.value_or(entry));

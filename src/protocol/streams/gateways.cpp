@@ -19,6 +19,7 @@ constexpr Duration kTimeToGiveWay = kRetireSilentAfter - kOutOfReachAfter;  // a
 constexpr Duration kBusyFor = 2s;                                           // after a gateway's last input
 constexpr uint64_t kBacklogParts = 256;
 constexpr uint64_t kLeastEventsAhead = 4;
+constexpr size_t kArrivalBytesPerEntry = 256 * kKiB;
 constexpr const char* kSilentTooLong = "this gateway was silent for too long";
 
 EventKind abort_kind(const Poison& poison) {
@@ -189,6 +190,10 @@ bool Gateways::feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_
   gateway.input.drop_before(gateway.input.begin() + input_size);
   fed_.push_back({id, gateway.input.begin(), event.kind, event.connection & kLocalConnectionMask});
   if (is_abort(event.kind)) ++aborts_in_flight_;
+  if (event.kind == EventKind::kOpen) {
+    if (arrivals_.empty() || arrivals_.back().size() >= kArrivalBytesPerEntry) arrivals_.emplace_back();
+    append_event(arrivals_.back(), event);
+  }
   return true;
 }
 
@@ -444,6 +449,13 @@ std::vector<StreamUpdate> Gateways::take_updates(ByteView output, uint64_t event
   std::erase_if(gateways_,
                 [](const auto& one) { return one.second.retirement == Gateway::Retirement::kConsumed; });
   return updates;
+}
+
+Bytes Gateways::take_arrivals() {
+  if (arrivals_.empty()) return {};
+  Bytes oldest = std::move(arrivals_.front());
+  arrivals_.pop_front();
+  return oldest;
 }
 
 void Gateways::end_epoch(Index index) {

@@ -37,6 +37,7 @@ class Gateways {
 
   void feed_guest(bool link_is_short, Time now);
   std::vector<StreamUpdate> take_updates(ByteView output, uint64_t events_consumed);
+  Bytes take_arrivals();        // for an Annotation: as many as fit in one
   void end_epoch(Index index);  // after its updates are applied
   void release(Index index);
   void tick(bool may_release, bool behind_queue, Time now);
@@ -162,6 +163,7 @@ class Gateways {
   Queries queries_;
   bool takes_turns_ = false;  // since a link was short, and until the backlog is fed
   std::deque<Fed> fed_;
+  std::deque<Bytes> arrivals_;
   uint64_t events_consumed_ = 0;
   uint64_t events_released_ = 0;
   uint64_t last_chunk_events_ = 0;

@@ -1,0 +1,70 @@
+// Following a witness's log from the outside, as an archive does.
+#include "witness/stored_files.h"
+
+#include "tests/witness/driver.h"
+
+namespace ccr::witness {
+namespace {
+
+constexpr uint64_t kReader = 1;
+
+class Following : public StoreTest {
+ protected:
+  // In small steps, and only what the model has.
+  Result<> catch_up(LogCursor& cursor, const History& history) const {
+    const StoredFiles files = CCR_TRY(store_->files());
+    while (cursor.last.index < files.released()) {
+      protocol::Index index = cursor.last.index;
+      for (const protocol::Entry& entry :
+           CCR_TRY(files.read_log(cursor, files.released(), 9000, Pace::full_speed()))) {
+        if (entry.position != history.at(++index).entry.position) return fail("entry {} is wrong", index);
+      }
+    }
+    store_->keep_log(kReader, cursor.last.index);
+    return {};
+  }
+
+  protocol::Index checkpoint() const { return store_->files().value().checkpoint().index; }
+};
+
+TEST_F(Following, GivesOnlyReleasedEntriesThroughCutsAndRestarts) {
+  Driver driver(3);
+  store_ = Store::create(directory_, test_member(), test_spec(), {}).value();
+  ASSERT_OK(driver.fill(*store_));
+  LogCursor cursor{driver.history().at(History::kFirst).entry.position};
+  for (int round = 1; round <= 100; ++round) {
+    for (int step = 0; step < 20; ++step) ASSERT_OK(driver.step(*store_));
+    if (round % 3 == 0) cursor.batch.reset();
+    ASSERT_OK(catch_up(cursor, driver.history()));
+    if (round % 25 != 0) continue;
+    ASSERT_OK(driver.settle(*store_));
+    driver.resume(driver.bounds().issued, reopen().value());
+  }
+  EXPECT_GT(cursor.last.index, History::kFirst + 500);
+  EXPECT_GT(cursor.batch.value().segment, 3U);
+}
+
+TEST_F(Following, RefusesAnotherHistory) {
+  store_ = create_filled(directory_, history_, {}).value();
+  ASSERT_OK(append_epochs(*store_, history_, 5));
+  LogCursor cursor{history_.at(History::kFirst + 1).entry.position};
+  ++cursor.last.checksum;
+  EXPECT_EQ(catch_up(cursor, history_).error().code, ERANGE);
+}
+
+TEST_F(Following, MergesSpareWhatAReaderLacksOnlyUpToTheLimit) {
+  store_ = create_filled(directory_, history_, {512 * kKiB}).value();
+  LogCursor cursor{history_.at(History::kFirst).entry.position};
+  for (int round = 0; round < 40; ++round) {
+    ASSERT_OK(catch_up(cursor, history_));
+    ASSERT_OK(append_epochs(*store_, history_, 10));
+    ASSERT_TRUE(eventually([&] { return !store_->merge_progress(); }));
+  }
+  EXPECT_GT(checkpoint(), History::kFirst);
+  ASSERT_OK(append_epochs(*store_, history_, 400));
+  ASSERT_TRUE(eventually([&] { return checkpoint() > cursor.last.index; }));
+  EXPECT_EQ(catch_up(cursor, history_).error().code, ERANGE);
+}
+
+}  // namespace
+}  // namespace ccr::witness
