@@ -12,6 +12,8 @@ constexpr Duration kLeastPatience = 20ms;
 constexpr Duration kPatienceAfterYield = 1s;
 constexpr Duration kAnnouncedPatience = 5s;
 constexpr Duration kAskInterval = 10ms;
+// Clients wait then, and the old primary has the last entry that it sent.
+constexpr uint64_t kTrailAtTakeover = 256 * kKiB;
 
 }  // namespace
 
@@ -37,7 +39,11 @@ void Rejoin::on_leading(const protocol::Spec& spec, protocol::Primary& primary, 
     return one.member().role == protocol::Role::kStandby && one.is_named() && !one.is_down() &&
            !one.is_silent(now, kNoteChangesAfter);
   });
-  if (standby == followers.end() && !trail_) trail_.emplace(spec, primary.log(), primary.log().last().index);
+  if (standby == followers.end() && !trail_) {
+    const protocol::Log& log = primary.log();
+    trail_.emplace(spec, log, log.last().index,
+                   primary.released() == 0 ? kTrailAtTakeover : Trail::kUsualBytes);
+  }
   if (!trail_) return;
   trail_->follow(primary.log());
   if (standby == followers.end() || !standby->recorded) return;

@@ -1,17 +1,13 @@
 #include "copy/trail.h"
 
 namespace ccr::copy {
-namespace {
 
-constexpr uint64_t kMaxBytesAtOnce = 8 * kMiB;  // some tens of milliseconds of the copy's thread
-
-}  // namespace
-
-Trail::Trail(const protocol::Spec& spec, const protocol::Log& log, protocol::Index applied)
+Trail::Trail(const protocol::Spec& spec, const protocol::Log& log, protocol::Index applied,
+             uint64_t most_bytes)
     : page_count_(spec.image_bytes / kPageSize) {
   const protocol::Index last = log.last().index;
   protocol::Index first = last;
-  while (first > log.base().index && log.bytes_between(first - 1, last) <= kMaxBytesAtOnce) --first;
+  while (first > log.base().index && log.bytes_between(first - 1, last) <= most_bytes) --first;
   if (applied < first || applied > last) return;
   for (protocol::Index index = first; index <= last; ++index)
     lineage_.moments.push_back(image::Lineage::moment_of(spec, log.position(index)));

@@ -17,8 +17,11 @@ struct OldImage {
 
 class Trail {
  public:
-  // The image is exact at entry `applied` of the log. Its moments are the log's last few MiB.
-  Trail(const protocol::Spec& spec, const protocol::Log& log, protocol::Index applied);
+  static constexpr uint64_t kUsualBytes = 8 * kMiB;  // some tens of milliseconds of the copy's thread
+
+  // The image is exact at entry `applied` of the log. Its moments are the log's last `most_bytes`.
+  Trail(const protocol::Spec& spec, const protocol::Log& log, protocol::Index applied,
+        uint64_t most_bytes = kUsualBytes);
   // `lineage` is that of the image at `position`.
   Trail(const protocol::Spec& spec, image::Lineage lineage, const protocol::Position& position);
 

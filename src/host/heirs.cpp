@@ -92,10 +92,6 @@ Result<> Heirs::check_room_for_standby() {
 
 Result<> Heirs::begin_fill(std::shared_ptr<const image::Image> image, const protocol::Checkpoint& start,
                            resync::SenderHooks hooks, bool is_urgent, std::function<void()> on_end) {
-  CCR_TRY(incumbent_.with_succession([&](protocol::Succession& succession) -> Result<> {
-    succession.begin_log(start.position, Clock::now());
-    return {};
-  }));
   resync::SenderOptions options{.block_count = static_cast<BlockNumber>(spec_.image_bytes / kBlockSize),
                                 .is_urgent = is_urgent};
   for (const Member& heir : members_) {

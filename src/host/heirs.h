@@ -34,8 +34,8 @@ class Heirs {
   Result<> check_room_for_standby();  // after the witnesses, for one that will follow the swap
   const std::vector<protocol::Member>& members() const { return members_; }  // in the order of placing
 
-  // While the incumbent is frozen at `start`. `hooks` need no dials, and no window if the guest will not
-  // write `image`. `on_end` must end any wait of theirs.
+  // Once the succession's log has begun at `start`. `hooks` need no dials, and no window if the guest will
+  // not write `image`. `on_end` must end any wait of theirs.
   Result<> begin_fill(std::shared_ptr<const image::Image> image, const protocol::Checkpoint& start,
                       resync::SenderHooks hooks, bool is_urgent, std::function<void()> on_end);
   std::string describe_fill() const;

@@ -146,18 +146,25 @@ class Upgrader {
     const auto is_free = [](Copy& copy) -> Result<bool> {
       return copy.primary() == nullptr || !copy.primary()->replicas().is_resyncing();
     };
+    // In one step, since even a frozen primary may close an epoch, and drop it.
+    const auto start_log = [this](Copy& copy) -> Result<resync::SenderHooks> {
+      checkpoint_ = CCR_TRY(copy.node()->frozen_checkpoint());
+      resync::SenderHooks opened = CCR_TRY(copy.open_heirs_window());
+      copy.node()->succession()->begin_log(checkpoint_.position, Clock::now());
+      copy.node()->succession()->thaw();
+      return opened;
+    };
     Result<resync::SenderHooks> hooks;
     const auto has_window = [&]() -> Result<bool> {
       if (!CCR_TRY(old_.call(is_free))) return false;
       incumbent_.begin_pause();
-      checkpoint_ = CCR_TRY(incumbent_.freeze());
-      hooks = old_.call(&Copy::open_heirs_window);
-      return hooks ? Result<bool>(true) : incumbent_.thaw().map([] { return false; });
+      CCR_TRY(incumbent_.freeze());
+      hooks = old_.call(start_log);
+      return incumbent_.thaw().map([&] { return hooks.has_value(); });
     };
     CCR_TRY(incumbent_.wait_until(has_window));
-    CCR_TRY(heirs_.begin_fill(source_, checkpoint_, std::move(*hooks), false,
-                              [this] { old_.post([](Copy& copy) { copy.close_heirs_window(); }); }));
-    return incumbent_.thaw();
+    return heirs_.begin_fill(source_, checkpoint_, std::move(*hooks), false,
+                             [this] { old_.post([](Copy& copy) { copy.close_heirs_window(); }); });
   }
 
   // While it is frozen.
@@ -183,6 +190,10 @@ class Upgrader {
       CCR_TRY(end_program(old_, [this] { return incumbent_.may_go_on(); }));
     if (!request_.check) checkpoint_ = CCR_TRY(incumbent_.freeze());
     const protocol::Streams saved = checkpoint_.streams;
+    CCR_TRY(incumbent_.with_succession([this](Succession& succession) -> Result<> {
+      succession.begin_log(checkpoint_.position, Clock::now());
+      return {};
+    }));
     const auto early = std::make_shared<copy::EarlyBlocks>(image_);
     resync::SenderHooks hooks;
     hooks.next_early_block = std::bind_front(&copy::EarlyBlocks::next, early);
