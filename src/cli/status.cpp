@@ -58,6 +58,7 @@ class Inquiry {
          left > kAnswerLimit / 2 && survey.extend(cluster, hosts_, notaries_, left);
          left = deadline - Clock::now()) {
       for (const protocol::Lookup& stored : listing_.readable) {
+        if (is_throttled(stored.record, survey.reports)) hosts_.merge(addresses_in(stored.record));
         if (is_confirmed(stored.record, survey.reports)) continue;
         look_into(stored.record);
         look_into(record_in_force(stored.record, survey));

@@ -48,7 +48,7 @@ std::string problem_of(const protocol::Member& replica, const Result<control::Ho
                                         : "its copy is gone";
 }
 
-// What each replica's host, if it was asked, knows of why nothing has taken over.
+// What each replica's host, if it was asked, knows of why nothing has taken over, or the guest is throttled.
 std::string describe_replicas(const protocol::Record& record, const Reports& reports) {
   std::string text;
   const auto add = [&](std::string_view part, const protocol::Member& replica) {
@@ -261,7 +261,13 @@ WorkloadStatus assess(const protocol::Record& record, const Reports& reports) {
   WorkloadStatus status{is_later ? its_own : record, *(*primary)->primary, (*primary)->epoch,
                         describe_unusable(record, reports)};
   add_awaited(status, (*primary)->awaited);
+  if (!status.report.throttled.empty()) status.report.throttled += describe_replicas(status.record, reports);
   return status;
+}
+
+bool is_throttled(const protocol::Record& record, const Reports& reports) {
+  const Result<const control::CopyReport*> primary = live_primary(record, reports);
+  return primary && !(*primary)->primary->throttled.empty();
 }
 
 bool is_confirmed(const protocol::Record& stored, const Reports& reports) {

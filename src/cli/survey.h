@@ -60,6 +60,7 @@ bool belongs_to(const control::UnusableCopy& copy, const protocol::Record& recor
 
 // Rule R9: only a live report from the record's primary, in the record's term, says more than `down`.
 WorkloadStatus assess(const protocol::Record& record, const Reports& reports);
+bool is_throttled(const protocol::Record& record, const Reports& reports);  // its replicas may know why
 // Whether its primary runs under that very record, which is therefore sealed.
 bool is_confirmed(const protocol::Record& stored, const Reports& reports);
 // etcd may have an old record, or one that nobody may act on yet. This gives the one that is in force.

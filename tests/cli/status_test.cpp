@@ -64,6 +64,15 @@ TEST_F(Status, SaysWhatTheReplicasOfAWorkloadThatIsDownKnow) {
   EXPECT_THAT(assess(record, reports).report.reason, HasSubstr("witness w: No space left"));
 }
 
+TEST_F(Status, NamesTheMergeThatThrottlesAGuest) {
+  copy.primary->throttled = "witness w takes epochs too slowly";
+  Reports reports{{"p:1", control::HostReport{.copies = {copy}}}, {"w:1", control::HostReport{}}};
+  reports["w:1"]->copies.push_back({.member = record.replicas[0], .problem = "it is merging its log"});
+  EXPECT_TRUE(is_throttled(record, reports));
+  EXPECT_EQ(assess(record, reports).report.throttled,
+            "witness w takes epochs too slowly; witness w: it is merging its log");
+}
+
 TEST_F(Status, LooksForLostWorkloadsOnlyOnHostsWithCopiesThatNoRecordNames) {
   const std::vector<directory::HostInfo> hosts{{.name = "p", .address = "p:1", .primaries = 1},
                                                {.name = "w", .address = "w:1", .witnesses = 2},
