@@ -11,6 +11,7 @@ using protocol::Succession;
 
 constexpr Duration kHealthInterval = 20ms;
 constexpr Duration kSwapLimit = 5s;
+constexpr Duration kRehearsalPause = 3s;
 constexpr size_t kPagesPerEntry = 96;  // within codec::kMaxRawDeltaSize
 constexpr size_t kEntriesAtOnce = 128;
 
@@ -42,6 +43,9 @@ Result<> Incumbent::may_go_on() {
   const Time now = Clock::now();
   if (now >= deadline_)
     return fail("it took longer than --timeout {}", format_duration(Duration(request_.timeout_ns)));
+  if (now >= rehearsal_deadline_)
+    return fail("ccr_on_save_roots had not ended after {}, and a rehearsal pauses clients no longer",
+                format_duration(kRehearsalPause));
   if (caller_gone_() || services_.workers.stop_token().stop_requested()) return fail("interrupted");
   if (now < next_health_check_) return {};
   next_health_check_ = now + kHealthInterval;
@@ -91,8 +95,10 @@ Result<protocol::Checkpoint> Incumbent::freeze() {
   });
 }
 
+void Incumbent::limit_rehearsal() { rehearsal_deadline_ = Clock::now() + kRehearsalPause; }
+
 Result<> Incumbent::thaw() {
-  deadline_ = Time::max();
+  deadline_ = rehearsal_deadline_ = Time::max();
   return with_succession([](Succession& succession) -> Result<> {
     succession.thaw();
     return {};

@@ -41,6 +41,7 @@ class Incumbent {
   void start_timeout();  // of --timeout; a thaw ends it
   Duration pause() const { return Clock::now() - paused_at_; }
   Result<protocol::Checkpoint> freeze();
+  void limit_rehearsal();  // which may pause clients only for a moment; a thaw ends it
   Result<> thaw();
 
   // While it is frozen. The heirs get these as entries, which end at the position that comes back.
@@ -64,6 +65,7 @@ class Incumbent {
   std::function<std::string()> detail_;
   Time paused_at_{};
   Time deadline_ = Time::max();
+  Time rehearsal_deadline_ = Time::max();
   Time next_health_check_{};
 };
 

@@ -103,6 +103,7 @@ class Upgrader {
     const Time began = Clock::now();
     incumbent_.begin_pause();
     checkpoint_ = CCR_TRY(incumbent_.freeze());
+    if (request_.check) incumbent_.limit_rehearsal();
     const auto serve_on = [this] { return incumbent_.thaw().map([this] { incumbent_.start_timeout(); }); };
     const Result<> passed = pass_roots(scratch, serve_on);
     CCR_TRY(incumbent_.may_go_on());

@@ -70,6 +70,7 @@ void ccr_on_load(int argc, char** argv) {
 }
 
 void ccr_on_save_roots() {
+  for (volatile bool hangs = label == "stuck"; hangs;) continue;
   ccr_save(static_cast<const void*>(&state), sizeof(void*));
   ccr_save(&last, sizeof last);
 }

@@ -17,9 +17,9 @@ FIRST, SECOND = "ccr-rooted-guest-1", "ccr-rooted-guest-70000"
 STAYS = "stays in place"
 
 
-def start_rooted(scope, cluster, name="w", number=0):
+def start_rooted(scope, cluster, name="w", number=0, label="old"):
     port = cluster.workload_ports[number]
-    cluster.control.create(Workload(name, port, "32MiB", [FIRST, "old"]), PLACES)
+    cluster.control.create(Workload(name, port, "32MiB", [FIRST, label]), PLACES)
     return Client(scope, port)
 
 
@@ -62,6 +62,15 @@ def test_a_program_that_hangs_in_a_rehearsal_pauses_nobody(scope, cluster):
     wait_for("the new program", lambda: "whether the heap can stay" in ccr(cluster, "status"))
     assert [client.ask("add") for _ in range(3)] == ["old 1", "old 2", "old 3"]
     assert rehearsal.poll() is None
+
+
+def test_a_rehearsal_does_not_wait_for_an_old_program_that_hangs(scope, cluster):
+    client = start_rooted(scope, cluster, label="stuck")
+    rehearsal = begin(cluster, "upgrade", "w", "--check", "--timeout", "10min", "--", SECOND, "new")
+    scope.enter_context(rehearsal)
+    scope.callback(rehearsal.kill)
+    assert "pauses clients no longer" in rehearsal.communicate(timeout=60)[0]
+    assert client.ask("add") == "stuck 1"
 
 
 def test_a_matcher_trades_through_every_kind_of_upgrade(scope, binaries, cluster, tmp_path):
