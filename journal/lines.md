@@ -75,6 +75,21 @@ The gateways took 1 µs more in the burst with lines. That was not traced: a gue
 The targets were 4.1/6 for the guest, 1.5/4 for the primary and 0.6/1.8 for the standby. The steady ones are met, and the burst's are missed.
 Of the guest's time the runtime had about a sixth, before that prefetch was added: 7% to save lines, two thirds of which waits for the line itself, and the rest to compare and count them. The primary's coding is 0.25 µs.
 
+## Faults aimed at all three
+
+`ccr-journal-guest` keeps each reply, and its clients know every byte that they should get. Its requests also lose tags, sweep, fault, and overflow both the log and the pool.
+Three clusters took about 130 faults in random order, each followed by `ccr verify` and the guest's own audit. Replies could be read in the witness's log just before the faults, so those epochs were flat.
+
+| Fault | What it aims at |
+|---|---|
+| A crash after 40 to 60,000 stores, with or without a page fault; a guest killed from outside | Undo of the log, of a folded one, and of an epoch that cannot be undone |
+| Crashes while a standby or a witness is refilled | Lines in the copy window, and undone pages |
+| The primary is cut off from one gateway and killed: alone, with the standby, or with every host | Quotes decoded by a standby, and from a log that merges every 4 MiB |
+| The standby is frozen and the primary killed; a switchover; an upgrade that keeps the heap | A backlog that is still to be applied |
+| The standby's link falls to 1 MB/s for a second | From lines to pages and back |
+
+Nothing was lost or wrong. `tests/system/test_lines.py` keeps four of them. CPUs without AVX2 and guests of 0.4.0 were left to their unit tests.
+
 ## Compressing the flat log
 
 Bytes count twice on a disk that two witnesses share, so light compressors were tried on 400 epochs of 117 requests. Cells are a request's bytes and µs to pack them (*busy*, through Python).

@@ -304,3 +304,4 @@ Each of these has a page, which says how far it is fixed:
 - [299](bug-299-apply-passes-dead-workload.md): `apply` succeeded though a workload was only a record
 - [300](bug-300-drain-leaves-no-quorum.md): a drained host was still needed for a failover
 - [301](bug-301-forced-recovery-forgotten.md): hosts that missed a forced recovery can go on without it (open)
+- [320](bug-320-verify-after-verify.md): `verify` failed because the last one was not yet tidied away

@@ -257,8 +257,7 @@ void GuestProcess::set_copy_window(PageNumber first, PageNumber end) {
 
 Result<DigestRequest> GuestProcess::request_digest() {
   State& state = *state_;
-  if (!state.digest_token.expired())
-    return fail("an earlier comparison of the guest's memory is still running");
+  if (!state.digest_token.expired()) return tl::unexpected(Error{"another `ccr verify` is running", EBUSY});
   auto token = std::make_shared<bool>();
   state.digest_token = token;
   state.digest = std::make_shared<DigestLoan>(state.child->channel(), std::move(token));

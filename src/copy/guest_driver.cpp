@@ -212,8 +212,7 @@ GuestDriver::Waiter GuestDriver::epoch_waiter(OnEntry epoch_end) {
 }
 
 void GuestDriver::begin_digest(const Promise<Digesting>& begun) {
-  Result<channel::DigestRequest> request =
-      digesting_ ? fail("another `ccr verify` is running") : guest_->request_digest();
+  Result<channel::DigestRequest> request = guest_->request_digest();
   if (!request) return begun->set_value(tl::unexpected(request.error()));
   digesting_ = true;
   digest_request_ = request->request;

@@ -9,8 +9,8 @@ namespace ccr::host {
 namespace {
 
 using copy::DigestWork;
-using copy::GuestDriver;
 using copy::kCollectWithin;
+using Digesting = copy::GuestDriver::Digesting;
 
 constexpr Duration kReplicaCheckInterval = 100ms;
 constexpr Duration kRecordLimit = 5s;
@@ -76,6 +76,20 @@ bool leads_in(Copy& copy, protocol::Term term) {
   return copy.driver() != nullptr && copy.primary()->term() == term;
 }
 
+// A guest has one table of hashes, so comparisons take turns. Even one that has answered may still hold it.
+Result<Digesting> begin_digest(const CopyRef& primary, protocol::Term& term) {
+  const auto begin = [&](Copy& copy, const Promise<Digesting>& begun) {
+    if (copy.driver() == nullptr) return;
+    term = copy.primary()->term();
+    copy.driver()->begin_digest(begun);
+  };
+  for (const Time limit = Clock::now() + kCollectWithin;; std::this_thread::sleep_for(5ms)) {
+    term = 0;
+    Result<Digesting> digesting = primary.wait<Digesting>(epoch_limit(primary), begin);
+    if (digesting || digesting.error().code != EBUSY || Clock::now() >= limit) return digesting;
+  }
+}
+
 void end_digest(const CopyRef& primary, protocol::Term term) {
   primary.post([term](Copy& copy) {
     if (leads_in(copy, term)) copy.driver()->end_digest();
@@ -114,15 +128,9 @@ void act_on(const CopyRef& primary, protocol::Term term, const std::vector<proto
 }  // namespace
 
 Result<control::Verification> verify_copies(Services& services, const CopyRef& primary) {
-  using Digesting = GuestDriver::Digesting;
   await_laggards(primary);
   protocol::Term term = 0;
-  const Result<Digesting> digesting =
-      primary.wait<Digesting>(epoch_limit(primary), [&](Copy& copy, const Promise<Digesting>& begun) {
-        if (copy.driver() == nullptr) return;
-        term = copy.primary()->term();
-        copy.driver()->begin_digest(begun);
-      });
+  const Result<Digesting> digesting = begin_digest(primary, term);
   if (!digesting) {
     if (digesting.error().code == ETIMEDOUT) end_digest(primary, term);
     return tl::unexpected(digesting.error());

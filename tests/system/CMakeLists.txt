@@ -12,3 +12,7 @@ endforeach()
 
 add_executable(ccr-runaway-guest runaway_guest.c)
 target_link_libraries(ccr-runaway-guest PRIVATE ccr::guest)
+
+add_executable(ccr-journal-guest journal_guest.cpp)
+target_link_libraries(ccr-journal-guest PRIVATE ccr::guest ccr::instrument ccr_warnings)
+set_target_properties(ccr-journal-guest PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
