@@ -123,7 +123,7 @@ Outcome<bool> Connection::read() {
 size_t Connection::next_read_size() const {
   const size_t missing = opener_ ? RecordOpener::missing_bytes(from_socket_.view()) : 0;
   if (missing == 0 || from_socket_.size() + missing < kLargeRecord) return read_size_;
-  return std::min(missing + kFrameHeaderSize, kMaxAnnouncedReadSize);
+  return std::min(missing + kRecordHeaderSize, kMaxAnnouncedReadSize);
 }
 
 Outcome<std::optional<ByteView>> Connection::next_frame() {
@@ -149,7 +149,7 @@ Outcome<std::optional<Blob>> Connection::open_record(bool owned) {
   const std::optional<size_t> size = *whole;
   if (!size) return std::nullopt;
   std::shared_ptr<uint8_t[]> owner = owned ? std::make_shared_for_overwrite<uint8_t[]>(*size) : nullptr;
-  const std::span frame(owned ? owner.get() : from_socket_.data() + kFrameHeaderSize, *size);
+  const std::span frame(owned ? owner.get() : from_socket_.data() + kRecordHeaderSize, *size);
   if (const Result<> opened = opener_->open(from_socket_.view(), frame); !opened)
     return closed_by(Cause::kError, opened.error().message);
   from_socket_.pop(*size + kRecordOverhead);

@@ -36,6 +36,12 @@ void expand(RecordSecret& secret, KeyMaterial& material) {
   CCR_CHECK(context != nullptr && EVP_KDF_derive(context.get(), out, sizeof material, params.data()) == 1);
 }
 
+// The tag shows a damaged size only once that many bytes have come, which on a quiet link takes hours.
+uint64_t header_for(uint32_t size) {
+  const uint32_t check = size * 0x9e3779b1;
+  return uint64_t{check} << 32 | size;
+}
+
 size_t claimed_record_size(ByteView records) { return Reader(records).fixed<uint32_t>() + kRecordOverhead; }
 
 }  // namespace
@@ -72,7 +78,7 @@ void RecordCipher::begin(ByteView header) {
   ++records_;
   int taken = 0;
   CCR_CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, nonce.data(), seals_, nullptr) == 1);
-  CCR_CHECK(EVP_CipherUpdate(context_.get(), nullptr, &taken, header.data(), kFrameHeaderSize) == 1);
+  CCR_CHECK(EVP_CipherUpdate(context_.get(), nullptr, &taken, header.data(), kRecordHeaderSize) == 1);
 }
 
 void RecordCipher::add(ByteView text, uint8_t* out) {
@@ -95,9 +101,10 @@ bool RecordCipher::finish(std::span<uint8_t, kTagSize> tag) {
 void RecordSealer::seal(std::initializer_list<ByteView> parts, ByteQueue& to) {
   const uint32_t size = frame_size(parts);
   uint8_t* out = to.prepare(size + kRecordOverhead);
-  std::memcpy(out, &size, kFrameHeaderSize);
-  cipher_.begin({out, kFrameHeaderSize});
-  out += kFrameHeaderSize;
+  const uint64_t header = header_for(size);
+  std::memcpy(out, &header, kRecordHeaderSize);
+  cipher_.begin({out, kRecordHeaderSize});
+  out += kRecordHeaderSize;
   for (const ByteView part : parts) {
     cipher_.add(part, out);
     out += part.size();
@@ -107,13 +114,17 @@ void RecordSealer::seal(std::initializer_list<ByteView> parts, ByteQueue& to) {
 }
 
 Result<std::optional<size_t>> RecordOpener::whole_frame_size(ByteView records, size_t max_size) {
-  const std::optional<ByteView> text = CCR_TRY(take_frame(records, max_size));
-  if (!text || records.size() < kTagSize) return std::nullopt;
-  return text->size();
+  if (records.size() < kRecordHeaderSize) return std::nullopt;
+  const auto header = Reader(records).fixed<uint64_t>();
+  const auto size = static_cast<uint32_t>(header);
+  if (header != header_for(size)) return fail("a record's size was changed on its way");
+  if (size > max_size) return fail("a record has {} bytes, and the limit is {}", size, max_size);
+  if (records.size() < size + kRecordOverhead) return std::nullopt;
+  return size;
 }
 
 size_t RecordOpener::missing_bytes(ByteView records) {
-  if (records.size() < kFrameHeaderSize) return 0;
+  if (records.size() < kRecordHeaderSize) return 0;
   return std::max(claimed_record_size(records), records.size()) - records.size();
 }
 
@@ -122,8 +133,8 @@ Result<> RecordOpener::open(ByteView records, std::span<uint8_t> frame) {
   CCR_CHECK(records.size() >= size && claimed_record_size(records) == size);
   std::array<uint8_t, kTagSize> tag{};
   std::copy_n(&records[size - kTagSize], kTagSize, tag.begin());
-  cipher_.begin(records.first(kFrameHeaderSize));
-  cipher_.add(records.subspan(kFrameHeaderSize, frame.size()), frame.data());
+  cipher_.begin(records.first(kRecordHeaderSize));
+  cipher_.add(records.subspan(kRecordHeaderSize, frame.size()), frame.data());
   if (!cipher_.finish(tag)) has_failed_ = true;
   if (has_failed_) return fail("a record was changed on its way");
   return {};

@@ -18,7 +18,8 @@
 namespace ccr::net {
 
 inline constexpr size_t kTagSize = 16;
-inline constexpr size_t kRecordOverhead = kFrameHeaderSize + kTagSize;
+inline constexpr size_t kRecordHeaderSize = 8;
+inline constexpr size_t kRecordOverhead = kRecordHeaderSize + kTagSize;
 
 // RFC 8446 section 5.5 allows over 300 GiB under one key.
 inline constexpr uint64_t kRecordsPerKey = uint64_t{1} << 16;

@@ -31,14 +31,15 @@ class Reference {
     bytes_ += frame.size();
     Bytes record;
     Writer(record).fixed(static_cast<uint32_t>(frame.size()));
-    record.resize(4 + frame.size() + 16);
+    Writer(record).fixed(static_cast<uint32_t>(frame.size() * 2'654'435'761));
+    record.resize(8 + frame.size() + 16);
     EVP_CIPHER_CTX* const context = context_.get();
     int size = 0;
     EVP_EncryptInit_ex(context, EVP_aes_128_gcm(), nullptr, material_.data(), nonce.data());
-    EVP_EncryptUpdate(context, nullptr, &size, record.data(), 4);
-    EVP_EncryptUpdate(context, &record[4], &size, frame.data(), static_cast<int>(frame.size()));
-    EVP_EncryptFinal_ex(context, &record[4], &size);
-    EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, 16, &record[4 + frame.size()]);
+    EVP_EncryptUpdate(context, nullptr, &size, record.data(), 8);
+    EVP_EncryptUpdate(context, &record[8], &size, frame.data(), static_cast<int>(frame.size()));
+    EVP_EncryptFinal_ex(context, &record[8], &size);
+    EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, 16, &record[8 + frame.size()]);
     return record;
   }
 
@@ -114,6 +115,15 @@ TEST_F(Records, DoNotOpenWithAnyBitChanged) {
   }
 }
 
+TEST_F(Records, AreNotAwaitedWithAnyTwoBitsOfTheHeaderChanged) {
+  const Bytes record = seal(Bytes(40));
+  for (size_t bits = 0; bits < size_t{64} * 64; ++bits) {
+    Bytes header;
+    Writer(header).fixed(Reader(record).fixed<uint64_t>() ^ (1UL << bits / 64 | 1UL << bits % 64));
+    ASSERT_FALSE(RecordOpener::whole_frame_size(header, kMaxFrameSize).has_value()) << bits;
+  }
+}
+
 TEST_F(Records, OpenOnlyOnceAndInOrder) {
   const std::array records = {seal(Bytes{0}), seal(Bytes{1}), seal(Bytes{2})};
   RecordOpener skipping(kSecret);
@@ -128,8 +138,8 @@ TEST_F(Records, AreTakenOnlyWhenWholeAndWithinTheLimit) {
   for (size_t size = 0; size <= record.size(); ++size) {
     const ByteView part = ByteView(record).first(size);
     EXPECT_EQ(RecordOpener::whole_frame_size(part, 10).value().has_value(), size == record.size());
-    EXPECT_EQ(RecordOpener::missing_bytes(part), size < 4 ? 0 : record.size() - size);
-    EXPECT_EQ(RecordOpener::whole_frame_size(part, 9).has_value(), size < 4);
+    EXPECT_EQ(RecordOpener::missing_bytes(part), size < 8 ? 0 : record.size() - size);
+    EXPECT_EQ(RecordOpener::whole_frame_size(part, 9).has_value(), size < 8);
   }
 }
 
@@ -193,7 +203,7 @@ TEST_F(OnThePath, AFrameIsOneRecordThatHidesIt) {
 }
 
 TEST_F(OnThePath, AChangedRecordEndsTheLink) {
-  EXPECT_THAT(ending_of_acceptor([](Bytes& bytes) { bytes[6] ^= 1; }), HasSubstr("changed on its way"));
+  EXPECT_THAT(ending_of_acceptor([](Bytes& bytes) { bytes[10] ^= 1; }), HasSubstr("changed on its way"));
   EXPECT_TRUE(acceptor_.frames.empty());
 }
 
@@ -203,8 +213,14 @@ TEST_F(OnThePath, ARepeatedRecordEndsTheLink) {
   EXPECT_EQ(acceptor_.frames.size(), 1);
 }
 
+TEST_F(OnThePath, AChangedSizeEndsTheLinkAtOnce) {
+  EXPECT_THAT(ending_of_acceptor([](Bytes& bytes) { bytes[2] ^= 0x20; }), HasSubstr("size was changed"));
+}
+
 TEST_F(OnThePath, AHugeSizeEndsTheLinkAtOnce) {
-  EXPECT_THAT(ending_of_acceptor([](Bytes& bytes) { bytes[3] = 0xff; }), HasSubstr("the limit is 4194304"));
+  Bytes header = Reference(kSecret).seal(Bytes(kMaxFrameSize + 1));
+  header.resize(kRecordHeaderSize);
+  EXPECT_THAT(ending_of_acceptor([&](Bytes& bytes) { bytes = header; }), HasSubstr("the limit is 4194304"));
 }
 
 // Each side has sent one record by then, so only the keys tell the directions apart.
