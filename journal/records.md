@@ -47,3 +47,21 @@ What is left is buffers of over 1 MiB, and threads that are no loops.
 A review found that the pool came on top of a tight host's memory, where touching it could call the OOM killer. It is now at most 1/128 of `--memory`.
 And a test under load found an idle witness's host above its 12 MiB. The pool held only 1 MiB of that. A link's queues kept the size of their largest frame, so they are now freed after 5 s, and malloc has no fast bins, which can keep an arena's end from shrinking.
 The two were not measured apart.
+
+## A second reading, and faults
+
+A model that had not written the records read them against OpenSSL's pages on read-ahead, ALPN and the exporter, and against RFC 8446's limit for one key.
+
+| Question | Answer |
+|---|---|
+| Can OpenSSL swallow the first record with the handshake? | Only with read-ahead, which is off. |
+| Can a nonce serve twice? | No. Each link has a new X25519 share, each direction its own label, and a sealed record is sent or its link ends. |
+| Do both ends renew at the same record? | Yes. Each decides before a record, from the count and sizes of the earlier ones. A key seals under a thousandth of the RFC's limit. |
+| Does unauthenticated text escape? | No. It is opened before the tag is known, but only handed on afterwards. |
+| Is ALPN's reversed return value heeded, and may the choice point into the offer? | Yes, and yes. |
+| What does a wrong size do? | It stalled the link: [bug 330](bugs/bug-330-damaged-size-stalls-link.md). |
+
+Then every link of a real cluster went through a relay, under two counting clients and one that checked values of up to 400 KB. Four directions first carried 280 to 1,090 MiB, so they renewed their keys up to four times.
+About a hundred cuts, delays, repeats and flipped bits followed. No answer was wrong, no client waited much longer than the longest delay, and all copies were equal. The same held with a standby and a gateway of 0.4.0.
+
+Tight memory cgroups found [bug 331](bugs/bug-331-pool-outgrows-cgroup.md).

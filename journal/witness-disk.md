@@ -86,3 +86,6 @@ log and 1 GiB resident, opening took 15 ms. A restore then spent 4.0 s on the lo
 `tests/witness/simulated_disk.cpp` sees each call that changes a file, and can build what a power loss just before
 it might leave, keeping or losing each unsynced name and each 512 bytes. The test opens that and compares it with
 a naive model. It fails if the syncs of the log, the image, the manifest or the directory are left out.
+
+The real programs were also run on ext4 in loop devices, with segments of 256 KiB that merges reused, and values of 100 bytes to 300 KB, so that some segments were zeroed and others not.
+All three disks lost power together fourteen times, seven of them with one or all disks full. No confirmed reply was lost, no log was damaged, and the copies were equal each time. Those cuts tear no write; only the simulated disk does.

@@ -306,3 +306,4 @@ Each of these has a page, which says how far it is fixed:
 - [301](bug-301-forced-recovery-forgotten.md): hosts that missed a forced recovery can go on without it (open)
 - [320](bug-320-verify-after-verify.md): `verify` failed because the last one was not yet tidied away
 - [330](bug-330-damaged-size-stalls-link.md): one changed bit left a gateway's clients waiting, under `protected`
+- [331](bug-331-pool-outgrows-cgroup.md): spare buffers outgrew a container, and Linux killed the daemon

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "base/memory_limit.h"
 #include "base/surge.h"
 
 namespace ccr {
@@ -26,6 +27,7 @@ constexpr size_t kPooledFrom = BufferPool::kUnitSize / 2;
 constexpr Duration kPooledTime = 250ms;
 constexpr Duration kLeastCountingTime = 400ms;
 constexpr size_t kMostGrowth = 64 * kMiB;  // in one step
+constexpr uint64_t kLimitPerPooledByte = 128;
 
 constinit BufferPool pool;
 constinit std::atomic<size_t> asked_bytes = 0;
@@ -66,7 +68,8 @@ void HeapTrimmer::step(Time now) {
   if (now - counted_ < kLeastCountingTime || (is_surge(now) && now < next_trim_ + kTrimInterval)) return;
   const double pooled_part = to_seconds(kPooledTime) / to_seconds(now - std::exchange(counted_, now));
   const auto wanted = static_cast<size_t>(static_cast<double>(asked_bytes.exchange(0)) * pooled_part);
-  pool.grow_to(std::min({wanted, pool.size() + kMostGrowth, most_pooled_}));
+  pool.grow_to(
+      std::min({wanted, pool.size() + kMostGrowth, most_pooled_, memory_limit() / kLimitPerPooledByte}));
   most_wanted_ = std::max(most_wanted_, wanted);
   if (now < next_trim_) return;
   next_trim_ = now + kTrimInterval;

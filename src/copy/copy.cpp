@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "base/hash.h"
+#include "base/memory_limit.h"
 #include "channel/open_connections.h"
 #include "control/client.h"
 #include "copy/timer.h"
@@ -55,7 +56,9 @@ Copy::~Copy() = default;
 
 // Half of what no image has claimed, and no more than a sound epoch needs.
 uint64_t Copy::spare_memory() const {
-  const uint64_t capacity = services_.memory.capacity();
+  constexpr uint64_t kForTheHost = 64 * kMiB;  // a cgroup's limit covers its buffers too
+  const uint64_t capacity =
+      std::min(services_.memory.capacity(), std::max(memory_limit(), kForTheHost) - kForTheHost);
   return std::min((capacity - std::min(capacity, services_.memory.used())) / 2, 2 * spec_.image_bytes + kGiB);
 }
 
