@@ -61,6 +61,6 @@ It starts after 125 ms if the only disk stops storing. Waiting the usual 500 ms 
 - **That a replica which is given up needs no heartbeats.** After a restore, the other witness may be a few entries behind, and is filled afresh. While the primary waited for a gateway, that witness heard nothing, and invited another restore, for ever.
 - **That the second witness had made the rack's shares uneven.** 41 of 400 runs of two scenarios failed, against none for 0.4.0. But as many failed with one witness. Bisecting showed that the simulator passed heartbeats off as local, which earned them unlimited credit.
 
-## What is left
+## After a restore
 
-After a restore, a witness that is behind the source gets a whole image, though it lacks only a few entries. A restore would have to fetch the end of the source's log too.
+A witness that was a few entries behind the source used to get a whole image, since the new primary's log began at the source's end. Once restores carried the source's log, keeping its last 8 MiB was enough.

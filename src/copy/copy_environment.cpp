@@ -117,11 +117,11 @@ void Copy::cancel_resync() {
 
 void Copy::fetch(const protocol::Member& witness, protocol::Term term) {
   note(fmt::format("restoring from witness {} for term {}", witness.host, term));
-  in_background([&services = services_, witness, term,
-                 image = image()] { return fetch_restore(services, witness, term, image); },
-                [this](Result<protocol::Checkpoint> checkpoint) {
-                  node_->on_fetched(std::move(checkpoint), Clock::now());
-                });
+  in_background(
+      [&services = services_, witness, term, image = image()] {
+        return fetch_restore(services, witness, term, image);
+      },
+      [this](Result<protocol::Holding> holding) { node_->on_fetched(std::move(holding), Clock::now()); });
 }
 
 void Copy::note(const std::string& event) {

@@ -82,8 +82,8 @@ Result<> send_restore(const std::stop_token& stop, net::BlockingLink link, witne
   return sender.end(here ? store.read_stored(index, pace, *here) : store.read_stored(index, pace, sender));
 }
 
-Result<protocol::Checkpoint> fetch_restore(Services& services, const protocol::Member& witness,
-                                           protocol::Term term, const std::shared_ptr<image::Image>& image) {
+Result<protocol::Holding> fetch_restore(Services& services, const protocol::Member& witness,
+                                        protocol::Term term, const std::shared_ptr<image::Image>& image) {
   const std::shared_ptr<resync::Rebuild> rebuild =
       CCR_TRY(resync::Rebuild::into(image, std::bind_front(&MemoryBudget::has_room, &services.memory)));
   const Offer offer(rebuild);
@@ -91,7 +91,8 @@ Result<protocol::Checkpoint> fetch_restore(Services& services, const protocol::M
       dial_copy(services, witness, {{"purpose", kRestorePurpose}, {"term", term}, {"rebuild", offer.id()}}));
   link.set_timeout(kStalledRestoreAfter);
   const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
-  return resync::receive_restore(link, *rebuild);
+  protocol::Checkpoint end = CCR_TRY(resync::receive_restore(link, *rebuild));
+  return protocol::Holding{rebuild->take_tail(), std::move(end.streams), end.position.index};
 }
 
 }  // namespace ccr::copy

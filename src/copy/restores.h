@@ -3,6 +3,7 @@
 
 #include "copy/services.h"
 #include "net/blocking_link.h"
+#include "protocol/replication/holding.h"
 
 namespace ccr::copy {
 
@@ -22,7 +23,7 @@ struct RestoreRequest {
 // With a `rebuild` of 0, the witness applies its log itself.
 Result<> send_restore(const std::stop_token& stop, net::BlockingLink link, witness::Store& store,
                       protocol::Index index, uint64_t rebuild, std::atomic<int>& percent);
-Result<protocol::Checkpoint> fetch_restore(Services& services, const protocol::Member& witness,
-                                           protocol::Term term, const std::shared_ptr<image::Image>& image);
+Result<protocol::Holding> fetch_restore(Services& services, const protocol::Member& witness,
+                                        protocol::Term term, const std::shared_ptr<image::Image>& image);
 
 }  // namespace ccr::copy

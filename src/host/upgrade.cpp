@@ -258,7 +258,9 @@ class Upgrader {
     const Member* witness = record_.replica(Role::kWitness);
     if (witness == nullptr) return fail("a rehearsal reads the witness's copy, and there is none");
     source_ = CCR_TRY(make_image([&] { return services_.memory.create_image(old_.spec()); }));
-    checkpoint_ = CCR_TRY(copy::fetch_restore(services_, *witness, copy::kWhileFollowing, source_));
+    protocol::Holding held =
+        CCR_TRY(copy::fetch_restore(services_, *witness, copy::kWhileFollowing, source_));
+    checkpoint_ = protocol::Checkpoint{held.log.last(), std::move(held.streams)};
     return {};
   }
 

@@ -294,15 +294,14 @@ void Node::on_company(bool found, Time now) {
   if (found) company_found_ = now;
 }
 
-void Node::on_fetched(Result<Checkpoint> checkpoint, Time now) {
+void Node::on_fetched(Result<Holding> holding, Time now) {
   if (!restore_ || !restore_->failure().empty() || record().term != restore_->term()) return;
-  if (!checkpoint) return discard("the restore failed: " + checkpoint.error().message);
-  if (!restore_->is_as_promised(checkpoint->position))
+  if (!holding) return discard("the restore failed: " + holding.error().message);
+  if (!restore_->is_as_promised(holding->log.last()))
     return discard("the restore failed: its witness went back meanwhile");
   const Member source = restore_->source();
   takeover_cause_ = "restored from witness " + source.host;
-  Holding holding{Log(checkpoint->position), std::move(checkpoint->streams), checkpoint->position.index};
-  become_primary({std::move(holding), now + kLeaseOutwait, source.id}, now);
+  become_primary({std::move(*holding), now + kLeaseOutwait, source.id}, now);
 }
 
 void Node::on_guest_stopped(bool intact, Time now) {

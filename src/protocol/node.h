@@ -44,7 +44,7 @@ class Node {
   void on_hosts_answered(const std::vector<HostAnswer>& answers, Time now);
   void on_noted(const Mark& mark, const Signature& signature, Time now);
   void on_witness_lost(CopyId witness, Time now);
-  void on_fetched(Result<Checkpoint> checkpoint, Time now);
+  void on_fetched(Result<Holding> holding, Time now);  // with all of its log applied
   void on_bridge_read(const Result<std::vector<Entry>>& entries, Time now) {
     handback_->on_read(entries, now);
   }

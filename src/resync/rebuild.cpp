@@ -8,6 +8,7 @@ namespace {
 using protocol::Entry;
 
 constexpr size_t kWindowBytes = 24 * kMiB;
+constexpr size_t kTailBytes = 8 * kMiB;  // so that the new primary's log has room
 
 }  // namespace
 
@@ -28,6 +29,7 @@ Result<> Rebuild::begin(const image::StoredHead& head) {
   CCR_CHECK(!head_);
   applier_.emplace(*target_, head_.emplace(head));
   last_ = head.checkpoint.position;
+  tail_ = protocol::Log(last_);
   streams_ = head.checkpoint.streams;
   return fill_->seed(0);
 }
@@ -42,6 +44,8 @@ Result<> Rebuild::add(const Entry& entry) {
   if (!entry.follows(last_)) return fail("the copy lacks entry {}", last_.index + 1);
   fill_.reset();
   last_ = entry.position;
+  tail_.append(entry);
+  while (tail_.bytes() > kTailBytes) tail_.drop_through(tail_.base().index + 1);
   window_.push_back(entry);
   window_bytes_ += sizeof entry + entry.body.size();
   return window_bytes_ < kWindowBytes ? Result<>() : hand_over();
@@ -56,6 +60,11 @@ Result<protocol::Checkpoint> Rebuild::finish() {
   CCR_TRY(applier_->finish());
   CCR_TRY(streams_.decode_output());
   return protocol::Checkpoint{last_, std::move(streams_)};
+}
+
+protocol::Log Rebuild::take_tail() {
+  const std::scoped_lock lock(mutex_);
+  return std::move(tail_);
 }
 
 Result<> Rebuild::hand_over() {

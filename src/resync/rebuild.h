@@ -5,6 +5,7 @@
 #include <future>
 
 #include "image/fill.h"
+#include "protocol/replication/log.h"
 #include "resync/log_applier.h"
 
 namespace ccr::resync {
@@ -20,6 +21,9 @@ class Rebuild final : public image::StoredSink {
   Result<> add(const protocol::Entry& entry) override;
   Result<protocol::Checkpoint> finish();  // fails unless every entry has come
 
+  // After that: the last few MiB of entries, which the other witness may lack.
+  protocol::Log take_tail();
+
   BlockNumber block_count() const { return target_->image()->block_count(); }
 
  private:
@@ -32,6 +36,7 @@ class Rebuild final : public image::StoredSink {
   std::optional<image::StoredHead> head_;
   std::optional<LogApplier> applier_;
   protocol::Position last_;
+  protocol::Log tail_;
   protocol::Streams streams_;
   std::vector<protocol::Entry> window_;
   size_t window_bytes_ = 0;

@@ -178,6 +178,13 @@ TEST_P(Lagging, ItOutlastsACrashOfTheGuest) {
   EXPECT_EQ(count_events("resyncing"), 0);
 }
 
+TEST_P(Lagging, AWitnessThatIsBehindAfterARestoreGetsOnlyEntries) {
+  ++witness->disk_stalls;
+  step_until([&] { return cluster.find(witness_on(primary))->facts().held.index > leader().released() + 1; });
+  expect_to_outlive_a_power_cut();
+  EXPECT_EQ(count_events("it is too old"), 0);
+}
+
 class Relaying : public DiskScenario {
  protected:
   void SetUp() override {

@@ -237,7 +237,10 @@ TEST_P(Promise, AWitnessThatGoesBackBetweenItsAnswerAndItsReadingIsNotBelieved) 
   witness->machine.pause();
   world.run_for(300us);
   Copy& restore = *cluster.holder(Role::kPrimary);
-  restore.handle([&] { restore.node().on_fetched(older, restore.machine().clock()); });
+  restore.handle([&] {
+    restore.node().on_fetched(Holding{Log(older.position), older.streams, older.position.index},
+                              restore.machine().clock());
+  });
   EXPECT_NE(restore.node().discarded(), "");
   witness->machine.resume();
   start_all_but({});

@@ -105,13 +105,18 @@ void Copy::fetch(const Member& witness, Term term) {
   const auto read = [this, term, failed](Copy& source) {
     const std::optional<Index> index = source.node_->replica()->restore_point(term);
     if (!index) return post(1ms, failed);
-    const auto arrive = [this, snapshot = source.disk_->read(*index),
+    Log tail(source.disk_->contents().base.checkpoint.position);
+    for (const Entry& entry : source.disk_->contents().log) {
+      if (entry.position.index <= *index) tail.append(entry);
+    }
+    while (tail.bytes() > kMaxLogBytes / 2) tail.drop_through(tail.base().index + 1);
+    const auto arrive = [this, tail, snapshot = source.disk_->read(*index),
                          rolled_back = source.facts_.rolled_back] {
       image_ = snapshot.image;
       applied_ = facts_.held = snapshot.checkpoint.position;
       facts_.whole = true;
       facts_.rolled_back = rolled_back;
-      node_->on_fetched(snapshot.checkpoint, now());
+      node_->on_fetched(Holding{tail, snapshot.checkpoint.streams, applied_.index}, now());
       facts_.whole = primary() != nullptr;
     };
     reach(source.id(), cluster_.shape.transfer_time, [this, arrive](Copy&) { post(1ms, arrive); }, failed);

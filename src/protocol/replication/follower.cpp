@@ -48,7 +48,8 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   if (lease_from_ != Time() && now - lease_from_ >= kDeafAfter) returned_ = now;
   allowance_.on_credit(ack.credit);
   lease_from_ = std::max(lease_from_, sent);
-  if (within_lease(now)) on_trial_since_.reset();
+  if (within_lease(now)) is_on_trial_ = false;
+  answers_late_ = is_on_trial_ && ack.stamp != 0;
   if (ack.stored <= held_) return;
   const uint64_t bytes = log.bytes_between(held_, ack.stored);
   allowance_.on_acknowledged(bytes, now);
@@ -75,9 +76,9 @@ bool Follower::has_short_link(Time now) const {
   return gauge_.is_full(now) || has_slow_link() || now - lacked_credit_ < kShortFor;
 }
 
-void Follower::put_on_trial(bool fell_silent, Time now) {
+void Follower::put_on_trial(bool fell_silent) {
   is_suspect_ = fell_silent;
-  on_trial_since_ = now;
+  is_on_trial_ = true;
 }
 
 void Follower::give_up(std::string reason) {
@@ -119,7 +120,6 @@ void Follower::on_link_lost(Lane lane, Loss loss) {
 void Follower::forgive(Duration stall) {
   heard_ += stall;
   progressed_ += stall;
-  if (on_trial_since_) *on_trial_since_ += stall;
   own_stall_ = heard_;
   slowness_.on_own_stall(stall);
 }
@@ -191,7 +191,7 @@ std::optional<Failure> Follower::failure(Time now, Duration patience) const {
   if (broken_) return Failure{may_reopen_ && !has_lost_copy_ ? kLate : kLost, *broken_};
   if (gone_) return Failure{member_.role == Role::kWitness ? kLate : kLost, "its process is gone"};
   if (is_suspect_ || is_silent(now, patience)) return Failure{kLate, "it stopped answering"};
-  if (now - on_trial_since_.value_or(now) >= patience) return Failure{kLate, "its answers come too late"};
+  if (answers_late_) return Failure{kLate, "its answers come too late"};
   // Entries that wait for a link are not late, so that a short one throttles the guest (L6).
   if (starved_ || gauge_.is_strained()) {
     const Duration longest = gauge_.is_strained() ? kDropStrainedAfter : kDropStarvedAfter;

@@ -38,7 +38,7 @@ class Follower {
   void give_up(std::string reason);  // for the rest of the term
   // It is on the last primary's host, and so must soon grant a lease. If that fell silent, it is late
   // already.
-  void put_on_trial(bool fell_silent, Time now);
+  void put_on_trial(bool fell_silent);
   void forgive(Duration stall);
 
   void send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now);
@@ -54,7 +54,7 @@ class Follower {
   bool is_broken() const { return broken_.has_value(); }
   bool has_lost_copy() const { return broken_ && has_lost_copy_; }  // by its own word
   bool is_down() const { return broken_ || gone_ || is_suspect_; }  // and not just slow or silent
-  bool may_be_restarting() const { return gone_ && !broken_ && !on_trial_since_; }
+  bool may_be_restarting() const { return gone_ && !broken_ && !is_on_trial_; }
   bool is_silent(Time now, Duration patience) const { return gauge_.silence(heard_, now) >= patience; }
   bool within_lease(Time now) const;  // it has reconciled, and answered something sent that recently
   bool answers(Time now) const;  // the same, or it has just done so, and still outwaits the last term's lease
@@ -127,8 +127,9 @@ class Follower {
   bool starved_ = false;  // it has stored all that reached it, so any delay is the link's
   bool is_writing_ = false;
   bool gone_ = false;
-  bool is_suspect_ = false;             // until it answers
-  std::optional<Time> on_trial_since_;  // until it answers in time
+  bool is_suspect_ = false;    // until it answers
+  bool is_on_trial_ = false;   // until it answers in time
+  bool answers_late_ = false;  // on trial
   std::optional<std::string> broken_;
   bool has_lost_copy_ = false;
   bool may_reopen_ = false;  // it is a witness, and only its own disk broke it

@@ -35,7 +35,7 @@ Primary::Primary(const Context& context, Repair& repair, Inheritance inheritance
       release_(context, term_, followers_, holding_.log),
       replicas_(context, followers_, release_, holding_.log, holding_.streams, repair, now) {
   const Mark inherited = holding_.log.last().mark();
-  take_over_from(inheritance.predecessor, repair.search, now);
+  take_over_from(inheritance.predecessor, repair.search);
   // Once every replica has this entry it has reconciled, and all that was inherited may be released (R5).
   append(kEmptyEpoch, {});
   first_index_ = holding_.applied;
@@ -48,12 +48,12 @@ Primary::Primary(const Context& context, Repair& repair, Inheritance inheritance
 }
 
 // The witness on a silent host is late already (L1).
-void Primary::take_over_from(const Predecessor& predecessor, HostSearch& search, Time now) {
+void Primary::take_over_from(const Predecessor& predecessor, HostSearch& search) {
   if (!context_.record().has_notaries()) return;
   for (Follower& follower : followers_) {
     if (follower.member().host != predecessor.host || !followers_.is_elsewhere(follower)) continue;
     search.add_stand_in(predecessor.host);
-    follower.put_on_trial(predecessor.fell_silent, now);
+    follower.put_on_trial(predecessor.fell_silent);
   }
 }
 

@@ -91,7 +91,7 @@ class Primary {
 
  private:
   void append(const GuestChunk& chunk, const std::vector<StreamUpdate>& updates);
-  void take_over_from(const Predecessor& predecessor, HostSearch& search, Time now);
+  void take_over_from(const Predecessor& predecessor, HostSearch& search);
   void on_hello(GatewayId id, const Hello& hello, Time now);
   void on_replica_message(Follower& follower, const Message& message, Time now);
   void test_witness();
