@@ -19,9 +19,3 @@ None of these is known to lose a reply or to give a wrong one. Each goes once it
 - An upgrade in place can fail, safely, with "has dropped entries": the heirs' log begins a step after its checkpoint is taken.
 - A client's reset behind a shut window shows only at the program's next read or write. `upgrade --restart` may heed `--timeout` 30 s late while replies are held.
 - A guest's dial goes through one gateway, even if that one alone cannot reach the destination.
-- After a restore, a witness that is only a little behind gets a whole image.
-
-## A power cut that takes its time
-
-A replica now steps aside in about 10 ms. So if the far witness's host goes dark 15 ms before the others, a few replies rest on the home witness alone, and are lost if that very disk does not return.
-The notaries' notes expose it, and ccr waits for `--force`. To close it, the standby could write to its own disk whatever a lagging witness lacks, in place of the note that each such reply already waits for.

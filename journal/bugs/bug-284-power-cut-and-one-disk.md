@@ -5,4 +5,4 @@
 - **Fix:** a second whole witness, on the primary's host. `protected` needs both. See [two witnesses](../two-witnesses.md).
 - **Tests:** `TwoWitnesses.OutliveAPowerCutAndEitherDisk`, and `OutliveAPowerCutInWhichEitherGoesBack`. The simulator's observer fails any seed that is `protected` on one disk.
 - **Cost:** twice the disk space, and a disk on the primary's host that syncs as fast as the witness's.
-- **What is left:** while one witness lags, the other has the only copy on a disk of the newest replies. The state is `unprotected` then. If that disk dies in a power cut, they are lost, but the notaries' notes show it, and only `--force` goes on.
+- **What it left:** while one witness lagged, the newest replies were on the other's disk alone. That was [bug 302](bug-302-slow-power-cut.md).

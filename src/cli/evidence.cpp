@@ -157,9 +157,22 @@ void Evidence::add(const std::string& address, const Result<control::HostReport>
   answered.insert(report->host.name);
   std::ranges::copy_if(report->copies, std::back_inserter(copies),
                        [&](const CopyReport& copy) { return copy.record.spec.id == workload; });
+  for (const protocol::Stretch& stretch : report->stopgaps) {
+    if (stretch.workload == workload) stopgaps.emplace_back(stretch).address = address;
+  }
   for (const control::StuckCopy& copy : report->stuck) stuck.insert(copy.id);
   for (const Record& record : report->last_records) {
     if (record.spec.id == workload) last_records[report->host.name] = record;
+  }
+}
+
+// Notes and floors end epochs, so it makes no difference to them whether that entry does.
+void Evidence::on_extended(const protocol::Member& witness, const protocol::Mark& last) {
+  for (CopyReport& copy : copies) {
+    if (copy.member != witness || copy.whole >= last) continue;
+    copy.whole = last;
+    copy.index = last.index;
+    copy.term = std::max(copy.term, last.term);
   }
 }
 

@@ -27,9 +27,11 @@ struct Evidence {
   std::set<std::string> silent{};                          // addresses that did not answer
   std::set<protocol::CopyId> stuck{};                      // and copies
   std::set<protocol::CopyId> lost{};                       // witnesses, by the word of their hosts
+  std::vector<protocol::Stretch> stopgaps{};
 
   void add(const std::string& address, const Result<control::HostReport>& report,
            protocol::WorkloadId workload);
+  void on_extended(const protocol::Member& witness, const protocol::Mark& last);
 
   std::vector<const protocol::Record*> hosts_records() const;  // none that may be unsealed
   std::vector<const protocol::Record*> all_records() const;

@@ -2,6 +2,7 @@
 #include "base/hash.h"
 #include "cli/await.h"
 #include "cli/command.h"
+#include "cli/extensions.h"
 #include "cli/flags.h"
 #include "cli/halt.h"
 #include "cli/jobs.h"
@@ -191,7 +192,8 @@ class RecoverCommand : public ClusterCommand {
     if (first && first->kind == Recovery::Kind::kSafe) return first;
     if (first && all_ && found.evidence.is_running(first->parent, control::State::kUnprotected))
       return fail("{}; it still serves, so --force resets its clients only if you name it", first->doubt);
-    std::string faults;
+    std::string faults = extend_witnesses(cluster, found.evidence, force_, dry_run_);
+    if (Result<Recovery> extended = plan(false)) return extended;
     for (const auto& [address, copy] : found.unusable) {
       faults += fmt::format("; on {}, {}", copy.host, copy.describe());
       if (!force_ || copy.id == 0) continue;
@@ -204,7 +206,8 @@ class RecoverCommand : public ClusterCommand {
       }
     }
     CCR_TRY(cluster.pause(0s));
-    if (!force_ && !faults.empty()) faults += "; mend that, or --force takes the last epoch that checks out";
+    if (!force_ && !found.unusable.empty())
+      faults += "; mend that, or --force takes the last epoch that checks out";
     Result<Recovery> second = plan(force_);
     if (!second) return fail("{}{}", second.error().message, faults);
     second->doubt = (first ? first->doubt : first.error().message) + faults;

@@ -86,6 +86,43 @@ const CopyReport* trusted_primary(const Evidence& evidence, const Record& last) 
   return mark_of(*copy) >= evidence.last_note(last) ? copy : nullptr;
 }
 
+bool is_sound_witness(const Record& last, const CopyReport& copy) {
+  return copy.member.role == Role::kWitness && copy.complete && copy.member.id != last.distrusted &&
+         !stems_from_rollback(last, copy) &&
+         copy.spec.value_or(last.spec).conversion == last.spec.conversion &&
+         (copy.record.version == 0 || generation_of(copy.record) == generation_of(last));
+}
+
+// With one witness in sync, nothing was released beyond the notes and the floor (W4). They prove nothing if
+// that witness reached them, and was found to lack replies all the same.
+bool do_notes_cover_all(const Evidence& evidence, const Record& last) {
+  const Mark note = evidence.last_note(last);
+  const CopyReport* distrusted = evidence.find_copy(last.distrusted);
+  return last.has_notaries() && last.witnesses().size() == 1 && note != Mark() &&
+         (distrusted == nullptr || mark_of(*distrusted) < note);
+}
+
+// Any witness that reaches them then has every reply, whether or not the record names it (W6).
+const CopyReport* caught_up_witness(const Evidence& evidence, const Record& last) {
+  if (!do_notes_cover_all(evidence, last)) return nullptr;
+  const CopyReport* best = nullptr;
+  for (const CopyReport& copy : evidence.copies) {
+    if (is_sound_witness(last, copy) && (best == nullptr || mark_of(copy) > mark_of(*best))) best = &copy;
+  }
+  return best != nullptr && mark_of(*best) >= evidence.last_note(last) ? best : nullptr;
+}
+
+std::string describe_absent_logs(const Evidence& evidence, const Record& last) {
+  std::set<std::string> hosts;
+  for (const Member& member : last.members()) {
+    const bool is_last_witness = member.id == last.last_witness();
+    if (!is_last_witness && !evidence.answered.contains(member.host)) hosts.insert(member.host);
+  }
+  if (hosts.empty() || !do_notes_cover_all(evidence, last)) return "";
+  return fmt::format("; {} may have a stopgap log or an older copy, which together would do",
+                     fmt::join(hosts, ", "));
+}
+
 Result<Recovery> plan_safely(const Evidence& evidence, const Record& last) {
   if (last.replies_lost) return fail("its copies stem from a disk that was rolled back");
   if (has_forked(evidence, last.generation)) return fail("etcd went back, and it has since gone two ways");
@@ -103,11 +140,15 @@ Result<Recovery> plan_safely(const Evidence& evidence, const Record& last) {
     std::erase_if(replicas, [](const Member& member) { return member.role == Role::kStandby; });
     replicas.push_back(as_replica(primary->member));
     sources.push_back("the primary on " + primary->member.host);
+  } else if (const CopyReport* witness = caught_up_witness(evidence, last)) {
+    replicas = {as_replica(witness->member)};
+    sources.push_back("the witness on " + witness->member.host);
   } else {
-    return tl::unexpected(trusted.error());
+    return fail("{}{}", trusted.error().message, describe_absent_logs(evidence, last));
   }
 
   Record record = without_primary(evidence, last, std::move(replicas));
+  std::erase_if(record.lagging, [&](const Member& laggard) { return record.has_replica(laggard.id); });
   if (last.has_notaries()) {
     ++record.term;
     record = descended_from(last, std::move(record));
@@ -260,6 +301,22 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::
   Record record = forced_record(evidence, last.record, *source);
   record.outdone = find_outdone(chosen, last.record, *source);
   return Recovery{Recovery::Kind::kForced, std::move(record), last.record, origin, doubt, loss};
+}
+
+// Short of the notes, a log may lead off the history that went on, and cost a witness entries of that one.
+std::vector<control::Extension> plan_extensions(const Evidence& evidence, bool force) {
+  if (evidence.is_empty()) return {};
+  const LastRecord last = find_last_record(evidence);
+  const Record& record = last.record;
+  std::vector<protocol::Stretch> stretches = evidence.stopgaps;
+  std::erase_if(stretches, [&](const auto& one) { return one.generation != generation_of(record); });
+  if (stretches.empty() || (!force && !(last.is_proven && do_notes_cover_all(evidence, record)))) return {};
+  std::vector<control::Extension> extensions;
+  for (const CopyReport& copy : evidence.copies) {
+    if (is_sound_witness(record, copy))
+      extensions.push_back({copy.member, stretches, force ? Mark() : evidence.last_note(record)});
+  }
+  return extensions;
 }
 
 void start_generation(Record& forced, std::vector<protocol::Notary> notaries, uint64_t unix_ms,

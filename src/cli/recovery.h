@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/evidence.h"
+#include "control/extension.h"
 
 namespace ccr::cli {
 
@@ -24,6 +25,9 @@ struct Recovery {
 // With `force` it is still not kForced wherever that is possible. The evidence must not be empty. Where its
 // copies have gone two ways, force needs `side`, a host with a copy of the way that is to go on.
 Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::string& side = "");
+
+// What to ask of witnesses if no plan is safe, before planning again (W6).
+std::vector<control::Extension> plan_extensions(const Evidence& evidence, bool force);
 
 // Gives a forced record its notaries and an id, by which the later of two forced recoveries wins even if
 // neither saw the other. A legacy record stays one if it gets no notaries, or has a bridge.

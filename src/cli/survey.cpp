@@ -58,6 +58,8 @@ std::string describe_replicas(const protocol::Record& record, const Reports& rep
     if (!problem.empty()) text += fmt::format("; {} {}: {}", part, replica.host, problem);
   };
   for (const protocol::Member& replica : record.replicas) add(name_of(replica.role), replica);
+  if (!text.empty() && record.has_notaries() && record.witnesses().size() == 1)
+    text += fmt::format("; if that lasts, try `ccr recover {}`", record.spec.name);
   if (record.bridge) {
     add("bridge on", record.bridge->log);
     add("lapsed witness", record.bridge->witness);

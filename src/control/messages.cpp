@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/json.h"
+#include "control/extension.h"
 
 namespace ccr::control {
 
@@ -46,7 +47,8 @@ CCR_JSON_FIELDS(CopyReport, member, record, term, index, epoch, complete, progre
                 spec, complete_at, crashed_lately, awaited, whole)
 CCR_JSON_FIELDS(StuckCopy, id, workload)
 CCR_JSON_FIELDS(UnusableCopy, id, host, path, problem, record)
-CCR_JSON_FIELDS(HostReport, host, copies, stuck, unusable, last_records)
+CCR_JSON_FIELDS(HostReport, host, copies, stuck, unusable, stopgaps, last_records)
+CCR_JSON_FIELDS(Extension, witness, stretches, least, dry_run)
 CCR_JSON_FIELDS(CopyDigest, host, role, digest, error)
 CCR_JSON_FIELDS(Verification, epoch, copies)
 CCR_JSON_FIELDS(HostRecollection, host, record, progress, authors, notarised)

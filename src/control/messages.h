@@ -9,6 +9,7 @@
 #include "protocol/record/legacy.h"
 #include "protocol/record/released.h"
 #include "protocol/replication/status.h"
+#include "protocol/replication/stretch.h"
 
 namespace ccr::control {
 
@@ -169,6 +170,7 @@ struct HostReport {
   std::vector<StuckCopy> stuck;
   std::vector<UnusableCopy> unusable;
   std::vector<protocol::Record> last_records{};  // that its primaries and standbys knew before they ended
+  std::vector<protocol::Stretch> stopgaps{};
 
   bool has_copies() const { return !copies.empty() || !stuck.empty(); }
 };

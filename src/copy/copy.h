@@ -124,6 +124,8 @@ class Copy final : private protocol::Environment {
   Result<protocol::Kept> spill(Blob bytes) override { return spill_.keep(std::move(bytes)); }
   bool retain(uint64_t bytes) override { return spill_.claim(bytes); }
   Duration unix_time() override { return services_.clock->now(); }
+  void write_stopgap(protocol::Term term, protocol::Mark after,
+                     std::vector<protocol::Entry> entries) override;
   void read_bridge(protocol::Index after) override;
   void test_witness(const protocol::Member& witness, protocol::Index index) override;
   void ask_after_witness(const protocol::Member& witness) override;

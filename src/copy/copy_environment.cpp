@@ -45,6 +45,18 @@ protocol::Credit Copy::credit() {
   return {credit.bytes_per_second, now >= next_trickle_ ? 1U : 0U};
 }
 
+void Copy::write_stopgap(protocol::Term term, protocol::Mark after, std::vector<protocol::Entry> entries) {
+  const witness::StopgapBatch head{spec_.id, spec_.name, generation_of(node_->record()), after};
+  in_background(
+      [&stopgaps = services_.stopgaps, head, entries = std::move(entries)]() -> Result<> {
+        witness::StopgapBatch batch = head;
+        for (const protocol::Entry& entry : entries) batch.entries.push_back(CCR_TRY(entry.read_back()));
+        return stopgaps.append(batch);
+      },
+      [this, term](const Result<>& outcome) { node_->on_stopgap_written(term, outcome, Clock::now()); },
+      Workers::Thread::kReused);
+}
+
 void Copy::read_bridge(protocol::Index after) {
   in_background([reader = bridge_reader_, after,
                  last = node_->handback()->summary().history.last] { return reader->read(after, last); },

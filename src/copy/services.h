@@ -19,6 +19,7 @@
 #include "peers/local_network.h"
 #include "peers/prober.h"
 #include "protocol/liveness/late_arrivals.h"
+#include "witness/stopgaps.h"
 #include "witness/store.h"
 
 namespace ccr::copy {
@@ -61,6 +62,7 @@ struct Services {
   EventRation events{};
   legacy::ProgressNotes progress_notes{data};
   legacy::LastRecords last_records{data};
+  witness::Stopgaps stopgaps{data / "stopgaps"};
   Scrubber scrubber{};
   net::Pollers pollers{};
   Workers workers{};

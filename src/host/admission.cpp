@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "base/stop.h"
 #include "control/client.h"
+#include "host/stopgaps.h"
 #include "witness/manifest.h"
 #include "witness/salvage.h"
 
@@ -35,7 +36,8 @@ std::vector<CopyRef> copies_like(Copies& copies, const control::Admission& admis
 // Closes it if no primary counts on it (R11), and then returns its image, which is null for a witness. Only a
 // restore gives `latest`, since a standby that lags there can never take over.
 std::optional<copy::OldImage> close_if_spare(const CopyRef& old, std::string_view reason,
-                                             const protocol::Record& latest = {}) {
+                                             const protocol::Record& latest = {},
+                                             uint64_t free_bytes = UINT64_MAX) {
   std::optional<copy::OldImage> taken;
   const Time asked = Clock::now();
   Duration limit = kSpareAnswerLimit;
@@ -47,7 +49,7 @@ std::optional<copy::OldImage> close_if_spare(const CopyRef& old, std::string_vie
     const bool lags = latest.has_laggard(old.member().id) && node.record() == latest;
     const bool is_left_out = node.record().version != 0 && !node.record().names(old.member().id);
     if (is_left_out && copy.image()) limit = kOldImageLimit;
-    if (!lags && !node.is_spare(asked)) return false;
+    if (!lags && !node.is_spare(asked, free_bytes < copy.disk_bytes() + kLeastFreeDisk)) return false;
     taken = copy.close_for_image(std::string(reason));
     return true;
   };
@@ -180,7 +182,8 @@ Result<> open_copy(Services& services, Copies& copies, const Path& folder, bool 
 
 }  // namespace
 
-void make_room_for_witness(Services& services, Copies& copies, const control::Admission& admission) {
+void make_room_for_witness(Services& services, Copies& copies, const control::Admission& admission,
+                           const std::function<uint64_t()>& free_bytes) {
   if (!check_host(services, admission)) return;
   for (const CopyRef& old : copies_like(copies, admission)) {
     const protocol::CopyId id = old.member().id;
@@ -190,7 +193,7 @@ void make_room_for_witness(Services& services, Copies& copies, const control::Ad
       return copy.node()->record();
     });
     if (known && !services.custody.would_delete(id, *known)) continue;
-    if (!close_if_spare(old, "a resync takes its place")) continue;
+    if (!close_if_spare(old, "a resync takes its place", {}, free_bytes())) continue;
     std::error_code error;
     wait_while([&] { return std::filesystem::exists(services.witness_path(id), error); }, kFreeingLimit);
   }
@@ -238,6 +241,8 @@ Result<> admit_seeded(Services& services, Copies& copies, const control::Admissi
 void take_stock(Services& services, Copies& copies) {
   services.open_copy = std::bind_front(open_copy, std::ref(services), std::ref(copies));
   services.custody.start();
+  services.stopgaps.load();
+  services.workers.start([&] { tend_stopgaps(services, copies); });
   services.workers.start([&] {
     do {
       std::vector<protocol::Spec> in_use;

@@ -11,6 +11,7 @@
 #include "base/stop.h"
 #include "base/thread.h"
 #include "control/client.h"
+#include "control/extension.h"
 #include "directory/registration.h"
 #include "host/admission.h"
 #include "host/backups.h"
@@ -21,6 +22,7 @@
 #include "host/log_relay.h"
 #include "host/outreach.h"
 #include "host/requests.h"
+#include "host/stopgaps.h"
 #include "metrics/server.h"
 #include "notary/roster.h"
 #include "peers/pulses.h"
@@ -89,7 +91,9 @@ std::optional<CopyRef> find_addressee(Copies& copies, const nlohmann::json& hell
 void route(Services& services, Copies& copies, Requests& requests, const nlohmann::json& hello,
            net::Incoming incoming) {
   const std::string purpose = hello.at("purpose");
-  if (purpose == control::kPurpose || purpose == backup::kTakePurpose || purpose == backup::kSeedPurpose) {
+  if (purpose == control::kPurpose || purpose == control::kExtendPurpose ||
+      purpose == control::kStopgapPurpose || purpose == backup::kTakePurpose ||
+      purpose == backup::kSeedPurpose) {
     return services.workers.try_start(
         [&, purpose, incoming = std::move(incoming)](const Result<>& thread) mutable {
           if (!thread) return incoming.refuse(thread.error().message);
@@ -97,6 +101,8 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
           const std::stop_callback on_stop(services.workers.stop_token(), link.canceller());
           if (purpose == backup::kTakePurpose) return serve_backup(services, copies, link);
           if (purpose == backup::kSeedPurpose) return serve_seed(services, copies, link);
+          if (purpose == control::kExtendPurpose) return serve_extension(services, copies, link);
+          if (purpose == control::kStopgapPurpose) return serve_stopgap(services, link);
           control::serve(link, requests);
         });
   }

@@ -70,7 +70,10 @@ Result<> Requests::admit(const control::Admission& admission, const std::functio
   if (services_.is_leaving) return fail("a new process is taking it over");
   CCR_TRY(check_spare_resources());
   if (admission.member.role == Role::kWitness) {
-    make_room_for_witness(services_, copies_, admission);
+    make_room_for_witness(services_, copies_, admission, [this] {
+      const directory::HostInfo before = describe_host();
+      return before.disk_capacity - std::min(before.disk_capacity, before.disk_used);
+    });
     const directory::HostInfo host = describe_host();
     if (host.disk_used + kLeastFreeDisk > host.disk_capacity) {
       return fail("its disk is full: {} of {} are taken", format_size(host.disk_used),
@@ -139,6 +142,7 @@ control::HostReport Requests::gather(std::optional<protocol::WorkloadId> only) {
       report.copies.push_back(*answer.report);
     }
   }
+  if (!only) report.stopgaps = services_.stopgaps.list();
   if (!only) report.last_records = services_.last_records.list();
   std::erase_if(report.last_records, [&](const protocol::Record& record) {
     return std::ranges::any_of(report.copies, [&](const control::CopyReport& copy) {

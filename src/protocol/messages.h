@@ -40,8 +40,9 @@ struct Heartbeat {
   bool yield = false;           // take over now
   Index first_retained =
       0;  // if not 0, the replica keeps entries from here for a laggard (L3); not in an Append
+  bool wants_stopgap = false;  // the standby keeps a stopgap log (W6); not in an Append either
   auto fields() { return std::tie(term, stamp, released, record_version, stuck, yield); }
-  auto additions() { return std::tie(first_retained); }
+  auto additions() { return std::tie(first_retained, wants_stopgap); }
 };
 
 // Primary to replica: reconcile (R5), and say where to go on from.
@@ -99,8 +100,12 @@ struct Ack {
   Mark whole;               // until it has reconciled: the last epoch's end that it holds (W5)
   uint64_t outwait_ns = 0;  // until the leases that it granted in earlier terms have run out (R6)
   uint64_t stalled_ms = 0;  // in all, so far (L6)
+  Index logged = 0;         // each entry up to here is known to be doubled, or is in its stopgap log (W6)
+  bool stopgap_failed = false;
   auto fields() { return std::tie(term, stamp, reconciled, stored, credit, readiness, wanted, writing); }
-  auto additions() { return std::tie(boot, whole.term, whole.index, outwait_ns, stalled_ms); }
+  auto additions() {
+    return std::tie(boot, whole.term, whole.index, logged, stopgap_failed, outwait_ns, stalled_ms);
+  }
 };
 
 struct Refusal {

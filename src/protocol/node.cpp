@@ -28,7 +28,7 @@ void Node::start_empty(Time now) {
 void Node::start_from_disk(Term term, const Position& base, const std::vector<Position>& entries, Time now) {
   is_from_disk_ = true;
   keeper_.legacy().start_from_files();
-  Holding holding{Log(base), {}, base.index};
+  Holding holding{.log = Log(base), .applied = base.index, .doubled = base.index};
   for (const Position& position : entries) holding.log.append({position, holding.log.last().checksum, {}});
   become_replica(std::move(holding), term, now, now);
 }
@@ -161,6 +161,18 @@ void Node::on_witness_lost(CopyId witness, Time now) {
   if (suspicion_) suspicion_->precedence().on_answer(witness, false, now);
 }
 
+void Node::on_stopgap_written(Term term, const Result<>& outcome, Time now) {
+  notice_stall(now);
+  if (primary_) primary_->stopgap().on_written(term, outcome, now);
+  if (replica_) replica_->on_stopgap_written(term, outcome, now);
+}
+
+Replica* Node::idle_witness(Time now) {
+  const bool is_whole = replica_ && self_.role == Role::kWitness && replica_->is_complete();
+  return is_whole && !replica_->is_following(now) && (!relay_ || relay_->is_over()) ? replica_.get()
+                                                                                    : nullptr;
+}
+
 void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Time now) {
   const auto admit = [&](const Heartbeat& heartbeat) {
     if (heartbeat.term >= record().term) suspicion_->on_addressed(now);
@@ -277,7 +289,7 @@ void Node::on_placed(const Result<Member>& member, Time now) {
   if (repair_) repair_->placed = member;
   if (primary_ && !primary_->stopping()) primary_->replicas().take_answers(now);
   if (!std::exchange(placing_, false)) return;
-  if (!member || restored_on_.size() == kMaxAvoidedHosts) restored_on_.clear();
+  if (!member || restored_on_.size() >= kMaxAvoidedHosts) restored_on_.clear();
   if (member) restored_on_.push_back(member->host);
   next_restore_ = now + (member ? kRestoreAfter : kTakeOverAfter);
 }
@@ -301,6 +313,7 @@ void Node::on_fetched(Result<Holding> holding, Time now) {
     return discard("the restore failed: its witness went back meanwhile");
   const Member source = restore_->source();
   takeover_cause_ = "restored from witness " + source.host;
+  holding->doubled = restore_->doubled();
   become_primary({std::move(*holding), now + kLeaseOutwait, source.id}, now);
 }
 
@@ -430,6 +443,9 @@ void Node::invite_restore(Time now) {
   if (relay_ && !relay_->is_over()) return;
   placing_ = true;
   // The hosts that took the last restores may be why another is needed, so all others get a try first.
+  // So may that of a primary which has given way.
+  if (suspicion_->is_stuck() && std::exchange(avoided_in_, record().term) != record().term)
+    restored_on_.push_back(record().primary.host);
   context_.environment.place({Role::kPrimary, restored_on_});
 }
 
@@ -442,13 +458,18 @@ bool Node::lacks_company(Time now) {
   return true;
 }
 
-bool Node::is_spare(Time read_since) const {
+bool Node::is_replaced_here() const {
+  return self_.role == Role::kWitness &&
+         std::ranges::count(record().witnesses(), self_.host, &Member::host) > 0;
+}
+
+bool Node::is_spare(Time read_since, bool is_in_the_way) const {
   if (!replica_ || keeper_.unsettled() || !keeper_.fault().empty() || !keeper_.read_since(read_since)) {
     return false;
   }
   if (replica_->is_filled() && !keeper_.was_latest_since(read_since)) return false;  // N6
-  // Until a witness is recorded in its place, no disk may hold more than this one.
-  if (self_.role == Role::kWitness && replica_->is_filled() && record().replica(Role::kWitness) == nullptr)
+  const size_t successors = record().has_notaries() && !is_in_the_way && !is_replaced_here() ? 2 : 1;
+  if (self_.role == Role::kWitness && replica_->is_filled() && record().witnesses().size() < successors)
     return false;
   // A recruit may be recorded for as long as a primary speaks to it, and then by a swap that is slow to land.
   const bool may_be_proposed = replica_->is_filled() && !was_named_ && record().term <= replica_->term();
@@ -466,13 +487,11 @@ void Node::consider_discarding(Time now) {
     if (abandoned && !may_be_recorded) discard("the copy is not whole, and no primary uses it");
     return;
   }
-  const bool is_replaced_here =
-      self_.role == Role::kWitness && std::ranges::count(record().witnesses(), self_.host, &Member::host) > 0;
-  if (!(record().is_full() || is_replaced_here) || keeper_.is_in_doubt(now) ||
+  if (!(record().is_full() || is_replaced_here()) || keeper_.is_in_doubt(now) ||
       now - addressed < kDiscardAfter) {
     needed_at_ = now;
   } else if (is_spare(needed_at_)) {
-    discard(is_replaced_here ? "a newer copy is here" : "the workload is protected without this copy");
+    discard(is_replaced_here() ? "a newer copy is here" : "the workload is protected without this copy");
   }
 }
 

@@ -44,6 +44,7 @@ class Node {
   void on_hosts_answered(const std::vector<HostAnswer>& answers, Time now);
   void on_noted(const Mark& mark, const Signature& signature, Time now);
   void on_witness_lost(CopyId witness, Time now);
+  void on_stopgap_written(Term term, const Result<>& outcome, Time now);
   void on_fetched(Result<Holding> holding, Time now);  // with all of its log applied
   void on_bridge_read(const Result<std::vector<Entry>>& entries, Time now) {
     handback_->on_read(entries, now);
@@ -62,6 +63,7 @@ class Node {
   // For the events of one role. Null in any other, and good until the next call to the Node.
   Primary* primary() { return primary_.get(); }
   Replica* replica() { return replica_.get(); }
+  Replica* idle_witness(Time now);  // one that is whole, and that may be extended
   const Handback* handback() const { return handback_.get(); }
 
   const Member& self() const { return self_; }
@@ -79,8 +81,9 @@ class Node {
   // What no takeover from a sound disk can undo. Only a primary and a recorded standby know.
   std::optional<Released> released() const;
   const std::string& takeover_cause() const { return takeover_cause_; }
-  // No primary counts on it, as of a record read since then: a resync may take its place (R11).
-  bool is_spare(Time read_since) const;
+  // No primary counts on it, as of a record read since then: a resync may take its place (R11). A witness
+  // may be half of the second copy (W6), and then gives way only if its disk has no room for both.
+  bool is_spare(Time read_since, bool is_in_the_way = false) const;
   // If not empty, why the owner must now drop the node and its copy.
   const std::string& discarded() const { return discarded_; }
   // Or it keeps a whole replica or a bridge for now, which then asks again after its next read of etcd.
@@ -109,6 +112,7 @@ class Node {
   void take_over(Time now);
   void invite_restore(Time now);
   bool lacks_company(Time now);
+  bool is_replaced_here() const;
   void consider_discarding(Time now);
 
   Member self_;
@@ -140,6 +144,7 @@ class Node {
   Time next_company_search_{};
   Time company_found_{};
   std::vector<std::string> restored_on_;  // the hosts that took the last few restores
+  Term avoided_in_ = 0;                   // the last whose primary's host was added to those
   Time next_restore_{};
   Time disk_tested_for_{};
   Time next_check_{};

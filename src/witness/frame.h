@@ -23,6 +23,7 @@ inline constexpr FrameType kRecordFrame{magic_of("ccwR"), 16 * kMiB};
 inline constexpr FrameType kSegmentFrame{magic_of("ccwS"), 4 * kKiB};
 inline constexpr FrameType kBatchFrame{magic_of("ccwB"), 4 * kMiB};
 inline constexpr FrameType kBlockFrame{magic_of("ccwI"), 2 * kMiB};
+inline constexpr FrameType kStopgapFrame{magic_of("ccwG"), 4 * kMiB};
 
 // Under a record with notaries. 0.4.0 refuses these, since it would ignore the rules that guard such a copy.
 inline constexpr FrameType kManifestFrame2{kManifestFrame.magic, kManifestFrame.max_size, 2};

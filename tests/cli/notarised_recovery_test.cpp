@@ -202,10 +202,40 @@ TEST_F(NotarisedRecovery, ALaggardNeedsForceAndIsJudgedByWhatItHolds) {
   add(standby).whole = {3, 100};  // it has accepted term 4
   hear("pswxy", record);
   EXPECT_THAT(refusal(), AllOf(HasSubstr("waits for p;"), HasSubstr("from the copy on s")));
-  const Member spare = add({9, Role::kWitness, "x", "x"}, 95).member;
+  const Member spare = add({9, Role::kWitness, "x", "x"}, note.index - 1).member;
   const Record forced = plan(true).record;
   EXPECT_THAT(forced.members(), ElementsAre(spare));
   EXPECT_EQ(forced.floor, protocol::Mark());
+}
+
+TEST_F(NotarisedRecovery, AWitnessThatReachesTheNotesStandsInForTheOnlyOneInSync) {
+  record.replicas = {standby, home};
+  record.lagging = {far};
+  add(far, 70);
+  hear("pswxy", record);
+  evidence.stopgaps = {{.after = {4, 60}, .last = note}, {.generation = 1}};
+  const std::vector<control::Extension> extensions = cli::plan_extensions(evidence, false);
+  ASSERT_EQ(extensions.size(), 1U);
+  EXPECT_EQ(extensions[0].least, note);
+  EXPECT_THAT(extensions[0].stretches, ElementsAre(evidence.stopgaps[0]));
+  evidence.on_extended(far, {4, note.index - 1});
+  EXPECT_THAT(refusal(), HasSubstr("may have a stopgap log"));
+  evidence.on_extended(far, note);
+  EXPECT_EQ(plan(true).kind, Kind::kSafe);
+  EXPECT_THAT(plan().record.members(), ElementsAre(Member{far.id, far.role, far.host, far.address}));
+}
+
+TEST_F(NotarisedRecovery, ButNotForTwoSinceTheNotesThenTrailTheReplies) {
+  add({9, Role::kWitness, "x", "x"});
+  hear("pswxy", record);
+  EXPECT_EQ(plan(true).kind, Kind::kForced);
+}
+
+TEST_F(NotarisedRecovery, NorIfItHasTheImageOfARehearsedUpgrade) {
+  record.replicas = {standby, home};
+  add({9, Role::kWitness, "x", "x"}).spec = {.conversion = 7};
+  hear("pswxy", record);
+  EXPECT_EQ(plan(true).kind, Kind::kForced);
 }
 
 TEST_F(NotarisedRecovery, TheLaterOfTwoForcedRecoveriesWinsHoweverFarTheOtherHasGone) {

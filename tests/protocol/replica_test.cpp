@@ -61,6 +61,7 @@ class SpillingStandby : public testing::Test, Environment, Network {
     return Kept(std::move(bytes));
   }
   bool retain(uint64_t) override { return has_room; }
+  void write_stopgap(Term /*term*/, Mark /*after*/, std::vector<Entry> /*entries*/) override {}
   void read_bridge(Index) override {}
   void run_guest() override {}
   bool push_event(const Event&) override { return false; }

@@ -82,6 +82,9 @@ void Cluster::on_signed(const Record& record, const Signature& signature) {
 void Cluster::on_record(const Record& record) {
   observer.on_record(record, record.has_notaries() && etcd.has_forgotten(record));
   note_what_is_owed(record);
+  for (const Host& host : hosts) {
+    if (host.machine.running) observer.stopgap_on(host.machine.name()).remove_if_obsolete(record);
+  }
 }
 
 // A takeover from a legacy record must heed what all its hosts have noted. `ccr recover`, which skips terms,
@@ -234,14 +237,20 @@ Copy& Cluster::add_copy(Host& host, const Member& member, std::shared_ptr<Disk> 
 
 Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
   std::vector<Host*> candidates;
+  bool has_silent_host = false;
   for (Host& host : hosts) {
     const Machine& machine = host.machine;
     const bool answers = machine.running && !machine.paused() && asker.machine().talks_to(machine);
     const bool suits = std::ranges::count(wish.avoid, machine.name()) == 0 &&
                        (wish.wanted.empty() || wish.wanted == machine.name());
     const bool has_role = wish.here ? &host == &asker.host() : host.takes_witnesses || wish.any_disk;
-    if (answers && suits && (wish.role != Role::kWitness || (has_role && !host.disk_full)))
+    has_silent_host |= suits && !answers;
+    if (!answers || !suits || (wish.role == Role::kWitness && !has_role)) continue;
+    if (wish.role == Role::kWitness && (host.disk_full || !host.has_room_for_witness)) {
+      observer.on_disk_failure(machine.name());
+    } else {
       candidates.push_back(&host);
+    }
   }
   if (wish.role == Role::kPrimary && candidates.size() > 1) std::erase(candidates, &asker.host());
   const auto is_misplaced = [&](const Host* host) {
@@ -249,7 +258,10 @@ Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
   };
   if (!std::ranges::all_of(candidates, is_misplaced)) std::erase_if(candidates, is_misplaced);
   if (candidates.empty() && !wish.shunned.empty()) return fail("{} is passed over", wish.shunned.front());
-  if (candidates.empty()) return fail("no host has room for a {}", name_of(wish.role));
+  if (candidates.empty()) {
+    return tl::unexpected(
+        Error{fmt::format("no host has room for a {}", name_of(wish.role)), has_silent_host ? 0 : ENOSPC});
+  }
 
   Host& host = *world.random.pick(candidates);
   if (wish.role != Role::kPrimary) reclaim_spares(host);
@@ -277,7 +289,7 @@ void Cluster::reclaim_spares(Host& host) {
 }
 
 void Cluster::back_up(Host& host) {
-  host.backup = {host.notary.disk, host.disks};
+  host.backup = {host.notary.disk, host.disks, observer.stopgap_on(host.machine.name())};
   std::erase_if(host.backup->disks,
                 [](const auto& disk) { return !disk->facts().whole || disk->facts().destroyed; });
   for (const std::shared_ptr<Disk>& disk : host.backup->disks) disk->back_up();
@@ -287,20 +299,31 @@ void Cluster::back_up(Host& host) {
 void Cluster::roll_back(Host& host) {
   if (!host.backup) return;
   world.trace("FAULT roll back the disk of {}", host.machine.name());
+  observer.check_second_copy();
   observer.on_rolled_back(host.machine.name());
   for (const std::shared_ptr<Disk>& disk : host.disks) disk->facts().destroyed = true;
   host.lose_notes();
   host.notary.disk = host.backup->notary;
+  observer.stopgap_on(host.machine.name()) = host.backup->stopgap;
   host.disks = host.backup->disks;
   for (const std::shared_ptr<Disk>& disk : host.disks) disk->facts().destroyed = !disk->roll_back();
 }
 
 void Cluster::wipe(Host& host) {
   world.trace("FAULT wipe the disk of {}", host.machine.name());
+  observer.check_second_copy();
   observer.on_wiped(host.machine.name());
   for (const std::shared_ptr<Disk>& disk : host.disks) disk->facts().destroyed = true;
   host.lose_notes();
   host.notary.disk = {};
+  observer.stopgap_on(host.machine.name()) = {};
+}
+
+void Cluster::lose_stopgaps() {
+  for (const Host& host : hosts) {
+    observer.stopgap_on(host.machine.name()) = {};
+    observer.on_disk_failure(host.machine.name());
+  }
 }
 
 void Cluster::kill(Machine& machine) {

@@ -36,13 +36,15 @@ struct Host {
   struct Backup {
     NotaryDisk notary;
     std::vector<std::shared_ptr<Disk>> disks;
+    StopgapLog stopgap;
   };
 
   Machine& machine;
   std::vector<std::shared_ptr<Disk>> disks;
   int disk_stalls = 0;
   bool disk_full = false;
-  bool log_full = false;  // a witness can store all but entries
+  bool log_full = false;             // a witness can store all but entries
+  bool has_room_for_witness = true;  // a new one
   bool has_slow_share = false;
   uint64_t spare_bytes = 48 * kMiB;     // of memory, for what a laggard lacks
   bool takes_witnesses = true;          // of other hosts
@@ -104,9 +106,10 @@ class Cluster {
   void restore_etcd(const Lookup& backup);
 
   // Of all that a host has on its disk. For the last two it must be down.
-  static void back_up(Host& host);
+  void back_up(Host& host);
   void roll_back(Host& host);
   void wipe(Host& host);
+  void lose_stopgaps();  // of every host, which is one more disk's fault
 
   // Of a host or a gateway.
   void kill(Machine& machine);

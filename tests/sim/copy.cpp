@@ -43,6 +43,7 @@ void Copy::discard(const std::string& reason) {
   if (facts_.discarded) observer_.check_discard(facts_);
   kill();
   facts_.destroyed = true;
+  observer_.check_second_copy();
 }
 
 void Copy::fail_storage(const std::string& reason, Refusal::Damage damage) {
@@ -250,6 +251,8 @@ void Copy::sync_soon() {
       return reopen_once_there_is_room();
     }
     syncing_ = false;
+    if (host_.disk_stalls > 0 && cluster_.record().primary.host == machine().name())
+      observer_.on_disk_failure(machine().name());
     if (host_.disk_stalls == 0) {
       const Ticket durable = disk_->sync(world_.random);
       if (Replica* replica = node_->replica()) replica->on_stored(durable);

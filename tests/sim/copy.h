@@ -3,6 +3,7 @@
 // dealings with other hosts.
 #pragma once
 
+#include "control/extension.h"
 #include "copy/shared_link.h"
 #include "protocol/node.h"
 #include "tests/sim/disk.h"
@@ -27,6 +28,7 @@ class Copy final : public Endpoint, private Environment {
   const Facts& facts() const { return facts_; }
   void upgrade(bool in_place);                                          // within handle()
   void hold_guest(Duration duration) { next_run_ = now() + duration; }  // as a long callback does
+  Mark extend(const control::Extension& request);
   void kill();
   void discard(const std::string& reason);
   void fail_storage(const std::string& reason, Refusal::Damage damage = Refusal::Damage::kNone);
@@ -76,6 +78,7 @@ class Copy final : public Endpoint, private Environment {
   bool retain(uint64_t bytes) override;
   Readiness readiness() override;
   Result<Kept> spill(Blob bytes) override { return Kept(std::move(bytes)); }
+  void write_stopgap(Term term, Mark after, std::vector<Entry> entries) override;
   void read_bridge(Index after) override;
   void run_guest() override;
   bool push_event(const Event& event) override { return guest_ && guest_->push(event); }

@@ -62,7 +62,7 @@ class DiskScenario : public Scenario {
   }
   void mend_disks() {
     for (Host* host : cluster.all_hosts()) {
-      host->takes_witnesses = true;
+      host->takes_witnesses = host->has_room_for_witness = true;
       host->disk_full = false;
       host->disk_stalls = 0;
     }

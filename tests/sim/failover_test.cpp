@@ -9,7 +9,7 @@ class Failover : public Scenario {
  protected:
   // Only the first gateway, which is left frozen, remembers the replies that all the hosts' disks lose.
   Machine& roll_back_behind_a_frozen_gateway() {
-    for (Host* host : cluster.all_hosts()) Cluster::back_up(*host);
+    for (Host* host : cluster.all_hosts()) cluster.back_up(*host);
     world.run_for(1s);
     Machine& frozen = cluster.gateway_machines.front();
     std::vector<Machine*> others = cluster.machines();
@@ -262,7 +262,7 @@ TEST_P(Failover, AGatewayWithoutEtcdLeavesAPrimaryThatDoesNotKnowItIsDeposed) {
 }
 
 TEST_P(Failover, ARolledBackDiskIsRefusedUntilTheOperatorInsists) {
-  for (Host* host : {primary, witness}) Cluster::back_up(*host);
+  for (Host* host : {primary, witness}) cluster.back_up(*host);
   world.run_for(1s);
   for (Host* host : {primary, standby, witness}) cluster.power_off(host->machine);
   for (Host* host : {primary, witness}) cluster.roll_back(*host);
@@ -277,7 +277,7 @@ TEST_P(Failover, ARolledBackDiskIsRefusedUntilTheOperatorInsists) {
 
 TEST_P(Failover, AStandbyKeepsWhatRolledBackWitnessesLack) {
   step_until([&] { return cluster.all_answered(); });
-  for (Host* host : {primary, witness}) Cluster::back_up(*host);
+  for (Host* host : {primary, witness}) cluster.back_up(*host);
   step_until([&, since = world.now()] { return cluster.last_reply > since; });
   cut(standby->machine, cluster.etcd.machine);  // so that the witness goes first
   for (Host* host : {primary, witness}) cluster.power_off(host->machine);

@@ -1,5 +1,7 @@
 #include "tests/sim/observer.h"
 
+#include <bit>
+
 namespace ccr::sim {
 namespace {
 
@@ -20,6 +22,14 @@ bool Lineage::includes_released(uint64_t id) const {
 bool Lineage::includes(uint64_t id, uint64_t ancestor) const {
   while (nodes_.at(id).depth > nodes_.at(ancestor).depth) id = nodes_.at(id).parent;
   return id == ancestor;
+}
+
+size_t Lineage::shared_depth(uint64_t one, uint64_t other) const {
+  while (one != other) {
+    uint64_t& deeper = nodes_.at(one).depth > nodes_.at(other).depth ? one : other;
+    deeper = parent(deeper);
+  }
+  return nodes_.at(one).depth;
 }
 
 bool Lineage::release(uint64_t id) {
@@ -43,6 +53,7 @@ void Observer::on_entry(const Position& previous, const Position& position, Step
   const Epoch epoch = position.ends_epoch != 0 ? Epoch{position.checksum, step, position.mark()}
                                                : epochs_.at(previous.checksum);
   epochs_[position.checksum] = epoch;
+  marks_[position.checksum] = position.mark();
 }
 
 bool Observer::on_signed(const Record& record, const Signature& signature) {
@@ -65,8 +76,12 @@ void Observer::check_lookup(const Lookup& lookup) const {
 }
 
 void Observer::on_record(const Record& record, bool etcd_had_forgotten_it) {
+  check_second_copy();
   const bool named_disk = names_disk();
   const Record old = std::exchange(record_, record);
+  if (old.witnesses().size() > 1 || (record.version == 1 && record.has_notaries()))
+    two_witnesses_until_ = world_.now();
+  releases_ = 0;
   if (record.version == 1 || forced()) return;
   const std::vector<Member> witnesses = record.witnesses();
   require(witnesses.size() < 2 || witnesses[0].host != witnesses[1].host, "R12: two witnesses share a disk");
@@ -161,6 +176,7 @@ void Observer::on_release(const Facts& primary, const Position& position, uint64
   require(steps_.release(epoch.step), "promise 1: the guest's history forked");
   released_ = epoch.mark;
   check_recorded_copies();
+  if (std::has_single_bit(++releases_)) check_second_copy();  // it takes as long as the lag has lasted
   const auto backs_it = [&](const Member& member) {
     const Facts& copy = facts_.at(member.id);
     return member.host != primary.member.host && (copy.rolled_back || holds_released(copy));
@@ -221,13 +237,22 @@ bool Observer::any_rolled_back() const {
   return std::ranges::any_of(facts_, [](const auto& one) { return one.second.rolled_back; });
 }
 
-bool Observer::promise_holds() const {
+std::set<std::string> Observer::hosts_that_went_back() const {
   std::set<std::string> hosts = rolled_back_hosts_;
   for (const auto& [id, copy] : facts_) {
     if (copy.went_back) hosts.insert(copy.member.host);
   }
-  if (!hosts.empty()) hosts.insert(wiped_hosts_.begin(), wiped_hosts_.end());
-  return hosts.size() <= (record_.has_notaries() ? 1 : 0);
+  return hosts;
+}
+
+std::set<std::string> Observer::forgetful_hosts() const {
+  std::set<std::string> hosts = hosts_that_went_back();
+  hosts.insert(wiped_hosts_.begin(), wiped_hosts_.end());
+  return hosts;
+}
+
+bool Observer::promise_holds() const {
+  return hosts_that_went_back().empty() || (record_.has_notaries() && forgetful_hosts().size() == 1);
 }
 
 bool Observer::has_sound_witness(const Record& record) const {

@@ -8,6 +8,7 @@
 #include "tests/sim/endpoint.h"
 #include "tests/sim/notes.h"
 #include "tests/sim/seals.h"
+#include "tests/sim/stopgap_log.h"
 
 namespace ccr::sim {
 
@@ -23,6 +24,9 @@ class Lineage {
   bool is_released(uint64_t id) const;
   bool includes_released(uint64_t id) const;
   bool includes(uint64_t id, uint64_t ancestor) const;
+  size_t shared_depth(uint64_t one, uint64_t other) const;
+  uint64_t parent(uint64_t id) const { return nodes_.at(id).parent; }
+  uint64_t last_released() const { return released_.back(); }
   bool release(uint64_t id);  // false if that forks the released path
 
  private:
@@ -57,9 +61,10 @@ struct UnnoticedRollback {};
 
 class Observer {
  public:
-  explicit Observer(World& world) : world_(world), epochs_{{0, {}}} {}
+  explicit Observer(World& world) : world_(world), epochs_{{0, {}}}, marks_{{0, {}}} {}
 
   Facts& facts(CopyId id) { return facts_[id]; }
+  StopgapLog& stopgap_on(const std::string& host) { return stopgaps_[host]; }
   Step add_step(Step previous);
   void on_entry(const Position& previous, const Position& position, Step step);
   bool on_signed(const Record& record, const Signature& signature);  // true if it is now the last sealed one
@@ -67,6 +72,7 @@ class Observer {
   void on_record(const Record& record, bool etcd_had_forgotten_it);
   void on_rolled_back(const std::string& host) { rolled_back_hosts_.insert(host); }
   void on_wiped(const std::string& host) { wiped_hosts_.insert(host); }
+  void on_disk_failure(const std::string& host) { disk_failures_[host] = world_.now(); }  // that excuses W6
   void on_resume(const Facts& copy, const Position& position, Step step, bool consistent) const;
   void on_release(const Facts& primary, const Position& position, uint64_t inherited_progress);
   void on_note(const Facts& copy, const protocol::Released& note);
@@ -80,10 +86,12 @@ class Observer {
   void check_ack(const Facts& replica, const Ack& ack) const;
   void check_protected(const Facts& primary, const Record& its_record) const;
   void check_discard(const Facts& copy) const;
+  void check_second_copy() const;
 
   // Whether a recorded copy or bridge still has all that was released. If so, the workload must come back.
   bool recoverable() const { return is_recoverable(record_); }
   bool is_recoverable(const Record& record) const;
+  bool can_extend_a_witness(const Record& record) const;  // far enough to stand in for its only one
   bool holds_released(const Facts& copy) const {
     return copy.whole && entries_.includes_released(copy.held.checksum);
   }
@@ -108,6 +116,10 @@ class Observer {
   bool may_lack_replies(const Member& replica) const;
   bool names_disk() const { return record_.replica(Role::kWitness) != nullptr || record_.bridge; }
   bool joins_up(const Bridge& bridge) const;
+  std::set<std::string> hosts_that_went_back() const;
+  std::set<std::string> forgetful_hosts() const;  // those and the wiped ones
+  bool must_do_without(const std::string& host) const;
+  bool can_rebuild(uint64_t entry, const std::string& without) const;  // from the disks of all other hosts
 
   World& world_;
   std::map<CopyId, Facts> facts_;
@@ -118,6 +130,11 @@ class Observer {
   Step last_step_ = 0;
   Lineage entries_;
   std::unordered_map<uint64_t, Epoch> epochs_;  // the last that had ended at each entry
+  std::unordered_map<uint64_t, Mark> marks_;
+  std::map<std::string, StopgapLog> stopgaps_;
+  std::map<std::string, Time> disk_failures_;  // the last of each host
+  std::optional<Time> two_witnesses_until_;    // or it began, with notaries
+  uint64_t releases_ = 0;                      // under this record
   Term releasing_term_ = 0;
   Notes notes_;
   Seals seals_;

@@ -21,7 +21,7 @@ class OneDisk : public DiskScenario {
     cluster.wipe(*witness);
   }
   void roll_back_by(Duration time) {
-    Cluster::back_up(*primary);
+    cluster.back_up(*primary);
     world.run_for(time);
     step_until([&, last = leader().log().last().epoch] {
       return leader().log().position(leader().released()).epoch > last;
@@ -29,6 +29,7 @@ class OneDisk : public DiskScenario {
     cut_power();
     restart_gateways();
     cluster.roll_back(*primary);
+    cluster.lose_stopgaps();
   }
 };
 
@@ -193,6 +194,7 @@ TEST_P(OneDisk, IsWhatAForcedRecoveryTakes) {
   cluster.etcd.lose_everything();
   cut_power();
   const Index last = home.held.index;
+  cluster.lose_stopgaps();
   for (Host& host : cluster.notary_hosts) cluster.wipe(host);
   start_all();
   world.run_for(1s);

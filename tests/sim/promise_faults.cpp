@@ -57,8 +57,17 @@ void Faults::await_half_signed_swap(std::vector<Lookup>& backups) {
 
 void Faults::strike(Host& faulty, const Lookup& backup) {
   const bool all_lose_power = random_.one_in(2);
-  for (Machine* machine : others({&cluster_.etcd.machine})) {
-    if (all_lose_power || random_.one_in(2)) take_down(*machine);
+  const Duration spacing = random_.one_in(2) ? 0ms : duration() / 4;
+  for (std::vector<Machine*> left = others({&cluster_.etcd.machine}); !left.empty();) {
+    // Replies flow for longest if the other witness goes first.
+    const std::vector<Member> witnesses = cluster_.record().witnesses();
+    const auto other = std::ranges::find_if(left, [&](const Machine* one) {
+      return one != &faulty.machine && std::ranges::count(witnesses, one->name(), &Member::host) > 0;
+    });
+    Machine* next = other != left.end() && !random_.one_in(3) ? *other : random_.pick(left);
+    std::erase(left, next);
+    if (all_lose_power || random_.one_in(2)) take_down(*next);
+    world_.run_for(random_.between(0ms, spacing));
   }
   if (const uint64_t draw = random_.below(6); draw == 0) {
     stall_disk_of(faulty);

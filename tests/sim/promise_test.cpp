@@ -28,7 +28,7 @@ class Promise : public Scenario {
   // By one reply, which no periodic note has caught yet.
   void cut_all_power_and_roll_back(Host& host) {
     step_until([&] { return cluster.all_answered(); });
-    Cluster::back_up(host);
+    cluster.back_up(host);
     step_until([&, since = world.now()] { return cluster.last_reply > since; });
     cut_all_power();
     cluster.roll_back(host);
@@ -40,13 +40,14 @@ class Promise : public Scenario {
   }
   // The laggard is left with far more than the witness that was in sync.
   void cut_all_power_and_roll_back_behind_a_laggard() {
-    Cluster::back_up(*primary);
+    cluster.back_up(*primary);
     world.run_for(1s);
     witness->machine.pause();
     step_until([&] { return !record().lagging.empty(); });
     expect_service();
     cut_all_power();
     cluster.roll_back(*primary);
+    cluster.lose_stopgaps();
     start_all_but({});
   }
   void expect_silence() {
@@ -83,7 +84,7 @@ TEST_P(Promise, Number8AGatewayThatWasOutOfTouchVouchesForNoRolledBackDisk) {
   stale.pause();
   cut(stale, primary->machine);
   world.run_for(100ms);
-  Cluster::back_up(*witness);
+  cluster.back_up(*witness);
   world.run_for(1s);
   for (Host* host : {primary, standby, witness}) cluster.power_off(host->machine);
   cluster.power_off(cluster.gateway_machines.back());
@@ -276,7 +277,7 @@ TEST_P(Promise, ALaggingStandbyTakesOverWithNoLessThanEveryReply) {
 TEST_P(Promise, ANotaryThatHasForgottenASwapMakesNoMajorityForItsRival) {
   const Lookup backup = cluster.etcd.state();
   const std::vector<Host*> idle = all_but({primary, standby, witness});
-  Cluster::back_up(*idle[0]);
+  cluster.back_up(*idle[0]);
   for (Host* inside : {standby, idle[1]}) {
     for (Machine* machine : cluster.machines()) {
       if (machine != &standby->machine && machine != &idle[1]->machine) cut(inside->machine, *machine);

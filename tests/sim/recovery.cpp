@@ -53,6 +53,8 @@ cli::Evidence gather_evidence(Cluster& cluster) {
     if (!answers) continue;
     evidence.answered.insert(name);
     evidence.notaries.push_back({host->as_notary(), host->notary.entry, host->can_write()});
+    for (const Stretch& stretch : cluster.observer.stopgap_on(name).stretches)
+      evidence.stopgaps.emplace_back(stretch).address = name;
     if (host->last_record) evidence.last_records[name] = *host->last_record;
   }
   return evidence;
@@ -77,8 +79,12 @@ void write_and_seal(Cluster& cluster, const Record& record, int64_t revision) {
 
 bool recover(Cluster& cluster, bool force) {
   using enum cli::Recovery::Kind;
-  const cli::Evidence evidence = gather_evidence(cluster);
+  cli::Evidence evidence = gather_evidence(cluster);
   if (evidence.is_empty()) return false;
+  if (!cli::plan_recovery(evidence, false)) {
+    for (const control::Extension& request : cli::plan_extensions(evidence, force))
+      evidence.on_extended(request.witness, cluster.find(request.witness.id)->extend(request));
+  }
   Result<cli::Recovery> plan = cli::plan_recovery(evidence, force);
   cluster.world.trace("ccr recover{}: {}", force ? " --force" : "", plan ? "planned" : plan.error().message);
   if (!plan) return false;

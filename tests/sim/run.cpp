@@ -118,7 +118,9 @@ bool may_refuse_disks(const Observer& observer, const Record& record) {
 bool may_need_force(Cluster& cluster) {
   const Record& last = cluster.record();
   const auto is_dead_end = [&](const Record& record) {
-    return !cluster.observer.is_recoverable(record) || may_refuse_disks(cluster.observer, record) ||
+    const bool lacks_copy =
+        !cluster.observer.is_recoverable(record) || may_refuse_disks(cluster.observer, record);
+    return (lacks_copy && !cluster.observer.can_extend_a_witness(record)) ||
            cluster.notaries.lack_quorum(record.notaries, cluster.console);
   };
   // Each may be sealed, for all that anybody can tell.
@@ -193,7 +195,7 @@ Ending converge(Cluster& cluster, Faults& faults) {
     if (planned) await_service(cluster);
     if (comes_back(cluster, asked)) return cluster.observer.forced() ? if_forced : Ending::kRecovered;
     require(!is_safe || !cluster.record().halted.empty(), "`ccr recover` found a safe way, which failed");
-    if (!planned && !cluster.observer.recoverable()) return Ending::kCopiesDestroyed;
+    if (!planned && may_force && !cluster.observer.recoverable()) return Ending::kCopiesDestroyed;
   }
   throw Violation(fmt::format("`ccr recover{}` did not bring the workload back",
                               may_need_force(cluster) ? " --force" : ""));

@@ -19,7 +19,7 @@ TEST_P(TwoWitnesses, OutliveAPowerCutAndEitherDisk) {
 }
 
 TEST_P(TwoWitnesses, OutliveAPowerCutInWhichEitherGoesBack) {
-  Cluster::back_up(*either());
+  cluster.back_up(*either());
   world.run_for(world.random.between(1ms, 300ms));
   cut_power();
   restart_gateways();
@@ -144,7 +144,7 @@ TEST_P(TwoWitnesses, OneThatHasRestartedCountsOnlyOnceItsBootIsRecorded) {
 
 TEST_P(TwoWitnesses, OneThatHasGoneBackIsFilledAfresh) {
   const CopyId far = witness_on(witness);
-  Cluster::back_up(*witness);
+  cluster.back_up(*witness);
   world.run_for(1s);
   cluster.kill(witness->machine);
   cluster.roll_back(*witness);
@@ -163,7 +163,7 @@ TEST_P(TwoWitnesses, ABusyPrimaryRaisesTheFloorOnceAMinute) {
 }
 
 TEST_P(TwoWitnesses, ByThatEtcdShowsARollbackOfAllHosts) {
-  for (Host* host : cluster.all_hosts()) Cluster::back_up(*host);
+  for (Host* host : cluster.all_hosts()) cluster.back_up(*host);
   world.run_for(1min);
   cut_power();
   restart_gateways();

@@ -29,6 +29,7 @@ class Suspicion {
   bool hears_primary(PeerId asker, const Ask& ask, bool is_whole, Time now) const;
   Precedence& precedence() { return precedence_; }  // of a witness
   bool is_gone() const { return gone_; }
+  bool is_stuck() const { return stuck_; }  // by its own last word
   bool may_be_gone() const { return gone_ || probing_; }
   bool hears_nothing() const { return !gone_ && !yielded_; }
   bool hears_witness() const { return witness_answered_; }  // since the primary fell silent

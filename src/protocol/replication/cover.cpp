@@ -13,12 +13,18 @@ void Cover::add(const Member& replica, bool is_well, bool keeps_place) {
   }
   if (is_well) {
     ++disks;
+    disk_host = replica.host;
     uses_own_disk |= is_here;
   }
   if (keeps_place) {
     ++witnesses;
     has_far_witness |= is_far(replica);
   }
+}
+
+bool Cover::has_enough_disks() const {
+  const auto is_another = [&](std::string_view host) { return !host.empty() && host != disk_host; };
+  return disks > 1 || (disks == 1 && (!needs_stopgap || std::ranges::any_of(stopgap_hosts, is_another)));
 }
 
 bool Cover::has_place_for(const Member& replica) const {

@@ -2,6 +2,8 @@
 // standby's, the far witness's on a third host, and under notaries a second witness's, best on its own host.
 #pragma once
 
+#include <array>
+
 #include "protocol/record/record.h"
 
 namespace ccr::protocol {
@@ -14,7 +16,8 @@ struct Cover {
   // while.
   void add(const Member& replica, bool is_well = true, bool keeps_place = true);
 
-  bool lets_output_flow() const { return disks > 0 && has_backer; }
+  bool has_enough_disks() const;
+  bool lets_output_flow() const { return has_enough_disks() && has_backer; }
   bool lacks_witness() const { return witnesses < witnesses_wanted; }
   bool has_vacancy() const { return !has_standby || !has_far_witness || lacks_witness(); }
   bool has_place_for(const Member& replica) const;
@@ -25,10 +28,14 @@ struct Cover {
 
   std::string_view primary_host;
   size_t witnesses_wanted;
+  // A lone witness then needs one of these on another host, which keeps a stopgap log or has failed to (W6).
+  bool needs_stopgap = false;
+  std::array<std::string_view, 2> stopgap_hosts;
 
   // Of those that are well.
   size_t disks = 0;
-  bool has_backer = false;  // on another host
+  std::string_view disk_host;  // of any one
+  bool has_backer = false;     // on another host
   bool uses_own_disk = false;
 
   // Of those that keep their places.

@@ -9,6 +9,8 @@ namespace ccr::protocol {
 // Writes become durable in order. A copy in memory has nothing to wait for, and always returns 0.
 using Ticket = uint64_t;
 
+inline constexpr uint64_t kStopgapBatchBytes = kMiB;  // and then one more entry
+
 struct HostWish {
   Role role = Role::kStandby;  // kPrimary: to restore from this copy
   std::vector<std::string> avoid;
@@ -37,12 +39,17 @@ class ReplicationEnvironment {
   virtual bool retain(uint64_t bytes) = 0;
   virtual Duration unix_time() { return {}; }  // only for annotations; 0 leaves them out
 
+  // Adds them to this host's stopgap log (W6), or with none tests its disk. They may be spilled. Each term
+  // has one call under way at most; on_stopgap_written.
+  virtual void write_stopgap(Term term, Mark after, std::vector<Entry> entries) = 0;
+
   virtual void read_bridge(Index after) = 0;  // for a Handback: one or more entries; on_bridge_read
 
   // Other copies.
   // Before a place() for which no reply waits, at each tick until it may. So many replicas are well.
   virtual bool may_repair(size_t /*replicas*/) { return true; }
-  virtual void place(const HostWish& wish) = 0;  // on_placed, unless another call follows first
+  // on_placed, unless another call follows first. It fails with ENOSPC if all hosts are known to refuse.
+  virtual void place(const HostWish& wish) = 0;
   // The target gets on_seeded and on_filled, and then this end on_resynced. One at a time. It must
   // outlast a restart of the guest.
   virtual void start_resync(const Member& target, const Checkpoint& start) = 0;

@@ -45,6 +45,8 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
     return void(next_ = 0);  // an Open shows if it went back
   member_.boot = ack.boot;
   reconciled_ = true;
+  logged_ = std::max(logged_, ack.logged);
+  has_failed_stopgap_ = ack.stopgap_failed;
   if (lease_from_ != Time() && now - lease_from_ >= kDeafAfter) returned_ = now;
   allowance_.on_credit(ack.credit);
   lease_from_ = std::max(lease_from_, sent);

@@ -63,6 +63,8 @@ class Follower {
 
   const Member& member() const { return member_; }  // with the boot that `held` is of
   Index held() const { return held_; }
+  Index logged() const { return logged_; }  // these two as in an Ack
+  bool has_failed_stopgap() const { return has_failed_stopgap_; }
   Time progressed() const { return progressed_; }
   bool has_just_returned(Time now) const { return now - returned_ < kLease; }  // from a long silence
   Readiness readiness() const { return readiness_; }
@@ -114,6 +116,8 @@ class Follower {
   Network* network_;
   Member member_;
   Index held_;
+  Index logged_ = 0;
+  bool has_failed_stopgap_ = false;
   Index next_ = 0;  // to send; 0 until it has answered an Open
   pacing::Allowance allowance_;
   LinkGauge gauge_;

@@ -42,7 +42,8 @@ class Followers {
   // Of those that are in sync and well.
   bool has_disk(Time now) const;
   bool has_backer(Time now) const;  // on another host
-  bool can_release(Time now) const { return has_disk(now) && has_backer(now); }
+  bool can_release(Time now) const { return has_disk(now) && has_backer(now) && !lacks_second_disk_; }
+  void set_lacks_second_disk(bool lacks) { lacks_second_disk_ = lacks; }  // no stopgap log can be one (W6)
   // Of the named ones that lag, or soon may, and are not lost. The log should keep what it lacks (L3).
   Follower* furthest_behind(Time now, std::optional<Role> role = std::nullopt);
   void on_opened(const Follower& follower) { opened_.insert(follower.member().id); }
@@ -65,6 +66,7 @@ class Followers {
   Context context_;
   const Log& log_;
   std::list<Follower> all_;
+  bool lacks_second_disk_ = false;
   Time timely_at_;           // when one on another host last had a lease, or none was heard
   std::set<CopyId> opened_;  // those that have a copy which this primary can go on with
 };

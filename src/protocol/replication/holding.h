@@ -16,6 +16,7 @@ struct Holding {
   Streams streams;
   Index applied = 0;
   uint64_t claimed_bytes = 0;  // by Environment::retain
+  Index doubled = 0;  // up to here no one disk's loss would lose an entry (W6); 0 if it might lose the image
 
   Keep keep(Environment& environment) const;                               // for the next update of `streams`
   Result<Entry> keep(const Entry& entry, Environment& environment) const;  // for `log`

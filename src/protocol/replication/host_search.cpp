@@ -37,7 +37,7 @@ std::string HostSearch::target_for(Role role) const {
 // First comes whatever lets output flow, then the standby, the far witness, and the second witness.
 std::optional<HostSearch::Step> HostSearch::next_step(const Cover& cover, Time now) const {
   using enum Step;
-  const bool has_disk = cover.disks > 0;
+  const bool has_disk = cover.has_enough_disks();
   const bool has_home = cover.witnesses_wanted > 1;
   const bool needs_disk = cover.lacks_witness() && (!has_disk || target_for(Role::kWitness).empty());
   // A witness on this host releases nothing by itself.
@@ -50,7 +50,7 @@ std::optional<HostSearch::Step> HostSearch::next_step(const Cover& cover, Time n
       // The only other host may be unfit for just one role.
       {failed_role_ == Role::kWitness ? kStandby : kWitnessHost, failed_role_ && !cover.has_backer},
       {kOwnDisk, trusted_disk && has_home && !has_disk},
-      {kWitnessHost, !has_disk},
+      {kWitnessHost, !has_disk && (cover.disks == 0 || !cover.has_far_witness)},
       {kStandby, !cover.has_standby && (has_disk || !doubts_own_disk_)},
       {kOwnDisk, trusted_disk && cover.has_far_witness},
       {kWitnessHost, !cover.has_far_witness || cover.lacks_witness()},
@@ -69,6 +69,7 @@ std::optional<HostSearch::Step> HostSearch::next_step(const Cover& cover, Time n
 bool HostSearch::is_due(const Cover& cover, Time now) {
   const bool is_short = cover.disks < cover.witnesses_wanted;
   short_of_disks_since_ = is_short ? std::optional(short_of_disks_since_.value_or(now)) : std::nullopt;
+  if (!is_short) finds_no_disk_ = has_met_full_disk_ = false;
   if (replacement_ && !context_.record().names(replacement_->leaving.id)) replacement_.reset();
   std::erase_if(slow_, [&](const auto& host) { return host.second <= now; });
   if (std::exchange(flowed_, cover.lets_output_flow()) && !flowed_) hurry();
@@ -96,6 +97,7 @@ void HostSearch::hurry() {
 }
 
 void HostSearch::end_round(Time now) {
+  finds_no_disk_ = has_met_full_disk_;
   tried_.clear();
   shunned_.clear();
   replacement_.reset();
@@ -155,9 +157,12 @@ std::optional<Member> HostSearch::on_placed(const Result<Member>& member, Time n
   const std::optional<Step> step = std::exchange(placing_, std::nullopt);
   if (!step) return std::nullopt;
   if (!member) {
+    has_met_full_disk_ |=
+        step == Step::kOwnDisk || (step == Step::kStandbysDisk && member.error().code == ENOSPC);
     on_refused(*step, member.error().message, now);
     return std::nullopt;
   }
+  if (member->role == Role::kWitness) finds_no_disk_ = has_met_full_disk_ = false;
   if (step == Step::kWitnessHost) stand_ins_.erase(member->host);
   if (step == Step::kStandbysDisk || step == Step::kAnyDisk) add_stand_in(member->host);
   tried_.clear();
@@ -212,6 +217,7 @@ void HostSearch::on_resync_failed(const Member& recruit, std::string obstacle, T
   if (recruit.host == context_.self.host) {
     doubt_own_disk(now);
     own_disk_shunned_until_ = now + kShunFor;
+    has_met_full_disk_ = true;
   } else {
     shunned_[recruit.host] = now + kShunFailedRecruitFor;
   }

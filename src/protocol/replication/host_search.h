@@ -35,6 +35,8 @@ class HostSearch {
   void add_stand_in(const std::string& host) { stand_ins_.insert(host); }
   bool is_stand_in(const std::string& host) const { return stand_ins_.contains(host); }
 
+  // No host has taken a witness in a whole round, and the primary's or the standby's disk is unable to.
+  bool finds_no_disk() const { return finds_no_disk_; }
   std::string obstacle() const;  // why the last tries failed
 
  private:
@@ -67,6 +69,8 @@ class HostSearch {
   std::map<std::string, Time> slow_;     // likewise
   std::set<std::string> stand_ins_;
   bool doubts_own_disk_ = false;
+  bool has_met_full_disk_ = false;  // since a witness was last placed
+  bool finds_no_disk_ = false;
   Time own_disk_shunned_until_{};
   Time next_move_home_{};
   Duration move_home_interval_{};

@@ -13,8 +13,13 @@ bool is_witness(const Follower* one) { return one->member().role == Role::kWitne
 }  // namespace
 
 Membership::Membership(const Context& context, Followers& followers, const Release& release,
-                       const HostSearch& search, Time now)
-    : context_(context), followers_(followers), release_(release), search_(search), proposed_(now) {}
+                       const SecondDisk& second_disk, const HostSearch& search, Time now)
+    : context_(context),
+      followers_(followers),
+      release_(release),
+      second_disk_(second_disk),
+      search_(search),
+      proposed_(now) {}
 
 // A replica that keeps stalling is still well only if no other could back replies, so a new one must.
 bool Membership::gives_way(const Follower& follower, Time now) const {
@@ -77,7 +82,7 @@ Cover Membership::cover_of(const Set& set) const {
   return cover;
 }
 
-// They join once the whole new set holds a fresh epoch.
+// They join once the whole new set holds a fresh epoch. A recruit takes all before that for doubled (W6).
 bool Membership::admit_joiners(Set& set, Time now) {
   Set joined = set;
   Index fresh = 0;
@@ -91,6 +96,7 @@ bool Membership::admit_joiners(Set& set, Time now) {
     return one->held() >= fresh && one->answers(now);
   };
   if (fresh == 0 || !std::ranges::all_of(joined, holds_fresh_epoch)) return false;
+  if (second_disk_.doubled_by(joined, now) < fresh) return false;
   set = std::move(joined);
   return true;
 }
@@ -175,15 +181,16 @@ bool Membership::floor_is_due(Time now) const {
 }
 
 bool Membership::propose(Set set, Time now) {
-  const std::optional<Mark> floor =
-      release_.floor((*std::ranges::min_element(set, {}, &Follower::held))->held());
+  const Index held = (*std::ranges::min_element(set, {}, &Follower::held))->held();
+  const std::optional<Mark> floor = release_.floor(std::min(held, second_disk_.doubled_by(set, now)));
   if (!floor || !has_read_ahead(set)) return false;
   if (*floor < context_.record().floor) return false;  // a swap has passed a slow joiner by
   // After a takeover, only its place in the list shows which witness is the far one.
   const Cover cover = cover_of(set);
   std::ranges::sort(set, {}, [&](const Follower* one) {
     return std::tuple(is_witness(one), !cover.is_far(one->member()), search_.is_stand_in(one->member().host),
-                      one != followers_.recorded(Role::kWitness), one->member().id);
+                      one != followers_.recorded(Role::kWitness), one == &followers_.back(),
+                      one->member().id);
   });
   Record record = context_.record();
   record.lagging = laggards_beside(set, now);

@@ -2,17 +2,15 @@
 // also carries the floor (W2), the witnesses' boots (W1), and the notaries that the keeper wants (N5).
 #pragma once
 
-#include "protocol/replication/host_search.h"
 #include "protocol/replication/release.h"
+#include "protocol/replication/second_disk.h"
 
 namespace ccr::protocol {
 
-inline constexpr Duration kDoubtLastDiskAfter = 125ms;  // another is then sought, and need not wait for it
-
 class Membership {
  public:
-  Membership(const Context& context, Followers& followers, const Release& release, const HostSearch& search,
-             Time now);
+  Membership(const Context& context, Followers& followers, const Release& release,
+             const SecondDisk& second_disk, const HostSearch& search, Time now);
 
   void tick(Time now);                                       // proposes the next record, if one is due
   bool gives_way(const Follower& follower, Time now) const;  // though well, to any that can take its place
@@ -36,6 +34,7 @@ class Membership {
   Context context_;
   Followers& followers_;
   const Release& release_;
+  const SecondDisk& second_disk_;
   const HostSearch& search_;
   std::optional<Time> faltering_since_;  // of a replica on another host
   Time proposed_;

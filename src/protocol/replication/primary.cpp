@@ -32,8 +32,9 @@ Primary::Primary(const Context& context, Repair& repair, Inheritance inheritance
       gateways_(context, term_, holding_.streams, inheritance.silences, now),
       blame_(context, term_, gateways_, now),
       followers_(context, holding_.log, now),
-      release_(context, term_, followers_, holding_.log),
-      replicas_(context, followers_, release_, holding_.log, holding_.streams, repair, now) {
+      second_disk_(context, followers_, holding_, repair.search),
+      release_(context, term_, followers_, holding_),
+      replicas_(context, followers_, release_, second_disk_, holding_.log, holding_.streams, repair, now) {
   const Mark inherited = holding_.log.last().mark();
   take_over_from(inheritance.predecessor, repair.search);
   // Once every replica has this entry it has reconciled, and all that was inherited may be released (R5).
@@ -182,6 +183,7 @@ void Primary::on_record(Time now) {
 
 void Primary::forgive(Duration stall) {
   gateways_.forgive(stall);
+  stopgap().forgive(stall);
   for (Follower& follower : followers_) follower.forgive(stall);
 }
 
@@ -269,6 +271,7 @@ Time Primary::tick(Time now) {
   if (!is_vetting(now)) {
     followers_.look_for_queue(now);
     due = lag_watch_.tick(!frozen_ && !switching_since_, now);
+    second_disk_.tick(now);
     replicas_.tick(!keeps_bridge(now) && !dispute_.must_be_recorded_first(), now);
     dispute_.tick(now);
     due = std::min(due, release_.tick(now));
@@ -333,7 +336,12 @@ void Primary::send_to_replicas(Time now) {
     next_heartbeat_ = now;
   }
   const bool has_laggard = followers_.furthest_behind(now) != nullptr;
-  const bool beats = std::exchange(had_laggard_, has_laggard) != has_laggard || now >= next_heartbeat_;
+  const bool wants_stopgap =
+      std::ranges::any_of(followers_, std::bind_front(&SecondDisk::asks, &second_disk_));
+  const bool beats =
+      had_laggard_ != has_laggard || wanted_stopgap_ != wants_stopgap || now >= next_heartbeat_;
+  had_laggard_ = has_laggard;
+  wanted_stopgap_ = wants_stopgap;
   if (beats) {
     const bool idle = std::exchange(released_at_heartbeat_, released_) == holding_.applied;
     next_heartbeat_ = now + (idle ? kIdleHeartbeatInterval : kHeartbeatInterval);
@@ -350,6 +358,7 @@ void Primary::send_to_replicas(Time now) {
     // (R5). A laggard may outlast this term (L2).
     heartbeat.released = follower.awaited() || follower.is_lagging() ? released_ : holding_.applied;
     heartbeat.first_retained = has_laggard ? first_retained(follower, now) : 0;
+    heartbeat.wants_stopgap = second_disk_.asks(follower);
     // A witness on this host reaches nothing that this copy does not.
     const bool is_elsewhere = followers_.is_elsewhere(follower);
     heartbeat.stuck = is_stuck && is_elsewhere;

@@ -83,6 +83,7 @@ class Primary {
   const Gateways& gateways() const { return gateways_; }
   Queries& queries() { return gateways_.queries(); }
   ReplicaSet& replicas() { return replicas_; }
+  Stopgap& stopgap() { return second_disk_.stopgap(); }
 
   // Once the guest has stopped.
   bool stopping() const { return stopping_; }
@@ -120,6 +121,7 @@ class Primary {
   Gateways gateways_;
   Blame blame_;
   Followers followers_;
+  SecondDisk second_disk_;
   Release release_;
   ReplicaSet replicas_;
   LagWatch lag_watch_{context_, followers_, holding_.log};
@@ -130,6 +132,7 @@ class Primary {
   Index digest_at_ = 0;
   Index released_at_heartbeat_ = 0;
   bool had_laggard_ = false;
+  bool wanted_stopgap_ = false;
   Time next_heartbeat_{};
   Time next_floor_{};
   uint64_t floor_ = 0;

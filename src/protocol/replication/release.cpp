@@ -43,7 +43,7 @@ std::optional<Index> Release::held_by_all() const {
            std::ranges::any_of(record.replicas, is_elsewhere) && restarted_witness(record) == nullptr;
   };
   if (!holds_for_all_records(backs_replies)) return std::nullopt;
-  Index held = log_.last().index;
+  Index held = doubled_;
   for (const Follower& follower : followers_) {
     if (follower.awaited()) held = std::min(held, follower.held());
   }

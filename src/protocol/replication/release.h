@@ -1,17 +1,23 @@
-// What a primary's output waits for: its in-sync replicas (R2), in the boots that the record names (W1), and
-// the notaries' note while only one disk has it (W4). An unsettled swap may be the record by now, so output
-// must satisfy each of those too (N4).
+// What a primary's output waits for: its in-sync replicas (R2), in the boots that the record names (W1), a
+// second disk (W6), and the notaries' note while only one witness has it (W4). An unsettled swap may be the
+// record by now, so output must satisfy each of those too (N4).
 #pragma once
 
 #include "protocol/replication/followers.h"
+#include "protocol/replication/holding.h"
 #include "protocol/replication/notes.h"
 
 namespace ccr::protocol {
 
 class Release {
  public:
-  Release(const Context& context, Term term, const Followers& followers, const Log& log)
-      : context_(context), term_(term), followers_(followers), log_(log), notes_(context, term) {}
+  Release(const Context& context, Term term, const Followers& followers, const Holding& holding)
+      : context_(context),
+        term_(term),
+        followers_(followers),
+        log_(holding.log),
+        doubled_(holding.doubled),
+        notes_(context, term) {}
 
   void on_epoch_end(Index index) { epoch_ends_.push_back(index); }
   void on_noted(const Mark& mark, const Signature& signature) { notes_.on_answer(mark, signature); }
@@ -45,6 +51,7 @@ class Release {
   Term term_;
   const Followers& followers_;
   const Log& log_;
+  const Index& doubled_;
   Notes notes_;
   Index acknowledged_ = 0;        // the last epoch of this term that all in-sync replicas hold, by its end
   std::deque<Index> epoch_ends_;  // after that

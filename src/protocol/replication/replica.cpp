@@ -31,6 +31,7 @@ void Replica::on_seeded(Checkpoint start) {
   stored_ = start.position.index;
   if (context_.self.role == Role::kWitness) start.streams = {};  // they are on its disk
   holding_ = Holding{Log(start.position), std::move(start.streams), start.position.index};
+  holding_->doubled = stored_;  // by the time that a record names this copy
 }
 
 void Replica::on_stored(Ticket ticket) {
@@ -53,18 +54,33 @@ void Replica::refuse(Lane lane, Refusal::Cause cause, const std::string& reason,
   context_.network.send(primary_, lane, Refusal{term_, cause, reason, damage});
 }
 
+void Replica::on_stall(Duration stall) {
+  stalled_ += stall;
+  stopgap_.forgive(stall);
+}
+
+void Replica::on_stopgap_written(Term term, const Result<>& outcome, Time now) {
+  stopgap_.on_written(term, outcome, now);
+  owes_data_ack_ |= reconciled_;
+}
+
+void Replica::accept_term(Term term) {
+  note_released();
+  term_ = term;
+  reconciled_ = keeps_stopgap_ = false;
+  stamp_ = 0;
+  stopgap_ = Stopgap(context_.environment, term);
+  if (!is_broken()) barrier_ = context_.environment.store_term(term);
+}
+
 bool Replica::admit(PeerId from, Lane lane, Term term, Time now) {
   if (const Term highest = std::max(term_, context_.record().term); term < highest) {
     context_.network.send(from, lane, Refusal{highest, Refusal::Cause::kNewerTerm, {}});
     return false;
   }
   if (term > term_) {
-    note_released();
-    term_ = term;
-    reconciled_ = false;
-    stamp_ = 0;
+    accept_term(term);
     lease_free_ = std::min(answered_, now) + kLeaseOutwait;
-    if (!is_broken()) barrier_ = context_.environment.store_term(term);
   }
   primary_ = from;
   if (is_broken()) refuse(lane, Refusal::Cause::kUnusable, broken_, damage_);
@@ -75,8 +91,10 @@ void Replica::on_heartbeat(Lane lane, const Heartbeat& heartbeat) {
   stamp_ = std::max(stamp_, heartbeat.stamp);
   announced_version_ = heartbeat.record_version;
   owes_control_ack_ |= lane == Lane::kControl;
+  if (lane == Lane::kControl) keeps_stopgap_ = heartbeat.wants_stopgap;
   if (!reconciled_) return;
   heard_released_ = std::max(heard_released_.value_or(0), heartbeat.released);
+  holding_->doubled = std::max(holding_->doubled, std::min(heartbeat.released, holding_->log.last().index));
   if (lane == Lane::kControl) first_retained_ = heartbeat.first_retained;
 }
 
@@ -112,7 +130,7 @@ std::optional<Index> Replica::common_index(const History& history) const {
 void Replica::on_open(const Open& open) {
   if (!holding_) return;
   note_released();
-  Log& log = holding_->log;
+  const Log& log = holding_->log;
   const Index base = open.history.runs.front().first;
   const bool extends = reconciled_ || log.last().term == term_;
   const std::optional<Index> common = extends ? log.last().index : common_index(open.history);
@@ -122,14 +140,35 @@ void Replica::on_open(const Open& open) {
     return refuse(Lane::kData, Refusal::Cause::kUnusable, describe(kLost, "it is too old"), kLost);
   }
 
-  if (*common < log.last().index) {
-    log.truncate_after(*common);
-    std::erase_if(writes_, [&](const Write& write) { return write.index > *common; });
-    stored_ = std::min(stored_, *common);
-    barrier_ = context_.environment.store_truncation(*common);
-  }
+  truncate_after(*common);
   reconciled_ = owes_data_ack_ = true;
   context_.network.send(primary_, Lane::kData, Opened{term_, *common});
+}
+
+void Replica::truncate_after(Index index) {
+  if (index >= holding_->log.last().index) return;
+  holding_->log.truncate_after(index);
+  holding_->doubled = std::min(holding_->doubled, index);
+  std::erase_if(writes_, [&](const Write& write) { return write.index > index; });
+  stored_ = std::min(stored_, index);
+  barrier_ = context_.environment.store_truncation(index);
+}
+
+// It drops entries only as the primary that wrote `goal` would have made it (R5).
+Result<> Replica::extend(const std::vector<Entry>& entries, const Mark& goal) {
+  Log& log = holding_->log;
+  if (log.last().mark() >= goal) return fail("the copy has gone further meanwhile");
+  accept_term(std::max(term_, goal.term));
+  for (const Entry& entry : entries) {
+    const Index previous = entry.position.index - 1;
+    const bool fits =
+        previous >= released() && previous <= log.last().index && entry.follows(log.position(previous));
+    if (!fits) return fail("entry {} does not fit the copy's log", entry.position.index);
+    truncate_after(previous);
+    writes_.push_back({context_.environment.store_entry(entry), entry.position.index});
+    log.append(entry.without_body());
+  }
+  return {};
 }
 
 // A witness has each entry on its disk, and needs the body again only for a Relay.
@@ -170,6 +209,7 @@ void Replica::apply_through(Index index, uint64_t most_bytes) {
 
 Time Replica::tick(Readiness reach, Time now) {
   const Time due = acknowledge(reach, now);
+  if (keeps_stopgap_ && is_following(now) && !is_broken()) stopgap_.tick(*holding_, now);
   return std::min(due, watch_for_swap(now));
 }
 
@@ -204,7 +244,9 @@ Time Replica::acknowledge(Readiness reach, Time now) {
                 context_.self.boot,
                 shows_whole ? holding_->log.position(holding_->log.last_epoch_end(stored_)).mark() : Mark(),
                 outwaits ? static_cast<uint64_t>((lease_free_ - now).count()) : 0,
-                static_cast<uint64_t>(stalled_ / 1ms)};
+                static_cast<uint64_t>(stalled_ / 1ms),
+                holding_ ? stopgap_.reach(*holding_) : 0,
+                stopgap_.has_failed(now)};
   if (std::exchange(owes_data_ack_, false)) context_.network.send(primary_, Lane::kData, ack);
   if (std::exchange(owes_control_ack_, false)) context_.network.send(primary_, Lane::kControl, ack);
   return Time::max();

@@ -16,7 +16,8 @@ class Replica {
   void on_seeded(Checkpoint start);
   void on_filled() { filled_ = true; }
   void on_stored(Ticket ticket);
-  void on_stall(Duration stall) { stalled_ += stall; }
+  void on_stall(Duration stall);
+  void on_stopgap_written(Term term, const Result<>& outcome, Time now);
   void on_more_credit() { owes_data_ack_ |= reconciled_; }
   void on_store_failed(const std::string& reason, Refusal::Damage damage = Refusal::Damage::kNone);
   // It stays whole, with all that it has acknowledged, and its primary goes on without it.
@@ -53,12 +54,17 @@ class Replica {
   const std::optional<Holding>& holding() const { return holding_; }
   // The last epoch end that a witness holds, once `term` has fenced it.
   std::optional<Index> restore_point(Term term) const;
+  // For a witness that no primary leads: entries from stopgap logs, on the way to that one (W6). Then see
+  // is_synced.
+  Result<> extend(const std::vector<Entry>& entries, const Mark& goal);
   // Applies every whole epoch and drops the rest. The replica is then of no more use. If that fails, it is
   // broken.
   std::optional<Inheritance> bequeath();
 
  private:
   std::optional<Index> common_index(const History& history) const;
+  void accept_term(Term term);
+  void truncate_after(Index index);
   Time acknowledge(Readiness reach, Time now);
   Time watch_for_swap(Time now);
   Result<Entry> keep(const Entry& entry) const;
@@ -74,6 +80,8 @@ class Replica {
   Refusal::Damage damage_ = Refusal::Damage::kNone;
 
   Term term_;
+  Stopgap stopgap_{context_.environment, term_};
+  bool keeps_stopgap_ = false;
   PeerId primary_ = 0;
   bool reconciled_ = false;
   uint64_t stamp_ = 0;

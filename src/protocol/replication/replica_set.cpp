@@ -19,14 +19,16 @@ void sift(std::vector<Repair::Recruit>& recruits, const auto& stays) {
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(const Context& context, Followers& followers, const Release& release, const Log& log,
-                       const Streams& streams, Repair& repair, Time now)
+ReplicaSet::ReplicaSet(const Context& context, Followers& followers, const Release& release,
+                       const SecondDisk& second_disk, const Log& log, const Streams& streams, Repair& repair,
+                       Time now)
     : context_(context),
       followers_(followers),
+      second_disk_(second_disk),
       log_(log),
       streams_(streams),
       repair_(repair),
-      membership_(context, followers, release, repair.search, now) {
+      membership_(context, followers, release, second_disk, repair.search, now) {
   sift(recruits_, [&](const Recruit& one) { return resume(one, now); });
 }
 
@@ -162,6 +164,7 @@ void ReplicaSet::reassure_recruit(const Heartbeat& heartbeat) {
 Cover ReplicaSet::cover(Time now, CopyId without) const {
   const Recruit* unfilled = repair_.unfilled();
   Cover strict(context_.record());
+  second_disk_.describe_to(strict, now);
   Cover patient = strict;
   for (const Role role : {Role::kStandby, Role::kWitness}) {
     for (const Follower& one : followers_) {
@@ -343,7 +346,7 @@ std::string ReplicaSet::why_needless(const Recruit& recruit, Time now) {
   if (others.has_place_for(member)) {
     others.add(member);
     if (recruit.filled || !recruit.is_enough || others.lets_output_flow()) return "";
-    return others.disks == 0 ? "a disk is needed first" : "a replica on another host is needed first";
+    return others.has_enough_disks() ? "a replica on another host is needed first" : "a disk is needed first";
   }
   if (member.host == context_.self.host && !others.uses_own_disk && others.witnesses_wanted > 1) {
     if (is_disputed) return "the copies differ";

@@ -16,10 +16,11 @@ struct Laggard {
 
 class ReplicaSet {
  public:
-  ReplicaSet(const Context& context, Followers& followers, const Release& release, const Log& log,
-             const Streams& streams, Repair& repair, Time now);
+  ReplicaSet(const Context& context, Followers& followers, const Release& release,
+             const SecondDisk& second_disk, const Log& log, const Streams& streams, Repair& repair, Time now);
 
   Followers& followers() { return followers_; }
+  const SecondDisk& second_disk() const { return second_disk_; }
   Follower* find(CopyId id) { return followers_.find(id); }
   std::vector<Laggard> laggards(Time now) const;
   uint64_t count_lags() const { return lags_; }  // that have begun in this term
@@ -69,6 +70,7 @@ class ReplicaSet {
 
   Context context_;
   Followers& followers_;
+  const SecondDisk& second_disk_;
   const Log& log_;
   const Streams& streams_;
 

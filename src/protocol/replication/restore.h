@@ -17,9 +17,10 @@ class Restore {
   const Member& source() const { return source_; }  // the inviter, until it has chosen
   // The source may have restarted since it answered, and gone back.
   bool is_as_promised(const Position& fetched) const { return promised_ && fetched.mark() >= *promised_; }
-  std::vector<Member> overdue(Time now) const;             // the witnesses without which it cannot choose
-  Term term() const { return term_; }                      // 0 until it has won
-  const std::string& failure() const { return failure_; }  // if not empty, it is over
+  std::vector<Member> overdue(Time now) const;               // the witnesses without which it cannot choose
+  Index doubled() const { return doubled_.at(source_.id); }  // once it has chosen; as in a Holding
+  Term term() const { return term_; }                        // 0 until it has won
+  const std::string& failure() const { return failure_; }    // if not empty, it is over
 
  private:
   void campaign(Time now);
@@ -36,7 +37,8 @@ class Restore {
   Term term_ = 0;
   Time won_at_{};
   std::map<CopyId, std::optional<Mark>> held_;  // by each witness that is fenced; nothing if it is lost
-  std::optional<Mark> promised_;                // by the one that is being read
+  std::map<CopyId, Index> doubled_;
+  std::optional<Mark> promised_;  // by the one that is being read
   Time standby_heard_{};
   Time next_message_{};
   Time next_inquiry_{};

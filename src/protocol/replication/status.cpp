@@ -60,8 +60,9 @@ std::optional<std::string> Shortfalls::why_holding() const {
   if (const Follower* witness = release.restarted_witness())
     return waiting_for(fmt::format("a record of the restart of {}", describe(witness->member())));
   if (!release.releasable(now)) return "no replica on another host is in sync" + set.describe_repair();
+  if (followers.has_backer(now) && !followers.can_release(now)) return waiting_for("a second disk");
   if (release.notes().wait(now) < kDropReplicaAfter / 2) return std::nullopt;
-  return fmt::format("only one disk keeps replies: waiting for the notaries on {}{}",
+  return fmt::format("only one witness is in sync: waiting for the notaries on {}{}",
                      fmt::join(release.notes().missing(), ", "), set.describe_repair());
 }
 
@@ -105,8 +106,11 @@ std::optional<std::string> Shortfalls::why_one_disk() const {
     return one.recorded && !one.leaving && one.member().role == Role::kWitness;
   };
   if (!context.record().has_notaries()) return std::nullopt;
-  if (std::ranges::count_if(followers, stays) < 2)
-    return describe_absence(Role::kWitness, "second witness", "only one disk keeps replies");
+  if (std::ranges::count_if(followers, stays) < 2) {
+    return describe_absence(
+        Role::kWitness, "second witness",
+        set.second_disk().has_gap() ? "only one disk keeps replies" : "only one disk has a current copy");
+  }
   // While the workload is idle, no entry fails on such a disk.
   for (const Follower& one : followers) {
     const bool is_full = one.readiness() == Readiness::kDiskFull;

@@ -1,0 +1,21 @@
+// How `ccr recover` has a witness take entries from stopgap logs (W6). See docs/formats/stopgap.md.
+#pragma once
+
+#include "protocol/replication/stretch.h"
+
+namespace ccr::control {
+
+inline constexpr std::string_view kExtendPurpose = "extend";  // the link of the command to the witness's host
+inline constexpr std::string_view kStopgapPurpose = "stopgap";  // and of that host to one with a log
+
+struct Extension {
+  protocol::Member witness;
+  std::vector<protocol::Stretch> stretches;
+  protocol::Mark least;  // unless they lead this far, the witness stays as it is
+  bool dry_run = false;
+};
+
+void to_json(nlohmann::json& json, const Extension& extension);
+void from_json(const nlohmann::json& json, Extension& extension);
+
+}  // namespace ccr::control

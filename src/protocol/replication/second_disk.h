@@ -1,0 +1,56 @@
+// How a primary has each entry on two hosts' disks before it is noted or released (W6). It is then doubled.
+// Usually two witnesses do that. While one is missing, a stopgap log on the primary's or the standby's host
+// takes its place: with the missing witness's copy, such logs make a whole second one.
+//
+// Only a disk that has failed excuses that. The second copy then has a gap, until two witnesses are in sync.
+#pragma once
+
+#include "protocol/replication/followers.h"
+#include "protocol/replication/host_search.h"
+#include "protocol/replication/stopgap.h"
+
+namespace ccr::protocol {
+
+inline constexpr Duration kDoubtLastDiskAfter = 125ms;  // another is then sought, and need not wait for it
+
+class SecondDisk {
+ public:
+  using Set = std::vector<Follower*>;
+
+  // It raises Holding::doubled.
+  SecondDisk(const Context& context, Followers& followers, Holding& holding, const HostSearch& search);
+
+  void tick(Time now);  // before a swap is proposed, and before Release::tick
+  Stopgap& stopgap() { return stopgap_; }
+
+  Index doubled_by(const Set& set, Time now) const;  // if those replicas were the ones in sync
+  void describe_to(Cover& cover, Time now) const;
+  bool asks(const Follower& follower) const;  // to keep a stopgap log
+  bool has_gap() const { return has_gap_; }
+
+ private:
+  // What the other hosts' disks can do for a witness that is alone.
+  struct Help {
+    std::optional<Index> logged;  // nothing if no log can go on
+    bool is_excused = false;
+  };
+
+  Help help_for(const Follower& witness, const Set& set, Time now) const;
+  bool is_excused() const { return has_gap_ || !context_.record().has_notaries(); }
+  bool has_own_disk_failed(Time now) const;
+  bool can_log_here(Time now) const { return stopgap_.can_go_on(holding_) && !has_own_disk_failed(now); }
+  const Follower* home_witness() const;  // in sync or not
+  void arrange_logs(const Follower* witness, Time now);
+
+  Context context_;
+  Followers& followers_;
+  Holding& holding_;
+  const HostSearch& search_;
+  Stopgap stopgap_;
+  Set in_sync_;  // during a tick
+  bool has_gap_ = false;
+  bool asks_standby_ = false;
+  std::string witness_host_;  // where a log would be of no use
+};
+
+}  // namespace ccr::protocol

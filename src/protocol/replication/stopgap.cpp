@@ -1,0 +1,46 @@
+#include "protocol/replication/stopgap.h"
+
+#include "protocol/timing.h"
+
+namespace ccr::protocol {
+namespace {
+
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kRetryAfter = 250ms;
+
+}  // namespace
+
+bool Stopgap::can_go_on(const Holding& holding) const {
+  return holding.doubled != 0 && holding.log.base().index <= reach(holding);
+}
+
+bool Stopgap::has_failed(Time now) const {
+  return now < failed_until_ || (writing_ && now - began_ >= kDropReplicaAfter);
+}
+
+// With nothing to write it tests the disk, since replies may be waiting for a witness that it cannot take.
+void Stopgap::tick(const Holding& holding, Time now) {
+  if (writing_ || (has_failed(now) && now - began_ < kRetryAfter)) return;
+  const Log& log = holding.log;
+  const Index after = can_go_on(holding) ? reach(holding) : log.last().index;
+  if (after == log.last().index && now - began_ < kProbeInterval) return;
+  std::vector<Entry> entries;
+  for (Index last = after; last < log.last().index && log.bytes_between(after, last) < kStopgapBatchBytes;)
+    entries.push_back(log.entry(++last));
+  writing_ = entries.empty() ? written_ : entries.back().position.index;
+  began_ = now;
+  environment_->write_stopgap(term_, log.position(after).mark(), std::move(entries));
+}
+
+void Stopgap::on_written(Term term, const Result<>& outcome, Time now) {
+  if (term != term_ || !writing_) return;
+  if (outcome) written_ = *writing_;
+  writing_.reset();
+  const bool has_worked = outcome && now - began_ < kDropReplicaAfter;
+  if (!has_worked && failed_until_ == Time())
+    environment_->note("cannot keep a stopgap log: " +
+                       (outcome ? "the disk stalls" : outcome.error().message));
+  failed_until_ = has_worked ? Time() : now + kProbeInterval + kDropReplicaAfter;
+}
+
+}  // namespace ccr::protocol

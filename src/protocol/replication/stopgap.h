@@ -1,0 +1,31 @@
+// How a primary or a standby fills its host's stopgap log in one term: with the entries that may be on one
+// disk only, while a witness is missing (W6).
+#pragma once
+
+#include "protocol/replication/holding.h"
+
+namespace ccr::protocol {
+
+class Stopgap {
+ public:
+  Stopgap(Environment& environment, Term term) : environment_(&environment), term_(term) {}
+
+  void tick(const Holding& holding, Time now);  // while it is wanted
+  void on_written(Term term, const Result<>& outcome, Time now);
+  void forgive(Duration stall) { began_ += stall; }
+
+  // Each entry up to here is doubled, or in the log.
+  Index reach(const Holding& holding) const { return std::max(holding.doubled, written_); }
+  bool can_go_on(const Holding& holding) const;  // it has the entries that come next
+  bool has_failed(Time now) const;               // its disk is full or broken, or has stalled
+
+ private:
+  Environment* environment_;
+  Term term_;
+  Index written_ = 0;
+  std::optional<Index> writing_;  // what written_ will be
+  Time began_{};                  // the last write
+  Time failed_until_{};
+};
+
+}  // namespace ccr::protocol

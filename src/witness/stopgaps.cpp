@@ -1,0 +1,191 @@
+#include "witness/stopgaps.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "base/hash.h"
+#include "witness/direct_file.h"
+#include "witness/folder.h"
+
+namespace ccr::witness {
+namespace {
+
+using protocol::Stretch;
+
+constexpr uint64_t kBlankBytes = 256 * kKiB;  // of zeros, over which a write changes no metadata
+constexpr uint64_t kFullBytes = 16 * kMiB;    // a file with this much takes no further batch
+constexpr uint64_t kLeastFreeBytes = 16 * kMiB;
+constexpr uint64_t kLeastFreeInodes = 64;
+
+}  // namespace
+
+void Stopgaps::load() {
+  for (const Path& path : list_directory(folder_).value_or(std::vector<Path>())) {
+    const uint64_t id = std::strtoull(path.filename().c_str(), nullptr, 16);
+    if (const Result<> loaded = path == path_of(id) ? load(id) : Result<>(); !loaded)
+      spdlog::warn("cannot use the stopgap log {}, which is kept: {}", path.string(), loaded.error().message);
+  }
+}
+
+// Its last write may have been torn, so nothing is added to it.
+Result<> Stopgaps::load(uint64_t id) {
+  File file{.id = id, .can_grow = false};
+  for (const StopgapBatch& batch : CCR_TRY(read_batches(id))) {
+    batch.add_to(file.stretches);
+    if (!batch.entries.empty()) file.name = batch.name;
+  }
+  file.end = CCR_TRY(DirectFile::open(path_of(id), O_RDONLY).and_then(&DirectFile::size));
+  const std::scoped_lock lock(mutex_);
+  files_.push_back(std::move(file));
+  return {};
+}
+
+Result<std::vector<StopgapBatch>> Stopgaps::read_batches(uint64_t id) const {
+  return decode_stopgap(id, CCR_TRY(read_file(path_of(id), kFullBytes + kStopgapFrame.max_size)));
+}
+
+Result<uint64_t> Stopgaps::make_blank() const {
+  const uint64_t id = random_id();
+  CCR_TRY(make_private_directory(folder_));
+  const DirectFile file = CCR_TRY(DirectFile::open(path_of(id), O_WRONLY | O_CREAT | O_EXCL));
+  AlignedBuffer zeros;
+  const Result<> made = file.write_durably(zeros.padded(Bytes(kBlankBytes)), 0).and_then([&] {
+    return sync_directory(folder_);
+  });
+  if (!made) std::ignore = remove_file(path_of(id));
+  return made.map([&] { return id; });
+}
+
+Result<> Stopgaps::keep_blanks(size_t count) {
+  size_t kept = 0;
+  remove_if([&](const File& file) { return file.stretches.empty() && (!file.can_grow || kept++ >= count); });
+  for (; kept < count; ++kept) {
+    CCR_TRY(check_room());
+    const uint64_t id = CCR_TRY(make_blank());
+    const std::scoped_lock lock(mutex_);
+    files_.push_back({id});
+  }
+  return {};
+}
+
+// The witness that ends the need for a log may have to go on the same disk.
+Result<> Stopgaps::check_room() {
+  const uint64_t room = CCR_TRY(room_for_files(folder_.parent_path(), kLeastFreeInodes));
+  const std::scoped_lock lock(mutex_);
+  uint64_t taken = 0;
+  for (const File& file : files_) taken += file.end;
+  if (room >= taken + kLeastFreeBytes) return {};
+  return tl::unexpected(Error{fmt::format("the disk of {} is too full", folder_.string()), ENOSPC});
+}
+
+Result<Stopgaps::File*> Stopgaps::take_file(protocol::WorkloadId workload) {
+  std::unique_lock lock(mutex_);
+  File* found = nullptr;
+  for (File& file : files_) {
+    const bool suits = file.is_of(workload) || (file.stretches.empty() && found == nullptr);
+    if (suits && file.can_grow && !file.is_busy) found = &file;
+  }
+  if (found == nullptr) {
+    lock.unlock();
+    const uint64_t id = CCR_TRY(make_blank());
+    lock.lock();
+    found = &files_.emplace_back(File{id});
+  }
+  found->is_busy = true;
+  return found;
+}
+
+Result<uint64_t> Stopgaps::write(const File& file, const StopgapBatch& batch) const {
+  SectorFrame frame;
+  const ByteView sectors = CCR_TRY(encode(batch, file.id, file.end, frame));
+  const DirectFile opened = CCR_TRY(DirectFile::open(path_of(file.id), O_WRONLY));
+  CCR_TRY(opened.write_durably(sectors, file.end));
+  return sectors.size();
+}
+
+Result<> Stopgaps::append(const StopgapBatch& batch) {
+  CCR_TRY(check_room());
+  File& file = *CCR_TRY(take_file(batch.workload));
+  const Result<uint64_t> written = write(file, batch);
+  const std::scoped_lock lock(mutex_);
+  if (written && !batch.entries.empty()) {
+    file.end += *written;
+    file.name = batch.name;
+    batch.add_to(file.stretches);
+  }
+  file.can_grow = written && file.end < kFullBytes;
+  file.is_busy = false;
+  return written.map([](uint64_t) {});
+}
+
+std::vector<Stretch> Stopgaps::list() {
+  std::vector<Stretch> pieces;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const File& file : files_) pieces.insert(pieces.end(), file.stretches.begin(), file.stretches.end());
+  }
+  std::ranges::sort(pieces, {},
+                    [](const Stretch& one) { return std::tuple(one.workload, one.generation, one.last); });
+  std::vector<Stretch> joined;
+  for (Stretch& piece : pieces) add_stretch(joined, std::move(piece));
+  return joined;
+}
+
+std::map<protocol::WorkloadId, std::string> Stopgaps::workloads() {
+  const std::scoped_lock lock(mutex_);
+  std::map<protocol::WorkloadId, std::string> names;
+  for (const File& file : files_) {
+    if (!file.stretches.empty()) names[file.stretches[0].workload] = file.name;
+  }
+  return names;
+}
+
+Result<> Stopgaps::read(const Stretch& stretch,
+                        const std::function<Result<>(const protocol::Entry&)>& visit) {
+  protocol::Mark next{stretch.last.term, stretch.after.index + 1};
+  const auto has_next = [&](const File& file) {
+    return file.is_of(stretch.workload) && std::ranges::any_of(file.stretches, [&](const Stretch& one) {
+             return one.generation == stretch.generation && one.has(next);
+           });
+  };
+  while (stretch.has(next)) {
+    std::unique_lock lock(mutex_);
+    const auto file = std::ranges::find_if(files_, has_next);
+    if (file == files_.end()) return fail("no stopgap log has entry {}", next.index);
+    const uint64_t id = file->id;
+    lock.unlock();
+    const protocol::Mark first = next;
+    for (const StopgapBatch& batch : CCR_TRY(read_batches(id))) {
+      for (const protocol::Entry& entry : batch.entries) {
+        if (batch.generation != stretch.generation || entry.position.mark() != next || !stretch.has(next))
+          continue;
+        CCR_TRY(visit(entry));
+        ++next.index;
+      }
+    }
+    if (next == first) return fail("{} is damaged at entry {}", path_of(id).string(), next.index);
+  }
+  return {};
+}
+
+void Stopgaps::remove(protocol::WorkloadId workload, const std::function<bool(const Stretch&)>& is_obsolete) {
+  remove_if([&](const File& file) {
+    return file.is_of(workload) && std::ranges::all_of(file.stretches, is_obsolete);
+  });
+}
+
+// A file that cannot be removed is found again at the next start.
+void Stopgaps::remove_if(const std::function<bool(const File&)>& goes) {
+  std::vector<uint64_t> ids;
+  {
+    const std::scoped_lock lock(mutex_);
+    files_.remove_if([&](const File& file) {
+      if (file.is_busy || !goes(file)) return false;
+      ids.push_back(file.id);
+      return true;
+    });
+  }
+  for (const uint64_t id : ids) std::ignore = remove_file(path_of(id));
+}
+
+}  // namespace ccr::witness

@@ -1,0 +1,62 @@
+// A host's stopgap logs: the entries that its primaries and standbys wrote while a witness was missing (W6).
+// Nothing but `ccr recover` reads them. Any thread may call, and all but the two lists block on the disk.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <mutex>
+
+#include "witness/stopgap_file.h"
+
+namespace ccr::witness {
+
+class Stopgaps {
+ public:
+  explicit Stopgaps(Path folder) : folder_(std::move(folder)) {}
+
+  void load();  // first. A file that it cannot read is left alone.
+
+  // Durable on return. It fails before the logs would take more than they leave free.
+  Result<> append(const StopgapBatch& batch);
+  // So that a log's first write creates no file.
+  Result<> keep_blanks(size_t count);
+
+  std::vector<protocol::Stretch> list();
+  std::map<protocol::WorkloadId, std::string> workloads();  // with their names
+  // In order. It may be a part of one that was listed.
+  Result<> read(const protocol::Stretch& stretch,
+                const std::function<Result<>(const protocol::Entry&)>& visit);
+  // The files of that workload in which every stretch is so.
+  void remove(protocol::WorkloadId workload,
+              const std::function<bool(const protocol::Stretch&)>& is_obsolete);
+
+ private:
+  struct File {
+    uint64_t id = 0;
+    uint64_t end = 0;
+    bool can_grow = true;
+    bool is_busy = false;
+    std::string name{};                          // of its one workload
+    std::vector<protocol::Stretch> stretches{};  // none in a blank
+
+    bool is_of(protocol::WorkloadId workload) const {
+      return !stretches.empty() && stretches[0].workload == workload;
+    }
+  };
+
+  Path path_of(uint64_t id) const { return folder_ / fmt::format("{:016x}", id); }
+  Result<> load(uint64_t id);
+  Result<std::vector<StopgapBatch>> read_batches(uint64_t id) const;
+  Result<uint64_t> make_blank() const;
+  Result<> check_room();
+  Result<File*> take_file(protocol::WorkloadId workload);  // it is then busy
+  Result<uint64_t> write(const File& file, const StopgapBatch& batch) const;
+  void remove_if(const std::function<bool(const File&)>& goes);
+
+  const Path folder_;
+  std::mutex mutex_;
+  std::list<File> files_;
+};
+
+}  // namespace ccr::witness

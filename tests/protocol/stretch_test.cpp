@@ -1,0 +1,52 @@
+#include "protocol/replication/stretch.h"
+
+#include <gmock/gmock.h>
+
+namespace ccr::protocol {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Stretch stretch(Mark after, Mark last) { return {.after = after, .last = last}; }
+
+// Entries 11 to 20, of term 1.
+History held() { return {{{1, 10}}, 20}; }
+
+TEST(Chain, BeginsWhereTheLogEnds) {
+  for (const Index after : {0, 10, 15, 20})
+    EXPECT_THAT(furthest_chain(held(), {stretch({1, after}, {1, 30})}),
+                ElementsAre(stretch({1, 20}, {1, 30})));
+}
+
+TEST(Chain, IsEmptyUnlessItGoesFurtherWithoutAGap) {
+  EXPECT_THAT(furthest_chain(held(), {}), IsEmpty());
+  EXPECT_THAT(furthest_chain(held(), {stretch({1, 12}, {1, 20})}), IsEmpty());
+  EXPECT_THAT(furthest_chain(held(), {stretch({1, 21}, {1, 30})}), IsEmpty());
+  EXPECT_THAT(furthest_chain(held(), {stretch({2, 15}, {2, 30})}), IsEmpty());
+  EXPECT_THAT(furthest_chain(held(), {stretch({1, 5}, {2, 30})}), IsEmpty());  // it parted before the base
+}
+
+TEST(Chain, LeavesEntriesThatALaterTermDropped) {
+  EXPECT_THAT(furthest_chain(held(), {stretch({1, 15}, {2, 16})}), ElementsAre(stretch({1, 15}, {2, 16})));
+  EXPECT_THAT(furthest_chain(held(), {stretch({3, 27}, {3, 40}), stretch({1, 25}, {3, 28}),
+                                      stretch({1, 26}, {2, 90}), stretch({1, 18}, {1, 50})}),
+              ElementsAre(stretch({1, 20}, {1, 25}), stretch({1, 25}, {3, 27}), stretch({3, 27}, {3, 40})));
+}
+
+TEST(Chain, NeverTakesALogBackToAnEarlierTerm) {
+  EXPECT_THAT(furthest_chain({{{1, 10}, {2, 15}}, 20}, {stretch({1, 12}, {1, 50})}), IsEmpty());
+}
+
+TEST(Stretch, IsObsoleteOnlyUnderTheFloorOfTwoWitnesses) {
+  Record record{.replicas = {{1, Role::kWitness}, {2, Role::kStandby}}, .floor = {2, 30}};
+  EXPECT_FALSE(stretch({1, 10}, {1, 20}).is_obsolete(record));
+  record.replicas[1].role = Role::kWitness;
+  EXPECT_TRUE(stretch({1, 10}, {1, 40}).is_obsolete(record));
+  EXPECT_TRUE(stretch({2, 25}, {2, 30}).is_obsolete(record));
+  EXPECT_FALSE(stretch({2, 25}, {2, 31}).is_obsolete(record));
+  EXPECT_FALSE((Stretch{.generation = 1, .last = {1, 1}}.is_obsolete(record)));
+}
+
+}  // namespace
+}  // namespace ccr::protocol

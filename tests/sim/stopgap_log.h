@@ -1,0 +1,27 @@
+// What one host's stopgap log has durably.
+#pragma once
+
+#include <map>
+
+#include "protocol/replication/stretch.h"
+
+namespace ccr::sim {
+
+struct StopgapLog {
+  void append(protocol::GenerationId generation, protocol::Mark after,
+              const std::vector<protocol::Entry>& batch) {
+    for (const protocol::Entry& entry : batch) {
+      const protocol::Mark mark = entry.position.mark();
+      add_stretch(stretches, {0, generation, std::exchange(after, mark), mark});
+      entries.insert_or_assign({generation, mark}, entry);
+    }
+  }
+  void remove_if_obsolete(const protocol::Record& record) {
+    if (std::ranges::all_of(stretches, [&](const auto& one) { return one.is_obsolete(record); })) *this = {};
+  }
+
+  std::vector<protocol::Stretch> stretches;
+  std::map<std::pair<protocol::GenerationId, protocol::Mark>, protocol::Entry> entries;
+};
+
+}  // namespace ccr::sim

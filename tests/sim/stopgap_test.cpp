@@ -1,0 +1,194 @@
+// Power cuts that take their time and cost a disk, and the stopgap logs that make up for it (W6).
+#include "tests/sim/disk_scenario.h"
+
+namespace ccr::sim {
+namespace {
+
+class Stopgaps : public DiskScenario {
+ protected:
+  explicit Stopgaps(size_t hosts = 3) : DiskScenario({.hosts = hosts, .notaries = 9, .request_gap = 15ms}) {}
+
+  void SetUp() override {
+    DiskScenario::SetUp();
+    seat_notaries_apart();
+  }
+  void serve_without(Host* host) {
+    cluster.power_off(host->machine);
+    ASSERT_TRUE(cluster.run_until([&] { return witness_on(host) == 0; }, 10s, 1ms));
+    expect_service();
+  }
+  void lose_power_and_the_disk_of(Host* host) {
+    cut_power();
+    cluster.wipe(*host);
+    expect_back_without_force();
+  }
+  void expect_back_without_force() {
+    resume_transfers();
+    mend_disks();
+    start_all();
+    world.run_for(4s);
+    EXPECT_TRUE(recover(cluster, false));
+    expect_back_unaided();
+  }
+  void expect_no_reply_on_one_witness() {
+    world.run_for(100ms);
+    ASSERT_TRUE(cluster.run_until([&, since = world.now()] { return cluster.last_reply > since; }, 20s, 1ms));
+    EXPECT_EQ(record().witnesses().size(), 2);
+  }
+  bool has_log(const Host* host) {
+    return !cluster.observer.stopgap_on(host->machine.name()).entries.empty();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Stopgaps, kScenarioSeeds);
+
+TEST_P(Stopgaps, TheFarWitnessGoesDarkFirstAndTheHomeDiskIsLost) {
+  stall_transfers();
+  serve_without(witness);
+  lose_power_and_the_disk_of(primary);
+}
+
+TEST_P(Stopgaps, ThePrimaryGoesDarkFirstAndTheFarDiskIsLost) {
+  stall_transfers();
+  if (GetParam() % 2 == 0) {
+    cluster.kill(primary->machine);
+    world.run_for(20ms);
+  }
+  serve_without(primary);
+  lose_power_and_the_disk_of(witness);
+}
+
+TEST_P(Stopgaps, TheHomeWitnessLagsAndTheFarDiskIsLost) {
+  stall_transfers();
+  ++primary->disk_stalls;
+  step_until([&] { return lags(primary); });
+  expect_service();
+  lose_power_and_the_disk_of(witness);
+}
+
+TEST_P(Stopgaps, TheLastWitnessGoesBackAndEtcdMayBeLostToo) {
+  stall_transfers();
+  cluster.back_up(*primary);
+  serve_without(witness);
+  cut_power();
+  cluster.roll_back(*primary);
+  if (GetParam() % 2 == 0) cluster.etcd.lose_everything();
+  expect_back_without_force();
+}
+
+TEST_P(Stopgaps, TheLastWitnesssHostNeverReturns) {
+  stall_transfers();
+  serve_without(witness);
+  cut_power();
+  resume_transfers();
+  for (Host* host : cluster.all_hosts()) {
+    if (host != primary && host != standby) cluster.start(host->machine);
+  }
+  world.run_for(1s);
+  EXPECT_FALSE(recover(cluster, false));
+  cluster.start(standby->machine);
+  EXPECT_TRUE(recover(cluster, false));
+  expect_service();
+  EXPECT_EQ(cluster.resets, 0);
+}
+
+TEST_P(Stopgaps, LogsOfSeveralTermsAddUp) {
+  stall_transfers();
+  serve_without(witness);
+  cluster.holder(Role::kPrimary)->guest()->doom();
+  step_until([&] { return is_released_in(2); });
+  expect_service();
+  lose_power_and_the_disk_of(primary);
+}
+
+TEST_P(Stopgaps, RepliesWaitForTheLogAndSoDoesTheFloor) {
+  stall_transfers();
+  ++standby->disk_stalls;
+  cluster.power_off(witness->machine);
+  expect_no_reply_for(400ms);
+  EXPECT_TRUE(lags(witness));
+  lose_power_and_the_disk_of(primary);
+}
+
+TEST_P(Stopgaps, ADiskThatFailsEndsTheWaitUntilThereAreTwoWitnessesAgain) {
+  stall_transfers();
+  GetParam() % 2 == 0 ? void(standby->disk_full = true) : void(++standby->disk_stalls);
+  cluster.power_off(witness->machine);
+  expect_pause_under(700ms);
+  EXPECT_EQ(count_events("cannot keep a stopgap log"), GetParam() % 2 == 0 ? 1 : 0);
+  mend_disks();
+  resume_transfers();
+  start_all();
+  expect_protected();
+  world.run_for(4s);
+  stall_transfers();
+  serve_without(witness);
+  lose_power_and_the_disk_of(primary);
+}
+
+TEST_P(Stopgaps, ANewStandbyLacksTheEntriesSoRepliesWaitForASecondWitness) {
+  cluster.power_off(witness->machine);
+  expect_service();
+  cluster.kill(standby->machine);
+  cluster.start(standby->machine);
+  expect_no_reply_on_one_witness();
+}
+
+TEST_P(Stopgaps, TheyGoOnIfNoDiskHasRoomForOne) {
+  standby->has_room_for_witness = false;
+  cluster.power_off(witness->machine);
+  expect_service();
+  cluster.kill(standby->machine);
+  cluster.start(standby->machine);
+  expect_service();
+}
+
+TEST_P(Stopgaps, AForcedRecoveryServesOnlyOnceItsImageIsOnTwoDisks) {
+  cut_power();
+  for (Host& host : cluster.notary_hosts) cluster.wipe(host);
+  start_all();
+  world.run_for(1s);
+  ASSERT_TRUE(recover(cluster, true));
+  expect_no_reply_on_one_witness();
+}
+
+TEST_P(Stopgaps, ALogIsKeptOnlyWhileAWitnessIsMissing) {
+  world.run_for(1min);
+  EXPECT_FALSE(has_log(primary) || has_log(standby));
+  serve_without(witness);
+  EXPECT_TRUE(has_log(standby));
+  EXPECT_FALSE(has_log(primary));
+  start_all();
+  world.run_for(70s);
+  EXPECT_FALSE(has_log(standby));
+}
+
+TEST_P(Stopgaps, ADroppedWitnessStaysWhileAnotherIsFilledBesideIt) {
+  standby->has_room_for_witness = false;
+  const CopyId old = witness_on(witness);
+  serve_without(witness);
+  leader().replicas().find(old)->give_up("it lacks too much");
+  step_until([&] { return !record().names(old); });
+  stall_transfers();
+  cluster.start(witness->machine);
+  ASSERT_TRUE(cluster.run_until([&] { return count_events("resyncing") > 0; }, 20s));
+  world.run_for(5s);
+  lose_power_and_the_disk_of(primary);
+}
+
+class StopgapsOnFourHosts : public Stopgaps {
+ protected:
+  StopgapsOnFourHosts() : Stopgaps(4) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StopgapsOnFourHosts, kScenarioSeeds);
+
+TEST_P(StopgapsOnFourHosts, ARestoredPrimaryKeepsOneAndNeedsNoResyncToServe) {
+  for (Host& host : cluster.hosts) host.has_room_for_witness = false;
+  cluster.power_off(standby->machine);
+  serve_without(primary);
+  lose_power_and_the_disk_of(witness);
+}
+
+}  // namespace
+}  // namespace ccr::sim

@@ -1,0 +1,81 @@
+// Stopgap logs: how a Copy writes one or takes its entries, and what the observer demands of them (W6).
+#include "tests/sim/cluster.h"
+
+namespace ccr::sim {
+namespace {
+
+constexpr Duration kFailureIsNewsFor = 3s;
+
+}  // namespace
+
+void Copy::write_stopgap(Term term, Mark after, std::vector<Entry> entries) {
+  post(sync_time(), [=, this, generation = generation_of(node_->record())] {
+    if (!host_.can_write()) observer_.on_disk_failure(machine().name());
+    if (host_.disk_full) return node_->on_stopgap_written(term, fail("its disk is full"), now());
+    if (host_.disk_stalls > 0) return write_stopgap(term, after, entries);
+    observer_.stopgap_on(machine().name()).append(generation, after, entries);
+    node_->on_stopgap_written(term, {}, now());
+  });
+}
+
+// The real command waits for the disk.
+Mark Copy::extend(const control::Extension& request) {
+  Replica* replica = node_->idle_witness(now());
+  if (replica == nullptr || !host_.can_write() || host_.log_full) return {};
+  const std::vector<Stretch> chain = furthest_chain(replica->holding()->log.history(), request.stretches);
+  if (chain.empty() || chain.back().last < request.least) return {};
+  for (const Stretch& stretch : chain) {
+    std::vector<Entry> entries;
+    for (Mark next{stretch.last.term, stretch.after.index + 1}; stretch.has(next); ++next.index)
+      entries.push_back(
+          *observer_.stopgap_on(stretch.address).entries.at({stretch.generation, next}).read_back());
+    if (!replica->extend(entries, chain.back().last)) return {};
+  }
+  while (disk_->dirty()) replica->on_stored(disk_->sync(world_.random));
+  note("took entries from stopgap logs");
+  return chain.back().last;
+}
+
+bool Observer::can_rebuild(uint64_t entry, const std::string& without) const {
+  std::optional<Index> held;
+  for (const auto& [id, copy] : facts_) {
+    if (copy.member.role == Role::kWitness && copy.whole && !copy.destroyed && copy.member.host != without)
+      held = std::max(held.value_or(0), entries_.shared_depth(entry, copy.held.checksum));
+  }
+  if (!held) return false;
+  for (; marks_.at(entry).index > *held; entry = entries_.parent(entry)) {
+    const auto has_it = [&](const auto& log) {
+      return log.first != without && log.second.entries.contains({0, marks_.at(entry)});
+    };
+    if (std::ranges::none_of(stopgaps_, has_it)) return false;
+  }
+  return true;
+}
+
+// Unless another host's disk has failed since two witnesses were last in sync, or has ever forgotten
+// anything.
+bool Observer::must_do_without(const std::string& host) const {
+  const auto is_second_failure = [&](const auto& failure) {
+    return failure.first != host && failure.second + kFailureIsNewsFor >= *two_witnesses_until_;
+  };
+  std::set<std::string> others = forgetful_hosts();
+  others.erase(host);
+  return two_witnesses_until_ && !forced() && others.empty() &&
+         std::ranges::none_of(disk_failures_, is_second_failure);
+}
+
+void Observer::check_second_copy() const {
+  const std::vector<Member> witnesses = record_.witnesses();
+  if (witnesses.size() != 1 || released_ == Mark() || !must_do_without(witnesses[0].host)) return;
+  require(can_rebuild(entries_.last_released(), witnesses[0].host),
+          "W6: released replies rest on the disk of {} alone", witnesses[0].host);
+}
+
+// A takeover's floor may be ahead of the log for a moment. Nothing above it has been released then.
+bool Observer::can_extend_a_witness(const Record& record) const {
+  const std::vector<Member> witnesses = record.witnesses();
+  return witnesses.size() == 1 && record.floor != Mark() && must_do_without(witnesses[0].host) &&
+         (record.floor.term == record.term || record.floor <= released_);
+}
+
+}  // namespace ccr::sim

@@ -1,0 +1,139 @@
+// A host's stopgap logs on its disk.
+#include "witness/stopgaps.h"
+
+#include "tests/witness/fixture.h"
+#include "tests/witness/simulated_disk.h"
+#include "witness/direct_file.h"
+
+namespace ccr::witness {
+namespace {
+
+using protocol::Entry;
+using protocol::Index;
+using protocol::Stretch;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr protocol::WorkloadId kBook = 0x1122334455667788;
+constexpr protocol::GenerationId kGeneration = 3;
+
+class StopgapLogs : public StoreTest {
+ protected:
+  // Entries 1 and 2 are of term 1, and the rest of term 2.
+  StopgapBatch batch(Index after, Index last, size_t bytes = 100) {
+    while (log_.last().index < last) {
+      const Index index = log_.last().index + 1;
+      log_.append(Entry::after(log_.last(), index <= 2 ? 1 : 2, true, Bytes(bytes, index % 256), {}));
+    }
+    StopgapBatch made{kBook, "book", kGeneration, log_.position(after).mark()};
+    while (after < last) made.entries.push_back(log_.entry(++after));
+    return made;
+  }
+  static Stretch stretch(protocol::Mark after, protocol::Mark last) {
+    return {kBook, kGeneration, after, last};
+  }
+  static Result<std::vector<Index>> indexes(Stopgaps& logs, const Stretch& wanted) {
+    std::vector<Index> found;
+    const auto note = [&](const Entry& entry) {
+      EXPECT_THAT(Bytes(entry.pages().begin(), entry.pages().end()),
+                  testing::Each(entry.position.index % 256));
+      found.push_back(entry.position.index);
+      return Result<>();
+    };
+    CCR_TRY(logs.read(wanted, note));
+    return found;
+  }
+  void write_three_batches(Stopgaps& logs) {
+    ASSERT_OK(logs.append(batch(0, 3)));
+    ASSERT_OK(logs.append(batch(3, 3)));
+    ASSERT_OK(logs.append(batch(3, 5)));
+    ASSERT_OK(logs.append(batch(7, 8)));
+  }
+  static void expect_three_batches(Stopgaps& logs) {
+    EXPECT_THAT(logs.list(),
+                ElementsAre(stretch({}, {1, 2}), stretch({1, 2}, {2, 5}), stretch({2, 7}, {2, 8})));
+    EXPECT_THAT(logs.workloads(), ElementsAre(std::pair(kBook, "book")));
+    EXPECT_EQ(indexes(logs, stretch({1, 2}, {2, 4})), (std::vector<Index>{3, 4}));
+    EXPECT_FALSE(indexes(logs, stretch({2, 3}, {2, 8})));
+  }
+
+  protocol::Log log_;
+};
+
+TEST_F(StopgapLogs, GiveBackWhatWasWrittenAlsoAfterARestart) {
+  Stopgaps logs(directory_);
+  write_three_batches(logs);
+  expect_three_batches(logs);
+  Stopgaps reopened(directory_);
+  reopened.load();
+  expect_three_batches(reopened);
+  ASSERT_OK(reopened.append(batch(8, 9)));
+  EXPECT_EQ(indexes(reopened, stretch({2, 7}, {2, 9})), (std::vector<Index>{8, 9}));
+}
+
+TEST_F(StopgapLogs, OfVersion1OpenWhole) {
+  Stopgaps logs(Path(CCR_SAMPLES) / "stopgaps-v1");
+  logs.load();
+  expect_three_batches(logs);
+}
+
+TEST_F(StopgapLogs, DamageCostsOnlyItsBatch) {
+  Stopgaps logs(directory_);
+  write_three_batches(logs);
+  FileContents files = read_files(directory_);
+  files.begin()->second[kSectorSize + 200] ^= 1;
+  write_files(directory_, files);
+  EXPECT_FALSE(indexes(logs, stretch({1, 2}, {2, 5})));
+  Stopgaps reopened(directory_);
+  reopened.load();
+  EXPECT_THAT(reopened.list(),
+              ElementsAre(stretch({}, {1, 2}), stretch({1, 2}, {2, 3}), stretch({2, 7}, {2, 8})));
+}
+
+TEST_F(StopgapLogs, AFileOfALaterVersionIsKept) {
+  Stopgaps logs(directory_);
+  write_three_batches(logs);
+  FileContents files = read_files(directory_);
+  ++files.begin()->second[sizeof kStopgapFrame.magic];
+  write_files(directory_, files);
+  Stopgaps reopened(directory_);
+  reopened.load();
+  ASSERT_OK(reopened.keep_blanks(0));
+  EXPECT_THAT(reopened.list(), IsEmpty());
+  EXPECT_EQ(read_files(directory_).size(), 1U);
+}
+
+TEST_F(StopgapLogs, BeginInAFileThatWasMadeReady) {
+  Stopgaps logs(directory_);
+  ASSERT_OK(logs.keep_blanks(2));
+  write_three_batches(logs);
+  EXPECT_EQ(read_files(directory_).size(), 2U);
+  ASSERT_OK(logs.keep_blanks(0));
+  EXPECT_EQ(read_files(directory_).size(), 1U);
+  expect_three_batches(logs);
+}
+
+TEST_F(StopgapLogs, ALongOneSpansFilesWhichGoOnceAllInThemIsObsolete) {
+  Stopgaps logs(directory_);
+  for (Index index = 0; index < 20; ++index) ASSERT_OK(logs.append(batch(index, index + 1, kMiB)));
+  EXPECT_THAT(logs.list(), ElementsAre(stretch({}, {1, 2}), stretch({1, 2}, {2, 20})));
+  EXPECT_EQ(indexes(logs, stretch({2, 15}, {2, 17})), (std::vector<Index>{16, 17}));
+  logs.remove(kBook + 1, [](const Stretch&) { return true; });
+  logs.remove(kBook, [](const Stretch& one) { return one.last.term == 1; });
+  EXPECT_EQ(read_files(directory_).size(), 2U);
+  logs.remove(kBook, [](const Stretch& one) { return one.last.index <= 18; });
+  EXPECT_THAT(logs.list(), ElementsAre(stretch({2, 16}, {2, 20})));
+  EXPECT_EQ(read_files(directory_).size(), 1U);
+}
+
+// Writes tests/samples/stopgaps-new.
+TEST_F(StopgapLogs, DISABLED_WriteSample) {
+  Stopgaps logs(directory_);
+  write_three_batches(logs);
+  FileContents files = read_files(directory_);
+  files.begin()->second.resize(4 * kSectorSize);  // the rest is zeros
+  write_files(Path(CCR_SAMPLES) / "stopgaps-new", files);
+}
+
+}  // namespace
+}  // namespace ccr::witness
