@@ -5,9 +5,13 @@
 #include "control/client.h"
 #include "net/frame.h"
 
+namespace ccr::protocol {
+CCR_JSON_FIELDS(Position, term, index, epoch, checksum, ends_epoch)
+}
+
 namespace ccr::backup {
 
-CCR_JSON_FIELDS(Description, spec, epoch, unix_ms, slots, next_slot)
+CCR_JSON_FIELDS(Description, spec, epoch, unix_ms, slots, next_slot, position, exact_from, blocks_as_of)
 
 namespace {
 
@@ -47,6 +51,20 @@ Result<Description> parse_description(ByteView text) {
 
 }  // namespace
 
+void Description::stand_at(const protocol::Checkpoint& checkpoint) {
+  position = checkpoint.position;
+  epoch = position.epoch;
+  next_slot = checkpoint.streams.next_slot();
+  for (const auto& [gateway, stream] : checkpoint.streams.live()) slots.push_back(stream.slot);
+}
+
+Result<size_t> read_fully(const Source& source, std::span<uint8_t> to) {
+  size_t done = 0;
+  for (size_t count = 1; done < to.size() && count > 0; done += count)
+    count = CCR_TRY(source(to.subspan(done)));
+  return done;
+}
+
 Result<> FileWriter::write_head(const Head& head) {
   Bytes preamble;
   Writer writer(preamble);
@@ -70,9 +88,7 @@ Result<> FileWriter::write(Part part, uint64_t number, ByteView body) {
 }
 
 Result<size_t> FileReader::fill(std::span<uint8_t> to) {
-  size_t done = 0;
-  for (size_t count = 1; done < to.size() && count > 0; done += count)
-    count = CCR_TRY(source_(to.subspan(done)));
+  const size_t done = CCR_TRY(read_fully(source_, to));
   offset_ += done;
   return done;
 }

@@ -6,6 +6,12 @@
 #include <optional>
 
 #include "image/blocks.h"
+#include "image/stored_copy.h"
+
+namespace ccr::protocol {
+void to_json(nlohmann::json& json, const Position& position);
+void from_json(const nlohmann::json& json, Position& position);
+}  // namespace ccr::protocol
 
 namespace ccr::backup {
 
@@ -15,6 +21,12 @@ struct Description {
   int64_t unix_ms = 0;
   std::vector<uint64_t> slots;  // of the gateways through which the guest may have connections open
   uint64_t next_slot = 1;
+  // For an archive, as in image::StoredHead. A backup of its own is exact at its position.
+  protocol::Position position{};
+  protocol::Index exact_from = 0;
+  image::BlocksAsOf blocks_as_of{};
+
+  void stand_at(const protocol::Checkpoint& checkpoint);
 };
 
 struct Head {
@@ -29,6 +41,7 @@ struct Block {
 
 using Sink = std::function<Result<>(ByteView)>;
 using Source = std::function<Result<size_t>(std::span<uint8_t>)>;  // reads some bytes; none only at the end
+Result<size_t> read_fully(const Source& source, std::span<uint8_t> to);  // fewer only at the end
 
 enum class Part : uint32_t { kDescription = 1, kProgram, kBlock, kEnd };
 

@@ -1,17 +1,9 @@
 #include "directory/txn.h"
 
-#include <openssl/evp.h>
-
-#include "base/bytes.h"
+#include "base/base64.h"
 
 namespace ccr::directory::txn {
 namespace {
-
-std::string to_base64(std::string_view bytes) {
-  Bytes text((bytes.size() + 2) / 3 * 4 + 1);
-  text.resize(EVP_EncodeBlock(text.data(), as_bytes(bytes).data(), static_cast<int>(bytes.size())));
-  return std::string(as_text(text));
-}
 
 Result<std::string> from_base64(std::string_view text) {
   Bytes bytes(text.size());
