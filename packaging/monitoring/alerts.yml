@@ -68,6 +68,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The heap of {{ $labels.workload }} is {{ $value | humanizePercentage }} full"}
 
+      - alert: CcrArchiveLags
+        expr: max by (cluster, workload) (ccr_primary_late_archives) > 0
+        labels: {severity: warning}
+        annotations: {summary: "An archive of {{ $labels.workload }} lags by more than its --max-lag"}
+
       - alert: CcrShortage
         expr: increase(ccr_shortages_total[10m]) > 0
         labels: {severity: warning}

@@ -20,4 +20,31 @@ Result<Received> receive_reply(net::BlockingLink& link) {
   return received;
 }
 
+Result<net::BlockingLink> dial(const net::Security& security, const std::string& address,
+                               std::string_view purpose) {
+  constexpr Duration kDialLimit = 2s;
+  constexpr Duration kHostSilenceLimit = 30s;
+  const net::Address parsed = CCR_TRY(net::Address::parse(address));
+  net::BlockingLink link =
+      CCR_TRY(net::BlockingLink::dial(security, parsed, {{"purpose", purpose}, {"to", 0}}, kDialLimit));
+  link.set_timeout(kHostSilenceLimit);
+  return link;
+}
+
+Source receive_file(net::BlockingLink& link, std::function<Result<>(const Received&)> watch) {
+  return [&link, watch = std::move(watch),
+          unread = ByteView()](std::span<uint8_t> to) mutable -> Result<size_t> {
+    while (unread.empty()) {
+      const Received received = CCR_TRY(receive_reply(link));
+      if (received.kind == Reply::kDone) return 0;
+      if (watch) CCR_TRY(watch(received));
+      if (received.kind == Reply::kBytes) unread = received.body;
+    }
+    const size_t count = std::min(to.size(), unread.size());
+    std::copy_n(unread.data(), count, to.data());
+    unread = unread.subspan(count);
+    return count;
+  };
+}
+
 }  // namespace ccr::backup

@@ -2,6 +2,7 @@
 //
 // Each has the hello {"purpose": PURPOSE, "to": 0}.
 //   To take one, the command sends {"copy", "boot", "floor"}. The host sends the file, and then kDone.
+//     An archiver may add "as_stored", for the witness's image without its log.
 //   To seed a workload, it sends {"admission", "cancel_timer"} and the program, and after kDone the image, as
 //     a witness does in a restore. The host says kDone again once it has made the record.
 #pragma once
@@ -31,5 +32,10 @@ struct Received {
   ByteView body;  // lasts until the link's next receive
 };
 Result<Received> receive_reply(net::BlockingLink& link);  // kFailed comes as an error
+
+Result<net::BlockingLink> dial(const net::Security& security, const std::string& address,
+                               std::string_view purpose);
+// The file that a host sends. `watch` first sees each piece of it, and each word of progress.
+Source receive_file(net::BlockingLink& link, std::function<Result<>(const Received&)> watch = {});
 
 }  // namespace ccr::backup

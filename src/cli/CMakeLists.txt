@@ -1,6 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "/(main|daemons|allocation)\\.cpp$")
-ccr_library(ccr_cli SOURCES ${sources} LINKS ccr_backup ccr_control ccr_channel ccr_notary CLI11::CLI11 tomlplusplus::tomlplusplus)
+ccr_library(ccr_cli SOURCES ${sources} LINKS ccr_archive ccr_control ccr_channel ccr_notary CLI11::CLI11 tomlplusplus::tomlplusplus)
 
 ccr_program(ccr SOURCES main.cpp daemons.cpp LINKS ccr_cli ccr_host ccr_gateway)
 if(NOT CCR_SANITIZE)

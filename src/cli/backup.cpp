@@ -5,13 +5,14 @@
 
 #include <climits>
 
+#include "backup/encryption.h"
 #include "base/hash.h"
 #include "base/json.h"
 #include "base/units.h"
+#include "cli/archive_flags.h"
 #include "cli/backup_link.h"
 #include "cli/cases.h"
 #include "cli/command.h"
-#include "cli/flags.h"
 #include "cli/halt.h"
 #include "cli/rivals.h"
 #include "cli/terminal.h"
@@ -60,7 +61,8 @@ class Target {
     if (is_stream()) return write_stream(bytes);
     while (!bytes.empty()) {
       const size_t part = std::min(bytes.size(), kPieceSize - size_ % kPieceSize);
-      CCR_TRY(write_at(file_.get(), bytes.first(part), size_));
+      if (!write_at(file_.get(), bytes.first(part), size_))
+        return fail_errno("cannot write {}", path_.string());
       bytes = bytes.subspan(part);
       size_ += part;
       if (size_ % kPieceSize == 0) CCR_TRY(write_out_last_piece());
@@ -152,11 +154,13 @@ class BackupCommand : public ClusterCommand {
                     "  ccr backup book book.ccr\n  ccr backup book - | ssh vault 'cat > book.ccr'");
     required(add_name(*app, "WORKLOAD", name_, "Its name"));
     required(add_path(*app, "FILE", path_, "FILE", "Where to write it; - is standard output"));
+    add_key_file(*app, key_file_);
     return app;
   }
 
  private:
   Result<> run_on(const Cluster& cluster) override {
+    const std::optional<backup::Key> key = CCR_TRY(backup::Key::load(key_file_));
     const protocol::Spec spec = CCR_TRY(cluster.find(name_)).spec;
     protocol::Lookup stored = CCR_TRY(cluster.notaries->lookup(spec));
     if (stored.record.is_halted_by_guest() && !stored.predates_restore()) {
@@ -178,9 +182,10 @@ class BackupCommand : public ClusterCommand {
     if (record->has_notaries()) request["boot"] = witness->boot;
     Target target(path_, cluster.stop);
     CCR_TRY(target.open());
+    backup::Encryptor encryptor(key, std::bind_front(&Target::write, &target));
     const Result<> fetched =
         with_backup_link(cluster, witness->address, backup::kTakePurpose, [&](net::BlockingLink& link) {
-          return link.send_json(request).and_then([&] { return fetch(link, target); });
+          return link.send_json(request).and_then([&] { return fetch(link, encryptor); });
         });
     if (!fetched)
       return fail("cannot back up {} from its witness on {}: {}", name_, witness->host,
@@ -193,35 +198,24 @@ class BackupCommand : public ClusterCommand {
   }
 
   // What is written is also read as a restore would read it.
-  Result<> fetch(net::BlockingLink& link, Target& target) {
-    ByteView unread;
-    backup::FileReader reader([&](std::span<uint8_t> to) -> Result<size_t> {
-      if (unread.empty()) unread = CCR_TRY(next_piece(link, target));
-      const size_t count = std::min(to.size(), unread.size());
-      std::copy_n(unread.data(), count, to.data());
-      unread = unread.subspan(count);
-      return count;
-    });
+  Result<> fetch(net::BlockingLink& link, backup::Encryptor& target) {
+    backup::FileReader reader(backup::receive_file(link, [&](const backup::Received& piece) -> Result<> {
+      if (piece.kind == Reply::kBytes) {
+        size_ += piece.body.size();
+        return target.write(piece.body);
+      }
+      show_progress(fmt::format("{}: {}% read, {} written", name_, Reader(piece.body).fixed<uint8_t>(),
+                                format_size(size_)));
+      return {};
+    }));
     epoch_ = CCR_TRY(reader.read_head()).description.epoch;
     while (CCR_TRY(reader.next_block())) continue;
-    return {};
-  }
-
-  Result<ByteView> next_piece(net::BlockingLink& link, Target& target) {
-    while (true) {
-      const auto [kind, body] = CCR_TRY(backup::receive_reply(link));
-      if (kind == Reply::kDone) return ByteView();
-      if (kind == Reply::kBytes) {
-        size_ += body.size();
-        return target.write(body).map([piece = body] { return piece; });
-      }
-      show_progress(
-          fmt::format("{}: {}% read, {} written", name_, Reader(body).fixed<uint8_t>(), format_size(size_)));
-    }
+    return target.finish();
   }
 
   std::string name_;
   Path path_;
+  Path key_file_;
   uint64_t epoch_ = 0;
   uint64_t size_ = 0;
 };

@@ -2,25 +2,18 @@
 
 #include <poll.h>
 
-#include "base/json.h"
-
 namespace ccr::cli {
 namespace {
 
-constexpr Duration kDialLimit = 2s;
-constexpr Duration kHostSilenceLimit = 30s;
 constexpr int kPollMilliseconds = 100;
 
 }  // namespace
 
 Result<> with_backup_link(const Cluster& cluster, const std::string& address, std::string_view purpose,
                           const std::function<Result<>(net::BlockingLink&)>& talk) {
-  Result<net::BlockingLink> link = net::BlockingLink::dial(
-      cluster.security, CCR_TRY(net::Address::parse(address)), {{"purpose", purpose}, {"to", 0}}, kDialLimit);
-  if (!link) return tl::unexpected(link.error());
-  link->set_timeout(kHostSilenceLimit);
-  const std::stop_callback hang_up(cluster.stop, link->canceller());
-  Result<> outcome = talk(*link);
+  net::BlockingLink link = CCR_TRY(backup::dial(cluster.security, address, purpose));
+  const std::stop_callback hang_up(cluster.stop, link.canceller());
+  Result<> outcome = talk(link);
   if (!outcome) CCR_TRY(cluster.pause(0s));
   return outcome;
 }

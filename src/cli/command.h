@@ -54,6 +54,8 @@ std::unique_ptr<Command> faults_command();
 std::unique_ptr<Command> verify_command();
 std::unique_ptr<Command> switchover_command();
 std::unique_ptr<Command> backup_command();
+std::unique_ptr<Command> archive_command();
+std::unique_ptr<Command> replies_command();
 std::unique_ptr<Command> drain_command();
 std::unique_ptr<Command> recover_command();
 std::unique_ptr<Command> doctor_command();

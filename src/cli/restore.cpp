@@ -1,10 +1,5 @@
 #include "cli/restore.h"
 
-#include <fcntl.h>
-#include <poll.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include "base/json.h"
 #include "base/units.h"
 #include "channel/program.h"
@@ -18,25 +13,42 @@ namespace {
 
 constexpr Duration kProgressInterval = 200ms;
 
+// For one thread.
+class ProgressSink final : public image::StoredSink {
+ public:
+  ProgressSink(image::StoredSink& sink, const std::string& name) : sink_(sink), name_(name) {}
+
+  Result<> begin(const image::StoredHead& head) override { return sink_.begin(head); }
+  Result<> put(BlockNumber block, ByteView encoded) override {
+    count(encoded.size());
+    return sink_.put(block, encoded);
+  }
+  Result<> add(const protocol::Entry& entry) override {
+    count(entry.size());
+    return sink_.add(entry);
+  }
+
+ private:
+  void count(size_t bytes) {
+    bytes_ += bytes;
+    if (Clock::now() < next_progress_) return;
+    next_progress_ = Clock::now() + kProgressInterval;
+    show_progress(fmt::format("{}: {} read", name_, format_size(bytes_)));
+  }
+
+  image::StoredSink& sink_;
+  const std::string& name_;
+  uint64_t bytes_ = 0;
+  Time next_progress_ = Clock::now() + kProgressInterval;
+};
+
 }  // namespace
-
-Restore::Restore(Path file, bool cancels_timer, std::stop_token stop)
-    : path_(std::move(file)), cancels_timer_(cancels_timer), stop_(std::move(stop)) {}
-
-Result<size_t> Restore::read(std::span<uint8_t> to) {
-  const int fd = file_ ? file_.get() : STDIN_FILENO;
-  CCR_TRY(await_descriptor(fd, POLLIN, stop_));
-  const ssize_t count = ::read(fd, to.data(), to.size());
-  if (count < 0) return fail_errno("read");
-  return count;
-}
 
 Result<Blueprint> Restore::plan(const protocol::Spec& given, const std::set<std::string>& flags,
                                 const std::vector<std::string>& command,
                                 const std::vector<std::string>& files) {
-  if (path_ != "-") file_ = CCR_TRY(open_file(path_, O_RDONLY | O_NONBLOCK));
-  Result<backup::Head> head = reader_.read_head();
-  if (!head) return fail("cannot restore from {}: {}", path_.string(), head.error().message);
+  Result<backup::Head> head = origin_->read_head();
+  if (!head) return fail("cannot restore from {}: {}", name_, head.error().message);
   description_ = head->description;
   own_program_ = Blob(std::move(head->program));
   upgrades_ = !command.empty();
@@ -69,8 +81,7 @@ Result<Blueprint> Restore::plan(const protocol::Spec& given, const std::set<std:
     files_ = blueprint.files;
   }
   blueprint.admit = std::bind_front(&Restore::send, this);
-  note(fmt::format("restoring {} as it was at epoch {}, on {}", description_.spec.name, description_.epoch,
-                   local_time(description_.unix_ms)));
+  note(fmt::format("restoring {} as it was at {}", description_.spec.name, origin_->describe_moment()));
   if (spec.destinations.empty() && !description_.spec.destinations.empty()) {
     note(fmt::format("warning: it dialled {}, and may do so again only with --connect",
                      fmt::join(description_.spec.destinations, ", ")));
@@ -78,23 +89,6 @@ Result<Blueprint> Restore::plan(const protocol::Spec& given, const std::set<std:
   if (upgrades_ && info->has_main)
     note("warning: the new program gets only its files, and none of its memory");
   return blueprint;
-}
-
-// They go as the file has them. The host decodes them.
-Result<> Restore::put_blocks(image::StoredSink& sink, const std::string& name) {
-  if (std::exchange(has_read_blocks_, true)) return fail("the backup was read already");
-  struct stat file{};
-  const bool has_size = ::fstat(file_ ? file_.get() : STDIN_FILENO, &file) == 0 && S_ISREG(file.st_mode);
-  const std::string of_all = has_size ? " of " + format_size(file.st_size) : "";
-  CCR_TRY(sink.begin({backup::first_checkpoint(description_)}));
-  Time next_progress = Clock::now() + kProgressInterval;
-  while (const std::optional<backup::Block> block = CCR_TRY(reader_.next_block())) {
-    CCR_TRY(sink.put(block->number, block->encoded));
-    if (Clock::now() < next_progress) continue;
-    next_progress = Clock::now() + kProgressInterval;
-    show_progress(fmt::format("{}: {}{} read", name, format_size(reader_.offset()), of_all));
-  }
-  return {};
 }
 
 Result<> Restore::send(const Cluster& cluster, const control::Admission& admission, ByteView program) {
@@ -107,7 +101,11 @@ Result<> Restore::send(const Cluster& cluster, const control::Admission& admissi
     if (!files_.empty()) CCR_TRY(link.send_large(files_.view()));
     CCR_TRY(backup::receive_reply(link));  // it has room
     resync::RestoreSender sender(link);
-    CCR_TRY(sender.end(put_blocks(sender, admission.spec.name)));
+    ProgressSink sink(sender, admission.spec.name);
+    const Result<> sent =
+        sender.end(std::exchange(has_read_blocks_, true) ? fail("the backup was read already")
+                                                         : origin_->put_into(sink, admission.spec));
+    if (!sent) return fail("{}", sent.error().message);  // with no code, since no other host can be tried now
     const Ticker ticker(admission.spec.name + (upgrades_ ? ": upgrading its state" : ": starting it"));
     while (CCR_TRY(backup::receive_reply(link)).kind != backup::Reply::kDone) continue;
     return {};  // the record is made

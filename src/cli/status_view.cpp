@@ -58,6 +58,12 @@ std::string describe_lag(const protocol::Member& laggard, const PrimaryReport& r
   return line;
 }
 
+std::string describe_archive(const control::ArchiveReport& archive) {
+  return fmt::format("archive {}: lag {}{}{}{}", archive.url, format_micros(archive.lag_us),
+                     archive.is_late() ? ", past its --max-lag" : "", archive.problem.empty() ? "" : ": ",
+                     archive.problem);
+}
+
 double heap_share(const WorkloadStatus& status) {
   return static_cast<double>(status.report.heap_used_bytes) /
          static_cast<double>(std::max<uint64_t>(status.record.spec.heap_bytes, 1));
@@ -100,6 +106,7 @@ std::vector<std::string> remarks(const WorkloadStatus& status, double unix_now) 
   }
   for (const protocol::Member& laggard : status.record.lagging)
     lines.push_back(describe_lag(laggard, report));
+  std::ranges::transform(report.archives, std::back_inserter(lines), describe_archive);
   for (const std::string& line : status.unusable) lines.push_back("kept, but unusable: " + line);
   for (const control::LongWait& wait : report.waits.long_waits) {
     lines.push_back(fmt::format("input has waited {} for the {}: {}", format_micros(wait.longest_us),
@@ -250,7 +257,8 @@ int monitoring_code(const std::vector<WorkloadStatus>& workloads) {
   int code = 0;
   for (const WorkloadStatus& status : workloads) {
     if (status.is_unknown) continue;
-    const bool is_well = status.is(State::kProtected) && status.report.waits.long_waits.empty();
+    const bool is_well = status.is(State::kProtected) && status.report.waits.long_waits.empty() &&
+                         std::ranges::none_of(status.report.archives, &control::ArchiveReport::is_late);
     code = std::max(code, is_well ? 0 : status.is_releasing() ? 1 : 2);
   }
   return code < 2 && std::ranges::any_of(workloads, &WorkloadStatus::is_unknown) ? kUnknown : code;

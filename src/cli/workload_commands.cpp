@@ -1,4 +1,6 @@
 // `ccr create`, `delete` and `switchover`.
+#include "cli/archive_flags.h"
+#include "cli/archive_origin.h"
 #include "cli/await.h"
 #include "cli/cases.h"
 #include "cli/command.h"
@@ -21,13 +23,23 @@ class CreateCommand : public Command {
         "  ccr create book --memory 16GiB --port 9000 -- ccr-matcher --symbols 500\n"
         "  ccr create kv --memory 1GiB --port 6379 --primary a1 --standby s1 --witness a2 -- ./kv\n"
         "  ccr create book --port 9000 --from book.ccr\n"
-        "  ccr create book --port 9000 --from book.ccr -- ./matcher-2 --symbols 500");
+        "  ccr create book --port 9000 --from book.ccr -- ./matcher-2 --symbols 500\n"
+        "  ccr create book --port 9000 --from s3://vault/ccr/book --until 2027-01-08T09:30:00Z");
     required(add_name(*app, "WORKLOAD", spec_.name, "Its name; after the flags come -- PROGRAM [ARG...]"));
     declare_workload_flags(*app, spec_);
     CLI::Option* from =
-        add_path(*app, "--from", from_, "FILE", "Start from this backup; - is standard input");
+        add_path(*app, "--from", from_, "FILE",
+                 "Start from this backup (- is standard input), or from the archive URL/NAME");
     from->each([app](const std::string&) { app->get_option("--memory")->group("Options"); });  // it has that
     app->add_flag("--cancel-timer", cancel_timer_, "With --from: start with no timer set")->needs(from);
+    add_time(*app, "--until", choice_.until, "With an archive: start from the last epoch up to then")
+        ->needs(from);
+    CLI::Option* take_over =
+        app->add_flag("--take-over", choice_.takes_over,
+                      "With an archive: succeed its workload, which must not serve again");
+    app->add_flag("--force", choice_.force, "Take over without a hand-over; replies may be lost")
+        ->needs(take_over->needs(from));
+    add_key_file(*app, key_file_);
     for (const char* flag : {"--memory", "--epoch", "--hang-limit", "--client-buffer"})
       app->get_option(flag)->each([this, flag](const std::string&) { given_.insert(flag); });
     declare_file_flag(*app, files_);
@@ -44,21 +56,34 @@ class CreateCommand : public Command {
   }
 
   Result<> run(const Common& common) override {
-    Restore restore(from_, cancel_timer_, common.stop);
-    const Blueprint blueprint =
-        CCR_TRY(from_.empty() ? BlueprintMaker().make(spec_, common.after_dashes, files_)
-                              : restore.plan(spec_, given_, common.after_dashes, files_));
+    std::optional<Restore> restore;
+    if (!from_.empty()) restore.emplace(CCR_TRY(open_origin(common)), from_, cancel_timer_);
+    const Blueprint blueprint = CCR_TRY(restore ? restore->plan(spec_, given_, common.after_dashes, files_)
+                                                : BlueprintMaker().make(spec_, common.after_dashes, files_));
     const Cluster cluster = CCR_TRY(Cluster::open(common));
     CCR_TRY(check_unclaimed(cluster, {&blueprint, 1}));
     PrimaryChooser chooser(cluster);
     CCR_TRY(create_workload(cluster, blueprint, chooser));
+    if (names_archive(from_)) say("{} goes on from {}", spec_.name, restore->origin().describe_moment());
     warn_if_it_cannot_save(blueprint);
     return {};
   }
 
  private:
+  Result<std::unique_ptr<Origin>> open_origin(const Common& common) const {
+    if (names_archive(from_)) {
+      const archive::Archive archive = CCR_TRY(open_archive(from_, key_file_, common.stop));
+      return archive_origin(CCR_TRY(Cluster::open(common)), archive, choice_);
+    }
+    if (choice_.until || choice_.takes_over)
+      return fail("--until and --take-over need an archive, and there is none at {}", from_.string());
+    return open_backup(from_, key_file_, common.stop);
+  }
+
   protocol::Spec spec_;
   Path from_;
+  Path key_file_;
+  ArchiveChoice choice_;
   bool cancel_timer_ = false;
   std::set<std::string> given_;
   std::vector<std::string> files_;

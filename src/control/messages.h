@@ -51,6 +51,8 @@ struct ArchiveReport {
   uint64_t lag_us = 0;  // all that was released longer ago can be restored from it
   uint64_t max_lag_us = 0;
   std::string problem;
+
+  bool is_late() const { return lag_us > max_lag_us; }
 };
 
 struct Failover {
@@ -91,7 +93,7 @@ struct PrimaryReport {
   State state = State::kDown;
   std::string reason;
   bool in_sync = false;  // it is protected, or would be on a wider link
-  bool ended = false;    // it is down only because its program has ended, and it keeps that one's files
+  bool ended = false;    // it is down only because its program has ended, or it was handed over
   std::string standby;   // the recorded replicas' hosts; empty where there is none
   std::string witness;
   uint64_t dirty_bytes = 0;  // totals since this primary started

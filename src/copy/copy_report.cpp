@@ -56,6 +56,7 @@ control::PrimaryReport Copy::report_primary(protocol::Primary& primary, Time now
       .guest_busy_share = tenure_.load.busy_share(),
       .longest_callback_us = whole_us(tenure_.load.longest_callback(now))};
   if (node_->record().is_suspended()) {
+    report.ended = !node_->record().handed_over.empty();
     report.state = control::State::kDown;
     report.reason = node_->record().why_suspended();
   }

@@ -1,5 +1,6 @@
 #include "host/backups.h"
 
+#include "backup/first_checkpoint.h"
 #include "backup/links.h"
 #include "base/hash.h"
 #include "base/json.h"
@@ -9,7 +10,7 @@
 #include "copy/timer.h"
 #include "host/admission.h"
 #include "resync/restore.h"
-#include "witness/direct_file.h"
+#include "witness/stored_files.h"
 
 namespace ccr::host {
 namespace {
@@ -19,6 +20,7 @@ using protocol::Index;
 
 constexpr Duration kReleaseLimit = 5s;
 constexpr Duration kProgressInterval = 200ms;
+constexpr size_t kMostRunsAsStored = 50'000;  // of blocks_as_of, which must fit in the description
 
 struct Pinned {
   std::shared_ptr<witness::Store> store;
@@ -84,10 +86,42 @@ class Outlet final : public witness::Pace {
   Time next_progress_{};
 };
 
+// For an archive, which has the log. False if that will not do.
+Result<bool> send_as_stored(Services& services, const CopyRef& witness, net::BlockingLink& link) {
+  Pinned pinned = CCR_TRY(witness.call([](Copy& copy) -> Result<Pinned> { return Pinned{copy.store()}; }));
+  if (!pinned.store) return fail("its copy is no witness");
+  const witness::StoredFiles files = CCR_TRY(pinned.store->files());
+  Outlet outlet(link, pinned);
+  pinned.store.reset();
+
+  const witness::Manifest& manifest = files.manifest();
+  backup::Head head{{.spec = witness.spec(), .unix_ms = services.clock->now() / 1ms}};
+  head.program = CCR_TRY(services.programs.load(witness.spec()));
+  backup::Description& description = head.description;
+  description.stand_at(manifest.checkpoint);
+  description.exact_from = std::max(manifest.exact_from, manifest.checkpoint.position.index);
+  for (const auto& [first, index] : manifest.filled_as_of) {
+    if (description.blocks_as_of.empty() || description.blocks_as_of.rbegin()->second != index)
+      description.blocks_as_of[first] = index;
+  }
+  if (description.blocks_as_of.size() > kMostRunsAsStored) return false;
+  backup::FileWriter writer([&](ByteView bytes) { return outlet.send(Reply::kBytes, bytes); });
+  CCR_TRY(writer.write_head(head));
+  const Time patience = Clock::now() + backup::kSilenceLimit;
+  CCR_TRY(files.read_image(outlet, [&](BlockNumber block, ByteView encoded) -> Result<> {
+    // No merge frees the log meanwhile, and the store may be very slow.
+    if (Clock::now() > patience && !services.disk_has(2 * services.witness_options().log_limit))
+      return fail("its disk is too full to keep an image for so long");
+    return writer.write_block(block, encoded);
+  }));
+  return writer.finish().map([] { return true; });
+}
+
 Result<> send_backup(Services& services, Copies& copies, net::BlockingLink& link) {
   const Json request = CCR_TRY(link.receive_json());
   const std::optional<CopyRef> witness = copies.find(request.at("copy"));
   if (!witness) return fail("it has no such copy");
+  if (request.value("as_stored", false) && CCR_TRY(send_as_stored(services, *witness, link))) return {};
   Pinned pinned = CCR_TRY(pin_released_epoch(*witness, request.value("boot", protocol::BootId{0})));
   backup::Head head{{.spec = witness->spec(), .unix_ms = services.clock->now() / 1ms},
                     CCR_TRY(services.programs.load(witness->spec()))};
@@ -100,10 +134,7 @@ Result<> send_backup(Services& services, Copies& copies, net::BlockingLink& link
   const protocol::Checkpoint& checkpoint = snapshot->checkpoint();
   if (checkpoint.streams.progress() < request.at("floor").get<uint64_t>())
     return fail("it lacks replies that clients have received");
-  head.description.epoch = checkpoint.position.epoch;
-  head.description.next_slot = checkpoint.streams.next_slot();
-  for (const auto& [gateway, stream] : checkpoint.streams.live())
-    head.description.slots.push_back(stream.slot);
+  head.description.stand_at(checkpoint);
   backup::FileWriter writer([&](ByteView bytes) { return outlet.send(Reply::kBytes, bytes); });
   CCR_TRY(writer.write_head(head));
   std::mutex mutex;
@@ -150,13 +181,14 @@ class Seeding {
     CCR_TRY(backup::send_reply(link_, Reply::kDone));
     const auto has_room = std::bind_front(&copy::MemoryBudget::has_room, &services_.memory);
     std::shared_ptr<resync::Rebuild> rebuild = CCR_TRY(resync::Rebuild::into(image, has_room));
-    protocol::Checkpoint start = CCR_TRY(resync::receive_restore(link_, *rebuild));
+    backup::Description reached;  // an archive's entries name the old gateways
+    reached.stand_at(CCR_TRY(resync::receive_restore(link_, *rebuild)));
     rebuild.reset();
     if (cancels_timer_) CCR_TRY(copy::cancel_timer(*image, parts_.at(former_.program_hash), former_));
     const channel::ProgramInfo program = CCR_TRY(channel::inspect_program(parts_.at(former_.program_hash)));
     CCR_TRY(channel::write_generation(image->fd(), program, channel::kBackupGeneration));
     for (const auto& [hash, part] : parts_) CCR_TRY(services_.programs.store(hash, part));
-    return std::move(start.streams);
+    return backup::first_checkpoint(reached).streams;
   }
 
   // The old program runs only ccr_on_save. The new one inherits its connections, and so sees them close.

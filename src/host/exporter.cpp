@@ -78,6 +78,13 @@ void add_primary(metrics::Page& page, const control::CopyReport& copy) {
       copy.record.lagging.size());
   add("lags_total", "Times that a replica began to lag", report.lag_count);
   add_lags(page, copy.record, report.lags);
+  for (const control::ArchiveReport& archive : report.archives) {
+    page.add("primary_archive_lag_seconds",
+             "All that was released longer ago can be restored from that archive", archive.lag_us / 1e6,
+             {{"workload", copy.record.spec.name}, {"url", archive.url}});
+  }
+  add("late_archives", "Archives that lag by more than their --max-lag",
+      std::ranges::count_if(report.archives, &control::ArchiveReport::is_late));
   add("notaries", "Hosts that keep its record; 0 while the cluster has a daemon of 0.4",
       copy.record.notaries.size());
   add("hold_p99_seconds", "How long recent replies waited for the replicas", report.hold_p99_us / 1e6);

@@ -6,6 +6,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include "archive/feed.h"
 #include "backup/links.h"
 #include "base/heap.h"
 #include "base/stop.h"
@@ -14,6 +15,7 @@
 #include "control/extension.h"
 #include "directory/registration.h"
 #include "host/admission.h"
+#include "host/archive_feed.h"
 #include "host/backups.h"
 #include "host/exporter.h"
 #include "host/handover.h"
@@ -93,7 +95,7 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
   const std::string purpose = hello.at("purpose");
   if (purpose == control::kPurpose || purpose == control::kExtendPurpose ||
       purpose == control::kStopgapPurpose || purpose == backup::kTakePurpose ||
-      purpose == backup::kSeedPurpose) {
+      purpose == backup::kSeedPurpose || purpose == archive::kFeedPurpose) {
     return services.workers.try_start(
         [&, purpose, incoming = std::move(incoming)](const Result<>& thread) mutable {
           if (!thread) return incoming.refuse(thread.error().message);
@@ -103,6 +105,7 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
           if (purpose == backup::kSeedPurpose) return serve_seed(services, copies, link);
           if (purpose == control::kExtendPurpose) return serve_extension(services, copies, link);
           if (purpose == control::kStopgapPurpose) return serve_stopgap(services, link);
+          if (purpose == archive::kFeedPurpose) return serve_feed(services, copies, link);
           control::serve(link, requests);
         });
   }

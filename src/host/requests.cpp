@@ -139,7 +139,8 @@ control::HostReport Requests::gather(std::optional<protocol::WorkloadId> only) {
     if (stuck) {
       report.stuck.push_back({copy.member().id, copy.spec().name});
     } else if (answer.report) {
-      report.copies.push_back(*answer.report);
+      control::CopyReport& added = report.copies.emplace_back(*answer.report);
+      if (added.primary) added.primary->archives = services_.archive_lags.report(added.record, Clock::now());
     }
   }
   if (!only) report.stopgaps = services_.stopgaps.list();

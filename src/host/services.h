@@ -2,6 +2,7 @@
 #pragma once
 
 #include "copy/services.h"
+#include "host/archive_lags.h"
 #include "host/custody.h"
 #include "host/host.h"
 #include "host/old_images.h"
@@ -28,6 +29,7 @@ struct Services final : copy::Keeper, copy::Services {
   Programs programs{*this};
   Custody custody{*this};
   OldImages old_images;
+  ArchiveLags archive_lags;
   std::atomic<bool> is_leaving = false;          // a new process is taking over, so this one takes no copies
   std::unique_ptr<ccr::notary::Service> notary;  // these two from before the first request
   std::optional<ccr::notary::Upkeep> notary_upkeep;

@@ -18,7 +18,7 @@ inline protocol::Index as_of(const BlocksAsOf& blocks, BlockNumber block) {
 
 struct StoredHead {
   protocol::Checkpoint checkpoint;                   // which the entries follow
-  protocol::Index last = checkpoint.position.index;  // of the entries; it ends an epoch
+  protocol::Index last = checkpoint.position.index;  // the entries reach at least this epoch's end
   protocol::Index exact_from = 0;  // up to this entry, a page may be wrong until one replaces it
   BlocksAsOf blocks_as_of{};
 };

@@ -53,7 +53,7 @@ Result<> Rebuild::add(const Entry& entry) {
 
 Result<protocol::Checkpoint> Rebuild::finish() {
   const std::scoped_lock lock(mutex_);
-  if (!head_ || last_.index != head_->last || last_.index < head_->exact_from || last_.ends_epoch == 0)
+  if (!head_ || last_.index < head_->last || last_.index < head_->exact_from || last_.ends_epoch == 0)
     return fail("the copy breaks off at entry {}", last_.index);
   CCR_TRY(hand_over());
   CCR_TRY(await_window());

@@ -292,6 +292,19 @@ tests:
         eval_time: 5m
         exp_samples: []
 
+  - name: an archive that falls behind
+    interval: 5s
+    input_series:
+      - {series: 'ccr_primary_late_archives{host="a", workload="book"}', values: 0x11 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 50s
+        exp_samples: []
+      - expr: count by (alertname, workload) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="CcrArchiveLags", workload="book"}', value: 1}
+
   - name: a heap that fills, and a host that is refused descriptors
     interval: 5s
     input_series:

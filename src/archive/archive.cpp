@@ -1,0 +1,173 @@
+#include "archive/archive.h"
+
+namespace ccr::archive {
+namespace {
+
+constexpr std::string_view kS3Scheme = "s3://";
+constexpr std::string_view kFileScheme = "file://";
+constexpr std::string_view kReadme = "An archive of ccr, for `ccr create --from` and `ccr replies`.\n";
+
+// Until `visit` returns false.
+Result<> for_each_name(ObjectStore& store, const std::string& folder, std::string after,
+                       const std::function<bool(const std::string&)>& visit) {
+  while (true) {
+    const std::vector<std::string> names = CCR_TRY(store.list(folder, after));
+    if (names.empty() || !std::ranges::all_of(names, visit)) return {};
+    after = names.back();
+  }
+}
+
+std::string normal(const Path& path) { return (path / "").lexically_normal().parent_path(); }
+
+bool is_s3_url(std::string_view url) { return url.starts_with(kS3Scheme); }
+
+}  // namespace
+
+Result<std::string> canonical_url(const std::string& url) {
+  if (is_s3_url(url)) return std::string(kS3Scheme) + normal(url.substr(kS3Scheme.size()));
+  const std::string path = url.substr(url.starts_with(kFileScheme) ? kFileScheme.size() : 0);
+  std::error_code error;
+  const Path absolute = std::filesystem::absolute(path, error);
+  if (error || path.find("://") != std::string::npos)
+    return fail("'{}' is neither a folder nor s3://BUCKET/PREFIX", url);
+  return normal(absolute);
+}
+
+Result<Archive> Archive::open(const std::string& url, std::optional<Key> key, IfAbsent if_absent,
+                              const std::stop_token& stop) {
+  const std::string place = CCR_TRY(canonical_url(url));
+  if (is_s3_url(place)) {
+    std::shared_ptr<ObjectStore> store = CCR_TRY(open_s3_store(place.substr(kS3Scheme.size()), stop));
+    return Archive(std::move(store), place, std::move(key), stop);
+  }
+  if (if_absent == IfAbsent::kCreate) CCR_TRY(make_private_directory(place));
+  return Archive(open_folder_store(place), place, std::move(key), stop);
+}
+
+tl::unexpected<Error> Archive::missing(const std::string& name) const {
+  return tl::unexpected(Error{fmt::format("{}/{} is missing", url_, name), ENOENT});
+}
+
+Error Archive::unusable(const std::string& name, const Error& error) const {
+  return {fmt::format("cannot use {}/{}: {}", url_, name, error.message)};
+}
+
+tl::unexpected<Error> Archive::misfit(const std::string& name) const {
+  return fail("{}/{} is of another history than the objects before it", url_, name);
+}
+
+Result<Digested> Archive::get(const std::string& name) const {
+  if (stop_.stop_requested()) return fail("interrupted");
+  Result<Bytes> object = store_->get(name);
+  if (!object && object.error().code == ENOENT) return missing(name);
+  return unwrap(name, CCR_TRY(object), key_).map_error(std::bind_front(&Archive::unusable, this, name));
+}
+
+// A request that was repeated may meet its own first try.
+Result<Digest> Archive::write(const std::string& name, ByteView payload) const {
+  const Digested object = wrap(name, payload, key_);
+  if (object.bytes.size() > kMaxObjectSize) return fail("{}/{} would be too large", url_, name);
+  if (Result<> created = store_->create(name, object.bytes.view()); !created) {
+    if (created.error().code != EEXIST ||
+        !std::ranges::equal(CCR_TRY(store_->get(name)), object.bytes.view()))
+      return tl::unexpected(created.error());
+  }
+  return object.digest;
+}
+
+Result<Number> Archive::last_number(Number known) const {
+  if (known == 0) {
+    const std::vector<BaseId> all = CCR_TRY(bases());
+    if (!all.empty()) known = all.back().first_object;
+  }
+  Number last = 0;
+  CCR_TRY(
+      for_each_name(*store_, kLogFolder, known > 0 ? log_name(known - 1) : "", [&](const std::string& name) {
+        last = parse_log_name(name).value_or(last);
+        return true;
+      }));
+  if (last < known) return missing(log_name(known));
+  return last;
+}
+
+Result<LogObject> Archive::last(Number known) const {
+  const Number number = CCR_TRY(last_number(known));
+  if (number == 0) return LogObject();
+  const LogObject object = CCR_TRY(read(number));
+  return LogObject{object.header, {}, object.digest};
+}
+
+Result<Number> Archive::first_number() const {
+  std::optional<Number> first;
+  CCR_TRY(for_each_name(*store_, kLogFolder, "", [&](const std::string& name) {
+    first = parse_log_name(name);
+    return !first;
+  }));
+  return first.value_or(0);
+}
+
+Result<LogObject> Archive::read(Number number) const {
+  const std::string name = log_name(number);
+  const Digested payload = CCR_TRY(get(name));
+  LogObject object = CCR_TRY(
+      decode_log_object(payload.bytes.view()).map_error(std::bind_front(&Archive::unusable, this, name)));
+  if (object.header.number != number) return misfit(name);
+  object.digest = payload.digest;
+  return object;
+}
+
+// Some servers ignore the condition of a write, and two writers would then both succeed.
+Result<> Archive::check_conditional_writes() const {
+  for (int tries = 0; tries < 2 && !*refuses_overwrites_; ++tries) {
+    Result<> created = store_->create("README", as_bytes(kReadme));
+    if (!created && created.error().code != EEXIST) return created;
+    *refuses_overwrites_ = !created;
+  }
+  if (*refuses_overwrites_) return {};
+  return fail("the server of {} ignores If-None-Match, so it cannot keep two writers apart", url_);
+}
+
+Result<LogObject> Archive::append(const LogHeader& header, std::span<const protocol::Entry> entries) const {
+  CCR_TRY(check_conditional_writes());
+  const Digest digest = CCR_TRY(write(log_name(header.number), encode(header, entries)));
+  return LogObject{header, {}, digest};
+}
+
+Archive::Boundary Archive::search(Number first, Number last,
+                                  const std::function<bool(const LogHeader&)>& is_past) const {
+  Boundary boundary;
+  for (Number end = last + 1; first < end;) {
+    const Number middle = first + (end - first) / 2;
+    if (Result<LogObject> object = read(middle); object && !is_past(object->header)) {
+      boundary.before = std::move(*object);
+      first = middle + 1;
+    } else {
+      boundary.past = std::move(object);
+      end = middle;
+    }
+  }
+  return boundary;
+}
+
+Result<std::vector<BaseId>> Archive::bases() const {
+  std::vector<BaseId> all;
+  CCR_TRY(for_each_name(*store_, kBasesFolder, "", [&](const std::string& name) {
+    if (const std::optional<BaseId> base = parse_manifest_name(name)) all.push_back(*base);
+    return true;
+  }));
+  return all;
+}
+
+Result<Manifest> Archive::read(const BaseId& base) const {
+  const std::string name = manifest_name(base);
+  const Digested payload = CCR_TRY(get(name));
+  return decode_manifest(payload.bytes.view()).map_error(std::bind_front(&Archive::unusable, this, name));
+}
+
+Result<Blob> Archive::read_part(const BaseId& base, size_t part, Digest digest) const {
+  const Digested payload = CCR_TRY(get(part_name(base, part)));
+  if (payload.digest != digest) return misfit(part_name(base, part));
+  return payload.bytes;
+}
+
+}  // namespace ccr::archive

@@ -1,0 +1,64 @@
+// One workload's archive, object by object. It checks whatever it reads. Copying is cheap, any thread may
+// call, and the calls block.
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "archive/object_store.h"
+#include "archive/objects.h"
+
+namespace ccr::archive {
+
+// The one way to write it, from any working directory.
+Result<std::string> canonical_url(const std::string& url);
+
+class Archive {
+ public:
+  enum class IfAbsent : uint8_t { kFail, kCreate };  // a folder; a bucket must exist
+
+  static Result<Archive> open(const std::string& url, std::optional<Key> key, IfAbsent if_absent,
+                              const std::stop_token& stop);
+  Archive(std::shared_ptr<ObjectStore> store, std::string url, std::optional<Key> key,
+          std::stop_token stop = {})
+      : store_(std::move(store)), url_(std::move(url)), key_(std::move(key)), stop_(std::move(stop)) {}
+
+  const std::string& url() const { return url_; }
+  ObjectStore& store() const { return *store_; }
+  Result<> check_conditional_writes() const;  // as the first append does
+
+  // 0 for an empty log. These two fail if the log ends before `known`, or before an object that a base names.
+  Result<Number> last_number(Number known = 0) const;
+  Result<LogObject> last(Number known = 0) const;  // without its entries
+  Result<Number> first_number() const;
+  Result<LogObject> read(Number number) const;
+  // Fails with EEXIST if somebody else has written that number. Returns the object without its entries.
+  Result<LogObject> append(const LogHeader& header, std::span<const protocol::Entry> entries = {}) const;
+
+  // Where `is_past` turns true among those objects. One that cannot be read counts as past.
+  struct Boundary {
+    std::optional<LogObject> before;
+    std::optional<Result<LogObject>> past;
+  };
+  Boundary search(Number first, Number last, const std::function<bool(const LogHeader&)>& is_past) const;
+
+  Result<std::vector<BaseId>> bases() const;  // in order
+  Result<Manifest> read(const BaseId& base) const;
+  Result<Blob> read_part(const BaseId& base, size_t part, Digest digest) const;
+  Result<Digest> write(const std::string& name, ByteView payload) const;
+
+  tl::unexpected<Error> misfit(const std::string& name) const;  // for an object that is not the one meant
+
+ private:
+  Result<Digested> get(const std::string& name) const;
+  tl::unexpected<Error> missing(const std::string& name) const;
+  Error unusable(const std::string& name, const Error& error) const;
+
+  std::shared_ptr<ObjectStore> store_;
+  std::string url_;
+  std::optional<Key> key_;
+  std::stop_token stop_;
+  std::shared_ptr<std::atomic<bool>> refuses_overwrites_ = std::make_shared<std::atomic<bool>>();
+};
+
+}  // namespace ccr::archive

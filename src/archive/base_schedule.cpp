@@ -1,0 +1,33 @@
+#include "archive/base_schedule.h"
+
+namespace ccr::archive {
+namespace {
+
+constexpr uint64_t kLogPerBaseByte = 4;  // a witness has merged by then
+constexpr Number kMostObjectsPerBase = 20'000;
+
+}  // namespace
+
+std::optional<BasePlan> plan_base(const LogHeader& last, const std::optional<BaseWriter::Base>& newest,
+                                  std::vector<Witness> witnesses, std::optional<Duration> keep) {
+  std::erase_if(witnesses, [&](const Witness& one) {
+    return one.state.conversion != last.conversion || one.state.generation != last.generation;
+  });
+  if (witnesses.empty()) return std::nullopt;
+  const Witness& best =
+      *std::ranges::max_element(witnesses, {}, [](const Witness& one) { return one.state.checkpoint.index; });
+  const protocol::Index merged = best.state.checkpoint.index;
+  if (!newest || newest->manifest.era != last.era)
+    return BasePlan{best.member, merged >= last.run_start, true};
+
+  const auto& [id, manifest] = *newest;
+  const bool has_grown = last.log_bytes >= manifest.log_bytes + kLogPerBaseByte * manifest.bytes;
+  if (has_grown && merged > std::max(manifest.taken_at, manifest.usable_from))
+    return BasePlan{best.member, true};
+  const bool is_old = last.number >= id.first_object + kMostObjectsPerBase ||
+                      (keep && best.state.now - id.time >= *keep / 1us);
+  if (is_old && last.moment.index > manifest.usable_from) return BasePlan{best.member, false};
+  return std::nullopt;
+}
+
+}  // namespace ccr::archive

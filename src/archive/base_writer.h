@@ -1,0 +1,43 @@
+// Stores one base. One thread calls it, and the calls block.
+#pragma once
+
+#include <deque>
+#include <future>
+
+#include "archive/archive.h"
+#include "backup/file.h"
+
+namespace ccr::archive {
+
+class BaseWriter {
+ public:
+  // `last` is the log's end as the base is begun, and of the base's era.
+  BaseWriter(Archive archive, LogHeader last, UnixMicros now);
+  BaseWriter(const BaseWriter&) = delete;
+  ~BaseWriter();  // removes its parts, unless a manifest may name them
+
+  Result<> write(ByteView bytes);  // the backup's next
+
+  struct Base {
+    BaseId id;
+    Manifest manifest;
+  };
+  // Once the log, which now ends at object `last`, has reached the description's position. Fails with ERANGE
+  // if the log does not go through that.
+  Result<Base> commit(const backup::Description& description, Peers peers, Number last);
+
+ private:
+  Result<> start_upload();
+  Result<> await_uploads(size_t most_left);
+  Result<LogObject> find(const protocol::Position& position, Number last) const;
+
+  const Archive archive_;
+  const LogHeader begun_at_;
+  Base base_;
+  Bytes part_;
+  size_t part_count_ = 0;
+  bool is_named_ = false;
+  std::deque<std::future<Result<Digest>>> uploads_;
+};
+
+}  // namespace ccr::archive

@@ -1,0 +1,24 @@
+#include "archive/claim.h"
+
+namespace ccr::archive {
+
+Result<LogHeader> claim(const Archive& archive, const LogObject& seen, protocol::WorkloadId claimant) {
+  constexpr size_t kMaxFormerOwners = 32;
+  for (LogObject last = seen; last.header.claims == seen.header.claims;) {
+    LogHeader next = last.next_header();
+    if (next.owner != claimant) next.former_owners.insert(next.former_owners.begin(), next.owner);
+    next.former_owners.resize(std::min(next.former_owners.size(), kMaxFormerOwners));
+    next.owner = claimant;
+    next.is_handed_over = false;
+    ++next.claims;
+    const Result<LogObject> written = archive.append(next);
+    if (written) return next;
+    if (written.error().code != EEXIST) return tl::unexpected(written.error());
+    last = CCR_TRY(archive.last(next.number));
+    if (last.header.claims == seen.header.claims && seen.header.is_handed_over && !last.header.is_handed_over)
+      return fail("the workload of {} has gone on since its hand-over", archive.url());
+  }
+  return fail("another site has just claimed {}", archive.url());
+}
+
+}  // namespace ccr::archive

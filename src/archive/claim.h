@@ -1,0 +1,13 @@
+// Decides which workload an archive belongs to. A claim is the log's next object, so no rival's claim and no
+// entry of the former owner can take its place or follow it. The call blocks.
+#pragma once
+
+#include "archive/archive.h"
+
+namespace ccr::archive {
+
+// Goes behind any entries that have come since `seen`, and returns the claim. Fails if another claim came
+// first.
+Result<LogHeader> claim(const Archive& archive, const LogObject& seen, protocol::WorkloadId claimant);
+
+}  // namespace ccr::archive

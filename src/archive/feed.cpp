@@ -1,0 +1,78 @@
+#include "archive/feed.h"
+
+#include "backup/file.h"
+#include "base/json.h"
+
+namespace ccr::archive {
+namespace {
+
+constexpr Duration kDialLimit = 1s;
+constexpr Duration kAnswerLimit = 3s;
+
+}  // namespace
+
+CCR_JSON_FIELDS(WitnessState, checkpoint, released, conversion, generation, version, is_following, now,
+                can_continue)
+
+Result<Json> Feed::exchange(const Json& request) {
+  if (!link_) {
+    const net::Address address = CCR_TRY(net::Address::parse(member_.address));
+    link_ = CCR_TRY(
+        net::BlockingLink::dial(*security_, address, {{"purpose", kFeedPurpose}, {"to", 0}}, kDialLimit));
+    link_->set_timeout(kAnswerLimit);
+  }
+  Result<Json> answer = link_->send_json(request).and_then([&] { return link_->receive_json(); });
+  if (!answer) link_.reset();
+  return answer;
+}
+
+template <typename T>
+Result<T> Feed::ask(Json request) {
+  request.update({{"copy", member_.id}, {"url", url_}});
+  const bool was_idle = link_.has_value();  // the host may have closed it since
+  Result<Json> answer = exchange(request);
+  if (!answer && was_idle && answer.error().code != ETIMEDOUT) answer = exchange(request);
+  if (!answer) return fail("{} does not answer: {}", member_.host, answer.error().message);
+  return reading_json("the answer of " + member_.host, [&]() -> Result<T> {
+    if (answer->contains("error"))
+      return fail("the {} on {}: {}", name_of(member_.role), member_.host,
+                  answer->at("error").get<std::string>());
+    return answer->at("value").get<T>();
+  });
+}
+
+Result<WitnessState> Feed::state() { return ask<WitnessState>({{"ask", "state"}}); }
+
+Result<WitnessState> Feed::keep_log(protocol::Index after) {
+  return ask<WitnessState>({{"ask", "state"}, {"keep", after}});
+}
+
+Result<Batch> Feed::read_log(const protocol::Position& after, std::optional<protocol::Index> through) {
+  Json request{{"ask", "log"}, {"keep", after.index}, {"after", after}};
+  if (through) request["through"] = *through;
+  Batch batch;
+  batch.witness = CCR_TRY(ask<WitnessState>(std::move(request)));
+  Result<Bytes> entries = link_->receive_large(2 * kBatchBytes);
+  if (!entries) link_.reset();
+  const Blob bytes(CCR_TRY(entries));
+  batch.entries = CCR_TRY(read_entries(bytes, after));
+  return batch;
+}
+
+Result<Peers> Feed::peers() {
+  CCR_TRY(ask<bool>({{"ask", "peers"}}));
+  Result<Bytes> text = link_->receive_large(2 * kBatchBytes);
+  if (!text) link_.reset();
+  const Json peers = CCR_TRY(text.and_then(net::decode_json));
+  return reading_json("its clients' addresses", [&]() -> Result<Peers> { return peers.get<Peers>(); });
+}
+
+Result<> Feed::report(std::optional<Duration> lag, const std::string& problem) {
+  Json request{{"ask", "report"}, {"problem", problem}};
+  if (lag) request["lag_us"] = *lag / 1us;
+  return ask<bool>(std::move(request)).map([](bool) {});
+}
+
+Result<protocol::Mark> Feed::last_epoch() { return ask<protocol::Mark>({{"ask", "last epoch"}}); }
+
+}  // namespace ccr::archive

@@ -1,0 +1,66 @@
+// The link on which an archiver asks a host about one copy. One thread at a time uses a Feed, and the calls
+// block.
+//
+// The hello is {"purpose": "archive", "to": 0}. Each request is JSON with "ask" and "copy", and each answer
+// has "value" or "error". Those to "log" and "peers" are followed by one transfer, with the entries or the
+// addresses.
+#pragma once
+
+#include "archive/objects.h"
+#include "net/blocking_link.h"
+
+namespace ccr::archive {
+
+inline constexpr std::string_view kFeedPurpose = "archive";
+inline constexpr size_t kBatchBytes = 16 * kMiB;  // and then one more entry
+
+struct WitnessState {
+  protocol::Position checkpoint;  // of its image, which its log follows
+  protocol::Index released = 0;   // as its disk has it
+  uint64_t conversion = 0;
+  protocol::GenerationId generation = 0;  // these two are of the last record that it knows
+  uint64_t version = 0;
+  bool is_following = false;  // a live primary
+  UnixMicros now = 0;
+  bool can_continue = true;  // from the position that it was asked for
+};
+
+struct Batch {
+  WitnessState witness;
+  std::vector<protocol::Entry> entries;
+};
+
+class Feed {
+ public:
+  // `security` must outlive it. `url` tells the archives of one workload apart.
+  Feed(const net::Security& security, protocol::Member member, std::string url)
+      : security_(&security), member_(std::move(member)), url_(std::move(url)) {}
+
+  const protocol::Member& member() const { return member_; }
+
+  // Of a witness. The last two also have it keep the log after that entry.
+  Result<WitnessState> state();
+  Result<WitnessState> keep_log(protocol::Index after);
+  // Only released entries, unless `through` is given. The caller must then know that entry's checksum.
+  Result<Batch> read_log(const protocol::Position& after, std::optional<protocol::Index> through = {});
+
+  // Of a primary.
+  Result<Peers> peers();
+  Result<> report(std::optional<Duration> lag, const std::string& problem);
+  Result<protocol::Mark> last_epoch();  // once it has been handed over: all later ones are empty
+
+ private:
+  template <typename T>
+  Result<T> ask(nlohmann::json request);
+  Result<nlohmann::json> exchange(const nlohmann::json& request);
+
+  const net::Security* security_;
+  protocol::Member member_;
+  std::string url_;
+  std::optional<net::BlockingLink> link_;
+};
+
+void to_json(nlohmann::json& json, const WitnessState& state);
+void from_json(const nlohmann::json& json, WitnessState& state);
+
+}  // namespace ccr::archive

@@ -1,0 +1,130 @@
+#include "archive/objects.h"
+
+#include <cinttypes>
+
+#include "archive/object_store.h"
+#include "backup/file.h"
+#include "base/json.h"
+#include "codec/compress.h"
+#include "net/frame.h"
+
+namespace ccr::archive {
+
+using protocol::Entry;
+
+CCR_JSON_FIELDS(Moment, object, run, era, index, epoch, time)
+CCR_JSON_FIELDS(LogHeader, number, previous, owner, former_owners, claims, is_handed_over, workload,
+                generation, run, run_start, cause, repeats, era, conversion, before, after, log_bytes, moment)
+CCR_JSON_FIELDS(Manifest, era, first_object, usable_from, parts, bytes, log_bytes, taken_at, peers)
+
+namespace {
+
+constexpr Number kObjectsPerFolder = 1000;
+
+template <typename T>
+Result<T> parse(ByteView text) {
+  const Json json = CCR_TRY(net::decode_json(text));
+  return reading_json("its fields", [&]() -> Result<T> { return json.get<T>(); });
+}
+
+}  // namespace
+
+bool LogHeader::is_repeat(const Entry& entry) const {
+  return entry.position.term <= repeats.term && entry.position.index <= repeats.index;
+}
+
+// Those that turn one era's image into the next one's have no time.
+std::optional<Moment> LogHeader::moment_at(const Entry& entry) const {
+  const UnixMicros time = entry.annotation().unix_time / 1us;
+  if (entry.position.ends_epoch == 0 || time == 0 || is_repeat(entry)) return std::nullopt;
+  return Moment{number, run, era, entry.position.index, entry.position.epoch, time};
+}
+
+LogHeader LogObject::next_header() const {
+  LogHeader next = header;
+  ++next.number;
+  next.previous = digest;
+  next.before = next.after;
+  return next;
+}
+
+void write_entries(std::span<const Entry> entries, Bytes& out) {
+  size_t size = out.size();
+  for (const Entry& entry : entries) size += protocol::kEntryHeaderSize + entry.size();
+  out.reserve(size);
+  Writer writer(out);
+  for (const Entry& entry : entries) {
+    protocol::write_header(writer, entry);
+    writer.raw(entry.body.view());
+  }
+}
+
+Result<std::vector<Entry>> read_entries(const Blob& bytes, const protocol::Position& before) {
+  std::vector<Entry> entries;
+  for (Reader reader = Reader::sharing(bytes); reader.remaining() > 0;) {
+    const protocol::Position last = entries.empty() ? before : entries.back().position;
+    entries.push_back(CCR_TRY(protocol::read_entry(reader)));
+    if (!entries.back().follows(last)) return fail("it lacks entry {}", last.index + 1);
+  }
+  return entries;
+}
+
+Bytes encode(const LogHeader& header, std::span<const Entry> entries) {
+  Bytes plain;
+  write_entries(entries, plain);
+  Bytes payload;
+  Writer(payload).sized(as_bytes(json_text(header)));
+  codec::compress(plain, payload);
+  return payload;
+}
+
+Result<LogObject> decode_log_object(ByteView payload) {
+  Reader reader(payload);
+  LogObject object;
+  object.header = CCR_TRY(parse<LogHeader>(reader.sized()));
+  Bytes scratch;
+  const ByteView plain = CCR_TRY(codec::decompress(reader.rest(), kMaxObjectSize, scratch));
+  const Blob owned = scratch.empty() ? Blob::copy_of(plain) : Blob(std::move(scratch)).slice(plain);
+  const LogHeader& header = object.header;
+  object.entries = CCR_TRY(read_entries(owned, header.before));
+  if (header.after != (object.entries.empty() ? header.before : object.entries.back().position) ||
+      header.moment.object > header.number || header.cause > RunCause::kTakeOver)
+    return fail("its header does not fit its entries");
+  return object;
+}
+
+Bytes encode(const Manifest& manifest) {
+  const std::string text = json_text(manifest);
+  return {text.begin(), text.end()};
+}
+
+Result<Manifest> decode_manifest(ByteView payload) { return parse<Manifest>(payload); }
+
+std::string log_name(Number number) {
+  return fmt::format("{}/{:09}/{:03}", kLogFolder, number / kObjectsPerFolder, number % kObjectsPerFolder);
+}
+
+std::optional<Number> parse_log_name(const std::string& name) {
+  Number folder = 0;
+  Number rest = 0;
+  std::sscanf(name.c_str(), "log/%9" SCNu64 "/%3" SCNu64, &folder, &rest);
+  const Number number = folder * kObjectsPerFolder + rest;
+  return log_name(number) == name ? std::optional(number) : std::nullopt;
+}
+
+std::string manifest_name(const BaseId& base) {
+  return fmt::format("{}/{:012}-{:017}-{:016x}", kBasesFolder, base.first_object, base.time, base.nonce);
+}
+
+std::optional<BaseId> parse_manifest_name(const std::string& name) {
+  BaseId base;
+  std::sscanf(name.c_str(), "bases/%12" SCNu64 "-%17" SCNd64 "-%16" SCNx64, &base.first_object, &base.time,
+              &base.nonce);
+  return manifest_name(base) == name ? std::optional(base) : std::nullopt;
+}
+
+std::string part_name(const BaseId& base, size_t part) {
+  return fmt::format("{}/{:017}-{:016x}/{:06}", kPartsFolder, base.time, base.nonce, part);
+}
+
+}  // namespace ccr::archive

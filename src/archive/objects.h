@@ -1,0 +1,107 @@
+// What an archive's objects hold, and their names. See docs/formats/archive.md. Plain values and pure
+// functions; the decoders take any bytes.
+#pragma once
+
+#include "archive/envelope.h"
+#include "base/timestamp.h"
+#include "protocol/replication/entry.h"
+
+namespace ccr::archive {
+
+// Of a log object. They count from 1, and none is left out.
+using Number = uint64_t;
+
+// A run is a stretch of the log whose entries follow each other. An era is the part of a run between two
+// upgrades or resizes, and a base serves one era. Each goes by the number of its first object.
+enum class RunCause : uint8_t { kStart, kGap, kForcedRecovery, kTakeOver };
+
+// The end of an epoch, which a restore can reach if its era has a base.
+struct Moment {
+  Number object = 0;  // 0 if there is none
+  Number run = 0;
+  Number era = 0;
+  protocol::Index index = 0;
+  uint64_t epoch = 0;
+  UnixMicros time = 0;
+};
+
+// Each says all that a writer needs in order to add the next object.
+struct LogHeader {
+  Number number = 0;
+  Digest previous = 0;
+
+  protocol::WorkloadId owner = 0;                   // whose entries may come next
+  std::vector<protocol::WorkloadId> former_owners;  // they must not serve again
+  uint64_t claims = 0;                              // counts take-overs and take-backs
+  bool is_handed_over = false;  // the owner is halted, and the log has all that it released
+
+  protocol::WorkloadId workload = 0;  // whose run this is
+  protocol::GenerationId generation = 0;
+  Number run = 0;
+  protocol::Index run_start = 0;  // the entry that its first follows
+  RunCause cause = RunCause::kStart;
+  protocol::Mark repeats;  // the end of the workload's last run, which this one may overlap
+  Number era = 0;
+  uint64_t conversion = 0;
+
+  protocol::Position before;  // this object's entries
+  protocol::Position after;
+  uint64_t log_bytes = 0;  // of all entries up to there
+  Moment moment;           // the last up to there
+
+  bool is_repeat(const protocol::Entry& entry) const;
+  std::optional<Moment> moment_at(const protocol::Entry& entry) const;  // one of this object's
+};
+
+struct LogObject {
+  LogHeader header;
+  std::vector<protocol::Entry> entries{};
+  Digest digest = 0;
+
+  LogHeader next_header() const;  // for an object that follows this one, and changes nothing
+};
+
+using Peers = std::map<ConnectionId, std::string>;  // clients' addresses, by the ids that the guest knows
+
+// All of this is in its manifest's name.
+struct BaseId {
+  Number first_object = 0;  // has the entry at which its image stands, or begins after that
+  UnixMicros time = 0;      // it serves its era from then on, if not sooner
+  uint64_t nonce = 0;
+
+  auto operator<=>(const BaseId&) const = default;
+};
+
+// A base is a backup's bytes in parts, and this, which is written last.
+struct Manifest {
+  Number era = 0;
+  Digest first_object = 0;
+  protocol::Index usable_from = 0;
+  std::vector<Digest> parts;
+  uint64_t bytes = 0;
+  uint64_t log_bytes = 0;        // as in its first object
+  protocol::Index taken_at = 0;  // the log's end then
+  Peers peers;                   // of the connections that were open then
+};
+
+void write_entries(std::span<const protocol::Entry> entries, Bytes& out);
+Result<std::vector<protocol::Entry>> read_entries(const Blob& bytes, const protocol::Position& before);
+
+Bytes encode(const LogHeader& header, std::span<const protocol::Entry> entries);
+Result<LogObject> decode_log_object(ByteView payload);  // without its digest
+Bytes encode(const Manifest& manifest);
+Result<Manifest> decode_manifest(ByteView payload);
+
+inline const std::string kLogFolder = "log";
+inline const std::string kBasesFolder = "bases";
+inline const std::string kPartsFolder = "parts";
+
+std::string log_name(Number number);
+std::optional<Number> parse_log_name(const std::string& name);
+std::string manifest_name(const BaseId& base);
+std::optional<BaseId> parse_manifest_name(const std::string& name);
+std::string part_name(
+    const BaseId& base,
+    size_t part);  // these sort by the base's time, and need no more of it than that and its nonce
+
+}  // namespace ccr::archive

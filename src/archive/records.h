@@ -1,0 +1,24 @@
+// What an archive changes in a workload's record. Any thread may call, and the calls block.
+#pragma once
+
+#include "notary/client.h"
+
+namespace ccr::archive {
+
+// A cluster, as an archiver reaches it.
+struct Site {
+  directory::Directory& directory;
+  notary::Client& notaries;
+  const net::Security& security;
+};
+
+// The primary reports the lag of each archive that is enlisted, whether or not an archiver runs.
+Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note);
+Result<> forget(const Site& site, const protocol::Spec& spec, const std::string& url);
+
+// Also ends any upgrade that is under way.
+Result<> suspend(const Site& site, const protocol::Spec& spec, const std::string& url);
+// Fails if it has been suspended anew since `seen`.
+Result<> resume(const Site& site, const protocol::Record& seen);
+
+}  // namespace ccr::archive

@@ -1,0 +1,68 @@
+// An ObjectStore in S3. Objects are small enough for one PUT each, so there are no multipart uploads.
+#include <algorithm>
+#include <pugixml.hpp>
+
+#include "archive/object_store.h"
+#include "archive/s3_client.h"
+
+namespace ccr::archive {
+namespace {
+
+class S3Store final : public ObjectStore {
+ public:
+  S3Store(S3Settings settings, std::string prefix, std::stop_token stop)
+      : client_(std::move(settings), std::move(stop)), prefix_(std::move(prefix)) {}
+
+  Result<> create(const std::string& name, ByteView bytes) override {
+    return client_.send({.method = "PUT", .key = prefix_ + name, .body = bytes}).map([](const Bytes&) {});
+  }
+
+  Result<Bytes> get(const std::string& name) override { return client_.send({"GET", prefix_ + name}); }
+
+  // A page may be empty and yet not the last.
+  Result<std::vector<std::string>> list(const std::string& folder, const std::string& after) override {
+    S3Request request{.method = "GET", .query = {{"list-type", "2"}, {"prefix", prefix_ + folder + "/"}}};
+    if (!after.empty()) request.query["start-after"] = prefix_ + after;
+    while (true) {
+      const Bytes text = CCR_TRY(client_.send(request));
+      pugi::xml_document document;
+      const bool is_xml = document.load_buffer(text.data(), text.size());
+      const pugi::xml_node page = document.child("ListBucketResult");
+      if (!is_xml || page.empty()) return fail("the store's listing is malformed; is it an S3 server?");
+      std::vector<std::string> names = CCR_TRY(names_in(page, after));
+      const std::string token = page.child_value("NextContinuationToken");
+      if (!names.empty() || token.empty()) return names;
+      request.query["continuation-token"] = token;
+    }
+  }
+
+  Result<> remove(const std::string& name) override {
+    return client_.send({"DELETE", prefix_ + name}).map([](const Bytes&) {});
+  }
+
+ private:
+  Result<std::vector<std::string>> names_in(const pugi::xml_node& page, const std::string& after) const {
+    std::vector<std::string> names;
+    for (const pugi::xml_node& object : page.children("Contents")) {
+      const std::string_view key = object.child_value("Key");
+      if (!key.starts_with(prefix_) || key.substr(prefix_.size()) <= (names.empty() ? after : names.back()))
+        return fail("the store does not list its keys in order");
+      names.emplace_back(key.substr(prefix_.size()));
+    }
+    return names;
+  }
+
+  S3Client client_;
+  const std::string prefix_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<ObjectStore>> open_s3_store(const std::string& place, std::stop_token stop) {
+  const std::string bucket = place.substr(0, place.find('/'));
+  S3Settings settings = CCR_TRY(S3Settings::from_environment(bucket));
+  return std::make_shared<S3Store>(std::move(settings), (place + "/").substr(bucket.size() + 1),
+                                   std::move(stop));
+}
+
+}  // namespace ccr::archive

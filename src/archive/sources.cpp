@@ -1,0 +1,99 @@
+#include "archive/sources.h"
+
+namespace ccr::archive {
+namespace {
+
+using protocol::Member;
+using protocol::Position;
+using protocol::Record;
+
+constexpr Duration kFormerWitnessLife = 30s;  // its host keeps it for some seconds
+
+}  // namespace
+
+void Sources::follow(const Record& record) {
+  if (std::exchange(generation_, generation_of(record)) != generation_of(record)) sources_.clear();
+  const Time now = Clock::now();
+  std::vector<Member> witnesses = record.witnesses();
+  std::ranges::partition(witnesses, [&](const Member& one) { return one.host != record.primary.host; });
+  for (const Member& witness : witnesses) {
+    const auto known =
+        std::ranges::find(sources_, witness.id, [](const Source& one) { return one.feed.member().id; });
+    if (known == sources_.end()) {
+      sources_.push_back({Feed(security_, witness, url_), now});
+    } else if (known->feed.member().address != witness.address) {
+      known->feed = Feed(security_, witness, url_);
+    }
+  }
+  for (Source& source : sources_) {
+    if (record.names(source.feed.member().id)) source.named = now;
+  }
+  sources_.remove_if([&](const Source& one) { return now - one.named > kFormerWitnessLife; });
+  sources_.sort([&](const Source& one, const Source& other) {
+    return record.has_replica(one.feed.member().id) && !record.has_replica(other.feed.member().id);
+  });
+}
+
+Result<Batch> Sources::read(Source& source, const Position& after) const {
+  Batch batch = CCR_TRY(source.feed.read_log(after));
+  if (batch.witness.generation != generation_)
+    return fail("the witness on {} is on the other side of a forced recovery", source.feed.member().host);
+  return batch;
+}
+
+Result<std::optional<Batch>> Sources::read_after(const Record& record, const Position& position) {
+  follow(record);
+  std::optional<Batch> quiet;
+  std::optional<Position> resumption;  // the earliest checkpoint of those in sync that cannot continue
+  std::vector<Source*> former;
+  Error obstacle{"it has no witness that is in sync"};
+  ptrdiff_t undecided = std::ranges::count(record.members(), protocol::Role::kWitness, &Member::role);
+  for (auto source = sources_.begin(); source != sources_.end(); ++source) {
+    const protocol::CopyId id = source->feed.member().id;
+    Result<Batch> batch = read(*source, position);
+    if (!batch) {
+      if (record.names(id)) obstacle = batch.error();
+    } else if (!batch->witness.can_continue) {
+      undecided -= record.names(id) ? 1 : 0;
+      if (record.has_replica(id) && (!resumption || batch->witness.checkpoint.index < resumption->index))
+        resumption = batch->witness.checkpoint;
+    } else if (!batch->entries.empty() || (record.has_replica(id) && batch->witness.is_following)) {
+      sources_.splice(sources_.begin(), sources_, source);
+      return std::move(*batch);
+    } else if (record.has_replica(id)) {
+      quiet = std::move(*batch);
+    } else {
+      former.push_back(&*source);
+    }
+  }
+  if (quiet) return quiet;
+  if (!resumption) return tl::unexpected(obstacle);
+  // A witness from before an upgrade may never hear that its last entries were released. But the new ones
+  // start from those.
+  for (Source* source : former) {
+    Result<Batch> batch = source->feed.read_log(position, resumption->index);
+    if (batch && !batch->entries.empty() && batch->entries.back().position == *resumption)
+      return std::move(*batch);
+  }
+  if (undecided > 0) return tl::unexpected(obstacle);
+  return std::nullopt;
+}
+
+Result<Batch> Sources::read_oldest(const Record& record) {
+  follow(record);
+  Result<std::pair<Source*, Position>> oldest = fail("it has no witness that is in sync");
+  for (Source& source : sources_) {
+    if (!record.has_replica(source.feed.member().id)) continue;
+    const Result<WitnessState> state = source.feed.state();
+    if (!state && !oldest) oldest = tl::unexpected(state.error());
+    if (state && (!oldest || state->checkpoint.index < oldest->second.index))
+      oldest = std::pair(&source, state->checkpoint);
+  }
+  const auto [source, checkpoint] = CCR_TRY(oldest);
+  Batch batch = CCR_TRY(read(*source, checkpoint));
+  if (batch.witness.checkpoint != checkpoint)
+    return fail("the witness on {} has just merged its log", source->feed.member().host);
+  return batch;
+}
+
+}  // namespace ccr::archive

@@ -1,0 +1,48 @@
+// Chooses the witness from which an archiver reads the log. One thread calls it, and the calls block.
+//
+// A witness that is being filled marks entries as released that may yet be dropped. So only one that a sealed
+// record has named as in sync is believed.
+#pragma once
+
+#include <list>
+
+#include "archive/feed.h"
+
+namespace ccr::archive {
+
+// What a Shipper reads from.
+class LogSource {
+ public:
+  virtual ~LogSource() = default;
+
+  // The released entries after `position`, or the first of them. Nothing if no witness has them any more.
+  virtual Result<std::optional<Batch>> read_after(const protocol::Record& record,
+                                                  const protocol::Position& position) = 0;
+  // Those after the checkpoint of the witness whose log goes back furthest.
+  virtual Result<Batch> read_oldest(const protocol::Record& record) = 0;
+};
+
+class Sources final : public LogSource {
+ public:
+  Sources(const net::Security& security, std::string url) : security_(security), url_(std::move(url)) {}
+
+  Result<std::optional<Batch>> read_after(const protocol::Record& record,
+                                          const protocol::Position& position) override;
+  Result<Batch> read_oldest(const protocol::Record& record) override;
+
+ private:
+  struct Source {
+    Feed feed;
+    Time named;  // by the record, for the last time
+  };
+
+  void follow(const protocol::Record& record);
+  Result<Batch> read(Source& source, const protocol::Position& after) const;
+
+  const net::Security& security_;
+  const std::string url_;
+  protocol::GenerationId generation_ = 0;
+  std::list<Source> sources_;  // the best first
+};
+
+}  // namespace ccr::archive

@@ -1,0 +1,212 @@
+// `ccr archive`.
+#include <spdlog/spdlog.h>
+
+#include "archive/archiver.h"
+#include "archive/hand_over.h"
+#include "base/thread.h"
+#include "cli/archive_flags.h"
+#include "cli/await.h"
+#include "cli/blueprint.h"
+#include "cli/command.h"
+#include "cli/halt.h"
+#include "cli/jobs.h"
+#include "cli/terminal.h"
+
+namespace ccr::cli {
+namespace {
+
+using archive::Archive;
+using protocol::Record;
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kListingInterval = 1s;
+constexpr size_t kListedPerInterval = 40;
+constexpr Duration kRetryInterval = 30s;
+constexpr Duration kLastWritesLimit = 3s;
+constexpr size_t kHandOversAtOnce = 64;
+
+archive::Site site_of(const Cluster& cluster) {
+  return {*cluster.directory, *cluster.notaries, cluster.security};
+}
+
+CLI::Option* add_duration(CLI::App& app, const std::string& flag, std::optional<Duration>& duration,
+                          const std::string& help) {
+  return add_parsed(app, flag, "DURATION", help, [&duration](const std::string& text) -> Result<> {
+    duration = Duration(CCR_TRY(parse_nanoseconds(text, 500ms, std::chrono::years(100))));
+    return {};
+  });
+}
+
+class ArchiveCommand : public ClusterCommand {
+ public:
+  CLI::App* declare(CLI::App& parent) override {
+    CLI::App* app =
+        add_command(parent, "archive", "Keep workloads' histories in a folder or in S3, until interrupted",
+                    "  ccr archive book --to /mnt/vault\n"
+                    "  ccr archive --all --to s3://vault/ccr --keep 7d --key-file /etc/ccr/archive.key\n"
+                    "  ccr archive book --to s3://vault/ccr --hand-over");
+    app->add_option("WORKLOAD", names_, "Their names")->type_name("");
+    app->add_flag("--all", all_, "Every workload, also those that come later");
+    required(add_parsed(*app, "--to", "URL", "A folder or s3://BUCKET/PREFIX; each goes under URL/NAME",
+                        [this](const std::string& text) -> Result<> {
+                          url_ = CCR_TRY(archive::canonical_url(text));
+                          return {};
+                        }));
+    add_duration(*app, "--keep", options_.keep, "Remove what only older moments need (nothing)");
+    add_duration(*app, "--max-lag", options_.max_lag,
+                 "Past this lag, `ccr status` warns and an alert fires (1min)");
+    add_key_file(*app, key_file_);
+    CLI::Option* hand_over = app->add_flag("--hand-over", hands_over_,
+                                           "Halt them, store their last replies, mark the end and exit");
+    CLI::Option* take_back =
+        app->add_flag("--take-back", takes_back_, "Undo a hand-over that no other site has taken up")
+            ->excludes(hand_over);
+    app->add_flag("--forget", forgets_, "Stop reporting the lag of an archive that is no longer kept")
+        ->excludes(hand_over, take_back);
+    return app;
+  }
+
+  Result<> check_usage(const Common& /*common*/) const override {
+    if (all_ != names_.empty()) return fail("name some workloads, or give --all");
+    for (const std::string& name : names_) CCR_TRY(check_name(name));
+    return {};
+  }
+
+ private:
+  struct Job {
+    std::future<Result<>> outcome;
+    Time retry_at = Time::min();
+  };
+
+  Result<> run_on(const Cluster& cluster) override {
+    key_ = CCR_TRY(backup::Key::load(key_file_));
+    CCR_TRY(check_secret(cluster));
+    const std::vector<protocol::Spec> specs = CCR_TRY(chosen(cluster));
+    if (!hands_over_ && !takes_back_ && !forgets_) return follow(cluster, specs);
+    const std::stop_callback interrupt(cluster.stop, [this] { abandon_store_.request_stop(); });
+    return run_jobs(specs.size(), kHandOversAtOnce, cluster.stop, [&](size_t index) -> Result<> {
+      const Record record = CCR_TRY(cluster.find(specs[index].name));
+      const std::string& name = record.spec.name;
+      const Result<std::string> outcome = hands_over_   ? hand_over(cluster, record)
+                                          : takes_back_ ? take_back(cluster, record)
+                                                        : forget(cluster, record);
+      if (!outcome) return fail("{}: {}", name, outcome.error().message);
+      cluster.log_event(name, *outcome);
+      say("{} is {}", name, *outcome);
+      return {};
+    });
+  }
+
+  Result<std::vector<protocol::Spec>> chosen(const Cluster& cluster) const {
+    std::vector<protocol::Spec> specs;
+    for (const std::string& name : std::set(names_.begin(), names_.end()))
+      specs.push_back(CCR_TRY(cluster.find(name)).spec);
+    if (!all_) return specs;
+    const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
+    for (const protocol::Lookup& stored : listing.readable) specs.push_back(stored.record.spec);
+    return specs;
+  }
+
+  std::string url_of(const Record& record) const { return Path(url_) / record.spec.name; }
+
+  Result<Archive> open(const Record& record) const {
+    return Archive::open(url_of(record), key_, Archive::IfAbsent::kCreate, abandon_store_.get_token());
+  }
+
+  Result<> follow(const Cluster& cluster, std::vector<protocol::Spec> specs) {
+    CCR_TRY(Archive::open(url_, key_, Archive::IfAbsent::kCreate, {}));
+    const std::jthread secret_follower =
+        CCR_TRY(start_thread([&](const std::stop_token& stop) { cluster.security.follow_file(stop); }));
+    std::map<protocol::WorkloadId, Job> jobs;
+    Result<> outcome;
+    const auto is_running = [](const auto& one) { return one.second.outcome.valid(); };
+    Time next_listing = Clock::now() + kListingInterval;
+    do {
+      if (all_ && Clock::now() >= next_listing) {
+        specs = chosen(cluster).value_or(specs);
+        next_listing = Clock::now() + kListingInterval * (1 + specs.size() / kListedPerInterval);
+      }
+      for (const protocol::Spec& spec : specs) {
+        Result<> ended = tend(cluster, spec, jobs[spec.id]);
+        if (ended) continue;
+        if (all_ || std::ranges::any_of(jobs, is_running)) spdlog::error("{}", ended.error().message);
+        if (!all_) outcome = std::move(ended);
+      }
+    } while ((all_ || std::ranges::any_of(jobs, is_running)) && cluster.pause(kPollInterval));
+    const Time limit = Clock::now() + kLastWritesLimit;
+    for (const auto& job : jobs) {
+      if (is_running(job)) job.second.outcome.wait_until(limit);
+    }
+    abandon_store_.request_stop();
+    return outcome;
+  }
+
+  // Fails once for each failure of the job.
+  Result<> tend(const Cluster& cluster, const protocol::Spec& spec, Job& job) const {
+    Result<> outcome;
+    if (Clock::now() >= job.retry_at) {
+      job.retry_at = Time::max();
+      outcome = start_async([this, &cluster, spec] {
+                  return archive_one(cluster, spec);
+                }).map([&](auto started) { job.outcome = std::move(started); });
+    }
+    if (job.outcome.valid() && job.outcome.wait_for(0s) == std::future_status::ready)
+      outcome = job.outcome.get();
+    if (outcome) return {};
+    if (all_) job.retry_at = Clock::now() + kRetryInterval;
+    return fail("cannot archive {}: {}", spec.name, outcome.error().message);
+  }
+
+  // A workload that is being created has its record sealed in a moment.
+  Result<> archive_one(const Cluster& cluster, const protocol::Spec& spec) const {
+    do {
+      const Result<protocol::Lookup> found = cluster.notaries->lookup(spec);
+      if (found && found->state == protocol::Lookup::State::kDeleted) break;
+      if (!found || found->state != protocol::Lookup::State::kFound) continue;
+      Archive archive = CCR_TRY(open(found->record));
+      return archive::Archiver(site_of(cluster), std::move(archive), found->record, options_)
+          .run(cluster.stop);
+    } while (cluster.pause(kListingInterval));
+    return {};
+  }
+
+  Result<std::string> hand_over(const Cluster& cluster, const Record& record) const {
+    if (!record.halted.empty() && !record.is_halted_by_guest())
+      return fail("it is halted: {}", record.halted);
+    const Archive archive = CCR_TRY(open(record));
+    CCR_TRY(suspend(cluster, record.spec));  // so that it has a primary
+    const archive::Moment last = CCR_TRY(archive::hand_over(site_of(cluster), archive, record, cluster.stop));
+    return fmt::format("halted and handed over through {}, at epoch {} of {}", archive.url(), last.epoch,
+                       format_timestamp(last.time));
+  }
+
+  Result<std::string> take_back(const Cluster& cluster, const Record& record) const {
+    const Archive archive = CCR_TRY(open(record));
+    CCR_TRY(archive::take_back(site_of(cluster), archive, record));
+    return "taken back from " + archive.url();
+  }
+
+  Result<std::string> forget(const Cluster& cluster, const Record& record) const {
+    if (!all_ && std::ranges::count(record.archives, url_of(record), &protocol::ArchiveNote::url) == 0)
+      return fail("it has no archive at {}; `ccr status` names those that it has", url_of(record));
+    CCR_TRY(archive::forget(site_of(cluster), record.spec, url_of(record)));
+    return "no longer expected in " + url_of(record);
+  }
+
+  std::vector<std::string> names_;
+  bool all_ = false;
+  std::string url_;
+  archive::Archiver::Options options_{.max_lag = 1min};
+  Path key_file_;
+  std::optional<backup::Key> key_;
+  bool hands_over_ = false;
+  bool takes_back_ = false;
+  bool forgets_ = false;
+  std::stop_source abandon_store_;
+};
+
+}  // namespace
+
+std::unique_ptr<Command> archive_command() { return std::make_unique<ArchiveCommand>(); }
+
+}  // namespace ccr::cli

@@ -1,0 +1,94 @@
+#include "cli/archive_origin.h"
+
+#include "archive/claim.h"
+#include "archive/retrieval.h"
+#include "cli/terminal.h"
+
+namespace ccr::cli {
+namespace {
+
+using archive::Archive;
+using archive::LogHeader;
+using archive::LogObject;
+
+class ArchiveOrigin final : public Origin {
+ public:
+  ArchiveOrigin(const Archive& archive, archive::RestorePoint point, const ArchiveChoice& choice,
+                LogObject last)
+      : archive_(archive), retrieval_(archive, std::move(point)), choice_(choice), last_(std::move(last)) {}
+
+  Result<backup::Head> read_head() override { return retrieval_.read_head(); }
+
+  std::string describe_moment() const override {
+    return fmt::format("epoch {} of {}", retrieval_.moment().epoch,
+                       format_timestamp(retrieval_.moment().time));
+  }
+
+  // The claim comes after all that can be wrong with the archive, and before the workload has a record.
+  Result<> put_into(image::StoredSink& sink, const protocol::Spec& made) override {
+    CCR_TRY(retrieval_.put_into(sink));
+    if (!choice_.takes_over) return {};
+    const archive::Moment last = CCR_TRY(archive::claim(archive_, last_, made.id)).moment;
+    if (last.object == last_.header.moment.object) return {};
+    note("warning: the old site was still running, and halts when its archiver sees the claim");
+    if (choice_.until || last.era != retrieval_.moment().era) return {};
+    return retrieval_.go_on_to(last, sink);
+  }
+
+ private:
+  const Archive archive_;
+  archive::Retrieval retrieval_;
+  const ArchiveChoice choice_;
+  const LogObject last_;
+};
+
+Result<> check_take_over(const Cluster& cluster, const Archive& archive, const LogHeader& last,
+                         const archive::Moment& moment, bool force) {
+  // Such a successor would never see a second claim. Only this cluster's tombstone shows that it is gone.
+  if (last.owner != last.workload && !CCR_TRY(cluster.directory->is_deleted(last.owner))) {
+    return fail(
+        "another site has taken over {}, and may be serving. If that is lost for good, leave out "
+        "--take-over, "
+        "and archive to a new URL",
+        archive.url());
+  }
+  if (last.is_handed_over && moment.object == last.moment.object && moment.index == last.moment.index)
+    return {};
+  const std::string risk =
+      fmt::format("all that clients were told after {} is lost, and the old site must have been stopped",
+                  format_timestamp(moment.time));
+  if (!force)
+    return fail("{} was not handed over at that moment, so this needs --force: {}", archive.url(), risk);
+  note("warning: " + risk);
+  return {};
+}
+
+}  // namespace
+
+bool names_archive(const std::string& from) {
+  std::error_code ignored;
+  return from.find("://") != std::string::npos || std::filesystem::is_directory(from, ignored);
+}
+
+Result<Archive> open_archive(const std::string& url, const Path& key_file, const std::stop_token& stop) {
+  std::optional<backup::Key> key = CCR_TRY(backup::Key::load(key_file));
+  Archive archive = CCR_TRY(Archive::open(url, std::move(key), Archive::IfAbsent::kFail, stop));
+  if (CCR_TRY(archive.first_number()) == 0)
+    return fail("there is no archive at {}; its URL ends with the workload's name", archive.url());
+  return archive;
+}
+
+Result<std::unique_ptr<Origin>> archive_origin(const Cluster& cluster, const Archive& archive,
+                                               const ArchiveChoice& choice) {
+  LogObject last;
+  if (choice.takes_over || !choice.until) last = CCR_TRY(archive.last());
+  archive::RestorePoint point = CCR_TRY(choice.until ? restore_point_at(archive, *choice.until)
+                                                     : last_restore_point(archive, last.header));
+  if (choice.takes_over) {
+    CCR_TRY(check_take_over(cluster, archive, last.header, point.moment, choice.force));
+    CCR_TRY(archive.check_conditional_writes());
+  }
+  return std::make_unique<ArchiveOrigin>(archive, std::move(point), choice, std::move(last));
+}
+
+}  // namespace ccr::cli

@@ -1,0 +1,24 @@
+// What `ccr create --from` reads: a backup's file, or an archive.
+#pragma once
+
+#include <stop_token>
+
+#include "backup/file.h"
+#include "base/file.h"
+
+namespace ccr::cli {
+
+// It is read once, in this order.
+class Origin {
+ public:
+  virtual ~Origin() = default;
+
+  virtual Result<backup::Head> read_head() = 0;
+  virtual std::string describe_moment() const = 0;
+  virtual Result<> put_into(image::StoredSink& sink, const protocol::Spec& made) = 0;
+};
+
+Result<std::unique_ptr<Origin>> open_backup(const Path& file, const Path& key_file,
+                                            std::stop_token stop);  // or -
+
+}  // namespace ccr::cli

@@ -1,0 +1,159 @@
+"""Moves between clusters that share nothing but an archive."""
+
+import re
+import shlex
+import signal
+from contextlib import ExitStack
+
+import pytest
+from archiving import Counter, await_base, await_reply, outcome, start_archiver, trail
+from harness.local_cluster import LocalCluster, free_ports
+from harness.processes import Process, run
+from harness.s3 import MINIO, S3Server
+from harness.scope import Failure, wait_for
+from operating import ROOT, Client, create, signal_host
+
+
+@pytest.fixture
+def s3(scope, tmp_path, monkeypatch):
+    if not MINIO.exists():
+        pytest.skip("scripts/install-dependencies fetches an S3 server only if it finds micromamba")
+    server = S3Server(scope, tmp_path, f"127.0.0.1:{free_ports(scope, 1)[0]}")
+    for name, value in server.variables.items():
+        monkeypatch.setenv(name, value)
+    return server
+
+
+class Site(LocalCluster):
+    def __init__(self, scope, binaries, directory):
+        directory.mkdir()
+        self.scope, self.directory = scope.enter_context(ExitStack()), directory
+        super().__init__(self.scope, binaries / "ccr", directory, ["--hosts", 3])
+
+
+@pytest.mark.parametrize("store", ["folder", "s3"])
+def test_the_drill_of_the_manual(request, scope, binaries, tmp_path, store):
+    if store == "s3":
+        request.getfixturevalue("s3")
+    url = "s3://vault/two sites+" if store == "s3" else str(tmp_path / "vault")
+    key = "--key-file", tmp_path / "archive.key"
+    key[1].write_text(run(["openssl", "rand", "-hex", 32]))
+    drill = (ROOT / "docs/archive.md").read_text().partition("## A drill")[2].partition("\n## ")[0]
+    steps = re.findall(r"^ +(east|west)\$ ccr (.*)", drill, re.MULTILINE)
+    sites = {name: Site(scope, binaries, tmp_path / name) for name in ("east", "west")}
+
+    def step(verb):
+        """Runs the manual's next command. A `create` gives its port, and an archiver its process."""
+        name, line = steps.pop(0)
+        site, port = sites[name], sites[name].workload_ports[0]
+        own = {"6379": port, "archive.key": key[1]}
+        words = [own.get(word, word.replace("s3://vault/ccr", url)) for word in shlex.split(line)]
+        assert words[0] == verb
+        if words[-1] == "&":
+            return Process(site.scope, "archiver", site.control.command(*words[:-1]), site.directory)
+        run(site.control.command(*words))
+        return port
+
+    counter = Counter(scope, step("create"))
+    await_base(archiver := step("archive"))
+    archived = counter.advance()
+    await_reply(sites["west"], f"{url}/kv", counter.replies[archived - 1], *key)
+    archiver.kill()
+    for host in "host1", "host2", "host3", "gateway1":
+        signal_host(sites["east"], host)
+    sites["east"].scope.close()
+    counter.stop()
+
+    second = Counter(scope, step("create"))
+    archiver = step("archive")
+    second.advance()
+    assert archived < int(second.replies[0][1:]) <= len(counter.replies) + 2
+
+    sites["east"] = Site(scope, binaries, tmp_path / "rebuilt")
+    step("archive")
+    client = Client(scope, step("create"))
+    assert archiver.wait(60) == 0
+    step("delete")
+    received = second.stop()
+    assert client.ask("INCR n") == f":{int(second.replies[-1][1:]) + 1}"
+    await_base(step("archive"))
+    sent, done = trail(sites["east"], f"{url}/kv", *key)
+    assert sent[second.address] == received and done.returncode == 0 and not steps
+
+
+def test_only_one_site_gets_a_workload_that_was_handed_over(scope, binaries, tmp_path, cluster):
+    control, ports, url = cluster.control, cluster.workload_ports, tmp_path / "vault/kv"
+    client = Client(scope, create(cluster, "kv", binaries / "ccr-kv"))
+    archive = control.command("archive", "kv", "--to", url.parent)
+
+    def take_over(name, port, *flags):
+        return control.command("create", name, "--port", port, "--from", url, "--take-over", *flags)
+
+    assert client.ask("INCR n") == ":1"
+    run([*archive, "--hand-over"])
+    client.tell("INCR n")
+    run([*archive, "--take-back"])
+    assert client.hear() == ":2"
+    with pytest.raises(Failure, match="needs --force: all that clients were told after .* is lost"):
+        run(take_over("early", ports[1]))
+
+    run([*archive, "--hand-over"])
+    client.tell("INCR n")
+    rivals = [Process(scope, f"rival{n}", take_over(f"rival{n}", ports[n]), tmp_path) for n in (1, 2, 3)]
+    codes = [rival.wait(60) for rival in rivals]
+    assert sorted(codes) == [0, 1, 1] and len(control.status()) == 2
+    assert Client(scope, ports[1 + codes.index(0)]).ask("INCR n") == ":3"
+    for command, cause in (
+        (take_over("late", ports[4], "--force"), "another site has taken over"),
+        ([*archive, "--take-back"], "another site has taken it over"),
+        (control.command("resize", "kv", "--memory", "128MiB"), "handed over"),
+    ):
+        with pytest.raises(Failure, match=cause):
+            run(command)
+    assert "needs no recovery, but it was handed over" in run(control.command("recover", "kv"))
+    run(control.command("switchover", "kv"))
+    run(control.command("backup", "kv", tmp_path / "kv.ccr"))
+    run(control.command("create", "kept", "--port", ports[4], "--from", tmp_path / "kv.ccr"))
+    assert Client(scope, ports[4]).ask("INCR n") == ":3"
+
+
+def test_an_old_site_halts_when_it_sees_a_forced_claim(scope, binaries, tmp_path, cluster):
+    control, port, url = cluster.control, cluster.workload_ports[1], tmp_path / "vault/kv"
+    counter = Counter(scope, create(cluster, "kv", binaries / "ccr-kv"))
+    await_base(archiver := start_archiver(scope, cluster, tmp_path, "kv", "--to", url.parent))
+    await_reply(cluster, url, b":1")
+    done = outcome(control.command("create", "next", "--port", port, "--from", url, "--take-over", "--force"))
+    assert done.returncode == 0 and "the old site must have been stopped" in done.stderr
+    assert archiver.wait(60) == 0
+    wait_for("the halt", lambda: "handed over" in control.status()["kv"]["reason"])
+    archived = trail(cluster, url)[0][counter.address]
+    assert counter.stop(hang_up=True).startswith(archived)
+    assert Client(scope, port).ask("INCR n") == f":{archived.count(b':') + 1}"
+
+
+def test_s3_may_be_away_and_its_refusals_are_named(s3, scope, binaries, tmp_path, cluster):
+    client = Client(scope, create(cluster, "kv", binaries / "ccr-kv"))
+    archive = cluster.control.command("archive", "kv", "--to")
+    for command, cause in (
+        ([*archive, "s3://absent/ccr"], "NoSuchBucket"),
+        (["env", "AWS_SECRET_ACCESS_KEY=wrong", *archive, "s3://vault"], "SignatureDoesNotMatch"),
+        (["env", "AWS_ACCESS_KEY_ID=", *archive, "s3://vault"], "needs the variables AWS_ACCESS_KEY_ID"),
+        (cluster.control.command("replies", "s3://vault/kv"), "there is no archive"),
+    ):
+        with pytest.raises(Failure, match=cause):
+            run(command)
+
+    archiver = start_archiver(scope, cluster, tmp_path, "kv", "--to", "s3://vault/", "--keep", "2s")
+    await_base(archiver)
+    s3.process.signal(signal.SIGKILL)
+    assert client.ask("INCR n") == ":1"
+    archiver.wait_for_output("warning")
+    s3.process.restart()
+    await_reply(cluster, "s3://vault/kv", b":1")
+
+    def is_pruned():
+        client.ask("INCRBY n 10")
+        sent, done = trail(cluster, "s3://vault/kv")
+        return done.returncode == 0 and b":1\r" not in b"".join(sent.values())
+
+    wait_for("that reply to go", is_pruned, 60)
