@@ -59,3 +59,16 @@ but the old program would have served clients in between, and a refused load wou
 Keeping the old gateways' streams would have closed the old connections by itself, but only after 5 s of silence, in which a trader cannot log on again.
 Running the closes before the record is made needs a second driver for the guest. So each old slot gets a stream under an id that no gateway has, which
 any primary retires first.
+
+## What was aimed at 0.5.0's backups
+
+They are encoded on many threads, and restored as they are. Nothing below lost a reply or gave a wrong one.
+
+| Aimed at it | Outcome |
+|---|---|
+| Backups in a loop under checked writes, with merges every few MiB, through kills, freezes that made a witness lag, switchovers, upgrades, resizes and power cuts | All 81 that succeeded had every reply from before their start, and the right values. The others failed, and left no file |
+| 60 files with a cut, a flipped bit or a missing piece | Refused, and nothing was made |
+| A full disk under the file | The old file stayed. The message named the witness and not the file, which is mended |
+| An epoch that was unreleased when its primary and gateway died | The backup equalled what the workload went on from |
+| 0.4.0's backups in 0.5.0, also with a new program, and the other way round | Restored. 0.4.0 refuses a newer guest by name |
+| A program with a `main`, files and two ports, restored with two ports and with one | Served its files |

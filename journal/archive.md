@@ -1,0 +1,108 @@
+# The archive
+
+All of a workload's copies are in one building, and a backup loses all that came after it. Entries already hold every change and every reply. So a base image and the released log give a second site, any past moment, and a trail, for any guest.
+
+Unless a row has figures, it was weighed by reasoning alone, and only the chosen one was built.
+
+## Whom it follows
+
+| Source | Against it |
+|---|---|
+| The primary, as one more replica | The primary's loop sends everything again, and keeps in memory what a slow store lacks. Every rule about replicas would need an exception |
+| The standby | It keeps no log, and twenty workloads share its link |
+| A witness's memory, with its disk only for catching up | Two paths, of which the second would run only in outages |
+| **A witness's disk** | Reads on the disk whose sync is in every reply, about as many bytes as it writes |
+
+The archiver pulls, four times a second. So a host keeps nothing for it but a cursor, and the archiver nothing but one batch.
+
+## What is released
+
+A witness's batches carry the release mark, and the archiver reads up to the last durable one. The mark in memory is 100 ms fresher for an idle workload. But on a laggard it can be ahead of a cut that is not yet on disk, and the reader would take the dropped entries for the released ones.
+
+A witness that is being filled, or an upgrade's, marks entries at once. So only one that a sealed record has named as in sync is believed.
+
+## Times and addresses
+
+Entries had neither. Input is not in the log at all.
+
+| The time is that at which | Against it |
+|---|---|
+| The archiver reads the entry | Wrong by the length of any outage |
+| A witness hears of the release | Up to 35 ms after the client has the reply, so `--until` a client's own clock would miss it. Lost in a restart, unless the log's format changes |
+| A witness gets the entry | Seconds late on a laggard, and each witness has its own |
+| **The primary makes the entry** | 10 bytes and a reading of the clock for each entry, with or without an archive |
+
+That time lies between a request and its reply, so a restore to the moment at which a client had reply N has exactly N. The tests rely on that.
+
+The same annotation has the open events, with their addresses. They could have been dug out of the deltas to the guest's table of peers, but only by keeping that part of the image. For connections that are older than the log, each base lists those that the guest has open.
+
+## One sequence of objects
+
+Objects are numbered, each is created only if it is absent, and each has the digest of the one before. The last one says all that a writer needs. That one mechanism gives the rest:
+
+- A restart reads the last object, and goes on. So does the loser of two archivers, and one whose write timed out.
+- A claim is the next object. It shuts out the old site's next write and any rival's claim in the same step.
+- A missing, cut, altered, moved or foreign object breaks a checksum or the chain. Only the loss of the very end cannot show, so an empty object follows a second of quiet.
+
+| Other design | Against it |
+|---|---|
+| A lease for the writer | A clock decides safety, and a restart waits for it |
+| A `HEAD` object that is replaced with `If-Match` | Twice the requests, and a folder has no such write |
+| A claim in an object of its own | The old site can add entries after the new one has read the end |
+| Names with the time or the index in them | Two writers would not collide. A binary search over the numbers takes about 12 reads |
+| Several writes in flight | A crash leaves holes, which look like damage |
+
+The price is one write at a time, of up to 16 MiB of entries. A guest that makes more log than one connection can upload gets gaps.
+
+S3's guide gives 412 for a name that exists, and 409 for a write that met another, to be repeated. A server that ignores the header would break all this in silence, so a writer first creates one object twice.
+Listings must be in order, which those of directory buckets are not, and ccr checks that. libcurl 7.88 neither sorts a query nor adds the payload's hash before it signs, so ccr does. A base is many objects and no multipart upload, so a killed archiver leaves nothing that a listing does not show.
+
+## Bases
+
+| A base is | Against it |
+|---|---|
+| Made by the archiver from its own base and log | It needs the image's size in memory or on disk, and downloads all that it uploaded |
+| A backup | The witness replays its log: [8.8 s of CPU](restore-speed.md) for 1.4 GiB, and scratch files |
+| **The witness's image as its last merge left it** | It exists only as often as the witness merges |
+
+The entries after that image are in the archive already, so it costs one read. One is taken once the log since the last is four times a base's size, when a witness has [usually merged](merge-cost.md). At three, two witnesses that merge in turn would double the bases.
+A quiet workload merges too seldom for that. It gets a backup as its base after 20,000 objects, or once `--keep` has passed.
+
+The log and the bases are shipped apart, so the log never waits for a base. A new run starts where the witness's log does, which makes a gap as short as it can be.
+
+## Keeping the log
+
+A merge takes all that is released, so even an archiver that is 250 ms behind would get a gap at each.
+
+| Option | Against it |
+|---|---|
+| A hold, as a backup takes | A store that is away would throttle the guest |
+| Keep merged segments | Their cuts are forgotten, and a restart drops them |
+| **A hold that lapses once a log limit of entries follows it** | It is in memory, so a witness that restarts may merge before the archiver is back |
+
+## Upgrades
+
+The new witnesses' log continues the old one, so the trail needs nothing. But the entries that turn the old image into the new one each end an epoch, and are no state that a guest ever had. They have no annotation, and so are no moments.
+The new image counts from the next term, and needs a base of its own. Until that is stored, the lag grows.
+
+The old witnesses may never hear that their last entry was released. The new ones' checkpoint has its checksum, which vouches for it.
+
+## Forced recoveries and namesakes
+
+To refuse after a forced recovery would stop the archive just when a site is in trouble. So a later generation begins a new run, and an earlier one is refused. A namesake is refused, since it may be alive in another cluster. A successor is let in by its claim.
+
+## Handing over
+
+`halted` would not do: `recover` clears it, and nothing would release the last epochs. A suspended guest has a primary that does, and that keeps its copies. So the record got one field that suspends the guest, and that nothing but `--take-back` clears.
+
+A claim before the restore would stop the old site even if the archive then proved damaged. So it comes after the last byte has been checked and sent, and before the record. Entries that an old site has added meanwhile are sent after it.
+
+## The lag
+
+An archiver cannot report its own death. So the record lists the archives, the archiver tells the primary's host its lag, and that host counts on when it hears nothing. A key in etcd would have cost a write a second for each workload.
+The first version reported the lag just after each write, and showed 6 ms. It now reports the one just before.
+
+## What was aimed at it
+
+Three runs each took 13 faults in random order under checked writes, with a log limit of 16 MiB: kills and freezes of the primary and a witness, a drain, a switchover, upgrades, resizes, a power cut, and kills of the archiver. One had two archivers.
+Each trail equalled what the client got, and each of 72 restores to a random moment had exactly the count and the values of that moment.
