@@ -3,6 +3,7 @@
 import dataclasses
 import math
 import os
+import signal
 import tempfile
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -168,6 +169,8 @@ class Experiment:
     def _disturb(self) -> None:
         if self._rack and self._options.link_drop:
             self._drop_link(self._rack, self._options.link_drop)
+        if self._rack and self._options.freeze_standby:
+            self._freeze(self._rack.hosts["standby"], *self._options.freeze_standby)
         if self._rack and self._options.fault:
             self._inject_faults(self._rack, self._options.fault)
         if self._rack:
@@ -185,6 +188,11 @@ class Experiment:
             self._sleep_until(at)
             rack.link.set_rate(rate)
             progress(f"the link is now {rate}")
+
+    def _freeze(self, host: Process, at: float, seconds: float) -> None:
+        for when, number in ((at, signal.SIGSTOP), (at + seconds, signal.SIGCONT)):
+            self._sleep_until(when)
+            host.signal(number)
 
     def _inject_faults(self, rack: Rack, fault: Fault) -> None:
         names = [workload.name for workload in rack.workloads]
@@ -232,6 +240,8 @@ class Experiment:
         results["failovers"] = faults.describe_failovers(
             self._failovers, series, self._start_unix, results["seconds"]
         )
+        if freeze := self._options.freeze_standby:
+            results["freeze"] = faults.describe_freeze(freeze[0], series, results["seconds"])
         if drop := self._options.link_drop:
             results["link_drop"] = faults.describe_link_drop(drop, series, results["seconds"])
 
@@ -243,7 +253,7 @@ class Experiment:
                 progress("comparing the copies")
                 self._rack.verify()
                 self._terms.check(self._rack.control.status())
-                if not (options.fault or options.link_drop or options.refill):
+                if not (options.fault or options.link_drop or options.refill or options.freeze_standby):
                     monitor.check_protected(samples, options.least_protected)
         except Failure as failure:
             self._results["errors"].append(str(failure))

@@ -168,6 +168,11 @@ def describe_failovers(
     return described
 
 
+def describe_freeze(at: float, series: Mapping[str, Json], seconds: float) -> Json:
+    spans = {"calm_ms": (SLICE_SECONDS, at - 2 * SLICE_SECONDS), "since_ms": (at, seconds)}
+    return {key: max(longest_wait_ms(each, *span) for each in series.values()) for key, span in spans.items()}
+
+
 def describe_link_drop(drop: LinkDrop, series: Mapping[str, Json], seconds: float) -> Json:
     returned = drop.at + drop.seconds
     return {

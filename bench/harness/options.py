@@ -64,6 +64,7 @@ class Options:
     host_arg: list[str]
     gateway_arg: list[str]
     link_drop: LinkDrop | None
+    freeze_standby: tuple[float, float] | None  # when, and for how long
     fault: Fault | None
     refill: list[str]
     tries: int
@@ -114,6 +115,11 @@ def writer_group(text: str) -> WriterGroup:
 def link_drop(text: str) -> LinkDrop:
     found = match(f"({BIT_RATE}):({NUMBER})s?:({NUMBER})s?", text, "1Gbit:10:5")
     return LinkDrop(found[1], float(found[2]), float(found[3]))
+
+
+def span(text: str) -> tuple[float, float]:
+    found = match(f"({NUMBER})s?:({NUMBER})s?", text, "10:1")
+    return float(found[1]), float(found[2])
 
 
 def fault(text: str) -> Fault:
@@ -205,6 +211,7 @@ def add_fault_options(parser: Parser) -> None:
     group = parser.add_argument_group("faults")
     add = group.add_mutually_exclusive_group().add_argument
     add("--link-drop", type=link_drop, metavar="RATE:AT:FOR", help="slow the link, unannounced; in seconds")
+    add("--freeze-standby", type=span, metavar="AT:FOR", help="stop the standby's host; in seconds")
     add("--fault", type=fault, metavar="kill|freeze[:COUNT]", help="hit the hosts of COUNT primaries at once")
     add(
         "--refill",
@@ -248,6 +255,8 @@ def check(options: Options) -> None:
         raise Failure("--refill needs replicas, and for a witness --witness-hosts 2 or more")
     if options.closed_loop and (options.calibrate or options.burst):
         raise Failure("--closed-loop sets its own rate, so it goes with neither --calibrate nor --burst")
+    if options.freeze_standby and (options.floor or not 0 < options.freeze_standby[0] < options.seconds):
+        raise Failure("--freeze-standby needs a standby, and a time within the run")
     if options.link_drop and options.link_drop.at + options.link_drop.seconds >= options.seconds:
         raise Failure("--link-drop must end before --seconds does")
     if not options.witness_dir.is_dir():

@@ -229,6 +229,8 @@ def report_lines(results: Json) -> Iterator[str]:
     if results.get("failovers"):
         yield from failover_table(results)
     yield ""
+    if freeze := results.get("freeze"):
+        yield line("freeze", "longest wait {since_ms:.1f} ms; before it {calm_ms:.1f} ms".format(**freeze))
     if drop := results.get("link_drop"):
         yield line(
             "link drop",
