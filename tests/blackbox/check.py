@@ -18,6 +18,7 @@ import evidence
 import histories  # noqa: F401 (it adds to SCENARIOS)
 import keeping  # noqa: F401 (likewise)
 import mixed_versions  # noqa: F401 (likewise)
+import moments  # noqa: F401 (likewise)
 import operations  # noqa: F401 (likewise)
 import partitions  # noqa: F401 (likewise)
 import pretences  # noqa: F401 (likewise)

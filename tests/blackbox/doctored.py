@@ -187,6 +187,14 @@ def replica_lags_for_long(lines):
     report.update(standby=None, lags=[{"role": "standby", "host": report["standby"], "age_us": 600_000}])
 
 
+@breaks("replicas are kept")
+def witness_lags_for_long_by_the_record_alone(lines):
+    demand(lines, kept=True)
+    for report in later_reports(lines):
+        far = report["witness"]
+        report.update(witness=None, witnesses=[report["primary"]], lagging=[far], lags=[])
+
+
 def throughout(lines, protected):
     since, until = lines["status"][0]["t"], lines["status"][-1]["t"]
     span = {"t": until, "since": since, "protected": protected, "full": "standby h2"}

@@ -130,23 +130,6 @@ def laggard_outlives_the_primary(lab, role):
         lab.restore()
 
 
-@scenario(*[(role,) for role in ROLES[1:]], hosts=3)
-def laggard_of_a_moment_outlives_the_primary(lab, role):
-    """The primary dies as the replica steps aside, and as it rejoins."""
-    for frozen_s, woken_s in ((0.01, 0), (0.02, 0), (0.05, 0.002), (0.05, 0.01), (0.2, 0.06)):
-        hosts = lab.settle()
-        sleep(TURN_S)  # the primary learns what is usual
-        primary, laggard = hosts[0], hosts[ROLES.index(role)]
-        lab.mark.phase(f"primary killed {woken_s} s after the {role} froze for {frozen_s} s", moves=[primary])
-        lab.freeze(laggard)
-        sleep(frozen_s)
-        lab.wake(laggard)
-        sleep(woken_s)
-        lab.kill(primary)
-        sleep(OUTLAST_S)
-        lab.restore()
-
-
 @scenario(*[(role,) for role in ROLES[1:]], hosts=3, noise=32768)
 def laggard_outlasts_the_log(lab, role):
     """The guest writes more than is kept for it, and then the primary dies."""

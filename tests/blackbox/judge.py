@@ -18,6 +18,7 @@ CLOCK_ERROR_S = 1.0
 LONG_S = 1.0  # each longer wait is listed, allowed or not
 RESTORED = "restored from witness "  # how the cause of such a failover begins
 LEAST_SHARE = 1 / 3  # of a fair one
+BRIEF_US = 500_000  # a replica that lags for less counts as kept
 SHARE_SPAN_S = 1.0  # a shorter time holds too few epochs to compare shares
 
 Reply = namedtuple("Reply", "serial clock ticks previous link block writer found left sent got")
@@ -27,7 +28,7 @@ def replica_hosts(report):
     """A sudden queue may make one step aside for a moment, which keeps its copy."""
     places = {("witness", host) for host in [report["witness"], *report.get("witnesses", [])] if host}
     places |= {("standby", host) for host in [report["standby"]] if host}
-    places |= {(lag["role"], lag["host"]) for lag in report.get("lags", []) if lag["age_us"] < 500_000}
+    places |= {(lag["role"], lag["host"]) for lag in report.get("lags", []) if lag["age_us"] < BRIEF_US}
     # The record may be later than the primary's report, which then has no word of that lag.
     known = {report["standby"], *(lag["host"] for lag in report.get("lags", []))}
     places |= {("witness", host) for host in report.get("lagging", []) if host not in known}
@@ -268,15 +269,19 @@ class Judge:
             newest = {**report, "first": report["t"] if changed else newest["first"]}
 
     def replicas(self, workload):
+        samples = sorted(self.samples(workload), key=lambda each: each["asked"])
         for phase in self.phases:
-            seen = {
-                replica_hosts(each): each["reason"]
-                for line in self.lines["status"]
-                if phase["kept"] and phase["t"] <= line["asked"] and line["t"] < phase["end"]
-                for each in line["workloads"]
-                if each["name"] == workload
-            }
+            if not phase["kept"]:
+                continue
+            reports = [each for each in samples if phase["t"] <= each["asked"] and each["t"] < phase["end"]]
+            seen = {replica_hosts(each): each["reason"] for each in reports}
             self.require(len(seen) <= 1, "replicas are kept", (workload, phase["what"], seen))
+            since = {}  # of laggards whose age the primary does not give
+            for report in reports:
+                ageless = set(report.get("lagging", [])) - {lag["host"] for lag in report.get("lags", [])}
+                since = {host: since.get(host, report["t"]) for host in ageless}
+                is_brief = all(report["asked"] - first < BRIEF_US / 1e6 for first in since.values())
+                self.require(is_brief, "replicas are kept", (workload, phase["what"], since))
 
     def states(self, workload, span):
         reports = [

@@ -269,6 +269,19 @@ class Lab(Console):
             self.apply_cuts()
 
     @contextlib.contextmanager
+    def refused(self, sender, receiver):
+        """The receiver's machine answers each of the sender's TCP packets with a reset."""
+        rule = f"ip saddr {self.address[sender]} meta l4proto tcp reject with tcp reset"
+        nft = ["nsenter", f"--net=/run/netns/{receiver}", "nft"]
+        run(*nft, f"table ip wall {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}")
+        self.mark("cut", senders=[sender], receivers=[receiver], both_ways=True)
+        try:
+            yield
+        finally:
+            run(*nft, "delete table ip wall")
+            self.mark("up", node=sender)
+
+    @contextlib.contextmanager
     def spoilt_links(self, one_in):
         """Changes a byte in some packets of the hosts' links. No checksum is tested on these devices."""
         some = f"meta length > 200 numgen random mod {one_in} 0 @th,800,8 set 0x55"
