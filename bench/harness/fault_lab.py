@@ -16,7 +16,7 @@ from typing import NamedTuple
 from harness.control import Control
 from harness.etcd import MEMBERS, Etcd
 from harness.processes import Process, run
-from harness.sandbox import Disk, Network, mount_private_memory
+from harness.sandbox import CPU_CGROUPS, Disk, Network, cpu_quota, mount_private_memory
 from harness.scope import wait_for
 
 HOSTS = [f"host{index}" for index in range(4)]
@@ -143,6 +143,11 @@ def repeat(fault: Fault, stopped: float, running: float, lab: Lab, node: str, se
         time.sleep(running)
 
 
+def ration(share: float, lab: Lab, node: str, seconds: float) -> None:
+    with cpu_quota(lab.processes[node].pid, share):
+        time.sleep(seconds)
+
+
 def lose_packets(_: Lab, node: str, seconds: float) -> None:
     """One in a hundred, each way."""
     rules = "".join(f"{way} {node} numgen random mod 100 < 1 drop; " for way in ("iifname", "oifname"))
@@ -166,3 +171,6 @@ FAULTS: dict[str, Fault] = {
     "disk-stall-200": once(stall_disk, 0.2),
     "slow-disk": partial(repeat, stall_disk, 0.020, 0.005),
 }
+if CPU_CGROUPS.exists():
+    FAULTS["cgroup-50"] = partial(ration, 0.5)  # enough for the default load, but not for polling
+    FAULTS["cgroup-3"] = partial(ration, 0.03)

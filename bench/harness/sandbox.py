@@ -7,7 +7,7 @@ import os
 import shutil
 import struct
 from collections.abc import Collection, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from harness.network import Namespace
@@ -17,11 +17,28 @@ CLONE_NEWNS = 0x20000
 CLONE_NEWNET = 0x40000000
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+CPU_CGROUPS = Path("/sys/fs/cgroup/cpu")  # of version 1
 
 
 def call_libc(name: str, *arguments: int) -> None:
     if getattr(ctypes.CDLL(None, use_errno=True), name)(*arguments) != 0:
         raise OSError(ctypes.get_errno(), f"{name}: {os.strerror(ctypes.get_errno())}")
+
+
+@contextmanager
+def cpu_quota(pid: int, cores: float) -> Iterator[None]:
+    group = CPU_CGROUPS / f"ccr-bench-{pid}"
+    group.mkdir()
+    try:
+        period_us = int((group / "cpu.cfs_period_us").read_text())
+        (group / "cpu.cfs_quota_us").write_text(str(round(cores * period_us)))
+        (group / "cgroup.procs").write_text(str(pid))
+        yield
+    finally:
+        for member in (group / "cgroup.procs").read_text().split():
+            with suppress(ProcessLookupError):
+                (CPU_CGROUPS / "cgroup.procs").write_text(member)
+        group.rmdir()
 
 
 class Network:
