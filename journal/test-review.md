@@ -515,3 +515,9 @@ Each part's changed tests were read by somebody who wrote none of that part.
 | The scenarios under ThreadSanitizer | One seed in place of ten | Harmless: they have one thread, and the other builds keep ten |
 | `test_the_comparison_runs` | It compares with Debian's Redis | As strict, but Valkey's `WAIT` goes untested |
 | `lateness_test`, `line_log_test`, `merge_cost_test` | A backlog no longer makes a standby slow, and its case went. 30 rollbacks with lines alone, not 40, and 30 mixed. `run` does not look at its last merge's result | Each a little weaker |
+
+### The judge's laggards (46b2a21)
+
+A model that had not written it read this change, and ran it. It was needed, since `ccr status` reads the record and the primary at different moments.
+But it was weaker than its purpose: a host that the record listed as lagging and the primary did not was excused for a whole phase, so a primary that reported no lags at all would have passed.
+The judge now times such a laggard itself, and allows it 500 ms like any other. The forgery `witness_lags_for_long_by_the_record_alone` shows that.

@@ -105,3 +105,20 @@ def live_primary_is_deposed(lab, how):
         with lab.refused(standby, primary):
             sleep(OUTLAST_S)
         lab.restore()
+
+
+@scenario(("witness",), ("standby", "witness"), ("primary",), hosts=3)
+def power_fails_slowly(lab, *first):
+    """Replies go on while those roles are dark. Then all are, and the last witness's disk is lost."""
+    for seconds in (0.012, 0.03, 0.3, 0.8):
+        hosts = dict(zip(ROLES, learn_what_is_usual(lab)))
+        lab.mark.phase(f"power fails {seconds} s apart", limit=2 * LONGER_S, moves="*")
+        for role in first:
+            lab.power_off(hosts[role])
+            sleep(seconds)
+        cut_all_power(lab)
+        lab.wipe(hosts["witness" if first == ("primary",) else "primary"])
+        lab.restore()
+        sleep(1)
+        lab.await_nodes()
+        lab.must("recover", "--all")
