@@ -25,7 +25,9 @@ An old image ranks above load, and above sparing a host for another role. At fir
 
 We first did the same for a primary that had fallen silent, since a false suspicion leaves a good image. But a primary also falls silent on purpose, when no gateway reaches it.
 With both hosts cut off from the gateways, each made the other its standby, and they took turns for 90 s while a spare that the gateways reached stood empty.
-A successor cannot tell the two cases apart. So a deposed primary's host is now its last choice, and no old image counts. If that host is chosen all the same, it is still sent only what differs.
+For a while a deposed primary's host was therefore the last choice. Then a stall of 200 ms sent a whole image to a spare host (107% in `bench/faults primary/stall-200`).
+But the two cases do differ: one that falls silent on purpose says `stuck` in its heartbeats. Any other is now awaited like a laggard, for 1.1 s, and that row sends 3%.
+The price is that a real death is repaired that much later. So the wait is no longer than a fill would take at 100 MB/s, and a refused dial ends it.
 
 A host that `--standby` names still comes first. So a switchover from a primary whose standby was a stand-in fills the named host from nothing.
 Taking the old image first would protect sooner, and then move the standby once more. That is not built.

@@ -314,8 +314,7 @@ void Copy::on_message(protocol::PeerId from, protocol::Lane lane, const protocol
   if (const auto* input = std::get_if<protocol::Input>(&message); input != nullptr && driver() != nullptr) {
     if (const auto cadence = driver_->on_input(from, *input, now)) peers_.send(from, lane, *cadence);
   }
-  if (const auto* beat = std::get_if<protocol::Heartbeat>(&message); beat != nullptr && beat->yield)
-    rejoin_.on_yield();
+  if (const auto* beat = std::get_if<protocol::Heartbeat>(&message)) rejoin_.on_heartbeat(*beat);
   if (lane == protocol::Lane::kData && disk_ != nullptr) disk_->on_entries_offered(now);
   if (lane == protocol::Lane::kGateway && primary() != nullptr) tenure_.waits.on_message(from, message, now);
   node_->on_message(from, lane, message, now);

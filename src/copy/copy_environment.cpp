@@ -89,7 +89,8 @@ void Copy::place(const protocol::HostWish& wish) {
   need.has_notaries = node_->record().has_notaries();
   if (wish.any_disk || wish.here) need.any_disk_with = image()->resident_bytes();
   std::optional<Rejoin::Candidate> candidate;
-  if (wish.role == protocol::Role::kStandby) candidate = rejoin_.take_candidate(Clock::now());
+  if (wish.role == protocol::Role::kStandby)
+    candidate = rejoin_.take_candidate(image()->resident_bytes(), Clock::now());
   need.deposed_on = rejoin_.deposed_on();
   in_background(
       [&services = services_, need, self = member_, here = wish.here,

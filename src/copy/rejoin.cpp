@@ -10,6 +10,8 @@ constexpr Duration kNoteChangesAfter = 250ms;  // of a standby's silence
 constexpr Duration kCandidateLastsFor = 10s;
 constexpr Duration kLeastPatience = 20ms;
 constexpr Duration kPatienceAfterYield = 1s;
+constexpr Duration kPatienceAfterSilence = 1100ms;  // as for any other copy
+constexpr double kFillBytesPerSecond = 100e6;       // at the least
 constexpr Duration kAnnouncedPatience = 5s;
 constexpr Duration kAskInterval = 10ms;
 // Clients wait then, and the old primary has the last entry that it sent.
@@ -21,14 +23,21 @@ void Rejoin::on_following(const protocol::Member& primary, const protocol::Membe
   if (primary.id == 0 || (former_primary_ && former_primary_->id == primary.id) || primary.host == self.host)
     return;
   former_primary_ = primary;
-  has_yielded_ = false;
+  has_yielded_ = was_stuck_ = false;
 }
 
+void Rejoin::on_heartbeat(const protocol::Heartbeat& heartbeat) {
+  has_yielded_ |= heartbeat.yield;
+  was_stuck_ = heartbeat.stuck;
+}
+
+// One that fell silent may only have stalled. One that was stuck would be so again.
 void Rejoin::consider_former_primary(Time now) {
   const std::optional<protocol::Member> former = std::exchange(former_primary_, std::nullopt);
   if (!former || now < candidate_until_) return;
-  if (!has_yielded_) return void(deposed_on_ = former->host);
-  candidate_ = {*former, kPatienceAfterYield};
+  if (!has_yielded_) deposed_on_ = former->host;
+  if (!has_yielded_ && was_stuck_) return;
+  candidate_ = {*former, has_yielded_ ? kPatienceAfterYield : 0ns};
   candidate_until_ = now + kCandidateLastsFor;
 }
 
@@ -67,9 +76,13 @@ image::Lineage Rejoin::lineage(const protocol::Log& log) {
   return trail_->lineage();
 }
 
-std::optional<Rejoin::Candidate> Rejoin::take_candidate(Time now) {
+std::optional<Rejoin::Candidate> Rejoin::take_candidate(uint64_t resident_bytes, Time now) {
   consider_former_primary(now);
   std::optional<Candidate> candidate = std::exchange(candidate_, std::nullopt);
+  if (candidate && candidate->patience == 0ns) {
+    const Duration fill = from_seconds(static_cast<double>(resident_bytes) / kFillBytesPerSecond);
+    candidate->patience = std::min(fill, kPatienceAfterSilence);
+  }
   return now < std::exchange(candidate_until_, {}) ? candidate : std::nullopt;
 }
 

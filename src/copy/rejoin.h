@@ -18,12 +18,12 @@ class Rejoin {
  public:
   struct Candidate {
     protocol::Member member;
-    Duration patience;
+    Duration patience;          // or 0, for as long as its image is worth
     bool is_announced = false;  // so its host may be away for a moment
   };
 
   void on_following(const protocol::Member& primary, const protocol::Member& self);  // after each step
-  void on_yield() { has_yielded_ = true; }
+  void on_heartbeat(const protocol::Heartbeat& heartbeat);
   void on_leading(const protocol::Spec& spec, protocol::Primary& primary, Time now);  // after each step
   void expect(const protocol::Member& member, Time now);
   // For an heir. `lineage` leads back to the old standby's image.
@@ -33,7 +33,7 @@ class Rejoin {
   void distrust() { is_trusted_ = false; }
   bool is_trusted() const { return is_trusted_; }
   image::Lineage lineage(const protocol::Log& log);
-  std::optional<Candidate> take_candidate(Time now);
+  std::optional<Candidate> take_candidate(uint64_t resident_bytes, Time now);
   const std::string& deposed_on() const { return deposed_on_; }  // after that call; as in control::Need
 
  private:
@@ -41,6 +41,7 @@ class Rejoin {
 
   std::optional<protocol::Member> former_primary_;
   bool has_yielded_ = false;
+  bool was_stuck_ = false;  // by its last word
   std::string deposed_on_;
   std::optional<Candidate> candidate_;
   Time candidate_until_{};
