@@ -49,9 +49,18 @@ With one workload and 16 MiB, `bench/faults` gave these longest waits, in one ru
 ## Needless failovers
 
 On a virtual machine that lost CPU time to its host, three of 36 runs without faults had a needless failover, all with twenty guests. 0.4.0 had none in 18.
-No logs were kept, so the cause is a guess: one stopped core can hold both a primary's thread and the one that answers knocks.
-So a heartbeat from any other primary of that host now counts as an answer. That change has been tested only in the simulator.
-A host with a single primary has no such witness.
+No logs were kept. But stopping the primary's host for 150 ms, as a hypervisor stops a core, gives the same picture: 0.4.0 keeps its roles, and this design logs `primary host3 was silent for 122 ms`.
+Until it ends, such a stop cannot be told from a death. So the only cure is to know beforehand which machines have them.
+
+| Sign | Verdict |
+|---|---|
+| A heartbeat from another primary of that host | Kept. It was the first mend, but each of the rack's hosts has one primary, so it did nothing there. |
+| More weight on recent gaps | Not built. Three failovers among 720 primaries are too rare for one primary's past to announce them. |
+| **The machine's stolen time** | All three runs had 4% or more. A machine whose median was 0.1% stopped none of four cores for over 19 ms in half an hour. |
+
+So a host reads `/proc/stat` each second, and says in its answers whether it has been losing over 2%. It then has the full 200 ms, as with 0.4.0, for up to 50 s after that ends.
+With a forged `/proc/stat` that showed 6%, the stop of 150 ms changed no role. Real theft on that scale could not be had again.
+A hypervisor that reports no stolen time, or a first stop that comes unannounced, still causes a failover. That costs about the pause that the stop would have, and [few pages](old-images.md#where-the-standby-goes).
 
 ## The price
 

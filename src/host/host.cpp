@@ -24,6 +24,7 @@
 #include "host/log_relay.h"
 #include "host/outreach.h"
 #include "host/requests.h"
+#include "host/steal.h"
 #include "host/stopgaps.h"
 #include "metrics/server.h"
 #include "notary/roster.h"
@@ -119,17 +120,20 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
 }
 
 // Here, so that a standby can tell a copy that is late from a host that has stopped.
-void answer_knock(const net::Datagrams& datagrams, const peers::AddressedPulse& knock) {
-  const protocol::Pulse answer{protocol::Pulse::Kind::kHostRuns, knock.pulse.term, knock.pulse.stamp};
+void answer_knock(const net::Datagrams& datagrams, const Steal& steal, const peers::AddressedPulse& knock) {
+  using enum protocol::Pulse::Kind;
+  const protocol::Pulse answer{steal.is_heavy() ? kHostLosesTime : kHostRuns, knock.pulse.term,
+                               knock.pulse.stamp};
   if (const Result<net::Address> sender = net::Address::parse(knock.sender))
     datagrams.send(*sender, peers::encode({knock.to, knock.from, answer}));
 }
 
-void route_pulse(Copies& copies, const net::Datagrams& datagrams, ByteView datagram, Time at) {
+void route_pulse(Copies& copies, const net::Datagrams& datagrams, const Steal& steal, ByteView datagram,
+                 Time at) {
   std::optional<peers::AddressedPulse> arrived = peers::decode_pulse(datagram);
   const std::optional<CopyRef> target = arrived ? copies.find(arrived->to) : std::nullopt;
   if (!target) return;
-  if (arrived->pulse.kind == protocol::Pulse::Kind::kKnock) return answer_knock(datagrams, *arrived);
+  if (arrived->pulse.kind == protocol::Pulse::Kind::kKnock) return answer_knock(datagrams, steal, *arrived);
   arrived->pulse.arrived = at;
   target->post([addressed = *arrived](Copy& copy) {
     if (protocol::Node* node = copy.node()) node->on_pulse(addressed.from, addressed.pulse, Clock::now());
@@ -156,10 +160,11 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
       services.clock.emplace(services.directory, *services.datagrams, requests.describe_host().address);
   const std::jthread clock_rounds =
       CCR_TRY(start_thread([&](const std::stop_token& end) { clock.run(end); }));
+  Steal steal;
   const std::jthread pulses = CCR_TRY(start_thread([&](const std::stop_token& end) {
     ::pthread_setname_np(::pthread_self(), "pulses");
     const auto on_datagram = [&](ByteView datagram, Time arrived) {
-      route_pulse(copies, *services.datagrams, datagram, arrived);
+      route_pulse(copies, *services.datagrams, steal, datagram, arrived);
       clock.on_datagram(datagram);
     };
     services.datagrams->receive(on_datagram, end);
@@ -202,6 +207,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
   Outreach outreach(services, requests);
   Homing homing(services, requests, outreach);
   while (sleep_unless_stopped(kPublishInterval, ending.get_token())) {
+    steal.measure(Clock::now());
     registration->update(requests.describe_host());
     if (!services.is_leaving) homing.step(Clock::now());
     outreach.step(Clock::now());

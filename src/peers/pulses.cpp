@@ -35,7 +35,7 @@ std::optional<AddressedPulse> decode_pulse(ByteView bytes) {
   addressed.pulse.term = reader.varint();
   addressed.pulse.stamp = reader.varint();
   if (addressed.pulse.kind == Kind::kKnock) addressed.sender = as_text(reader.sized());
-  if (!reader.finished() || version != kVersion || addressed.pulse.kind > Kind::kHostRuns)
+  if (!reader.finished() || version != kVersion || addressed.pulse.kind > Kind::kHostLosesTime)
     return std::nullopt;
   return addressed;
 }

@@ -291,6 +291,7 @@ struct Pulse {
     kKnock,    // from a standby. The primary's host answers, and the primary never sees it.
     // From that host.
     kHostRuns,
+    kHostLosesTime,  // it runs too, but its hypervisor takes its cores away
   };
   Kind kind = Kind::kWell;
   Term term = 0;

@@ -239,7 +239,8 @@ void Node::on_hello(GatewayId from, const Hello& hello, Time now) {
 
 void Node::on_pulse(CopyId from, const Pulse& pulse, Time now) {
   notice_stall(now);
-  if (pulse.kind == Pulse::Kind::kHostRuns) return suspicion_ ? suspicion_->on_host_runs(from, now) : void();
+  if (pulse.kind >= Pulse::Kind::kHostRuns)
+    return suspicion_ ? suspicion_->on_host_runs(from, pulse, now) : void();
   if (pulse.kind >= Pulse::Kind::kEcho) return primary_ ? primary_->on_pulse(from, pulse, now) : void();
   const bool is_current = from == record().primary.id && pulse.term == record().term;
   if (!replica_ || !is_current || pulse.term < replica_->term() || !suspicion_->on_pulse(pulse, now)) return;

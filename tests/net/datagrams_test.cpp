@@ -120,7 +120,7 @@ TEST(Pulses, HaveTheDocumentedLayoutAndNoOther) {
     EXPECT_FALSE(peers::decode_pulse(ByteView(bytes).first(size)));
   for (const size_t at : {0, 1}) {
     Bytes later = bytes;
-    later[at] = at == 0 ? 2 : 7;
+    later[at] = at == 0 ? 2 : 8;
     EXPECT_FALSE(peers::decode_pulse(later));
   }
 }

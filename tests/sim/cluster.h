@@ -55,6 +55,7 @@ struct Host {
   NotaryState notary{};
   std::optional<Backup> backup{};
   bool is_drained = false;  // as a notary
+  bool loses_time = false;  // to its hypervisor, by its own count
 
   bool can_write() const { return disk_stalls == 0 && !disk_full; }
   bool answers(const Machine& asker) const {

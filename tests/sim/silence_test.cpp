@@ -63,6 +63,13 @@ TEST_P(Silence, OrOneWhoseOtherPrimariesAreHeard) {
   EXPECT_EQ(record().term, 1);
 }
 
+TEST_P(Silence, OrOneThatLosesTimeToItsHypervisor) {
+  primary->loses_time = true;
+  world.run_for(1100ms);
+  stall_primary(180ms);
+  EXPECT_EQ(record().term, 1);
+}
+
 TEST_P(Silence, EachStallBuysPatienceForALongerOneUntilItIsForgotten) {
   for (const Duration stall : {50ms, 130ms, 190ms}) stall_primary(stall);
   ASSERT_EQ(record().term, 1);

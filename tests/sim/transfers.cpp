@@ -54,7 +54,8 @@ void Copy::send_pulse(const Member& to, const Pulse& pulse) {
 void Copy::answer_knock(const Member& standby, const Pulse& knock) {
   if (!alive()) return;
   if (machine().paused()) return machine().on_resume([=, this] { answer_knock(standby, knock); });
-  send_pulse(standby, {Pulse::Kind::kHostRuns, knock.term, knock.stamp});
+  const Pulse::Kind kind = host().loses_time ? Pulse::Kind::kHostLosesTime : Pulse::Kind::kHostRuns;
+  send_pulse(standby, {kind, knock.term, knock.stamp});
 }
 
 void Copy::seek_company() {

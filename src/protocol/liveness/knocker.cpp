@@ -26,8 +26,9 @@ void Knocker::on_heartbeat(const Heartbeat& heartbeat, Duration gap, Time now) {
   knock(now);
 }
 
-void Knocker::on_answer(Time now) {
+void Knocker::on_answer(bool is_sound, Time now) {
   if (unanswered_ == 0) answered_ = now;
+  if (!is_sound) answered_.reset();
   is_telling_ &= unanswered_ == 0;
 }
 

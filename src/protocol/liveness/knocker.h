@@ -16,7 +16,7 @@ class Knocker {
 
   // A `gap` is the primary's silence, without this copy's own stalls.
   void on_heartbeat(const Heartbeat& heartbeat, Duration gap, Time now);
-  void on_answer(Time now);
+  void on_answer(bool is_sound, Time now);  // its machine, by its own word
   void on_new_term();
   Time tick(Duration gap, Time now);  // returns when the next is due
 

@@ -61,8 +61,8 @@ bool Suspicion::on_pulse(const Pulse& pulse, Time now) {
   return now - pulse.arrived < kUsualDelay;
 }
 
-void Suspicion::on_host_runs(CopyId primary, Time now) {
-  if (primary == context_.record().primary.id) knocker_.on_answer(now);
+void Suspicion::on_host_runs(CopyId primary, const Pulse& answer, Time now) {
+  if (primary == context_.record().primary.id) knocker_.on_answer(answer.kind == Pulse::Kind::kHostRuns, now);
 }
 
 Duration Suspicion::ask_after() const { return std::min(knocker_.patience() - kAskAhead, kAskWitnessAfter); }
