@@ -59,15 +59,28 @@ For its first 10 ms, a link that has collapsed looks like a cut. Four scenarios 
 | Await the replica again at the first late echo | Every reply waits while the backlog crosses the short link. Not built. |
 | **Go on sending it pulses, and throttle the guest from the first late echo** | The throttle for laggards exists, and only had to start sooner |
 
-## A standby that stays slow
+## A host that stays slow
 
-A threshold that learns what is usual soon tolerates a standby that stops for 33 ms in every 100, as under a CPU quota. So that needs a rule of its own.
+A threshold that learns what is usual soon tolerates a replica that stops for 33 ms in every 100, as under a CPU quota. So that needs a rule of its own.
 
-Judging by the primary's clock was tried on paper three ways. Each confused a stall with a queue or a long round trip, which no move mends. So the standby reports the total of its own stalls.
-It is slow once those exceed a tenth of the time by 750 ms, less twice the primary's own.
-A backlog in applying counted too, at first. But a guest that outwrites every standby would then have gone round all hosts, in place of being slowed. So a host that loses its time in slices of under 20 ms is not left.
+Judging by the primary's clock was tried on paper three ways. Each confused a stall with a queue or a long round trip, which no move mends. So the replica reports the total of its own stalls.
+It is slow once those exceed a tenth of the time by 750 ms, less twice the primary's own. It then gives way to a replica on another host.
+With no host to spare it is better than none, unless it runs under two fifths of the time. No replica moves to a host that was slow in the last ten minutes.
 
-It lags only once another host has taken its successor. With no host to spare, a slow standby is better than none. Each host is left once in ten minutes at most, and no standby moves back there meanwhile.
+That was first a rule for standbys, beside 0.4.0's for a host that hardly runs, which had a timeout of 400 ms and a list of hosts whose new copies were watched.
+Counting such a host's time twice reaches the 750 ms about as soon, so those two are gone.
+
+| Change | Row of `bench/faults` | Before | After |
+|---|---|---|---|
+| A laggard whose stalls come within 150 ms of each other does not rejoin between them | `standby/quota`, p99 of the first 4 s | 33 ms | 4.3 |
+| Nor does one whose window is shut ([bug 310](bugs/bug-310-laggard-rejoins-with-a-backlog.md)), together with that | `standby/cgroup-3`, longest wait | 111 ms | 30 |
+| Stalls count from 10 ms, not 20 | `standby/starve` | not seen to be slow, by the code | moves after 1 s |
+
+Those are single runs on four cores of a busy machine. A real quota of half a core cost nothing: the host stops polling, and then fits.
+
+Two ideas failed. Holding every laggard for 150 ms after any stall left a workload with one remote replica for that long, so a stall of the other cost its full 300 ms (`BothRemoteReplicasMayBeLateInTurn`).
+And a backlog in applying counted as lost time at first. But a guest that outwrites every standby would then have gone round all hosts, in place of being slowed.
+So a host that loses its time in slices of under 10 ms is not left, and slows its guests.
 
 ## A witness that restarts
 
@@ -95,14 +108,30 @@ The disk's row has a calm p99 of 3 to 11 ms, which raises its threshold. The oth
 With a standby that stops for a third of the time, the p99 of the last 1.5 s of 8 was 33 ms on 0.4.0, and is 1.9, 1.8 and 4.8, against a calm 1.2. Until the move, 4 s in, replies wait as before. Signals stood in for the quota.
 
 Under twenty steady matchers, the standby's host was stopped for a second, once in each setting. The longest wait rose from 38 to 70 ms with witnesses in memory, and from 31 to **113** on a disk, against a target of 50 more.
-Twenty swaps and their signatures share that disk with forty logs, which is the likely cause. An earlier run on a noisy machine had a wait of 1.9 s two seconds after the thaw, which was not explained and did not recur.
+Twenty swaps and their signatures share that disk with forty logs, which is the likely cause. An earlier run on a noisy machine had a wait of 1.9 s two seconds after the thaw. It left no log, and did not recur; [bug 310](bugs/bug-310-laggard-rejoins-with-a-backlog.md) would explain it.
+The witnesses that one run's logs showed as replaced were the benchmark's doing: at its end it kills the hosts one by one.
 
 No replica stepped aside in 30 s of twenty guests' bursts, or in 60 s of four guests on a disk. Ten minutes of bursts were not run.
 
 ## The price
 
-A `protected` workload outlives a power cut that also costs one disk. That held for hosts which went dark up to 500 ms apart, and now holds for about 15 ms: after that, the first witness is aside, and replies rest on one disk.
+A `protected` workload outlives a power cut that also costs one disk. That held for hosts which went dark up to 500 ms apart, and then held for only 15 ms, until [stopgap logs](stopgap-logs.md) closed the gap.
+
+## Faults that were aimed at it
+
+The black-box check's `moments.py` strikes within milliseconds of a swap. None of these lost a reply, gave a wrong one or stopped a workload:
+
+- The primary dies as a replica steps aside or rejoins, or before the laggard has heard that it lags.
+- All three hosts stall for 12 to 90 ms in turn. Then one dies, or all lose power and etcd goes back.
+- Power fails 0 to 30 ms after the primary's death, amid the swap that also sets its witness aside, and a disk is wiped.
+- A firewall refuses the standby, so that it deposes a live primary. One gateway may reach only that primary, or etcd may be frozen.
+- A laggard outlasts what is kept for it, and then the primary dies.
+
+`power-fails-slowly-witness` does need `--force` without stopgap logs, and passes with them.
+
+The simulator found one false alarm. A witness that had stepped aside behind a deep queue, and read so in etcd, stopped saying that its host was swamped, and so was taken for silent.
 
 ## What it did not replace
 
-The plan was to delete the older timeouts. But the quick rule is off whenever it cannot be sure: for a new primary, an idle guest, a short link or a slow etcd. So the 500 ms, and the rule for a host that keeps stalling, remain behind it.
+The plan was to delete the older timeouts. But the quick rule is off whenever it cannot be sure: for a new primary, an idle guest, a short link or a slow etcd. So the 500 ms remain behind it.
+Pulses, strain and arrears remain too. They tell a queue from a stall, and a replica behind a queue must slow the guest, not step aside.

@@ -389,7 +389,7 @@ Time Node::tick_replica(Time now) {
   const bool is_fenced = takeover_->forbids_acknowledging() ||
                          (relay_ && !relay_->is_over() && relay_->term() == replica_->term());
   return std::min({is_fenced ? Time::max() : replica_->tick(reach, now), relay_due, takeover_due,
-                   current.has_replica(self_.id) ? suspicion_->tick(now) : suspicion_->next_watch(now)});
+                   current.has_replica(self_.id) ? suspicion_->tick(now) : suspicion_->tick_unrecorded(now)});
 }
 
 // Records why this copy stopped as the primary. If it still can, it starts again under the next term (R10).

@@ -28,7 +28,6 @@ inline constexpr Duration kMaxApplyLag = 100ms;
 inline constexpr Duration kFarBehindAfter = 500ms;
 
 inline constexpr Duration kDropReplicaAfter = 500ms;
-inline constexpr Duration kDropStallingAfter = 400ms;  // from its first report of that
 inline constexpr Duration kDropStarvedAfter = 2s;    // it answers, but entries are slow to cross a full link
 inline constexpr Duration kDropStrainedAfter = 10s;  // the same, and that link is strained
 inline constexpr Duration kDropRecruitAfter = 5s;    // while it delays nobody

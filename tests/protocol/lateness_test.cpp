@@ -65,7 +65,7 @@ Duration time_to_tell(Duration stall, Duration own_stall) {
   Duration passed{};
   for (Duration stalled{}; passed < 1min && !slowness.lasts(); passed += 100ms) {
     slowness.on_own_stall(own_stall);
-    slowness.on_report(stalled += stall, Time(1000s) + passed);
+    slowness.on_report(stalled += stall, false, Time(1000s) + passed);
   }
   return passed;
 }
@@ -73,6 +73,16 @@ Duration time_to_tell(Duration stall, Duration own_stall) {
 TEST(Slowness, AThirdOfTheTimeTellsInSecondsAndATwelfthNever) {
   EXPECT_LT(time_to_tell(33ms, 0ms), 4s);
   EXPECT_EQ(time_to_tell(8ms, 0ms), 1min);
+}
+
+TEST(Slowness, OnlyAStallThatFollowsAnotherMayRecur) {
+  Slowness slowness;
+  const Time start(1000s);
+  slowness.on_report(300ms, false, start);
+  EXPECT_FALSE(slowness.may_recur(start));
+  slowness.on_report(330ms, false, start + 100ms);
+  EXPECT_TRUE(slowness.may_recur(start + 240ms));
+  EXPECT_FALSE(slowness.may_recur(start + 260ms));
 }
 
 TEST(Slowness, APrimaryThatStallsHalfAsMuchExcusesIt) { EXPECT_EQ(time_to_tell(40ms, 20ms), 1min); }

@@ -46,6 +46,7 @@ struct Host {
   bool log_full = false;             // a witness can store all but entries
   bool has_room_for_witness = true;  // a new one
   bool has_slow_share = false;
+  bool is_backlogged = false;           // so its replicas grant no credit
   uint64_t spare_bytes = 48 * kMiB;     // of memory, for what a laggard lacks
   bool takes_witnesses = true;          // of other hosts
   std::optional<Record> last_record{};  // of its primaries and standbys, on its disk

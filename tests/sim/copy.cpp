@@ -316,6 +316,7 @@ bool Copy::retain(uint64_t bytes) { return bytes <= host_.spare_bytes; }
 
 Credit Copy::credit() {
   const Credit& most = cluster_.shape.credit;
+  if (host().is_backlogged) return {most.bytes_per_second, 0};
   if (cluster_.shape.ballast != 0) return most;
   const Credit granted = flow_.credit(node_->self().role);
   return {std::min(granted.bytes_per_second, most.bytes_per_second),

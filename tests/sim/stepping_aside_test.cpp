@@ -73,12 +73,41 @@ TEST_P(SteppingAside, OneThatFlapsSoonStaysInSync) {
   EXPECT_THAT(count_steps(), testing::AllOf(testing::Ge(1), testing::Le(3)));
 }
 
+// As under a CPU quota.
+TEST_P(SteppingAside, OneThatKeepsStallingCostsTwoPausesAndMoves) {
+  const auto [stopped, running] = GetParam() % 4 < 2 ? std::pair(33ms, 67ms) : std::pair(80ms, 20ms);
+  for (int stalls = 0; stalls < 60; ++stalls, world.run_for(running)) {
+    if (stalls == 2) cluster.longest_wait = {};
+    stall(late, stopped);
+  }
+  EXPECT_LT(cluster.longest_wait / 1ms, 20);
+  EXPECT_LE(count_steps(), 2);
+  EXPECT_TRUE(cluster.is_protected() && !record().names(laggard));
+}
+
 TEST_P(SteppingAside, OneThatStallsAsItRejoinsHoldsNobodyUp) {
   stall(late, 200ms);
   step_until([&] { return follower().barrier != 0; });
   stall(late, 400ms);
   expect_back_within(1s);
   EXPECT_LT(cluster.longest_wait / 1ms, 2 * kQuickMs);
+}
+
+TEST_P(SteppingAside, NorDoesOneThatShutsItsWindowThen) {
+  stall(late, 50ms);
+  late->is_backlogged = true;
+  world.run_for(300ms);
+  late->is_backlogged = false;
+  expect_back_within(1s);
+  EXPECT_LT(cluster.longest_wait / 1ms, 2 * kQuickMs);
+}
+
+TEST_P(SteppingAside, OneThatIsBehindADeepQueueGoesOnSayingSo) {
+  hear_neighbour_late(*late, 300ms, 1s);  // by then a witness knows that it lags
+  late->machine.queue = 900ms;
+  world.run_for(2s);
+  EXPECT_EQ(count_steps(), 1);
+  EXPECT_EQ(count_events("stopped answering"), 0);
 }
 
 TEST_P(SteppingAside, WhatIsUsualIsNotLate) {
@@ -156,6 +185,22 @@ TEST_P(SteppingAside, AMoveOutlastsIt) {
   EXPECT_EQ(count_events("it was asked to move"), 0);
 }
 
+class SteppingAsideWithNoSpare : public SteppingAside {
+ protected:
+  SteppingAsideWithNoSpare() : SteppingAside({.hosts = 3, .request_gap = 6ms, .sync_time = 300us}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SteppingAsideWithNoSpare, testing::Range<uint64_t>(0, 8));
+
+TEST_P(SteppingAsideWithNoSpare, NoRhythmOfStallsFloodsEtcd) {
+  constexpr std::pair<Duration, Duration> kRhythms[] = {
+      {33ms, 67ms}, {120ms, 300ms}, {450ms, 400ms}, {700ms, 700ms}};
+  const auto [stopped, running] = kRhythms[GetParam() / 2];
+  const uint64_t version = record().version;
+  for (const Time end = world.now() + 15s; world.now() < end; world.run_for(running)) stall(late, stopped);
+  EXPECT_LE(record().version - version, 20);
+}
+
 // The guest is paced, and would write about 1 MB/s.
 class SteppingAsideOnALink : public SteppingAside {
  protected:
@@ -205,6 +250,15 @@ TEST_P(SlowStandby, NoReplyWaitsForItWhileItsSuccessorIsFilled) {
   EXPECT_THAT(status().reason, HasSubstr("its host is short of CPU"));
 }
 
+TEST_P(SlowStandby, StallsOf20MsCountToo) {
+  for (int stalls = 0; stalls < 100; ++stalls, world.run_for(5ms)) {
+    standby->machine.pause();
+    world.run_for(20ms);
+    standby->machine.resume();
+  }
+  EXPECT_EQ(count_events("dropped standby"), 1);
+}
+
 TEST_P(SlowStandby, ItMovesOnceToEachHostAndNotBack) {
   for (const Host& host : cluster.hosts) {
     if (&host != primary && &host != witness) ration(host, 20s);
@@ -241,8 +295,8 @@ class SlowStandbyWithNoSpare : public SlowStandby {
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowStandbyWithNoSpare, testing::Range<uint64_t>(0, 2));
 
 TEST_P(SlowStandbyWithNoSpare, ItStaysInSync) {
-  ration(*standby, 8s);
-  world.run_for(2s);
+  ration(*standby, 11s);
+  world.run_for(5s);  // it stays aside until it is found slow
   EXPECT_FALSE(cluster.run_until([&] { return lags(standby); }, 6s));
   EXPECT_EQ(count_events("is short of CPU"), 1);
 }

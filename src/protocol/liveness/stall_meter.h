@@ -19,17 +19,17 @@ class StallMeter {
     const Duration gap = now - std::exchange(called_, now);
     Duration stall{};
     if (due_ && now >= *due_) stall = now - *std::exchange(due_, now);
-    if (stall < kLeastStall) stall = {};
-    lost_ =
-        std::clamp<Duration>(lost_ + (stall > 0ns ? gap : -std::min(gap, kUsualDelay) * 3 / 2), 0ns, kMost);
-    return stall;
+    const Duration change = stall >= kLongStall ? gap : -std::min(gap, kUsualDelay) * 3 / 2;
+    lost_ = std::clamp<Duration>(lost_ + change, 0ns, kMost);
+    return stall >= kLeastStall ? stall : 0ns;
   }
 
   // It has lately run under two fifths of the time. One stall shows for 100 ms at most.
   bool has_stalled() const { return lost_ >= kTelling; }
 
  private:
-  static constexpr Duration kLeastStall = 20ms;
+  static constexpr Duration kLeastStall = 10ms;
+  static constexpr Duration kLongStall = 20ms;
   static constexpr Duration kTelling = 150ms;
   static constexpr Duration kMost = 2 * kTelling;
 

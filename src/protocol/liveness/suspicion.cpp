@@ -161,6 +161,7 @@ void Suspicion::look_for_packets(Time now) {
 // The primary would drop this replica before its first pulse had come through a deep queue.
 void Suspicion::excuse_itself(Time now) {
   const Record& record = context_.record();
+  if (now - heard_ < kAskWitnessAfter || now - heard_ >= kTakeOverAloneAfter) return;
   if (record.primary.id == 0 || now < swamped_ + kReopenAfter) return;
   if (!context_.environment.late_arrivals().explain(heard_ - last_delay_, now)) return;
   swamped_ = now;
@@ -188,6 +189,12 @@ Time Suspicion::next_watch(Time now) const {
   return now + (now < watches_until_ ? kWatchInterval : kReopenAfter);
 }
 
+// One that has just stepped aside may turn out to be behind a queue.
+Time Suspicion::tick_unrecorded(Time now) {
+  if (context_.record().has_laggard(context_.self.id)) excuse_itself(now);
+  return next_watch(now);
+}
+
 Time Suspicion::tick(Time now) {
   const Duration gap = now - heard_;
   if (probing_) probed_since_ = probed_since_.value_or(now);
@@ -198,7 +205,7 @@ Time Suspicion::tick(Time now) {
   if (context_.self.role == Role::kWitness && gap >= kTakeOverAfter) precedence_.ask_around(now);
   if (gap >= kReadRecordAfter) read_record_once();
   if (gap >= kLookAfter && gap < kTakeOverAloneAfter && !stuck_) look_for_packets(now);
-  if (gap >= kAskWitnessAfter && gap < kTakeOverAloneAfter) excuse_itself(now);
+  excuse_itself(now);
   const Time next_knock = relies_on_witness ? knocker_.tick(gap, now) : Time::max();
   const Duration until_overdue = ask_after() - (now - spoke_);
   const bool consults = relies_on_witness && until_overdue <= 0ns && silence(now) < kTakeOverAloneAfter;

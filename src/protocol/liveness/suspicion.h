@@ -22,8 +22,8 @@ class Suspicion {
   void on_answer(PeerId from, const Answer& answer, Time now);
   void on_link_lost(PeerId peer, Lane lane, Loss loss);
   void forgive(Duration stall);
-  Time tick(Time now);              // while this copy is recorded
-  Time next_watch(Time now) const;  // for a stall of its own
+  Time tick(Time now);  // while this copy is recorded
+  Time tick_unrecorded(Time now);
 
   std::string verdict(Time now) const;  // why the primary counts as failed, or empty
   bool hears_primary(PeerId asker, const Ask& ask, bool is_whole, Time now) const;
@@ -40,6 +40,7 @@ class Suspicion {
   Time addressed() const { return std::max(heard_, addressed_); }  // even by a primary that is stuck
 
  private:
+  Time next_watch(Time now) const;  // for a stall of its own
   void ask(const Member& member);
   void on_witness_answer(bool hears_primary, Time now);
   Duration silence(Time now) const { return strain_.silence(heard_, now); }

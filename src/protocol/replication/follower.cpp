@@ -26,11 +26,13 @@ void Follower::on_message(const Message& message, const Log& log, Time now) {
 void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   heard_ = now;
   gone_ = false;
-  if (std::exchange(readiness_, ack.readiness) != Readiness::kStalling) stalls_since_ = now;
+  readiness_ = ack.readiness;
   paths_.on_readiness(readiness_);
   wanted_ = ack.wanted;
   is_writing_ = ack.writing;
-  if (is_named()) slowness_.on_report(std::chrono::milliseconds(ack.stalled_ms), now);  // a fill may stall it
+  if (is_named())  // a fill may stall it
+    slowness_.on_report(std::chrono::milliseconds(ack.stalled_ms), hardly_runs(now), now);
+  takes_entries_ = ack.credit.window_bytes > 1;  // and not just a trickle
   const bool starved = ack.reconciled && !ack.writing && ack.credit.window_bytes > 0;
   const bool was_starved = std::exchange(starved_, starved);
   if (starved) lateness.end(now);
@@ -126,6 +128,11 @@ void Follower::forgive(Duration stall) {
   slowness_.on_own_stall(stall);
 }
 
+void Follower::on_rejoined(Time now) {
+  lag.end(now);
+  slowness_.on_rejoined(now);
+}
+
 void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now) {
   const Index last = log.last().index;
   if (held_ == last) progressed_ = now;
@@ -206,9 +213,12 @@ std::optional<Failure> Follower::failure(Time now, Duration patience) const {
 }
 
 // If this copy has stalled too, the two may share a machine, and no other replica would do better.
-bool Follower::has_stalled(Time now) const {
+bool Follower::hardly_runs(Time now) const {
   return readiness_ == Readiness::kStalling && now - own_stall_ >= kStuckAfter;
 }
+
+// With no successor, one that runs much of the time is better than none.
+bool Follower::is_too_slow(Time now) const { return stays_slow() && (has_successor || hardly_runs(now)); }
 
 bool Follower::within_lease(Time now) const {
   return reconciled_ && !broken_ && !gone_ && now < lease_from_ + kLease;

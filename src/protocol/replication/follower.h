@@ -40,6 +40,7 @@ class Follower {
   // already.
   void put_on_trial(bool fell_silent);
   void forgive(Duration stall);
+  void on_rejoined(Time now);
 
   void send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now);
   void keep_waiting(Time now) { progressed_ = now; }  // in place of that, and not its fault
@@ -76,11 +77,10 @@ class Follower {
   const PoorPaths& paths() const { return paths_; }
   void on_missed_by_gateway(Time now) { missed_until_ = now + kGatewayAbsentAfter; }
   bool is_missed_by_gateway(Time now) const { return now < missed_until_; }
-  bool has_stalled(Time now) const;
-  // By what it has answered, since a queue may hold the news that it runs again.
-  bool keeps_stalling(Time now) const {
-    return has_stalled(now) && lease_from_ - stalls_since_ >= kDropStallingAfter;
-  }
+  bool hardly_runs(Time now) const;
+  bool may_stall_again(Time now) const { return slowness_.may_recur(now); }
+  bool stays_slow() const { return slowness_.lasts(); }
+  bool is_too_slow(Time now) const;  // to stay in sync
   bool wanted() const { return wanted_; }
   const pacing::Allowance& allowance() const { return allowance_; }
   LinkGauge& gauge() { return gauge_; }
@@ -88,8 +88,8 @@ class Follower {
   bool has_slow_link() const { return arrears_.show_slow_link() || readiness_ == Readiness::kSlowLink; }
   bool has_short_link(Time now) const;  // by any recent sign
   bool waits_for_credit() const { return next_ == held_ + 1; }
+  bool takes_entries() const { return takes_entries_; }
   bool is_writing() const { return is_writing_; }  // by its last word
-  bool stays_slow() const { return member_.role == Role::kStandby && slowness_.lasts(); }
   uint64_t unsent_bytes(const Log& log) const;
 
   // Its standing in the set (R3). The primary waits for it while any of these holds.
@@ -104,7 +104,7 @@ class Follower {
   bool is_current() const { return recorded || lag.is_brief(); }  // and so worth a command's wait
   Lateness lateness;
   bool is_overdue = false;     // by that, so it should step aside
-  bool has_successor = false;  // it stays slow, and another standby is being filled
+  bool has_successor = false;  // it stays slow, and another is being filled in its place
 
  private:
   void on_ack(const Ack& ack, const Log& log, Time now);
@@ -130,6 +130,7 @@ class Follower {
   Time missed_until_{};
   bool starved_ = false;  // it has stored all that reached it, so any delay is the link's
   bool is_writing_ = false;
+  bool takes_entries_ = true;
   bool gone_ = false;
   bool is_suspect_ = false;    // until it answers
   bool is_on_trial_ = false;   // until it answers in time
@@ -144,9 +145,8 @@ class Follower {
   Time fed_{};  // when it last stopped being starved
   Time window_shut_{};
   Time lacked_credit_{};
-  Time beaten_{};        // when its last heartbeat was sent
-  Time stalls_since_{};  // when it began to report stalls
-  Time own_stall_{};     // about when this primary last stalled
+  Time beaten_{};     // when its last heartbeat was sent
+  Time own_stall_{};  // about when this primary last stalled
   Time next_open_{};
 };
 

@@ -49,9 +49,7 @@ std::optional<Failure> Followers::failure(const Follower& follower, Time now) co
                          log_.bytes_between(follower.held(), log_.last().index) >= kMaxLogBytes;
   const std::optional<Failure> own = follower.failure(now, is_urgent ? kDropReplicaAfter : kDropRecruitAfter);
   if (own) return own;
-  if (follower.keeps_stalling(now) && can_spare(follower, now))
-    return Failure{Failure::Kind::kLate, "its host keeps stalling"};
-  if (follower.has_successor && can_spare(follower, now))
+  if (follower.is_too_slow(now) && can_spare(follower, now))
     return Failure{Failure::Kind::kLate, "its host is short of CPU"};
   return std::nullopt;
 }
@@ -74,7 +72,7 @@ std::string Followers::why_lagging(const Follower& laggard, Time now) const {
 bool Followers::can_spare(const Follower& follower, Time now) const {
   return (follower.awaited() || follower.is_lagging()) && !context_.keeper.is_cut_off(now) &&
          std::ranges::any_of(all_, [&](const Follower& one) {
-           return &one != &follower && one.awaited() && is_elsewhere(one) && !one.has_stalled(now) &&
+           return &one != &follower && one.awaited() && is_elsewhere(one) && !one.hardly_runs(now) &&
                   !one.failure(now, kDropReplicaAfter);
          });
 }

@@ -9,7 +9,7 @@ constexpr Duration kShunFor = 10s;
 // A stalled disk takes 5 s to fail a resync, and a few such hosts must not keep taking turns. It ends once no
 // other host is left.
 constexpr Duration kShunFailedRecruitFor = 60s;
-// If every host is slow, the standby must not go round them without end.
+// If every host is slow, a replica must not go round them without end.
 constexpr Duration kShunSlowFor = 10min;
 constexpr Duration kPlaceAgainAfter = 300ms;
 constexpr Duration kAskOwnDiskAgainAfter = 1s;
@@ -141,7 +141,8 @@ void HostSearch::begin(const Cover& cover, const std::vector<Member>& taken,
     if (std::ranges::count(wish.avoid, host) == 0) wish.avoid.push_back(host);
     wish.shunned.push_back(host);
   }
-  if (step == Step::kStandby && slow_.contains(std::string(cover.standby_host))) {
+  const auto is_slow = [&](const Member& one) { return one.role == wish.role && slow_.contains(one.host); };
+  if (!wish.here && cover.lets_output_flow() && std::ranges::any_of(taken, is_slow)) {
     for (const auto& host : slow_) wish.avoid.push_back(host.first);
   }
   if (step == Step::kStandbysDisk) {

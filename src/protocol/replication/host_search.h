@@ -28,7 +28,7 @@ class HostSearch {
   void on_in_sync(const Member& replica);
   void on_failed(const Member& replica, Time now);
   bool on_slow(const std::string& host,
-               Time now);  // no sound standby moves there for long. True if that is news.
+               Time now);  // no slow replica moves there for long. True if that is news.
   void on_own_disk_late() { doubts_own_disk_ = true; }  // it then comes last
   void on_resync_failed(const Member& recruit, std::string obstacle, Time now);
   // A witness there was not meant to be the far one, so it need not keep the standby away.

@@ -21,12 +21,9 @@ Membership::Membership(const Context& context, Followers& followers, const Relea
       search_(search),
       proposed_(now) {}
 
-// A replica that keeps stalling is still well only if no other could back replies, so a new one must.
-bool Membership::gives_way(const Follower& follower, Time now) const {
-  const Record& record = context_.record();
+bool Membership::gives_way(const Follower& follower) const {
   return search_.replaces(follower.member().id) || follower.readiness() == Readiness::kDiskFull ||
-         follower.keeps_stalling(now) ||
-         (follower.stays_slow() && record.has_notaries() && !record.dispute.open);
+         (follower.stays_slow() && !context_.record().dispute.open);
 }
 
 // Failed replicas stay in sync, and hold output, until the rest have a witness and a copy on another host.
@@ -89,7 +86,7 @@ bool Membership::admit_joiners(Set& set, Time now) {
   for (Follower& one : followers_) {
     if (one.recorded || one.barrier == 0 || one.held() < one.barrier || followers_.failure(one, now))
       continue;
-    admit(one, joined, now);
+    admit(one, joined);
     fresh = std::max(fresh, one.barrier);
   }
   const auto holds_fresh_epoch = [&](const Follower* one) {
@@ -102,7 +99,7 @@ bool Membership::admit_joiners(Set& set, Time now) {
 }
 
 // It takes the place of its predecessor: the witness that the set can best do without.
-void Membership::admit(Follower& joiner, Set& set, Time now) const {
+void Membership::admit(Follower& joiner, Set& set) const {
   std::erase_if(set, [&](const Follower* one) {
     return is_witness(one) == is_witness(&joiner) &&
            (!is_witness(one) || one->member().host == joiner.member().host);
@@ -115,7 +112,7 @@ void Membership::admit(Follower& joiner, Set& set, Time now) const {
     Set rest = set;
     std::erase(rest, one);
     const Cover cover = cover_of(rest);
-    return std::tuple(cover.has_far_witness, gives_way(*one, now), cover.uses_own_disk,
+    return std::tuple(cover.has_far_witness, gives_way(*one), cover.uses_own_disk,
                       search_.is_stand_in(one->member().host), one != followers_.recorded(Role::kWitness));
   };
   std::erase(set, *std::ranges::max_element(witnesses, {}, merit_without));
@@ -153,7 +150,7 @@ bool Membership::can_lean_on(const Set& set, Time now) const {
 // record when one falters, and has the answer by the time that this one is late.
 void Membership::read_ahead(Time now) {
   const auto falters = [&](const Follower& one) {
-    return could_succeed(one) && (one.failure(now, kDropReplicaAfter / 2) || one.has_stalled(now));
+    return could_succeed(one) && (one.failure(now, kDropReplicaAfter / 2) || one.hardly_runs(now));
   };
   if (std::ranges::none_of(followers_, falters)) return faltering_since_.reset();
   if (faltering_since_) return;

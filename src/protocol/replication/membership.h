@@ -12,8 +12,8 @@ class Membership {
   Membership(const Context& context, Followers& followers, const Release& release,
              const SecondDisk& second_disk, const HostSearch& search, Time now);
 
-  void tick(Time now);                                       // proposes the next record, if one is due
-  bool gives_way(const Follower& follower, Time now) const;  // though well, to any that can take its place
+  void tick(Time now);                             // proposes the next record, if one is due
+  bool gives_way(const Follower& follower) const;  // though well, to any that can take its place
 
  private:
   using Set = std::vector<Follower*>;
@@ -22,7 +22,7 @@ class Membership {
   bool stays(const Follower& follower, Time now) const;  // in sync
   Cover cover_of(const Set& set) const;
   bool admit_joiners(Set& set, Time now);
-  void admit(Follower& joiner, Set& set, Time now) const;
+  void admit(Follower& joiner, Set& set) const;
   std::vector<Member> laggards_beside(const Set& set, Time now) const;
   bool can_lean_on(const Set& set, Time now) const;
   void read_ahead(Time now);

@@ -107,7 +107,7 @@ void ReplicaSet::on_joined(Follower& follower, Time now) {
   const Member& member = follower.member();
   context_.environment.note(describe(member) + " is in sync");
   follower.barrier = 0;
-  if (follower.is_lagging()) follower.lag.end(now);
+  if (follower.is_lagging()) follower.on_rejoined(now);
   std::erase_if(recruits_, [&](const Recruit& one) { return one.member.id == member.id; });
   if (member.role == Role::kStandby || followers_.has_own_host(follower) || !cover(now).lacks_witness())
     losses_.erase(member.role);
@@ -137,13 +137,12 @@ void ReplicaSet::on_left(Follower& follower, const std::optional<Failure>& failu
   // A lost copy says little of this host's disk, which is the best place for the next.
   if (followers_.is_elsewhere(follower) || failure->kind == Failure::Kind::kLate)
     search_.on_failed(member, now);
-  if (follower.keeps_stalling(now)) stalling_hosts_.insert(member.host);
 }
 
 void ReplicaSet::tick(bool may_swap, Time now) {
   if (context_.record().dispute.open) search_.cancel_replacement();
   take_answers(now);
-  leave_slow_standby(now);
+  leave_slow_hosts(now);
   laggard_is_ready_ = false;
   for (Follower& follower : followers_) {
     if (follower.is_lagging()) advance_laggard(follower, now);
@@ -172,8 +171,7 @@ Cover ReplicaSet::cover(Time now, CopyId without) const {
       if (member.role != role || member.id == without) continue;
       if (unfilled != nullptr && member.id == unfilled->member.id) continue;
       const bool is_well = followers_.is_well(one, now);
-      const bool stays =
-          !membership_.gives_way(one, now) && (!one.is_lagging() || one.lag.keeps_its_place(now));
+      const bool stays = !membership_.gives_way(one) && (!one.is_lagging() || one.lag.keeps_its_place(now));
       strict.add(member, is_well, stays && is_well);
       patient.add(member, is_well, stays && (is_well || is_awaited_back(one, now)));
     }
@@ -238,18 +236,24 @@ void ReplicaSet::take_answers(Time now) {
   }
 }
 
-// It gives way, but protects until another host has taken its successor (L6).
-void ReplicaSet::leave_slow_standby(Time now) {
+// A slow replica gives way, and lags once another host has taken its successor (L6).
+void ReplicaSet::leave_slow_hosts(Time now) {
   for (Follower& one : followers_) {
     one.has_successor = false;
-    if (!one.stays_slow() || !one.is_named()) continue;
-    one.has_successor = std::ranges::any_of(recruits_, [](const Recruit& recruit) {
-      return recruit.started && recruit.member.role == Role::kStandby;
+    if (!one.stays_slow()) continue;
+    one.has_successor = std::ranges::any_of(recruits_, [&](const Recruit& recruit) {
+      return recruit.started && recruit.member.role == one.member().role;
     });
-    if (search_.on_slow(one.member().host, now))
+    // Any host is better than one that hardly runs.
+    if (!one.hardly_runs(now) && search_.on_slow(one.member().host, now))
       context_.environment.note(describe(one.member()) +
                                 " is short of CPU, and moves if another host has room");
   }
+}
+
+// One that rejoined between two stalls would cost a pause and two swaps for each.
+bool ReplicaSet::runs_steadily(const Follower& laggard, Time now) const {
+  return !laggard.hardly_runs(now) && (!laggard.may_stall_again(now) || is_at_a_loss());
 }
 
 // It needs no probation if replies wait for it. One that falters before its swap just goes on lagging.
@@ -263,10 +267,12 @@ void ReplicaSet::advance_laggard(Follower& laggard, Time now) {
   }
   if (laggard.has_short_link(now)) laggard.lag.on_short_link();
   if (is_well) laggard.lag.on_seen_well(now);
-  laggard.lag.tick(is_well && !laggard.has_stalled(now), laggard.held(), laggard.allowance().drain_rate(),
+  laggard.lag.tick(is_well && runs_steadily(laggard, now), laggard.held(), laggard.allowance().drain_rate(),
                    log_, now);
-  if (!is_well && !laggard.proposed) laggard.barrier = 0;
-  if (!is_well || laggard.barrier != 0 || !laggard.answers(now)) return;
+  // A stall leaves a backlog, for which a replica shuts its window.
+  const bool is_fit = is_well && (laggard.takes_entries() || laggard.lag.gains_nothing());
+  if (!is_fit && !laggard.proposed) laggard.barrier = 0;
+  if (!is_fit || laggard.barrier != 0 || !laggard.answers(now)) return;
   if (!laggard.has_caught_up(log_)) {
     // Epochs may be too large to throttle. Only a replica that is awaited, or a recruit, holds those back.
     if (!laggard.lag.gains_nothing()) return;
@@ -325,9 +331,6 @@ void ReplicaSet::start(Recruit& recruit, Time now) {
 
 bool ReplicaSet::is_ready(const Recruit& recruit, const Follower& follower, Time now) const {
   if (!recruit.filled || !follower.within_lease(now) || !cover(now).lets_output_flow()) return false;
-  // A new copy counts its stalls from zero, and a small resync ends before they show.
-  if (stalling_hosts_.contains(recruit.member.host) && now - recruit.placed < kDropStallingAfter)
-    return false;
   const Follower* holder =
       recruit.member.role == Role::kStandby ? followers_.recorded(Role::kStandby) : nullptr;
   if (holder != nullptr && holder->ready() && holder->within_lease(now) && !follower.ready()) return false;

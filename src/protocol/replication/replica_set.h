@@ -58,7 +58,8 @@ class ReplicaSet {
   bool is_awaited_back(const Follower& follower, Time now) const;
   CopyId faltering_last_disk(Time now) const;  // or 0
   void seek_recruit(Time now);
-  void leave_slow_standby(Time now);
+  void leave_slow_hosts(Time now);
+  bool runs_steadily(const Follower& laggard, Time now) const;
   void advance_laggard(Follower& laggard, Time now);
   bool advance(Recruit& recruit, Time now);  // this and `resume` return whether it stays
   const Follower* old_copy_beside(const Recruit& recruit, Time now) const;
@@ -82,7 +83,6 @@ class ReplicaSet {
   uint64_t lags_ = 0;
   std::map<Role, Time> spare_again_;  // from when a recruit may again be dismissed
   std::map<Role, std::string> losses_;
-  std::set<std::string> stalling_hosts_;  // that have lost a replica that way
 };
 
 }  // namespace ccr::protocol

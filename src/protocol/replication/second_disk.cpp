@@ -36,7 +36,7 @@ void SecondDisk::tick(Time now) {
     if (!is_witness(&one)) continue;
     witness = &one;
     ++witnesses;
-    if (one.leaving || one.is_overdue || one.keeps_stalling(now) || one.failure(now, kDoubtLastDiskAfter))
+    if (one.leaving || one.is_overdue || one.is_too_slow(now) || one.failure(now, kDoubtLastDiskAfter))
       continue;
     sound = &one;
     ++sound_ones;

@@ -1,4 +1,4 @@
-// Tells a standby whose host stays short of CPU (L6), as under a quota. Only the standby can tell its stalls
+// Tells a replica whose host keeps stalling (L6), as under a CPU quota. Only the replica can tell its stalls
 // from a queue on its link, so this goes by its own reports.
 #pragma once
 
@@ -12,18 +12,26 @@ namespace ccr::protocol {
 // The time that it has lost, beyond a tenth of all.
 class Slowness {
  public:
-  void on_report(Duration stalled, Time now) {  // its total so far
+  // `stalled` is its total so far. While it says that it `hardly_runs`, all the time counts besides.
+  void on_report(Duration stalled, bool hardly_runs, Time now) {
     const Duration passed = std::min(now - std::exchange(reported_, now), kMostAtOnce);
-    const Duration more = std::clamp<Duration>(stalled - stalled_, 0ns, kMostAtOnce);
-    stalled_ = std::max(stalled_, stalled);
-    add(more - passed / 10);
+    const Duration more = std::max(stalled - stalled_, 0ns);
+    stalled_ += more;
+    if (more > 0ns && now - more - std::exchange(woke_, now) < kLongestPeriod)
+      next_expected_by_ = now + kLongestPeriod;
+    add(std::min(more, kMostAtOnce) + (hardly_runs ? passed : 0ns) - passed / 10);
   }
+  // A replica watches for short stalls only once it has had one.
+  void on_rejoined(Time now) { woke_ = now; }
   // If the primary stalls too, all hosts may be as busy.
   void on_own_stall(Duration stall) { add(-2 * stall); }
+
+  bool may_recur(Time now) const { return now < next_expected_by_ && lost_ > 0ns; }
   bool lasts() const { return lasts_; }
 
  private:
   static constexpr Duration kMostAtOnce = 100ms;
+  static constexpr Duration kLongestPeriod = 150ms;  // a quota's is 100 ms by default
   static constexpr Duration kTelling = 750ms;
 
   void add(Duration more) {
@@ -33,6 +41,8 @@ class Slowness {
 
   Time reported_{};
   Duration stalled_{};
+  Time woke_{};  // from its last stall
+  Time next_expected_by_{};
   Duration lost_{};
   bool lasts_ = false;
 };

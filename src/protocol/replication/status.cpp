@@ -114,7 +114,7 @@ std::optional<std::string> Shortfalls::why_one_disk() const {
   // While the workload is idle, no entry fails on such a disk.
   for (const Follower& one : followers) {
     const bool is_full = one.readiness() == Readiness::kDiskFull;
-    if (!stays(one) || !(is_full || one.has_stalled(now))) continue;
+    if (!stays(one) || !(is_full || one.hardly_runs(now))) continue;
     return fmt::format("{} {}: only one disk can keep replies", describe(one.member()),
                        is_full ? "has a full disk" : "has been stalling");
   }
