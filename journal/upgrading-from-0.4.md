@@ -79,13 +79,15 @@ until the operator frees room or moves the folder. Neither copy changes meanwhil
 Under a legacy record these now wait for a host, where 0.4.0 went on: a power cut from which one of the three hosts does not return with its disk, and a host that is lost while etcd is out of reach for over 2 s.
 `ccr status` names the host.
 
+Each reply also waits for a note on the primary's disk, so that the shortest rollback of the witness [is noticed](bugs/bug-008-rolled-back-disk.md).
+
 A new primary opens no bridge, so a witness that it loses holds replies until another is filled. That took 1.01 s for a guest of 128 MiB on a busy machine, and grows with the image. A drain avoids it.
 
 ## What it cannot see
 
 - A fork that 0.4.0 had already hidden, so that no host that answers knows of it.
-- Under a legacy record: a rollback of the one witness by under 200 ms, and [bug 168](bugs/bug-168-stale-last-record.md), in which etcd goes back, the primary's disk took no writes, and all who know are away.
-  `LegacyRecord.OpenBug8*` and `OpenBug168*` show them, and are expected to fail. Closing either would take a second disk or a quorum, which 0.4.0 cannot read.
+- Under a legacy record: [bug 168](bugs/bug-168-stale-last-record.md), in which etcd goes back, the primary's disk took no writes, and all who know are away.
+  `LegacyRecord.OpenBug168*` shows it, and is expected to fail. Closing it would take a quorum, which 0.4.0 cannot read.
 
 ## Tests
 

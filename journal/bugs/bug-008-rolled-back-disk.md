@@ -15,3 +15,6 @@
 - **Tests now:** `Promise.Number8AGatewayThatWasOutOfTouchVouchesForNoRolledBackDisk` waits, brings the hosts back and sees every reply. `ARollbackOfOneReplyIsOutvotedByTheOtherWitness`
   and `AQuorumsNoteShowsThatALoneWitnessHasGoneBack` have the shortest rollback.
 - **Price:** after a power cut, a workload waits for the hosts of both its witnesses.
+- **Without notaries,** during an upgrade from 0.4.0, a rollback of under 200 ms still passed. Now each reply there waits for the note of progress on the primary's own disk, which a restarted witness must hear of.
+  That costs a sync after the witness's, until the workload has notaries. A disk that takes over 250 ms counts as stopped, and replies go on. The rollback is then always noticed, if the primary's and the witness's hosts are upgraded,
+  though with one witness its replies are gone. `LegacyRecord.Number8ItsWitnessGoesBackByOneReply` tests it.

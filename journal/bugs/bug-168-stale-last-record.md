@@ -16,3 +16,13 @@
 - **Fix:** [notaries](../notaries.md). The primary goes on once three of five named hosts have the new record, so its own disk may stop, and a notary whose disk has stopped is replaced.
   `recover` follows the notaries from any old record to the last, and waits until a quorum of that one's has answered. If three notaries fail at once, the primary does not go on at all.
 - **Test:** `PromiseWithSpares.Number168ARecoveryTrustsNoRecordOnADiskThatHadStopped` brings the hosts back, and sees every reply.
+
+## What stays open: a record without notaries
+
+The argument above holds for it, and 0.4.0 may have left such a fork already. `LegacyRecord.OpenBug168*` is expected to fail. Three more designs were weighed, on paper.
+
+| Design | Why not |
+|---|---|
+| A primary whose disk has stopped replaces no witness | If the old one is destroyed, the only recorded copy stays in memory for good. That trades this loss for one that takes fewer faults. |
+| After etcd's loss, such a record always needs `--force` | It takes the same copy. And if etcd goes back unseen, no command is involved. |
+| A workload gets notaries once its own hosts and the gateways are upgraded | It shortens the time, and closes nothing. Hosts of 0.4.0 could no longer stand in, and a half-upgraded cluster could not go back. |

@@ -32,4 +32,7 @@ everything that knows is switched off. The hosts that return have the same bytes
 The same holds for the seconds until somebody who knows has reached etcd or them. Only a gateway that never served the recovery passes those replies on.
 Once a host or gateway that knows returns, the recovery wins, and the other side's disks are kept.
 
+To wait in both runs is to wait for every host that ever had a copy, since force may take any of them. The loss of one host would then need an operator.
+Waiting only after a restore that etcd shows would stop every workload that a power cut and a restore hit together, and would miss a data folder that was copied back.
+
 `Forced.OpenBug301NobodyWhoKnowsOfItRuns` is expected to fail. An operator closes it by never restoring etcd from before a forced recovery, or by wiping the hosts that it gave up.

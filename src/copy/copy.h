@@ -104,6 +104,7 @@ class Copy final : private protocol::Environment {
   void lookup() override;
   void swap(const protocol::Record& record, int64_t expected_revision) override;
   void raise_floor(uint64_t generation, uint64_t progress) override;
+  void sync_progress(const protocol::Mark& mark, const protocol::Released& note) override;
   void remember(const protocol::Record& record) override;
   protocol::NotaryHealth notary_health(const protocol::Notary& notary) override;
   std::vector<protocol::Notary> spare_notaries(const protocol::Record& record) override;

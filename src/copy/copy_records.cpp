@@ -54,6 +54,14 @@ void Copy::raise_floor(uint64_t generation, uint64_t progress) {
       Workers::Thread::kReused);
 }
 
+void Copy::sync_progress(const protocol::Mark& mark, const protocol::Released& note) {
+  services_.progress_notes.write_now(
+      {member_.id, spec_.id, spec_.name, note}, [this, inbox = mailbox(), mark] {
+        inbox.post(
+            [this, mark] { node_->on_noted(mark, {protocol::Signature::Verdict::kSigned}, Clock::now()); });
+      });
+}
+
 void Copy::remember(const protocol::Record& record) {
   storage_->remember(record);
   if (memory_ != nullptr) services_.last_records.note(record);

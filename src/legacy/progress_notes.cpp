@@ -3,8 +3,6 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include "base/stop.h"
-
 namespace ccr::legacy {
 
 void ProgressNotes::load() {
@@ -17,25 +15,45 @@ void ProgressNotes::load() {
 void ProgressNotes::run(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "notes");
   bool failing = false;
-  const auto await_change = [&] {
+  std::vector<std::function<void()>> waiting;
+  const auto await_turn = [&](Time due) {
     std::unique_lock lock(mutex_);
-    return wake_.wait(lock, stop, [&] { return std::exchange(changed_, false) || failing; });
+    wake_.wait_until(lock, stop, due, [&] { return !waiting_.empty(); });
+    wake_.wait(lock, stop, [&] { return std::exchange(changed_, false) || failing; });
+    std::ranges::move(std::exchange(waiting_, {}), std::back_inserter(waiting));
+    return !stop.stop_requested();
   };
-  while (await_change()) {
-    const Time next_write = Clock::now() + kNoteInterval;
+  for (Time due = Clock::now(); await_turn(due);) {
+    due = Clock::now() + kNoteInterval;
     const Result<> saved = file_.save(list());
     if (!std::exchange(failing, !saved) && !saved)
       spdlog::warn("cannot note how far replies have gone: {}", saved.error().message);
-    if (!sleep_unless_stopped(next_write - Clock::now(), stop)) return;
+    if (!saved) continue;
+    for (const auto& then : std::exchange(waiting, {})) then();
   }
+}
+
+// A primary notes what it is about to release.
+void ProgressNotes::put(const Note& note) {
+  Note& kept = notes_[note.copy];
+  if (kept.released.term == note.released.term && kept.released.progress >= note.released.progress) return;
+  kept = note;
+  if (!std::exchange(changed_, true)) wake_.notify_one();
+}
+
+void ProgressNotes::write_now(const Note& note, std::function<void()> then) {
+  const std::lock_guard lock(mutex_);
+  put(note);
+  waiting_.push_back(std::move(then));
+  changed_ = true;
+  wake_.notify_one();
 }
 
 bool ProgressNotes::try_write(protocol::CopyId copy, const protocol::Spec& spec,
                               const protocol::Released& released) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return false;
-  notes_[copy] = {copy, spec.id, spec.name, released};
-  if (!std::exchange(changed_, true)) wake_.notify_one();
+  put({copy, spec.id, spec.name, released});
   return true;
 }
 

@@ -1,9 +1,9 @@
 // How far each primary and standby on this host knew output to be released under a legacy record. The notes
-// outlive them on the host's disk, and expose a witness that was rolled back. No reply waits for one. Any
-// thread may call.
+// outlive them on the host's disk, and expose a witness that was rolled back. Any thread may call.
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <map>
 #include <stop_token>
 
@@ -25,17 +25,22 @@ class ProgressNotes {
 
   // Never waits. Returns false if the caller must try again.
   bool try_write(protocol::CopyId copy, const protocol::Spec& spec, const protocol::Released& released);
+  // It is saved at once. `then` runs on the saving thread when that has worked, however much later.
+  void write_now(const Note& note, std::function<void()> then);
   void erase(const Note& note);  // unless it has changed
 
   uint64_t furthest(protocol::WorkloadId workload, uint64_t generation);  // the progress in any note, or 0
   std::vector<Note> list();
 
  private:
+  void put(const Note& note);  // under the mutex
+
   witness::NotesFile file_;
   std::mutex mutex_;
   std::condition_variable_any wake_;
   std::map<protocol::CopyId, Note> notes_;
   bool changed_ = false;
+  std::vector<std::function<void()>> waiting_;
 };
 
 }  // namespace ccr::legacy

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <future>
 #include <thread>
 
 #include "base/hash.h"
@@ -51,6 +52,17 @@ TEST_F(Notes, OfAThousandCopiesReachTheDiskAndThenCostNoWrite) {
   const Bytes before = both_files();
   std::this_thread::sleep_for(3 * kNoteInterval);
   EXPECT_TRUE(both_files() == before);
+}
+
+TEST_F(Notes, OneThatAReplyWaitsForIsOnTheDiskByItsAnswerAndNeverFalls) {
+  std::promise<void> saved;
+  const std::jthread writer(std::bind_front(&ProgressNotes::run, &notes_));
+  const Note ahead{1, spec_.id, spec_.name, {0, 1, 700}};
+  notes_.write_now(ahead, [&] { saved.set_value(); });
+  saved.get_future().wait();
+  EXPECT_THAT(after_restart(), ElementsAre(ahead));
+  while (!notes_.try_write(1, spec_, {0, 1, 547})) std::this_thread::yield();
+  EXPECT_THAT(notes_.list(), ElementsAre(ahead));
 }
 
 TEST_F(Notes, ALaterOneIsNotSettledByAnEarlierOne) {

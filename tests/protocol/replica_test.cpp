@@ -45,6 +45,7 @@ class SpillingStandby : public testing::Test, Environment, Network {
   void lookup() override {}
   void swap(const Record&, int64_t) override {}
   void raise_floor(uint64_t, uint64_t) override {}
+  void sync_progress(const Mark&, const Released&) override {}
   void remember(const Record&) override {}
   NotaryHealth notary_health(const Notary&) override { return {}; }
   std::vector<Notary> spare_notaries(const Record&) override { return {}; }

@@ -51,6 +51,7 @@ struct Host {
   bool takes_witnesses = true;          // of other hosts
   std::optional<Record> last_record{};  // of its primaries and standbys, on its disk
   Released note{};                      // the same
+  Released awaited_note{};              // the last for which a reply waited. Real hosts save the others late.
   std::shared_ptr<LateArrivals> late_arrivals = std::make_shared<LateArrivals>();
   std::shared_ptr<copy::SharedLink> link = std::make_shared<copy::SharedLink>(0);
   NotaryState notary{};

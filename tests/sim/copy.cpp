@@ -67,7 +67,7 @@ Time Copy::step(Time now) {
   }
   if (const auto note = node_->released()) {
     observer_.on_note(facts_, *note);
-    host_.note = *note;
+    if (note->term != host_.note.term || note->progress > host_.note.progress) host_.note = *note;
   }
   check_queues();
   if (!node_->discarded().empty()) discard(node_->discarded());

@@ -65,6 +65,7 @@ class Copy final : public Endpoint, private Environment {
   void lookup() override;
   void swap(const Record& record, int64_t expected_revision) override;
   void raise_floor(uint64_t generation, uint64_t progress) override;
+  void sync_progress(const Mark& mark, const Released& note) override;
   void remember(const Record& record) override;
   NotaryHealth notary_health(const Notary& notary) override;
   std::vector<Notary> spare_notaries(const Record& record) override;

@@ -25,6 +25,15 @@ void Copy::ask_hosts(const Record& /*record*/) {
        [this, answers] { node_->on_hosts_answered(answers, now()); });
 }
 
+void Copy::sync_progress(const Mark& mark, const Released& note) {
+  post(sync_time(), [=, this] {
+    if (!host_.can_write()) return post(100ms, [=, this] { sync_progress(mark, note); });
+    observer_.on_note(facts_, note);
+    host_.awaited_note = host_.note = note;
+    node_->on_noted(mark, {Signature::Verdict::kSigned}, now());
+  });
+}
+
 void Gateway::object(const Record& known) {
   cluster_.etcd.lookup(*this, [this, known](const Result<Lookup>& lookup) {
     if (!lookup || lookup->state != Lookup::State::kFound) return;

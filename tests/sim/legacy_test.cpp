@@ -123,6 +123,7 @@ TEST_P(LegacyRecord, AGatewayThatReachesNoCopyObjectsToAnOlderOneOrAFork) {
 
 TEST_P(LegacyRecord, AStandbyThatWasOutOfTouchWaitsToo) {
   const Lookup folders = cluster.etcd.state();
+  for (Machine& gateway : cluster.gateway_machines) cut(gateway, standby->machine);  // or they may tell it
   standby->machine.pause();
   world.run_for(2s);
   expect_protected();
@@ -132,6 +133,7 @@ TEST_P(LegacyRecord, AStandbyThatWasOutOfTouchWaitsToo) {
   cluster.restore_etcd(folders);
   standby->machine.resume();
   expect_no_swap();
+  for (Machine* machine : cluster.machines()) machine->cut_off.clear();
   cluster.start(primary->machine);
   expect_objection();
   expect_plain_recovery();
@@ -220,21 +222,28 @@ TEST_P(LegacyRecord, AWitnessOfAForkIsKeptOnceTheOtherSideHasNotaries) {
 }
 
 // The real hosts' notes trail the replies by up to 200 ms.
-TEST_P(LegacyRecord, OpenBug8ItsWitnessGoesBackByLessThanTheNotesTrail) {
+TEST_P(LegacyRecord, Number8ItsWitnessGoesBackByOneReply) {
   Disk& disk = *witness->disks.back();
   cluster.etcd.machine.powered = false;
   step_until([&] { return cluster.all_answered(); });
-  const std::pair notes(primary->note, standby->note);
+  const Released earlier = standby->note;
   disk.back_up();
   step_until([&, since = world.now()] { return cluster.last_reply > since; });
   power_everything_off();
   ASSERT_TRUE(disk.roll_back());
-  std::tie(primary->note, standby->note) = notes;
-  cluster.observer.tolerates_rollback = true;
+  standby->note = earlier;
+  primary->note = primary->awaited_note;
   start_without({});
-  const bool serves = cluster.run_until([&, since = world.now()] { return cluster.last_reply > since; }, 30s);
-  expect_broken(!serves || cluster.observer.holds_released(cluster.observer.facts(record().primary.id)),
-                "a disk that went back is never served");
+  expect_refusal();
+}
+
+TEST_P(LegacyRecord, RepliesWaitOnceForAPrimarysDiskThatHasStopped) {
+  ++primary->disk_stalls;
+  world.run_for(1s);
+  EXPECT_LT(std::exchange(cluster.longest_wait, {}), 350ms);
+  world.run_for(2s);
+  expect_service();
+  EXPECT_LT(cluster.longest_wait, 50ms);
 }
 
 TEST_P(LegacyRecord, OpenBug168ThePrimarysDiskHadStoppedAndAllLaterHostsAreAway) {

@@ -34,6 +34,8 @@ class RecordEnvironment : public NotaryWatch {
 
   // Only under a record without notaries.
   virtual void raise_floor(uint64_t generation, uint64_t progress) = 0;
+  // on_noted, with that mark and a signature of no disk, once this host's has the note. It keeps trying.
+  virtual void sync_progress(const Mark& mark, const Released& note) = 0;
   // on_hosts_answered: for its members' hosts, this one too, and for all others that answer within a second.
   virtual void ask_hosts(const Record& record) = 0;
 };

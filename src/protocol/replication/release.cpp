@@ -18,10 +18,20 @@ bool Release::holds_for_all_records(const Condition& condition) const {
   return condition(context_.record()) && std::ranges::all_of(context_.keeper.proposals(), is_met);
 }
 
+void Release::on_epoch_end(Index index) {
+  epoch_ends_.push_back(index);
+  if (!context_.record().has_notaries()) legacy_note_.on_epoch_end(index, streams_.progress());
+}
+
+void Release::on_noted(const Mark& mark, const Signature& signature) {
+  signature.disk == 0 ? legacy_note_.on_synced(mark) : notes_.on_answer(mark, signature);
+}
+
 Time Release::tick(Time now) {
   const Index held = std::min(held_by_all().value_or(0), limit_);
   for (; !epoch_ends_.empty() && epoch_ends_.front() <= held; epoch_ends_.pop_front())
     acknowledged_ = epoch_ends_.front();
+  if (!context_.record().has_notaries()) legacy_note_.tick(acknowledged_, now);
   return notes_.tick(acknowledged_, proven() < acknowledged_, now);
 }
 
@@ -53,6 +63,7 @@ std::optional<Index> Release::held_by_all() const {
 // Up to here a restore would notice that one disk has gone back: by the other disk, the floor or a note.
 Index Release::proven() const {
   Index proven = acknowledged_;
+  if (!context_.record().has_notaries()) proven = std::min(proven, legacy_note_.covered());
   holds_for_all_records([&](const Record& record) {
     if (record.has_notaries() && count_witnesses(record) < 2)
       proven =

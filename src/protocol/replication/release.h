@@ -3,6 +3,7 @@
 // record by now, so output must satisfy each of those too (N4).
 #pragma once
 
+#include "protocol/record/legacy_note.h"
 #include "protocol/replication/followers.h"
 #include "protocol/replication/holding.h"
 #include "protocol/replication/notes.h"
@@ -16,11 +17,13 @@ class Release {
         term_(term),
         followers_(followers),
         log_(holding.log),
+        streams_(holding.streams),
         doubled_(holding.doubled),
-        notes_(context, term) {}
+        notes_(context, term),
+        legacy_note_(context, term) {}
 
-  void on_epoch_end(Index index) { epoch_ends_.push_back(index); }
-  void on_noted(const Mark& mark, const Signature& signature) { notes_.on_answer(mark, signature); }
+  void on_epoch_end(Index index);
+  void on_noted(const Mark& mark, const Signature& signature);
   // Heirs start from that entry, and must reach every note and floor (R14, W5). Later epochs are empty.
   void stop_at(Index checkpoint) { limit_ = std::min(limit_, checkpoint); }
   void go_on() { limit_ = UINT64_MAX; }
@@ -51,8 +54,10 @@ class Release {
   Term term_;
   const Followers& followers_;
   const Log& log_;
+  const Streams& streams_;
   const Index& doubled_;
   Notes notes_;
+  LegacyNote legacy_note_;
   Index acknowledged_ = 0;        // the last epoch of this term that all in-sync replicas hold, by its end
   std::deque<Index> epoch_ends_;  // after that
   Index limit_ = UINT64_MAX;
