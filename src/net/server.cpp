@@ -1,7 +1,9 @@
 #include "net/server.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <list>
 #include <thread>
@@ -16,6 +18,14 @@ namespace {
 constexpr size_t kMaxHandshakes = 256;
 constexpr Duration kHandshakeTimeout = 2s;
 constexpr Duration kComplaintInterval = 10s;
+
+// Peers learn of this process's death when its port closes, and Linux closes a dying process's descriptors
+// from the highest down. prepare_descriptors() has grown their table that far.
+Fd move_to_top(Fd listener) {
+  const long lowest = std::min(::sysconf(_SC_OPEN_MAX), 16'384L) * 63 / 64;
+  Fd moved(::fcntl(listener.get(), F_DUPFD_CLOEXEC, lowest));
+  return moved ? std::move(moved) : std::move(listener);
+}
 
 class ListeningServer final : public Server {
  public:
@@ -116,7 +126,7 @@ class ListeningServer final : public Server {
 
 Result<std::unique_ptr<Server>> Server::start(const Address& address, const Security& security,
                                               OnHello on_hello) {
-  Fd listener = CCR_TRY(resolve(address).and_then(listen_on));
+  Fd listener = move_to_top(CCR_TRY(resolve(address).and_then(listen_on)));
   tune_for_peers(listener.get());
   Address bound{address.host, local_address(listener.get()).port};
   std::unique_ptr<Loop> loop = CCR_TRY(Loop::create());
