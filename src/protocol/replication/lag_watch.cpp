@@ -7,6 +7,7 @@ namespace {
 
 // Through a slow etcd, a swap would outlast most stalls. So hundreds that stall together also hold back.
 constexpr int kLeastWaitInReads = 4;
+constexpr Duration kUsualRead = 4ms;  // only the time beyond this counts
 
 }  // namespace
 
@@ -25,7 +26,8 @@ Time LagWatch::tick(bool may_step_aside, Time now) {
     if (now >= next && may_step_aside && lateness.is_known() && could_do_without(one)) {
       has_doubt |= one.recorded;
       const std::optional<Duration> read = one.recorded ? time_for_etcd(now) : 0ns;
-      next = lateness.when_it_reaches(std::max(lateness.threshold(), kLeastWaitInReads * read.value_or(0ns)));
+      const Duration for_etcd = kLeastWaitInReads * (read.value_or(0ns) - kUsualRead);
+      next = lateness.when_it_reaches(std::max(lateness.threshold(), for_etcd));
       one.is_overdue = read && now >= next && do_others_keep_up(one, now);
     }
     if (next > now) due_ = std::min(due_, next);
