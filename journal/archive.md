@@ -87,6 +87,9 @@ The new image counts from the next term, and needs a base of its own. Until that
 
 The old witnesses may never hear that their last entry was released. The new ones' checkpoint has its checksum, which vouches for it.
 
+At first they went 3 s after the swap as ever, so an upgrade while the store was away made a gap. Now a host keeps one that an archiver has read, until the primary's report says that each archive has reached the new era.
+That reading is also the proof that a record named it, which a restarted archiver needs: a rehearsal's witness looks the same, and its log was never released. Two upgrades with no archiver running still make a gap.
+
 ## Forced recoveries and namesakes
 
 To refuse after a forced recovery would stop the archive just when a site is in trouble. So a later generation begins a new run, and an earlier one is refused. A namesake is refused, since it may be alive in another cluster. A successor is let in by its claim.

@@ -22,6 +22,8 @@ constexpr Duration kMarkDelay = 200ms;       // until a quiet witness has its la
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kLookupInterval = 3s;
 constexpr Duration kRetryInterval = 1s;
+constexpr Duration kLongestRest = 1min;
+constexpr int kRestPerFailedWork = 3;  // a base that keeps failing must not keep a witness busy
 constexpr Duration kLongestPruningInterval = 1min;
 constexpr ptrdiff_t kBasesAtOnce = 4;  // in the process, so that they leave the link to the logs
 
@@ -82,7 +84,7 @@ Result<> Archiver::run(const std::stop_token& stop) {
 }
 
 Result<> Archiver::ship(const std::stop_token& stop) {
-  Sources sources(site_.security, archive_.url());
+  Sources sources(site_, archive_.url());
   Shipper shipper(archive_, sources);
   for (Time next = Clock::now(); !is_deleted_;) {
     const bool is_last = !sleep_unless_stopped(next - Clock::now(), stop);
@@ -169,9 +171,10 @@ void Archiver::tell_hosts(std::map<protocol::CopyId, Feed>& feeds) {
   update([&](Progress& progress) { progress.witnesses = witnesses; });
   if (record.primary.id == 0) return;
   const Progress now = progress();
-  const std::optional<Duration> lag =
-      now.safe_until ? std::optional(std::max(Clock::now() - *now.safe_until, now.peak_lag)) : std::nullopt;
-  std::ignore = feeds.at(record.primary.id).report(lag, now.problem());  // or it reports the silence
+  ArchiverState state{.problem = now.problem()};
+  if (now.safe_until) state.lag_us = std::max(Clock::now() - *now.safe_until, now.peak_lag) / 1us;
+  if (now.last.workload == spec_.id) state.conversion = now.last.conversion;
+  std::ignore = feeds.at(record.primary.id).report(state);  // or it reports the silence
 }
 
 void Archiver::tend_bases(const std::stop_token& stop) {
@@ -185,8 +188,11 @@ void Archiver::tend_bases(const std::stop_token& stop) {
       next_pruning = Clock::now() + std::min(*options_.keep / 4, kLongestPruningInterval);
     return {};
   };
-  for (Result<> outcome; sleep_unless_stopped(outcome ? kObjectInterval / 2 : kRetryInterval, stop);) {
-    outcome = tend();
+  for (Duration rest{}; sleep_unless_stopped(rest, stop);) {
+    const Time began = Clock::now();
+    const Result<> outcome = tend();
+    rest = outcome ? kObjectInterval / 2
+                   : std::clamp(kRestPerFailedWork * (Clock::now() - began), kRetryInterval, kLongestRest);
     if (!stop.stop_requested()) note_problem(&Progress::base_problem, outcome);
   }
 }
@@ -223,6 +229,8 @@ Result<> Archiver::take_base_if_due(const std::stop_token& stop) {
 
 Result<BaseWriter::Base> Archiver::take_base(const BasePlan& plan, const Progress& begun,
                                              const std::stop_token& stop) const {
+  if (!plan.is_first)
+    CCR_TRY(Feed(site_.security, begun.record.primary, archive_.url()).peers());  // fail early
   net::BlockingLink link = CCR_TRY(backup::dial(site_.security, plan.witness.address, backup::kTakePurpose));
   const std::stop_callback hang_up(stop, link.canceller());
   CCR_TRY(link.send_json({{"copy", plan.witness.id}, {"floor", 0}, {"as_stored", plan.as_stored}}));

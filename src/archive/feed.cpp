@@ -11,8 +11,9 @@ constexpr Duration kAnswerLimit = 3s;
 
 }  // namespace
 
-CCR_JSON_FIELDS(WitnessState, checkpoint, released, conversion, generation, version, is_following, now,
-                can_continue)
+CCR_JSON_FIELDS(ArchiverState, lag_us, conversion, problem)
+CCR_JSON_FIELDS(WitnessState, checkpoint, released, conversion, generation, version, is_following,
+                was_recorded, now, can_continue)
 
 Result<Json> Feed::exchange(const Json& request) {
   if (!link_) {
@@ -67,10 +68,8 @@ Result<Peers> Feed::peers() {
   return reading_json("its clients' addresses", [&]() -> Result<Peers> { return peers.get<Peers>(); });
 }
 
-Result<> Feed::report(std::optional<Duration> lag, const std::string& problem) {
-  Json request{{"ask", "report"}, {"problem", problem}};
-  if (lag) request["lag_us"] = *lag / 1us;
-  return ask<bool>(std::move(request)).map([](bool) {});
+Result<> Feed::report(const ArchiverState& state) {
+  return ask<bool>({{"ask", "report"}, {"state", state}}).map([](bool) {});
 }
 
 Result<protocol::Mark> Feed::last_epoch() { return ask<protocol::Mark>({{"ask", "last epoch"}}); }

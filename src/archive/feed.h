@@ -21,8 +21,16 @@ struct WitnessState {
   protocol::GenerationId generation = 0;  // these two are of the last record that it knows
   uint64_t version = 0;
   bool is_following = false;  // a live primary
+  bool was_recorded = false;  // as an archiver has told this host
   UnixMicros now = 0;
   bool can_continue = true;  // from the position that it was asked for
+};
+
+// What an archiver tells a primary's host. It leaves out what it does not know yet.
+struct ArchiverState {
+  std::optional<int64_t> lag_us;
+  std::optional<uint64_t> conversion;  // of the archive's last era
+  std::string problem;
 };
 
 struct Batch {
@@ -38,7 +46,7 @@ class Feed {
 
   const protocol::Member& member() const { return member_; }
 
-  // Of a witness. The last two also have it keep the log after that entry.
+  // Of a witness. The last two also have it keep the log after that entry, and say that it was recorded.
   Result<WitnessState> state();
   Result<WitnessState> keep_log(protocol::Index after);
   // Only released entries, unless `through` is given. The caller must then know that entry's checksum.
@@ -46,7 +54,7 @@ class Feed {
 
   // Of a primary.
   Result<Peers> peers();
-  Result<> report(std::optional<Duration> lag, const std::string& problem);
+  Result<> report(const ArchiverState& state);
   Result<protocol::Mark> last_epoch();  // once it has been handed over: all later ones are empty
 
  private:
@@ -62,5 +70,7 @@ class Feed {
 
 void to_json(nlohmann::json& json, const WitnessState& state);
 void from_json(const nlohmann::json& json, WitnessState& state);
+void to_json(nlohmann::json& json, const ArchiverState& state);
+void from_json(const nlohmann::json& json, ArchiverState& state);
 
 }  // namespace ccr::archive

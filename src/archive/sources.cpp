@@ -1,5 +1,7 @@
 #include "archive/sources.h"
 
+#include "control/client.h"
+
 namespace ccr::archive {
 namespace {
 
@@ -7,7 +9,7 @@ using protocol::Member;
 using protocol::Position;
 using protocol::Record;
 
-constexpr Duration kFormerWitnessLife = 30s;  // its host keeps it for some seconds
+constexpr Duration kFormerWitnessLife = 30s;
 
 }  // namespace
 
@@ -20,18 +22,44 @@ void Sources::follow(const Record& record) {
     const auto known =
         std::ranges::find(sources_, witness.id, [](const Source& one) { return one.feed.member().id; });
     if (known == sources_.end()) {
-      sources_.push_back({Feed(security_, witness, url_), now});
+      sources_.push_back({Feed(site_.security, witness, url_), now});
     } else if (known->feed.member().address != witness.address) {
-      known->feed = Feed(security_, witness, url_);
+      known->feed = Feed(site_.security, witness, url_);
     }
   }
   for (Source& source : sources_) {
-    if (record.names(source.feed.member().id)) source.named = now;
+    if (record.names(source.feed.member().id)) source.needed = now;
   }
-  sources_.remove_if([&](const Source& one) { return now - one.named > kFormerWitnessLife; });
+  sources_.remove_if([&](const Source& one) { return now - one.needed > kFormerWitnessLife; });
   sources_.sort([&](const Source& one, const Source& other) {
     return record.has_replica(one.feed.member().id) && !record.has_replica(other.feed.member().id);
   });
+}
+
+// Those from before an upgrade stay until the archive has their log. A registration shows them a little late.
+Result<bool> Sources::find_former_witnesses(const Record& record) {
+  std::set<std::string> addresses;
+  for (const Member& member : record.members()) addresses.insert(member.address);
+  for (const directory::HostInfo& host : CCR_TRY(site_.directory.hosts())) {
+    if (std::ranges::count(host.spares, record.spec.id, &directory::Spare::workload) > 0)
+      addresses.insert(host.address);
+  }
+  const size_t known = sources_.size();
+  for (const std::string& address : addresses) {
+    const Result<control::HostReport> report =
+        control::Client(site_.security, address).report(record.spec.id);
+    if (!report) continue;
+    for (const control::CopyReport& copy : report->copies) {
+      const auto is_it = [&](const Source& one) { return one.feed.member().id == copy.member.id; };
+      if (copy.member.role != protocol::Role::kWitness || record.names(copy.member.id) ||
+          std::ranges::any_of(sources_, is_it))
+        continue;
+      Feed feed(site_.security, copy.member, url_);
+      if (feed.state().value_or(WitnessState()).was_recorded)
+        sources_.push_back({std::move(feed), Clock::now()});
+    }
+  }
+  return sources_.size() > known;
 }
 
 Result<Batch> Sources::read(Source& source, const Position& after) const {
@@ -44,7 +72,7 @@ Result<Batch> Sources::read(Source& source, const Position& after) const {
 Result<std::optional<Batch>> Sources::read_after(const Record& record, const Position& position) {
   follow(record);
   std::optional<Batch> quiet;
-  std::optional<Position> resumption;  // the earliest checkpoint of those in sync that cannot continue
+  std::optional<Position> resumption;  // the earliest checkpoint of those that cannot continue
   std::vector<Source*> former;
   Error obstacle{"it has no witness that is in sync"};
   ptrdiff_t undecided = std::ranges::count(record.members(), protocol::Role::kWitness, &Member::role);
@@ -55,9 +83,10 @@ Result<std::optional<Batch>> Sources::read_after(const Record& record, const Pos
       if (record.names(id)) obstacle = batch.error();
     } else if (!batch->witness.can_continue) {
       undecided -= record.names(id) ? 1 : 0;
-      if (record.has_replica(id) && (!resumption || batch->witness.checkpoint.index < resumption->index))
+      if (!resumption || batch->witness.checkpoint.index < resumption->index)
         resumption = batch->witness.checkpoint;
     } else if (!batch->entries.empty() || (record.has_replica(id) && batch->witness.is_following)) {
+      source->needed = Clock::now();
       sources_.splice(sources_.begin(), sources_, source);
       return std::move(*batch);
     } else if (record.has_replica(id)) {
@@ -76,6 +105,7 @@ Result<std::optional<Batch>> Sources::read_after(const Record& record, const Pos
       return std::move(*batch);
   }
   if (undecided > 0) return tl::unexpected(obstacle);
+  if (CCR_TRY(find_former_witnesses(record))) return read_after(record, position);
   return std::nullopt;
 }
 

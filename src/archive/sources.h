@@ -7,6 +7,7 @@
 #include <list>
 
 #include "archive/feed.h"
+#include "archive/records.h"
 
 namespace ccr::archive {
 
@@ -24,7 +25,7 @@ class LogSource {
 
 class Sources final : public LogSource {
  public:
-  Sources(const net::Security& security, std::string url) : security_(security), url_(std::move(url)) {}
+  Sources(const Site& site, std::string url) : site_(site), url_(std::move(url)) {}
 
   Result<std::optional<Batch>> read_after(const protocol::Record& record,
                                           const protocol::Position& position) override;
@@ -33,13 +34,14 @@ class Sources final : public LogSource {
  private:
   struct Source {
     Feed feed;
-    Time named;  // by the record, for the last time
+    Time needed;  // when the record last named it, or it last had entries
   };
 
   void follow(const protocol::Record& record);
+  Result<bool> find_former_witnesses(const protocol::Record& record);  // whether any is new
   Result<Batch> read(Source& source, const protocol::Position& after) const;
 
-  const net::Security& security_;
+  const Site site_;
   const std::string url_;
   protocol::GenerationId generation_ = 0;
   std::list<Source> sources_;  // the best first

@@ -51,6 +51,7 @@ struct ArchiveReport {
   uint64_t lag_us = 0;  // all that was released longer ago can be restored from it
   uint64_t max_lag_us = 0;
   std::string problem;
+  bool has_last_upgrade = false;  // its log is known to reach past that
 
   bool is_late() const { return lag_us > max_lag_us; }
 };

@@ -193,6 +193,9 @@ void make_room_for_witness(Services& services, Copies& copies, const control::Ad
       return copy.node()->record();
     });
     if (known && !services.custody.would_delete(id, *known)) continue;
+    if (known && services.archived_witnesses.is_awaited(id, *known) &&
+        free_bytes() > admission.spec.image_bytes)
+      continue;
     if (!close_if_spare(old, "a resync takes its place", {}, free_bytes())) continue;
     std::error_code error;
     wait_while([&] { return std::filesystem::exists(services.witness_path(id), error); }, kFreeingLimit);

@@ -38,10 +38,7 @@ class FeedServer {
       const std::string text = json_text(CCR_TRY(read_peers(*copy)));
       transfer.emplace(text.begin(), text.end());
     } else if (ask == "report") {
-      std::optional<Duration> lag;
-      if (request.contains("lag_us")) lag = request.at("lag_us").get<int64_t>() * 1us;
-      services_.archive_lags.note(copy->spec().id, request.at("url"), lag, request.at("problem"),
-                                  Clock::now());
+      services_.archive_lags.note(copy->spec().id, request.at("url"), request.at("state"), Clock::now());
     } else {
       return fail("this host does not know the request '{}'", ask);
     }
@@ -60,8 +57,11 @@ class FeedServer {
       state.is_following = replica->is_following(Clock::now());
       return copy.store();
     }));
-    if (request.contains("keep"))
+    if (request.contains("keep")) {
       store->keep_log(checksum(as_bytes(request.at("url").get<std::string>())), request.at("keep"));
+      services_.archived_witnesses.note(reference.member().id, state.conversion, store->disk_bytes());
+    }
+    state.was_recorded = services_.archived_witnesses.contains(reference.member().id);
     const witness::StoredFiles files = CCR_TRY(store->files());
     store.reset();
     state.checkpoint = files.checkpoint();

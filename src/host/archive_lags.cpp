@@ -1,5 +1,7 @@
 #include "host/archive_lags.h"
 
+#include "archive/feed.h"
+
 namespace ccr::host {
 namespace {
 
@@ -18,13 +20,14 @@ ArchiveLags::Lag& ArchiveLags::find(protocol::WorkloadId workload, const std::st
   return lag;
 }
 
-void ArchiveLags::note(protocol::WorkloadId workload, const std::string& url, std::optional<Duration> lag,
-                       std::string problem, Time now) {
+void ArchiveLags::note(protocol::WorkloadId workload, const std::string& url,
+                       const archive::ArchiverState& state, Time now) {
   const std::scoped_lock lock(mutex_);
   Lag& known = find(workload, url, now);
-  if (lag) known.safe_until = now - *lag;
+  if (state.lag_us) known.safe_until = now - *state.lag_us * 1us;
+  if (state.conversion) known.conversion = state.conversion;
   known.heard = now;
-  known.problem = std::move(problem);
+  known.problem = state.problem;
 }
 
 std::vector<control::ArchiveReport> ArchiveLags::report(const protocol::Record& record, Time now) {
@@ -36,7 +39,7 @@ std::vector<control::ArchiveReport> ArchiveLags::report(const protocol::Record& 
     const bool is_silent = now - known.heard > kSilentAfter;
     const Duration lag = std::max((is_silent ? now : known.heard) - known.safe_until, 0ns);
     reports.push_back({archive.url, static_cast<uint64_t>(lag / 1us), archive.max_lag_us,
-                       is_silent ? kSilence : known.problem});
+                       is_silent ? kSilence : known.problem, known.conversion == record.spec.conversion});
   }
   return reports;
 }

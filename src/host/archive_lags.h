@@ -5,13 +5,16 @@
 
 #include "control/messages.h"
 
+namespace ccr::archive {
+struct ArchiverState;
+}
+
 namespace ccr::host {
 
 class ArchiveLags {
  public:
-  // An archiver that has never caught up knows no lag.
-  void note(protocol::WorkloadId workload, const std::string& url, std::optional<Duration> lag,
-            std::string problem, Time now);
+  void note(protocol::WorkloadId workload, const std::string& url, const archive::ArchiverState& state,
+            Time now);
   // Of each archive that the record names. A lag that nobody knows counts from the first such call.
   std::vector<control::ArchiveReport> report(const protocol::Record& record, Time now);
 
@@ -21,6 +24,7 @@ class ArchiveLags {
     Time heard;
     Time used;
     std::string problem;
+    std::optional<uint64_t> conversion{};
   };
   Lag& find(protocol::WorkloadId workload, const std::string& url, Time now);
 

@@ -3,6 +3,7 @@
 
 #include "copy/services.h"
 #include "host/archive_lags.h"
+#include "host/archived_witnesses.h"
 #include "host/custody.h"
 #include "host/host.h"
 #include "host/old_images.h"
@@ -30,6 +31,7 @@ struct Services final : copy::Keeper, copy::Services {
   Custody custody{*this};
   OldImages old_images;
   ArchiveLags archive_lags;
+  ArchivedWitnesses archived_witnesses{*this};
   std::atomic<bool> is_leaving = false;          // a new process is taking over, so this one takes no copies
   std::unique_ptr<ccr::notary::Service> notary;  // these two from before the first request
   std::optional<ccr::notary::Upkeep> notary_upkeep;
@@ -57,7 +59,7 @@ struct Services final : copy::Keeper, copy::Services {
   Path program_path(const std::string& hash) const override { return programs.sound_path(hash); }
   Result<Bytes> load_program(const protocol::Spec& spec) override { return programs.load(spec); }
   bool would_delete(protocol::CopyId copy, const protocol::Record& known) override {
-    return custody.would_delete(copy, known);
+    return !archived_witnesses.is_awaited(copy, known) && custody.would_delete(copy, known);
   }
 };
 

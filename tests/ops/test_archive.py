@@ -43,18 +43,25 @@ def test_it_has_every_reply_and_moment_through_failovers_and_upgrades(scope, bin
         with hosts_down(scope, cluster, tmp_path, [status["primary"]]):
             counter.advance()
 
-    def convert(*words):
-        known = set(vault.glob("kv/bases/*"))
+    def convert(*words, unwatched=False):
+        known, old = set(vault.glob("kv/bases/*")), list(tmp_path.glob("cluster/*/witness/*"))
+        if unwatched:
+            first.kill()
+            counter.advance()
         run(control.command(*words))
+        if unwatched:
+            run(control.command("upgrade", "kv", "--check", "--", words[-1]))  # it removes spare copies
+            first.restart()
         await_new_base(known)
+        replaced.extend(old)
 
     await_new_base(set())
-    counts = []
+    counts, replaced = [], []
     for step in (
         fail_over,
         lambda status: (second.kill(), first.restart()),
         lambda status: run(control.command("drain", status["witness"])),
-        lambda status: convert("upgrade", "kv", "--convert", "--", binaries / "ccr-kv"),
+        lambda status: convert("upgrade", "kv", "--convert", "--", binaries / "ccr-kv", unwatched=True),
         lambda status: convert("resize", "kv", "--memory", "128MiB"),
     ):
         counts.append(counter.advance())
@@ -62,7 +69,6 @@ def test_it_has_every_reply_and_moment_through_failovers_and_upgrades(scope, bin
     counts.append(counter.advance())
     received = counter.stop()
     await_reply(cluster, vault / "kv", counter.replies[-1])
-    stop_archiver(first)
 
     sent, done = trail(cluster, vault / "kv")
     assert (sent, done.returncode, done.stderr) == ({counter.address: received}, 0, "")
@@ -72,6 +78,8 @@ def test_it_has_every_reply_and_moment_through_failovers_and_upgrades(scope, bin
     between = "--since", counter.times[counts[4] - 1], "--until", counter.times[counts[5] - 1]
     some = b"".join(counter.replies[counts[4]:counts[5]])
     assert trail(cluster, vault / "kv", *between)[0] == {counter.address: some}
+    wait_for("the old witnesses to go", lambda: not any(folder.exists() for folder in replaced), 60)
+    stop_archiver(first)
 
 
 def test_a_store_that_is_away_costs_a_gap_only_past_the_log_limit(scope, binaries, tmp_path):
