@@ -163,9 +163,14 @@ class ArchiveCommand : public ClusterCommand {
       const Result<protocol::Lookup> found = cluster.notaries->lookup(spec);
       if (found && found->state == protocol::Lookup::State::kDeleted) break;
       if (!found || found->state != protocol::Lookup::State::kFound) continue;
-      Archive archive = CCR_TRY(open(found->record));
-      return archive::Archiver(site_of(cluster), std::move(archive), found->record, options_)
-          .run(cluster.stop);
+      Result<> outcome = open(found->record).and_then([&](const Archive& archive) {
+        return archive::Archiver(site_of(cluster), archive, found->record, options_).run(cluster.stop);
+      });
+      // The command goes on, so only the lag can tell that this one has no archive. The next try repeats
+      // this.
+      const protocol::ArchiveNote note{url_of(found->record), static_cast<uint64_t>(*options_.max_lag / 1us)};
+      if (!outcome && all_) std::ignore = archive::enlist(site_of(cluster), spec, note);
+      return outcome;
     } while (cluster.pause(kListingInterval));
     return {};
   }

@@ -186,6 +186,8 @@ def test_a_forced_recovery_begins_a_history_and_a_namesake_is_refused(scope, bin
         with pytest.raises(Failure, match="another workload of that name"):
             run(control.command("archive", "kv", "--to", url.parent, *flags))
     assert Client(scope, port).ask("INCR n") == ":1"
+    start_archiver(scope, cluster, tmp_path, "--all", "--to", url.parent)
+    wait_for("the refusal to show", lambda: [one["problem"] for one in control.status()["kv"]["archives"]])
 
 
 def test_the_sample_restores_and_damage_to_it_leaves_nothing(scope, tmp_path, cluster):
