@@ -109,3 +109,6 @@ The first version reported the lag just after each write, and showed 6 ms. It no
 
 Three runs each took 13 faults in random order under checked writes, with a log limit of 16 MiB: kills and freezes of the primary and a witness, a drain, a switchover, upgrades, resizes, a power cut, and kills of the archiver. One had two archivers.
 Each trail equalled what the client got, and each of 72 restores to a random moment had exactly the count and the values of that moment.
+
+18 hand-overs under load were killed at a random moment and run again, and so were their take-overs. Each successor had exactly the last count that its client got.
+A hand-over also worked for a program with a `main` and files, and for a guest that its timer had halted. A matcher was restored from both sides of an upgrade in place.
