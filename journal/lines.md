@@ -70,7 +70,7 @@ With idle cores a batch would only delay acknowledgements, so it needs over half
 
 That is one round of three. In the other two the machine's host took its cores away for 380 and 580 s in all, and five of their eight runs were void, as not `protected` or for a needless failover.
 The three that counted had 6.5/7.8 for the first row's guest, and for the standby 1.97/1.97 without batches and 1.87/2.01 with them. So the guest's gain is clear, and that of batches is within the noise.
-The gateways took 1 µs more in the burst with lines. That was not traced: a guest that closes its epochs at 3,000 lines may send them more and smaller batches.
+The gateways took 1 µs more in the burst with lines. A guest that closes its epochs at 3,000 lines sends them more and smaller batches, so those epochs are now [corked](corked-epochs.md).
 
 The targets were 4.1/6 for the guest, 1.5/4 for the primary and 0.6/1.8 for the standby. The steady ones are met, and the burst's are missed.
 Of the guest's time the runtime had about a sixth, before that prefetch was added: 7% to save lines, two thirds of which waits for the line itself, and the rest to compare and count them. The primary's coding is 0.25 µs.
@@ -78,7 +78,7 @@ Of the guest's time the runtime had about a sixth, before that prefetch was adde
 ## Faults aimed at all three
 
 `ccr-journal-guest` keeps each reply, and its clients know every byte that they should get. Its requests also lose tags, sweep, fault, and overflow both the log and the pool.
-Three clusters took about 130 faults in random order, each followed by `ccr verify` and the guest's own audit. Replies could be read in the witness's log just before the faults, so those epochs were flat.
+Three clusters took 94 faults in random order, each followed by `ccr verify` and the guest's own audit. Replies could be read in the witness's log just before each, so those epochs were flat.
 
 | Fault | What it aims at |
 |---|---|

@@ -59,6 +59,13 @@ struct GuestProcess::State {
     child->wake(reasons);
   }
 
+  // The guest corks the ring before it writes, so they are read the other way round.
+  uint64_t offered_bytes() const {
+    const uint64_t written = shared.chunks.written.load();
+    if (written == chunks_read || (shared.status.corked_from.load() == chunks_read + 1 && !killed)) return 0;
+    return written - chunks_read;
+  }
+
   std::unique_ptr<Child> child;
   Shared& shared;
   Watchdog watchdog;
@@ -176,7 +183,7 @@ void GuestProcess::flush() {
 
 Result<std::optional<Chunk>> GuestProcess::peek() {
   State& state = *state_;
-  const uint64_t available = state.shared.chunks.written.load() - state.chunks_read;
+  const uint64_t available = state.offered_bytes();
   if (available == 0) return std::nullopt;
   const uint8_t* record = state.shared.chunks.at(state.chunks_read);
   ChunkHeader header{};
@@ -229,7 +236,7 @@ bool GuestProcess::arm(bool want_chunks) {
   if (state.input_full) reasons |= kForRoom;
   state.shared.host_sleeps.store(reasons);
 
-  if (want_chunks && state.shared.chunks.written.load() != state.chunks_read) return false;
+  if (want_chunks && state.offered_bytes() != 0) return false;
   if (state.input_full && state.input_written - state.shared.input.read.load() <= kInputLowWater) {
     state.input_full = false;
     return false;

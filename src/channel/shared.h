@@ -109,7 +109,10 @@ struct alignas(64) Status {
   // These stay 0 in guests of version 1.
   std::atomic<uint64_t> peer_table;  // where its PeerTable is in the image
   HeapStatus heap;
+  // 1 + the place in the chunk ring from which the host is to wait for more, or 0. Only with logs_lines.
+  std::atomic<uint64_t> corked_from;
 };
+static_assert(sizeof(Status) == 384, "guests of version 1 have it so");
 
 // What a sleeper wants to be woken for.
 enum WakeReason : uint32_t {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "channel/settings.h"
 
@@ -18,18 +19,6 @@ constexpr uint64_t kSpillsOfEachPage = 2;  // on average, after which pages stay
 constexpr size_t kPrefetchPages = 8;
 constexpr size_t kPrefetchedRingBytes = kKiB;
 constexpr size_t kMaxPrefetchedOutput = 4 * kKiB;  // the CPU finds longer runs by itself
-
-void wait_for_room() {
-  ChunkRing& ring = shared().chunks;
-  const auto has_room = [&] {
-    return ChunkRing::fits(ring.written.load() - ring.read.load(), ChunkRing::kMaxRecord);
-  };
-  while (!has_room()) {
-    const Time start = monotonic_now();
-    sleep_unless(has_room, channel::kForRoom, channel::kNever);
-    count(shared().status.blocked_ns, (monotonic_now() - start).count());
-  }
-}
 
 // The ring is too large to stay in the cache, and the host's core had its lines last.
 void prefetch_ring(size_t offset, size_t size) {
@@ -49,6 +38,7 @@ Checkpointer::Checkpointer(const Image& image, Tracker& tracker)
 
 void Checkpointer::send(const Event& event) {
   if (event.encoded_size() > channel::kMaxChunkOutput - output_size_) {
+    set_corked(false);
     begin_chunk();
     publish();
   }
@@ -61,6 +51,7 @@ void Checkpointer::send(const Event& event) {
 }
 
 void Checkpointer::spill() {
+  set_corked(false);
   begin_chunk();
   write_dirty_pages();
   publish();
@@ -83,6 +74,7 @@ void Checkpointer::close_epoch(const EpochEnd& end) {
   std::ranges::copy(end.freed, log.freed);
   log.freed_count = static_cast<uint32_t>(end.freed.size());
 
+  set_corked(end.more_follows);
   begin_chunk();
   write_dirty_pages();
   write_logged_lines();
@@ -108,6 +100,25 @@ void Checkpointer::close_epoch(const EpochEnd& end) {
   checks_.hash_some(end.now, image_.page_count(), end.holes);
   prefetch_ring(0, kPrefetchedRingBytes);
   last_cleanup_ = monotonic_now() - built;
+}
+
+void Checkpointer::set_corked(bool is_wanted) {
+  if (std::exchange(is_corked_, is_wanted) != is_wanted)
+    shared().status.corked_from.store(is_wanted ? shared().chunks.written.load() + 1 : 0);
+}
+
+void Checkpointer::wait_for_room() {
+  ChunkRing& ring = shared().chunks;
+  const auto has_room = [&] {
+    return ChunkRing::fits(ring.written.load() - ring.read.load(), ChunkRing::kMaxRecord);
+  };
+  while (!has_room()) {
+    set_corked(false);
+    wake_host(channel::kForRecords);
+    const Time start = monotonic_now();
+    sleep_unless(has_room, channel::kForRoom, channel::kNever);
+    count(shared().status.blocked_ns, (monotonic_now() - start).count());
+  }
 }
 
 void Checkpointer::begin_chunk() {
@@ -158,7 +169,7 @@ void Checkpointer::publish(ChunkHeader header) {
   std::memcpy(ring.at(position) + sizeof header + header.delta_size, output_, output_size_);
   output_size_ = 0;
   ring.written.store(position + header.record_size());
-  wake_host(channel::kForRecords);
+  if (!is_corked_) wake_host(channel::kForRecords);
 }
 
 // A digest needs the pre-images of whole pages.

@@ -15,6 +15,7 @@ struct EpochEnd {
   std::optional<Time> first_send;
   std::span<const channel::PageRun> freed;  // cleared here, once the host has the epoch
   channel::PageRun holes{};                 // the end of the heap, which was never used
+  bool more_follows = false;                // soon, so the host may take them together
 };
 
 class Checkpointer {
@@ -43,6 +44,8 @@ class Checkpointer {
   void begin_chunk();
   void make_room();
   void publish(channel::ChunkHeader header = {});
+  void set_corked(bool is_wanted);
+  void wait_for_room();
 
   bool may_log_lines() const;
   void write_logged_lines();
@@ -62,6 +65,7 @@ class Checkpointer {
   // The chunk being built.
   codec::DeltaWriter delta_{{}, simd_};
   Window window_;
+  bool is_corked_ = false;
   uint64_t events_consumed_ = 0;
   size_t output_size_ = 0;
   uint8_t* const output_ = allocate_private<uint8_t>(channel::kMaxChunkOutput);

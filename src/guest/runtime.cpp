@@ -27,6 +27,9 @@ constexpr uint32_t kTrimPagesInFixedEpoch = 2048;
 // A wake-up costs as much as a small request. So input may gather for this long while no epoch can close.
 constexpr Duration kGatherTime = 150us;
 
+// Epochs that reach the host together share its sends, the witnesses' syncs and the gateways' packets.
+constexpr uint64_t kMostCorkedEpochs = 7;
+
 // A smaller guest's channel stays on small pages, of which it may never touch more than a few.
 constexpr BlockNumber kBlocksWorthAHugeChannel = 64;
 constexpr Duration kZoneCheckInterval = 1s;
@@ -126,10 +129,12 @@ void Runtime::serve() {
       epoch_.opened = now_;
       epoch_.awaited = true;
     }
-    epoch_.dirty_pages = checkpointer_.dirty_pages();
+    epoch_.dirty_pages = corked_.pages + checkpointer_.dirty_pages();
     const Time due = pacing::close_time(pacing_, epoch_, !has_input());
-    if (due <= now_ || request_ != satisfied_request_ || (Checkpointer::fills_a_chunk() && !pacing_.fixed)) {
-      close_epoch();
+    if (due <= now_ || request_ != satisfied_request_) {
+      close_epoch(false);
+    } else if (Checkpointer::fills_a_chunk() && !pacing_.fixed && has_input()) {
+      close_epoch(corked_.epochs < kMostCorkedEpochs);
     } else if (!run_callback()) {
       sleep(due);
     }
@@ -319,7 +324,7 @@ void Runtime::end_work() {
   status.activity.store(0, std::memory_order_relaxed);
 }
 
-void Runtime::close_epoch() {
+void Runtime::close_epoch(bool more_follows) {
   work_.note(WorkMeter::Work::kEpoch);
   save_float_control();
   save_split_zones();
@@ -331,12 +336,18 @@ void Runtime::close_epoch() {
     freed = heap_.pages().trim(pacing_.fixed ? kTrimPagesInFixedEpoch : kTrimPages, runs);
     next_trim_ = now_ + kTrimInterval;
   }
-  checkpointer_.close_epoch({now_, request_, first_send_, freed, heap_.pages().never_used()});
+  checkpointer_.close_epoch({now_, request_, first_send_, freed, heap_.pages().never_used(), more_follows});
   show_heap_use();
   satisfied_request_ = request_;
   first_send_.reset();
   ran_input_ = false;
-  epoch_ = {.first_tick = epoch_.first_tick, .last_close = now_, .closed = epoch_.closed + 1};
+  ++epoch_.closed;
+  if (more_follows) {
+    corked_ = {corked_.epochs + 1, epoch_.dirty_pages};
+  } else {
+    corked_ = {};
+    epoch_ = {.first_tick = epoch_.first_tick, .last_close = now_, .closed = epoch_.closed};
+  }
 }
 
 void Runtime::sleep(Time close_time) {

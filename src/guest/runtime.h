@@ -98,7 +98,7 @@ class Runtime {
   void load_dials();
   void begin_work(uint32_t activity);
   void end_work();
-  void close_epoch();
+  void close_epoch(bool more_follows);
   void show_heap_use() const;
   void save_float_control();
   void save_split_zones();
@@ -128,6 +128,10 @@ class Runtime {
 
   Time now_;  // at the start of this turn
   pacing::EpochProgress epoch_;
+  struct {
+    uint64_t epochs = 0;
+    uint64_t pages = 0;
+  } corked_;  // closed only for their size, so `epoch_` goes on through them
   std::optional<Time> first_send_;
   WorkMeter work_;
   Time next_trim_;

@@ -166,5 +166,44 @@ TEST_F(LineLog, RestsWhileADigestIsTaken) {
     ASSERT_EQ(std::atomic_ref(digest.table.hashes[page]).load(), codec::hash_page(expected.page(page)));
 }
 
+class Cork : public LineLog {
+ protected:
+  // The guest gets a backlog of that many chunks and one more command, and hangs at its end. Returns how many
+  // epochs the host can take by then.
+  uint64_t work_off(int chunks, const char* then = "nothing") {
+    host.guest().set_pacing({.paused = true});
+    host.close_epoch();
+    host.close_epoch();
+    epochs_before = host.epochs;
+    for (int step = 0; step < chunks; ++step) host.tell("scatter 5000 1");
+    for (const char* command : {then, "print 7", "hang"}) host.tell(command);
+    host.guest().set_pacing({.busy_epoch = 1h, .max_epoch = 1h});
+    std::string log;
+    host.run_until([&] { return (log += host.read_log()).ends_with("7\n"); });
+    host.drain();
+    return host.epochs - epochs_before;
+  }
+
+  uint64_t epochs_before = 0;
+};
+
+TEST_F(Cork, LetsTheHostSleepUntilEightEpochsAreThere) {
+  EXPECT_EQ(work_off(11), 8);
+  EXPECT_TRUE(host.guest().arm());
+}
+
+TEST_F(Cork, HidesNoEpochOfAGuestThatHasDied) {
+  ASSERT_EQ(work_off(3), 0);
+  host.guest().condemn("on purpose");
+  host.run_until_crash();
+  while (!host.guest().stopped()) ::sched_yield();
+  host.drain();
+  EXPECT_EQ(host.epochs - epochs_before, 3);
+  ASSERT_TRUE(host.guest().roll_back());
+  EXPECT_THAT(host.differences(), IsEmpty());
+}
+
+TEST_F(Cork, ComesOutForACallbackThatSendsMoreThanTheRingHolds) { EXPECT_EQ(work_off(3, "send 9000000"), 3); }
+
 }  // namespace
 }  // namespace ccr::testing
