@@ -238,7 +238,7 @@ Time Copy::step_guest(protocol::Primary& primary, Time now) {
     if (!intact) return driver_->has_chunk() ? now : now + 200us;
     if (primary.parting() && primary.parting()->crash.count > node_->record().crash.count) last_crash_ = now;
     if (resync_) pause_resync(primary, *intact);
-    heirs_window_.reset();
+    lent_window_.reset();
     driver_.reset();
     node_->on_guest_stopped(*intact, now);
     return now;
@@ -267,9 +267,9 @@ void Copy::cancel_timer_once(protocol::Primary& primary) {
 }
 
 void Copy::begin_resync() {
-  if (heirs_window_ && node_->succession() != nullptr)
+  if (lent_window_ && node_->succession() != nullptr)
     node_->succession()->give_up("a replica had to be replaced meanwhile");
-  heirs_window_.reset();
+  lent_window_.reset();
   auto [target, start] = *std::exchange(next_resync_, std::nullopt);
   const auto on_end = [this, id = target.id](const Result<>& result) {
     const Time now = Clock::now();
@@ -330,6 +330,7 @@ void Copy::accept(const nlohmann::json& hello, net::Incoming incoming) {
           std::move(incoming));
     if (purpose == kRestorePurpose)
       return accept_restore(RestoreRequest::from_hello(hello), std::move(incoming));
+    if (purpose == kRenewalPurpose) return accept_renewal(hello.at("witness"), std::move(incoming));
     if (purpose == kReturningPurpose) {
       rejoin_.expect(hello.at("member"), Clock::now());
       return void(net::BlockingLink::accept(std::move(incoming)));

@@ -51,10 +51,11 @@ class Copy final : private protocol::Environment {
   OldImage close_for_image(std::string reason);  // discards a replica; the image is null for a witness
   Rejoin& rejoin() { return rejoin_; }
 
-  // For a succession, while its guest is frozen. Opening fails during a resync, and one that begins later
-  // ends the succession. The hooks have no window if no guest runs.
-  Result<resync::SenderHooks> open_heirs_window();
-  void close_heirs_window() { heirs_window_.reset(); }
+  // It is taken from an earlier borrower. This fails during a resync. One that begins later takes the window,
+  // and so ends a succession. The hooks have no window if no guest runs.
+  Result<LentWindow> lend_window();
+  // No renewal begins or ends while the result is held.
+  Result<std::shared_ptr<const void>> begin_comparison() { return comparisons_; }
   Result<Bequest> offer_image(const protocol::Spec& next, ImagePatch patch);
 
   void accept(const nlohmann::json& hello, net::Incoming incoming);
@@ -90,6 +91,9 @@ class Copy final : private protocol::Environment {
   void cancel_timer_once(protocol::Primary& primary);
   void on_message(protocol::PeerId from, protocol::Lane lane, const protocol::Message& message, size_t bytes);
   void accept_resync(ResyncTerms terms, net::Incoming incoming);
+  void ask_for_renewal();
+  Result<> may_renew(protocol::CopyId witness);
+  void accept_renewal(protocol::CopyId witness, net::Incoming incoming);
   void place_restore(const protocol::HostWish& wish);
   void on_restore_failed(const Error& error);
   void accept_restore(const RestoreRequest& request, net::Incoming incoming);
@@ -161,7 +165,8 @@ class Copy final : private protocol::Environment {
   std::unique_ptr<GuestDriver> driver_;
   std::optional<std::pair<protocol::Member, protocol::Checkpoint>> next_resync_;
   std::unique_ptr<OutgoingResync> resync_;
-  std::optional<CopyWindow> heirs_window_;
+  std::shared_ptr<CopyWindow> lent_window_;  // only this thread ever holds it
+  const std::shared_ptr<const void> comparisons_ = std::make_shared<bool>();
   std::optional<ImageOffer> offer_;
   std::optional<ImageLoan> loan_;  // until the image is its own
   std::string upgrade_stage_;

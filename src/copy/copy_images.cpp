@@ -27,11 +27,17 @@ Result<> Copy::start_heir(std::shared_ptr<image::Image> image, const protocol::C
   return {};
 }
 
-Result<resync::SenderHooks> Copy::open_heirs_window() {
+Result<LentWindow> Copy::lend_window() {
   if (resync_ || next_resync_) return fail("a resync is under way");
-  if (!driver_) return resync::SenderHooks{};
-  heirs_window_.emplace(*driver_);
-  return window_hooks(mailbox(), [this] { return heirs_window_ ? &*heirs_window_ : nullptr; });
+  if (!driver_) return LentWindow{};
+  lent_window_.reset();
+  lent_window_ = std::make_shared<CopyWindow>(*driver_);
+  const std::weak_ptr<CopyWindow> lent = lent_window_;
+  const auto take_back = [this, lent] {
+    if (!lent.expired()) lent_window_.reset();
+  };
+  return LentWindow{window_hooks(mailbox(), [lent] { return lent.lock().get(); }),
+                    [inbox = mailbox(), take_back] { inbox.post(take_back); }};
 }
 
 Result<Bequest> Copy::offer_image(const protocol::Spec& next, ImagePatch patch) {
@@ -100,6 +106,8 @@ void Copy::tend_images(Time now) {
     rejoin_.on_leading(spec_, *leading, now);
   } else if (memory_ != nullptr) {
     rejoin_.on_following(node_->record().primary, member_);
+  } else if (disk_ != nullptr) {
+    ask_for_renewal();
   }
 }
 

@@ -12,6 +12,7 @@ namespace ccr::copy {
 // The "purpose" in those links' hellos.
 inline constexpr std::string_view kResyncPurpose = "resync";
 inline constexpr std::string_view kReservePurpose = "reserve";
+inline constexpr std::string_view kRenewalPurpose = "renewal";
 
 // Blocks. It adds the copy to the hello as "to", and this host as "host".
 Result<net::BlockingLink> dial_copy(Services& services, const protocol::Member& member, nlohmann::json hello);
@@ -24,6 +25,12 @@ void serve_reservation(net::BlockingLink link, image::BlockSink* sink, image::Hu
 // The hooks that move a copy window. `find` runs on the thread of `mailbox`, and gives null once there is
 // none.
 resync::SenderHooks window_hooks(const net::Mailbox& mailbox, std::function<CopyWindow*()> find);
+
+// A guest's copy window, in the hands of another thread. The hooks fail once the copy has taken it back.
+struct LentWindow {
+  resync::SenderHooks hooks{};
+  std::function<void()> give_back = [] {};  // from any thread
+};
 
 // A primary's end of a resync. It belongs to the copy's thread. Dropping it cancels the resync, and `driver`
 // must outlive it, unless its window is detached.

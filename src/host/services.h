@@ -47,7 +47,8 @@ struct Services final : copy::Keeper, copy::Services {
     const bool is_given = options.log_limit_bytes != 0;
     return {.log_limit = is_given ? options.log_limit_bytes : kGiB,
             .quick_write = witness::kHandOverTime,
-            .merges_only_if_it_pays = !is_given};
+            .merges_only_if_it_pays = !is_given,
+            .least_log_to_renew = 32 * kMiB};
   }
 
   protocol::Member housed_here(const protocol::Member& member) const override {

@@ -31,6 +31,9 @@ class Upgrader {
         copies_(copies),
         incumbent_(services, std::move(old), request, caller_gone),
         request_(request) {}
+  ~Upgrader() {
+    if (give_window_back_) give_window_back_();
+  }
 
   Result<control::UpgradeReport> run() {
     CCR_TRY(begin().map_error(control::as_not_begun));
@@ -148,24 +151,24 @@ class Upgrader {
       return copy.primary() == nullptr || !copy.primary()->replicas().is_resyncing();
     };
     // In one step, since even a frozen primary may close an epoch, and drop it.
-    const auto start_log = [this](Copy& copy) -> Result<resync::SenderHooks> {
+    const auto start_log = [this](Copy& copy) -> Result<copy::LentWindow> {
       checkpoint_ = CCR_TRY(copy.node()->frozen_checkpoint());
-      resync::SenderHooks opened = CCR_TRY(copy.open_heirs_window());
+      copy::LentWindow opened = CCR_TRY(copy.lend_window());
       copy.node()->succession()->begin_log(checkpoint_.position, Clock::now());
       copy.node()->succession()->thaw();
       return opened;
     };
-    Result<resync::SenderHooks> hooks;
+    Result<copy::LentWindow> window;
     const auto has_window = [&]() -> Result<bool> {
       if (!CCR_TRY(old_.call(is_free))) return false;
       incumbent_.begin_pause();
       CCR_TRY(incumbent_.freeze());
-      hooks = old_.call(start_log);
-      return incumbent_.thaw().map([&] { return hooks.has_value(); });
+      window = old_.call(start_log);
+      if (window) give_window_back_ = window->give_back;
+      return incumbent_.thaw().map([&] { return window.has_value(); });
     };
     CCR_TRY(incumbent_.wait_until(has_window));
-    return heirs_.begin_fill(source_, checkpoint_, std::move(*hooks), false,
-                             [this] { old_.post([](Copy& copy) { copy.close_heirs_window(); }); });
+    return heirs_.begin_fill(source_, checkpoint_, std::move(window->hooks), false, [] {});
   }
 
   // While it is frozen.
@@ -330,6 +333,7 @@ class Upgrader {
   channel::ProgramInfo old_program_;
   std::shared_ptr<image::Image> source_;
   protocol::Checkpoint checkpoint_;
+  std::function<void()> give_window_back_;
 
   protocol::Spec spec_;  // this and the rest are the new ones
   Bytes program_bytes_;

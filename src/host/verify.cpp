@@ -129,6 +129,7 @@ void act_on(const CopyRef& primary, protocol::Term term, const std::vector<proto
 
 Result<control::Verification> verify_copies(Services& services, const CopyRef& primary) {
   await_laggards(primary);
+  const auto comparison = CCR_TRY(primary.call(&Copy::begin_comparison));
   protocol::Term term = 0;
   const Result<Digesting> digesting = begin_digest(primary, term);
   if (!digesting) {

@@ -51,7 +51,8 @@ Result<std::vector<std::jthread>> Sender::start_lanes(bool is_urgent) {
   const auto lane = [this, is_urgent] {
     if (const Result<> ran = run_lane(is_urgent); !ran) transfer_->schedule.abort(ran.error());
   };
-  return start_threads(image::worker_count(transfer_->total_bytes * (is_urgent ? kUrgentWeight : 1)), lane);
+  const size_t wanted = image::worker_count(transfer_->total_bytes * (is_urgent ? kUrgentWeight : 1));
+  return start_threads(transfer_->options.is_leisurely ? 1 : wanted, lane);
 }
 
 void Sender::hurry() { transfer_->is_hurried = true; }
@@ -92,10 +93,10 @@ Result<> Sender::plan(size_t lane_count) {
     least_step = std::max(least_step, transfer_->differences->size() / kStepsOverDifferences);
   if (transfer_->hooks.next_early_block) CCR_TRY(send_early_blocks(kStepsPerWindow * least_step));
   size_t step = least_step;
+  const size_t steps_behind = transfer_->options.is_leisurely ? 0 : kStepsPerWindow - 1;
   const BlockNumber own_blocks = transfer_->image->block_count();
   for (BlockNumber covered = 0; covered < transfer_->block_count;) {
-    const BlockNumber first =
-        CCR_TRY(schedule.wait_for_backlog((kStepsPerWindow - 1) * step)).value_or(covered);
+    const BlockNumber first = CCR_TRY(schedule.wait_for_backlog(steps_behind * step)).value_or(covered);
     relieve_lanes();
     const BlockNumber end = end_of_step(covered, step);
     const Time began = Clock::now();

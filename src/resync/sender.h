@@ -53,6 +53,7 @@ struct SenderOptions {
   BlockNumber block_count = 0;       // of the replicas, if they have more. Those are zeros.
   std::vector<std::string> names{};  // of the replicas, for errors
   bool is_urgent = false;            // clients wait for it, so it takes all the cores that it can use
+  bool is_leisurely = false;  // one lane, and a short window, since the guest has long to touch its pages
 };
 
 struct Progress {

@@ -73,6 +73,7 @@ std::vector<SegmentNumber> Catalog::take_merged_segments() {
 void Catalog::add_hold(Index index) {
   const std::scoped_lock lock(mutex_);
   holds_.insert(index);
+  ++holds_taken_;
 }
 
 void Catalog::remove_hold(Index index) {

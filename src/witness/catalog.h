@@ -39,6 +39,7 @@ class Catalog {
 
   void add_hold(protocol::Index index);
   void remove_hold(protocol::Index index);
+  uint64_t holds_taken() const { return holds_taken_; }  // only grows
   // A hold that lapses while over `most_bytes` of log follow it. It replaces that reader's last one.
   void keep_log(uint64_t reader, protocol::Index after, uint64_t most_bytes);
 
@@ -63,6 +64,7 @@ class Catalog {
   ReplacedPages replaced_;
   std::atomic<uint64_t> log_bytes_ = 0;
   std::atomic<uint64_t> written_bytes_ = 0;
+  std::atomic<uint64_t> holds_taken_ = 0;
 
   mutable std::mutex mutex_;
   ManifestPtr manifest_;

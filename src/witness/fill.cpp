@@ -7,14 +7,16 @@ namespace ccr::witness {
 Fill::Fill(const protocol::Member& member, const protocol::Spec& spec, std::shared_ptr<ImageFile> image)
     : image_(std::move(image)), manifest_{member, spec}, arrived_(manifest_.block_count()) {}
 
-void Fill::seed(const protocol::Checkpoint& start) { manifest_.checkpoint = start; }
+void Fill::seed(const protocol::Checkpoint& start, protocol::Index version) {
+  manifest_.checkpoint = start;
+  version_ = version;
+}
 
-Result<> Fill::put(const image::BlockRun& run) {
+Result<> Fill::put(const image::BlockRun& run, Pace& pace) {
   if (run.kept.any()) return fail("block {} refers to old pages, and a witness has none", run.first);
   CCR_TRY(claim(run));
   if (run.encoded.empty()) return {};
-  Pace small_pieces;
-  const Extent extent = CCR_TRY(image_->write(run.first, 0, run.encoded.view(), small_pieces));
+  const Extent extent = CCR_TRY(image_->write(run.first, version_, run.encoded.view(), pace));
   const std::scoped_lock lock(mutex_);
   manifest_.blocks[run.first] = extent;
   return {};
@@ -35,12 +37,11 @@ Result<> Fill::claim(const image::BlockRun& run) {
   return {};
 }
 
-Result<Manifest> Fill::finish(ManifestFile& file) {
+Result<Manifest> Fill::finish() {
   if (const auto absent = std::find(arrived_.begin(), arrived_.end(), false); absent != arrived_.end()) {
     return fail("the fill ended without block {}", absent - arrived_.begin());
   }
   CCR_TRY(image_->sync());
-  CCR_TRY(file.save(manifest_));
   return std::move(manifest_);
 }
 

@@ -237,6 +237,14 @@ Result<LogStart> read_placed_entries(const Folder& folder, const LogRange& range
   }
 }
 
+Result<FoundEntry> find_last_entry(const Folder& folder, const LogRange& range, Pace& pace) {
+  for (SegmentNumber number = range.start.segment;; ++number) {
+    const std::vector<PlacedEntry> entries = CCR_TRY(read_segment(folder, range, number, pace));
+    if (!entries.empty() && entries.back().entry.position.index == range.through)
+      return FoundEntry{entries.back().entry.position, {number, entries.back().serial + 1}};
+  }
+}
+
 Result<Entry> reread_entry(const Folder& folder, protocol::Index index, const EntryPlace& place,
                            AlignedBuffer& buffer, Pace& pace) {
   const DirectFile file = CCR_TRY(DirectFile::open(folder.segment(place.segment), O_RDONLY));

@@ -45,6 +45,13 @@ struct LogRange {
 Result<LogStart> read_entries(const Folder& folder, const LogRange& range, Pace& pace,
                               const std::function<Result<>(const protocol::Entry&)>& visit);
 
+struct FoundEntry {
+  protocol::Position position;
+  LogStart rest_of_log;
+};
+// The range may start at any segment up to the one that has it.
+Result<FoundEntry> find_last_entry(const Folder& folder, const LogRange& range, Pace& pace);
+
 struct EntryPlace {
   SegmentNumber segment = 0;
   uint64_t offset = 0;

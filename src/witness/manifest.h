@@ -18,7 +18,7 @@ inline constexpr uint64_t kMaxImageBytes = uint64_t{UINT32_MAX} * kPageSize;
 struct Extent {
   uint64_t offset = 0;
   uint64_t size = 0;
-  protocol::Index version = 0;  // the checkpoint of the merge that wrote it, or 0 for the fill
+  protocol::Index version = 0;  // the checkpoint that it was written for, or 0 for the first fill
 };
 
 struct Manifest {

@@ -62,6 +62,16 @@ std::shared_ptr<const PageSets> replaced_between(ReplacedPages& replaced, const 
 
 }  // namespace
 
+// A renewal encodes every block, and sends it over the link. Sorting a byte of log takes as long as encoding
+// four of memory, and a merge then decodes and encodes the blocks that have changed. But one that leaves
+// most pages in the log costs next to nothing.
+bool MergePlan::is_dearer_than_renewal() const {
+  constexpr uint64_t kLogPerSentByte = 2;
+  constexpr uint64_t kMemoryPerLogByte = 8;
+  return 2 * written_bytes >= state_bytes && freed_bytes >= kLogPerSentByte * state_bytes &&
+         kMemoryPerLogByte * freed_bytes >= replay.manifest->blocks.size() * kBlockSize;
+}
+
 MergePlan plan_merge(const MergeScope& scope, ReplacedPages& replaced, uint64_t least_bytes) {
   std::vector<Stretch> stretches = stretches_of(scope);
   const double bytes_per_page = replaced.bytes_per_page();

@@ -31,6 +31,7 @@ struct MergePlan {
   uint64_t shortfall() const {  // of log, before it pays
     return std::max(kLogPerWrittenByte * written_bytes, freed_bytes) - freed_bytes;
   }
+  bool is_dearer_than_renewal() const;
 };
 
 // The best of the merges that free `least_bytes`, or all of the scope. `replaced` must outlive it.

@@ -6,7 +6,9 @@
 
 #include "base/hash.h"
 #include "base/priority.h"
+#include "base/units.h"
 #include "codec/compress.h"
+#include "witness/renewal.h"
 
 namespace ccr::witness {
 namespace {
@@ -14,6 +16,8 @@ namespace {
 constexpr uint64_t kGentleBytesPerSecond = 16 * kMiB;
 constexpr size_t kLeastCost = 16 * kKiB;  // a small request keeps a disk as busy as one of this size
 constexpr size_t kMergeThreads = 4;
+constexpr int kMergesAfterSlowRenewal = 8;
+constexpr Duration kLoanPollInterval = 10ms;
 
 // What the next merges of all the process's stores will need. They share a disk.
 std::atomic<uint64_t> all_claimed_bytes = 0;
@@ -41,31 +45,43 @@ Result<> GentlePace::admit(size_t bytes) {
 // goes. The more of its earnings the log has used, the less it rests. When all is used, the guest is slowed.
 class Merger::Schedule final : public GentlePace {
  public:
-  Schedule(Merger& merger, uint64_t headroom)
+  enum class WhenBehind : uint8_t { kSlowTheGuest, kGiveUp };
+
+  Schedule(Merger& merger, uint64_t headroom, WhenBehind when_behind)
       : GentlePace(merger.background_),
         merger_(merger),
         start_(merger.catalog_.written_bytes()),
-        headroom_(static_cast<double>(headroom)) {
+        headroom_(static_cast<double>(headroom)),
+        when_behind_(when_behind) {
     report(0);
   }
+
+  Result<> admit(size_t bytes) override {
+    if (when_behind_ == WhenBehind::kGiveUp && has_run_out()) return fail("the log has outrun it");
+    return GentlePace::admit(bytes);
+  }
+
+  bool has_run_out() const { return used() > headroom_; }
 
   void report(double fraction_done) override {
     constexpr double kAdvance = 0.25;
     earned_ = static_cast<uint64_t>(headroom_ * (kAdvance + (1 - kAdvance) * fraction_done));
     merger_.progress_ = fraction_done;
-    merger_.allow(start_ + earned_);
+    merger_.allow(when_behind_ == WhenBehind::kSlowTheGuest ? start_ + earned_ : UINT64_MAX);
   }
 
  private:
+  double used() const { return static_cast<double>(merger_.catalog_.written_bytes() - start_); }
+
   double slack() const override {
     constexpr double kUrgentShare = 0.75;
-    const auto used = static_cast<double>(merger_.catalog_.written_bytes() - start_);
-    return 1 - used / (kUrgentShare * static_cast<double>(earned_ + 1));
+    return 1 - used() / (kUrgentShare * static_cast<double>(earned_ + 1));
   }
 
   Merger& merger_;
   const uint64_t start_;
   const double headroom_;
+  const WhenBehind when_behind_;
   std::atomic<uint64_t> earned_ = 0;
 };
 
@@ -74,6 +90,7 @@ Merger::Merger(Folder folder, const Options& options, uint64_t image_bytes, std:
     : folder_(std::move(folder)),
       log_limit_(options.log_limit),
       waits_until_it_pays_(options.merges_only_if_it_pays),
+      least_log_to_renew_(options.least_log_to_renew),
       image_bytes_(image_bytes),
       image_(std::move(image)),
       manifest_(manifest),
@@ -124,20 +141,71 @@ Result<> Merger::run() {
 Result<uint64_t> Merger::merge_if_due() {
   const uint64_t mergeable = catalog_.surplus().mergeable;
   const MergeScope scope = catalog_.merge_scope();
-  if (waits_until_it_pays_) {
-    const MergePlan plan = plan_merge(scope, catalog_.replaced_pages(), log_limit_ / 2);
-    if (CCR_TRY(has_room_to_wait(plan))) {
-      // A byte of log also takes up to a byte off what the merge would write.
-      const uint64_t more = plan.shortfall() / (1 + kLogPerWrittenByte);
-      if (more > 0) return mergeable + std::clamp(more, log_limit_ / 8, log_limit_);
-      CCR_TRY(supply_.keep_spares(std::max(log_limit_, plan.freed_bytes)));
-      CCR_TRY(merge(plan));
-      return mergeable - std::min(mergeable, plan.freed_bytes) + draw_threshold(log_limit_);
-    }
+  MergePlan plan = plan_merge(scope, catalog_.replaced_pages(), log_limit_ / 2);
+  const bool has_room = CCR_TRY(has_room_to_wait(plan));
+  const bool waits = waits_until_it_pays_ && has_room;
+  // A byte of log also takes up to a byte off what the merge would write.
+  if (const uint64_t more = plan.shortfall() / (1 + kLogPerWrittenByte); waits && more > 0)
+    return mergeable + std::clamp(more, log_limit_ / 8, log_limit_);
+  if (!waits) plan = plan_merge(scope, catalog_.replaced_pages(), mergeable / 2);
+  CCR_TRY(supply_.keep_spares(waits ? std::max(log_limit_, plan.freed_bytes) : log_limit_));
+
+  const Renewed renewed = has_room ? CCR_TRY(renew_if_cheaper(plan)) : Renewed::kNo;
+  if (renewed == Renewed::kLater) return mergeable + log_limit_ / 32;
+  first_asked_.reset();
+  if (renewed == Renewed::kYes) return draw_threshold(log_limit_);
+  CCR_TRY(merge(plan));
+  return (waits ? mergeable - std::min(mergeable, plan.freed_bytes) : 0) + draw_threshold(log_limit_);
+}
+
+// A merge may rewrite the whole image, so a larger image needs more time.
+uint64_t Merger::headroom(const MergePlan& plan) const { return std::max(log_limit_, plan.state_bytes); }
+
+// A primary serves one witness at a time. So half of the headroom is for the other one's turn.
+Result<Merger::Renewed> Merger::renew_if_cheaper(const MergePlan& plan) {
+  if (plan.freed_bytes < least_log_to_renew_ || !plan.is_dearer_than_renewal()) return Renewed::kNo;
+  if (merges_before_renewal_ > 0) {
+    --merges_before_renewal_;
+    return Renewed::kNo;
   }
-  CCR_TRY(supply_.keep_spares(log_limit_));
-  CCR_TRY(merge(plan_merge(scope, catalog_.replaced_pages(), mergeable / 2)));
-  return draw_threshold(log_limit_);
+  first_asked_ = first_asked_.value_or(catalog_.written_bytes());
+  const bool may_wait = catalog_.written_bytes() - *first_asked_ < headroom(plan) / 2;
+  image_->free_all_but(catalog_.manifests_in_use());
+  Schedule schedule(*this, headroom(plan) / 2, Schedule::WhenBehind::kGiveUp);
+  Renewal renewal(folder_, image_, catalog_, plan.state_bytes, schedule);
+  lend(renewal);
+  if (renewal.state() == Renewal::State::kNotBegun) return Renewed::kNo;
+  if (renewal.state() == Renewal::State::kPutOff) return may_wait ? Renewed::kLater : Renewed::kNo;
+
+  Result<Manifest> renewed = renewal.take_manifest();
+  CCR_TRY(background_.status());
+  const std::string& name = plan.replay.manifest->spec.name;
+  if (!renewed) {
+    spdlog::info("{}: its witness merges, and drops a fresh image: {}", name, renewed.error().message);
+    if (schedule.has_run_out()) merges_before_renewal_ = kMergesAfterSlowRenewal;
+    return Renewed::kNo;
+  }
+  CCR_TRY(manifest_.save(*renewed));
+  spdlog::info("{}: its witness has a fresh image of {}", name, format_size(renewed->stored_bytes()));
+  catalog_.install(std::move(*renewed));
+  return Renewed::kYes;
+}
+
+// Until it is dropped, or the store has stopped before anybody took it.
+void Merger::lend(Renewal& renewal) {
+  is_lent_ = true;
+  offered_ = &renewal;
+  for (background_.wake(); is_lent_; std::this_thread::sleep_for(kLoanPollInterval)) {
+    if (!background_.stopped()) continue;
+    renewal.recall();
+    take_renewal();
+  }
+}
+
+std::shared_ptr<Renewal> Merger::take_renewal() {
+  Renewal* const renewal = offered_ != nullptr ? offered_.exchange(nullptr) : nullptr;
+  if (renewal == nullptr) return nullptr;
+  return {renewal, [this](Renewal*) { is_lent_ = false; }};
 }
 
 // While a merge runs, the log may grow by the state's size, and the new blocks take as much. The scratch
@@ -162,8 +230,7 @@ Result<> Merger::put_off(const Error& lack_of_room) {
 
 Result<> Merger::merge(const MergePlan& plan) {
   const protocol::Index through = plan.replay.through;
-  // A merge may rewrite the whole image, so a larger image needs more time.
-  Schedule schedule(*this, std::max(log_limit_, plan.state_bytes));
+  Schedule schedule(*this, headroom(plan), Schedule::WhenBehind::kSlowTheGuest);
   Replay replay(folder_, image_, plan.replay, schedule, kMergeThreads);
   CCR_TRY(replay.read_log());
 

@@ -1,5 +1,5 @@
-// Keeps the log bounded, by folding its released part into the image. Any thread may call these, and none
-// blocks. The merge has threads of its own, at a low priority.
+// Keeps the log bounded, by folding its released part into the image, or by a Renewal. Any thread may call
+// these, and none blocks. The merge has threads of its own, at a low priority.
 #pragma once
 
 #include "witness/catalog.h"
@@ -36,14 +36,19 @@ class Merger {
   // Starts a merge if one is due. Call it whenever the catalog has changed.
   void consider();
   bool backlogged() const { return catalog_.written_bytes() > allowance_; }
-  std::optional<double> progress() const;  // from 0 to 1, while a merge is planned or runs
+  std::optional<double> progress() const;   // from 0 to 1, while a merge is planned or runs
+  std::shared_ptr<Renewal> take_renewal();  // as in Store
 
  private:
   class Schedule;
+  enum class Renewed : uint8_t { kYes, kLater, kNo };
 
   Result<> run();
   Result<uint64_t> merge_if_due();
   Result<bool> has_room_to_wait(const MergePlan& plan);
+  Result<Renewed> renew_if_cheaper(const MergePlan& plan);
+  void lend(Renewal& renewal);
+  uint64_t headroom(const MergePlan& plan) const;
   Result<> merge(const MergePlan& plan);
   Result<> put_off(const Error& lack_of_room);
   void allow(uint64_t written_bytes);
@@ -51,6 +56,7 @@ class Merger {
   const Folder folder_;
   const uint64_t log_limit_;
   const bool waits_until_it_pays_;
+  const uint64_t least_log_to_renew_;
   const uint64_t image_bytes_;
   const std::shared_ptr<ImageFile> image_;
   ManifestFile& manifest_;
@@ -59,7 +65,13 @@ class Merger {
   Background& background_;
   std::atomic<uint64_t> allowance_ = UINT64_MAX;  // the guest is slowed while written_bytes is past this
   std::atomic<double> progress_ = 0;
-  uint64_t claimed_bytes_ = 0;  // of the disk, for its next merge; the merge's thread has this
+  std::atomic<Renewal*> offered_ = nullptr;
+  std::atomic<bool> is_lent_ = false;
+
+  // The merge's thread has these.
+  uint64_t claimed_bytes_ = 0;           // of the disk, for its next merge
+  std::optional<uint64_t> first_asked_;  // for the renewal that is due, in written bytes
+  int merges_before_renewal_ = 0;
 
   std::mutex mutex_;
   std::atomic<bool> merging_ = false;

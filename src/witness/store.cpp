@@ -255,7 +255,8 @@ Result<> Store::seed(const protocol::Checkpoint& start) {
 Result<> Store::put(const image::BlockRun& run) {
   CCR_CHECK(state_->fill.has_value());
   CCR_TRY(state_->background.status());
-  return state_->fill->put(run);
+  Pace small_pieces;
+  return state_->fill->put(run, small_pieces);
 }
 
 Result<> Store::catch_up(Index index) {
@@ -267,7 +268,9 @@ Result<> Store::catch_up(Index index) {
 Result<> Store::finish() {
   CCR_CHECK(state_->fill.has_value());
   CCR_TRY(state_->background.status());
-  state_->catalog.install(CCR_TRY(state_->fill->finish(state_->manifest)));
+  Manifest manifest = CCR_TRY(state_->fill->finish());
+  CCR_TRY(state_->manifest.save(manifest));
+  state_->catalog.install(std::move(manifest));
   state_->fill.reset();
   state_->merger.consider();
   return {};
@@ -304,6 +307,8 @@ uint64_t Store::queued_bytes() const { return state_->log.queued_bytes(); }
 bool Store::backlogged() const { return state_->merger.backlogged(); }
 
 std::optional<double> Store::merge_progress() const { return state_->merger.progress(); }
+
+std::shared_ptr<Renewal> Store::take_renewal() { return state_->merger.take_renewal(); }
 
 uint64_t Store::disk_bytes() const {
   return state_->image->size() + state_->catalog.log_bytes() + state_->supply.spare_bytes();

@@ -17,6 +17,7 @@
 namespace ccr::witness {
 
 class Pace;
+class Renewal;
 class StoredFiles;
 struct ScrubCursor;
 
@@ -32,6 +33,7 @@ struct Options {
   bool check_at_once = false;  // open checks even a large copy whole, and replays its log
   // While the disk has room, the log may pass its limit, until a merge would free thrice what it writes.
   bool merges_only_if_it_pays = false;
+  uint64_t least_log_to_renew = UINT64_MAX;  // a shorter one is always merged; see take_renewal
 };
 
 // What a copy held when its host stopped.
@@ -94,6 +96,9 @@ class Store final : public image::BlockSink {
   protocol::Index exact_from() const;
   bool backlogged() const;  // the merge is behind: slow the guest. wake_fd fires when this ends.
   std::optional<double> merge_progress() const;  // from 0 to 1, while there is one
+  // Null unless it wants a fresh image in place of a merge. wake_fd fires when it does. Any thread may fill
+  // the result, and must drop it in any case. The store merges after all if it was not filled.
+  std::shared_ptr<Renewal> take_renewal();
 
   // From any thread. Hold does not block. Take it before releasing past `index`, or it may come too late.
   Hold hold(protocol::Index index);

@@ -1,5 +1,7 @@
 #include "tests/witness/driver.h"
 
+#include "witness/renewal.h"
+
 namespace ccr::witness {
 
 using protocol::Index;
@@ -22,6 +24,7 @@ Result<> Driver::fill(Store& store) {
 }
 
 Result<> Driver::step(Store& store) {
+  renew(store);
   const uint64_t choice = history_.below(40);
   if (choice < 20) append(store, history_.below(4) != 0);
   if (choice == 20) take_over(store);
@@ -31,6 +34,7 @@ Result<> Driver::step(Store& store) {
 }
 
 Result<> Driver::settle(Store& store) {
+  renewal_.reset();
   append(store, true);
   return wait(store);
 }
@@ -41,7 +45,25 @@ void Driver::append(Store& store, bool ends_epoch) {
   remember(store.append(entry));
 }
 
+// A takeover may still come between the last block and its release.
+void Driver::renew(Store& store) {
+  const Moment& now = history_.at(history_.last());
+  if (now.entry.position.ends_epoch == 0 || now.entry.position.term != term_) return;
+  Result<> sent;
+  if (!renewal_) {
+    renewal_ = store.take_renewal();
+    renewed_blocks_ = 0;
+    if (renewal_) sent = renewal_->seed(now.checkpoint());
+  } else if (renewed_blocks_ < History::kBlocks) {
+    sent = renewal_->put(history_.block(renewed_blocks_++, history_.last()));
+  } else {
+    sent = std::exchange(renewal_, nullptr)->finish();
+  }
+  if (!sent) renewal_.reset();
+}
+
 void Driver::take_over(Store& store) {
+  renewal_.reset();
   remember(store.accept_term(++term_));
   const Index floor = std::max(released_, exact_from_);
   if (floor > history_.last()) return;

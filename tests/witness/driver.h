@@ -14,7 +14,7 @@ class Driver {
 
   // Fills a new store while entries arrive, each block as of whichever entry is the latest.
   Result<> fill(Store& store);
-  Result<> step(Store& store);
+  Result<> step(Store& store);    // which also serves renewals, a block at a time
   Result<> settle(Store& store);  // ends the epoch, and waits until all is durable
 
   // What the store has promised so far, and what it may have been told. Any thread may ask.
@@ -40,6 +40,7 @@ class Driver {
   };
 
   void append(Store& store, bool ends_epoch);
+  void renew(Store& store);
   void take_over(Store& store);
   void release(Store& store);
   void remember(Ticket ticket);
@@ -52,6 +53,8 @@ class Driver {
   protocol::Index released_ = History::kFirst;
   protocol::Index exact_from_ = History::kFirst;
   Ticket ticket_ = 0;
+  std::shared_ptr<Renewal> renewal_;
+  BlockNumber renewed_blocks_ = 0;
   std::atomic<bool> filled_ = false;
   std::atomic<size_t> acknowledged_ = 0;
   std::atomic<size_t> issued_ = 0;

@@ -27,7 +27,7 @@ class PowerLoss : public StoreTest {
       {
         const SimulatedDisk disk(directory_, [&](const Operation& operation) {
           // Appends are most of the operations, and much alike.
-          if (!operation.name.starts_with("log") || random() % 4 == 0) {
+          if (!operation.name.starts_with("log") || random() % appends_per_crash_ == 0) {
             crashes.push_back({operation, disk.after_power_loss(random), driver.bounds()});
           }
           return SimulatedDisk::Verdict{.ignored = skips(operation)};
@@ -44,8 +44,11 @@ class PowerLoss : public StoreTest {
 
   Options options_{kTinyLog.log_limit, open_simulated_writer};
   History::Kind kind_ = History::Kind::kMixed;
+  int steps_ = 200;
+  uint64_t appends_per_crash_ = 4;
   std::set<std::pair<Call, std::string>> kinds_;
-  int incomplete_images_ = 0;  // that a crash left after a merge
+  std::set<uint64_t> fresh_images_;  // that a crash left, by their checkpoints
+  int incomplete_images_ = 0;        // that a crash left after a merge
 
  private:
   Result<> live(Driver& driver, bool is_first) {
@@ -55,7 +58,7 @@ class PowerLoss : public StoreTest {
     } else {
       CCR_TRY(reopen(options_));
     }
-    for (int step = 0; step < 200; ++step) {
+    for (int step = 0; step < steps_; ++step) {
       CCR_TRY(driver.step(*store_));
       if (step % 100 == 0) store_->save_record({test_spec()});
       if (!eventually([&] { return !store_->backlogged(); })) return fail("a merge never ended");
@@ -76,6 +79,9 @@ class PowerLoss : public StoreTest {
     const Manifest manifest = CCR_TRY(Manifest::load({directory_}));
     if (manifest.filled_as_of.empty() && manifest.exact_from > manifest.checkpoint.position.index)
       ++incomplete_images_;
+    if (!manifest.filled_as_of.empty() &&
+        manifest.filled_as_of.begin()->second > History::kFirst + History::kBlocks)
+      fresh_images_.insert(manifest.checkpoint.position.checksum);
     if (go_on) driver.resume(*state, opened->recovered);
     store_ = std::move(opened->store);
     close();
@@ -114,6 +120,16 @@ TEST_F(PowerLoss, LosesNoPageThatAMergeLeftToTheLog) {
   for (uint64_t seed = 1; seed < 30 && incomplete_images_ < 50; ++seed)
     ASSERT_OK(run(seed, 2, [](const Operation&) { return false; }));
   EXPECT_GE(incomplete_images_, 50);
+}
+
+TEST_F(PowerLoss, LosesNothingAmidRenewals) {
+  options_.log_limit = 1400 * kKiB;
+  options_.least_log_to_renew = 0;
+  steps_ = 1200;
+  appends_per_crash_ = 100;
+  for (uint64_t seed = 1; seed < 30 && fresh_images_.empty(); ++seed)
+    ASSERT_OK(run(seed, 1, [](const Operation&) { return false; }));
+  EXPECT_FALSE(fresh_images_.empty());
 }
 
 class SkippedSync : public PowerLoss, public testing::WithParamInterface<const char*> {};
