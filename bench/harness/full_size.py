@@ -7,17 +7,19 @@ import signal
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from harness.control import SLOW_SECONDS, Workload
+from harness.experiment import Experiment
 from harness.load import SLICE_SECONDS, UNTIL_STOPPED, Load, merged_quantiles, slices_between
 from harness.local_cluster import GATEWAYS, LocalCluster
 from harness.options import DEFAULT_BIN, Parser, positive, positive_count
+from harness.options import parse_options as rack_options
 from harness.probe import Probe
 from harness.processes import Process, program, run, signal_group
 from harness.rates import MIB, disk_rates, loopback_rate
-from harness.room import quantity
+from harness.room import available_memory, quantity
 from harness.scope import Failure, Json, progress, temporary_directory, wait_for
 
 FULL_MIB = 14 * 1024
@@ -25,6 +27,8 @@ NOISE_MIB = 4096  # beside a matcher of FULL_MIB
 NOISE_RATE = 300e6
 PLACES = {"primary": "host1", "standby": "host2", "witness": "host3"}
 POLL_SECONDS = 0.05
+MOST_SHARING = 20
+SPARE_IMAGES = 2.5  # of guests that share a standby: a failover makes two more for a while
 
 Span = tuple[float, float]  # in seconds of the client's run
 
@@ -37,6 +41,7 @@ class Row:
     unit: str = "s"
     moves_image: bool = False  # so its rate says something
     span: Span | None = None  # in which the clients' p99 is of interest
+    remark: str = ""
 
 
 def longest_wait(results: Json, span: Span) -> float:
@@ -47,6 +52,12 @@ def longest_wait(results: Json, span: Span) -> float:
 
 def p99_ms(results: Json, span: Span) -> float:
     return float(merged_quantiles(results["second_histograms"][int(span[0]): math.ceil(span[1])])["p99_ms"])
+
+
+def unprotected_share(before: Json, after: Json, seconds: float) -> str:
+    """Between two rows of `ccr status`. A replica that lags would flatter any figure."""
+    lapse = (after.get("unprotected_us", 0) - before.get("unprotected_us", 0)) / 1e6
+    return f"UNPROTECTED for {100 * lapse / seconds:.2f}%" if lapse else ""
 
 
 def written_bytes(pid: int) -> int:
@@ -83,6 +94,10 @@ class Cluster:
     def pid(self, host: str) -> int:
         return self._started[host].pid if host in self._started else int(self._local.process(host)["pid"])
 
+    def manifest_time(self, host: str) -> int:
+        """When that host's newest witness last got a new image."""
+        return max(path.stat().st_mtime_ns for path in self.folder.glob(f"*/{host}/witness/*/manifest"))
+
     def kill(self, host: str, number: int = signal.SIGKILL) -> None:
         signal_group(self.pid(host), number)
 
@@ -107,7 +122,7 @@ class Cases:
         self._options = options
         self._cluster = cluster
         self._matcher = program(options.bin, "ccr-matcher")
-        self._memory_mib = max(options.mib * 8 // 7, options.mib + 256)
+        self._memory_mib = options.memory_mib
         command = [self._matcher, "--prefill", f"{options.mib}MiB"]
         cluster.control.create(Workload("book", cluster.ports[0], f"{self._memory_mib}MiB", command), PLACES)
         client = [program(options.bin, "ccr-load"), "--rate", options.rate, "--seconds", UNTIL_STOPPED]
@@ -142,8 +157,10 @@ class Cases:
         yield Row(f"{label}: the whole command", "", lambda _: span[1] - span[0], moves_image=True)
 
     def _duration(self, label: str, target: str, verb: str, *arguments: object) -> Row:
+        before = self._row()
         span = self._timed(verb, *arguments)
-        return Row(label, target, lambda _: span[1] - span[0], moves_image=True, span=span)
+        remark = unprotected_share(before, self._row(), span[1] - span[0])
+        return Row(label, target, lambda _: span[1] - span[0], moves_image=True, span=span, remark=remark)
 
     def _until_protected(self, began: float, has_changed: Callable[[Json], bool]) -> Span:
         """Polls until the workload is protected, once it has shown the change."""
@@ -225,6 +242,21 @@ class Cases:
 
         yield Row("a power cut: the hosts' start to the first reply", "8", first_reply, moves_image=True)
 
+    def log_cycle(self) -> Iterator[Row]:
+        """From one new image on the far witness to the next, which takes ten minutes at full size."""
+        cluster, host = self._cluster, self._row()["witness"]
+
+        def at_next_image() -> tuple[int, int]:
+            last = cluster.manifest_time(host)
+            wait_for("a new image", lambda: cluster.manifest_time(host) != last, 2 * SLOW_SECONDS, 0.2)
+            if (row := self._row())["witness"] != host:
+                raise Failure(f"the witness on {host} was replaced")
+            return written_bytes(cluster.pid(host)), row["witness_bytes"]
+
+        first, last = at_next_image(), at_next_image()
+        ratio = (last[0] - first[0]) / (last[1] - first[1])
+        yield Row("matcher: a witness's bytes for a byte of entries", "1.5", lambda _: ratio, unit="")
+
 
 MATCHER_CASES: dict[str, Callable[[Cases], Iterable[Row]]] = {
     "verify": Cases.verify,
@@ -236,6 +268,7 @@ MATCHER_CASES: dict[str, Callable[[Cases], Iterable[Row]]] = {
     "resize": Cases.resize,
     "backup": Cases.backup,
     "power-cut": Cases.power_cut,
+    "log-cycle": Cases.log_cycle,
 }
 
 
@@ -268,7 +301,7 @@ def run_matcher(scope: ExitStack, options: argparse.Namespace, names: list[str],
             remarks.append(f"{rate / rates['link']:.2f} of the link, {rate / rates['read']:.2f} of the disk")
         if row.span:
             remarks.append(f"p99 x{p99_ms(results, row.span) / steady:.1f}")
-        show(row.label, value, row.unit, row.target, remarks)
+        show(row.label, value, row.unit, row.target, [*remarks, row.remark])
 
 
 def run_noise(scope: ExitStack, options: argparse.Namespace) -> None:
@@ -289,14 +322,35 @@ def run_noise(scope: ExitStack, options: argparse.Namespace) -> None:
     cluster.control.wait_until_protected()
     cluster.control.verify("noise")
 
-    remarks = [f"longest wait {longest:.0f} ms"]
-    if "unprotected_us" in after:
-        seconds = (after["unprotected_us"] - before["unprotected_us"]) / 1e6
-        remarks.append(f"unprotected for {100 * seconds / (ended - began):.2f}%")
+    remarks = [f"longest wait {longest:.0f} ms", unprotected_share(before, after, ended - began)]
     rate = (after["dirty_bytes"] - before["dirty_bytes"]) / (ended - began)
     show(f"noise over {mib} MiB", rate / 1e6, "MB/s", f"{options.noise_rate / 1e6:.0f}", remarks)
     entries = max(1, after["witness_bytes"] - before["witness_bytes"])
-    show("bytes that a witness writes for a byte of entries", written / entries, "", "1.5")
+    show("noise: a witness's bytes for a byte of entries", written / entries, "", "1.5")
+
+
+def run_shared(scope: ExitStack, options: argparse.Namespace) -> None:
+    """A rack of as many guests as memory holds, through a burst, a primary's death and the standby's."""
+    guests = options.guests or min(MOST_SHARING, int(available_memory() / options.size - SPARE_IMAGES) // 2)
+    if guests < 1:
+        raise Failure("there is too little memory for a guest and its standby: lower --size")
+    words = [f"--bin={options.bin}", f"--guests={guests}", f"--rate={options.rate}", "--burst"]
+    words += [f"--resident={options.mib}MiB", f"--memory={options.memory_mib}MiB", "--fault=kill"]
+    words += ["--seconds=3", f"--warm-up={options.rest}"]
+    words += [f"--witness-dir={temporary_directory(scope, options.data)}"]
+    results = Experiment(scope, replace(rack_options(words), refill=["standby"])).run()
+    if results["errors"]:
+        raise Failure(results["errors"][0])
+
+    label, (failover,), (refill,) = f"{guests} on one standby", results["failovers"], results["refills"]
+    burst = results["bursts"][0]
+    show(f"{label}: p99 in a burst", p99_ms(results["load"], (burst, burst + 1)), "ms", "")
+    show(f"{label}: a primary dies, its pause", failover["pause_ms"] / 1000, "s", "1")
+    show(f"{label}: then until protected", failover["all_protected_seconds"], "s", "")
+    show(f"{label}: that dies, until all are protected", refill["seconds"], "s", "")
+
+
+OTHER_CASES = {"noise": run_noise, "shared": run_shared}
 
 
 def size(text: str) -> float:
@@ -309,7 +363,9 @@ def parse_options() -> argparse.Namespace:
     parser = Parser(prog="bench/full-size", description="Times what depends on a guest's size.")
     add = parser.add_argument
     add("--size", type=size, default=FULL_MIB * MIB, help="the matcher's prefill (14GiB, which needs 64 GiB)")
-    add("--case", choices=[*MATCHER_CASES, "noise"], action="append", help="only this one; may be repeated")
+    cases = [*MATCHER_CASES, *OTHER_CASES]
+    add("--case", choices=cases, action="append", help="only this one; may be repeated. `shared` needs root")
+    add("--guests", type=positive_count, help="that share a standby (as many as memory holds, up to 20)")
     add("--bin", type=Path, default=DEFAULT_BIN, help="where the built programs are, of 0.4.0 or later")
     add("--data", type=Path, help="where the witnesses write (the temporary folder)")
     add("--rate", type=positive, default=25_000, help="requests a second (25000)")
@@ -318,12 +374,13 @@ def parse_options() -> argparse.Namespace:
     add("--noise-seconds", type=positive, default=120, help="for how long (120)")
     options = parser.parse_args()
     options.mib = max(1, round(options.size / MIB))
+    options.memory_mib = max(options.mib * 8 // 7, options.mib + 256)
     return options
 
 
 def main(scope: ExitStack) -> None:
     options = parse_options()
-    names = options.case or [*MATCHER_CASES, "noise"]
+    names = options.case or [*MATCHER_CASES, *OTHER_CASES]
     sample_mib = min(options.mib, 1024)
     write, read = disk_rates(temporary_directory(scope, options.data), sample_mib)
     rates = {"read": read, "link": loopback_rate(4 * sample_mib)}
@@ -335,5 +392,6 @@ def main(scope: ExitStack) -> None:
     if matcher_names := [name for name in names if name in MATCHER_CASES]:
         with scope.enter_context(ExitStack()) as inner:
             run_matcher(inner, options, matcher_names, rates)
-    if "noise" in names:
-        run_noise(scope, options)
+    for name in filter(OTHER_CASES.__contains__, names):
+        with scope.enter_context(ExitStack()) as inner:
+            OTHER_CASES[name](inner, options)

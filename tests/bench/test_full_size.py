@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-SMALL = "--size 32MiB --rate 500 --rest 1 --noise-rate 5MB --noise-seconds 1".split()
+SMALL = "--size 32MiB --rate 500 --rest 1 --noise-rate 5MB --noise-seconds 1 --guests 2".split()
 
 
 @pytest.mark.parametrize(
@@ -15,6 +15,10 @@ SMALL = "--size 32MiB --rate 500 --rest 1 --noise-rate 5MB --noise-seconds 1".sp
         {"standby": "a new standby", "switchover": "a switchover", "power-cut": "first reply"},
         {"upgrade": "upgrade to", "convert": "changed layout", "resize": "resize: clients' pause"},
         {"verify": "verify", "backup": "create --from", "noise": "a byte of entries"},
+        pytest.param(
+            {"shared": "2 on one standby: that dies"},
+            marks=pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root"),
+        ),
     ],
 )
 def test_each_case_prints_its_figure(root, binaries, tmp_path, cases):
