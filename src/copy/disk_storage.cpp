@@ -1,5 +1,7 @@
 #include "copy/disk_storage.h"
 
+#include "base/priority.h"
+#include "base/thread.h"
 namespace ccr::copy {
 namespace {
 
@@ -11,7 +13,12 @@ constexpr Duration kMergeIsNewsFor = 2s;
 Result<image::Digest> check_and_digest(witness::Store& store, protocol::Index index) {
   witness::ScrubCursor cursor{witness::ScrubCursor::Part::kManifestAndRecord};
   CCR_TRY(store.check(cursor, witness::Pace::full_speed()));
-  return image::digest_of(*CCR_TRY(store.snapshot(index)));
+  const auto digest = [&]() -> Result<image::Digest> {
+    lower_priority();
+    const std::shared_ptr<witness::Pace> pace = store.backup_pace();
+    return image::digest_of(*CCR_TRY(store.snapshot(index, *pace)));
+  };
+  return CCR_TRY(start_async(digest)).get();
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ namespace ccr::image {
 namespace {
 
 constexpr uint32_t kPagesPerRead = 16;
+constexpr size_t kScanThreads = 2;  // a witness takes longer in any case
 
 // One page's part of the sum. A hash of 0 is an empty slot, which stands for a hole.
 Digest share_of(PageNumber page, uint64_t hash) {
@@ -65,7 +66,8 @@ Result<> DigestScan::scan() {
     CCR_TRY(preserve(first_page(block), kPagesPerBlock));
     return true;
   };
-  return repeat_in_parallel(Priority::kLow, hash_next, worker_count(image_->resident_bytes()));
+  return repeat_in_parallel(Priority::kLow, hash_next,
+                            std::min(kScanThreads, worker_count(image_->resident_bytes())));
 }
 
 Result<Digest> DigestScan::sum() const {

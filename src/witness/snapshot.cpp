@@ -1,5 +1,6 @@
 #include "witness/snapshot.h"
 
+#include "base/cores.h"
 #include "base/thread.h"
 #include "witness/scrub.h"
 
@@ -27,10 +28,18 @@ class Judge {
   std::atomic<bool> is_excused_ = false;
 };
 
+// One that spares the disk leaves most cores to the replies too. Their loops stop polling once cores are
+// short.
+size_t threads_for(const Pace& pace) {
+  constexpr size_t kCoresPerThread = 6;
+  if (pace.request_size() > kSmallRequestSize) return threads_for_hurry();
+  return std::clamp<size_t>(count_usable_cores() / kCoresPerThread, 2, threads_for_hurry());
+}
+
 class StoredSnapshot final : public image::Snapshot {
  public:
   StoredSnapshot(const CopyToRead& copy, Pace& pace)
-      : replay_(copy.folder, copy.image, copy.plan, pace, threads_for_hurry()), owner_(copy.owner) {}
+      : replay_(copy.folder, copy.image, copy.plan, pace, threads_for(pace)), owner_(copy.owner) {}
 
   Result<> read_log() { return Judge(owner_).judge(replay_.read_log()); }
   const protocol::Checkpoint& checkpoint() const override { return replay_.checkpoint(); }

@@ -20,8 +20,8 @@ using protocol::Index;
 
 constexpr uint64_t kQuickCheckBytes = 32 * kMiB;  // a larger copy is checked whole only after it has opened
 
-// As fast as the disk goes, on many threads, but an append never finds more than one small request in its
-// way.
+// For reading beside a guest's replies, on several threads. An append never finds more than one small request
+// in its way. See journal/restore-speed.md.
 class BackupPace final : public Pace {
  public:
   explicit BackupPace(const Background& background) : background_(background) {}
@@ -241,7 +241,7 @@ Result<> Store::destroy(const Path& directory) {
 Store::Store(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
 Store::~Store() {
-  state_->background.stop({"the store is closed"});
+  state_->background.stop({"the store is closed", ECANCELED});
   state_->log.interrupt();
 }
 
