@@ -317,6 +317,13 @@ TEST_P(Noting, AnUnsettledSwapStillNeedsTheWitnessThatItLeavesOut) {
   expect_no_reply_for(400ms);
 }
 
+TEST_P(Noting, AndTheStandby) {
+  cluster.etcd.swap_delay = 1s;
+  standby->machine.pause();
+  leave_unsettled();
+  expect_no_reply_for(400ms);
+}
+
 TEST_P(Noting, AnUnsettledSwapOfNotariesNeedsAQuorumOfBothLists) {
   cluster.kill(witness->machine);
   world.run_for(1s);

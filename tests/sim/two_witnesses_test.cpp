@@ -162,6 +162,26 @@ TEST_P(TwoWitnesses, ABusyPrimaryRaisesTheFloorOnceAMinute) {
   EXPECT_GE(record().floor.index, released);
 }
 
+TEST_P(TwoWitnesses, AJoinerThatASwapHasPassedByMustReachItsFloor) {
+  cluster.shape.request_gap = 15ms;
+  cluster.kill(standby->machine);
+  cluster.start(standby->machine);
+  const auto is_joining = [](const Follower& one) { return one.barrier != 0; };
+  standby->machine.distance = 2ms;
+  step_until([&] { return std::ranges::any_of(leader().replicas().followers(), is_joining); });
+  standby->machine.entry_time = 30ms;
+  standby->machine.cut_off.insert(&primary->machine);
+  const uint64_t version = record().version;
+  world.run_for(100ms);
+  cluster.kill(cluster.notary_hosts.front().machine);
+  cluster.start(cluster.notary_hosts.front().machine);
+  step_until([&] { return record().version > version; });
+  standby->machine.cut_off.clear();
+  world.run_for(500ms);
+  standby->machine.entry_time = {};
+  expect_back_unaided();
+}
+
 TEST_P(TwoWitnesses, ByThatEtcdShowsARollbackOfAllHosts) {
   for (Host* host : cluster.all_hosts()) cluster.back_up(*host);
   world.run_for(1min);
