@@ -54,3 +54,22 @@ It goes on until its next fault, and only force can give it new notaries.
 
 They have no notaries, so plain `recover` needs all their hosts, even when etcd shows no sign of having gone back. 0.4.0 took etcd's word then, which is [bug 10](bugs/bug-010-restored-etcd-late-host.md).
 The price is that, during an upgrade, a halted workload with a dead host needs `--force`.
+
+## Faults aimed at real hosts
+
+Each ran once, with a counter whose every reply was checked. None lost one.
+
+| Fault | Outcome |
+|---|---|
+| The witness's and the log's hosts die while `recover` replays 50 MiB of a [stopgap log](stopgap-logs.md) | It fails and says why. The next one goes on. |
+| Two such commands at once | One succeeded. The other cut back what the first had added, failed, and suggested `--force`. A witness now skips entries that it has. |
+| After a takeover and a notary's restart, etcd and the old primary's disk go back, and the new primary's host stays away | It is restored from the far witness, with no command. |
+| The same, but the far witness's disk goes back | It halts. Plain `recover` refuses until the host with the log is back, and then succeeds. The refusal did not name that host, which the record had forgotten, so it now names absent notaries too. |
+| A notary's file is garbled in a power cut, and all hosts die again at each of two restores | It comes back by itself. |
+| `--force` where only one disk has room for a witness | It serves on that one. |
+
+## Two old suspicions
+
+- **A restore went to the host of a primary that had given way,** which was as cut off as before. Nothing kept it away: only the hosts of failed restores were avoided. In the simulator that cost 20 s more. The first try now passes that host over.
+- **`ccr status` of a workload that is down flipped between two records.** It was not reproduced, but the code allows it. While a swap is half signed, the command shows the parent, which it learns from the hosts.
+  If the primary's host is listed and silent, it can use up the time, and etcd's record is shown. Nothing acts on what it shows, so that stays.

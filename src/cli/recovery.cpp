@@ -114,10 +114,10 @@ const CopyReport* caught_up_witness(const Evidence& evidence, const Record& last
 
 std::string describe_absent_logs(const Evidence& evidence, const Record& last) {
   std::set<std::string> hosts;
-  for (const Member& member : last.members()) {
-    const bool is_last_witness = member.id == last.last_witness();
-    if (!is_last_witness && !evidence.answered.contains(member.host)) hosts.insert(member.host);
-  }
+  for (const Member& member : last.members()) hosts.insert(member.host);
+  for (const protocol::Notary& notary : last.notaries)
+    hosts.insert(notary.host);  // a former primary's is one
+  std::erase_if(hosts, [&](const std::string& host) { return evidence.answered.contains(host); });
   if (hosts.empty() || !do_notes_cover_all(evidence, last)) return "";
   return fmt::format("; {} may have a stopgap log or an older copy, which together would do",
                      fmt::join(hosts, ", "));

@@ -157,10 +157,12 @@ void Replica::truncate_after(Index index) {
 // It drops entries only as the primary that wrote `goal` would have made it (R5).
 Result<> Replica::extend(const std::vector<Entry>& entries, const Mark& goal) {
   Log& log = holding_->log;
-  if (log.last().mark() >= goal) return fail("the copy has gone further meanwhile");
+  if (log.last().mark() >= goal) return {};  // another command has been quicker
   accept_term(std::max(term_, goal.term));
   for (const Entry& entry : entries) {
     const Index previous = entry.position.index - 1;
+    if (previous >= released() && previous < log.last().index && log.position(previous + 1) == entry.position)
+      continue;
     const bool fits =
         previous >= released() && previous <= log.last().index && entry.follows(log.position(previous));
     if (!fits) return fail("entry {} does not fit the copy's log", entry.position.index);
