@@ -59,3 +59,9 @@ At first every `exit` and fatal signal ended the program for good. A second read
 Now it takes a status of 0 or an operator's request to end. The rest are crashes, and are undone.
 
 `cp` asks the running guest, in one callback. Reading a witness instead would pause nobody and work on a halted workload, but needs a second image in memory for one log file.
+
+## Faults aimed at real hosts
+
+A proxy with a `main` got 30 MiB from its client, and 30 MiB or 3 kB from the connection that it dialled. Each end shut its side after sending, and neither read until the faults were over.
+In one run each, the primary was killed 2 ms after the request to dial, was frozen while the windows were shut, or was killed with its standby after one half-close. Both gateways were then replaced by new processes.
+Every byte and both ends arrived, and the dial was made once.
