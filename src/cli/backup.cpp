@@ -1,6 +1,7 @@
 // `ccr backup`.
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <climits>
@@ -34,6 +35,16 @@ Result<Path> follow_link(const Path& link) {
   return fail("{} is a link that leads to no file; name the file itself", link.string());
 }
 
+// A backup that runs has its draft locked.
+void remove_abandoned_drafts(const Path& target) {
+  const Path folder = std::filesystem::absolute(target).parent_path();
+  for (const Path& path : list_directory(folder).value_or(std::vector<Path>())) {
+    if (draft_of(path) != folder / target.filename()) continue;
+    const Result<Fd> draft = open_file(path, O_WRONLY | O_NOFOLLOW | O_NONBLOCK);
+    if (draft && ::flock(draft->get(), LOCK_EX | LOCK_NB) == 0) ::unlink(path.c_str());
+  }
+}
+
 // Standard output, or a draft that takes the file's name only once it is whole and on disk.
 class Target {
  public:
@@ -52,8 +63,10 @@ class Target {
         exists(status) && !is_regular_file(status))
       return fail("{} is not a regular file; give - to write to a pipe", path_.string());
     if (std::filesystem::is_symlink(path_, ignored)) path_ = CCR_TRY(follow_link(path_));
+    remove_abandoned_drafts(path_);
     draft_ = fmt::format("{}.{:x}.new", path_.string(), random_id());
     file_ = CCR_TRY(open_file(draft_, O_WRONLY | O_CREAT | O_EXCL));
+    ::flock(file_.get(), LOCK_EX);  // where there are no locks, no draft is removed
     return {};
   }
 
@@ -156,6 +169,12 @@ class BackupCommand : public ClusterCommand {
     required(add_path(*app, "FILE", path_, "FILE", "Where to write it; - is standard output"));
     add_key_file(*app, key_file_);
     return app;
+  }
+
+  // Before its number goes to a socket of this process.
+  Result<> prepare() override {
+    return path_ == "-" && ::fcntl(STDOUT_FILENO, F_GETFD) < 0 ? fail("standard output is closed")
+                                                               : Result<>();
   }
 
  private:

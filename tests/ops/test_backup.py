@@ -1,5 +1,6 @@
 """`ccr backup` and `ccr create --from`."""
 
+import fcntl
 import json
 import lzma
 import random
@@ -207,3 +208,15 @@ def test_a_backup_replaces_the_file_behind_a_link(scope, binaries, tmp_path, clu
     run(cluster.control.command("backup", "tally", link))
     assert link.is_symlink()
     assert Client(scope, restore(cluster, "copy", file)).ask("add") == "2"
+
+
+def test_a_backup_removes_only_abandoned_drafts_and_needs_its_output(scope, binaries, tmp_path, cluster):
+    create(cluster, "kv", binaries / "ccr-kv")
+    drafts = [tmp_path / name for name in ("kv.ccr.1f.new", "kv.ccr.2f.new", "other.ccr.1f.new")]
+    for draft in drafts:
+        draft.write_text("half")
+    fcntl.flock(scope.enter_context(drafts[1].open("a")), fcntl.LOCK_EX)
+    run(cluster.control.command("backup", "kv", tmp_path / "kv.ccr"))
+    assert [draft.exists() for draft in drafts] == [False, True, True]
+    with pytest.raises(Failure, match="standard output is closed"):
+        run(["sh", "-c", 'exec "$@" >&-', "sh", *cluster.control.command("backup", "kv", "-")])
