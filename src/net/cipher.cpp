@@ -1,6 +1,7 @@
 #include "net/cipher.h"
 
 #define NO_COMPAT_IMB_API_053  // its short macros
+#include <cpuid.h>
 #include <intel-ipsec-mb.h>
 #include <openssl/core_dispatch.h>
 #include <openssl/core_names.h>
@@ -21,9 +22,19 @@ constexpr size_t kKeySize = 16;
 constexpr size_t kNonceSize = 12;
 using Tag = std::array<uint8_t, 16>;
 
+// The library goes by what the CPU lists, even where the kernel or a hypervisor has turned that off.
+bool has_disabled_registers() {
+  unsigned basic = 0, extended = 0, unused = 0;
+  __get_cpuid(1, &unused, &unused, &basic, &unused);
+  __get_cpuid_count(7, 0, &unused, &extended, &unused, &unused);
+  return ((basic & bit_AVX) != 0 && !__builtin_cpu_supports("avx")) ||
+         ((extended & bit_AVX512F) != 0 && !__builtin_cpu_supports("avx512f"));
+}
+
 // Only its table of functions is used, so threads share it. Null without AES instructions.
 const IMB_MGR* functions() {
   static const IMB_MGR* const manager = []() -> const IMB_MGR* {
+    if (has_disabled_registers()) return nullptr;
     IMB_MGR* const made = alloc_mb_mgr(0);
     CCR_CHECK(made != nullptr);
     IMB_ARCH arch = IMB_ARCH_NONE;

@@ -86,11 +86,16 @@ Result<> DirectFile::sync() const {
   return {};
 }
 
+// ext2 and NFS 3 have no fallocate, and posix_fallocate's stand-in does not work with direct I/O.
 Result<> DirectFile::allocate(uint64_t size) const {
-  if (::fallocate(fd_.get(), 0, 0, static_cast<off_t>(size)) != 0) {
-    return fail_errno("{}: allocate", path_.string());
-  }
-  return {};
+  if (::fallocate(fd_.get(), 0, 0, static_cast<off_t>(size)) == 0) return {};
+  if (errno != EOPNOTSUPP) return fail_errno("{}: allocate", path_.string());
+  const uint64_t end = round_up(CCR_TRY(this->size()));
+  AlignedBuffer buffer;
+  const std::span<uint8_t> zeros = buffer.first(std::max(round_up(size), end) - end);
+  std::ranges::fill(zeros, 0);
+  Pace small_requests;
+  return write(zeros, end, small_requests);
 }
 
 Result<> DirectFile::truncate(uint64_t size) const {
