@@ -283,6 +283,17 @@ TEST_P(LaggingWithASpare, OneThatFlapsIsReplaced) {
   EXPECT_TRUE(cluster.is_protected());
 }
 
+// Its host has no stall to report.
+TEST_P(LaggingWithASpare, SoIsOneWhoseLinkFlaps) {
+  for (int cuts = 0; cuts < 15; ++cuts, world.run_for(700ms)) {
+    primary->machine.cut_off.insert(&late->machine);
+    world.run_for(700ms);
+    primary->machine.cut_off.clear();
+  }
+  EXPECT_FALSE(record().names(laggard));
+  EXPECT_TRUE(cluster.is_protected());
+}
+
 // The guest writes about 20 MB/s, and is not paced.
 class LaggingUnderLoad : public Lagging {
  protected:
