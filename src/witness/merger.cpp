@@ -45,7 +45,7 @@ Result<> GentlePace::admit(size_t bytes) {
 // goes. The more of its earnings the log has used, the less it rests. When all is used, the guest is slowed.
 class Merger::Schedule final : public GentlePace {
  public:
-  enum class WhenBehind : uint8_t { kSlowTheGuest, kGiveUp };
+  enum class WhenBehind : uint8_t { kSlowTheGuest, kGiveUp, kGoOn };
 
   Schedule(Merger& merger, uint64_t headroom, WhenBehind when_behind)
       : GentlePace(merger.background_),
@@ -61,6 +61,7 @@ class Merger::Schedule final : public GentlePace {
     return GentlePace::admit(bytes);
   }
 
+  void go_on_to_the_end() { when_behind_ = WhenBehind::kGoOn; }
   bool has_run_out() const { return used() > headroom_; }
 
   void report(double fraction_done) override {
@@ -81,7 +82,7 @@ class Merger::Schedule final : public GentlePace {
   Merger& merger_;
   const uint64_t start_;
   const double headroom_;
-  const WhenBehind when_behind_;
+  WhenBehind when_behind_;
   std::atomic<uint64_t> earned_ = 0;
 };
 
@@ -177,6 +178,7 @@ Result<Merger::Renewed> Merger::renew_if_cheaper(const MergePlan& plan) {
   if (renewal.state() == Renewal::State::kNotBegun) return Renewed::kNo;
   if (renewal.state() == Renewal::State::kPutOff) return may_wait ? Renewed::kLater : Renewed::kNo;
 
+  schedule.go_on_to_the_end();
   Result<Manifest> renewed = renewal.take_manifest();
   CCR_TRY(background_.status());
   const std::string& name = plan.replay.manifest->spec.name;

@@ -2,6 +2,8 @@
 
 import random
 import socket
+from contextlib import suppress
+from pathlib import Path
 
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import run
@@ -14,6 +16,14 @@ RENEWED = "its witness has a fresh image"
 STEADY_KEYS = 12
 
 
+def is_renewing(cluster):
+    for thread in Path(f"/proc/{cluster.processes[PRIMARY].pid}/task").iterdir():
+        with suppress(OSError):  # threads come and go
+            if (thread / "comm").read_text() == "renewal\n":
+                return True
+    return False
+
+
 class Values:
     """Most of them stay, and two are written over and over."""
 
@@ -24,7 +34,8 @@ class Values:
 
     def churn_until(self, what, has_happened):
         def look():
-            self._set(STEADY_KEYS + random.randrange(2))
+            if not is_renewing(self._store.cluster):  # the log must not outrun it
+                self._set(STEADY_KEYS + random.randrange(2))
             self._store.count()
             return has_happened()
 
