@@ -39,6 +39,8 @@ std::map<ccr_conn, std::string> unread;
 Word damaged = 0;
 Word random_state = 0;
 Word noisy_pages = 0;  // rewritten at each tick
+Word swept_pages = 0;  // the same, but in their order
+Word sweep_at = 0;
 std::vector<Block> heaped;
 Word most_heaped = 0;
 bool timer_crashes = false;
@@ -142,6 +144,7 @@ std::string obey(const std::string& command, Word argument) {
   if (command == "crash") std::abort();
   if (command == "crash-in-timer") timer_crashes = true;
   if (command == "noise") noisy_pages = argument;
+  if (command == "sweep") swept_pages = argument;
   if (command == "heap-up") most_heaped = argument;
   if (command == "spin") spin(argument);
   while (command == "hang") ccr_now_ns();
@@ -195,5 +198,6 @@ void ccr_on_timer() {
   stir();
   heap_up();
   for (Word page = 0; page < noisy_pages; ++page) rewrite(draw() % kPages);
+  for (Word page = 0; page < swept_pages; ++page) rewrite(sweep_at++ % kPages);
   ccr_set_timer(kTimerNs);
 }

@@ -37,7 +37,7 @@ class Cluster:
 
     def __init__(
         self, scope, binaries, logs, hosts=5, disks=False, flags=None, move_back=False, clocks=None,
-        overcommit=True, log_limit="16MiB", notaries=NOTARIES,
+        overcommit=True, log_limit="16MiB", notaries=NOTARIES, disk_size=DISK_SIZE,
     ):
         """With `disks` each host has a file system to itself. `flags` has more flags for some hosts.
 
@@ -69,7 +69,7 @@ class Cluster:
         for name in self.gateways:
             self._start("gateway", name, "--bind", self.network.add(name).address)
         self.disks = {
-            name: Disk(scope, self.data / name, DISK_SIZE) for name in self.hosts + self.notaries if disks
+            name: Disk(scope, self.data / name, disk_size) for name in self.hosts + self.notaries if disks
         }
         for name in self.hosts + self.notaries:
             self._start(
@@ -77,7 +77,7 @@ class Cluster:
                 name,
                 f"--listen={self.network.add(name).address}:{HOST_PORT}",
                 f"--data={self.folder(name)}",
-                f"--log-limit={log_limit}",  # small, so that faults meet merges
+                *([f"--log-limit={log_limit}"] if log_limit else []),  # small, so that faults meet merges
                 *(["--roles=notary"] if name in self.notaries else []),
                 *(["--overcommit"] if overcommit else []),
                 *([] if move_back else ["--no-move-back"]),
