@@ -15,6 +15,7 @@ Catalog::Catalog(const LogEnd& end)
 
 void Catalog::note_batch(const Batch& batch, SegmentNumber segment, uint64_t bytes) {
   replaced_.note_batch(batch);
+  outlines_.note_batch(batch, segment, tail().offset);
   const std::scoped_lock lock(mutex_);
   state_ = batch.state;
   if (batch.cuts) cuts_ = *batch.cuts;
@@ -28,6 +29,7 @@ void Catalog::note_batch(const Batch& batch, SegmentNumber segment, uint64_t byt
 }
 
 void Catalog::install(Manifest manifest) {
+  outlines_.forget_before(manifest.log_start.segment);
   ManifestPtr replaced = std::make_shared<const Manifest>(std::move(manifest));  // freed outside the lock
   const std::scoped_lock lock(mutex_);
   std::swap(manifest_, replaced);
@@ -97,6 +99,7 @@ MergeScope Catalog::merge_scope() const {
   const std::scoped_lock lock(mutex_);
   MergeScope scope{{manifest_, cuts_, std::max(merge_target(), manifest_->checkpoint.position.index)},
                    opened_at_};
+  scope.most.outlines = &outlines_;
   for (const SegmentSummary& segment : segments_) {
     if (segment.number < manifest_->log_start.segment) continue;
     scope.segments.push_back(segment);

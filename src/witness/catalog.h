@@ -62,6 +62,7 @@ class Catalog {
 
   const protocol::Index opened_at_;
   ReplacedPages replaced_;
+  LogOutlines outlines_;
   std::atomic<uint64_t> log_bytes_ = 0;
   std::atomic<uint64_t> written_bytes_ = 0;
   std::atomic<uint64_t> holds_taken_ = 0;

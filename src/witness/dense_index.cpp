@@ -65,6 +65,26 @@ Result<bool> DenseIndex::add(const protocol::Entry& entry, const EntryPlace& pla
   return true;
 }
 
+Result<bool> DenseIndex::add_outline(const protocol::Entry& entry) {
+  const std::optional<std::span<const Change>> changes = changes_if_pages_are_left_out(decoder_, entry);
+  if (!changes) return false;
+  const auto sort = [&](const Change& part) { return rest_.add_change(entry.position.index, part); };
+  for (const Change& change : *changes) {
+    if (!is_whole(change)) CCR_TRY(split_at_blocks(change, sort));
+  }
+  return true;
+}
+
+std::optional<std::span<const Change>> DenseIndex::changes_if_pages_are_left_out(
+    codec::Decoder& decoder, const protocol::Entry& entry) const {
+  const Result<std::span<const Change>> changes = decoder.outline(entry.pages(), page_count_);
+  const auto is_needed = [&](const Change& change) {
+    return is_whole(change) && !is_left_out(left_out_, change);
+  };
+  if (!changes || std::ranges::any_of(*changes, is_needed)) return std::nullopt;
+  return *changes;
+}
+
 void DenseIndex::note(protocol::Index index, const EntryPlace& place, const Change& change) {
   Stripe& stripe = stripes_[stripe_of(change)];
   if (stripe.runs_.empty() || stripe.runs_.back().index != index)

@@ -42,6 +42,11 @@ class DenseIndex {
 
   // False if the entry is not dense. All its changes are then left to the caller.
   Result<bool> add(const protocol::Entry& entry, const EntryPlace& place);
+  // The same for an entry without its whole pages. False if any of those is needed.
+  Result<bool> add_outline(const protocol::Entry& entry);
+  // From any thread, with a decoder of its own.
+  std::optional<std::span<const codec::Change>> changes_if_pages_are_left_out(
+      codec::Decoder& decoder, const protocol::Entry& entry) const;
   const Stripe& stripe(StripeNumber number) const;
 
  private:

@@ -169,11 +169,13 @@ class Recovery {
   LogEnd end_;
 };
 
-struct PlacedEntry {
-  Entry entry;
-  EntryPlace place;
-  Serial serial;
-};
+// Returns whether it was the range's last.
+bool add_if_in_range(PlacedEntry placed, const LogRange& range, std::vector<PlacedEntry>& entries) {
+  const protocol::Index index = placed.entry.position.index;
+  if (placed.serial < range.start.serial || is_dropped(range.cuts, placed.serial, index)) return false;
+  entries.push_back(std::move(placed));
+  return index >= range.through;
+}
 
 // Those of the range, as far as this segment has them.
 Result<std::vector<PlacedEntry>> read_segment(const Folder& folder, const LogRange& range,
@@ -188,13 +190,21 @@ Result<std::vector<PlacedEntry>> read_segment(const Folder& folder, const LogRan
     for (const Entry& entry : batch->entries) place.offset -= size_of(entry);
     for (Serial next = batch->first_serial(); Entry & entry : batch->entries) {
       place.offset += std::exchange(place.size, size_of(entry));
-      const Serial serial = next++;
-      const protocol::Index index = entry.position.index;
-      if (serial < range.start.serial || is_dropped(range.cuts, serial, index)) continue;
-      entries.push_back({std::move(entry), place, serial});
-      if (index >= range.through) return entries;
+      if (add_if_in_range({std::move(entry), place, next++}, range, entries)) return entries;
     }
     closed = batch->closes_segment;
+  }
+  return entries;
+}
+
+Result<std::vector<PlacedEntry>> recall_or_read(const Folder& folder, const LogRange& range,
+                                                SegmentNumber number, Pace& pace, const Recall& recall) {
+  std::optional<std::vector<PlacedEntry>> recalled = recall ? recall(number) : std::nullopt;
+  if (!recalled) return read_segment(folder, range, number, pace);
+  CCR_TRY(pace.admit(0));
+  std::vector<PlacedEntry> entries;
+  for (PlacedEntry& placed : *recalled) {
+    if (add_if_in_range(std::move(placed), range, entries)) break;
   }
   return entries;
 }
@@ -212,7 +222,7 @@ Result<LogStart> read_entries(const Folder& folder, const LogRange& range, Pace&
 }
 
 Result<LogStart> read_placed_entries(const Folder& folder, const LogRange& range, Pace& pace,
-                                     const PlacedVisit& visit) {
+                                     const PlacedVisit& visit, const Recall& recall) {
   Position last = range.after;
   if (last.index == range.through) return range.start;
   // Those past the range's end may fail, and nobody asks.
@@ -220,12 +230,12 @@ Result<LogStart> read_placed_entries(const Folder& folder, const LogRange& range
   for (SegmentNumber number = range.start.segment;; ++number) {
     while (number != range.start.segment && pace.is_urgent() && ahead.size() < kSegmentsAtOnce) {
       auto reading = start_async(
-          [&, later = number + ahead.size()] { return read_segment(folder, range, later, pace); });
+          [&, later = number + ahead.size()] { return recall_or_read(folder, range, later, pace, recall); });
       if (!reading) break;
       ahead.push_back(std::move(*reading));
     }
     const std::vector<PlacedEntry> entries =
-        CCR_TRY(ahead.empty() ? read_segment(folder, range, number, pace) : ahead.front().get());
+        CCR_TRY(ahead.empty() ? recall_or_read(folder, range, number, pace, recall) : ahead.front().get());
     if (!ahead.empty()) ahead.pop_front();
     for (const auto& [entry, place, serial] : entries) {
       if (!entry.follows(last))

@@ -57,9 +57,16 @@ struct EntryPlace {
   uint64_t offset = 0;
   uint64_t size = 0;  // with its header
 };
+struct PlacedEntry {
+  protocol::Entry entry;
+  EntryPlace place;
+  Serial serial;
+};
+// All of a segment's entries, if it need not be read. Several threads call it at once.
+using Recall = std::function<std::optional<std::vector<PlacedEntry>>(SegmentNumber)>;
 using PlacedVisit = std::function<Result<>(const protocol::Entry&, const EntryPlace&)>;
 Result<LogStart> read_placed_entries(const Folder& folder, const LogRange& range, Pace& pace,
-                                     const PlacedVisit& visit);
+                                     const PlacedVisit& visit, const Recall& recall = {});
 Result<protocol::Entry> reread_entry(const Folder& folder, protocol::Index index, const EntryPlace& place,
                                      AlignedBuffer& buffer, Pace& pace);
 

@@ -20,7 +20,8 @@ using protocol::Entry;
 constexpr size_t kLeastSorters = 3;
 constexpr uint64_t kBandBytes = 4 * kMiB;  // of scratch files
 constexpr size_t kLeastBandsPerThread = 4;
-constexpr size_t kStripesInMemory = 32;  // 256 MiB, if all their blocks change
+constexpr size_t kStripesInMemory = 32;          // 256 MiB, if all their blocks change
+constexpr ptrdiff_t kLeastEntriesPerReread = 4;  // else it is quicker to read the segment in one go
 
 constexpr Duration kHurryCheckInterval = 10ms;
 
@@ -196,19 +197,37 @@ Result<> Replay::read_log() {
   const double share_per_entry =
       plan_.first_pass_share / std::max<double>(range.through - range.after.index, 1);
   EntryPipeline pipeline(sorters_, sorters_.size() - 1, checkpoint_.streams, pace_);
-  const auto take_in = [&](const Entry& entry, const EntryPlace& place) -> Result<> {
+  AlignedBuffer buffer;
+  const auto take_in = [&](Entry entry, const EntryPlace& place) -> Result<> {
     checkpoint_.position = entry.position;
 
     pace_.report(share_per_entry * static_cast<double>(entry.position.index - range.after.index));
+    if (is_outline(entry, place)) {
+      if (CCR_TRY(dense_.add_outline(entry))) return pipeline.add(entry, false);
+      entry = CCR_TRY(reread_entry(folder_, entry.position.index, place, buffer, pace_));
+    }
     const bool is_dense = CCR_TRY(dense_.add(entry, place));
     return pipeline.add(entry, !is_dense);
   };
-  rest_of_log_ = CCR_TRY(read_placed_entries(folder_, range, pace_, take_in));
+  rest_of_log_ =
+      CCR_TRY(read_placed_entries(folder_, range, pace_, take_in, std::bind_front(&Replay::recall, this)));
   CCR_TRY(sorters_.back().finish());
   CCR_TRY(pipeline.finish());
   is_sorted_ = std::ranges::none_of(sorters_, &ChangeSorter::has_given_up);
   if (!is_sorted_) std::ranges::for_each(sorters_, &ChangeSorter::give_up);
   return {};
+}
+
+std::optional<std::vector<PlacedEntry>> Replay::recall(SegmentNumber segment) const {
+  if (plan_.outlines == nullptr || !plan_.left_out) return std::nullopt;
+  std::optional<std::vector<PlacedEntry>> entries = plan_.outlines->recall(segment);
+  codec::Decoder decoder;
+  const auto needs_pages = [&](const PlacedEntry& placed) {
+    return !dense_.changes_if_pages_are_left_out(decoder, placed.entry);
+  };
+  if (entries && kLeastEntriesPerReread * std::ranges::count_if(*entries, needs_pages) > std::ssize(*entries))
+    entries.reset();
+  return entries;
 }
 
 Result<> Replay::read_blocks(Blocks which, const Visit& visit) const {

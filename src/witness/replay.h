@@ -6,6 +6,7 @@
 
 #include "witness/dense_index.h"
 #include "witness/image_file.h"
+#include "witness/log_outlines.h"
 
 namespace ccr::witness {
 
@@ -18,6 +19,7 @@ struct ReplayPlan {
   // Pages that later entries replace. They come out as zeros, or as they were if their block has no other
   // change.
   std::shared_ptr<const PageSets> left_out{};
+  const LogOutlines* outlines = nullptr;                // spare it the reading of those
   std::function<bool(PageNumber)> is_replaced_later{};  // needed if it ends before the copy is exact
   double first_pass_share = 0.5;                        // of the whole work, for the reports of progress
 
@@ -48,6 +50,7 @@ class Replay {
  private:
   class StripeBuilder;
 
+  std::optional<std::vector<PlacedEntry>> recall(SegmentNumber segment) const;
   std::vector<StripeNumber> stripes_with(Blocks which) const;
   bool has_changes(StripeNumber stripe) const;
   std::vector<std::span<const StripeNumber>> bands_of(std::span<const StripeNumber> stripes) const;

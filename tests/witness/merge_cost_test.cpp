@@ -1,6 +1,8 @@
 // When merges come, and what they write, for guests of 4 MiB of noise.
 #include <fcntl.h>
 
+#include <fstream>
+
 #include "tests/witness/fixture.h"
 #include "tests/witness/simulated_disk.h"
 #include "witness/manifest.h"
@@ -15,6 +17,13 @@ constexpr PageNumber kUsedPages = kUsedBlocks * kPagesPerBlock;
 constexpr uint64_t kStateBytes = kUsedPages * kPageSize;
 constexpr Options kFrugal{
     .log_limit = kMiB, .open_async_writer = open_no_writer, .merges_only_if_it_pays = true};
+
+uint64_t bytes_read_by_process() {
+  std::string label;
+  uint64_t bytes = 0;
+  std::ifstream("/proc/self/io") >> label >> bytes;
+  return bytes;
+}
 
 class MergeCost : public StoreTest {
  protected:
@@ -42,6 +51,23 @@ class MergeCost : public StoreTest {
     for (int left = 32; left > 0; --left) replace(writer, next_page_++ % kUsedPages);
     const PageNumber page = random_() % kUsedPages;
     writer.check(page, codec::hash_page(moment_.pages[page]->data()));
+  }
+
+  // With changes beyond the swept pages, which only a merge brings to the image.
+  void sweep_and_stray(codec::DeltaWriter& writer) {
+    sweep(writer);
+    const PageNumber page = kUsedPages + kPagesPerBlock - 8 + random_() % 16;
+    const protocol::Index index = moment_.entry.position.index;
+    if (index % 16 == 0) return replace(writer, 2 * kUsedPages + index);
+    if (index % 16 == 1) {
+      moment_.pages.erase(moment_.pages.lower_bound(page), moment_.pages.lower_bound(page + 3));
+      return writer.zero(page, 3);
+    }
+    const Bytes before = moment_.pages.contains(page) ? *moment_.pages[page] : Bytes(kPageSize);
+    auto after = std::make_shared<Bytes>(before);
+    (*after)[random_() % kPageSize] = random_() | 1;
+    writer.page(page, before.data(), after->data());
+    moment_.pages[page] = after;
   }
 
   void scatter(codec::DeltaWriter& writer) {
@@ -94,6 +120,7 @@ class MergeCost : public StoreTest {
   Result<> check() { return check_snapshot(*store_, moment_); }
 
   static constexpr auto kSweep = &MergeCost::sweep;
+  static constexpr auto kSweepAndStray = &MergeCost::sweep_and_stray;
   static constexpr auto kScatter = &MergeCost::scatter;
 
   std::mt19937_64 random_{1};
@@ -127,6 +154,16 @@ TEST_F(MergeCost, ASweepLeavesItsPagesInTheLog) {
   EXPECT_LT(most_disk_bytes_, 3 * kStateBytes + 2 * kFrugal.log_limit);
   ASSERT_OK(check());
   ASSERT_OK(reopen({.check_at_once = true}));
+  ASSERT_OK(check());
+}
+
+TEST_F(MergeCost, ASweepsMergesReadOnlyThePagesThatTheyKeep) {
+  const uint64_t before = bytes_read_by_process();
+  ASSERT_OK(run(6 * kStateBytes, kSweepAndStray));
+  const uint64_t read = bytes_read_by_process() - before;
+  EXPECT_GT(read, 0);
+  EXPECT_LT(read, 2 * kStateBytes);
+  EXPECT_LT(most_disk_bytes_, 3 * kStateBytes);
   ASSERT_OK(check());
 }
 
