@@ -8,7 +8,7 @@ void CcrMethod::encode(const Epoch& epoch, Bytes& out) {
   for (const Bytes& raw : epoch.raw_deltas) {
     const size_t start = out.size();
     Writer(out).fixed(uint32_t{0});
-    CCR_CHECK(encoder_.encode(raw, page_count_, effort_, out));
+    CCR_CHECK(encoder_.encode(raw, page_count_, effort_, out, codec::Checks::kSent, form_));
     const uint32_t size = out.size() - start - sizeof size;
     std::memcpy(&out[start], &size, sizeof size);
   }

@@ -11,8 +11,8 @@ namespace ccr::codecs {
 
 class CcrMethod : public Method {
  public:
-  CcrMethod(const BaseImage& image, codec::Effort effort)
-      : page_count_(image.bytes.size() / kPageSize), effort_(effort) {}
+  CcrMethod(const BaseImage& image, codec::Effort effort, codec::Form form = codec::Form::kPacked)
+      : page_count_(image.bytes.size() / kPageSize), effort_(effort), form_(form) {}
 
   void encode(const Epoch& epoch, Bytes& out) override;
   Result<> decode(ByteView encoded, Replica& replica) override;
@@ -23,6 +23,7 @@ class CcrMethod : public Method {
 
   PageNumber page_count_;
   codec::Effort effort_;
+  codec::Form form_;
   codec::Simd simd_ = codec::best_simd();
   codec::Encoder encoder_;
   codec::Decoder decoder_;

@@ -8,6 +8,8 @@ namespace {
 
 std::vector<NamedMethod> all_methods(const BaseImage& image) {
   std::vector<NamedMethod> methods = known_methods(image);
+  methods.push_back(
+      {"ccr for 0.4.0", std::make_unique<CcrMethod>(image, codec::Effort::kThorough, codec::Form::kPaged)});
   methods.push_back({"ccr light", std::make_unique<CcrMethod>(image, codec::Effort::kLight)});
   methods.push_back({"ccr thorough", std::make_unique<CcrMethod>(image, codec::Effort::kThorough)});
   return methods;

@@ -37,7 +37,7 @@ void encode_block(const uint8_t* block, const PageSet& wanted, Bytes& out) {
     pages.push_back({contents, stride});
   }
   Writer(out).fixed(present);
-  write_pages(pages, Packing::kCompressed, out);
+  PageWriter().write(pages, Packing(), out);
 }
 
 Result<PageSet> decode_block(ByteView encoded, uint8_t* block) {

@@ -17,16 +17,19 @@ inline constexpr size_t kMaxFlatDeltaSize = kMaxRawDeltaSize / 3;
 
 // How much CPU to spend on saving bytes. A Decoder need not know which was chosen.
 enum class Effort : uint8_t {
-  kNone,      // only what changed is sent, and none of it is compressed
-  kLight,     // sparse changes are compressed, and dense records packed into columns
+  kNone,      // only what changed is sent, and only many pages of records are packed
+  kLight,     // sparse changes are compressed
   kThorough,  // dense pages too
 };
 
 // A replica that fails a page's check is refilled from the primary, so the checks need a trusted one.
 enum class Checks : uint8_t { kSent, kLeftOut };
 
-// Whether records of lines go as they are, which no host of 0.4.0 can read, or become patches.
-enum class Form : uint8_t { kPaged, kFlat };
+enum class Form : uint8_t {
+  kPaged,   // all that a host of 0.4.0 can read
+  kPacked,  // pages of records may also go as packed fields
+  kFlat,    // and records of lines go as they are, and not as patches
+};
 
 // By its text, which is all that a replica tells its primary.
 inline constexpr std::string_view kFailedCheck = "differs from the primary's";

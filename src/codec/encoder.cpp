@@ -34,6 +34,13 @@ bool is_dense(const Record& record) {
 
 bool is_lines(const Record& record) { return record.kind == RawKind::kLines; }
 
+// Packing fields takes less time than the bytes that it saves would further on, so it needs no effort.
+Packing choose_packing(Effort effort, Form form, size_t dense_count) {
+  const bool are_few = dense_count <= kFewDensePages;
+  const bool compresses = effort >= Effort::kThorough || (effort == Effort::kLight && are_few);
+  return {compresses, form != Form::kPaged && (compresses || !are_few)};
+}
+
 // The streams of one encoded delta, before compression.
 class Streams {
  public:
@@ -99,16 +106,16 @@ class Streams {
     return lines != 0 && reader.finished();
   }
 
-  void write(Effort effort, Packing packing, Bytes& out) const {
+  void write(Effort effort, Packing packing, Bytes& out) {
     const auto unless_stored = [&](Search search) {
       return effort == Effort::kNone ? Search::kNothing : search;
     };
-    out.push_back(version_);
+    out.push_back(packing.may_use_fields ? kFlatDeltaVersion : version_);
     write_stream(places_, unless_stored(Search::kFrequencies), out);
     write_stream(steps_, unless_stored(Search::kFrequencies), out);
     write_stream(masks_, unless_stored(Search::kRepeats), out);
     write_stream(values_, unless_stored(Search::kRepeats), out);
-    write_pages(pages_, packing, out);
+    page_writer_.write(pages_, packing, out);
   }
 
  private:
@@ -124,6 +131,7 @@ class Streams {
 
   Bytes places_, steps_, masks_, values_;
   std::vector<WholePage> pages_;
+  PageWriter page_writer_;
   PageNumber last_page_ = 0;
   uint8_t version_ = kDeltaVersion;
 };
@@ -139,12 +147,7 @@ class Encoder::State {
     if (checks == Checks::kLeftOut)
       std::erase_if(records_, [](const Record& record) { return record.kind == RawKind::kCheck; });
     if (records_.empty()) return {};
-    const auto dense_count = static_cast<size_t>(std::ranges::count_if(records_, is_dense));
-    const bool compresses =
-        effort == Effort::kThorough || (effort == Effort::kLight && dense_count <= kFewDensePages);
-    packing_ = compresses                 ? Packing::kCompressed
-               : effort == Effort::kLight ? Packing::kNarrowed
-                                          : Packing::kStored;
+    packing_ = choose_packing(effort, form, std::ranges::count_if(records_, is_dense));
     form_ = form;
     layout_ = {};
     sweep_next_.reset();
@@ -241,7 +244,7 @@ class Encoder::State {
   // Whether a page like the last one sampled is better sent whole.
   bool is_overwritten(const Difference& difference) const {
     if (difference.byte_count <= kAlwaysPatchBytes) return false;
-    if (packing_ != Packing::kCompressed) return true;
+    if (!packing_.compresses) return true;
     // Without columns to gain, the lines that changed compress as well as the page does.
     if (layout_.stride == 0 && count_bits(difference.lines) < kNearlyAllLines) return false;
     // A patch pays for its masks too, so it must have clearly fewer bytes to win.
@@ -254,11 +257,11 @@ class Encoder::State {
   }
 
   void sample(const uint8_t* page) {
-    if (packing_ != Packing::kStored) layout_ = find_layout(simd_, page, layout_.stride);
+    if (packing_.compresses || packing_.may_use_fields) layout_ = find_layout(simd_, page, layout_.stride);
   }
 
   const Simd simd_ = best_simd();
-  Packing packing_ = Packing::kCompressed;
+  Packing packing_;
   Form form_ = Form::kPaged;
   Layout layout_{};                       // of the last page sampled
   std::optional<PageNumber> sweep_next_;  // the page after the last one that was overwritten

@@ -27,7 +27,7 @@ struct RawHeader {
 };
 
 inline constexpr uint8_t kDeltaVersion = 0xd1;
-inline constexpr uint8_t kFlatDeltaVersion = 0xd2;  // has Step::kLines, which 0.4.0 does not know
+inline constexpr uint8_t kFlatDeltaVersion = 0xd2;  // may have lines or fields, which 0.4.0 does not know
 
 // An encoded delta has one step for each change that is not a patch, and one for each line of a patch.
 enum class Step : uint8_t {

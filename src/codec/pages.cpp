@@ -1,8 +1,9 @@
 #include "codec/pages.h"
 
 #include <algorithm>
+#include <cmath>
 
-#include "codec/columns.h"
+#include "codec/fields.h"
 #include "codec/narrow.h"
 #include "codec/stream.h"
 
@@ -10,6 +11,8 @@ namespace ccr::codec {
 namespace {
 
 constexpr size_t kMaxBatchPages = 32;  // one zstd block, which stays in the cache
+constexpr double kAlike = 0.05;
+constexpr int kBatchesPerTrial = 32;
 
 struct Batch {
   size_t stride;
@@ -33,9 +36,10 @@ std::vector<Batch> make_batches(ByteView stride_units) {
 }
 
 struct Scratch {
-  Bytes records = Bytes(kMaxBatchPages * kPageSize);
+  Bytes records = Bytes(kMaxBatchPages * kPageSize + kFieldsSlack);
   Bytes columns = Bytes(kMaxBatchPages * kPageSize);
   Narrowed<Bytes> parts;
+  Fields<Bytes> fields;
 };
 
 Scratch& thread_scratch() {
@@ -43,29 +47,46 @@ Scratch& thread_scratch() {
   return scratch;
 }
 
-void write_records(ByteView records, size_t stride, Packing packing, Bytes& out) {
-  Scratch& scratch = thread_scratch();
-  to_columns(records, stride, scratch.columns.data());
-  static const Simd simd = best_simd();
-  narrow(simd, {scratch.columns.data(), records.size()}, records.size() / stride, scratch.parts);
-  write_stream(scratch.parts.forms, Search::kRepeats, out);
-  const Search search = packing == Packing::kCompressed ? Search::kFrequencies : Search::kNothing;
-  write_stream(scratch.parts.planes, search, out);
-  write_stream(scratch.parts.noise, Search::kNothing, out);
-  write_stream(scratch.parts.wide, search, out);
+Simd simd() {
+  static const Simd best = best_simd();
+  return best;
 }
 
-void write_batch(const Batch& batch, std::span<const WholePage> pages, Packing packing, Bytes& out) {
-  if (packing != Packing::kCompressed && batch.stride == 0) {
-    begin_stored_stream(batch.size(), out);
-    for (const size_t page : batch.pages) append(out, {pages[page].contents, kPageSize});
-    return;
-  }
+void write_columns(ByteView records, size_t stride, Bytes& out) {
+  Scratch& scratch = thread_scratch();
+  to_columns(records, stride, scratch.columns.data());
+  narrow(simd(), {scratch.columns.data(), records.size()}, records.size() / stride, scratch.parts);
+  write_stream(scratch.parts.forms, Search::kRepeats, out);
+  write_stream(scratch.parts.planes, Search::kFrequencies, out);
+  write_stream(scratch.parts.noise, Search::kNothing, out);
+  write_stream(scratch.parts.wide, Search::kFrequencies, out);
+}
+
+// Letters halve so quickly that it pays with any effort.
+void write_fields(ByteView records, size_t stride, Bytes& out) {
+  Fields<Bytes>& fields = thread_scratch().fields;
+  pack_fields(simd(), records, stride, fields);
+  begin_stored_stream(0, out);  // where columns have their forms
+  write_stream(fields.numbers, Search::kNothing, out);
+  write_stream(fields.letters, Search::kBytes, out);
+}
+
+ByteView gather(const Batch& batch, std::span<const WholePage> pages) {
   uint8_t* const start = thread_scratch().records.data();
   uint8_t* end = start;
   for (const size_t page : batch.pages) end = std::copy_n(pages[page].contents, kPageSize, end);
-  if (batch.stride != 0) return write_records({start, end}, batch.stride, packing, out);
-  write_stream({start, end}, Search::kRepeats, out);
+  return {start, end};
+}
+
+Result<ByteView> read_fields(Reader& reader, size_t size, size_t stride) {
+  Scratch& scratch = thread_scratch();
+  Fields<ByteView> fields;
+  fields.numbers = CCR_TRY(read_stream(reader, 2 * size, scratch.fields.numbers));
+  fields.letters = CCR_TRY(read_stream(reader, size, scratch.fields.letters));
+  const std::span records(scratch.records.data(), size);
+  if (!unpack_fields(simd(), fields, stride, records))
+    return fail("the fields of a batch of pages are malformed");
+  return records;
 }
 
 Result<ByteView> read_records(Reader& reader, size_t size, size_t stride) {
@@ -73,6 +94,7 @@ Result<ByteView> read_records(Reader& reader, size_t size, size_t stride) {
   Scratch& scratch = thread_scratch();
   Narrowed<ByteView> parts;
   parts.forms = CCR_TRY(read_stream(reader, size, scratch.parts.forms));
+  if (parts.forms.empty()) return read_fields(reader, size, stride);
   parts.planes = CCR_TRY(read_stream(reader, size, scratch.parts.planes));
   parts.noise = CCR_TRY(read_stream(reader, size, scratch.parts.noise));
   parts.wide = CCR_TRY(read_stream(reader, size, scratch.parts.wide));
@@ -100,12 +122,40 @@ Result<> read_batch(Reader& reader, const Batch& batch, std::span<uint8_t* const
 
 }  // namespace
 
-void write_pages(std::span<const WholePage> pages, Packing packing, Bytes& out) {
+void PageWriter::write(std::span<const WholePage> pages, Packing packing, Bytes& out) {
   if (pages.empty()) return;
   Bytes stride_units;
   for (const WholePage& page : pages) stride_units.push_back(page.stride / kStrideUnit);
-  write_stream(stride_units, packing == Packing::kCompressed ? Search::kRepeats : Search::kNothing, out);
-  for (const Batch& batch : make_batches(stride_units)) write_batch(batch, pages, packing, out);
+  write_stream(stride_units, packing.compresses ? Search::kRepeats : Search::kNothing, out);
+  for (const Batch& batch : make_batches(stride_units)) {
+    if (batch.stride != 0) {
+      write_records(gather(batch, pages), batch.stride, packing, out);
+    } else if (packing.compresses) {
+      write_stream(gather(batch, pages), Search::kRepeats, out);
+    } else {
+      begin_stored_stream(batch.size(), out);
+      for (const size_t page : batch.pages) append(out, {pages[page].contents, kPageSize});
+    }
+  }
+}
+
+void PageWriter::write_records(ByteView records, size_t stride, Packing packing, Bytes& out) {
+  if (!packing.may_use_fields) return write_columns(records, stride, out);
+  const size_t start = out.size();
+  write_fields(records, stride, out);
+  if (!packing.compresses) return;
+
+  const size_t size = out.size() - start;
+  const double share = static_cast<double>(size) / static_cast<double>(records.size());
+  if (stride == trial_.stride && std::abs(share - trial_.share) <= kAlike * share &&
+      --trial_.batches_left > 0)
+    return;
+  Bytes columns;
+  write_columns(records, stride, columns);
+  trial_ = {stride, share, columns.size() >= size ? kBatchesPerTrial : 0};
+  if (columns.size() >= size) return;
+  out.resize(start);
+  append(out, columns);
 }
 
 Result<std::vector<const uint8_t*>> find_pages(Reader& reader, std::span<uint8_t* const> destinations) {

@@ -20,8 +20,14 @@ constexpr int kLevel = 1;
 constexpr Tuning kForRepeats{.min_size = 96};
 constexpr Tuning kForFrequencies{
     .min_size = 512, .min_match = 7, .hash_log = 10, .step = 16, .min_size_to_split = 16 * kKiB};
+constexpr Tuning kForBytes{.min_size = 512, .min_match = 7, .hash_log = 6, .step = 4096};
 constexpr size_t kMinBlockSize = kKiB;
 constexpr size_t kSearchStep = 32;
+
+const Tuning& tuning_for(Search search) {
+  if (search == Search::kRepeats) return kForRepeats;
+  return search == Search::kFrequencies ? kForFrequencies : kForBytes;
+}
 
 ZSTD_CCtx* compression_context(const Tuning& tuning) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
@@ -85,7 +91,7 @@ bool append_frame(ByteView bytes, const Tuning& tuning, Bytes& out) {
 }  // namespace
 
 void write_stream(ByteView bytes, Search search, Bytes& out) {
-  const Tuning& tuning = search == Search::kRepeats ? kForRepeats : kForFrequencies;
+  const Tuning& tuning = tuning_for(search);
   if (search != Search::kNothing && bytes.size() >= tuning.min_size) {
     const size_t start = out.size();
     Writer(out).varint(bytes.size() << 1 | 1);

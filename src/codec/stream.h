@@ -10,6 +10,7 @@ namespace ccr::codec {
 // What zstd looks for. A stream is stored anyway if it is short, or does not shrink.
 enum class Search : uint8_t {
   kNothing,
+  kBytes,        // only common bytes
   kFrequencies,  // common bytes, and only long repeats: twice as fast on bytes that rarely repeat
   kRepeats,
 };

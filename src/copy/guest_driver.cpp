@@ -87,13 +87,13 @@ void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
   const codec::Checks checks = primary.dispute().is_open() ? codec::Checks::kLeftOut : codec::Checks::kSent;
   while (!garbled_ && (primary.has_room() || primary.stopping())) {
     const codec::Effort effort = throttle_.effort(now);
-    // Patches compress better, and are all that a host of 0.4.0 can read. A fixed epoch outgrows the log.
-    const bool is_flat =
-        effort == codec::Effort::kNone && primary.has_notaries() && spec_.fixed_epoch_ns == 0;
-    guest_->set_logs_lines(is_flat);
+    // Patches compress better than lines, and a fixed epoch outgrows their log.
+    const bool is_flat = effort == codec::Effort::kNone && spec_.fixed_epoch_ns == 0;
+    codec::Form form = codec::Form::kPaged;
+    if (primary.has_notaries()) form = is_flat ? codec::Form::kFlat : codec::Form::kPacked;
+    guest_->set_logs_lines(form == codec::Form::kFlat);
     const auto take = [&](const OpenEpoch::Piece& piece) { take_piece(piece, effort, primary, now); };
-    const Result<bool> advanced =
-        epoch_.advance({effort, checks, std::ref(take), is_flat ? codec::Form::kFlat : codec::Form::kPaged});
+    const Result<bool> advanced = epoch_.advance({effort, checks, std::ref(take), form});
     if (!advanced) {
       garbled_ = true;
       primary.on_crash({advanced.error().message}, now);

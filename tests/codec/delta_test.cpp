@@ -19,7 +19,7 @@ class Delta : public testing::Test {
 
   Bytes encode(Effort effort) {
     Bytes encoded;
-    EXPECT_TRUE(encoder.encode(raw(), kPages, effort, encoded));
+    EXPECT_TRUE(encoder.encode(raw(), kPages, effort, encoded, Checks::kSent, form));
     return encoded;
   }
 
@@ -64,6 +64,7 @@ class Delta : public testing::Test {
   Bytes replica = primary;
   Bytes buffer = Bytes(kMaxRawDeltaSize);
   DeltaWriter writer{buffer, best_simd()};
+  Form form = Form::kPacked;
   Encoder encoder;
   Decoder decoder;
 };
@@ -71,6 +72,7 @@ class Delta : public testing::Test {
 TEST_F(Delta, RandomChangesInAnyOrderRoundTrip) {
   constexpr Effort kEfforts[] = {Effort::kNone, Effort::kLight, Effort::kThorough};
   for (int round = 0; round < 1500; ++round) {
+    form = round % 2 == 0 ? Form::kPaged : Form::kPacked;
     write_random_delta();
     ASSERT_TRUE(apply_delta(decoder, encode(kEfforts[round % 3]), replica));
     ASSERT_EQ(replica, primary) << "round " << round;
@@ -111,9 +113,41 @@ TEST_F(Delta, ShiftedEntriesCostOnlyTheNewOne) {
 TEST_F(Delta, NewRecordsShrinkWithAnyEffortAndTextOnlyWhenThorough) {
   for (const Effort effort : {Effort::kNone, Effort::kLight, Effort::kThorough}) {
     primary = records(random, primary.size(), 40);
-    EXPECT_EQ(replicate(effort) < primary.size() / 4, effort != Effort::kNone);
+    EXPECT_LT(replicate(effort), primary.size() / 4);
     primary = text(random, primary.size());
     EXPECT_EQ(replicate(effort) < primary.size() / 4, effort == Effort::kThorough);
+  }
+}
+
+TEST_F(Delta, AnOldHostGetsNoFields) {
+  primary = records(random, primary.size(), 40);
+  replicate(Effort::kLight);
+  EXPECT_EQ(encode(Effort::kLight)[0], kFlatDeltaVersion);
+  form = Form::kPaged;
+  EXPECT_GT(encode(Effort::kLight).size(), primary.size());
+  EXPECT_EQ(encode(Effort::kThorough)[0], kDeltaVersion);
+}
+
+TEST_F(Delta, ThoroughEffortTakesTheSmallerOfFieldsAndColumns) {
+  for (const bool has_outliers : {false, true, false}) {
+    for (uint32_t at = 0, time = 0; at < primary.size(); at += 32) {
+      const std::array<uint32_t, 8> record{time += random() % 1000,
+                                           has_outliers && random() % 50 == 0 ? ~time : 0,
+                                           3,
+                                           4 << 8,
+                                           5 << 16,
+                                           6 << 24,
+                                           ~0U};
+      std::memcpy(&primary[at], &record, sizeof record);
+    }
+    replica = noise(random, replica.size());
+    form = Form::kPacked;
+    const size_t size = replicate(Effort::kThorough);
+    const size_t as_fields = encode(Effort::kLight).size();
+    form = Form::kPaged;
+    const size_t as_columns = encode(Effort::kThorough).size();
+    EXPECT_EQ(as_columns < as_fields, has_outliers);
+    EXPECT_EQ(size, std::min(as_columns, as_fields));
   }
 }
 

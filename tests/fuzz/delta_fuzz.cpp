@@ -1,6 +1,7 @@
 // Gives the same bytes to each reader in the codec. What the encoder accepts, the decoder must accept too.
 #include "codec/compress.h"
 #include "codec/delta.h"
+#include "codec/fields.h"
 #include "codec/lines.h"
 #include "codec/replies.h"
 #include "codec/stream.h"
@@ -67,6 +68,20 @@ void code_as_replies(ByteView input) {
   if (const auto replies = decode_replies(reader.rest(), delta, size)) CCR_CHECK(replies->size() == size);
 }
 
+// First as the start of a page of records, and then as their packed fields.
+void code_as_fields(ByteView input) {
+  static const Simd simd = best_simd();
+  const size_t stride = kMinStride + input.size() * kStrideUnit % (kMaxStride - kMinStride + kStrideUnit);
+  Bytes records(input.begin(), input.end()), unpacked(kPageSize + kFieldsSlack);
+  records.resize(unpacked.size());
+  const std::span page(unpacked.data(), kPageSize);
+  Fields<Bytes> fields;
+  pack_fields(simd, {records.data(), kPageSize}, stride, fields);
+  CCR_CHECK(unpack_fields(simd, {fields.numbers, fields.letters}, stride, page));
+  CCR_CHECK(std::equal(page.begin(), page.end(), records.begin()));
+  unpack_fields(simd, {input, input}, stride, page);
+}
+
 void fuzz(ByteView input) {
   static Encoder encoder;
   static Decoder decoder;
@@ -75,6 +90,7 @@ void fuzz(ByteView input) {
   Bytes out;
   compare_lines_with_patches(input);
   code_as_replies(input);
+  code_as_fields(input);
   for (const Form form : {Form::kPaged, Form::kFlat}) {
     if (encoder.encode(input, kPageCount, Effort::kThorough, out, Checks::kSent, form))
       CCR_CHECK(decode_and_apply(out));
