@@ -105,7 +105,8 @@ Result<> Recorder::collect_chunks(uint64_t request) {
 Result<> Recorder::apply(ByteView raw_delta) {
   const PageNumber page_count = copy_.size() / kPageSize;
   Bytes encoded;
-  CCR_TRY(encoder_.encode(raw_delta, page_count, codec::Effort::kLight, encoded));
+  CCR_TRY(encoder_.encode(raw_delta, page_count, codec::Effort::kThorough, encoded));
+  guest_->set_sweeps(encoder_.wanted_sweeps());
   for (const codec::Change& change : CCR_TRY(decoder_.decode(encoded, page_count))) {
     for (PageNumber number = change.page; number < change.page + change.count; ++number) {
       uint8_t* const page = copy_.data() + number * kPageSize;

@@ -140,6 +140,7 @@ void GuestProcess::set_pacing(const Pacing& pacing) {
 }
 
 void GuestProcess::set_logs_lines(bool is_wanted) { update(state_->shared.control.logs_lines, is_wanted); }
+void GuestProcess::set_sweeps(codec::Sweeps sweeps) { update(state_->shared.control.sweeps, sweeps); }
 
 // A guest that sleeps until its timer must hear of a leap forward.
 void GuestProcess::set_unix_offset(Duration offset) {

@@ -19,6 +19,7 @@
 #include "channel/program.h"
 #include "channel/refusal.h"
 #include "channel/settings.h"
+#include "codec/diff.h"
 
 namespace ccr::channel {
 
@@ -115,6 +116,7 @@ class GuestProcess {
   void set_pacing(const Pacing& pacing);
   // Whether its next epochs may have records of lines. They cost far less CPU, and compress less well.
   void set_logs_lines(bool is_wanted);
+  void set_sweeps(codec::Sweeps sweeps);
   void set_unix_offset(Duration offset);
   void set_generation(uint64_t generation);  // before it first runs; 0 unless set. See channel/generation.h
   uint64_t request_epoch();  // closes one at the next callback boundary, even if empty or paused; from 1

@@ -66,7 +66,8 @@ struct alignas(64) Control {
   std::atomic<uint32_t> unfilled_blocks;  // at the end of a parked guest's image
   std::atomic<int64_t> unix_offset_ns;    // from version 2; see GuestOptions
   std::atomic<uint64_t> generation;       // from version 3; see channel/generation.h
-  std::atomic<bool> logs_lines;           // the host can undo a LineLog, and wants records of lines
+  std::atomic<codec::Sweeps> sweeps;
+  std::atomic<bool> logs_lines;  // the host can undo a LineLog, and wants records of lines
 };
 static_assert(sizeof(Control) == 128, "guests of version 1 have it so");
 

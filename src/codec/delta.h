@@ -5,9 +5,8 @@
 #include <memory>
 #include <string_view>
 
-#include "base/bytes.h"
 #include "base/error.h"
-#include "base/page.h"
+#include "codec/diff.h"
 
 namespace ccr::codec {
 
@@ -44,6 +43,9 @@ class Encoder {
   // be at or past `page_count`. An empty delta appends nothing.
   Result<> encode(ByteView raw, PageNumber page_count, Effort effort, Bytes& out,
                   Checks checks = Checks::kSent, Form form = Form::kPaged);
+  // What to ask of the guest. It takes four times as long to trust its sweeps after each that was no
+  // overwriting.
+  Sweeps wanted_sweeps() const;
 
  private:
   class State;

@@ -45,9 +45,24 @@ Simd best_simd() {
 
 uint64_t hash_page(const uint8_t* page) { return std::max<uint64_t>(XXH3_64bits(page, kPageSize), 1); }
 
-void DeltaWriter::page(PageNumber page, const uint8_t* before, const uint8_t* after) {
+bool SweepFinder::is_in_sweep(PageNumber page, const Difference& difference) {
+  if (difference.byte_count <= kAlwaysPatchBytes || count_bits(difference.lines) < kNearlyAllLines)
+    return false;
+  note_whole(page);
+  return length_ > 2;
+}
+
+void SweepFinder::note_whole(PageNumber page) {
+  length_ = page == next_ ? length_ + 1 : 1;
+  next_ = page + 1;
+}
+
+void DeltaWriter::page(PageNumber page, const uint8_t* before, const uint8_t* after, Sweeps sweeps) {
   const Difference difference = compare_page(simd_, before, after);
-  if (difference.byte_count > kMaxSparseBytes) {
+  if (sweeps == Sweeps::kWhole && sweep_.is_in_sweep(page, difference) &&
+      page % SweepFinder::kSamplePages != 0) {
+    whole(page, after);
+  } else if (difference.byte_count > kMaxSparseBytes) {
     std::copy_n(after, kPageSize, std::copy_n(before, kPageSize, body()));
     finish_record(page, RawKind::kDense, 2 * kPageSize);
   } else if (difference.lines != 0) {

@@ -14,6 +14,25 @@ Simd best_simd();  // asks the CPU each time
 // Never 0, and the same on every CPU. `page` has kPageSize bytes.
 uint64_t hash_page(const uint8_t* page);
 
+struct Difference;
+
+// Finds runs of pages that have changed all over. A guest and its host each have one, and see the same runs.
+class SweepFinder {
+ public:
+  static constexpr PageNumber kSamplePages = 16;
+
+  // For each dense page of a delta, in order. Whether it is such a page, and follows two others.
+  bool is_in_sweep(PageNumber page, const Difference& difference);
+  void note_whole(PageNumber page);
+
+ private:
+  PageNumber next_ = 0;
+  uint32_t length_ = 0;
+};
+
+// While its host has no use for the old contents of a sweep's pages, a guest sends only samples of them.
+enum class Sweeps : uint8_t { kWithOldPages, kWhole };
+
 // Appends changes to a buffer. They take effect in the order written. Ascending pages encode best.
 // Every call needs has_room().
 class DeltaWriter {
@@ -23,7 +42,8 @@ class DeltaWriter {
   DeltaWriter(std::span<uint8_t> buffer, Simd simd) : buffer_(buffer), simd_(simd) {}
 
   // These three append nothing if no byte differs.
-  void page(PageNumber page, const uint8_t* before, const uint8_t* after);
+  void page(PageNumber page, const uint8_t* before, const uint8_t* after,
+            Sweeps sweeps = Sweeps::kWithOldPages);
   // Reads only the lines of `mask`, in both.
   void lines(PageNumber page, uint64_t mask, const uint8_t* before, const uint8_t* after);
   // Up to kLinesPerRecord lines of `image`, whose old contents follow each other in `before`.
@@ -43,6 +63,7 @@ class DeltaWriter {
   std::span<uint8_t> buffer_;
   Simd simd_;
   size_t size_ = 0;
+  SweepFinder sweep_;
 };
 
 }  // namespace ccr::codec

@@ -15,12 +15,10 @@
 namespace ccr::codec {
 namespace {
 
-// Up to this many changed bytes, a patch is both the smallest and the cheapest choice.
-constexpr size_t kAlwaysPatchBytes = 768;
 // Compressing this few dense pages takes little time, and they may be most of a small delta.
 constexpr size_t kFewDensePages = 4;
-constexpr size_t kNearlyAllLines = 56;
-constexpr PageNumber kSweepSamplePages = 16;
+constexpr uint64_t kLeastProofOfSweeps = 1024;  // pages
+constexpr uint64_t kMostProofOfSweeps = 1024 * kLeastProofOfSweeps;
 
 struct Record {
   RawKind kind;
@@ -151,6 +149,7 @@ class Encoder::State {
     form_ = form;
     layout_ = {};
     sweep_next_.reset();
+    guests_sweep_ = {};
     streams_.clear();
     for (const Record& record : records_) {
       if (!is_lines(record)) streams_.begin_change(record.page);
@@ -159,6 +158,10 @@ class Encoder::State {
     }
     streams_.write(effort, packing_, out);
     return {};
+  }
+
+  Sweeps wanted_sweeps() const {
+    return swept_pages_ >= proof_of_sweeps_ ? Sweeps::kWhole : Sweeps::kWithOldPages;
   }
 
  private:
@@ -184,8 +187,9 @@ class Encoder::State {
         return true;
       case RawKind::kWhole:
         if (body.size() != kPageSize) return false;
-        sample(body.data());
-        streams_.add_whole({body.data(), layout_.stride});
+        if (!is_like_the_last(record.page)) sample(body.data());
+        guests_sweep_.note_whole(record.page);
+        add_overwritten(record.page, body.data());
         return true;
       case RawKind::kZero: {
         Reader reader(body);
@@ -219,17 +223,27 @@ class Encoder::State {
 
   void add_dense(PageNumber page, const uint8_t* before, const uint8_t* after) {
     Difference difference = compare_page(simd_, before, after);
-    // New data that sweeps through memory is sampled at its first page, and then only now and again.
-    const bool in_sweep = page == sweep_next_ && page % kSweepSamplePages != 0;
-    if (in_sweep && is_overwritten(difference)) return add_overwritten(page, after);
-    try_moves(before, after, difference);
-    if (difference.byte_count > kAlwaysPatchBytes) {
-      sample(after);
-      if (is_overwritten(difference)) return add_overwritten(page, after);
+    const bool is_in_sweep = guests_sweep_.is_in_sweep(page, difference);
+    if (!is_like_the_last(page) || !is_overwritten(difference)) {
+      try_moves(before, after, difference);
+      if (difference.byte_count > kAlwaysPatchBytes) sample(after);
     }
+    if (is_in_sweep) judge_sweep(is_overwritten(difference));
+    if (is_overwritten(difference)) return add_overwritten(page, after);
     if (!moves_.empty() || difference.lines == 0) streams_.add_moves(moves_, difference.lines != 0);
     if (difference.lines == 0) return;
     CCR_CHECK(streams_.add_patch({patch_.data(), write_patch(simd_, difference, after, patch_.data())}));
+  }
+
+  // New data that sweeps through memory is sampled at its first page, and then only now and again.
+  bool is_like_the_last(PageNumber page) const {
+    return page == sweep_next_ && page % SweepFinder::kSamplePages != 0;
+  }
+
+  void judge_sweep(bool was_overwriting) {
+    if (!was_overwriting && wanted_sweeps() == Sweeps::kWhole)
+      proof_of_sweeps_ = std::min(4 * proof_of_sweeps_, kMostProofOfSweeps);
+    swept_pages_ = was_overwriting ? swept_pages_ + 1 : 0;
   }
 
   // Leaves in `difference` what the moves do not repair.
@@ -265,6 +279,9 @@ class Encoder::State {
   Form form_ = Form::kPaged;
   Layout layout_{};                       // of the last page sampled
   std::optional<PageNumber> sweep_next_;  // the page after the last one that was overwritten
+  SweepFinder guests_sweep_;
+  uint64_t swept_pages_ = 0;  // in a row, whose old contents were of no use
+  uint64_t proof_of_sweeps_ = kLeastProofOfSweeps;
   std::vector<Record> records_;
   Streams streams_;
   std::vector<Move> moves_;
@@ -275,6 +292,8 @@ class Encoder::State {
 
 Encoder::Encoder() : state_(std::make_unique<State>()) {}
 Encoder::~Encoder() = default;
+
+Sweeps Encoder::wanted_sweeps() const { return state_->wanted_sweeps(); }
 
 Result<> Encoder::encode(ByteView raw, PageNumber page_count, Effort effort, Bytes& out, Checks checks,
                          Form form) {

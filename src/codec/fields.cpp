@@ -191,25 +191,39 @@ void write_bits(const Column& column, size_t vectors, const Form& form, Bytes& o
   append(out, {packed.data(), end});
 }
 
-void read_bits(Reader& reader, size_t vectors, const Form& form, Column& column) {
+// The first record lies before the bits, so a load may begin a few bytes early.
+bool read_bits(Reader& reader, size_t vectors, const Form& form, Column& column) {
   const size_t whole = vectors * form.width / kWordBits;
   const size_t last_size = (vectors * form.width % kWordBits + 7) / 8;
-  std::array<uint8_t, sizeof(Column) + 2 * sizeof(Words)> packed;
   const ByteView bytes = reader.raw(whole * sizeof(Words) + last_size * kLanes);
-  if (bytes.empty()) return column.fill(Words{});
-  uint8_t* const last = &packed[whole * sizeof(Words)];
-  std::fill_n(last, 2 * sizeof(Words), 0);
-  store_bytes(packed.data(), bytes);
-  for (size_t lane = kLanes - 1; lane > 0; --lane)
-    store(last + lane * kWordSize, load<uint32_t>(last + lane * last_size));
+  if (bytes.empty() || !reader.ok()) return false;
+  std::array<uint8_t, sizeof(Words)> last{};
+  for (size_t lane = 0; lane < kLanes && last_size != 0; ++lane) {
+    const uint8_t* const end = bytes.data() + whole * sizeof(Words) + (lane + 1) * last_size;
+    store(&last[lane * kWordSize], load<uint32_t>(end - kWordSize) >> 8 * (kWordSize - last_size));
+  }
+  const auto word = [&](size_t index) {
+    return index < whole ? bytes.data() + index * sizeof(Words) : last.data();
+  };
   const uint32_t mask = UINT32_MAX >> (kWordBits - form.width);
   for (unsigned vector = 0, bit = 0; vector < vectors; ++vector, bit += form.width) {
     Words low, high;
-    load_words(low, &packed[bit / kWordBits * sizeof(Words)]);
-    load_words(high, &packed[(bit / kWordBits + 1) * sizeof(Words)]);
+    load_words(low, word(bit / kWordBits));
+    load_words(high, word(bit / kWordBits + 1));
     const unsigned used = bit % kWordBits;
     column[vector] = ((low >> used | high << 1 << (kWordBits - 1 - used)) & mask) * form.factor;
   }
+  return true;
+}
+
+void read_letters(Reader& reader, size_t rows, Column& column) {
+  for (size_t vector = 0; vector < rows / kLanes; ++vector) {
+    const auto bytes = reader.fixed<std::array<uint8_t, sizeof(Words)>>();
+    load_words(column[vector], bytes.data());
+  }
+  if (rows % kLanes == 0) return;
+  Words& last = column[rows / kLanes] = Words{};
+  for (size_t lane = 0; lane < rows % kLanes; ++lane) last[lane] = reader.fixed<uint32_t>();
 }
 
 void pack_tile(const Tile<const uint8_t>& tile, FieldSet& indivisible, Fields<Bytes>& out) {
@@ -250,23 +264,25 @@ void pack_tile(const Tile<const uint8_t>& tile, FieldSet& indivisible, Fields<By
 }
 
 void unpack_tile(Reader& numbers, Reader& letters, const Tile<uint8_t>& tile) {
+  static constexpr Column kZeros{};
   std::array<Column, kLanes> columns;
+  std::array<const Column*, kLanes> sources;
   Words bases{}, steps{}, words;
   load_words(words, tile.first - tile.stride);
   for (size_t field = 0; field < kLanes; ++field) {
     const Form form = field < tile.fields ? read_form(numbers, words[field]) : Form();
     bases[field] = form.base;
     steps[field] = form.is_steps ? UINT32_MAX : 0;
-    read_bits(numbers, tile.vectors(), form, columns[field]);
-    if (form.is_letters)
-      store_bytes(reinterpret_cast<uint8_t*>(&columns[field]), letters.raw(tile.rows * kWordSize));
+    if (form.is_letters) read_letters(letters, tile.rows, columns[field]);
+    const bool has_any = form.is_letters || read_bits(numbers, tile.vectors(), form, columns[field]);
+    sources[field] = has_any ? &columns[field] : &kZeros;
   }
 
   uint8_t* to = tile.first;
   for (size_t vector = 0; vector < tile.vectors(); ++vector) {
     Square square;
 #pragma GCC unroll 8
-    for (size_t field = 0; field < kLanes; ++field) square[field] = columns[field][vector];
+    for (size_t field = 0; field < kLanes; ++field) square[field] = (*sources[field])[vector];
     transpose(square);
 #pragma GCC unroll 8
     for (size_t lane = 0; lane < kLanes; ++lane, to += tile.stride) {

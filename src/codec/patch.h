@@ -11,6 +11,9 @@ inline constexpr size_t kMaskSize = sizeof(uint64_t);
 inline constexpr uint64_t kWholeLine = ~uint64_t{0};
 // A line with more changed bytes is sent whole: its holes would cost mask bits, and break zstd's matches.
 inline constexpr int kNearlyWholeLine = 40;
+// Up to this many changed bytes, a patch is both the smallest and the cheapest choice.
+inline constexpr size_t kAlwaysPatchBytes = 768;
+inline constexpr size_t kNearlyAllLines = 56;
 // Includes the room that a vector store may touch past the end.
 inline constexpr size_t kPatchRoom = kMaskSize * (1 + kLinesPerPage) + kPageSize + kLineSize;
 

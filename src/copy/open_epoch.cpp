@@ -163,6 +163,7 @@ Result<OpenEpoch::Piece> OpenEpoch::encode(channel::Chunk chunk, const Step& ste
   const Result<> done =
       encoder_.encode(chunk.delta, image_.page_count(), step.effort, encoded_, step.checks, step.form);
   if (!done) return fail("{}: {}", kGarbled, done.error().message);
+  guest_.set_sweeps(encoder_.wanted_sweeps());
   const size_t raw_bytes = std::exchange(chunk.delta, encoded_).size();
   return Piece{chunk, raw_bytes, Clock::now() - began};
 }

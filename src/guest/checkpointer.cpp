@@ -227,7 +227,8 @@ void Checkpointer::write_released_pages() {
 void Checkpointer::write_changes(size_t index) {
   const DirtyPage& dirty = tracker_.dirty()[index];
   const uint8_t* saved = tracker_.saved(index);
-  if (dirty.saved_lines == ~uint64_t{0}) return delta_.page(dirty.page, saved, image_.page(dirty.page));
+  if (dirty.saved_lines == ~uint64_t{0})
+    return delta_.page(dirty.page, saved, image_.page(dirty.page), shared().control.sweeps.load());
   // The view that the stores went through is the one whose lines the CPU finds at once.
   delta_.lines(dirty.page, dirty.saved_lines, saved, Image::alias(dirty.page));
 }

@@ -27,7 +27,7 @@ class Delta : public testing::Test {
   size_t replicate(Effort effort) {
     restart();
     for (PageNumber page = 0; page < kPages; ++page)
-      writer.page(page, &replica[page * kPageSize], page_of(page));
+      writer.page(page, &replica[page * kPageSize], page_of(page), encoder.wanted_sweeps());
     const Bytes encoded = encode(effort);
     EXPECT_TRUE(apply_delta(decoder, encoded, replica));
     EXPECT_EQ(replica, primary);
@@ -117,6 +117,30 @@ TEST_F(Delta, NewRecordsShrinkWithAnyEffortAndTextOnlyWhenThorough) {
     primary = text(random, primary.size());
     EXPECT_EQ(replicate(effort) < primary.size() / 4, effort == Effort::kThorough);
   }
+}
+
+TEST_F(Delta, SweepsComeWithoutTheirOldPagesUntilOneIsAShift) {
+  const auto sweeps_until_trusted = [&] {
+    int sweeps = 0;
+    for (; encoder.wanted_sweeps() != Sweeps::kWhole && sweeps < 1000; ++sweeps) {
+      primary = noise(random, primary.size());
+      replicate(Effort::kLight);
+    }
+    return sweeps;
+  };
+  const auto shift = [&] {
+    std::ranges::rotate(primary, primary.begin() + 24);
+    return replicate(Effort::kThorough);
+  };
+  const int at_first = sweeps_until_trusted();
+  primary = text(random, primary.size());
+  replicate(Effort::kThorough);
+  EXPECT_LT(raw().size(), primary.size() * 5 / 4);
+  EXPECT_EQ(encoder.wanted_sweeps(), Sweeps::kWhole);
+
+  shift();
+  EXPECT_LT(shift(), kPages * 100);
+  EXPECT_GT(sweeps_until_trusted(), 3 * at_first);
 }
 
 TEST_F(Delta, AnOldHostGetsNoFields) {
