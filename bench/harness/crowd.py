@@ -1,6 +1,7 @@
 """Many hosts and small stores on one machine. Each process has a loopback address of its own."""
 
 import os
+import shutil
 import time
 from collections.abc import Iterable, Mapping
 from contextlib import ExitStack
@@ -30,6 +31,7 @@ class Crowd:
         self, scope: ExitStack, binaries: Path, data: Path, logs: Path, hosts: int, racks: int, tls: bool
     ) -> None:
         self._scope, self._binaries, self._logs, self._racks = scope, binaries, logs, racks
+        self._data = data
         self._block = 64 + os.getpid() % 128
         secret = data / "secret"
         secret.touch(0o600)
@@ -79,6 +81,11 @@ class Crowd:
             kind: sum(cpu_seconds(pid) for one in processes for pid in [one.pid, *children(one.pid)])
             for kind, processes in kinds.items()
         }
+
+    def wipe(self, host: Process) -> None:
+        """Kills it, and empties its disk."""
+        host.kill()
+        shutil.rmtree(self._data / host.name)
 
     def check(self) -> None:
         for process in [*self.etcd, *self.hosts, *self.gateways]:
