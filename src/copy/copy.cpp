@@ -69,6 +69,7 @@ void Copy::make_node(std::optional<protocol::Record> known, int64_t revision) {
   if (disk_ != nullptr) self.boot = random_id();  // W1: its files may have gone back while they were closed
   node_ = std::make_unique<protocol::Node>(environment, peers_, std::move(self), std::move(*known), revision);
   peers_.join(services_.local_network, member_.address);
+  peers_.use(&services_.beats);
 }
 
 void Copy::use_memory(std::shared_ptr<image::Image> image) {
@@ -140,7 +141,9 @@ std::optional<std::string> Copy::run() {
   Time due = Clock::now();
   services_.pollers.run(loop_, [&](net::Polling polling) -> std::optional<net::Pollers::Next> {
     if (driver_) driver_->set_polling(polling);
+    peers_.expect_turn_by(loop_.woke_at());
     const Time was_due = std::exchange(due, node_ ? step(Clock::now()) : Time::max());
+    peers_.expect_turn_by(std::max(due, loop_.woke_at()));
     stalls_.on_turn(spec_.name, was_due, loop_.woke_at(), Clock::now());
     if (node_ && discarded_.empty() && !node_->discarded().empty()) consider_closing(node_->discarded());
     if (leaving_ || !discarded_.empty()) return std::nullopt;
@@ -183,7 +186,8 @@ Time Copy::step(Time now) {
         std::exchange(backlogged_, storage_->backlogged() || replica->lag(now) > protocol::kMaxApplyLag);
     if (was_backlogged && !backlogged_) replica->on_more_credit();
   }
-  if (std::exchange(has_messages_, false) && driver() != nullptr && driver_->has_chunk()) {
+  const bool had_messages = std::exchange(has_messages_, false);
+  if (had_messages && driver() != nullptr && driver_->has_chunk()) {
     // Encoding takes a while, and neither released replies nor the guest's input wait for it.
     node_->tick(now);
     driver_->flush_input();
@@ -191,7 +195,9 @@ Time Copy::step(Time now) {
   }
   if (GuestDriver* running = driver()) {
     running->take_chunks(*primary(), now);
-    now = Clock::now();  // replicas tell the queue on their link from the time on an entry
+    if (!had_messages && node_->rests() && running->counters().in_callback)
+      primary()->lull().disturb();  // it may hang
+    now = Clock::now();             // replicas tell the queue on their link from the time on an entry
   }
   Time due = node_->tick(now);
   tend_succession(now);
@@ -201,6 +207,7 @@ Time Copy::step(Time now) {
     due = now;
   if (const protocol::Primary* leading = primary()) watch_waits(*leading, now);
   tend_images(now);
+  tend_rest(now);
   if (!node_->record().has_notaries()) write_legacy_note();
   return std::min({due, storage_->work(now), await_room(now)});
 }

@@ -60,6 +60,8 @@ class Copy final : private protocol::Environment {
 
   void accept(const nlohmann::json& hello, net::Incoming incoming);
   Result<control::CopyReport> report();
+  void when_current(net::Task task);  // at once, or when a primary that rests has heard its replicas (Q4)
+  std::weak_ptr<void> rest();         // expires when the copy is awake
 
   const net::Mailbox& mailbox() const { return loop_.mailbox(); }
   protocol::Node* node() { return node_.get(); }
@@ -83,6 +85,7 @@ class Copy final : private protocol::Environment {
   bool is_disk_full(Time now);
   void consider_closing(std::string reason);
   void tend_images(Time now);
+  void tend_rest(Time now);
   void tend_succession(Time now);
   void take_loan();
   image::Lineage lineage_for_resync();
@@ -203,6 +206,8 @@ class Copy final : private protocol::Environment {
     bool timer_cancelled = false;
   } tenure_;
   Stalls stalls_;
+  std::vector<net::Task> awaiting_round_;
+  std::shared_ptr<void> rest_;
 };
 
 template <typename Work, typename Then>

@@ -76,6 +76,23 @@ control::PrimaryReport Copy::report_primary(protocol::Primary& primary, Time now
   return report;
 }
 
+void Copy::when_current(net::Task task) {
+  if (primary() == nullptr || !primary()->presumed_status(Clock::now())) return task();
+  primary()->lull().hurry_round();
+  awaiting_round_.push_back(std::move(task));
+}
+
+std::weak_ptr<void> Copy::rest() {
+  if (!rest_ && node_ && node_->rests()) rest_ = std::make_shared<bool>();
+  return rest_;
+}
+
+void Copy::tend_rest(Time now) {
+  if (!node_->rests()) rest_.reset();
+  if (awaiting_round_.empty() || (primary() != nullptr && primary()->presumed_status(now))) return;
+  for (const net::Task& task : std::exchange(awaiting_round_, {})) task();
+}
+
 Result<control::CopyReport> Copy::report() {
   if (!node_) return fail("the guest is starting");
   control::CopyReport report{

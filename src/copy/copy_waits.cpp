@@ -12,6 +12,7 @@ void Copy::watch_waits(const protocol::Primary& primary, Time now) {
   if (tenure_.failover && primary.released() == 0) services_.repair_turns.on_takeover(now);
   tenure_.waits.on_progress(primary.log().last().index, primary.released(), consumed, now);
   if (tenure_.states.is_due(now)) tenure_.states.on_state(primary.status(now).state, now);
+  if (node_->rests()) tenure_.waits.on_rest(now);
   if (!tenure_.waits.is_due(now)) return;
 
   if (driver_) tenure_.load.sample(driver_->counters(), now);

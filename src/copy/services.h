@@ -16,6 +16,7 @@
 #include "net/datagrams.h"
 #include "net/pollers.h"
 #include "notary/client.h"
+#include "peers/beats.h"
 #include "peers/local_network.h"
 #include "peers/prober.h"
 #include "protocol/liveness/late_arrivals.h"
@@ -52,6 +53,7 @@ struct Services {
   std::optional<net::Datagrams> datagrams{};  // from before the first copy
   std::optional<AgreedClock> clock{};         // likewise
   peers::Prober prober{security};
+  peers::Beats beats{security};
   notary::Client notaries{directory, security};
   peers::LocalNetwork local_network{};
   directory::Contact etcd_contact{};

@@ -28,7 +28,9 @@ void WaitWatch::on_message(protocol::GatewayId from, const protocol::Message& me
   const auto found = gateways_.find(from);
   if (found == gateways_.end()) return;
   Gateway& gateway = found->second;
-  gateway.heard = now;
+  const bool rests = std::holds_alternative<protocol::Rest>(message);
+  gateway.heard =
+      std::max(gateway.heard, rests ? now + protocol::kRestInterval - protocol::kGatewayKeepalive : now);
   const auto* waits = std::get_if<protocol::Waits>(&message);
   if (waits == nullptr) return;
   gateway.waits = *waits;
@@ -90,7 +92,8 @@ Duration WaitWatch::age_of_oldest(Time now) {
 
 std::vector<std::string> WaitWatch::look(const Circumstances& circumstances, Time now) {
   std::vector<std::string> events;
-  const bool was_stalled = now - std::exchange(looked_, now) > kOwnStall;
+  const bool was_stalled =
+      now - std::max(std::exchange(looked_, now), rested_ + protocol::kRestInterval) > kOwnStall;
   const Duration here = std::max(age_of_oldest(now), std::exchange(longest_here_, 0ns));
   if (here > kLongWait) record(here, explain_here(circumstances, now), now, events);
 
@@ -98,7 +101,7 @@ std::vector<std::string> WaitWatch::look(const Circumstances& circumstances, Tim
     if (was_stalled) gateway.heard = now;
     // A frozen gateway's kernel goes on taking clients and their input, which nobody can see.
     const Duration silence = now - gateway.heard - protocol::kGatewayKeepalive;
-    peak_silence_.add(now - gateway.heard, now);
+    peak_silence_.add(std::max(now - gateway.heard, 0ns), now);
     if (silence > kLongWait)
       record(silence, {Stage::kGateway, gateway.name() + " is frozen or cut off"}, now, events);
     if (!std::exchange(gateway.is_news, false)) continue;

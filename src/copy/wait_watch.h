@@ -30,6 +30,7 @@ class WaitWatch {
   void on_progress(protocol::Index last, protocol::Index released,
                    const std::function<uint64_t(protocol::GatewayId)>& consumed, Time now);
 
+  void on_rest(Time now) { rested_ = now; }  // the next look may take a round
   bool is_due(Time now) const { return now - looked_ >= 100ms; }
   // Returns an event for each stage at which long waits have just begun.
   std::vector<std::string> look(const Circumstances& circumstances, Time now);
@@ -75,6 +76,7 @@ class WaitWatch {
   void record(Duration wait, const Finding& finding, Time now, std::vector<std::string>& events);
 
   Time began_;
+  Time rested_{};
   Time looked_;
   protocol::Index last_ = 0;
   std::map<protocol::GatewayId, Gateway> gateways_;

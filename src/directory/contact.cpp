@@ -12,6 +12,7 @@ namespace {
 // Together they stay under a second.
 constexpr Duration kInterval = 200ms;
 constexpr Duration kLostAfter = 650ms;
+constexpr Duration kWantedFor = 2s;  // a standby that rests asks only once in a round
 
 }  // namespace
 
@@ -21,9 +22,10 @@ bool Contact::is_lost(Time now) {
 }
 
 void Contact::run(Directory& directory, const std::stop_token& stop) {
-  while (sleep_unless_stopped(kInterval, stop)) {
+  for (Time wanted_until{}; sleep_unless_stopped(kInterval, stop);) {
+    if (wanted_.exchange(false)) wanted_until = Clock::now() + kWantedFor;
     const bool is_failing = unanswered_since_.load() != Time::max();
-    if (!wanted_.exchange(false) && !is_failing) continue;
+    if (Clock::now() >= wanted_until && !is_failing) continue;
     if (!is_failing) unanswered_since_ = Clock::now();
     if (!directory.etcd().read_if_writable({txn::get(keys::kProbe)}, Urgency::kFailover)) continue;
     if (directory.etcd().has_slow_writes()) continue;

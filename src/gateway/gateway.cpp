@@ -45,6 +45,7 @@ class Gateway {
       : options_(options),
         directory_(directory),
         prober_(security),
+        beats_(security),
         surroundings_{
             .security = security,
             .recheck_etcd = [this] { wants_recheck_ = true; },
@@ -52,7 +53,8 @@ class Gateway {
             // Clients may fill three quarters. The rest are kept, so that a failover can always dial.
             .descriptor_limit = descriptors - descriptors / 4,
             .name = options.name,
-            .prober = &prober_},
+            .prober = &prober_,
+            .beats = &beats_},
         info_{.name = options.name,
               .address = options.bind,
               .rack = options.rack,
@@ -202,6 +204,7 @@ class Gateway {
   const Options& options_;
   directory::Directory& directory_;
   peers::Prober prober_;
+  peers::Beats beats_;
   std::atomic<bool> wants_recheck_ = false;
   Objections objections_;
   const Surroundings surroundings_;

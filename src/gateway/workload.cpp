@@ -70,7 +70,9 @@ Workload::Workload(const Surroundings& surroundings, std::unique_ptr<net::Loop> 
       stream_(*this, peers_, stream, Clock::now()),
       intake_(*loop_, std::move(sockets), stream.record.spec.port),
       clients_(*loop_, intake_, {surroundings.descriptor_limit, surroundings.silence_limit}, stream_,
-               counters) {}
+               counters) {
+  peers_.use(surroundings.beats);
+}
 
 peers::Peers::Handlers Workload::link_handlers() {
   return {.on_message =

@@ -21,6 +21,7 @@ struct Surroundings {
   int descriptor_limit = 0;                                                  // see ClientLimits
   std::string name{};
   peers::Prober* prober = nullptr;
+  peers::Beats* beats = nullptr;
   Duration silence_limit = ClientLimits().silence;
   std::shared_ptr<net::Pollers> pollers = std::make_shared<net::Pollers>();
 };

@@ -4,9 +4,13 @@ namespace ccr::host {
 namespace {
 
 constexpr Duration kAnswerLimit = 500ms;  // `ccr status` waits 750 ms for the whole host
+constexpr Duration kRecent = 500ms;
+constexpr Duration kRecentAtRest = 10s;
+
+using SharedAnswer = std::shared_ptr<const Census::Answer>;
 
 Census::Answer describe(Copy& copy) {
-  Census::Answer answer{.disk_bytes = copy.disk_bytes()};
+  Census::Answer answer{.disk_bytes = copy.disk_bytes(), .given = Clock::now(), .rest = copy.rest()};
   if (copy.node() != nullptr) answer.role = copy.node()->self().role;
   const protocol::Replica* replica = copy.node() != nullptr ? copy.node()->replica() : nullptr;
   answer.filling = replica != nullptr && !replica->is_filled() && !replica->is_broken();
@@ -14,48 +18,58 @@ Census::Answer describe(Copy& copy) {
   return answer;
 }
 
-// Nothing if the copy stopped before it could answer.
-std::optional<Census::Answer> value_of(const std::shared_future<Census::Answer>& answer) {
+bool is_recent(const Census::Answer& answer) {
+  const bool is_changing = answer.filling || !answer.report || !answer.report->complete;
+  return !is_changing && Clock::now() - answer.given < (answer.rest.expired() ? kRecent : kRecentAtRest);
+}
+
+// Null if the copy stopped before it could answer.
+SharedAnswer value_of(const std::shared_future<SharedAnswer>& answer) {
   try {
     return answer.get();
   } catch (const std::future_error&) {
-    return std::nullopt;
+    return nullptr;
   }
 }
 
 }  // namespace
 
-Census::Question Census::ask(const CopyRef& copy, Answer previous) {
-  std::promise<Answer> promise;
+Census::Question Census::ask(const CopyRef& copy, SharedAnswer previous) {
+  std::promise<SharedAnswer> promise;
   Question question{copy, promise.get_future(), Clock::now() + kAnswerLimit, std::move(previous)};
-  copy.post([promise = std::move(promise)](Copy& asked) mutable { promise.set_value(describe(asked)); });
+  copy.post([promise = std::move(promise)](Copy& asked) mutable {
+    asked.when_current([&asked, promise = std::move(promise)]() mutable {
+      promise.set_value(std::make_shared<Answer>(describe(asked)));
+    });
+  });
   return question;
 }
 
-std::map<protocol::CopyId, Census::Question> Census::ask_all() {
+std::map<protocol::CopyId, Census::Question> Census::ask_all(const Filter& needs_news) {
   const std::lock_guard lock(mutex_);
   std::map<protocol::CopyId, Question> current;
   for (const CopyRef& copy : copies_.list()) {
     const protocol::CopyId id = copy.member().id;
     const auto earlier = questions_.find(id);
     if (earlier == questions_.end()) {
-      current.emplace(id, ask(copy, {copy.member().role}));
-    } else if (earlier->second.answer.wait_for(0s) == std::future_status::ready) {
-      current.emplace(id, ask(copy, value_of(earlier->second.answer).value_or(Answer{})));
-    } else {
-      current.insert(*earlier);
+      current.emplace(id, ask(copy, std::make_shared<Answer>(copy.member().role)));
+      continue;
     }
+    Question& question = current.insert(questions_.extract(earlier)).position->second;
+    if (question.answer.wait_for(0s) != std::future_status::ready) continue;
+    const SharedAnswer last = value_of(question.answer);
+    if (last && (needs_news(copy) || !is_recent(*last))) question = ask(copy, last);
   }
   return questions_ = std::move(current);
 }
 
-std::vector<Census::Row> Census::take() {
+std::vector<Census::Row> Census::take(const Filter& needs_news) {
   std::vector<Row> rows;
-  for (const auto& [id, question] : ask_all()) {
+  for (const auto& [id, question] : ask_all(needs_news)) {
     if (question.answer.wait_until(question.deadline) != std::future_status::ready) {
       rows.push_back({question.copy, question.previous, true});
-    } else if (std::optional<Answer> answer = value_of(question.answer)) {
-      rows.push_back({question.copy, std::move(*answer)});
+    } else if (SharedAnswer answer = value_of(question.answer)) {
+      rows.push_back({question.copy, std::move(answer)});
     }
   }
   return rows;

@@ -13,27 +13,32 @@ class Census {
     bool filling = false;
     uint64_t disk_bytes = 0;
     std::optional<control::CopyReport> report;  // none while its guest starts
+    Time given{};
+    std::weak_ptr<void> rest{};  // that it was given in
   };
   struct Row {
     CopyRef copy;
-    Answer answer;  // if it is stuck: the last that it gave, which still tells what room it takes
+    // If it is stuck: the last that it gave, which still tells what room it takes.
+    std::shared_ptr<const Answer> answer;
     bool stuck = false;
   };
 
   explicit Census(Copies& copies) : copies_(copies) {}
 
-  std::vector<Row> take();
+  // The copies that `needs_news` picks are asked now. For the others, a recent answer will do.
+  using Filter = std::function<bool(const CopyRef&)>;
+  std::vector<Row> take(const Filter& needs_news);
 
  private:
   // A copy has one open question at most, so none pile up for a stuck one, and it is waited for only once.
   struct Question {
     CopyRef copy;
-    std::shared_future<Answer> answer;
+    std::shared_future<std::shared_ptr<const Answer>> answer;
     Time deadline;
-    Answer previous;
+    std::shared_ptr<const Answer> previous;
   };
-  static Question ask(const CopyRef& copy, Answer previous);
-  std::map<protocol::CopyId, Question> ask_all();
+  static Question ask(const CopyRef& copy, std::shared_ptr<const Answer> previous);
+  std::map<protocol::CopyId, Question> ask_all(const Filter& needs_news);
 
   Copies& copies_;
   std::mutex mutex_;

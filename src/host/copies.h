@@ -15,10 +15,13 @@ inline constexpr Duration kCallLimit = 5s;  // for a call that does not block on
 class CopyRef {
  public:
   CopyRef(protocol::Spec spec, protocol::Member member, Copy& copy)
-      : spec_(std::move(spec)), member_(std::move(member)), mailbox_(copy.mailbox()), copy_(&copy) {}
+      : spec_(std::make_shared<protocol::Spec>(std::move(spec))),
+        member_(std::make_shared<protocol::Member>(std::move(member))),
+        mailbox_(copy.mailbox()),
+        copy_(&copy) {}
 
-  const protocol::Spec& spec() const { return spec_; }
-  const protocol::Member& member() const { return member_; }  // with the role in which it began
+  const protocol::Spec& spec() const { return *spec_; }
+  const protocol::Member& member() const { return *member_; }  // with the role in which it began
 
   // Each runs `function` with the Copy on that thread. The last two are call_on and wait_on.
   template <typename Function>
@@ -35,8 +38,8 @@ class CopyRef {
   }
 
  private:
-  protocol::Spec spec_;
-  protocol::Member member_;
+  std::shared_ptr<const protocol::Spec> spec_;  // lists of hundreds are copied often
+  std::shared_ptr<const protocol::Member> member_;
   net::Mailbox mailbox_;
   Copy* copy_;
 };

@@ -31,10 +31,9 @@ Homing::Homing(Services& services, Requests& requests, const Outreach& outreach)
 void Homing::step(Time now) {
   std::vector<protocol::Record> due;
   int under_way = 0;
-  for (const control::CopyReport& report : requests_.survey().copies) {
-    if (!report.primary) continue;
-    if (report.primary->is_protected_but_for_epochs() && report.primary->resync) ++under_way;
-    if (is_due(report, now)) due.push_back(report.record);
+  for (const auto& report : requests_.primaries()) {
+    if (report->primary->is_protected_but_for_epochs() && report->primary->resync) ++under_way;
+    if (is_due(*report, now)) due.push_back(report->record);
   }
   std::erase_if(watches_, [&](const auto& one) { return now - one.second.last_seen > kForgetMovesAfter; });
   if (under_way >= kMaxMovesUnderWay) return;

@@ -22,12 +22,12 @@ constexpr Duration kRememberFor = 1min;  // a new standby counts as reached unti
 void Outreach::step(Time now) {
   if (now < next_look_) return;
   next_look_ = now + kLookInterval;
-  const control::HostReport survey = requests_.survey();
+  const auto primaries = requests_.primaries();
   std::map<protocol::WorkloadId, Search> before = std::exchange(searches_, {});
   std::vector<const protocol::Record*> due;
   bool is_resyncing = false;
-  for (const control::CopyReport& copy : survey.copies) {
-    if (!copy.primary) continue;
+  for (const auto& report : primaries) {
+    const control::CopyReport& copy = *report;
     const protocol::WorkloadId id = copy.record.spec.id;
     if (const auto missed = missed_.find(id); missed != missed_.end()) missed->second.last_led = now;
     const bool has_gateways = copy.primary->gateways > 0;

@@ -23,14 +23,14 @@ bool is_holding(const control::CopyReport& report) {
 }
 
 std::optional<directory::Spare> as_spare(const Census::Row& row) {
-  const std::optional<control::CopyReport>& report = row.answer.report;
+  const std::optional<control::CopyReport>& report = row.answer->report;
   if (!report || !report->complete || report->primary) return std::nullopt;
-  const bool gives_way = row.answer.role == Role::kStandby && report->record.has_laggard(report->member.id);
+  const bool gives_way = row.answer->role == Role::kStandby && report->record.has_laggard(report->member.id);
   if (report->record.names(report->member.id) && !gives_way) return std::nullopt;
   const protocol::Spec& spec = row.copy.spec();
-  if (row.answer.role != Role::kWitness) return {{spec.id, spec.heap_bytes}};
+  if (row.answer->role != Role::kWitness) return {{spec.id, spec.heap_bytes}};
   if (report->record.replica(Role::kWitness) == nullptr) return std::nullopt;  // no disk may hold more
-  return {{.workload = spec.id, .disk_bytes = row.answer.disk_bytes}};
+  return {{.workload = spec.id, .disk_bytes = row.answer->disk_bytes}};
 }
 
 }  // namespace
@@ -74,7 +74,7 @@ Result<> Requests::admit(const control::Admission& admission, const std::functio
       const directory::HostInfo before = describe_host();
       return before.disk_capacity - std::min(before.disk_capacity, before.disk_used);
     });
-    const directory::HostInfo host = describe_host();
+    const directory::HostInfo host = describe_host(admission.spec.id);
     if (host.disk_used + kLeastFreeDisk > host.disk_capacity) {
       return fail("its disk is full: {} of {} are taken", format_size(host.disk_used),
                   format_size(host.disk_capacity));
@@ -83,7 +83,7 @@ Result<> Requests::admit(const control::Admission& admission, const std::functio
   std::unique_lock turn(turn_mutex_, std::defer_lock);
   if (admission.member.role == Role::kStandby && !admission.exposed) {
     turn.lock();
-    const directory::HostInfo host = describe_host();
+    const directory::HostInfo host = describe_host(admission.spec.id);
     if (host.has_old_image(admission.spec.id)) {
       turn.unlock();  // it needs little of the link
     } else if (host.resyncs >= kMaxResyncs) {
@@ -96,7 +96,17 @@ Result<> Requests::admit(const control::Admission& admission, const std::functio
   });
 }
 
-directory::HostInfo Requests::describe_host() { return describe_host(census_.take()); }
+directory::HostInfo Requests::describe_host(protocol::WorkloadId workload) {
+  return describe_host(census_.take([&](const CopyRef& copy) { return copy.spec().id == workload; }));
+}
+
+std::vector<std::shared_ptr<const control::CopyReport>> Requests::primaries() {
+  std::vector<std::shared_ptr<const control::CopyReport>> reports;
+  for (const auto& [copy, answer, stuck] : census_.take([](const CopyRef&) { return false; })) {
+    if (!stuck && answer->report && answer->report->primary) reports.emplace_back(answer, &*answer->report);
+  }
+  return reports;
+}
 
 directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows) {
   directory::HostInfo host = identity_;
@@ -109,10 +119,10 @@ directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows
     host.notary_problem = trouble->message;
   host.spares = services_.old_images.spares();
   for (const Census::Row& row : rows) {
-    const Role role = row.answer.role;
+    const Role role = row.answer->role;
     ++(role == Role::kPrimary ? host.primaries : role == Role::kStandby ? host.standbys : host.witnesses);
-    if (row.answer.filling) ++host.resyncs;
-    host.disk_used += row.answer.disk_bytes;
+    if (row.answer->filling) ++host.resyncs;
+    host.disk_used += row.answer->disk_bytes;
     if (const std::optional<directory::Spare> spare = as_spare(row)) host.spares.push_back(*spare);
   }
   if (services_.is_leaving) host.spares.clear();
@@ -128,7 +138,8 @@ directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows
 }
 
 control::HostReport Requests::gather(std::optional<protocol::WorkloadId> only) {
-  const std::vector<Census::Row> rows = census_.take();
+  const std::vector<Census::Row> rows =
+      census_.take([&](const CopyRef& copy) { return !only || copy.spec().id == *only; });
   control::HostReport report{describe_host(rows)};
   report.unusable = unusable();
   std::erase_if(report.unusable, [&](const control::UnusableCopy& copy) {
@@ -138,8 +149,8 @@ control::HostReport Requests::gather(std::optional<protocol::WorkloadId> only) {
     if (only && copy.spec().id != *only) continue;
     if (stuck) {
       report.stuck.push_back({copy.member().id, copy.spec().name});
-    } else if (answer.report) {
-      control::CopyReport& added = report.copies.emplace_back(*answer.report);
+    } else if (answer->report) {
+      control::CopyReport& added = report.copies.emplace_back(*answer->report);
       if (added.primary) added.primary->archives = services_.archive_lags.report(added.record, Clock::now());
     }
   }
@@ -200,6 +211,7 @@ Result<> Requests::with_primary(protocol::WorkloadId workload,
                                 const std::function<Result<>(protocol::Primary&)>& action) {
   return CCR_TRY(find_primary(workload)).call([&](Copy& copy) -> Result<> {
     if (copy.primary() == nullptr) return fail("host {} is no longer its primary", identity_.name);
+    copy.primary()->lull().disturb();
     return action(*copy.primary());
   });
 }

@@ -47,7 +47,9 @@ class Requests final : public control::Handler {
   Result<uint64_t> digest(protocol::CopyId copy, uint64_t index) override;
 
   control::HostReport survey(std::optional<protocol::WorkloadId> only = {});
-  directory::HostInfo describe_host();
+  // These two wake no copy that has answered lately, except those of that workload.
+  std::vector<std::shared_ptr<const control::CopyReport>> primaries();
+  directory::HostInfo describe_host(protocol::WorkloadId workload = 0);
 
  private:
   std::vector<control::UnusableCopy> unusable();

@@ -140,6 +140,14 @@ protocol::PathState Peers::path_to(PeerId peer) {
   return prober_->path_to(*found->second.address);
 }
 
+bool Peers::vouches_for(PeerId peer) {
+  const auto found = peers_.find(peer);
+  if (beats_ == nullptr || found == peers_.end() || !found->second.address) return false;
+  if (found->second.address == own_address_) return true;
+  if (!sleeper_) sleeper_ = std::make_shared<Beats::Sleeper>(self_, loop_.mailbox());
+  return beats_->vouch_for(*found->second.address, peer, sleeper_);
+}
+
 void Peers::connect(const protocol::Member& member) {
   const Result<net::Address> address = net::Address::parse(member.address);
   if (!address) return;

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "net/link.h"
+#include "peers/beats.h"
 #include "peers/local_network.h"
 #include "peers/redial.h"
 #include "protocol/messages.h"
@@ -45,6 +46,10 @@ class Peers final : public protocol::Network {
 
   // From now on it reaches the other copies at its host's address without a socket.
   void join(LocalNetwork& network, const std::string& own_address);
+  void use(Beats* beats) { beats_ = beats; }  // without them, nothing rests
+  void expect_turn_by(Time due) {             // of this thread, or else the beats name it as stuck
+    if (sleeper_) sleeper_->due.store(due, std::memory_order_relaxed);
+  }
   void accept(const Greeting& greeting, net::Incoming incoming);  // replaces that lane's link
   void change_id(PeerId self);                                    // drops every link
   uint64_t sent_bytes(PeerId peer) const;                         // over sockets, since it was connected
@@ -54,6 +59,7 @@ class Peers final : public protocol::Network {
   uint64_t arrived_bytes(PeerId peer, Lane lane) const override;
   uint64_t early_packets(PeerId peer) const;  // grows when the lane for entries loses a packet
   protocol::PathState path_to(PeerId peer) override;
+  bool vouches_for(PeerId peer) override;
   void connect(const protocol::Member& member) override;
   void disconnect(PeerId peer) override;
   void send(PeerId to, Lane lane, const protocol::Message& message) override;
@@ -84,6 +90,8 @@ class Peers final : public protocol::Network {
   Handlers handlers_;
   Prober* const prober_;
   const std::optional<protocol::WorkloadId> workload_;
+  Beats* beats_ = nullptr;
+  std::shared_ptr<Beats::Sleeper> sleeper_;
   LocalNetwork* local_network_ = nullptr;
   std::optional<net::Address> own_address_;
   LocalNetwork::Listener listener_;

@@ -41,8 +41,9 @@ struct Heartbeat {
   Index first_retained =
       0;  // if not 0, the replica keeps entries from here for a laggard (L3); not in an Append
   bool wants_stopgap = false;  // the standby keeps a stopgap log (W6); not in an Append either
+  bool rests = false;  // the next may take kRestInterval (Q1); a replica that cannot rest sends an Ask
   auto fields() { return std::tie(term, stamp, released, record_version, stuck, yield); }
-  auto additions() { return std::tie(first_retained, wants_stopgap); }
+  auto additions() { return std::tie(rests, first_retained, wants_stopgap); }
 };
 
 // Primary to replica: reconcile (R5), and say where to go on from.
@@ -265,10 +266,17 @@ struct Draining {
   auto fields() { return std::tie(term); }
 };
 
+// Gateway to primary, in place of a keepalive: the next may take kRestInterval (Q3). It comes back if the
+// primary agrees. Any Input or Output ends the rest.
+struct Rest {
+  Term term = 0;
+  auto fields() { return std::tie(term); }
+};
+
 // A message's first byte is its place in this list, so new ones go at the end.
 using Message =
     std::variant<Heartbeat, Open, Append, Opened, Ack, Refusal, Ask, Answer, Hello, Welcome, Roster, Input,
-                 Output, Cadence, Unreachable, PoorPath, Waits, KeepMirror, Mirrored, Draining>;
+                 Output, Cadence, Unreachable, PoorPath, Waits, KeepMirror, Mirrored, Draining, Rest>;
 
 void encode(const Message& message, Bytes& out);
 // The same, but an entry's body or a stream's events are not copied. They are returned, and go after `out`.
@@ -321,6 +329,9 @@ class Network {
   virtual uint64_t arrived_bytes(PeerId /*peer*/, Lane /*lane*/) const { return 0; }  // each counted once
   // Of the path to a connected peer's host, which is tested for as long as somebody asks.
   virtual PathState path_to(PeerId /*peer*/) { return PathState::kClear; }
+  // Whether this process and a connected peer's hear each other's beats, which do not name it as stuck (Q2).
+  // They begin once somebody asks. When a yes ceases to hold, the asker gets a tick.
+  virtual bool vouches_for(PeerId /*peer*/) { return false; }
 };
 
 template <typename... Handlers>

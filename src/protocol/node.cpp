@@ -124,10 +124,12 @@ void Node::discard(const std::string& reason) {
 
 void Node::notice_stall(Time now) {
   const Duration stall = stall_meter_.on_call(now);
-  if (stall == 0ns) return;
-  if (primary_) primary_->forgive(stall);
-  if (suspicion_) suspicion_->forgive(stall);
-  if (replica_) replica_->on_stall(stall);
+  if (stall > 0ns) {
+    if (primary_) primary_->forgive(stall);
+    if (suspicion_) suspicion_->forgive(stall);
+    if (replica_) replica_->on_stall(stall);
+  }
+  if (suspicion_) suspicion_->watch_rest(now);
 }
 
 void Node::on_message(PeerId from, Lane lane, const Message& message, Time now) {
@@ -178,6 +180,7 @@ void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Ti
     if (heartbeat.term >= record().term) suspicion_->on_addressed(now);
     if (!replica_->admit(from, lane, heartbeat.term, now)) return false;
     suspicion_->on_heartbeat(heartbeat, now);
+    suspicion_->follow_rest(heartbeat, now);
     keeper_.on_heartbeat(heartbeat, now);
     if (heartbeat.record_version > record().version) check_record(now);
     return true;
@@ -227,6 +230,7 @@ void Node::on_ask(PeerId from, Lane lane, const Ask& ask, Time now) {
 // A gateway asks ten times a second for as long as it waits, and a full link cannot bear a record that often.
 void Node::on_hello(GatewayId from, const Hello& hello, Time now) {
   replica_->on_gateway(now);
+  suspicion_->end_rest();
   if (record().bridge && record().bridge->witness.id == self_.id && record().primary.id != 0) {
     // A lapsed witness sends no acknowledgements that could say so.
     context_.network.connect(record().primary);
@@ -350,6 +354,7 @@ Time Node::tick(Time now) {
     if (handback_->is_over()) discard("the record does not name this bridge");
   }
   const Time succession_due = succession_ ? tick_succession(now) : Time::max();
+  if (primary_ && succession_) primary_->lull().disturb();
   if (primary_) due = primary_->tick(now);
   due = std::min({due, succession_due, relocation_.tick(now)});
   due = std::min({due, keeper_.tick(now), now + kLookupInterval});
@@ -361,6 +366,7 @@ Time Node::tick_replica(Time now) {
   const Record& current = record();
   const bool is_named = current.primary.id == self_.id;
   was_named_ |= current.names(self_.id);
+  replica_->set_resting(suspicion_->rests());
   if (is_named && current.term > led_term_ && current.term >= replica_->term() && replica_->is_complete()) {
     std::optional<Inheritance> inheritance = replica_->bequeath();
     if (!inheritance) return now;

@@ -67,6 +67,7 @@ class Node {
   const Handback* handback() const { return handback_.get(); }
 
   const Member& self() const { return self_; }
+  bool rests() const { return primary_ ? primary_->lull().lasts() : suspicion_ && suspicion_->rests(); }
   const Record& record() const { return keeper_.record(); }
   CopyId sealing_id(Time now) const;  // with record(), what its next Sealing starts from
   // `ccr recover` must exceed this one. If it has notaries, it is sealed.

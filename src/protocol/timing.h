@@ -13,6 +13,13 @@ inline constexpr Duration kHurriedHeartbeatInterval = 5ms;
 inline constexpr Duration kLease = 60ms;
 inline constexpr Duration kLeaseOutwait = 66ms;  // allows for clocks that run at different rates
 
+// While a workload rests.
+inline constexpr Duration kRestInterval = 900ms;  // between its own heartbeats, or keepalives
+inline constexpr Duration kBeatInterval = 35ms;   // between those of its processes
+inline constexpr int kMissedBeats = 3;            // that end the rest
+inline constexpr Duration kLastBeatsAge = (kMissedBeats + 1) * kBeatInterval;  // by then, at most
+inline constexpr Duration kOverdueAfter = 150ms;  // a thread that is this late is named in the beats
+
 // How long a silent primary lasts.
 inline constexpr Duration kLongestStall = 105ms;     // beyond its usual gaps, if its whole host is silent too
 inline constexpr Duration kAskWitnessAfter = 150ms;  // at the latest

@@ -1,4 +1,5 @@
 // Feeds arbitrary bytes to the protocol's parsers. What parses must survive a round trip.
+#include "peers/beats.h"
 #include "peers/pulses.h"
 #include "protocol/messages.h"
 #include "protocol/streams/streams.h"
@@ -19,6 +20,7 @@ void parse(ByteView bytes) {
   }
   if (const auto pulse = peers::decode_pulse(bytes))
     CCR_CHECK(peers::decode_pulse(peers::encode(*pulse)).has_value());
+  if (const auto beat = peers::Beat::decode(bytes)) CCR_CHECK(peers::Beat::decode(beat->encode()) == beat);
   if (const Result<Checkpoint> checkpoint = Checkpoint::load(bytes)) {
     const Bytes saved = checkpoint->save();
     CCR_CHECK(Checkpoint::load(saved).value().save() == saved);

@@ -40,7 +40,8 @@ std::vector<Message> one_of_each(Random& random) {
           Waits{number(), number(), number(), number(), number(), true, "g1"},
           KeepMirror{number(), number(), flag(), number()},
           Mirrored{number(), number(), Mirrored::State::kSound, number(), number()},
-          Draining{number()}};
+          Draining{number()},
+          Rest{number()}};
 }
 
 TEST(Messages, EachKindSurvivesARoundTrip) {

@@ -140,6 +140,7 @@ class Cluster {
   Duration longest_wait{};            // for a reply
   int resets = 0;                     // of a gateway's clients
   std::map<std::string, int> events;  // how often each was noted
+  uint64_t steps = 0;                 // of all copies and gateways
   int guest_crashes = 0;
   int bad_luck = 0;  // crashes that no input caused
 

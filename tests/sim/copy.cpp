@@ -53,6 +53,7 @@ void Copy::fail_storage(const std::string& reason, Refusal::Damage damage) {
 }
 
 Time Copy::step(Time now) {
+  ++cluster_.steps;
   if (Primary* leading = primary()) step_guest(*leading, now);
   Time due = node_->tick(now);
   if (Replica* replica = node_->replica(); replica != nullptr && replica->apply_released(now)) due = now;
@@ -135,6 +136,7 @@ void Copy::observe(Primary& primary) {
 }
 
 void Copy::check_status(const Primary& primary) {
+  if (primary.presumed_status(now())) return;  // no report has that
   const Status::State state = primary.status(now()).state;
   if (state != Status::State::kHolding) {
     const auto is_served = [&](const auto& stream) {

@@ -7,10 +7,10 @@ constexpr Duration kDialTimeout = 500ms;
 constexpr size_t kRecordBytes = 26;  // that TLS and the frame add
 
 std::string describe(Message message) {
-  static constexpr std::array kNames{"Heartbeat", "Open",  "Append",     "Opened",   "Ack",
-                                     "Refusal",   "Ask",   "Answer",     "Hello",    "Welcome",
-                                     "Roster",    "Input", "Output",     "Cadence",  "Unreachable",
-                                     "PoorPath",  "Waits", "KeepMirror", "Mirrored", "Draining"};
+  static constexpr std::array kNames{
+      "Heartbeat",   "Open",     "Append",  "Opened",     "Ack",      "Refusal",  "Ask",
+      "Answer",      "Hello",    "Welcome", "Roster",     "Input",    "Output",   "Cadence",
+      "Unreachable", "PoorPath", "Waits",   "KeepMirror", "Mirrored", "Draining", "Rest"};
   static_assert(kNames.size() == std::variant_size_v<Message>);
   std::string text = kNames.at(message.index());
   const auto add = Overloaded{
@@ -54,6 +54,17 @@ uint64_t Endpoint::arrived_bytes(PeerId peer, Lane lane) const {
 uint64_t Endpoint::early_packets(PeerId peer) const {
   const Tcp* tcp = inbound(peer, Lane::kData);
   return tcp == nullptr ? 0 : tcp->early_packets();
+}
+
+bool Endpoint::vouches_for(PeerId peer) {
+  const auto host = addresses_.find(peer);
+  if (host == addresses_.end()) return false;
+  if (host->second == &machine()) return true;
+  const auto is_stuck = [this, peer] {
+    const auto copy = switchboard_.listeners.find(peer);
+    return copy != switchboard_.listeners.end() && copy->second->is_overdue(kOverdueAfter);
+  };
+  return beats_.try_emplace(*host, world_, *this, *host->second, is_stuck).first->second.vouch();
 }
 
 void Endpoint::connect(const Member& member) {

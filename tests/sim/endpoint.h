@@ -7,6 +7,7 @@
 
 #include "peers/redial.h"
 #include "protocol/messages.h"
+#include "tests/sim/beats.h"
 #include "tests/sim/tcp.h"
 
 namespace ccr::sim {
@@ -46,6 +47,7 @@ class Endpoint : public Process, protected Network {
   void send(PeerId to, Lane lane, const Message& message) override;
   uint64_t arrived_packets(PeerId peer) const override;
   uint64_t arrived_bytes(PeerId peer, Lane lane) const override;
+  bool vouches_for(PeerId peer) override;
   uint64_t early_packets(PeerId peer) const;
 
  private:
@@ -80,6 +82,7 @@ class Endpoint : public Process, protected Network {
   Switchboard& switchboard_;
   PeerId id_;
   std::map<PeerId, Machine*> addresses_;
+  std::map<std::pair<PeerId, Machine*>, Beats> beats_;
   std::map<std::pair<PeerId, Lane>, Line> lines_;
   std::deque<Socket> sockets_;  // both ends of all that it ever dialed
 };

@@ -21,6 +21,11 @@ void Gateway::kill() {
   close_links();
 }
 
+Time Gateway::step(Time now) {
+  ++cluster_.steps;
+  return stream_.tick(now);
+}
+
 void Gateway::keep_trading() {
   post(world_.random.between(100us, cluster_.shape.request_gap), [this] {
     if (cluster_.trading && stream_.has_room()) send_request();

@@ -36,7 +36,7 @@ class Gateway final : public Endpoint, private GatewayEnvironment {
     bool poisoned = false;
   };
 
-  Time step(Time now) override { return stream_.tick(now); }
+  Time step(Time now) override;
   void on_message(PeerId from, Lane lane, const Message& message) override;
   void on_link_lost(PeerId peer, Lane lane, Loss loss) override { stream_.on_link_lost(peer, lane, loss); }
   bool takes_any_copy(Lane lane) const override { return lane == kInquiryLane; }

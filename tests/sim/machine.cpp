@@ -32,6 +32,7 @@ void Process::end_batch() {
     return set_alarm(world_.random.between(1us, 200us));  // more may join the batch
   const Time due = step(now());
   due_ = Time::max();
+  step_due_ = world_.now() + machine_.until(due);
   set_alarm(machine_.until(due) + 20us);
 }
 

@@ -74,6 +74,7 @@ class Process {
   void post(Duration delay, auto action) {
     world_.after(delay, [this, action = std::move(action)] { handle(action); });
   }
+  bool is_overdue(Duration by) const { return world_.now() - by > step_due_; }
   void hold(Duration time) { held_until_ = world_.now() + time; }  // this loop alone
 
  protected:
@@ -93,6 +94,7 @@ class Process {
   Time held_until_{};
   Time due_ = Time::max();
   Time alarm_ = Time::max();
+  Time step_due_ = Time::max();  // as the last step asked
 };
 
 }  // namespace ccr::sim

@@ -40,6 +40,13 @@ void warm_up(Cluster& cluster) {
   cluster.shape.request_gap = usual_gap;
 }
 
+// Faults then strike a workload that rests, and its few requests keep waking it.
+void calm_down(Cluster& cluster) {
+  cluster.shape.request_gap = 3s;
+  cluster.shape.timer_gap = 5s;
+  cluster.world.run_for(cluster.world.random.between(6s, 7s));
+}
+
 bool settle(Cluster& cluster) {
   cluster.trading = false;
   return cluster.run_until([&] { return cluster.is_protected() && cluster.all_answered(); }, kHealWithin);
@@ -268,6 +275,7 @@ Outcome run(uint64_t seed, Trace trace) {
     }
     world.run_for(random.between(100ms, 300ms));
     if (seed % 5 == 0 && draw != 1) warm_up(cluster);
+    if (seed % 3 == 1 && draw != 1) calm_down(cluster);
     if (draw >= 110) {
       faults.test_the_promise();
       outcome.ending = converge(cluster, faults);

@@ -15,6 +15,7 @@ class LinkGauge {
   void on_ack(Time sent, Time now);   // `sent` is the stamp that came back
   bool on_pulse(const Pulse& pulse);  // whether it excuses the silence of the replica's links
   void on_stored(uint64_t bytes);
+  void rest_until(Time time) { sent_ = acknowledged_ = time - 1ns; }  // no answer is owed before then
   void on_late(Time now);  // an echo was, or heartbeats for another copy on this host are
 
   Time pulse_due(bool awaits_entries) const;

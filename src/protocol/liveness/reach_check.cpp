@@ -29,11 +29,22 @@ Time ReachCheck::tick(Network& network, const Record& record, Time now) {
     for (const Lane lane : std::span(lanes_).first(asks_all ? lanes_.size() : 1))
       network.send(target_, lane, Ask{record.term});
   }
-  if (now >= path_read_ + kRepeatAfter) {
-    path_read_ = now;
-    path_ = network.path_to(target_);
-  }
+  read_path(network, now);
   return due();
+}
+
+void ReachCheck::read_path(Network& network, Time now) {
+  if (now < path_read_ + kRepeatAfter) return;
+  path_read_ = now;
+  path_ = network.path_to(target_);
+}
+
+// The beats that were missed count as one question.
+void ReachCheck::rest(Network& network, Time now) {
+  if (target_ == 0) return;
+  read_path(network, now);
+  unanswered_ = is_vouched_for(network) ? 0 : 1;
+  asked_ = is_waiting() ? now - kRepeatAfter : now;
 }
 
 void ReachCheck::on_answer(PeerId from) {

@@ -14,11 +14,18 @@ class ReachCheck {
   Time tick(Network& network, const Record& record, Time now);  // returns when the next is due
   void on_answer(PeerId from);
 
+  // While its owner rests, the beats of the target's process stand for the answers.
+  bool is_vouched_for(Network& network) const { return target_ == 0 || network.vouches_for(target_); }
+  bool is_waiting() const { return unanswered_ > 0; }
+  void rest(Network& network, Time now);  // in place of a tick
+
   CopyId target() const { return target_; }
   CopyId unreachable() const;  // the target if it has long failed to answer, or else 0
   PathState path() const { return path_; }
 
  private:
+  void read_path(Network& network, Time now);
+
   Role role_;
   std::vector<Lane> lanes_;
   CopyId target_ = 0;

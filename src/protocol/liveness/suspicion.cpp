@@ -33,7 +33,7 @@ void Suspicion::on_heartbeat(const Heartbeat& heartbeat, Time now) {
   packets_.reset();
   still_sends_ = false;
   stuck_ = heartbeat.stuck;
-  if (stuck_) return;
+  if (stuck_) return end_rest();
   knocker_.on_heartbeat(heartbeat, now - heard_, now);
   spoke_ = heard_ = now;
   gone_ = witness_answered_ = has_read_record_ = false;
@@ -68,6 +68,7 @@ void Suspicion::on_host_runs(CopyId primary, const Pulse& answer, Time now) {
 Duration Suspicion::ask_after() const { return std::min(knocker_.patience() - kAskAhead, kAskWitnessAfter); }
 
 void Suspicion::on_new_term(Time now) {
+  rests_until_.reset();
   knocker_.on_new_term();
   pulse_stamp_ = 0;
   spoke_ = heard_ = now;
@@ -110,7 +111,8 @@ void Suspicion::on_witness_answer(bool hears_primary, Time now) {
 }
 
 void Suspicion::on_link_lost(PeerId peer, Lane lane, Loss loss) {
-  if (peer != context_.record().primary.id) return;
+  if (peer != context_.record().primary.id) return end_rest();
+  end_rest(Lane::kProbe);
   gone_ |= lane == Lane::kProbe && loss == Loss::kGone;
   probing_ = !gone_ && (probing_ || loss == Loss::kClosed);
   if (probing_) next_question_ = {};
@@ -119,6 +121,7 @@ void Suspicion::on_link_lost(PeerId peer, Lane lane, Loss loss) {
 void Suspicion::forgive(Duration stall) {
   heard_ += stall;
   addressed_ += stall;
+  if (rests_until_) *rests_until_ += stall;
   watches_until_ = heard_ + kWatchFor;
   delay_.forgive(stall);
 }
@@ -196,6 +199,7 @@ Time Suspicion::tick_unrecorded(Time now) {
 }
 
 Time Suspicion::tick(Time now) {
+  if (rests_until_) return now < watches_until_ ? next_watch(now) : *rests_until_;
   const Duration gap = now - heard_;
   if (probing_) probed_since_ = probed_since_.value_or(now);
   if (probing_ && gap >= kTakeOverAfter && now - *probed_since_ >= kReopenAfter) probing_ = false;

@@ -25,6 +25,11 @@ class Suspicion {
   Time tick(Time now);  // while this copy is recorded
   Time tick_unrecorded(Time now);
 
+  void follow_rest(const Heartbeat& heartbeat, Time now);  // after on_heartbeat
+  void watch_rest(Time now);                               // before any other call with a new time
+  void end_rest(Lane lane = Lane::kControl);               // and tells the primary on that lane
+  bool rests() const { return rests_until_.has_value(); }
+
   std::string verdict(Time now) const;  // why the primary counts as failed, or empty
   bool hears_primary(PeerId asker, const Ask& ask, bool is_whole, Time now) const;
   Precedence& precedence() { return precedence_; }  // of a witness
@@ -47,6 +52,7 @@ class Suspicion {
   void look_for_packets(Time now);
   void excuse_itself(Time now);
   void read_record_once();
+  bool is_vouched_for();
   void check_witness(Time now);
   const Member* second_opinion() const;
 
@@ -54,6 +60,7 @@ class Suspicion {
   Time spoke_;
   Time heard_;  // the same, plus this copy's own stalls since
   Time addressed_{};
+  std::optional<Time> rests_until_;
   uint64_t pulse_stamp_ = 0;
   Time swamped_{};  // when it last said so
   Time next_question_{};

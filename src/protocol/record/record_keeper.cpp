@@ -36,6 +36,13 @@ void RecordKeeper::on_heartbeat(const Heartbeat& heartbeat, Time now) {
   legacy_->on_heartbeat(now);
 }
 
+// Its answer must tell of the notaries as they are now. A witness leaves etcd to the primary, which wakes it
+// at any news. A standby must know how quickly etcd would answer a takeover.
+void RecordKeeper::on_rest(Time now) {
+  panel_.tick(record_, false, now);
+  if (self_.role == Role::kWitness) next_poll_ = std::max(next_poll_, now + kLonelyLookupInterval);
+}
+
 void RecordKeeper::hear_of(const Record& record, Time now) {
   const bool are_notarised = record.has_notaries() && latest().has_notaries();
   if (are_notarised ? rank_of(record) <= rank_of(latest()) : !is_later(record, latest())) return;

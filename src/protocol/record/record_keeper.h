@@ -26,6 +26,7 @@ class RecordKeeper {
   void on_heartbeat(const Heartbeat& heartbeat, Time now);
   void hear_of(const Record& record, Time now);  // from a copy, or from a gateway, whose may be unsealed
   void on_note_refused(Time now);
+  void on_rest(Time now);  // whenever a replica that rests is called
   void on_lookup(const Result<Lookup>& lookup, Time now);
   Time tick(Time now);  // after whoever might propose
 

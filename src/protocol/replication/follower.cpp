@@ -49,7 +49,7 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   reconciled_ = true;
   logged_ = std::max(logged_, ack.logged);
   has_failed_stopgap_ = ack.stopgap_failed;
-  if (lease_from_ != Time() && now - lease_from_ >= kDeafAfter) returned_ = now;
+  if (lease_from_ != Time() && now - std::max(lease_from_, rested_) >= kDeafAfter) returned_ = now;
   allowance_.on_credit(ack.credit);
   lease_from_ = std::max(lease_from_, sent);
   if (within_lease(now)) is_on_trial_ = false;
@@ -133,6 +133,11 @@ void Follower::on_rejoined(Time now) {
   slowness_.on_rejoined(now);
 }
 
+void Follower::rest_until(Time time) {
+  heard_ = progressed_ = rested_ = time;
+  gauge_.rest_until(time);
+}
+
 void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now) {
   const Index last = log.last().index;
   if (held_ == last) progressed_ = now;
@@ -148,7 +153,7 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
     next_open_ = now + (queued || broken_ ? 2 * kReopenAfter : kRetryInterval);
     return network_->send(member_.id, Lane::kData, Open{heartbeat.term, log.history(), held_});
   }
-  const uint64_t window = gauge_.window_bytes(awaited() && !within_lease(now), now);
+  const uint64_t window = gauge_.window_bytes(awaited() && is_lease_overdue(now), now);
   for (; next_ <= last; ++next_) {
     if (!allowance_.spend(log.bytes_between(next_ - 1, next_), in_flight_bytes(log), now, window)) {
       if (allowance_.limit() == pacing::Allowance::Limit::kWindow) window_shut_ = now;

@@ -41,6 +41,7 @@ class Follower {
   void put_on_trial(bool fell_silent);
   void forgive(Duration stall);
   void on_rejoined(Time now);
+  void rest_until(Time time);  // it counts as heard until then, but grants no lease
 
   void send_entries(const Log& log, const Heartbeat& heartbeat, Index digest_at, Time now);
   void keep_waiting(Time now) { progressed_ = now; }  // in place of that, and not its fault
@@ -48,7 +49,7 @@ class Follower {
   Time hurried_heartbeat_due() const;
   Time pulse_due() const;
   Pulse take_pulse(const Heartbeat& heartbeat, Time now) {
-    return gauge_.take_pulse(heartbeat, !within_lease(now), now);
+    return gauge_.take_pulse(heartbeat, is_lease_overdue(now), now);
   }
 
   std::optional<Failure> failure(Time now, Duration patience) const;
@@ -108,6 +109,7 @@ class Follower {
 
  private:
   void on_ack(const Ack& ack, const Log& log, Time now);
+  bool is_lease_overdue(Time now) const { return !within_lease(now) && now >= rested_ + kLease; }
   uint64_t in_flight_bytes(const Log& log) const;
   bool waits_for_link(const Log& log, Time now) const;
   void on_opened(const Opened& opened, const Log& log, Time now);
@@ -142,6 +144,7 @@ class Follower {
   Time heard_;
   Time progressed_;
   Time returned_{};
+  Time rested_{};
   Time fed_{};  // when it last stopped being starved
   Time window_shut_{};
   Time lacked_credit_{};

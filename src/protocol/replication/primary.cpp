@@ -94,6 +94,7 @@ Index Primary::on_chunk(const GuestChunk& chunk, bool digest) {
 }
 
 void Primary::on_message(PeerId from, Lane lane, const Message& message, Time now) {
+  note_disturbance(message);
   if (const auto* ask = std::get_if<Ask>(&message)) {
     const bool gives_way = release_.is_stranded(now) ||
                            (keeps_bridge(now) && now < missed_until_ && now - started_ >= kStuckAfter);
@@ -108,6 +109,7 @@ void Primary::on_message(PeerId from, Lane lane, const Message& message, Time no
 
   if (const auto* input = std::get_if<Input>(&message)) return gateways_.on_input(from, *input, now);
   if (hello != nullptr) return on_hello(from, *hello, now);
+  if (const auto* rest = std::get_if<Rest>(&message)) return gateways_.on_rest(from, *rest, now);
   if (std::holds_alternative<Draining>(message)) return gateways_.on_draining(from, now);
   if (const auto* unreachable = std::get_if<Unreachable>(&message)) {
     if (unreachable->copy == context_.self.id)
@@ -136,6 +138,7 @@ void Primary::on_replica_message(Follower& follower, const Message& message, Tim
   }
   if (std::holds_alternative<Opened>(message)) followers_.on_opened(follower);
   follower.on_message(message, holding_.log, now);
+  if (follower.wanted()) gateways_.rouse(now);
 }
 
 // If this copy is the one that changed, the check that the standby failed is in the witnesses' logs too, and
@@ -168,6 +171,7 @@ void Primary::on_hello(GatewayId id, const Hello& hello, Time now) {
 }
 
 void Primary::on_link_lost(PeerId peer, Lane lane, Loss loss) {
+  lull_.disturb();
   if (lane == Lane::kGateway) return gateways_.on_link_lost(peer);
   if (Follower* follower = followers_.find(peer); follower != nullptr && lane != Lane::kProbe) {
     follower->on_link_lost(lane, loss);
@@ -331,6 +335,9 @@ bool Primary::is_out_of_reach(Time now) {
 }
 
 void Primary::send_to_replicas(Time now) {
+  const bool may_rest = is_idle(now);
+  const auto current_status = [&] { return status(now); };
+  next_heartbeat_ = lull_.wake(may_rest, holding_.applied, now).value_or(next_heartbeat_);
   if (switching_since_ && !yielded_ && released_ == holding_.applied) {
     yielded_ = true;
     next_heartbeat_ = now;
@@ -352,6 +359,7 @@ void Primary::send_to_replicas(Time now) {
                       .record_version = context_.keeper.is_in_doubt(now) ? 0 : context_.record().version,
                       .stuck = is_stuck,
                       .yield = yielded_};
+  heartbeat.rests = beats && lull_.offer(may_rest && !is_stuck, current_status, now);
   if (beats) replicas_.reassure_recruit(heartbeat);
   for (Follower& follower : followers_) {
     // A recruit is recorded only once the whole set holds a later entry, so none of these is ever dropped
@@ -371,6 +379,7 @@ void Primary::send_to_replicas(Time now) {
     if (beats || now >= follower.hurried_heartbeat_due()) follower.send_heartbeat(heartbeat, now);
     if (is_elsewhere && now >= follower.pulse_due()) send_pulse(follower, heartbeat, now);
   }
+  next_heartbeat_ = lull_.sleep(may_rest, current_status, now).value_or(next_heartbeat_);
 }
 
 // If this host fails, the standby must bring a lagging witness up to date, or a witness the standby (L3).
@@ -398,7 +407,8 @@ std::optional<std::string> Primary::why_holding(const Shortfalls& shortfalls) co
 Status Primary::status(Time now) const {
   using enum Status::State;
   const Shortfalls shortfalls{context_, followers_, release_, replicas_, holding_.log, now};
-  if (const auto reason = why_holding(shortfalls)) return {kHolding, *reason};
+  if (const auto reason = why_holding(shortfalls))
+    return presumed_status(now).value_or(Status{kHolding, *reason});
   if (const auto reason = shortfalls.why_unprotected()) return {kUnprotected, *reason};
   // A failover needs no second disk. So if none can be had, a switchover may go ahead.
   if (const auto reason = shortfalls.why_one_disk()) return {kUnprotected, *reason, replicas_.is_at_a_loss()};

@@ -7,7 +7,7 @@
 #include "protocol/replication/dispute.h"
 #include "protocol/replication/holding.h"
 #include "protocol/replication/lag_watch.h"
-#include "protocol/replication/status.h"
+#include "protocol/replication/lull.h"
 
 namespace ccr::protocol {
 
@@ -70,6 +70,9 @@ class Primary {
   Result<> switch_over(Time now);
   Status status(Time now) const;                                                         // R9
   void on_compared(std::optional<uint64_t> own, const std::vector<Digested>& replicas);  // by `ccr verify`
+  // What status() repeats for want of fresh answers, after a rest. A report first waits for a round (Q4).
+  std::optional<Status> presumed_status(Time now) const;
+  Lull& lull() { return lull_; }
   const Dispute& dispute() const { return dispute_; }
   bool has_lost_dispute() const { return dispute_.is_open() && yielded_ && !parting_; }
   // Fails if any client may have had a reply. Otherwise none ever will, so the workload can be deleted.
@@ -107,6 +110,8 @@ class Primary {
   Index first_retained(const Follower& by, Time now);
   void send_pulse(Follower& follower, Heartbeat heartbeat, Time now);
   bool is_out_of_reach(Time now);
+  bool is_idle(Time now) const;
+  void note_disturbance(const Message& message);
 
   Context context_;
   Term term_;
@@ -125,6 +130,7 @@ class Primary {
   Release release_;
   ReplicaSet replicas_;
   LagWatch lag_watch_{context_, followers_, holding_.log};
+  Lull lull_{context_, followers_, started_};
 
   Index first_index_ = 0;  // of this term
   Index released_ = 0;

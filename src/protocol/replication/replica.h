@@ -26,6 +26,7 @@ class Replica {
   // Of a primary's message. False if it was refused.
   bool admit(PeerId from, Lane lane, Term term, Time now);
   void on_heartbeat(Lane lane, const Heartbeat& heartbeat);
+  void set_resting(bool is_resting) { is_resting_ = is_resting; }
   void on_open(const Open& open);
   void on_append(const Append& append);
   void on_gateway(Time now) { wanted_until_ = now + 4 * kReopenAfter; }
@@ -41,7 +42,7 @@ class Replica {
   void test_storage() { barrier_ = context_.environment.store_term(term_); }  // then see is_synced
   bool is_synced() const { return durable_ >= barrier_ && writes_.empty(); }
   bool is_following(Time now) const {
-    return reconciled_ && now - answered_ < kTakeOverAfter;
+    return reconciled_ && (is_resting_ || now - answered_ < kTakeOverAfter);
   }  // a live primary
   Index stored_in(Term term) const {
     return term == term_ && reconciled_ && durable_ >= barrier_ && !is_broken() ? stored_ : 0;
@@ -85,6 +86,7 @@ class Replica {
   PeerId primary_ = 0;
   bool reconciled_ = false;
   uint64_t stamp_ = 0;
+  bool is_resting_ = false;
   bool owes_data_ack_ = false;
   bool owes_control_ack_ = false;
   Time answered_;

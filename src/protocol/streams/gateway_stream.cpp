@@ -134,12 +134,20 @@ bool GatewayStream::is_etcd_behind() const {
 }
 
 void GatewayStream::on_message(PeerId from, const Message& message, Time now) {
+  if (!std::holds_alternative<Rest>(message) && !std::holds_alternative<Answer>(message) &&
+      (rest_ != RestState::kAwake || !std::holds_alternative<Output>(message)))
+    end_rest();
   std::visit(Overloaded{
                  [&](const Roster& roster) { on_roster(roster.record, now); },
                  [&](const Welcome& welcome) { on_welcome(from, welcome, now); },
                  [&](const Answer&) { standby_check_.on_answer(from); },
                  [&](const Output& output) {
                    if (link_holds_ && from == primary_ && output.term == term_) on_output(output, now);
+                 },
+                 [&](const Rest& rest) {
+                   if (!connected_ || from != primary_ || rest.term != term_) return;
+                   heard_ = now;
+                   if (rest_ == RestState::kOffered) rest_ = RestState::kAsleep;
                  },
                  [&](const Refusal& refusal) {
                    if (refusal.cause == Refusal::Cause::kRetired && refusal.term >= term_) {
@@ -203,6 +211,7 @@ void GatewayStream::on_served(Time now) {
 
 void GatewayStream::on_link_lost(PeerId peer, Lane lane, Loss loss) {
   if (lane == kInquiryLane) return;
+  end_rest();
   if (loss == Loss::kGone) gone_.insert(peer);
   if (peer != primary_) return;
   connected_ = false;
@@ -254,6 +263,7 @@ void GatewayStream::start_over(const std::string& reason, Time now) {
 }
 
 Time GatewayStream::tick(Time now) {
+  if (keeps_resting(now)) return sent_ + kRestInterval;
   if (input_.size() == 0 && connected_) waiting_since_ = served_ = now;
   seal_batch();
   if (connected_) heard_ = std::max(heard_, trickle_.look(network_, primary_, now));
@@ -283,7 +293,8 @@ void GatewayStream::send_input(Time now) {
   while (input_sent_ < input_.end()) send(input_.piece_at(input_sent_));
   const bool has_news = std::exchange(missed_standby_, misses_standby()) != misses_standby();
   if (has_news || now - sent_ >= kGatewayKeepalive || output_received_ - output_confirmed_ >= kConfirmEvery) {
-    send({});
+    rest_ = offer_rest() ? RestState::kOffered : RestState::kAwake;
+    if (rest_ == RestState::kAwake) send({});
     sent_ = now;
     if (is_draining_ && record_.spec.streams != StreamKind::kPlain)
       network_.send(primary_, Lane::kGateway, Draining{term_});

@@ -82,6 +82,12 @@ class GatewayStream {
   uint64_t others_progress() const { return others_progress_; }  // changes while other gateways are served
 
  private:
+  enum class RestState : uint8_t { kAwake, kOffered, kAsleep };
+
+  bool may_rest();
+  bool offer_rest();
+  void end_rest();
+  bool keeps_resting(Time now);
   void on_roster(const Record& record, Time now);
   void on_welcome(PeerId from, const Welcome& welcome, Time now);
   void on_output(const Output& output, Time now);
@@ -127,6 +133,9 @@ class GatewayStream {
 
   ReachCheck standby_check_{Role::kStandby, {Lane::kGateway}};
   bool missed_standby_ = false;  // as the primary was last told
+
+  RestState rest_ = RestState::kAwake;
+  std::optional<uint64_t> traffic_at_keepalive_;  // in bytes, both ways; nothing once the stream is disturbed
 
   bool is_draining_ = false;
   bool connected_ = false;

@@ -62,6 +62,7 @@ void Gateways::Gateway::hear(Time when) {
   heard = when;
   retire_at = when + kRetireSilentAfter;
   isolated = {};
+  rests_since.reset();
 }
 
 void Gateways::add_orphan(uint64_t slot, Time now) {

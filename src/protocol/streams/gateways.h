@@ -29,6 +29,8 @@ class Gateways {
   void on_hello(GatewayId id, const Hello& hello, Time now);
   void on_input(GatewayId id, const Input& input, Time now);
   void on_draining(GatewayId id, Time now);
+  void on_rest(GatewayId id, const Rest& rest, Time now);
+  void rouse(Time now);  // those that rest must show that they still reach this primary
   void on_link_lost(GatewayId id);
   void forgive(Duration stall);
   void discount_isolation(bool is_isolated, Time now);  // at each tick: whether it misses a replica
@@ -52,6 +54,7 @@ class Gateways {
   bool owes_abort(const Poison& poison) const;     // the guest has not consumed one in this term
   bool is_spent(const Poison& poison) const;       // that connection is closed, and no input will open it
 
+  bool are_idle(Time now) const;
   bool knows_any() const { return !gateways_.empty(); }
   bool are_out_of_reach(Time now) const;  // as of the last tick
   size_t count_heard(Duration within, Time now) const;
@@ -94,6 +97,7 @@ class Gateways {
     Time retire_at;
     Duration isolated{};  // of its silence; that postpones its retirement
     Time sent_input{};
+    std::optional<Time> rests_since;
     Time drains_until = Time::min();
     Trickle trickle;
     std::optional<Closing> closing;  // of an orphan

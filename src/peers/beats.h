@@ -1,0 +1,80 @@
+// The beats between this process and the hosts on which its resting copies or streams rely (Q2): one link to
+// each, whatever the number of workloads. Its thread wakes once in a beat, for all links. Any thread may
+// call.
+#pragma once
+
+#include <list>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "net/link.h"
+#include "protocol/liveness/beat_count.h"
+#include "protocol/messages.h"
+
+namespace ccr::peers {
+
+inline constexpr std::string_view kBeatsPurpose = "beats";
+
+// The only frame on such a link, both ways: a byte for the flag, and then each id in 8 little-endian bytes.
+struct Beat {
+  bool hears = false;                // the other end's beats
+  std::set<protocol::PeerId> stuck;  // copies whose threads are overdue
+
+  Bytes encode() const;
+  static std::optional<Beat> decode(ByteView frame);
+  bool operator==(const Beat&) const = default;
+};
+
+class Beats {
+ public:
+  // The thread of a copy or a stream.
+  struct Sleeper {
+    protocol::PeerId id = 0;
+    net::Mailbox mailbox;
+    std::atomic<Time> due = Time::max();  // of its next turn, or the start of this one
+  };
+
+  explicit Beats(net::Security security);
+
+  // As Network::vouches_for. The beats go on while somebody asks every few seconds.
+  bool vouch_for(const net::Address& host, protocol::PeerId copy, const std::shared_ptr<Sleeper>& asker);
+  void accept(net::Incoming incoming);
+
+ private:
+  struct Reliance {
+    std::weak_ptr<Sleeper> sleeper;
+    Time asked{};
+    bool holds = false;
+  };
+  struct Interest {
+    std::optional<std::set<protocol::PeerId>> stuck;  // nothing, unless beats pass both ways
+    std::map<std::pair<protocol::PeerId, const Sleeper*>, Reliance> reliances;
+
+    bool covers(protocol::PeerId copy) const { return stuck && !stuck->contains(copy); }
+  };
+  struct Line {
+    net::Link link;
+    protocol::BeatCount count;
+    std::set<protocol::PeerId> stuck;
+    Time next_dial{};
+  };
+
+  void run(const std::stop_token& stop);
+  void await_turn(Time due, const std::stop_token& stop);
+  std::set<protocol::PeerId> follow_interests(Time now);  // returns this process's stuck copies
+  void send_all(const std::set<protocol::PeerId>& stuck, Time now);
+  void publish();
+  static net::Link::Handlers handlers_for(Line& line);
+
+  const net::Security security_;
+  std::mutex mutex_;
+  std::map<net::Address, Interest> interests_;  // the rest belongs to the thread
+  net::Loop loop_;
+  std::map<net::Address, Line> dialed_;
+  std::list<Line> accepted_;
+  protocol::BeatDelays delays_;
+  std::jthread thread_;
+};
+
+}  // namespace ccr::peers
