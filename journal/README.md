@@ -9,6 +9,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [why-a-witness](why-a-witness.md): Why there is a third copy, on disk
 - [notaries](notaries.md): Why a record counts only once a quorum of hosts has it
 - [two-witnesses](two-witnesses.md): A second whole witness, notes and floors, in place of the bridge
+- [stopgap-logs](stopgap-logs.md): Two disks while a witness is missing, by a log that no record names
 - [lagging](lagging.md): A late replica catches up from a log
 - [quick-lagging](quick-lagging.md): Finding a replica late in 10 ms without false alarms, and leaving a slow standby
 - [home-witness](home-witness.md): What the second witness costs, and feeding it in-process
@@ -43,6 +44,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [write-tracking](write-tracking.md): Finding what a guest wrote
 - [instrumented-stores](instrumented-stores.md): The compiler's pass
 - [lines](lines.md): A flat log of lines, replies that quote it, and the standby's batches
+- [corked-epochs](corked-epochs.md): Epochs that reach the host together, and the burst's roofline
+- [dense-guests](dense-guests.md): What a dirty byte costs, and pages packed by their fields
 - [library-code](library-code.md): Library code that takes no page faults
 - [huge-pages](huge-pages.md): Huge pages, and the guest's CPU
 - [burst-scheduling](burst-scheduling.md): A burst's first moments, and who gets the cores
@@ -73,6 +76,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [upgrading-from-0.4](upgrading-from-0.4.md): One guard for records without notaries
 - [host-identity](host-identity.md): Hosts that change their name or address
 - [backups](backups.md): Backups
+- [archive](archive.md): Whom an archiver follows, how its objects are chained, and how a site is handed over
 - [restore-speed](restore-speed.md): Restores and backups at the disk's rate
 
 ## etcd
