@@ -49,7 +49,7 @@ bool SweepFinder::is_in_sweep(PageNumber page, const Difference& difference) {
   if (difference.byte_count <= kAlwaysPatchBytes || count_bits(difference.lines) < kNearlyAllLines)
     return false;
   note_whole(page);
-  return length_ > 2;
+  return length_ >= kLeastLength;
 }
 
 void SweepFinder::note_whole(PageNumber page) {
@@ -59,8 +59,7 @@ void SweepFinder::note_whole(PageNumber page) {
 
 void DeltaWriter::page(PageNumber page, const uint8_t* before, const uint8_t* after, Sweeps sweeps) {
   const Difference difference = compare_page(simd_, before, after);
-  if (sweeps == Sweeps::kWhole && sweep_.is_in_sweep(page, difference) &&
-      page % SweepFinder::kSamplePages != 0) {
+  if (sweeps == Sweeps::kWhole && sweep_.is_in_sweep(page, difference) && !sweep_.is_at_sample()) {
     whole(page, after);
   } else if (difference.byte_count > kMaxSparseBytes) {
     std::copy_n(after, kPageSize, std::copy_n(before, kPageSize, body()));

@@ -129,7 +129,7 @@ TEST_F(Delta, SweepsComeWithoutTheirOldPagesUntilOneIsAShift) {
     return sweeps;
   };
   const auto shift = [&] {
-    std::ranges::rotate(primary, primary.begin() + 24);
+    std::rotate(page_of(1), page_of(1) + 24, page_of(13));
     return replicate(Effort::kThorough);
   };
   const int at_first = sweeps_until_trusted();
@@ -139,7 +139,7 @@ TEST_F(Delta, SweepsComeWithoutTheirOldPagesUntilOneIsAShift) {
   EXPECT_EQ(encoder.wanted_sweeps(), Sweeps::kWhole);
 
   shift();
-  EXPECT_LT(shift(), kPages * 100);
+  EXPECT_LT(shift(), 12 * 100);
   EXPECT_GT(sweeps_until_trusted(), 3 * at_first);
 }
 
