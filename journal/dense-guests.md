@@ -1,4 +1,118 @@
 # What a dense guest costs
 
-A primary that was short of cores sent records whole, and each witness read its whole log again to merge it. Twenty guests of records got 100 MB/s each, with 97 on the link.
-Records now go as packed fields at any effort, a sweep's old pages stay in the guest, and a merge reads only the pages that it keeps.
+"Quiet" is 32 vCPUs of an AMD EPYC without AVX-512, which ran nothing else. It is slower than the machine on which 0.4.0 gave twenty guests of records 172 to 185 MB/s: here that version failed to create them, in two tries of four.
+"Busy" is four vCPUs of a newer one, beside compilers. Its times compare only within a table.
+
+## The problem
+
+With two witnesses and the flat log, twenty guests of records got 100 MB/s each, and sent 97. A primary whose cores were short chose no effort, and so sent its pages whole.
+That saves it 1 ns for each byte. But a byte sent is encrypted twice, decrypted twice, logged twice and merged twice, which took about 12 ns on the quiet machine.
+Merges alone had 19% of all CPU, and what they read they mostly threw away.
+
+| Quiet, `bench/link --case records --seconds 5` | Before, one run | Now, three runs | 300 MB/s would allow |
+|---|---|---|---|
+| Mean guest, MB/s | 100 | 258, 271, 282 | |
+| Slowest guest | 91 | 185, 204, 216 | |
+| Sent, of each byte dirtied | 0.97 | 0.21 | |
+| Guests, ns for each byte dirtied | 2.6 | 2.0 | |
+| Primaries and both witnesses | 10.5 | 2.7 | |
+| Standby | 1.8 | 0.8 | |
+| In all | 14.9 | 5.5 | 5.0 |
+
+The two columns are from different sittings. Every workload was `protected` throughout. **The target of 300 for each is missed**, by a tenth of the CPU on average. The customer's primaries each have a machine, so only the standby's 5 cores are shared there.
+
+Two fifths of the guest's time is the benchmark making up its records. What is left of ccr's is spread out: packing and unpacking 6%, the cipher 6%, and the copies into and out of the packer's buffer up to 7%.
+
+## Packed fields
+
+The first idea was to pack byte columns at no effort too. That still sends half as much again as zstd does, since a time's or a price's bytes look random one by one.
+Whole fields of four bytes need no entropy coder. Each is taken as steps or as values, less the least one, over their common factor, in as many bits as its range needs in 128 records.
+
+`bench/codec --kind records --epoch 5ms --resident 64MiB`, busy, with entries of 16 pages. Cells are MB/s on seeds 1 to 4.
+
+| | 1 | 2 | 3 | 4 |
+|---|--:|--:|--:|--:|
+| Columns and zstd, as in 0.4.0 | 88.9 | 98.4 | 62.1 | 49.4 |
+| Fields, with common low zeros dropped | 83.9 | 100.0 | 61.1 | 51.5 |
+| With any common factor, and no search for repeats in letters | 80.8 | 98.1 | 57.5 | 46.1 |
+| µs a page to encode, with the guest's comparison: first row, last row | 6.2, 3.5 | 8.6, 4.4 | 5.2, 2.4 | 4.0, 2.0 |
+| To decode | 2.8, 1.3 | 3.7, 1.7 | 2.3, 0.9 | 1.8, 0.7 |
+
+I had expected a third fewer bytes. Columns were nearer to the bound than I thought. Seeds 1 and 2 have names, whose Huffman coding takes as long as all the rest.
+
+A range is ruined by one outlier, and by pages that are not neighbours. So on a short link both ways are tried. Trying once in 32 batches, whenever fields had lately beaten columns, cost SQLite 0.5% more than 0.4.0.
+The trial is now skipped only while the fields' size stays within 5%. Where columns win narrowly, as on seed 2 with larger entries, each batch pays for both.
+
+## Sweeps
+
+A guest handed over both versions of each dense page, so that its host could look for moves. Now the host says when the last 1,024 had none, and the guest then adds the old page to only one in 16.
+An entry so holds 28 pages and not 16, and that alone saves 5% of text's bytes and 6% of the columns'. Its gain in CPU was not separated from the machine's noise.
+
+A guest cannot decide this alone: a shifted array changes all over too. The first rule sampled pages whose number was a multiple of 16. A review found that a short run then had no sample, and would have gone whole for good.
+
+## Merges that read nothing
+
+A sweep's merge leaves nearly every page out, but read them all, to find the few patches and replies between them. The log's writer now keeps those in memory, about 100 bytes for an entry. A page that is needed after all is read by itself.
+Merges fell from 19% of the quiet machine to 2.6%. Fewer bytes explain part of that: with two guests on the busy one, whose bytes fell by only a quarter, they went from 13% to 3%.
+
+An index in each segment would survive a restart, but is a new stored format, and would save only the first merge.
+
+## The other cases
+
+Quiet, one run each. All of them are bound by this machine's cores, and all miss their targets.
+
+| | 0.4.0 | Before | Now |
+|---|---|---|---|
+| `noise`: link used; shares differ by; p99 in ms | 79%; 11%; 71 | Did not start | 81%; 25%; 80 |
+| `neighbours`: the matchers' p99 alone and beside noise, ms | Spoilt by stolen CPU | A needless failover | 4.8 and 36 |
+| Its noise guests, MB/s | | 144 | 233 |
+| `fill-rack`, s | Not measured | 10.5 | 8.4 |
+
+Noise takes 11.5 ns a byte there, so a full link would need 33 cores. While the link is not full it is the scheduler that shares it, and less evenly than in 0.4.0's run.
+The same holds for `neighbours`: noise takes every core that the matchers leave, and their tick then lengthens. A cheaper byte only buys the noise more bytes.
+
+A fill's threads take about 3.6 ns a byte, two fifths of it in LZ4, and the matchers leave them 12 cores. That makes 6.4 s. I guessed that the rest was lanes waiting for the window to move, and let it grow whenever they ran dry.
+That gave 10.3 s against 8.4, and on four cores 4.7 against 4.4, so it was dropped. Nothing in a fill changed between the table's two figures.
+
+## How few bytes could do
+
+MB/s for 300 dirtied, from `bench/codec --resident 128MiB --epoch 25ms --time 400ms` on seeds 57 and 83, which were not used for tuning.
+The bound is the entropy of each generator's draws, worked out for an average seed. It assumes a coder that knows the layout, the words and the old contents.
+
+| Guest | As 0.4.0 | Now | Bound | What is sent beyond the bound |
+|---|---|---|---|---|
+| `records` | 119, 98 | 115, 94 | 50 | Names, at about 28 bits for 9. Seeds 1 to 20 average 64 |
+| `text` | 97, 94 | 92, 89 | 27 | Each entry teaches zstd the phrases anew, and numbers go as digits |
+| `rewrite` | 11.3, 10.4 | The same | 4.3 | Records as patches, with no columns |
+| `churn` | 3.8, 3.6 | The same | 0.8 | The same text, in smaller pieces; pointers |
+| `btree` | 3.1, 3.0 | The same | 0.35 | 42 bytes for each shift. Not traced |
+| `scatter` | 0.66 | The same | 0.46 | Masks, and new values in place of differences |
+| `mix` | 33.4, 72.8 | 32.9, 71.6 | | |
+| `sqlite`, the matcher | 8.5; 3.3 | The same | | [The matcher's floor](codec.md#the-matchers-floor) |
+
+None needs more than before, beyond the 1% by which two recordings differ. **Half is missed for all.** For `scatter` it is below the bound, and for `records` about at it.
+
+A longer search does not get there either. This was built as a fourth effort, and removed:
+
+| MB/s, and µs a page, seed 1, 5 ms epochs | zstd 1 | 3 | 6 | 9 | 16 |
+|---|---|---|---|---|---|
+| `text` | 92.8, 16 | 90.4, 30 | 88.2, 58 | 86.1, 83 | 83.6, 606 |
+| `sqlite` | 27.0, 3.9 | 27.0, 7 | 26.3, 12 | 26.2, 15 | 23.4, 47 |
+| The matcher | 3.53, 0.8 | 3.46, 1.3 | 3.32, 2.3 | 3.31, 4.2 | 3.16, 23 |
+
+## Real heaps
+
+Five ordinary processes each did 25 steps of 2,000 or 3,000 operations, and their memory's changes went through the codec. They were not guests, so they had their own allocators. Cells are bytes for a changed page.
+
+| | As 0.4.0 | Now | Of that, whole pages | Those with pointers as steps | With each record less the one before |
+|---|--:|--:|--:|--:|--:|
+| Redis, SET | 96 | 96 | 69 | 45 | 58 |
+| Redis, ZADD | 90 | 90 | 42 | 40 | 40 |
+| Python, a dict of tuples | 412 | 408 | 313 | 301 | 248 |
+| SQLite in Python | 424 | 424 | 104 | 99 | 102 |
+| Perl, an array of hashes | 774 | 764 | 746 | 254 | 424 |
+
+Fields do nothing for these, and in another recording Redis took 0.15% more than before. Their bytes are pointers, in pages whose guessed strides vary and so split into many small batches.
+
+The fourth column puts all of an entry's whole pages through zstd at once. Before that, each word between 2²² and 2⁴⁷ has its low 18 bits replaced by the step from the last word with the same high bits.
+That would save Perl two thirds and Redis a quarter, for a second pass of zstd. It is the next thing to build. The last three columns guess each page's stride afresh, which by itself saves Python a sixth.

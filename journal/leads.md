@@ -7,7 +7,6 @@ None of these is known to lose a reply or to give a wrong one. Each goes once it
 | What | When | Guess |
 |---|---|---|
 | The rack's p99 rises to seconds | After about 30 s, when forty witnesses merge on one disk. On tmpfs it stayed at 28 ms | [The disk](merge-cost.md), whose rate fell after 15 GB. 0.4.0 was not run as long beside it |
-| Twenty dense guests get 61 to 77 MB/s each | One run of `bench/link --case records`, with CPU stolen. 0.4.0 had 172 to 185 on another machine | [Primaries that are short of cores](lines.md) choose no effort, and send pages whole |
 | A witness's host keeps over 12 MiB after its load has ended | Once, in `test_a_witness_shrinks_after_its_merges` | A link's large queues, which are now returned. It was not reproduced |
 
 ## Found by reading

@@ -121,7 +121,7 @@ A primary with no CPU to spare for zstd sent records whole, at a cost on every l
 | Thorough | 119, 112, 87 | 7.4 to 9.2 | 3.4 to 4.0 |
 
 **Twenty at 300 MB/s are missed by far.** `bench/link --case records --scale 1 --seconds 4 --resident 64MiB` gave 61 to 77 MB/s for the slowest, in three runs on cores that their host often took away.
-The link carried as much as was dirtied, so those primaries had chosen no effort, and only light effort packs columns. To pack them with no effort too is the next thing to try.
+The link carried as much as was dirtied, so those primaries had chosen no effort, and only light effort packs columns. [Packed fields](dense-guests.md) came next.
 
 Not built: in a sweep the guest copies both versions of each page to its host, which compares them again and sends the new one. Sending only that would halve the ring's traffic and the number of entries, for an estimated 7% of the CPU.
 

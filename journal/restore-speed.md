@@ -38,3 +38,23 @@ A backup read 128 MiB a second, and encoded on one thread. A larger fixed rate w
 A backup of the stored blocks and the log would need no CPU. But it would be four times as large, would hold old replies, and 0.4.0 could not read it.
 
 `create --from` decoded each block and encoded it again, to send it as a restore did. It now sends the file's bytes.
+
+## Faults in the middle
+
+These were aimed by one who had written none of it. `tests/system/soak --dense` gives three hosts the default log limit, and disks that lose unsynced writes.
+The chain guest replaces 64 pages at each tick, in order, at random or both, and sometimes frees memory, beside a matcher. Every reply is checked.
+After each fault the copies are compared, all hosts lose power, and the guest that is restored audits its pages against their checksums.
+
+| Moment | Fault | Runs |
+|---|---|--:|
+| Up to 5 s after a merge's thread starts | That host is killed, loses power, or its disk fills | 5 |
+| | All lose power, in half of the draws on a full disk | 6 |
+| | The primary is killed, frozen or cut off | 3 |
+| | `ccr verify` | 7 |
+| Up to 0.3 s into a restore | One to three hosts are killed, lose power, or their disks fill | 5 |
+| Up to 0.3 s into a standby's fill | The same, for one host | 6 |
+
+Nothing was lost, no reply was wrong, and no host crashed. Eight of the runs had merges that [skip dense segments](dense-guests.md#merges-that-read-nothing), and none had renewals.
+The matcher's log never grew long enough for a default merge, and images of 32 MiB make fills so short that some faults will have come after them.
+
+Reading found nothing either, in: a hold taken while a merge is planned, pages replaced only by entries that are later cut, a merge that ends before an earlier one's exact index, a restart that forgets what was replaced, and a lane relieved with a block unconfirmed.
