@@ -108,7 +108,8 @@ class Streams {
     const auto unless_stored = [&](Search search) {
       return effort == Effort::kNone ? Search::kNothing : search;
     };
-    out.push_back(packing.may_use_fields ? kFlatDeltaVersion : version_);
+    const bool has_records = std::ranges::any_of(pages_, [](WholePage page) { return page.stride != 0; });
+    out.push_back(packing.may_use_fields && has_records ? kFlatDeltaVersion : version_);
     write_stream(places_, unless_stored(Search::kFrequencies), out);
     write_stream(steps_, unless_stored(Search::kFrequencies), out);
     write_stream(masks_, unless_stored(Search::kRepeats), out);
