@@ -127,3 +127,18 @@ half of that was tmpfs reading, allocating and freeing pages. Running merges as 
 | `fill-rack` | **Missed**: ten matchers of 512 MiB had a new standby in 5.8 s, where their raw bytes would take 3.8 s. Five had a new witness in 1.4 s. |
 
 At full scale that machine's cores bind before the link does: `records` would take about 45, and `noise` 30. One attempt at `noise` ended when the standby did not take the thirteenth guest.
+
+## Can a guest outrun the link by lagging?
+
+A guest that dirties 33 MB/s had its standby's link cut to 3 MB/s, and in another run its far witness's. The figures were alike.
+
+| | Dirtied, MB/s |
+|---|--:|
+| The link is short. Nobody lags | 5.4 to 5.8 |
+| That replica is also frozen for 0.7 s, and lags | 32 to 33 |
+| The 4 s after it wakes | 18 to 19 |
+| The next 4 s | 5.5 |
+| The next, in which it is dropped and filled anew | 18 to 19 |
+
+So a short link alone makes no laggard, and a laggard does throttle the guest. But the guest first gets about 50 MB further ahead after the replica has returned, and the link then has no room for that debt.
+A stall of under a second so cost a whole resync. The state was `unprotected` throughout, and every reply was right.
