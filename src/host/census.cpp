@@ -58,7 +58,8 @@ std::map<protocol::CopyId, Census::Question> Census::ask_all(const Filter& needs
     Question& question = current.insert(questions_.extract(earlier)).position->second;
     if (question.answer.wait_for(0s) != std::future_status::ready) continue;
     const SharedAnswer last = value_of(question.answer);
-    if (last && (needs_news(copy) || !is_recent(*last))) question = ask(copy, last);
+    // A witness that has stopped may open again under the same id.
+    if (!last || needs_news(copy) || !is_recent(*last)) question = ask(copy, last ? last : question.previous);
   }
   return questions_ = std::move(current);
 }
