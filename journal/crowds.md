@@ -8,7 +8,7 @@ Each workload acts alone, so a host's death makes hundreds want the cores and et
     bench/many-hosts restart --workloads 400
     bench/many-hosts idle --hosts 420 --racks 20 --workloads 400
 
-None has been run at those sizes yet. With 100 workloads on twelve hosts, before the changes below, an idle one took 1.8% of a core.
+With 100 workloads on twelve hosts, before the changes below, an idle one took 1.8% of a core.
 
 ## What a host's death cost
 
@@ -45,14 +45,28 @@ Making the name binding in the primary was the other way. It would leave a workl
 
 500 copies on a host and 1,000 workloads on a gateway bound threads and descriptors. They were chosen, and not found by running into them. They are checked against what nodes last reported, so simultaneous creates can pass them by a few.
 
-## Quiet workloads: a design, not built
+## Storms
 
-An idle workload wakes threads about 270 times a second: 185 for heartbeats, 45 for reach checks, and 24 for gateways' keepalives. The target of 0.3% of a core leaves room for about 45.
+`bench/many-hosts storm` aims at the batches of swaps and lookups, the notaries' group commit and links, and the repairs' turns. It wipes one host. Then for 10 s it keeps killing or freezing one to three hosts and any of etcd's members, 0 to 600 ms apart.
+Twelve storms of four seeds struck 36 workloads on seven hosts, each asked ten times a second. Every answer was right, all returned to `protected` unaided within 3.1 s, and `ccr verify` found all copies equal. That was before stopgap logs and resting.
 
-- After 3 s without a release, the primary announces a rest of 250 ms in its heartbeat. Replicas extend their patience by it, but not the lease that allows a release. So the first reply after a rest costs a round trip, and safety does not depend on resting.
-  That would about halve the cost, and a silent host's idle workloads would fail over 250 ms later.
-- To lose that delay, and the rest of the cost, the control link's beat must stand for all resting copies of a pair of hosts, and name those whose threads are stuck. Reach checks must move to it too.
+## At full size
 
-## What would limit 20,000
+[The fleet's page](../docs/fleet.md) has the figures. With TLS, all workloads were `protected` 0.80 to 1.07 s after a stalled etcd's return, in six stalls each with 20 and with 200. These targets were missed:
 
-By reasoning only. Idle heartbeats would take some 300 cores. `ccr status` reads every record and asks every host. Each gateway's watch hears of every record, whatever its rack. Each host renews its own lease, which made 1,000 idle hosts cost etcd 2.6 cores.
+- **An idle workload** costs 0.4% of a core, [since it rests](resting.md). From 200 to 400 workloads, each further one cost 0.22%, and the rest is the daemons' own idling.
+- **200 primaries killed.** In the slower run the takeovers were spread evenly over 3 s. A profile of 100 on four cores found those full, and flat: standbys and new primaries took 23%, the hosts' other threads (JSON, libcurl, TLS) 22%, etcd 20%, witnesses 10% and gateways 9%.
+  So it is not one slow step. The guess is that copies which wait keep asking each other every 3 to 25 ms, and so prolong the wait. Backing those off, and holding back events and repairs until the last takeover, were not tried.
+- **etcd** takes 5.2 cores for 420 hosts, against 5.6 before resting. By count, most requests are the five reads a second by which each standby's host tests etcd. They are what ends `protected` within a second, so half a core needs a cheaper test than a transaction in JSON.
+- **2,000 workloads.** A host has about 30 threads, and a workload adds eight with its guests, so 1,000 hosts pass Linux's default `pid_max`. On 18 hosts, 1,638 were created without a warning before the run's 130 s ended.
+
+Creating 200 on one host took 41 s, and takes 28 now that a request no longer wakes all that host's copies. Twenty dense guests on one named standby were not run.
+
+## The question for separate machines
+
+On one machine every daemon shares the same cores, so a crowd's pause there mostly measures their shortage. It cannot say:
+
+1. Whether twenty racks at full rate have a p99 within 1.25 times that of one rack alone. They share only etcd, so any excess is etcd's or the worst machine's.
+2. Whether 400 matchers serve within 15 s of a power cut, when each has its own cores and etcd has four.
+
+One rack answers for its own pauses, and should run first. [Bug 360](bugs/bug-360-many-hosts-after-a-stall.md) should be traced before the second question is asked.
