@@ -156,7 +156,7 @@ def test_an_idle_witness_whose_disk_fails_is_replaced(start_cluster, fault):
 def test_a_standby_that_cannot_start_its_guest_keeps_the_last_image(start_cluster, resumes):
     cluster = start_cluster(hosts=3, disks=True)
     store = Counter(cluster)
-    cluster.freeze(*cluster.etcd)  # so that it stays in the record
+    cluster.kill(*cluster.etcd)  # so that it stays in the record: a frozen etcd may take the swap as it thaws
     forbid_programs(cluster, STANDBY)
     kill_guests(cluster, STANDBY)
     cluster.processes[STANDBY].wait_for_output("Permission denied", PATIENCE)
