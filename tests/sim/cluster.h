@@ -43,6 +43,7 @@ struct Host {
   std::vector<std::shared_ptr<Disk>> disks;
   int disk_stalls = 0;
   bool disk_full = false;
+  Duration progress_note_delay{};    // beyond a sync
   bool log_full = false;             // a witness can store all but entries
   bool has_room_for_witness = true;  // a new one
   bool has_slow_share = false;

@@ -26,7 +26,7 @@ void Copy::ask_hosts(const Record& /*record*/) {
 }
 
 void Copy::sync_progress(const Mark& mark, const Released& note) {
-  post(sync_time(), [=, this] {
+  post(sync_time() + host_.progress_note_delay, [=, this] {
     if (!host_.can_write()) return post(100ms, [=, this] { sync_progress(mark, note); });
     observer_.on_note(facts_, note);
     host_.awaited_note = host_.note = note;

@@ -221,7 +221,7 @@ TEST_P(LegacyRecord, AWitnessOfAForkIsKeptOnceTheOtherSideHasNotaries) {
   expect_back_unaided();
 }
 
-// The real hosts' notes trail the replies by up to 200 ms.
+// The cut takes the notes for which no reply waited, since real hosts save those late.
 TEST_P(LegacyRecord, Number8ItsWitnessGoesBackByOneReply) {
   Disk& disk = *witness->disks.back();
   cluster.etcd.machine.powered = false;
@@ -244,6 +244,19 @@ TEST_P(LegacyRecord, RepliesWaitOnceForAPrimarysDiskThatHasStopped) {
   world.run_for(2s);
   expect_service();
   EXPECT_LT(cluster.longest_wait, 50ms);
+}
+
+TEST_P(LegacyRecord, APrimaryWhoseNotesAlwaysTrailIsNotStuck) {
+  cluster.shape.request_gap = 1ms;
+  cluster.shape.timer_gap = 5ms;
+  primary->progress_note_delay = 100ms;
+  const Term term = record().term;
+  const auto gives_up = [&] {
+    return record().term != term ||
+           cluster.holder(Role::kPrimary)->primary()->status(primary->machine.clock()).state ==
+               Status::State::kHolding;
+  };
+  EXPECT_FALSE(cluster.run_until(gives_up, 3s, 10ms));
 }
 
 TEST_P(LegacyRecord, OpenBug168ThePrimarysDiskHadStoppedAndAllLaterHostsAreAway) {

@@ -32,7 +32,7 @@ Time Release::tick(Time now) {
   for (; !epoch_ends_.empty() && epoch_ends_.front() <= held; epoch_ends_.pop_front())
     acknowledged_ = epoch_ends_.front();
   if (!context_.record().has_notaries()) legacy_note_.tick(acknowledged_, now);
-  return notes_.tick(acknowledged_, proven() < acknowledged_, now);
+  return notes_.tick(acknowledged_, proven_to_notaries() < acknowledged_, now);
 }
 
 const Follower* Release::restarted_witness() const { return restarted_witness(context_.record()); }
@@ -62,8 +62,13 @@ std::optional<Index> Release::held_by_all() const {
 
 // Up to here a restore would notice that one disk has gone back: by the other disk, the floor or a note.
 Index Release::proven() const {
-  Index proven = acknowledged_;
+  Index proven = proven_to_notaries();
   if (!context_.record().has_notaries()) proven = std::min(proven, legacy_note_.covered());
+  return proven;
+}
+
+Index Release::proven_to_notaries() const {
+  Index proven = acknowledged_;
   holds_for_all_records([&](const Record& record) {
     if (record.has_notaries() && count_witnesses(record) < 2)
       proven =

@@ -49,6 +49,7 @@ class Release {
   const Follower* restarted_witness(const Record& record) const;
   std::optional<Index> held_by_all() const;
   Index proven() const;
+  Index proven_to_notaries() const;
 
   Context context_;
   Term term_;
