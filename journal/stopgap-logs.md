@@ -34,12 +34,14 @@ So a log needs no fence, boot or term. One that is stale, damaged or rolled back
 - **When it starts.** In the turn that proposes the swap, or when a witness has been late for 125 ms. Its first write goes into a file that was zeroed beforehand.
 - **Where no log joins up, replies wait for a second witness.** That is so after `create` and a forced recovery, when the only other host is a new standby, and after a restore with over 8 MiB unreleased.
   A restore keeps the end of the log that it read for this, and the other witness now catches up from that too.
-- **A disk that has failed excuses the rule:** if the log's disk is full, or stalls for 500 ms, or no log joins up and that disk has no room for a witness. That disk is then the promise's one fault.
+- **A disk that has failed excuses the rule:** if the log's disk is full, or stalls for 500 ms, or no log joins up and a whole search placed no witness, in which that disk refused one, for any reason, or failed to fill one. That disk is then the promise's one fault.
   To wait would bring back [bug 99](bugs/bug-099-dead-disk-no-replicas.md). `ccr status` says `only one disk keeps replies`.
 - **No bound but the disk.** A fixed one would end the promise with no disk at fault, for instance while etcd is down. The logs stop at half of the free space, so that a witness still fits.
 
 ## What is left
 
+- The primary's disk counts as failed once its own witness is 125 ms late. If the standby cannot log then, because it lags or has the other witness, replies rest on one disk until two witnesses are in sync.
+  500 ms in `has_own_disk_failed` narrows that, but a last witness that stalls then pauses clients for 506 ms, where `ALastOneThatStallsLeavesAsSoonAsAnotherIsFilled` allows 350.
 - A full disk also counts as failed when it has no room for a dropped witness's copy beside its successor. The old one then goes first.
 - A takeover that sets the dead host's witness aside in its own swap sets a floor that is a sync ahead of the log. A power cut in that millisecond, with the far witness's disk, needs `--force`, which then loses nothing. To wait for the log would add a sync to each failover.
 
