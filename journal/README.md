@@ -114,7 +114,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [ci](ci.md): Tests that failed on a busy machine, and the time of `.ci/run`
 - [conformance](conformance.md): The code against the documents of etcd, Linux and FIX
 - [scale](scale.md): What scale taught
-- [crowds](crowds.md): Hundreds of workloads when a host dies, and a design for quiet ones
+- [crowds](crowds.md): Hundreds of workloads when hosts or etcd fail, and the question for separate machines
+- [resting](resting.md): How idle workloads sleep while their processes beat for them
 - [separate-machines](separate-machines.md): Runs on separate machines
 - [noisy-links](noisy-links.md): A noisy link is not a full one
 - [earlier-fleet-figures](earlier-fleet-figures.md): The fleet's earlier figures
