@@ -48,7 +48,7 @@ Making the name binding in the primary was the other way. It would leave a workl
 ## Storms
 
 `bench/many-hosts storm` aims at the batches of swaps and lookups, the notaries' group commit and links, and the repairs' turns. It wipes one host. Then for 10 s it keeps killing or freezing one to three hosts and any of etcd's members, 0 to 600 ms apart.
-Twelve storms of four seeds struck 36 workloads on seven hosts, each asked ten times a second. Every answer was right, all returned to `protected` unaided within 3.1 s, and `ccr verify` found all copies equal. That was before stopgap logs and resting.
+Twelve storms of four seeds struck 36 workloads on seven hosts, each asked ten times a second. Every answer was right, all returned to `protected` unaided within 3.1 s, and `ccr verify` found all copies equal. Three more, with stopgap logs and a request every 2 s so that the workloads rested, did the same.
 
 ## At full size
 
