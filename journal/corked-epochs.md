@@ -48,7 +48,7 @@ The client sends each request by itself for as long as it has a core, so it also
 
 ## What showed no gain
 
-In the same runs, each on top of the cork. Only a large gain could have shown in a p99.
+On the same four cores, each on top of the cork, and most on top of the first row. Only a large gain could have shown in a p99.
 
 | Way | Result |
 |---|---|
@@ -65,3 +65,14 @@ Not built: a small receive window, so that a client's kernel joins its requests.
 
 Two are worth a quiet machine. Guests alone at nice -5 gave 91 ms against 129, though that only takes cores from the load client. And steady, a fixed tick of 4 ms gave 9.4 ms against 10.8.
 Both tries with twenty guests were void: one machine's hypervisor took 45% of its CPU, and the other was busy.
+
+## Twenty guests
+
+[The manual](../docs/performance.md) has the whole against 0.4.0, on a slow machine that lost 3 to 8% of its CPU. The cork was not timed by itself there.
+
+| p99, as a part of 0.4.0's | Earlier, one pair on a quicker machine | With the cork |
+|---|---|---|
+| Steady | 0.99 (18.4 and 18.7 ms) | 0.72, 0.67, 0.57 |
+| A burst | 0.62 (166 and 266 ms; the floor had 44) | 0.85, 0.61 |
+
+So **the burst shows no gain**, and the steady gain may be the machine's. A third burst left one workload `unprotected` for 2.2% of its run. That was not traced.
