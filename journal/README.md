@@ -45,6 +45,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [instrumented-stores](instrumented-stores.md): The compiler's pass
 - [lines](lines.md): A flat log of lines, replies that quote it, and the standby's batches
 - [corked-epochs](corked-epochs.md): Epochs that reach the host together, and the burst's roofline
+- [lone-request](lone-request.md): Where a request's time goes when cores are spare, and the disk's roofline
 - [dense-guests](dense-guests.md): What a dirty byte costs, and pages packed by their fields
 - [library-code](library-code.md): Library code that takes no page faults
 - [huge-pages](huge-pages.md): Huge pages, and the guest's CPU
