@@ -54,11 +54,9 @@ class FolderStore final : public ObjectStore {
     Path folder = root_;
     for (const Path& step : below_root) {
       folder /= step;
-      if (::mkdir(folder.c_str(), S_IRWXU) == 0) {
-        CCR_TRY(sync_directory(folder.parent_path()));
-      } else if (errno != EEXIST) {
+      if (::mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST)
         return fail_errno("cannot create {}", folder.string());
-      }
+      CCR_TRY(sync_directory(folder.parent_path()));  // whoever made it may have died before this
     }
     return folder;
   }

@@ -101,6 +101,9 @@ Result<Moment> hand_over(const Site& site, const Archive& archive, const protoco
   if (standing_of(record, last) != Standing::kHandedOver)
     return HandOver(site, archive, record, stop).run(last.claims);
   CCR_TRY(suspend(site, record.spec, archive.url()));
+  const LogHeader later = CCR_TRY(archive.last(last.number)).header;
+  if (later.claims != last.claims && later.owner == record.spec.id)
+    return fail("it was taken back meanwhile, and may be halted; run this again, or with --take-back");
   return last.moment;
 }
 

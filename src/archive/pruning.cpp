@@ -18,6 +18,19 @@ Result<bool> remove_before(ObjectStore& store, const std::string& folder, const 
   return count > 0;
 }
 
+Result<> check_parts(const Archive& archive, const BaseId& base, size_t count) {
+  std::vector<std::string> listed;
+  std::string previous = Path(part_name(base, 0)).remove_filename();
+  for (size_t part = 0; part < count; ++part) {
+    const std::string name = part_name(base, part);
+    if (listed.empty() || listed.back() < name)
+      listed = CCR_TRY(archive.store().list(kPartsFolder, previous));
+    if (!std::ranges::binary_search(listed, name)) return fail("{}/{} is missing", archive.url(), name);
+    previous = name;
+  }
+  return {};
+}
+
 // Of those, which are in the order of their times. A slow archiver may add a base to an era that has ended.
 Result<BaseId> last_of_last_era(const Archive& archive, std::span<const BaseId> bases) {
   if (bases.size() == 1) return bases[0];
@@ -28,6 +41,7 @@ Result<BaseId> last_of_last_era(const Archive& archive, std::span<const BaseId> 
   }
   const Number start = best.first.first_object;
   if (CCR_TRY(archive.read(start)).digest != best.second.first_object) return archive.misfit(log_name(start));
+  CCR_TRY(check_parts(archive, best.first, best.second.parts.size()));
   return best.first;
 }
 

@@ -109,7 +109,16 @@ class ArchiveCommand : public ClusterCommand {
 
   std::string url_of(const Record& record) const { return Path(url_) / record.spec.name; }
 
+  bool is_expected(const Record& record) const {
+    return std::ranges::count(record.archives, url_of(record), &protocol::ArchiveNote::url) > 0;
+  }
+
+  // A new archive under a bare mount point would look healthy, while the real one went stale.
   Result<Archive> open(const Record& record) const {
+    std::error_code error;
+    if (is_expected(record) && Path(url_).is_absolute() && !std::filesystem::exists(url_of(record), error) &&
+        !error)
+      return fail("{} is gone: mount its disk, or use --forget and then begin anew", url_of(record));
     return Archive::open(url_of(record), key_, Archive::IfAbsent::kCreate, abandon_store_.get_token());
   }
 
@@ -192,7 +201,7 @@ class ArchiveCommand : public ClusterCommand {
   }
 
   Result<std::string> forget(const Cluster& cluster, const Record& record) const {
-    if (!all_ && std::ranges::count(record.archives, url_of(record), &protocol::ArchiveNote::url) == 0)
+    if (!all_ && !is_expected(record))
       return fail("it has no archive at {}; `ccr status` names those that it has", url_of(record));
     CCR_TRY(archive::forget(site_of(cluster), record.spec, url_of(record)));
     return "no longer expected in " + url_of(record);

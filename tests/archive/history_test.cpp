@@ -159,6 +159,17 @@ TEST_F(ArchiveTest, PruningKeepsTheLastErasBaseThoughAnotherIsLater) {
   EXPECT_EQ(restore(), "20");
 }
 
+TEST_F(ArchiveTest, PruningKeepsABaseWhileTheNextLacksAPart) {
+  ship_replies({10});
+  take_base(11);
+  ship_replies({20});
+  take_base(21);
+  ASSERT_TRUE(archive_->store().remove(part_name(archive_->bases().value().back(), 0)));
+  const size_t before = objects().size();
+  EXPECT_FALSE(prune(*archive_, 30).has_value());
+  EXPECT_EQ(objects().size(), before);
+}
+
 TEST(BaseSchedule, TakesAMergedImageWhenItCanAndReplaysOnlyWhenItMust) {
   LogHeader last{.number = 50, .era = 1, .log_bytes = 399, .moment = {.index = 900}};
   const BaseWriter::Base base{{.first_object = 1},

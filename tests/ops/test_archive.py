@@ -128,6 +128,9 @@ def test_a_store_that_is_away_costs_a_gap_only_past_the_log_limit(scope, binarie
     assert restored_count(scope, cluster, url) == 1_000_000
 
     stop_archiver(archiver)
+    url.rename(away)
+    with pytest.raises(Failure, match="is gone: mount its disk"):
+        run(control.command("archive", "kv", "--to", url.parent))
     run(control.command("archive", "kv", "--to", url.parent, "--forget"))
     wait_for("the lag to go", lambda: control.status()["kv"]["archives"] == [])
 
