@@ -287,6 +287,15 @@ TEST_P(SlowStandby, ItStaysIfThePrimaryIsAsSlow) {
   EXPECT_EQ(count_events("resyncing"), 0);
 }
 
+TEST_P(SlowStandby, RepliesStillFlowThroughALastWitnessThatIsSlow) {
+  stall_transfers();
+  ++primary->disk_stalls;
+  ration(*witness, 10s);
+  world.run_for(9s);
+  EXPECT_LT((world.now() - cluster.last_reply) / 1ms, 100);
+  EXPECT_EQ(count_events("is short of CPU, and moves"), 1);
+}
+
 class SlowStandbyWithNoSpare : public SlowStandby {
  protected:
   SlowStandbyWithNoSpare() : SlowStandby(3) {}

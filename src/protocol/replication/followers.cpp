@@ -68,13 +68,18 @@ std::string Followers::why_lagging(const Follower& laggard, Time now) const {
   return laggard.lag.reason() + (laggard.answers(now) ? ", and is catching up" : "");
 }
 
-// It is slow but not lost, so it goes only if a swap is possible and another replica backs replies.
+// It is slow but not lost, so it goes only if a swap is possible and the others let replies flow.
 bool Followers::can_spare(const Follower& follower, Time now) const {
-  return (follower.awaited() || follower.is_lagging()) && !context_.keeper.is_cut_off(now) &&
-         std::ranges::any_of(all_, [&](const Follower& one) {
-           return &one != &follower && one.awaited() && is_elsewhere(one) && !one.hardly_runs(now) &&
-                  !one.failure(now, kDropReplicaAfter);
-         });
+  if (!(follower.awaited() || follower.is_lagging()) || context_.keeper.is_cut_off(now)) return false;
+  bool has_disk = follower.member().role != Role::kWitness;
+  bool has_backer = false;
+  for (const Follower& one : all_) {
+    if (&one == &follower || !one.awaited() || one.hardly_runs(now) || one.failure(now, kDropReplicaAfter))
+      continue;
+    has_disk |= one.member().role == Role::kWitness;
+    has_backer |= is_elsewhere(one);
+  }
+  return has_disk && has_backer;
 }
 
 // A standby may be placed beside a witness that had failed, and then recovers. It is the witness that moves.

@@ -270,7 +270,8 @@ void ReplicaSet::advance_laggard(Follower& laggard, Time now) {
   laggard.lag.tick(is_well && runs_steadily(laggard, now), laggard.held(), laggard.allowance().drain_rate(),
                    log_, now);
   // A stall leaves a backlog, for which a replica shuts its window.
-  const bool is_fit = is_well && (laggard.takes_entries() || laggard.lag.gains_nothing());
+  const bool is_fit =
+      is_well && (laggard.takes_entries() || laggard.lag.gains_nothing() || !followers_.can_release(now));
   if (!is_fit && !laggard.proposed) laggard.barrier = 0;
   if (!is_fit || laggard.barrier != 0 || !laggard.answers(now)) return;
   if (!laggard.has_caught_up(log_)) {
