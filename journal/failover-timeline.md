@@ -39,6 +39,9 @@ That is done only when the process is known to be gone. After a silence the home
 | The witness stores the term and an entry, and the notaries a note | 7 to 9 |
 | The backlog drains | 5 to 9 |
 
+The redial was accepted for those 4 ms, and for 10 on a busy machine, because Linux closes the highest descriptors first and the listener had a low one. It now has a high one. That gain was not measured.
+A second process that shared the host's address space would remove the first row. It was not built: it would show as a second daemon, and the OOM killer ends both.
+
 20 ms would need the first row gone, and half of the syncs.
 
 A new primary starts with epochs of 8 pages, and so makes 200 to 300 of one request each. That is most of the last row, and was left as it is.

@@ -59,7 +59,8 @@ Until it ends, such a stop cannot be told from a death. So the only cure is to k
 | **The machine's stolen time** | All three runs had 4% or more. A machine whose median was 0.1% stopped none of four cores for over 19 ms in half an hour. |
 
 So a host reads `/proc/stat` each second, and says in its answers whether it has been losing over 2%. It then has the full 200 ms, as with 0.4.0, for up to 50 s after that ends.
-With a forged `/proc/stat` that showed 6%, the stop of 150 ms changed no role. Real theft on that scale could not be had again.
+With a forged `/proc/stat` that showed 6%, the stop of 150 ms changed no role.
+Later a machine really lost 38% of its time during 40 s of twenty guests' bursts. Copies logged 79 stalls of over 100 ms, and none failed over or stepped aside.
 A hypervisor that reports no stolen time, or a first stop that comes unannounced, still causes a failover. That costs about the pause that the stop would have, and [few pages](old-images.md#where-the-standby-goes).
 
 ## The price

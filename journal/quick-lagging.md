@@ -56,8 +56,8 @@ For its first 10 ms, a link that has collapsed looks like a cut. Four scenarios 
 
 | To keep the guest from outrunning the link | |
 |---|---|
-| Await the replica again at the first late echo | Every reply waits while the backlog crosses the short link. Not built. |
-| **Go on sending it pulses, and throttle the guest from the first late echo** | The throttle for laggards exists, and only had to start sooner |
+| Await the replica again at the first late echo | Every reply waits while the backlog crosses the short link: 7.2 s at 3 Mbit/s. |
+| **Go on sending it pulses, and throttle the guest from the first late echo** | The throttle for laggards exists, and only had to start sooner. At first it [let bursts through](bugs/bug-311-guest-outruns-a-laggard.md) |
 
 ## A host that stays slow
 
@@ -103,7 +103,9 @@ A killed witness's successor was sought at once, and had been sent a tenth of th
 | `witness/restart` | 21, 33, 18 | 19, 18, 19 | 103%, 0 |
 
 A replica that returned was `protected` again within 0.26 s. One that stays silent is replaced in 1.4 s, where 0.4.0 took 0.85.
-The disk's row has a calm p99 of 3 to 11 ms, which raises its threshold. The other two misses were not traced.
+The disk's row has a calm p99 of 3 to 11 ms, which raises its threshold.
+A later trace of a stall showed 3 ms until the others had the entry, 11 of waiting, and 7 for the swap and its seal. The wait was four times a read of 2.7 ms, and other reads took 4 to 6, which would explain the 28 and the 34.
+So only a read's time beyond 4 ms counts now. The table was not measured again.
 
 With a standby that stops for a third of the time, the p99 of the last 1.5 s of 8 was 33 ms on 0.4.0, and is 1.9, 1.8 and 4.8, against a calm 1.2. Until the move, 4 s in, replies wait as before. Signals stood in for the quota.
 
@@ -112,6 +114,11 @@ Twenty swaps and their signatures share that disk with forty logs, which is the 
 The witnesses that one run's logs showed as replaced were the benchmark's doing: at its end it kills the hosts one by one.
 
 No replica stepped aside in 30 s of twenty guests' bursts, or in 60 s of four guests on a disk. Ten minutes of bursts were not run.
+Runs that fail the 99.9% under stolen CPU do so without any lag. With 38% stolen, the worst workload was not `protected` for a fifth of 40 s.
+Over all twenty, 54 s went to `the link is full, or that host stalls`, and 23 s to leases that had lapsed.
+
+`bench/stall-together --workloads 24 --pause 0.02 --seconds 3`, once on four busy cores, gave 56 calls a second to etcd when calm, 203 around one stall, and 227 while the host flapped: each standby stepped aside twice in seven stalls.
+400 have not been measured. In the simulator, four rhythms of stalls each cost a workload at most 20 swaps in 15 s.
 
 ## The price
 

@@ -306,6 +306,7 @@ Each of these has a page, which says how far it is fixed:
 - [301](bug-301-forced-recovery-forgotten.md): hosts that missed a forced recovery can go on without it (open)
 - [302](bug-302-slow-power-cut.md): a power cut that took its time, and one dead disk, lost replies
 - [310](bug-310-laggard-rejoins-with-a-backlog.md): replies waited for a laggard that could take no entry
+- [311](bug-311-guest-outruns-a-laggard.md): a guest outruns a replica that stepped aside as its link collapsed
 - [320](bug-320-verify-after-verify.md): `verify` failed because the last one was not yet tidied away
 - [330](bug-330-damaged-size-stalls-link.md): one changed bit left a gateway's clients waiting, under `protected`
 - [331](bug-331-pool-outgrows-cgroup.md): spare buffers outgrew a container, and Linux killed the daemon

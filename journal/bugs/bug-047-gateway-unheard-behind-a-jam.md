@@ -8,3 +8,5 @@
 - **Test:** `SlowLink.ABusyGatewayWhoseInputIsDelayedKeepsItsTurn`. Without the fix the late gateway waits behind 1,000 requests, and with it behind 15.
   The rest is expected to fail in `tests/open_bugs/bug_047_unheard_on_a_shared_link.py`, which showed it in 4 runs of 6 on a busy machine.
 - **Cost:** in that state the other gateways have only about two epochs in flight.
+- **With notaries it is worse.** In both scenarios of 2 Mbit/s, on a busy machine, connections heard nothing for the whole 8 s. Hardly any of the link went to entries: `ccr status` and the links to gateways took most.
+  A replica repeats its record, which has grown, to a waiting gateway every second. Doing so every 10 s gave 6.5 and 8.7 s, one run each, so that is not the whole cause.

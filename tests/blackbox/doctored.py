@@ -195,6 +195,14 @@ def witness_lags_for_long_by_the_record_alone(lines):
         report.update(witness=None, witnesses=[report["primary"]], lagging=[far], lags=[])
 
 
+@breaks("a short link throttles")
+def guest_outruns_a_laggard(lines):
+    demand(lines, kept=True)
+    for number, report in enumerate(later_reports(lines)):
+        lag = {"role": "standby", "host": report["standby"], "age_us": 600_000}
+        report["lags"] = [{**lag, "lacking_bytes": number << 18}]
+
+
 def throughout(lines, protected):
     since, until = lines["status"][0]["t"], lines["status"][-1]["t"]
     span = {"t": until, "since": since, "protected": protected, "full": "standby h2"}

@@ -19,6 +19,7 @@ LONG_S = 1.0  # each longer wait is listed, allowed or not
 RESTORED = "restored from witness "  # how the cause of such a failover begins
 LEAST_SHARE = 1 / 3  # of a fair one
 BRIEF_US = 500_000  # a replica that lags for less counts as kept
+BURST_BYTES = 1 << 20  # that a throttled guest may write at once
 SHARE_SPAN_S = 1.0  # a shorter time holds too few epochs to compare shares
 
 Reply = namedtuple("Reply", "serial clock ticks previous link block writer found left sent got")
@@ -283,6 +284,19 @@ class Judge:
                 is_brief = all(report["asked"] - first < BRIEF_US / 1e6 for first in since.values())
                 self.require(is_brief, "replicas are kept", (workload, phase["what"], since))
 
+    def throttling(self, workload):
+        """The guest may run ahead of a replica that has just stepped aside, until the queue shows."""
+        for phase in (each for each in self.phases if each["kept"]):
+            least = {}
+            for report in sorted(self.samples(workload), key=lambda each: each["asked"]):
+                if not phase["t"] <= report["asked"] < phase["end"]:
+                    continue
+                old = [lag for lag in report.get("lags", []) if lag["age_us"] > BRIEF_US]
+                lacking = {lag["host"]: lag.get("lacking_bytes", 0) for lag in old}
+                least = {host: min(size, least.get(host, size)) for host, size in lacking.items()}
+                gained = max((size - least[host] for host, size in lacking.items()), default=0)
+                self.require(gained < BURST_BYTES, "a short link throttles", (workload, phase["what"], old))
+
     def states(self, workload, span):
         reports = [
             {**each, "t": line["t"]}
@@ -310,6 +324,7 @@ class Judge:
         for workload in sorted(workloads | set(self.replies)):
             self.reports(workload)
             self.replicas(workload)
+            self.throttling(workload)
             self.standby_first(workload)
             for mark in self.lines["marks"]:
                 if mark["event"] == "throughout":

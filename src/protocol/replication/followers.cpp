@@ -156,7 +156,8 @@ bool Followers::is_behind_queue(Time now) const {
 
 bool Followers::is_held_back(Time now) const {
   return std::ranges::any_of(all_, [&](const Follower& one) {
-    return one.awaited() && (one.has_slow_link() || one.gauge().has_stopped(now));
+    const bool throttles = one.awaited() || (one.lag.excess_bytes() && one.has_short_link(now));
+    return throttles && (one.has_slow_link() || one.gauge().has_stopped(now));
   });
 }
 
