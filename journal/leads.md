@@ -11,6 +11,5 @@ None of these is known to lose a reply or to give a wrong one. Each goes once it
 
 ## Found by reading
 
-- An upgrade in place can fail, safely, with "has dropped entries": the heirs' log begins a step after its checkpoint is taken.
 - A client's reset behind a shut window shows only at the program's next read or write. `upgrade --restart` may heed `--timeout` 30 s late while replies are held.
 - A guest's dial goes through one gateway, even if that one alone cannot reach the destination.

@@ -82,6 +82,51 @@ Twenty matchers of 256 MiB with `--log-limit 256MiB`, quiet, one run each:
 | tmpfs | 6 and 16 ms | 28 ms | Merges took 46% of the CPU in a sample of 4 s |
 | The one disk | 10 ms, and up to 1.4 s | 2.8 s | The run failed its check of `protected` |
 
-On the disk, writes fell to about 340 MB/s after some 15 GB. The noise run slowed to the same rate, and an earlier rack collapsed before any merge was due, so the disk itself may be the cause. **Forty witnesses on one such disk do not get through their merges.**
+## Why a rack on one disk collapsed
 
-The way on is not to read the log at all. A new image from the primary's memory would cost one encoding and one write of Z, with no sort and no decoding. It needs a fill that runs beside an in-sync witness.
+We blamed the merges, and then a log that grows into fresh space in place of reusing segments. So a steady rack ran for 45 s with the default limit, quiet, before any merge was due.
+Its forty logs wrote 415 MB/s. The p99 stayed between 16 and 35 ms for 39 s. Then writes fell to 354 MB/s, and it rose to 344 ms.
+
+Synced writes of 4 MiB show the cause without ccr:
+
+| Written | MiB/s |
+|---|---|
+| One file of 512 MiB, over and over, for 22 GiB | 1,400 to 2,150 throughout |
+| A file that grows | 2,150 for the first 12 GiB, and then 390 to 470 |
+
+So that virtual disk absorbs about 13 GB, and then takes about what a rack's appends alone need. Whether that is its host's cache or its allocation was not found out.
+Reusing segments does not help: forty logs and images fit in 13 GB only if each is rewritten every 15 s. Only smaller entries would. 0.4.0 had one witness and compressed ones; its run beside this one gave no figures, by a fault in our script.
+A real rack has a disk for each two witnesses, which then takes 20 MB/s.
+
+## Renewals
+
+The primary has in memory what a merge works out from the log. So a witness can ask it for a fresh image, and drop the log unread.
+
+| Option | CPU, for a matcher of 1 GiB | Written for each byte | Against it |
+|---|---|---|---|
+| Merge | 6.8 s for about 330 MB of log, and more for a longer one | 1 + 0.42 + Z / L | It also reads all that, and its scratch files are always fresh space |
+| Sort lines as they are, without zstd | About half of that | More than that | The disk is shorter than the cores |
+| Apply the log to an image in memory | About half of that | 1 + Z / L | A witness's host needs the guest's memory |
+| **A fresh image from the primary** | 3.0 s, for any log | 1 + Z / L | Z more on the far witness's link, and the guest sends some pages whole |
+| One such image for both witnesses | 1.5 s each | The same | One bad fill would spoil both disks at once |
+| A fresh image from the standby | 3.0 s | The same | Twenty guests share its cores and its link |
+
+The first and the fourth were measured, once each, busy, by `perf`. The others are estimates. The merge stays, for dense guests and for every failure.
+
+A renewal is a fill into the image file's free space, so no format changes. The witness dials, and that link carries one lane of a resync, so the protocol's rules know nothing of it.
+What needed care is that the primary runs ahead. The new manifest is saved only once the last entry that mends its blocks is released, and is of the term in which it began.
+
+It has two prices in safety. A bit that flips in the primary reaches the witnesses at their next renewal, where before it needed a running check to find that page: about 9 minutes against 31, at 14 GiB. So a primary renews nobody during a `verify` or a dispute.
+And damage to the first seconds of a renewed log leaves nothing to salvage, as after any fill.
+
+Twenty matchers of 256 MiB on tmpfs with `--log-limit 160MiB`, quiet, one run each:
+
+| | Merges | Renewals | Worst server's p99 | To the standby |
+|---|---|---|---|---|
+| Without | 74 | 0 | 34.8 ms | 208 MB/s |
+| With | 66 | 21 | 26.9 ms | 248 MB/s |
+
+That is weak evidence: few of those short logs were renewed. It did show more on the link. We put that down to the copy window of 16 blocks, which a slow lane keeps open for long, so a renewal's now has 4.
+One matcher of 1 GiB then sent 10.1 MB/s, against 9.9 with merges.
+
+At first a renewal also gave up if the log outran it after its last block had come, which threw away whole images.

@@ -49,3 +49,13 @@ From `bench/full-size --size 1434MiB --rate 5000`, with the whole cluster on fou
 | Changed code | 0.05 | 1.7 |
 | A changed layout | 2.7, of which 1.6 to make the state | 5.1 |
 | A resize | 0.07 | 3.0 |
+
+## Faults aimed at it
+
+Four hosts had ext4 disks of their own, which lose unsynced writes at a power cut. Each trial began an upgrade in place, a resize, a `--convert`, a switchover or a `ccr host --take-over`, on four to nine workloads at once, so that one fault met several steps.
+It came at a random moment, or within milliseconds of the first new term: one or two hosts killed, a power cut of one or of all, a disk filled or wiped, a stall, a cut, etcd frozen, the guests killed, or the command killed.
+
+Clients of a matcher and of three counters checked every reply, and `ccr verify` followed each trial. For [lineages](old-images.md), 42 trials also had guests that free memory, crash in mid-write, use fixed epochs, or have a `main`.
+About 240 trials lost nothing, and all copies were equal. Where a power cut hid the outcome, the command said that it could not tell.
+
+Two lesser faults were known, and are mended. The heirs' log began a step after its checkpoint, so an upgrade could fail with "has dropped entries". And an old program that hung in `ccr_on_save_roots` paused clients for all of a rehearsal's `--timeout`.
