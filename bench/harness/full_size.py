@@ -7,7 +7,7 @@ import signal
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 from harness.control import SLOW_SECONDS, Workload
@@ -334,19 +334,27 @@ def run_shared(scope: ExitStack, options: argparse.Namespace) -> None:
     guests = options.guests or min(MOST_SHARING, int(available_memory() / options.size - SPARE_IMAGES) // 2)
     if guests < 1:
         raise Failure("there is too little memory for a guest and its standby: lower --size")
-    words = [f"--bin={options.bin}", f"--guests={guests}", f"--rate={options.rate}", "--burst"]
-    words += [f"--resident={options.mib}MiB", f"--memory={options.memory_mib}MiB", "--fault=kill"]
+    words = [f"--bin={options.bin}", f"--guests={guests}", f"--rate={options.rate}"]
+    words += [f"--resident={options.mib}MiB", f"--memory={options.memory_mib}MiB"]
     words += ["--seconds=3", f"--warm-up={options.rest}"]
     words += [f"--witness-dir={temporary_directory(scope, options.data)}"]
-    results = Experiment(scope, replace(rack_options(words), refill=["standby"])).run()
-    if results["errors"]:
-        raise Failure(results["errors"][0])
 
-    label, (failover,), (refill,) = f"{guests} on one standby", results["failovers"], results["refills"]
+    def run_rack(*more: str) -> Json:
+        with scope.enter_context(ExitStack()) as inner:
+            outcome = Experiment(inner, rack_options([*words, *more])).run()
+        if outcome["errors"]:
+            raise Failure(outcome["errors"][0])
+        return outcome
+
+    results = run_rack("--burst", "--fault=kill")
+    label, (failover,) = f"{guests} on one standby", results["failovers"]
     burst = results["bursts"][0]
     show(f"{label}: p99 in a burst", p99_ms(results["load"], (burst, burst + 1)), "ms", "")
     show(f"{label}: a primary dies, its pause", failover["pause_ms"] / 1000, "s", "1")
     show(f"{label}: then until protected", failover["all_protected_seconds"], "s", "")
+    (refill,) = run_rack("--refill=standby")["refills"]  # on a new rack: a failover moves a standby away
+    if refill["workloads"] != guests:
+        raise Failure(f"only {refill['workloads']} guests shared the standby that was killed")
     show(f"{label}: that dies, until all are protected", refill["seconds"], "s", "")
 
 
