@@ -6,10 +6,16 @@ None of these is known to lose a reply or to give a wrong one. Each goes once it
 
 | What | When | Guess |
 |---|---|---|
-| The rack's p99 rises to seconds | After about 30 s, when forty witnesses merge on one disk. On tmpfs it stayed at 28 ms | [The disk](merge-cost.md), whose rate fell after 15 GB. 0.4.0 was not run as long beside it |
+| A workload is `unprotected` without a fault | For 2.2% of one run in three of the rack's burst, with 3 to 8% of the CPU stolen | None. In another such run, no replica lagged |
+| Noisy guests' shares of the link differ by 25%, and by 42% | One run each of `bench/link`'s `noise` and `witnesses`, with too few cores. 0.4.0 had 11% in the first | None |
+| No restore within 30 s | Once, in `test_a_witness_that_restored_on_its_own_host…`, at a load of 120 | `create` named only four notaries |
+| The black-box check "replicas are kept" fails | In three scenarios of a link that collapses, whenever the replica steps aside | It lags until [its backlog has crossed](bugs/bug-311-guest-outruns-a-laggard.md) |
 | A witness's host keeps over 12 MiB after its load has ended | Once, in `test_a_witness_shrinks_after_its_merges` | A link's large queues, which are now returned. It was not reproduced |
 
 ## Found by reading
 
+- A stall of 125 ms at the primary's disk, while the standby lags, leaves replies on [one disk](stopgap-logs.md#what-is-left) until two witnesses are in sync again.
+- A renewed witness whose last batch is damaged may open as an unfinished fill. An archive that is over 10 s behind wastes each renewal.
+- An archiver begins anew, in silence, in an S3 prefix that was emptied.
 - A client's reset behind a shut window shows only at the program's next read or write. `upgrade --restart` may heed `--timeout` 30 s late while replies are held.
 - A guest's dial goes through one gateway, even if that one alone cannot reach the destination.

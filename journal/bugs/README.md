@@ -310,4 +310,5 @@ Each of these has a page, which says how far it is fixed:
 - [320](bug-320-verify-after-verify.md): `verify` failed because the last one was not yet tidied away
 - [330](bug-330-damaged-size-stalls-link.md): one changed bit left a gateway's clients waiting, under `protected`
 - [331](bug-331-pool-outgrows-cgroup.md): spare buffers outgrew a container, and Linux killed the daemon
+- [360](bug-360-many-hosts-after-a-stall.md): hundreds of hosts are slow to regain a stalled etcd (open)
 - [370](bug-370-avx-turned-off.md): SIGILL where AVX is listed, but turned off
