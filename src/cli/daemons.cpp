@@ -148,6 +148,11 @@ class GatewayCommand : public DaemonCommand {
     required(
         app->add_option("--bind", options_.bind, "Where it serves every workload's port")->type_name("ADDR"));
     app->add_option("--rack", options_.rack, "Serve only the workloads that were created in this rack");
+    app->add_option("--proxy-from", proxies_, "Load balancers, which name each client in a PROXY header")
+        ->type_name("CIDR")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->transform([](const std::string& text) { return CLI::detail::trim_copy(text); });
     add_address(*app, "--metrics", options_.metrics_address, "Serve Prometheus metrics and a health check");
     app->add_flag("--take-over", options_.take_over,
                   "Take the connections of the running gateway of this name, which then exits");
@@ -158,16 +163,23 @@ class GatewayCommand : public DaemonCommand {
   Result<> check_usage(const Common& common) const override {
     if (!net::is_host(options_.bind))
       return fail("--bind: '{}' is not a plain address, with no port or brackets", options_.bind);
+    for (const std::string& text : proxies_) {
+      const Result<gateway::Network> network = gateway::Network::parse(text);
+      if (!network) return fail("--proxy-from: {}", network.error().message);
+    }
     return check_daemon_usage(common, options_.metrics_address);
   }
 
  private:
   Result<> serve(const Cluster& cluster) override {
     options_.on_started = on_started();
+    for (const std::string& text : proxies_)
+      options_.proxy_from.push_back(CCR_TRY(gateway::Network::parse(text)));
     return gateway::run(options_, *cluster.directory, cluster.security, cluster.stop);
   }
 
   gateway::Options options_;
+  std::vector<std::string> proxies_;
 };
 
 }  // namespace

@@ -36,7 +36,11 @@ Clients::Clients(net::Loop& loop, Intake& intake, const ClientLimits& limits, pr
       counters_(counters),
       is_paced_(stream.record().spec.streams == protocol::StreamKind::kPaced),
       turns_(Duration(stream.record().spec.fixed_epoch_ns)),
-      listeners_(loop, std::bind_front(&Clients::admit, this)) {}
+      listeners_(loop, std::bind_front(&Clients::admit, this)),
+      proxied_(loop, limits.proxies, counters, [this](Fd socket, const std::string& address) {
+        const PortMapping mapping = mapping_of(socket, stream_.record().spec);
+        open(std::move(socket), address, mapping);
+      }) {}
 
 Clients::~Clients() {
   if (!owned_) return;
@@ -71,11 +75,17 @@ void Clients::bequeath(std::vector<ClientState>& states, std::vector<int>& socke
                       client.flow});
     if (states.back().has_socket()) sockets.push_back(client.socket.get());
   }
+  for (const auto& [socket, waiting] : proxied_.waiting()) {
+    states.emplace_back().peer = waiting.proxy;
+    states.back().dial = Dial::kAwaitingHeader;
+    sockets.push_back(socket);
+  }
   listeners_.list_sockets(sockets);
 }
 
 // The new watch reports whatever the socket is ready for.
 void Clients::inherit(const ClientState& state, Fd socket) {
+  if (state.dial == Dial::kAwaitingHeader) return proxied_.add(std::move(socket), state.peer);
   Client& client = add(state.id, state.peer);
   if (socket) attach(client, std::move(socket));
   client.dial = state.dial;
@@ -97,7 +107,7 @@ void Clients::inherit(const ClientState& state, Fd socket) {
 // No workload takes more of the reserve than it leaves.
 bool Clients::may_take(int descriptor) const {
   const int64_t left = int64_t{limits_.descriptor} + limits_.descriptor / 6 - descriptor;
-  return descriptor < limits_.descriptor || std::ssize(clients_) < left;
+  return descriptor < limits_.descriptor || std::cmp_less(count(), left);
 }
 
 void Clients::admit(Fd socket, const net::SocketAddress& peer, PortMapping mapping) {
@@ -106,8 +116,13 @@ void Clients::admit(Fd socket, const net::SocketAddress& peer, PortMapping mappi
     counters_.refused.add();
     return note_shortage(Resource::kDescriptors, "refused a client of " + counters_.workload);
   }
+  const net::Address address = peer.numeric();
+  if (proxied_.is_proxy(address)) return proxied_.add(std::move(socket), address.text());
+  open(std::move(socket), address.text(), mapping);
+}
+
+void Clients::open(Fd socket, const std::string& address, PortMapping mapping) {
   counters_.accepted.add();
-  const std::string address = peer.numeric().text();
   attach(add(stream_.open({address, mapping}), address), std::move(socket));
 }
 

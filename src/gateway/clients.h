@@ -19,6 +19,7 @@
 #include "gateway/intake.h"
 #include "gateway/listeners.h"
 #include "gateway/metrics.h"
+#include "gateway/proxied.h"
 #include "gateway/replies.h"
 #include "net/socket.h"
 #include "pacing/turns.h"
@@ -30,6 +31,7 @@ struct ClientLimits {
   // From this one up, a sixth as many again are kept for workloads with few clients, and the rest for links.
   int descriptor = 0;
   Duration silence = 60s;  // of a client's machine
+  Proxies proxies{};
 };
 
 class Clients {
@@ -39,7 +41,7 @@ class Clients {
   ~Clients();  // resets them, if they are this process's
 
   void listen(std::vector<Fd> listeners);  // with none, it stops
-  size_t count() const { return clients_.size(); }
+  size_t count() const { return clients_.size() + proxied_.waiting().size(); }
   std::vector<std::string> addresses(size_t most) const;
 
   std::vector<Blob> unsent_output();
@@ -98,6 +100,7 @@ class Clients {
 
   bool may_take(int descriptor) const;
   void admit(Fd socket, const net::SocketAddress& peer, PortMapping mapping);
+  void open(Fd socket, const std::string& address, PortMapping mapping);
   Client& add(ConnectionId id, std::string peer);
   void attach(Client& client, Fd socket);
   static void tune(const Fd& socket);
@@ -153,6 +156,7 @@ class Clients {
   uint64_t total_backlog_ = 0;
   Bytes read_buffer_ = Bytes(kMaxEventData);
   Listeners listeners_;
+  Proxied proxied_;
   std::string last_failed_dial_;  // which is not logged again
   bool owned_ = true;
 };

@@ -70,7 +70,7 @@ Result<Estate> decode(Decoder& from) {
     client.unsent_output = from.pieces();
     if (from.version < 3) continue;
     const uint64_t dial = from.index.varint();
-    if (dial > static_cast<uint64_t>(Dial::kConnecting)) from.index.reject();
+    if (dial > static_cast<uint64_t>(Dial::kAwaitingHeader)) from.index.reject();
     client.dial = static_cast<Dial>(dial);
     client.flow = {from.index.varint(), from.index.varint(), from.index.varint() != 0,
                    from.index.varint() != 0};
@@ -81,6 +81,7 @@ Result<Estate> decode(Decoder& from) {
 }
 
 uint64_t version_for(const Estate& estate) {
+  if (std::ranges::count(estate.clients, Dial::kAwaitingHeader, &ClientState::dial) > 0) return kVersion;
   return estate.stream.record.has_notaries() ? kVersion : kVersionWithoutNotaries;
 }
 

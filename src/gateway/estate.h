@@ -10,8 +10,8 @@
 
 namespace ccr::gateway {
 
-// How far a connection that the guest has dialled has come. Estates have these numbers.
-enum class Dial : uint8_t { kDone, kResolving, kConnecting };
+// How far a connection that the guest or a proxy has dialled has come. Estates have these numbers.
+enum class Dial : uint8_t { kDone, kResolving, kConnecting, kAwaitingHeader };
 
 // Of a connection whose stream is paced.
 struct Flow {

@@ -22,7 +22,7 @@ void add_workload(metrics::Page& page, const WorkloadCounters& counters) {
   page.add("gateway_oldest_input_seconds", "How long the oldest input without a reply has waited",
            to_seconds(now - std::min(now, counters.waiting_since.load())), labels);
   add("accepted_total", "Clients accepted", counters.accepted);
-  add("refused_total", "Clients refused for want of descriptors", counters.refused);
+  add("refused_total", "Clients refused for want of descriptors or a PROXY header", counters.refused);
   add("input_bytes_total", "Read from clients", counters.input_bytes);
   add("output_bytes_total", "Written to clients", counters.output_bytes);
   add("slow_disconnects_total", "Clients dropped for not reading", counters.slow_disconnects);

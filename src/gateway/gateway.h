@@ -5,6 +5,7 @@
 
 #include "directory/directory.h"
 #include "gateway/metrics.h"
+#include "gateway/proxy_header.h"
 #include "net/address.h"
 #include "net/security.h"
 
@@ -14,6 +15,7 @@ struct Options {
   std::string name;
   std::string bind;  // an address of this machine, without a port
   std::string rack;  // if not empty, it serves only that rack's workloads
+  std::vector<Network> proxy_from{};
   std::optional<net::Address> metrics_address;
   bool take_over = false;              // from the running gateway of this name
   std::function<void()> on_started{};  // nothing can fail after that

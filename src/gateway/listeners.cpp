@@ -14,10 +14,14 @@ Result<std::vector<Fd>> open_ports(const net::SocketAddress& first, const protoc
   return listeners;
 }
 
-void Listeners::add(Fd listener, const protocol::Spec& spec) {
+PortMapping mapping_of(const Fd& socket, const protocol::Spec& spec) {
   const auto found =
-      std::ranges::find(spec.port_map, net::local_address(listener.get()).port, &PortMapping::port);
-  const PortMapping mapping = found != spec.port_map.end() ? *found : PortMapping();
+      std::ranges::find(spec.port_map, net::local_address(socket.get()).port, &PortMapping::port);
+  return found != spec.port_map.end() ? *found : PortMapping();
+}
+
+void Listeners::add(Fd listener, const protocol::Spec& spec) {
+  const PortMapping mapping = mapping_of(listener, spec);
   acceptors_.emplace_back(loop_, std::move(listener),
                           [this, mapping](Fd socket, const net::SocketAddress& peer) {
                             on_arrival_(std::move(socket), peer, mapping);

@@ -11,6 +11,7 @@ namespace ccr::gateway {
 
 // `first` has the workload's first port.
 Result<std::vector<Fd>> open_ports(const net::SocketAddress& first, const protocol::Spec& spec);
+PortMapping mapping_of(const Fd& socket, const protocol::Spec& spec);  // by its local port
 
 class Listeners {
  public:

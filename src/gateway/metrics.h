@@ -39,7 +39,7 @@ struct WorkloadCounters {
 
   // Totals.
   Counter accepted;
-  Counter refused;  // for want of descriptors
+  Counter refused;  // for want of descriptors or a PROXY header
   Counter input_bytes;
   Counter output_bytes;
   Counter slow_disconnects;

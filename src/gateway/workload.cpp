@@ -69,7 +69,8 @@ Workload::Workload(const Surroundings& surroundings, std::unique_ptr<net::Loop> 
              stream.record.spec.id),
       stream_(*this, peers_, stream, Clock::now()),
       intake_(*loop_, std::move(sockets), stream.record.spec.port),
-      clients_(*loop_, intake_, {surroundings.descriptor_limit, surroundings.silence_limit}, stream_,
+      clients_(*loop_, intake_,
+               {surroundings.descriptor_limit, surroundings.silence_limit, surroundings.proxies}, stream_,
                counters) {
   peers_.use(surroundings.beats);
 }

@@ -22,6 +22,7 @@ struct Surroundings {
   std::string name{};
   peers::Prober* prober = nullptr;
   peers::Beats* beats = nullptr;
+  Proxies proxies{};
   Duration silence_limit = ClientLimits().silence;
   std::shared_ptr<net::Pollers> pollers = std::make_shared<net::Pollers>();
 };

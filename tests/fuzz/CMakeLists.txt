@@ -1,6 +1,6 @@
 # Each NAME_fuzz.cpp is a libFuzzer target, built only by the fuzz preset. Its test runs it for a moment.
 set(fuzzers archive_fuzz delta_fuzz estate_fuzz fix_fuzz frame_fuzz message_fuzz notary_fuzz program_fuzz
-            record_fuzz resync_fuzz stopgap_fuzz witness_fuzz)
+            proxy_fuzz record_fuzz resync_fuzz stopgap_fuzz witness_fuzz)
 set(subjects ccr_archive ccr_channel ccr_gateway ccr_matcher ccr_notary ccr_peers ccr_resync ccr_witness)
 
 if(NOT CCR_SANITIZE MATCHES fuzzer)

@@ -93,6 +93,34 @@ TEST_F(HandoverTest, ConnectionsInEveryStateGoOn) {
   EXPECT_TRUE(echoes(connect()));
 }
 
+TEST_F(HandoverTest, AProxysHeaderMayEndAtTheSuccessor) {
+  surroundings.proxies = {{Network::parse("127.0.0.0/8").value()}, 1h};
+  hand_over_to_new();
+  const Fd silent = connect();
+  const Fd begun = connect();
+  send_all(begun, as_bytes("PROXY TCP4 192.0.2.1 "));
+  const Fd whole = connect();
+  send_all(whole, as_bytes("PROXY UNKNOWN\r\nfirst"));
+  ASSERT_EQ(receive(whole, 5), "first");
+  EXPECT_EQ(primary.state().open.size(), 1);
+
+  hand_over_to_new();
+  send_all(begun, as_bytes("192.0.2.2 1 2\r\n"));
+  send_all(silent, as_bytes("PROXY UNKNOWN\r\n"));
+  for (const Fd* client : {&silent, &begun, &whole}) EXPECT_TRUE(echoes(*client));
+}
+
+TEST_F(HandoverTest, ASuccessorMayDemandHeadersButOnlyOfNewConnections) {
+  const Fd earlier = connect();
+  ASSERT_TRUE(echoes(earlier));
+  surroundings.proxies = {{Network::parse("127.0.0.0/8").value()}, 500ms};
+  hand_over_to_new();
+  EXPECT_EQ(read_to_end(connect()).error, ECONNRESET);
+  EXPECT_EQ(counters().refused.get(), 1);
+  EXPECT_TRUE(echoes(earlier));
+  EXPECT_EQ(primary.state().open.size(), 1);
+}
+
 TEST_F(HandoverTest, InputThatWasNotReleasedIsSentAgain) {
   const Fd client = connect();
   ASSERT_TRUE(echoes(client));

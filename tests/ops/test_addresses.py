@@ -3,6 +3,7 @@
 import socket
 import subprocess
 
+import pytest
 from harness.local_cluster import GATEWAYS
 from harness.processes import Process, run
 from harness.scope import wait_for
@@ -10,8 +11,8 @@ from operating import create, signal_host
 
 
 class Caller:
-    def __init__(self, scope, port, source):
-        self._socket = scope.enter_context(socket.create_connection((GATEWAYS[0], port), 30, (source, 0)))
+    def __init__(self, scope, port, source, host=GATEWAYS[0]):
+        self._socket = scope.enter_context(socket.create_connection((host, port), 30, (source, 0)))
         self.address = "%s:%d" % self._socket.getsockname()
         self.close = self._socket.close
 
@@ -44,6 +45,39 @@ def test_addresses_outlast_a_failover_a_handover_and_an_upgrade(scope, cluster, 
     run(cluster.control.command("upgrade", "app", "--", binaries / "ccr-hoard-guest"))
     check()
     cluster.control.verify("app")
+
+
+def test_only_a_listed_load_balancer_can_name_a_client(scope, cluster, binaries, tmp_path):
+    port = create(cluster, "app", binaries / "ccr-hoard-guest", primary="host1")
+    gateway = [*cluster.process("gateway1")["argv"], "--take-over", "--proxy-from"]
+    mistaken = subprocess.run([*gateway, "127.0.4.1/24"], capture_output=True, text=True, timeout=60)
+    assert mistaken.returncode == 2 and "--proxy-from: '127.0.4.1/24' is not" in mistaken.stderr
+    successor = Process(scope, "successor", [*gateway, "::1, 127.0.4.0/24"], tmp_path)
+    successor.wait_for_output("serves on")
+
+    fronts = {"127.0.3.1": "send-proxy", "127.0.3.2": "send-proxy-v2 proxy-v2-options crc32c"}
+    lines = ["global", "maxconn 100", "nbthread 1"]
+    for front, option in fronts.items():
+        lines += [f"listen {front}", "mode tcp", f"bind {front}:{port}"]
+        lines += [f"server gateway {GATEWAYS[0]}:{port} source 127.0.4.1 {option}"]
+    (tmp_path / "haproxy.cfg").write_text("\n".join(lines) + "\n")
+    balancer = Process(scope, "haproxy", ["/usr/sbin/haproxy", "-f", tmp_path / "haproxy.cfg"], tmp_path)
+
+    def listens(front):
+        with socket.socket() as probe:
+            return probe.connect_ex((front, port)) == 0
+
+    wait_for(balancer.name, lambda: all(map(listens, fronts)))
+    callers = [Caller(scope, port, "127.0.1.7", host) for host in [*fronts, GATEWAYS[0]]]
+    for caller in callers:
+        assert caller.ask("PROXY TCP4 192.0.2.1 192.0.2.2 1 2\r\n") == "0"  # the guest's answer to any input
+        assert caller.ask("peer") == caller.address
+    signal_host(cluster, "host1")
+    assert [caller.ask("peer") for caller in callers] == [caller.address for caller in callers]
+
+    with pytest.raises(ConnectionResetError):
+        Caller(scope, port, "127.0.4.2").ask("peer")
+    successor.wait_for_output("has not begun with a PROXY header")
 
 
 def test_create_shows_why_a_guest_did_not_start(cluster, binaries):
