@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "base/fd.h"
+#include "channel/cpu_names.h"
 #include "channel/elf_reader.h"
 #include "channel/shared.h"
 #include "compiler/embedding.h"
@@ -193,15 +194,8 @@ uint64_t runtime_features(const ProgramInfo& program) {
 }
 
 uint64_t cpu_features() {
-  // Hosts compare these masks, so a feature keeps its place in the list for ever.
 #define CCR_HAS(feature) static_cast<bool>(__builtin_cpu_supports(feature))
-  const bool features[] = {
-      CCR_HAS("sse3"),       CCR_HAS("ssse3"),      CCR_HAS("sse4.1"),     CCR_HAS("sse4.2"),
-      CCR_HAS("popcnt"),     CCR_HAS("avx"),        CCR_HAS("avx2"),       CCR_HAS("fma"),
-      CCR_HAS("fma4"),       CCR_HAS("bmi"),        CCR_HAS("bmi2"),       CCR_HAS("aes"),
-      CCR_HAS("pclmul"),     CCR_HAS("avx512f"),    CCR_HAS("avx512vl"),   CCR_HAS("avx512bw"),
-      CCR_HAS("avx512dq"),   CCR_HAS("avx512cd"),   CCR_HAS("avx512vbmi"), CCR_HAS("avx512vbmi2"),
-      CCR_HAS("avx512ifma"), CCR_HAS("avx512vnni"), CCR_HAS("gfni"),       CCR_HAS("vpclmulqdq")};
+  const bool features[] = {CCR_CPU_FEATURES(CCR_HAS)};
 #undef CCR_HAS
   uint64_t mask = 0;
   for (size_t bit = 0; bit < std::size(features); ++bit) mask |= static_cast<uint64_t>(features[bit]) << bit;

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/units.h"
+#include "channel/cpu_names.h"
 #include "channel/program.h"
 
 namespace ccr::control {
@@ -80,7 +81,8 @@ std::string obstacle(const HostInfo& host, const Need& need) {
   const uint64_t lacking = need.spec.cpu_features & ~host.cpu_features;
   if ((lacking & channel::kRunsVersion2) != 0) return "it runs ccr 0.3, which is older than the guest";
   if ((lacking & channel::kRunsVersion3) != 0) return "it runs ccr 0.4, which cannot call ccr_on_restore";
-  if (lacking != 0) return "the CPU lacks features that the guest uses";
+  if (lacking != 0)
+    return fmt::format("the CPU lacks {}, which the guest may use", channel::name_cpu_features(lacking));
   if (!has_room(host, room_taken(host, need), host.memory_capacity, need.spec.heap_bytes)) {
     return fmt::format("less than {} of memory free", format_size(need.spec.heap_bytes));
   }

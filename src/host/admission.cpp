@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "base/stop.h"
+#include "channel/cpu_names.h"
 #include "control/client.h"
 #include "host/stopgaps.h"
 #include "witness/manifest.h"
@@ -138,9 +139,9 @@ Result<> discard_on_error(const CopyRef& added, Result<> outcome) {
 
 Result<> check_host(const Services& services, const control::Admission& admission) {
   if (admission.member.host != services.options.name) return fail("this is host {}", services.options.name);
-  if (admission.member.role != Role::kWitness &&
-      (admission.spec.cpu_features & ~channel::cpu_features()) != 0)
-    return fail("its CPU lacks features that the guest may use");
+  const uint64_t lacking = admission.spec.cpu_features & ~channel::cpu_features();
+  if (admission.member.role != Role::kWitness && lacking != 0)
+    return fail("its CPU lacks {}, which the guest may use", channel::name_cpu_features(lacking));
   return {};
 }
 

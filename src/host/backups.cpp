@@ -4,6 +4,7 @@
 #include "backup/links.h"
 #include "base/hash.h"
 #include "base/json.h"
+#include "channel/cpu_names.h"
 #include "channel/generation.h"
 #include "control/client.h"
 #include "copy/conversion.h"
@@ -197,8 +198,8 @@ class Seeding {
     const channel::ProgramInfo old = CCR_TRY(channel::inspect_program(parts_.at(former_.program_hash)));
     const channel::ProgramInfo next = CCR_TRY(channel::inspect_program(parts_.at(spec.program_hash)));
     CCR_TRY(copy::check_callbacks(old, next));
-    if ((former_.cpu_features & ~channel::cpu_features()) != 0)
-      return fail("its CPU lacks features that the backup's program may use");
+    if (const uint64_t lacking = former_.cpu_features & ~channel::cpu_features(); lacking != 0)
+      return fail("its CPU lacks {}, which the old program may use", channel::name_cpu_features(lacking));
     const std::shared_ptr<image::Image> source = CCR_TRY(services_.memory.create_image(former_));
     protocol::Streams streams = CCR_TRY(fill(source));
     copy::Conversion conversion(services_, {former_, source, old}, {spec, image, next},

@@ -55,7 +55,7 @@ TEST_F(Ranking, SaysWhyEachHostCannot) {
   EXPECT_THAT(order(), IsEmpty());
   EXPECT_EQ(obstacles(),
             "a: another copy is there; b: draining; e: less than 16GiB of memory free; c: no standby role; "
-            "d: the CPU lacks features that the guest uses; f: the link is full");
+            "d: the CPU lacks sse3, which the guest may use; f: the link is full");
 }
 
 TEST_F(Ranking, AHostWithTheMostCopiesTakesOnlyOneForWhichRepliesWait) {
