@@ -1,0 +1,14 @@
+# Notaries and lagging on separate machines
+
+## The question
+
+Every rule that is new since 0.4.0 was tuned over loopback, where a round trip takes 20 µs and all hosts stall together. Users run on separate machines, which stall one at a time.
+One machine cannot say what these rules do with round trips of 1 to 2.5 ms and a hypervisor that takes cores away:
+
+1. Do replicas step aside, or primaries get deposed, when nothing has failed? Is each workload `protected` for 99.9% of the time?
+2. Is the worst server's p99 in bursts half of 0.4.0's, now that each reply waits for two disks? On one machine that figure measures the shortage of cores that all roles share.
+3. Does a primary's death in a burst cost under 300 ms, and the loss of the standby's machine under 100? A threshold that has learnt the noise may be far above 10 ms.
+4. Do all workloads serve within 15 s of a real power cut's end, with every answer right? Only a virtual machine's disk drops what was not synced on all hosts at once.
+
+The smallest cluster that answers is one rack: 21 primary hosts of 2 cores, a standby host and its spare of 8, four machines of 8 for gateways and clients, and three of 2 for etcd.
+Twenty racks run only if one meets its target.
