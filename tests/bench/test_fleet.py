@@ -1,6 +1,7 @@
 """bench/fleet, with two racks on addresses of this machine's own network namespace."""
 
 import os
+import re
 import signal
 import time
 
@@ -41,8 +42,9 @@ def test_a_small_fleet_survives_a_primary(scope, root, binaries, tmp_path):
 
     assert "all 4 workloads" in run([*fleet, "verify", *cluster])
     report = run([*fleet, "report", layout, tmp_path, "--phase=kill:2:6:r0-host0"])
-    for expected in ("2 lost nothing", "1 lost primary", "1 lost witness", "every answer of 4 workloads"):
+    for expected in ("1 lost primary", "1 lost witness", "every answer of 4 workloads"):
         assert expected in report
+    assert sum(map(int, re.findall(r"(\d+) lost (?:nothing|a notary)", report))) == 2
     for figure in ("p99 ms of servers", "p99 ms of two bare round trips, each server"):
         assert f"{figure}: min " in report
     assert "longest stall in ms min " in report

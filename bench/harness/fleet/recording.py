@@ -17,10 +17,9 @@ from harness.scope import Failure, Json, temporary_directory
 SUFFIX = ".json.gz"
 END_SECONDS = 300  # for the last answers and the final checks
 STATUS_INTERVAL = 0.5
-COUNTERS_INTERVAL = 5
 NAP_SECONDS = 0.02
-STATUS_FIELDS = ("state", "reason", "term", *ROLES)
-COUNTER_FIELDS = "term epoch dirty_bytes wire_bytes witness_bytes unprotected_us holding_us".split()
+STATUS_FIELDS = ("state", "reason", "term", *ROLES, "witnesses", "notaries")
+COUNTER_FIELDS = "state term epoch dirty_bytes wire_bytes unprotected_us holding_us lag_count".split()
 
 
 def save(path: Path, content: Json) -> None:
@@ -70,6 +69,7 @@ def machine_counters(interface: str) -> Json:
         "cpu_seconds": (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK"),
         "stolen_seconds": steal / os.sysconf("SC_CLK_TCK"),
         "received_bytes": int((statistics / "rx_bytes").read_text()),
+        "received_packets": int((statistics / "rx_packets").read_text()),
         "used_bytes": 1024 * (int(kib["MemTotal"]) - int(kib["MemAvailable"])),
     }
 
@@ -92,10 +92,14 @@ def sample_machine(address: str, interface: str, until_unix: float) -> Json:
     return {"address": address, "cores": os.cpu_count(), "samples": samples}
 
 
+def pick(row: Json, fields: Iterable[str]) -> Json:
+    """0.4.0 lacks some."""
+    return {field: row[field] for field in fields if field in row}
+
+
 def watch_status(control: Control, until_unix: float) -> Json:
-    """Keeps each workload's changes, all byte counts now and then, and how long each `ccr status` took."""
+    """Keeps each workload's changes and counters, and how long each `ccr status` took."""
     kept: Json = {"changes": {}, "counters": [], "status_seconds": []}
-    next_counters = 0.0
     while (began := time.time()) < until_unix:
         with suppress(Failure):
             status = control.status()
@@ -103,15 +107,10 @@ def watch_status(control: Control, until_unix: float) -> Json:
             kept["status_seconds"].append((began, now - began))
             for name, row in status.items():
                 changes = kept["changes"].setdefault(name, [])
-                fields = {field: row[field] for field in STATUS_FIELDS}
+                fields = pick(row, STATUS_FIELDS)
                 if not changes or changes[-1][1] != fields:
                     changes.append((now, fields))
-            if now >= next_counters:
-                next_counters = now + COUNTERS_INTERVAL
-                rows = {
-                    name: {field: row.get(field, 0) for field in COUNTER_FIELDS}
-                    for name, row in status.items()
-                }
-                kept["counters"].append(((began + now) / 2, rows))
+            rows = {name: pick(row, COUNTER_FIELDS) for name, row in status.items()}
+            kept["counters"].append(((began + now) / 2, rows))
         time.sleep(max(0.1, began + STATUS_INTERVAL - time.time()))
     return kept

@@ -1,8 +1,9 @@
 """Merges what the machines recorded, phase by phase. Pure functions."""
 
 import math
+import re
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -10,10 +11,11 @@ from functools import cached_property
 from harness.control import ROLES
 from harness.fleet.layout import Layout
 from harness.load import Buckets, merged_quantiles, slices_between
-from harness.monitor import LEAST_PROTECTED_PERCENT, UNSAFE_STATES
+from harness.monitor import LEAST_PROTECTED_PERCENT, UNSAFE_STATES, Sample, share_of_state
 from harness.scope import Json
 
 Change = tuple[float, Json]  # when `ccr status` first showed a row
+REASONS_SHOWN = 4
 
 
 @dataclass(frozen=True)
@@ -35,6 +37,21 @@ def spread(values: Iterable[float]) -> str:
 
 def row_at(changes: Sequence[Change], unix: float) -> Json:
     return next((row for seen, row in reversed(changes) if seen <= unix), changes[0][1])
+
+
+def parts_on(row: Json, hosts: frozenset[str]) -> tuple[str, ...]:
+    """What a workload has there. The second witness or a notary is named only if it has nothing more."""
+    roles = tuple(role for role in ROLES if row[role] in hosts)
+    lesser = {"witnesses": "second witness", "notaries": "a notary"}
+    return roles or tuple(name for key, name in lesser.items() if hosts.intersection(row.get(key, ())))[:1]
+
+
+def is_one_term(first: Json, last: Json) -> bool:
+    return bool(first["term"] == last["term"] and last["epoch"])
+
+
+def percent_protected(samples: Sequence[Sample], name: str) -> float:
+    return 100 * max(0, 1 - sum(share_of_state(samples, name, state) for state in UNSAFE_STATES))
 
 
 def seconds_to_protection(changes: Sequence[Change], fault_unix: float) -> float:
@@ -66,26 +83,21 @@ class Run:
 
     def lapses(self, phase: Phase) -> list[str]:
         """The workloads that were too little protected for the figures of a phase without faults to count."""
-        samples = [sample for sample in self.watch.get("counters", []) if self._between(phase, sample[0])]
+        samples = self._counters(phase)
         if phase.hosts or len(samples) < 2:
             return []
-        (began, first), (ended, last) = samples[0], samples[-1]
-
-        def has_lapsed(old: Json, new: Json) -> bool:
-            seconds = sum(new[f"{state}_us"] - old[f"{state}_us"] for state in UNSAFE_STATES) / 1e6
-            percent = 100 * (1 - seconds / (ended - began))
-            return bool(old["term"] != new["term"] or not new["epoch"] or percent < LEAST_PROTECTED_PERCENT)
-
+        first, last = samples[0].status, samples[-1].status
         return [
             f"{name} was protected for under {LEAST_PROTECTED_PERCENT}% of {phase.name}"
             for name in self.books
-            if has_lapsed(first[name], last[name])
+            if not is_one_term(first[name], last[name])
+            or percent_protected(samples, name) < LEAST_PROTECTED_PERCENT
         ]
 
     def describe(self, phase: Phase) -> list[str]:
         lines = self._latency(phase) + self._round_trips(phase) + self._machines(phase)
         if self.watch:
-            lines += self._rates(phase) + self._waits(phase)
+            lines += self._rates(phase) + self._reasons(phase) + self._waits(phase)
         return [f"{phase.name}, from {phase.begin:g} s to {phase.end:g} s", *("  " + line for line in lines)]
 
     def describe_servers(self) -> list[str]:
@@ -154,10 +166,11 @@ class Run:
                         grown["stolen_seconds"] / grown["unix"],
                         max(sample["stall_ms"] for sample in samples[1:]),
                         grown["received_bytes"] * 8e-9 / grown["unix"],
+                        grown["received_packets"] / 1000 / grown["unix"],
                         samples[-1]["used_bytes"] / 2**30,
                     )
                 )
-        units = ("cores", "cores stolen", "longest stall in ms", "Gbit/s in", "GiB")
+        units = ("cores", "cores stolen", "longest stall in ms", "Gbit/s in", "kpackets/s in", "GiB")
         return [
             f"{len(rows)} {kind} machines of {cores} cores: "
             + "; ".join(f"{unit} {spread(column)}" for unit, column in zip(units, zip(*rows)))
@@ -167,22 +180,35 @@ class Run:
     def _rates(self, phase: Phase) -> list[str]:
         took = spread(seconds for unix, seconds in self.watch["status_seconds"] if self._between(phase, unix))
         lines = [f"seconds for ccr status: {took}"]
-        samples = [sample for sample in self.watch["counters"] if self._between(phase, sample[0])]
-        if len(samples) < 2:
+        if len(samples := self._counters(phase)) < 2:
             return lines
-        (began, first), (ended, last) = samples[0], samples[-1]
-        names = first.keys() & self.books.keys()
-        steady = [name for name in names if first[name]["term"] == last[name]["term"] and last[name]["epoch"]]
-        for label, field, scale in (
-            ("MB/s dirtied", "dirty_bytes", 1e6),
-            ("MB/s to the standby", "wire_bytes", 1e6),
-            ("epochs a second", "epoch", 1),
-            ("percent of the time unprotected", "unprotected_us", 1e4),
-            ("percent of the time holding", "holding_us", 1e4),
+        first, last, seconds = samples[0].status, samples[-1].status, samples[-1].unix - samples[0].unix
+        steady = [name for name in self.books if is_one_term(first[name], last[name])]
+        for label, field, divisor in (
+            ("MB/s dirtied", "dirty_bytes", 1e6 * seconds),
+            ("MB/s to the standby", "wire_bytes", 1e6 * seconds),
+            ("epochs a second", "epoch", seconds),
+            ("percent of the time holding", "holding_us", 1e4 * seconds),
+            ("times that a replica began to lag", "lag_count", 1),
         ):
-            rates = ((last[name][field] - first[name][field]) / scale / (ended - began) for name in steady)
-            lines.append(f"{label}, each workload: {spread(rates)}")
-        return lines
+            grown = (last[name][field] - first[name][field] for name in steady if field in last[name])
+            lines.append(f"{label}, each workload: {spread(one / divisor for one in grown)}")
+        protected = spread(percent_protected(samples, name) for name in self.books)
+        return [*lines, f"percent of the time protected, each workload: {protected}"]
+
+    def _counters(self, phase: Phase) -> list[Sample]:
+        counters = self.watch.get("counters", [])
+        return [Sample(unix, {}, rows) for unix, rows in counters if self._between(phase, unix)]
+
+    def _reasons(self, phase: Phase) -> list[str]:
+        """The commonest that `ccr status` gave, whichever hosts they name."""
+        reasons = Counter(
+            re.sub(r"\d+", "N", f"{row['state']}: {row['reason']}")
+            for name in self.books
+            for unix, row in self.watch["changes"][name]
+            if self._between(phase, unix) and row["state"] != "protected"
+        )
+        return [f"{count} times {reason}" for reason, count in reasons.most_common(REASONS_SHOWN)]
 
     def _waits(self, phase: Phase) -> list[str]:
         """Groups the workloads by the copies that they lost."""
@@ -190,8 +216,7 @@ class Run:
         groups: dict[tuple[str, ...], list[str]] = defaultdict(list)
         changes = self.watch["changes"]
         for name in self.books:
-            row = row_at(changes[name], begin_unix)
-            groups[tuple(role for role in ROLES if row[role] in phase.hosts)].append(name)
+            groups[parts_on(row_at(changes[name], begin_unix), phase.hosts)].append(name)
         lines = []
         for lost, names in sorted(groups.items()):
             series = (self.books[name]["series"] for name in names)
@@ -203,7 +228,7 @@ class Run:
             )
             line = f"{len(names)} lost {' and '.join(lost) or 'nothing'}: longest wait in ms {spread(waits)}"
             line += f"; {sum(wait >= 1000 for wait in waits)} over 1 s; {moved} changed term"
-            if lost:
+            if lost not in ((), ("a notary",)):
                 seconds = (seconds_to_protection(changes[name], begin_unix) for name in names)
                 line += f"; seconds to protection {spread(seconds)}"
             lines.append(line)
