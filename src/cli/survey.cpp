@@ -257,10 +257,8 @@ WorkloadStatus assess(const protocol::Record& record, const Reports& reports) {
     const std::string details = record.halted.empty() ? describe_replicas(record, reports) : "";
     return without_primary(record, primary.error().message + details, reports);
   }
-  // A replica may have stepped aside or rejoined since etcd was read.
-  const protocol::Record& its_own = (*primary)->record;
-  const bool is_later = rank_of(its_own) > rank_of(record);
-  WorkloadStatus status{is_later ? its_own : record, *(*primary)->primary, (*primary)->epoch,
+  // etcd and the other hosts were asked at other moments, and only this record goes with the report.
+  WorkloadStatus status{(*primary)->record, *(*primary)->primary, (*primary)->epoch,
                         describe_unusable(record, reports)};
   add_awaited(status, (*primary)->awaited);
   if (!status.report.throttled.empty()) status.report.throttled += describe_replicas(status.record, reports);

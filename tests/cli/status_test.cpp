@@ -12,7 +12,11 @@ using ::testing::HasSubstr;
 
 class Status : public ::testing::Test {
  protected:
-  WorkloadStatus status() const { return assess(record, {{"p:1", control::HostReport{.copies = {copy}}}}); }
+  WorkloadStatus status() const {
+    control::CopyReport reported = copy;
+    if (reported.record.primary.id == 0) reported.record = record;
+    return assess(record, {{"p:1", control::HostReport{.copies = {reported}}}});
+  }
 
   protocol::Record record{.spec = {.name = "book"},
                           .term = 4,
@@ -41,6 +45,16 @@ TEST_F(Status, NamesAWitnessThatJoinedAfterEtcdWasRead) {
   EXPECT_EQ(workloads_json({status()}).at(0).at("witnesses").dump(), R"(["x"])");
 }
 
+TEST_F(Status, NamesNoLaggardThatSteppedAsideAfterThePrimaryAnswered) {
+  copy.record = record;
+  record.version += 1;
+  record.lagging = std::exchange(record.replicas, {});
+  const Json entry = workloads_json({status()}).at(0);
+  EXPECT_EQ(entry.at("state"), "protected");
+  EXPECT_EQ(entry.at("witnesses").dump(), R"(["w"])");
+  EXPECT_EQ(entry.at("lagging").dump(), "[]");
+}
+
 TEST_F(Status, IsUnknownWhileAListedHostIsOnlySlowToAnswer) {
   const std::vector<directory::HostInfo> listed{{.name = "p", .address = "p:1"}};
   const Reports late{{"p:1", tl::unexpected(Error{"timed out", ETIMEDOUT})}};
@@ -65,6 +79,7 @@ TEST_F(Status, SaysWhatTheReplicasOfAWorkloadThatIsDownKnow) {
 }
 
 TEST_F(Status, NamesTheMergeThatThrottlesAGuest) {
+  copy.record = record;
   copy.primary->throttled = "witness w takes epochs too slowly";
   Reports reports{{"p:1", control::HostReport{.copies = {copy}}}, {"w:1", control::HostReport{}}};
   reports["w:1"]->copies.push_back({.member = record.replicas[0], .problem = "it is merging its log"});
