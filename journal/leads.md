@@ -14,7 +14,6 @@ None of these is known to lose a reply or to give a wrong one. Each goes once it
 
 ## Found by reading
 
-- A stall of 125 ms at the primary's disk, while the standby lags, leaves replies on [one disk](stopgap-logs.md#what-is-left) until two witnesses are in sync again.
 - A renewed witness whose last batch is damaged may open as an unfinished fill. An archive that is over 10 s behind wastes each renewal.
 - An archiver begins anew, in silence, in an S3 prefix that was emptied.
 - A client's reset behind a shut window shows only at the program's next read or write. `upgrade --restart` may heed `--timeout` 30 s late while replies are held.

@@ -38,12 +38,30 @@ So a log needs no fence, boot or term. One that is stale, damaged or rolled back
   To wait would bring back [bug 99](bugs/bug-099-dead-disk-no-replicas.md). `ccr status` says `only one disk keeps replies`.
 - **No bound but the disk.** A fixed one would end the promise with no disk at fault, for instance while etcd is down. The logs stop at half of the free space, so that a witness still fits.
 
+## An excuse ends with its cause
+
+At first an excused entry was simply counted as doubled, and the excuse stood until two witnesses were in sync. The primary's disk counted as failed once its own witness was 125 ms late.
+So a lagging standby and one such stall left replies on one disk long after every disk worked ([bug 380](bugs/bug-380-excuse-outlasts-its-cause.md)).
+
+| Option | Against |
+|---|---|
+| Only raise 125 ms to 500 | A longer stall still leaves the gap open. |
+| No excuse at all | A dead host and one full disk would stop the workload, as in bug 99. |
+| Name the gap in the record | One more swap in each such pause, and a log still could not close the gap. |
+| **Keep the true end of the second copy, and judge the excuse anew at each release** | Where the entries are gone, replies pause for a fill at the moment of the repair. |
+
+The primary and the standby already keep what a lagging witness lacks, so the log usually just catches up. A failed disk is tried four times a second.
+
+Three places took "released" or "dropped" to mean "doubled", and would have hidden the gap from a successor: a standby's heartbeats, a recruit's first entry, and a restarted witness's merged log.
+Heartbeats now say how much is doubled. So a restore from a lone witness that has restarted cannot know, and waits for a second witness.
+An entry's own heartbeat has no room for that, so in a gap it releases less, and replicas apply the rest every 25 ms. That costs no byte in the usual case.
+
+In the simulator, a last witness that stalls pauses clients for just over 500 ms if only one other disk is left, and for under 350 if two are.
+
 ## What is left
 
-- The primary's disk counts as failed once its own witness is 125 ms late. If the standby cannot log then, because it lags or has the other witness, replies rest on one disk until two witnesses are in sync.
-  500 ms in `has_own_disk_failed` narrows that, but a last witness that stalls then pauses clients for 506 ms, where `ALastOneThatStallsLeavesAsSoonAsAnotherIsFilled` allows 350.
-- A full disk also counts as failed when it has no room for a dropped witness's copy beside its successor. The old one then goes first.
-- A takeover that sets the dead host's witness aside in its own swap sets a floor that is a sync ahead of the log. A power cut in that millisecond, with the far witness's disk, needs `--force`, which then loses nothing. To wait for the log would add a sync to each failover.
+- A full disk also counts as failed when it has no room for a dropped witness's copy beside its successor. The old one then goes first. Holding replies would not help: the image itself is on one disk for that fill, and the other choice is never to repair.
+- A takeover that sets the dead host's witness aside in its own swap sets a floor that is a sync ahead of the log. A power cut in those milliseconds, with the far witness's disk, needs `--force`, which then loses nothing. To wait for the log would add a sync to each failover, and the standby knows no lower floor that covers all replies.
 
 ## Wrong guesses
 

@@ -312,3 +312,5 @@ Each of these has a page, which says how far it is fixed:
 - [331](bug-331-pool-outgrows-cgroup.md): spare buffers outgrew a container, and Linux killed the daemon
 - [360](bug-360-many-hosts-after-a-stall.md): hundreds of hosts are slow to regain a stalled etcd (open)
 - [370](bug-370-avx-turned-off.md): SIGILL where AVX is listed, but turned off
+- [380](bug-380-excuse-outlasts-its-cause.md): replies stayed on one disk after a short stall
+- [381](bug-381-status-of-two-moments.md): `protected` beside a lagging witness

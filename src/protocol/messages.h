@@ -42,8 +42,9 @@ struct Heartbeat {
       0;  // if not 0, the replica keeps entries from here for a laggard (L3); not in an Append
   bool wants_stopgap = false;  // the standby keeps a stopgap log (W6); not in an Append either
   bool rests = false;  // the next may take kRestInterval (Q1); a replica that cannot rest sends an Ask
+  Index doubled = 0;   // this much is released, and on two disks (W6); see Append::doubled
   auto fields() { return std::tie(term, stamp, released, record_version, stuck, yield); }
-  auto additions() { return std::tie(rests, first_retained, wants_stopgap); }
+  auto additions() { return std::tie(rests, first_retained, wants_stopgap, doubled); }
 };
 
 // Primary to replica: reconcile (R5), and say where to go on from.
@@ -61,6 +62,10 @@ struct Append {
   bool digest = false;  // `ccr verify` will ask for the digest at this entry
   Entry entry;
   auto fields() { return std::tie(heartbeat, hungry, digest, entry); }
+
+  // Its heartbeat carries no additions. So unless it releases its own entry, it releases only what is
+  // doubled.
+  Index doubled() const { return heartbeat.released < entry.position.index ? heartbeat.released : 0; }
 };
 
 // Replica to primary.
@@ -103,9 +108,10 @@ struct Ack {
   uint64_t stalled_ms = 0;  // in all, so far (L6)
   Index logged = 0;         // each entry up to here is known to be doubled, or is in its stopgap log (W6)
   bool stopgap_failed = false;
+  Index dropped = 0;  // the base of its Log, while it keeps that log or has not reconciled
   auto fields() { return std::tie(term, stamp, reconciled, stored, credit, readiness, wanted, writing); }
   auto additions() {
-    return std::tie(boot, whole.term, whole.index, logged, stopgap_failed, outwait_ns, stalled_ms);
+    return std::tie(boot, whole.term, whole.index, logged, stopgap_failed, outwait_ns, stalled_ms, dropped);
   }
 };
 

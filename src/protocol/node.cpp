@@ -28,7 +28,7 @@ void Node::start_empty(Time now) {
 void Node::start_from_disk(Term term, const Position& base, const std::vector<Position>& entries, Time now) {
   is_from_disk_ = true;
   keeper_.legacy().start_from_files();
-  Holding holding{.log = Log(base), .applied = base.index, .doubled = base.index};
+  Holding holding{.log = Log(base), .applied = base.index};
   for (const Position& position : entries) holding.log.append({position, holding.log.last().checksum, {}});
   become_replica(std::move(holding), term, now, now);
 }
@@ -277,6 +277,7 @@ void Node::on_lookup(const Result<Lookup>& lookup, Time now) {
   if (keeper_.deleted()) return discard("the workload was deleted");
   relocation_.on_record();
   if (primary_) primary_->on_record(now);
+  if (replica_) replica_->on_record();
   if (record().primary.id == self_.id && before.has_laggard(self_.id))
     takeover_cause_ = fmt::format("primary {} failed while this standby lagged", before.primary.host);
   if (record().primary.id == self_.id && before.primary.id != self_.id)

@@ -247,7 +247,7 @@ Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
     has_silent_host |= suits && !answers;
     if (!answers || !suits || (wish.role == Role::kWitness && !has_role)) continue;
     if (wish.role == Role::kWitness && (host.disk_full || !host.has_room_for_witness)) {
-      observer.on_disk_failure(machine.name());
+      observer.on_witness_refused(machine.name());
     } else {
       candidates.push_back(&host);
     }
@@ -265,6 +265,7 @@ Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
 
   Host& host = *world.random.pick(candidates);
   if (wish.role != Role::kPrimary) reclaim_spares(host);
+  if (wish.role == Role::kWitness) observer.on_witness_placed();
   Member member{new_id(), wish.role, host.machine.name(), {}};
   std::shared_ptr<Disk> disk;
   if (wish.role == Role::kWitness)

@@ -253,8 +253,6 @@ void Copy::sync_soon() {
       return reopen_once_there_is_room();
     }
     syncing_ = false;
-    if (host_.disk_stalls > 0 && cluster_.record().primary.host == machine().name())
-      observer_.on_disk_failure(machine().name());
     if (host_.disk_stalls == 0) {
       const Ticket durable = disk_->sync(world_.random);
       if (Replica* replica = node_->replica()) replica->on_stored(durable);

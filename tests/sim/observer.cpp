@@ -175,6 +175,7 @@ void Observer::on_release(const Facts& primary, const Position& position, uint64
   }
   require(steps_.release(epoch.step), "promise 1: the guest's history forked");
   released_ = epoch.mark;
+  released_at_ = world_.now();
   check_recorded_copies();
   if (std::has_single_bit(++releases_)) check_second_copy();  // it takes as long as the lag has lasted
   const auto backs_it = [&](const Member& member) {

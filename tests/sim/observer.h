@@ -72,7 +72,9 @@ class Observer {
   void on_record(const Record& record, bool etcd_had_forgotten_it);
   void on_rolled_back(const std::string& host) { rolled_back_hosts_.insert(host); }
   void on_wiped(const std::string& host) { wiped_hosts_.insert(host); }
-  void on_disk_failure(const std::string& host) { disk_failures_[host] = world_.now(); }  // that excuses W6
+  void on_disk_failure(const std::string& host);                                            // that excuses W6
+  void on_witness_refused(const std::string& host) { disk_failures_[host] = Time::max(); }  // so does that,
+  void on_witness_placed();                                                                 // until this
   void on_resume(const Facts& copy, const Position& position, Step step, bool consistent) const;
   void on_release(const Facts& primary, const Position& position, uint64_t inherited_progress);
   void on_note(const Facts& copy, const protocol::Released& note);
@@ -139,6 +141,7 @@ class Observer {
   Notes notes_;
   Seals seals_;
   Mark released_;
+  Time released_at_{};
   std::set<std::string> rolled_back_hosts_;
   std::set<std::string> wiped_hosts_;
 };

@@ -35,6 +35,16 @@ class Stopgaps : public DiskScenario {
     ASSERT_TRUE(cluster.run_until([&, since = world.now()] { return cluster.last_reply > since; }, 20s, 1ms));
     EXPECT_EQ(record().witnesses().size(), 2);
   }
+  // The far witness is then alone, and the second copy has a gap that only it could fill.
+  void serve_on_one_disk_and_drop_the_entries() {
+    stall_transfers();
+    const CopyId home = witness_on(primary);
+    primary->disk_full = standby->disk_full = true;
+    step_until([&] { return lags(primary); });
+    leader().replicas().find(home)->give_up("it lacks too much");
+    expect_pause_under(700ms);
+    EXPECT_THAT(leaders_status().reason, HasSubstr("only one disk keeps replies"));
+  }
   bool has_log(const Host* host) {
     return !cluster.observer.stopgap_on(host->machine.name()).entries.empty();
   }
@@ -110,7 +120,7 @@ TEST_P(Stopgaps, RepliesWaitForTheLogAndSoDoesTheFloor) {
   lose_power_and_the_disk_of(primary);
 }
 
-TEST_P(Stopgaps, ADiskThatFailsEndsTheWaitUntilThereAreTwoWitnessesAgain) {
+TEST_P(Stopgaps, ADiskThatFailsEndsTheWait) {
   stall_transfers();
   GetParam() % 2 == 0 ? void(standby->disk_full = true) : void(++standby->disk_stalls);
   cluster.power_off(witness->machine);
@@ -124,6 +134,57 @@ TEST_P(Stopgaps, ADiskThatFailsEndsTheWaitUntilThereAreTwoWitnessesAgain) {
   stall_transfers();
   serve_without(witness);
   lose_power_and_the_disk_of(primary);
+}
+
+TEST_P(Stopgaps, AShortStallOfThePrimarysDiskIsNoExcuseWhileTheStandbyLags) {
+  stall_transfers();
+  standby->machine.pause();
+  step_until([&] { return lags(standby); });
+  ++primary->disk_stalls;
+  expect_no_reply_for(400ms);
+  --primary->disk_stalls;
+  expect_service();
+  cut_power();
+  cluster.wipe(*witness);
+  expect_to_outlive_a_power_cut();
+}
+
+TEST_P(Stopgaps, ALogCatchesUpOnceItsDiskWorksAgain) {
+  stall_transfers();
+  GetParam() % 2 == 0 ? void(standby->disk_full = true) : void(++standby->disk_stalls);
+  serve_without(witness);
+  if (GetParam() % 4 < 2) cluster.holder(Role::kPrimary)->guest()->doom();
+  world.run_for(1s);
+  mend_disks();
+  cluster.longest_wait = {};
+  expect_pause_under(100ms);
+  lose_power_and_the_disk_of(primary);
+}
+
+TEST_P(Stopgaps, IfItCannotRepliesWaitForASecondWitness) {
+  serve_on_one_disk_and_drop_the_entries();
+  mend_disks();
+  world.run_for(400ms);
+  expect_no_reply_for(4s);
+}
+
+TEST_P(Stopgaps, ASuccessorKnowsOfTheGap) {
+  serve_on_one_disk_and_drop_the_entries();
+  GetParam() % 2 == 0 ? cluster.kill(primary->machine) : cut_power();
+  mend_disks();
+  start_all();
+  expect_no_reply_for(8s);
+  EXPECT_EQ(record().term, 2);
+}
+
+TEST_P(Stopgaps, AStandbyThatHasJustJoinedCanKeepOneAsThePrimary) {
+  const CopyId old = record().replica(Role::kStandby)->id;
+  cluster.shape.request_gap = 2ms;
+  cluster.kill(standby->machine);
+  cluster.start(standby->machine);
+  step_until([&] { return !record().names(old) && record().replica(Role::kStandby) != nullptr; });
+  stall_transfers();
+  serve_without(primary);
 }
 
 TEST_P(Stopgaps, ANewStandbyLacksTheEntriesSoRepliesWaitForASecondWitness) {

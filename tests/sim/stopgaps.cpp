@@ -52,11 +52,19 @@ bool Observer::can_rebuild(uint64_t entry, const std::string& without) const {
   return true;
 }
 
-// Unless another host's disk has failed since two witnesses were last in sync, or has ever forgotten
-// anything.
+void Observer::on_disk_failure(const std::string& host) {
+  disk_failures_[host] = std::max(disk_failures_[host], world_.now());
+}
+
+void Observer::on_witness_placed() {
+  for (auto& [host, until] : disk_failures_) until = std::min(until, world_.now());
+}
+
+// Unless another host's disk was failing at the last release on one witness, or has ever forgotten anything.
 bool Observer::must_do_without(const std::string& host) const {
   const auto is_second_failure = [&](const auto& failure) {
-    return failure.first != host && failure.second + kFailureIsNewsFor >= *two_witnesses_until_;
+    return failure.first != host &&
+           failure.second >= std::max(*two_witnesses_until_, released_at_) - kFailureIsNewsFor;
   };
   std::set<std::string> others = forgetful_hosts();
   others.erase(host);

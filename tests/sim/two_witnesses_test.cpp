@@ -6,7 +6,17 @@ namespace {
 
 class TwoWitnesses : public DiskScenario {
  protected:
+  explicit TwoWitnesses(size_t hosts = 3) : DiskScenario({.hosts = hosts}) {}
+
   Host* either() const { return GetParam() % 2 == 0 ? primary : witness; }
+  void stall_the_last_one() {
+    cluster.power_off(witness->machine);
+    step_until([&] { return witness_on(witness) == 0; });
+    world.run_for(500ms);
+    cluster.shape.transfer_time = 20ms;
+    cluster.longest_wait = {};
+    ++primary->disk_stalls;
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TwoWitnesses, kScenarioSeeds);
@@ -65,14 +75,10 @@ TEST_P(TwoWitnesses, OutputIsHeldIfBothFail) {
   expect_to_outlive_a_power_cut();
 }
 
-TEST_P(TwoWitnesses, ALastOneThatStallsLeavesAsSoonAsAnotherIsFilled) {
-  cluster.power_off(witness->machine);
-  step_until([&] { return witness_on(witness) == 0; });
-  world.run_for(500ms);
-  cluster.shape.transfer_time = 20ms;
-  cluster.longest_wait = {};
-  ++primary->disk_stalls;
-  expect_pause_under(350ms);
+TEST_P(TwoWitnesses, ALastOneThatStallsLeavesAfterHalfASecondIfOnlyOneDiskIsLeft) {
+  stall_the_last_one();
+  expect_no_reply_for(450ms);
+  expect_pause_under(550ms);
   EXPECT_NE(witness_on(standby), 0);
 }
 
@@ -191,6 +197,19 @@ TEST_P(TwoWitnesses, ByThatEtcdShowsARollbackOfAllHosts) {
   start_all();
   expect_no_reply_for(10s);
   EXPECT_THAT(record().halted, HasSubstr("etcd has seen replies"));
+}
+
+class TwoWitnessesAndASpare : public TwoWitnesses {
+ protected:
+  TwoWitnessesAndASpare() : TwoWitnesses(4) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoWitnessesAndASpare, kScenarioSeeds);
+
+TEST_P(TwoWitnessesAndASpare, ALastOneThatStallsLeavesAsSoonAsAnotherIsFilled) {
+  stall_the_last_one();
+  expect_pause_under(350ms);
+  EXPECT_EQ(witness_on(primary), 0);
 }
 
 class OneWitness : public DiskScenario {

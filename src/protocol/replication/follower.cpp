@@ -48,6 +48,7 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   member_.boot = ack.boot;
   reconciled_ = true;
   logged_ = std::max(logged_, ack.logged);
+  dropped_ = std::max(dropped_, ack.dropped);
   has_failed_stopgap_ = ack.stopgap_failed;
   if (lease_from_ != Time() && now - std::max(lease_from_, rested_) >= kDeafAfter) returned_ = now;
   allowance_.on_credit(ack.credit);
@@ -163,8 +164,9 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
     Result<Entry> entry = log.entry(next_).read_back();
     if (!entry) return give_up("the primary lacks an entry for it: " + entry.error().message);
     if (entry->body.empty()) return give_up("the witness has not kept an entry for it");
-    network_->send(member_.id, Lane::kData,
-                   Append{heartbeat, allowance_.hungry(now), next_ == digest_at, std::move(*entry)});
+    Append append{heartbeat, allowance_.hungry(now), next_ == digest_at, std::move(*entry)};
+    if (append.doubled() > heartbeat.doubled) append.heartbeat.released = heartbeat.doubled;
+    network_->send(member_.id, Lane::kData, std::move(append));
     gauge_.on_sent(now);
   }
   allowance_.on_drained();

@@ -65,7 +65,8 @@ class Follower {
 
   const Member& member() const { return member_; }  // with the boot that `held` is of
   Index held() const { return held_; }
-  Index logged() const { return logged_; }  // these two as in an Ack
+  Index logged() const { return logged_; }  // these three as in an Ack
+  Index dropped() const { return dropped_; }
   bool has_failed_stopgap() const { return has_failed_stopgap_; }
   Time progressed() const { return progressed_; }
   bool has_just_returned(Time now) const { return now - returned_ < kLease; }  // from a long silence
@@ -119,6 +120,7 @@ class Follower {
   Member member_;
   Index held_;
   Index logged_ = 0;
+  Index dropped_ = 0;
   bool has_failed_stopgap_ = false;
   Index next_ = 0;  // to send; 0 until it has answered an Open
   pacing::Allowance allowance_;

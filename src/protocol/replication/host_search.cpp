@@ -212,6 +212,11 @@ bool HostSearch::on_slow(const std::string& host, Time now) {
   return slow_.insert_or_assign(host, now + kShunSlowFor).second;
 }
 
+void HostSearch::on_disk_mended() {
+  finds_no_disk_ = has_met_full_disk_ = false;
+  own_disk_shunned_until_ = {};
+}
+
 void HostSearch::on_resync_failed(const Member& recruit, std::string obstacle, Time now) {
   obstacle_ = std::move(obstacle);
   failed_role_ = recruit.role;

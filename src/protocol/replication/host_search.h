@@ -30,6 +30,7 @@ class HostSearch {
   bool on_slow(const std::string& host,
                Time now);  // no slow replica moves there for long. True if that is news.
   void on_own_disk_late() { doubts_own_disk_ = true; }  // it then comes last
+  void on_disk_mended();  // the primary's or the standby's, so what it refused before says nothing
   void on_resync_failed(const Member& recruit, std::string obstacle, Time now);
   // A witness there was not meant to be the far one, so it need not keep the standby away.
   void add_stand_in(const std::string& host) { stand_ins_.insert(host); }

@@ -79,7 +79,7 @@ Cover Membership::cover_of(const Set& set) const {
   return cover;
 }
 
-// They join once the whole new set holds a fresh epoch. A recruit takes all before that for doubled (W6).
+// They join once the whole new set holds a fresh epoch. A recruit could not log what came before (W6).
 bool Membership::admit_joiners(Set& set, Time now) {
   Set joined = set;
   Index fresh = 0;
@@ -93,7 +93,7 @@ bool Membership::admit_joiners(Set& set, Time now) {
     return one->held() >= fresh && one->answers(now);
   };
   if (fresh == 0 || !std::ranges::all_of(joined, holds_fresh_epoch)) return false;
-  if (second_disk_.doubled_by(joined, now) < fresh) return false;
+  if (second_disk_.cleared_by(joined, now) < fresh) return false;
   set = std::move(joined);
   return true;
 }
@@ -179,7 +179,7 @@ bool Membership::floor_is_due(Time now) const {
 
 bool Membership::propose(Set set, Time now) {
   const Index held = (*std::ranges::min_element(set, {}, &Follower::held))->held();
-  const std::optional<Mark> floor = release_.floor(std::min(held, second_disk_.doubled_by(set, now)));
+  const std::optional<Mark> floor = release_.floor(std::min(held, second_disk_.cleared_by(set, now)));
   if (!floor || !has_read_ahead(set)) return false;
   if (*floor < context_.record().floor) return false;  // a swap has passed a slow joiner by
   // After a takeover, only its place in the list shows which witness is the far one.

@@ -33,7 +33,7 @@ Primary::Primary(const Context& context, Repair& repair, Inheritance inheritance
       blame_(context, term_, gateways_, now),
       followers_(context, holding_.log, now),
       second_disk_(context, followers_, holding_, repair.search),
-      release_(context, term_, followers_, holding_),
+      release_(context, term_, followers_, holding_, second_disk_),
       replicas_(context, followers_, release_, second_disk_, holding_.log, holding_.streams, repair, now) {
   const Mark inherited = holding_.log.last().mark();
   take_over_from(inheritance.predecessor, repair.search);
@@ -358,7 +358,8 @@ void Primary::send_to_replicas(Time now) {
                       .stamp = stamp_of(now),
                       .record_version = context_.keeper.is_in_doubt(now) ? 0 : context_.record().version,
                       .stuck = is_stuck,
-                      .yield = yielded_};
+                      .yield = yielded_,
+                      .doubled = std::min(released_, holding_.doubled)};
   heartbeat.rests = beats && lull_.offer(may_rest && !is_stuck, current_status, now);
   if (beats) replicas_.reassure_recruit(heartbeat);
   for (Follower& follower : followers_) {

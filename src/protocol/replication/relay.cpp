@@ -65,8 +65,10 @@ Time Relay::tick(bool primary_has_failed, Time now) {
   }
   const bool has_all = standby_.has_reconciled() && standby_.held() >= needed_;
   // The version has it watch etcd for the swap. With no stamp, it renews nobody's lease.
-  const Heartbeat heartbeat{
-      .term = term_, .released = replica_.released(), .record_version = version_ + (has_all ? 1 : 0)};
+  const Heartbeat heartbeat{.term = term_,
+                            .released = replica_.released(),
+                            .record_version = version_ + (has_all ? 1 : 0),
+                            .doubled = replica_.holding()->doubled};
   if (has_all && !context_.keeper.unsettled() && context_.keeper.can_propose(now)) {
     context_.environment.note(fmt::format("{} has caught up from this witness", describe(standby)));
     context_.keeper.propose(taken_over(context_.record(), standby), now);

@@ -53,7 +53,7 @@ std::optional<Index> Release::held_by_all() const {
            std::ranges::any_of(record.replicas, is_elsewhere) && restarted_witness(record) == nullptr;
   };
   if (!holds_for_all_records(backs_replies)) return std::nullopt;
-  Index held = doubled_;
+  Index held = second_disk_.cleared();
   for (const Follower& follower : followers_) {
     if (follower.awaited()) held = std::min(held, follower.held());
   }

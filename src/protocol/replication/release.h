@@ -4,21 +4,21 @@
 #pragma once
 
 #include "protocol/record/legacy_note.h"
-#include "protocol/replication/followers.h"
-#include "protocol/replication/holding.h"
 #include "protocol/replication/notes.h"
+#include "protocol/replication/second_disk.h"
 
 namespace ccr::protocol {
 
 class Release {
  public:
-  Release(const Context& context, Term term, const Followers& followers, const Holding& holding)
+  Release(const Context& context, Term term, const Followers& followers, const Holding& holding,
+          const SecondDisk& second_disk)
       : context_(context),
         term_(term),
         followers_(followers),
         log_(holding.log),
         streams_(holding.streams),
-        doubled_(holding.doubled),
+        second_disk_(second_disk),
         notes_(context, term),
         legacy_note_(context, term) {}
 
@@ -56,7 +56,7 @@ class Release {
   const Followers& followers_;
   const Log& log_;
   const Streams& streams_;
-  const Index& doubled_;
+  const SecondDisk& second_disk_;
   Notes notes_;
   LegacyNote legacy_note_;
   Index acknowledged_ = 0;        // the last epoch of this term that all in-sync replicas hold, by its end

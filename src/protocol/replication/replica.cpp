@@ -31,7 +31,17 @@ void Replica::on_seeded(Checkpoint start) {
   stored_ = start.position.index;
   if (context_.self.role == Role::kWitness) start.streams = {};  // they are on its disk
   holding_ = Holding{Log(start.position), std::move(start.streams), start.position.index};
-  holding_->doubled = stored_;  // by the time that a record names this copy
+}
+
+// A recruit has dropped entries before it heard that they were doubled, and its primary may be dead by now.
+void Replica::on_record() {
+  const Record& record = context_.record();
+  if (holding_ && record.has_replica(context_.self.id) && record.witnesses().size() > 1)
+    note_doubled(record.floor.index);
+}
+
+void Replica::note_doubled(Index index) {
+  holding_->doubled = std::max(holding_->doubled, std::min(index, holding_->log.last().index));
 }
 
 void Replica::on_stored(Ticket ticket) {
@@ -94,8 +104,9 @@ void Replica::on_heartbeat(Lane lane, const Heartbeat& heartbeat) {
   if (lane == Lane::kControl) keeps_stopgap_ = heartbeat.wants_stopgap;
   if (!reconciled_) return;
   heard_released_ = std::max(heard_released_.value_or(0), heartbeat.released);
-  holding_->doubled = std::max(holding_->doubled, std::min(heartbeat.released, holding_->log.last().index));
-  if (lane == Lane::kControl) first_retained_ = heartbeat.first_retained;
+  if (lane != Lane::kControl) return;
+  first_retained_ = heartbeat.first_retained;
+  note_doubled(heartbeat.doubled);
 }
 
 void Replica::note_released() {
@@ -191,6 +202,7 @@ void Replica::on_append(const Append& append) {
     on_stored(durable_);
   }
   on_heartbeat(Lane::kData, append.heartbeat);
+  if (reconciled_) note_doubled(append.doubled());
 }
 
 void Replica::apply_through(Index index, uint64_t most_bytes) {
@@ -248,7 +260,8 @@ Time Replica::acknowledge(Readiness reach, Time now) {
                 outwaits ? static_cast<uint64_t>((lease_free_ - now).count()) : 0,
                 static_cast<uint64_t>(stalled_ / 1ms),
                 holding_ ? stopgap_.reach(*holding_) : 0,
-                stopgap_.has_failed(now)};
+                stopgap_.has_failed(now),
+                holding_ && (keeps_stopgap_ || shows_whole) ? holding_->log.base().index : 0};
   if (std::exchange(owes_data_ack_, false)) context_.network.send(primary_, Lane::kData, ack);
   if (std::exchange(owes_control_ack_, false)) context_.network.send(primary_, Lane::kControl, ack);
   return Time::max();

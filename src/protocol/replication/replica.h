@@ -14,6 +14,7 @@ class Replica {
   Replica(const Context& context, std::optional<Holding> holding, Term term, Time answered);
 
   void on_seeded(Checkpoint start);
+  void on_record();
   void on_filled() { filled_ = true; }
   void on_stored(Ticket ticket);
   void on_stall(Duration stall);
@@ -69,6 +70,7 @@ class Replica {
   Time acknowledge(Readiness reach, Time now);
   Time watch_for_swap(Time now);
   Result<Entry> keep(const Entry& entry) const;
+  void note_doubled(Index index);
   void note_released();
   void apply_through(Index index, uint64_t most_bytes);
   void refuse(Lane lane, Refusal::Cause cause, const std::string& reason,

@@ -42,7 +42,8 @@ void Restore::on_ack(PeerId from, const Ack& ack, Time now) {
   if (from == source_.id) heard_ = now;
   if (promised_) return;
   held_[from] = ack.whole;
-  doubled_[from] = witness->boot != 0 ? ack.logged : 0;  // `ccr recover` may have named the only copy left
+  const Index doubled = std::max(ack.logged, witnesses.size() > 1 ? ack.dropped : 0);  // which was released
+  doubled_[from] = witness->boot != 0 ? doubled : 0;  // `ccr recover` may have named the only copy left
   ack.boot == witness->boot ? fetch(*witness, now) : choose_latest(now);
 }
 

@@ -7,14 +7,10 @@ namespace {
 
 bool is_witness(const Follower* one) { return one->member().role == Role::kWitness; }
 
-// A recruit lacks the entries before its image.
-bool can_log(const Follower& one) { return !is_witness(&one) && one.is_named() && !one.has_failed_stopgap(); }
-
 }  // namespace
 
 // A generation has no floor until its image is on two disks.
-SecondDisk::SecondDisk(const Context& context, Followers& followers, Holding& holding,
-                       const HostSearch& search)
+SecondDisk::SecondDisk(const Context& context, Followers& followers, Holding& holding, HostSearch& search)
     : context_(context),
       followers_(followers),
       holding_(holding),
@@ -26,28 +22,22 @@ SecondDisk::SecondDisk(const Context& context, Followers& followers, Holding& ho
 
 void SecondDisk::tick(Time now) {
   in_sync_.clear();
-  const Follower* witness = nullptr;
   const Follower* sound = nullptr;
-  size_t witnesses = 0;
   size_t sound_ones = 0;
   for (Follower& one : followers_) {
     if (!one.recorded) continue;
     in_sync_.push_back(&one);
     if (!is_witness(&one)) continue;
-    witness = &one;
-    ++witnesses;
     if (one.leaving || one.is_overdue || one.is_too_slow(now) || one.failure(now, kDoubtLastDiskAfter))
       continue;
     sound = &one;
     ++sound_ones;
   }
 
-  const Record& record = context_.record();
-  if (record.floor.term == record.term) holding_.doubled = std::max(holding_.doubled, record.floor.index);
-  const Index before = std::exchange(holding_.doubled, doubled_by(in_sync_, now));
-  if (witnesses == 1 && holding_.doubled > before && !help_for(*witness, in_sync_, now).logged)
-    has_gap_ = true;
-  if (witnesses > 1 || sound_ones == 0) has_gap_ = false;  // the next witness may be on the disk that failed
+  const bool has_failed_log =
+      stopgap_.has_failed(now) || std::ranges::any_of(followers_, &Follower::has_failed_stopgap);
+  if (std::exchange(had_failed_log_, has_failed_log) && !has_failed_log) search_.on_disk_mended();
+  std::tie(holding_.doubled, cleared_) = reach_of(in_sync_, now);
 
   const Help help = sound_ones == 1 ? help_for(*sound, in_sync_, now) : Help{.is_excused = true};
   followers_.set_lacks_second_disk(!help.logged && !help.is_excused);
@@ -80,10 +70,18 @@ const Follower* SecondDisk::home_witness() const {
   return found == followers_.end() ? nullptr : &*found;
 }
 
+// A recruit drops each entry at once.
+bool SecondDisk::can_log(const Follower& follower) const {
+  const bool joins_up =
+      holding_.doubled != 0 && follower.dropped() <= std::max(holding_.doubled, follower.logged());
+  return !is_witness(&follower) && follower.is_named() && joins_up && !follower.has_failed_stopgap();
+}
+
+// The witness there may show that the stall began before the log's write did.
 bool SecondDisk::has_own_disk_failed(Time now) const {
-  const Follower* home = home_witness();
+  const Follower* home = stopgap_.has_stalled(now, kDoubtLastDiskAfter) ? home_witness() : nullptr;
   return stopgap_.has_failed(now) ||
-         (home != nullptr && !home->is_down() && home->failure(now, kDoubtLastDiskAfter));
+         (home != nullptr && !home->is_down() && home->failure(now, kDropReplicaAfter));
 }
 
 SecondDisk::Help SecondDisk::help_for(const Follower& witness, const Set& set, Time now) const {
@@ -103,18 +101,19 @@ SecondDisk::Help SecondDisk::help_for(const Follower& witness, const Set& set, T
   return help;
 }
 
-Index SecondDisk::doubled_by(const Set& set, Time now) const {
+// Without notaries one witness counts for two, so that no reply waits while the second is filled.
+std::pair<Index, Index> SecondDisk::reach_of(const Set& set, Time now) const {
   const auto first = std::ranges::find_if(set, is_witness);
-  if (first == set.end()) return holding_.doubled;
-  Index elsewhere = 0;
-  if (const auto second = std::find_if(first + 1, set.end(), is_witness); second != set.end()) {
-    elsewhere = (*second)->held();
-  } else {
-    const Help help = help_for(**first, set, now);
-    elsewhere = help.logged.value_or(help.is_excused ? UINT64_MAX : 0);
-  }
-  return std::max(holding_.doubled, std::min((*first)->held(), elsewhere));
+  if (first == set.end()) return {holding_.doubled, holding_.doubled};
+  const auto second = std::find_if(first + 1, set.end(), is_witness);
+  const Help help = second != set.end() ? Help{(*second)->held()} : help_for(**first, set, now);
+  const Index held = (*first)->held();
+  const Index doubled =
+      std::max(holding_.doubled, is_excused() ? held : std::min(held, help.logged.value_or(0)));
+  return {doubled, help.is_excused && !help.logged ? std::max(doubled, held) : doubled};
 }
+
+Index SecondDisk::cleared_by(const Set& set, Time now) const { return reach_of(set, now).second; }
 
 void SecondDisk::describe_to(Cover& cover, Time now) const {
   cover.needs_stopgap = !is_excused() && !search_.finds_no_disk();

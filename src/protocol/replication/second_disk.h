@@ -2,7 +2,8 @@
 // Usually two witnesses do that. While one is missing, a stopgap log on the primary's or the standby's host
 // takes its place: with the missing witness's copy, such logs make a whole second one.
 //
-// Only a disk that has failed excuses that. The second copy then has a gap, until two witnesses are in sync.
+// Only a disk that has failed excuses that, and only while it fails. The second copy then ends where it did,
+// so once the disk works, replies wait until a log has caught up from there, or two witnesses are in sync.
 #pragma once
 
 #include "protocol/replication/followers.h"
@@ -18,15 +19,16 @@ class SecondDisk {
   using Set = std::vector<Follower*>;
 
   // It raises Holding::doubled.
-  SecondDisk(const Context& context, Followers& followers, Holding& holding, const HostSearch& search);
+  SecondDisk(const Context& context, Followers& followers, Holding& holding, HostSearch& search);
 
   void tick(Time now);  // before a swap is proposed, and before Release::tick
   Stopgap& stopgap() { return stopgap_; }
 
-  Index doubled_by(const Set& set, Time now) const;  // if those replicas were the ones in sync
+  Index cleared() const { return cleared_; }         // each entry up to here is doubled, or is excused now
+  Index cleared_by(const Set& set, Time now) const;  // if those replicas were the ones in sync
   void describe_to(Cover& cover, Time now) const;
   bool asks(const Follower& follower) const;  // to keep a stopgap log
-  bool has_gap() const { return has_gap_; }
+  bool has_gap() const { return cleared_ > holding_.doubled; }
 
  private:
   // What the other hosts' disks can do for a witness that is alone.
@@ -36,7 +38,10 @@ class SecondDisk {
   };
 
   Help help_for(const Follower& witness, const Set& set, Time now) const;
-  bool is_excused() const { return has_gap_ || !context_.record().has_notaries(); }
+  bool is_excused() const { return !context_.record().has_notaries(); }
+  // Up to here each entry is doubled, and up to the second it is that or excused.
+  std::pair<Index, Index> reach_of(const Set& set, Time now) const;
+  bool can_log(const Follower& follower) const;
   bool has_own_disk_failed(Time now) const;
   bool can_log_here(Time now) const { return stopgap_.can_go_on(holding_) && !has_own_disk_failed(now); }
   const Follower* home_witness() const;  // in sync or not
@@ -45,10 +50,11 @@ class SecondDisk {
   Context context_;
   Followers& followers_;
   Holding& holding_;
-  const HostSearch& search_;
+  HostSearch& search_;
   Stopgap stopgap_;
   Set in_sync_;  // during a tick
-  bool has_gap_ = false;
+  Index cleared_ = 0;
+  bool had_failed_log_ = false;
   bool asks_standby_ = false;
   std::string witness_host_;  // where a log would be of no use
 };

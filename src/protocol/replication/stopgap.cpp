@@ -15,7 +15,7 @@ bool Stopgap::can_go_on(const Holding& holding) const {
 }
 
 bool Stopgap::has_failed(Time now) const {
-  return now < failed_until_ || (writing_ && now - began_ >= kDropReplicaAfter);
+  return now < failed_until_ || has_stalled(now, kDropReplicaAfter);
 }
 
 // With nothing to write it tests the disk, since replies may be waiting for a witness that it cannot take.
@@ -23,7 +23,7 @@ void Stopgap::tick(const Holding& holding, Time now) {
   if (writing_ || (has_failed(now) && now - began_ < kRetryAfter)) return;
   const Log& log = holding.log;
   const Index after = can_go_on(holding) ? reach(holding) : log.last().index;
-  if (after == log.last().index && now - began_ < kProbeInterval) return;
+  if (after == log.last().index && !has_failed(now) && now - began_ < kProbeInterval) return;
   std::vector<Entry> entries;
   for (Index last = after; last < log.last().index && log.bytes_between(after, last) < kStopgapBatchBytes;)
     entries.push_back(log.entry(++last));

@@ -17,7 +17,8 @@ class Stopgap {
   // Each entry up to here is doubled, or in the log.
   Index reach(const Holding& holding) const { return std::max(holding.doubled, written_); }
   bool can_go_on(const Holding& holding) const;  // it has the entries that come next
-  bool has_failed(Time now) const;               // its disk is full or broken, or has stalled
+  bool has_stalled(Time now, Duration patience) const { return writing_ && now - began_ >= patience; }
+  bool has_failed(Time now) const;  // its disk is full or broken, or has stalled
 
  private:
   Environment* environment_;
