@@ -177,6 +177,15 @@ TEST_P(Stopgaps, ASuccessorKnowsOfTheGap) {
   EXPECT_EQ(record().term, 2);
 }
 
+TEST_P(Stopgaps, ARecruitBesideTheLastWitnessIsNoSecondDisk) {
+  serve_on_one_disk_and_drop_the_entries();
+  resume_transfers();
+  ++witness->disk_stalls;
+  step_until([&] { return leader().replicas().is_resyncing(); });
+  mend_disks();
+  expect_protected();
+}
+
 TEST_P(Stopgaps, AStandbyThatHasJustJoinedCanKeepOneAsThePrimary) {
   const CopyId old = record().replica(Role::kStandby)->id;
   cluster.shape.request_gap = 2ms;

@@ -1,5 +1,7 @@
 #include "protocol/replication/cover.h"
 
+#include <utility>
+
 namespace ccr::protocol {
 
 void Cover::add(const Member& replica, bool is_well, bool keeps_place) {
@@ -11,13 +13,13 @@ void Cover::add(const Member& replica, bool is_well, bool keeps_place) {
     if (is_well || keeps_place) standby_host = replica.host;
     return;
   }
+  // A recruit may share its host with a witness that has come back since.
   if (is_well) {
-    ++disks;
-    disk_host = replica.host;
+    if (std::exchange(disk_host, replica.host) != replica.host) ++disks;
     uses_own_disk |= is_here;
   }
   if (keeps_place) {
-    ++witnesses;
+    if (std::exchange(witness_host, replica.host) != replica.host) ++witnesses;
     has_far_witness |= is_far(replica);
   }
 }

@@ -42,6 +42,7 @@ struct Cover {
   bool has_standby = false;
   bool has_far_witness = false;
   size_t witnesses = 0;
+  std::string_view witness_host;  // of any one
 
   std::string_view standby_host;  // of either kind
 };
