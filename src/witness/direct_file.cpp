@@ -98,6 +98,10 @@ Result<> DirectFile::allocate(uint64_t size) const {
   return write(zeros, end, small_requests);
 }
 
+void DirectFile::try_to_allocate(uint64_t offset, uint64_t size) const {
+  ::fallocate(fd_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(size));
+}
+
 Result<> DirectFile::truncate(uint64_t size) const {
   if (::ftruncate(fd_.get(), static_cast<off_t>(size)) != 0)
     return fail_errno("{}: truncate", path_.string());

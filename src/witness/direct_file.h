@@ -70,6 +70,7 @@ class DirectFile {
   Result<> lock() const;
   Result<> sync() const;
   Result<> allocate(uint64_t size) const;
+  void try_to_allocate(uint64_t offset, uint64_t size) const;  // unlike that, while others write
   Result<> truncate(uint64_t size) const;
   Result<uint64_t> size() const;
   Result<uint64_t> free_bytes() const;  // of its disk

@@ -7,6 +7,14 @@
 #include "witness/sector_frame.h"
 
 namespace ccr::witness {
+namespace {
+
+// These are what a log's append may find in its way. See journal/restore-speed.md.
+constexpr size_t kWritesAtOnce = 4;
+constexpr uint64_t kLeastGrowth = kMiB;
+constexpr uint64_t kMostGrowth = 16 * kMiB;
+
+}  // namespace
 
 Result<std::shared_ptr<ImageFile>> ImageFile::create(const Folder& folder) {
   DirectFile file = CCR_TRY(DirectFile::open(folder.image(), O_RDWR | O_CREAT | O_EXCL));
@@ -39,8 +47,13 @@ void ImageFile::free_all_but(const std::vector<ManifestPtr>& manifests) {
 
 Result<> ImageFile::shrink() {
   CCR_TRY(file_.truncate(end_));
-  size_ = end_;
+  size_ = grown_to_ = end_;
   return {};
+}
+
+Result<> ImageFile::sync() {
+  if (std::exchange(grown_to_, 0) > size_) CCR_TRY(file_.truncate(size_));
+  return file_.sync();
 }
 
 Result<Extent> ImageFile::write(BlockNumber block, protocol::Index version, ByteView encoded, Pace& pace) {
@@ -48,9 +61,16 @@ Result<Extent> ImageFile::write(BlockNumber block, protocol::Index version, Byte
   thread_local SectorFrame frame;
   append(frame.begin(encoded.size()), encoded);
   const ByteView sectors = CCR_TRY(frame.seal(kBlockFrame, place_of({copy_, block, version})));
+  std::unique_lock lock(mutex_);
+  written_.wait(lock, [this] { return writing_ < kWritesAtOnce; });
+  ++writing_;
   const Extent extent{allocate(sectors.size()), sectors.size(), version};
-  CCR_TRY(file_.write(sectors, extent.offset, pace));
-  return extent;
+  lock.unlock();
+  const Result<> outcome = file_.write(sectors, extent.offset, pace);
+  lock.lock();
+  --writing_;
+  written_.notify_one();
+  return outcome.map([&] { return extent; });
 }
 
 Result<ByteView> ImageFile::read(BlockNumber block, const Extent& extent, AlignedBuffer& buffer,
@@ -64,17 +84,25 @@ Result<ByteView> ImageFile::read(BlockNumber block, const Extent& extent, Aligne
 }
 
 uint64_t ImageFile::allocate(uint64_t size) {
-  const std::scoped_lock lock(mutex_);
   const auto smallest_fit = gaps_.lower_bound(size);
   if (smallest_fit == gaps_.end()) {
     end_ += size;
     size_ = std::max<uint64_t>(size_, end_);
+    grow_ahead();
     return end_ - size;
   }
   const auto [gap_size, offset] = *smallest_fit;
   gaps_.erase(smallest_fit);
   if (gap_size > size) gaps_.emplace(gap_size - size, offset + size);
   return offset;
+}
+
+// Writes that lengthen a file go one at a time. If there is no room for this, they still may.
+void ImageFile::grow_ahead() {
+  const uint64_t step = std::min(end_ / 8, kMostGrowth) / kLeastGrowth * kLeastGrowth;
+  if (end_ < size_ || end_ <= grown_to_ || step == 0) return;
+  grown_to_ = end_ + step;
+  if (file_.free_bytes().value_or(0) > 2 * step) file_.try_to_allocate(end_, step);
 }
 
 }  // namespace ccr::witness

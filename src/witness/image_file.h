@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <mutex>
 
 #include "witness/manifest.h"
@@ -25,12 +26,13 @@ class ImageFile {
   Result<Extent> write(BlockNumber block, protocol::Index version, ByteView encoded, Pace& pace);
   // The encoded block, which lies in `buffer`.
   Result<ByteView> read(BlockNumber block, const Extent& extent, AlignedBuffer& buffer, Pace& pace) const;
-  Result<> sync() const { return file_.sync(); }
+  Result<> sync();  // after the last write
   uint64_t size() const { return size_; }
   Result<uint64_t> free_bytes() const { return file_.free_bytes(); }  // of its disk
 
  private:
   uint64_t allocate(uint64_t size);
+  void grow_ahead();
 
   const DirectFile file_;
   const protocol::CopyId copy_;
@@ -39,6 +41,9 @@ class ImageFile {
   std::mutex mutex_;
   std::multimap<uint64_t, uint64_t> gaps_;  // size to offset
   uint64_t end_ = 0;                        // all is free from here on
+  uint64_t grown_to_ = 0;                   // ahead of the writes
+  size_t writing_ = 0;
+  std::condition_variable written_;
 };
 
 }  // namespace ccr::witness
