@@ -89,6 +89,11 @@ void Catalog::keep_log(uint64_t reader, Index after, uint64_t most_bytes) {
   most_kept_bytes_ = most_bytes;
 }
 
+bool Catalog::is_mergeable_but_for_readers(Index index) const {
+  const std::scoped_lock lock(mutex_);
+  return index <= state_.released.index && (holds_.empty() || index <= *holds_.begin());
+}
+
 Catalog::Surplus Catalog::surplus() const {
   const std::scoped_lock lock(mutex_);
   const bool can_merge = manifest_ && merge_target() > manifest_->checkpoint.position.index;

@@ -42,6 +42,7 @@ class Catalog {
   uint64_t holds_taken() const { return holds_taken_; }  // only grows
   // A hold that lapses while over `most_bytes` of log follow it. It replaces that reader's last one.
   void keep_log(uint64_t reader, protocol::Index after, uint64_t most_bytes);
+  bool is_mergeable_but_for_readers(protocol::Index index) const;
 
   // Bytes of log that a merge could free.
   struct Surplus {

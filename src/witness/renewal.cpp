@@ -9,6 +9,7 @@ using protocol::Index;
 
 constexpr Duration kReleaseLimit = 10s;
 constexpr Duration kPollInterval = 5ms;
+constexpr Duration kLatePollInterval = 100ms;
 
 }  // namespace
 
@@ -66,11 +67,15 @@ Result<Manifest> Renewal::take_manifest() {
   return manifest;
 }
 
+// An archive that lags is outwaited: it catches up, or its hold lapses within a log limit (A3).
 Result<MergeScope> Renewal::await_release(Index index) {
-  for (const Time limit = Clock::now() + kReleaseLimit;; std::this_thread::sleep_for(kPollInterval)) {
+  for (const Time limit = Clock::now() + kReleaseLimit;;) {
     if (MergeScope scope = catalog_.merge_scope(); scope.most.through >= index) return scope;
-    if (Clock::now() >= limit) return fail("entry {} is not released, or a reader needs earlier ones", index);
+    const bool is_late = Clock::now() >= limit;
+    if (is_late && !catalog_.is_mergeable_but_for_readers(index))
+      return fail("entry {} is not released, or a reader needs earlier ones", index);
     CCR_TRY(pace_.admit(0));
+    std::this_thread::sleep_for(is_late ? kLatePollInterval : kPollInterval);
   }
 }
 
