@@ -6,6 +6,7 @@
 #include <pugixml.hpp>
 
 #include "archive/object_store.h"
+#include "base/base64.h"
 #include "base/hash.h"
 #include "base/stop.h"
 
@@ -42,11 +43,21 @@ std::string url_of(const S3Settings& settings, const S3Request& request) {
   return url;
 }
 
+// A bucket with Object Lock takes no write without it. Under FIPS there is no MD5, and libcurl sends no
+// header that is empty.
+std::string content_md5(ByteView body) {
+  std::array<uint8_t, EVP_MAX_MD_SIZE> digest{};
+  unsigned size = 0;
+  EVP_Digest(body.data(), body.size(), digest.data(), &size, EVP_md5(), nullptr);
+  return "Content-MD5:" + to_base64(as_text(ByteView(digest).first(size)));
+}
+
 Headers headers_of(const S3Settings& settings, const S3Request& request) {
   std::vector<std::string> lines{"x-amz-content-sha256: " + sha256_hex(request.body)};
   if (!settings.session_token.empty()) lines.push_back("x-amz-security-token: " + settings.session_token);
   if (request.method == "PUT")
-    lines.insert(lines.end(), {"If-None-Match: *", "Content-Type: application/octet-stream"});
+    lines.insert(lines.end(),
+                 {"If-None-Match: *", "Content-Type: application/octet-stream", content_md5(request.body)});
   Headers headers(nullptr, curl_slist_free_all);
   for (const std::string& line : lines) {
     headers.reset(curl_slist_append(headers.release(), line.c_str()));
