@@ -23,6 +23,10 @@ class Archive {
           std::stop_token stop = {})
       : store_(std::move(store)), url_(std::move(url)), key_(std::move(key)), stop_(std::move(stop)) {}
 
+  Result<Archive> uninterruptible() const {
+    return open(url_, key_, IfAbsent::kFail, {});
+  }  // for cleaning up
+
   const std::string& url() const { return url_; }
   ObjectStore& store() const { return *store_; }
   Result<> check_conditional_writes() const;  // as the first append does

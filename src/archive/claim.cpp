@@ -21,4 +21,17 @@ Result<LogHeader> claim(const Archive& archive, const LogObject& seen, protocol:
   return fail("another site has just claimed {}", archive.url());
 }
 
+Result<> give_back(const Archive& archive, const LogObject& claim) {
+  const LogObject earlier = CCR_TRY(archive.read(claim.header.number - 1));
+  if (earlier.digest != claim.header.previous) return archive.misfit(log_name(claim.header.number));
+  LogHeader next = claim.next_header();
+  next.owner = earlier.header.owner;
+  next.former_owners = earlier.header.former_owners;
+  next.is_handed_over = earlier.header.is_handed_over;
+  ++next.claims;
+  const Result<LogObject> written = archive.append(next);
+  if (!written && written.error().code != EEXIST) return tl::unexpected(written.error());
+  return {};
+}
+
 }  // namespace ccr::archive

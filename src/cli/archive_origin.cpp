@@ -3,6 +3,7 @@
 #include "archive/claim.h"
 #include "archive/retrieval.h"
 #include "cli/terminal.h"
+#include "directory/claimants.h"
 
 namespace ccr::cli {
 namespace {
@@ -11,11 +12,27 @@ using archive::Archive;
 using archive::LogHeader;
 using archive::LogObject;
 
+// First it gives back a claim that a `create` in this cluster has left unused.
+Result<LogObject> last_unclaimed(const Cluster& cluster, const Archive& archive) {
+  while (true) {
+    LogObject last = CCR_TRY(archive.last());
+    const LogHeader& header = last.header;
+    if (header.owner == header.workload ||
+        !CCR_TRY(directory::bar_claimant(*cluster.directory, header.owner)))
+      return last;
+    CCR_TRY(archive::give_back(archive, last));
+  }
+}
+
 class ArchiveOrigin final : public Origin {
  public:
-  ArchiveOrigin(const Archive& archive, archive::RestorePoint point, const ArchiveChoice& choice,
-                LogObject last)
-      : archive_(archive), retrieval_(archive, std::move(point)), choice_(choice), last_(std::move(last)) {}
+  ArchiveOrigin(Cluster cluster, const Archive& archive, archive::RestorePoint point,
+                const ArchiveChoice& choice, LogObject last)
+      : cluster_(std::move(cluster)),
+        archive_(archive),
+        retrieval_(archive, std::move(point)),
+        choice_(choice),
+        last_(std::move(last)) {}
 
   Result<backup::Head> read_head() override { return retrieval_.read_head(); }
 
@@ -28,6 +45,8 @@ class ArchiveOrigin final : public Origin {
   Result<> put_into(image::StoredSink& sink, const protocol::Spec& made) override {
     CCR_TRY(retrieval_.put_into(sink));
     if (!choice_.takes_over) return {};
+    CCR_TRY(directory::note_claimant(*cluster_.directory, made));
+    claimant_ = made;
     const archive::Moment last = CCR_TRY(archive::claim(archive_, last_, made.id)).moment;
     if (last.object == last_.header.moment.object) return {};
     note("warning: the old site was still running, and halts when its archiver sees the claim");
@@ -35,15 +54,34 @@ class ArchiveOrigin final : public Origin {
     return retrieval_.go_on_to(last, sink);
   }
 
+  // Its record may have erased the note.
+  void on_undone() override {
+    if (!claimant_) return;
+    const auto give_back = [&]() -> Result<LogObject> {
+      CCR_TRY(directory::note_claimant(*cluster_.directory, *claimant_));
+      const Archive archive = CCR_TRY(archive_.uninterruptible());
+      return last_unclaimed(cluster_, archive);
+    };
+    if (const Result<LogObject> last = give_back(); !last)
+      note("warning: it may keep its claim until you run this again: " + last.error().message);
+  }
+
  private:
+  const Cluster cluster_;
   const Archive archive_;
   archive::Retrieval retrieval_;
   const ArchiveChoice choice_;
   const LogObject last_;
+  std::optional<protocol::Spec> claimant_;
 };
 
 Result<> check_take_over(const Cluster& cluster, const Archive& archive, const LogHeader& last,
                          const archive::Moment& moment, bool force) {
+  const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
+  for (const protocol::Lookup& stored : listing.readable) {
+    if (last.owner != last.workload && stored.record.spec.id == last.owner)
+      return fail("{} in this cluster has taken over {} already", stored.record.spec.name, archive.url());
+  }
   // Such a successor would never see a second claim. Only this cluster's tombstone shows that it is gone.
   if (last.owner != last.workload && !CCR_TRY(cluster.directory->is_deleted(last.owner))) {
     return fail(
@@ -81,14 +119,15 @@ Result<Archive> open_archive(const std::string& url, const Path& key_file, const
 Result<std::unique_ptr<Origin>> archive_origin(const Cluster& cluster, const Archive& archive,
                                                const ArchiveChoice& choice) {
   LogObject last;
-  if (choice.takes_over || !choice.until) last = CCR_TRY(archive.last());
+  if (choice.takes_over || !choice.until)
+    last = CCR_TRY(choice.takes_over ? last_unclaimed(cluster, archive) : archive.last());
   archive::RestorePoint point = CCR_TRY(choice.until ? restore_point_at(archive, *choice.until)
                                                      : last_restore_point(archive, last.header));
   if (choice.takes_over) {
     CCR_TRY(check_take_over(cluster, archive, last.header, point.moment, choice.force));
     CCR_TRY(archive.check_conditional_writes());
   }
-  return std::make_unique<ArchiveOrigin>(archive, std::move(point), choice, std::move(last));
+  return std::make_unique<ArchiveOrigin>(cluster, archive, std::move(point), choice, std::move(last));
 }
 
 }  // namespace ccr::cli

@@ -16,6 +16,8 @@ struct Blueprint {
   protocol::Spec spec;  // without its id, and what depends on the primary's host
   Blob program;
   Blob files{};  // a channel bundle, if there are any
+  // If set, it is told once a create has failed, and has served nobody.
+  std::function<void()> on_undone{};
   // If set, it has the host create the workload from a state that exists already.
   std::function<Result<>(const Cluster&, const control::Admission&, ByteView program)> admit{};
 

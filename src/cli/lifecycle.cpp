@@ -251,7 +251,8 @@ Result<> notarise_removal(const Cluster& cluster, const protocol::Record& last) 
 
 // Clients are served before a workload is protected, and what they were told must outlast a failed create.
 // A first disk, or a successor to a withdrawn primary, takes a swap, so the record must not change meanwhile.
-Result<> undo_create(const Cluster& cluster, const Spec& spec, bool was_started) {
+Result<> undo_create(const Cluster& cluster, const Spec& spec, bool was_started,
+                     const std::function<void()>& on_undone) {
   while (true) {
     protocol::Lookup last = CCR_TRY(cluster.notaries->lookup(spec));
     if (last.predates_restore() || (was_started && last.state == protocol::Lookup::State::kMissing))
@@ -266,6 +267,7 @@ Result<> undo_create(const Cluster& cluster, const Spec& spec, bool was_started)
     if (!CCR_TRY(cluster.directory->remove(spec, revision_of(last)))) continue;
     last.record.spec = spec;
     std::ignore = notarise_removal(cluster, last.record);  // it has served nobody
+    if (on_undone && last.state != protocol::Lookup::State::kDeleted) on_undone();
     return await_removal(cluster, spec, last.record);
   }
 }
@@ -302,7 +304,8 @@ Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, Pri
         spec.name, fmt::format("created, with {} on {}", format_size(spec.heap_bytes), describe_ports(spec)));
     return {};
   }
-  const Result<> undone = undo_create(cluster.uninterruptible(), spec, started.has_value());
+  const Result<> undone =
+      undo_create(cluster.uninterruptible(), spec, started.has_value(), blueprint.on_undone);
   if (undone) return created;
   return fail("{}; {} stays until `ccr delete {} --yes`: {}", created.error().message, spec.name, spec.name,
               undone.error().message);

@@ -81,6 +81,7 @@ Result<Blueprint> Restore::plan(const protocol::Spec& given, const std::set<std:
     files_ = blueprint.files;
   }
   blueprint.admit = std::bind_front(&Restore::send, this);
+  blueprint.on_undone = [this] { origin_->on_undone(); };
   note(fmt::format("restoring {} as it was at {}", description_.spec.name, origin_->describe_moment()));
   if (spec.destinations.empty() && !description_.spec.destinations.empty()) {
     note(fmt::format("warning: it dialled {}, and may do so again only with --connect",

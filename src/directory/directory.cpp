@@ -210,6 +210,7 @@ Result<Lookup> Directory::insert(const Record& record, const std::string& unless
   for (const std::string& key : {keys::kWorkloads + spec.name, keys::tombstone(spec.id), draining})
     write.when.push_back(txn::revision_is(key, 0));
   write.then.push_back(txn::erase(keys::set_aside(spec.id)));
+  write.then.push_back(txn::erase(keys::claimant(spec.id)));
   for (int race = 0; race < kMaxCreateRaces; ++race) {
     const TxnResult result = CCR_TRY(etcd_->commit(write));
     Lookup lookup = CCR_TRY(decode_lookup(result, spec.id));

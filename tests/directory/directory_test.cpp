@@ -3,6 +3,7 @@
 #include <csignal>
 #include <thread>
 
+#include "directory/claimants.h"
 #include "directory/etcd.h"
 #include "directory/registration.h"
 #include "tests/directory/records.h"
@@ -37,6 +38,20 @@ TEST_F(DirectoryTest, NamesAndPortsAreUnique) {
               HasSubstr("belongs to the workload book"));
   EXPECT_EQ(must(directory.list()).size(), 1);
   EXPECT_EQ(must(directory.port_owner(9001)), "");
+}
+
+TEST_F(DirectoryTest, AClaimantIsEitherBarredOrCreated) {
+  EXPECT_FALSE(must(bar_claimant(directory, book.spec.id)));
+  must(note_claimant(directory, book.spec));
+  must(directory.create(book));
+  must(directory.remove(book.spec));
+  EXPECT_FALSE(must(bar_claimant(directory, book.spec.id)));
+
+  const protocol::Record slow = record_of("book", 2, 9000);
+  must(note_claimant(directory, slow.spec));
+  EXPECT_TRUE(must(bar_claimant(directory, slow.spec.id)));
+  EXPECT_THAT(error_of(directory.create(slow)), HasSubstr("has been deleted"));
+  EXPECT_TRUE(must(bar_claimant(directory, slow.spec.id)));
 }
 
 TEST_F(DirectoryTest, OneOfManySwapsWinsAndAllLearnWhich) {
