@@ -1,5 +1,6 @@
 """A real S3 server, which scripts/install-dependencies fetches if it finds micromamba."""
 
+import shutil
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -28,11 +29,21 @@ class S3Server:
             "AWS_REGION": "us-east-1",
             "no_proxy": "*",
         }
-        put = [*enter, "curl", "--silent", "--fail", "--noproxy", "*", "--request", "PUT"]
-        put += ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{USER}:{PASSWORD}"]
+        self._files = directory / "s3"
+        self._put = [*enter, "curl", "--silent", "--fail", "--noproxy", "*", "--request", "PUT"]
+        self._put += ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{USER}:{PASSWORD}"]
+        self._put += [f"http://{address}/vault"]
+        self._make_bucket()
 
-        def make_bucket() -> bool:
+    def start_afresh(self) -> None:
+        self.process.kill()
+        shutil.rmtree(self._files)
+        self.process.restart()
+        self._make_bucket()
+
+    def _make_bucket(self) -> None:
+        def is_made() -> bool:
             self.process.check()
-            return subprocess.run([*map(str, put), f"http://{address}/vault"], check=False).returncode == 0
+            return subprocess.run([*map(str, self._put)], check=False).returncode == 0
 
-        wait_for("the S3 server to make a bucket", make_bucket, 60)
+        wait_for("the S3 server to make a bucket", is_made, 60)

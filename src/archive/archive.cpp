@@ -164,10 +164,20 @@ Result<Manifest> Archive::read(const BaseId& base) const {
   return decode_manifest(payload.bytes.view()).map_error(std::bind_front(&Archive::unusable, this, name));
 }
 
-Result<Blob> Archive::read_part(const BaseId& base, size_t part, Digest digest) const {
-  const Digested payload = CCR_TRY(get(part_name(base, part)));
-  if (payload.digest != digest) return misfit(part_name(base, part));
+Result<Blob> Archive::get(const std::string& name, Digest digest) const {
+  const Digested payload = CCR_TRY(get(name));
+  if (payload.digest != digest) return misfit(name);
   return payload.bytes;
+}
+
+Result<Blob> Archive::read_part(const BaseId& base, size_t part, Digest digest) const {
+  return get(part_name(base, part), digest);
+}
+
+Result<Blob> Archive::read_piece(const LogHeader& header, size_t piece) const {
+  const std::string name = piece_name(header.number, header.nonce, piece);
+  const Blob payload = CCR_TRY(get(name, header.pieces[piece]));
+  return decode_piece(payload.view()).map_error(std::bind_front(&Archive::unusable, this, name));
 }
 
 }  // namespace ccr::archive

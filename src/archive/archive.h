@@ -49,12 +49,14 @@ class Archive {
   Result<std::vector<BaseId>> bases() const;  // in order
   Result<Manifest> read(const BaseId& base) const;
   Result<Blob> read_part(const BaseId& base, size_t part, Digest digest) const;
+  Result<Blob> read_piece(const LogHeader& header, size_t piece) const;  // decoded
   Result<Digest> write(const std::string& name, ByteView payload) const;
 
   tl::unexpected<Error> misfit(const std::string& name) const;  // for an object that is not the one meant
 
  private:
   Result<Digested> get(const std::string& name) const;
+  Result<Blob> get(const std::string& name, Digest digest) const;
   tl::unexpected<Error> missing(const std::string& name) const;
   Error unusable(const std::string& name, const Error& error) const;
 

@@ -74,6 +74,7 @@ Result<> Archiver::run(const std::stop_token& stop) {
   if (!progress().record.has_notaries()) return fail("an archive needs ccr 0.5 on every host and gateway");
   Result<> usable = archive_.last().and_then([&](const LogObject& last) -> Result<> {
     if (standing_of(progress().record, last.header) == Standing::kStranger) return is_a_strangers(archive_);
+    if (last.header.number == 0) CCR_TRY(check_may_begin(progress().record, archive_.url()));
     return archive_.check_conditional_writes();
   });
   if (!usable && usable.error().code != EAGAIN) return usable;
@@ -99,7 +100,7 @@ Result<> Archiver::ship(const std::stop_token& stop) {
       progress.last = last;
       if (step && !step->has_more && progress.is_restorable())
         progress.peak_lag = Clock::now() - std::exchange(progress.safe_until, began).value_or(began);
-      wants_record_ |= !step || step->wants_record;
+      wants_record_ |= !step || step->wants_record || last.workload != known.last.workload;
       record_wanted_.notify_one();
     });
     const Standing standing = step ? step->standing : Standing::kOwner;
@@ -126,11 +127,13 @@ Result<> Archiver::give_way() {
 // Without etcd it goes on with the record that it has.
 void Archiver::watch(const std::stop_token& stop) {
   std::map<protocol::CopyId, Feed> feeds;
-  bool is_enlisted = !options_.max_lag;
+  protocol::ArchiveNote enlisted;
   for (Time next_lookup = Clock::now() + kLookupInterval; !stop.stop_requested();) {
-    if (!is_enlisted)
-      is_enlisted =
-          enlist(site_, spec_, {archive_.url(), static_cast<uint64_t>(*options_.max_lag / 1us)}).has_value();
+    if (options_.max_lag) {
+      const protocol::ArchiveNote note{archive_.url(), static_cast<uint64_t>(*options_.max_lag / 1us),
+                                       progress().last.workload == spec_.id};
+      if (note != enlisted && enlist(site_, spec_, note)) enlisted = note;
+    }
     tell_hosts(feeds);
     std::unique_lock lock(mutex_);
     record_wanted_.wait_for(lock, stop, kReportInterval, [this] { return wants_record_; });

@@ -1,7 +1,7 @@
 #include "archive/base_writer.h"
 
+#include "archive/log_reader.h"
 #include "base/hash.h"
-#include "base/thread.h"
 
 namespace ccr::archive {
 namespace {
@@ -14,14 +14,8 @@ constexpr size_t kUploadsAtOnce = 3;
 BaseWriter::BaseWriter(Archive archive, LogHeader last, UnixMicros now)
     : archive_(std::move(archive)),
       begun_at_(std::move(last)),
-      base_{{.time = now, .nonce = random_id()}, {.era = begun_at_.era, .taken_at = begun_at_.after.index}} {}
-
-BaseWriter::~BaseWriter() {
-  uploads_.clear();
-  for (size_t part = 0; !is_named_ && part < part_count_; ++part) {
-    if (!archive_.store().remove(part_name(base_.id, part))) break;  // pruning gets the rest
-  }
-}
+      base_{{.time = now, .nonce = random_id()}, {.era = begun_at_.era, .taken_at = begun_at_.after.index}},
+      parts_(archive_, std::bind_front(part_name, base_.id), kUploadsAtOnce) {}
 
 Result<> BaseWriter::write(ByteView bytes) {
   append(part_, bytes);
@@ -30,18 +24,7 @@ Result<> BaseWriter::write(ByteView bytes) {
 }
 
 Result<> BaseWriter::start_upload() {
-  CCR_TRY(await_uploads(kUploadsAtOnce - 1));
-  auto upload = [this, name = part_name(base_.id, part_count_++), part = std::exchange(part_, {})] {
-    return archive_.write(name, part);
-  };
-  uploads_.push_back(CCR_TRY(start_async(std::move(upload))));
-  return {};
-}
-
-Result<> BaseWriter::await_uploads(size_t most_left) {
-  for (; uploads_.size() > most_left; uploads_.pop_front())
-    base_.manifest.parts.push_back(CCR_TRY(uploads_.front().get()));
-  return {};
+  return parts_.add([part = std::exchange(part_, {})]() mutable { return std::move(part); });
 }
 
 Result<LogObject> BaseWriter::find(const protocol::Position& position, Number last) const {
@@ -51,8 +34,11 @@ Result<LogObject> BaseWriter::find(const protocol::Position& position, Number la
   const Number first = std::max(begun_at_.run, CCR_TRY(archive_.first_number()));
   if (std::optional<Result<LogObject>> found = archive_.search(first, last, is_past).past) {
     LogObject object = CCR_TRY(*found);
-    const bool has_it = object.header.before == position ||
-                        std::ranges::count(object.entries, position, &protocol::Entry::position) > 0;
+    bool has_it = object.header.before == position;
+    CCR_TRY(for_each_entry(archive_, object, [&](const protocol::Entry& entry) -> Result<> {
+      has_it |= entry.position == position;
+      return {};
+    }));
     if (has_it && object.header.run == begun_at_.run) return object;
   }
   return tl::unexpected(
@@ -62,7 +48,7 @@ Result<LogObject> BaseWriter::find(const protocol::Position& position, Number la
 Result<BaseWriter::Base> BaseWriter::commit(const backup::Description& description, Peers peers,
                                             Number last) {
   if (!part_.empty()) CCR_TRY(start_upload());
-  CCR_TRY(await_uploads(0));
+  base_.manifest.parts = CCR_TRY(parts_.finish());
   const LogObject first = CCR_TRY(find(description.position, last));
   base_.id.first_object = first.header.number;
   Manifest& manifest = base_.manifest;
@@ -70,7 +56,7 @@ Result<BaseWriter::Base> BaseWriter::commit(const backup::Description& descripti
   manifest.usable_from = std::max(description.position.index, description.exact_from);
   manifest.log_bytes = first.header.log_bytes;
   manifest.peers = std::move(peers);
-  is_named_ = true;
+  parts_.set_kept(true);
   CCR_TRY(archive_.write(manifest_name(base_.id), encode(manifest)));
   return base_;
 }

@@ -1,10 +1,7 @@
 // Stores one base. One thread calls it, and the calls block.
 #pragma once
 
-#include <deque>
-#include <future>
-
-#include "archive/archive.h"
+#include "archive/uploads.h"
 #include "backup/file.h"
 
 namespace ccr::archive {
@@ -13,8 +10,6 @@ class BaseWriter {
  public:
   // `last` is the log's end as the base is begun, and of the base's era.
   BaseWriter(Archive archive, LogHeader last, UnixMicros now);
-  BaseWriter(const BaseWriter&) = delete;
-  ~BaseWriter();  // removes its parts, unless a manifest may name them
 
   Result<> write(ByteView bytes);  // the backup's next
 
@@ -28,16 +23,13 @@ class BaseWriter {
 
  private:
   Result<> start_upload();
-  Result<> await_uploads(size_t most_left);
   Result<LogObject> find(const protocol::Position& position, Number last) const;
 
   const Archive archive_;
   const LogHeader begun_at_;
   Base base_;
   Bytes part_;
-  size_t part_count_ = 0;
-  bool is_named_ = false;
-  std::deque<std::future<Result<Digest>>> uploads_;
+  Uploads parts_;
 };
 
 }  // namespace ccr::archive

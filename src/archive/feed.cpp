@@ -8,12 +8,13 @@ namespace {
 
 constexpr Duration kDialLimit = 1s;
 constexpr Duration kAnswerLimit = 3s;
+constexpr size_t kMaxTransferSize = 32 * kMiB;
 
 }  // namespace
 
 CCR_JSON_FIELDS(ArchiverState, lag_us, conversion, problem)
-CCR_JSON_FIELDS(WitnessState, checkpoint, released, conversion, generation, version, is_following,
-                was_recorded, now, can_continue)
+CCR_JSON_FIELDS(WitnessState, checkpoint, has_merged_traffic, released, conversion, generation, version,
+                is_following, was_recorded, now, can_continue)
 
 Result<Json> Feed::exchange(const Json& request) {
   if (!link_) {
@@ -44,16 +45,17 @@ Result<T> Feed::ask(Json request) {
 
 Result<WitnessState> Feed::state() { return ask<WitnessState>({{"ask", "state"}}); }
 
-Result<WitnessState> Feed::keep_log(protocol::Index after) {
-  return ask<WitnessState>({{"ask", "state"}, {"keep", after}});
+Result<WitnessState> Feed::keep_log(protocol::Index stored) {
+  return ask<WitnessState>({{"ask", "state"}, {"keep", stored}});
 }
 
-Result<Batch> Feed::read_log(const protocol::Position& after, std::optional<protocol::Index> through) {
-  Json request{{"ask", "log"}, {"keep", after.index}, {"after", after}};
+Result<Batch> Feed::read_log(const protocol::Position& after, protocol::Index stored,
+                             std::optional<protocol::Index> through) {
+  Json request{{"ask", "log"}, {"keep", stored}, {"after", after}};
   if (through) request["through"] = *through;
   Batch batch;
   batch.witness = CCR_TRY(ask<WitnessState>(std::move(request)));
-  Result<Bytes> entries = link_->receive_large(2 * kBatchBytes);
+  Result<Bytes> entries = link_->receive_large(kMaxTransferSize);
   if (!entries) link_.reset();
   const Blob bytes(CCR_TRY(entries));
   batch.entries = CCR_TRY(read_entries(bytes, after));
@@ -62,7 +64,7 @@ Result<Batch> Feed::read_log(const protocol::Position& after, std::optional<prot
 
 Result<Peers> Feed::peers() {
   CCR_TRY(ask<bool>({{"ask", "peers"}}));
-  Result<Bytes> text = link_->receive_large(2 * kBatchBytes);
+  Result<Bytes> text = link_->receive_large(kMaxTransferSize);
   if (!text) link_.reset();
   const Json peers = CCR_TRY(text.and_then(net::decode_json));
   return reading_json("its clients' addresses", [&]() -> Result<Peers> { return peers.get<Peers>(); });

@@ -12,11 +12,12 @@
 namespace ccr::archive {
 
 inline constexpr std::string_view kFeedPurpose = "archive";
-inline constexpr size_t kBatchBytes = 16 * kMiB;  // and then one more entry
+inline constexpr size_t kBatchBytes = 8 * kMiB;  // and then one more entry
 
 struct WitnessState {
-  protocol::Position checkpoint;  // of its image, which its log follows
-  protocol::Index released = 0;   // as its disk has it
+  protocol::Position checkpoint;    // of its image, which its log follows
+  bool has_merged_traffic = false;  // it had served somebody by then
+  protocol::Index released = 0;     // as its disk has it
   uint64_t conversion = 0;
   protocol::GenerationId generation = 0;  // these two are of the last record that it knows
   uint64_t version = 0;
@@ -46,11 +47,12 @@ class Feed {
 
   const protocol::Member& member() const { return member_; }
 
-  // Of a witness. The last two also have it keep the log after that entry, and say that it was recorded.
+  // Of a witness. The last two also have it keep the log after entry `stored`, and say that it was recorded.
   Result<WitnessState> state();
-  Result<WitnessState> keep_log(protocol::Index after);
+  Result<WitnessState> keep_log(protocol::Index stored);
   // Only released entries, unless `through` is given. The caller must then know that entry's checksum.
-  Result<Batch> read_log(const protocol::Position& after, std::optional<protocol::Index> through = {});
+  Result<Batch> read_log(const protocol::Position& after, protocol::Index stored,
+                         std::optional<protocol::Index> through = {});
 
   // Of a primary.
   Result<Peers> peers();

@@ -7,6 +7,10 @@
 
 namespace ccr::archive {
 
+// In order, from its pieces if it has any. An error may come after some were visited.
+Result<> for_each_entry(const Archive& archive, const LogObject& object,
+                        const std::function<Result<>(const protocol::Entry&)>& visit);
+
 class LogReader {
  public:
   LogReader(const Archive& archive, Number first, Number last)  // which must outlive it

@@ -14,7 +14,8 @@ using protocol::Entry;
 
 CCR_JSON_FIELDS(Moment, object, run, era, index, epoch, time)
 CCR_JSON_FIELDS(LogHeader, number, previous, owner, former_owners, claims, is_handed_over, workload,
-                generation, run, run_start, cause, repeats, era, conversion, before, after, log_bytes, moment)
+                generation, run, run_start, cause, repeats, era, conversion, before, after, log_bytes, moment,
+                pieces, nonce)
 CCR_JSON_FIELDS(Manifest, era, first_object, usable_from, parts, bytes, log_bytes, taken_at, peers)
 
 namespace {
@@ -25,6 +26,12 @@ template <typename T>
 Result<T> parse(ByteView text) {
   const Json json = CCR_TRY(net::decode_json(text));
   return reading_json("its fields", [&]() -> Result<T> { return json.get<T>(); });
+}
+
+void compress_entries(std::span<const Entry> entries, Bytes& out) {
+  Bytes plain;
+  write_entries(entries, plain);
+  codec::compress(plain, out);
 }
 
 }  // namespace
@@ -45,6 +52,8 @@ LogHeader LogObject::next_header() const {
   ++next.number;
   next.previous = digest;
   next.before = next.after;
+  next.pieces.clear();
+  next.nonce = 0;
   return next;
 }
 
@@ -69,12 +78,22 @@ Result<std::vector<Entry>> read_entries(const Blob& bytes, const protocol::Posit
   return entries;
 }
 
+Bytes encode_piece(std::span<const Entry> entries) {
+  Bytes payload;
+  compress_entries(entries, payload);
+  return payload;
+}
+
+Result<Blob> decode_piece(ByteView payload) {
+  Bytes scratch;
+  const ByteView plain = CCR_TRY(codec::decompress(payload, kMaxObjectSize, scratch));
+  return scratch.empty() ? Blob::copy_of(plain) : Blob(std::move(scratch)).slice(plain);
+}
+
 Bytes encode(const LogHeader& header, std::span<const Entry> entries) {
-  Bytes plain;
-  write_entries(entries, plain);
   Bytes payload;
   Writer(payload).sized(as_bytes(json_text(header)));
-  codec::compress(plain, payload);
+  compress_entries(entries, payload);
   return payload;
 }
 
@@ -82,13 +101,12 @@ Result<LogObject> decode_log_object(ByteView payload) {
   Reader reader(payload);
   LogObject object;
   object.header = CCR_TRY(parse<LogHeader>(reader.sized()));
-  Bytes scratch;
-  const ByteView plain = CCR_TRY(codec::decompress(reader.rest(), kMaxObjectSize, scratch));
-  const Blob owned = scratch.empty() ? Blob::copy_of(plain) : Blob(std::move(scratch)).slice(plain);
+  const Blob plain = CCR_TRY(decode_piece(reader.rest()));
   const LogHeader& header = object.header;
-  object.entries = CCR_TRY(read_entries(owned, header.before));
-  if (header.after != (object.entries.empty() ? header.before : object.entries.back().position) ||
-      header.moment.object > header.number || header.cause > RunCause::kTakeOver)
+  object.entries = CCR_TRY(read_entries(plain, header.before));
+  const protocol::Position& last = object.entries.empty() ? header.before : object.entries.back().position;
+  const bool fits = header.pieces.empty() ? header.after == last : object.entries.empty();
+  if (!fits || header.moment.object > header.number || header.cause > RunCause::kTakeOver)
     return fail("its header does not fit its entries");
   return object;
 }
@@ -110,6 +128,11 @@ std::optional<Number> parse_log_name(const std::string& name) {
   std::sscanf(name.c_str(), "log/%9" SCNu64 "/%3" SCNu64, &folder, &rest);
   const Number number = folder * kObjectsPerFolder + rest;
   return log_name(number) == name ? std::optional(number) : std::nullopt;
+}
+
+std::string piece_name(Number number, uint64_t nonce, size_t piece) {
+  return fmt::format("{}/{:09}/{:03}-{:016x}-{:02}", kPiecesFolder, number / kObjectsPerFolder,
+                     number % kObjectsPerFolder, nonce, piece);
 }
 
 std::string manifest_name(const BaseId& base) {

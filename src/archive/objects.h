@@ -49,13 +49,17 @@ struct LogHeader {
   uint64_t log_bytes = 0;  // of all entries up to there
   Moment moment;           // the last up to there
 
+  // Entries that are too many for one upload are in objects of their own, which are written before this.
+  std::vector<Digest> pieces;
+  uint64_t nonce = 0;  // keeps them apart from a rival's
+
   bool is_repeat(const protocol::Entry& entry) const;
   std::optional<Moment> moment_at(const protocol::Entry& entry) const;  // one of this object's
 };
 
 struct LogObject {
   LogHeader header;
-  std::vector<protocol::Entry> entries{};
+  std::vector<protocol::Entry> entries{};  // none if it has pieces
   Digest digest = 0;
 
   LogHeader next_header() const;  // for an object that follows this one, and changes nothing
@@ -87,6 +91,8 @@ struct Manifest {
 void write_entries(std::span<const protocol::Entry> entries, Bytes& out);
 Result<std::vector<protocol::Entry>> read_entries(const Blob& bytes, const protocol::Position& before);
 
+Bytes encode_piece(std::span<const protocol::Entry> entries);
+Result<Blob> decode_piece(ByteView payload);  // for read_entries
 Bytes encode(const LogHeader& header, std::span<const protocol::Entry> entries);
 Result<LogObject> decode_log_object(ByteView payload);  // without its digest
 Bytes encode(const Manifest& manifest);
@@ -95,9 +101,11 @@ Result<Manifest> decode_manifest(ByteView payload);
 inline const std::string kLogFolder = "log";
 inline const std::string kBasesFolder = "bases";
 inline const std::string kPartsFolder = "parts";
+inline const std::string kPiecesFolder = "pieces";
 
 std::string log_name(Number number);
 std::optional<Number> parse_log_name(const std::string& name);
+std::string piece_name(Number number, uint64_t nonce, size_t piece);
 std::string manifest_name(const BaseId& base);
 std::optional<BaseId> parse_manifest_name(const std::string& name);
 std::string part_name(

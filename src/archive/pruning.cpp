@@ -64,7 +64,9 @@ Result<bool> prune(const Archive& archive, UnixMicros oldest) {
   const bool had_parts =
       CCR_TRY(remove_before(archive.store(), kPartsFolder, part_name({.time = first.time}, 0)));
   const bool had_log = CCR_TRY(remove_before(archive.store(), kLogFolder, log_name(first_object)));
-  return had_parts || had_log;
+  const bool had_pieces =
+      CCR_TRY(remove_before(archive.store(), kPiecesFolder, piece_name(first_object, 0, 0)));
+  return had_parts || had_log || had_pieces;
 }
 
 }  // namespace ccr::archive

@@ -28,7 +28,8 @@ Result<> change_record(const Site& site, const protocol::Spec& spec,
 Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note) {
   return change_record(site, spec, [&](Record& record) -> Result<> {
     const auto known = std::ranges::find(record.archives, note.url, &protocol::ArchiveNote::url);
-    (known != record.archives.end() ? *known : record.archives.emplace_back()) = note;
+    protocol::ArchiveNote& kept = known != record.archives.end() ? *known : record.archives.emplace_back();
+    kept = {note.url, note.max_lag_us, note.has_begun || kept.has_begun};
     return {};
   });
 }

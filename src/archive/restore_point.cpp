@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "archive/log_reader.h"
+
 namespace ccr::archive {
 namespace {
 
@@ -64,12 +66,14 @@ Result<RestorePoint> restore_point_at(const Archive& archive, UnixMicros time) {
   if (past && *past) {
     const LogHeader& header = (*past)->header;
     Moment next = header.moment;
-    for (const protocol::Entry& entry : (*past)->entries) {
-      const std::optional<Moment> reached = header.moment_at(entry);
-      if (!reached) continue;
-      (reached->time > time ? next : moment) = *reached;
-      if (reached->time > time) break;
-    }
+    bool has_passed = false;
+    CCR_TRY(for_each_entry(archive, **past, [&](const protocol::Entry& entry) -> Result<> {
+      const std::optional<Moment> reached = has_passed ? std::nullopt : header.moment_at(entry);
+      if (!reached) return {};
+      has_passed = reached->time > time;
+      (has_passed ? next : moment) = *reached;
+      return {};
+    }));
     if (moment.object == 0) return fail("{} begins only at {}", archive.url(), format_timestamp(next.time));
     if (next.run != moment.run && header.cause == RunCause::kGap && moment.time != time)
       return fail("{} has a gap between {} and {}", archive.url(), format_timestamp(moment.time),

@@ -51,11 +51,11 @@ Result<> Retrieval::add_entries(image::StoredSink& sink) {
     if (object.header.number > point_.moment.object) continue;
     object_ = object.header.number;
     digest_ = object.digest;
-    for (const protocol::Entry& entry : object.entries) {
-      if (entry.position.index <= reached_ || entry.position.index > point_.moment.index) continue;
-      CCR_TRY(sink.add(entry));
+    CCR_TRY(for_each_entry(archive_, object, [&](const protocol::Entry& entry) -> Result<> {
+      if (entry.position.index <= reached_ || entry.position.index > point_.moment.index) return {};
       reached_ = entry.position.index;
-    }
+      return sink.add(entry);
+    }));
   }
   return {};
 }

@@ -1,5 +1,9 @@
 #include "archive/shipper.h"
 
+#include <semaphore>
+
+#include "base/hash.h"
+
 namespace ccr::archive {
 namespace {
 
@@ -10,6 +14,19 @@ using protocol::Record;
 constexpr Duration kListingInterval = 2s;
 constexpr Duration kSealDelay = 1s;
 constexpr Duration kSwapLimit = 2s;  // a witness that has lost its primary has read the record by then
+constexpr size_t kMostPieces = 32;
+constexpr size_t kPiecesAtOnce = 6;
+constexpr ptrdiff_t kDenseShippersAtOnce = 4;  // in the process, which bounds its memory
+
+std::counting_semaphore<> dense_turns(kDenseShippersAtOnce);
+
+void count_in(LogHeader& header, const std::vector<Entry>& entries) {
+  for (const Entry& entry : entries) {
+    header.after = entry.position;
+    header.log_bytes += protocol::kEntryHeaderSize + entry.size();
+    header.moment = header.moment_at(entry).value_or(header.moment);
+  }
+}
 
 // An upgrade's new image counts from the next term. Its witnesses also have the old one's last entries.
 void fit_in_one_era(LogHeader& header, Batch& batch) {
@@ -34,8 +51,14 @@ Standing standing_of(const Record& record, const LogHeader& last) {
                                                                          : Standing::kOwner;
 }
 
+Result<> check_may_begin(const Record& record, const std::string& url) {
+  const auto note = std::ranges::find(record.archives, url, &protocol::ArchiveNote::url);
+  if (note == record.archives.end() || !note->has_begun) return {};
+  return fail("{} is gone: mount its disk or put its objects back, or use --forget and then begin anew", url);
+}
+
 Result<> Shipper::refresh(Time now) {
-  if (confirmed_ && now - *confirmed_ < kListingInterval) return {};
+  if (last().number != 0 && confirmed_ && now - *confirmed_ < kListingInterval) return {};
   if (const Number number = CCR_TRY(archive_.last_number(last().number)); number != last().number)
     last_ = CCR_TRY(archive_.last(number));
   confirmed_ = now;
@@ -44,6 +67,7 @@ Result<> Shipper::refresh(Time now) {
 
 Result<Shipper::Step> Shipper::step(const Record& record, Time now) {
   CCR_TRY(refresh(now));
+  if (last().number == 0) CCR_TRY(check_may_begin(record, archive_.url()));
   if (const Standing standing = standing_of(record, last()); standing != Standing::kOwner)
     return Step{standing};
   const bool is_own_run = last().workload == record.spec.id;
@@ -53,13 +77,17 @@ Result<Shipper::Step> Shipper::step(const Record& record, Time now) {
   LogHeader header = last_.next_header();
   std::optional<Batch> batch;
   if (is_own_run && last().generation == generation_of(record))
-    batch = CCR_TRY(source_.read_after(record, header.before));
+    batch = CCR_TRY(source_.read_after(record, header.before, header.before.index));
   if (!batch) batch = CCR_TRY(begin_run(record, header));
   fit_in_one_era(header, *batch);
-  for (const Entry& entry : batch->entries) {
-    header.after = entry.position;
-    header.log_bytes += protocol::kEntryHeaderSize + entry.size();
-    header.moment = header.moment_at(entry).value_or(header.moment);
+  count_in(header, batch->entries);
+  const uint64_t nonce = random_id();
+  Uploads pieces(archive_, std::bind_front(piece_name, header.number, nonce), kPiecesAtOnce);
+  if (header.after.index < batch->witness.released && dense_turns.try_acquire()) {
+    header.nonce = nonce;
+    const Result<> read = read_on(record, header, *batch, pieces);
+    dense_turns.release();
+    if (!read) return tl::unexpected(read.error());
   }
 
   const WitnessState& witness = batch->witness;
@@ -67,15 +95,37 @@ Result<Shipper::Step> Shipper::step(const Record& record, Time now) {
   const bool is_newly_alone = !witness.is_following && now - followed_ < kSwapLimit;
   Step step{.has_more = header.after.index < witness.released,
             .wants_record = is_newly_alone || witness.version > record.version};
-  if (batch->entries.empty() && header.run != header.number) {
+  if (header.after == header.before && header.run != header.number) {
     if (now - wrote_ >= kSealDelay) CCR_TRY(seal());
   } else if (Result<> written = append(header, batch->entries)) {
     confirmed_ = wrote_ = now;
   } else {
     if (written.error().code != EEXIST) return tl::unexpected(written.error());
+    pieces.set_kept(false);
     step.has_more = true;
   }
   return step;
+}
+
+// Up to what was released as `batch` was read. If there is more than that, all of it goes into pieces.
+// Whatever stops the reading is left for the next step.
+Result<> Shipper::read_on(const Record& record, LogHeader& header, Batch& batch, Uploads& pieces) {
+  const auto add_piece = [&] {
+    return pieces.add([entries = std::exchange(batch.entries, {})] { return encode_piece(entries); });
+  };
+  while (header.after.index < batch.witness.released && pieces.count() + 1 < kMostPieces) {
+    std::optional<Batch> next =
+        source_.read_after(record, header.after, header.before.index).value_or(std::nullopt);
+    if (!next || next->entries.empty() || next->witness.conversion != header.conversion) break;
+    CCR_TRY(add_piece());
+    batch.entries = std::move(next->entries);
+    count_in(header, batch.entries);
+  }
+  if (pieces.count() == 0) return {};
+  CCR_TRY(add_piece());
+  header.pieces = CCR_TRY(pieces.finish());
+  pieces.set_kept(true);
+  return {};
 }
 
 Result<Batch> Shipper::begin_run(const Record& record, LogHeader& header) {
@@ -83,8 +133,8 @@ Result<Batch> Shipper::begin_run(const Record& record, LogHeader& header) {
   const bool is_own = header.workload == record.spec.id;
   if (is_own) {
     header.cause = header.generation == generation_of(record) ? RunCause::kGap : RunCause::kForcedRecovery;
-  } else {
-    header.cause = header.number == 1 ? RunCause::kStart : RunCause::kTakeOver;
+  } else if (header.number > 1) {
+    header.cause = batch.witness.has_merged_traffic ? RunCause::kGap : RunCause::kTakeOver;
   }
   header.repeats = is_own ? std::max(header.repeats, header.after.mark()) : protocol::Mark();
   header.owner = header.workload = record.spec.id;

@@ -2,8 +2,8 @@
 // does not say, so any number of shippers may take turns or race. One thread calls it, and the calls block.
 #pragma once
 
-#include "archive/archive.h"
 #include "archive/sources.h"
+#include "archive/uploads.h"
 
 namespace ccr::archive {
 
@@ -14,6 +14,9 @@ enum class Standing : uint8_t {
   kStranger,
 };
 Standing standing_of(const protocol::Record& record, const LogHeader& last);
+// A new archive in an emptied bucket, or under a bare mount point, would look as healthy as the one that is
+// gone.
+Result<> check_may_begin(const protocol::Record& record, const std::string& url);
 
 class Shipper {
  public:
@@ -24,7 +27,7 @@ class Shipper {
     bool has_more = false;      // released entries wait
     bool wants_record = false;  // the one that it was given may be out of date
   };
-  Result<Step> step(const protocol::Record& record, Time now);  // writes one object at most
+  Result<Step> step(const protocol::Record& record, Time now);  // adds one object to the log at most
   // The loss of the very last object cannot be noticed. So this puts an empty one behind any with entries.
   Result<> seal();
 
@@ -33,6 +36,7 @@ class Shipper {
  private:
   Result<> refresh(Time now);
   Result<Batch> begin_run(const protocol::Record& record, LogHeader& header);
+  Result<> read_on(const protocol::Record& record, LogHeader& header, Batch& batch, Uploads& pieces);
   Result<> append(const LogHeader& header, std::span<const protocol::Entry> entries);
 
   const Archive archive_;

@@ -5,11 +5,22 @@
 namespace ccr::archive {
 namespace {
 
+using protocol::Index;
 using protocol::Member;
 using protocol::Position;
 using protocol::Record;
 
 constexpr Duration kFormerWitnessLife = 30s;
+
+// No witness hears of a primary's last release before a halt. But the halt's floor covers that, and no
+// successor drops what is under a floor (W2).
+std::optional<Batch> read_to_floor(Feed& feed, const Record& record, const Position& after, Index stored) {
+  if (record.halted.empty() || record.floor.index <= after.index) return std::nullopt;
+  Result<Batch> batch = feed.read_log(after, stored, record.floor.index);
+  if (!batch || batch->entries.empty() || batch->entries.back().position.term != record.floor.term)
+    return std::nullopt;
+  return std::move(*batch);
+}
 
 }  // namespace
 
@@ -62,14 +73,15 @@ Result<bool> Sources::find_former_witnesses(const Record& record) {
   return sources_.size() > known;
 }
 
-Result<Batch> Sources::read(Source& source, const Position& after) const {
-  Batch batch = CCR_TRY(source.feed.read_log(after));
+Result<Batch> Sources::read(Source& source, const Position& after, Index stored) const {
+  Batch batch = CCR_TRY(source.feed.read_log(after, stored));
   if (batch.witness.generation != generation_)
     return fail("the witness on {} is on the other side of a forced recovery", source.feed.member().host);
   return batch;
 }
 
-Result<std::optional<Batch>> Sources::read_after(const Record& record, const Position& position) {
+Result<std::optional<Batch>> Sources::read_after(const Record& record, const Position& position,
+                                                 Index stored) {
   follow(record);
   std::optional<Batch> quiet;
   std::optional<Position> resumption;  // the earliest checkpoint of those that cannot continue
@@ -78,7 +90,7 @@ Result<std::optional<Batch>> Sources::read_after(const Record& record, const Pos
   ptrdiff_t undecided = std::ranges::count(record.members(), protocol::Role::kWitness, &Member::role);
   for (auto source = sources_.begin(); source != sources_.end(); ++source) {
     const protocol::CopyId id = source->feed.member().id;
-    Result<Batch> batch = read(*source, position);
+    Result<Batch> batch = read(*source, position, stored);
     if (!batch) {
       if (record.names(id)) obstacle = batch.error();
     } else if (!batch->witness.can_continue) {
@@ -90,6 +102,7 @@ Result<std::optional<Batch>> Sources::read_after(const Record& record, const Pos
       sources_.splice(sources_.begin(), sources_, source);
       return std::move(*batch);
     } else if (record.has_replica(id)) {
+      if (std::optional<Batch> last = read_to_floor(source->feed, record, position, stored)) return last;
       quiet = std::move(*batch);
     } else {
       former.push_back(&*source);
@@ -100,12 +113,12 @@ Result<std::optional<Batch>> Sources::read_after(const Record& record, const Pos
   // A witness from before an upgrade may never hear that its last entries were released. But the new ones
   // start from those.
   for (Source* source : former) {
-    Result<Batch> batch = source->feed.read_log(position, resumption->index);
+    Result<Batch> batch = source->feed.read_log(position, stored, resumption->index);
     if (batch && !batch->entries.empty() && batch->entries.back().position == *resumption)
       return std::move(*batch);
   }
   if (undecided > 0) return tl::unexpected(obstacle);
-  if (CCR_TRY(find_former_witnesses(record))) return read_after(record, position);
+  if (CCR_TRY(find_former_witnesses(record))) return read_after(record, position, stored);
   return std::nullopt;
 }
 
@@ -120,7 +133,7 @@ Result<Batch> Sources::read_oldest(const Record& record) {
       oldest = std::pair(&source, state->checkpoint);
   }
   const auto [source, checkpoint] = CCR_TRY(oldest);
-  Batch batch = CCR_TRY(read(*source, checkpoint));
+  Batch batch = CCR_TRY(read(*source, checkpoint, checkpoint.index));
   if (batch.witness.checkpoint != checkpoint)
     return fail("the witness on {} has just merged its log", source->feed.member().host);
   return batch;

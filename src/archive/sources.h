@@ -17,8 +17,10 @@ class LogSource {
   virtual ~LogSource() = default;
 
   // The released entries after `position`, or the first of them. Nothing if no witness has them any more.
+  // The archive ends at entry `stored`, so all after that may be asked for again.
   virtual Result<std::optional<Batch>> read_after(const protocol::Record& record,
-                                                  const protocol::Position& position) = 0;
+                                                  const protocol::Position& position,
+                                                  protocol::Index stored) = 0;
   // Those after the checkpoint of the witness whose log goes back furthest.
   virtual Result<Batch> read_oldest(const protocol::Record& record) = 0;
 };
@@ -27,8 +29,8 @@ class Sources final : public LogSource {
  public:
   Sources(const Site& site, std::string url) : site_(site), url_(std::move(url)) {}
 
-  Result<std::optional<Batch>> read_after(const protocol::Record& record,
-                                          const protocol::Position& position) override;
+  Result<std::optional<Batch>> read_after(const protocol::Record& record, const protocol::Position& position,
+                                          protocol::Index stored) override;
   Result<Batch> read_oldest(const protocol::Record& record) override;
 
  private:
@@ -39,7 +41,7 @@ class Sources final : public LogSource {
 
   void follow(const protocol::Record& record);
   Result<bool> find_former_witnesses(const protocol::Record& record);  // whether any is new
-  Result<Batch> read(Source& source, const protocol::Position& after) const;
+  Result<Batch> read(Source& source, const protocol::Position& after, protocol::Index stored) const;
 
   const Site site_;
   const std::string url_;

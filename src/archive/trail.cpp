@@ -23,10 +23,11 @@ class TrailReader {
       if (header.run == header.number && header.number != first) begin_run(header.cause);
       for (const BaseId& base : std::ranges::equal_range(bases, header.number, {}, &BaseId::first_object))
         peers_.merge(CCR_TRY(archive_.read(base)).peers);
-      for (const protocol::Entry& entry : object.entries) {
-        if (time_ <= until_) CCR_TRY(read(entry, header.is_repeat(entry)));
-      }
-      if (object.entries.empty() && header.moment.object == header.number) advance_to(header.moment.time);
+      CCR_TRY(for_each_entry(archive_, object, [&](const protocol::Entry& entry) {
+        return time_ <= until_ ? read(entry, header.is_repeat(entry)) : Result<>();
+      }));
+      if (header.before == header.after && header.moment.object == header.number)
+        advance_to(header.moment.time);
     }
     return {};
   }

@@ -113,12 +113,10 @@ class ArchiveCommand : public ClusterCommand {
     return std::ranges::count(record.archives, url_of(record), &protocol::ArchiveNote::url) > 0;
   }
 
-  // A new archive under a bare mount point would look healthy, while the real one went stale.
   Result<Archive> open(const Record& record) const {
     std::error_code error;
-    if (is_expected(record) && Path(url_).is_absolute() && !std::filesystem::exists(url_of(record), error) &&
-        !error)
-      return fail("{} is gone: mount its disk, or use --forget and then begin anew", url_of(record));
+    if (Path(url_).is_absolute() && !std::filesystem::exists(url_of(record), error) && !error)
+      CCR_TRY(archive::check_may_begin(record, url_of(record)));
     return Archive::open(url_of(record), key_, Archive::IfAbsent::kCreate, abandon_store_.get_token());
   }
 
@@ -166,12 +164,15 @@ class ArchiveCommand : public ClusterCommand {
     return fail("cannot archive {}: {}", spec.name, outcome.error().message);
   }
 
-  // A workload that is being created has its record sealed in a moment.
+  // A workload that is being created has its record sealed in a moment. One that was claimed may yet be
+  // taken back.
   Result<> archive_one(const Cluster& cluster, const protocol::Spec& spec) const {
+    bool has_given_way = false;
     do {
       const Result<protocol::Lookup> found = cluster.notaries->lookup(spec);
       if (found && found->state == protocol::Lookup::State::kDeleted) break;
       if (!found || found->state != protocol::Lookup::State::kFound) continue;
+      if (has_given_way && !found->record.handed_over.empty()) continue;
       Result<> outcome = open(found->record).and_then([&](const Archive& archive) {
         return archive::Archiver(site_of(cluster), archive, found->record, options_).run(cluster.stop);
       });
@@ -179,7 +180,8 @@ class ArchiveCommand : public ClusterCommand {
       // this.
       const protocol::ArchiveNote note{url_of(found->record), static_cast<uint64_t>(*options_.max_lag / 1us)};
       if (!outcome && all_) std::ignore = archive::enlist(site_of(cluster), spec, note);
-      return outcome;
+      if (!outcome || !all_) return outcome;
+      has_given_way = true;
     } while (cluster.pause(kListingInterval));
     return {};
   }

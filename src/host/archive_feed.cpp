@@ -65,6 +65,7 @@ class FeedServer {
     const witness::StoredFiles files = CCR_TRY(store->files());
     store.reset();
     state.checkpoint = files.checkpoint();
+    state.has_merged_traffic = files.manifest().checkpoint.streams.progress() > 0;
     state.released = files.released();
     if (!request.contains("after")) return state;
 

@@ -30,11 +30,17 @@ struct CheckingSink final : image::StoredSink {
 }  // namespace
 
 Result<std::optional<Batch>> ToyWitness::read_after(const protocol::Record& /*record*/,
-                                                    const Position& position) {
-  if (position == state.checkpoint) return Batch{state, log};
+                                                    const Position& position, protocol::Index stored) {
+  kept_after = stored;
+  if (position == state.checkpoint) return batch_from(0);
   const auto found = std::ranges::find(log, position, &Entry::position);
   if (found == log.end()) return std::nullopt;
-  return Batch{state, {std::next(found), log.end()}};
+  return batch_from(found - log.begin() + 1);
+}
+
+Batch ToyWitness::batch_from(size_t first) const {
+  const std::span entries = std::span(log).subspan(first, std::min(batch_size, log.size() - first));
+  return {state, {entries.begin(), entries.end()}};
 }
 
 void ToyWitness::add(UnixMicros time, const Event& output, bool ends_epoch, ByteView arrivals) {
@@ -48,6 +54,7 @@ void ToyWitness::add(UnixMicros time, const Event& output, bool ends_epoch, Byte
 
 void ToyWitness::merge() {
   state.checkpoint = last();
+  state.has_merged_traffic = true;
   log.clear();
 }
 

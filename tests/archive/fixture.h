@@ -16,9 +16,10 @@ std::string error_of(const Result<T>& result) {
 
 // A witness's released log.
 struct ToyWitness final : LogSource {
-  Result<std::optional<Batch>> read_after(const protocol::Record& record,
-                                          const protocol::Position& position) override;
-  Result<Batch> read_oldest(const protocol::Record& /*record*/) override { return Batch{state, log}; }
+  Result<std::optional<Batch>> read_after(const protocol::Record& record, const protocol::Position& position,
+                                          protocol::Index stored) override;
+  Result<Batch> read_oldest(const protocol::Record& /*record*/) override { return batch_from(0); }
+  Batch batch_from(size_t first) const;
 
   protocol::Position last() const { return log.empty() ? state.checkpoint : log.back().position; }
   void add(UnixMicros time, const Event& output, bool ends_epoch = true, ByteView arrivals = {});
@@ -27,6 +28,8 @@ struct ToyWitness final : LogSource {
   WitnessState state{.is_following = true};
   std::vector<protocol::Entry> log;
   protocol::Term term = 1;
+  size_t batch_size = SIZE_MAX;  // in entries
+  protocol::Index kept_after = 0;
 };
 
 class ArchiveTest : public testing::Test {

@@ -45,6 +45,14 @@ TEST_F(ArchiveTest, AShipperDoesNotBeginAnewInAFolderThatWasEmptied) {
   EXPECT_THAT(error_of(shipper.step(record_, Time(1min))), HasSubstr("001 is missing"));
 }
 
+TEST_F(ArchiveTest, NorDoesANewOneIfTheRecordSaysThatItHadBegun) {
+  record_.archives = {{.url = archive_->url(), .has_begun = true}};
+  Shipper shipper(*archive_, witness_);
+  EXPECT_THAT(error_of(shipper.step(record_, {})), HasSubstr("is gone"));
+  record_.archives[0].has_begun = false;
+  EXPECT_TRUE(shipper.step(record_, {}));
+}
+
 TEST_F(ArchiveTest, AGapIsNamed) {
   ship_replies({10});
   take_base(11);
@@ -119,6 +127,29 @@ TEST_F(ArchiveTest, AClaimGoesBehindLateEntriesAndOnlyOneWins) {
   witness_.log.clear();
   ship_replies({40});
   EXPECT_EQ(trail(), "10 20 [seam 20-40] 40");
+}
+
+TEST_F(ArchiveTest, WhatASuccessorMergedBeforeItsArchiverCameIsAGap) {
+  ship_replies({10});
+  take_base(11);
+  ASSERT_TRUE(claim(*archive_, archive_->last().value(), ++record_.spec.id));
+  reply(20);
+  witness_.merge();
+  ship_replies({30});
+  EXPECT_EQ(trail(), "10 [gap 10-30] 30");
+  EXPECT_THAT(restore(25), HasSubstr("has a gap"));
+}
+
+TEST_F(ArchiveTest, AClaimCanBeGivenBackOnlyWhileNothingFollowsIt) {
+  ship_replies({10});
+  ASSERT_TRUE(claim(*archive_, archive_->last().value(), 6));
+  const LogObject claimed = archive_->last().value();
+  ASSERT_TRUE(give_back(*archive_, claimed));
+  ship_replies({20});
+  ASSERT_TRUE(claim(*archive_, archive_->last().value(), 7));
+  ASSERT_TRUE(give_back(*archive_, claimed));
+  EXPECT_EQ(archive_->last().value().header.owner, 7U);
+  EXPECT_EQ(trail(), "10 20");
 }
 
 TEST_F(ArchiveTest, AddressesComeFromTheLogAndFromBases) {

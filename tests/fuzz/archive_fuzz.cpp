@@ -8,6 +8,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace ccr::archive;
   const ByteView input(data, size);
   std::ignore = decode_log_object(input);
+  std::ignore = decode_piece(input).and_then([](const Blob& plain) { return read_entries(plain, {}); });
   std::ignore = decode_manifest(input);
   const std::string text(as_text(input).substr(0, 100));
   std::ignore = parse_log_name(text);

@@ -3,11 +3,12 @@
 import re
 import shlex
 import signal
+import socket
 from contextlib import ExitStack
 
 import pytest
 from archiving import Counter, await_base, await_reply, outcome, start_archiver, trail
-from harness.local_cluster import LocalCluster, free_ports
+from harness.local_cluster import GATEWAYS, LocalCluster, free_ports
 from harness.processes import Process, run
 from harness.s3 import MINIO, S3Server
 from harness.scope import Failure, wait_for
@@ -72,6 +73,9 @@ def test_the_drill_of_the_manual(request, scope, binaries, tmp_path, store):
     sites["east"] = Site(scope, binaries, tmp_path / "rebuilt")
     step("archive")
     client = Client(scope, step("create"))
+    second_claim = "again", "--port", sites["west"].workload_ports[1], "--take-over", "--force", *key
+    with pytest.raises(Failure, match="another site has taken over"):
+        run(sites["west"].control.command("create", *second_claim, "--from", f"{url}/kv"))
     assert archiver.wait(60) == 0
     step("delete")
     received = second.stop()
@@ -104,7 +108,7 @@ def test_only_one_site_gets_a_workload_that_was_handed_over(scope, binaries, tmp
     assert sorted(codes) == [0, 1, 1] and len(control.status()) == 2
     assert Client(scope, ports[1 + codes.index(0)]).ask("INCR n") == ":3"
     for command, cause in (
-        (take_over("late", ports[4], "--force"), "another site has taken over"),
+        (take_over("late", ports[4], "--force"), "in this cluster has taken over"),
         ([*archive, "--take-back"], "another site has taken it over"),
         (control.command("resize", "kv", "--memory", "128MiB"), "handed over"),
     ):
@@ -115,6 +119,32 @@ def test_only_one_site_gets_a_workload_that_was_handed_over(scope, binaries, tmp
     run(control.command("backup", "kv", tmp_path / "kv.ccr"))
     run(control.command("create", "kept", "--port", ports[4], "--from", tmp_path / "kv.ccr"))
     assert Client(scope, ports[4]).ask("INCR n") == ":3"
+
+
+def test_a_take_over_that_served_nobody_gives_its_claim_back(scope, binaries, tmp_path, cluster):
+    control, ports, url = cluster.control, cluster.workload_ports, tmp_path / "vault/old"
+    guest = binaries / "ccr-upgradable-guest-1"
+    run(control.command("create", "old", "--memory=64MiB", "--port", ports[0], "--", guest, "one"))
+    archive = control.command("archive", "old", "--to", url.parent)
+    take_over = control.command("create", "new", "--port", ports[1], "--from", url, "--take-over")
+    run([*archive, "--hand-over"])
+    with pytest.raises(Failure, match="in ccr_on_load"):
+        run([*take_over, "--", guest, "refuse"])
+    with socket.create_server((GATEWAYS[0], ports[1])), pytest.raises(Failure, match="cannot be served"):
+        run(take_over)
+    run([*archive, "--take-back"])
+    assert Client(scope, ports[0]).ask("add") == "one 1"
+
+    run([*archive, "--hand-over"])
+    claim = url / f"log/000000000/{len(list(url.glob('log/*/*'))) + 1:03}"
+    slow = Process(scope, "slow", [*take_over, "--", guest, "slow", 600_000], tmp_path)
+    wait_for("its claim", claim.exists)
+    slow.kill()
+    run(take_over)
+    assert Client(scope, ports[1]).ask("add") == "one 2"
+    run(control.command("delete", "new", "--yes"))
+    with pytest.raises(Failure, match="needs --force"):
+        run(take_over)
 
 
 def test_an_old_site_halts_when_it_sees_a_forced_claim(scope, binaries, tmp_path, cluster):
@@ -157,3 +187,8 @@ def test_s3_may_be_away_and_its_refusals_are_named(s3, scope, binaries, tmp_path
         return done.returncode == 0 and b":1\r" not in b"".join(sent.values())
 
     wait_for("that reply to go", is_pruned, 60)
+
+    archiver.kill()
+    s3.start_afresh()
+    with pytest.raises(Failure, match="s3://vault/kv is gone"):
+        run([*archive, "s3://vault"])

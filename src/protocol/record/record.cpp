@@ -146,7 +146,7 @@ CCR_JSON_FIELDS(CrashNote, count, term, reason, in_timer, poisoned, suspended, t
 CCR_JSON_FIELDS(DisputeNote, open, agreeing)
 CCR_JSON_FIELDS(Bridge, log, witness)
 CCR_JSON_FIELDS(RecoveryNote, after, witness)
-CCR_JSON_FIELDS(ArchiveNote, url, max_lag_us)
+CCR_JSON_FIELDS(ArchiveNote, url, max_lag_us, has_begun)
 
 namespace {
 

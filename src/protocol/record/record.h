@@ -152,6 +152,7 @@ struct RecoveryNote {
 struct ArchiveNote {
   std::string url;
   uint64_t max_lag_us = 0;
+  bool has_begun = false;  // its log has had an object
 
   bool operator==(const ArchiveNote&) const = default;
 };
