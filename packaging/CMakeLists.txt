@@ -7,7 +7,8 @@ install(SCRIPT relink_manual.cmake)
 # These belong at fixed places, so only the package has them.
 set(package_only COMPONENT system EXCLUDE_FROM_ALL)
 install(FILES ccr.toml DESTINATION /etc/ccr ${package_only})
-install(FILES systemd/ccr-gateway.service systemd/ccr-host.service DESTINATION lib/systemd/system ${package_only})
+install(FILES systemd/ccr-archive.service systemd/ccr-gateway.service systemd/ccr-host.service
+        DESTINATION lib/systemd/system ${package_only})
 install(FILES systemd/ccr.sysusers DESTINATION lib/sysusers.d RENAME ccr.conf ${package_only})
 
 set(CPACK_GENERATOR DEB)
