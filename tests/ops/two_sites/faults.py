@@ -1,0 +1,240 @@
+"""The faults, and the checks after each."""
+
+import os
+import signal
+import time
+from collections import Counter
+from datetime import datetime, timezone
+
+from archiving import outcome, trail
+from harness.local_cluster import GATEWAYS, free_ports
+from harness.processes import run
+from harness.s3 import S3Server
+from harness.scope import progress, wait_for
+
+from two_sites.clients import SERVER, Caller
+from two_sites.site import Site, full_disks, mount_disk
+
+FAULTS = ["strike"] * 3 + ["resize", "switch_over", "go_back", "take_back", "move", "lose_site"]
+
+
+def rfc3339(seconds):
+    return datetime.fromtimestamp(seconds, timezone.utc).isoformat()
+
+
+class Faults:
+    def __init__(self, scope, options, logs, draws):
+        self.options, self.draws, self.tally = options, draws, Counter()
+        self.new_site = lambda: Site(scope, options, logs)
+        self.vault, self.s3 = logs / "vault", None
+        self.vault.mkdir()
+        if options.full_disks:
+            mount_disk(scope, self.vault)
+        if options.s3:
+            server = S3Server(scope, self.vault, f"127.0.0.1:{free_ports(scope, 1)[0]}")
+            os.environ.update(server.variables)
+            self.s3 = server.process
+        self.to = "--to", "s3://vault" if options.s3 else self.vault
+        self.url = f"{self.to[1]}/chain"
+        self.here, self.there = self.new_site(), self.new_site()
+        self.whole, self.cut_off, self.memory_mib = [], [], 256  # callers, by how their connections ended
+
+        guest = options.bin / "ccr-chain-guest"
+        if options.guest == "server":
+            (logs / "server.c").write_text(SERVER)
+            run([options.bin / "ccr-cc", "-w", logs / "server.c", "-o", guest := logs / "server"])
+        self.here.ccr("create", "chain", "--memory=256MiB", f"--port={self.port()}", "--", guest)
+        self.begin_serving()
+
+    def port(self, site=None):
+        return (site or self.here).workload_ports[0]
+
+    def begin_serving(self):
+        """Returns the first reply."""
+        self.callers = [Caller(self.port(), gateway) for gateway in GATEWAYS]
+        first = self.callers[0].ask("audit")
+        self.callers[0].ask("noise", 6 if self.options.guest == "dense" else 0)
+        for caller in self.callers:
+            caller.start()
+        keep = ["--keep", self.options.keep] if self.options.keep else []
+        names = ["archiver1", "archiver2"][: self.draws.randint(1, 2)]
+        self.here.archivers = [self.here.begin(name, "archive", "chain", *self.to, *keep) for name in names]
+        self.settle()
+        return first
+
+    def replies(self):
+        """This site's, after a check that they are one chain."""
+        replies = sorted((one for each in self.callers for one in each.replies), key=lambda one: one.number)
+        for earlier, later in zip(replies, replies[1:]):
+            assert not later.damaged and earlier.number < later.number, (earlier, later)
+            assert earlier.link == later.previous or earlier.number + 1 < later.number, (earlier, later)
+        return replies
+
+    def settle(self):
+        """Until it is protected and serves, and the archive has a reply from after the call."""
+        counts = [len(caller.replies) for caller in self.callers]
+
+        def serves():
+            self.here.repair()
+            row = self.here.control.status()["chain"]
+            have_gone_on = all(len(caller.replies) > count for caller, count in zip(self.callers, counts))
+            return have_gone_on and row["state"] == "protected"
+
+        def is_archived():
+            self.here.repair()
+            archives = self.here.control.status()["chain"]["archives"]
+            age = time.time() - served - 1.1  # a report may be a second old
+            return any(one["lag_us"] / 1e6 < min(age, 1) and not one["problem"] for one in archives)
+
+        wait_for("protection and replies", serves, 90, 0.2)
+        served = time.time()
+        wait_for("the archive to catch up", is_archived, 90, 0.2)
+        self.archived_until = served
+
+    def strike(self, site=None, command=None):
+        """One fault, at any party."""
+        site = site or self.here
+        hosts = list(site.hosts.values())
+        kinds = ["kill", "kill", "freeze", "power cut"] + ["full disks"] * 4 * self.options.full_disks
+        kind = self.draws.choice(kinds + ["command killed"] * 4 * bool(command))
+        self.tally[kind] += 1
+        victim = self.draws.choice([*hosts, *self.here.archivers, *filter(None, [self.s3, command])])
+        progress(f"  {kind} {victim.name if kind in ('kill', 'freeze') else ''}")
+        if kind == "command killed" or (kind == "kill" and victim is command):
+            command.signal(self.draws.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGINT]))
+        elif kind == "kill":
+            victim.kill()
+            time.sleep(self.draws.random())
+            victim.restart()
+        elif kind == "freeze":
+            victim.signal(signal.SIGSTOP)
+            time.sleep(2 * self.draws.random())
+            victim.signal(signal.SIGCONT)
+        elif kind == "power cut":
+            site.cut_power()
+            for process in [*hosts, *site.archivers]:
+                process.restart()
+        else:
+            with full_disks(self.draws.sample([*site.disks, self.vault], self.draws.randint(1, 4))):
+                time.sleep(2 * self.draws.random())
+
+    def interrupt(self, site, within, *words):
+        """Strikes in the middle of a command, and returns whether that succeeded."""
+        command = site.begin(words[0], *words)
+        time.sleep(within * self.draws.random())
+        self.strike(site, command)
+        return command.wait(120) == 0
+
+    def repeat(self, site, *words, or_until="\0"):
+        """As an operator would, while the cluster mends itself."""
+
+        def succeeds():
+            done = outcome(site.control.command(*words))
+            if done.returncode != 0:
+                progress("  " + done.stderr.strip().rpartition("\n")[2])
+            return done.returncode == 0 or or_until in done.stderr
+
+        wait_for(f"{words} to succeed", succeeds, 60, 1)
+
+    def resize(self):
+        """Its new base is under way as the fault comes, if not the resize itself."""
+        self.memory_mib += self.draws.choice([-8, 16])
+        self.interrupt(self.here, 2, "resize", "chain", "--memory", f"{self.memory_mib}MiB")
+
+    def switch_over(self):
+        self.interrupt(self.here, 0.3, "switchover", "chain")
+
+    def go_back(self):
+        replies, port = self.replies(), self.there.workload_ports[1]
+        wanted = self.draws.choice([one for one in replies if one.heard < self.archived_until])
+        words = "create", "past", "--port", port, "--from", self.url, "--until", rfc3339(wanted.heard)
+        done = outcome(self.there.control.command(*words))
+        excuses = ["has no base for"] + ["begins only at", "is missing"] * bool(self.options.keep)
+        if done.returncode != 0 and any(excuse in done.stderr for excuse in excuses):
+            progress("  " + done.stderr.strip())
+            self.tally["moments refused"] += 1
+            return
+        assert done.returncode == 0, done.stderr
+        got = (caller := Caller(port)).ask("audit", recall=wanted.number)
+        caller.stop()
+        latest = max(one.number for one in replies if one.asked < wanted.heard)
+        assert got.recalled == wanted.link and got.number <= latest + 1 and not got.damaged, (wanted, got)
+        self.there.ccr("delete", "past", "--yes")
+
+    def hand_over(self, must_end):
+        words = "archive", "chain", *self.to, "--hand-over"
+        if not self.interrupt(self.here, 1, *words) and must_end:
+            self.repeat(self.here, *words)
+
+    def take_back(self):
+        self.hand_over(must_end=False)
+        words = "archive", "chain", *self.to, "--take-back"
+        if not self.interrupt(self.here, 0.1, *words):
+            self.repeat(self.here, *words, or_until="it is not handed over")
+
+    def take_over(self, *flags):
+        site = self.there
+        words = "create", "chain", "--port", self.port(site), "--from", self.url, "--take-over", *flags
+        if not self.interrupt(site, 0.8, *words):
+            self.repeat(site, *words, or_until="in this cluster has taken over")
+        site.control.wait_until_protected(30)
+
+    def move(self):
+        self.hand_over(must_end=True)
+        self.take_over()
+        self.repeat(self.here, "delete", "chain", "--yes")
+        for process in self.here.archivers:
+            process.kill()
+        self.here.archivers = []
+        for caller in self.callers:
+            caller.stop()
+        self.whole += self.callers
+        last = self.replies()[-1]
+        self.here, self.there = self.there, self.here
+        first = self.begin_serving()
+        # Between a request and its reply, a thread may be waiting for its turn or for a window.
+        slack = len(self.callers) if self.options.guest == "server" else 0
+        assert last.number < first.number <= last.number + 1 + slack, (last, first)
+        self.recall(last)
+
+    def lose_site(self):
+        time.sleep(self.draws.random())
+        lost_at = time.time()
+        self.here.cut_power()
+        self.here.scope.close()
+        for caller in self.callers:
+            caller.stop(hang_up=True)
+        self.cut_off += self.callers
+        replies, self.here.archivers = self.replies(), []
+        self.take_over("--force")
+        self.here, self.there = self.there, self.new_site()
+        first = self.begin_serving()
+        lost = lost_at - min([lost_at] + [one.heard for one in replies if one.number >= first.number])
+        progress(f"  the last {lost:.2f} s are lost")
+        assert lost < 1
+        self.recall([one for one in replies if one.number < first.number][-1])
+
+    def recall(self, reply):
+        self.whole.append(caller := Caller(self.port()))
+        assert caller.ask(recall=reply.number).recalled == reply.link
+        caller.stop()
+
+    def finish(self):
+        self.go_back()
+        for caller in self.callers:
+            caller.stop()
+        self.repeat(self.here, "archive", "chain", *self.to, "--hand-over")
+        for process in self.here.archivers:
+            process.kill()
+        sent, done = trail(self.here, self.url)
+        assert done.returncode == 0, done.stderr
+        for caller in self.whole + self.callers + self.cut_off:
+            archived, got = sent.pop(caller.address, b""), bytes(caller.received)
+            self.tally["bytes of trail"] += len(archived)
+            if self.options.keep:
+                assert got.endswith(archived) or caller in self.cut_off, caller.address
+            elif caller in self.cut_off:
+                assert got.startswith(archived) or archived.startswith(got), caller.address
+            else:
+                assert archived == got, (caller.address, len(archived), len(got))
+        assert self.options.keep or not sent, list(sent)
