@@ -58,7 +58,7 @@ def test_its_compilers_build_a_guest(unpacked, tmp_path, compiler):
     assert "__ccr_mark" in run(["nm", "--defined-only", guest])
 
 
-@pytest.mark.parametrize("daemon", ["host", "gateway"])
+@pytest.mark.parametrize("daemon", ["host", "gateway", "archive"])
 def test_units_are_valid_and_unprivileged(unpacked, tmp_path, daemon):
     text = (unpacked / f"usr/lib/systemd/system/ccr-{daemon}.service").read_text()
     assert {"User=ccr", "NoNewPrivileges=yes", "CapabilityBoundingSet="} <= set(text.splitlines())
