@@ -6,7 +6,7 @@ import re
 import signal
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -97,6 +97,14 @@ class Cluster:
     def manifest_time(self, host: str) -> int:
         """When that host's newest witness last got a new image."""
         return max(path.stat().st_mtime_ns for path in self.folder.glob(f"*/{host}/witness/*/manifest"))
+
+    def witness_disk(self, host: str) -> int:
+        """The bytes that its witnesses' files take."""
+        total = 0
+        for path in self.folder.glob(f"*/{host}/witness/*/*"):
+            with suppress(FileNotFoundError):
+                total += 512 * path.stat().st_blocks
+        return total
 
     def kill(self, host: str, number: int = signal.SIGKILL) -> None:
         signal_group(self.pid(host), number)
@@ -245,10 +253,15 @@ class Cases:
     def log_cycle(self) -> Iterator[Row]:
         """From one new image on the far witness to the next, which takes ten minutes at full size."""
         cluster, host = self._cluster, self._row()["witness"]
+        disk = [cluster.witness_disk(host)]
+
+        def is_newer_than(manifest_time: int) -> bool:
+            disk.append(cluster.witness_disk(host))
+            return cluster.manifest_time(host) != manifest_time
 
         def at_next_image() -> tuple[int, int]:
             last = cluster.manifest_time(host)
-            wait_for("a new image", lambda: cluster.manifest_time(host) != last, 2 * SLOW_SECONDS, 0.2)
+            wait_for("a new image", lambda: is_newer_than(last), 2 * SLOW_SECONDS, 0.2)
             if (row := self._row())["witness"] != host:
                 raise Failure(f"the witness on {host} was replaced")
             return written_bytes(cluster.pid(host)), row["witness_bytes"]
@@ -256,6 +269,7 @@ class Cases:
         first, last = at_next_image(), at_next_image()
         ratio = (last[0] - first[0]) / (last[1] - first[1])
         yield Row("matcher: a witness's bytes for a byte of entries", "1.5", lambda _: ratio, unit="")
+        yield Row("matcher: a witness's files, at most", "", lambda _: max(disk) / 1e9, unit="GB")
 
 
 MATCHER_CASES: dict[str, Callable[[Cases], Iterable[Row]]] = {
@@ -327,6 +341,7 @@ def run_noise(scope: ExitStack, options: argparse.Namespace) -> None:
     show(f"noise over {mib} MiB", rate / 1e6, "MB/s", f"{options.noise_rate / 1e6:.0f}", remarks)
     entries = max(1, after["witness_bytes"] - before["witness_bytes"])
     show("noise: a witness's bytes for a byte of entries", written / entries, "", "1.5")
+    show("noise: a witness's files", cluster.witness_disk(PLACES["witness"]) / 1e9, "GB", "")
 
 
 def run_shared(scope: ExitStack, options: argparse.Namespace) -> None:
