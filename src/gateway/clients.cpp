@@ -185,7 +185,8 @@ void Clients::deliver(const Event& event) {
 }
 
 void Clients::take_control(Client& client, const Event& event) {
-  client.guest_closed = event.kind == EventKind::kClose;
+  client.guest_reset = event.kind == EventKind::kBroken;
+  client.guest_closed = event.kind == EventKind::kClose || client.guest_reset;
   if (event.kind == EventKind::kCredit) {
     client.flow.input_credit += number_in(event.data);
   } else {
@@ -289,6 +290,8 @@ void Clients::read_from(Client& client, Time now) {
     client.held = rest.empty() ? Blob() : client.held.slice(rest);
   } else if (client.readable) {
     const size_t room = input_room(client);
+    if (room == 0 && !client.output_ended && client.hung_up && net::is_over(client.socket.get()))
+      fail_output(client, ECONNRESET);
     if (room == 0) return;  // the next credit puts it in line again
     const ssize_t count = ::recv(client.socket.get(), read_buffer_.data(), room, 0);
     if (count < 0 && errno == EAGAIN) return void(client.readable = false);
@@ -340,6 +343,10 @@ size_t Clients::pass_input(Client& client, ByteView input, Time now) {
 void Clients::write_to(Client& client, Time now) {
   client.in_line_to_write = false;
   send_output(client, now);
+  if (client.guest_reset) {
+    net::reset_now(client.socket.get());
+    return remove(client);
+  }
   if (client.dial != Dial::kDone) return advance_dial(client);
   if (!client.held.empty() && client.guest_closed) line_up_to_read(client);
   if (!client.backlog.empty()) return police_backlog(client, now);

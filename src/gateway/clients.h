@@ -80,7 +80,8 @@ class Clients {
     bool input_ended = false;   // that has been read
     bool output_ended = false;  // shut down, or failed
     bool guest_closed = false;
-    Dial dial = Dial::kDone;  // until then `peer` is the destination, and output waits in the backlog
+    bool guest_reset = false;  // until its next turn to write
+    Dial dial = Dial::kDone;   // until then `peer` is the destination, and output waits in the backlog
     bool awaits_resolver = false;
 
     Flow flow;

@@ -174,6 +174,7 @@ void TestHost::take_output(const Event& event) {
   } else {
     received[event.connection] += event.kind == EventKind::kClose      ? "<closed>" + data
                                   : event.kind == EventKind::kShutdown ? "<shut>"
+                                  : event.kind == EventKind::kBroken   ? "<reset>"
                                   : event.kind == EventKind::kConnect  ? "<dials " + data + ">"
                                                                        : data;
   }

@@ -113,7 +113,7 @@ TEST(Clients, TheFurthestAheadAloneIsResetIfUnreadInputFillsItsShare) {
     host.push(EventKind::kData, kOther, std::string(kMaxEventData, 'x'));
     host.settle();
   }
-  EXPECT_EQ(host.received[kOther], "<closed>");
+  EXPECT_EQ(host.received[kOther], "<reset><closed>");
   EXPECT_EQ(host.play("hear"), "EPIPE, 0 bytes, ECONNRESET, EPIPE\n");
 }
 
@@ -158,7 +158,7 @@ TEST(Clients, EachGoesToItsInnerPortOrIsClosed) {
   }
   EXPECT_EQ(host.play("peer", kOther + 7000), "192.0.2.1:5\n");
   EXPECT_EQ(host.received[kOther + 7001], "second");
-  EXPECT_EQ(host.received[kOther + 7002], "<closed>");
+  EXPECT_EQ(host.received[kOther + 7002], "<reset><closed>");
   EXPECT_THAT(host.refusals(), Contains(HasSubstr("does not listen on port 7002")));
 }
 
@@ -171,7 +171,7 @@ TEST(Clients, ThoseThatAreNotAcceptedAreBounded) {
   for (ConnectionId count = 1; count <= kWaiting + 1; ++count) host.push(EventKind::kOpen, kOther + count);
   host.settle();
   EXPECT_EQ(host.received[kOther + kWaiting], "");
-  EXPECT_EQ(host.received[kOther + kWaiting + 1], "<closed>");
+  EXPECT_EQ(host.received[kOther + kWaiting + 1], "<reset><closed>");
   EXPECT_THAT(host.refusals(), Contains(HasSubstr("has not accepted")));
 }
 

@@ -65,7 +65,7 @@ class Epoll final : public File {
       owner = &epoll;
     }
 
-    uint32_t events() const { return file.events() & wanted; }
+    uint32_t events() const { return file.events_among(wanted); }
     void on_close() override { epoll.remove(*this); }
     void on_change() override {
       if (file.kind != Kind::kSignals && events() == 0) return;  // that kind's depend on who asks

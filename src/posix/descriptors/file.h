@@ -12,6 +12,8 @@ namespace ccr::posix {
 
 inline constexpr uint32_t kReadable = POLLIN | POLLRDNORM, kWritable = POLLOUT | POLLWRNORM;
 inline constexpr uint32_t kAlwaysWanted = POLLERR | POLLHUP, kAnyEvent = UINT16_MAX;
+// Of a connection that has failed. Only one who does not wait to read sees that before the input's end.
+inline constexpr uint32_t kEndsAfterInput = 1 << 16;
 
 struct Observer {
   virtual void on_change() = 0;  // in one of the events that it wants
@@ -47,6 +49,11 @@ class File : public std::enable_shared_from_this<File> {
   virtual long unread() const { return -ENOTTY; }
   virtual void describe(struct stat& status) const { status.st_mode = S_IRUSR | S_IWUSR; }
 
+  uint32_t events_among(uint32_t wanted) const {
+    const uint32_t all = events();
+    const bool shows_end = (all & kEndsAfterInput) != 0 && (wanted & kReadable) == 0;
+    return (all | (shows_end ? kAlwaysWanted | POLLRDHUP : 0)) & wanted & kAnyEvent;
+  }
   void changed(uint32_t in_events = kAnyEvent) const {
     for (Observer& observer : observers) {
       if ((observer.wanted & in_events) != 0) observer.on_change();

@@ -15,7 +15,7 @@ long count_ready(std::span<pollfd> entries, uint32_t unasked) {
     const File* const file = file_of(entry.fd);
     const uint32_t found = entry.fd < 0      ? 0
                            : file == nullptr ? POLLNVAL
-                                             : file->events() & (entry.events | unasked);
+                                             : file->events_among(entry.events | unasked);
     if (entry.revents != static_cast<short>(found)) entry.revents = static_cast<short>(found);
     count += found != 0 ? 1 : 0;
   }

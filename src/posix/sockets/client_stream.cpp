@@ -67,6 +67,7 @@ void ClientStream::on_flow_control(const Event& event) {
     if (!was_writable) stream->socket_.changed(kWritable);
   } else {
     (event.kind == EventKind::kShutdown ? stream->has_input_ended_ : stream->has_output_ended_) = true;
+    stream->is_peer_gone_ |= event.kind == EventKind::kBroken;
     stream->socket_.changed();
   }
 }
@@ -81,6 +82,13 @@ void ClientStream::on_closed(ccr_conn connection, uint32_t dial_error) {
 void ClientStream::close_all() {
   while (!open_streams->empty()) open_streams->begin()->second->end(0);
 }
+
+void ClientStream::turn_away(ccr_conn connection) {
+  runtime::send_control({EventKind::kBroken, connection});
+  ccr_close(connection);
+}
+
+void ClientStream::reset() { runtime::send_control({EventKind::kBroken, connection_}); }
 
 long ClientStream::read(Buffer to, Peek peek) {
   const size_t offset = peek.value_or(0);
@@ -115,7 +123,8 @@ void ClientStream::shut_output() {
 // hang-up.
 uint32_t ClientStream::events() const {
   const bool has_ended = has_input_ended_ || is_input_shut_;
-  const uint32_t ready = (is_writable() ? kWritable : 0) | (has_ended ? kReadable | POLLRDHUP : 0);
+  const uint32_t ready = (is_writable() ? kWritable : 0) | (has_ended ? kReadable | POLLRDHUP : 0) |
+                         (is_peer_gone_ || error_ != 0 ? kEndsAfterInput : 0);
   if (unread() != 0) return ready | kReadable;
   return ready | (has_ended && has_output_ended_ ? POLLHUP : 0) | (error() != 0 ? POLLERR : 0);
 }
@@ -157,6 +166,7 @@ void ClientStream::give_credit() {
 void ClientStream::drop() {
   report(Reason::kUnreadInput);
   discard(kept_.size());
+  reset();
   end(ECONNRESET);
 }
 

@@ -18,6 +18,7 @@ class ClientStream final : public Stream {
   static void on_flow_control(const Event& event);
   static void on_closed(ccr_conn connection, uint32_t dial_error);
   static void close_all();
+  static void turn_away(ccr_conn connection);  // one that has no stream
 
   long read(Buffer to, Peek peek) override;
   long write(ByteView bytes) override;
@@ -27,6 +28,7 @@ class ClientStream final : public Stream {
   size_t unread() const override;
   void shut_input() override { is_input_shut_ = true; }
   void shut_output() override;
+  void reset() override;
   int error() const override { return is_input_shut_ ? 0 : error_; }
   int dial_status() const override { return is_connected_ ? 0 : error_ != 0 ? error_ : EINPROGRESS; }
 
@@ -48,6 +50,7 @@ class ClientStream final : public Stream {
   bool is_connected_ = !is_outbound(connection_);
   bool has_input_ended_ = false;
   bool has_output_ended_ = false;
+  bool is_peer_gone_ = false;   // though input may still be on its way
   bool is_input_shut_ = false;  // by the program
   ByteQueue kept_;
   Link<ClientStream> link_;

@@ -5,11 +5,12 @@
 namespace ccr::posix {
 namespace {
 
-class LocalStream final : public Stream {
+class LocalStream : public Stream {
  public:
   LocalStream(std::shared_ptr<Pipe> input, std::shared_ptr<Pipe> output)
       : input_(std::move(input)), output_(std::move(output)) {}
   ~LocalStream() override {
+    output_->was_reset |= input_->size() != 0;
     output_->close_writer();
     input_->close_reader();
   }
@@ -20,8 +21,10 @@ class LocalStream final : public Stream {
   size_t unread() const override { return input_->size(); }
   void shut_input() override { input_->close_reader(); }
   void shut_output() override { output_->close_writer(); }
+  void reset() override { output_->was_reset = true; }
+  int error() const override { return input_->was_reset ? ECONNRESET : 0; }
   uint32_t events() const override {
-    uint32_t ready = input_->size() != 0 ? kReadable : 0;
+    uint32_t ready = (input_->size() != 0 ? kReadable : 0) | (input_->was_reset ? POLLERR : 0);
     if (!output_->is_full() || output_->is_broken()) ready |= kWritable;
     if (input_->is_broken()) ready |= kReadable | POLLRDHUP | (output_->is_broken() ? POLLHUP : 0);
     return ready;
@@ -31,12 +34,45 @@ class LocalStream final : public Stream {
   std::shared_ptr<Pipe> input_, output_;
 };
 
+// Here a writer learns that its peer has closed only by a write, and never that it has shut its input.
+class LocalTcpStream final : public LocalStream {
+ public:
+  using LocalStream::LocalStream;
+
+  long read(Buffer to, Peek peek) override {
+    const long result = LocalStream::read(to, peek);
+    has_output_ended_ |= result == -ECONNRESET;
+    return result == -EAGAIN && is_input_shut_ ? 0 : result;
+  }
+  long write(ByteView bytes) override {
+    const long result = LocalStream::write(bytes);
+    if (result != -EPIPE || std::exchange(has_output_ended_, true)) return result;
+    return error() != 0 ? -error() : std::ssize(bytes);
+  }
+  void shut_input() override { is_input_shut_ = true; }
+  void shut_output() override {
+    has_output_ended_ = true;
+    LocalStream::shut_output();
+  }
+  uint32_t events() const override {
+    const uint32_t hidden = has_output_ended_ || error() != 0 ? 0 : POLLHUP;
+    return (LocalStream::events() & ~hidden) |
+           (is_input_shut_ ? kReadable | POLLRDHUP | (has_output_ended_ ? POLLHUP : 0) : 0);
+  }
+
+ private:
+  bool is_input_shut_ = false;
+  bool has_output_ended_ = false;
+};
+
 }  // namespace
 
 std::pair<std::shared_ptr<Stream>, std::shared_ptr<Stream>> make_local_streams(const File& one,
-                                                                               const File& other) {
+                                                                               const File& other,
+                                                                               bool is_tcp) {
   const auto to_one = make<Pipe>(one, other, Pipe::kSocketCapacity);
   const auto to_other = make<Pipe>(other, one, Pipe::kSocketCapacity);
+  if (is_tcp) return {make<LocalTcpStream>(to_one, to_other), make<LocalTcpStream>(to_other, to_one)};
   return {make<LocalStream>(to_one, to_other), make<LocalStream>(to_other, to_one)};
 }
 

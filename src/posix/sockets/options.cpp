@@ -108,6 +108,11 @@ bool Socket::has_option(int level, int name) const {
   return option != nullptr && option->value[0] != 0;
 }
 
+bool Socket::resets_on_close() const {
+  return !is_unix() && has_option(SOL_SOCKET, SO_LINGER) &&
+         find_option(options, SOL_SOCKET, SO_LINGER)->value[1] == 0;
+}
+
 void define_socket_option_calls() {
   define(SYS_setsockopt, by_descriptor<set_option, ENOTSOCK>(set_option));
   define(SYS_getsockopt, by_descriptor<get_option, ENOTSOCK>(get_option));

@@ -16,7 +16,10 @@ class PipeEnd final : public File {
   long read(Buffer to, Peek peek) override { return pipe->read(to, peek); }
   long write(ByteView bytes) override { return pipe->write(bytes); }
   long unread() const override { return static_cast<long>(pipe->size()); }
-  void describe(struct stat& status) const override { status.st_mode = S_IFIFO | S_IRUSR | S_IWUSR; }
+  void describe(struct stat& status) const override {
+    status.st_mode = S_IFIFO | S_IRUSR | S_IWUSR;
+    status.st_ino = reinterpret_cast<uintptr_t>(pipe.get());
+  }
   uint32_t events() const override {
     if (may_read()) return (pipe->size() != 0 ? kReadable : 0) | (pipe->is_broken() ? POLLHUP : 0);
     return (pipe->is_full() ? 0 : kWritable) | (pipe->is_broken() ? POLLERR : 0);
@@ -38,7 +41,7 @@ bool Pipe::is_full() const { return capacity_ - size() < PIPE_BUF; }
 
 long Pipe::read(Buffer to, Peek peek) {
   const size_t count = bytes_.copy(to, peek.value_or(0));
-  if (count == 0) return is_broken() ? 0 : -EAGAIN;
+  if (count == 0) return !is_broken() ? -EAGAIN : std::exchange(was_reset, false) ? -ECONNRESET : 0;
   const bool was_full = is_full();
   if (!peek) bytes_.pop(count);
   if (was_full && !is_full() && writer_ != nullptr) writer_->changed(kWritable);

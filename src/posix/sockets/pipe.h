@@ -22,6 +22,8 @@ class Pipe {
   bool is_full() const;
   bool is_broken() const { return reader_ == nullptr || writer_ == nullptr; }
 
+  bool was_reset = false;  // and the reader has yet to hear of it
+
  private:
   const File* reader_;
   const File* writer_;

@@ -86,7 +86,7 @@ void deliver(Socket& listener, std::shared_ptr<Socket> arrival) {
 }
 
 // Which address the program has bound does not matter, since gateways have their own. Dropping a socket
-// closes it.
+// resets it.
 void route_client(std::shared_ptr<Socket> client) {
   if (!has_listener()) {
     if (early_clients->size() >= kMostArrivals) return report(Reason::kUnaccepted);
@@ -165,6 +165,7 @@ long dial(Socket& socket, const Address& target) {
 }  // namespace
 
 Socket::~Socket() {
+  if (stream && (awaits_accept || resets_on_close())) stream->reset();
   if (bound.contains(*this)) bound.erase(*this);
 }
 
@@ -211,7 +212,8 @@ long connect_socket(Socket& socket, const Address& address) {
   name_both_ends(socket, target);
   const auto arrival = make<Socket>(listener->local.family);
   arrival->peer = socket.local;
-  std::tie(socket.stream, arrival->stream) = make_local_streams(socket, *arrival);
+  arrival->awaits_accept = true;
+  std::tie(socket.stream, arrival->stream) = make_local_streams(socket, *arrival, !socket.is_unix());
   deliver(*listener, arrival);
   socket.changed();
   return 0;
@@ -227,10 +229,11 @@ bool has_listener() {
 void admit_client(ccr_conn connection, const Arrival& arrival) {
   if (!has_room()) {
     report(Reason::kUnaccepted);
-    return ccr_close(connection);
+    return ClientStream::turn_away(connection);
   }
   auto client = make<Socket>(AF_INET);
   client->peer = Address::of_client(arrival.peer);
+  client->awaits_accept = true;
   client->wanted_port = arrival.mapping.inner;
   client->stream = make<ClientStream>(*client, connection);
   route_client(std::move(client));

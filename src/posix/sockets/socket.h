@@ -39,9 +39,11 @@ struct Socket final : File {
 
   bool is_unix() const { return local.family == AF_UNIX; }
   bool has_option(int level, int name) const;  // it is set, and not to 0
+  bool resets_on_close() const;
 
   std::shared_ptr<Stream> stream;
   bool listens = false;
+  bool awaits_accept = false;
   bool is_dialling = false;  // until connect has told how that ended
   Address local, peer;
   uint16_t wanted_port = 0;    // of a client that waits for a listener; 0 with a lone --port

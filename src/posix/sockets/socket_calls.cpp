@@ -1,4 +1,6 @@
 // The system calls on sockets, but for their options.
+#include <climits>
+
 #include "posix/base/calls.h"
 #include "posix/descriptors/table.h"
 #include "posix/descriptors/transfer.h"
@@ -28,7 +30,7 @@ long create_pair(int family, int type, int protocol, int* fds) {
   if (const long result = check_kind(family, type, protocol)) return result;
   if (family != AF_UNIX) return -EOPNOTSUPP;
   const auto one = make<Socket>(family), other = make<Socket>(family);
-  std::tie(one->stream, other->stream) = make_local_streams(*one, *other);
+  std::tie(one->stream, other->stream) = make_local_streams(*one, *other, false);
   return install_pair(one, other, type, fds);
 }
 
@@ -56,6 +58,7 @@ long accept_with(Socket& listener, sockaddr* peer, socklen_t* size, int flags) {
   const long fd = install(listener.arrivals.front(), flags);
   if (fd < 0) return fd;
   listener.arrivals.front()->peer.tell(peer, size);
+  listener.arrivals.front()->awaits_accept = false;
   listener.arrivals.pop_front();
   return fd;
 }
@@ -83,9 +86,21 @@ long tell_peer(Socket& socket, sockaddr* to, socklen_t* size) {
   return 0;
 }
 
+[[gnu::noinline]] long discard_input(Socket& socket, Parts parts, int flags) {
+  size_t size = 0;
+  for (const iovec& part : parts) size += part.iov_len;
+  Vector<uint8_t> waste(std::min(size, kPageSize));
+  Vector<iovec> pieces;
+  for (; size != 0 && pieces.size() < IOV_MAX; size -= pieces.back().iov_len)
+    pieces.push_back({waste.data(), std::min(size, kPageSize)});
+  return read_from(&socket, pieces, flags);
+}
+
 long receive_parts(Socket& socket, Parts parts, int flags) {
-  constexpr int kKnown = MSG_PEEK | MSG_WAITALL | MSG_DONTWAIT | MSG_NOSIGNAL | MSG_CMSG_CLOEXEC;
-  return (flags & ~kKnown) != 0 ? refuse_variant(EINVAL, flags & ~kKnown) : read_from(&socket, parts, flags);
+  constexpr int kKnown = MSG_PEEK | MSG_WAITALL | MSG_DONTWAIT | MSG_NOSIGNAL | MSG_CMSG_CLOEXEC | MSG_TRUNC;
+  if ((flags & ~kKnown) != 0) return refuse_variant(EINVAL, flags & ~kKnown);
+  return (flags & MSG_TRUNC) != 0 && !socket.is_unix() ? discard_input(socket, parts, flags)
+                                                       : read_from(&socket, parts, flags);
 }
 
 long receive(Socket& socket, void* to, size_t size, int flags, const sockaddr* sender,

@@ -22,12 +22,14 @@ class Stream {
 
   virtual void shut_input() = 0;
   virtual void shut_output() = 0;
+  virtual void reset() = 0;  // just before it closes, so that the peer sees no orderly end
   virtual int error() const { return 0; }
   virtual int dial_status() const { return 0; }  // or EINPROGRESS, or why it failed
 };
 
 // Connects two sockets of the program's own.
 std::pair<std::shared_ptr<Stream>, std::shared_ptr<Stream>> make_local_streams(const File& one,
-                                                                               const File& other);
+                                                                               const File& other,
+                                                                               bool is_tcp);
 
 }  // namespace ccr::posix

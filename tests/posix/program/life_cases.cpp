@@ -89,6 +89,24 @@ CASE(dial_without_waiting) {
   close(fd);
 }
 
+CASE(reset) {
+  const ::linger at_once{1, 0};
+  setsockopt(client(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+  write(client(), "a part", 6);
+  dup2(open("/dev/null", O_RDWR), client());
+}
+
+// As a proxy does while its other side takes nothing.
+int events_without_reading;
+
+CASE(watch_without_reading) {
+  pollfd entry{client(), 0};
+  poll(&entry, 1, -1);
+  events_without_reading = entry.revents;
+  pump(client(), -1);
+}
+CASE(events_without_reading) { SHOW(events_without_reading); }
+
 CASE(exit) {
   std::atexit([] { std::ofstream("farewell") << "written at exit"; });
   write(client(), "bye\n", 4);
