@@ -16,5 +16,4 @@ None of these is known to lose a reply or to give a wrong one. Each goes once it
 
 - A renewed witness whose last batch is damaged may open as an unfinished fill. An archive that is over 10 s behind wastes each renewal.
 - An archiver begins anew, in silence, in an S3 prefix that was emptied.
-- A client's reset behind a shut window shows only at the program's next read or write. `upgrade --restart` may heed `--timeout` 30 s late while replies are held.
 - A guest's dial goes through one gateway, even if that one alone cannot reach the destination.

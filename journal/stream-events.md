@@ -28,6 +28,9 @@ This replaced the rule that gave a busy reader more time once it was 1 MiB behin
 A reset needed an event of its own, `kBroken`. Closing at once would drop what the client had sent before it left, which Linux still delivers. Ignoring the window then would let any client that resets put its
 socket's whole buffer in the heap. And saying nothing would leave a program that only writes waiting for credit for ever.
 
+A gateway found a reset only by reading or writing, so one behind a shut window went unseen, and a proxy that waited for its other side kept both connections.
+It now sends `kBroken` when the socket fails. The layer shows that at once to whoever does not wait to read. A reader still sees it last, since many stop at the first `POLLERR`, and would drop input that Linux's larger window had let through.
+
 The old layer also took a lost gateway for an orderly end. Its test fed a `kCloseSlot`, but primaries close a retired gateway's connections one by one, with the same event as a client's end of file.
 
 ## Dials
@@ -52,6 +55,8 @@ The first design ran SIGTERM's handler in the saver, on its private view of the 
 a thread that was preempted between a check and its store holds an address in the alias, and private views of one file do not share their writes. That store would be lost in silence.
 
 So the real program ends, as on Linux, and its last replies and Logouts reach their clients. The price is that a new program that cannot start leaves the workload down, with its files. Room on the hosts is found first.
+
+The restart used to wait for the guest to answer the signal, for up to 30 s while replies were held, and only then looked at `--timeout`. It had no use for that answer, and no longer waits for it.
 
 `exit` now runs destructors, and at first it ran the layer's too, which freed every file.
 

@@ -27,6 +27,16 @@ Result<bool> has_ended(Copy& copy) {
          (copy.driver() != nullptr && copy.driver()->has_program_ended());
 }
 
+// The answer would say only whether it had ended already, and does not come while replies are held.
+Result<> ask_to_end(Copy& copy) {
+  constexpr uint32_t kSignal = SIGTERM;
+  if (copy.primary() == nullptr) return fail("its primary has changed");
+  const ByteView data = data_of(kSignal);
+  copy.primary()->queries().add(EventKind::kSignal, Bytes(data.begin(), data.end()),
+                                [](const Result<Bytes>&) {});
+  return {};
+}
+
 }  // namespace
 
 Result<> signal_program(const CopyRef& primary, uint32_t number) {
@@ -39,8 +49,7 @@ Result<Bytes> read_programs_file(const CopyRef& primary, const std::string& path
 
 Result<> end_program(const CopyRef& primary, const std::function<Result<>()>& may_go_on) {
   if (CCR_TRY(primary.call(has_ended))) return {};
-  // The answer says only whether it had ended already, which the wait finds too.
-  std::ignore = signal_program(primary, SIGTERM);
+  CCR_TRY(primary.call(ask_to_end));
   while (!CCR_TRY(primary.call(has_ended))) {
     if (const Result<> patient = may_go_on(); !patient) {
       return fail(
