@@ -62,6 +62,10 @@ long change_owner(int at, Name path, unsigned user, unsigned group, int flags) {
 }
 
 long change_times(int at, Name path, const timespec* times, int flags) {
+  for (const timespec& wish : std::span(times, times != nullptr ? 2 : 0)) {
+    if (wish.tv_nsec != UTIME_NOW && wish.tv_nsec != UTIME_OMIT && !is_valid({0, wish.tv_nsec}))
+      return -EINVAL;
+  }
   return with_node(at, path, flags | (path == nullptr ? AT_EMPTY_PATH : 0), [=](Node& node) {
     node.changed = now();
     for (size_t index = 0; Moment* const time : {&node.accessed, &node.modified}) {
@@ -108,6 +112,9 @@ void define_attribute_calls() {
   define(SYS_fchownat, change_owner);
   define(SYS_chown,
          [](Name path, uid_t user, gid_t group) { return change_owner(AT_FDCWD, path, user, group, 0); });
+  define(SYS_lchown, [](Name path, uid_t user, gid_t group) {
+    return change_owner(AT_FDCWD, path, user, group, AT_SYMLINK_NOFOLLOW);
+  });
   define(SYS_fchown,
          [](int fd, uid_t user, gid_t group) { return change_owner(fd, "", user, group, AT_EMPTY_PATH); });
   define(SYS_utimensat, change_times);

@@ -57,6 +57,7 @@ void make_first_files(uintptr_t stack_bottom) {
                                    {"dev/zero", open_zeros},
                                    {"dev/random", open_random},
                                    {"dev/urandom", open_random},
+                                   {"dev/stdin", open_silence},
                                    {"dev/stdout", open_log},
                                    {"dev/stderr", open_log}}) {
     provide(path, S_IFCHR | DEFFILEMODE).open_device = open;
@@ -64,6 +65,7 @@ void make_first_files(uintptr_t stack_bottom) {
   store("etc/hosts", "127.0.0.1 localhost ccr\n::1 localhost\n");
   store("etc/passwd", "root:x:0:0::/:\nguest:x:1000:1000::/:\nnobody:x:65534:65534::/:\n");
   store("etc/group", "root:x:0:\nguest:x:1000:\nnogroup:x:65534:\n");
+  store("etc/protocols", "ip 0 IP\ntcp 6 TCP\nudp 17 UDP\nipv6 41 IPv6\n");
   store("etc/nsswitch.conf",
         "passwd: files\ngroup: files\nhosts: files\nservices: files\nprotocols: files\n");
   // libc looks here for the first thread's stack, and to see whether a format is constant.
@@ -71,7 +73,7 @@ void make_first_files(uintptr_t stack_bottom) {
              data = reinterpret_cast<uintptr_t>(__data_start);
   store("proc/self/maps",
         describe_range(code, data, "r-xp") + describe_range(stack_bottom, stack_bottom + kStackSize, "rw-p"));
-  for (const auto open : {open_silence, open_log, open_log}) install(open(), 0);
+  for (const auto open : {open_silence, open_log, open_log}) install(open(nullptr), 0);
 }
 
 void import_lent_files() {

@@ -13,6 +13,7 @@ namespace {
 constexpr long kDotEntries = 2;
 
 long seek(OpenFile& file, long offset, int whence) {
+  if (S_ISCHR(file.node->mode)) return 0;
   const auto size = static_cast<long>(file.node->contents.size());
   if (whence == SEEK_DATA || whence == SEEK_HOLE) {
     if (offset < 0 || offset >= size) return -ENXIO;
@@ -76,8 +77,8 @@ long transfer_at(OpenFile& file, void* bytes, size_t size, long offset) {
 long send_file(int to, int from, long* offset, size_t count) {
   OpenFile* const source = as<OpenFile>(file_of(from));
   if (source == nullptr) return wrong_kind(from, EINVAL);
-  if (!source->may_read()) return -EBADF;
-  if (offset != nullptr && *offset < 0) return -EINVAL;
+  if (!source->may_read() || file_of(to) == nullptr || !file_of(to)->may_write()) return -EBADF;
+  if (!S_ISREG(source->node->mode) || (offset != nullptr && *offset < 0)) return -EINVAL;
   const std::shared_ptr<File> held = source->shared_from_this();
   long& position = offset != nullptr ? *offset : source->position;
   Vector<uint8_t> page(kPageSize);
@@ -99,6 +100,7 @@ long reserve(OpenFile& file, int mode, long offset, long size) {
   if (offset < 0 || size <= 0) return -EINVAL;
   if (size > INT64_MAX - offset) return -EFBIG;
   if (!file.may_write()) return -EBADF;
+  if (!S_ISREG(file.node->mode)) return -ENODEV;
   Contents& contents = file.node->contents;
   if (!contents.reserve(offset, size)) return refuse(ENOSPC, Reason::kFilesFull);
   return mode == 0 && offset + size > static_cast<long>(contents.size())

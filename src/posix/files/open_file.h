@@ -7,7 +7,7 @@
 
 namespace ccr::posix {
 
-struct OpenFile final : File {
+struct OpenFile : File {
   static constexpr Kind kKind = Kind::kStored;
 
   explicit OpenFile(std::shared_ptr<Node> its_node) : File(kKind), node(std::move(its_node)) {}
@@ -19,8 +19,8 @@ struct OpenFile final : File {
   void describe(struct stat& status) const override { node->describe(status); }
 
   // These move `offset` on.
-  long read_at(long& offset, Buffer to) const;
-  long write_at(long& offset, ByteView bytes) const;
+  virtual long read_at(long& offset, Buffer to) const;
+  virtual long write_at(long& offset, ByteView bytes) const;
   void unlock();
 
   const std::shared_ptr<Node> node;

@@ -13,7 +13,7 @@ namespace {
 using Name = const char*;
 
 long open_node(const std::shared_ptr<Node>& node, int flags) {
-  std::shared_ptr<File> file = node->open_device != nullptr ? node->open_device() : make<OpenFile>(node);
+  std::shared_ptr<File> file = node->open_device != nullptr ? node->open_device(node) : make<OpenFile>(node);
   file->flags = flags & (O_ACCMODE | O_APPEND | O_PATH | O_SYNC);
   return install(std::move(file), flags);
 }
@@ -54,13 +54,13 @@ long open_nameless(Name /*label*/, unsigned flags) {
 }
 
 long make_folder(int at, Name path, mode_t mode) {
-  Place place = locate(at, path, Follow::kAllButLast);
+  Place place = locate(at, path, Follow::kNeverLast);
   return create_node(place, S_IFDIR | (mode & ALLPERMS));
 }
 
 long make_symbolic_link(Name target, int at, Name path) {
   if (*target == '\0') return -ENOENT;
-  Place place = locate(at, path, Follow::kAllButLast);
+  Place place = locate(at, path, Follow::kNeverLast);
   const long result = create_node(place, S_IFLNK | ACCESSPERMS);
   if (result == 0) place.node->target = target;
   return result;
@@ -70,8 +70,8 @@ long make_link(int from_at, Name from, int at, Name path, int flags) {
   const Place source =
       find_node(from_at, from, flags | ((flags & AT_SYMLINK_FOLLOW) != 0 ? 0 : AT_SYMLINK_NOFOLLOW));
   if (source.error != 0) return source.error;
-  const Place place = locate(at, path, Follow::kAllButLast);
-  if (const long result = check_free(place)) return result;
+  const Place place = locate(at, path, Follow::kNeverLast);
+  if (const long result = check_free(place, false)) return result;
   if (source.node->is_folder()) return -EPERM;
   place.folder->add(place.name, source.node);
   return 0;
@@ -91,7 +91,7 @@ long check_removal(const Place& place, bool as_folder) {
 }
 
 long remove_at(int at, Name path, int flags) {
-  const Place place = find_node(at, path, AT_SYMLINK_NOFOLLOW);
+  const Place place = find_name(at, path);
   const long result = place.error != 0 ? place.error : check_removal(place, (flags & AT_REMOVEDIR) != 0);
   if (result == 0) place.folder->remove(place.name);
   return result;
@@ -104,8 +104,7 @@ bool is_within(std::shared_ptr<Node> folder, const Node& outer) {
 
 long rename_at(int from_at, Name from, int to_at, Name to, unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0) return refuse_variant(EINVAL, flags);
-  const Place source = find_node(from_at, from, AT_SYMLINK_NOFOLLOW),
-              target = locate(to_at, to, Follow::kAllButLast);
+  const Place source = find_name(from_at, from), target = locate(to_at, to, Follow::kNeverLast);
   if (source.error != 0 || target.error != 0) return source.error != 0 ? source.error : target.error;
   if (!source.folder || !target.folder) return -EBUSY;
   if (target.node && flags != 0) return -EEXIST;
@@ -113,7 +112,8 @@ long rename_at(int from_at, Name from, int to_at, Name to, unsigned flags) {
   if (is_within(target.folder, *source.node)) return -EINVAL;
   if (target.ends_with_slash && !source.node->is_folder()) return -ENOTDIR;
   if (!source.folder->allows(S_IWUSR)) return -EACCES;
-  if (const long result = target.node ? check_removal(target, source.node->is_folder()) : check_free(target))
+  if (const long result = target.node ? check_removal(target, source.node->is_folder())
+                                      : check_free(target, source.node->is_folder()))
     return result;
   if (target.node) target.folder->remove(target.name);
   source.folder->remove(source.name);
@@ -124,6 +124,7 @@ long rename_at(int from_at, Name from, int to_at, Name to, unsigned flags) {
 long enter_folder(const Place& place) {
   if (place.error != 0) return place.error;
   if (!place.node->is_folder()) return -ENOTDIR;
+  if (!place.node->allows(S_IXUSR)) return -EACCES;
   working_folder() = place.node;
   return 0;
 }

@@ -1,5 +1,6 @@
 #include "posix/files/tree.h"
 
+#include <charconv>
 #include <climits>
 
 #include "posix/base/calls.h"
@@ -20,6 +21,18 @@ Place start_of(int at) {
   if (at == AT_FDCWD) return {.node = working_folder()};
   const OpenFile* const file = as<OpenFile>(file_of(at));
   return file != nullptr ? Place{.node = file->node} : Place{wrong_kind(at, ENOTDIR)};
+}
+
+// Takes what it has used off the front. By /proc/self/fd, programs give a name to a file of O_TMPFILE.
+Place start_of(int at, String& path) {
+  constexpr std::string_view kDescriptors = "/proc/self/fd/";
+  if (path[0] != '/') return start_of(at);
+  if (!path.starts_with(kDescriptors)) return {.node = root().shared_from_this()};
+  int fd = -1;
+  path.erase(
+      0, std::from_chars(path.data() + kDescriptors.size(), path.data() + path.size(), fd).ptr - path.data());
+  if (file_of(fd) == nullptr || (!path.empty() && path[0] != '/')) return {-ENOENT};
+  return as<OpenFile>(file_of(fd)) != nullptr ? start_of(fd) : Place{-ENXIO};
 }
 
 Place step(const std::shared_ptr<Node>& folder, std::string_view name) {
@@ -74,15 +87,16 @@ Place locate(int at, const char* path, Follow follow) {
   if (::strnlen(path, PATH_MAX) == PATH_MAX) return {-ENAMETOOLONG};
   if (*path == '\0') return {-ENOENT};
   String rest(path);
-  Place place = rest[0] == '/' ? Place{.node = root().shared_from_this()} : start_of(at);
+  Place place = start_of(at, rest);
   for (size_t begin = 0, links = 0; place.error == 0;) {
     begin = rest.find_first_not_of('/', begin);
     if (begin == String::npos) break;
     const size_t end = std::min(rest.find('/', begin), rest.size());
     place = step(place.node, std::string_view(rest).substr(begin, end - begin));
     begin = end;
-    if (!place.node || !S_ISLNK(place.node->mode) || (end == rest.size() && follow == Follow::kAllButLast))
-      continue;
+    const bool stops = follow == Follow::kNeverLast ? rest.find_first_not_of('/', end) == String::npos
+                                                    : follow == Follow::kAllButLast && end == rest.size();
+    if (!place.node || !S_ISLNK(place.node->mode) || stops) continue;
     if (++links > kMostSymbolicLinks) return {-ELOOP};
     rest.replace(0, std::exchange(begin, 0), place.node->target);
     place = {.node = rest[0] == '/' ? root().shared_from_this() : place.folder};
@@ -99,16 +113,21 @@ Place find_node(int at, const char* path, int flags) {
   return place;
 }
 
-long check_free(const Place& place) {
+Place find_name(int at, const char* path) {
+  Place place = locate(at, path, Follow::kNeverLast);
+  return place.error == 0 && !place.node ? Place{-ENOENT} : place;
+}
+
+long check_free(const Place& place, bool for_folder) {
   if (place.error != 0) return place.error;
   if (place.node) return -EEXIST;
-  if (place.folder->links == 0) return -ENOENT;
+  if (place.folder->links == 0 || (place.ends_with_slash && !for_folder)) return -ENOENT;
   if (!place.folder->allows(S_IWUSR)) return -EACCES;
   return has_room() ? 0 : refuse(ENOSPC, Reason::kFilesFull);
 }
 
 long create_node(Place& place, mode_t mode) {
-  if (const long result = check_free(place)) return result;
+  if (const long result = check_free(place, S_ISDIR(mode))) return result;
   place.node = make<Node>(S_ISLNK(mode) ? mode : mode & ~mask);
   place.folder->add(place.name, place.node);
   return 0;

@@ -26,7 +26,7 @@ struct Node : std::enable_shared_from_this<Node> {
   String target;                               // of a symbolic link
   Map<String, std::shared_ptr<Node>> entries;  // of a folder,
   std::weak_ptr<Node> parent;                  // and so is this
-  std::shared_ptr<File> (*open_device)() = nullptr;
+  std::shared_ptr<File> (*open_device)(const std::shared_ptr<Node>&) = nullptr;
   int shared_locks = 0;  // of flock, like the next two
   bool has_exclusive_lock = false;
   std::shared_ptr<File> lock_queue;
@@ -40,15 +40,18 @@ struct Place {
   bool ends_with_slash = false;
 };
 
-enum class Follow : bool { kAllButLast, kAll };
+// A slash at the end makes the second follow the last link too. The first is for adding or removing a name.
+enum class Follow : uint8_t { kNeverLast, kAllButLast, kAll };
 
 // `at` is a folder's descriptor, or AT_FDCWD.
 Place locate(int at, const char* path, Follow follow);
 // A free name is an error here. It heeds AT_SYMLINK_NOFOLLOW and AT_EMPTY_PATH.
 Place find_node(int at, const char* path, int flags = 0);
 
-long check_free(const Place& place);          // that a name can be added there
-long create_node(Place& place, mode_t mode);  // less the umask
+Place find_name(int at, const char* path);  // to move or remove it
+
+long check_free(const Place& place, bool for_folder);  // that a name can be added there
+long create_node(Place& place, mode_t mode);           // less the umask
 
 Node& root();
 std::shared_ptr<Node>& working_folder();
