@@ -12,8 +12,8 @@ namespace ccr::channel {
 Result<ByteView> find_guest(ByteView file);
 
 inline constexpr std::string_view kForkAdvice =
-    "a guest cannot start a process. Run it in the foreground, and turn off saving in the background, which "
-    "a protected program does not need (for Redis: --save '' --appendonly no --shutdown-on-sigterm save)";
+    "a guest has one child at a time, for work on files. Run it in the foreground, and if it saves by fork, "
+    "give it a --memory of three times its data";
 
 // Refuses anything but a static, non-PIE guest with a version of the runtime that this ccr runs.
 Result<ProgramInfo> inspect_program(ByteView elf);

@@ -16,7 +16,9 @@ std::string describe(const Refusal& refusal) {
     case kMissingVariant:
       return fmt::format("{} with {:#x}, which a guest lacks", refused, refusal.detail);
     case kNewProcess:
-      return fmt::format("{}: {}", refused, kForkAdvice);
+      return refused +
+             ": a guest cannot start a program, nor fork as it starts. Run it in the foreground, as one "
+             "process";
     case kOutbound:
       return fmt::format("{} to port {}: a guest dials only itself, and what --connect lists", refused,
                          refusal.detail);
@@ -42,6 +44,25 @@ std::string describe(const Refusal& refusal) {
       return fmt::format("its program has exited with status {}", refusal.detail);
     case kKilled:
       return "its program was ended by " + describe_signal(static_cast<int>(refusal.detail));
+    case kSharedLibrary:
+      return "refused dlopen: a guest is linked statically, so build its modules into it";
+    case kSecondChild:
+      return refused + ": a guest has one child at a time";
+    case kSharedWithChild:
+      return refused + ": a guest cannot fork while it has a shared mapping";
+    case kNoRoomForChild:
+      return refused +
+             ": a child's copy of the program's memory must fit in --memory too, which `ccr resize` raises";
+    case kNotInChild:
+      return refused + " in a child of fork, which has only memory, files, pipes and clocks";
+    case kSnapshotLost:
+      return "killed the program's child, since --memory is nearly full, or has been resized";
+    case kChildDiverged:
+      return "killed the program's child, which did not repeat itself after a failover, as if it used rdtsc "
+             "or rdrand";
+    case kOrphan:
+      return "killed the program's child, since the program has ended. If it meant to become a daemon, run "
+             "it in the foreground";
   }
   return refused;
 }

@@ -24,6 +24,14 @@ struct alignas(8) Refusal {
     kNoListener,   // the program's port
     kExited,       // these two are no refusals, but how the program has ended: its status,
     kKilled,       // or the signal
+    kSecondChild,
+    kSharedWithChild,
+    kNoRoomForChild,
+    kNotInChild,
+    kSnapshotLost,  // these three have no call, and say why a child of fork was killed
+    kChildDiverged,
+    kOrphan,
+    kSharedLibrary,  // has no call either
   };
 
   Reason reason;

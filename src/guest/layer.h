@@ -21,6 +21,11 @@ namespace layer {
 [[gnu::weak]] void on_event(const Event& event);
 // In each process that takes over. It must change no state.
 [[gnu::weak]] void on_resume();
+// For `fork`: in each process while it may still start another, and before the tracker forgets its
+// pre-images. The second may run in the fault handler, and must change no state.
+[[gnu::weak]] void before_sandbox();
+[[gnu::weak]] void before_spill();
+[[gnu::weak]] void before_close();
 // Such an `exit` runs no destructors, since an epoch could end among them, and only the last is undone.
 [[gnu::weak]] bool is_crash(int exit_status);
 

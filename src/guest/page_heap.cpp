@@ -92,6 +92,13 @@ bool PageHeap::begins_free_run(PageNumber image_page) const {
   return id != 0 && span(id).first == page;
 }
 
+void PageHeap::for_each_free_run(void (*visit)(PageRun)) const {
+  for (const SpanId first : state_.bins) {
+    for (SpanId id = first; id != 0; id = span(id).next)
+      visit({first_image_page_ + span(id).first, span(id).pages});
+  }
+}
+
 void PageHeap::link(const SpanId& head, SpanId id) {
   const SpanId next = head;
   Span& added = tracker_.edit(span(id));

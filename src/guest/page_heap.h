@@ -57,12 +57,14 @@ class PageHeap {
   uintptr_t address(const Span& span) const { return base_ + span.first * kPageSize; }
 
   bool begins_free_run(PageNumber image_page) const;
+  void for_each_free_run(void (*visit)(channel::PageRun of_image)) const;
 
   void link(const SpanId& head, SpanId id);
   void unlink(const SpanId& head, SpanId id);
 
   // Freed pages keep their memory for reuse, up to a share of what is in use.
-  bool has_excess() const { return state_.stale_pages > kKeptPages + state_.used_pages / 16; }
+  bool has_excess() const { return state_.stale_pages > kKeptPages + state_.used_pages / 16 && trims_; }
+  void set_trims(bool trims) { trims_ = trims; }
   // Picks free pages, as image pages, that the caller must clear before the heap is next used.
   std::span<const channel::PageRun> trim(uint32_t max_pages, std::span<channel::PageRun> runs);
   channel::PageRun never_used() const {
@@ -100,6 +102,7 @@ class PageHeap {
   const uintptr_t base_;
   const uint32_t page_count_;
   uint32_t fence_ = 0;  // the pages below it are set aside
+  bool trims_ = true;
   const PageNumber first_image_page_;
   const uint64_t* const stale_;  // a bit for each page; a free page without one is a hole
   const SpanId* const owners_;   // for both ends of each span, and for all pages of a slab

@@ -70,7 +70,11 @@ Runtime::Runtime(const Image& image)
       state_(*Image::table<State>(image.layout().runtime)),
       generation_(*Image::table<uint64_t>(image.layout().runtime + channel::kGenerationOffset)),
       tracker_(
-          image_, [] { runtime().checkpointer_.spill(); },
+          image_,
+          [] {
+            if (has_layer()) layer::before_spill();
+            runtime().checkpointer_.spill();
+          },
           [](PageNumber page) { return runtime().heap_.pages().begins_free_run(page); }),
       heap_(image_, tracker_, state_.heap),
       clock_(tracker_, state_.clock),
@@ -328,6 +332,7 @@ void Runtime::close_epoch(bool more_follows) {
   work_.note(WorkMeter::Work::kEpoch);
   save_float_control();
   save_split_zones();
+  if (has_layer()) layer::before_close();
   channel::PageRun runs[channel::kMaxFreedRuns];
   std::span<const channel::PageRun> freed;
   // Pages are cleared after their epoch is published, and a host that asked for an epoch may read the image

@@ -132,6 +132,7 @@ void before_constructors(int /*argc*/, char** /*argv*/, char** environment) {
   std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);
   const channel::Errand errand = shared().setup.errand;
   const bool saves = channel::saves(errand);
+  if (has_layer()) layer::before_sandbox();
   if (shared().setup.has_files != 0) runtime.files().map();
   if (parked) runtime.image().map(saves);
   runtime.image().watch();

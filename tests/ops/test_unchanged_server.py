@@ -1,6 +1,8 @@
 """A program with a main in a cluster. tests/posix has that program, and compares its calls with Linux's."""
 
+import select
 import socket
+import struct
 import subprocess
 
 import pytest
@@ -49,8 +51,8 @@ def test_its_life_in_a_cluster(scope, cluster, binaries, tmp_path):
 
     client, other = Client(scope, port), Client(scope, port)
     assert client.ask("coroutines") == "waiting"
-    assert notes(other, "refusals")[0] == "fork() = ENOSYS"
-    for words in "inotify_init, which a guest lacks", "cannot start a process":
+    assert notes(other, "refusals")[0].endswith("nullptr) = ENOSYS")
+    for words in "inotify_init, which a guest lacks", "cannot start a program":
         wait_for(words, lambda: words in run(control.command("events", "app")))
     deaf, slow = (scope.enter_context(socket.create_connection((GATEWAYS[0], port), 60)) for _ in range(2))
     deaf.sendall(b"deaf\n")
@@ -73,6 +75,22 @@ def test_its_life_in_a_cluster(scope, cluster, binaries, tmp_path):
     run(control.command("create", "anew", "--port", port + 2, "--from", tmp_path / "backup", "--", program))
     for one in other, Client(scope, port + 1), Client(scope, port + 2):
         assert notes(one, "lent_files") == ["'7'", 'rmdir("conf/empty") = 0']
+
+
+def test_a_reset_passes_each_way(scope, cluster, binaries):
+    other = Client(scope, port := create(cluster, "app", binaries / "ccr-posix-server"))
+    cut_off, rude = (scope.enter_context(socket.create_connection((GATEWAYS[0], port), 60)) for _ in range(2))
+    cut_off.sendall(b"reset\n")
+    assert cut_off.recv(100) == b"a part"
+    with pytest.raises(ConnectionResetError):
+        cut_off.recv(100)
+
+    rude.sendall(b"watch_without_reading\n")
+    send_until_held_back(rude)
+    rude.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    rude.close()
+    seen = [f"events_without_reading = {select.POLLERR | select.POLLHUP}"]
+    wait_for("the reset behind the shut window", lambda: notes(other, "events_without_reading") == seen)
 
 
 def test_a_restart_ends_it_and_keeps_its_files(scope, cluster, binaries, tmp_path):

@@ -25,22 +25,23 @@ TEST_P(LikeLinux, TheResultsAreTheSame) {
   EXPECT_EQ(ServerHost().play(GetParam()), run_natively(kServer, GetParam()));
 }
 
-INSTANTIATE_TEST_SUITE_P(Calls, LikeLinux,
-                         ::testing::Values("constructors", "thread_state", "unwinding", "coroutines",
-                                           "stack_bounds", "locks", "robust_mutex", "cancellation",
-                                           "many_threads", "spinning", "preempted_stores",
-                                           "preempted_registers", "clocks", "masks", "awaited_signals",
-                                           "interrupted_calls", "alarms", "signal_stack", "broken_pipe",
-                                           "duplicates", "pipes", "event_files", "epoll", "poll_and_select",
-                                           "tcp", "unix_sockets", "names", "files", "folders", "random_paths",
-                                           "mappings", "mapped_files"),
-                         [](const auto& one) { return std::string(one.param); });
+INSTANTIATE_TEST_SUITE_P(
+    Calls, LikeLinux,
+    ::testing::Values("constructors", "thread_state", "unwinding", "coroutines", "stack_bounds", "locks",
+                      "robust_mutex", "cancellation", "many_threads", "spinning", "preempted_stores",
+                      "preempted_registers", "clocks", "masks", "awaited_signals", "interrupted_calls",
+                      "alarms", "signal_stack", "broken_pipe", "duplicates", "pipes", "event_files", "epoll",
+                      "poll_and_select", "tcp", "unix_sockets", "names", "files", "folders", "random_paths",
+                      "mappings", "mapped_files", "forked_memory", "forked_in_mid_epoch", "forked_files",
+                      "forked_pipe", "forked_endings", "odd_files", "odd_sockets", "odd_process"),
+    [](const auto& one) { return std::string(one.param); });
 
 TEST(OwnMalloc, ItsMemoryIsStateFromLibcsFirstCallOn) {
   constexpr char kProgram[] = "ccr-posix-server-with-malloc";
   ServerHost host({kProgram});
   for (const char* name : {"unwinding", "locks", "names", "folders"})
     EXPECT_EQ(host.play(name), run_natively(kProgram, name));
+  EXPECT_EQ(ServerHost({kProgram}).play("forked_files"), run_natively(kProgram, "forked_files"));
 }
 
 }  // namespace

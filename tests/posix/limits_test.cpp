@@ -20,7 +20,7 @@ TEST(Refusals, EachFailsAndIsToldOnce) {
   EXPECT_THAT(host.refusals(), IsEmpty());
   EXPECT_THAT(host.play("refusals"),
               MatchesRegex(".*ENOSYS.*ENOSYS.*EPROTONOSUPPORT.*ECONNREFUSED.*ENOPROTOOPT.*EACCES\n"));
-  EXPECT_THAT(host.refusals(), ElementsAre(HasSubstr("cannot start a process"), HasSubstr("inotify_init"),
+  EXPECT_THAT(host.refusals(), ElementsAre(HasSubstr("cannot start a program"), HasSubstr("inotify_init"),
                                            HasSubstr("family 2 and type 2"), HasSubstr("connect to port 9"),
                                            HasSubstr("setsockopt with 0x1000a"), HasSubstr("mprotect")));
   host.play("refusals");
@@ -30,6 +30,14 @@ TEST(Refusals, EachFailsAndIsToldOnce) {
 TEST(Refusals, TheHostsFilesAreNotThere) {
   EXPECT_THAT(ServerHost().play("own_program"), HasSubstr("ENOENT"));
 }
+
+TEST(Refusals, AModuleIsToldOfThoughNoCallFails) {
+  ServerHost host;
+  EXPECT_THAT(host.play("module"), HasSubstr("= 0"));
+  EXPECT_THAT(host.refusals(), Contains(HasSubstr("dlopen")));
+}
+
+TEST(Files, TcpIsKnownByName) { EXPECT_THAT(ServerHost().play("protocols"), HasSubstr("= 6")); }
 
 TEST(Limits, FilesMeetAFullDiskAndLeaveTheHeap) {
   ServerHost host({kServer, 32 * kMiB});

@@ -44,6 +44,6 @@ void define_thread_calls(), define_futex_calls(), define_signal_calls(), define_
     define_timer_calls(), define_identity_calls(), define_mapping_calls(), define_break_calls(),
     define_descriptor_calls(), define_transfer_calls(), define_poll_calls(), define_epoll_calls(),
     define_event_calls(), define_pipe_calls(), define_path_calls(), define_attribute_calls(),
-    define_open_file_calls(), define_socket_calls(), define_socket_option_calls();
+    define_open_file_calls(), define_socket_calls(), define_socket_option_calls(), define_wait_calls();
 
 }  // namespace ccr::posix

@@ -46,6 +46,10 @@ void zero_pages(uintptr_t first, size_t size) {
 
 size_t free_bytes() { return (image().layout().heap_pages - heap().pages().used_pages()) * kPageSize; }
 
+PageNumber page_count() { return image().page_count(); }
+PageNumber page_of(const void* address) { return page_of(reinterpret_cast<uintptr_t>(address)); }
+void for_each_free_run(void (*visit)(channel::PageRun)) { heap().pages().for_each_free_run(visit); }
+
 std::span<const uintptr_t> checked_lines() {
   size_t count = 0;
   for (const uintptr_t tag : guest::line_table().tags) {

@@ -19,6 +19,9 @@ bool is_zero_page(uintptr_t page);              // gives a hole no memory,
 void zero_pages(uintptr_t first, size_t size);  // and neither does this
 inline size_t heap_bytes() { return guest::shared().setup.heap_bytes; }
 size_t free_bytes();
+PageNumber page_count();  // of the image
+PageNumber page_of(const void* address);
+void for_each_free_run(void (*visit)(channel::PageRun));
 
 // The lines that instrumented code may write without another check. The view is of the scratch.
 std::span<const uintptr_t> checked_lines();

@@ -11,6 +11,8 @@
 
 namespace ccr::posix {
 
+struct LineCollector;
+struct Mailbox;
 struct Registers;
 struct Thread;
 class ClientStream;
@@ -40,6 +42,11 @@ struct Scratch {
   ByteView arrived;
 
   Duration cpu_time_counted;
+
+  // Of a program that may fork.
+  Mailbox* mailbox;
+  LineCollector* line_collector;
+  bool is_child;
 
   struct Answer {
     long (*invoke)(void (*function)(), const long* arguments);

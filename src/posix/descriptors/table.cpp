@@ -9,15 +9,10 @@
 namespace ccr::posix {
 namespace {
 
-struct Descriptor {
-  std::shared_ptr<File> file;
-  bool closes_on_exec = false;
-};
-
-constinit Lasting<Vector<Descriptor>> lasting_table;
-constexpr auto& table = lasting_table.value;
+constinit Lasting<Descriptors> lasting_descriptors;
+constexpr auto& table = lasting_descriptors.value.table;
+constexpr auto& lowest_free = lasting_descriptors.value.lowest_free;
 size_t limit = kMaxDescriptors;
-size_t lowest_free;  // or lower
 
 long find_free(size_t lowest) {
   while (lowest_free < table.size() && table[lowest_free].file) ++lowest_free;
@@ -55,6 +50,11 @@ long duplicate_to(int fd, unsigned target, int flags) {
   return place(target, table[fd].file, flags);
 }
 
+long check_lock(const File& file, int kind) {
+  if (kind != F_RDLCK && kind != F_WRLCK) return kind == F_UNLCK ? 0 : -EINVAL;
+  return (kind == F_RDLCK ? file.may_read() : file.may_write()) ? 0 : -EBADF;
+}
+
 long control(int fd, int command, long argument) {
   constexpr int kChangeable = O_NONBLOCK | O_APPEND;
   File* const file = file_of(fd);
@@ -81,7 +81,7 @@ long control(int fd, int command, long argument) {
       return 0;
     case F_SETLK:
     case F_SETLKW:
-      return 0;
+      return check_lock(*file, reinterpret_cast<struct flock*>(argument)->l_type);
     case F_GETPIPE_SZ:
       return file->kind == File::Kind::kPipe ? static_cast<long>(Pipe::kPipeCapacity) : -EBADF;
     default:
@@ -111,6 +111,8 @@ long control_device(int fd, unsigned request, int* argument) {
 }
 
 }  // namespace
+
+Descriptors& descriptors() { return lasting_descriptors.value; }
 
 File* file_of(int fd) { return static_cast<size_t>(fd) < table.size() ? table[fd].file.get() : nullptr; }
 

@@ -7,6 +7,18 @@ namespace ccr::posix {
 
 inline constexpr size_t kMaxDescriptors = 1 << 18;
 
+struct Descriptors {
+  struct Entry {
+    std::shared_ptr<File> file;
+    bool closes_on_exec = false;
+  };
+
+  Vector<Entry> table;
+  size_t lowest_free = 0;  // or lower
+};
+
+Descriptors& descriptors();
+
 File* file_of(int fd);  // or null
 template <typename T>
 T* as(File* file) {
@@ -20,7 +32,8 @@ template <auto kFunction, int kError, typename T, typename... Rest>
 constexpr auto by_descriptor(long (* /*function*/)(T&, Rest...)) {
   return [](int fd, Rest... rest) {
     T* const file = as<T>(file_of(fd));
-    return file != nullptr ? kFunction(*file, rest...) : wrong_kind(fd, kError);
+    if (file == nullptr) return wrong_kind(fd, kError);
+    return (file->flags & O_PATH) != 0 ? -EBADF : kFunction(*file, rest...);
   };
 }
 

@@ -3,6 +3,7 @@
 #include "posix/entry/queries.h"
 #include "posix/files/carried_files.h"
 #include "posix/files/first_files.h"
+#include "posix/fork/snapshot.h"
 #include "posix/sockets/client_stream.h"
 #include "posix/sockets/destinations.h"
 #include "posix/sockets/ports.h"
@@ -93,4 +94,7 @@ void ccr::guest::layer::on_event(const Event& event) {
   run_threads();
 }
 
-void ccr::guest::layer::on_resume() { report_ending(); }
+void ccr::guest::layer::on_resume() {
+  report_ending();
+  snapshot::resume();
+}

@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 
 #include "library/replace.h"
+#include "posix/base/calls.h"
 #include "posix/entry/dispatch.h"
 #include "posix/threads/scheduler.h"
 
@@ -112,6 +113,12 @@ CCR_REPLACE(poll, int, (pollfd * files, nfds_t count, int limit_ms)) {
 }
 CCR_REPLACE(select, int, (int count, fd_set* readable, fd_set* writable, fd_set* urgent, timeval* limit)) {
   return cancellable(SYS_select, count, readable, writable, urgent, limit);
+}
+
+// It fails for want of a file, or of a mapping, which would say little.
+CCR_REPLACE(dlopen, void*, (const char* path, int flags)) {
+  if (const Uninterrupted meanwhile; path != nullptr) report(Reason::kSharedLibrary);
+  return real_dlopen(path, flags);
 }
 
 CCR_REPLACE(pthread_cancel, int, (pthread_t target)) {

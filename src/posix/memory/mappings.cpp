@@ -1,4 +1,5 @@
-// mmap and its kin. A mapping is a run of the heap's pages, which are always readable and writable.
+#include "posix/memory/mappings.h"
+
 #include <sys/mman.h>
 
 #include <functional>
@@ -6,7 +7,9 @@
 #include "channel/image_layout.h"
 #include "posix/base/calls.h"
 #include "posix/descriptors/table.h"
+#include "posix/files/devices.h"
 #include "posix/files/open_file.h"
+#include "posix/fork/forwarding.h"
 #include "posix/memory/stacks.h"
 
 namespace ccr::posix {
@@ -111,7 +114,9 @@ long map(uintptr_t address, size_t size, int protection, int flags, int fd, long
                static_cast<size_t>(offset),
                (flags & MAP_ANONYMOUS) != 0,
                is_shared};
+  if (!wish.is_anonymous && scratch().is_child) return refuse_in_child();
   const OpenFile* const file = as<OpenFile>(file_of(fd));
+  wish.is_anonymous |= file != nullptr && file->node->open_device == open_zeros;
   if (!wish.is_anonymous) {
     if (file_of(fd) == nullptr) return -EBADF;
     if (file == nullptr || !S_ISREG(file->node->mode)) return refuse_variant(ENODEV, MAP_FILE);
@@ -198,9 +203,9 @@ long discard(uintptr_t address, size_t size) {
 
 long advise(uintptr_t address, size_t size, int advice) {
   // Linux too may ignore these.
-  constexpr int kHints[] = {MADV_NORMAL,   MADV_RANDOM,     MADV_SEQUENTIAL, MADV_WILLNEED,
-                            MADV_FREE,     MADV_DONTFORK,   MADV_DOFORK,     MADV_WIPEONFORK,
-                            MADV_HUGEPAGE, MADV_NOHUGEPAGE, MADV_DONTDUMP,   MADV_DODUMP};
+  constexpr int kHints[] = {MADV_NORMAL,     MADV_RANDOM,   MADV_SEQUENTIAL, MADV_WILLNEED,
+                            MADV_FREE,       MADV_DONTFORK, MADV_DOFORK,     MADV_HUGEPAGE,
+                            MADV_NOHUGEPAGE, MADV_DONTDUMP, MADV_DODUMP};
   if (!is_aligned(address)) return -EINVAL;
   if (advice == MADV_DONTNEED) return discard(address, whole_pages(size));
   return std::ranges::count(kHints, advice) != 0 ? 0 : refuse_variant(EINVAL, advice);
@@ -212,6 +217,10 @@ long sync_mapping(uintptr_t address, size_t size) {
 }
 
 }  // namespace
+
+bool has_shared_mappings() {
+  return std::ranges::any_of(*mappings, [](const auto& entry) { return entry.second.is_shared; });
+}
 
 void define_mapping_calls() {
   define(SYS_mmap, map);

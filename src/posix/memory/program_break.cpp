@@ -1,5 +1,5 @@
-// brk, for a program's own malloc. It must grow in one piece, so its first growth sets half of the free heap
-// aside. Those pages take no memory until they are written.
+#include "posix/memory/program_break.h"
+
 #include "channel/image_layout.h"
 #include "posix/base/calls.h"
 #include "posix/base/runtime.h"
@@ -38,6 +38,10 @@ uintptr_t move_break(uintptr_t wish) {
 }
 
 }  // namespace
+
+ByteView pages_beyond_break() {
+  return {reinterpret_cast<const uint8_t*>(page_end(current)), first + reserved - page_end(current)};
+}
 
 void define_break_calls() { define(SYS_brk, move_break); }
 

@@ -37,6 +37,10 @@ void lift_guards(uintptr_t first, size_t size) {
   }
 }
 
+void protect_guards() {
+  for (const uintptr_t page : *guards) runtime::protect_while_starting(page, kPageSize, PROT_READ);
+}
+
 void zero_around_guards(uintptr_t first, size_t size) {
   const uintptr_t end = first + size;
   for (auto page = guards->lower_bound(first); page != guards->end() && *page < end;

@@ -10,6 +10,7 @@ inline constexpr size_t kStackSize = 8 * kMiB;  // the first thread's, and the d
 
 bool place_guard(uintptr_t page);  // false if the page holds anything
 void lift_guards(uintptr_t first, size_t size);
+void protect_guards();  // in a child of fork, which has no tracker
 void zero_around_guards(uintptr_t first, size_t size);
 
 }  // namespace ccr::posix

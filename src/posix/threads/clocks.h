@@ -10,6 +10,10 @@ namespace ccr::posix {
 // When that clock showed 0. Nothing for one that counts CPU time, or does not exist.
 std::optional<Moment> origin_of(clockid_t clock);
 
+inline bool tells_time(clockid_t clock) {
+  return clock >= 0 && clock != CLOCK_PROCESS_CPUTIME_ID && clock != CLOCK_THREAD_CPUTIME_ID;
+}
+
 // An alarm as timer_settime and its kin see it.
 class IntervalTimer : Alarm {
  public:

@@ -1,8 +1,12 @@
 #include "posix/threads/ending.h"
 
+#include <sys/wait.h>
+
 #include "guest/layer.h"
 #include "posix/base/alarm.h"
 #include "posix/base/calls.h"
+#include "posix/fork/child.h"
+#include "posix/fork/forwarding.h"
 #include "posix/threads/scheduler.h"
 #include "posix/threads/signals.h"
 
@@ -29,6 +33,7 @@ void end(Reason how, int number) {
   ending = how;
   status_or_signal = number;
   stop_all_threads();
+  abandon_child();
   report_ending();
 }
 
@@ -49,11 +54,13 @@ void report_ending() {
 }
 
 void exit_program(int status) {
+  if (scratch().is_child) end_as_child(W_EXITCODE(status & UINT8_MAX, 0));
   if (!has_started || guest::layer::is_crash(status)) guest::die(Cause::kExit, status);
   end_in_thread(Reason::kExited, status & UINT8_MAX);
 }
 
 void die_of(int signal) {
+  if (scratch().is_child) end_as_child(signal);
   if (!is_asked_to_end() || (kFaults & set_of(signal)) != 0) guest::die(Cause::kSignal, signal);
   end_in_thread(Reason::kKilled, signal);
 }
@@ -63,5 +70,6 @@ void kill_program() { end(Reason::kKilled, SIGKILL); }
 }  // namespace ccr::posix
 
 bool ccr::guest::layer::is_crash(int exit_status) {
-  return posix::has_started && !posix::is_asked_to_end() && (exit_status & UINT8_MAX) != 0;
+  return !posix::scratch().is_child && posix::has_started && !posix::is_asked_to_end() &&
+         (exit_status & UINT8_MAX) != 0;
 }

@@ -7,6 +7,7 @@
 
 #include "posix/base/calls.h"
 #include "posix/descriptors/table.h"
+#include "posix/fork/child.h"
 #include "posix/memory/stacks.h"
 #include "posix/threads/clocks.h"
 
@@ -87,8 +88,11 @@ bool is_real_time(int policy) { return policy == SCHED_FIFO || policy == SCHED_R
 }  // namespace
 
 void define_identity_calls() {
-  for (const int call : {SYS_getpid, SYS_getpgrp, SYS_getpgid, SYS_getsid})
-    define(call, [] { return kProcessId; });
+  for (const int call : {SYS_getpid, SYS_getpgrp}) define(call, [] { return kProcessId; });
+  for (const int call : {SYS_getpgid, SYS_getsid})
+    define(call, [](int id) {
+      return id == 0 || id == running_child() || find_thread(id) != nullptr ? kProcessId : -ESRCH;
+    });
   for (const int call : {SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid})
     define(call, [] { return kUserId; });
   for (const int call : {SYS_getresuid, SYS_getresgid}) define(call, get_three_ids);
@@ -113,6 +117,8 @@ void define_identity_calls() {
   define(SYS_sched_setaffinity, set_affinity);
   define(SYS_getcpu, get_cpu);
   define(SYS_getpriority, [] { return 20; });  // which stands for a niceness of 0
+  define(SYS_setpriority,
+         [](int, int, int niceness) { return niceness == 0 ? 0 : refuse_variant(EACCES, niceness); });
   define(SYS_sched_getscheduler, [] { return SCHED_OTHER; });
   define(SYS_sched_getparam, [](int, sched_param* parameters) { return *parameters = {}, 0; });
   define(SYS_sched_setscheduler,

@@ -21,7 +21,9 @@ void run(Thread& thread) {
   note_progress();
   if (times_threads) thread.cpu_time -= machine_time();
   if (thread.thread_pointer != own_pointer) set_thread_pointer(thread.thread_pointer);
+  if (thread.around_turn != nullptr) thread.around_turn();
   thread.context = switch_to(thread.context);
+  if (thread.around_turn != nullptr) thread.around_turn();
   if (thread.thread_pointer != own_pointer) set_thread_pointer(own_pointer);
   if (times_threads) thread.cpu_time += machine_time();
   scratch().current = nullptr;

@@ -6,6 +6,8 @@
 
 #include "guest/own_stacks.h"
 #include "posix/base/calls.h"
+#include "posix/fork/child.h"
+#include "posix/fork/waiting.h"
 #include "posix/threads/ending.h"
 #include "posix/threads/scheduler.h"
 
@@ -147,7 +149,10 @@ bool is_own_process(int id) { return id == kProcessId || id == -kProcessId || id
 long send_to_process(int process, int signal, const siginfo_t* info) {
   siginfo_t sent = info != nullptr ? *info : make_signal(signal, SI_USER);
   sent.si_signo = signal;
-  return is_own_process(process) ? send_signal(sent) : -ESRCH;
+  if (process > 0 && process == running_child()) return signal_child(signal);
+  if (!is_own_process(process)) return is_zombie(process) ? 0 : -ESRCH;
+  if (process != kProcessId && running_child() != 0) signal_child(signal);
+  return send_signal(sent);
 }
 
 long send_to_thread(int process, int id, int signal, const siginfo_t* info) {
@@ -191,6 +196,10 @@ Fate fate_of(int signal) {
   return is_open && actions[signal].handler == Action::kDefault ? Fate::kFatal : Fate::kTaken;
 }
 
+bool wants_zombies() {
+  return actions[SIGCHLD].handler != Action::kIgnore && (actions[SIGCHLD].flags & SA_NOCLDWAIT) == 0;
+}
+
 siginfo_t* find_pending_of_timer(int timer) {
   const auto find_in = [timer](PendingSignals& pending) -> siginfo_t* {
     for (siginfo_t& info : pending.queue) {
@@ -212,6 +221,8 @@ std::optional<siginfo_t> take_signal(SignalSet wanted) {
   const std::optional<siginfo_t> own = take_from(current_thread().pending_signals, wanted);
   return own ? own : take_from(of_process, wanted);
 }
+
+void forget_pending_signals() { of_process = current_thread().pending_signals = {}; }
 
 void block_signals_for_this_call(const SignalSet* set) {
   if (set == nullptr) return;

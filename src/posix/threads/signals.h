@@ -16,9 +16,12 @@ siginfo_t* find_pending_of_timer(int timer);
 enum class Fate : uint8_t { kIgnored, kTaken, kFatal };
 Fate fate_of(int signal);
 
+bool wants_zombies();
+
 // These are for the current thread.
 SignalSet pending_signals();
 std::optional<siginfo_t> take_signal(SignalSet wanted);
+void forget_pending_signals();
 void block_signals_for_this_call(const SignalSet* set);  // if it is not null
 
 // The handlers run outside the layer, and need not return. So the caller must own nothing.

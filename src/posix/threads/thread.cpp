@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 
 #include "posix/base/calls.h"
+#include "posix/fork/child.h"
 #include "posix/threads/ending.h"
 #include "posix/threads/futex.h"
 #include "posix/threads/scheduler.h"
@@ -30,6 +31,7 @@ namespace {
 constinit Threads threads;
 int last_id = kProcessId;
 int first_real_id;  // libc asked for it before the layer could answer
+uintptr_t first_pointer;
 bool is_dumpable = true;
 
 [[noreturn]] void begin_thread(Context scheduler) {
@@ -41,15 +43,23 @@ bool is_dumpable = true;
 
 long refuse_process() { return refuse(ENOSYS, Reason::kNewProcess); }
 
+int next_id() {
+  do {
+    last_id = last_id < FUTEX_TID_MASK ? last_id + 1 : kProcessId + 1;
+  } while (find_thread(last_id) != nullptr);
+  return last_id;
+}
+
 long clone_thread(uint64_t flags, uintptr_t stack_top, int* parents_id, int* childs_id, uintptr_t pointer) {
   constexpr uint64_t kNeeded =
       CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SETTLS;
+  if ((flags & ~uint64_t{CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID}) == SIGCHLD && stack_top == 0)
+    return fork_program(next_id(), (flags & CLONE_CHILD_SETTID) != 0 ? childs_id : nullptr);
   if ((flags & kNeeded) != kNeeded) return refuse_process();
   if (!has_room()) return refuse(EAGAIN, Reason::kMemory);
   const Thread& parent = current_thread();
   Thread& child = *new Thread;
-  child.id = last_id = last_id < FUTEX_TID_MASK ? last_id + 1 : kProcessId + 1;
-  while (find_thread(child.id) != nullptr) child.id = ++last_id;
+  child.id = next_id();
   child.thread_pointer = pointer;
   child.first_registers = *scratch().registers;
   child.first_stack_pointer = stack_top;
@@ -112,10 +122,12 @@ Thread* find_thread(int id) {
   return nullptr;
 }
 
+uintptr_t first_thread_pointer() { return first_pointer; }
+
 void adopt_first_thread() {
   Thread& first = *new Thread;
   first.id = kProcessId;
-  first.thread_pointer = thread_pointer();
+  first.thread_pointer = first_pointer = thread_pointer();
   first_real_id = static_cast<int>(guest::system_call(SYS_gettid));
   size_t size = 0;
   guest::system_call(SYS_prctl, PR_GET_TID_ADDRESS, &first.cleared_at_exit);
@@ -127,8 +139,8 @@ void adopt_first_thread() {
 void define_thread_calls() {
   define(SYS_clone, clone_thread);
   define(SYS_clone3, clone_by_record);
-  for (const int call : {SYS_fork, SYS_vfork, SYS_execve, SYS_execveat}) define(call, refuse_process);
-  for (const int call : {SYS_wait4, SYS_waitid}) define(call, [] { return -ECHILD; });
+  define(SYS_fork, [] { return fork_program(next_id(), nullptr); });
+  for (const int call : {SYS_vfork, SYS_execve, SYS_execveat}) define(call, refuse_process);
   define(SYS_exit, exit_thread);
   define(SYS_exit_group, exit_process);
   define(SYS_prctl, control_process);

@@ -50,6 +50,7 @@ struct Thread final : Allocated, Alarm {
 
   int id = 0;
   uintptr_t thread_pointer = 0;
+  void (*around_turn)() = nullptr;  // called before it runs, and after
   Link<Thread> in_process;
   Registers first_registers{};
   uintptr_t first_stack_pointer = 0;
@@ -70,6 +71,7 @@ inline Thread& current_thread() { return *scratch().current; }
 using Threads = List<Thread, &Thread::in_process>;
 const Threads& all_threads();
 Thread* find_thread(int id);
+uintptr_t first_thread_pointer();
 void adopt_first_thread();  // the one that is starting libc
 
 }  // namespace ccr::posix

@@ -1,5 +1,6 @@
 // Timers that raise a signal: alarm, setitimer and timer_create.
 #include "posix/base/calls.h"
+#include "posix/fork/child.h"
 #include "posix/threads/clocks.h"
 #include "posix/threads/signals.h"
 
@@ -47,9 +48,11 @@ class SignalTimer final : public IntervalTimer {
   int overruns_ = 0;
 };
 
-constinit Lazy<AlarmTimer> alarm_timer;
+constinit Lazy<AlarmTimer> own_alarm;
 constinit Lazy<Map<int, SignalTimer>> timers;
 int next_id;
+
+IntervalTimer& alarm_timer() { return childs_alarm() != nullptr ? *childs_alarm() : *own_alarm; }
 
 itimerval in_microseconds(const itimerspec& setting) {
   return {as_timeval(length_of(setting.it_interval)), as_timeval(length_of(setting.it_value))};
@@ -58,20 +61,20 @@ itimerval in_microseconds(const itimerspec& setting) {
 long set_alarm_timer(int which, const itimerval* wish, itimerval* former) {
   if (which != ITIMER_REAL) return refuse_variant(EINVAL, which);
   const itimerval setting = wish != nullptr ? *wish : itimerval{};
-  if (former != nullptr) *former = in_microseconds(alarm_timer->setting());
-  return alarm_timer->change({as_timespec(setting.it_interval), as_timespec(setting.it_value)}, false,
-                             nullptr);
+  if (former != nullptr) *former = in_microseconds(alarm_timer().setting());
+  return alarm_timer().change({as_timespec(setting.it_interval), as_timespec(setting.it_value)}, false,
+                              nullptr);
 }
 
 long get_alarm_timer(int which, itimerval* setting) {
   if (which != ITIMER_REAL) return refuse_variant(EINVAL, which);
-  *setting = in_microseconds(alarm_timer->setting());
+  *setting = in_microseconds(alarm_timer().setting());
   return 0;
 }
 
 long set_alarm(unsigned seconds) {
   itimerspec former{};
-  alarm_timer->change({.it_value = {seconds, 0}}, false, &former);
+  alarm_timer().change({.it_value = {seconds, 0}}, false, &former);
   const Duration left = length_of(former.it_value);
   return left == 0ns ? 0 : std::max<long>((left + 500ms) / 1s, 1);
 }

@@ -1,5 +1,7 @@
 // Cases in which a guest differs from Linux, or that need a gateway's client. They never run natively.
 #include <arpa/inet.h>
+#include <dlfcn.h>
+#include <netdb.h>
 #include <sys/inotify.h>
 #include <sys/mman.h>
 
@@ -17,7 +19,7 @@ CASE(refusals) {
   const sockaddr_in other{AF_INET, htons(9), {htonl(INADDR_LOOPBACK)}};
   const int on = 1;
   alignas(4096) static char page[4096] = {1};
-  SHOW(fork());
+  SHOW(execl("/bin/true", "true", nullptr));
   SHOW(inotify_init());
   SHOW(socket(AF_INET, SOCK_DGRAM, 0));
   SHOW(connect(socket(AF_INET, SOCK_STREAM, 0), reinterpret_cast<const sockaddr*>(&other), sizeof other));
@@ -26,6 +28,9 @@ CASE(refusals) {
 }
 
 CASE(own_program) { SHOW(open(program_invocation_name, O_RDONLY)); }
+
+CASE(protocols) { SHOW(getprotobyname("tcp")->p_proto); }
+CASE(module) { SHOW(dlopen("libm.so.6", RTLD_NOW)); }
 
 CASE(lent_files) {
   note(take(open("conf/prices", O_RDONLY)));

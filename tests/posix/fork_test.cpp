@@ -1,0 +1,61 @@
+// Where fork differs from Linux's. LikeLinux has the rest.
+#include <gmock/gmock.h>
+
+#include "tests/posix/server_host.h"
+
+namespace ccr::testing {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+TEST(Fork, WhatAChildCannotHaveIsRefusedAndTold) {
+  ServerHost host;
+  EXPECT_EQ(host.play("fork_refusals"),
+            fmt::format("child = EAGAIN\nexit {}\nchild = ENOSYS\nchild = ENOMEM\nexit 0\n", ENOSYS));
+  EXPECT_THAT(host.refusals(), ElementsAre(HasSubstr("one child at a time"), HasSubstr("socket in a child"),
+                                           HasSubstr("clone in a child"), HasSubstr("shared mapping"),
+                                           HasSubstr("ccr resize")));
+}
+
+TEST(Fork, AChildThatDoesNotRepeatItselfIsKilled) {
+  ServerHost host;
+  EXPECT_EQ(host.play("unrepeatable_child"), "KILL\n");
+  EXPECT_THAT(host.refusals(), ElementsAre(HasSubstr("did not repeat itself")));
+}
+
+TEST(Fork, TheChildGivesWayWhenTheHeapIsFull) {
+  ServerHost host({kServer, 96 * kMiB});
+  host.tell("outgrown_snapshot\n");
+  host.run_until([&] { return host.received[TestHost::kClient] == "waiting\n"; });
+  host.close_epoch();
+  EXPECT_THAT(host.refusals(), Contains(HasSubstr("nearly full")));
+  EXPECT_EQ(host.await_notes(TestHost::kClient), "KILL\nstd::ranges::count(words, 2) = 1048576\n");
+}
+
+TEST(Fork, AChildOutlivesItsParentsCrash) {
+  ServerHost host;
+  EXPECT_EQ(host.ask("waiting_child\n"), "waiting\n");
+  host.push(EventKind::kOpen, 2);
+  host.push(EventKind::kData, 2, "abort\n");
+  host.run_until_crash();
+  while (!host.guest().stopped()) ::sched_yield();
+  host.drain();
+  ASSERT_TRUE(host.guest().roll_back());
+  host.restart();
+  EXPECT_EQ(host.play(""), "exit 7\n");
+}
+
+TEST(Fork, ADaemonIsToldToStayInTheForeground) {
+  ServerHost starting({.program = kServer, .arguments = {"", "daemon"}});
+  starting.run_until_crash();
+  EXPECT_THAT(starting.refusals(), ElementsAre(HasSubstr("foreground")));
+
+  ServerHost started;
+  started.play("daemon");
+  EXPECT_THAT(started.refusals(), ElementsAre(HasSubstr("foreground"), HasSubstr("exited")));
+}
+
+}  // namespace
+}  // namespace ccr::testing
