@@ -18,6 +18,16 @@ RECIPES = {
     "haproxy": 'make TARGET=linux-glibc CC="$CC" haproxy',
     "nutcracker": f"{CONFIGURE}) && make",
     "tinyproxy": f"{CONFIGURE} --disable-manpage-support) && make -C src",
+    "beanstalkd": "make",
+    "ngircd": "([ -e config.status ] || ./configure) && make -C src",
+    # Its INSTALL says that a static build needs such a list of modules.
+    "lighttpd": "cmake -B static -DCMAKE_BUILD_TYPE=Release -DBUILD_STATIC=ON -DWITH_PCRE2=OFF"
+    " && printf 'PLUGIN_INIT(mod_%s)\\n' webdav indexfile staticfile dirlisting >static/build/plugin-static.h"
+    " && make -C static lighttpd",
+    "stunnel4": f"{CONFIGURE} --disable-systemd --disable-libwrap) && make -C src stunnel",
+    # As debian/rules does.
+    "webdis": "CFLAGS='-O2 -Isrc -Isrc/http-parser' LDFLAGS='-levent -pthread -lhiredis -ljansson -lb64'"
+    " make HIREDIS_OBJ= JANSSON_OBJ= B64_OBJS=",
     "quickfix": f"touch ChangeLog && mkdir -p lib && {CONFIGURE} --enable-static CXXFLAGS='-O2 -std=c++14')"
     " && make -C src/C++ SUBDIRS= && make -C examples/executor/C++ executor"
     " && make -C examples/ordermatch ordermatch && make -C examples/tradeclient tradeclient",

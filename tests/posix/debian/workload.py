@@ -5,9 +5,17 @@ import signal
 
 from harness.local_cluster import LocalCluster
 from harness.processes import Process, run, signal_group
+from harness.sandbox import Disk, mount_private_memory
 from harness.scope import wait_for
 
 HOSTS = [f"host{number}" for number in range(1, 6)]
+
+
+def make_disks(scope, folder):
+    """One for each host of the cluster in that new folder, which can lose power. It needs root."""
+    mount_private_memory(scope, folder)
+    (folder / "cluster").mkdir()
+    return [Disk(scope, folder / "cluster" / host, "4G") for host in HOSTS]
 
 
 def has_ended(pid):
@@ -27,11 +35,19 @@ class Workload:
     def ccr(self, verb, *arguments):
         return run(self.control.command(verb, self.name, *arguments), 300)
 
-    def restart(self, hosts):
+    def restart(self, hosts, disks=()):
+        """Those disks lose what has not been synced."""
+        for host in hosts if disks else ():
+            signal_group(self.pids[host], signal.SIGSTOP)
+        for disk in disks:
+            disk.lose_power()
         for host in hosts:
             signal_group(self.pids[host], signal.SIGKILL)
         for host in hosts:
             wait_for(f"{host} to end", lambda: has_ended(self.pids[host]))
+        for disk in disks:
+            disk.power_on()
+        for host in hosts:
             self.pids[host] = Process(self.scope, host, self.cluster.process(host)["argv"], self.folder).pid
 
     def kill(self, *roles):
