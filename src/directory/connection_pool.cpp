@@ -24,16 +24,24 @@ constexpr Bound bound_of(Traffic traffic) {
       return {40, 24};
     case Traffic::kLookup:
       return {24, 4};
+    case Traffic::kWriteTest:
+      return {16, 8};
     default:
       return {12, 2};
   }
 }
 
-constexpr Duration kOverdueAfter = 2s;  // its caller has given up by then
+constexpr Duration kOverdueAfter = 2s;    // its caller has given up by then
+constexpr Duration kSilentAfter = 600ms;  // an election is over by then
+constexpr Duration kTimelyWithin = 1s;
 constexpr Duration kShortestDialPause = 2ms;
 constexpr Duration kLongestDialPause = 400ms;  // over all the members, while they are silent
 constexpr int kRestPerHandshake = 3;
 constexpr Backoff::Pace kAfterFailure{25ms, 250ms, 2};
+
+bool is_silent(std::optional<Time> unanswered_since, Time now) {
+  return unanswered_since && now - *unanswered_since >= kSilentAfter;
+}
 
 }  // namespace
 
@@ -114,8 +122,10 @@ Time ConnectionPool::review_unsent(Time now) {
 // A slow handshake shows a member that is short of CPU, and more of them would only make it slower.
 void ConnectionPool::note_sent(Request& request, Time now) {
   request.is_sent = true;
-  if (!request.dials) return;
   Member& member = members_[request.member];
+  if (!request.dials) return;
+  // Its machine has taken this one, so the member will answer it when it can.
+  if (request.is_probe) member.next_probes[request.traffic] = request.started + kOverdueAfter;
   member.unfinished_dials.reset();
   member.rests_until = now + std::min(kRestPerHandshake * (now - request.started), kLongestDialPause);
 }
@@ -137,9 +147,22 @@ Time ConnectionPool::start_waiting(Time now) {
   return due;
 }
 
+Time ConnectionPool::next_probe(const Request& request, Time now) const {
+  const Member& member = members_[request.member];
+  Time due = now;
+  if (request.traffic == Traffic::kSwap || member.late_answers > 0 ||
+      !is_silent(member.unanswered_since, now))
+    return due;
+  for (const auto& [traffic, time] : member.next_probes) {
+    if (traffic <= request.traffic) due = std::max(due, time);
+  }
+  return due;
+}
+
 // Returns when to ask again, or `now` if it may go. A connection may be dead without a sign, so at the bound
 // an overdue request gives way now and then.
 Time ConnectionPool::make_room_for(const Request& request, Time now) {
+  if (const Time probe = next_probe(request, now); probe > now) return probe;
   Member& member = members_[request.member];
   const bool is_vital = request.traffic <= Traffic::kSwap;
   const Time next_dial = std::max(
@@ -160,6 +183,13 @@ Time ConnectionPool::make_room_for(const Request& request, Time now) {
 
 void ConnectionPool::send(Request request, Time now) {
   Member& member = members_[request.member];
+  if (member.late_answers > 0) {
+    --member.late_answers;
+  } else if (request.traffic != Traffic::kSwap && is_silent(member.unanswered_since, now)) {
+    request.is_probe = true;
+    member.next_probes[request.traffic] = now + silence_.longest;
+  }
+  member.unanswered_since = member.unanswered_since.value_or(now);
   if (member.idle > 0) {
     --member.idle;
   } else {
@@ -180,6 +210,13 @@ void ConnectionPool::finish(HttpReply reply, Time now) {
   end(place);
   Member& member = members_[request.member];
   member.replacements.erase(request.traffic);
+  if (!reply.status || reply.took < kTimelyWithin) {
+    member.unanswered_since.reset();
+    member.next_probes.clear();
+    member.late_answers = 0;
+  } else {
+    ++member.late_answers;
+  }
   if (reply.status) {
     ++member.idle;
     member.failed_dials.reset();

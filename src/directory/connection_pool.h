@@ -3,7 +3,11 @@
 // journal/bugs/bug-291-etcd-retry-storm.md.
 //
 // Ending an HTTP/1.1 request closes its connection, and the next one costs etcd a TLS handshake. So a request
-// that has been sent goes on when its caller has left. Any thread may call.
+// that has been sent goes on when its caller has left.
+//
+// A stalled member's kernel takes every request, and the member meets those of all processes at once when it
+// returns. So one that has fallen silent gets only swaps, a probe now and then, and one request for each late
+// answer, until it answers in time. Any thread may call.
 #pragma once
 
 #include <atomic>
@@ -19,7 +23,7 @@
 namespace ccr::directory {
 
 // Each has its own bound at each member, so none waits for another's answers. The earlier dials first.
-enum class Traffic : uint8_t { kLease, kSwap, kLookup, kRoutineRead, kOther };
+enum class Traffic : uint8_t { kLease, kSwap, kLookup, kWriteTest, kRoutineRead, kOther };
 
 class ConnectionPool {
  public:
@@ -60,6 +64,7 @@ class ConnectionPool {
     bool is_repeat = false;  // its call has another try under way at this member
     bool dials = false;
     bool is_sent = false;
+    bool is_probe = false;
     Time started{};
   };
   struct Member {
@@ -67,7 +72,10 @@ class ConnectionPool {
     uint64_t unreported_connections = 0;
     Backoff unfinished_dials;
     Backoff failed_dials;
-    Time rests_until{};  // after a handshake
+    Time rests_until{};                      // after a handshake
+    std::optional<Time> unanswered_since{};  // the first request after its last timely answer
+    size_t late_answers = 0;                 // that no request has followed yet
+    std::map<Traffic, Time> next_probes{};   // each also holds back all less urgent traffic
     std::map<Traffic, Backoff> replacements{};
     std::map<Traffic, size_t> under_way{};
   };
@@ -78,6 +86,7 @@ class ConnectionPool {
   Time review_unsent(Time now);
   void note_sent(Request& request, Time now);
   Time start_waiting(Time now);
+  Time next_probe(const Request& request, Time now) const;
   Time make_room_for(const Request& request, Time now);
   void send(Request request, Time now);
   void finish(HttpReply reply, Time now);

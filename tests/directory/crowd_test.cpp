@@ -135,6 +135,25 @@ TEST_F(EtcdCrowd, CostsAStalledEtcdFewDialsAndCalls) {
   EXPECT_LE(tap.count("POST "), 200 + 25 * seconds);
 }
 
+// Bug 360. A member meets all of these at once when it returns, from each of a thousand hosts.
+TEST_F(EtcdCrowd, LeavesASilentMemberAboutOneRequestASecond) {
+  must(tapped->etcd().grant_lease(1, 600s));
+  const std::vector<std::function<bool()>> calls{
+      [&] { return tapped->etcd().renew_lease(1).has_value(); },
+      [&] { return tapped->etcd().read_as_write({}, directory::Urgency::kFailover).has_value(); },
+      [&] { return tapped->lookup("w0", 1).has_value(); }, [&] { return tapped->hosts().has_value(); }};
+  const auto call_all = [&] { together(calls.size(), [&](size_t index) { EXPECT_FALSE(calls[index]()); }); };
+  tap.swallowed = "POST";
+  call_all();
+  const Time start = Clock::now();
+  const size_t before = tap.count("POST ");
+  call_all();
+  EXPECT_LE(tap.count("POST ") - before, 3 * (2 + 1.5 * to_seconds(Clock::now() - start)));
+  fmt::print("{} and {} requests\n", before, tap.count("POST ") - before);
+  tap.swallowed = nullptr;
+  for (const auto& call : calls) EXPECT_TRUE(eventually(call));
+}
+
 TEST_F(EtcdCrowd, BacksOffFromAnEtcdThatHangsUp) {
   const double seconds = outlast(Tap::Mode::kHangsUp);
   EXPECT_LE(tap.dials, 120 + 25 * seconds);
