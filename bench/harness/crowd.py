@@ -1,10 +1,12 @@
 """Many hosts and small stores on one machine. Each process has a loopback address of its own."""
 
 import os
+import re
 import shutil
 import time
 from collections.abc import Iterable, Mapping
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 from pathlib import Path
 
 from harness.control import Control
@@ -16,7 +18,6 @@ from harness.usage import children
 ETCD_PORT = 6000
 HOST_PORT = 7000
 FIRST_PORT = 9000
-GATEWAYS_PER_RACK = 2
 
 
 def cpu_seconds(pid: int) -> float:
@@ -28,7 +29,15 @@ class Crowd:
     """Hosts and workloads are dealt out to the racks like cards, by their numbers."""
 
     def __init__(
-        self, scope: ExitStack, binaries: Path, data: Path, logs: Path, hosts: int, racks: int, tls: bool
+        self,
+        scope: ExitStack,
+        binaries: Path,
+        data: Path,
+        logs: Path,
+        hosts: int,
+        racks: int,
+        tls: bool,
+        gateways_per_rack: int = 2,
     ) -> None:
         self._scope, self._binaries, self._logs, self._racks = scope, binaries, logs, racks
         self._data = data
@@ -40,7 +49,7 @@ class Crowd:
         self.control = Control(program(binaries, "ccr"), urls, secret)
         self.gateways = [
             self._start("gateway", index, f"--bind={self._address(1, index)}")
-            for index in range(racks * GATEWAYS_PER_RACK)
+            for index in range(racks * gateways_per_rack)
         ]
         self.hosts = [
             self._start(
@@ -71,7 +80,7 @@ class Crowd:
     def address_of(self, number: int) -> tuple[str, int]:
         """Of that workload, at one of its rack's gateways."""
         rack = number % len(self.hosts) % self._racks
-        turn = number // self._racks % GATEWAYS_PER_RACK
+        turn = number // self._racks % (len(self.gateways) // self._racks)
         return self._address(1, rack + turn * self._racks), FIRST_PORT + number
 
     def cpu_seconds(self) -> dict[str, float]:
@@ -81,6 +90,21 @@ class Crowd:
             kind: sum(cpu_seconds(pid) for one in processes for pid in [one.pid, *children(one.pid)])
             for kind, processes in kinds.items()
         }
+
+    def count_threads(self) -> int:
+        """Of the hosts, the gateways and the guests."""
+        daemons = [one.pid for one in self.hosts + self.gateways]
+        return sum(len(os.listdir(f"/proc/{pid}/task")) + len(children(pid)) for pid in daemons)
+
+    def count_etcd_calls(self) -> float:
+        """So far, or 0 with TLS."""
+        calls = 0.0
+        for address in re.findall(r"http://([^,]+)", self.control.etcd):
+            with closing(HTTPConnection(address, timeout=10)) as link:
+                link.request("GET", "/metrics")
+                page = link.getresponse().read().decode()
+            calls += sum(map(float, re.findall(r"^grpc_server_started_total{.*} (\S+)$", page, re.MULTILINE)))
+        return calls
 
     def wipe(self, host: Process) -> None:
         """Kills it, and empties its disk."""

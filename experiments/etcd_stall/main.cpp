@@ -59,13 +59,16 @@ struct Host {
       }
     });
   }
-  bool is_in_touch() { return !contact.is_lost(Clock::now()) && registration->alive() && troubled == 0; }
+  bool is_in_touch() {
+    contact.keep_testing(Clock::now());
+    return !contact.is_lost(Clock::now()) && registration->alive() && troubled == 0;
+  }
 
   std::unique_ptr<directory::Directory> directory;
   std::unique_ptr<directory::Registration> registration;
-  directory::Contact contact;
+  directory::Contact contact{*directory, [this](const auto& work) { prober = std::jthread(work); }};
   std::atomic<int> troubled = 0;
-  std::jthread prober{[this](const std::stop_token& stop) { contact.run(*directory, stop); }};
+  std::jthread prober;
   std::vector<std::jthread> threads;
 };
 

@@ -63,8 +63,6 @@ class DaemonCommand : public ClusterCommand {
 
   Result<> run_on(const Cluster& cluster) final {
     CCR_TRY(queue_log());
-    const std::jthread secret_follower =
-        CCR_TRY(start_thread([&](const std::stop_token& stop) { cluster.security.follow_file(stop); }));
     Result<> served = serve(cluster);
     drain_log(1s);
     return served || served.error().code != ECANCELED ? served : Result<>();
@@ -175,6 +173,8 @@ class GatewayCommand : public DaemonCommand {
     options_.on_started = on_started();
     for (const std::string& text : proxies_)
       options_.proxy_from.push_back(CCR_TRY(gateway::Network::parse(text)));
+    const std::jthread secret_follower =
+        CCR_TRY(start_thread([&](const std::stop_token& stop) { cluster.security.follow_file(stop); }));
     return gateway::run(options_, *cluster.directory, cluster.security, cluster.stop);
   }
 

@@ -107,11 +107,11 @@ Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& req
   if (name == "keep_log") return as_json(keep_log(link, handler, workload(), request.at("next_offset")));
   if (name == "program") return as_json(give_program(link, handler, request.at("hash")));
   if (name == "guest_file") return as_json(give_guest_file(link, handler, workload(), request.at("path")));
-  const Pulse pulse(link);
-  CCR_TRY(pulse.started());
-  if (name == "report") {
+  if (name == "report") {  // it is never worth waiting long for
     return as_json(handler.report(request.at("workload").get<std::optional<protocol::WorkloadId>>()));
   }
+  const Pulse pulse(link);
+  CCR_TRY(pulse.started());
   if (name == "refresh") return as_json(handler.refresh(workload()));
   if (name == "logs") return as_json(handler.logs(workload(), request.at("offset")));
   if (name == "salvage") return as_json(handler.salvage(request.at("copy"), request.at("keep")));

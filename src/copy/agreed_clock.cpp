@@ -26,7 +26,10 @@ Duration wall_time() { return std::chrono::system_clock::now().time_since_epoch(
 
 AgreedClock::AgreedClock(directory::Directory& directory, const net::Datagrams& datagrams,
                          std::string address)
-    : directory_(directory), datagrams_(datagrams), address_(std::move(address)) {}
+    : directory_(directory),
+      datagrams_(datagrams),
+      address_(std::move(address)),
+      list_interval_(kFirstListInterval) {}
 
 std::optional<Duration> AgreedClock::held() const {
   return is_agreed_ ? std::optional(offset()) : std::nullopt;
@@ -36,20 +39,16 @@ Duration AgreedClock::now() const {
   return is_agreed_ ? offset() + Clock::now().time_since_epoch() : wall_time();
 }
 
-void AgreedClock::run(const std::stop_token& stop) {
-  Duration list_interval = kFirstListInterval;
-  Time next_list{};
-  for (bool lists = true; !stop.stop_requested();) {
-    hold_round(lists, stop);
-    if (lists) {
-      next_list = Clock::now() + list_interval;
-      list_interval = std::min(2 * list_interval, kLastListInterval);
-    }
-    std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, stop, kRoundInterval, [this] { return has_news_; });
-    if (!wants_peers_) list_interval = kFirstListInterval;
-    lists = wants_peers_ && Clock::now() >= next_list;
-  }
+void AgreedClock::step(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  if (!wants_peers_) list_interval_ = kFirstListInterval;
+  const bool lists = wants_peers_ && Clock::now() >= next_list_;
+  lock.unlock();
+  hold_round(lists, stop);
+  next_round_ = Clock::now() + kRoundInterval;
+  if (!lists) return;
+  next_list_ = Clock::now() + list_interval_;
+  list_interval_ = std::min(2 * list_interval_, kLastListInterval);
 }
 
 void AgreedClock::settle(const std::stop_token& stop) {

@@ -19,7 +19,8 @@ class AgreedClock {
   // `address` is this host's, as others reach it.
   AgreedClock(directory::Directory& directory, const net::Datagrams& datagrams, std::string address);
 
-  void run(const std::stop_token& stop);
+  bool is_due() const { return has_news_ || Clock::now() >= next_round_.load(); }
+  void step(const std::stop_token& stop);  // holds a round, and blocks; one thread at a time
   void on_datagram(ByteView datagram);
 
   Duration offset() const { return offset_.load(std::memory_order_relaxed); }  // for channel::GuestOptions
@@ -42,6 +43,10 @@ class AgreedClock {
   std::atomic<Duration> offset_ = channel::kUnknownOffset;
   std::atomic<bool> is_agreed_ = false;  // some other host's clock has had a part in it
   std::atomic<bool> has_compared_three_ = false;
+  std::atomic<bool> has_news_ = false;  // a reason for a round before its time
+  std::atomic<Time> next_round_{};
+  Duration list_interval_;  // these two are those of step()
+  Time next_list_{};
 
   std::mutex round_mutex_;  // one round at a time; it is taken first, and guards the next field
   enum class Health { kRight, kWrong, kAlone } health_ = Health::kRight;
@@ -50,8 +55,7 @@ class AgreedClock {
   std::condition_variable_any changed_;
   std::vector<std::string> peers_;  // whom it asks, the most promising first
   bool wants_peers_ = true;
-  bool has_news_ = false;  // a reason for a round before its time
-  uint64_t round_ = 0;     // 0 between rounds
+  uint64_t round_ = 0;  // 0 between rounds
   Time asked_;
   std::map<std::string, ClockAnswer> answers_;  // by sender
 };

@@ -13,6 +13,7 @@
 #include "copy/state_clock.h"
 #include "copy/transfers.h"
 #include "copy/wait_watch.h"
+#include "directory/routine.h"
 #include "peers/peers.h"
 #include "witness/bridge_log.h"
 
@@ -208,6 +209,7 @@ class Copy final : private protocol::Environment {
   Stalls stalls_;
   std::vector<net::Task> awaiting_round_;
   std::shared_ptr<void> rest_;
+  directory::Routine lookups_{services_.directory.etcd(), protocol::kLookupInterval};
 };
 
 template <typename Work, typename Then>

@@ -33,6 +33,8 @@ protocol::Readiness Copy::readiness() {
   if (disk_ != nullptr && is_disk_full(now)) return kDiskFull;
   if (storage_->is_far_behind()) return kBehind;
   if (flow_.is_slow()) return kSlowLink;
+  // Otherwise the primary's host asks for a test before it reports.
+  if (!lacks_guest && !node_->record().has_notaries()) services_.etcd_contact.keep_testing(now);
   if (!lacks_guest && services_.etcd_contact.is_lost(now)) return kNoEtcd;
   return lacks_guest ? kNoGuest : kReady;
 }

@@ -34,6 +34,7 @@ void Copy::ask_etcd(std::function<Result<protocol::Lookup>()> request) {
 }
 
 void Copy::lookup() {
+  lookups_.begin(Clock::now());
   ask_etcd([&directory = services_.directory, name = spec_.name, id = spec_.id] {
     return directory.lookup_if_writable(name, id);
   });

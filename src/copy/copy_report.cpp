@@ -89,6 +89,7 @@ std::weak_ptr<void> Copy::rest() {
 
 void Copy::tend_rest(Time now) {
   if (!node_->rests()) rest_.reset();
+  node_->put_off_polls(node_->rests() && lookups_.is_put_off(now));
   if (awaiting_round_.empty() || (primary() != nullptr && primary()->presumed_status(now))) return;
   for (const net::Task& task : std::exchange(awaiting_round_, {})) task();
 }

@@ -5,9 +5,8 @@
 
 #include <atomic>
 #include <optional>
-#include <utility>
 
-#include "base/stop.h"
+#include "base/time.h"
 
 namespace ccr::copy {
 
@@ -15,22 +14,14 @@ class HostStops {
  public:
   bool keeps_stopping(Time now) const { return now < until_.load(); }
 
-  // A thread that does nothing else has just run, and last did at `before`.
+  // A thread that never blocks has just run, and last did at `before`.
   void on_run(Time before, Time now) {
     if (now - before < kLongStop) return;
     if (last_ && before - *last_ < kRememberFor) until_ = now + kRememberFor;
     last_ = now;
   }
 
-  void run(const std::stop_token& stop) {
-    for (Time now = Clock::now(); sleep_unless_stopped(kInterval, stop);) {
-      const Time before = std::exchange(now, Clock::now());
-      on_run(before, now);
-    }
-  }
-
  private:
-  static constexpr Duration kInterval = 50ms;
   static constexpr Duration kLongStop = 350ms;  // a failover outlasts two shorter ones within its second
   static constexpr Duration kRememberFor = 3s;
 

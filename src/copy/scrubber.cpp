@@ -13,8 +13,8 @@ namespace {
 
 using Part = witness::ScrubCursor::Part;
 
-constexpr size_t kLeastCost = 16 * kKiB;  // of one request
-constexpr Duration kIdleInterval = 1s;
+constexpr size_t kLeastCost = 16 * kKiB;      // of one request
+constexpr Duration kRestForEachTask = 200ms;  // so that hundreds of small copies cost what eight do
 constexpr int kMostSlowdown = 4;
 constexpr int kRestPerWork = 9;
 constexpr Duration kLongestCycle = 30min;  // unless a pass itself takes longer
@@ -64,10 +64,11 @@ std::shared_ptr<StoreHealth> Scrubber::watch(const std::shared_ptr<witness::Stor
   const std::lock_guard lock(mutex_);
   for (const Part part : {Part::kManifestAndRecord, Part::kImage, Part::kLog})
     new_tasks_.push_back({health, {part}, Clock::now() + kScrubRest});
+  due_ = std::min(due_.load(), new_tasks_.back().due);
   return health;
 }
 
-void Scrubber::advance(Task& task, const std::stop_token& stop) {
+void Scrubber::advance(Task& task, const std::stop_token& stop) const {
   std::shared_ptr<witness::Store> store;
   if (const auto health = task.health.lock(); health && health->damage() == nullptr) store = health->store();
   if (!store) return task.health.reset();
@@ -78,25 +79,22 @@ void Scrubber::advance(Task& task, const std::stop_token& stop) {
   if (const auto health = task.health.lock(); health && !checked) health->report(checked.error());
   const Time now = Clock::now();
   if (!checked) task.due = now + kScrubRest;
-  if (task.cursor.finished)
-    task = {task.health, {task.cursor.part}, now + rest_after_scrub(now - task.began)};
+  if (!task.cursor.finished) return;
+  const Duration rest = std::max(rest_after_scrub(now - task.began), kRestForEachTask * std::ssize(tasks_));
+  task = {task.health, {task.cursor.part}, now + rest};
 }
 
 void Scrubber::run(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "scrub");
   lower_priority();
-  std::list<Task> tasks;
-  for (Time due = Clock::now(); sleep_unless_stopped(due - Clock::now(), stop);) {
-    {
-      const std::lock_guard lock(mutex_);
-      tasks.splice(tasks.end(), new_tasks_);
-    }
-    due = Clock::now() + kIdleInterval;
-    for (Task& task : tasks) {
+  while (is_due() && !stop.stop_requested()) {
+    for (Task& task : tasks_) {
       if (task.due <= Clock::now()) advance(task, stop);
-      due = std::min(due, task.due);
     }
-    tasks.remove_if([](const Task& task) { return task.health.expired(); });
+    const std::lock_guard lock(mutex_);
+    tasks_.splice(tasks_.end(), new_tasks_);
+    tasks_.remove_if([](const Task& task) { return task.health.expired(); });
+    due_ = tasks_.empty() ? Time::max() : std::ranges::min_element(tasks_, {}, &Task::due)->due;
   }
 }
 

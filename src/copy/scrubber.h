@@ -35,7 +35,9 @@ class StoreHealth {
 class Scrubber {
  public:
   std::shared_ptr<StoreHealth> watch(const std::shared_ptr<witness::Store>& store);
-  void run(const std::stop_token& stop);
+  bool is_due() const { return Clock::now() >= due_.load(); }
+  void run(
+      const std::stop_token& stop);  // while it is due, on one thread at a time, whose priority it lowers
 
  private:
   // Tasks take turns by the slice, so that a large image or a long log delays no small one for long.
@@ -45,10 +47,12 @@ class Scrubber {
     Time due;
     Time began = due;  // the pass
   };
-  static void advance(Task& task, const std::stop_token& stop);
+  void advance(Task& task, const std::stop_token& stop) const;
 
+  std::list<Task> tasks_;  // those of run()
   std::mutex mutex_;
   std::list<Task> new_tasks_;
+  std::atomic<Time> due_ = Time::max();
 };
 
 }  // namespace ccr::copy

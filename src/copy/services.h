@@ -56,7 +56,10 @@ struct Services {
   peers::Beats beats{security};
   notary::Client notaries{directory, security};
   peers::LocalNetwork local_network{};
-  directory::Contact etcd_contact{};
+  directory::Contact etcd_contact{directory, [this](const directory::Contact::Work& work) {
+                                    workers.start([this, work] { work(workers.stop_token()); },
+                                                  Workers::Thread::kReused);
+                                  }};
   HostStops stops{};
   RepairTurns repair_turns{};
   protocol::LateArrivals late_arrivals{};

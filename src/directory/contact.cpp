@@ -12,26 +12,49 @@ namespace {
 // Together they stay under a second.
 constexpr Duration kInterval = 200ms;
 constexpr Duration kLostAfter = 650ms;
-constexpr Duration kWantedFor = 2s;  // a standby that rests asks only once in a round
+constexpr Duration kQuick = 250ms;  // a failover waits for a read and a swap
+constexpr size_t kMaxWaiting = 4096;
 
 }  // namespace
 
-bool Contact::is_lost(Time now) {
-  if (!wanted_) wanted_ = true;  // each acknowledgement asks, and a store would be felt on every core
-  return now - kLostAfter >= unanswered_since_.load();
+bool Contact::is_lost(Time now) const { return now - kLostAfter >= failing_since_.load(); }
+
+void Contact::keep_testing(Time now) {
+  if (now >= next_test_.load()) test([] {});
 }
 
-void Contact::run(Directory& directory, const std::stop_token& stop) {
-  for (Time wanted_until{}; sleep_unless_stopped(kInterval, stop);) {
-    if (wanted_.exchange(false)) wanted_until = Clock::now() + kWantedFor;
-    const bool is_failing = unanswered_since_.load() != Time::max();
-    if (Clock::now() >= wanted_until && !is_failing) continue;
-    if (!is_failing) unanswered_since_ = Clock::now();
-    if (!directory.etcd().read_if_writable({txn::get(keys::kProbe)}, Urgency::kFailover)) continue;
-    if (directory.etcd().has_slow_writes()) continue;
-    const Duration gap = Clock::now() - unanswered_since_.exchange(Time::max());
-    if (gap >= kLostAfter) spdlog::info("etcd was of no use for {} ms", gap / 1ms);
+void Contact::test(std::function<void()> on_passed) {
+  std::unique_lock lock(mutex_);
+  const Time next = next_test_;
+  if (next != Time::max() && Clock::now() < next) {
+    lock.unlock();
+    return on_passed();
   }
+  if (waiting_.size() == kMaxWaiting) waiting_.pop_front();
+  waiting_.push_back(std::move(on_passed));
+  next_test_ = Time::max();
+  if (next != Time::max()) start_(std::bind_front(&Contact::run, this));
+}
+
+void Contact::run(const std::stop_token& stop) {
+  Etcd& etcd = directory_.etcd();
+  failing_since_ = Clock::now();
+  for (Time due{}; sleep_unless_stopped(due - Clock::now(), stop);) {
+    const Time began = Clock::now();
+    const bool works = etcd.read_if_writable({txn::get(keys::kProbe)}, Urgency::kFailover).has_value();
+    if (works && !etcd.has_slow_writes() && Clock::now() - began < kQuick) return pass(began);
+    due = began + kInterval;
+  }
+}
+
+void Contact::pass(Time began) {
+  const Duration gap = Clock::now() - failing_since_.exchange(Time::max());
+  if (gap >= kLostAfter) spdlog::info("etcd was of no use for {} ms", gap / 1ms);
+  std::unique_lock lock(mutex_);
+  next_test_ = began + kInterval;
+  const auto waiting = std::exchange(waiting_, {});
+  lock.unlock();
+  for (const auto& on_passed : waiting) on_passed();
 }
 
 }  // namespace ccr::directory

@@ -1,9 +1,11 @@
-// Whether etcd would answer a takeover in time. One thread reads from it several times a second for all of a
-// host's standbys, and rests while there are none. Any thread may call.
+// Whether etcd would answer a takeover on this host in time. A test costs etcd up to 3 ms, so one is made
+// only when somebody needs to know. It is then repeated until it passes. Any thread may call, and no call
+// blocks.
 #pragma once
 
 #include <atomic>
-#include <stop_token>
+#include <deque>
+#include <mutex>
 
 #include "directory/directory.h"
 
@@ -11,12 +13,27 @@ namespace ccr::directory {
 
 class Contact {
  public:
-  bool is_lost(Time now);  // does not block; the test goes on while somebody asks
-  void run(Directory& directory, const std::stop_token& stop);
+  using Work = std::function<void(const std::stop_token&)>;
+
+  // `start` runs work on another thread, which must end before this does.
+  Contact(Directory& directory, std::function<void(Work)> start)
+      : directory_(directory), start_(std::move(start)) {}
+
+  // Calls back once a test has passed that began about now, or later. The callback must not block.
+  void test(std::function<void()> on_passed);
+  void keep_testing(Time now);  // for a caller that comes often, and goes by is_lost
+  bool is_lost(Time now) const;
 
  private:
-  std::atomic<bool> wanted_ = false;
-  std::atomic<Time> unanswered_since_ = Time::max();
+  void run(const std::stop_token& stop);
+  void pass(Time began);
+
+  Directory& directory_;
+  const std::function<void(Work)> start_;
+  std::atomic<Time> failing_since_ = Time::max();  // the first of the tests under way began
+  std::atomic<Time> next_test_{};                  // never, while one is under way
+  std::mutex mutex_;
+  std::deque<std::function<void()>> waiting_;
 };
 
 }  // namespace ccr::directory

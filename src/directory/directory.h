@@ -11,9 +11,10 @@
 // deletes the expired ones. A day whose counts under `event-index` and `events` differ is read from `events`.
 //
 // A daemon renews its lease every 1.5 s, and checks its entry every 10 s. A host never watches: it looks up
-// its copies' records every 3 s, or every second while their peers are silent. While it has a standby, it
-// reads `probe` every 200 ms. A gateway watches the records, and reads `changed` every 200 ms, or every 20 ms
-// while clients wait; it fetches all records once a minute, and its draining mark every second.
+// its copies' records every 3 s, or every second while their peers are silent. It reads `probe` when a report
+// depends on a standby of its. A gateway watches the records, and reads `changed` every 200 ms, or every
+// 20 ms while clients wait; it fetches all records once a minute, and its draining mark every second. In a
+// large fleet, Etcd::stretch lengthens the intervals of whoever is idle.
 // Look-ups and swaps are repeated at the next member after 50 ms, or later if etcd has been slow, and other
 // requests after 300 ms.
 #pragma once

@@ -22,6 +22,8 @@ constexpr Duration kShortestPatience = 50ms;
 constexpr Duration kLongestPatience = 300ms;
 constexpr Backoff::Pace kAfterRound{25ms, kLongestPatience, 8};  // in which every member failed
 constexpr Duration kGatherEachEventFor = 10ms;
+constexpr int64_t kSmallFleet = 50;  // hosts and workloads together
+constexpr int64_t kMostStretch = 60;
 constexpr size_t kMaxPemSize = 4 * kMiB;
 
 Result<std::string> normal_endpoint(const std::string& text) {
@@ -75,6 +77,8 @@ Traffic traffic_of(Urgency urgency) {
   return urgency == Urgency::kFailover ? Traffic::kSwap : Traffic::kOther;
 }
 
+std::vector<Json> probe_write() { return std::vector<Json>(1, txn::put(keys::kProbe, "")); }
+
 Json lease_request(int64_t id) { return {{"ID", std::to_string(id)}}; }
 
 }  // namespace
@@ -123,7 +127,7 @@ std::string Etcd::url(size_t member, std::string_view method) const {
 }
 
 Result<Json> Etcd::call(std::string_view method, const Json& request, Urgency urgency) {
-  return race(method, request, traffic_of(urgency));
+  return race(method, request, urgency == Urgency::kFailover ? Traffic::kLookup : traffic_of(urgency));
 }
 
 Result<Json> Etcd::race(std::string_view method, const Json& request, Traffic traffic) {
@@ -260,6 +264,7 @@ Result<TxnResult> Etcd::route(const Txn& transaction, Urgency urgency) {
     if (txn::only_reads(transaction)) return lookups_.commit(transaction);
     if (const std::optional<std::string> key = txn::swapped_key(transaction))
       return swaps_.commit(transaction, *key);
+    if (transaction.then == probe_write()) return send_alone(transaction, Traffic::kWriteTest);
   } else if (urgency == Urgency::kRoutine) {
     if (txn::only_reads(transaction)) return routine_reads_.commit(transaction);
     if (txn::only_adds_events(transaction)) return events_.commit(transaction);
@@ -326,7 +331,7 @@ Result<> Etcd::revoke_lease(int64_t id) {
 // etcd sorts and charges a transaction by both of its branches, whichever runs.
 Result<TxnResult> Etcd::read_as_write(std::vector<Json> gets, Urgency urgency) {
   Result<TxnResult> result =
-      commit({{txn::value_below(keys::kProbe, "")}, {txn::put(keys::kProbe, "")}, std::move(gets)}, urgency);
+      commit({{txn::value_below(keys::kProbe, "")}, probe_write(), std::move(gets)}, urgency);
   if (result && result->succeeded) return fail("etcd took a condition that cannot hold for true");
   if (result || is_unanswered(result.error())) return result;
   Error error = result.error();
@@ -351,6 +356,17 @@ Result<TxnResult> Etcd::prove_writes(std::vector<Json> gets, Urgency urgency) {
   Result<TxnResult> result = read_as_write(std::move(gets), urgency);
   proof_.report(result ? Result<>() : tl::unexpected(result.error()), Clock::now());
   return result;
+}
+
+Result<> Etcd::count_fleet() {
+  const TxnResult counted = CCR_TRY(
+      read({txn::count_prefix(keys::kHosts), txn::count_prefix(keys::kWorkloads)}, Urgency::kListing));
+  fleet_size_ = counted.ranges[0].count + counted.ranges[1].count;
+  return {};
+}
+
+Duration Etcd::stretch(Duration usual) const {
+  return usual * std::clamp(fleet_size_.load(), kSmallFleet, kMostStretch * kSmallFleet) / kSmallFleet;
 }
 
 void Etcd::audit() {

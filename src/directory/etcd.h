@@ -56,6 +56,11 @@ class Etcd {
   // For a daemon, now and then: logs strays, looks for a restore, and tries a write if none was tried lately.
   void audit();
 
+  // The interval of a check that every host or workload makes. It grows with the fleet as last counted, so
+  // that all of them together cost etcd what those of one rack do.
+  Duration stretch(Duration usual) const;
+  Result<> count_fleet();
+
   const Config& config() const { return config_; }
   uint64_t connections_opened() const { return pool_->connections_opened(); }  // none outlasts a restore
   size_t preferred_member() const { return preferred_; }                       // the last to answer
@@ -81,6 +86,7 @@ class Etcd {
   const Config config_;
   std::atomic<size_t> preferred_;
   std::atomic<Duration> usual_latency_{};
+  std::atomic<int64_t> fleet_size_ = 0;
   const std::unique_ptr<ConnectionPool> pool_;
   std::atomic<uint64_t> checked_connections_ = 0;  // the count before the last look for a restore
   WriteProof proof_;

@@ -112,9 +112,9 @@ class Follower {
 
  private:
   Result<> advance(const std::function<bool()>& is_urgent) {
-    for (Time now = Clock::now(); now < checked_at_ + kCheckInterval; now = Clock::now()) {
+    for (Time now = Clock::now(); now < checked_at_ + etcd_.stretch(kCheckInterval); now = Clock::now()) {
       const Time earliest = checked_at_ + kUrgentCheckInterval;
-      if (now >= earliest && is_urgent && is_urgent()) break;
+      if (now >= earliest && is_urgent()) break;
       if (listen(now < earliest ? earliest : now + kUrgentCheckInterval)) return {};
     }
     CCR_TRY(check());
@@ -181,7 +181,7 @@ class Follower {
     if (after_revision == 0) {
       view_.keep_only(records);
       view_.ask_again_about_vanished();
-      next_full_read_ = Clock::now() + kFullReadInterval;
+      next_full_read_ = Clock::now() + etcd_.stretch(kFullReadInterval);
     }
     for (const KeyValue& entry : records.entries) view_.put(entry);
     known_through_ = result.revision;
@@ -210,7 +210,8 @@ void Directory::follow_workloads(const std::function<void(const WorkloadChanges&
   Backoff failures(kAfterFailure);
   bool first = true;
   while (!stop.stop_requested()) {
-    const Result<WorkloadChanges> changes = follower.poll(is_urgent);
+    const Result<WorkloadChanges> changes =
+        follower.poll([&] { return stop.stop_requested() || (is_urgent && is_urgent()); });
     if (!changes) {
       if (!failures.has_begun()) spdlog::warn("{}", changes.error().message);
       failures.pause(stop);

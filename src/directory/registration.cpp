@@ -12,6 +12,7 @@
 #include "directory/etcd.h"
 #include "directory/keys.h"
 #include "directory/outwait.h"
+#include "directory/routine.h"
 
 namespace ccr::directory {
 namespace {
@@ -19,6 +20,8 @@ namespace {
 constexpr std::chrono::seconds kLeaseLife = 5s;
 constexpr Duration kLongestLeftOver = kLeaseLife + 2s;  // etcd extends leases when it starts
 constexpr Duration kRenewalInterval = 1500ms;
+constexpr Duration kLongestRenewalInterval = 2500ms;
+constexpr Duration kRenewalSlot = 250ms;
 constexpr Duration kAuditInterval = 10s;  // of the entry itself, which a restored etcd may have lost
 constexpr Backoff::Pace kRetries{100ms, 400ms, 2};
 constexpr Duration kWriteSpacing = 20ms;  // gathers a burst of changes into one write
@@ -27,6 +30,13 @@ constexpr Duration kWriteSpacing = 20ms;  // gathers a burst of changes into one
 uint64_t round_use(uint64_t used, uint64_t capacity) {
   const uint64_t step = std::bit_floor(std::max<uint64_t>(capacity / 50, 1));
   return capacity == 0 ? 0 : used / step * step;
+}
+
+// Most of a call's cost to etcd is that of waking, which calls that come together share. So every daemon
+// renews at a multiple of a slot on its wall clock.
+Time nearest_slot(Time time) {
+  const Duration wall = std::chrono::system_clock::now().time_since_epoch() + (time - Clock::now());
+  return time + kRenewalSlot / 2 - (wall + kRenewalSlot / 2) % kRenewalSlot;
 }
 
 std::string published(HostInfo host) {
@@ -119,16 +129,19 @@ class Registration::Keeper {
 
   Result<> keep(const std::string& value) {
     const Time now = Clock::now();
-    const bool doubtful = !alive_ || now >= next_audit_;
+    const bool doubtful = !alive_ || audits_.is_due(now) || (is_displaced_ && now >= next_renewal_);
+    if (audits_.is_due(now)) {
+      CCR_TRY(etcd_.count_fleet());
+      audits_.begin(now);
+    }
     if (doubtful) etcd_.audit();
     if (doubtful || now >= next_renewal_) {
       CCR_TRY(renew());
-      next_renewal_ = now + kRenewalInterval;
+      next_renewal_ = nearest_slot(now + std::min(etcd_.stretch(kRenewalInterval), kLongestRenewalInterval));
     }
     if (doubtful || value != written_) {
       CCR_TRY(publish(value));
       written_ = value;
-      if (doubtful) next_audit_ = now + (is_displaced_ ? kRenewalInterval : kAuditInterval);
     }
     return etcd_.check_writes();
   }
@@ -217,7 +230,7 @@ class Registration::Keeper {
   std::string written_;
   bool owner_has_this_address_ = false;
   Time next_renewal_{};
-  Time next_audit_{};
+  Routine audits_{etcd_, kAuditInterval};
   std::jthread thread_;
 };
 

@@ -23,6 +23,11 @@ Json prefix_range(std::string_view prefix) {
   return range_between(prefix, end);
 }
 
+Json counting(Json get) {
+  get["request_range"]["count_only"] = true;
+  return get;
+}
+
 Json compare_value(std::string_view key, const char* result, std::string_view value) {
   return {{"key", to_base64(key)}, {"target", "VALUE"}, {"result", result}, {"value", to_base64(value)}};
 }
@@ -77,11 +82,9 @@ Json get_between(std::string_view first, std::string_view end) {
   return {{"request_range", range_between(first, end)}};
 }
 
-Json count_between(std::string_view first, std::string_view end) {
-  Json request = get_between(first, end);
-  request["request_range"]["count_only"] = true;
-  return request;
-}
+Json count_between(std::string_view first, std::string_view end) { return counting(get_between(first, end)); }
+
+Json count_prefix(std::string_view prefix) { return counting(get_prefix(prefix)); }
 
 Json put(std::string_view key, std::string_view value, int64_t lease) {
   return {{"request_put",

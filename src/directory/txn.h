@@ -55,6 +55,7 @@ Json get(std::string_view key);
 Json get_prefix(std::string_view prefix, int64_t after_revision = 0);
 Json get_between(std::string_view first, std::string_view end);
 Json count_between(std::string_view first, std::string_view end);  // fills in only Range::count
+Json count_prefix(std::string_view prefix);                        // likewise
 Json put(std::string_view key, std::string_view value, int64_t lease = 0);
 Json erase(std::string_view key);
 Json erase_prefix(std::string_view prefix);

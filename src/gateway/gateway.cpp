@@ -9,6 +9,7 @@
 #include "base/heap.h"
 #include "base/stop.h"
 #include "base/thread.h"
+#include "directory/etcd.h"
 #include "directory/outwait.h"
 #include "directory/registration.h"
 #include "gateway/exporter.h"
@@ -22,6 +23,7 @@ namespace {
 constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kCatchUpInterval = 20ms;
 constexpr Duration kMarkInterval = 1s;
+constexpr Duration kLongestMarkInterval = 3s;
 
 Result<std::string> check_bind_address(const std::string& bind) {
   const Fd probe = CCR_TRY(net::resolve({bind, 0}).and_then(net::listen_on));
@@ -169,7 +171,8 @@ class Gateway {
                                   [this] { return wants_recheck_.exchange(false); });
     }));
     mark_follower_ = CCR_TRY(start_thread([this](const std::stop_token& stop) {
-      while (sleep_unless_stopped(kMarkInterval, stop)) {
+      while (sleep_unless_stopped(std::min(directory_.etcd().stretch(kMarkInterval), kLongestMarkInterval),
+                                  stop)) {
         objections_.raise(directory_);
         if (const Result<bool> marked = is_marked())
           loop_.mailbox().post([this, on = *marked] { set_draining(on); });

@@ -5,10 +5,8 @@
 #include <thread>
 
 #include "base/hash.h"
-#include "base/stop.h"
 #include "channel/cpu_names.h"
 #include "control/client.h"
-#include "host/stopgaps.h"
 #include "witness/manifest.h"
 #include "witness/salvage.h"
 
@@ -246,14 +244,6 @@ void take_stock(Services& services, Copies& copies) {
   services.open_copy = std::bind_front(open_copy, std::ref(services), std::ref(copies));
   services.custody.start();
   services.stopgaps.load();
-  services.workers.start([&] { tend_stopgaps(services, copies); });
-  services.workers.start([&] {
-    do {
-      std::vector<protocol::Spec> in_use;
-      for (const CopyRef& copy : copies.list()) in_use.push_back(copy.spec());
-      services.programs.scrub(in_use);
-    } while (sleep_unless_stopped(1s, services.workers.stop_token()));
-  });
 }
 
 // The damaged files stay as they are, so that mending them can still bring everything back.

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/stop.h"
 #include "base/thread.h"
 #include "control/client.h"
 #include "host/services.h"
@@ -17,7 +16,6 @@ namespace {
 using protocol::Lookup;
 using protocol::Record;
 
-constexpr Duration kWatchInterval = 250ms;
 constexpr Duration kLeastRest = 1s;
 constexpr int kRestPerWork = 10;  // checking a large copy again and again takes a tenth of the disk at most
 constexpr Duration kLongestRest = 1min;
@@ -66,7 +64,7 @@ void Custody::start() {
   openers.clear();
   for (const Path& folder : find_folders(services_.bridges_folder(), true))
     services_.workers.start([this, folder] { reopen(folder); });
-  services_.workers.start([this] { watch(); });
+  next_search_ = Clock::now() + kLeastRest;
 }
 
 bool Custody::reopen(const Path& folder, const std::optional<Error>& failure) {
@@ -224,28 +222,23 @@ std::vector<Path> Custody::find_folders(const Path& parent, bool at_start) {
 }
 
 void Custody::watch() {
-  std::vector<Path> sighted;  // once is not enough: its copy may be about to retire it
-  for (Time next_search = Clock::now() + kLeastRest;
-       sleep_unless_stopped(kWatchInterval, services_.workers.stop_token());) {
-    const Time now = Clock::now();
-    std::vector<Path> found;
-    if (now >= next_search) {
-      next_search = now + kLeastRest;
-      const std::vector<Path> before =
-          std::exchange(sighted, find_folders(services_.witness_folder(), false));
-      std::ranges::move(find_folders(services_.bridges_folder(), false), std::back_inserter(sighted));
-      std::ranges::sort(sighted);
-      std::ranges::set_intersection(before, sighted, std::back_inserter(found));
-      remove_unused_programs();
-    }
-    const std::lock_guard lock(mutex_);
-    for (const Path& folder : found) {
-      if (!wards_.contains(folder)) services_.workers.start([this, folder] { reopen(folder); });
-    }
-    for (auto& [folder, ward] : wards_) {
-      if (now >= ward.next_try && !std::exchange(ward.busy, true))
-        services_.workers.start([this, path = folder] { tend(path); });
-    }
+  const Time now = Clock::now();
+  std::vector<Path> found;
+  if (now >= next_search_) {
+    next_search_ = now + kLeastRest;
+    const std::vector<Path> before = std::exchange(sighted_, find_folders(services_.witness_folder(), false));
+    std::ranges::move(find_folders(services_.bridges_folder(), false), std::back_inserter(sighted_));
+    std::ranges::sort(sighted_);
+    std::ranges::set_intersection(before, sighted_, std::back_inserter(found));
+    remove_unused_programs();
+  }
+  const std::lock_guard lock(mutex_);
+  for (const Path& folder : found) {
+    if (!wards_.contains(folder)) services_.workers.start([this, folder] { reopen(folder); });
+  }
+  for (auto& [folder, ward] : wards_) {
+    if (now >= ward.next_try && !std::exchange(ward.busy, true))
+      services_.workers.start([this, path = folder] { tend(path); });
   }
 }
 

@@ -15,11 +15,13 @@ struct Services;
 
 class Custody {
  public:
+  static constexpr Duration kWatchInterval = 250ms;
+
   explicit Custody(Services& services) : services_(services) {}
 
-  // R8: tries each witness's folder once, and returns. Bridges, further tries and deletions follow on other
-  // threads, until the host stops.
+  // R8: tries each witness's folder once, and returns. Bridges follow on other threads.
   void start();
+  void watch();  // begins further tries and deletions; one thread at a time
 
   // Each takes over a folder whose Store was dropped, and blocks.
   bool reopen(const Path& folder,
@@ -60,11 +62,12 @@ class Custody {
   bool try_to_open(const Path& folder, Ward& ward);
   Result<Verdict> judge(const Path& folder, Ward& ward);
   std::vector<Path> find_folders(const Path& parent, bool at_start);
-  void watch();
   std::optional<std::set<std::string>> programs_of_folders() const;
   void remove_unused_programs();
 
   Services& services_;
+  Time next_search_{};         // these two are those of watch()
+  std::vector<Path> sighted_;  // once is not enough: its copy may be about to retire it
   std::mutex mutex_;
   std::map<Path, Ward> wards_;
 };

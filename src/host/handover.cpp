@@ -20,6 +20,7 @@ namespace {
 constexpr int kVersion = 1;
 constexpr Duration kStepLimit = 5s;
 constexpr Duration kSuccessorsPatience = 1min;  // for all switchovers
+constexpr Duration kListenInterval = 200ms;
 constexpr Duration kRetryAfter = 20ms;
 constexpr size_t kMaxDescriptionSize = kGiB;
 
@@ -81,23 +82,21 @@ Handover::Handover(Services& services, Copies& copies, Requests& requests, Fd li
       requests_(requests),
       listener_(std::move(listener)),
       on_handed_over_(std::move(on_handed_over)),
-      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+      chore_(services.chores.add({kListenInterval, [this](const auto&) { answer(); },
+                                  std::bind_front(&Handover::has_caller, this), Chores::Thread::kOwn})) {}
 
-void Handover::run(const std::stop_token& stop) {
-  const std::stop_callback on_stop(stop, [this] { ::shutdown(listener_.get(), SHUT_RDWR); });
-  while (!stop.stop_requested()) {
-    pollfd waiting{listener_.get(), POLLIN, 0};
-    ::poll(&waiting, 1, -1);
-    Fd socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (!socket) {
-      sleep_unless_stopped(kRetryAfter, stop);
-      continue;
-    }
-    const Result<> served = serve(std::move(socket));
-    if (served) return on_handed_over_();
-    services_.is_leaving = false;
-    spdlog::warn("a new process has not taken over, so this one goes on: {}", served.error().message);
-  }
+bool Handover::has_caller() const {
+  pollfd waiting{listener_.get(), POLLIN, 0};
+  return !services_.is_leaving && ::poll(&waiting, 1, 0) > 0;
+}
+
+void Handover::answer() {
+  Fd socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket) return;
+  const Result<> served = serve(std::move(socket));
+  if (served) return on_handed_over_();
+  services_.is_leaving = false;
+  spdlog::warn("a new process has not taken over, so this one goes on: {}", served.error().message);
 }
 
 // The new process touches no image before it has the data folder, so until the receipt this one may go on.

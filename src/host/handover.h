@@ -16,7 +16,8 @@ class Handover {
            std::function<void()> on_handed_over);
 
  private:
-  void run(const std::stop_token& stop);
+  bool has_caller() const;
+  void answer();
   Result<> serve(Fd socket);
   Result<> check_followers();
   Result<> announce_return();
@@ -28,7 +29,7 @@ class Handover {
   Requests& requests_;
   const Fd listener_;
   const std::function<void()> on_handed_over_;
-  std::jthread thread_;
+  const Chores::Handle chore_;
 };
 
 // The new process's side, before it claims the data folder. On success the images are among `services`' old

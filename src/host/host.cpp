@@ -9,7 +9,6 @@
 #include "archive/feed.h"
 #include "backup/links.h"
 #include "base/heap.h"
-#include "base/stop.h"
 #include "base/thread.h"
 #include "control/client.h"
 #include "control/extension.h"
@@ -20,14 +19,14 @@
 #include "host/exporter.h"
 #include "host/handover.h"
 #include "host/homing.h"
+#include "host/housekeeping.h"
 #include "host/legacy.h"
-#include "host/log_relay.h"
 #include "host/outreach.h"
 #include "host/requests.h"
 #include "host/steal.h"
 #include "host/stopgaps.h"
 #include "metrics/server.h"
-#include "notary/roster.h"
+#include "notary/links.h"
 #include "peers/pulses.h"
 
 namespace ccr::host {
@@ -144,10 +143,10 @@ void route_pulse(Copies& copies, const net::Datagrams& datagrams, const Steal& s
 // A host whose notary cannot write still runs its copies.
 Result<> start_notary(Services& services) {
   services.notary = CCR_TRY(
-      construct<notary::Service>(services.data / "notary", services.options.name, services.address().text()));
+      construct<notary::Service>(services.data / "notary", services.options.name, services.address().text(),
+                                 std::bind_front(&directory::Contact::test, &services.etcd_contact)));
   services.notary_upkeep.emplace(*services.notary, services.directory, services.notaries);
   CCR_TRY(services.notaries.links().start());
-  services.workers.start([&] { services.notaries.roster().run(services.workers.stop_token()); });
   services.notary->await_first_save(kNotaryHeadStart);
   return {};
 }
@@ -159,8 +158,6 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
   services.datagrams = CCR_TRY(net::Datagrams::open(services.options.listen, services.security));
   copy::AgreedClock& clock =
       services.clock.emplace(services.directory, *services.datagrams, requests.describe_host().address);
-  const std::jthread clock_rounds =
-      CCR_TRY(start_thread([&](const std::stop_token& end) { clock.run(end); }));
   Steal steal;
   const std::jthread pulses = CCR_TRY(start_thread([&](const std::stop_token& end) {
     ::pthread_setname_np(::pthread_self(), "pulses");
@@ -170,14 +167,12 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
     };
     services.datagrams->receive(on_datagram, end);
   }));
-  const std::future<void> notes_offered = start_legacy_notes(services);
-  services.workers.start([&] { services.scrubber.run(services.workers.stop_token()); });
-  services.workers.start(
-      [&] { services.etcd_contact.run(services.directory, services.workers.stop_token()); });
-  services.workers.start([&] { services.stops.run(services.workers.stop_token()); });
-  services.workers.start([&] { relay_logs(services, copies); });
+  const LegacyNotes notes = start_legacy_notes(services);
+  const std::vector<Chores::Handle> chores = keep_services(services, copies);
+  std::jthread first_chores = CCR_TRY(start_thread(std::bind_front(&Chores::run, &services.chores)));
   take_stock(services, copies);  // before listening: a refusal tells a primary that the copy is gone
-  notes_offered.wait_for(kNotesHeadStart);
+  const std::vector<Chores::Handle> disk_chores = keep_disk(services, copies);
+  if (notes.offered.valid()) notes.offered.wait_for(kNotesHeadStart);
   const auto server = CCR_TRY(net::Server::start(
       services.options.listen, services.security, [&](const nlohmann::json& hello, net::Incoming incoming) {
         route(services, copies, requests, hello, std::move(incoming));
@@ -186,7 +181,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
   std::atomic<bool> has_registration = false;  // the exporter answers while the host waits for etcd
   const auto is_listed = [&] { return has_registration && registration->alive(); };
   const auto exporter = CCR_TRY(metrics::Server::start(
-      services.options.metrics, {[&] { return metrics_page(requests.survey(), is_listed()); },
+      services.options.metrics, {[&] { return metrics_page(requests.checked_survey(), is_listed()); },
                                  [&] { return check_health(requests.survey()); }}));
   registration =
       CCR_TRY(directory::Registration::start(services.directory, requests.describe_host(), stop,
@@ -207,7 +202,7 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
 
   Outreach outreach(services, requests);
   Homing homing(services, requests, outreach);
-  while (sleep_unless_stopped(kPublishInterval, ending.get_token())) {
+  const auto tend = [&](const std::stop_token&) {
     steal.measure(Clock::now());
     registration->update(requests.describe_host());
     if (!services.is_leaving) homing.step(Clock::now());
@@ -215,7 +210,10 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
     services.notary_upkeep->step(Clock::now());
     services.old_images.expire(Clock::now());
     heap.step(Clock::now());
-  }
+  };
+  const Chores::Handle tending = services.chores.add({kPublishInterval, tend});
+  first_chores = {};
+  services.chores.run(ending.get_token());
   return {};
 }
 

@@ -4,20 +4,35 @@
 
 namespace ccr::host {
 
-std::future<void> start_legacy_notes(Services& services) {
-  const std::stop_token stop = services.workers.stop_token();
+LegacyNotes start_legacy_notes(Services& services) {
   services.progress_notes.load();
   services.last_records.load();
-  services.workers.start([&services, stop] { services.progress_notes.run(stop); });
-  services.workers.start([&services, stop] { services.last_records.run(stop); });
-  services.workers.start([&services, stop] { services.last_records.sweep(services.directory, stop); });
   const auto offered = std::make_shared<std::promise<void>>();
-  std::future<void> future = offered->get_future();
-  services.workers.start([&services, stop, offered] {
-    legacy::publish_notes({services.directory, services.security, stop}, services.progress_notes,
-                          services.options.name, [&] { offered->set_value(); });
-  });
-  return future;
+  LegacyNotes notes{offered->get_future()};
+  const auto start = [&services, offered, stop = services.workers.stop_token()] {
+    services.workers.start([&services, stop] { services.progress_notes.run(stop); });
+    services.workers.start([&services, stop] { services.last_records.run(stop); });
+    services.workers.start([&services, stop] { services.last_records.sweep(services.directory, stop); });
+    services.workers.start([&services, stop, offered] {
+      legacy::publish_notes({services.directory, services.security, stop}, services.progress_notes,
+                            services.options.name, [&] { offered->set_value(); });
+    });
+  };
+  const auto has_any = [&] {
+    return !services.progress_notes.list().empty() || !services.last_records.list().empty();
+  };
+  if (has_any()) {
+    start();
+    return notes;
+  }
+  const auto has_started = std::make_shared<bool>();
+  return {.starter = services.chores.add({.step =
+                                              [=](const auto&) {
+                                                start();
+                                                *has_started = true;
+                                              },
+                                          .is_wanted = [=] { return !*has_started && has_any(); },
+                                          .thread = Chores::Thread::kNone})};
 }
 
 // 0.4.0 takes an answer without a host's name for none, and so goes on waiting.

@@ -5,10 +5,15 @@
 
 namespace ccr::host {
 
+struct LegacyNotes {
+  std::future<void> offered{};  // if the disk had any
+  Chores::Handle starter{};     // otherwise their threads start with the first
+};
+
 // Loads the notes, and starts the threads that save and publish them. The future is ready once each has been
 // offered to etcd. Until then a witness of 0.4.0 might find company in this host, and be restored
 // unchallenged.
-std::future<void> start_legacy_notes(Services& services);
+LegacyNotes start_legacy_notes(Services& services);
 
 control::HostRecollection read_legacy_notes(Services& services, protocol::WorkloadId workload);
 

@@ -1,6 +1,5 @@
 #include "host/log_relay.h"
 
-#include "base/stop.h"
 #include "control/client.h"
 
 namespace ccr::host {
@@ -39,6 +38,26 @@ Result<> pass_on(Services& services, const CopyRef& copy, Relay& relay) {
   return {};
 }
 
+using Relays = std::map<protocol::CopyId, std::shared_ptr<Relay>>;
+
+void relay_logs(Services& services, Copies& copies, Relays& relays) {
+  auto earlier = std::exchange(relays, {});
+  for (const CopyRef& copy : copies.list()) {
+    const uint64_t end = services.logs.own_end(copy.spec().id);
+    if (end == 0 || copy.member().role == protocol::Role::kWitness) continue;
+    std::shared_ptr<Relay>& relay = relays[copy.member().id] = earlier[copy.member().id];
+    if (!relay) relay = std::make_shared<Relay>();
+    if (relay->busy || (Clock::now() < relay->next_look && (relay->failed || end == relay->seen))) continue;
+    relay->seen = end;
+    relay->busy = true;
+    services.workers.try_start([&services, copy, relay](const Result<>& thread) {
+      relay->failed = !thread || !pass_on(services, copy, *relay);
+      relay->next_look = Clock::now() + kRestInterval;
+      relay->busy = false;
+    });
+  }
+}
+
 }  // namespace
 
 void relay_log_now(Services& services, const CopyRef& primary) {
@@ -46,25 +65,10 @@ void relay_log_now(Services& services, const CopyRef& primary) {
   std::ignore = pass_on(services, primary, relay);
 }
 
-void relay_logs(Services& services, Copies& copies) {
-  std::map<protocol::CopyId, std::shared_ptr<Relay>> relays;
-  while (sleep_unless_stopped(kRelayInterval, services.workers.stop_token())) {
-    auto earlier = std::exchange(relays, {});
-    for (const CopyRef& copy : copies.list()) {
-      const uint64_t end = services.logs.own_end(copy.spec().id);
-      if (end == 0 || copy.member().role == protocol::Role::kWitness) continue;
-      std::shared_ptr<Relay>& relay = relays[copy.member().id] = earlier[copy.member().id];
-      if (!relay) relay = std::make_shared<Relay>();
-      if (relay->busy || (Clock::now() < relay->next_look && (relay->failed || end == relay->seen))) continue;
-      relay->seen = end;
-      relay->busy = true;
-      services.workers.try_start([&services, copy, relay](const Result<>& thread) {
-        relay->failed = !thread || !pass_on(services, copy, *relay);
-        relay->next_look = Clock::now() + kRestInterval;
-        relay->busy = false;
-      });
-    }
-  }
+Chores::Chore log_relay(Services& services, Copies& copies) {
+  return {.rest = kRelayInterval,
+          .step = [&, relays = Relays()](const auto&) mutable { relay_logs(services, copies, relays); },
+          .thread = Chores::Thread::kNone};
 }
 
 }  // namespace ccr::host

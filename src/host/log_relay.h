@@ -6,7 +6,7 @@
 
 namespace ccr::host {
 
-void relay_logs(Services& services, Copies& copies);             // blocks until the host stops
+Chores::Chore log_relay(Services& services, Copies& copies);
 void relay_log_now(Services& services, const CopyRef& primary);  // before it hands over; blocks
 
 }  // namespace ccr::host

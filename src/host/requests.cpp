@@ -9,6 +9,7 @@
 #include "host/legacy.h"
 #include "host/log_relay.h"
 #include "host/verify.h"
+#include "protocol/replication/status.h"
 #include "witness/scrub.h"
 
 namespace ccr::host {
@@ -20,6 +21,20 @@ constexpr uint64_t kMaxResyncs = 4;  // the first end sooner, and the live copie
 
 bool is_holding(const control::CopyReport& report) {
   return report.primary && report.primary->state == control::State::kHolding;
+}
+
+// Under a record without notaries, it tests etcd unasked.
+const protocol::Member* standby_to_check(const control::CopyReport& report) {
+  const bool is_relied_on = report.primary && report.primary->in_sync && report.record.has_notaries();
+  return is_relied_on ? report.record.replica(Role::kStandby) : nullptr;
+}
+
+std::set<std::string> standbys_to_check(const control::HostReport& report) {
+  std::set<std::string> addresses;
+  for (const control::CopyReport& copy : report.copies) {
+    if (const protocol::Member* standby = standby_to_check(copy)) addresses.insert(standby->address);
+  }
+  return addresses;
 }
 
 std::optional<directory::Spare> as_spare(const Census::Row& row) {
@@ -171,6 +186,20 @@ control::HostReport Requests::survey(std::optional<protocol::WorkloadId> only) {
   return gather(only);
 }
 
+control::HostReport Requests::checked_survey(std::optional<protocol::WorkloadId> only) {
+  control::HostReport report = survey(only);
+  const std::set<std::string> failing = standby_checks_.failing(standbys_to_check(report));
+  for (control::CopyReport& copy : report.copies) {
+    const protocol::Member* standby = standby_to_check(copy);
+    if (standby == nullptr || !failing.contains(standby->address)) continue;
+    copy.primary->in_sync = false;
+    if (copy.primary->state != control::State::kProtected) continue;
+    copy.primary->state = control::State::kUnprotected;
+    copy.primary->reason = describe(*standby, protocol::Readiness::kNoEtcd);
+  }
+  return report;
+}
+
 Result<control::HostRecollection> Requests::recall(protocol::WorkloadId workload) {
   return read_legacy_notes(services_, workload);
 }
@@ -222,6 +251,8 @@ Result<> Requests::withdraw(protocol::WorkloadId workload) {
 
 Result<> Requests::switchover(protocol::WorkloadId workload) {
   relay_log_now(services_, CCR_TRY(find_primary(workload)));
+  if (!standby_checks_.failing(standbys_to_check(gather(workload))).empty())
+    return fail("a switchover needs its replicas in sync: the standby cannot use etcd");
   for (const Time limit = Clock::now() + protocol::kSwitchoverWait;;) {
     bool may_pass = false;
     Result<> asked = with_primary(workload, [&](protocol::Primary& primary) {

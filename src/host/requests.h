@@ -4,6 +4,7 @@
 #include "control/server.h"
 #include "host/census.h"
 #include "host/running_program.h"
+#include "host/standby_checks.h"
 #include "host/upgrade.h"
 
 namespace ccr::host {
@@ -20,7 +21,7 @@ class Requests final : public control::Handler {
   Result<bool> has_lost(const protocol::Member& witness) override;
   Result<> admit(const control::Admission& admission, const std::function<bool()>& caller_gone) override;
   Result<control::HostReport> report(std::optional<protocol::WorkloadId> only) override {
-    return survey(only);
+    return checked_survey(only);
   }
   Result<> refresh(protocol::WorkloadId workload) override;
   Result<control::LogText> logs(protocol::WorkloadId workload, uint64_t offset) override;
@@ -47,6 +48,8 @@ class Requests final : public control::Handler {
   Result<uint64_t> digest(protocol::CopyId copy, uint64_t index) override;
 
   control::HostReport survey(std::optional<protocol::WorkloadId> only = {});
+  // For others to read: it says `protected` only once that standby has been found to reach etcd.
+  control::HostReport checked_survey(std::optional<protocol::WorkloadId> only = {});
   // These two wake no copy that has answered lately, except those of that workload.
   std::vector<std::shared_ptr<const control::CopyReport>> primaries();
   directory::HostInfo describe_host(protocol::WorkloadId workload = 0);
@@ -62,6 +65,7 @@ class Requests final : public control::Handler {
   Services& services_;
   Copies& copies_;
   Census census_{copies_};
+  StandbyChecks standby_checks_{services_.notaries.links()};
   const directory::HostInfo identity_;
   std::mutex turn_mutex_;  // from counting resyncs until the next one counts
   std::mutex mutex_;

@@ -4,6 +4,7 @@
 #include "copy/services.h"
 #include "host/archive_lags.h"
 #include "host/archived_witnesses.h"
+#include "host/chores.h"
 #include "host/custody.h"
 #include "host/host.h"
 #include "host/old_images.h"
@@ -27,6 +28,7 @@ struct Services final : copy::Keeper, copy::Services {
         options(given) {}
 
   const Options& options;
+  Chores chores{workers};
   Programs programs{*this};
   Custody custody{*this};
   OldImages old_images;

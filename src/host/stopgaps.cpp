@@ -89,27 +89,29 @@ Result<Request> receive_request(net::BlockingLink& link) {
                       [&]() -> Result<Request> { return CCR_TRY(link.receive_json()).get<Request>(); });
 }
 
+void tend_stopgaps(Services& services, Copies& copies, Time& next_lookup) {
+  const bool may_ask_etcd = Clock::now() >= next_lookup;
+  if (may_ask_etcd) next_lookup = Clock::now() + protocol::kLookupInterval;
+  for (const auto& [id, name] : services.stopgaps.workloads()) {
+    const std::vector<CopyRef> here = copies.list(id);
+    if (here.empty() && !may_ask_etcd) continue;
+    const Result<Lookup> found = look_up(services, here, {.id = id, .name = name});
+    if (!found) continue;
+    services.stopgaps.remove(id, [&](const Stretch& stretch) {
+      return found->state == Lookup::State::kDeleted ||
+             (found->state == Lookup::State::kFound && stretch.is_obsolete(found->record));
+    });
+  }
+  const size_t in_memory = std::ranges::count_if(
+      copies.list(), [](const CopyRef& copy) { return copy.member().role != protocol::Role::kWitness; });
+  std::ignore = services.stopgaps.keep_blanks(std::min(in_memory, kMaxBlanks));  // a write will say why not
+}
+
 }  // namespace
 
-void tend_stopgaps(Services& services, Copies& copies) {
-  Time next_lookup{};
-  do {
-    const bool may_ask_etcd = Clock::now() >= next_lookup;
-    if (may_ask_etcd) next_lookup = Clock::now() + protocol::kLookupInterval;
-    for (const auto& [id, name] : services.stopgaps.workloads()) {
-      const std::vector<CopyRef> here = copies.list(id);
-      if (here.empty() && !may_ask_etcd) continue;
-      const Result<Lookup> found = look_up(services, here, {.id = id, .name = name});
-      if (!found) continue;
-      services.stopgaps.remove(id, [&](const Stretch& stretch) {
-        return found->state == Lookup::State::kDeleted ||
-               (found->state == Lookup::State::kFound && stretch.is_obsolete(found->record));
-      });
-    }
-    const size_t in_memory = std::ranges::count_if(
-        copies.list(), [](const CopyRef& copy) { return copy.member().role != protocol::Role::kWitness; });
-    std::ignore = services.stopgaps.keep_blanks(std::min(in_memory, kMaxBlanks));  // a write will say why not
-  } while (sleep_unless_stopped(kTendInterval, services.workers.stop_token()));
+Chores::Chore stopgap_care(Services& services, Copies& copies) {
+  return {kTendInterval,
+          [&, next_lookup = Time()](const auto&) mutable { tend_stopgaps(services, copies, next_lookup); }};
 }
 
 void serve_stopgap(Services& services, net::BlockingLink& link) {

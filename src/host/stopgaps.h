@@ -6,8 +6,8 @@
 
 namespace ccr::host {
 
-// Keeps files ready for its primaries and standbys, and removes the logs that are obsolete, until it stops.
-void tend_stopgaps(Services& services, Copies& copies);
+// Keeps files ready for its primaries and standbys, and removes the logs that are obsolete.
+Chores::Chore stopgap_care(Services& services, Copies& copies);
 
 // For the links of control/extension.h.
 void serve_stopgap(Services& services, net::BlockingLink& link);

@@ -129,6 +129,9 @@ bool Headroom::extend(const Image& image) {
   return true;
 }
 
-Result<> keep_headroom(std::weak_ptr<const Image> image) { return Keeper::instance().add(std::move(image)); }
+Result<> keep_headroom(const std::shared_ptr<const Image>& image) {
+  if (image->size() < Headroom::kMinPages * kBytesForEachSpare) return {};
+  return Keeper::instance().add(image);
+}
 
 }  // namespace ccr::image

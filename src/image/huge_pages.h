@@ -27,6 +27,6 @@ class Headroom {
 };
 
 // The process's one thread for that tends the image from now on, for as long as it lasts.
-Result<> keep_headroom(std::weak_ptr<const Image> image);
+Result<> keep_headroom(const std::shared_ptr<const Image>& image);
 
 }  // namespace ccr::image

@@ -20,7 +20,6 @@ namespace {
 
 constexpr size_t kMinSecretSize = 16;
 constexpr size_t kMaxSecretSize = kMiB;
-constexpr Duration kFollowInterval = 250ms;
 constexpr const char* kCipherName = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<uint8_t, 2> kCipherId = {0x13, 0x01};
 constexpr std::string_view kRecordsOffer = "\5ccr/5";  // a list of one protocol, with its length
@@ -132,16 +131,14 @@ class Security::Context {
     return key.value_or(last_key_);
   }
 
-  void follow_file(const std::stop_token& stop) {
-    Digest identity = first_identity_;
-    std::string problem;
-    while (sleep_unless_stopped(kFollowInterval, stop)) {
+  std::function<void()> file_follower() {
+    return [this, identity = first_identity_, problem = std::string()]() mutable {
       const Result<Key> key = reread();
       const std::string earlier = std::exchange(problem, key ? "" : key.error().message);
       if (!key && problem != earlier) spdlog::warn("{}; its last good contents stay in use", problem);
       if (key && std::exchange(identity, key->identity) != key->identity)
         spdlog::info("{} has a new secret", file_.string());
-    }
+    };
   }
 
   // A secret moves from F.next to F to F.old. Reading in that order cannot miss one that is moving.
@@ -238,7 +235,11 @@ Result<Security> Security::load(const Path& secret_file) {
   return Security(std::make_shared<Context>(std::filesystem::absolute(secret_file), owners, key));
 }
 
-void Security::follow_file(const std::stop_token& stop) const { context_->follow_file(stop); }
+void Security::follow_file(const std::stop_token& stop) const {
+  for (const auto check = file_follower(); sleep_unless_stopped(kFollowInterval, stop);) check();
+}
+
+std::function<void()> Security::file_follower() const { return context_->file_follower(); }
 
 Tls Security::new_tls() const { return context_->new_tls(); }
 

@@ -16,6 +16,7 @@
 #include <openssl/types.h>
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <stop_token>
 
@@ -45,6 +46,8 @@ class Security {
   // Keeps reading F, and logs its changes. Otherwise a process that opens no link would miss a new secret,
   // and go on with the retired one if F went bad.
   void follow_file(const std::stop_token& stop) const;
+  std::function<void()> file_follower() const;  // the same, for one thread at a time to call in each interval
+  static constexpr Duration kFollowInterval = 250ms;
 
   Tls new_tls() const;  // for either end; keep a copy of this Security until its handshake is done
   // They may go by an earlier reading of F, up to `max_age` old. Only a new reading refuses a signature.

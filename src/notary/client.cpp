@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <condition_variable>
+
 #include "notary/roster.h"
 #include "protocol/record/sealing.h"
 

@@ -15,6 +15,9 @@ uint64_t read_id(Reader& reader) { return reader.fixed<uint64_t>(); }
 void write(Writer& /*writer*/, const Beat& /*beat*/) {}
 void read(Reader& /*reader*/, Beat& /*beat*/) {}
 
+void write(Writer& /*writer*/, const EtcdTest& /*test*/) {}
+void read(Reader& /*reader*/, EtcdTest& /*test*/) {}
+
 void write(Writer& writer, const SignRequest& request) {
   write_record(writer, request.record);
   writer.fixed(request.is_sealed);

@@ -20,8 +20,10 @@ struct Query {                        // answered by a Held for each entry, and 
   protocol::WorkloadId workload = 0;  // 0 for all
 };
 
+struct EtcdTest {};  // answered by a Presence, once etcd has passed a test by that notary's host
+
 struct Request {
-  using Body = std::variant<Beat, protocol::SignRequest, protocol::NoteRequest, Deletion, Query>;
+  using Body = std::variant<Beat, protocol::SignRequest, protocol::NoteRequest, Deletion, Query, EtcdTest>;
 
   uint64_t id = 0;  // 0: only a Beat is answered, and the notary may put off the sync
   Body body;

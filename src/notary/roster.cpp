@@ -1,7 +1,5 @@
 #include "notary/roster.h"
 
-#include <pthread.h>
-
 #include <set>
 
 #include "base/hash.h"
@@ -107,24 +105,13 @@ std::shared_ptr<const Roster::Listing> Roster::listing() {
 
 void Roster::want_refresh() {
   const std::lock_guard lock(mutex_);
-  if (Clock::now() >= next_refresh_ && !std::exchange(is_wanted_, true)) wanted_.notify_one();
-}
-
-void Roster::run(const std::stop_token& stop) {
-  ::pthread_setname_np(::pthread_self(), "notary-roster");
-  while (true) {
-    std::unique_lock lock(mutex_);
-    wanted_.wait(lock, stop, [&] { return is_wanted_; });
-    if (stop.stop_requested()) return;
-    is_wanted_ = false;
-    lock.unlock();
-    refresh_if_due();
-  }
+  if (Clock::now() >= next_refresh_) is_wanted_ = true;
 }
 
 void Roster::refresh_if_due() {
   {
     const std::lock_guard lock(mutex_);
+    is_wanted_ = false;
     if (Clock::now() < next_refresh_) return;
     next_refresh_ = Clock::now() + listing_->life();
   }

@@ -4,7 +4,7 @@
 // list is, the more seldom.
 #pragma once
 
-#include <condition_variable>
+#include <atomic>
 
 #include "directory/directory.h"
 #include "notary/links.h"
@@ -15,15 +15,16 @@ class Roster {
  public:
   Roster(directory::Directory& directory, Links& links) : directory_(directory), links_(links) {}
 
-  // These never block. The first two are as in protocol::RecordEnvironment, and need run().
+  // These never block. The first two are as in protocol::RecordEnvironment, and need a refresh_if_due()
+  // whenever is_wanted().
   protocol::NotaryHealth health(const protocol::Notary& notary);
   std::vector<protocol::Notary> spares(const protocol::Record& record);
   std::string address_of(const protocol::Notary& notary);
   std::vector<std::string> candidates(const protocol::Record& record);  // hosts' addresses, the best first
   bool has_old_daemons();
+  bool is_wanted() const { return is_wanted_; }
 
   // These block.
-  void run(const std::stop_token& stop);
   Result<> refresh();
   void refresh_if_due();
 
@@ -46,9 +47,8 @@ class Roster {
   directory::Directory& directory_;
   Links& links_;
   std::mutex mutex_;
-  std::condition_variable_any wanted_;
   std::shared_ptr<const Listing> listing_ = std::make_shared<Listing>();
-  bool is_wanted_ = false;
+  std::atomic<bool> is_wanted_ = false;
   Time next_refresh_{};
 };
 

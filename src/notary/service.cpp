@@ -21,8 +21,9 @@ constexpr size_t kMaxQueuedBytes = 64 * kMiB;  // all entries go at once for a Q
 
 }  // namespace
 
-Service::Service(Path file, std::string host, std::string address)
+Service::Service(Path file, std::string host, std::string address, TestEtcd test_etcd)
     : file_(std::move(file)),
+      test_etcd_(std::move(test_etcd)),
       self_{.host = std::move(host), .address = std::move(address), .boot = random_id()},
       disk_thread_([this](const std::stop_token& stop) {
         ::pthread_setname_np(::pthread_self(), "notary-disk");
@@ -154,6 +155,11 @@ void Service::on_frame(LinkId link, ByteView frame) {
 
 void Service::on_request(LinkId link, uint64_t id, const Request::Body& body) {
   if (std::holds_alternative<Beat>(body)) return reply(link, {id, presence()});
+  if (std::holds_alternative<EtcdTest>(body)) {
+    return test_etcd_([this, link, id, mailbox = loop_.mailbox()] {
+      mailbox.post([this, link, id] { reply(link, {id, presence()}); });
+    });
+  }
   if (const auto* query = std::get_if<Query>(&body); query != nullptr && commit_)
     return on_query(link, id, *query);
   if (!commit_ || looks_ == kStalledAfterLooks) {

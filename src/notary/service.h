@@ -14,7 +14,10 @@ namespace ccr::notary {
 
 class Service {
  public:
-  Service(Path file, std::string host, std::string address);  // the caller has locked that file's folder
+  using TestEtcd = std::function<void(std::function<void()> on_passed)>;  // as directory::Contact::test
+
+  // The caller has locked that file's folder.
+  Service(Path file, std::string host, std::string address, TestEtcd test_etcd = [](const auto&) {});
 
   void await_first_save(Duration at_most);  // or the first failure
   void accept(net::Incoming incoming);
@@ -45,6 +48,7 @@ class Service {
   Presence presence();
 
   const Path file_;
+  const TestEtcd test_etcd_;
   std::atomic<bool> is_leaving_ = false;
 
   std::mutex mutex_;

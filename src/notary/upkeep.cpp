@@ -11,8 +11,7 @@ namespace {
 
 using protocol::Lookup;
 
-constexpr Duration kCheckInterval = 10s;
-constexpr Duration kSweepInterval = 1min;
+constexpr Duration kTellInterval = 10s;
 constexpr Duration kTellLimit = 5s;
 
 // A forced record that has served is followed by one that names a primary. One that may have failed must not
@@ -26,10 +25,12 @@ bool may_have_failed(const protocol::NotaryEntry& entry) {
 void Upkeep::step(Time now) {
   const uint64_t connections = directory_.etcd().connections_opened();
   if (connections != swept_connections_ && sweep(true)) swept_connections_ = connections;
-  if (now < next_check_) return;
-  next_check_ = now + kCheckInterval;
+  if (now < next_telling_) return;
+  next_telling_ = now + kTellInterval;
   tell_former_notaries();
-  if (check_draining() && now >= next_sweep_ && sweep(false)) next_sweep_ = now + kSweepInterval;
+  if (!checks_.is_due(now) || !check_draining()) return;
+  checks_.begin(now);
+  if (sweeps_.is_due(now) && sweep(false)) sweeps_.begin(now);
 }
 
 Result<> Upkeep::check_draining() {

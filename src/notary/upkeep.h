@@ -4,6 +4,7 @@
 // block.
 #pragma once
 
+#include "directory/routine.h"
 #include "notary/client.h"
 #include "notary/service.h"
 
@@ -28,8 +29,9 @@ class Upkeep {
   directory::Directory& directory_;
   Client& client_;
   std::mutex mutex_;  // so that an older reading of the mark cannot undo a newer one
-  Time next_check_{};
-  Time next_sweep_{};
+  Time next_telling_{};
+  directory::Routine checks_{directory_.etcd(), 10s};
+  directory::Routine sweeps_{directory_.etcd(), 1min};
   uint64_t swept_connections_ = 0;  // to etcd, that had been opened before the last sweep
   std::map<std::tuple<protocol::WorkloadId, protocol::GenerationId, protocol::DiskId>, HasHeard> former_;
 };

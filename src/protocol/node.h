@@ -52,6 +52,7 @@ class Node {
   // `intact`: the image is as it was after the last chunk, and that ended an epoch.
   void on_guest_stopped(bool intact, Time now);
   void refresh() { keeper_.refresh(); }
+  void put_off_polls(bool on) { keeper_.put_off_polls(on); }
   Time tick(Time now);
 
   // R14, on a primary that has released in its term, or whose guest has halted it.

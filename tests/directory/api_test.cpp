@@ -9,6 +9,7 @@
 #include "directory/etcd.h"
 #include "directory/keys.h"
 #include "directory/registration.h"
+#include "directory/routine.h"
 #include "tests/directory/records.h"
 #include "tests/directory/test_etcd.h"
 
@@ -159,12 +160,56 @@ TEST(EtcdWrites, ThatSucceedSlowlyGiveAStandbyNoContactInBetween) {
                                 directory::WriteProof::kSlow}},
                               "16");
   const auto directory = must(directory::Directory::open({{member.address}}));
-  directory::Contact contact;
-  const std::jthread reader([&](const std::stop_token& stop) { contact.run(*directory, stop); });
+  directory::Contact::Work tests;
+  directory::Contact contact(*directory, [&](const auto& work) { tests = work; });
+  contact.test([] { ADD_FAILURE() << "a test has passed"; });
+  const std::jthread reader(tests);
   ASSERT_TRUE(
       eventually([&] { return contact.is_lost(Clock::now()) && directory->etcd().has_slow_writes(); }));
   for (const Time end = Clock::now() + 2s; Clock::now() < end; std::this_thread::sleep_for(10ms))
     ASSERT_TRUE(contact.is_lost(Clock::now()));
+}
+
+TEST(EtcdContact, IsTestedOnlyWhenAskedAndOnceForAllWhoWait) {
+  const TestEtcd etcd;
+  std::vector<directory::Contact::Work> started;
+  directory::Contact contact(*etcd.directory, [&](const auto& work) { started.push_back(work); });
+  EXPECT_FALSE(contact.is_lost(Clock::now()));
+  EXPECT_TRUE(started.empty());
+  int passed = 0;
+  for (int asker = 0; asker < 3; ++asker) contact.test([&] { ++passed; });
+  ASSERT_EQ(started.size(), 1);
+  EXPECT_EQ(passed, 0);
+  started[0]({});
+  EXPECT_EQ(passed, 3);
+}
+
+TEST(EtcdRoutines, AreRarerInALargeFleetUnlessEtcdMayHaveBeenRestored) {
+  TestEtcd etcd;
+  directory::Etcd& client = etcd.directory->etcd();
+  must(client.count_fleet());
+  EXPECT_EQ(client.stretch(3s), 3s);
+  for (const std::string& prefix : {directory::keys::kHosts, directory::keys::kWorkloads}) {
+    directory::Txn listing;
+    for (int index = 0; index < 100; ++index)
+      listing.then.push_back(directory::txn::put(prefix + std::to_string(index), ""));
+    must(client.commit(listing));
+  }
+  must(client.count_fleet());
+  EXPECT_EQ(client.stretch(3s), 12s);
+  must(client.commit({.then = {directory::txn::erase_prefix("/ccr/")}}));
+
+  directory::Routine routine(client, 3s);
+  const Time start = Clock::now();
+  EXPECT_TRUE(routine.is_due(start));
+  routine.begin(start);
+  EXPECT_FALSE(routine.is_due(start + 9s));
+  EXPECT_TRUE(routine.is_due(start + 12s));
+  const std::shared_ptr<directory::Directory> kept = etcd.directory;
+  etcd.restart();
+  ASSERT_TRUE(eventually([&] { return kept->list().has_value(); }));
+  EXPECT_FALSE(routine.is_due(start + 2s));
+  EXPECT_TRUE(routine.is_due(start + 3s));
 }
 
 TEST(EtcdWrites, AreProvenOncePerProcessAndStoreNothing) {

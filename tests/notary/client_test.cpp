@@ -1,5 +1,6 @@
 // A real etcd, and six real notaries in this process.
 #include "notary/client.h"
+#include "base/stop.h"
 
 #include <gmock/gmock.h>
 
@@ -69,7 +70,11 @@ class NotaryClient : public ::testing::Test {
       must(directory::Directory::open(etcd_.config, security_));
   std::map<std::string, RunningNotary> hosts_;
   notary::Client client_{*directory_, security_};
-  const std::jthread roster_{[this](const std::stop_token& stop) { client_.roster().run(stop); }};
+  const std::jthread roster_{[this](const std::stop_token& stop) {
+    while (sleep_unless_stopped(5ms, stop)) {
+      if (client_.roster().is_wanted()) client_.roster().refresh_if_due();
+    }
+  }};
   const Record book_ = record_of("book", 1, 9000);
 };
 

@@ -138,9 +138,9 @@ TEST(NotaryMessages, EachSurvivesAndNoShorterOneDoes) {
     EXPECT_EQ(encode(must(decode(frame))), frame);
     EXPECT_FALSE(decode(ByteView(frame).first(frame.size() - 1)));
   };
-  for (const Request::Body& body :
-       std::vector<Request::Body>{notary::Beat{}, protocol::SignRequest{record, true},
-                                  protocol::NoteRequest{1, 2, {3, 4}}, notary::Deletion{5}, notary::Query{6}})
+  for (const Request::Body& body : std::vector<Request::Body>{
+           notary::Beat{}, protocol::SignRequest{record, true}, protocol::NoteRequest{1, 2, {3, 4}},
+           notary::Deletion{5}, notary::Query{6}, notary::EtcdTest{}})
     check(Request{300, body}, notary::decode_request);
   for (const Reply::Body& body :
        std::vector<Reply::Body>{notary::Presence{{"a", "b:1", 1, 2}, true, false},

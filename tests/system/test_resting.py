@@ -1,6 +1,8 @@
 """An idle workload rests, and its faults are still found."""
 
+import re
 import time
+import urllib.request
 from pathlib import Path
 
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
@@ -50,6 +52,31 @@ def test_status_asks_resting_replicas_before_it_says_protected(start_cluster):
     assert cluster.status()["kv"]["state"] != "protected"
     cluster.repair(STANDBY)
     counter.wait_until_protected()
+
+
+def count_transactions(cluster):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    total = 0
+    for url in cluster.control.etcd.split(","):
+        with opener.open(f"{url}/metrics", timeout=PATIENCE) as page:
+            total += int(re.search(r'grpc_server_started_total{grpc_method="Txn".* (\d+)', page.read().decode())[1])
+    return total
+
+
+def test_a_standby_tests_etcd_only_for_a_report_and_the_first_report_is_right(start_cluster):
+    cluster = start_cluster(hosts=3)
+    Counter(cluster)
+    cluster.network.cut(cluster.gateways, cluster.etcd)
+    await_rest(cluster)
+
+    def is_quiet():
+        before = count_transactions(cluster)
+        time.sleep(1)
+        return count_transactions(cluster) - before <= 1
+
+    wait_for("a second in which the hosts leave etcd alone", is_quiet, PATIENCE)
+    cluster.network.cut([STANDBY], cluster.etcd)
+    assert cluster.status()["kv"]["state"] != "protected"
 
 
 def test_a_cut_that_only_a_failover_would_meet_ends_a_rest(start_cluster):

@@ -177,7 +177,7 @@ void RecordKeeper::adopt(const Lookup& lookup, Time now) {
 // Without word from its peers, only etcd tells this copy of a swap.
 Time RecordKeeper::next_poll() const {
   const Time informed_at = record_.has_notaries() ? informed_at_ : legacy_->in_touch_at();
-  return std::min(next_poll_, informed_at + kLonelyLookupInterval);
+  return std::min(puts_off_polls_ ? Time::max() : next_poll_, informed_at + kLonelyLookupInterval);
 }
 
 void RecordKeeper::set_fault(const std::string& fault) {

@@ -22,7 +22,8 @@ class RecordKeeper {
   ~RecordKeeper();
 
   void refresh() { wanted_ = true; }
-  void on_all_answered(Time now);  // to this primary, within their leases
+  void put_off_polls(bool on) { puts_off_polls_ = on; }  // for as long as it hears its peers
+  void on_all_answered(Time now);                        // to this primary, within their leases
   void on_heartbeat(const Heartbeat& heartbeat, Time now);
   void hear_of(const Record& record, Time now);  // from a copy, or from a gateway, whose may be unsealed
   void on_note_refused(Time now);
@@ -91,6 +92,7 @@ class RecordKeeper {
   std::optional<Record> hearsay_;         // later than record_
   Time heard_at_{};
   bool wanted_;
+  bool puts_off_polls_ = false;
   Time next_request_{};
   Time next_poll_{};
 };

@@ -28,6 +28,10 @@ std::optional<std::string> if_any(std::string reason) {
 
 }  // namespace
 
+std::string describe(const Member& replica, Readiness lack) {
+  return fmt::format("{} {}", describe(replica), describe(lack));
+}
+
 std::string Shortfalls::awaited_arbiter() const {
   const std::vector<std::string> hosts = context.keeper.awaited();
   if (!hosts.empty()) return fmt::format("the notaries on {}", fmt::join(hosts, ", "));
@@ -96,8 +100,7 @@ std::optional<std::string> Shortfalls::why_unprotected() const {
                                 witness->readiness() == Readiness::kHasStalled ||
                                 witness->readiness() == Readiness::kDiskFull;
   const Follower* unready = !standby->ready() ? standby : witness_is_unfit ? witness : nullptr;
-  if (unready != nullptr)
-    return fmt::format("{} {}", describe(unready->member()), describe(unready->readiness()));
+  if (unready != nullptr) return describe(unready->member(), unready->readiness());
   return if_any(standby->paths().why_blocked(context.record(), now));
 }
 

@@ -38,4 +38,6 @@ struct Shortfalls {
   std::string awaited_arbiter() const;
 };
 
+std::string describe(const Member& replica, Readiness lack);
+
 }  // namespace ccr::protocol

@@ -1,0 +1,51 @@
+#include "host/housekeeping.h"
+
+#include "host/log_relay.h"
+#include "host/stopgaps.h"
+#include "notary/roster.h"
+
+namespace ccr::host {
+namespace {
+
+using enum Chores::Thread;
+
+std::vector<Chores::Handle> add_all(Chores& chores, std::initializer_list<Chores::Chore> all) {
+  std::vector<Chores::Handle> handles;
+  for (const Chores::Chore& chore : all) handles.push_back(chores.add(chore));
+  return handles;
+}
+
+void scrub_programs(Services& services, Copies& copies) {
+  std::vector<protocol::Spec> in_use;
+  for (const CopyRef& copy : copies.list()) in_use.push_back(copy.spec());
+  services.programs.scrub(in_use);
+}
+
+}  // namespace
+
+std::vector<Chores::Handle> keep_services(Services& services, Copies& copies) {
+  const auto notice_stops = [&, last = Clock::now()](const auto&) mutable {
+    const Time now = Clock::now();
+    services.stops.on_run(std::exchange(last, now), now);
+  };
+  notary::Roster& roster = services.notaries.roster();
+  return add_all(services.chores, {{.step = notice_stops, .thread = kNone},
+                                   log_relay(services, copies),
+                                   {net::Security::kFollowInterval,
+                                    [check = services.security.file_follower()](const auto&) { check(); }},
+                                   {.step = [&](const auto&) { roster.refresh_if_due(); },
+                                    .is_wanted = [&] { return roster.is_wanted(); }},
+                                   {.step = [&](const auto& stop) { services.scrubber.run(stop); },
+                                    .is_wanted = [&] { return services.scrubber.is_due(); },
+                                    .thread = kOwn},
+                                   {.step = [&](const auto& stop) { services.clock->step(stop); },
+                                    .is_wanted = [&] { return services.clock->is_due(); }}});
+}
+
+std::vector<Chores::Handle> keep_disk(Services& services, Copies& copies) {
+  return add_all(services.chores, {{Custody::kWatchInterval, [&](const auto&) { services.custody.watch(); }},
+                                   stopgap_care(services, copies),
+                                   {1s, [&](const auto&) { scrub_programs(services, copies); }}});
+}
+
+}  // namespace ccr::host
