@@ -4,6 +4,7 @@
 #include "backup/links.h"
 #include "base/hash.h"
 #include "base/json.h"
+#include "base/thread.h"
 #include "channel/cpu_names.h"
 #include "channel/generation.h"
 #include "control/client.h"
@@ -183,7 +184,12 @@ class Seeding {
     const auto has_room = std::bind_front(&copy::MemoryBudget::has_room, &services_.memory);
     std::shared_ptr<resync::Rebuild> rebuild = CCR_TRY(resync::Rebuild::into(image, has_room));
     backup::Description reached;  // an archive's entries name the old gateways
-    reached.stand_at(CCR_TRY(resync::receive_restore(link_, *rebuild)));
+    const auto receive = [&] {
+      lower_priority();  // it has no clients yet, and its neighbours have
+      return resync::receive_restore(link_, *rebuild);
+    };
+    auto received = CCR_TRY(start_async(receive));
+    reached.stand_at(CCR_TRY(received.get()));
     rebuild.reset();
     if (cancels_timer_) CCR_TRY(copy::cancel_timer(*image, parts_.at(former_.program_hash), former_));
     const channel::ProgramInfo program = CCR_TRY(channel::inspect_program(parts_.at(former_.program_hash)));
