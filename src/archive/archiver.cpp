@@ -6,6 +6,7 @@
 
 #include "archive/pruning.h"
 #include "backup/links.h"
+#include "base/hash.h"
 #include "base/stop.h"
 #include "base/thread.h"
 #include "base/units.h"
@@ -87,6 +88,8 @@ Result<> Archiver::run(const std::stop_token& stop) {
 Result<> Archiver::ship(const std::stop_token& stop) {
   Sources sources(site_, archive_.url());
   Shipper shipper(archive_, sources);
+  const Time phase{
+      Duration(random_id() % kObjectInterval.count())};  // so that a rack's reads do not come together
   for (Time next = Clock::now(); !is_deleted_;) {
     const bool is_last = !sleep_unless_stopped(next - Clock::now(), stop);
     if (is_last) std::this_thread::sleep_for(kMarkDelay);
@@ -109,7 +112,7 @@ Result<> Archiver::ship(const std::stop_token& stop) {
     if (standing == Standing::kReplaced && outcome) return {};
     note_problem(&Progress::log_problem, outcome);
     if (is_last) return outcome ? shipper.seal() : Result<>();
-    next = step && step->has_more ? began : began + kObjectInterval;
+    next = step && step->has_more ? began : began + kObjectInterval - (began - phase) % kObjectInterval;
   }
   spdlog::info("{}: it is deleted, and its archive stays", spec_.name);
   return shipper.seal();
@@ -127,12 +130,15 @@ Result<> Archiver::give_way() {
 // Without etcd it goes on with the record that it has.
 void Archiver::watch(const std::stop_token& stop) {
   std::map<protocol::CopyId, Feed> feeds;
-  protocol::ArchiveNote enlisted;
+  std::pair<protocol::ArchiveNote, protocol::GenerationId>
+      enlisted;  // a forced recovery may go back to before it
   for (Time next_lookup = Clock::now() + kLookupInterval; !stop.stop_requested();) {
     if (options_.max_lag) {
+      const Progress known = progress();
       const protocol::ArchiveNote note{archive_.url(), static_cast<uint64_t>(*options_.max_lag / 1us),
-                                       progress().last.workload == spec_.id};
-      if (note != enlisted && enlist(site_, spec_, note)) enlisted = note;
+                                       known.last.workload == spec_.id};
+      const std::pair wanted(note, generation_of(known.record));
+      if (wanted != enlisted && enlist(site_, spec_, note)) enlisted = wanted;
     }
     tell_hosts(feeds);
     std::unique_lock lock(mutex_);

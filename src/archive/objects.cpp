@@ -29,8 +29,11 @@ Result<T> parse(ByteView text) {
 }
 
 void compress_entries(std::span<const Entry> entries, Bytes& out) {
+  size_t size = 0;
+  for (const Entry& entry : entries) size += protocol::kEntryHeaderSize + entry.size();
   Bytes plain;
-  write_entries(entries, plain);
+  plain.reserve(size);
+  for (const Entry& entry : entries) write_entry(entry, plain);
   codec::compress(plain, out);
 }
 
@@ -57,15 +60,10 @@ LogHeader LogObject::next_header() const {
   return next;
 }
 
-void write_entries(std::span<const Entry> entries, Bytes& out) {
-  size_t size = out.size();
-  for (const Entry& entry : entries) size += protocol::kEntryHeaderSize + entry.size();
-  out.reserve(size);
+void write_entry(const Entry& entry, Bytes& out) {
   Writer writer(out);
-  for (const Entry& entry : entries) {
-    protocol::write_header(writer, entry);
-    writer.raw(entry.body.view());
-  }
+  protocol::write_header(writer, entry);
+  writer.raw(entry.body.view());
 }
 
 Result<std::vector<Entry>> read_entries(const Blob& bytes, const protocol::Position& before) {

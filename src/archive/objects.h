@@ -88,7 +88,7 @@ struct Manifest {
   Peers peers;                   // of the connections that were open then
 };
 
-void write_entries(std::span<const protocol::Entry> entries, Bytes& out);
+void write_entry(const protocol::Entry& entry, Bytes& out);
 Result<std::vector<protocol::Entry>> read_entries(const Blob& bytes, const protocol::Position& before);
 
 Bytes encode_piece(std::span<const protocol::Entry> entries);

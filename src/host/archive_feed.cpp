@@ -4,6 +4,7 @@
 #include "backup/links.h"
 #include "base/hash.h"
 #include "base/json.h"
+#include "base/priority.h"
 #include "channel/open_connections.h"
 #include "witness/stored_files.h"
 
@@ -13,6 +14,7 @@ namespace {
 using protocol::Index;
 
 constexpr Duration kEpochLimit = 1s;
+constexpr size_t kLeastUse = 8;  // of a buffer that is kept: one part in so many
 
 class FeedServer {
  public:
@@ -24,7 +26,10 @@ class FeedServer {
     const Result<Json> value = reading_json("the request", [&] { return answer(request, transfer); });
     if (!value) return link.send_json({{"error", value.error().message}});
     CCR_TRY(link.send_json({{"value", *value}}));
-    return transfer ? link.send_large(*transfer) : Result<>();
+    if (!transfer) return {};
+    CCR_TRY(link.send_large(*transfer));
+    if (transfer->size() >= transfer->capacity() / kLeastUse) spare_ = std::move(*transfer);
+    return {};
   }
 
  private:
@@ -73,12 +78,14 @@ class FeedServer {
     if (std::exchange(cursors_copy_, reference.member().id) != reference.member().id || cursor_.last != after)
       cursor_ = {after};
     witness::Pace small_requests;
-    const auto entries = files.read_log(cursor_, request.value("through", state.released),
-                                        archive::kBatchBytes, small_requests);
-    if (!entries && entries.error().code != ERANGE) return tl::unexpected(entries.error());
-    state.can_continue = entries.has_value();
-    transfer.emplace();
-    if (entries) archive::write_entries(*entries, *transfer);
+    Bytes& entries = transfer.emplace(std::exchange(spare_, {}));
+    entries.clear();
+    const Result<> read = files.read_log(
+        cursor_, request.value("through", state.released), archive::kBatchBytes, small_requests,
+        [&](const protocol::Entry& entry) { archive::write_entry(entry, entries); });
+    if (!read && read.error().code != ERANGE) return tl::unexpected(read.error());
+    state.can_continue = read.has_value();
+    if (!read) entries.clear();
     return state;
   }
 
@@ -124,11 +131,13 @@ class FeedServer {
   Copies& copies_;
   protocol::CopyId cursors_copy_ = 0;
   witness::LogCursor cursor_;
+  Bytes spare_;  // fresh memory would cost more than the reading
 };
 
 }  // namespace
 
 void serve_feed(Services& services, Copies& copies, net::BlockingLink& link) {
+  lower_priority();
   link.set_timeout(backup::kSilenceLimit);
   for (FeedServer server(services, copies); server.serve_one(link);) continue;
 }

@@ -36,12 +36,11 @@ Result<LogTail> StoredFiles::seek(Index after, Pace& pace) const {
   return LogTail{low, kFirstBatchOffset};
 }
 
-Result<std::vector<Entry>> StoredFiles::read_log(LogCursor& cursor, Index through, size_t enough_bytes,
-                                                 Pace& pace) const {
+Result<> StoredFiles::read_log(LogCursor& cursor, Index through, size_t enough_bytes, Pace& pace,
+                               const std::function<void(const Entry&)>& visit) const {
   if (cursor.last.index < checkpoint().index) return lacks_entry_after(cursor.last);
   through = std::min(through, durable_.state.last_index);
-  std::vector<Entry> entries;
-  if (cursor.last.index >= through) return entries;
+  if (cursor.last.index >= through) return {};
 
   const LogStart& start = manifest().log_start;
   const bool knows_batch = cursor.batch && cursor.batch->segment >= start.segment;
@@ -50,17 +49,17 @@ Result<std::vector<Entry>> StoredFiles::read_log(LogCursor& cursor, Index throug
   SegmentReader reader = CCR_TRY(open_at(place, pace));
   for (size_t bytes = 0;; place.offset = reader.offset()) {
     Batch batch = CCR_TRY(next_batch(reader, place.segment));
-    for (Serial next = batch.first_serial(); Entry & entry : batch.entries) {
+    for (Serial next = batch.first_serial(); const Entry& entry : batch.entries) {
       const Serial serial = next++;
       const Index index = entry.position.index;
       if (index <= last.index || serial < start.serial || is_dropped(durable_.cuts, serial, index)) continue;
       if (!entry.follows(last)) return lacks_entry_after(last);
       last = entry.position;
       bytes += size_of(entry);
-      entries.push_back(std::move(entry));
+      visit(entry);
       if (index < through && bytes < enough_bytes) continue;
       cursor = {last, place};
-      return entries;
+      return {};
     }
     if (batch.closes_segment) reader = CCR_TRY(open_at({++place.segment, kFirstBatchOffset}, pace));
   }

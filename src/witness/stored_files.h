@@ -23,10 +23,10 @@ class StoredFiles {
   }  // the log follows it
   protocol::Index released() const { return std::max(durable_.state.released.index, checkpoint().index); }
 
-  // The next entries up to `through`, or as many as the log has, until they have `enough_bytes`. Fails with
-  // ERANGE if the cursor is before the checkpoint, or of another history.
-  Result<std::vector<protocol::Entry>> read_log(LogCursor& cursor, protocol::Index through,
-                                                size_t enough_bytes, Pace& pace) const;
+  // Visits the next entries up to `through`, or as many as the log has, until they have `enough_bytes`. Fails
+  // with ERANGE if the cursor is before the checkpoint, or of another history.
+  Result<> read_log(LogCursor& cursor, protocol::Index through, size_t enough_bytes, Pace& pace,
+                    const std::function<void(const protocol::Entry&)>& visit) const;
   // One at a time, as codec::encode_block made them.
   Result<> read_image(Pace& pace, const std::function<Result<>(BlockNumber, ByteView)>& visit) const;
 

@@ -15,10 +15,10 @@ class Following : public StoreTest {
     const StoredFiles files = CCR_TRY(store_->files());
     while (cursor.last.index < files.released()) {
       protocol::Index index = cursor.last.index;
-      for (const protocol::Entry& entry :
-           CCR_TRY(files.read_log(cursor, files.released(), 9000, Pace::full_speed()))) {
-        if (entry.position != history.at(++index).entry.position) return fail("entry {} is wrong", index);
-      }
+      CCR_TRY(files.read_log(cursor, files.released(), 9000, Pace::full_speed(),
+                             [&](const protocol::Entry& entry) {
+                               EXPECT_EQ(entry.position, history.at(++index).entry.position);
+                             }));
     }
     store_->keep_log(kReader, cursor.last.index);
     return {};
