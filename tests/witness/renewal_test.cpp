@@ -1,6 +1,8 @@
 // A fresh image in place of a merge. power_loss_test.cpp cuts the power amid those.
 #include "witness/renewal.h"
 
+#include <thread>
+
 #include "tests/witness/fixture.h"
 #include "tests/witness/simulated_disk.h"
 
@@ -119,6 +121,18 @@ TEST_F(Renewing, AnImageThatAVerifyDidNotSeeIsDropped) {
   ASSERT_OK(send());
   store_->hold(history_.last()).reset();
   EXPECT_FALSE(settle());
+}
+
+TEST_F(Renewing, AnImageWaitsForAnArchiveLongerThanForARelease) {
+  constexpr uint64_t kArchive = 1;
+  store_->keep_log(kArchive, history_.last());
+  ASSERT_OK(send());
+  store_->release(history_.last());
+  renewal_.reset();
+  std::this_thread::sleep_for(10500ms);
+  EXPECT_EQ(Manifest::load({directory_})->log_start.segment, 0);
+  store_->keep_log(kArchive, history_.last());
+  EXPECT_TRUE(settle());
 }
 
 TEST_F(Renewing, ItGivesUpRatherThanSlowTheGuest) {
