@@ -1,6 +1,7 @@
 """The faults, and the checks after each."""
 
 import os
+import shutil
 import signal
 import time
 from collections import Counter
@@ -16,6 +17,7 @@ from two_sites.clients import SERVER, Caller
 from two_sites.site import Site, full_disks, mount_disk
 
 FAULTS = ["strike"] * 3 + ["resize", "switch_over", "go_back", "take_back", "move", "lose_site"]
+FAULTS += ["damage", "namesake", "force_recovery"]
 
 
 def rfc3339(seconds):
@@ -144,12 +146,12 @@ class Faults:
     def switch_over(self):
         self.interrupt(self.here, 0.3, "switchover", "chain")
 
-    def go_back(self):
+    def go_back(self, *excuses):
         replies, port = self.replies(), self.there.workload_ports[1]
         wanted = self.draws.choice([one for one in replies if one.heard < self.archived_until])
         words = "create", "past", "--port", port, "--from", self.url, "--until", rfc3339(wanted.heard)
         done = outcome(self.there.control.command(*words))
-        excuses = ["has no base for"] + ["begins only at", "is missing"] * bool(self.options.keep)
+        excuses = ["has no base for", *excuses] + ["begins only at", "is missing"] * bool(self.options.keep)
         if done.returncode != 0 and any(excuse in done.stderr for excuse in excuses):
             progress("  " + done.stderr.strip())
             self.tally["moments refused"] += 1
@@ -160,6 +162,57 @@ class Faults:
         latest = max(one.number for one in replies if one.asked < wanted.heard)
         assert got.recalled == wanted.link and got.number <= latest + 1 and not got.damaged, (wanted, got)
         self.there.ccr("delete", "past", "--yes")
+
+    def damage(self):
+        """An object that a restore does not name cannot have mattered. Only in a folder."""
+        files = sorted(self.vault.glob(f"chain/{self.draws.choice(['log/*', 'p*/*', 'bases'])}/*[!w]"))
+        if len(files) < 2 or self.options.keep:
+            return
+        file, other = self.draws.sample(files[-20:], 2)
+        whole = file.read_bytes()
+        at = self.draws.randrange(len(whole))
+        flipped = whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1:]
+        spoilt = self.draws.choice([None, whole[:at], flipped, other.read_bytes()])
+        file.unlink() if spoilt is None else file.write_bytes(spoilt)
+        self.go_back(str(file))
+        file.write_bytes(whole)
+
+    def namesake(self):
+        self.there.ccr("create", "chain", "--memory=64MiB", "--port", self.port(self.there), "--", "ccr-kv")
+        for flags in [], ["--hand-over"]:
+            done = outcome(self.there.control.command("archive", "chain", *self.to, *flags))
+            assert done.returncode == 1 and "another workload of that name" in done.stderr, done.stderr
+        self.there.ccr("delete", "chain", "--yes")
+
+    def force_recovery(self):
+        """All disks go back by a second or two."""
+        site = self.here
+        site.cut_power()
+        for name, process in site.hosts.items():
+            process.kill()
+            shutil.copytree(site.directory / "cluster" / name / "witness", site.directory / name)
+        self.settle()
+        kept = self.replies()[0]
+        site.ccr("switchover", "chain")  # so that the record shows what those disks lack
+        time.sleep(self.draws.random())
+        site.cut_power()
+        for (name, process), disk in zip(site.hosts.items(), site.disks):
+            process.kill()
+            shutil.rmtree(disk / "witness")
+            shutil.move(site.directory / name, disk / "witness")
+        self.cut_callers_off()
+        site.repair()
+        self.repeat(site, "recover", "chain", "--force", "--yes")
+        site.control.wait_until_protected(30)
+        for process in site.archivers:
+            process.kill()
+        self.begin_serving()
+        self.recall(kept)
+
+    def cut_callers_off(self):
+        for caller in self.callers:
+            caller.stop(hang_up=True)
+        self.cut_off += self.callers
 
     def hand_over(self, must_end):
         words = "archive", "chain", *self.to, "--hand-over"
@@ -202,9 +255,7 @@ class Faults:
         lost_at = time.time()
         self.here.cut_power()
         self.here.scope.close()
-        for caller in self.callers:
-            caller.stop(hang_up=True)
-        self.cut_off += self.callers
+        self.cut_callers_off()
         replies, self.here.archivers = self.replies(), []
         self.take_over("--force")
         self.here, self.there = self.there, self.new_site()

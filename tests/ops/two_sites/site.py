@@ -7,8 +7,10 @@ import tempfile
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+from harness.full_size import has_ended
 from harness.local_cluster import LocalCluster
 from harness.processes import Process, run
+from harness.scope import wait_for
 from operating import signal_host
 
 HOSTS = "host1", "host2", "host3"
@@ -43,6 +45,7 @@ class Site(LocalCluster):
         limit = "256MiB" if options.guest == "dense" else "24MiB"
         for host, disk in zip(HOSTS, self.disks):
             signal_host(self, host)
+            wait_for(f"{host} to end", lambda: has_ended(self.process(host)["pid"]))
             if options.full_disks:
                 mount_disk(self.scope, disk)
             words = [*self.process(host)["argv"], "--log-limit", limit]
