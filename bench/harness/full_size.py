@@ -226,8 +226,10 @@ class Cases:
     def backup(self) -> Iterator[Row]:
         cluster, path = self._cluster, self._cluster.folder / "book.ccr"
         yield self._duration("backup", "16", "backup", "book", path)
+        self.rest()  # a p99 is of whole seconds
         flags = ["--port", cluster.ports[1], "--from", path]
         yield self._duration("create --from", "16", "create", "copy", *flags)
+        self.rest()
         cluster.control.verify("copy")
         cluster.ccr("delete", "copy", "--yes")
         path.unlink()
