@@ -54,16 +54,18 @@ class ArchiveOrigin final : public Origin {
     return retrieval_.go_on_to(last, sink);
   }
 
-  // Its record may have erased the note.
+  // Its record may have erased the note, which the next try needs if this fails.
   void on_undone() override {
     if (!claimant_) return;
-    const auto give_back = [&]() -> Result<LogObject> {
+    const auto give_back = [&]() -> Result<> {
       CCR_TRY(directory::note_claimant(*cluster_.directory, *claimant_));
       const Archive archive = CCR_TRY(archive_.uninterruptible());
-      return last_unclaimed(cluster_, archive);
+      const LogObject last = CCR_TRY(archive.last());
+      if (last.header.owner != claimant_->id || last.header.workload == claimant_->id) return {};
+      return archive::give_back(archive, last);
     };
-    if (const Result<LogObject> last = give_back(); !last)
-      note("warning: it may keep its claim until you run this again: " + last.error().message);
+    if (const Result<> given = give_back(); !given)
+      note("warning: it may keep its claim until you run this again: " + given.error().message);
   }
 
  private:
