@@ -64,6 +64,7 @@ void Copy::sync_progress(const protocol::Mark& mark, const protocol::Released& n
 }
 
 void Copy::remember(const protocol::Record& record) {
+  if (record.has_notaries()) peers_.rule_out_legacy();
   storage_->remember(record);
   if (memory_ != nullptr) services_.last_records.note(record);
 }

@@ -174,7 +174,8 @@ void Peers::send(PeerId to, Lane lane, const protocol::Message& message) {
   }
   if (line.link.queued_bytes() > kMaxQueuedBytes) return;
   scratch_.clear();
-  const ByteView body = protocol::encode_head(message, scratch_, line.link.version() > kLegacyVersion);
+  const bool with_additions = !may_be_legacy_ || line.link.version() > kLegacyVersion;
+  const ByteView body = protocol::encode_head(message, scratch_, with_additions);
   line.link.send({scratch_, body});
 }
 

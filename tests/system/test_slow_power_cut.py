@@ -8,6 +8,7 @@ from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import run
 from harness.scope import Failure, wait_for
 from test_keeping import Counter
+from test_restores import kill_guests
 
 MAGIC = b"ccwG"
 PROBE_BYTES = 64  # a batch without entries is smaller
@@ -63,6 +64,27 @@ def test_it_comes_back_old_and_the_log_comes_back_last(start_cluster, tmp_path):
     assert "with nothing lost" in recover(cluster, "kv")
     store.count()
     wait_for("the log to go", lambda: not stopgap_files(cluster, STANDBY))
+
+
+def test_a_log_that_stalled_catches_up_in_the_next_term(start_cluster):
+    cluster = start_cluster(disks=True, hosts=3, flags={STANDBY: ["--disk=1MiB"]})
+    store = Counter(cluster)
+    cluster.kill(WITNESS)
+    store.count()
+    cluster.disks[STANDBY].stall()
+    store.count(5)
+    kill_guests(cluster, PRIMARY)
+    store.wait_for("one disk", lambda row: row["term"] > 1 and "only one disk keeps" in row["reason"])
+    store.count(5)
+    cluster.disks[STANDBY].resume()
+    store.wait_for("the log", lambda row: row["state"] == "unprotected" and "one disk" not in row["reason"])
+    store.count()
+    cluster.cut_power(PRIMARY, STANDBY)
+    cluster.wipe(PRIMARY)
+    cluster.repair()
+    cluster.control.wait_for_nodes(5, 2)
+    assert "with nothing lost" in recover(cluster, "kv")
+    store.count()
 
 
 def test_a_log_goes_with_its_workload(start_cluster):
