@@ -77,7 +77,8 @@ std::string Shortfalls::describe_absence(Role role, std::string_view place, std:
   }
   const std::string cause =
       lags.empty() ? set.describe_loss(role) : fmt::format(" ({})", fmt::join(lags, "; "));
-  return fmt::format("no {}{}: {}{}", place, cause, cost, set.describe_repair());
+  return fmt::format("no {}{}: {}{}", place, cause,
+                     set.second_disk().has_gap() ? "only one disk keeps replies" : cost, set.describe_repair());
 }
 
 std::optional<std::string> Shortfalls::why_unprotected() const {
@@ -109,11 +110,8 @@ std::optional<std::string> Shortfalls::why_one_disk() const {
     return one.recorded && !one.leaving && one.member().role == Role::kWitness;
   };
   if (!context.record().has_notaries()) return std::nullopt;
-  if (std::ranges::count_if(followers, stays) < 2) {
-    return describe_absence(
-        Role::kWitness, "second witness",
-        set.second_disk().has_gap() ? "only one disk keeps replies" : "only one disk has a current copy");
-  }
+  if (std::ranges::count_if(followers, stays) < 2)
+    return describe_absence(Role::kWitness, "second witness", "only one disk has a current copy");
   // While the workload is idle, no entry fails on such a disk.
   for (const Follower& one : followers) {
     const bool is_full = one.readiness() == Readiness::kDiskFull;
