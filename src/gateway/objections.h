@@ -26,6 +26,10 @@ class Objections {
     for (const auto& [workload, known] : due) {
       const Result<protocol::Lookup> stored = directory.lookup(known.spec.name, workload);
       if (!stored) return;
+      if (stored->state == protocol::Lookup::State::kMissing && known.has_notaries() &&
+          generation_of(known) != 0)
+        std::ignore =
+            directory.put_back_lost(known);  // before `ccr recover` finds only the hosts that missed it
       if (stored->state != protocol::Lookup::State::kFound) continue;
       const std::optional<protocol::Record> better =
           overrules(known, stored->record) ? known : objection(known, stored->record);

@@ -66,6 +66,14 @@ TEST_P(Forced, AGatewayPutsItBackIfEtcdLosesIt) {
   expect_only_the_recovered_history();
 }
 
+TEST_P(Forced, AGatewayPutsItBackIfEtcdLosesEverything) {
+  stop_the_hosts_that_know();
+  cluster.etcd.lose_everything();
+  let_the_others_return();
+  EXPECT_FALSE(recover(cluster, false));
+  expect_only_the_recovered_history();
+}
+
 TEST_P(Forced, AGatewayThatHasServedItNeverServesTheOldHistory) {
   const Gateway& gateway = *cluster.gateway_on(cluster.gateway_machines.front());
   stop_the_hosts_that_know();

@@ -36,6 +36,8 @@ void Copy::sync_progress(const Mark& mark, const Released& note) {
 
 void Gateway::object(const Record& known) {
   cluster_.etcd.lookup(*this, [this, known](const Result<Lookup>& lookup) {
+    if (lookup && cluster_.etcd.is_lost() && known.has_notaries() && generation_of(known) != 0)
+      return cluster_.etcd.put(known);
     if (!lookup || lookup->state != Lookup::State::kFound) return;
     if (overrules(known, lookup->record))
       return cluster_.etcd.put_back(*this, known, lookup->revision, [](const auto&) {});

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "protocol/record/legacy.h"
-#include "protocol/record/outdone.h"
 #include "protocol/timing.h"
 
 namespace ccr::protocol {
@@ -365,10 +364,12 @@ void GatewayStream::complain(Time now) {
 void GatewayStream::veto(Time now) {
   if (now < next_veto_) return;
   const bool has_forked = !listed_.has_notaries() && are_forks(record_, listed_);
-  if (!has_forked && !is_etcd_behind()) return;
+  const bool was_forced = record_.has_notaries() && generation_of(record_) != 0;
+  if (!has_forked && !is_etcd_behind() && !was_forced) return;
   next_veto_ = now + kReachCheckInterval;
+  if (was_forced) environment_.object(record_);  // no watch tells of a record that is lost (N7)
+  if (!has_forked && !is_etcd_behind()) return;
   if (!last_sealed().has_notaries()) environment_.object(has_forked ? record_ : last_sealed());
-  if (overrules(record_, listed_)) environment_.object(record_);
   environment_.recheck_etcd();
   for (const Member& copy : copies(last_sealed())) {
     network_.connect(copy);
