@@ -66,10 +66,11 @@ protocol::Index last_epoch_end(const LogEnd& log) {
   return last;
 }
 
-// A merge leaves pages only to entries that were released. Nothing may cut those, even if the batch with that
-// mark has been lost since.
+// A merge or a renewal leaves pages only to entries that were released. Nothing may cut those, even if the
+// batch with that mark has been lost since.
 Result<> release_what_the_image_needs(const Folder& folder, const Manifest& manifest, LogEnd& log) {
-  if (!manifest.filled_as_of.empty()) return {};
+  const auto is_of_first_fill = [](const auto& block) { return block.second.version == 0; };
+  if (!manifest.filled_as_of.empty() && std::ranges::all_of(manifest.blocks, is_of_first_fill)) return {};
   for (; log.state.released.index < manifest.exact_from; log.unreleased.pop_front()) {
     if (log.unreleased.empty())
       return fail("the log in {} lacks entry {}", folder.path.string(), log.state.released.index + 1);
@@ -278,7 +279,15 @@ Result<> Store::finish() {
 
 Ticket Store::accept_term(protocol::Term term) { return state_->log.accept_term(term); }
 Ticket Store::append(const protocol::Entry& entry) { return state_->log.append(entry); }
-Ticket Store::truncate(Index keep_through) { return state_->log.truncate(keep_through); }
+
+// A fill may end before any batch says that the entries in its blocks stay.
+Ticket Store::truncate(Index keep_through) {
+  if (keep_through < exact_from())
+    state_->background.stop(
+        {fmt::format("its image has changes of entry {}, which was dropped", exact_from())});
+  return state_->log.truncate(keep_through);
+}
+
 void Store::release(Index index) { state_->log.release(index); }
 void Store::save_record(const protocol::Record& record) { state_->record.save(record); }
 void Store::flush() { state_->log.flush(); }

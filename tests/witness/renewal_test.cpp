@@ -117,6 +117,16 @@ TEST_F(Renewing, AnImageOutlastsATakeoverThatKeptAllOfIt) {
   EXPECT_TRUE(settle());
 }
 
+TEST_F(Renewing, AnImageWhoseLastEntriesAreLostIsDamaged) {
+  ASSERT_OK(send());
+  ASSERT_TRUE(settle());
+  close();
+  Manifest later = Manifest::load({directory_}).value();
+  ++later.exact_from;
+  ASSERT_OK(ManifestFile({directory_}).save(later));
+  EXPECT_THAT(error_of(reopen()), testing::HasSubstr("lacks entry"));
+}
+
 TEST_F(Renewing, AnImageThatAVerifyDidNotSeeIsDropped) {
   ASSERT_OK(send());
   store_->hold(history_.last()).reset();

@@ -93,6 +93,24 @@ TEST_F(StoreTest, RefusesASnapshotThatWouldNotBeExact) {
   EXPECT_THAT(error_of(store_->snapshot(history_.last() + 1)), HasSubstr("ends before"));
 }
 
+TEST_F(StoreTest, TakesNoOtherHistoryThanItsFillHasSeen) {
+  store_ = Store::create(directory_, test_member(), test_spec(), {}).value();
+  ASSERT_OK(store_->seed(history_.at(History::kFirst).checkpoint()));
+  ASSERT_OK(wait_for(*store_, store_->append(history_.extend(1, true, 4))));
+  for (BlockNumber block = 0; block < History::kBlocks; ++block)
+    ASSERT_OK(store_->put(history_.block(block, history_.last())));
+  ASSERT_OK(store_->finish());
+  ASSERT_OK(reopen());
+  History other = history_;
+  other.truncate(History::kFirst);
+  store_->accept_term(2);
+  store_->truncate(History::kFirst);
+  EXPECT_THAT(error_of(wait_for(*store_, store_->append(other.extend(2, true, 4)))),
+              HasSubstr("was dropped"));
+  ASSERT_OK(reopen());
+  ASSERT_OK(check_snapshot(*store_, history_, history_.last()));
+}
+
 TEST_F(StoreTest, MergesKeepTheDiskBounded) {
   store_ = create_filled(directory_, history_, kTinyLog).value();
   for (int round = 0; round < 600; ++round) {
