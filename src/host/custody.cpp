@@ -155,6 +155,10 @@ bool Custody::try_to_settle(const Path& folder, Ward& ward) {
     ward.standing = Standing::kWanted;  // `ccr recover --force` can use it, named or not
     return try_to_open(folder, ward);
   }
+  // If its disk works again, only its copy knows whether a stopgap log still needs it (W6).
+  const bool may_open =
+      verdict == Verdict::kSuperseded && ward.standing == Standing::kWanted && !ward.is_lost;
+  if (may_open && try_to_open(folder, ward)) return true;
   if (const Result<> destroyed = witness::Store::destroy(folder); !destroyed) {
     if (destroyed.error().code != EBUSY) ward.report.problem = destroyed.error().message;
     return false;
