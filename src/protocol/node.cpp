@@ -408,6 +408,7 @@ void Node::part(Time now) {
   next.settled = record().settled;  // the primary and its replicas are the same
   next.crash = parting_->crash;
   next.halted = parting_->halted;
+  next.floor = std::max(next.floor, parting_->floor);
   next.dispute = parting_->dispute;
   next.distrusted = parting_->distrusted;
   next.replies_lost = parting_->replies_lost;

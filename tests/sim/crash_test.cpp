@@ -165,6 +165,16 @@ TEST_P(Crashes, ATimerThatTakesLongToCrashAgainHalts) {
   EXPECT_TRUE(record().is_halted_by_timer());
 }
 
+TEST_P(Crashes, AHaltRaisesTheFloorOverEveryReply) {
+  crash({.reason = "bad timer", .in_timer = true});
+  expect_protected();
+  const Primary& leader = *cluster.holder(Role::kPrimary)->primary();
+  const Mark released{leader.term(), leader.log().last_epoch_end(leader.released())};
+  crash({.reason = "bad timer", .in_timer = true, .lasted = 59s});
+  ASSERT_TRUE(record().is_halted_by_timer());
+  EXPECT_GE(record().floor, released);
+}
+
 TEST_P(Crashes, ATimerThatWasSoundForLongGetsAnotherTry) {
   crash({.reason = "bad timer", .in_timer = true});
   world.run_for(60s);

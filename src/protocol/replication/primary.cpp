@@ -206,6 +206,7 @@ void Primary::on_crash(const GuestCrash& crash, Time now) {
   Blame::Verdict verdict = blame_.judge(crash, holding_.streams.progress() != inherited_progress_, now);
   Parting parting{std::move(verdict.crash), std::move(verdict.halted)};
   parting.silences = gateways_.silences(now);
+  if (!parting.halted.empty()) parting.floor = release_.floor(release_.acknowledged()).value_or(Mark());
   if (is_vetting(now)) parting.unvetted = restored_from_;
   parting_ = parting;
   stop(parting.crash.reason);

@@ -28,6 +28,7 @@ struct Parting {
   CopyId unvetted = 0;  // not for the record: a restart inherits this as `restored_from`
   DisputeNote dispute;
   Silences silences;  // nor is this
+  Mark floor;  // of a halt, since no heartbeat will tell the witnesses or an archive of the last release
 };
 
 // The primary that a copy has taken over from.
