@@ -86,8 +86,8 @@ A new primary opens no bridge, so a witness that it loses holds replies until an
 ## What it cannot see
 
 - A fork that 0.4.0 had already hidden, so that no host that answers knows of it.
-- Under a legacy record: [bug 168](bugs/bug-168-stale-last-record.md), in which etcd goes back, the primary's disk took no writes, and all who know are away.
-  `LegacyRecord.OpenBug168*` shows it, and is expected to fail. Closing it would take a quorum, which 0.4.0 cannot read.
+- Under a legacy record: [the rest of bug 168](bugs/bug-168-stale-last-record.md#a-record-without-notaries), in which etcd's folder is copied back, the earlier hosts' disks noted nothing, and all who know are away.
+  Closing that would take a quorum, which 0.4.0 cannot read. Where etcd's loss or restore shows, `ccr recover` needs `--force`.
 
 ## Tests
 

@@ -314,5 +314,8 @@ Each of these has a page, which says how far it is fixed:
 - [370](bug-370-avx-turned-off.md): SIGILL where AVX is listed, but turned off
 - [380](bug-380-excuse-outlasts-its-cause.md): replies stayed on one disk after a short stall
 - [381](bug-381-status-of-two-moments.md): `protected` beside a lagging witness
+- [382](bug-382-lost-forced-record.md): a gateway did not put back a forced record that etcd had lost
+- [383](bug-383-first-message-loses-fields.md): a link's first messages lost their new fields
+- [384](bug-384-image-ahead-of-its-log.md): an image could be ahead of its own log
 - [440](bug-440-reset-reads-as-an-end.md): a server's reset reached its peer as an orderly end
 - [441](bug-441-slash-follows-a-link.md): `rmdir("link/")` removed the link's target

@@ -17,12 +17,18 @@
   `recover` follows the notaries from any old record to the last, and waits until a quorum of that one's has answered. If three notaries fail at once, the primary does not go on at all.
 - **Test:** `PromiseWithSpares.Number168ARecoveryTrustsNoRecordOnADiskThatHadStopped` brings the hosts back, and sees every reply.
 
-## What stays open: a record without notaries
+## A record without notaries
 
-The argument above holds for it, and 0.4.0 may have left such a fork already. `LegacyRecord.OpenBug168*` is expected to fail. Three more designs were weighed, on paper.
+The argument above holds for it, and 0.4.0 may have left such a fork already. So `recover` now refuses in both runs: after etcd's loss or restore, it takes a disk's word for no primary or standby that has ended.
+Copies that still run speak for themselves, and a cluster that was stopped whole with its etcd opens unaided.
+
+This was at first rejected, because `--force` takes the same copy. But it does not claim that nothing is lost, it tells the operator to start every host first, it calls `ccr_on_restore`, and it keeps every disk that it could not see.
+`LegacyRecord.Number168*` brings the hosts back, and finds every reply in the copy that force takes.
+
+**One case is beyond any rule.** If etcd's data folder is copied back, nothing shows that, and no command is involved. The three disks and etcd are then, byte for byte, those of a cluster that was stopped whole, which must open by itself.
+The manual lists that among the limits of an upgrade. These would narrow it for upgraded primaries, and were weighed on paper.
 
 | Design | Why not |
 |---|---|
-| A primary whose disk has stopped replaces no witness | If the old one is destroyed, the only recorded copy stays in memory for good. That trades this loss for one that takes fewer faults. |
-| After etcd's loss, such a record always needs `--force` | It takes the same copy. And if etcd goes back unseen, no command is involved. |
+| A primary names no new copy until its own disk has noted that it will | One stalled disk and one dead host would stop the workload. The note needs a place that 0.4.0 does not mistake for a record, and forks that 0.4.0 makes would remain. |
 | A workload gets notaries once its own hosts and the gateways are upgraded | It shortens the time, and closes nothing. Hosts of 0.4.0 could no longer stand in, and a half-upgraded cluster could not go back. |

@@ -35,4 +35,14 @@ Once a host or gateway that knows returns, the recovery wins, and the other side
 To wait in both runs is to wait for every host that ever had a copy, since force may take any of them. The loss of one host would then need an operator.
 Waiting only after a restore that etcd shows would stop every workload that a power cut and a restore hit together, and would miss a data folder that was copied back.
 
+That was weighed again, with the price in availability accepted. Three more designs fail on paper:
+
+| Design | Why it does not close it |
+|---|---|
+| `--force` needs enough old notaries to block every quorum | Then three destroyed hosts leave no way out at all. A further flag for that case only renames force. |
+| A record lists each dropped witness until its host has confirmed its end, and returning hosts wait for all of those | They cannot tell when a recovery may have happened, so they must wait after every outage of etcd or power. One host that died a year ago would then need `--force` each time. |
+| After etcd's loss, plain `recover` needs all five notaries | Force may have taken a copy on a host that is none of them, and the rollback of a folder needs no command. |
+
+`--force` now names the absent hosts if they are a quorum, with what to do about them. Playing each fate of etcd against each kind of knower found [bug 382](bug-382-lost-forced-record.md).
+
 `Forced.OpenBug301NobodyWhoKnowsOfItRuns` is expected to fail. An operator closes it by never restoring etcd from before a forced recovery, or by wiping the hosts that it gave up.

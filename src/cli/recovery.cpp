@@ -123,6 +123,21 @@ std::string describe_absent_logs(const Evidence& evidence, const Record& last) {
                      fmt::join(hosts, ", "));
 }
 
+// Without notaries, a primary or a standby can go on with other hosts though its own disk notes nothing of
+// that. Only etcd, or that copy itself, can then say that it did not.
+Result<> check_legacy_record(const Evidence& evidence, const Record& last) {
+  if (last.has_notaries() || evidence.has_kept(last)) return {};
+  for (const Member& member : last.members()) {
+    if (member.role == Role::kWitness || evidence.find_copy(member.id) != nullptr) continue;
+    return fail(
+        "it has no notaries yet, and etcd has lost its record or gone back, so nothing shows that its {} on "
+        "{} "
+        "did not go on with other hosts: start every host that you can",
+        name_of(member.role), member.host);
+  }
+  return {};
+}
+
 Result<Recovery> plan_safely(const Evidence& evidence, const Record& last) {
   if (last.replies_lost) return fail("its copies stem from a disk that was rolled back");
   if (has_forked(evidence, last.generation)) return fail("etcd went back, and it has since gone two ways");
@@ -146,6 +161,7 @@ Result<Recovery> plan_safely(const Evidence& evidence, const Record& last) {
   } else {
     return fail("{}{}", trusted.error().message, describe_absent_logs(evidence, last));
   }
+  CCR_TRY(check_legacy_record(evidence, last));
 
   Record record = without_primary(evidence, last, std::move(replicas));
   std::erase_if(record.lagging, [&](const Member& laggard) { return record.has_replica(laggard.id); });
@@ -173,6 +189,21 @@ std::string describe_loss(const Evidence& evidence, const LastRecord& last, cons
     return "that copy reaches the notaries' last note, which trails the replies by about 0.1 s";
   return fmt::format("that copy reaches the last note of the notaries that answer, but {} may know of more",
                      fmt::join(last.awaited, ", "));
+}
+
+// Nothing stops them while etcd and all who know of the recovery are back in the past, or away (N7).
+std::string describe_old_quorum(const Evidence& evidence, const Record& last) {
+  protocol::Tally away(last.notaries);
+  std::vector<std::string> hosts;
+  for (const protocol::Notary& notary : last.notaries) {
+    if (evidence.answered.contains(notary.host)) continue;
+    away.add(notary.disk, notary.boot);
+    hosts.push_back(notary.host);
+  }
+  if (hosts.empty() || !away.is_quorum()) return "";
+  return fmt::format(
+      "; {} could still go on with the old history, so wipe them, or restore no earlier backup of etcd",
+      fmt::join(hosts, ", "));
 }
 
 Record forced_record(const Evidence& evidence, const Record& last, const Source& source) {
@@ -300,7 +331,12 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::
   }
   Record record = forced_record(evidence, last.record, *source);
   record.outdone = find_outdone(chosen, last.record, *source);
-  return Recovery{Recovery::Kind::kForced, std::move(record), last.record, origin, doubt, loss};
+  return Recovery{Recovery::Kind::kForced,
+                  std::move(record),
+                  last.record,
+                  origin,
+                  doubt,
+                  loss + describe_old_quorum(evidence, last.record)};
 }
 
 // Short of the notes, a log may lead off the history that went on, and cost a witness entries of that one.

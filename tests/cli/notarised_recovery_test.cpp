@@ -148,6 +148,15 @@ TEST_F(NotarisedRecovery, ARestartedWitnessWaitsForTheOtherOrForNewsOfItsLoss) {
   EXPECT_EQ(plan().source, "the witness on p");
 }
 
+TEST_F(NotarisedRecovery, ForceNamesAnAbsentQuorumThatCouldGoOnWithoutIt) {
+  add(far);
+  hear("wx", record);
+  evidence.answered = {"w", "x"};
+  EXPECT_THAT(plan(true).loss, HasSubstr("p, s, y could still go on"));
+  evidence.answered.insert("y");  // wiped
+  EXPECT_THAT(plan(true).loss, ::testing::Not(HasSubstr("could still go on")));
+}
+
 TEST_F(NotarisedRecovery, ACopyMustReachTheNoteAndTheFloor) {
   evidence.lost.insert(home.id);
   for (const auto& [floor, index] : {std::pair(0UL, 89UL), std::pair(95UL, 94UL)}) {

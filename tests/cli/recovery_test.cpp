@@ -251,7 +251,7 @@ TEST_F(Recovery, ARecordWithOnlyABridgeIsTheLastIfItsHostStillHasItsNote) {
 TEST_F(Recovery, ALiveStandbySpeaksForTheNoteBesideItsMirror) {
   record.replicas = {standby};
   record.bridge = {{4, Role::kWitness, "s", "s:1"}, witness};
-  evidence.last_records["p"] = record;
+  add(primary);
   add(standby);
   add(witness, 50);
   EXPECT_THAT(plan().record.replicas, ElementsAre(standby));
@@ -405,14 +405,18 @@ TEST_F(Recovery, Bug286AForkShowsThoughTheUnseenSideIsFarAhead) {
   EXPECT_THAT(refusal(), HasSubstr("gone two ways"));
 }
 
-TEST_F(Recovery, HostsAnswerForCopiesThatWereInMemory) {
+TEST_F(Recovery, Bug168NoDiskAnswersForACopyInMemoryOnceEtcdHasGoneBack) {
   evidence.stored = record;
   evidence.predates_restore = true;
   add(witness);
   evidence.last_records["p"] = record;
   EXPECT_THAT(refusal(), HasSubstr("it waits for s,"));
   evidence.last_records["s"] = record;
+  EXPECT_THAT(refusal(), HasSubstr("did not go on with other hosts"));
+  EXPECT_THAT(plan(true).record.replicas, ElementsAre(witness));
+  evidence.predates_restore = false;
   EXPECT_THAT(plan().record.replicas, ElementsAre(witness));
+  evidence.predates_restore = true;
 
   protocol::Record later = record;
   later.replicas[1] = {4, Role::kWitness, "x", "x:1"};

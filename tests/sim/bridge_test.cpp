@@ -133,14 +133,15 @@ TEST_P(StoredBridge, IsPartOfAForcedRecoveryAfterEtcdIsLost) {
   expect_protected();
 }
 
-TEST_P(StoredBridge, NeedsNoForceIfHostsKnowTheirLastRecord) {
+TEST_P(StoredBridge, NeedsForceIfEtcdIsLostAndThenLosesNothing) {
   leave_bridge();
   cluster.etcd.lose_everything();
   restart_all();
   world.run_for(1s);
-  EXPECT_TRUE(recover(cluster, false));
+  EXPECT_FALSE(recover(cluster, false));
+  EXPECT_TRUE(recover(cluster, true));
   expect_protected();
-  EXPECT_EQ(record().generation, 0);
+  EXPECT_TRUE(cluster.observer.holds_released(cluster.holder(Role::kPrimary)->facts()));
 }
 
 TEST_P(StoredBridge, SaysThatItsWitnessIsFullAndGoesOnOnceThatHasRoom) {

@@ -24,18 +24,19 @@ class EtcdTrouble : public Scenario {
     world.run_for(10s);
     EXPECT_EQ(record().term, 1);
   }
-  // With notaries, no operator is needed.
-  void expect_back_once_all_have_returned() {
+  // With notaries, no operator is needed. Without, it takes force once a copy in memory has ended.
+  void expect_back_once_all_have_returned(bool one_has_ended = false) {
     for (Machine* machine : cluster.machines()) {
       machine->cut_off.clear();
       machine->resume();
       cluster.start(*machine);
     }
     world.run_for(2s);
-    if (cluster.shape.legacy) recover(cluster, false);
+    if (cluster.shape.legacy) recover(cluster, one_has_ended);
     expect_protected();
     expect_service();
-    EXPECT_EQ(record().generation, 0);
+    EXPECT_EQ(record().generation, cluster.shape.legacy && one_has_ended ? 1 : 0);
+    EXPECT_TRUE(cluster.observer.holds_released(cluster.holder(Role::kPrimary)->facts()));
   }
 };
 
@@ -74,7 +75,7 @@ TEST_P(EtcdTrouble, NorIfEveryOtherHostIsAway) {
   }
   expect_no_takeover_once_the_standby_wakes();
   EXPECT_FALSE(recover(cluster, false));
-  expect_back_once_all_have_returned();
+  expect_back_once_all_have_returned(true);
 }
 
 TEST_P(EtcdTrouble, NorIfTheOthersServeWhereNeitherItNorEtcdCanSee) {
@@ -161,7 +162,7 @@ TEST_P(EtcdTrouble, AWitnessThatNeverReadItsRecordOutwaitsARestoredEtcd) {
   for (Machine& gateway : cluster.gateway_machines) gateway.resume();
   world.run_for(10s);
   EXPECT_TRUE(recruit.alive());
-  expect_back_once_all_have_returned();
+  expect_back_once_all_have_returned(true);
 }
 
 // Its old replicas still answer it, and know no more than it does.
@@ -211,7 +212,7 @@ TEST_P(EtcdTrouble, AnOldWitnessWaitsForHostsThatBootLateAfterARestore) {
   const Record& stored = cluster.etcd.state().record;
   EXPECT_TRUE(cluster.shape.legacy ? stored == backup.record || stored.is_objection() : stored == last);
   EXPECT_FALSE(recover(cluster, false));
-  expect_back_once_all_have_returned();
+  expect_back_once_all_have_returned(true);
 }
 
 TEST_P(EtcdTrouble, AStandbyThatWasAwayForAMomentDoesNotTakeOverFromASnapshot) {
@@ -229,7 +230,7 @@ TEST_P(EtcdTrouble, AStandbyThatWasAwayForAMomentDoesNotTakeOverFromASnapshot) {
   standby->machine.resume();
   world.run_for(20s);
   EXPECT_EQ(record().term, backup.record.term);
-  expect_back_once_all_have_returned();
+  expect_back_once_all_have_returned(true);
 }
 
 TEST_P(EtcdTrouble, AWorkloadWhoseCopiesAllAnswerOutlastsARestoreUnaided) {

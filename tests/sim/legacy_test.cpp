@@ -1,6 +1,5 @@
 // Records without notaries: disks and etcd's folders go back, while the hosts that know better boot late.
 #include "tests/sim/legacy_scenario.h"
-#include "tests/sim/open_bug.h"
 
 namespace ccr::sim {
 namespace {
@@ -19,11 +18,14 @@ class LegacyRecord : public LegacyScenario {
   void expect_objection() {
     ASSERT_TRUE(cluster.run_until([&] { return stored().is_objection(); }, 10s));
   }
-  void expect_plain_recovery() {
+  // Plain `ccr recover` has no proof that every host is back. The observer checks nothing after force.
+  void expect_every_reply_by_force() {
     start_without({});
     world.run_for(1s);
-    ASSERT_TRUE(recover(cluster, false));
+    EXPECT_FALSE(recover(cluster, false));
+    ASSERT_TRUE(recover(cluster, true));
     expect_service();
+    EXPECT_TRUE(cluster.observer.holds_released(cluster.holder(Role::kPrimary)->facts()));
   }
 };
 
@@ -94,7 +96,7 @@ TEST_P(LegacyRecord, AHostsDiskShowsThatEtcdsFoldersWereRolledBack) {
   expect_no_swap();
   cluster.start(either_host()->machine);
   expect_objection();
-  expect_plain_recovery();
+  expect_every_reply_by_force();
 }
 
 TEST_P(LegacyRecord, TwoHostsWaitForTheThirdThatWentOnAlone) {
@@ -107,7 +109,7 @@ TEST_P(LegacyRecord, TwoHostsWaitForTheThirdThatWentOnAlone) {
   expect_no_swap();
   cluster.start(standby->machine);
   expect_objection();
-  expect_plain_recovery();
+  expect_every_reply_by_force();
 }
 
 TEST_P(LegacyRecord, AGatewayThatReachesNoCopyObjectsToAnOlderOneOrAFork) {
@@ -136,7 +138,7 @@ TEST_P(LegacyRecord, AStandbyThatWasOutOfTouchWaitsToo) {
   for (Machine* machine : cluster.machines()) machine->cut_off.clear();
   cluster.start(primary->machine);
   expect_objection();
-  expect_plain_recovery();
+  expect_every_reply_by_force();
 }
 
 TEST_P(LegacyRecord, AfterASnapshotIsRestoredItWaitsForTheOperator) {
@@ -144,7 +146,7 @@ TEST_P(LegacyRecord, AfterASnapshotIsRestoredItWaitsForTheOperator) {
   cluster.restore_etcd(cluster.etcd.snapshot());
   start_without({});
   expect_no_swap();
-  expect_plain_recovery();
+  expect_every_reply_by_force();
 }
 
 TEST_P(LegacyRecord, GetsNotariesAndASecondWitnessWithoutAPause) {
@@ -259,7 +261,7 @@ TEST_P(LegacyRecord, APrimaryWhoseNotesAlwaysTrailIsNotStuck) {
   EXPECT_FALSE(cluster.run_until(gives_up, 3s, 10ms));
 }
 
-TEST_P(LegacyRecord, OpenBug168ThePrimarysDiskHadStoppedAndAllLaterHostsAreAway) {
+TEST_P(LegacyRecord, Number168ThePrimarysDiskHadStoppedAndAllLaterHostsAreAway) {
   const std::pair on_disk(primary->last_record, primary->note);
   primary->disk_full = true;
   for (Host* host : {standby, witness}) cluster.power_off(host->machine);
@@ -271,7 +273,15 @@ TEST_P(LegacyRecord, OpenBug168ThePrimarysDiskHadStoppedAndAllLaterHostsAreAway)
   for (Host* host : {primary, standby, witness}) cluster.start(host->machine);
   world.run_for(1s);
   ASSERT_FALSE(cluster.observer.holds_released(witness->disks.back()->facts()));
-  expect_broken(!recover(cluster, false), "plain `ccr recover` loses nothing");
+  EXPECT_FALSE(recover(cluster, false));
+  expect_every_reply_by_force();
+}
+
+TEST_P(LegacyRecord, CopiesThatStillRunNeedNoForceIfEtcdIsLost) {
+  cluster.etcd.lose_everything();
+  world.run_for(2 * kLookupInterval);
+  ASSERT_TRUE(recover(cluster, false));
+  expect_back_unaided();
 }
 
 }  // namespace
