@@ -1023,3 +1023,21 @@ The new ones ran before the review's fixes, and again after most of them with an
 | `laggards-take-turns-0`: the standby goes first | The judge was wrong. That standby had lost power, but `status` of the `down` workload went to and fro between two records, which the judge took for a new standby. It now ignores those reports |
 
 The judge caught all 34 forgeries, though it missed one in a starved run of `calm` with a third of the replies. A primary's death while its standby lagged cost up to 1.3 s, where the manual has about 0.8.
+
+## Aimed at stopgap logs, renewals, rests, corked epochs and N7
+
+A model that had written none of these read them for the moment at which a fault would hurt, and then played 25 such moments under checked load, four clusters at a time on four cores.
+The guest's timer had kept every earlier scenario from resting, and the lab's short logs had kept every witness from renewing.
+
+| Part | Moments | Outcome |
+|---|---|---|
+| Stopgap logs | Their disk fills or stalls and then works, also across a new term. The primary's disk stalls while the standby lags. Three terms and no etcd. A log outlasts its laggard's place, and power fails while it is replayed | [383](bugs/bug-383-first-message-loses-fields.md). And `ccr status` did not say that one disk kept the replies, if the far witness was the missing one |
+| Renewals | A power cut amid one and just after it, with the other witness wiped. The guest or the primary dies amid one, or the disk fills | Held. Reading found [384](bugs/bug-384-image-ahead-of-its-log.md) |
+| Rests | Each role is killed, frozen, cut off and powered off. A primary is deposed in its sleep, and wakes with a gateway under an etcd that went back | Held. The longest waits were 0.15 s for the primary, and 0.54 s for a replica |
+| Corked epochs | The guest or its host is killed within 2 ms of a backlog's arrival, or a switchover follows it, eight times each | Held. No run shows that the ring was corked at that instant |
+| N7 | etcd is lost, restored or rolled back, and one gateway or one notary knows of the recovery | [382](bugs/bug-382-lost-forced-record.md) |
+
+Reading also found that a folder which had not opened, because its disk had failed for a while, was deleted under a record with one witness. A stopgap log may need it, so it is now opened first.
+
+`laggard-is-in-sync-by-an-old-etcd` had begun to fail, because plain `recover` no longer waited. It was right not to: the standby's stopgap log took the laggard from entry 780 to 1,781, past the notes, and the judge found one history.
+The scenario now runs twice. Without the logs it demands all that it did. With them it demands silence until `recover`, and then every reply without the primary's host.

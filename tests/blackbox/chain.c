@@ -6,7 +6,8 @@
 //   SERIAL CLOCK TICKS PREVIOUS LINK BLOCK WRITER FOUND LEFT LINE
 // WRITER is the serial that last changed the block. FOUND and LEFT are its hashes before and after.
 // "where" is answered by ARGUMENT SERIAL LINK. It is no part of the chain, and nor are other lines, which
-// make the guest misbehave.
+// make the guest misbehave. The argument "dozing" slows its timer until "wake", "hot" keeps the noise to 1
+// MiB, and with "scattering" each step also counts on 1,000 cache lines, and aborts if one of those is wrong.
 #include <ccr/guest.h>
 #include <inttypes.h>
 #include <stdio.h>
@@ -22,6 +23,7 @@ enum {
   kClients = 256,
   kTickNs = 20000000,
   kMebibyte = 1 << 20,
+  kScatteredLines = 1000,
 };
 
 typedef struct {
@@ -45,6 +47,7 @@ static uint64_t serial;
 static uint64_t last_link;
 static uint64_t ticks;
 static char argument[32];
+static uint64_t scattered[kScatteredLines][16];
 
 static uint64_t mix(uint64_t hash, uint64_t value) {
   hash = (hash ^ value) * 0x9e3779b97f4a7c15U + 1;
@@ -74,7 +77,15 @@ static void change(Block* block, uint64_t dice) {
 }
 
 static void write_noise(size_t words, uint64_t dice) {
-  for (; words > 0; --words) noise[noise_cursor++ % kNoiseWords] = dice = mix(dice, words);
+  const size_t span =
+      words < kNoiseWords && strcmp(argument, "hot") == 0 ? kMebibyte / sizeof dice : kNoiseWords;
+  for (; words > 0; --words) noise[noise_cursor++ % span] = dice = mix(dice, words);
+}
+
+static void scatter(void) {
+  for (size_t line = 0; line < kScatteredLines; ++line) {
+    if (scattered[line][0]++ != serial) abort();
+  }
 }
 
 static void step(ccr_conn conn, const char* line, size_t noise_bytes) {
@@ -87,6 +98,7 @@ static void step(ccr_conn conn, const char* line, size_t noise_bytes) {
   const uint64_t link = mix(dice, found);
   change(block, dice);
   write_noise(noise_bytes / sizeof dice, dice);
+  if (strcmp(argument, "scattering") == 0) scatter();
 
   char reply[kLongestLine + 256];
   const int size = snprintf(reply, sizeof reply,
@@ -124,6 +136,10 @@ static void misbehave(ccr_conn conn, const char* line) {
     for (size_t index = 0; index < kBlocks; ++index) change(&blocks[index], mix(ccr_now_ns(), index));
     while (line[0] == 'h') ccr_now_ns();
     abort();
+  }
+  if (strcmp(line, "wake") == 0) {
+    argument[0] = '\0';
+    ccr_set_timer(kTickNs);
   }
   if (strcmp(line, "dirty") == 0) write_noise(kNoiseWords, ccr_now_ns());
   if (strcmp(line, "heap") == 0) exhaust_heap();
@@ -180,7 +196,7 @@ void ccr_on_load(int argc, char** argv) {
 
 void ccr_on_timer(void) {
   ++ticks;
-  ccr_set_timer(kTickNs);
+  ccr_set_timer(strcmp(argument, "dozing") == 0 ? UINT64_C(100) * kTickNs : kTickNs);
 }
 
 void ccr_on_open(ccr_conn conn) { *find_client(0, 0) = (Client){.open = 1, .conn = conn}; }

@@ -15,14 +15,17 @@ from pathlib import Path
 
 import doctored
 import evidence
-import histories  # noqa: F401 (it adds to SCENARIOS)
+import forced  # noqa: F401 (it adds to SCENARIOS)
+import histories  # noqa: F401 (likewise)
 import keeping  # noqa: F401 (likewise)
 import mixed_versions  # noqa: F401 (likewise)
 import moments  # noqa: F401 (likewise)
 import operations  # noqa: F401 (likewise)
 import partitions  # noqa: F401 (likewise)
 import pretences  # noqa: F401 (likewise)
+import second_disks  # noqa: F401 (likewise)
 import shortages  # noqa: F401 (likewise)
+import shortcuts  # noqa: F401 (likewise)
 import slow_links  # noqa: F401 (likewise)
 import stalls  # noqa: F401 (likewise)
 import takeovers  # noqa: F401 (likewise)
@@ -67,9 +70,10 @@ def play(options, name, scratch):
     programs = options.released if scenario.released else options.programs
     build_guest(programs, scratch / "chain", scenario)
     flags = {"h2": [f"--uplink={scenario.uplink}"]} if scenario.uplink else {}
-    lab = Lab(options, out, scratch, scenario.hosts, programs, flags, scenario.ahead)
+    log_limit = "96MiB" if scenario.manner == "hot" else "8MiB"  # a short log is never renewed
+    lab = Lab(options, out, scratch, scenario.hosts, programs, flags, scenario.ahead, log_limit)
     lab.program = str(programs / "ccr")
-    lab.create(scratch / "chain", scenario.placements)
+    lab.create(scratch / "chain", scenario.placements, scenario.manner)
     lab.program = str(options.programs / "ccr")
     lab.observe("machine", "--disk", scratch)
     lab.start_load(
@@ -77,6 +81,7 @@ def play(options, name, scratch):
         options.rate / 4 / len(scenario.placements),
         scenario.noise,
         scenario.idle,
+        scenario.manner == "dozing",
     )
     try:
         scenario.play(lab)

@@ -42,13 +42,12 @@ class Console:
         self.mark.expect(f"ccr {words[0]} succeeds", done.returncode == 0, done.stdout + done.stderr)
         return done.returncode == 0
 
-    def create(self, guest, placements):
+    def create(self, guest, placements, manner="first"):
         for number, hosts in enumerate(placements):
             name, port = f"w{number}", FIRST_PORT + number
             places = [f"--{role}={host}" for role, host in zip(ROLES, hosts)]
-            if not self.must(
-                "create", name, "--memory=128MiB", f"--port={port}", "--hang-limit=2s", *places, "--", guest
-            ):
+            flags = ["--memory=128MiB", f"--port={port}", "--hang-limit=2s", *places]
+            if not self.must("create", name, *flags, "--", guest, manner):
                 raise RuntimeError(f"{name} was not created")
             self.workloads[name] = port
 
@@ -87,11 +86,12 @@ class Console:
         script = Path(__file__).with_name("observe.py")
         self.recorders.append(subprocess.Popen([sys.executable, script, "--out", self.out, *map(str, words)]))
 
-    def start_load(self, gateways, rate, noise, idle=()):
+    def start_load(self, gateways, rate, noise, idle=(), dozing=False):
         self.mark.phase("calm")
-        self.observe("status", "--ccr", self.program)
+        self.observe("status", "--ccr", self.program, *(["--every=1"] if dozing else []))
         self.observe(
             "clients",
+            *(["--idle-rate=0.3"] if dozing else []),
             "--rate",
             rate,
             "--noise",

@@ -195,6 +195,12 @@ def witness_lags_for_long_by_the_record_alone(lines):
         report.update(witness=None, witnesses=[report["primary"]], lagging=[far], lags=[])
 
 
+@breaks("a report is of one moment")
+def protected_beside_a_later_record(lines):
+    report = later_reports(lines)[0]
+    report["lagging"] = [report["standby"]]
+
+
 @breaks("a short link throttles")
 def guest_outruns_a_laggard(lines):
     demand(lines, kept=True)

@@ -142,10 +142,14 @@ def laggard_outlasts_the_log(lab, role):
     lab.settle()
 
 
-def expect_wait_for(lab, hosts):
+def expect_silence_for(lab, hosts):
     lab.mark.phase(f"it waits for {hosts}", limit=2 * LONGER_S, moves="*")
     lab.mark("no replies")
     lab.await_report("the awaited hosts are named", lambda each: set(each["awaited"]) == set(hosts))
+
+
+def expect_wait_for(lab, hosts):
+    expect_silence_for(lab, hosts)
     done = lab.ccr("recover", "w0")
     refuses = done.returncode == 1 and all(host in done.stderr for host in hosts)
     lab.mark.expect("the awaited hosts are named", refuses, done.stdout + done.stderr)
@@ -156,15 +160,26 @@ def expect_wait_for(lab, hosts):
     sleep(OUTLAST_S)
 
 
-@scenario(hosts=3)
-def laggard_is_in_sync_by_an_old_etcd(lab):
+@scenario(("without_its_log",), ("with_its_log",), hosts=3)
+def laggard_is_in_sync_by_an_old_etcd(lab, log):
+    """It is of use only with the stopgap log on the standby's disk, and then only to `ccr recover`."""
     lab.copy_etcd_folders()
     primary, _ = make_it_lag(lab, "witness")
     power_cut(lab, "a power cut, and etcd goes back", others=GATEWAYS + lab.notaries)
     lab.roll_etcd_back()
+    if log == "without_its_log":
+        for path in lab.scratch.glob("*/ccr/stopgaps/*"):
+            path.unlink()
     lab.heal()
     lab.start(*(node for node in lab.nodes if node not in [primary, *ETCD]))
-    expect_wait_for(lab, [primary])
+    if log == "without_its_log":
+        return expect_wait_for(lab, [primary])
+    expect_silence_for(lab, [primary])
+    sleep(TURN_S)
+    lab.mark.phase("it is recovered without that host", limit=2 * LONGER_S, moves="*")
+    lab.must("recover", "w0")
+    sleep(OUTLAST_S)
+    lab.restore()
 
 
 @scenario(*[(seed,) for seed in range(2)], hosts=3, placements=EVERY_ORDER[::2], noise=4096)

@@ -30,9 +30,6 @@ def replica_hosts(report):
     places = {("witness", host) for host in [report["witness"], *report.get("witnesses", [])] if host}
     places |= {("standby", host) for host in [report["standby"]] if host}
     places |= {(lag["role"], lag["host"]) for lag in report.get("lags", []) if lag["age_us"] < BRIEF_US}
-    # The record may be later than the primary's report, which then has no word of that lag.
-    known = {report["standby"], *(lag["host"] for lag in report.get("lags", []))}
-    places |= {("witness", host) for host in report.get("lagging", []) if host not in known}
     return tuple(sorted(places))
 
 
@@ -255,6 +252,8 @@ class Judge:
                 self.require(len(hosts) == 3 and not lost, "protected is true", (lost, report))
             if report["state"] not in ("protected", "unprotected"):
                 continue
+            lags = sorted(lag["host"] for lag in report.get("lags", []))
+            self.require(lags == sorted(report.get("lagging", [])), "a report is of one moment", report)
             self.require(
                 primaries.setdefault(report["term"], report["primary"]) == report["primary"],
                 "one primary",
@@ -277,12 +276,6 @@ class Judge:
             reports = [each for each in samples if phase["t"] <= each["asked"] and each["t"] < phase["end"]]
             seen = {replica_hosts(each): each["reason"] for each in reports}
             self.require(len(seen) <= 1, "replicas are kept", (workload, phase["what"], seen))
-            since = {}  # of laggards whose age the primary does not give
-            for report in reports:
-                ageless = set(report.get("lagging", [])) - {lag["host"] for lag in report.get("lags", [])}
-                since = {host: since.get(host, report["t"]) for host in ageless}
-                is_brief = all(report["asked"] - first < BRIEF_US / 1e6 for first in since.values())
-                self.require(is_brief, "replicas are kept", (workload, phase["what"], since))
 
     def throttling(self, workload):
         """The guest may run ahead of a replica that has just stepped aside, until the queue shows."""

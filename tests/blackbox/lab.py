@@ -36,9 +36,9 @@ def ip(words):
 
 
 class Lab(Console):
-    def __init__(self, options, out, scratch, host_count, programs, flags, head_starts):
+    def __init__(self, options, out, scratch, host_count, programs, flags, head_starts, log_limit):
         super().__init__(options.programs / "ccr", out, options.patience)
-        self.options, self.scratch, self.flags = options, scratch, flags
+        self.options, self.scratch, self.flags, self.log_limit = options, scratch, flags, log_limit
         self.hosts = [f"h{number + 1}" for number in range(host_count)]
         lacking = NOTARIES - host_count if programs == options.programs else 0
         self.notaries = [f"n{number + 1}" for number in range(lacking)]
@@ -106,7 +106,7 @@ class Lab(Console):
             f"--name={self.names.get(node, node)}",
             f"--listen={address}:{self.ports.get(node, HOST_PORT)}",
             f"--data={data}/ccr",
-            "--roles=notary" if node in self.notaries else "--log-limit=8MiB",
+            "--roles=notary" if node in self.notaries else f"--log-limit={self.log_limit}",
             *self.flags.get(node, []),
         ]
 

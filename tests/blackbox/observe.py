@@ -16,7 +16,6 @@ from pathlib import Path
 from record import Writer
 
 STALL_S = 0.05
-IDLE_RATE = 4  # requests a second on each connection
 SURGE = asyncio.Event()  # from SIGUSR1 to SIGUSR2, idle workloads get the full load
 
 
@@ -30,7 +29,7 @@ async def converse(options, write, stop, conn, idle, reader, writer):
             if stop.is_set():
                 break
             resting = idle and not SURGE.is_set()
-            rate, noise = (IDLE_RATE, 0) if resting else (options.rate, options.noise)
+            rate, noise = (options.idle_rate, 0) if resting else (options.rate, options.noise)
             padding = "x" * (random.randrange(3000) if number % 100 == 0 else 0)
             text = f"step {noise} {conn}.{number}{padding}"
             write("sent", conn=conn, text=text)
@@ -139,6 +138,7 @@ async def main():
     clients.add_argument("--rate", type=float, default=250, help="requests a second on each")
     clients.add_argument("--noise", type=int, default=512, help="random bytes that each request writes")
     clients.add_argument("--idle", nargs="*", default=[], metavar="NAME", help="workloads with a trickle")
+    clients.add_argument("--idle-rate", type=float, default=4, help="that, on each connection")
     clients.add_argument("--drain", type=float, default=10, help="seconds to wait for the last replies")
     clients.set_defaults(run=record_clients)
     status = recorders.add_parser("status", description="Set CCR_ETCD and CCR_SECRET_FILE.")

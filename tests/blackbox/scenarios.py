@@ -12,7 +12,9 @@ from time import sleep
 from judge import ROLES
 from lab import ETCD, GATEWAYS, HOST_PORT, Lab
 
-Scenario = namedtuple("Scenario", "play hosts placements noise released idle uplink instrumented ahead")
+Scenario = namedtuple(
+    "Scenario", "play hosts placements noise released idle uplink instrumented ahead manner"
+)
 SCENARIOS = {}
 
 ONE = [("h1", "h2", "h3")]
@@ -33,9 +35,11 @@ def scenario(
     uplink=None,
     instrumented=False,
     ahead=(),
+    manner="first",
 ):
-    """`uplink` is given to h2, which is the standby in `ONE`. `ahead` has hosts' head starts in seconds."""
-    settings = (hosts, placements, noise, released, idle, uplink, instrumented, dict(ahead))
+    """`uplink` is given to h2, which is the standby in `ONE`. `ahead` has hosts' head starts in seconds.
+    `manner` is the guest's argument."""
+    settings = (hosts, placements, noise, released, idle, uplink, instrumented, dict(ahead), manner)
 
     def register(play):
         for case in cases or [()]:

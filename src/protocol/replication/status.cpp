@@ -78,7 +78,8 @@ std::string Shortfalls::describe_absence(Role role, std::string_view place, std:
   const std::string cause =
       lags.empty() ? set.describe_loss(role) : fmt::format(" ({})", fmt::join(lags, "; "));
   return fmt::format("no {}{}: {}{}", place, cause,
-                     set.second_disk().has_gap() ? "only one disk keeps replies" : cost, set.describe_repair());
+                     set.second_disk().has_gap() ? "only one disk keeps replies" : cost,
+                     set.describe_repair());
 }
 
 std::optional<std::string> Shortfalls::why_unprotected() const {
