@@ -9,6 +9,7 @@ import json
 import socket
 import ssl
 import time
+from functools import partial
 
 from harness.local_cluster import GATEWAYS
 
@@ -210,17 +211,17 @@ def use_redis_by_tls(port, me, folder):
     return use_redis(port, me, folder, lambda _: connect_by_tls(port, folder))
 
 
+def ask_redis(link, replies, command):
+    link.sendall(f"{command}\r\n".encode())
+    line = replies.readline()
+    return (replies.read(int(line[1:]) + 2) if line.startswith(b"$") else line).decode().strip()
+
+
 def use_saving_redis(port, me, folder):
     """The last client keeps a child at work nearly all the time, and none may fail."""
     if me != CLIENTS - 1:
         yield from use_redis(port, me, folder)
-    link, replies = connect(port)
-
-    def ask(command):
-        link.sendall(f"{command}\r\n".encode())
-        line = replies.readline()
-        return (replies.read(int(line[1:]) + 2) if line.startswith(b"$") else line).decode().strip()
-
+    ask = partial(ask_redis, *connect(port))
     assert ask(f"EVAL \"for n = 1, {SAVED_KEYS} do redis.call('set', 'k' .. n, n) end return 0\" 0") == ":0"
     assert ask("CONFIG SET appendonly yes") == "+OK"
     jobs = itertools.cycle(["BGSAVE", "BGREWRITEAOF"])
