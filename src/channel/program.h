@@ -13,7 +13,7 @@ Result<ByteView> find_guest(ByteView file);
 
 inline constexpr std::string_view kForkAdvice =
     "a guest has one child at a time, for work on files. Run it in the foreground, and if it saves by fork, "
-    "give it a --memory of three times its data";
+    "give it a --memory of four times its data";
 
 // Refuses anything but a static, non-PIE guest with a version of the runtime that this ccr runs.
 Result<ProgramInfo> inspect_program(ByteView elf);

@@ -1,6 +1,7 @@
 // Keeps a guest from making state or output that a checkpoint would miss, and reports how it dies.
 #pragma once
 
+#include <atomic>
 #include <csignal>
 
 namespace ccr::guest {
@@ -8,6 +9,8 @@ namespace ccr::guest {
 // Sends write faults to the tracker, and fatal signals and refused system calls to the host. Uses libc.
 void handle_signals();
 void on_signal(int signal, siginfo_t* info, void* context);  // their handler
+
+void arm_life_futex(std::atomic<uint32_t>& life);  // before the sandbox closes
 
 // From now on the kernel refuses every system call that is not on a short list. Does not use libc.
 void enter_sandbox();

@@ -93,22 +93,6 @@ char** copy_arguments(char** from, const Image& image) {
   return argv;
 }
 
-// The kernel marks the futex as the process begins to exit, long before its memory is gone. This also takes
-// the place of libc's list, and of its wish to be told of the exit: both would write to the image.
-void arm_life_futex() {
-  struct List {
-    robust_list_head head;
-    robust_list entry;
-  };
-  List& list = *allocate_private<List>(1);
-  std::atomic<uint32_t>& life = shared().status.life;
-  list.head.list.next = &list.entry;
-  list.entry.next = &list.head.list;
-  list.head.futex_offset = reinterpret_cast<intptr_t>(&life) - reinterpret_cast<intptr_t>(&list.entry);
-  life.store(static_cast<uint32_t>(system_call(SYS_set_tid_address, nullptr)));
-  require(system_call(SYS_set_robust_list, &list.head, sizeof list.head), "arm its robust futex");
-}
-
 // Each process has the vDSO elsewhere. libc has found its functions by now, and keeps those addresses outside
 // the state. But its list of loaded objects and the auxiliary vector are state.
 void forget_vdso(char** environment) {
@@ -126,7 +110,7 @@ void forget_vdso(char** environment) {
 void before_constructors(int /*argc*/, char** /*argv*/, char** environment) {
   Runtime& runtime = started_runtime();
   const bool parked = shared().setup.parked != 0;
-  arm_life_futex();
+  arm_life_futex(shared().status.life);
   forget_vdso(environment);
   if (!has_layer()) handle_signals();  // the layer needed them earlier
   std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);
@@ -145,6 +129,21 @@ void before_constructors(int /*argc*/, char** /*argv*/, char** environment) {
 [[gnu::used, gnu::section(".preinit_array")]] constexpr auto kBeforeConstructors = &before_constructors;
 
 }  // namespace
+
+// The kernel marks the futex as the process begins to exit, long before its memory is gone. This also takes
+// the place of libc's list, and of its wish to be told of the exit: both would write to the image.
+void arm_life_futex(std::atomic<uint32_t>& life) {
+  struct List {
+    robust_list_head head;
+    robust_list entry;
+  };
+  List& list = *allocate_private<List>(1);
+  list.head.list.next = &list.entry;
+  list.entry.next = &list.head.list;
+  list.head.futex_offset = reinterpret_cast<intptr_t>(&life) - reinterpret_cast<intptr_t>(&list.entry);
+  life.store(static_cast<uint32_t>(system_call(SYS_set_tid_address, nullptr)));
+  require(system_call(SYS_set_robust_list, &list.head, sizeof list.head), "arm its robust futex");
+}
 
 void make_runtime() {
   new (process().runtime) Runtime(this_image());

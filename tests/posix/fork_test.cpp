@@ -1,6 +1,9 @@
 // Where fork differs from Linux's. LikeLinux has the rest.
 #include <gmock/gmock.h>
 
+#include <csignal>
+#include <fstream>
+
 #include "tests/posix/server_host.h"
 
 namespace ccr::testing {
@@ -45,6 +48,32 @@ TEST(Fork, AChildOutlivesItsParentsCrash) {
   ASSERT_TRUE(host.guest().roll_back());
   host.restart();
   EXPECT_EQ(host.play(""), "exit 7\n");
+}
+
+int child_of(int process) {
+  int child = 0;
+  std::ifstream(fmt::format("/proc/{0}/task/{0}/children", process)) >> child;
+  return child;
+}
+
+TEST(Fork, AChildIsInTheSandboxAndALostSpawnerRestartsTheGuest) {
+  ServerHost host;
+  EXPECT_EQ(host.ask("waiting_child\n"), "waiting\n");
+  const int spawner = child_of(host.guest().pid());
+  ASSERT_GT(spawner, 0);
+  const auto filters_of = [](int process) {
+    std::ifstream status(fmt::format("/proc/{}/status", process));
+    std::string line;
+    while (std::getline(status, line) && !line.starts_with("Seccomp_filters")) continue;
+    return line;
+  };
+  ASSERT_NE(filters_of(host.guest().pid()), "");
+  host.run_until([&] { return filters_of(child_of(spawner)) == filters_of(host.guest().pid()); });
+
+  ::kill(spawner, SIGKILL);
+  host.run_until([&] { return child_of(spawner) == 0; });
+  host.tell("\n");
+  EXPECT_THAT(host.run_until_crash().reason, HasSubstr("starts its children"));
 }
 
 TEST(Fork, ADaemonIsToldToStayInTheForeground) {

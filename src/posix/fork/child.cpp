@@ -93,6 +93,9 @@ bool is_process_up() { return mailbox().obeyed.load() == mailbox().order.load();
 int serve_child() {
   for (Moment served = now(); (child->signals & set_of(SIGKILL)) == 0;) {
     Mailbox& box = mailbox();
+    // The next process has a new one, and the child goes on there.
+    if ((box.spawners_life.load() & FUTEX_OWNER_DIED) != 0)
+      guest::die({"lost the process that starts its children"});
     if (!is_child_started()) {
       if (!snapshot::bring_up_to_date()) return killed(Reason::kSnapshotLost);
       child->given = {child->answers.first()};

@@ -42,6 +42,8 @@ struct ForwardedAnswer {
 struct Mailbox {
   enum Turn : uint32_t { kChilds, kWantsOldLines, kCalls };
 
+  std::atomic<uint32_t> spawners_life;  // a robust futex
+
   // The spawner ends any child at each new order, and starts one if the order is odd. What follows `obeyed`
   // is of that child.
   std::atomic<uint32_t> order;

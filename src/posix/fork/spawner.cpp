@@ -112,6 +112,7 @@ void leave_guest() {
 [[noreturn]] void spawn_on_order() {
   Mailbox& box = mailbox();
   const long own_id = system_call(SYS_getpid);
+  guest::arm_life_futex(box.spawners_life);
   long child = 0;
   for (uint32_t obeyed = 0;;) {
     system_call(SYS_futex, &box.order, FUTEX_WAIT, obeyed, child > 0 ? &kLookInterval : nullptr);
