@@ -36,18 +36,7 @@ A socket talks to a `Stream`, which can already be full, or closed one way, as t
 
 ## fork
 
-Redis saves by `fork`, and refuses writes once that has failed. None of these was built.
-
-| Option | Why not |
-|---|---|
-| A real `fork` | The image is a shared mapping, so the child would get no snapshot, and the sandbox would have to allow processes |
-| Run the child to its end at once, and undo all but its files | Clients would wait for the whole save, past the hang limit for a large one, and the undo log holds only 36 MiB |
-| A second address space that is replicated too | A child must survive a failover, or its parent must see it die. Either needs copy-on-write in the tracker |
-
-Once restarts had a saver, a fourth way came up: run the child as that does, on a private view of the frozen image, and pipe its file calls back. It too makes clients wait for the whole save,
-which Redis's default rules begin every minute under load. That is worse than one flag, so it was not built either.
-
-The file would only be a second copy in the same heap. So `create` warns of any program that links `fork`, and says what to turn off. The event at its first call says so again.
+At first it was refused: each way that had been thought of either made clients wait for the whole save, or needed copy-on-write in the tracker. [fork.md](fork.md) has the one that does neither.
 
 ## Refusals
 
@@ -77,3 +66,29 @@ Three more were chosen later, by another author than the layer's, because they d
 | HAProxy | `-db`. It does without a watchdog timer, two TCP options and a limit on processes, each of which is an event |
 | nutcracker | A log file that exists, and `--port P:6379`, since it has a second port for statistics |
 | Tinyproxy | `-d` |
+
+A third author chose three before reading the layer or this file: beanstalkd, ngIRCd and lighttpd. Since two of those had been tried above, it added stunnel and Webdis afterwards.
+All five are in `tests/posix/debian/run`, whose power cut now drops unsynced writes.
+
+| Server | Built by | Needed |
+|---|---|---|
+| beanstalkd, with its log | make | Nothing |
+| ngIRCd | autotools | `-n`. It forks to look up each client's name, and does without when two arrive at once. Its child calls `alarm`, which children at first lacked |
+| lighttpd, with WebDAV | CMake | `-D`, and its own static build with a list of modules, since a guest has no `dlopen`. That refusal left no event, and now does |
+| stunnel | autotools | `foreground = yes`. It passes a failure on as a reset, so it was open to [bug 440](bugs/bug-440-reset-reads-as-an-end.md) |
+| Webdis | make | Nothing |
+
+The last three were first run after the fixes below, so it is not known which of those they would have needed.
+
+## A sceptic's pass
+
+The same author read the layer for calls that pretend, and ran each suspicion on Linux and as a guest. `tests/posix/program/odd_cases.cpp` keeps them.
+
+| Kind | Found, and mended |
+|---|---|
+| A wrong result | A reset read as an orderly end. `rmdir("link/")` [removed the target](bugs/bug-441-slash-follows-a-link.md). Within the program, TCP failed a write that Linux takes, with a SIGPIPE |
+| Success where Linux fails | `sendfile` from a folder or to no descriptor; `fsync` and `flock` with `O_PATH`; a write lock on a reader; bad times; `getsid` of a stranger; a link named `x/` |
+| Failure where Linux succeeds | Seeking and mapping devices; `MSG_TRUNC`; `lchown`; `getprotobyname`; naming a file of `O_TMPFILE` through `/proc/self/fd` |
+| State lost in a failover | None |
+
+`mprotect` of unmapped heap still succeeds, since the layer cannot tell that from `malloc`'s memory.
