@@ -173,7 +173,7 @@ def use_irc(port, me, _folder):
         next(line for line in lines if b" 366 " in line)
         return link, lines
 
-    (speaker, _), (_listener, lines) = join(f"a{me}"), join(f"b{me}")
+    speaker, lines = join(f"a{me}")[0], join(f"b{me}")[1]
     for count in itertools.count(1):
         speaker.sendall(message := b"PRIVMSG #c%d :%d\r\n" % (me, count))
         assert lines.readline().endswith(b" " + message)
@@ -181,7 +181,8 @@ def use_irc(port, me, _folder):
 
 
 def ask_http(link, method, path, body=b""):
-    link.sendall(f"{method} {path} HTTP/1.1\r\nHost: ccr\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
+    head = f"{method} {path} HTTP/1.1\r\nHost: ccr\r\nContent-Length: {len(body)}\r\n\r\n"
+    link.sendall(head.encode() + body)
     response = http.client.HTTPResponse(link, method=method)
     response.begin()
     return response.status, response.read()
