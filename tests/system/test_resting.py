@@ -59,7 +59,7 @@ def count_transactions(cluster):
     total = 0
     for url in cluster.control.etcd.split(","):
         with opener.open(f"{url}/metrics", timeout=PATIENCE) as page:
-            total += int(re.search(r'grpc_server_started_total{grpc_method="Txn".* (\d+)', page.read().decode())[1])
+            total += int(re.search(rb'started_total{grpc_method="Txn".* (\d+)', page.read())[1])
     return total
 
 
