@@ -128,6 +128,7 @@ class HostCommand : public DaemonCommand {
     options_.roles = parse_roles(roles_);
     options_.move_back = !stay_;
     options_.on_started = on_started();
+    options_.version = CCR_VERSION;
     return host::run(options_, *cluster.directory, cluster.security, cluster.stop);
   }
 
@@ -171,6 +172,7 @@ class GatewayCommand : public DaemonCommand {
  private:
   Result<> serve(const Cluster& cluster) override {
     options_.on_started = on_started();
+    options_.version = CCR_VERSION;
     for (const std::string& text : proxies_)
       options_.proxy_from.push_back(CCR_TRY(gateway::Network::parse(text)));
     const std::jthread secret_follower =

@@ -91,7 +91,7 @@ class StatusCommand : public ClusterCommand {
                                 "  ccr status --watch\n  ccr status book --json\n  ccr status --hosts");
     add_name(*app, "WORKLOAD", name_, "Only this one");
     app->add_flag("--json", json_, "Print JSON");
-    app->add_flag("--hosts", hosts_, "Show hosts, their links and the gateways");
+    app->add_flag("--hosts", hosts_, "Show hosts and gateways, with their links and versions");
     app->add_flag("--watch", watch_, "Repeat every second");
     app->add_flag("--check", check_,
                   "Exit with 1 if any is unprotected or slow, 2 if holding or down, 3 if unknown");
@@ -174,7 +174,7 @@ class StatusCommand : public ClusterCommand {
     if (hosts_) gateways = CCR_TRY(cluster.directory->gateways());
     if (json_) {
       Json document{{"workloads", workloads_json(workloads)}};
-      if (hosts_) document.update({{"hosts", hosts_json(hosts)}, {"gateways", gateways}});
+      if (hosts_) document.update(daemons_json(hosts, gateways));
       return json_text(document, watch_ ? -1 : 2) + "\n";
     }
     if (hosts_) return hosts_text(hosts, gateways);

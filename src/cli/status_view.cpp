@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "cli/await.h"
 #include "cli/terminal.h"
+#include "cli/versions.h"
 
 namespace ccr::cli {
 namespace {
@@ -153,7 +154,7 @@ Row host_row(const HostStatus& status) {
   if (host.uplink_capacity > 0) link += " of " + format_bit_rate(static_cast<double>(host.uplink_capacity));
   row.insert(row.end(), {format_size(host.memory_used) + " of " + format_size(host.memory_capacity),
                          format_size(host.disk_used) + " of " + format_size(host.disk_capacity), link,
-                         std::to_string(host.resyncs)});
+                         std::to_string(host.resyncs), version_of(host)});
   return row;
 }
 
@@ -170,14 +171,29 @@ std::string table(const std::vector<Row>& rows, const std::vector<std::vector<st
 
 std::string gateways_text(const std::vector<directory::GatewayInfo>& gateways) {
   if (gateways.empty()) return "No gateway is running.\n";
-  std::vector<Row> rows{{"GATEWAY", "ADDRESS", "PORTS"}};
+  std::vector<Row> rows{{"GATEWAY", "ADDRESS", "PORTS", "STATE", "RACK", "VERSION"}};
   std::vector<std::vector<std::string>> failures;
   for (const directory::GatewayInfo& gateway : gateways) {
-    rows.push_back({gateway.name, gateway.address, std::to_string(gateway.serving.size())});
+    rows.push_back({gateway.name, gateway.address, std::to_string(gateway.serving.size()),
+                    gateway.draining ? "draining" : "up", or_dash(gateway.rack), version_of(gateway)});
     failures.emplace_back();
     for (const auto& failure : gateway.failures) failures.back().push_back(failure.reason);
   }
   return table(rows, failures);
+}
+
+ClusterVersion cluster_version_of(const std::vector<HostStatus>& hosts,
+                                  const std::vector<directory::GatewayInfo>& gateways) {
+  std::vector<directory::HostInfo> listed(hosts.size());
+  std::ranges::transform(hosts, listed.begin(), &HostStatus::info);
+  return cluster_version(listed, gateways);
+}
+
+std::string version_text(const ClusterVersion& cluster) {
+  if (cluster.version.empty()) return "";
+  return fmt::format("\nThe cluster's version is {}{}{}.\n", cluster.version,
+                     cluster.held_back_by.empty() ? "" : ", held back by ",
+                     fmt::join(cluster.held_back_by, ", "));
 }
 
 }  // namespace
@@ -227,14 +243,19 @@ std::string workloads_text(std::vector<WorkloadStatus> workloads, double unix_no
   return table(rows, all_remarks) + "\n" + summary(workloads) + "\n";
 }
 
-Json hosts_json(const std::vector<HostStatus>& hosts) {
+Json daemons_json(const std::vector<HostStatus>& hosts, std::vector<directory::GatewayInfo> gateways) {
   Json list = Json::array();
   for (const HostStatus& host : hosts) {
     list.push_back(host.info);
-    list.back()["problem"] = host.problem;
-    list.back()["unusable"] = host.unusable;
+    list.back().update(
+        {{"problem", host.problem}, {"unusable", host.unusable}, {"version", version_of(host.info)}});
   }
-  return list;
+  for (directory::GatewayInfo& gateway : gateways) gateway.version = version_of(gateway);
+  const ClusterVersion cluster = cluster_version_of(hosts, gateways);
+  return {{"hosts", list},
+          {"gateways", gateways},
+          {"cluster_version", cluster.version},
+          {"held_back_by", cluster.held_back_by}};
 }
 
 std::string hosts_text(std::vector<HostStatus> hosts, const std::vector<directory::GatewayInfo>& gateways) {
@@ -243,14 +264,15 @@ std::string hosts_text(std::vector<HostStatus> hosts, const std::vector<director
     return std::tuple(host.problem.empty(), !host.info.draining, host.info.name);
   });
   std::vector<Row> rows{{"HOST", "STATE", "ADDRESS", "RACK", "PRIMARIES", "STANDBYS", "WITNESSES", "MEMORY",
-                         "DISK", "LINK", "RESYNCS"}};
+                         "DISK", "LINK", "RESYNCS", "VERSION"}};
   std::vector<std::vector<std::string>> problems;
   for (const HostStatus& host : hosts) {
     rows.push_back(host_row(host));
     problems.emplace_back(host.problem.empty() ? 0 : 1, host.problem);
     for (const std::string& line : host.unusable) problems.back().push_back("kept, but unusable: " + line);
   }
-  return table(rows, problems) + "\n" + gateways_text(gateways);
+  return table(rows, problems) + "\n" + gateways_text(gateways) +
+         version_text(cluster_version_of(hosts, gateways));
 }
 
 int monitoring_code(const std::vector<WorkloadStatus>& workloads) {

@@ -15,7 +15,7 @@ struct HostStatus {
 Json workloads_json(const std::vector<WorkloadStatus>& workloads);
 std::string workloads_text(std::vector<WorkloadStatus> workloads, double unix_now);  // problems first
 
-Json hosts_json(const std::vector<HostStatus>& hosts);
+Json daemons_json(const std::vector<HostStatus>& hosts, std::vector<directory::GatewayInfo> gateways);
 std::string hosts_text(std::vector<HostStatus> hosts, const std::vector<directory::GatewayInfo>& gateways);
 
 // As monitoring plug-ins exit: 2 if any is holding or down, or else kUnknown if any is that, and 0 only if

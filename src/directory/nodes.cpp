@@ -24,9 +24,9 @@ namespace fields {
 
 CCR_JSON_FIELDS(HostInfo, name, address, roles, rack, overcommit, cpu_features, memory_capacity, memory_used,
                 disk_capacity, disk_used, uplink_capacity, uplink_used, primaries, standbys, witnesses,
-                resyncs, unusable, draining, spares, disk, boot, record_format, notary_problem)
+                resyncs, unusable, draining, spares, disk, boot, record_format, notary_problem, version)
 CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures, draining, left, machine,
-                record_format)
+                record_format, version)
 
 }  // namespace fields
 

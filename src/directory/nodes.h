@@ -42,6 +42,7 @@ struct HostInfo {
   protocol::BootId boot = 0;
   uint64_t record_format = kNotarisedFormat;    // the highest that it reads
   std::optional<std::string> notary_problem{};  // why it cannot sign
+  std::string version{};                        // ccr's, from 0.5
 
   bool has_old_image(protocol::WorkloadId workload) const {  // among its spares, in memory
     return std::ranges::any_of(
@@ -78,6 +79,7 @@ struct GatewayInfo {
   std::vector<ClientsLeft> left{};            // while it drains
   std::string machine{};                      // of which its address may say nothing
   uint64_t record_format = kNotarisedFormat;  // the highest that it reads
+  std::string version{};                      // ccr's, from 0.5
 
   // For Directory::set_draining. No host has such a name.
   static std::string mark_of(const std::string& name) { return "gateway/" + name; }

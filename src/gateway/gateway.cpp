@@ -62,7 +62,8 @@ class Gateway {
               .address = options.bind,
               .rack = options.rack,
               .id = random_id(),
-              .machine = std::move(machine)},
+              .machine = std::move(machine),
+              .version = options.version},
         ports_(surroundings_, std::move(bind), *options.metrics) {}
 
   Result<> start(const std::stop_token& stop) {

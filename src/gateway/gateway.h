@@ -16,6 +16,7 @@ struct Options {
   std::string bind;  // an address of this machine, without a port
   std::string rack;  // if not empty, it serves only that rack's workloads
   std::vector<Network> proxy_from{};
+  std::string version{};  // ccr's
   std::optional<net::Address> metrics_address;
   bool take_over = false;              // from the running gateway of this name
   std::function<void()> on_started{};  // nothing can fail after that

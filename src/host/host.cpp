@@ -69,7 +69,8 @@ Result<directory::HostInfo> identify(const Services& services) {
                            .overcommit = options.overcommit,
                            .cpu_features = channel::cpu_features(),
                            .memory_capacity = services.memory.capacity(),
-                           .uplink_capacity = options.uplink_bytes_per_second};
+                           .uplink_capacity = options.uplink_bytes_per_second,
+                           .version = options.version};
   if (host.has_role(Role::kPrimary) || host.has_role(Role::kStandby)) CCR_TRY(channel::check_kernel());
   return host;
 }

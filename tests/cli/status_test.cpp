@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "channel/program.h"
 #include "cli/lost.h"
 #include "cli/status_view.h"
 
@@ -145,6 +146,21 @@ TEST_F(Status, ShowsTheSealedRecordWhileEtcdHasItsChildOrAnOlderOne) {
   }
   stored.version = 7;  // so version 6 was sealed
   EXPECT_TRUE(assess_stored(stored, survey).is(State::kDown));
+}
+
+TEST(Versions, TheOlderDaemonsHoldTheClusterBack) {
+  const std::vector<HostStatus> hosts{
+      {{.name = "a", .version = "0.10.0"}},
+      {{.name = "b", .version = "0.9.1"}},
+      {Json{{"name", "c"}, {"cpu_features", channel::kRunsVersion2}}.get<directory::HostInfo>()},
+      {{.name = "dead"}, "it does not answer"}};
+  const std::vector<directory::GatewayInfo> gateways{{.name = "g", .version = "0.10.0"}};
+  const Json listed = daemons_json(hosts, gateways);
+  EXPECT_EQ(listed.at("hosts").at(2).at("version"), "0.4.0");
+  EXPECT_EQ(listed.at("gateways").at(0).at("version"), "0.10.0");
+  EXPECT_EQ(listed.at("held_back_by").dump(), R"(["host c","host b"])");
+  EXPECT_THAT(hosts_text(hosts, gateways), HasSubstr("version is 0.4.0, held back by host c, host b."));
+  EXPECT_THAT(hosts_text({hosts[0]}, gateways), HasSubstr("version is 0.10.0.\n"));
 }
 
 TEST_F(Status, ProblemsComeFirstAndSetTheExitCode) {
