@@ -1,11 +1,30 @@
 #include "cli/cluster.h"
 
 #include <fmt/ranges.h>
+#include <pwd.h>
+#include <sys/utsname.h>
+#include <unistd.h>
 
 #include "base/stop.h"
 #include "cli/terminal.h"
 
 namespace ccr::cli {
+namespace {
+
+// Operators share the account that can read the secret, so the name from before `sudo` says more.
+std::string user_name() {
+  if (const char* caller = std::getenv("SUDO_USER"); caller != nullptr && *caller != '\0') return caller;
+  const passwd* account = ::getpwuid(::getuid());
+  return account != nullptr ? account->pw_name : std::to_string(::getuid());
+}
+
+std::string author() {
+  utsname machine{};
+  ::uname(&machine);
+  return fmt::format("{:.64}@{}", user_name(), machine.nodename);
+}
+
+}  // namespace
 
 Result<> Cluster::check_settings(const Common& common) {
   if (common.etcd.endpoints.empty()) return fail("say where etcd is, with --etcd URL or CCR_ETCD");
@@ -41,7 +60,8 @@ Result<> Cluster::pause(Duration duration) const {
 }
 
 void Cluster::log_event(const std::string& workload, const std::string& text) const {
-  const Result<> logged = directory->add_event({.workload = workload, .text = text});
+  static const std::string kAuthor = author();
+  const Result<> logged = directory->add_event({.workload = workload, .text = text, .by = kAuthor});
   if (!logged) note("warning: no event was logged: " + logged.error().message);
 }
 

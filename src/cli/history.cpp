@@ -26,9 +26,9 @@ class EventsCommand : public ClusterCommand {
       return {};
     }
     std::vector<Row> rows{{"TIME", "WORKLOAD", "HOST", "EVENT"}};
-    for (const auto& [workload, host, text, unix_ms] : events) {
-      rows.push_back(
-          {local_time(unix_ms), workload.empty() ? "-" : workload, host.empty() ? "-" : host, text});
+    for (const auto& [workload, host, text, unix_ms, by] : events) {
+      rows.push_back({local_time(unix_ms), workload.empty() ? "-" : workload, host.empty() ? "-" : host,
+                      by.empty() ? text : fmt::format("{} (by {})", text, by)});
     }
     if (events.empty()) rows = {{"No events."}};
     for (const std::string& line : align(rows)) say("{}", line);

@@ -149,6 +149,7 @@ class SwitchoverCommand : public ClusterCommand {
       if (!before.halted.empty()) return fail("{} is halted: {}", name_, before.halted);
       return fail("cannot switch {} over from {}: {}", name_, before.primary.host, asked.error().message);
     }
+    cluster.log_event(name_, "asked to move from " + before.primary.host + " to its standby");
     const Time limit = Clock::now() + kTakeoverLimit;
     const auto has_moved = [&](const WorkloadStatus& now) -> Result<bool> {
       // Only a live primary reports an epoch.

@@ -17,7 +17,7 @@ uint64_t HostInfo::copies(Role role) const {
 CCR_JSON_FIELDS(Spare, workload, memory_bytes, disk_bytes)
 CCR_JSON_FIELDS(PortFailure, workload, reason)
 CCR_JSON_FIELDS(ClientsLeft, workload, count, addresses)
-CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms)
+CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms, by)
 
 namespace {
 namespace fields {

@@ -92,6 +92,7 @@ struct LoggedEvent {
   std::string host;      // where it was seen; empty for a command
   std::string text;      // what happened, and why
   int64_t unix_ms = 0;   // 0: now
+  std::string by{};      // USER@MACHINE, for a command
 
   bool operator==(const LoggedEvent&) const = default;
 };
