@@ -51,7 +51,12 @@ class ApplyCommand : public Command {
     std::vector<protocol::Spec> running;
     const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
     running.reserve(listing.readable.size());
-    for (const protocol::Lookup& lookup : listing.readable) running.push_back(lookup.record.spec);
+    for (const protocol::Lookup& lookup : listing.readable) {
+      const protocol::Spec& spec = lookup.record.spec;
+      const bool is_wanted =
+          std::ranges::any_of(wanted, [&](const Blueprint& one) { return one.spec.name == spec.name; });
+      if (!is_wanted || !was_cut_short(cluster, lookup.record)) running.push_back(spec);
+    }
     for (const directory::UnreadableRecord& record : listing.unreadable)
       note("warning: " + record.describe());
     const size_t skipped = std::erase_if(

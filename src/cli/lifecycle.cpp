@@ -28,8 +28,34 @@ constexpr Duration kPlacementLimit = 2s;
 constexpr Duration kReleaseLimit = 10s;
 constexpr Duration kReportLimit = 2s;
 
-Result<> check_unused(const Cluster& cluster, const Spec& spec) {
-  if (CCR_TRY(cluster.directory->find(spec.name)))
+// No reply is released before a witness is recorded, and the last witness never leaves the record (R12).
+bool has_never_served(const protocol::Record& record) {
+  return record.has_notaries() && record.term == 1 && record.members().size() == 1 && record.primary.id != 0;
+}
+
+// The revision of a record that is all there is of its workload.
+std::optional<int64_t> find_bare_record(const Cluster& cluster, const protocol::Record& listed) {
+  if (!has_never_served(listed)) return std::nullopt;
+  const Result<control::HostReport> report = cluster.host(listed.primary.address).report(listed.spec.id);
+  if (!report || report->has_copies()) return std::nullopt;
+  const Result<protocol::Lookup> sealed = cluster.notaries->lookup(listed.spec);
+  if (!sealed || !is_last(*sealed) || !has_never_served(sealed->record)) return std::nullopt;
+  return sealed->revision;
+}
+
+Result<bool> remove_if_cut_short(const Cluster& cluster, const protocol::Record& listed) {
+  if (!was_cut_short(cluster, listed)) return false;
+  CCR_TRY(cluster.pause(kReportLimit));  // another command's primary may be about to lead
+  const std::optional<int64_t> revision = find_bare_record(cluster, listed);
+  if (!revision || !CCR_TRY(cluster.directory->remove(listed.spec, revision))) return false;
+  cluster.notaries->tell_deleted(listed);
+  cluster.log_event(listed.spec.name, "removed the record of a create that was cut short");
+  return true;
+}
+
+Result<> free_name_and_ports(const Cluster& cluster, const Spec& spec) {
+  const std::optional<protocol::Lookup> namesake = CCR_TRY(cluster.directory->find(spec.name));
+  if (namesake && !CCR_TRY(remove_if_cut_short(cluster, namesake->record)))
     return fail("a workload named {} exists already", spec.name);
   for (const uint16_t port : spec.ports()) {
     const std::string owner = CCR_TRY(cluster.directory->port_owner(port));
@@ -274,6 +300,10 @@ Result<> undo_create(const Cluster& cluster, const Spec& spec, bool was_started,
 
 }  // namespace
 
+bool was_cut_short(const Cluster& cluster, const protocol::Record& listed) {
+  return find_bare_record(cluster, listed).has_value();
+}
+
 Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blueprints) {
   if (blueprints.empty()) return {};
   for (const auto& [lost, is_deleted] : CCR_TRY(find_lost_records(cluster))) {
@@ -292,7 +322,7 @@ Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blue
 Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, PrimaryChooser& chooser) {
   Spec spec = blueprint.spec;
   spec.id = random_id();
-  CCR_TRY(check_unused(cluster, spec));
+  CCR_TRY(free_name_and_ports(cluster, spec));
   CCR_TRY(check_daemons(cluster, spec));
   const std::vector<HostInfo> candidates = CCR_TRY(chooser.choose(spec));
   CCR_TRY(check_secret(cluster, addresses_of(candidates)));

@@ -10,6 +10,9 @@ namespace ccr::cli {
 // creating.
 Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blueprints);
 
+// Whether its create got no further than this record, so that it has no state. Another create replaces it.
+bool was_cut_short(const Cluster& cluster, const protocol::Record& listed);
+
 // Returns once it is protected and every gateway serves its port. After a failure nothing of it is left,
 // unless it may have served a client.
 Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, PrimaryChooser& chooser);

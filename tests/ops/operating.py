@@ -4,14 +4,16 @@ import ctypes
 import os
 import signal
 import socket
+import subprocess
 import urllib.error
 import urllib.request
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from harness.control import Workload
+from harness.counting import Counting
 from harness.local_cluster import GATEWAYS
-from harness.processes import signal_group
+from harness.processes import run, signal_group
 
 ROOT = Path(__file__).resolve().parents[2]
 NICE = ("nice", "-n", "19")  # for long builds, since the clusters of other tests run meanwhile
@@ -41,6 +43,28 @@ def create(cluster, name, program, **options):
     port = cluster.workload_ports[len(cluster.control.status())]
     cluster.control.create(Workload(name, port, "64MiB", [program]), options)
     return port
+
+
+def expect(cluster, code, *words):
+    """Runs a ccr command that must exit with that code, and returns both its outputs."""
+    command = list(map(str, cluster.control.command(*words)))
+    done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=150)
+    assert done.returncode == code, done.stdout
+    return done.stdout
+
+
+def etcdctl(cluster, *words):
+    return run(["env", "ETCDCTL_API=3", "etcdctl", "--endpoints", cluster.control.etcd, *words])
+
+
+@contextmanager
+def checked_load(scope, ports):
+    """Clients count on each ccr-kv meanwhile. None may be dropped, or get a wrong reply."""
+    loads = [Counting(scope, [(gateway, port) for gateway in GATEWAYS], 200) for port in ports]
+    yield
+    for load in loads:
+        traffic = load.finish()
+        assert traffic.replies and (traffic.dropped, traffic.wrong) == (0, 0)
 
 
 def signal_host(cluster, name, number=signal.SIGKILL):
