@@ -24,6 +24,7 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kCatchUpInterval = 20ms;
 constexpr Duration kMarkInterval = 1s;
 constexpr Duration kLongestMarkInterval = 3s;
+constexpr Duration kRelistingLimit = 4s;
 
 Result<std::string> check_bind_address(const std::string& bind) {
   const Fd probe = CCR_TRY(net::resolve({bind, 0}).and_then(net::listen_on));
@@ -71,7 +72,7 @@ class Gateway {
         loop_, CCR_TRY(net::listen_locally(handover_socket_name(info_.id))),
         [this](Fd socket, const net::SocketAddress&) { successor_.emplace(std::move(socket)); });
     if (options_.take_over) {
-      const Result<> taken = take_over();
+      const Result<> taken = take_over(stop);
       if (!taken) return fail("cannot take over from gateway {}: {}", info_.name, taken.error().message);
     } else {
       CCR_TRY(start_exporter());
@@ -100,20 +101,32 @@ class Gateway {
   }
 
  private:
-  Result<> take_over() {
-    const std::vector<directory::GatewayInfo> listed = CCR_TRY(directory_.gateways_named(info_.name));
-    if (listed.empty()) return fail("it is not running");
-    auto old = std::ranges::find_if(listed, [&](const directory::GatewayInfo& gateway) {
-      return gateway.address == info_.address && runs_on_this_machine(gateway.id);
-    });
-    if (old == listed.end()) old = listed.begin();
-    if (old->address != info_.address || old->rack != info_.rack)
-      return fail("it has --bind {} and --rack '{}', which must stay", old->address, old->rack);
+  // For a moment after etcd has stalled, it may lack the running process, or still list the one before that.
+  Result<directory::GatewayInfo> find_predecessor(const std::stop_token& stop) const {
+    const Time limit = Clock::now() + kRelistingLimit;
+    for (bool is_first = true;; is_first = false) {
+      const std::vector<directory::GatewayInfo> listed = CCR_TRY(directory_.gateways_named(info_.name));
+      const auto old = std::ranges::find_if(listed, [&](const directory::GatewayInfo& gateway) {
+        return gateway.address == info_.address && runs_on_this_machine(gateway.id);
+      });
+      if (old != listed.end()) return *old;
+      const bool may_be_stale = listed.empty() || listed.front().address == info_.address;
+      if (may_be_stale && is_first) spdlog::info("waiting for etcd to list the running gateway");
+      if (may_be_stale && Clock::now() < limit && sleep_unless_stopped(kRetryInterval / 4, stop)) continue;
+      if (listed.empty()) return fail("it is not running");
+      return listed.front();
+    }
+  }
+
+  Result<> take_over(const std::stop_token& stop) {
+    const directory::GatewayInfo old = CCR_TRY(find_predecessor(stop));
+    if (old.address != info_.address || old.rack != info_.rack)
+      return fail("it has --bind {} and --rack '{}', which must stay", old.address, old.rack);
     set_draining(CCR_TRY(is_marked()));
-    Takeover takeover = CCR_TRY(Takeover::begin(old->id, surroundings_.security));
+    Takeover takeover = CCR_TRY(Takeover::begin(old.id, surroundings_.security));
     if (takeover.old_metrics_address() != metrics_address()) CCR_TRY(start_exporter());
-    predecessor_ = old->id;
-    unconfirmed_ = old->serving;
+    predecessor_ = old.id;
+    unconfirmed_ = old.serving;
     CCR_TRY(start_followers());  // what they find waits in the mailbox
     CCR_TRY(takeover.take(ports_));
     const Result<> told = net::notify_service_manager(fmt::format("MAINPID={}", ::getpid()));

@@ -149,7 +149,7 @@ Result<> hand_over(net::LocalSocket& successor, const net::Security& security,
 Result<Takeover> Takeover::begin(protocol::GatewayId listed_id, const net::Security& security) {
   Result<net::LocalSocket> socket = net::LocalSocket::connect(handover_socket_name(listed_id));
   if (!socket && socket.error().code == ECONNREFUSED)
-    return fail("it does not run on this machine, or is older than 0.4.0");
+    return fail("it has ended, does not run on this machine, or is older than 0.4.0");
   Takeover takeover(CCR_TRY(std::move(socket)));
   net::LocalSocket& old = takeover.old_;
   CCR_TRY(old.check_same_user());

@@ -1,10 +1,11 @@
 """Commands that were cut short, and are run again."""
 
 import json
+import signal
 
 from harness.processes import Process
 from harness.scope import wait_for
-from operating import Client, checked_load, create, etcdctl, expect
+from operating import Client, checked_load, create, etcdctl, expect, signal_host
 
 
 def leave_only_a_record(cluster, name):
@@ -26,6 +27,18 @@ def test_apply_finishes_a_create_that_left_only_a_record(scope, cluster, tmp_pat
     assert cluster.control.status()["kv"]["state"] == "down"
     expect(cluster, 0, "apply", fleet)
     assert Client(scope, port).ask("INCR n") == ":1"
+
+
+def test_a_gateways_successor_outwaits_a_stale_listing(scope, cluster, tmp_path):
+    key = "/ccr/gateways/gateway1"
+    signal_host(cluster, "gateway1", signal.SIGSTOP)  # or it might mend its entry too soon
+    listed = etcdctl(cluster, "get", "--print-value-only", key)
+    etcdctl(cluster, "put", key, listed.replace(f'"id":{json.loads(listed)["value"]["id"]}', '"id":1'))
+    successor = Process(scope, "successor", [*cluster.process("gateway1")["argv"], "--take-over"], tmp_path)
+    successor.wait_for_output("waiting for etcd to list")
+    etcdctl(cluster, "put", key, listed)
+    signal_host(cluster, "gateway1", signal.SIGCONT)
+    successor.wait_for_output("serves on")
 
 
 def test_a_drain_that_was_killed_goes_on(scope, cluster, binaries, tmp_path):
