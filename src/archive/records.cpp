@@ -3,12 +3,10 @@
 #include "control/client.h"
 
 namespace ccr::archive {
-namespace {
 
 using protocol::Lookup;
 using protocol::Record;
 
-// Until `edit` leaves a sealed record as it is.
 Result<> change_record(const Site& site, const protocol::Spec& spec,
                        const std::function<Result<>(Record&)>& edit) {
   for (Lookup now = CCR_TRY(site.notaries.lookup(spec));;) {
@@ -22,8 +20,6 @@ Result<> change_record(const Site& site, const protocol::Spec& spec,
     std::ignore = control::Client(site.security, now.record.primary.address).refresh(spec.id);  // or it polls
   }
 }
-
-}  // namespace
 
 Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note) {
   return change_record(site, spec, [&](Record& record) -> Result<> {

@@ -12,6 +12,10 @@ struct Site {
   const net::Security& security;
 };
 
+// Swaps until `edit` leaves a sealed record as it is. The record must have notaries.
+Result<> change_record(const Site& site, const protocol::Spec& spec,
+                       const std::function<Result<>(protocol::Record&)>& edit);
+
 // The primary reports the lag of each archive that is enlisted, whether or not an archiver runs.
 Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note);
 Result<> forget(const Site& site, const protocol::Spec& spec, const std::string& url);

@@ -278,6 +278,8 @@ void GuestProcess::end_digest() {
   state_->digest.reset();
 }
 
+void GuestProcess::set_hang_limit(Duration limit) { state_->watchdog.set_hang_limit(limit); }
+
 std::optional<Crash> GuestProcess::check(Time now) {
   State& state = *state_;
   if (!state.killed) {

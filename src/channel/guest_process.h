@@ -118,6 +118,7 @@ class GuestProcess {
   void set_logs_lines(bool is_wanted);
   void set_sweeps(codec::Sweeps sweeps);
   void set_unix_offset(Duration offset);
+  void set_hang_limit(Duration limit);
   void set_generation(uint64_t generation);  // before it first runs; 0 unless set. See channel/generation.h
   uint64_t request_epoch();  // closes one at the next callback boundary, even if empty or paused; from 1
 

@@ -11,6 +11,7 @@ class Watchdog {
 
   // The guest is killed if this finds anything. Only a `serving` guest can hang.
   std::optional<Crash> check(Time now, bool serving);
+  void set_hang_limit(Duration limit) { hang_limit_ = limit; }
   void condemn(std::string reason) { verdict_ = verdict_.value_or(std::move(reason)); }
 
  private:
@@ -18,7 +19,7 @@ class Watchdog {
   bool is_hung(Time now);
 
   const Child& child_;
-  const Duration hang_limit_;
+  Duration hang_limit_;
   std::optional<std::string> verdict_;
   Time next_wait_;
   Time last_look_;

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "cli/best_copy.h"
+#include "protocol/record/current_spec.h"
 #include "protocol/record/legacy.h"
 
 namespace ccr::cli {
@@ -215,7 +216,7 @@ Record forced_record(const Evidence& evidence, const Record& last, const Source&
     record.generation_id = std::max(record.generation_id, known->generation_id);
   }
   ++record.generation;
-  record.spec = source.copy->spec.value_or(record.spec);  // it may be from before an upgrade
+  record.spec = current_spec(source.copy->spec.value_or(record.spec), record);
   record.bridge.reset();
   if (source.bridge != nullptr) {
     record.replicas.clear();

@@ -255,6 +255,7 @@ Time Copy::step_guest(protocol::Primary& primary, Time now) {
   if (resync_ && resync_->target().role == protocol::Role::kWitness && !has_working_disk(primary, now))
     resync_->hurry();
   if (now >= tenure_.next_count) count_sent(now);
+  driver_->use_settings(node_->record().spec);
   return driver_->settle(primary, now);
 }
 

@@ -4,6 +4,7 @@
 #include "control/placement.h"
 #include "copy/copy.h"
 #include "peers/pulses.h"
+#include "protocol/record/current_spec.h"
 
 namespace ccr::copy {
 namespace {
@@ -84,8 +85,9 @@ void Copy::send_pulse(const protocol::Member& to, const protocol::Pulse& pulse) 
 
 void Copy::place(const protocol::HostWish& wish) {
   if (wish.role == protocol::Role::kPrimary) return place_restore(wish);
-  control::Need need{spec_, wish.role, wish.avoid, wish.wanted};
-  need.successor = wish.role == protocol::Role::kStandby && services_.keeper.hands_primaries_on();
+  control::Need need{current_spec(spec_, node_->record()), wish.role, wish.avoid, wish.wanted};
+  need.successor = wish.role == protocol::Role::kStandby &&
+                   (services_.keeper.hands_primaries_on() || !wish.wanted.empty());
   need.exposed = wish.exposed;
   need.shunned = wish.shunned;
   need.has_notaries = node_->record().has_notaries();

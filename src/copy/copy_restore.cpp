@@ -4,6 +4,7 @@
 #include "control/client.h"
 #include "control/placement.h"
 #include "copy/copy.h"
+#include "protocol/record/current_spec.h"
 
 namespace ccr::copy {
 namespace {
@@ -59,7 +60,7 @@ void Copy::place_restore(const protocol::HostWish& wish) {
   // The other tries read no disk, or pass over the host of a failed restore, so their failure says less.
   const bool is_thorough = wish.avoid.empty() && began >= next_rehearsal_;
   const protocol::Log& log = node_->replica()->holding()->log;
-  control::Need need{spec_, wish.role, wish.avoid, wish.wanted, node_->self()};
+  control::Need need{current_spec(spec_, node_->record()), wish.role, wish.avoid, wish.wanted, node_->self()};
   need.has_notaries = node_->record().has_notaries();
   in_background(
       [&services = services_, need, source = std::weak_ptr(is_thorough ? disk_->store() : nullptr),

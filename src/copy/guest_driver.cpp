@@ -88,7 +88,7 @@ void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
   while (!garbled_ && (primary.has_room() || primary.stopping())) {
     const codec::Effort effort = throttle_.effort(now);
     // Patches compress better than lines, and a fixed epoch outgrows their log.
-    const bool is_flat = effort == codec::Effort::kNone && spec_.fixed_epoch_ns == 0;
+    const bool is_flat = effort == codec::Effort::kNone && !pacer_.is_fixed();
     codec::Form form = codec::Form::kPaged;
     if (primary.has_notaries()) form = is_flat ? codec::Form::kFlat : codec::Form::kPacked;
     guest_->set_logs_lines(form == codec::Form::kFlat);

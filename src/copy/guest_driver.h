@@ -25,6 +25,10 @@ class GuestDriver {
 
   Result<bool> started();  // a new guest has returned from ccr_on_start
   bool push(const Event& event) { return guest_->push(event); }
+  void use_settings(const protocol::Spec& recorded) {  // which `ccr set` may change
+    pacer_.set_fixed_epoch(Duration(recorded.fixed_epoch_ns));
+    guest_->set_hang_limit(Duration(recorded.hang_limit_ns));
+  }
   // Returns what to tell that gateway, if anything.
   std::optional<protocol::Cadence> on_input(protocol::GatewayId id, const protocol::Input& input, Time now) {
     return input.events.empty() ? std::nullopt : metronome_.on_batch(id, now);

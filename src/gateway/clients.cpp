@@ -269,6 +269,7 @@ std::optional<Time> Clients::unread_since() const {
 
 void Clients::follow_answers(Time now) {
   if (std::exchange(answered_, stream_.input_released()) == stream_.input_released()) return;
+  turns_.set_fixed_epoch(Duration(stream_.record().spec.fixed_epoch_ns));
   turns_.on_answered(answered_);
   if (std::exchange(others_progress_, stream_.others_progress()) != stream_.others_progress())
     turns_.on_other_traffic(now);

@@ -97,7 +97,8 @@ Result<bool> send_as_stored(Services& services, const CopyRef& witness, net::Blo
   pinned.store.reset();
 
   const witness::Manifest& manifest = files.manifest();
-  backup::Head head{{.spec = witness.spec(), .unix_ms = services.clock->now() / 1ms}};
+  const protocol::Spec spec = CCR_TRY(witness.current_spec());
+  backup::Head head{{.spec = spec, .unix_ms = services.clock->now() / 1ms}};
   head.program = CCR_TRY(services.programs.load(witness.spec()));
   backup::Description& description = head.description;
   description.stand_at(manifest.checkpoint);
@@ -125,7 +126,8 @@ Result<> send_backup(Services& services, Copies& copies, net::BlockingLink& link
   if (!witness) return fail("it has no such copy");
   if (request.value("as_stored", false) && CCR_TRY(send_as_stored(services, *witness, link))) return {};
   Pinned pinned = CCR_TRY(pin_released_epoch(*witness, request.value("boot", protocol::BootId{0})));
-  backup::Head head{{.spec = witness->spec(), .unix_ms = services.clock->now() / 1ms},
+  const protocol::Spec spec = CCR_TRY(witness->current_spec());
+  backup::Head head{{.spec = spec, .unix_ms = services.clock->now() / 1ms},
                     CCR_TRY(services.programs.load(witness->spec()))};
   lower_priority();
   Outlet outlet(link, pinned);

@@ -4,8 +4,15 @@
 #include <spdlog/spdlog.h>
 
 #include "base/thread.h"
+#include "protocol/record/current_spec.h"
 
 namespace ccr::host {
+
+Result<protocol::Spec> CopyRef::current_spec() const {
+  return call([this](Copy& copy) -> Result<protocol::Spec> {
+    return copy.node() != nullptr ? protocol::current_spec(*spec_, copy.node()->record()) : *spec_;
+  });
+}
 
 Result<CopyRef> Copies::add(const protocol::Spec& spec, const protocol::Member& member,
                             const std::function<Result<>(Copy&)>& start) {

@@ -21,6 +21,7 @@ class CopyRef {
         copy_(&copy) {}
 
   const protocol::Spec& spec() const { return *spec_; }
+  Result<protocol::Spec> current_spec() const;  // with what `ccr set` has changed since; asks the copy
   const protocol::Member& member() const { return *member_; }  // with the role in which it began
 
   // Each runs `function` with the Copy on that thread. The last two are call_on and wait_on.

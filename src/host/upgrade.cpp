@@ -62,7 +62,7 @@ class Upgrader {
   }
 
   Result<> plan() {
-    spec_ = old_.spec();
+    spec_ = CCR_TRY(old_.current_spec());
     spec_.conversion = random_id();
     if (request_.heap_bytes != 0) spec_.heap_bytes = request_.heap_bytes;
     if (spec_.heap_bytes > channel::kMaxHeapSize) return fail("that is more memory than a guest can have");

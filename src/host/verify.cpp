@@ -59,7 +59,7 @@ class ReplicaDigest {
 
 // An epoch ends once the guest's callback has returned and its replicas have made room.
 Duration epoch_limit(const CopyRef& primary) {
-  return Duration(primary.spec().hang_limit_ns) + kCollectWithin;
+  return Duration(primary.current_spec().value_or(primary.spec()).hang_limit_ns) + kCollectWithin;
 }
 
 Result<uint64_t> digest_primary(const CopyRef& primary, image::DigestScan& scan) {

@@ -8,6 +8,8 @@ namespace ccr::pacing {
 class Pacer {
  public:
   explicit Pacer(Duration fixed_epoch) : fixed_epoch_(fixed_epoch) {}  // 0 unless epochs are fixed
+  void set_fixed_epoch(Duration length) { fixed_epoch_ = length; }
+  bool is_fixed() const { return fixed_epoch_ != 0ns; }
 
   // The first and the third are totals of this guest process.
   Pacing pacing(uint64_t epochs_closed, uint64_t epochs_in_flight, uint64_t faults, Time now);

@@ -26,7 +26,8 @@ class Turns {
     Time last_read{};  // when the client last took output
   };
 
-  explicit Turns(Duration fixed_epoch) : scale_(1 + fixed_epoch / 2ms) {}
+  explicit Turns(Duration fixed_epoch) { set_fixed_epoch(fixed_epoch); }
+  void set_fixed_epoch(Duration length) { scale_ = 1 + length / 2ms; }
 
   // The caller must pass exactly the bytes returned, which then begin at `offset` in the input stream.
   size_t grant(const Claim& claim, const Ration& ration, uint64_t offset, Time now);
@@ -43,7 +44,7 @@ class Turns {
   size_t take_turn(const Claim& claim, const Ration& ration, uint64_t offset, Time now);
   bool may_feed_deaf(const Claim& claim, Time now);
 
-  int64_t scale_;  // long epochs need long turns
+  int64_t scale_ = 1;  // long epochs need long turns
   std::deque<Turn> under_way_;
   uint64_t bytes_under_way_ = 0;
   uint64_t answered_ = UINT64_MAX;  // the offset, once it is known

@@ -241,11 +241,12 @@ bool Gateways::feed_route(Time now) {
   };
   const auto route = std::ranges::max_element(gateways_, {}, fitness);
   const GatewayId id = route != gateways_.end() && std::get<0>(fitness(*route)) ? route->first : 0;
-  if (id == route_) return true;
+  if (id == route_ && (id == 0 || routed_to_ == spec.destinations)) return true;
   const std::string destinations = fmt::format("{}", fmt::join(spec.destinations, " "));
   const Event event{EventKind::kRoute, kNoConnection, as_bytes(destinations)};
   if (!(id != 0 ? feed(id, route->second, event, 0) : feed_own(event))) return false;
   route_ = id;
+  routed_to_ = spec.destinations;
   return true;
 }
 

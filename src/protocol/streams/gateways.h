@@ -163,7 +163,8 @@ class Gateways {
   std::map<GatewayId, Gateway> gateways_;
   uint64_t next_slot_;
   GatewayId fed_first_ = 0;
-  GatewayId route_ = 0;  // through which the guest dials, or 0
+  GatewayId route_ = 0;                 // through which the guest dials, or 0
+  std::vector<std::string> routed_to_;  // the destinations that it was told with that
   Queries queries_;
   bool takes_turns_ = false;  // since a link was short, and until the backlog is fed
   std::deque<Fed> fed_;
