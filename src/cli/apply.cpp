@@ -5,6 +5,7 @@
 #include "cli/fleet.h"
 #include "cli/jobs.h"
 #include "cli/lifecycle.h"
+#include "cli/set.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
 #include "cli/upgrade.h"
@@ -31,7 +32,7 @@ class ApplyCommand : public Command {
  public:
   CLI::App* declare(CLI::App& parent) override {
     CLI::App* app =
-        add_command(parent, "apply", "Create the workloads of a TOML file that do not exist yet",
+        add_command(parent, "apply", "Create and change workloads, as a TOML file describes them",
                     "  ccr apply fleet.toml --dry-run\n\n"
                     "  # fleet.toml: the keys are the flags of `ccr create`, and program and args\n"
                     "  [defaults]\n  program = \"ccr-matcher\"\n  memory = \"16GiB\"\n"
@@ -64,7 +65,9 @@ class ApplyCommand : public Command {
     const FleetPlan plan = plan_fleet(wanted, running, upgrade_);
     CCR_TRY(check_ports(plan, running));
     CCR_TRY(check_unclaimed(cluster, plan.missing));
-    show(plan);
+    show(plan, running);
+    CCR_TRY(run_jobs(plan.changes.size(), kParallelChecks, cluster.stop,
+                     [&](size_t index) { return check_change(cluster, plan.changes[index]); }));
     if (!dry_run_) CCR_TRY(carry_out(cluster, plan));
     if (skipped > 0)
       return fail("{} of the file's workloads were skipped, since their records cannot be read", skipped);
@@ -75,9 +78,8 @@ class ApplyCommand : public Command {
                       [&](size_t index) { return check_running(cluster, running[index]); });
     }
     return fail(
-        "--upgrade changes a program, and `ccr resize` the memory; other settings last for a workload's "
-        "life: "
-        "correct the file, or delete what differs and apply again");
+        "--upgrade changes a program and its arguments; a workload keeps its ports, so correct those in the "
+        "file");
   }
 
  private:
@@ -93,7 +95,7 @@ class ApplyCommand : public Command {
     return {};
   }
 
-  void show(const FleetPlan& plan) const {
+  void show(const FleetPlan& plan, const std::vector<protocol::Spec>& running) const {
     for (const Blueprint& blueprint : plan.missing) {
       const protocol::Spec& spec = blueprint.spec;
       say("create {}: {}, port {}, {}", spec.name, format_size(spec.heap_bytes), spec.port,
@@ -101,13 +103,18 @@ class ApplyCommand : public Command {
     }
     for (const Blueprint& blueprint : plan.outdated)
       say("upgrade {}: {}", blueprint.spec.name, fmt::join(blueprint.spec.argv, " "));
+    for (const Change& change : plan.changes) {
+      const protocol::Spec& spec = *std::ranges::find(running, change.values.name, &protocol::Spec::name);
+      say("set {}: {}", spec.name, describe_differences(spec, change.applied_to(spec)));
+    }
     for (const protocol::Spec& spec : plan.unlisted) {
       say("{} {}: not in the file{}", prune_ ? "delete" : "keep", spec.name,
           prune_ ? "" : " (--prune deletes it)");
     }
     for (const std::string& conflict : plan.conflicts) say("{}", conflict);
-    say("{} to create, {}{} to delete, {} different, {} unchanged", plan.missing.size(),
+    say("{} to create, {}{}{} to delete, {} different, {} unchanged", plan.missing.size(),
         upgrade_ ? fmt::format("{} to upgrade, ", plan.outdated.size()) : "",
+        plan.changes.empty() ? "" : fmt::format("{} to change, ", plan.changes.size()),
         prune_ ? plan.unlisted.size() : 0, plan.conflicts.size(), plan.unchanged);
   }
 
@@ -115,6 +122,8 @@ class ApplyCommand : public Command {
     CCR_TRY(check_secret(cluster));
     if (prune_ && !plan.unlisted.empty()) CCR_TRY(prune(cluster, plan.unlisted));
     CCR_TRY(upgrade(cluster, plan.outdated));
+    CCR_TRY(run_jobs(plan.changes.size(), std::min(parallel_, kParallelUpgrades), cluster.stop,
+                     [&](size_t index) { return change_workload(cluster, plan.changes[index]); }));
     PrimaryChooser chooser(cluster);
     return run_jobs(plan.missing.size(), parallel_, cluster.stop, [&](size_t index) -> Result<> {
       const Result<> created = create_workload(cluster, plan.missing[index], chooser);

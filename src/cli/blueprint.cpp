@@ -163,23 +163,4 @@ Result<Path> find_program(const std::string& name) {
 
 Path own_executable() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
-std::vector<std::string> differences(const Spec& running, const Spec& wanted) {
-  std::vector<std::string> names;
-  const auto compare = [&](const char* name, auto Spec::* field) {
-    if (running.*field != wanted.*field) names.emplace_back(name);
-  };
-  compare("memory", &Spec::heap_bytes);
-  if (running.port != wanted.port || running.port_map != wanted.port_map) names.emplace_back("port");
-  compare("connect", &Spec::destinations);
-  compare("program", &Spec::program_hash);
-  compare("args", &Spec::argv);
-  compare("epoch", &Spec::fixed_epoch_ns);
-  compare("hang-limit", &Spec::hang_limit_ns);
-  compare("client-buffer", &Spec::client_buffer_bytes);
-  compare("primary", &Spec::preferred_primary);
-  compare("standby", &Spec::preferred_standby);
-  compare("witness", &Spec::preferred_witness);
-  return names;
-}
-
 }  // namespace ccr::cli

@@ -47,7 +47,4 @@ class BlueprintMaker {
 Result<Path> find_program(const std::string& name);
 Path own_executable();
 
-// The settings in which a running workload is not what was asked for.
-std::vector<std::string> differences(const protocol::Spec& running, const protocol::Spec& wanted);
-
 }  // namespace ccr::cli

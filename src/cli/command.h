@@ -22,6 +22,8 @@ class Command {
 
   virtual bool joins_cluster() const { return true; }  // if not, the environment's cluster is not its own
   virtual bool takes_program() const { return false; }
+  // Whether the keys at the top of --config fill its own flags. A default must not count as a change.
+  virtual bool takes_shared_keys() const { return true; }
   virtual int exit_code() const { return 0; }  // after run() has succeeded
 };
 
@@ -42,6 +44,7 @@ std::unique_ptr<Command> host_command();
 std::unique_ptr<Command> gateway_command();
 std::unique_ptr<Command> create_command();
 std::unique_ptr<Command> apply_command();
+std::unique_ptr<Command> set_command();
 std::unique_ptr<Command> upgrade_command();
 std::unique_ptr<Command> resize_command();
 std::unique_ptr<Command> delete_command();

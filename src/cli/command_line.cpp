@@ -41,7 +41,7 @@ bool is_flag_of_any_command(CLI::App& app, std::string_view key) {
 }
 
 // A table belongs to the command of that name, and overrides the keys at the top, which serve all commands.
-Result<> fill_from_config(CLI::App& app, CLI::App& chosen, bool joins_cluster, const Path& file) {
+Result<> fill_from_config(CLI::App& app, CLI::App& chosen, const Command& command, const Path& file) {
   const toml::table config = CCR_TRY(load_toml(file));
   if (const toml::table* own = config[chosen.get_name()].as_table()) {
     for (const auto& [key, value] : *own) {
@@ -56,9 +56,9 @@ Result<> fill_from_config(CLI::App& app, CLI::App& chosen, bool joins_cluster, c
         return fail("{}: [{}] is not a command", position_of(value), key);
       }
     } else if (CLI::Option* own = find_flag(chosen, key)) {
-      CCR_TRY(fill_flag(*own, value));
+      if (command.takes_shared_keys()) CCR_TRY(fill_flag(*own, value));
     } else if (CLI::Option* shared = find_flag(app, key)) {
-      if (joins_cluster) CCR_TRY(fill_flag(*shared, value));
+      if (command.joins_cluster()) CCR_TRY(fill_flag(*shared, value));
     } else if (!is_flag_of_any_command(app, key)) {
       return fail("{}: unknown key '{}'", position_of(value), key);
     }
@@ -125,7 +125,7 @@ Result<Command*> parse_command_line(std::vector<std::string> arguments,
     if (command->joins_cluster()) CCR_TRY(fill_from_environment(*app.get_option(flag)));
   }
   CCR_TRY(fill_from_environment(*app.get_option("--config")));
-  if (!config.empty()) CCR_TRY(fill_from_config(app, chosen, command->joins_cluster(), config));
+  if (!config.empty()) CCR_TRY(fill_from_config(app, chosen, *command, config));
   if (const CLI::Option* missing = first_missing(chosen)) {
     return fail("{} is required; see ccr {} --help", missing->get_name(), chosen.get_name());
   }

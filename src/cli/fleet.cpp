@@ -46,9 +46,19 @@ Result<Blueprint> read_workload(const std::string& name, const toml::table& tabl
   return blueprint;
 }
 
-bool takes_an_upgrade(std::vector<std::string> changed) {
-  std::erase(changed, "memory");
-  return std::erase(changed, "program") + std::erase(changed, "args") > 0 && changed.empty();
+void plan_change(const protocol::Spec& running, const Blueprint& wanted, bool upgrades, FleetPlan& plan) {
+  std::set<std::string> changed = differences(running, wanted.spec);
+  const bool is_outdated = changed.contains("program") || changed.contains("args");
+  if (changed.empty()) ++plan.unchanged;
+  if (changed.contains("port") || (is_outdated && !upgrades)) {
+    return plan.conflicts.push_back(
+        fmt::format("{} differs from the file in: {}", running.name, fmt::join(changed, ", ")));
+  }
+  if (is_outdated) {
+    plan.outdated.push_back(wanted);
+    for (const char* name : {"program", "args", "memory", "connect"}) changed.erase(name);
+  }
+  if (!changed.empty()) plan.changes.push_back({wanted.spec, std::move(changed)});
 }
 
 }  // namespace
@@ -92,13 +102,8 @@ FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<pro
     const auto match = unmatched.extract(blueprint.spec.name);
     if (match.empty()) {
       plan.missing.push_back(blueprint);
-    } else if (const auto changed = differences(match.mapped(), blueprint.spec); changed.empty()) {
-      ++plan.unchanged;
-    } else if (upgrades && takes_an_upgrade(changed)) {
-      plan.outdated.push_back(blueprint);
     } else {
-      plan.conflicts.push_back(
-          fmt::format("{} differs from the file in: {}", match.key(), fmt::join(changed, ", ")));
+      plan_change(match.mapped(), blueprint, upgrades, plan);
     }
   }
   for (const auto& [name, spec] : unmatched) plan.unlisted.push_back(spec);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/blueprint.h"
+#include "cli/settings.h"
 
 namespace ccr::cli {
 
@@ -11,13 +12,13 @@ Result<std::vector<Blueprint>> read_fleet(const Path& file);
 struct FleetPlan {
   std::vector<Blueprint> missing;
   std::vector<Blueprint> outdated;
+  std::vector<Change> changes;           // after any upgrade
   std::vector<protocol::Spec> unlisted;  // running, but not in the file
-  std::vector<std::string> conflicts;    // one line for each that runs with other settings
+  std::vector<std::string> conflicts;    // one line for each that differs in what cannot change
   size_t unchanged = 0;
 };
 
-// With `upgrades`, one that differs in its program or arguments, and at most in its memory besides, is
-// outdated.
+// With `upgrades`, one that differs in its program or arguments is outdated.
 FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<protocol::Spec>& running,
                      bool upgrades = false);
 

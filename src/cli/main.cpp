@@ -51,10 +51,11 @@ int report(const Error& error, int exit_code) {
 int run(std::vector<std::string> arguments) {
   std::vector<std::unique_ptr<Command>> commands;
   for (const auto make :
-       {up_command,      host_command,   gateway_command, create_command,     apply_command,  upgrade_command,
-        resize_command,  delete_command, status_command,  events_command,     logs_command,   signal_command,
-        cp_command,      faults_command, verify_command,  switchover_command, backup_command, archive_command,
-        replies_command, drain_command,  recover_command, doctor_command}) {
+       {up_command,     host_command,       gateway_command, create_command,  apply_command,
+        set_command,    upgrade_command,    resize_command,  delete_command,  status_command,
+        events_command, logs_command,       signal_command,  cp_command,      faults_command,
+        verify_command, switchover_command, backup_command,  archive_command, replies_command,
+        drain_command,  recover_command,    doctor_command}) {
     commands.push_back(make());
   }
   Common common;

@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "cli/await.h"
+#include "cli/settings.h"
 #include "cli/terminal.h"
 #include "cli/versions.h"
 
@@ -209,6 +210,7 @@ Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
                   {"ports", record.spec.ports()},
                   {"connect", record.spec.destinations},
                   {"memory_bytes", record.spec.heap_bytes},
+                  {"settings", settings_json(record.spec)},
                   {"term", record.term},
                   {"epoch", epoch},
                   {"primary", name_or_null(record.primary.host)},

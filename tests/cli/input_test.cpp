@@ -114,9 +114,15 @@ TEST_F(Fleet, IsComparedWithWhatRuns) {
   running[1].heap_bytes = kGiB;
   const cli::FleetPlan plan = cli::plan_fleet(fleet, running);
   EXPECT_EQ(plan.unchanged, 1);
-  EXPECT_THAT(plan.conflicts, ElementsAre("b differs from the file in: memory"));
+  EXPECT_THAT(plan.conflicts, ElementsAre());
+  EXPECT_THAT(plan.changes.at(0).settings, ElementsAre("memory"));
   EXPECT_EQ(plan.missing.at(0).spec.name, "c");
   EXPECT_EQ(plan.unlisted.at(0).name, "old");
+
+  running[1].port = 9;
+  EXPECT_THAT(cli::plan_fleet(fleet, running).conflicts,
+              ElementsAre("b differs from the file in: memory, port"));
+  EXPECT_TRUE(cli::plan_fleet(fleet, running).changes.empty());
 }
 
 TEST_F(Fleet, MistakesAreNamed) {

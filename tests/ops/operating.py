@@ -23,8 +23,8 @@ class Client:
     """One connection, which speaks in lines and never reconnects."""
 
     def __init__(self, scope, port):
-        connection = scope.enter_context(socket.create_connection((GATEWAYS[0], port), timeout=60))
-        self._stream = scope.enter_context(connection.makefile("rwb"))
+        self.connection = scope.enter_context(socket.create_connection((GATEWAYS[0], port), timeout=60))
+        self._stream = scope.enter_context(self.connection.makefile("rwb"))
 
     def ask(self, line):
         self.tell(line)

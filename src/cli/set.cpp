@@ -1,0 +1,155 @@
+// `ccr set`.
+#include "cli/set.h"
+
+#include "archive/records.h"
+#include "cli/command.h"
+#include "cli/flags.h"
+#include "cli/mover.h"
+#include "cli/survey.h"
+#include "cli/terminal.h"
+#include "cli/upgrade.h"
+
+namespace ccr::cli {
+namespace {
+
+using protocol::Record;
+using protocol::Spec;
+
+constexpr Duration kAdoptionLimit = 2s;  // a copy that is later reads the record by itself
+constexpr Duration kPollInterval = 10ms;
+
+void await_adoption(const Cluster& cluster, const Record& record) {
+  const Time limit = Clock::now() + kAdoptionLimit;
+  const auto is_behind = [&](const control::CopyReport& copy) {
+    return record.names(copy.member.id) && rank_of(copy.record) < rank_of(record);
+  };
+  for (const std::string& address : addresses_in(record)) {
+    const control::Client host = cluster.host(address);
+    while (host.refresh(record.spec.id) && Clock::now() < limit && cluster.pause(kPollInterval)) {
+      const Result<control::HostReport> report = host.report(record.spec.id);
+      if (!report || std::ranges::none_of(report->copies, is_behind)) break;
+    }
+  }
+}
+
+Result<> record_change(const Cluster& cluster, const Spec& workload, const Change& change) {
+  Record last;
+  const auto edit = [&](Record& record) -> Result<> {
+    const Spec before = std::exchange(record.spec, change.applied_to(record.spec));
+    if (record.spec != before) ++record.successions_barred;  // an upgrade under way has the old settings
+    last = record;
+    return {};
+  };
+  CCR_TRY(archive::change_record({*cluster.directory, *cluster.notaries, cluster.security}, workload, edit));
+  await_adoption(cluster, last);
+  return {};
+}
+
+class SetCommand : public ClusterCommand {
+ public:
+  CLI::App* declare(CLI::App& parent) override {
+    CLI::App* app =
+        add_command(parent, "set", "Change a workload's hosts, limits or epochs, keeping its clients",
+                    "  ccr set book --hang-limit 2s --epoch fixed:5ms\n"
+                    "  ccr set book --primary a7 --witness a8 --dry-run\n"
+                    "  ccr set book --unset primary,witness");
+    declare_workload_flags(*app, change_.values);
+    for (CLI::Option* flag : app->get_options()) {
+      if (flag == app->get_help_ptr()) continue;
+      flag->group(flag->get_single_name() == "port" ? "" : "Options");  // none is required, and "" hides it
+      flag->each([this, flag](const std::string&) { change_.settings.insert(flag->get_single_name()); });
+    }
+    required(add_name(*app, "WORKLOAD", change_.values.name, "Its name"));
+    app->add_option("--unset", unset_,
+                    "Any of primary,standby,witness, which then stay where they are, and connect")
+        ->type_name("FLAG")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->check(CLI::IsMember({"primary", "standby", "witness", "connect"}).description(""));
+    app->add_flag("--dry-run", dry_run_, "Only check it, and say what would change");
+    return app;
+  }
+
+  bool takes_shared_keys() const override { return false; }
+
+  Result<> check_usage(const Common& /*common*/) const override {
+    if (change_.settings.contains("port"))
+      return fail("a workload keeps its ports: for others, back it up and `ccr create --from` that");
+    if (change_.settings.empty() && unset_.empty()) return fail("say what to change; see ccr set --help");
+    for (const std::string& name : unset_) {
+      if (change_.settings.contains(name)) return fail("--{} is both given and unset", name);
+    }
+    return {};
+  }
+
+ private:
+  Result<> run_on(const Cluster& cluster) override {
+    change_.settings.insert(unset_.begin(), unset_.end());
+    CCR_TRY(check_secret(cluster));
+    CCR_TRY(check_change(cluster, change_));
+    const Record record = CCR_TRY(cluster.find(change_.values.name));
+    const std::string text = describe_differences(record.spec, change_.applied_to(record.spec));
+    const bool moves = !Placement::of(record).satisfies(Placement::named_by(change_.values));
+    say("set {}: {}{}", record.spec.name, text.empty() ? "it has those settings already" : text,
+        moves ? "; copies must move" : "");
+    return dry_run_ ? Result<>() : change_workload(cluster, change_);
+  }
+
+  Change change_;
+  std::vector<std::string> unset_;
+  bool dry_run_ = false;
+};
+
+}  // namespace
+
+Result<> check_change(const Cluster& cluster, const Change& change) {
+  const Spec before = CCR_TRY(cluster.find(change.values.name)).spec;
+  const Spec after = change.applied_to(before);
+  CCR_TRY(check_settings(after));
+  const WorkloadStatus status = CCR_TRY(status_of(cluster, before));
+  const auto refuse = [&](const std::string& reason) {
+    return fail("{} cannot change: {}", before.name, reason);
+  };
+  if (!status.record.has_notaries()) return refuse("that needs ccr 0.5 on every host and gateway");
+  if (!status.record.handed_over.empty()) return refuse(status.record.why_suspended());
+  if (!status.report.upgrade.empty()) return refuse("an upgrade or a resize is under way");
+
+  const Placement now = Placement::of(status.record);
+  const Placement wanted = Placement::named_by(change.applied_to({}));
+  if (now.satisfies(wanted)) return {};
+  if (status.record.dispute.open)
+    return refuse("`ccr verify` found that its copies differ, so none may move");
+  if (status.is(control::State::kDown) && !status.report.in_sync)
+    return refuse("no copy can move while it is down: " + status.report.reason);
+  const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
+  if (const auto moves = plan_moves(after, now, wanted, hosts); !moves) return refuse(moves.error().message);
+  return {};
+}
+
+Result<> change_workload(const Cluster& cluster, const Change& change) {
+  Spec before = CCR_TRY(cluster.find(change.values.name)).spec;
+  Change rest = change;
+  if (rest.settings.erase("memory") > 0 && before.heap_bytes != change.values.heap_bytes) {
+    before.heap_bytes = change.values.heap_bytes;
+    CCR_TRY(upgrade_workload(cluster, {before}));
+  }
+  // While copies move, the record names no hosts for them. The old names would draw them back, and with the
+  // new ones `ccr apply` would take a change that was cut short for done.
+  Change unnamed = rest;
+  unnamed.values.preferred_primary = unnamed.values.preferred_standby = unnamed.values.preferred_witness = "";
+  const Placement wanted = Placement::named_by(change.applied_to({}));
+  const bool moves = !Placement::of(CCR_TRY(cluster.find(before.name))).satisfies(wanted);
+  CCR_TRY(record_change(cluster, before, moves ? unnamed : rest));
+  const std::string text = describe_differences(before, rest.applied_to(before));
+  if (moves || !text.empty())
+    cluster.log_event(before.name, "set: " + (text.empty() ? "the same hosts" : text));
+  if (!moves) return {};
+  if (const Result<> moved = move_copies(cluster, before, wanted); !moved)
+    return fail("{}; {} names those hosts only once this command has succeeded", moved.error().message,
+                before.name);
+  return record_change(cluster, before, rest);
+}
+
+std::unique_ptr<Command> set_command() { return std::make_unique<SetCommand>(); }
+
+}  // namespace ccr::cli

@@ -1,0 +1,66 @@
+#include "cli/settings.h"
+
+#include <fmt/ranges.h>
+
+#include "base/json.h"
+#include "base/units.h"
+
+namespace ccr::cli {
+namespace {
+
+using protocol::Spec;
+
+std::string show_time(uint64_t nanoseconds) { return format_duration(Duration(nanoseconds)); }
+std::string show_epoch(uint64_t length) { return length == 0 ? "adaptive" : "fixed:" + show_time(length); }
+std::string show_list(const std::vector<std::string>& words) { return fmt::to_string(fmt::join(words, " ")); }
+
+// Those that can change with no new program.
+void for_each_setting(auto visit) {
+  visit("memory", &Spec::heap_bytes, format_size);
+  visit("connect", &Spec::destinations, show_list);
+  visit("epoch", &Spec::fixed_epoch_ns, show_epoch);
+  visit("hang-limit", &Spec::hang_limit_ns, show_time);
+  visit("client-buffer", &Spec::client_buffer_bytes, format_size);
+  visit("primary", &Spec::preferred_primary, std::identity());
+  visit("standby", &Spec::preferred_standby, std::identity());
+  visit("witness", &Spec::preferred_witness, std::identity());
+}
+
+}  // namespace
+
+std::set<std::string> differences(const Spec& running, const Spec& wanted) {
+  std::set<std::string> names;
+  if (running.port != wanted.port || running.port_map != wanted.port_map) names.emplace("port");
+  if (running.program_hash != wanted.program_hash) names.emplace("program");
+  if (running.argv != wanted.argv) names.emplace("args");
+  for_each_setting([&](const char* name, auto field, auto /*show*/) {
+    if (running.*field != wanted.*field) names.emplace(name);
+  });
+  return names;
+}
+
+std::string describe_differences(const Spec& running, const Spec& wanted) {
+  const auto or_none = [](const std::string& text) { return text.empty() ? "none" : text; };
+  std::vector<std::string> parts;
+  for_each_setting([&](const char* name, auto field, auto show) {
+    if (running.*field != wanted.*field)
+      parts.push_back(
+          fmt::format("{} {} -> {}", name, or_none(show(running.*field)), or_none(show(wanted.*field))));
+  });
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
+Json settings_json(const Spec& spec) {
+  Json settings;
+  for_each_setting([&](const char* name, auto field, auto show) { settings[name] = show(spec.*field); });
+  return settings;
+}
+
+Spec Change::applied_to(Spec spec) const {
+  for_each_setting([&](const char* name, auto field, auto /*show*/) {
+    if (settings.contains(name)) spec.*field = values.*field;
+  });
+  return spec;
+}
+
+}  // namespace ccr::cli
