@@ -60,6 +60,7 @@ std::unique_ptr<Command> backup_command();
 std::unique_ptr<Command> archive_command();
 std::unique_ptr<Command> replies_command();
 std::unique_ptr<Command> drain_command();
+std::unique_ptr<Command> rebalance_command();
 std::unique_ptr<Command> recover_command();
 std::unique_ptr<Command> doctor_command();
 

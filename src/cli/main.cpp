@@ -55,7 +55,7 @@ int run(std::vector<std::string> arguments) {
         set_command,    upgrade_command,    resize_command,  delete_command,  status_command,
         events_command, logs_command,       signal_command,  cp_command,      faults_command,
         verify_command, switchover_command, backup_command,  archive_command, replies_command,
-        drain_command,  recover_command,    doctor_command}) {
+        drain_command,  rebalance_command,  recover_command, doctor_command}) {
     commands.push_back(make());
   }
   Common common;
