@@ -3,8 +3,10 @@
 
 #include <cpuid.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 // The lowest bits, by the compiler's names. Hosts compare masks, so a feature keeps its place for ever.
 #define CCR_CPU_FEATURES(EACH)                                                                            \
@@ -15,19 +17,37 @@
 
 namespace ccr::channel {
 
+inline constexpr std::string_view kCpuLacks = "CPU lacks ";  // in every refusal that names features
+
+struct CpuFeature {
+  std::string_view name;
+  uint64_t bit;
+};
+
+inline std::vector<CpuFeature> known_cpu_features() {
+  std::vector<CpuFeature> all;
+  for (const std::string_view name : {CCR_CPU_FEATURES(std::string_view)})
+    all.push_back({name, uint64_t{1} << all.size()});
+  for (const auto& [name, bit] : {CpuFeature{"sha", 1},
+                                  {"rdseed", bit_RDSEED},
+                                  {"adx", bit_ADX},
+                                  {"movbe", bit_MOVBE},
+                                  {"rdrand", bit_RDRND}})
+    all.push_back({name, bit << 32});
+  return all;
+}
+
+inline uint64_t cpu_feature_named(std::string_view name) {  // or 0
+  const std::vector<CpuFeature> all = known_cpu_features();
+  const auto found = std::ranges::find(all, name, &CpuFeature::name);
+  return found != all.end() ? found->bit : 0;
+}
+
 inline std::string name_cpu_features(uint64_t mask) {
   std::string names;
-  const auto add = [&](uint64_t is_set, std::string_view name) {
-    if (is_set != 0) names.append(names.empty() ? "" : ", ").append(name);
-  };
-  int bit = 0;
-  for (const std::string_view name : {CCR_CPU_FEATURES(std::string_view)}) add((mask >> bit++) & 1, name);
-  const uint64_t others = mask >> 32;
-  add(others & 1, "sha");
-  add(others & bit_RDSEED, "rdseed");
-  add(others & bit_ADX, "adx");
-  add(others & bit_MOVBE, "movbe");
-  add(others & bit_RDRND, "rdrand");
+  for (const auto& [name, bit] : known_cpu_features()) {
+    if ((mask & bit) != 0) names.append(names.empty() ? "" : ", ").append(name);
+  }
   return names.empty() ? "features that only a later ccr knows" : names;
 }
 

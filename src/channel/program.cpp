@@ -10,6 +10,7 @@
 
 #include "base/fd.h"
 #include "channel/cpu_names.h"
+#include "channel/cpu_scan.h"
 #include "channel/elf_reader.h"
 #include "channel/shared.h"
 #include "compiler/embedding.h"
@@ -191,6 +192,15 @@ Result<> check_kernel() {
 
 uint64_t runtime_features(const ProgramInfo& program) {
   return (program.has_errands ? kRunsVersion2 : 0) | (program.has_on_restore ? kRunsVersion3 : 0);
+}
+
+uint64_t usable_cpu_features(ByteView elf) {
+  uint64_t usable = 0;
+  for (const Elf64_Phdr& segment : list_segments(elf).value_or(std::vector<Elf64_Phdr>())) {
+    if (segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0)
+      usable |= ~features_absent_from(elf.subspan(segment.p_offset, segment.p_filesz));
+  }
+  return usable & ~kRuntimeFeatures;
 }
 
 uint64_t cpu_features() {

@@ -36,7 +36,9 @@ inline constexpr uint64_t kRunsVersion3 = uint64_t{1} << 30;
 inline constexpr uint64_t kRuntimeFeatures = kRunsVersion2 | kRunsVersion3;
 uint64_t runtime_features(const ProgramInfo& program);  // those that it needs
 
-// One bit for each CPU feature that a guest's libraries may choose code by. A replica needs all of them.
+// One bit for each CPU feature that a guest's libraries may choose code by.
 uint64_t cpu_features();
+// Those that the program has code for; it can make no more. A replica needs each that its first primary had.
+uint64_t usable_cpu_features(ByteView elf);
 
 }  // namespace ccr::channel

@@ -4,6 +4,8 @@
 #include <cmath>
 
 #include "base/units.h"
+#include "channel/cpu_names.h"
+#include "cli/cpu_flags.h"
 #include "cli/terminal.h"
 #include "control/moves.h"
 #include "control/placement.h"
@@ -17,6 +19,7 @@ using protocol::Role;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kLongestPollInterval = 1s;  // hundreds may be waiting at once
 constexpr Duration kIdleLimit = 30s;
+constexpr Duration kUnfitCpuLimit = 5s;
 constexpr Duration kQueuedResyncLimit = 3min;  // it may be waiting behind others
 constexpr Duration kRestoreLimit = 5min;       // a takeover from disk shows no progress
 
@@ -34,6 +37,8 @@ class Headway {
     if (status.report.reason.find(control::kAwaitsTurn) != std::string::npos) since_ = Clock::now();
     const bool is_on_disk = status.record.replica(Role::kWitness) != nullptr || status.record.bridge;
     const bool restoring = status.is(State::kDown) && is_on_disk;
+    if (restoring && status.report.reason.find(channel::kCpuLacks) != std::string::npos)
+      return Clock::now() - since_ > kUnfitCpuLimit;
     return Clock::now() - since_ > (resync ? kQueuedResyncLimit : restoring ? kRestoreLimit : kIdleLimit);
   }
 
@@ -42,6 +47,16 @@ class Headway {
   uint64_t done_bytes_ = 0;  // the most since that changed
   Time since_ = Clock::now();
 };
+
+// Only the replicas know why none has taken over.
+void explain(const Cluster& cluster, WorkloadStatus& down) {
+  if (!down.awaited.empty()) return;
+  const WorkloadStatus told =
+      assess(down.record, ask_hosts(cluster, addresses_in(down.record), kLongestPollInterval));
+  if (told.is(State::kDown))
+    down.report.reason =
+        told.report.reason + cpu_advice(told.report.reason, "run ccr set " + down.record.spec.name);
+}
 
 std::string describe(const WorkloadStatus& status) {
   const control::PrimaryReport& report = status.report;
@@ -68,6 +83,7 @@ Result<WorkloadStatus> await(const Cluster& cluster, const protocol::Spec& spec,
     WorkloadStatus status = CCR_TRY(status_of(cluster, spec));
     if (cluster.stop.stop_requested()) return fail("interrupted");
     if (CCR_TRY(step(status))) return status;
+    if (status.is(State::kDown) && Clock::now() - began > kUnfitCpuLimit) explain(cluster, status);
     if (!status.record.halted.empty() || headway.has_stalled(status)) {
       return fail("{} is not yet {}, and is getting no further ({})", spec.name, goal, describe(status));
     }

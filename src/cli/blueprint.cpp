@@ -133,9 +133,9 @@ Result<Blueprint> BlueprintMaker::make(Spec spec, std::vector<std::string> comma
     const Blob file(CCR_TRY(read_file(path, control::kMaxProgramSize)));
     const Result<ByteView> guest = channel::find_guest(file.view());
     if (!guest) return fail("{} cannot be a guest: {}", path.string(), guest.error().message);
-    programs_[path] = {file.slice(*guest), sha256_hex(*guest)};
+    programs_[path] = {file.slice(*guest), sha256_hex(*guest), channel::usable_cpu_features(*guest)};
   }
-  const auto& [program, hash] = programs_.at(path);
+  const auto& [program, hash, usable_features] = programs_.at(path);
   const Result<channel::ProgramInfo> info = channel::inspect_new_program(program.view());
   if (!info) return fail("{} cannot be a guest: {}", path.string(), info.error().message);
   if (!files.empty() && !info->has_errands)
@@ -145,7 +145,10 @@ Result<Blueprint> BlueprintMaker::make(Spec spec, std::vector<std::string> comma
   spec.image_bytes = channel::image_size(*info, spec.heap_bytes);
   CCR_TRY(control::fit_streams(spec, *info));
   Blob bundle = CCR_TRY(bundle_files(files, spec));
-  return Blueprint{std::move(spec), program, std::move(bundle)};
+  return Blueprint{.spec = std::move(spec),
+                   .program = program,
+                   .files = std::move(bundle),
+                   .usable_features = usable_features};
 }
 
 Result<Path> find_program(const std::string& name) {

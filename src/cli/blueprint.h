@@ -20,8 +20,13 @@ struct Blueprint {
   std::function<void()> on_undone{};
   // If set, it has the host create the workload from a state that exists already.
   std::function<Result<>(const Cluster&, const control::Admission&, ByteView program)> admit{};
+  uint64_t usable_features = 0;  // it will need those that its first primary's CPU has
 
   std::string files_hash() const;  // or empty
+  void waive(uint64_t cpu_features) {
+    spec.cpu_features &= ~cpu_features;
+    usable_features &= ~cpu_features;
+  }
 };
 
 // The flags of `ccr create` that describe the workload, its name and program aside.
@@ -40,7 +45,12 @@ class BlueprintMaker {
                          const std::vector<std::string>& files = {});
 
  private:
-  std::map<Path, std::pair<Blob, std::string>> programs_;  // with their hashes
+  struct Program {
+    Blob guest;
+    std::string hash;
+    uint64_t usable_features = 0;
+  };
+  std::map<Path, Program> programs_;
 };
 
 // As a shell would, and then beside `ccr` itself and in the current folder.

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
-#include "channel/program.h"
+#include "cli/cpu_flags.h"
 #include "cli/survey.h"
 #include "control/ranking.h"
 
@@ -31,9 +31,8 @@ Result<> check_room_for_replicas(const std::vector<HostInfo>& hosts, const Spec&
 
 }  // namespace
 
-Spec placed_on(Spec spec, const HostInfo& primary) {
-  const bool has_run = (spec.cpu_features & ~channel::kRuntimeFeatures) != 0;  // as a backup's guest has
-  if (!has_run) spec.cpu_features |= primary.cpu_features & ~channel::kRuntimeFeatures;
+Spec placed_on(Spec spec, uint64_t usable_features, const HostInfo& primary) {
+  spec.cpu_features |= primary.cpu_features & usable_features;
   spec.rack = primary.rack;
   return spec;
 }
@@ -43,21 +42,22 @@ Result<std::vector<HostInfo>> hosts_with_room(const std::vector<HostInfo>& hosts
   const control::Need need{spec, role, avoid, control::preferred_host(spec, role)};
   control::Ranking ranking = control::rank_hosts(hosts, need, random_id());
   if (!ranking.hosts.empty()) return std::move(ranking.hosts);
-  return fail("no host can take the {} of {} ({})", name_of(role), spec.name, ranking.obstacles);
+  return fail("no host can take the {} of {} ({}){}", name_of(role), spec.name, ranking.obstacles,
+              cpu_advice(ranking.obstacles, "add"));
 }
 
-Result<std::vector<HostInfo>> PrimaryChooser::choose(const Spec& spec) {
+Result<std::vector<HostInfo>> PrimaryChooser::choose(const Spec& spec, uint64_t usable_features) {
   const std::lock_guard lock(mutex_);
   std::vector<HostInfo> hosts = CCR_TRY(cluster_.directory->hosts());
   const std::vector<directory::GatewayInfo> gateways = CCR_TRY(cluster_.directory->gateways());
   // Where none seems to have room, any may have made some since.
-  std::vector<HostInfo> asked = candidates(hosts, gateways, spec).value_or(hosts);
+  std::vector<HostInfo> asked = candidates(hosts, gateways, spec, usable_features).value_or(hosts);
   std::ranges::copy_if(hosts, std::back_inserter(asked), [&](const HostInfo& host) {
     return host.name == spec.preferred_standby || host.name == spec.preferred_witness;
   });
   const Result<> all_answered = refresh(hosts, asked);
   CCR_TRY(cluster_.pause(0s));
-  Result<std::vector<HostInfo>> best = candidates(hosts, gateways, spec);
+  Result<std::vector<HostInfo>> best = candidates(hosts, gateways, spec, usable_features);
   if (!best && !all_answered) {
     return fail("{}{}", all_answered.error().message, hosts.empty() ? "" : "; and " + best.error().message);
   }
@@ -81,12 +81,12 @@ Result<> PrimaryChooser::refresh(std::vector<HostInfo>& hosts, const std::vector
 
 Result<std::vector<HostInfo>> PrimaryChooser::candidates(std::vector<HostInfo> hosts,
                                                          const std::vector<directory::GatewayInfo>& gateways,
-                                                         const Spec& spec) {
+                                                         const Spec& spec, uint64_t usable_features) {
   for (HostInfo& host : hosts) host.primaries = std::max(host.primaries, expected_primaries_[host.name]);
   std::vector<HostInfo> best;
   Result<> first_problem;
   for (const HostInfo& host : CCR_TRY(hosts_with_room(hosts, spec, Role::kPrimary, {}))) {
-    const Spec placed = placed_on(spec, host);
+    const Spec placed = placed_on(spec, usable_features, host);
     Result<> room = control::check_gateways(gateways, placed);
     if (room) room = check_room_for_replicas(hosts, placed, host);
     if (room) best.push_back(host);

@@ -9,7 +9,7 @@
 namespace ccr::cli {
 
 // What a workload takes from its first primary's host.
-protocol::Spec placed_on(protocol::Spec spec, const directory::HostInfo& primary);
+protocol::Spec placed_on(protocol::Spec spec, uint64_t usable_features, const directory::HostInfo& primary);
 
 // Fails, and says why, unless one of the hosts has room for a copy. Best first. A pure function.
 Result<std::vector<directory::HostInfo>> hosts_with_room(const std::vector<directory::HostInfo>& hosts,
@@ -23,7 +23,7 @@ class PrimaryChooser {
   explicit PrimaryChooser(const Cluster& cluster) : cluster_(cluster) {}
 
   // Hosts that could be the primary and leave room for all replicas, best first.
-  Result<std::vector<directory::HostInfo>> choose(const protocol::Spec& spec);
+  Result<std::vector<directory::HostInfo>> choose(const protocol::Spec& spec, uint64_t usable_features);
 
  private:
   // Replaces the entries of `asked` with what those hosts say now, and drops those that are silent.
@@ -31,7 +31,7 @@ class PrimaryChooser {
                    const std::vector<directory::HostInfo>& asked) const;
   Result<std::vector<directory::HostInfo>> candidates(std::vector<directory::HostInfo> hosts,
                                                       const std::vector<directory::GatewayInfo>& gateways,
-                                                      const protocol::Spec& spec);
+                                                      const protocol::Spec& spec, uint64_t usable_features);
 
   const Cluster& cluster_;
   std::mutex mutex_;

@@ -147,7 +147,7 @@ Finding check_hosts(const Cluster& cluster) {
     }
   }
   const protocol::Spec smallest{.name = "a new workload", .heap_bytes = kMiB, .image_bytes = kMiB};
-  if (const auto placed = PrimaryChooser(cluster).choose(smallest); !placed) {
+  if (const auto placed = PrimaryChooser(cluster).choose(smallest, ~channel::kRuntimeFeatures); !placed) {
     return failure(placed.error().message,
                    "a workload needs three hosts that have its roles and room, and are not being drained");
   }

@@ -1,5 +1,6 @@
 #include "cli/fleet.h"
 
+#include "cli/cpu_flags.h"
 #include "cli/flags.h"
 
 namespace ccr::cli {
@@ -27,6 +28,8 @@ Result<Blueprint> read_workload(const std::string& name, const toml::table& tabl
   std::vector<std::string> files;
   declare_workload_flags(keys, spec);
   declare_file_flag(keys, files);
+  uint64_t waived_features = 0;
+  declare_without_cpu(keys, waived_features);
   required(keys.add_option("--program", command[0])->type_name("PROGRAM"));
   for (const toml::table* source : {&table, &defaults}) {
     for (const auto& [key, value] : *source) {
@@ -43,6 +46,7 @@ Result<Blueprint> read_workload(const std::string& name, const toml::table& tabl
     return maker.make(spec, command, files);
   }();
   if (!blueprint) return fail("{}: {}: {}", position_of(table), name, blueprint.error().message);
+  blueprint->waive(waived_features);
   return blueprint;
 }
 

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "cli/await.h"
 #include "cli/cases.h"
+#include "cli/cpu_flags.h"
 #include "cli/jobs.h"
 #include "cli/lost.h"
 #include "cli/named_hosts.h"
@@ -94,8 +95,9 @@ Result<> admit_primary(const Cluster& cluster, const Spec& spec, const Blueprint
   std::string reason;
   std::getline(lines, reason);
   for (std::string line; std::getline(lines, line);) note(fmt::format("{}: guest: {}", spec.name, line));
-  return tl::unexpected(
-      Error{fmt::format("cannot start {} on {}: {}", spec.name, host.name, reason), admitted.error().code});
+  return tl::unexpected(Error{
+      fmt::format("cannot start {} on {}: {}{}", spec.name, host.name, reason, cpu_advice(reason, "add")),
+      admitted.error().code});
 }
 
 // Moves on only from a host that is full or short of something: a guest that fails to start would fail
@@ -104,7 +106,7 @@ Result<Spec> start_primary(const Cluster& cluster, const Spec& spec, const Bluep
                            const std::vector<HostInfo>& candidates) {
   Result<Spec> outcome;
   for (const HostInfo& host : candidates) {
-    Spec placed = placed_on(spec, host);
+    Spec placed = placed_on(spec, blueprint.usable_features, host);
     outcome = admit_primary(cluster, placed, blueprint, host).map([&] { return std::move(placed); });
     if (outcome || (outcome.error().code != EAGAIN && !has_filled_up(cluster, spec, host))) break;
   }
@@ -324,7 +326,7 @@ Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, Pri
   spec.id = random_id();
   CCR_TRY(free_name_and_ports(cluster, spec));
   CCR_TRY(check_daemons(cluster, spec));
-  const std::vector<HostInfo> candidates = CCR_TRY(chooser.choose(spec));
+  const std::vector<HostInfo> candidates = CCR_TRY(chooser.choose(spec, blueprint.usable_features));
   CCR_TRY(check_secret(cluster, addresses_of(candidates)));
   const Result<Spec> started = start_primary(cluster, spec, blueprint, candidates);
   Result<> created = started.and_then(

@@ -52,6 +52,8 @@ Result<Blueprint> Restore::plan(const protocol::Spec& given, const std::set<std:
   description_ = head->description;
   own_program_ = Blob(std::move(head->program));
   upgrades_ = !command.empty();
+  // 0.4.0 recorded all that its host had.
+  waive(~channel::usable_cpu_features(own_program_.view()) & ~channel::kRuntimeFeatures);
 
   protocol::Spec spec = description_.spec;
   if (flags.contains("--memory")) spec.heap_bytes = given.heap_bytes;

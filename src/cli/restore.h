@@ -18,6 +18,9 @@ class Restore {
   Result<Blueprint> plan(const protocol::Spec& given, const std::set<std::string>& flags,
                          const std::vector<std::string>& command, const std::vector<std::string>& files);
   const Origin& origin() const { return *origin_; }
+  void waive(uint64_t cpu_features) {
+    description_.spec.cpu_features &= ~cpu_features;
+  }  // for its own program
 
  private:
   Result<> send(const Cluster& cluster, const control::Admission& admission, ByteView program);

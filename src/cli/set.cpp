@@ -3,6 +3,7 @@
 
 #include "archive/records.h"
 #include "cli/command.h"
+#include "cli/cpu_flags.h"
 #include "cli/flags.h"
 #include "cli/mover.h"
 #include "cli/survey.h"
@@ -54,6 +55,7 @@ class SetCommand : public ClusterCommand {
                     "  ccr set book --primary a7 --witness a8 --dry-run\n"
                     "  ccr set book --unset primary,witness");
     declare_workload_flags(*app, change_.values);
+    declare_without_cpu(*app, change_.waived_features);
     for (CLI::Option* flag : app->get_options()) {
       if (flag == app->get_help_ptr()) continue;
       flag->group(flag->get_single_name() == "port" ? "" : "Options");  // none is required, and "" hides it

@@ -4,6 +4,7 @@
 
 #include "base/json.h"
 #include "base/units.h"
+#include "channel/cpu_names.h"
 
 namespace ccr::cli {
 namespace {
@@ -47,6 +48,8 @@ std::string describe_differences(const Spec& running, const Spec& wanted) {
       parts.push_back(
           fmt::format("{} {} -> {}", name, or_none(show(running.*field)), or_none(show(wanted.*field))));
   });
+  if (const uint64_t waived = running.cpu_features & ~wanted.cpu_features; waived != 0)
+    parts.push_back("its CPU may lack " + channel::name_cpu_features(waived));
   return fmt::to_string(fmt::join(parts, ", "));
 }
 
@@ -60,6 +63,7 @@ Spec Change::applied_to(Spec spec) const {
   for_each_setting([&](const char* name, auto field, auto /*show*/) {
     if (settings.contains(name)) spec.*field = values.*field;
   });
+  spec.cpu_features &= ~waived_features;
   return spec;
 }
 

@@ -16,6 +16,7 @@ nlohmann::json settings_json(const protocol::Spec& spec);  // as the flags take 
 struct Change {
   protocol::Spec values;
   std::set<std::string> settings;
+  uint64_t waived_features = 0;  // of the CPU
 
   protocol::Spec applied_to(protocol::Spec spec) const;
 };

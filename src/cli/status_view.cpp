@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "cli/await.h"
+#include "cli/cpu_flags.h"
 #include "cli/settings.h"
 #include "cli/terminal.h"
 #include "cli/versions.h"
@@ -101,7 +102,8 @@ std::vector<std::string> remarks(const WorkloadStatus& status, double unix_now) 
   const PrimaryReport& report = status.report;
   const protocol::CrashNote& crash = status.record.crash;
   std::vector<std::string> lines;
-  if (!report.reason.empty()) lines.push_back(report.reason);
+  if (!report.reason.empty())
+    lines.push_back(report.reason + cpu_advice(report.reason, "run ccr set " + status.record.spec.name));
   if (!status.awaited.empty()) {
     lines.push_back(fmt::format("waits for {}; if that is in vain, see `ccr recover {} --dry-run`",
                                 fmt::join(status.awaited, ", "), status.record.spec.name));

@@ -4,6 +4,7 @@
 #include "cli/await.h"
 #include "cli/cases.h"
 #include "cli/command.h"
+#include "cli/cpu_flags.h"
 #include "cli/flags.h"
 #include "cli/lifecycle.h"
 #include "cli/lost.h"
@@ -27,6 +28,7 @@ class CreateCommand : public Command {
         "  ccr create book --port 9000 --from s3://vault/ccr/book --until 2027-01-08T09:30:00Z");
     required(add_name(*app, "WORKLOAD", spec_.name, "Its name; after the flags come -- PROGRAM [ARG...]"));
     declare_workload_flags(*app, spec_);
+    declare_without_cpu(*app, waived_features_);
     CLI::Option* from =
         add_path(*app, "--from", from_, "FILE",
                  "Start from this backup (- is standard input), or from the archive URL/NAME");
@@ -58,8 +60,10 @@ class CreateCommand : public Command {
   Result<> run(const Common& common) override {
     std::optional<Restore> restore;
     if (!from_.empty()) restore.emplace(CCR_TRY(open_origin(common)), from_, cancel_timer_);
-    const Blueprint blueprint = CCR_TRY(restore ? restore->plan(spec_, given_, common.after_dashes, files_)
-                                                : BlueprintMaker().make(spec_, common.after_dashes, files_));
+    Blueprint blueprint = CCR_TRY(restore ? restore->plan(spec_, given_, common.after_dashes, files_)
+                                          : BlueprintMaker().make(spec_, common.after_dashes, files_));
+    blueprint.waive(waived_features_);
+    if (restore) restore->waive(waived_features_);
     const Cluster cluster = CCR_TRY(Cluster::open(common));
     CCR_TRY(check_unclaimed(cluster, {&blueprint, 1}));
     PrimaryChooser chooser(cluster);

@@ -79,8 +79,8 @@ class Upgrader {
       CCR_TRY(control::check_restart(request_, program_));
       spec_.destinations = request_.destinations.value_or(spec_.destinations);
       CCR_TRY(control::fit_streams(spec_, program_));
-      spec_.cpu_features =
-          (channel::cpu_features() & ~channel::kRuntimeFeatures) | runtime_features(program_);
+      spec_.cpu_features = (channel::cpu_features() & channel::usable_cpu_features(program_bytes_)) |
+                           runtime_features(program_);
     }
     spec_.image_bytes = channel::image_size(program_, spec_.heap_bytes);
     return {};

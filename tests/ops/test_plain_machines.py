@@ -6,10 +6,10 @@ import signal
 import pytest
 from archiving import outcome
 from harness.local_cluster import LocalCluster
-from harness.processes import run
+from harness.processes import Process, run
 from harness.sandbox import mount_private_memory
 from harness.scope import wait_for
-from operating import Client, create
+from operating import ROOT, Client, create, expect, signal_host
 
 
 def test_a_cpu_may_list_avx_that_is_turned_off(binaries, cluster):
@@ -23,6 +23,34 @@ def test_a_cpu_may_list_avx_that_is_turned_off(binaries, cluster):
         return done.returncode == 0
 
     wait_for("a status", hears_the_primary, 60)
+
+
+def test_the_state_outlasts_a_feature_that_every_host_loses(scope, binaries, cluster, tmp_path):
+    run(["cc", "-shared", "-fPIC", ROOT / "tests" / "ops" / "older_cpu.c", "-o", tmp_path / "older.so"])
+    older = ["env", f"LD_PRELOAD={tmp_path}/older.so"]
+    if outcome([*older, binaries / "ccr", "--version"]).returncode != 0:
+        pytest.skip("CPUID cannot be trapped on this CPU, or under a sanitizer")
+    port, backup = create(cluster, "tally", binaries / "ccr-tally-guest"), tmp_path / "tally.ccr"
+    assert Client(scope, port).ask("add") == "1"
+    expect(cluster, 0, "backup", "tally", backup)
+    hosts = [f"host{number}" for number in range(1, 5)]
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for host in hosts:
+            signal_host(cluster, host, number)
+    for started in [Process(scope, one, [*older, *cluster.process(one)["argv"]], tmp_path) for one in hosts]:
+        started.wait_for_output("is listening")
+
+    lack = "CPU lacks movbe, which"  # libc has code for that, and none for rdrand
+    wait_for("the reason", lambda: lack in cluster.control.status()["tally"]["reason"])
+    assert "ccr set tally --without-cpu" in expect(cluster, 2, "status", "--check")
+    assert "'mobve' is none of sse3" in expect(cluster, 2, "set", "tally", "--without-cpu=mobve")
+    expect(cluster, 0, "set", "tally", "--without-cpu=movbe")
+    assert Client(scope, port).ask("add") == "2"
+
+    restore = ["create", "copy", "--port", port + 1, "--from", backup]
+    assert lack in expect(cluster, 1, *restore)
+    expect(cluster, 0, *restore, "--without-cpu", "MOVBE, avx2")
+    assert Client(scope, port + 1).ask("add") == "2"
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounts need root")

@@ -1,0 +1,18 @@
+// `--without-cpu`, by which a workload runs on hosts that lack some of its CPU features.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace CLI {
+class App;
+}
+
+namespace ccr::cli {
+
+void declare_without_cpu(CLI::App& app, uint64_t& waived_features);
+
+// To follow a reason, if that names features. `how` comes before the flag, as "add" does.
+std::string cpu_advice(const std::string& reason, const std::string& how);
+
+}  // namespace ccr::cli
