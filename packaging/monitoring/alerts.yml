@@ -118,6 +118,19 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.gateway }} cannot reach the primary of {{ $labels.workload }}"}
 
+      - alert: CcrNoGateway
+        expr: |
+          max by (cluster, workload) (ccr_primary_gateways) == 0 and ccr:workload_state > 1
+          or min by (cluster, workload) (ccr_gateway_draining) == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations: {summary: "No gateway takes clients of {{ $labels.workload }}"}
+
+      - alert: CcrClientsRefused
+        expr: increase(ccr_gateway_refused_total[1m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.gateway }} refuses clients of {{ $labels.workload }}"}
+
       - alert: CcrEtcdUnreachable
         expr: ccr_registered == 0
         for: 30s

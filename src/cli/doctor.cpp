@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "channel/program.h"
 #include "cli/chooser.h"
+#include "cli/client_checks.h"
 #include "cli/command.h"
 #include "cli/etcd_checks.h"
 #include "cli/flags.h"
@@ -181,8 +182,10 @@ Finding check_gateways(const Cluster& cluster) {
   const auto gateways = cluster.directory->gateways();
   if (!gateways) return failure(gateways.error().message, "start etcd");
   for (const directory::GatewayInfo& gateway : *gateways) {
-    if (!gateway.failures.empty())
-      return failure(gateway.name + ": " + gateway.failures[0].reason, "free that port");
+    for (const auto& [workload, reason] : gateway.failures) {
+      if (std::ranges::count(gateway.serving, workload) == 0)
+        return failure(gateway.name + ": " + reason, "free that port");
+    }
   }
   for (const directory::GatewayInfo& gateway : *gateways) {
     if (std::ranges::count(*gateways, gateway.name, &directory::GatewayInfo::name) > 1)
@@ -223,6 +226,7 @@ class DoctorCommand : public Command {
       show("hosts", check_hosts(*cluster));
       for (const Finding& finding : check_notaries(*cluster)) show("notaries", finding);
       show("gateways", check_gateways(*cluster));
+      for (const Finding& finding : check_clients(*cluster)) show("clients", finding);
     } else {
       show("cluster", warning("not checked", cluster.error().message));
     }

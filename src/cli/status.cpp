@@ -1,4 +1,6 @@
 // `ccr status`.
+#include "cli/status.h"
+
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/lost.h"
@@ -84,6 +86,13 @@ class Inquiry {
   bool is_searching_ = false;
 };
 
+Result<directory::Listing> chosen_records(const Cluster& cluster, const std::string& name) {
+  if (name.empty()) return cluster.directory->list_each();
+  directory::Listing listing;
+  if (const auto found = CCR_TRY(cluster.directory->find(name))) listing.readable.push_back(*found);
+  return listing;
+}
+
 class StatusCommand : public ClusterCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
@@ -94,7 +103,7 @@ class StatusCommand : public ClusterCommand {
     app->add_flag("--hosts", hosts_, "Show hosts and gateways, with their links and versions");
     app->add_flag("--watch", watch_, "Repeat every second");
     app->add_flag("--check", check_,
-                  "Exit with 1 if any is unprotected or slow, 2 if holding or down, 3 if unknown");
+                  "Exit with 1 if any is unprotected or slow, 2 if clients are not served, 3 if unknown");
     return app;
   }
 
@@ -122,56 +131,10 @@ class StatusCommand : public ClusterCommand {
     } while (!output_closed() && cluster.pause(kWatchInterval));
   }
 
-  Result<directory::Listing> chosen_records(const Cluster& cluster) const {
-    if (name_.empty()) return cluster.directory->list_each();
-    directory::Listing listing;
-    if (const auto found = CCR_TRY(cluster.directory->find(name_))) listing.readable.push_back(*found);
-    return listing;
-  }
-
   Result<std::string> look(const Cluster& cluster) {
     code_ = kUnknown;
-    const directory::Listing listing = CCR_TRY(chosen_records(cluster));
-    std::vector<protocol::Record> records(listing.readable.size());
-    std::ranges::transform(listing.readable, records.begin(), &protocol::Lookup::record);
-    const bool seeks_lost = name_.empty() || records.empty();
-    const std::vector<directory::HostInfo> registered = CCR_TRY(cluster.directory->hosts());
-    std::map<std::string, directory::HostInfo> listed;
-    if (hosts_) listed = known_hosts(registered, records);
-
-    Inquiry inquiry(listing, registered);
-    if (seeks_lost)
-      inquiry.search(records.empty() ? addresses_of(registered)
-                                     : hosts_with_unrecorded_copies(registered, records));
-    for (const directory::HostInfo& host : registered) {
-      // A registration lags, so only the host itself can say that it keeps no folder of this workload.
-      if (host.unusable > 0 || !name_.empty()) inquiry.add_host(host.address);
-    }
-    for (const auto& [name, host] : listed) inquiry.add_host(host.address);
-    const Survey survey = inquiry.run(cluster);
-    const Reports& reports = survey.reports;
-    if (cluster.stop.stop_requested()) return fail("interrupted");
-
-    std::vector<WorkloadStatus> workloads;
-    if (seeks_lost) workloads = CCR_TRY(lost_workloads(cluster, listing, survey, name_));
-    if (!name_.empty() && records.empty() && workloads.empty())
-      return fail("there is no workload named {}", name_);
-    for (const protocol::Record& record : records) {
-      WorkloadStatus& status = workloads.emplace_back(assess_stored(record, survey));
-      status.is_unknown = may_be_running(status.record, reports, registered);
-    }
-    std::vector<HostStatus> hosts;
-    hosts.reserve(listed.size());
-    for (const auto& [name, host] : listed) hosts.push_back(host_status(host, reports.at(host.address)));
-    std::string text = CCR_TRY(render(cluster, workloads, hosts));
+    const auto [workloads, hosts, gateways] = CCR_TRY(take_overview(cluster, name_, hosts_));
     code_ = monitoring_code(workloads);
-    return text;
-  }
-
-  Result<std::string> render(const Cluster& cluster, const std::vector<WorkloadStatus>& workloads,
-                             const std::vector<HostStatus>& hosts) const {
-    std::vector<directory::GatewayInfo> gateways;
-    if (hosts_) gateways = CCR_TRY(cluster.directory->gateways());
     if (json_) {
       Json document{{"workloads", workloads_json(workloads)}};
       if (hosts_) document.update(daemons_json(hosts, gateways));
@@ -190,6 +153,44 @@ class StatusCommand : public ClusterCommand {
 };
 
 }  // namespace
+
+Result<Overview> take_overview(const Cluster& cluster, const std::string& name, bool with_hosts) {
+  const directory::Listing listing = CCR_TRY(chosen_records(cluster));
+  std::vector<protocol::Record> records(listing.readable.size());
+  std::ranges::transform(listing.readable, records.begin(), &protocol::Lookup::record);
+  const bool seeks_lost = name.empty() || records.empty();
+  const std::vector<directory::HostInfo> registered = CCR_TRY(cluster.directory->hosts());
+  std::map<std::string, directory::HostInfo> listed;
+  if (with_hosts) listed = known_hosts(registered, records);
+
+  Inquiry inquiry(listing, registered);
+  if (seeks_lost)
+    inquiry.search(records.empty() ? addresses_of(registered)
+                                   : hosts_with_unrecorded_copies(registered, records));
+  for (const directory::HostInfo& host : registered) {
+    // A registration lags, so only the host itself can say that it keeps no folder of this workload.
+    if (host.unusable > 0 || !name.empty()) inquiry.add_host(host.address);
+  }
+  for (const auto& [key, host] : listed) inquiry.add_host(host.address);
+  const Survey survey = inquiry.run(cluster);
+  const Reports& reports = survey.reports;
+  if (cluster.stop.stop_requested()) return fail("interrupted");
+
+  std::vector<WorkloadStatus> workloads;
+  if (seeks_lost) workloads = CCR_TRY(lost_workloads(cluster, listing, survey, name));
+  if (!name.empty() && records.empty() && workloads.empty())
+    return fail("there is no workload named {}", name);
+  for (const protocol::Record& record : records) {
+    WorkloadStatus& status = workloads.emplace_back(assess_stored(record, survey));
+    status.is_unknown = may_be_running(status.record, reports, registered);
+  }
+  std::vector<HostStatus> hosts;
+  hosts.reserve(listed.size());
+  for (const auto& [key, host] : listed) hosts.push_back(host_status(host, reports.at(host.address)));
+  std::vector<directory::GatewayInfo> gateways = CCR_TRY(cluster.directory->gateways());
+  for (WorkloadStatus& status : workloads) status.unserved = find_gateway_faults(status, gateways);
+  return Overview{std::move(workloads), std::move(hosts), std::move(gateways)};
+}
 
 std::unique_ptr<Command> status_command() { return std::make_unique<StatusCommand>(); }
 

@@ -120,7 +120,7 @@ std::vector<std::string> remarks(const WorkloadStatus& status, double unix_now) 
   if (report.resync) lines.push_back(describe_resync(*report.resync));
   if (!report.upgrade.empty() && report.upgrade != report.reason) lines.push_back(report.upgrade);
   if (!report.throttled.empty()) lines.push_back("throttled: " + report.throttled);
-  if (status.is_releasing() && report.gateways == 0) lines.emplace_back("no gateway is connected");
+  lines.insert(lines.end(), status.unserved.begin(), status.unserved.end());
   if (heap_share(status) > kNearlyFull) {
     lines.push_back(fmt::format("the heap is nearly full, with {} of {} in use: see `ccr resize`",
                                 format_size(report.heap_used_bytes),
@@ -142,6 +142,9 @@ std::string summary(const std::vector<WorkloadStatus>& workloads) {
     const auto count = std::ranges::count(workloads, state, state_name);
     if (count > 0) counts.push_back(fmt::format("{} {}", count, state));
   }
+  const auto is_unserved = [](const WorkloadStatus& status) { return !status.unserved.empty(); };
+  if (const auto count = std::ranges::count_if(workloads, is_unserved); count > 0)
+    counts.push_back(fmt::format("{} with clients that are not served", count));
   return fmt::to_string(fmt::join(counts, ", "));
 }
 
@@ -201,10 +204,33 @@ std::string version_text(const ClusterVersion& cluster) {
 
 }  // namespace
 
+std::vector<std::string> find_gateway_faults(const WorkloadStatus& status,
+                                             const std::vector<directory::GatewayInfo>& gateways) {
+  if (status.is(State::kDown)) return {};
+  const protocol::Spec& spec = status.record.spec;
+  std::vector<std::string> faults;
+  size_t running = 0;
+  size_t drained = 0;
+  for (const directory::GatewayInfo& gateway : gateways) {
+    if (!gateway.is_meant_for(spec)) continue;
+    ++running;
+    drained += gateway.draining ? 1 : 0;
+    const auto failure = std::ranges::find(gateway.failures, spec.id, &directory::PortFailure::workload);
+    if (failure != gateway.failures.end())
+      faults.push_back(fmt::format("gateway {}: {}", gateway.name, failure->reason));
+  }
+  if (running > 0 && drained == running)
+    faults.emplace_back("every gateway is drained, so no client can connect");
+  if (status.is_releasing() && status.report.gateways == 0)
+    faults.emplace_back(running > 0 ? "no gateway is connected"
+                                    : "no gateway is connected, or running for it");
+  return faults;
+}
+
 Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
   Json list = Json::array();
   for (const WorkloadStatus& status : workloads) {
-    const auto& [record, report, epoch, unusable, is_unknown, awaited] = status;
+    const auto& [record, report, epoch, unusable, is_unknown, awaited, unserved] = status;
     Json entry = report;
     entry.update({{"name", record.spec.name},
                   {"state", state_name(status)},
@@ -222,6 +248,7 @@ Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
                   {"lagging", hosts_of(record.lagging)},
                   {"notaries", hosts_of(record.notaries)},
                   {"awaited", awaited},
+                  {"unserved", unserved},
                   {"unusable", unusable},
                   {"crash", nullptr}});
     if (record.crash.count > 0)
@@ -234,7 +261,7 @@ Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
 std::string workloads_text(std::vector<WorkloadStatus> workloads, double unix_now) {
   if (workloads.empty()) return "No workloads. `ccr create` starts one.\n";
   std::ranges::sort(workloads, {}, [](const WorkloadStatus& status) {
-    return std::tuple(status.report.state, status.report.waits.long_waits.empty(),
+    return std::tuple(status.report.state, status.unserved.empty(), status.report.waits.long_waits.empty(),
                       status.report.throttled.empty(), status.record.spec.name);
   });
   std::vector<Row> rows{{"NAME", "STATE", "PORT", "PRIMARY", "STANDBY", "WITNESSES", "REPLY-P99", "HOLD-P99",
@@ -283,6 +310,7 @@ int monitoring_code(const std::vector<WorkloadStatus>& workloads) {
   int code = 0;
   for (const WorkloadStatus& status : workloads) {
     if (status.is_unknown) continue;
+    if (!status.unserved.empty()) return 2;
     const bool is_well = status.is(State::kProtected) && status.report.waits.long_waits.empty() &&
                          std::ranges::none_of(status.report.archives, &control::ArchiveReport::is_late);
     code = std::max(code, is_well ? 0 : status.is_releasing() ? 1 : 2);

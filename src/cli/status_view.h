@@ -12,14 +12,18 @@ struct HostStatus {
   std::vector<std::string> unusable;
 };
 
+// For WorkloadStatus::unserved.
+std::vector<std::string> find_gateway_faults(const WorkloadStatus& status,
+                                             const std::vector<directory::GatewayInfo>& gateways);
+
 Json workloads_json(const std::vector<WorkloadStatus>& workloads);
 std::string workloads_text(std::vector<WorkloadStatus> workloads, double unix_now);  // problems first
 
 Json daemons_json(const std::vector<HostStatus>& hosts, std::vector<directory::GatewayInfo> gateways);
 std::string hosts_text(std::vector<HostStatus> hosts, const std::vector<directory::GatewayInfo>& gateways);
 
-// As monitoring plug-ins exit: 2 if any is holding or down, or else kUnknown if any is that, and 0 only if
-// all are protected.
+// As monitoring plug-ins exit: 2 if any is holding, down or unserved, or else kUnknown if any is that, and 0
+// only if all are protected.
 inline constexpr int kUnknown = 3;
 int monitoring_code(const std::vector<WorkloadStatus>& workloads);
 

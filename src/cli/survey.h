@@ -14,9 +14,10 @@ struct WorkloadStatus {
   protocol::Record record;
   control::PrimaryReport report;  // if no primary reports: `down`, why, and the record's replicas
   uint64_t epoch = 0;
-  std::vector<std::string> unusable;   // a line on each of its files that a host keeps, but cannot use
-  bool is_unknown = false;             // only `ccr status` says so, in place of `down`
-  std::vector<std::string> awaited{};  // the hosts without which it cannot go on
+  std::vector<std::string> unusable;    // a line on each of its files that a host keeps, but cannot use
+  bool is_unknown = false;              // only `ccr status` says so, in place of `down`
+  std::vector<std::string> awaited{};   // the hosts without which it cannot go on
+  std::vector<std::string> unserved{};  // what keeps clients from a primary that runs
 
   bool is(control::State state) const { return report.state == state; }
   bool is_protected_but_for_epochs() const { return report.is_protected_but_for_epochs(); }

@@ -74,7 +74,7 @@ struct GatewayInfo {
   std::string rack;     // if not empty, it serves only that rack's workloads
   protocol::GatewayId id = 0;
   std::vector<protocol::WorkloadId> serving;  // whose ports it listens on; `create` and `delete` wait on this
-  std::vector<PortFailure> failures;
+  std::vector<PortFailure> failures;  // also of ports that it listens on, while their clients are not served
   bool draining = false;
   std::vector<ClientsLeft> left{};            // while it drains
   std::string machine{};                      // of which its address may say nothing

@@ -92,6 +92,7 @@ class Gateway {
       ports_.start_missing();
       ports_.describe(info_);
       const bool complete = catch_up();
+      note_reach(ports_.reach(Clock::now()));
       if (registration_) registration_->update(info_);
       options_.metrics->registered.set(registration_ && registration_->alive() ? 1 : 0);
       options_.metrics->last_turn = Clock::now();
@@ -188,6 +189,7 @@ class Gateway {
       while (sleep_unless_stopped(std::min(directory_.etcd().stretch(kMarkInterval), kLongestMarkInterval),
                                   stop)) {
         objections_.raise(directory_);
+        judge_reach();
         if (const Result<bool> marked = is_marked())
           loop_.mailbox().post([this, on = *marked] { set_draining(on); });
       }
@@ -206,6 +208,25 @@ class Gateway {
     std::erase_if(changes.changed,
                   [&](const protocol::Record& record) { return !info_.is_meant_for(record.spec); });
     loop_.mailbox().post([this, changes] { ports_.apply(changes); });
+  }
+
+  void note_reach(Reach reach) {
+    const std::lock_guard lock(reach_mutex_);
+    reach_ = std::move(reach);
+    if (reach_.missed.empty()) options_.metrics->set_cut_off("");
+  }
+
+  // Not on the main thread, since it may wait for etcd.
+  void judge_reach() {
+    if (const std::lock_guard lock(reach_mutex_); reach_.missed.empty()) return;
+    const Result<Listings> listed = [this]() -> Result<Listings> {
+      Listings listings{CCR_TRY(directory_.hosts())};
+      listings.gateways = CCR_TRY(directory_.gateways());
+      return listings;
+    }();
+    const std::lock_guard lock(reach_mutex_);
+    const Result<> verdict = check_reach(reach_, listed);
+    options_.metrics->set_cut_off(verdict ? "" : verdict.error().message);
   }
 
   Result<bool> is_marked() const {
@@ -236,6 +257,8 @@ class Gateway {
   std::optional<net::LocalSocket> successor_;
   std::optional<net::Acceptor> successors_;
   std::vector<protocol::WorkloadId> unconfirmed_;  // that the old process served
+  std::mutex reach_mutex_;
+  Reach reach_;
   std::jthread workload_follower_;
   std::jthread mark_follower_;
 };

@@ -36,6 +36,7 @@ struct WorkloadCounters {
   Counter reply_p99_us;
   std::atomic<Time> waiting_since =
       Time::max();  // of the oldest input, so that it ages while the thread hangs
+  std::atomic<Time> connected_at = Clock::now();  // when it last was, so that this ages too
 
   // Totals.
   Counter accepted;
@@ -45,6 +46,9 @@ struct WorkloadCounters {
   Counter slow_disconnects;
   Counter resets;       // times that all clients were dropped
   Counter loop_stalls;  // turns of the loop that took over 10 ms
+
+  // For longer than a failover takes, or a stream rests.
+  bool misses_primary(Time now) const { return now - connected_at.load() > 3s; }
 };
 
 class Metrics {
@@ -60,6 +64,15 @@ class Metrics {
     workloads_ = std::move(workloads);
   }
 
+  std::string cut_off() const {  // why a load balancer should choose another gateway, or empty
+    const std::lock_guard lock(mutex_);
+    return cut_off_;
+  }
+  void set_cut_off(std::string reason) {
+    const std::lock_guard lock(mutex_);
+    cut_off_ = std::move(reason);
+  }
+
   Counter registered;                         // in etcd: 0 or 1
   Counter draining;                           // 0 or 1
   std::atomic<Time> last_turn = Time::min();  // of the loop that opens and closes ports
@@ -67,6 +80,7 @@ class Metrics {
  private:
   mutable std::mutex mutex_;
   Workloads workloads_;
+  std::string cut_off_;
 };
 
 }  // namespace ccr::gateway

@@ -6,9 +6,16 @@ namespace ccr::gateway {
 namespace {
 
 constexpr Duration kListingLimit = 1s;
+constexpr Duration kRefusalIsNewsFor = 10s;
+// In which other gateways that miss the same primary have said so in etcd.
+constexpr Duration kListingDelay = 2s;
 // What piles up during one round of storing is left to the next, and what is left at the end to the pause.
 constexpr int kMostRounds = 4;
 constexpr uint64_t kShortRoundBytes = 16 * kMiB;
+
+bool should_serve(const protocol::Record& record) {
+  return record.primary.id != 0 && record.halted.empty() && !record.is_suspended();
+}
 
 }  // namespace
 
@@ -49,6 +56,9 @@ void Ports::start_missing() {
     if (!draining_ && !port.listens) open(port);
     if (draining_ && std::exchange(port.listens, false)) port.workload->listen({});
     port.counters->listening.set(port.listens || draining_ ? 1 : 0);
+    if (const uint64_t refused = port.counters->refused.get();
+        std::exchange(port.refused, refused) != refused)
+      port.refuses_until = Clock::now() + kRefusalIsNewsFor;
   }
 }
 
@@ -84,6 +94,15 @@ void Ports::describe(directory::GatewayInfo& info) const {
   std::vector<std::pair<const Port*, std::future<directory::ClientsLeft>>> asked;
   for (const auto& [id, port] : ports_) {
     port.listens || draining_ ? info.serving.push_back(id) : info.failures.push_back({id, port.failure});
+    const protocol::Record& record = port.record;
+    if (port.listens && should_serve(record) && port.counters->misses_primary(Clock::now())) {
+      info.failures.push_back(
+          {id, fmt::format("cannot reach the primary of {} on {}", record.spec.name, record.primary.host)});
+    } else if (port.listens && Clock::now() < port.refuses_until) {
+      info.failures.push_back(
+          {id, fmt::format("refuses clients of {}, for want of descriptors or a PROXY header",
+                           record.spec.name)});
+    }
     if (draining_ && port.workload) asked.emplace_back(&port, port.workload->list_clients());
   }
   const Time deadline = Clock::now() + kListingLimit;
@@ -92,6 +111,19 @@ void Ports::describe(directory::GatewayInfo& info) const {
     if (answer.wait_until(deadline) == std::future_status::ready) left = answer.get();
     if (left.count > 0) info.left.push_back(std::move(left));
   }
+}
+
+Reach Ports::reach(Time now) const {
+  Reach reach;
+  for (const auto& [id, port] : ports_) {
+    if (!port.listens || !should_serve(port.record)) continue;
+    if (port.counters->misses_primary(now - kListingDelay)) {
+      reach.missed.push_back({id, port.record.spec.name, port.record.primary.host});
+    } else {
+      reach.reached.push_back(id);
+    }
+  }
+  return reach;
 }
 
 Result<Ports::EstateFiles> Ports::store_ahead(const std::function<Result<>()>& on_progress) {

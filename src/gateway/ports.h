@@ -4,6 +4,7 @@
 #include <map>
 
 #include "directory/directory.h"
+#include "gateway/reach.h"
 #include "gateway/workload.h"
 
 namespace ccr::gateway {
@@ -18,6 +19,7 @@ class Ports {
   void apply(const directory::WorkloadChanges& changes);
   void set_draining(bool draining) { draining_ = draining; }
   void start_missing();  // tries each port that is not served yet, or closes those that are while it drains
+  Reach reach(Time now) const;
   void describe(directory::GatewayInfo& info) const;  // fills in all that follows its id
 
   // For a handover. Clients are served while their unsent output is stored, which may take long.
@@ -32,6 +34,8 @@ class Ports {
     std::shared_ptr<WorkloadCounters> counters;
     std::unique_ptr<Workload> workload;
     bool listens = false;
+    uint64_t refused = 0;  // clients, at the last look
+    Time refuses_until{};
     std::string failure;  // why not
   };
 

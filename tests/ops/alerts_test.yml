@@ -327,3 +327,24 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: []
+
+  - name: protected workloads whose clients are not served
+    interval: 5s
+    input_series:
+      - {series: 'ccr_workload_term{host="a", workload="alone"}', values: 1x60}
+      - {series: 'ccr_primary_term{host="a", workload="alone"}', values: 1x60}
+      - {series: 'ccr_primary_state{host="a", workload="alone"}', values: 3x60}
+      - {series: 'ccr_primary_gateways{host="a", workload="alone"}', values: 1x11 0x48}
+      - {series: 'ccr_gateway_draining{gateway="g", workload="shut"}', values: 1x60}
+      - {series: 'ccr_gateway_draining{gateway="h", workload="shut"}', values: 0x11 1x48}
+      - {series: 'ccr_gateway_refused_total{gateway="g", workload="full"}', values: 4x11 5+1x48}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 55s
+        exp_samples: []
+      - expr: count by (alertname, workload) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="CcrNoGateway", workload="alone"}', value: 1}
+          - {labels: '{alertname="CcrNoGateway", workload="shut"}', value: 1}
+          - {labels: '{alertname="CcrClientsRefused", workload="full"}', value: 1}
