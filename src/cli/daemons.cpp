@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/detach.h"
 #include "cli/flags.h"
+#include "cli/queries.h"
 #include "gateway/gateway.h"
 #include "host/host.h"
 
@@ -129,6 +130,7 @@ class HostCommand : public DaemonCommand {
     options_.move_back = !stay_;
     options_.on_started = on_started();
     options_.version = CCR_VERSION;
+    options_.answer_query = std::bind_front(answer_reader, std::cref(cluster));
     return host::run(options_, *cluster.directory, cluster.security, cluster.stop);
   }
 

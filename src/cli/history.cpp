@@ -1,13 +1,13 @@
 // `ccr events` and `ccr logs`.
 #include "base/json.h"
-#include "cli/command.h"
 #include "cli/flags.h"
+#include "cli/queries.h"
 #include "cli/terminal.h"
 
 namespace ccr::cli {
 namespace {
 
-class EventsCommand : public ClusterCommand {
+class EventsCommand : public QueryCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
     CLI::App* app = add_command(parent, "events", "Show what happened in the last week, and why",
@@ -15,12 +15,17 @@ class EventsCommand : public ClusterCommand {
     add_name(*app, "WORKLOAD", name_, "Only this one, even if it was deleted");
     add_number(*app, "-n,--limit", limit_, 1, 1'000'000, "How many of the newest (100)");
     app->add_flag("--json", json_, "Print JSON");
+    declare_via(*app);
     return app;
   }
 
  private:
-  Result<> run_on(const Cluster& cluster) override {
-    const std::vector<directory::LoggedEvent> events = CCR_TRY(cluster.directory->events(name_, limit_));
+  Result<> run_with(const Ask& ask, const std::stop_token& /*stop*/) override {
+    using Events = std::vector<directory::LoggedEvent>;
+    const Json query{{"command", "events"}, {"workload", name_}, {"limit", limit_}};
+    const Json answer = CCR_TRY(ask(query));
+    const Events events =
+        CCR_TRY(reading_json("the events", [&] { return Result<Events>(answer.get<Events>()); }));
     if (json_) {
       say("{}", json_text({{"events", events}}, 2));
       return {};
@@ -127,6 +132,10 @@ class LogsCommand : public ClusterCommand {
 };
 
 }  // namespace
+
+Result<Json> answer_events(const Cluster& cluster, const Json& query) {
+  return Json(CCR_TRY(cluster.directory->events(query.at("workload"), query.at("limit"))));
+}
 
 std::unique_ptr<Command> events_command() { return std::make_unique<EventsCommand>(); }
 std::unique_ptr<Command> logs_command() { return std::make_unique<LogsCommand>(); }

@@ -1,9 +1,10 @@
 // `ccr status`.
 #include "cli/status.h"
 
-#include "cli/command.h"
+#include "base/stop.h"
 #include "cli/flags.h"
 #include "cli/lost.h"
+#include "cli/queries.h"
 #include "cli/status_view.h"
 #include "cli/terminal.h"
 
@@ -93,7 +94,7 @@ Result<directory::Listing> chosen_records(const Cluster& cluster, const std::str
   return listing;
 }
 
-class StatusCommand : public ClusterCommand {
+class StatusCommand : public QueryCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
     CLI::App* app = add_command(parent, "status", "Show each workload's state, problems first",
@@ -104,44 +105,44 @@ class StatusCommand : public ClusterCommand {
     app->add_flag("--watch", watch_, "Repeat every second");
     app->add_flag("--check", check_,
                   "Exit with 1 if any is unprotected or slow, 2 if clients are not served, 3 if unknown");
+    declare_via(*app);
     return app;
   }
 
   int exit_code() const override { return check_ ? code_ : 0; }
 
  private:
-  Result<> run_on(const Cluster& cluster) override {
+  Result<> run_with(const Ask& ask, const std::stop_token& stop) override {
     if (watch_) {
-      watch(cluster);
+      watch(ask, stop);
       return {};
     }
-    const Result<std::string> text = look(cluster);
+    const Result<std::string> text = look(ask);
     if (!text && !check_) return tl::unexpected(text.error());
     print(text ? *text : "unknown: " + text.error().message + "\n");
     return {};
   }
 
-  void watch(const Cluster& cluster) {
+  void watch(const Ask& ask, const std::stop_token& stop) {
     const std::string_view clear = !json_ && ::isatty(STDOUT_FILENO) == 1 ? "\x1b[H\x1b[2J" : "";
     do {
-      const Result<std::string> text = look(cluster);
-      if (cluster.stop.stop_requested()) return;
+      const Result<std::string> text = look(ask);
+      if (stop.stop_requested()) return;
       print(fmt::format("{}{}", clear, text.value_or("")));
       if (!text) note(text.error().message);
-    } while (!output_closed() && cluster.pause(kWatchInterval));
+    } while (!output_closed() && sleep_unless_stopped(kWatchInterval, stop));
   }
 
-  Result<std::string> look(const Cluster& cluster) {
+  Result<std::string> look(const Ask& ask) {
     code_ = kUnknown;
-    const auto [workloads, hosts, gateways] = CCR_TRY(take_overview(cluster, name_, hosts_));
-    code_ = monitoring_code(workloads);
-    if (json_) {
-      Json document{{"workloads", workloads_json(workloads)}};
-      if (hosts_) document.update(daemons_json(hosts, gateways));
-      return json_text(document, watch_ ? -1 : 2) + "\n";
-    }
-    if (hosts_) return hosts_text(hosts, gateways);
-    return workloads_text(workloads, to_seconds(std::chrono::system_clock::now().time_since_epoch()));
+    const Json query{{"command", "status"}, {"workload", name_}, {"hosts", hosts_}, {"json", json_}};
+    const Json answer = CCR_TRY(ask(query));
+    return reading_json("the status", [&]() -> Result<std::string> {
+      std::string text = json_ ? json_text(answer.at("shown"), watch_ ? -1 : 2) + "\n"
+                               : answer.at("shown").get<std::string>();
+      code_ = answer.at("code");
+      return text;
+    });
   }
 
   std::string name_;
@@ -155,7 +156,7 @@ class StatusCommand : public ClusterCommand {
 }  // namespace
 
 Result<Overview> take_overview(const Cluster& cluster, const std::string& name, bool with_hosts) {
-  const directory::Listing listing = CCR_TRY(chosen_records(cluster));
+  const directory::Listing listing = CCR_TRY(chosen_records(cluster, name));
   std::vector<protocol::Record> records(listing.readable.size());
   std::ranges::transform(listing.readable, records.begin(), &protocol::Lookup::record);
   const bool seeks_lost = name.empty() || records.empty();
@@ -190,6 +191,21 @@ Result<Overview> take_overview(const Cluster& cluster, const std::string& name, 
   std::vector<directory::GatewayInfo> gateways = CCR_TRY(cluster.directory->gateways());
   for (WorkloadStatus& status : workloads) status.unserved = find_gateway_faults(status, gateways);
   return Overview{std::move(workloads), std::move(hosts), std::move(gateways)};
+}
+
+Result<Json> answer_status(const Cluster& cluster, const Json& query) {
+  const bool with_hosts = query.at("hosts");
+  const auto [workloads, hosts, gateways] = CCR_TRY(take_overview(cluster, query.at("workload"), with_hosts));
+  Json shown;
+  if (query.at("json")) {
+    if (with_hosts) shown = daemons_json(hosts, gateways);
+    shown["workloads"] = workloads_json(workloads);
+  } else {
+    shown = with_hosts
+                ? hosts_text(hosts, gateways)
+                : workloads_text(workloads, to_seconds(std::chrono::system_clock::now().time_since_epoch()));
+  }
+  return Json{{"shown", std::move(shown)}, {"code", monitoring_code(workloads)}};
 }
 
 std::unique_ptr<Command> status_command() { return std::make_unique<StatusCommand>(); }

@@ -22,6 +22,7 @@
 #include "host/housekeeping.h"
 #include "host/legacy.h"
 #include "host/outreach.h"
+#include "host/readers.h"
 #include "host/requests.h"
 #include "host/steal.h"
 #include "host/stopgaps.h"
@@ -175,9 +176,11 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
   const std::vector<Chores::Handle> disk_chores = keep_disk(services, copies);
   if (notes.offered.valid()) notes.offered.wait_for(kNotesHeadStart);
   const auto server = CCR_TRY(net::Server::start(
-      services.options.listen, services.security, [&](const nlohmann::json& hello, net::Incoming incoming) {
+      services.options.listen, services.security,
+      [&](const nlohmann::json& hello, net::Incoming incoming) {
         route(services, copies, requests, hello, std::move(incoming));
-      }));
+      },
+      reception_for_readers(services.workers, services.options.answer_query)));
   std::unique_ptr<directory::Registration> registration;
   std::atomic<bool> has_registration = false;  // the exporter answers while the host waits for etcd
   const auto is_listed = [&] { return has_registration && registration->alive(); };

@@ -28,7 +28,8 @@ struct Options {
   std::optional<net::Address> metrics;
   bool move_back = true;
   bool take_over = false;
-  std::function<void()> on_started;  // once it is listed
+  std::function<void()> on_started;                                           // once it is listed
+  std::function<Result<nlohmann::json>(const nlohmann::json&)> answer_query;  // for readers, on any thread
 
   bool takes(protocol::Role role) const { return std::ranges::count(roles, role) > 0; }
 };

@@ -161,6 +161,7 @@ Outcome<> Connection::shake_hands() {
   if (const int result = SSL_do_handshake(tls_.get()); result != 1) return check_tls(result);
   if (SSL_session_reused(tls_.get()) != 1) return closed_by(Cause::kError, "the peer did not use the secret");
   secured_ = true;
+  is_read_only_ = has_read_only_dialer(tls_.get());
   if (has_agreed_on_records(tls_.get())) begin_records();
   return {};
 }

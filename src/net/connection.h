@@ -57,7 +57,8 @@ class Connection {
 
   int socket() const { return socket_.get(); }
   bool secured() const { return secured_; }
-  Version version() const { return version_; }  // 0 until the hello is accepted
+  bool is_read_only() const { return is_read_only_; }  // its dialer has only that secret
+  Version version() const { return version_; }         // 0 until the hello is accepted
   bool wants_to_send() const { return !to_socket_.empty(); }
   const std::optional<Closed>& send_failure() const { return send_failure_; }
   size_t queued_bytes() const { return to_encrypt_.size() + to_socket_.size(); }
@@ -91,6 +92,7 @@ class Connection {
   std::optional<RecordSealer> sealer_;
   std::optional<RecordOpener> opener_;
   bool secured_ = false;
+  bool is_read_only_ = false;
   Version version_ = 0;
 
   ByteQueue from_socket_;

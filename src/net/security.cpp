@@ -40,14 +40,15 @@ Digest derive(ByteView secret, std::string_view label) {
   return digest;
 }
 
-Result<Key> read_key(const Path& file) {
+Result<Key> read_key(const Path& file, Access access) {
   Bytes secret = CCR_TRY(read_file(file, kMaxSecretSize));
   if (secret.size() < kMinSecretSize) {
     return fail("the secret file {} is too short: it has {} bytes, and needs at least {} random ones",
                 file.string(), secret.size(), kMinSecretSize);
   }
-  const Key key{derive(secret, "ccr link identity"), derive(secret, "ccr link key"),
-                derive(secret, "ccr datagram key")};
+  const std::string kind = access == Access::kFull ? "ccr" : "ccr read-only";
+  const Key key{derive(secret, kind + " link identity"), derive(secret, kind + " link key"),
+                derive(secret, kind + " datagram key")};
   OPENSSL_cleanse(secret.data(), secret.size());
   return key;
 }
@@ -79,6 +80,14 @@ SSL_SESSION* session_for(SSL* tls, const Key& key) {
   return session;
 }
 
+// Where a handshake notes that it was given the read-only key. Nothing takes that back, so a dialer gains
+// nothing by offering further keys.
+int read_only_slot() {
+  static const int kSlot = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
+  CCR_CHECK(kSlot > 0);
+  return kSlot;
+}
+
 // It is not called for a dialer of 0.4.0, which offers nothing.
 int choose_protocol(SSL* /*tls*/, const uint8_t** chosen, uint8_t* size, const uint8_t* offers,
                     unsigned offers_size, void* /*argument*/) {
@@ -96,8 +105,12 @@ int choose_protocol(SSL* /*tls*/, const uint8_t** chosen, uint8_t* size, const u
 
 class Security::Context {
  public:
-  Context(Path file, const Owners& owners, const Key& key)
-      : file_(std::move(file)), owners_(owners), first_identity_(key.identity), last_key_(key) {
+  Context(Path file, const Owners& owners, const Key& key, Access access)
+      : file_(std::move(file)),
+        access_(access),
+        owners_(owners),
+        first_identity_(key.identity),
+        last_key_(key) {
     SSL_CTX* context = openssl_.get();
     CCR_CHECK(context != nullptr);
     // Both ends must agree, so nothing is left to this machine's openssl.cnf.
@@ -143,8 +156,8 @@ class Security::Context {
 
   // A secret moves from F.next to F to F.old. Reading in that order cannot miss one that is moving.
   std::optional<Key> accepted_key(const std::predicate<Key> auto& matches) {
-    const std::array<Result<Key>, 3> keys = {read_own(file_.string() + ".next"), current_key(),
-                                             read_own(file_.string() + ".old")};
+    const std::array<Result<Key>, 3> keys = {read_own(file_.string() + ".next", access_), current_key(),
+                                             read_own(file_.string() + ".old", access_)};
     for (const Result<Key>& key : keys) {
       if (key && matches(*key)) return *key;
     }
@@ -162,16 +175,16 @@ class Security::Context {
   }
 
   // Before, since opening a pipe would block. After, since the file may have been replaced meanwhile.
-  Result<Key> read_own(const Path& file) const {
+  Result<Key> read_own(const Path& file, Access access) const {
     CCR_TRY(check_owners(file));
-    const Key key = CCR_TRY(read_key(file));
+    const Key key = CCR_TRY(read_key(file, access));
     CCR_TRY(check_owners(file));
     return key;
   }
 
   Result<Key> reread() {
     const Time now = Clock::now();
-    Result<Key> key = read_own(file_);
+    Result<Key> key = read_own(file_, access_);
     const std::lock_guard lock(mutex_);
     read_at_ = now;
     if (key) last_key_ = *key;
@@ -192,13 +205,21 @@ class Security::Context {
   }
 
   static int find_key(SSL* tls, const uint8_t* identity, size_t size, SSL_SESSION** session) {
-    const std::optional<Key> key = of(tls).accepted_key(
-        [&](const Key& one) { return std::ranges::equal(one.identity, ByteView(identity, size)); });
+    const auto is_meant = [&](const Key& one) {
+      return std::ranges::equal(one.identity, ByteView(identity, size));
+    };
+    Context& context = of(tls);
+    std::optional<Key> key = context.accepted_key(is_meant);
+    if (!key) {
+      const Result<Key> lesser = context.read_own(context.file_.string() + ".read-only", Access::kReadOnly);
+      if (lesser && is_meant(*lesser) && SSL_set_ex_data(tls, read_only_slot(), tls) == 1) key = *lesser;
+    }
     *session = key ? session_for(tls, *key) : nullptr;
     return 1;
   }
 
   const Path file_;
+  const Access access_;
   const Owners owners_;
   const Digest first_identity_;
   const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> openssl_{
@@ -229,10 +250,12 @@ RecordSecret record_secret(SSL* tls, bool of_dialer) {
   return secret;
 }
 
-Result<Security> Security::load(const Path& secret_file) {
-  const Key key = CCR_TRY(read_key(secret_file));
+bool has_read_only_dialer(const SSL* tls) { return SSL_get_ex_data(tls, read_only_slot()) != nullptr; }
+
+Result<Security> Security::load(const Path& secret_file, Access access) {
+  const Key key = CCR_TRY(read_key(secret_file, access));
   const Owners owners = CCR_TRY(owners_of(secret_file));
-  return Security(std::make_shared<Context>(std::filesystem::absolute(secret_file), owners, key));
+  return Security(std::make_shared<Context>(std::filesystem::absolute(secret_file), owners, key, access));
 }
 
 void Security::follow_file(const std::stop_token& stop) const {

@@ -5,6 +5,9 @@
 //
 // A file counts only if it belongs to root, to this process's user, or to F's owner at the start.
 //
+// F.read-only is a lesser secret, which only a Server's on_reader hears of. Its labels begin with
+// "ccr read-only", and it signs nothing.
+//
 // For datagrams they are read every 250 ms at most, or before one is refused.
 //
 // A link's pre-shared key is HMAC-SHA256(secret, "ccr link key"), and its identity, which is sent in the
@@ -37,11 +40,15 @@ void offer_records(SSL* dialer);
 bool has_agreed_on_records(const SSL* tls);  // these two, once the handshake is done
 RecordSecret record_secret(SSL* tls, bool of_dialer);
 
+enum class Access : uint8_t { kFull, kReadOnly };
+bool has_read_only_dialer(const SSL* tls);
+
 using Signature = std::array<uint8_t, 16>;
 
 class Security {
  public:
-  static Result<Security> load(const Path& secret_file);  // refuses a file of less than 16 bytes
+  // Refuses a file of less than 16 bytes.
+  static Result<Security> load(const Path& secret_file, Access access = Access::kFull);
 
   // Keeps reading F, and logs its changes. Otherwise a process that opens no link would miss a new secret,
   // and go on with the retired one if F went bad.

@@ -30,10 +30,11 @@ Fd move_to_top(Fd listener) {
 class ListeningServer final : public Server {
  public:
   ListeningServer(std::unique_ptr<Loop> loop, Fd listener, Address address, Security security,
-                  OnHello on_hello)
+                  OnHello on_hello, OnHello on_reader)
       : address_(std::move(address)),
         security_(std::move(security)),
         on_hello_(std::move(on_hello)),
+        on_reader_(std::move(on_reader)),
         loop_(std::move(loop)),
         acceptor_(*loop_, std::move(listener),
                   [this](Fd socket, const SocketAddress& peer) { begin(std::move(socket), peer); }),
@@ -85,14 +86,16 @@ class ListeningServer final : public Server {
     const SocketAddress peer = place->peer;
     const Result<Version> version =
         hello.and_then([](const Hello& valid) { return choose_version(kSpokenVersions, valid.versions); });
+    const OnHello& receiver = place->connection->is_read_only() ? on_reader_ : on_hello_;
     Incoming incoming(std::move(place->connection), version.value_or(0));
     handshakes_.erase(place);
     if (!version) {
       complain(peer, version.error().message);
       return incoming.refuse(version.error().message);
     }
+    if (!receiver) return incoming.refuse("that secret is read-only");
     try {
-      on_hello_(hello->body, std::move(incoming));
+      receiver(hello->body, std::move(incoming));
     } catch (const nlohmann::json::exception& error) {
       complain(peer, error.what());
     }
@@ -114,6 +117,7 @@ class ListeningServer final : public Server {
   const Address address_;
   const Security security_;
   const OnHello on_hello_;
+  const OnHello on_reader_;
   const std::unique_ptr<Loop> loop_;
   std::list<Handshake> handshakes_;  // oldest first
   uint64_t refusals_ = 0;
@@ -125,13 +129,13 @@ class ListeningServer final : public Server {
 }  // namespace
 
 Result<std::unique_ptr<Server>> Server::start(const Address& address, const Security& security,
-                                              OnHello on_hello) {
+                                              OnHello on_hello, OnHello on_reader) {
   Fd listener = move_to_top(CCR_TRY(resolve(address).and_then(listen_on)));
   tune_for_peers(listener.get());
   Address bound{address.host, local_address(listener.get()).port};
   std::unique_ptr<Loop> loop = CCR_TRY(Loop::create());
   return construct<ListeningServer>(std::move(loop), std::move(listener), std::move(bound), security,
-                                    std::move(on_hello));
+                                    std::move(on_hello), std::move(on_reader));
 }
 
 Incoming::Incoming(std::unique_ptr<Connection> connection, Version version)

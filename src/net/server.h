@@ -42,9 +42,9 @@ class Server {
   // missing field, closes that connection only.
   using OnHello = std::function<void(const nlohmann::json& hello, Incoming incoming)>;
 
-  // Port 0 takes a free port.
+  // Port 0 takes a free port. A dialer with the read-only secret goes to `on_reader`, or is refused.
   static Result<std::unique_ptr<Server>> start(const Address& address, const Security& security,
-                                               OnHello on_hello);
+                                               OnHello on_hello, OnHello on_reader = {});
   virtual ~Server() = default;  // on return, on_hello has run for the last time
 
   virtual const Address& address() const = 0;  // with the real port

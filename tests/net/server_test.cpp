@@ -35,6 +35,25 @@ TEST_F(ServerTest, APortInUseIsNamed) {
   EXPECT_THAT(Server::start(server->address(), security, {}).error().message, HasSubstr("already in use"));
 }
 
+TEST_F(ServerTest, TheReadOnlySecretOpensOnlyItsOwnDoor) {
+  secret.write(".read-only", 7);
+  const Security reader = Security::load(secret.path(".read-only"), Access::kReadOnly).value();
+  EXPECT_THAT(call(reader, *server).error().message, HasSubstr("that secret is read-only"));
+  const auto refusing = [](std::string_view reason) {
+    return [reason](const nlohmann::json&, Incoming incoming) { incoming.refuse(reason); };
+  };
+  server = Server::start({"127.0.0.1", 0}, security, refusing("a member"), refusing("a reader")).value();
+  EXPECT_THAT(call(reader, *server).error().message, HasSubstr("a reader"));
+  EXPECT_THAT(call(security, *server).error().message, HasSubstr("a member"));
+
+  const Security as_member = Security::load(secret.path(".read-only")).value();
+  EXPECT_EQ(call(as_member, *server).error().code, EKEYREJECTED);
+  for (const Security& lesser : {reader, as_member}) {
+    EXPECT_FALSE(security.accepts(as_bytes("a tombstone"), lesser.sign(as_bytes("a tombstone"))));
+    EXPECT_FALSE(call(security, *start_welcoming(lesser)));
+  }
+}
+
 TEST_F(ServerTest, UsesAesGcmAndAnEphemeralKey) {
   const RawPeer peer(security, server->address());
   EXPECT_STREQ(SSL_get_cipher_name(peer.tls()), "TLS_AES_128_GCM_SHA256");
