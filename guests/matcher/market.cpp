@@ -50,6 +50,7 @@ bool Market::forget(Order* order) {
 Order* Market::open(Session& session, std::string_view name, std::string_view account, const Terms& terms,
                     uint64_t id, const fix::Route* route) {
   const bool routed = route != nullptr && !route->empty();
+  if (live_orders_ && !live_orders_->make_room(session)) return nullptr;
   Account* owner = account.empty() ? nullptr : accounts.hold(account);
   if (owner == nullptr && !account.empty()) return nullptr;
   Order& order = orders.add({.account = owner,
@@ -61,6 +62,7 @@ Order* Market::open(Session& session, std::string_view name, std::string_view ac
   if (routed) store(order.kept_route, &KeptRoute::keep(slots, *route));
   books.prepare(terms.symbol);
   if (session.live_orders == 0) reserve.want_more(kReservedPerTrader);
+  if (live_orders_) live_orders_->add(order);
   store(session.live_orders, session.live_orders + 1);
   return &order;
 }
@@ -117,8 +119,21 @@ void Market::cancel(Order& order) {
   store(order.status, OrderStatus::kCanceled);
 }
 
+void Market::on_disconnect(const Session& session, Outbox& outbox) {
+  if (!live_orders_) return;
+  Reports reports(outbox, last_id);
+  while (session.live_orders > 0) {
+    Order& order = live_orders_->any_of(session);
+    cancel(order);
+    reports.expired(order);
+    close(order);
+  }
+  live_orders_->forget(session);
+}
+
 void Market::close(Order& order) {
   Session& session = *order.session;
+  if (live_orders_) live_orders_->remove(order);
   store(session.live_orders, session.live_orders - 1);
   if (session.live_orders == 0) reserve.want_less(kReservedPerTrader);
   orders.close(order);

@@ -4,6 +4,7 @@
 #include "guests/matcher/accounts.h"
 #include "guests/matcher/books.h"
 #include "guests/matcher/kept_fills.h"
+#include "guests/matcher/live_orders.h"
 #include "guests/matcher/reports.h"
 
 namespace ccr::matcher {
@@ -13,7 +14,9 @@ struct Market {
   static constexpr size_t kMaxSlotsPerOrder = 2 + KeptRoute::kMaxSlots + Books::kMaxSlotsPerOrder;
   static constexpr size_t kSlotsForSessions = 1024;  // which orders leave available
 
-  explicit Market(size_t symbols) : books(symbols, reserve, slots) {}
+  Market(size_t symbols, bool cancel_on_disconnect) : books(symbols, reserve, slots) {
+    if (cancel_on_disconnect) live_orders_.emplace();
+  }
 
   // Kept fills may not take the heap from all others, so a session that has too many gets no more.
   enum class Shortage : uint8_t { kNone, kHeap, kOwnFills, kCounterpartysFills };
@@ -23,7 +26,8 @@ struct Market {
   Shortage make_room_for(const Session& session, const Terms& terms, Quantity leaves);
   void make_room_for_a_session() { make_room(1); }
 
-  // Makes a live order that is in no book yet. An empty account is none. Null if there are too many accounts.
+  // Makes a live order that is in no book yet. An empty account is none. Null if there are too many accounts,
+  // or its session's orders can be listed no further.
   Order* open(Session& session, std::string_view name, std::string_view account, const Terms& terms,
               uint64_t id, const fix::Route* route = nullptr);
 
@@ -37,6 +41,9 @@ struct Market {
   }
 
   void cancel(Order& order);
+
+  // Cancels all of the session's orders, with --cancel-on-disconnect.
+  void on_disconnect(const Session& session, Outbox& outbox);
 
   // Comes after the last report of an order that is done.
   void close(Order& order);
@@ -54,6 +61,8 @@ struct Market {
   bool has_room_left(size_t count);
   bool make_room(size_t count);
   bool forget(Order* order);  // one that was evicted; false if it is null
+
+  std::optional<LiveOrders> live_orders_;
 };
 
 }  // namespace ccr::matcher

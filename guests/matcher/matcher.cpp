@@ -35,7 +35,9 @@ void keep_partial(Connection& connection, size_t offset, std::string_view bytes)
 }  // namespace
 
 Matcher::Matcher(const Options& options)
-    : market_(options.symbols), history_(options.history_bytes), allow_user_tags_(options.allow_user_tags) {
+    : market_(options.symbols, options.cancel_on_disconnect),
+      history_(options.history_bytes),
+      allow_user_tags_(options.allow_user_tags) {
   market_.reserve.want_more(kReservedBytes + history_.capacity() / Resend::kHistoryBytesPerMarkByte);
   prefill(options, market_, sessions_, history_, now_ms());
   market_.slots.insist_on(Market::kSlotsForSessions);
@@ -57,7 +59,7 @@ Outbox Matcher::open_outbox() {
     Outbox outbox(history_, arrears_, market_.fills, now, day_);
     connections_.for_each([&](Connection& connection) {
       if (connection.session != nullptr)
-        SessionRules(sessions_, outbox, connection).log_out("Sequence numbers start again");
+        SessionRules(sessions_, market_, outbox, connection).log_out("Sequence numbers start again");
     });
     store(next_reset_ms_, next_daily(next_reset_ms_, now));
     store(last_reset_ms_, std::max(last_reset_ms_, next_reset_ms_ - kDayMs));
@@ -141,7 +143,7 @@ size_t Matcher::consume(Connection& connection, std::string_view input) {
                    false);
       store(connection.skip_bytes, frame.size);
       if (frame.size > kMaxSkippedBytes && !connection.closing)
-        SessionRules(sessions_, outbox, connection).log_out(kTooLong.text);
+        SessionRules(sessions_, market_, outbox, connection).log_out(kTooLong.text);
       continue;
     }
     if (frame.kind == fix::Frame::kMessage)
@@ -155,7 +157,7 @@ void Matcher::take_message(Connection& connection, Outbox& outbox, std::string_v
   fix::Message message(bytes, allow_user_tags_);
   const bool is_resent = message.flag(fix::tag::kPossDupFlag) || message.flag(fix::tag::kPossResend);
   if (!is_whole || (bytes.size() > fix::kMaxOriginalBytes && !is_resent)) message.condemn(kTooLong);
-  SessionRules rules(sessions_, outbox, connection);
+  SessionRules rules(sessions_, market_, outbox, connection);
   if (connection.session == nullptr) {
     market_.make_room_for_a_session();
     return rules.log_on(message);
@@ -170,7 +172,7 @@ void Matcher::take_message(Connection& connection, Outbox& outbox, std::string_v
 void Matcher::keep_for_later(Connection& connection, std::string_view input) {
   if (connection.closing || connection.arrears->keep_input(input, market_.reserve)) return;
   Outbox outbox = open_outbox();
-  SessionRules(sessions_, outbox, connection).log_out("No room for more input during a resend");
+  SessionRules(sessions_, market_, outbox, connection).log_out("No room for more input during a resend");
 }
 
 void Matcher::take_kept_input(Connection& connection) {
@@ -187,7 +189,7 @@ void Matcher::work_off_arrears() {
   while (!arrears_.empty() && arrears_.may_work(outbox.now_ms())) {
     Connection& connection = arrears_.next_turn();
     if (is_resending(connection)) {
-      SessionRules(sessions_, outbox, connection).continue_resend();
+      SessionRules(sessions_, market_, outbox, connection).continue_resend();
     } else if (!connection.arrears->input.empty()) {
       take_kept_input(connection);
     }
@@ -210,7 +212,8 @@ void Matcher::on_close(ccr_conn id) {
     while (!connection->closing && !connection->arrears->input.empty()) take_kept_input(*connection);
     arrears_.leave(*connection);
   }
-  connection->release_session();
+  Outbox outbox = open_outbox();
+  SessionRules(sessions_, market_, outbox, *connection).on_closed();
   connections_.erase(*connection);
   std::free(connection);
 }
@@ -219,7 +222,7 @@ void Matcher::on_timer() {
   Outbox outbox = open_outbox();
   if (timer_ == Timer::kForTick || outbox.now_ms() >= next_tick_ms_) {
     connections_.for_each(
-        [&](Connection& connection) { SessionRules(sessions_, outbox, connection).tick(); });
+        [&](Connection& connection) { SessionRules(sessions_, market_, outbox, connection).tick(); });
     store(next_tick_ms_, 0);
   }
   work_off_arrears();

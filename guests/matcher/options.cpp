@@ -49,6 +49,10 @@ Options parse_options(int argc, char** argv) {
       "Start sequence numbers again each day at HH:MM[:SS], UTC");
   app.add_flag("--allow-user-tags", options.allow_user_tags,
                "Ignore tags from 5000 up, and do not reject them");
+  // No order then trades while its owner cannot watch it. It is off since traders may count on orders that
+  // rest overnight, so turn it on where the venue's terms say so (journal/matcher-door.md).
+  app.add_flag("--cancel-on-disconnect", options.cancel_on_disconnect,
+               "Cancel a session's orders when its connection ends");
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& help) {

@@ -22,6 +22,7 @@ struct Options {
       reset_at{};                // the UTC time of day at which sequence numbers start again
   bool allow_user_tags = false;  // a tag that is ignored may have been a condition on the order
   bool history_is_given = false;
+  bool cancel_on_disconnect = false;
 };
 
 // Exits after --help, or with a one-line message on a bad argument.

@@ -75,6 +75,7 @@ struct alignas(64) Order : QueueLink {
   uint32_t kept_fills = 0;
   uint32_t former_names = 0;
   Name name;                        // its ClOrdID
+  std::array<uint8_t, 3> place{};   // only with --cancel-on-disconnect; see LiveOrders
   KeptRoute* kept_route = nullptr;  // only if `routed`; last, so that other orders never write this line
 
   bool live() const { return status == OrderStatus::kNew || status == OrderStatus::kPartiallyFilled; }

@@ -28,7 +28,7 @@ class Reports {
 
   void accepted(const Order& order);
   void traded(Fill& fill) { outbox_.send_fill(fill); }
-  void expired(const Order& order);  // what an order that cannot rest has left
+  void expired(const Order& order);  // it is canceled unasked
   void canceled(const Order& order, const fix::Message& request);
   void replaced(const Order& order, const fix::Message& request);
   void status(const Order& order, const fix::Message& request);

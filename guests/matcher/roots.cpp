@@ -28,7 +28,8 @@ int64_t reset_second(const Options& options) { return options.reset_at ? options
 void save_roots(const Matcher* matcher, const Options& options) {
   saved::Writer out(kProgram, 1);
   out(layout(), reinterpret_cast<uintptr_t>(matcher), uint64_t{options.symbols},
-      uint64_t{options.history_bytes}, reset_second(options), options.allow_user_tags);
+      uint64_t{options.history_bytes}, reset_second(options), options.allow_user_tags,
+      options.cancel_on_disconnect);
 }
 
 Matcher* load_roots(Options& options) {
@@ -40,7 +41,8 @@ Matcher* load_roots(Options& options) {
   const auto history_bytes = in.take<uint64_t>();
   const auto reset = in.take<int64_t>();
   if (symbols != options.symbols || (options.history_is_given && history_bytes != options.history_bytes) ||
-      reset != reset_second(options) || in.take<bool>() != options.allow_user_tags) {
+      reset != reset_second(options) || in.take<bool>() != options.allow_user_tags ||
+      in.take<bool>() != options.cancel_on_disconnect) {
     throw std::runtime_error("a flag has changed that its state depends on");
   }
   options.history_bytes = history_bytes;

@@ -257,6 +257,7 @@ void SessionRules::confirm_logout_if_gap_is_closed() {
 // It is for the trader to disconnect, since our Logout may show it a gap. But it may log on again at once.
 // Its Logout does not show that it has read its last fills, so it is asked.
 void SessionRules::confirm_logout() {
+  withdraw_orders();
   if (session().fills.oldest != nullptr) send_test_request();
   outbox_.send(session(), msg_type::kLogout, [](Builder&) {});
   store(session().connection, nullptr);
@@ -446,12 +447,23 @@ void SessionRules::log_out_as_too_low(uint64_t received) {
 
 void SessionRules::log_out(std::string_view reason) {
   outbox_.end_resend(connection_);
+  withdraw_orders();
   if (connection_.session != nullptr && !connection_.logged_out) {
     outbox_.send(session(), msg_type::kLogout, [&](Builder& logout) {
       if (!reason.empty()) logout.text(tag::kText, reason);
     });
   }
   close();
+}
+
+void SessionRules::on_closed() {
+  withdraw_orders();
+  connection_.release_session();
+}
+
+// After its Logout, the session may be another connection's.
+void SessionRules::withdraw_orders() {
+  if (connection_.session != nullptr && !connection_.logged_out) market_.on_disconnect(session(), outbox_);
 }
 
 void SessionRules::close() {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "guests/fix/message.h"
-#include "guests/matcher/outbox.h"
+#include "guests/matcher/market.h"
 
 namespace ccr::matcher {
 
@@ -20,8 +20,8 @@ inline constexpr uint64_t kMaxHeartbeatSeconds = 86'400;
 
 class SessionRules {
  public:
-  SessionRules(Sessions& sessions, Outbox& outbox, Connection& connection)
-      : sessions_(sessions), outbox_(outbox), connection_(connection) {}
+  SessionRules(Sessions& sessions, Market& market, Outbox& outbox, Connection& connection)
+      : sessions_(sessions), market_(market), outbox_(outbox), connection_(connection) {}
 
   // Takes a connection's first message, and gives it a session or closes it.
   void log_on(const fix::Message& logon);
@@ -37,6 +37,7 @@ class SessionRules {
 
   // Says why in a Logout, if the connection has a session, and closes it.
   void log_out(std::string_view reason);
+  void on_closed();  // by either side
 
  private:
   Session& session() const { return *connection_.session; }
@@ -69,9 +70,11 @@ class SessionRules {
   void reject_and_log_out(const fix::Message& message, fix::Violation violation);
   void log_out_as_too_low(uint64_t received);
   void wait_at_most(int64_t limit_ms, std::string_view reason);
+  void withdraw_orders();
   void close();
 
   Sessions& sessions_;
+  Market& market_;
   Outbox& outbox_;
   Connection& connection_;
 };
