@@ -1,6 +1,7 @@
 """The story that scripts/demo tells: trade against a few matchers, kill a primary's host, lose nothing."""
 
 import argparse
+import secrets
 import signal
 import statistics
 import time
@@ -12,7 +13,7 @@ from harness.faults import longest_wait_ms
 from harness.load import UNTIL_STOPPED, Load, slices_between
 from harness.local_cluster import GATEWAYS, LocalCluster
 from harness.options import DEFAULT_BIN
-from harness.processes import program, signal_group
+from harness.processes import program, run, signal_group
 from harness.scope import Failure, Json, run_script, temporary_directory, wait_for
 
 MATCHERS = 3
@@ -97,19 +98,24 @@ def main(scope: ExitStack) -> None:
     cluster = LocalCluster(scope, ccr, directory)
     control = cluster.control
 
-    step(f"Creating {MATCHERS} FIX matching servers")
+    step(f"Creating {MATCHERS} FIX matching servers, which check each trader's password")
+    password, traders = secrets.token_hex(16), directory / "traders"
+    hashes = (run(["openssl", "passwd", "-6", password]) for _ in range(SESSIONS))
+    traders.write_text("".join(f"LOAD{number}:{line}" for number, line in enumerate(hashes)))
+    flags = ["--credentials", traders.name, "--prefill", "64MiB"]
     workloads = [
-        Workload(f"matcher{index}", port, "1GiB", [matcher, "--prefill", "64MiB", "--seed", index])
+        Workload(f"matcher{index}", port, "1GiB", [matcher, *flags, "--seed", index])
         for index, port in enumerate(cluster.workload_ports[:MATCHERS])
     ]
     for workload in workloads:
-        control.create(workload)
+        control.create(workload, {"file": str(traders)})
     show(control.status())
 
     step(f"Trading: {SESSIONS} sessions and {RATE} requests a second on each")
+    schedule = ["--rate", RATE, "--warm-up", 0, "--seconds", UNTIL_STOPPED]
     load = Load(
         scope,
-        [client, "--rate", RATE, "--sessions", SESSIONS, "--warm-up", 0, "--seconds", UNTIL_STOPPED],
+        [client, "--sessions", SESSIONS, "--password", password, *schedule],
         GATEWAYS,
         [workload.port for workload in workloads],
         directory,

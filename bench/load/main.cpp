@@ -32,6 +32,8 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--seed", settings.seed);
   app.add_option("--sender-prefix", settings.sender_prefix, "A SenderCompID is this and a number")
       ->check([](const std::string& prefix) { return prefix.size() <= 16 ? "" : "at most 16 characters"; });
+  app.add_option("--password", settings.password, "For every Logon, if the servers have --credentials")
+      ->check([](const std::string& text) { return text.size() <= 64 ? "" : "at most 64 characters"; });
   app.add_option("--rate", settings.rate, "Requests a second for each server")->check(positive);
   app.add_option("--closed-loop", settings.closed_loop,
                  "Keep from half to all of this many requests in flight for each server; --rate then only "

@@ -26,6 +26,7 @@ void Session::log_on(Time now) {
   fix::Builder logon(msg_type::kLogon, header(next_out_++, now));
   logon.number(tag::kEncryptMethod, 0).number(tag::kHeartBtInt, kHeartbeatInterval.count());
   if (!resumed_) logon.character(tag::kResetSeqNumFlag, 'Y');
+  if (!password_.empty()) logon.text(tag::kPassword, password_);
   send(logon, now);
 }
 

@@ -17,7 +17,8 @@ class Session {
  public:
   enum class State : uint8_t { kLoggingOn, kActive, kLoggedOut };
 
-  explicit Session(std::string sender) : sender_(std::move(sender)) {}
+  explicit Session(std::string sender, std::string password = {})
+      : sender_(std::move(sender)), password_(std::move(password)) {}
 
   // Begins a connection. Output that the last one did not take is dropped, and resent when asked for.
   void log_on(Time now);
@@ -59,6 +60,7 @@ class Session {
   Time last_sent_;
   std::deque<Request> unanswered_;
   std::string output_;
+  std::string password_;
 };
 
 }  // namespace ccr::load

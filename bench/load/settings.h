@@ -15,6 +15,7 @@ struct Settings {
   uint32_t symbols = 1000;
   uint32_t seed = 1;
   std::string sender_prefix = "LOAD";
+  std::string password{};  // of every session
 
   double rate = 25'000;      // requests a second, for each server
   uint32_t closed_loop = 0;  // requests kept in flight for each server; 0 is an open loop

@@ -33,7 +33,7 @@ Traders::Traders(const Settings& settings, const Timetable& timetable, uint32_t 
       flow_(settings, ledger_, Random(settings.seed, server, kForOrders)),
       streams_(settings.sessions) {
   for (uint32_t session = 0; session < settings.sessions; ++session) {
-    sessions_.emplace_back(fmt::format("{}{}", settings.sender_prefix, session));
+    sessions_.emplace_back(fmt::format("{}{}", settings.sender_prefix, session), settings.password);
   }
 }
 

@@ -63,6 +63,7 @@ enum : Tag {
   kBusinessRejectRefId = 379,
   kBusinessRejectReason = 380,
   kCxlRejResponseTo = 434,
+  kPassword = 554,
   kNextExpectedMsgSeqNum = 789,
   kOrdStatusReqId = 790,
 };

@@ -16,7 +16,9 @@ ccr::matcher::Options made_with;
 enum class From : uint8_t { kNothing, kSavedState, kRoots };
 
 void start(int argc, char** argv, From from) try {
-  const ccr::matcher::Options options = ccr::matcher::parse_options(argc, argv);
+  ccr::matcher::Options options = ccr::matcher::parse_options(argc, argv);
+  // No global may point into the heap of a program that is about to get another's.
+  if (!options.credentials.empty()) ccr::matcher::credentials.read(std::exchange(options.credentials, {}));
   const auto make = [](const ccr::matcher::Options& with) {
     return new ccr::matcher::Matcher(made_with = with);
   };

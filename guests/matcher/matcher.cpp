@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kNanosecondsPerMs = 1'000'000;
 constexpr int64_t kDayMs = 86'400'000;
+constexpr size_t kMaxPasswordBytes = 64;      // a longer one takes longer to check, and bcrypt would cut it
 constexpr size_t kReservedBytes = 2 << 20;    // for traders that have no live order
 constexpr size_t kMaxSkippedBytes = 1 << 20;  // a longer BodyLength may be garbled, and hide what follows
 
@@ -157,16 +158,65 @@ void Matcher::take_message(Connection& connection, Outbox& outbox, std::string_v
   fix::Message message(bytes, allow_user_tags_);
   const bool is_resent = message.flag(fix::tag::kPossDupFlag) || message.flag(fix::tag::kPossResend);
   if (!is_whole || (bytes.size() > fix::kMaxOriginalBytes && !is_resent)) message.condemn(kTooLong);
+  if (connection.session == nullptr) return take_logon(connection, outbox, message, is_whole ? bytes : "");
   SessionRules rules(sessions_, market_, outbox, connection);
-  if (connection.session == nullptr) {
-    market_.make_room_for_a_session();
-    return rules.log_on(message);
-  }
   OrderEntry entry(market_, outbox, *connection.session);
   entry.prefetch(message, Prefetch::kBucket);
   if (rules.receive(message))
     entry.handle(message, last_reset_ms_ != 0 ? std::optional(last_reset_ms_) : std::nullopt);
   rules.confirm_logout_if_gap_is_closed();
+}
+
+// Or a message behind one that waits. `bytes` is empty if it is too long.
+void Matcher::take_logon(Connection& connection, Outbox& outbox, const fix::Message& logon,
+                         std::string_view bytes) {
+  SessionRules rules(sessions_, market_, outbox, connection);
+  if (logons_.has(connection.id)) {
+    if (bytes.empty() || !logons_.keep(connection.id, bytes)) rules.log_out({});
+  } else if (!credentials.are_required() || admitted_ == &connection) {
+    market_.make_room_for_a_session();
+    rules.log_on(logon);
+  } else {
+    const std::string_view sender = logon.text(fix::tag::kSenderCompId);
+    const std::string_view password = logon.text(fix::tag::kPassword);
+    const bool may_be_right = !bytes.empty() && logon.type() == fix::msg_type::kLogon &&
+                              credentials.find(sender) != nullptr && !password.empty() &&
+                              password.size() <= kMaxPasswordBytes;
+    may_be_right&& logons_.join(connection.id, sender, bytes) ? start_timer_if_needed() : rules.log_out({});
+  }
+}
+
+// The credentials may have changed while it waited.
+void Matcher::check_next_logon() {
+  const std::optional<ccr_conn> id = logons_.next_turn(now_ms());
+  if (!id) return;
+  Connection& connection = *find_connection(*id);
+  const fix::Message logon(logons_.input_of(*id).substr(0, fix::next_frame(logons_.input_of(*id)).size),
+                           allow_user_tags_);
+  const Credential* trader = credentials.find(logon.text(fix::tag::kSenderCompId));
+  const bool is_admitted = trader != nullptr
+                               ? logons_.check(*id, *trader, logon.text(fix::tag::kPassword), now_ms())
+                               : !credentials.are_required();
+  std::string input = logons_.leave(*id);
+  if (is_admitted) {
+    store(admitted_, &connection);
+    take_again(connection, input);
+    store(admitted_, nullptr);
+  } else if (!connection.closing) {
+    Outbox outbox = open_outbox();
+    SessionRules(sessions_, market_, outbox, connection).log_out({});
+  }
+  ::explicit_bzero(input.data(), input.size());
+}
+
+// Its partial message comes after that input.
+void Matcher::take_again(Connection& connection, std::string_view earlier_input) {
+  std::array<char, fix::kMaxMessageBytes> partial;
+  const size_t size = connection.partial_bytes;
+  std::memcpy(partial.data(), connection.partial.data(), size);
+  store(connection.partial_bytes, 0);
+  if (!earlier_input.empty()) on_data(connection.id, earlier_input);
+  if (size > 0) on_data(connection.id, {partial.data(), size});
 }
 
 void Matcher::keep_for_later(Connection& connection, std::string_view input) {
@@ -214,6 +264,7 @@ void Matcher::on_close(ccr_conn id) {
   }
   Outbox outbox = open_outbox();
   SessionRules(sessions_, market_, outbox, *connection).on_closed();
+  logons_.leave(id);
   connections_.erase(*connection);
   std::free(connection);
 }
@@ -221,13 +272,27 @@ void Matcher::on_close(ccr_conn id) {
 void Matcher::on_timer() {
   Outbox outbox = open_outbox();
   if (timer_ == Timer::kForTick || outbox.now_ms() >= next_tick_ms_) {
-    connections_.for_each(
-        [&](Connection& connection) { SessionRules(sessions_, market_, outbox, connection).tick(); });
+    connections_.for_each([&](Connection& connection) { tick(connection, outbox); });
     store(next_tick_ms_, 0);
   }
+  if (!logons_.empty()) check_next_logon();
   work_off_arrears();
   store(timer_, Timer::kOff);
   start_timer_if_needed();
+}
+
+void Matcher::tick(Connection& connection, Outbox& outbox) {
+  SessionRules rules(sessions_, market_, outbox, connection);
+  if (const Session* session = connection.session) {
+    if (credentials.are_required() && credentials.find(session->name.view()) == nullptr)
+      return rules.log_out("Your credentials have been withdrawn");
+  } else if (logons_.will_serve(connection.id)) {
+    return;
+  } else if (fix::next_frame({connection.partial.data(), connection.partial_bytes}).kind ==
+             fix::Frame::kMessage) {
+    return take_again(connection, {});  // a saved state has a waiting Logon there
+  }
+  rules.tick();
 }
 
 // No history gives out an id each nanosecond, so the clock is above every id of all that were lost.
@@ -243,12 +308,12 @@ Connection* Matcher::find_connection(ccr_conn id) const {
 }
 
 void Matcher::start_timer_if_needed() {
-  const Timer wanted = arrears_.empty() ? Timer::kForTick : Timer::kForArrears;
+  const Timer wanted = arrears_.empty() && logons_.empty() ? Timer::kForTick : Timer::kForArrears;
   if (timer_ >= wanted || connections_.size() == 0) return;
   const int64_t now = now_ms();
   if (next_tick_ms_ == 0) store(next_tick_ms_, now + kTickMs);
   store(timer_, wanted);
-  ccr_set_timer((arrears_.empty() ? std::clamp<int64_t>(next_tick_ms_ - now, 0, kTickMs) : 1) *
+  ccr_set_timer((wanted == Timer::kForTick ? std::clamp<int64_t>(next_tick_ms_ - now, 0, kTickMs) : 1) *
                 kNanosecondsPerMs);
 }
 

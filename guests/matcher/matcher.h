@@ -2,6 +2,7 @@
 #pragma once
 
 #include "guests/matcher/arrears.h"
+#include "guests/matcher/logon_queue.h"
 #include "guests/matcher/market.h"
 #include "guests/matcher/options.h"
 #include "guests/matcher/session.h"
@@ -32,6 +33,10 @@ class Matcher {
   size_t consume(Connection& connection, std::string_view input);
   void take_message(Connection& connection, Outbox& outbox, std::string_view bytes, bool is_whole);
   void keep_for_later(Connection& connection, std::string_view input);
+  void take_logon(Connection& connection, Outbox& outbox, const fix::Message& logon, std::string_view bytes);
+  void check_next_logon();
+  void take_again(Connection& connection, std::string_view earlier_input);
+  void tick(Connection& connection, Outbox& outbox);
   void take_kept_input(Connection& connection);
   void work_off_arrears();
   void settle(Connection& connection);
@@ -48,6 +53,8 @@ class Matcher {
   uint32_t day_ = 0;           // the daily resets so far
   int64_t last_reset_ms_ = 0;  // of the last of those or the last restore, or 0
   int64_t next_reset_ms_ = INT64_MAX;
+  LogonQueue logons_{market_.reserve};
+  const Connection* admitted_ = nullptr;  // while the Logon whose password was right is handled
 };
 
 }  // namespace ccr::matcher

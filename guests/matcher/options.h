@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "guests/matcher/store.h"
 
@@ -23,6 +24,7 @@ struct Options {
   bool allow_user_tags = false;  // a tag that is ignored may have been a condition on the order
   bool history_is_given = false;
   bool cancel_on_disconnect = false;
+  std::string credentials{};  // a file's name
 };
 
 // Exits after --help, or with a one-line message on a bad argument.

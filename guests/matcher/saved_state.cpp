@@ -144,7 +144,9 @@ struct SavedState {
     out(kEnd);
     out(matcher.market_.orders.closed_);
     save_former_names(out, matcher.market_.orders);
-    matcher.connections_.for_each([&](const Connection& connection) { save_connection(out, connection); });
+    matcher.connections_.for_each([&](const Connection& connection) {
+      save_connection(out, connection, matcher.logons_.input_of(connection.id));
+    });
     out(kEnd);
   }
 
@@ -363,9 +365,14 @@ struct SavedState {
     mark_fields(stream, resend.cursor_);
   }
 
-  static void save_connection(Writer& out, const Connection& connection) {
+  // A Logon that waits is saved as the start of the partial message. If too much has followed it, all is left
+  // out, and the trader must connect again.
+  static void save_connection(Writer& out, const Connection& connection, std::string_view waiting) {
+    std::string_view partial(connection.partial.data(), connection.partial_bytes);
+    if (waiting.size() + partial.size() > connection.partial.size()) waiting = partial = {};
     out(kMore, connection.id, connection.route.fields(),
-        std::string_view(connection.partial.data(), connection.partial_bytes));
+        static_cast<uint32_t>(waiting.size() + partial.size()));
+    for (const std::string_view piece : {waiting, partial}) out.raw(piece.data(), piece.size());
     connection_fields(out, connection);
     out(connection.last_ahead, connection.restarts);
     const Session* session = connection.session;

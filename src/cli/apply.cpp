@@ -36,7 +36,8 @@ class ApplyCommand : public Command {
                     "  ccr apply fleet.toml --dry-run\n\n"
                     "  # fleet.toml: the keys are the flags of `ccr create`, and program and args\n"
                     "  [defaults]\n  program = \"ccr-matcher\"\n  memory = \"16GiB\"\n"
-                    "  [workloads.book1]\n  port = 9001\n  args = [\"--symbols\", \"500\"]");
+                    "  [workloads.book1]\n  port = 9001\n  file = \"traders\"\n  args = [\"--credentials\", "
+                    "\"traders\"]");
     required(add_path(*app, "FLEET", file_, "FILE", "The fleet's file"));
     app->add_flag("--dry-run", dry_run_, "Only say what would be done");
     app->add_flag("--prune", prune_, "Also delete the workloads that the file lacks");

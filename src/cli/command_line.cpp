@@ -10,7 +10,7 @@ namespace {
 constexpr std::string_view kFooter =
     "Examples:\n"
     "  ccr up --dir /tmp/ccr\n"
-    "  ccr create book --memory 1GiB --port 9000 -- ccr-matcher\n"
+    "  ccr create book --memory 1GiB --port 9000 --file traders -- ccr-matcher --credentials traders\n"
     "  ccr status\n\n"
     "`ccr COMMAND --help` describes a command.";
 
@@ -52,7 +52,7 @@ Result<> fill_from_config(CLI::App& app, CLI::App& chosen, const Command& comman
     const std::string key(entry.first.str());
     const toml::node& value = entry.second;
     if (value.is_table()) {
-      if (app.get_subcommands([&](CLI::App* command) { return command->get_name() == key; }).empty()) {
+      if (app.get_subcommands([&](CLI::App* one) { return one->get_name() == key; }).empty()) {
         return fail("{}: [{}] is not a command", position_of(value), key);
       }
     } else if (CLI::Option* own = find_flag(chosen, key)) {

@@ -21,7 +21,7 @@ class CreateCommand : public Command {
   CLI::App* declare(CLI::App& parent) override {
     CLI::App* app = add_command(
         parent, "create", "Start a workload, and wait until it is protected",
-        "  ccr create book --memory 16GiB --port 9000 -- ccr-matcher --symbols 500\n"
+        "  ccr create book --memory 16GiB --port 9000 --file traders -- ccr-matcher --credentials traders\n"
         "  ccr create kv --memory 1GiB --port 6379 --primary a1 --standby s1 --witness a2 -- ./kv\n"
         "  ccr create book --port 9000 --from book.ccr\n"
         "  ccr create book --port 9000 --from book.ccr -- ./matcher-2 --symbols 500\n"
@@ -89,6 +89,7 @@ class CreateCommand : public Command {
   Path key_file_;
   ArchiveChoice choice_;
   bool cancel_timer_ = false;
+  uint64_t waived_features_ = 0;
   std::set<std::string> given_;
   std::vector<std::string> files_;
 };

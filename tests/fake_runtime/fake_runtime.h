@@ -15,6 +15,7 @@ struct FakeRuntime {
   std::optional<uint64_t> timer_due_ns;
   std::map<ccr_conn, std::string> sent;
   std::set<ccr_conn> closed;
+  std::map<ccr_conn, std::string> peers;
   uint64_t declared_stores = 0;
   std::string saved;
   size_t loaded_bytes = 0;

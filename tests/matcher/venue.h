@@ -71,6 +71,7 @@ class Trader {
   Replies and_the_rest(Replies so_far);  // lets time pass, and adds what comes until nothing does
 
   void disconnect() { venue_.matcher.on_close(connection_); }
+  void come_from(const std::string& peer) const { runtime.peers[connection_] = peer; }
   void reconnect();
   bool closed() const { return runtime.closed.contains(connection_); }
 

@@ -9,7 +9,7 @@ from harness.control import Workload
 from harness.local_cluster import GATEWAYS
 from harness.processes import run
 from harness.scope import Failure
-from operating import signal_host
+from operating import expect, signal_host
 
 MATCHER = ["ccr-matcher", "--allow-user-tags"]
 
@@ -21,6 +21,7 @@ class Engine:
         self._socket = scope.enter_context(socket.create_connection((GATEWAYS[0], port), timeout=60))
         self._input = b""
         self.sequence = sequence
+        self.close = self._socket.close
 
     def ask(self, kind, fields):
         now = time.strftime("%Y%m%d-%H:%M:%S.123456789012", time.gmtime())
@@ -36,8 +37,8 @@ class Engine:
         reply, self._input = self._input[:end], self._input[end + 8:]
         return dict(field.split("=", 1) for field in reply.decode().split("\1"))
 
-    def log_on(self):
-        reply = self.ask("A", "98=0|108=0")
+    def log_on(self, more=""):
+        reply = self.ask("A", "98=0|108=0" + more)
         assert (reply["35"], reply["57"]) == ("A", "DESK")
         return int(reply["34"])
 
@@ -100,3 +101,31 @@ def test_quickfix_with_a_file_store_trades_after_each_restore_of_one_backup(clus
             trade("N")
         ids += trade("Y")
     assert ids == sorted(set(ids))
+
+
+def test_passwords_change_while_it_runs_and_only_a_disconnect_cancels(scope, cluster, tmp_path):
+    port, traders = cluster.workload_ports[0], tmp_path / "traders"
+    program = ["--", *MATCHER, "--credentials", traders, "--cancel-on-disconnect"]
+    create = ["create", "match", "--memory=256MiB", "--port", port, "--primary=host1"]
+    traders.write_text("FIRM:" + run(["openssl", "passwd", "-6", "old"]))
+    assert "give it to ccr too, as --file" in expect(cluster, 1, *create, *program)
+    expect(cluster, 0, *create, "--file", traders, *program)
+    engine = Engine(scope, port)
+    engine.log_on("|554=old")
+    engine.buy("first")
+
+    signal_host(cluster, "host1")
+    cluster.control.wait_until_protected(60)
+    traders.write_text("FIRM:new")
+    assert "line 1: that is not a hash" in expect(cluster, 1, "upgrade", "match", "--file", traders, *program)
+    traders.write_text("FIRM:" + run(["openssl", "passwd", "-5", "new"]))
+    assert "stays in place" in expect(cluster, 0, "upgrade", "match", "--file", traders, *program)
+    assert engine.ask("H", "11=first|55=S1|54=1")["39"] == "0"
+
+    engine.close()
+    with pytest.raises(AssertionError, match="the connection was closed"):
+        Engine(scope, port, engine.sequence).log_on("|554=old")
+    engine = Engine(scope, port, engine.sequence)
+    engine.log_on("|554=new")
+    assert engine.ask("H", "11=first|55=S1|54=1")["39"] == "4"
+    cluster.control.verify("match")
