@@ -96,7 +96,18 @@ Outcome<> Connection::connect(const Result<SocketAddress>& address) {
   if (!socket) return closed_by(cause_of(socket.error().code), socket.error().message);
   socket_ = std::move(*socket);
   tune_for_peers(socket_.get());
-  return shake_hands();
+  is_connecting_ = true;
+  return {};
+}
+
+// The greeting is most of what a dial costs, and after a host's death hundreds of dials are refused.
+bool Connection::greet_if_connected() {
+  sockaddr peer{};
+  socklen_t size = sizeof peer;
+  if (::getpeername(socket_.get(), &peer, &size) != 0) return false;
+  is_connecting_ = false;
+  if (const Outcome<> begun = shake_hands(); !begun) fail_sending(begun.error());
+  return true;
 }
 
 void Connection::close() {
@@ -134,7 +145,7 @@ Outcome<std::optional<ByteView>> Connection::next_frame() {
 Outcome<std::optional<Blob>> Connection::next_owned_frame() { return next(true); }
 
 Outcome<std::optional<Blob>> Connection::next(bool owned) {
-  if (!secured_) CCR_TRY(shake_hands());
+  if (!secured_ && !is_connecting_) CCR_TRY(shake_hands());
   while (secured_) {
     std::optional<Blob> frame = CCR_TRY(opener_ ? open_record(owned) : take_tls_frame(owned));
     if (!frame || !dialer_ || version_ != 0) return frame;
@@ -264,6 +275,7 @@ void Connection::encrypt(ByteView bytes) {
 }
 
 size_t Connection::flush(size_t most_bytes) {
+  if (is_connecting_ && !greet_if_connected()) return 0;
   if (secured_) encrypt_queued();
   const size_t size = std::min(to_socket_.size(), most_bytes);
   if (size == 0) return 0;

@@ -59,7 +59,7 @@ class Connection {
   bool secured() const { return secured_; }
   bool is_read_only() const { return is_read_only_; }  // its dialer has only that secret
   Version version() const { return version_; }         // 0 until the hello is accepted
-  bool wants_to_send() const { return !to_socket_.empty(); }
+  bool wants_to_send() const { return is_connecting_ || !to_socket_.empty(); }
   const std::optional<Closed>& send_failure() const { return send_failure_; }
   size_t queued_bytes() const { return to_encrypt_.size() + to_socket_.size(); }
   uint64_t sent_bytes() const { return sent_bytes_; }
@@ -68,6 +68,7 @@ class Connection {
   Connection(Security security, bool dialer);
   static const BIO_METHOD* queue_method();
 
+  bool greet_if_connected();
   Outcome<> shake_hands();
   Outcome<> check_tls(int result);
   void begin_records();
@@ -91,6 +92,7 @@ class Connection {
   Tls tls_;  // until the next two take over
   std::optional<RecordSealer> sealer_;
   std::optional<RecordOpener> opener_;
+  bool is_connecting_ = false;
   bool secured_ = false;
   bool is_read_only_ = false;
   Version version_ = 0;
