@@ -15,6 +15,7 @@ using protocol::Role;
 using protocol::Spec;
 
 constexpr size_t kMaxCandidates = 8;
+constexpr Duration kListingLifeForEachHost = 2ms;  // so a large `apply` reads for a twentieth of its time
 constexpr Duration kAnswerLimit = 2s;
 
 Result<> check_room_for_replicas(const std::vector<HostInfo>& hosts, const Spec& spec,
@@ -48,16 +49,20 @@ Result<std::vector<HostInfo>> hosts_with_room(const std::vector<HostInfo>& hosts
 
 Result<std::vector<HostInfo>> PrimaryChooser::choose(const Spec& spec, uint64_t usable_features) {
   const std::lock_guard lock(mutex_);
-  std::vector<HostInfo> hosts = CCR_TRY(cluster_.directory->hosts());
-  const std::vector<directory::GatewayInfo> gateways = CCR_TRY(cluster_.directory->gateways());
+  if (Clock::now() >= listed_at_ + kListingLifeForEachHost * std::ssize(hosts_)) {
+    hosts_ = CCR_TRY(cluster_.directory->hosts());
+    gateways_ = CCR_TRY(cluster_.directory->gateways());
+    listed_at_ = Clock::now();
+  }
+  std::vector<HostInfo> hosts = hosts_;
   // Where none seems to have room, any may have made some since.
-  std::vector<HostInfo> asked = candidates(hosts, gateways, spec, usable_features).value_or(hosts);
+  std::vector<HostInfo> asked = candidates(hosts, gateways_, spec, usable_features).value_or(hosts);
   std::ranges::copy_if(hosts, std::back_inserter(asked), [&](const HostInfo& host) {
     return host.name == spec.preferred_standby || host.name == spec.preferred_witness;
   });
   const Result<> all_answered = refresh(hosts, asked);
   CCR_TRY(cluster_.pause(0s));
-  Result<std::vector<HostInfo>> best = candidates(hosts, gateways, spec, usable_features);
+  Result<std::vector<HostInfo>> best = candidates(hosts, gateways_, spec, usable_features);
   if (!best && !all_answered) {
     return fail("{}{}", all_answered.error().message, hosts.empty() ? "" : "; and " + best.error().message);
   }

@@ -35,6 +35,9 @@ class PrimaryChooser {
 
   const Cluster& cluster_;
   std::mutex mutex_;
+  std::vector<directory::HostInfo> hosts_;
+  std::vector<directory::GatewayInfo> gateways_;
+  Time listed_at_{};
   std::map<std::string, uint64_t> expected_primaries_;  // by host
 };
 
