@@ -111,7 +111,7 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
           control::serve(link, requests);
         });
   }
-  if (purpose == peers::kBeatsPurpose) return services.beats.accept(std::move(incoming));
+  if (purpose == peers::kBeatsPurpose) return services.beats.accept(hello, std::move(incoming));
   if (purpose == notary::kPurpose) return services.notary->accept(std::move(incoming));
   if (hello.at("purpose") == peers::kProbePurpose) return services.prober.accept(hello, std::move(incoming));
   const std::optional<CopyRef> target = find_addressee(copies, hello);

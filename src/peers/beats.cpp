@@ -35,17 +35,20 @@ std::optional<Beat> Beat::decode(ByteView frame) {
 Beats::Beats(net::Security security)
     : security_(std::move(security)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-bool Beats::vouch_for(const net::Address& host, PeerId copy, const std::shared_ptr<Sleeper>& asker) {
+bool Beats::vouch_for(const net::Address& host, PeerId copy, bool copy_dials,
+                      const std::shared_ptr<Sleeper>& asker) {
   const std::lock_guard lock(mutex_);
-  if (interests_.empty()) loop_.mailbox().wake();
   Interest& interest = interests_[host];
-  interest.reliances[{copy, asker.get()}] = {asker, Clock::now(), interest.covers(copy)};
+  if (!copy_dials && !interest.stuck) loop_.mailbox().wake();
+  interest.reliances[{copy, asker.get()}] = {asker, Clock::now(), interest.covers(copy), !copy_dials};
   return interest.covers(copy);
 }
 
-void Beats::accept(net::Incoming incoming) {
-  loop_.mailbox().post([this, incoming = std::move(incoming)]() mutable {
+void Beats::accept(const nlohmann::json& hello, net::Incoming incoming) {
+  const Result<net::Address> dialer = net::Address::parse(hello.value("from", ""));
+  loop_.mailbox().post([this, dialer, incoming = std::move(incoming)]() mutable {
     Line& line = accepted_.emplace_back();
+    if (dialer) line.dialer = *dialer;
     line.link = net::Link::accept(loop_, std::move(incoming), handlers_for(line));
   });
 }
@@ -95,12 +98,16 @@ std::set<PeerId> Beats::follow_interests(Time now) {
     std::erase_if(interest.reliances, [&](const auto& one) {
       const std::shared_ptr<Sleeper> sleeper = one.second.sleeper.lock();
       if (sleeper && sleeper->due.load() < now - protocol::kOverdueAfter) stuck.insert(sleeper->id);
+      if (sleeper && sleeper->host && own_address_.empty()) own_address_ = sleeper->host->text();
       return !sleeper || now - one.second.asked >= kForgetAfter;
     });
-    dialed_.try_emplace(host);
+    if (std::ranges::any_of(interest.reliances, [](const auto& one) { return one.second.needs_dial; })) {
+      dialed_.try_emplace(host);
+    } else {
+      dialed_.erase(host);
+    }
   }
   std::erase_if(interests_, [](const auto& one) { return one.second.reliances.empty(); });
-  std::erase_if(dialed_, [&](const auto& one) { return !interests_.contains(one.first); });
   return stuck;
 }
 
@@ -115,21 +122,30 @@ void Beats::send_all(const std::set<PeerId>& stuck, Time now) {
     if (line.link || now < line.next_dial) continue;
     // An older host looks for the copy `to`, and refuses the link without a complaint in its log.
     line.link =
-        net::Link::dial(loop_, security_, host, {{"purpose", kBeatsPurpose}, {"to", 0}}, handlers_for(line));
+        net::Link::dial(loop_, security_, host,
+                        {{"purpose", kBeatsPurpose}, {"to", 0}, {"from", own_address_}}, handlers_for(line));
   }
   std::ranges::for_each(accepted_, send);
   accepted_.remove_if([](const Line& line) { return !line.link; });
   loop_.flush();
 }
 
+const Beats::Line* Beats::mutual_line(const net::Address& host) const {
+  if (const auto own = dialed_.find(host); own != dialed_.end())
+    return own->second.count.is_mutual() ? &own->second : nullptr;
+  const auto theirs = std::ranges::find_if(
+      accepted_, [&](const Line& line) { return line.count.is_mutual() && line.dialer == host; });
+  return theirs == accepted_.end() ? nullptr : &*theirs;
+}
+
 // The woken ask again at once, so the lock must be free by then.
 void Beats::publish() {
   std::vector<std::shared_ptr<Sleeper>> let_down;
   std::unique_lock lock(mutex_);
-  for (const auto& [host, line] : dialed_) {
-    Interest& interest = interests_.at(host);
-    const bool is_sound = line.count.is_mutual() && !delays_.keeps_stalling();
-    interest.stuck = is_sound ? std::optional(line.stuck) : std::nullopt;
+  for (auto& [host, interest] : interests_) {
+    const Line* line = delays_.keeps_stalling() ? nullptr : mutual_line(host);
+    interest.stuck = line != nullptr ? std::optional(line->stuck) : std::nullopt;
+    if (line != nullptr && line->stuck.empty()) continue;
     for (auto& [key, reliance] : interest.reliances) {
       if (interest.covers(key.first) || !std::exchange(reliance.holds, false)) continue;
       if (std::shared_ptr<Sleeper> sleeper = reliance.sleeper.lock()) let_down.push_back(std::move(sleeper));

@@ -32,20 +32,24 @@ class Beats {
   struct Sleeper {
     protocol::PeerId id = 0;
     net::Mailbox mailbox;
+    std::optional<net::Address> host{};   // none for a stream
     std::atomic<Time> due = Time::max();  // of its next turn, or the start of this one
   };
 
   explicit Beats(net::Security security);
 
-  // As Network::vouches_for. The beats go on while somebody asks every few seconds.
-  bool vouch_for(const net::Address& host, protocol::PeerId copy, const std::shared_ptr<Sleeper>& asker);
-  void accept(net::Incoming incoming);
+  // As Network::vouches_for. The beats go on while somebody asks every few seconds. If `copy` dials the
+  // asker, then its host dials for the beats too, and no second link is needed.
+  bool vouch_for(const net::Address& host, protocol::PeerId copy, bool copy_dials,
+                 const std::shared_ptr<Sleeper>& asker);
+  void accept(const nlohmann::json& hello, net::Incoming incoming);  // throws nlohmann::json::exception
 
  private:
   struct Reliance {
     std::weak_ptr<Sleeper> sleeper;
     Time asked{};
     bool holds = false;
+    bool needs_dial = true;
   };
   struct Interest {
     std::optional<std::set<protocol::PeerId>> stuck;  // nothing, unless beats pass both ways
@@ -58,12 +62,14 @@ class Beats {
     protocol::BeatCount count;
     std::set<protocol::PeerId> stuck;
     Time next_dial{};
+    std::optional<net::Address> dialer{};  // if that is a host
   };
 
   void run(const std::stop_token& stop);
   void await_turn(Time due, const std::stop_token& stop);
   std::set<protocol::PeerId> follow_interests(Time now);  // returns this process's stuck copies
   void send_all(const std::set<protocol::PeerId>& stuck, Time now);
+  const Line* mutual_line(const net::Address& host) const;
   void publish();
   static net::Link::Handlers handlers_for(Line& line);
 
@@ -71,6 +77,7 @@ class Beats {
   std::mutex mutex_;
   std::map<net::Address, Interest> interests_;  // the rest belongs to the thread
   net::Loop loop_;
+  std::string own_address_;
   std::map<net::Address, Line> dialed_;
   std::list<Line> accepted_;
   protocol::BeatDelays delays_;

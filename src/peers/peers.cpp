@@ -67,6 +67,7 @@ void Peers::join(LocalNetwork& network, const std::string& own_address) {
 void Peers::accept(const Greeting& greeting, net::Incoming incoming) {
   Line& line = peers_[greeting.from].lines[greeting.lane];
   line.local = {};
+  line.was_accepted = true;
   line.link = net::Link::accept(loop_, std::move(incoming), handlers_for(greeting.from, greeting.lane));
 }
 
@@ -88,6 +89,7 @@ void Peers::dial(PeerId to, Lane lane, const net::Address& address, Line& line) 
       return use_local_link(to, lane, std::move(link));
   }
   const Greeting greeting{self_, to, lane, lane == protocol::kInquiryLane ? workload_ : std::nullopt};
+  line.was_accepted = false;
   line.link = net::Link::dial(loop_, security_, address, greeting.to_json(), handlers_for(to, lane));
 }
 
@@ -144,8 +146,10 @@ bool Peers::vouches_for(PeerId peer) {
   const auto found = peers_.find(peer);
   if (beats_ == nullptr || found == peers_.end() || !found->second.address) return false;
   if (found->second.address == own_address_) return true;
-  if (!sleeper_) sleeper_ = std::make_shared<Beats::Sleeper>(self_, loop_.mailbox());
-  return beats_->vouch_for(*found->second.address, peer, sleeper_);
+  if (!sleeper_) sleeper_ = std::make_shared<Beats::Sleeper>(self_, loop_.mailbox(), own_address_);
+  const auto data = found->second.lines.find(Lane::kData);
+  const bool peer_dials = data != found->second.lines.end() && data->second.was_accepted;
+  return beats_->vouch_for(*found->second.address, peer, peer_dials, sleeper_);
 }
 
 void Peers::connect(const protocol::Member& member) {

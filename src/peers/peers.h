@@ -71,6 +71,7 @@ class Peers final : public protocol::Network {
     net::Link link;  // one or the other
     LocalLink local;
     Redial redial;
+    bool was_accepted = false;
     bool was_refused = false;  // its last dial
   };
   struct Peer {

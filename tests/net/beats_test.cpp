@@ -17,7 +17,7 @@ TEST(Beat, SurvivesARoundTripAndNoDamage) {
 
 class TwoProcesses : public testing::Test {
  protected:
-  bool vouches() { return near.vouch_for(server->address(), kCopy, asker); }
+  bool vouches() { return near.vouch_for(server->address(), kCopy, false, asker); }
   void await_yes() {
     while (!vouches()) std::this_thread::sleep_for(10ms);
   }
@@ -28,22 +28,33 @@ class TwoProcesses : public testing::Test {
   net::test::SecretFile secret;
   net::Security security = secret.load();
   net::Loop loop;
-  std::shared_ptr<Beats::Sleeper> asker = std::make_shared<Beats::Sleeper>(1, loop.mailbox());
+  std::shared_ptr<Beats::Sleeper> asker =
+      std::make_shared<Beats::Sleeper>(1, loop.mailbox(), net::Address{"127.0.0.1", 1});
   Beats near{security};
   std::optional<Beats> far{security};
   std::unique_ptr<net::Server> server = *net::Server::start(
-      {"127.0.0.1", 0}, security,
-      [this](const nlohmann::json&, net::Incoming incoming) { far->accept(std::move(incoming)); });
+      {"127.0.0.1", 0}, security, [this](const nlohmann::json& hello, net::Incoming incoming) {
+        far->accept(hello, std::move(incoming));
+      });
 };
 
 TEST_F(TwoProcesses, AStuckCopyIsNamedUntilItRuns) {
   EXPECT_FALSE(vouches());
   await_yes();
-  const auto copy = std::make_shared<Beats::Sleeper>(kCopy, net::Mailbox(), Clock::now());
-  far->vouch_for(server->address(), 1, copy);
+  const auto copy = std::make_shared<Beats::Sleeper>(kCopy, net::Mailbox(), std::nullopt, Clock::now());
+  far->vouch_for(server->address(), 1, false, copy);
   sleep_until_no();
   copy->due = Time::max();
   await_yes();
+}
+
+TEST_F(TwoProcesses, OneLinkServesAPrimaryAndItsReplica) {
+  const auto replica = std::make_shared<Beats::Sleeper>(kCopy, loop.mailbox());
+  const auto hears_primary = [&] { return far->vouch_for(*asker->host, asker->id, true, replica); };
+  EXPECT_FALSE(hears_primary());
+  while (!vouches() || !hears_primary()) std::this_thread::sleep_for(10ms);
+  asker->due = Clock::now();
+  while (hears_primary()) loop.run_once(Time::max());
 }
 
 TEST_F(TwoProcesses, TheEndOfOneWakesThoseWhoRelyOnIt) {
@@ -52,7 +63,7 @@ TEST_F(TwoProcesses, TheEndOfOneWakesThoseWhoRelyOnIt) {
   server.reset();
   far.reset();
   EXPECT_TRUE(loop.run_once(Time::max()));
-  while (near.vouch_for(address, kCopy, asker)) loop.run_once(Time::max());
+  while (near.vouch_for(address, kCopy, false, asker)) loop.run_once(Time::max());
 }
 
 }  // namespace
