@@ -20,6 +20,9 @@ constexpr Duration kCallLimit = 2s;
 constexpr Duration kElectionWindow = 600ms;  // in which a new leader is expected at any moment
 constexpr Duration kShortestPatience = 50ms;
 constexpr Duration kLongestPatience = 300ms;
+constexpr size_t kBytesPerStep = 8 * kKiB;  // more than a lone swap has
+constexpr Duration kPatiencePerStep = 20ms;
+constexpr int kPatiencePerLateness = 16;
 constexpr Backoff::Pace kAfterRound{25ms, kLongestPatience, 8};  // in which every member failed
 constexpr Duration kGatherEachEventFor = 10ms;
 constexpr int64_t kSmallFleet = 50;  // hosts and workloads together
@@ -140,6 +143,7 @@ Result<Json> Etcd::race(std::string_view method, const Json& request, Traffic tr
   const size_t first = preferred_;
   Time next_try = start;
   size_t tries = 0;
+  bool may_extend = false;
   const auto move_on = [&] {
     if (tries % members == 0) rounds.note_try(Clock::now());
     next_try = std::min(next_try, rounds.due());
@@ -151,10 +155,15 @@ Result<Json> Etcd::race(std::string_view method, const Json& request, Traffic tr
     if (now >= next_try) {
       const size_t member = (first + tries++) % members;
       post(call, member, method, body);
-      next_try = now + patience(traffic, now - start);
+      next_try = now + patience(traffic, body.size(), now - start);
+      may_extend = true;
       if (members > 1 && pool_->is_failing(member)) move_on();
     }
     const std::optional<HttpReply> reply = call.wait(std::min(next_try, start + kCallLimit));
+    // If this thread is late too, the machine is short of cores, and a repeat would only take more.
+    if (!reply && std::exchange(may_extend, false))
+      next_try +=
+          std::clamp<Duration>(kPatiencePerLateness * (Clock::now() - next_try), 0ns, kLongestPatience / 2);
     if (!reply) continue;
     Result<std::optional<Json>> answer = judge(*reply);
     if (answer && *answer) {
@@ -240,15 +249,17 @@ Result<std::optional<Json>> Etcd::judge(const HttpReply& reply) {
 }
 
 // Repeats must not swamp an etcd that is merely busy, so they slow down as its answers do.
-Duration Etcd::patience(Traffic traffic, Duration elapsed) const {
+Duration Etcd::patience(Traffic traffic, size_t bytes, Duration elapsed) const {
   const bool is_urgent = traffic == Traffic::kSwap || traffic == Traffic::kLookup;
   if (!is_urgent || elapsed > kElectionWindow) return kLongestPatience;
-  return std::clamp(3 * usual_latency_.load(), kShortestPatience, kLongestPatience);
+  const Duration for_batch = kPatiencePerStep * static_cast<int64_t>(bytes / kBytesPerStep);
+  return std::min(std::max(3 * usual_latency_.load(), kShortestPatience) + for_batch, kLongestPatience);
 }
 
 void Etcd::note_answer(const HttpReply& reply) {
   preferred_ = reply.tag;
-  usual_latency_ = (15 * usual_latency_.load() + std::min(reply.took, kLongestPatience)) / 16;
+  const Duration usual = usual_latency_;
+  usual_latency_ = usual + (std::min(reply.took, kLongestPatience) - usual) / 4;
 }
 
 Result<TxnResult> Etcd::commit(const Txn& transaction, Urgency urgency) {

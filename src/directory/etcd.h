@@ -80,7 +80,7 @@ class Etcd {
   void post(ConnectionPool::Call& call, size_t member, std::string_view method, const std::string& body);
   Result<std::optional<Json>> judge(const HttpReply& reply);
   Result<TxnResult> prove_writes(std::vector<Json> gets, Urgency urgency);
-  Duration patience(Traffic traffic, Duration elapsed) const;
+  Duration patience(Traffic traffic, size_t bytes, Duration elapsed) const;
   void note_answer(const HttpReply& reply);
 
   const Config config_;

@@ -18,6 +18,7 @@ using protocol::WorkloadId;
 
 constexpr Duration kCheckInterval = 200ms;
 constexpr Duration kUrgentCheckInterval = 20ms;
+constexpr int kRestPerCheck = 4;
 constexpr Duration kFullReadInterval = 1min;  // in case etcd was replaced between two checks
 constexpr Backoff::Pace kAfterFailure{20ms, 400ms, 2};
 constexpr Backoff::Pace kNewWatches{20ms, 5s};
@@ -113,12 +114,15 @@ class Follower {
  private:
   Result<> advance(const std::function<bool()>& is_urgent) {
     for (Time now = Clock::now(); now < checked_at_ + etcd_.stretch(kCheckInterval); now = Clock::now()) {
-      const Time earliest = checked_at_ + kUrgentCheckInterval;
+      const Time earliest =
+          checked_at_ + std::clamp(kRestPerCheck * check_took_, kUrgentCheckInterval, kCheckInterval / 2);
       if (now >= earliest && is_urgent()) break;
       if (listen(now < earliest ? earliest : now + kUrgentCheckInterval)) return {};
     }
+    const Time began = Clock::now();
     CCR_TRY(check());
     checked_at_ = Clock::now();
+    check_took_ = checked_at_ - began;
     return {};
   }
 
@@ -199,6 +203,7 @@ class Follower {
   int64_t marker_ = 0;         // its revision at the last check
   bool was_behind_ = false;    // at that check, and the watch has been silent since
   Time checked_at_{};
+  Duration check_took_{};
   Time next_full_read_{};
 };
 
