@@ -41,6 +41,12 @@ Each repair also reads and hashes the program about five times. Remembering the 
 A primary takes a named host as a preference, since it must also replace a copy whose host has died. In a crowd it passed over a host that was filling four copies, and `create` then failed. Now `create` waits for that host, and has the copy moved there.
 Making the name binding in the primary was the other way. It would leave a workload unprotected while that host is busy.
 
+## A restore that never came
+
+A test that kills the standby and then the primary once saw no restore for 30 s, on a very busy machine. The guess was that `create` had named only four notaries. So the fifth host was frozen during `create`.
+If it stays frozen until both are dead, the workload does wait, as the rules say, and `ccr status` names the hosts. If it returns just after `create`, the primary has added it in time.
+Freezing each copy's host for 4.5 s beforehand did not stop the restore either. The failed run's logs are gone, so this fits the guess and does not prove it.
+
 ## Limits
 
 500 copies on a host and 1,000 workloads on a gateway bound threads and descriptors. They were chosen, and not found by running into them. They are checked against what nodes last reported, so simultaneous creates can pass them by a few.

@@ -143,6 +143,8 @@ std::optional<std::string> Copy::run() {
   services_.pollers.run(loop_, [&](net::Polling polling) -> std::optional<net::Pollers::Next> {
     if (driver_) driver_->set_polling(polling);
     peers_.expect_turn_by(loop_.woke_at());
+    earliest_tick_ =
+        slack_.on_wake(due, loop_.woke_at(), services_.pollers.has_crowd() && !entries_.is_thick());
     const Time was_due = std::exchange(due, node_ ? step(Clock::now()) : Time::max());
     peers_.expect_turn_by(std::max(due, loop_.woke_at()));
     stalls_.on_turn(spec_.name, was_due, loop_.woke_at(), Clock::now());
@@ -200,7 +202,8 @@ Time Copy::step(Time now) {
       primary()->lull().disturb();  // it may hang
     now = Clock::now();             // replicas tell the queue on their link from the time on an entry
   }
-  Time due = node_->tick(now);
+  Time due = node_->tick(now, earliest_tick_);
+  if (node_->would_take_over() && memory_ != nullptr) services_.repair_turns.on_takeover(member_.id, now);
   tend_succession(now);
   if (protocol::Primary* leading = primary()) due = std::min(due, step_guest(*leading, now));
   loop_.flush();

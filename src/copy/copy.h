@@ -207,6 +207,8 @@ class Copy final : private protocol::Environment {
     bool timer_cancelled = false;
   } tenure_;
   Stalls stalls_;
+  pacing::TimerSlack slack_{protocol::kIdleHeartbeatInterval};
+  Time earliest_tick_{};
   std::vector<net::Task> awaiting_round_;
   std::shared_ptr<void> rest_;
   directory::Routine lookups_{services_.directory.etcd(), protocol::kLookupInterval};

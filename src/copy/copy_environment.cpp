@@ -11,6 +11,7 @@ namespace {
 
 // A backlogged copy still takes an entry this often, so that its primary can tell slow from stuck.
 constexpr Duration kTrickleInterval = 100ms;
+constexpr Duration kEventDelay = 500ms;
 constexpr uint64_t kInodesForTakeover = 8;
 
 }  // namespace
@@ -147,9 +148,11 @@ void Copy::note(const std::string& event) {
   if (!text) return;
   const auto unix_ms = services_.clock->now() / 1ms;
   services_.workers.try_start(
-      [&directory = services_.directory,
+      [&services = services_,
        logged = directory::LoggedEvent{spec_.name, member_.host, *text, unix_ms}](const Result<>& thread) {
-        const Result<> added = thread ? directory.add_event(logged) : thread;
+        while (thread && services.repair_turns.has_crowd(Clock::now()))
+          std::this_thread::sleep_for(kEventDelay);
+        const Result<> added = thread ? services.directory.add_event(logged) : thread;
         if (!added) spdlog::debug("could not log an event in etcd: {}", added.error().message);
       },
       Workers::Thread::kReused);

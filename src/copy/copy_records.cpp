@@ -94,6 +94,7 @@ protocol::NotaryHealth Copy::notary_health(const protocol::Notary& notary) {
 // A gateway of 0.4.0 goes on serving while it has lost etcd, and so is not listed.
 std::vector<protocol::Notary> Copy::spare_notaries(const protocol::Record& record) {
   if (!record.has_notaries() && peers_.has_legacy_link()) return {};
+  if (services_.repair_turns.has_crowd(Clock::now())) return {};  // that swap costs as much as a takeover
   return services_.notaries.roster().spares(record);
 }
 

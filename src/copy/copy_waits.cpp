@@ -9,7 +9,7 @@ void Copy::watch_waits(const protocol::Primary& primary, Time now) {
     if (stream != streams.live().end()) return stream->second.consumed;
     return streams.is_retired(id) ? UINT64_MAX : 0;
   };
-  if (tenure_.failover && primary.released() == 0) services_.repair_turns.on_takeover(now);
+  if (tenure_.failover && primary.released() == 0) services_.repair_turns.on_takeover(member_.id, now);
   tenure_.waits.on_progress(primary.log().last().index, primary.released(), consumed, now);
   if (tenure_.states.is_due(now)) tenure_.states.on_state(primary.status(now).state, now);
   if (node_->rests()) tenure_.waits.on_rest(now);

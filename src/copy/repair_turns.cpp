@@ -6,6 +6,9 @@ namespace ccr::copy {
 namespace {
 
 constexpr Duration kNextStepWithin = 50ms;
+constexpr Duration kHeadStartForEach = 20ms;
+constexpr size_t kCrowd = 4;
+constexpr size_t kMostCounted = 25;
 constexpr Duration kLongestHeadStart = 3s;  // a takeover may be stuck, and a guest may keep crashing
 // And no strict order, or those for which no host has room would keep the others waiting for ever.
 constexpr Duration kDelayForEachReplica = 10s;
@@ -13,9 +16,17 @@ constexpr Duration kForgetAfter = 200ms;
 
 }  // namespace
 
-void RepairTurns::on_takeover(Time now) {
+void RepairTurns::on_takeover(protocol::CopyId copy, Time now) {
   const std::lock_guard lock(mutex_);
-  takeovers_end_ = now + kNextStepWithin;
+  if (now >= takeovers_end_) takeovers_.clear();
+  if (takeovers_.empty()) takeovers_began_ = now;
+  if (takeovers_.size() < kMostCounted) takeovers_.insert(copy);
+  takeovers_end_ = now + kNextStepWithin + kHeadStartForEach * (std::ssize(takeovers_) - 1);
+}
+
+bool RepairTurns::has_crowd(Time now) {
+  const std::lock_guard lock(mutex_);
+  return takeovers_.size() >= kCrowd && now < std::min(takeovers_end_, takeovers_began_ + kLongestHeadStart);
 }
 
 bool RepairTurns::ask(protocol::CopyId primary, size_t replicas, Time now) {

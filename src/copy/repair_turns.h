@@ -5,6 +5,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "protocol/record/record.h"
 
@@ -16,7 +17,10 @@ class RepairTurns {
   // The copying that follows is paced by links and disks, and a host that does not answer must delay nobody.
   static constexpr Duration kLongestTurn = 250ms;
 
-  void on_takeover(Time now);  // at each step of a copy here that has taken over, until it releases
+  // At each step of a copy here that is taking over, until it releases. The more do so together, the longer
+  // they count as under way afterwards, since other hosts then have as many.
+  void on_takeover(protocol::CopyId copy, Time now);
+  bool has_crowd(Time now);  // of takeovers, so other work should wait; that is so for 3 s at most
   // The fewer replicas it has that are well, the sooner. It loses its place unless it keeps asking.
   bool ask(protocol::CopyId primary, size_t replicas, Time now);
   void end(protocol::CopyId primary);
@@ -31,6 +35,8 @@ class RepairTurns {
   std::mutex mutex_;
   std::map<protocol::CopyId, Waiter> waiting_;
   std::map<protocol::CopyId, Time> running_;  // since when
+  std::set<protocol::CopyId> takeovers_;      // since there last were none
+  Time takeovers_began_{};
   Time takeovers_end_{};
 };
 

@@ -69,7 +69,7 @@ struct Services {
   legacy::LastRecords last_records{data};
   witness::Stopgaps stopgaps{data / "stopgaps"};
   Scrubber scrubber{};
-  net::Pollers pollers{};
+  net::Pollers pollers{net::Pollers::Watcher::kOwner};
   Workers workers{};
 
   bool disk_has(uint64_t bytes, uint64_t files = kLeastFreeInodes) const {

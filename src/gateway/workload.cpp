@@ -159,7 +159,8 @@ Time Workload::step() {
   if (clients_.has_replies()) intake_.on_replies();
   clients_.serve(loop_->woke_at());
   const Time now = Clock::now();
-  const Time next_tick = stream_.tick(now);
+  const Time earliest = slack_.on_wake(next_tick_, loop_->woke_at(), surroundings_.pollers->has_crowd());
+  next_tick_ = std::max(stream_.tick(now), earliest);
   meter_waits(now);
 
   if (!std::exchange(missed_standby_, stream_.misses_standby()) && missed_standby_) {
@@ -170,7 +171,7 @@ Time Workload::step() {
   if (stream_.connected()) counters_.connected_at.store(now, std::memory_order_relaxed);
   counters_.unreleased_bytes.set(stream_.unreleased_bytes());
   if (now - loop_->woke_at() > kStall) counters_.loop_stalls.add();
-  return clients_.has_work() ? Time::min() : next_tick;
+  return clients_.has_work() ? Time::min() : next_tick_;
 }
 
 void Workload::meter_waits(Time now) {

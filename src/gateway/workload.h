@@ -80,6 +80,8 @@ class Workload final : private protocol::GatewayEnvironment {
   Intake intake_;
   Clients clients_;
   WaitMeter waits_;
+  pacing::TimerSlack slack_{100ms};
+  Time next_tick_{};
   bool missed_standby_ = false;
   Verdict verdict_;  // valid while a handover is undecided
   std::packaged_task<Result<Bequest>()> wanted_bequest_;

@@ -225,6 +225,11 @@ std::vector<Path> Custody::find_folders(const Path& parent, bool at_start) {
   return folders;
 }
 
+bool Custody::needs_watch() {
+  const std::lock_guard lock(mutex_);
+  return !wards_.empty() || Clock::now() >= next_search_;
+}
+
 void Custody::watch() {
   const Time now = Clock::now();
   std::vector<Path> found;

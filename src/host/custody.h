@@ -21,7 +21,9 @@ class Custody {
 
   // R8: tries each witness's folder once, and returns. Bridges follow on other threads.
   void start();
-  void watch();  // begins further tries and deletions; one thread at a time
+  // One thread at a time calls these two. The second begins further tries and deletions.
+  bool needs_watch();
+  void watch();
 
   // Each takes over a folder whose Store was dropped, and blocks.
   bool reopen(const Path& folder,

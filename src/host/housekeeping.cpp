@@ -35,6 +35,9 @@ std::vector<Chores::Handle> keep_services(Services& services, Copies& copies) {
                                     [check = services.security.file_follower()](const auto&) { check(); }},
                                    {.step = [&](const auto&) { roster.refresh_if_due(); },
                                     .is_wanted = [&] { return roster.is_wanted(); }},
+                                   {.step = [&](const auto& stop) { services.pollers.watch_cores(stop); },
+                                    .is_wanted = [&] { return services.pollers.wants_watching(); },
+                                    .thread = kOwn},
                                    {.step = [&](const auto& stop) { services.scrubber.run(stop); },
                                     .is_wanted = [&] { return services.scrubber.is_due(); },
                                     .thread = kOwn},
@@ -43,7 +46,8 @@ std::vector<Chores::Handle> keep_services(Services& services, Copies& copies) {
 }
 
 std::vector<Chores::Handle> keep_disk(Services& services, Copies& copies) {
-  return add_all(services.chores, {{Custody::kWatchInterval, [&](const auto&) { services.custody.watch(); }},
+  return add_all(services.chores, {{Custody::kWatchInterval, [&](const auto&) { services.custody.watch(); },
+                                    [&] { return services.custody.needs_watch(); }},
                                    stopgap_care(services, copies),
                                    {1s, [&](const auto&) { scrub_programs(services, copies); }}});
 }

@@ -75,13 +75,15 @@ struct Pollers::Poller {
   std::jthread thread;
 };
 
-Pollers::Pollers()
-    : Pollers(count_usable_cores(), [use = std::make_shared<CoreUse>()] { return use->since_last_call(); }) {}
+Pollers::Pollers(Watcher watcher)
+    : Pollers(
+          count_usable_cores(), [use = std::make_shared<CoreUse>()] { return use->since_last_call(); },
+          watcher) {}
 
-Pollers::Pollers(size_t cores, MeasureCores measure)
-    : measure_(std::move(measure)),
-      ration_(cores, random_id()),
-      watcher_(std::bind_front(&Pollers::watch_cores, this)) {}
+Pollers::Pollers(size_t cores, MeasureCores measure, Watcher watcher)
+    : measure_(std::move(measure)), ration_(cores, random_id()) {
+  if (watcher == Watcher::kOwnThread) watcher_ = std::jthread(std::bind_front(&Pollers::keep_watching, this));
+}
 
 Pollers::~Pollers() {
   watcher_ = {};
@@ -93,10 +95,11 @@ void Pollers::run(Loop& loop, const Step& step) {
   pacing::Traffic traffic;
   CoreSeeker seeker;
   Time next_request{};
+  ++loops_;
   for (std::optional<Next> next = Next{Time::min()}; next;) {
     if (loop.run_once(next->due)) traffic.on_work(loop.woke_at());
     next = step(Polling::kNo);
-    seeker.step(loop.woke_at());
+    if (traffic.is_thick() || !has_crowd()) seeker.step(loop.woke_at());  // hundreds would only swap places
     if (!next || !traffic.is_thick() || loop.woke_at() < next_request) continue;
     next_request = loop.woke_at() + kAskAgainAfter;
     keep_measuring();
@@ -108,6 +111,7 @@ void Pollers::run(Loop& loop, const Step& step) {
     if (next) next->due = std::min(next->due, Clock::now());  // so that it learns of the change
     if (ride->must_leave) next_request = Clock::now() + kAskAgainAfter;
   }
+  --loops_;
 }
 
 double Pollers::core_use() {
@@ -220,30 +224,35 @@ void Pollers::review(Poller& poller, std::optional<Level> level) {
     poller.rides.back()->must_leave = true;
 }
 
-void Pollers::watch_cores(const std::stop_token& stop) {
+void Pollers::keep_watching(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "cores");
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return is_wanted_.load(); })) {
     lock.unlock();
-    std::ignore = measure_();
-    Duration interval = kMeasureInterval;
-    do {
-      if (!sleep_unless_stopped(interval, stop)) return;
-      core_use_ = measure_();
-      const std::lock_guard held(mutex_);
-      if (count_in_use() > 0) is_wanted_ = true;
-      ration_.update(core_use_, count_in_use(), std::exchange(wants_more_, false), Clock::now());
-      interval = core_use_ > kBusyAbove && ration_.allowed() == 0 ? kBusyMeasureInterval : kMeasureInterval;
-      if (pollers_.size() >= ration_.allowed()) continue;
-      Poller& poller = pollers_.emplace_back();
-      if (auto thread = start_thread([this, &poller](const std::stop_token& end) { poll(poller, end); })) {
-        poller.thread = std::move(*thread);
-      } else {
-        pollers_.pop_back();
-      }
-    } while (is_wanted_.exchange(false));
+    watch_cores(stop);
+    if (stop.stop_requested()) return;
     lock.lock();
   }
+}
+
+void Pollers::watch_cores(const std::stop_token& stop) {
+  std::ignore = measure_();
+  Duration interval = kMeasureInterval;
+  do {
+    if (!sleep_unless_stopped(interval, stop)) return;
+    core_use_ = measure_();
+    const std::lock_guard held(mutex_);
+    if (count_in_use() > 0) is_wanted_ = true;
+    ration_.update(core_use_, count_in_use(), std::exchange(wants_more_, false), Clock::now());
+    interval = core_use_ > kBusyAbove && ration_.allowed() == 0 ? kBusyMeasureInterval : kMeasureInterval;
+    if (pollers_.size() >= ration_.allowed()) continue;
+    Poller& poller = pollers_.emplace_back();
+    if (auto thread = start_thread([this, &poller](const std::stop_token& end) { poll(poller, end); })) {
+      poller.thread = std::move(*thread);
+    } else {
+      pollers_.pop_back();
+    }
+  } while (is_wanted_.exchange(false));
 }
 
 }  // namespace ccr::net

@@ -15,6 +15,7 @@
 #include "base/cores.h"
 #include "net/loop.h"
 #include "pacing/polling.h"
+#include "pacing/timer_slack.h"
 
 namespace ccr::net {
 
@@ -35,12 +36,18 @@ class Pollers {
   // The busy part of the cores since the last call.
   using MeasureCores = std::function<double()>;
 
-  Pollers();
-  Pollers(size_t cores, MeasureCores measure);
+  enum class Watcher : uint8_t { kOwnThread, kOwner };  // who calls watch_cores
+
+  explicit Pollers(Watcher watcher = Watcher::kOwnThread);
+  Pollers(size_t cores, MeasureCores measure, Watcher watcher = Watcher::kOwnThread);
   ~Pollers();
 
   void run(Loop& loop, const Step& step);  // on the loop's own thread, until it ends
   double core_use();                       // lately; the first call after a pause gives an old figure
+  bool has_crowd() const { return loops_.load(std::memory_order_relaxed) >= pacing::kCrowdOfLoops; }
+
+  bool wants_watching() const { return is_wanted_; }
+  void watch_cores(const std::stop_token& stop);  // for as long as it does
 
  private:
   struct Ride;
@@ -53,9 +60,10 @@ class Pollers {
   void poll(Poller& poller, const std::stop_token& stop);
   void review(Poller& poller, std::optional<pacing::Crowding::Level> level);
   size_t count_in_use() const;
-  void watch_cores(const std::stop_token& stop);
+  void keep_watching(const std::stop_token& stop);
 
   const MeasureCores measure_;
+  std::atomic<size_t> loops_ = 0;
   std::atomic<double> core_use_ = 0;
   std::atomic<bool> is_wanted_ = false;  // a measurement, since the last
 

@@ -339,7 +339,7 @@ void Node::on_guest_stopped(bool intact, Time now) {
   keeper_.refresh();
 }
 
-Time Node::tick(Time now) {
+Time Node::tick(Time now, Time earliest) {
   notice_stall(now);
   Time due = Time::max();
   would_take_over_ = false;
@@ -359,6 +359,7 @@ Time Node::tick(Time now) {
   if (primary_) due = primary_->tick(now);
   due = std::min({due, succession_due, relocation_.tick(now)});
   due = std::min({due, keeper_.tick(now), now + kLookupInterval});
+  if (due > now) due = std::max(due, earliest);
   stall_meter_.expect_call_by(due);
   return due;
 }

@@ -53,7 +53,7 @@ class Node {
   void on_guest_stopped(bool intact, Time now);
   void refresh() { keeper_.refresh(); }
   void put_off_polls(bool on) { keeper_.put_off_polls(on); }
-  Time tick(Time now);
+  Time tick(Time now, Time earliest = {});  // returns no time between those two
 
   // R14, on a primary that has released in its term, or whose guest has halted it.
   Result<> begin_succession(uint64_t barred, bool keeps_primary = false);
@@ -75,6 +75,7 @@ class Node {
   const Record& latest_record() const {
     return keeper_.latest().has_notaries() ? record() : keeper_.latest();
   }
+  bool would_take_over() const { return would_take_over_; }
   bool awaits_recovery() const { return !keeper_.fault().empty(); }  // etcd has lost what it held
   // If not empty, what an operator must mend before this copy is of use.
   std::string problem() const;

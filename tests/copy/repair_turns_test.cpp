@@ -41,15 +41,23 @@ TEST_F(Turns, ThoseThatKeepFailingStarveNoOther) {
 }
 
 TEST_F(Turns, TakeoversGoFirstButNotForEver) {
-  turns.on_takeover(now);
+  turns.on_takeover(9, now);
   EXPECT_FALSE(turns.ask(1, 1, now));
   EXPECT_TRUE(turns.ask(1, 1, now += 100ms));
   const Time began = now;
   do {
-    turns.on_takeover(now += 30ms);
+    turns.on_takeover(9, now += 30ms);
   } while (!turns.ask(2, 1, now) && now - began < 1min);
   EXPECT_GT(now - began, 1s);
   EXPECT_LT(now - began, 4s);
+}
+
+TEST_F(Turns, ACrowdOfTakeoversGetsALongerHeadStart) {
+  for (protocol::CopyId copy = 10; copy < 30; ++copy) turns.on_takeover(copy, now);
+  EXPECT_FALSE(turns.ask(1, 1, now += 300ms));
+  EXPECT_TRUE(turns.ask(1, 1, now += 300ms));
+  turns.on_takeover(9, now);
+  EXPECT_TRUE(turns.ask(2, 1, now += 100ms));
 }
 
 }  // namespace

@@ -212,7 +212,8 @@ Time Suspicion::tick(Time now) {
   excuse_itself(now);
   const Time next_knock = relies_on_witness ? knocker_.tick(gap, now) : Time::max();
   const Duration until_overdue = ask_after() - (now - spoke_);
-  const bool consults = relies_on_witness && until_overdue <= 0ns && silence(now) < kTakeOverAloneAfter;
+  const bool consults =
+      relies_on_witness && !gone_ && until_overdue <= 0ns && silence(now) < kTakeOverAloneAfter;
   if (!probing_ && !consults) {
     const Time look = gap < kLookAfter ? std::min(heard_ + kLookAfter, next_watch(now)) : now + kReopenAfter;
     return std::min({look, next_knock, until_overdue > 0ns ? now + until_overdue : Time::max()});

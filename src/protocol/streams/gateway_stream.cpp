@@ -334,8 +334,11 @@ void GatewayStream::search(Time now) {
     const Duration retry = now - heard_ < 1s ? kRetryInterval / 2 : kReopenAfter;
     next_hello_ = now + (link_holds_ ? kRepeatHelloAfter : retry);
   }
+  // The witnesses know no more than a standby whose primary's process is gone.
+  const bool awaits_standby = gone_.contains(record_.primary.id) && standby_check_.target() != 0 &&
+                              !gone_.contains(standby_check_.target());
   // A primary that answers, but releases nothing, may not know that it has been deposed.
-  if (now - heard_ >= kComplainAfter || now - served_ >= kStuckAfter) complain(now);
+  if ((now - heard_ >= kComplainAfter && !awaits_standby) || now - served_ >= kStuckAfter) complain(now);
   tell_deposed(now);
 }
 
