@@ -28,25 +28,30 @@ size_t count_usable_cores() {
 
 // After the sum of all cores, /proc/stat has a line for each: user, nice, system, idle, iowait, irq, softirq
 // and steal.
-double CoreUse::since_last_call() {
+CoreTicks read_core_ticks() {
   const cpu_set_t cores = usable_cores();
   std::ifstream file("/proc/stat");
   std::string line;
   std::getline(file, line);
-  uint64_t idle = 0;
-  uint64_t all = 0;
-  std::array<uint64_t, 8> ticks{};
+  CoreTicks total;
+  std::array<double, 8> ticks{};
   for (unsigned core = 0;
        std::getline(file, line) &&
-       std::sscanf(line.c_str(), "cpu%u %lu %lu %lu %lu %lu %lu %lu %lu", &core, &ticks[0], &ticks[1],
+       std::sscanf(line.c_str(), "cpu%u %lf %lf %lf %lf %lf %lf %lf %lf", &core, &ticks[0], &ticks[1],
                    &ticks[2], &ticks[3], &ticks[4], &ticks[5], &ticks[6], &ticks[7]) == 9;) {
     if (!CPU_ISSET(core, &cores)) continue;
-    idle += ticks[3] + ticks[4];
-    all += std::reduce(ticks.begin(), ticks.end());
+    ++total.cores;
+    total.all += std::reduce(ticks.begin(), ticks.end());
+    total.idle += ticks[3] + ticks[4];
+    total.stolen += ticks[7];
   }
-  const auto more_idle = static_cast<int64_t>(idle - std::exchange(idle_ticks_, idle));
-  const auto more = static_cast<int64_t>(all - std::exchange(all_ticks_, all));
-  return more <= 0 ? 1 : std::clamp(1 - static_cast<double>(more_idle) / static_cast<double>(more), 0.0, 1.0);
+  return total;
+}
+
+double CoreUse::since_last_call() {
+  const CoreTicks before = std::exchange(last_, read_core_ticks());
+  const double more = last_.all - before.all;
+  return more <= 0 ? 1 : std::clamp(1 - (last_.idle - before.idle) / more, 0.0, 1.0);
 }
 
 }  // namespace ccr

@@ -2,11 +2,19 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
 
 namespace ccr {
 
 size_t count_usable_cores();
+
+// Their time since the machine started, in the kernel's ticks.
+struct CoreTicks {
+  size_t cores = 0;
+  double all = 0;  // 0 if the kernel does not say
+  double idle = 0;
+  double stolen = 0;
+};
+CoreTicks read_core_ticks();  // it may take a millisecond
 
 // How busy they are, whoever keeps them so. One thread at a time.
 class CoreUse {
@@ -15,8 +23,7 @@ class CoreUse {
   double since_last_call();
 
  private:
-  uint64_t idle_ticks_ = 0;
-  uint64_t all_ticks_ = 0;
+  CoreTicks last_;
 };
 
 }  // namespace ccr

@@ -42,12 +42,13 @@ CCR_JSON_FIELDS(PrimaryReport, state, reason, in_sync, standby, witness, dirty_b
                 wire_bytes_per_second, epochs_per_second, hold_p99_us, guest_pause_p99_us, throttled, resync,
                 upgrade, gateways, loop_stalls, last_failover, waits, guest_busy_share, longest_callback_us,
                 heap_used_bytes, failed_allocations, unprotected_us, holding_us, ended, lags, lag_count,
-                archives)
+                archives, guest_core_wait_share)
 CCR_JSON_FIELDS(CopyReport, member, record, term, index, epoch, complete, progress, primary, problem, follows,
                 spec, complete_at, crashed_lately, awaited, whole)
 CCR_JSON_FIELDS(StuckCopy, id, workload)
 CCR_JSON_FIELDS(UnusableCopy, id, host, path, problem, record)
-CCR_JSON_FIELDS(HostReport, host, copies, stuck, unusable, stopgaps, last_records)
+CCR_JSON_FIELDS(Cores, idle, stolen_share)
+CCR_JSON_FIELDS(HostReport, host, copies, stuck, unusable, stopgaps, last_records, cores)
 CCR_JSON_FIELDS(Extension, witness, stretches, least, dry_run)
 CCR_JSON_FIELDS(CopyDigest, host, role, digest, error)
 CCR_JSON_FIELDS(Verification, epoch, copies)

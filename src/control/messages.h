@@ -121,6 +121,7 @@ struct PrimaryReport {
   std::optional<Failover> last_failover;
   WaitReport waits;
   double guest_busy_share = 0;
+  double guest_core_wait_share = 0;  // of the time, it could run and had no core
   uint64_t longest_callback_us = 0;
   uint64_t heap_used_bytes = 0;     // 0 if the guest does not say
   uint64_t failed_allocations = 0;  // since its process started
@@ -167,6 +168,12 @@ struct UnusableCopy {
   std::string describe() const;
 };
 
+// Of a host, over the last few seconds.
+struct Cores {
+  double idle = 0;
+  double stolen_share = 0;  // of the time for which they wanted to run, or of one core if that is more
+};
+
 struct HostReport {
   directory::HostInfo host;
   std::vector<CopyReport> copies;
@@ -174,6 +181,7 @@ struct HostReport {
   std::vector<UnusableCopy> unusable;
   std::vector<protocol::Record> last_records{};  // that its primaries and standbys knew before they ended
   std::vector<protocol::Stretch> stopgaps{};
+  Cores cores{};
 
   bool has_copies() const { return !copies.empty() || !stuck.empty(); }
 };

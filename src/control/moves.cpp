@@ -49,7 +49,8 @@ std::optional<Move> move_primary(const Record& record, const HostInfo& primary, 
   need.successor = true;
   const std::vector<HostInfo> better = better_hosts(standby, need, hosts, seed);
   if (!better.empty()) return move_to_any(better, Role::kStandby);
-  if (!standby.has_role(Role::kPrimary) || standby.draining || primary.resyncs >= kBusyResyncs)
+  if (!standby.has_role(Role::kPrimary) || standby.draining || standby.short_of_cpu ||
+      primary.resyncs >= kBusyResyncs)
     return std::nullopt;
   return Move{Role::kPrimary, standby.name};
 }

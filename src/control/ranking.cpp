@@ -169,7 +169,8 @@ const std::string& preferred_host(const protocol::Spec& spec, Role role) {
 
 Drawbacks drawbacks(const HostInfo& host, const Need& need) {
   const Role role = eventual_role(need);
-  return {.unnamed = host.name != preferred_host(need.spec, role),
+  return {.starves_primaries = role == Role::kPrimary && host.short_of_cpu,
+          .unnamed = host.name != preferred_host(need.spec, role),
           .stands_in = !host.has_role(role),
           .in_other_rack = !need.spec.rack.empty() && host.rack != need.spec.rack};
 }

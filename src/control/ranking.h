@@ -30,6 +30,7 @@ struct Need {
 
 // What counts against a host, whatever its load. Less is better.
 struct Drawbacks {
+  bool starves_primaries = false;
   bool unnamed = false;  // the workload does not ask for this host
   bool stands_in = false;
   bool in_other_rack = false;

@@ -247,6 +247,8 @@ void GuestDriver::report(control::PrimaryReport& report, Time now) {
   report.epochs_per_second = epoch_rate_.per_second();
   report.hold_p99_us = holds_.p99_us(now);
   report.guest_pause_p99_us = pauses_.p99_us(now);
+  core_wait_rate_.sample(whole_us(CpuWait(guest_->pid()).total()), now);
+  report.guest_core_wait_share = std::min(core_wait_rate_.per_second() / 1e6, 1.0);
   report.throttled = throttle_.reason(now);
   if (const auto reason = rework_.why_slow(now); reason && report.state == control::State::kProtected) {
     report.state = control::State::kUnprotected;

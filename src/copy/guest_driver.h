@@ -111,6 +111,7 @@ class GuestDriver {
   RecentRate dirty_rate_;
   RecentRate epoch_rate_;
   RecentRate fault_rate_;
+  RecentRate core_wait_rate_;  // of the guest, in microseconds
 };
 
 }  // namespace ccr::copy

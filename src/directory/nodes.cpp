@@ -24,7 +24,8 @@ namespace fields {
 
 CCR_JSON_FIELDS(HostInfo, name, address, roles, rack, overcommit, cpu_features, memory_capacity, memory_used,
                 disk_capacity, disk_used, uplink_capacity, uplink_used, primaries, standbys, witnesses,
-                resyncs, unusable, draining, spares, disk, boot, record_format, notary_problem, version)
+                resyncs, unusable, draining, spares, disk, boot, record_format, notary_problem, version,
+                short_of_cpu)
 CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures, draining, left, machine,
                 record_format, version)
 

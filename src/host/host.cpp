@@ -24,7 +24,7 @@
 #include "host/outreach.h"
 #include "host/readers.h"
 #include "host/requests.h"
-#include "host/steal.h"
+#include "host/starved_primaries.h"
 #include "host/stopgaps.h"
 #include "metrics/server.h"
 #include "notary/links.h"
@@ -160,11 +160,10 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
   services.datagrams = CCR_TRY(net::Datagrams::open(services.options.listen, services.security));
   copy::AgreedClock& clock =
       services.clock.emplace(services.directory, *services.datagrams, requests.describe_host().address);
-  Steal steal;
   const std::jthread pulses = CCR_TRY(start_thread([&](const std::stop_token& end) {
     ::pthread_setname_np(::pthread_self(), "pulses");
     const auto on_datagram = [&](ByteView datagram, Time arrived) {
-      route_pulse(copies, *services.datagrams, steal, datagram, arrived);
+      route_pulse(copies, *services.datagrams, services.steal, datagram, arrived);
       clock.on_datagram(datagram);
     };
     services.datagrams->receive(on_datagram, end);
@@ -204,10 +203,12 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
   if (!handover) spdlog::warn("no new process will be able to take over: {}", handover.error().message);
   if (services.options.on_started) services.options.on_started();
 
+  StarvedPrimaries starved(services, requests);
   Outreach outreach(services, requests);
   Homing homing(services, requests, outreach);
   const auto tend = [&](const std::stop_token&) {
-    steal.measure(Clock::now());
+    services.steal.measure(Clock::now());
+    starved.step(Clock::now());
     registration->update(requests.describe_host());
     if (!services.is_leaving) homing.step(Clock::now());
     outreach.step(Clock::now());

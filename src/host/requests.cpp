@@ -127,6 +127,7 @@ directory::HostInfo Requests::describe_host(const std::vector<Census::Row>& rows
   directory::HostInfo host = identity_;
   host.memory_used = services_.memory.used();
   host.unusable = unusable().size();
+  host.short_of_cpu = services_.is_short_of_cpu;
   const protocol::Notary as_notary = services_.notary->self();
   host.disk = as_notary.disk;
   host.boot = as_notary.boot;
@@ -156,6 +157,7 @@ control::HostReport Requests::gather(std::optional<protocol::WorkloadId> only) {
   const std::vector<Census::Row> rows =
       census_.take([&](const CopyRef& copy) { return !only || copy.spec().id == *only; });
   control::HostReport report{describe_host(rows)};
+  report.cores = services_.steal.lately();
   report.unusable = unusable();
   std::erase_if(report.unusable, [&](const control::UnusableCopy& copy) {
     return only && (!copy.record || copy.record->spec.id != *only);

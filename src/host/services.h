@@ -9,6 +9,7 @@
 #include "host/host.h"
 #include "host/old_images.h"
 #include "host/programs.h"
+#include "host/steal.h"
 #include "notary/upkeep.h"
 
 namespace ccr::host {
@@ -31,6 +32,8 @@ struct Services final : copy::Keeper, copy::Services {
   Chores chores{workers};
   Programs programs{*this};
   Custody custody{*this};
+  Steal steal;
+  std::atomic<bool> is_short_of_cpu = false;  // as in HostInfo
   OldImages old_images;
   ArchiveLags archive_lags;
   ArchivedWitnesses archived_witnesses{*this};

@@ -72,6 +72,17 @@ TEST_F(Moves, APrimaryLeavesAStandbyHostByWayOfItsStandby) {
   EXPECT_EQ(next(), (Move{Role::kPrimary, "a1"}));
 }
 
+TEST_F(Moves, APrimaryDoesNotReturnToAHostThatStarvedIt) {
+  record.spec.preferred_primary = "a1";
+  host("a1").short_of_cpu = true;
+  place("as", "a1", "b2");
+  EXPECT_EQ(next(), (Move{Role::kStandby, "a2"}));
+  hosts = {host("as"), host("a1"), host("b2")};
+  EXPECT_EQ(next(), std::nullopt);
+  host("a1").short_of_cpu = false;
+  EXPECT_EQ(next(), (Move{Role::kPrimary, "a1"}));
+}
+
 TEST_F(Moves, ReplicasReturnToTheirRoleAndRack) {
   place("a1", "b1", "b2");
   EXPECT_EQ(next(), (Move{Role::kStandby, "as"}));

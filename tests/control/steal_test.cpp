@@ -1,9 +1,6 @@
 #include "host/steal.h"
 
-#include <fmt/format.h>
 #include <gtest/gtest.h>
-
-#include <sstream>
 
 namespace ccr::host {
 namespace {
@@ -12,12 +9,11 @@ class StealTest : public testing::Test {
  protected:
   StealTest() { run(1s, 0); }
 
-  void run(Duration time, int percent) {
+  // Both are in percent of all four cores.
+  void run(Duration time, double stolen, double idle = 0) {
     for (const Time end = now_ + time; now_ < end;) {
-      stolen_ += percent;
-      worked_ += 100 - percent;
-      std::istringstream text(fmt::format("cpu  {} 0 7 900 0 0 3 {} 55 0\ncpu0 1 2 3\n", worked_, stolen_));
-      steal.measure(text, now_ += 1s);
+      total_ = {4, total_.all + 400, total_.idle + 4 * idle, total_.stolen + 4 * stolen};
+      steal.measure(now_ += 1s, total_);
     }
   }
 
@@ -25,8 +21,7 @@ class StealTest : public testing::Test {
 
  private:
   Time now_{1000s};
-  int stolen_ = 500'000;  // long ago
-  int worked_ = 0;
+  CoreTicks total_{.all = 600'000, .stolen = 500'000};  // long ago
 };
 
 TEST_F(StealTest, ALittleIsHarmless) {
@@ -47,9 +42,22 @@ TEST_F(StealTest, MoreShowsInSecondsAndIsForgottenWithinAMinute) {
 
 TEST_F(StealTest, AFileThatCannotBeReadChangesNothing) {
   run(5s, 10);
-  std::istringstream text("cpu 1 2");
-  steal.measure(text, Time(2000s));
+  steal.measure(Time(2000s), {});
   EXPECT_TRUE(steal.is_heavy());
+}
+
+TEST_F(StealTest, IdleCoresDoNotHideWhatBusyOnesLose) {
+  run(20s, 20, 50);
+  EXPECT_NEAR(steal.lately().idle, 2, 0.01);
+  EXPECT_NEAR(steal.lately().stolen_share, 0.4, 0.01);
+  run(20s, 0.5, 99);
+  EXPECT_NEAR(steal.lately().stolen_share, 0.02, 0.01);
+}
+
+TEST(CoreTicks, AreThoseOfTheUsableCores) {
+  const CoreTicks ticks = read_core_ticks();
+  EXPECT_EQ(ticks.cores, count_usable_cores());
+  EXPECT_GT(ticks.all, ticks.idle + ticks.stolen);
 }
 
 }  // namespace

@@ -1,0 +1,28 @@
+// When a primary is starved of CPU, and whether another host would do better. Pure; one thread.
+#pragma once
+
+#include "control/messages.h"
+
+namespace ccr::control {
+
+// One primary's. A burst is over too soon to count, and a guest that is slow by itself waits for no core.
+class Starvation {
+ public:
+  void add(const PrimaryReport& report, const Cores& cores);  // about once a second
+  bool lasts() const;
+
+ private:
+  int seconds_ = 0;  // in which it was starved, less the others
+};
+
+// By a margin that two hosts on one machine never show.
+bool has_more_cpu(const Cores& there, const Cores& here);
+
+// So many of the hosts that run primaries are short that the cause must be the load.
+bool is_shortage_common(const std::vector<directory::HostInfo>& hosts);
+
+// The few hosts to which a primary would most likely go on from a host that is not meant for it.
+std::vector<directory::HostInfo> likely_homes(const protocol::Record& record,
+                                              const std::vector<directory::HostInfo>& hosts, uint64_t seed);
+
+}  // namespace ccr::control

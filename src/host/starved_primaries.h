@@ -1,0 +1,29 @@
+// Hands a primary that this host starves of CPU to its standby, if a better host has room for it. Homing
+// takes it on from there. One thread calls it, about once a second. It blocks on etcd and on other hosts.
+#pragma once
+
+#include "control/starvation.h"
+#include "host/requests.h"
+
+namespace ccr::host {
+
+class StarvedPrimaries {
+ public:
+  StarvedPrimaries(Services& services, Requests& requests) : services_(services), requests_(requests) {}
+
+  void step(Time now);  // moves at most one
+
+ private:
+  std::vector<protocol::Record> find_starved();
+  Result<> move(const protocol::Record& record);
+  std::optional<directory::HostInfo> if_better(const std::string& address, protocol::WorkloadId workload);
+
+  Services& services_;
+  Requests& requests_;
+  std::map<protocol::CopyId, control::Starvation> watches_;
+  Time calm_{};  // when none was starved, or one had just left
+  Time next_look_{};
+  Time avoided_until_{};
+};
+
+}  // namespace ccr::host
