@@ -12,3 +12,12 @@ One machine cannot say what these rules do with round trips of 1 to 2.5 ms and a
 
 The smallest cluster that answers is one rack: 21 primary hosts of 2 cores, a standby host and its spare of 8, four machines of 8 for gateways and clients, and three of 2 for etcd.
 Twenty racks run only if one meets its target.
+
+## The second question
+
+The first rack found no flapping, but this version was slower than 0.4.0: the median server's p99 in bursts was 117 to 123 ms against 83 to 89, and one slow machine's server ran seconds behind.
+Loopback shows neither, since bytes and syncs cost little there. The same rack must say:
+
+1. Which of these limits a burst: entries that go uncompressed once the cores are busy, log segments that are not zeroed, the windows, or the link's rate? One run switches among them every 6 s.
+2. Does a starved primary now leave its host, and do the others stay?
+3. How long does a read of etcd take when twenty standbys are late at once? They took 60 to 140 ms to step aside, with thresholds of 10 to 40.
