@@ -10,7 +10,7 @@ using protocol::Role;
 
 control::PrimaryReport report_of(Duration backlog, double core_wait_share) {
   control::PrimaryReport report;
-  report.waits.oldest_us = whole_us(backlog);
+  report.waits.oldest_us = backlog / 1us;
   report.waits.guest.p99_us = 900'000;  // it lasts for seconds
   report.guest_core_wait_share = core_wait_share;
   return report;

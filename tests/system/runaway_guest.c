@@ -30,7 +30,8 @@ static void audit(void) {
 }
 
 static void obey(ccr_conn conn, const char* line) {
-  if (strcmp(line, "add") == 0) ++count;
+  if (strcmp(line, "add") == 0 || strcmp(line, "add lazily") == 0) ++count;
+  if (strcmp(line, "add lazily") == 0) usleep(250000);
   if (strcmp(line, "audit") == 0) audit();
   if (strncmp(line, "write", 5) == 0) rewrite();
   if (strncmp(line, "send", 4) == 0) ccr_send(conn, report, sizeof report);
