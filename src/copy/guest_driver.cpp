@@ -87,8 +87,8 @@ void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
   const codec::Checks checks = primary.dispute().is_open() ? codec::Checks::kLeftOut : codec::Checks::kSent;
   while (!garbled_ && (primary.has_room() || primary.stopping())) {
     const codec::Effort effort = throttle_.effort(now);
-    // Patches compress better than lines, and a fixed epoch outgrows their log.
-    const bool is_flat = effort == codec::Effort::kNone && !pacer_.is_fixed();
+    // A fixed epoch outgrows the log of lines.
+    const bool is_flat = throttle_.logs_lines(now) && !pacer_.is_fixed();
     codec::Form form = codec::Form::kPaged;
     if (primary.has_notaries()) form = is_flat ? codec::Form::kFlat : codec::Form::kPacked;
     guest_->set_logs_lines(form == codec::Form::kFlat);

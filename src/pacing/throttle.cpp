@@ -41,6 +41,9 @@ constexpr Duration kLongWait = 25ms;  // for a window: shorter ones come with ev
 constexpr Duration kShortFor = 1s;
 constexpr double kEncoderCores = 0.55;
 constexpr Duration kEncoderSavings = 20ms;
+// Such a path leaves the rack, or goes through tunnels. Sending a byte may then cost more CPU than
+// compressing it, so busy cores are no reason to stop (journal/rack-on-separate-machines.md).
+constexpr Duration kLongPath = 500us;
 
 constexpr double kSlowedPartToReport = 0.1;
 constexpr Duration kReportFor = 1s;
@@ -109,6 +112,7 @@ void Throttle::restrain(Pacing& pacing, std::span<const Queue> queues, bool log_
   const Duration waited = entries_wait_ ? now - waiting_since_ : 0ns;
   if (waited >= kLongWait || !had_stopped_) proving_bytes_ = 0;
   had_stopped_ = std::ranges::any_of(queues, &Queue::has_stopped);
+  has_long_path_ = std::ranges::any_of(queues, [](const Queue& one) { return one.round_trip >= kLongPath; });
   const Backlog backlog =
       survey(queues, pacing.fixed ? kQueueTime + pacing.max_epoch : kQueueTime, waited,
              static_cast<double>(log_capacity_bytes_) / 2, proving_bytes_ >= kProvingBytes);
@@ -170,9 +174,14 @@ void Throttle::end_period(const GuestTotals& counters, Time now) {
 
 // While entries wait, compressing costs no time. Otherwise it keeps to a budget, so it is never the queue.
 codec::Effort Throttle::effort(Time now) const {
-  if (headroom_.is_ample(now) && now - last_short_ >= kLongWait) return codec::Effort::kNone;
+  if (!has_long_path_ && headroom_.is_ample(now) && now - last_short_ >= kLongWait)
+    return codec::Effort::kNone;
   const bool worth_it = entries_wait_ || (now - last_short_ < kShortFor && now >= encoder_rested_);
   return worth_it ? codec::Effort::kThorough : codec::Effort::kLight;
+}
+
+bool Throttle::logs_lines(Time now) const {
+  return has_long_path_ ? now - last_short_ >= kShortFor : effort(now) == codec::Effort::kNone;
 }
 
 std::string Throttle::reason(Time now) const { return now < reason_expiry_ ? reason_ : ""; }

@@ -20,6 +20,7 @@ struct Queue {
   bool has_stopped = false;  // its answers have
   std::string_view role;
   std::string_view host;
+  Duration round_trip{};  // the quickest ever, so neither busy cores nor a disk lengthen it
 };
 
 // Totals of one guest process.
@@ -48,6 +49,7 @@ class Throttle {
   void restrain(Pacing& pacing, std::span<const Queue> queues, bool log_has_room, const GuestTotals& counters,
                 Time now);
   codec::Effort effort(Time now) const;
+  bool logs_lines(Time now) const;     // patches compress better, but cost more CPU
   std::string reason(Time now) const;  // for which the guest was slowed in the last second, or empty
 
  private:
@@ -76,6 +78,7 @@ class Throttle {
   Period period_;
 
   Headroom headroom_;
+  bool has_long_path_ = false;
   bool entries_wait_ = false;
   Time waiting_since_{};
   bool had_stopped_ = false;    // a replica's answers

@@ -98,6 +98,26 @@ TEST_F(ThrottleTest, InASurgeOnShortCoresLateAnswersBringNoCompressionAtFirst) {
   }
 }
 
+TEST_F(ThrottleTest, ALongPathGetsCompressedLinesHoweverBusyTheCores) {
+  const auto effort_at = [&](Duration round_trip) {
+    queue_.round_trip = round_trip;
+    for (const Time end = now_ + 2s; now_ < end; now_ += 1ms) {
+      throttle_.on_chunk({.raw_bytes = 10'000, .entry_bytes = 5'000, .epoch_pages = 8}, now_);
+      restrain();
+    }
+    return throttle_.effort(now_);
+  };
+  throttle_.on_core_use(0.9);
+  EXPECT_EQ(effort_at(100us), codec::Effort::kNone);
+  EXPECT_EQ(effort_at(2ms), codec::Effort::kLight);
+  EXPECT_TRUE(throttle_.logs_lines(now_));
+
+  allowance_.on_credit({.bytes_per_second = 1'000'000});
+  while (allowance_.spend(16 * kKiB, 0, now_)) continue;
+  EXPECT_EQ(effort_at(2ms), codec::Effort::kThorough);
+  EXPECT_FALSE(throttle_.logs_lines(now_));
+}
+
 TEST_F(ThrottleTest, BlamesASlowReplicaBeforeAnyOther) {
   Allowance disk;
   disk.on_credit({.window_bytes = 0});

@@ -31,6 +31,7 @@ class LinkGauge {
   bool has_stopped(Time now) const { return is_strained() || now - kUsualDelay >= expected(); }
   uint64_t window_bytes(bool lease_lapsed, Time now) const;  // the most that should be unacknowledged
 
+  Duration round_trip() const { return quickest_ < kLease ? quickest_ : 0ns; }  // 0 until it is known
   Time sent() const { return sent_; }
   Time acknowledged() const { return acknowledged_; }
 

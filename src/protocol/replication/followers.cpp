@@ -171,7 +171,7 @@ void Followers::survey_queues(std::vector<pacing::Queue>& queues, Time now) cons
     if (!most_bytes || (!one.awaited() && has_stopped)) continue;
     queues.push_back({&one.allowance(), std::min(one.unsent_bytes(log_), *most_bytes),
                       one.awaited() && one.gauge().has_stopped(now), name_of(one.member().role),
-                      one.member().host});
+                      one.member().host, one.gauge().round_trip()});
   }
 }
 
