@@ -4,6 +4,7 @@ namespace ccr::protocol {
 namespace {
 
 constexpr Duration kShortFor = 1s;  // a link, after its credit has held an entry back
+constexpr Duration kLongestBurst = 500ms;
 
 }  // namespace
 
@@ -79,6 +80,11 @@ bool Follower::waits_for_link(const Log& log, Time now) const {
 
 bool Follower::has_short_link(Time now) const {
   return gauge_.is_full(now) || has_slow_link() || now - lacked_credit_ < kShortFor;
+}
+
+bool Follower::link_stays_short(Time now) const {
+  const bool is_burst = lacked_credit_ - lacked_credit_since_ < kLongestBurst;
+  return is_burst ? gauge_.is_full(now) || has_slow_link() : has_short_link(now);
 }
 
 void Follower::put_on_trial(bool fell_silent) {
@@ -158,7 +164,9 @@ void Follower::send_entries(const Log& log, const Heartbeat& heartbeat, Index di
   for (; next_ <= last; ++next_) {
     if (!allowance_.spend(log.bytes_between(next_ - 1, next_), in_flight_bytes(log), now, window)) {
       if (allowance_.limit() == pacing::Allowance::Limit::kWindow) window_shut_ = now;
-      if (allowance_.limit() == pacing::Allowance::Limit::kRate) lacked_credit_ = now;
+      if (allowance_.limit() == pacing::Allowance::Limit::kRate &&
+          now - std::exchange(lacked_credit_, now) >= kLongestBurst)
+        lacked_credit_since_ = now;
       return;
     }
     Result<Entry> entry = log.entry(next_).read_back();

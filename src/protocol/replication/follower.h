@@ -87,6 +87,7 @@ class Follower {
   const pacing::Allowance& allowance() const { return allowance_; }
   LinkGauge& gauge() { return gauge_; }
   const LinkGauge& gauge() const { return gauge_; }
+  bool link_stays_short(Time now) const;  // and not only in a burst
   bool has_slow_link() const { return arrears_.show_slow_link() || readiness_ == Readiness::kSlowLink; }
   bool has_short_link(Time now) const;  // by any recent sign
   bool waits_for_credit() const { return next_ == held_ + 1; }
@@ -150,8 +151,9 @@ class Follower {
   Time fed_{};  // when it last stopped being starved
   Time window_shut_{};
   Time lacked_credit_{};
-  Time beaten_{};     // when its last heartbeat was sent
-  Time own_stall_{};  // about when this primary last stalled
+  Time lacked_credit_since_{};  // with no long break
+  Time beaten_{};               // when its last heartbeat was sent
+  Time own_stall_{};            // about when this primary last stalled
   Time next_open_{};
 };
 

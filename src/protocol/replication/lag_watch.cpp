@@ -6,8 +6,8 @@ namespace ccr::protocol {
 namespace {
 
 // Through a slow etcd, a swap would outlast most stalls. So hundreds that stall together also hold back.
-constexpr int kLeastWaitInReads = 4;
-constexpr Duration kUsualRead = 4ms;  // only the time beyond this counts
+constexpr int kLeastWaitInReads = 6;
+constexpr Duration kUsualRead = 20ms;  // when a whole rack asks at once; only the time beyond this counts
 
 }  // namespace
 
@@ -40,7 +40,7 @@ Time LagWatch::tick(bool may_step_aside, Time now) {
 void LagWatch::follow(Follower& follower, Time now) const {
   const bool is_rejoining = follower.is_lagging() && follower.barrier != 0 && !follower.proposed;
   const bool is_watched = (follower.recorded || is_rejoining) && follower.has_reconciled() &&
-                          !follower.waits_for_credit() && !follower.has_short_link(now);
+                          !follower.waits_for_credit() && !follower.link_stays_short(now);
   const Index others = is_watched ? held_by_others(follower) : 0;
   if (others <= follower.held()) return follower.lateness.cancel();
   follower.lateness.begin(log_.bytes_between(follower.held(), others), now);

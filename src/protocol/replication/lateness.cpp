@@ -11,7 +11,8 @@ namespace {
 // Only traffic shows what is usual, so an idle replica's time hardly counts.
 constexpr Duration kMostPerEpoch = 5ms;
 constexpr Duration kWatchFor = 1s;
-constexpr Duration kMeanLife = 43s;  // of a raised threshold, which so halves in 30 s
+constexpr Duration kMeanLife = 43s;        // of a raised threshold, which so halves in 30 s
+constexpr Duration kLongestUsual = 200ms;  // only stepping aside raises a threshold beyond this
 
 // A false alarm costs more time unprotected on a slow machine, so there the margin is wider.
 Duration threshold_after(Duration wait) { return 3 * wait + wait * wait.count() / kLeastLateness.count(); }
@@ -26,7 +27,7 @@ void Lateness::begin(uint64_t lacked_bytes, Time now) {
 // One long stall says little about the next, so it counts as no more than the threshold.
 void Lateness::end(Time now) {
   const Duration wait = std::min(now - std::exchange(began_, std::nullopt).value_or(now), threshold_);
-  if (wait > 0ns) threshold_ = std::clamp(threshold_after(wait), threshold_, 2 * kDropReplicaAfter);
+  if (wait > 0ns) threshold_ = std::max(threshold_, std::min(threshold_after(wait), kLongestUsual));
 }
 
 void Lateness::on_stored(Time now) {

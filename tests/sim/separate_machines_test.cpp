@@ -1,0 +1,53 @@
+// A replica that dies in a rack of separate machines, whose links, disks and etcd have moments of delay (L1).
+#include "tests/sim/disk_scenario.h"
+
+namespace ccr::sim {
+namespace {
+
+// The guest writes about 12 MB/s.
+class SteppingAsideInARack : public DiskScenario {
+ protected:
+  SteppingAsideInARack()
+      : DiskScenario({.hosts = 4, .request_gap = 4ms, .sync_time = 1ms, .event_bytes = 12 * kKiB}) {}
+
+  void SetUp() override {
+    DiskScenario::SetUp();
+    world.run_for(500ms);
+  }
+  int64_t ms_lost_to_death_of(Host* host) {
+    cluster.longest_wait = {};
+    cluster.power_off(host->machine);
+    world.run_for(700ms);
+    return cluster.longest_wait / 1ms;
+  }
+  const Follower& follower(Role role) { return *leader().replicas().find(cluster.holder(role)->id()); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SteppingAsideInARack, testing::Range<uint64_t>(0, 2));
+
+TEST_P(SteppingAsideInARack, ABurstThatUsesUpItsCreditDoesNotPutThatOff) {
+  cluster.shape.credit.bytes_per_second = 9'000'000;
+  world.run_for(100ms);
+  ASSERT_TRUE(follower(Role::kStandby).has_short_link(world.now()));
+  cluster.shape.credit = {};
+  EXPECT_LT(ms_lost_to_death_of(standby), 150);  // its window is allowed 65 ms to cross
+}
+
+TEST_P(SteppingAsideInARack, NorDoTheReadsOfTwentyPrimariesAtOnce) {
+  cluster.etcd.slowness = 20ms;
+  EXPECT_LT(ms_lost_to_death_of(standby), 85);
+}
+
+TEST_P(SteppingAsideInARack, ADiskThatOftenStallsPutsItOffOnlySoFar) {
+  for (Duration stall = 5ms; stall < 100ms; stall += stall / 8) {
+    ++witness->disk_stalls;
+    world.run_for(stall);
+    --witness->disk_stalls;
+    world.run_for(50ms);
+  }
+  ASSERT_GT(follower(Role::kWitness).lateness.threshold(), 150ms);
+  EXPECT_LT(ms_lost_to_death_of(witness), 260);
+}
+
+}  // namespace
+}  // namespace ccr::sim
