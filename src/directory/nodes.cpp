@@ -17,7 +17,6 @@ uint64_t HostInfo::copies(Role role) const {
 CCR_JSON_FIELDS(Spare, workload, memory_bytes, disk_bytes)
 CCR_JSON_FIELDS(PortFailure, workload, reason)
 CCR_JSON_FIELDS(ClientsLeft, workload, count, addresses)
-CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms, by)
 
 namespace {
 namespace fields {
@@ -28,6 +27,7 @@ CCR_JSON_FIELDS(HostInfo, name, address, roles, rack, overcommit, cpu_features, 
                 short_of_cpu)
 CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures, draining, left, machine,
                 record_format, version)
+CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms, by)
 
 }  // namespace fields
 
@@ -44,5 +44,11 @@ void to_json(Json& json, const HostInfo& host) { fields::to_json(json, host); }
 void from_json(const Json& json, HostInfo& host) { read_daemon(json, host); }
 void to_json(Json& json, const GatewayInfo& gateway) { fields::to_json(json, gateway); }
 void from_json(const Json& json, GatewayInfo& gateway) { read_daemon(json, gateway); }
+
+void to_json(Json& json, const LoggedEvent& event) {
+  fields::to_json(json, event);
+  if (event.by.empty()) json.erase("by");
+}
+void from_json(const Json& json, LoggedEvent& event) { fields::from_json(json, event); }
 
 }  // namespace ccr::directory

@@ -39,7 +39,7 @@ def test_a_reader_sees_all_and_changes_nothing(scope, cluster, binaries, tmp_pat
         assert read(*words, via).returncode == 2
         assert read(*words, "--etcd", cluster.control.etcd).returncode == 1, words
     events = json.loads(read("events", "--json", via).stdout)["events"]
-    assert len([event for event in events if event["by"]]) == 1
+    assert len([event for event in events if "by" in event]) == 1
     assert client.ask("INCR n") == ":1"
 
     installed.unlink()
