@@ -2,6 +2,7 @@
 //
 // A line's first byte chooses what the rest is: raw bytes, a tick, a reconnection, an order, or a MsgType and
 // fields (parted by '|') that get a valid header and checksum, so that the fuzzer reaches the order book.
+// The input's size chooses the matcher's flags.
 #include <cstdlib>
 #include <cstring>
 #include <string>
@@ -44,7 +45,7 @@ class Client {
  private:
   void connect() {
     matcher_.on_open(++connection_);
-    send(fix::msg_type::kLogon, "98=0|108=1");
+    send(fix::msg_type::kLogon, connection_ % 4 == 3 ? "98=0|108=1|554=guess" : "98=0|108=1|554=banana");
   }
 
   static std::string order_fields(std::string_view seed) {
@@ -82,13 +83,18 @@ void ccr_send(ccr_conn /*conn*/, const void* data, size_t size) {
 }
 
 void ccr_close(ccr_conn /*conn*/) {}
+const char* ccr_peer(ccr_conn conn) { return conn % 2 == 0 ? "10.0.0.1:1" : ""; }
 void ccr_set_timer(uint64_t /*after_ns*/) {}
 uint64_t ccr_now_ns() { return now_ms * 1'000'000; }
 void ccr_store(void* to, const void* from, size_t size) { std::memmove(to, from, size); }
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   now_ms = kStartMs;
-  matcher::Matcher matcher({.symbols = 2, .history_bytes = matcher::History::kMinBytes});
+  matcher::credentials.clear();
+  if (size % 3 == 0)
+    matcher::credentials.parse("FUZZ:$5$rounds=1000$sea$LKt6nM4uNHKIzOip4YtDw6Azdme874KpzZCSim8.OX.");
+  matcher::Matcher matcher(
+      {.symbols = 2, .history_bytes = matcher::History::kMinBytes, .cancel_on_disconnect = size % 2 == 0});
   Client client(matcher);
   for (std::string_view input(reinterpret_cast<const char*>(data), size); !input.empty();) {
     const std::string_view line = input.substr(0, input.find('\n'));
