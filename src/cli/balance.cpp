@@ -47,7 +47,8 @@ class Balancer {
     std::vector<HostInfo*> order;
     order.reserve(hosts_.size());
     for (HostInfo& host : hosts_) order.push_back(&host);
-    std::ranges::stable_sort(order, {}, [&](const HostInfo* host) { return loads_[role][host->name]; });
+    std::ranges::sort(order, {},
+                      [&](const HostInfo* host) { return std::pair(loads_[role][host->name], host); });
     return order;
   }
 
