@@ -83,7 +83,7 @@ def trail(cluster, url, *flags):
     done = outcome(cluster.control.command("replies", url, "--json", *flags))
     sent = {}
     for reply in map(json.loads, done.stdout.splitlines()):
-        sent[reply["address"]] = sent.get(reply["address"], b"") + base64.b64decode(reply["data"])
+        sent.setdefault(reply["address"], bytearray()).extend(base64.b64decode(reply["data"]))
     return sent, done
 
 

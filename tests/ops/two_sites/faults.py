@@ -17,7 +17,7 @@ from two_sites.clients import SERVER, Caller
 from two_sites.site import Site, full_disks, mount_disk
 
 FAULTS = ["strike"] * 3 + ["resize", "switch_over", "go_back", "take_back", "move", "lose_site"]
-FAULTS += ["damage", "namesake", "force_recovery"]
+FAULTS += ["damage", "namesake", "force_recovery", "new_image", "back_up"]
 
 
 def rfc3339(seconds):
@@ -143,6 +143,35 @@ class Faults:
         self.memory_mib += self.draws.choice([-8, 16])
         self.interrupt(self.here, 2, "resize", "chain", "--memory", f"{self.memory_mib}MiB")
 
+    def new_image(self):
+        """Strikes in a merge or a renewal, or in the base that follows it."""
+
+        def last_write():
+            return max(path.stat().st_mtime for path in self.here.directory.glob("cluster/*/witness/*/image"))
+
+        before = last_write()
+        wait_for("a witness to write its image", lambda: last_write() > before, 300)
+        time.sleep(2 * self.draws.random())
+        self.strike()
+
+    def back_up(self):
+        file, port, last = self.vault / "backup.ccr", self.there.workload_ports[1], self.replies()[-1]
+        if not self.interrupt(self.here, 0.5, "backup", "chain", file) and not file.exists():
+            self.repeat(self.here, "backup", "chain", file)
+        words = "create", "past", "--port", port, "--from", file
+        if not self.interrupt(self.there, 1, *words):
+            self.repeat(self.there, *words, or_until="exists already")
+        self.audit_past(last)
+        file.unlink()
+
+    def audit_past(self, wanted):
+        """Returns the number of its next reply."""
+        got = (caller := Caller(self.there.workload_ports[1])).ask("audit", recall=wanted.number)
+        caller.stop()
+        assert got.recalled == wanted.link and not got.damaged, (wanted, got)
+        self.repeat(self.there, "delete", "past", "--yes")
+        return got.number
+
     def switch_over(self):
         self.interrupt(self.here, 0.3, "switchover", "chain")
 
@@ -157,11 +186,7 @@ class Faults:
             self.tally["moments refused"] += 1
             return
         assert done.returncode == 0, done.stderr
-        got = (caller := Caller(port)).ask("audit", recall=wanted.number)
-        caller.stop()
-        latest = max(one.number for one in replies if one.asked < wanted.heard)
-        assert got.recalled == wanted.link and got.number <= latest + 1 and not got.damaged, (wanted, got)
-        self.there.ccr("delete", "past", "--yes")
+        assert self.audit_past(wanted) <= 1 + max(one.number for one in replies if one.asked < wanted.heard)
 
     def damage(self):
         """An object that a restore does not name cannot have mattered. Only in a folder."""
@@ -272,6 +297,9 @@ class Faults:
 
     def finish(self):
         self.go_back()
+        self.here.ccr("verify", "chain")
+        logs = self.vault.parent.glob("*/host?.log")
+        self.tally["renewals"] = sum(log.read_text().count("a fresh image") for log in logs)
         for caller in self.callers:
             caller.stop()
         self.repeat(self.here, "archive", "chain", *self.to, "--hand-over")

@@ -42,13 +42,12 @@ class Site(LocalCluster):
         super().__init__(self.scope, options.bin / "ccr", self.directory, ["--hosts", len(HOSTS)])
         self.hosts, self.archivers = {}, []
         self.disks = [self.directory / "cluster" / host for host in HOSTS]
-        limit = "256MiB" if options.guest == "dense" else "24MiB"
         for host, disk in zip(HOSTS, self.disks):
             signal_host(self, host)
             wait_for(f"{host} to end", lambda: has_ended(self.process(host)["pid"]))
             if options.full_disks:
                 mount_disk(self.scope, disk)
-            words = [*self.process(host)["argv"], "--log-limit", limit]
+            words = [*self.process(host)["argv"], "--log-limit", options.log_limit]
             self.hosts[host] = Process(self.scope, host, words, self.directory)
         for process in self.hosts.values():
             process.wait_for_output("is listening")
