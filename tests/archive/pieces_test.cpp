@@ -104,5 +104,17 @@ TEST_F(Pieces, ArePrunedWithTheirObject) {
   EXPECT_THAT(pieces(), testing::IsEmpty());
 }
 
+// Never edit a sample: a new format gets a new one.
+TEST_F(ArchiveTest, TheSampleWithPiecesStillOpens) {
+  archive_.emplace(open_folder_store(CCR_SAMPLES "/archive-pieces-v1"), "sample", std::nullopt);
+  EXPECT_EQ(trail(), "10 20 30 40 50 60");
+  EXPECT_EQ(restore(45), "40");
+}
+
+TEST_F(Pieces, DISABLED_WriteSample) {
+  ship();
+  std::filesystem::copy(folder_, CCR_SAMPLES "/archive-pieces-new", std::filesystem::copy_options::recursive);
+}
+
 }  // namespace
 }  // namespace ccr::archive
