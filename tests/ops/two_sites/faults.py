@@ -227,6 +227,7 @@ class Faults:
             shutil.move(site.directory / name, disk / "witness")
         self.cut_callers_off()
         site.repair()
+        wait_for("the refusal", lambda: "accepts the loss" in site.control.status()["chain"]["reason"])
         self.repeat(site, "recover", "chain", "--force", "--yes")
         site.control.wait_until_protected(30)
         for process in site.archivers:
@@ -300,13 +301,14 @@ class Faults:
         self.here.ccr("verify", "chain")
         logs = self.vault.parent.glob("*/host?.log")
         self.tally["renewals"] = sum(log.read_text().count("a fresh image") for log in logs)
+        for process in self.here.archivers:
+            process.kill()  # or --keep might remove the last replies too
         for caller in self.callers:
             caller.stop()
         self.repeat(self.here, "archive", "chain", *self.to, "--hand-over")
-        for process in self.here.archivers:
-            process.kill()
         sent, done = trail(self.here, self.url)
         assert done.returncode == 0, done.stderr
+        assert all(caller.address in sent for caller in self.callers), list(sent)
         for caller in self.whole + self.callers + self.cut_off:
             archived, got = sent.pop(caller.address, b""), bytes(caller.received)
             self.tally["bytes of trail"] += len(archived)
