@@ -19,6 +19,9 @@ The archiver pulls, four times a second. So a host keeps nothing for it but a cu
 
 A witness's batches carry the release mark, and the archiver reads up to the last durable one. The mark in memory is 100 ms fresher for an idle workload. But on a laggard it can be ahead of a cut that is not yet on disk, and the reader would take the dropped entries for the released ones.
 
+No witness hears of the last release before a halt. So the halting swap raises the record's floor over it, and the archiver reads up to there.
+Reading to the log's end would be wrong, since a recovery may drop what only that witness has.
+
 A witness that is being filled, or an upgrade's, marks entries at once. So only one that a sealed record has named as in sync is believed.
 
 ## Times and addresses
@@ -52,10 +55,23 @@ Objects are numbered, each is created only if it is absent, and each has the dig
 | Names with the time or the index in them | Two writers would not collide. A binary search over the numbers takes about 12 reads |
 | Several writes in flight | A crash leaves holes, which look like damage |
 
-The price is one write at a time, of up to 16 MiB of entries. A guest that makes more log than one connection can upload gets gaps.
+So the log takes one write at a time, and [more than 8 MiB](#dense-guests) go beside it.
 
 S3's guide gives 412 for a name that exists, and 409 for a write that met another, to be repeated. A server that ignores the header would break all this in silence, so a writer first creates one object twice.
 Listings must be in order, which those of directory buckets are not, and ccr checks that. libcurl 7.88 neither sorts a query nor adds the payload's hash before it signs, so ccr does. A base is many objects and no multipart upload, so a killed archiver leaves nothing that a listing does not show.
+
+## Dense guests
+
+At first each object was read, compressed and uploaded before the next, so a guest that made more log than one connection carried got gaps.
+
+| Option | Against it |
+|---|---|
+| Several numbered objects in flight | Holes, as above, and a claim could land among them |
+| S3's multipart upload | Two more round trips, nothing for a folder, and the whole object in memory at both ends |
+| **Pieces under names of their own, and then the numbered object with their digests** | One more round trip. A killed archiver's pieces stay until `--keep` passes them |
+
+The next piece is read while six are compressed and uploaded. Only four workloads do so at once, which bounds the memory.
+Each read used to tell the witness that it could drop all before it. That now waits for the numbered object, or a failed upload would have made a gap.
 
 ## Bases
 
@@ -100,6 +116,20 @@ To refuse after a forced recovery would stop the archive just when a site is in 
 
 A claim before the restore would stop the old site even if the archive then proved damaged. So it comes after the last byte has been checked and sent, and before the record. Entries that an old site has added meanwhile are sent after it.
 
+### A claim that was never used
+
+A `create` that failed or was killed after its claim left the workload halted at both sites, with no way on but force or a new URL.
+
+| Option | Against it |
+|---|---|
+| The record first, suspended, and then the claim | A killed command leaves a workload that nobody has claimed for, and each loser of a race makes one |
+| The rerun takes the claim's id | If the first is only slow, the clean-up of either deletes the other's workload |
+| The claim is signed with the cluster's secret | Two sites may share a secret. Nor does that show that the claimant served nobody |
+| **A note in etcd before the claim, which the record's creation erases** | It helps only in that cluster |
+
+While the note stands, its workload has had no record. One transaction then leaves a tombstone, and the archive's next object undoes the claim. The tombstone is not signed, so it could destroy no copy even if this were wrong.
+The first version had a failing command give back any unused claim. The two losers of a race then barred the winner.
+
 ## The lag
 
 An archiver cannot report its own death. So the record lists the archives, the archiver tells the primary's host its lag, and that host counts on when it hears nothing. A key in etcd would have cost a write a second for each workload.
@@ -112,3 +142,28 @@ Each trail equalled what the client got, and each of 72 restores to a random mom
 
 18 hand-overs under load were killed at a random moment and run again, and so were their take-overs. Each successor had exactly the last count that its client got.
 A hand-over also worked for a program with a `main` and files, and for a guest that its timer had halted. A matcher was restored from both sides of an upgrade in place.
+
+### By somebody else
+
+`tests/ops/archive_soak` was written later, by one who had written none of the above but the pieces and the unused claim. Two clusters take turns at one workload, with one archiver or two, a log limit of 24 MiB, and two clients that record every byte.
+Each reply is a link of a chain that takes in the clock, so no state can pass for another. A fault kills or freezes a host, an archiver, MinIO or the running command, cuts a site's power, or fills disks, the store's among them.
+Its power cuts kill processes, and lose no unsynced write. Faults come at random times, so no step is sure to have met each.
+
+Thirteen runs, in a folder and in S3, with a callback guest, a dense one, and a threaded server with a `main` and a file, took 217 faults, of which 33 were full disks.
+
+| During | Rounds |
+|---|--:|
+| Following, in three runs with `--keep` of a few seconds | 34 |
+| A hand-over, and then its take-over | 30 |
+| A hand-over, and then its take-back | 12 |
+| A forced take-over, after the site was destroyed | 22 |
+| A resize or its new base; a switchover | 23; 16 |
+| A merge or a renewal, or the base after it | 16 |
+| A backup, and then `create --from` it | 11 |
+| No fault: a restore to a random moment; a namesake; a forced recovery | 27; 3; 8 |
+
+A destroyed site lost its last 0.01 to 0.24 s of replies, and the dense guest's once 0.5 s. Ten more restores each met one object that was missing, cut, flipped or replaced.
+
+Every trail was what its client had got, every restore had the chain of its moment, and no planned move lost a reply. A damaged object was named, or had not been needed.
+
+What was wrong was found by reading: [a successor's gap that passed for whole](bugs/bug-410-successors-silent-gap.md), and an archive whose lag was no longer shown once a forced recovery had gone back to a record from before it.

@@ -15,6 +15,4 @@ None of these is known to lose a reply or to give a wrong one. Each goes once it
 ## Found by reading
 
 - A host reads all its stopgap logs before it listens, which could take minutes after hours without a second witness.
-- An archive that is over 10 s behind wastes each renewal.
-- An archiver begins anew, in silence, in an S3 prefix that was emptied.
 - A guest's dial goes through one gateway, even if that one alone cannot reach the destination.

@@ -130,3 +130,4 @@ That is weak evidence: few of those short logs were renewed. It did show more on
 One matcher of 1 GiB then sent 10.1 MB/s, against 9.9 with merges.
 
 At first a renewal also gave up if the log outran it after its last block had come, which threw away whole images.
+It did so too if an archive lacked the log for 10 s more. Leaving out the next eight renewals would have cost more than it saved, so it now waits: that hold lapses within a log limit.

@@ -39,6 +39,26 @@ A backup of the stored blocks and the log would need no CPU. But it would be fou
 
 `create --from` decoded each block and encoded it again, to send it as a restore did. It now sends the file's bytes.
 
+## Where `create --from` spends its time
+
+At 14 GiB, with a file of 1.57 GB, it took 23 s on 32 quiet cores. Half of that was the two witnesses' fills, which wrote 0.33 GB/s to a disk that takes 1.5 or more.
+Each block lengthened the image file, and ext4 lets one such direct write run at a time, so sixteen lanes queued for one lock. The file now grows by up to 16 MiB ahead, and four blocks are written at once. Every fill of a witness gains by that, an upgrade's too.
+
+| Seconds, one run each | Primary's image | Each witness | Standby | In all | A neighbour's p99 in the median second, ms |
+|---|---|---|---|---|---|
+| Before, with no neighbour, on a machine in light use | 2.7 | 4.7 | 6.1 | 19.3 | |
+| After, quiet, on memory that the hypervisor must find first | 5.2 | 2.6 | 8.1 | 18.5 | 7 |
+| **Again** | 2.5 | 2.5 | 3.2 | 10.6 | 5 |
+| Two writes at once | 2.6 | 2.7 | 3.4 | 11.5 | 5 |
+| 8 threads in place of 16 | 2.5 | 4.0 | 4.0 | 14.6 | 4 |
+| 5 threads | 2.9 | 6.5 | 5.3 | 21.1 | 2.6 |
+
+The disk's limit is about 2 s: the file is read once and written twice. But two images of 14 GiB must also get their pages, which no number of threads took below 2.5 s each. A witness's fill is now bound by its 32 core-seconds of encoding.
+
+The neighbour's p99 is 1.44 ms when nothing happens. No setting kept it within twice that, and a few seconds of the standby's fill had 10 to 40 ms in each. All five hosts share one machine's cores, memory and disk here; which of those it is was not found out.
+
+Not built: giving the witnesses the file's own blocks. It would save the encoding, and so 2.5 s of 10.6. But the blocks must wait somewhere until a record has placed the witnesses, and an archive's log changes nearly all of them.
+
 ## Faults in the middle
 
 These were aimed by one who had written none of it. `tests/system/soak --dense` gives three hosts the default log limit, and disks that lose unsynced writes.

@@ -50,6 +50,9 @@ From `bench/full-size --size 1434MiB --rate 5000`, with the whole cluster on fou
 | A changed layout | 2.7, of which 1.6 to make the state | 5.1 |
 | A resize | 0.07 | 3.0 |
 
+At 14 GiB on 32 quiet cores a changed layout paused clients for 21.5 s, and for 19.5 once witnesses [wrote four blocks at a time](restore-speed.md#where-create---from-spends-its-time). Of that, 17.7 s made the state.
+By `perf` at 1.5 GiB, the saving and the loading program are about equally busy, and 82% of each is its own code. The pipe is most of the rest. So only a guest with more threads, or one of the options above, would shorten it much.
+
 ## Faults aimed at it
 
 Four hosts had ext4 disks of their own, which lose unsynced writes at a power cut. Each trial began an upgrade in place, a resize, a `--convert`, a switchover or a `ccr host --take-over`, on four to nine workloads at once, so that one fault met several steps.

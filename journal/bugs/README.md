@@ -317,5 +317,6 @@ Each of these has a page, which says how far it is fixed:
 - [382](bug-382-lost-forced-record.md): a gateway did not put back a forced record that etcd had lost
 - [383](bug-383-first-message-loses-fields.md): a link's first messages lost their new fields
 - [384](bug-384-image-ahead-of-its-log.md): an image could be ahead of its own log
+- [410](bug-410-successors-silent-gap.md): a successor's first replies were missing from a trail that passed for whole
 - [440](bug-440-reset-reads-as-an-end.md): a server's reset reached its peer as an orderly end
 - [441](bug-441-slash-follows-a-link.md): `rmdir("link/")` removed the link's target
