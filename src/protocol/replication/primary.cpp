@@ -400,8 +400,8 @@ std::optional<std::string> Primary::why_holding(const Shortfalls& shortfalls) co
   if (stopping_) return "the primary is stopping";
   if (!context_.keeper.fault().empty()) return context_.keeper.fault();
   if (withdrawn_) return "`ccr create` has given it up";
-  if (std::optional<std::string> reason = shortfalls.why_holding()) return reason;
   if (is_vetting(shortfalls.now)) return "restored from disk, and waiting for a silent gateway";
+  if (std::optional<std::string> reason = shortfalls.why_holding()) return reason;
   if (released_ == 0) return "the replicas are reconciling";
   return std::nullopt;
 }
