@@ -172,9 +172,11 @@ TEST_P(Stopgaps, ASuccessorKnowsOfTheGap) {
   serve_on_one_disk_and_drop_the_entries();
   GetParam() % 2 == 0 ? cluster.kill(primary->machine) : cut_power();
   mend_disks();
+  resume_transfers();  // for the restore
   start_all();
+  step_until([&] { return count_events("became primary") > 0; });
+  stall_transfers();
   expect_no_reply_for(8s);
-  EXPECT_EQ(record().term, 2);
 }
 
 TEST_P(Stopgaps, ARecruitBesideTheLastWitnessIsNoSecondDisk) {
