@@ -17,6 +17,8 @@ using protocol::Lookup;
 
 constexpr size_t kAtOnce = 64;
 constexpr int kMaxRounds = 3;
+constexpr Duration kVettingLimit = protocol::kRetireSilentAfter + 1s;
+constexpr Duration kVettingPollInterval = 100ms;
 
 // What is left of a bridge stands in for it, if it still goes further than its witness.
 void add_salvaged(Evidence& evidence, protocol::CopyId damaged, const control::CopyReport& saved) {
@@ -37,6 +39,18 @@ void add_salvaged(Evidence& evidence, protocol::CopyId damaged, const control::C
 tl::unexpected<Error> overtaken() {
   return tl::unexpected(
       Error{"its record keeps changing; look at `ccr status`, and try again if need be", ESTALE});
+}
+
+// A primary that was just restored may yet find that its witness went back.
+Result<> outwait_vetting(const Cluster& cluster, const Case& found, const protocol::Record& last) {
+  if (last.settled || found.evidence.is_running(last, control::State::kUnprotected)) return {};
+  for (const Time limit = Clock::now() + kVettingLimit; Clock::now() < limit;) {
+    const WorkloadStatus status = CCR_TRY(status_of(cluster, found.spec));
+    if (status.is_releasing() || status.record.settled) break;
+    if (!status.record.halted.empty()) return overtaken();
+    CCR_TRY(cluster.pause(kVettingPollInterval));
+  }
+  return {};
 }
 
 Result<Lookup> write_over(const Cluster& cluster, const Case& found, const protocol::Record& record) {
@@ -225,6 +239,7 @@ class RecoverCommand : public ClusterCommand {
       return fail("{}; and {}", found.unreadable->problem, planned.error().message);
     Recovery plan = CCR_TRY(planned);
     if (plan.kind == Recovery::Kind::kNotNeeded) {
+      CCR_TRY(outwait_vetting(cluster, found, plan.parent));
       const control::CopyReport* primary = found.evidence.find_copy(plan.parent.primary.id);
       if (primary != nullptr && primary->primary && primary->primary->ended) {
         say("{} needs no recovery, but {}", name, primary->primary->reason);
