@@ -35,6 +35,27 @@ Each workload of 6d9f655 was `protected` for 100.000% of each run. 0.4.0 has no 
 These runs do not say how much of the wait is for the disk, which now serves forty witnesses, and how much for cores. The same runs with `--witness-dir tmpfs` would.
 Nor do they say what hosts with a disk each pay.
 
+## Each by itself
+
+One matcher took 25,000 requests a second on four cores of a busy machine, with witnesses on disk (`bench/rack --guests 1 --memory 1GiB --resident 128MiB`). Each thread's CPU time was read over 10 s, with seeds 1, 2 and 3.
+
+| Threads | ms of CPU a second | µs a request |
+|---|---|---|
+| All five notaries, and the links to them | 27, 27, 27 | 1.1 |
+| The home witness, with its io_uring workers and its scrub | 59, 63, 58 | 2.4 |
+| The far witness, likewise | 77, 80, 79 | 3.1 |
+
+The notaries' share is ten notes and four beats a second, whatever the load. With two witnesses in sync no reply waits for them, so the latency above is the second witness's, but for that CPU.
+
+They cost time only in a swap. A temporary build timed 27 of those, with one etcd of three members and five notaries on one disk.
+
+| Part of a swap, ms | 10th percentile | Median | 90th |
+|---|--:|--:|--:|
+| etcd | 3.9 | 4.7 | 9.7 |
+| The notaries' round | 1.3 | 2.1 | 6.0 |
+
+A failover takes one swap after a kill, and two after a silence.
+
 ## Failovers
 
 Each run of `--guests 4` has three faults, and the host comes back after each. Cells give the pauses in order, in ms.
