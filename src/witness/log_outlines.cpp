@@ -1,5 +1,7 @@
 #include "witness/log_outlines.h"
 
+#include <atomic>
+
 #include "codec/delta.h"
 #include "witness/frame.h"
 
@@ -18,10 +20,23 @@ struct Head {
   uint32_t size;
 };
 
+std::atomic<uint64_t> all_claimed_bytes = 0;
+
 }  // namespace
+
+LogOutlines::~LogOutlines() {
+  drop_open();
+  forget_before(std::numeric_limits<SegmentNumber>::max());
+}
+
+void LogOutlines::drop_open() {
+  open_.reset();
+  all_claimed_bytes -= std::exchange(open_claim_, 0);
+}
 
 void LogOutlines::note_batch(const Batch& batch, SegmentNumber segment, uint64_t offset) {
   if (offset == kFirstBatchOffset) {
+    drop_open();
     open_.emplace();
     open_entry_bytes_ = 0;
   }
@@ -31,14 +46,14 @@ void LogOutlines::note_batch(const Batch& batch, SegmentNumber segment, uint64_t
   EntryPlace place{segment, offset + kFrameHeaderSize + head.size()};
   for (Serial serial = batch.first_serial(); const protocol::Entry& entry : batch.entries) {
     place.offset += std::exchange(place.size, size_of(entry));
-    if (!add({entry, place, serial++})) return open_.reset();
+    if (!add({entry, place, serial++})) return drop_open();
   }
+  const uint64_t added = open_->size() - std::exchange(open_claim_, open_->size());
+  if ((all_claimed_bytes += added) > kMostBytes) return drop_open();
   if (!batch.closes_segment) return;
   Blob outline = Blob::copy_of(*std::exchange(open_, std::nullopt));
   const std::scoped_lock lock(mutex_);
-  if (closed_bytes_ + outline.size() > kMostBytes) return;
-  closed_bytes_ += outline.size();
-  closed_.emplace(segment, std::move(outline));
+  if (closed_.emplace(segment, std::move(outline)).second) open_claim_ = 0;
 }
 
 bool LogOutlines::add(const PlacedEntry& placed) {
@@ -79,7 +94,7 @@ std::optional<std::vector<PlacedEntry>> LogOutlines::recall(SegmentNumber segmen
 void LogOutlines::forget_before(SegmentNumber segment) {
   const std::scoped_lock lock(mutex_);
   for (; !closed_.empty() && closed_.begin()->first < segment; closed_.erase(closed_.begin()))
-    closed_bytes_ -= closed_.begin()->second.size();
+    all_claimed_bytes -= closed_.begin()->second.size();
 }
 
 }  // namespace ccr::witness
