@@ -6,12 +6,18 @@
 #include <future>
 
 #include "base/wire.h"
+#include "codec/compress.h"
 #include "net/connection.h"
 #include "net/ramp.h"
 #include "net/socket.h"
 
 namespace ccr::net {
 namespace {
+
+// A host's report repeats a record for each copy, and shrinks to a tenth. No JSON text begins with this byte.
+constexpr uint8_t kCompressedJson = 0;
+constexpr size_t kLeastJsonToCompress = kKiB;
+constexpr Version kFirstWithCompressedJson = 5;
 
 constexpr size_t kLargeChunk = 256 * kKiB;
 constexpr Duration kRampStep = 250us;
@@ -157,10 +163,19 @@ Result<ByteView> BlockingLink::receive() { return state_->report(state_->receive
 Result<> BlockingLink::send_json(const nlohmann::json& value) {
   const std::string text = encode_json(value);
   if (text.size() > kMaxFrameSize) return fail("{} bytes of JSON do not fit in a frame", text.size());
-  return send({as_bytes(text)});
+  if (text.size() < kLeastJsonToCompress || version() < kFirstWithCompressedJson)
+    return send({as_bytes(text)});
+  Bytes frame{kCompressedJson};
+  codec::compress(as_bytes(text), frame);
+  return send({frame.size() < text.size() ? ByteView(frame) : as_bytes(text)});
 }
 
-Result<nlohmann::json> BlockingLink::receive_json() { return receive().and_then(decode_json); }
+Result<nlohmann::json> BlockingLink::receive_json() {
+  const ByteView frame = CCR_TRY(receive());
+  if (frame.empty() || frame.front() != kCompressedJson) return decode_json(frame);
+  Bytes text;
+  return codec::decompress(frame.subspan(1), kMaxFrameSize, text).and_then(decode_json);
+}
 
 Result<> BlockingLink::send_large(ByteView bytes) {
   Bytes header;

@@ -160,6 +160,16 @@ TEST_F(LinkTest, BlockingLinksCarryJsonAndBulk) {
   EXPECT_TRUE(sent.get());
 }
 
+TEST_F(LinkTest, LargeJsonGoesCompressed) {
+  auto ends = blocking_pair();
+  const nlohmann::json report(1000, {{"state", "protected"}});
+  ASSERT_TRUE(ends.first.send_json(report));
+  EXPECT_EQ(ends.second.receive_json().value(), report);
+  EXPECT_LT(ends.first.sent_bytes(), 2000);
+  ASSERT_TRUE(ends.first.send({Bytes{0, 0xff, 0xff, 0xff, 0x7f}}));
+  EXPECT_THAT(ends.second.receive_json().error().message, HasSubstr("over the limit"));
+}
+
 TEST_F(LinkTest, ABlockingDialKeepsAFrameThatCameWithTheAnswer) {
   auto dialed = std::async([&] { return BlockingLink::dial(security, reception.address(), {}, kPatience); });
   accept().send({as_bytes("with the answer")});
