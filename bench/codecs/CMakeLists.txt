@@ -4,7 +4,7 @@ ccr_library(ccr_codecs SOURCES ccr_method.cpp clients.cpp command.cpp comparison
 foreach(timed ZSTD_compress2 ZSTD_compressStream2)
   target_link_options(ccr_codecs INTERFACE -Wl,--wrap=${timed},--undefined=__wrap_${timed})
 endforeach()
-add_dependencies(ccr_codecs ccr-matcher ccr-writer ccr-writer-sqlite)
+add_dependencies(ccr_codecs ccr-matcher ccr-writer ccr-writer-sqlite ccr-writer-containers)
 
 ccr_program(ccr-bench-codec SOURCES known_methods.cpp main.cpp LINKS ccr_codecs PkgConfig::lz4)
 

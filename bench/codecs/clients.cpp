@@ -14,7 +14,8 @@ class WriterClient : public Client {
   std::vector<std::string> guest_command(const Path& programs) const override {
     const double epoch_bytes =
         static_cast<double>(scenario_.dirty_bytes_a_second) * to_seconds(scenario_.epoch);
-    return {programs / (scenario_.kind == "sqlite" ? "ccr-writer-sqlite" : "ccr-writer"),
+    const bool has_own_program = scenario_.kind == "sqlite" || scenario_.kind == "containers";
+    return {programs / (has_own_program ? "ccr-writer-" + scenario_.kind : "ccr-writer"),
             "--kind=" + scenario_.kind,
             "--rate=0",
             fmt::format("--request-size={:.0f}", epoch_bytes),
@@ -105,7 +106,7 @@ class MatcherClient : public Client {
 
 std::vector<std::string> all_kinds() {
   return {"matcher", "matcher-plain", "scatter", "rewrite", "records", "text",
-          "btree",   "churn",         "noise",   "mix",     "sqlite"};
+          "btree",   "churn",         "noise",   "mix",     "sqlite",  "containers"};
 }
 
 std::unique_ptr<Client> make_client(const Scenario& scenario) {

@@ -1,3 +1,3 @@
 ccr_library(ccr_codec SOURCES columns.cpp compress.cpp decoder.cpp diff.cpp encoder.cpp fields.cpp lines.cpp
-                              moves.cpp narrow.cpp pages.cpp patch.cpp quotes.cpp replies.cpp stream.cpp
+                              moves.cpp narrow.cpp pages.cpp patch.cpp pointers.cpp quotes.cpp replies.cpp stream.cpp
             LINKS ccr_base PkgConfig::zstd)

@@ -36,7 +36,8 @@ bool is_lines(const Record& record) { return record.kind == RawKind::kLines; }
 Packing choose_packing(Effort effort, Form form, size_t dense_count) {
   const bool are_few = dense_count <= kFewDensePages;
   const bool compresses = effort >= Effort::kThorough || (effort == Effort::kLight && are_few);
-  return {compresses, form != Form::kPaged && (compresses || !are_few)};
+  return {compresses, form != Form::kPaged && (compresses || !are_few),
+          form != Form::kPaged && effort >= Effort::kThorough};
 }
 
 // The streams of one encoded delta, before compression.
@@ -109,7 +110,8 @@ class Streams {
       return effort == Effort::kNone ? Search::kNothing : search;
     };
     const bool has_records = std::ranges::any_of(pages_, [](WholePage page) { return page.stride != 0; });
-    out.push_back(packing.may_use_fields && has_records ? kFlatDeltaVersion : version_);
+    const bool is_new = (packing.may_use_fields && has_records) || (packing.may_use_steps && !pages_.empty());
+    out.push_back(is_new ? kFlatDeltaVersion : version_);
     write_stream(places_, unless_stored(Search::kFrequencies), out);
     write_stream(steps_, unless_stored(Search::kFrequencies), out);
     write_stream(masks_, unless_stored(Search::kRepeats), out);
@@ -267,7 +269,7 @@ class Encoder::State {
   }
 
   void add_overwritten(PageNumber page, const uint8_t* contents) {
-    streams_.add_whole({contents, layout_.stride});
+    streams_.add_whole({contents, layout_.stride, layout_.novel_bytes == kPageSize});
     sweep_next_ = page + 1;
   }
 

@@ -5,6 +5,7 @@
 
 #include "codec/fields.h"
 #include "codec/narrow.h"
+#include "codec/pointers.h"
 #include "codec/stream.h"
 
 namespace ccr::codec {
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t kMaxBatchPages = 32;  // one zstd block, which stays in the cache
 constexpr double kAlike = 0.05;
 constexpr int kBatchesPerTrial = 32;
+constexpr size_t kStrideOfSteps = kStrideUnit;  // which no records have
 
 struct Batch {
   size_t stride;
@@ -71,11 +73,31 @@ void write_fields(ByteView records, size_t stride, Bytes& out) {
   write_stream(fields.letters, Search::kBytes, out);
 }
 
-ByteView gather(const Batch& batch, std::span<const WholePage> pages) {
+std::span<uint8_t> gather(const Batch& batch, std::span<const WholePage> pages) {
   uint8_t* const start = thread_scratch().records.data();
   uint8_t* end = start;
   for (const size_t page : batch.pages) end = std::copy_n(pages[page].contents, kPageSize, end);
   return {start, end};
+}
+
+double share_of(size_t part, size_t whole) { return static_cast<double>(part) / static_cast<double>(whole); }
+
+// Puts `other` in the place of what follows `start`, if it is smaller.
+bool replace_if_smaller(const Bytes& other, size_t start, Bytes& out) {
+  if (other.size() >= out.size() - start) return false;
+  out.resize(start);
+  append(out, other);
+  return true;
+}
+
+Result<ByteView> read_steps(Reader& reader, size_t size) {
+  Scratch& scratch = thread_scratch();
+  const ByteView steps = CCR_TRY(read_stream(reader, size, scratch.records));
+  if (steps.size() != size) return fail("a batch of pages is cut short");
+  const std::span pointers(scratch.records.data(), size);
+  if (steps.data() != pointers.data()) std::copy_n(steps.data(), size, pointers.data());
+  steps_to_pointers(pointers);
+  return pointers;
 }
 
 Result<ByteView> read_fields(Reader& reader, size_t size, size_t stride) {
@@ -90,6 +112,7 @@ Result<ByteView> read_fields(Reader& reader, size_t size, size_t stride) {
 }
 
 Result<ByteView> read_records(Reader& reader, size_t size, size_t stride) {
+  if (stride == kStrideOfSteps) return read_steps(reader, size);
   if (stride < kMinStride || stride > kMaxStride) return fail("pages claim records of {} bytes", stride);
   Scratch& scratch = thread_scratch();
   Narrowed<ByteView> parts;
@@ -122,16 +145,44 @@ Result<> read_batch(Reader& reader, const Batch& batch, std::span<uint8_t* const
 
 }  // namespace
 
+bool PageWriter::Trial::holds_for(double new_share) {
+  return std::abs(new_share - share) <= kAlike * new_share && --uses_left > 0;
+}
+
 void PageWriter::write(std::span<const WholePage> pages, Packing packing, Bytes& out) {
   if (pages.empty()) return;
+  if (!packing.may_use_steps || std::ranges::none_of(pages, has_pointers, &WholePage::contents))
+    return write_list(pages, false, packing, out);
+  const size_t start = out.size();
+  const auto share = [&] { return share_of(out.size() - start, pages.size() * kPageSize); };
+  write_list(pages, steps_won_, packing, out);
+  if (of_steps_.holds_for(share())) return;
+  Bytes other;
+  write_list(pages, !steps_won_, packing, other);
+  const bool is_close = std::abs(share_of(other.size(), out.size() - start) - 1) <= 2 * kAlike;
+  if (replace_if_smaller(other, start, out)) steps_won_ = !steps_won_;
+  of_steps_ = {share(), steps_won_ && is_close ? 0 : kBatchesPerTrial};
+}
+
+void PageWriter::write_list(std::span<const WholePage> pages, bool uses_steps, Packing packing, Bytes& out) {
   Bytes stride_units;
-  for (const WholePage& page : pages) stride_units.push_back(page.stride / kStrideUnit);
+  for (const WholePage& page : pages)
+    stride_units.push_back((uses_steps ? kStrideOfSteps : page.stride) / kStrideUnit);
   write_stream(stride_units, packing.compresses ? Search::kRepeats : Search::kNothing, out);
   for (const Batch& batch : make_batches(stride_units)) {
-    if (batch.stride != 0) {
+    const bool looks_random =
+        std::ranges::all_of(batch.pages, [&](size_t page) { return pages[page].looks_random; });
+    if (uses_steps) {
+      const std::span<uint8_t> bytes = gather(batch, pages);
+      pointers_to_steps(bytes);
+      write_stream(bytes, Search::kRepeats, out);
+    } else if (batch.stride != 0) {
       write_records(gather(batch, pages), batch.stride, packing, out);
-    } else if (packing.compresses) {
+    } else if (packing.compresses && (!looks_random || --random_batches_left_ <= 0)) {
+      const size_t start = out.size();
       write_stream(gather(batch, pages), Search::kRepeats, out);
+      if (looks_random)
+        random_batches_left_ = out.size() - start >= batch.size() ? static_cast<int>(batch.pages.size()) : 0;
     } else {
       begin_stored_stream(batch.size(), out);
       for (const size_t page : batch.pages) append(out, {pages[page].contents, kPageSize});
@@ -143,19 +194,12 @@ void PageWriter::write_records(ByteView records, size_t stride, Packing packing,
   if (!packing.may_use_fields) return write_columns(records, stride, out);
   const size_t start = out.size();
   write_fields(records, stride, out);
-  if (!packing.compresses) return;
-
-  const size_t size = out.size() - start;
-  const double share = static_cast<double>(size) / static_cast<double>(records.size());
-  if (stride == trial_.stride && std::abs(share - trial_.share) <= kAlike * share &&
-      --trial_.batches_left > 0)
-    return;
+  const double share = share_of(out.size() - start, records.size());
+  if (!packing.compresses || (stride == fields_stride_ && of_fields_.holds_for(share))) return;
   Bytes columns;
   write_columns(records, stride, columns);
-  trial_ = {stride, share, columns.size() >= size ? kBatchesPerTrial : 0};
-  if (columns.size() >= size) return;
-  out.resize(start);
-  append(out, columns);
+  fields_stride_ = stride;
+  of_fields_ = {share, replace_if_smaller(columns, start, out) ? 0 : kBatchesPerTrial};
 }
 
 Result<std::vector<const uint8_t*>> find_pages(Reader& reader, std::span<uint8_t* const> destinations) {

@@ -1,5 +1,6 @@
 // Compresses a list of whole pages, for deltas and for the blocks of an image. Pages with the same record
-// size are packed together, by field or by column. Any thread may call the functions.
+// size are packed together, by field or by column, unless all do better with their pointers as steps. Any
+// thread may call the functions.
 #pragma once
 
 #include "base/error.h"
@@ -10,29 +11,37 @@ namespace ccr::codec {
 struct WholePage {
   const uint8_t* contents;  // may change while it is read
   size_t stride;            // from find_layout
+  bool looks_random = false;
 };
 
 struct Packing {
   bool compresses = true;
   bool may_use_fields = false;  // which 0.4.0 cannot read
+  bool may_use_steps = false;   // nor these, which take a second try
 };
 
-// Fields are quick, and columns slow. Where either may be used it tries both, but only now and again while
-// fields win and the records look the same. It belongs to one thread at a time.
+// Where it has two ways it tries both, but only now and again while the winner's results stay alike. It
+// belongs to one thread at a time.
 class PageWriter {
  public:
   void write(std::span<const WholePage> pages, Packing packing, Bytes& out);
 
  private:
   struct Trial {
-    size_t stride = 0;
-    double share = 0;      // of the records' size, that their fields took
-    int batches_left = 0;  // until the next
+    double share = 0;   // of the pages' size, that the winner took
+    int uses_left = 0;  // until the next
+
+    bool holds_for(double new_share);
   };
 
+  void write_list(std::span<const WholePage> pages, bool uses_steps, Packing packing, Bytes& out);
   void write_records(ByteView records, size_t stride, Packing packing, Bytes& out);
 
-  Trial trial_;
+  Trial of_steps_;
+  bool steps_won_ = false;
+  Trial of_fields_;
+  size_t fields_stride_ = 0;
+  int random_batches_left_ = 0;  // that go as they are, one for each page that did not shrink
 };
 
 // There must be one destination for each page that was written. A failure may leave some of them filled.

@@ -3,6 +3,7 @@
 #include "codec/delta.h"
 #include "codec/fields.h"
 #include "codec/lines.h"
+#include "codec/pages.h"
 #include "codec/replies.h"
 #include "codec/stream.h"
 
@@ -82,6 +83,20 @@ void code_as_fields(ByteView input) {
   unpack_fields(simd, {input, input}, stride, page);
 }
 
+// First as the start of a page of steps, and then that page as one of pointers.
+void code_as_steps(ByteView input) {
+  Bytes steps(input.begin(), input.end()), list, page(kPageSize), again(kPageSize);
+  steps.resize(kPageSize);
+  write_stream(Bytes{1}, Search::kNothing, list);
+  write_stream(steps, Search::kNothing, list);
+  Reader reader(list);
+  CCR_CHECK(read_pages(reader, std::array{page.data()}));
+  list.clear();
+  PageWriter().write(std::array{WholePage{page.data(), 0}}, {.may_use_steps = true}, list);
+  reader = Reader(list);
+  CCR_CHECK(read_pages(reader, std::array{again.data()}) && again == page);
+}
+
 void fuzz(ByteView input) {
   static Encoder encoder;
   static Decoder decoder;
@@ -91,6 +106,7 @@ void fuzz(ByteView input) {
   compare_lines_with_patches(input);
   code_as_replies(input);
   code_as_fields(input);
+  code_as_steps(input);
   for (const Form form : {Form::kPaged, Form::kFlat}) {
     if (encoder.encode(input, kPageCount, Effort::kThorough, out, Checks::kSent, form))
       CCR_CHECK(decode_and_apply(out));
