@@ -26,6 +26,7 @@ struct Options {
   uint64_t resident = 256 * kMiB;
   uint64_t request_size = 0;
   uint64_t seed = 1;
+  bool awaits_client = false;
 };
 
 Options parse_options(int argc, char** argv) {
@@ -42,6 +43,7 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--request-size", options.request_size, "Bytes of pages to dirty for each request")
       ->transform(size);
   app.add_option("--seed", options.seed, "Draws the layout of the data, and its values");
+  app.add_flag("--await-client", options.awaits_client, "Dirty nothing until the first request");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
@@ -57,8 +59,8 @@ class Server {
             std::ranges::find(kinds(), options.kind, &Kind::name)->make(options.resident, options.seed)),
         pages_a_second_(static_cast<double>(options.rate) / kPageSize),
         pages_a_request_(static_cast<double>(options.request_size) / kPageSize),
-        last_tick_ns_(ccr_now_ns()) {
-    if (options.rate != 0) ccr_set_timer(kTickNs);
+        awaits_client_(options.awaits_client) {
+    if (!awaits_client_) start_writing();
   }
 
   void tick() {
@@ -71,6 +73,7 @@ class Server {
   }
 
   void receive(ccr_conn connection, std::string_view bytes) {
+    if (std::exchange(awaits_client_, false)) start_writing();
     Client& client = clients_[connection];
     for (const char byte : bytes) {
       if (byte == '\n') {
@@ -90,6 +93,11 @@ class Server {
     std::string line;
     uint64_t replies = 0;
   };
+
+  void start_writing() {
+    last_tick_ns_ = ccr_now_ns();
+    if (pages_a_second_ != 0) ccr_set_timer(kTickNs);
+  }
 
   // Returns the pages written, which may pass those wanted by one step.
   double write(double wanted) {
@@ -112,7 +120,8 @@ class Server {
   std::unique_ptr<Workload> workload_;
   double pages_a_second_;
   double pages_a_request_;
-  uint64_t last_tick_ns_;
+  bool awaits_client_;
+  uint64_t last_tick_ns_ = 0;
   double pages_owed_ = 0;
   double pages_written_ = 0;
   std::map<ccr_conn, Client> clients_;
