@@ -17,8 +17,8 @@ constexpr size_t kMaxRefusalsShown = 3;
 constexpr size_t kMaxHostsAsked = 4;
 constexpr Duration kAnswerTime = 300ms;
 constexpr uint64_t kSimilarStandbys = 4;
-constexpr Duration kTurnInterval = 200ms;
-constexpr Duration kTurnLimit = 2s;  // by then the primary may have a more urgent need
+constexpr Duration kTurnInterval = 200ms;  // at most
+constexpr Duration kTurnLimit = 2s;        // by then the primary may have a more urgent need
 
 // Hosts that this process could not reach lately. They go last, so that only one chooser waits for each.
 class SilentHosts {
@@ -90,7 +90,8 @@ Result<protocol::Member> offer_until_its_turn(const Ranking& ranking, const net:
   for (const Time limit = Clock::now() + kTurnLimit;;) {
     Result<protocol::Member> placed = offer(ranking, security, need, program, stop);
     if (placed || placed.error().code != EBUSY || Clock::now() >= limit) return placed;
-    sleep_unless_stopped(kTurnInterval, stop);
+    // Those that lost one standby host would all ask at the same moments, and leave the new one idle between.
+    sleep_unless_stopped(kTurnInterval / 2 + Duration(random_id() % (kTurnInterval / 2).count()), stop);
   }
 }
 
