@@ -170,9 +170,12 @@ struct Hello {
   uint64_t output_received = 0;
   uint64_t progress = 0;  // the highest that it has seen released (R8), and in which term
   Term progress_term = 0;
+  std::pair<GenerationId, uint64_t> rank{};  // of the gateway's record
   auto fields() {
     return std::tie(term, generation, input_begin, input_end, output_received, progress, progress_term);
   }
+  auto additions() { return std::tie(rank.first, rank.second); }
+  bool knows(const Record& record) const { return rank >= rank_of(record); }  // so it would ignore a Roster
 };
 
 struct Welcome {

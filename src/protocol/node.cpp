@@ -187,7 +187,7 @@ void Node::on_replica_message(PeerId from, Lane lane, const Message& message, Ti
   };
   std::visit(Overloaded{
                  [&](const Append& append) {
-                   if (admit(append.heartbeat)) replica_->on_append(append);
+                   if (admit(append.heartbeat)) replica_->on_append(append, now);
                  },
                  [&](const Heartbeat& heartbeat) {
                    if (admit(heartbeat)) replica_->on_heartbeat(lane, heartbeat);
@@ -236,6 +236,7 @@ void Node::on_hello(GatewayId from, const Hello& hello, Time now) {
     context_.network.connect(record().primary);
     context_.network.send(record().primary.id, Lane::kProbe, Unreachable{record().term, record().primary.id});
   }
+  if (hello.knows(record())) return;
   std::erase_if(rosters_sent_, [&](const auto& one) { return now - one.second >= kReachCheckInterval; });
   const bool is_news = rosters_sent_.try_emplace({from, record().version}, now).second;
   if (is_news || hello.term < record().term) context_.network.send(from, Lane::kGateway, Roster{record()});

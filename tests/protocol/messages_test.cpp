@@ -29,7 +29,7 @@ std::vector<Message> one_of_each(Random& random) {
           Refusal{number(), Refusal::Cause::kAhead, "why", Refusal::Damage::kLost},
           Ask{number()},
           Answer{number(), flag()},
-          Hello{number(), number(), number(), number(), number(), number(), number()},
+          Hello{number(), number(), number(), number(), number(), number(), number(), {number(), number()}},
           Welcome{number(), number()},
           Roster{record},
           Input{number(), number(), number(), Blob(random_bytes(random, 99))},

@@ -34,10 +34,10 @@ class LinkGauge {
   Duration round_trip() const { return quickest_ < kLease ? quickest_ : 0ns; }  // 0 until it is known
   Time sent() const { return sent_; }
   Time acknowledged() const { return acknowledged_; }
+  Time expected() const;  // when the next answer is overdue, by the usual round trip
 
  private:
   void on_punctual(Time now);
-  Time expected() const;  // when the next answer is overdue, by the usual round trip
 
   Time acknowledged_{};  // the latest stamps that came back
   Time echoed_{};

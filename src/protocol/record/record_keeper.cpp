@@ -129,7 +129,8 @@ void RecordKeeper::on_lookup(const Result<Lookup>& lookup, Time now) {
   if (deleted_) return;
   informed_at_ = std::max(informed_at_, asked_at);
   slow_answers_ = now - asked_at > kSlowAnswer ? std::min(slow_answers_ + 1, kMaxSlowAnswers) : 0;
-  wanted_ |= slow_answers_ > 0;
+  // It may be the link that is slow, and reads without a pause would keep that full.
+  if (slow_answers_ > 0) next_poll_ = is_slow() ? now + kLonelyLookupInterval : now;
   const bool may_predate_news = hearsay_ && asked_at <= heard_at_;
   if (may_predate_news && !record_.has_notaries()) return refresh();
   if (const std::string fault = judge(*lookup, now); !fault.empty()) {

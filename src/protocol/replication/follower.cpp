@@ -39,6 +39,8 @@ void Follower::on_ack(const Ack& ack, const Log& log, Time now) {
   if (starved) lateness.end(now);
   if (was_starved && !starved && gauge_.is_full(now)) fed_ = now;
   const Time sent = std::min(now, time_of(ack.stamp));
+  const bool is_duplicate = ack.stored == held_ && sent == gauge_.acknowledged();
+  if (starved && is_duplicate && next_ > held_ && now >= gauge_.expected()) undelivered_ = next_ - 1;
   gauge_.on_ack(sent, now);
   // A heartbeat that stood behind an entry is answered just while that entry is being written.
   arrears_.advance((starved || was_starved) && waits_for_link(log, now), now);

@@ -91,6 +91,7 @@ class Follower {
   bool has_slow_link() const { return arrears_.show_slow_link() || readiness_ == Readiness::kSlowLink; }
   bool has_short_link(Time now) const;  // by any recent sign
   bool waits_for_credit() const { return next_ == held_ + 1; }
+  bool waits_for_delivery() const { return starved_ && held_ < undelivered_; }
   bool takes_entries() const { return takes_entries_; }
   bool is_writing() const { return is_writing_; }  // by its last word
   uint64_t unsent_bytes(const Log& log) const;
@@ -123,7 +124,8 @@ class Follower {
   Index logged_ = 0;
   Index dropped_ = 0;
   bool has_failed_stopgap_ = false;
-  Index next_ = 0;  // to send; 0 until it has answered an Open
+  Index next_ = 0;         // to send; 0 until it has answered an Open
+  Index undelivered_ = 0;  // the last that was sent when it said that overdue entries had not come
   pacing::Allowance allowance_;
   LinkGauge gauge_;
   Arrears arrears_;

@@ -72,7 +72,7 @@ void Lag::tick(bool is_timely, Index held, double drain_rate, const Log& log, Ti
 
 // A queue that forms at a stroke looks like a stall, until the first late echo.
 void Lag::on_short_link() {
-  if (is_brief_ && !excess_bytes_) excess_bytes_ = 0;
+  if (!excess_bytes_) excess_bytes_ = 0;
 }
 
 void Lag::on_stored(uint64_t bytes) {

@@ -40,7 +40,8 @@ Time LagWatch::tick(bool may_step_aside, Time now) {
 void LagWatch::follow(Follower& follower, Time now) const {
   const bool is_rejoining = follower.is_lagging() && follower.barrier != 0 && !follower.proposed;
   const bool is_watched = (follower.recorded || is_rejoining) && follower.has_reconciled() &&
-                          !follower.waits_for_credit() && !follower.link_stays_short(now);
+                          !follower.waits_for_delivery() && !follower.waits_for_credit() &&
+                          !follower.link_stays_short(now);
   const Index others = is_watched ? held_by_others(follower) : 0;
   if (others <= follower.held()) return follower.lateness.cancel();
   follower.lateness.begin(log_.bytes_between(follower.held(), others), now);

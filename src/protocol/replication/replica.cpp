@@ -187,12 +187,17 @@ Result<> Replica::extend(const std::vector<Entry>& entries, const Mark& goal) {
 // A witness has each entry on its disk, and needs the body again only for a Relay.
 Result<Entry> Replica::keep(const Entry& entry) const {
   if (context_.self.role != Role::kWitness) return holding_->keep(entry, context_.environment);
-  const Record& record = context_.record();
-  const bool may_relay = record.has_notaries() && record.primary.host != context_.self.host;
-  return may_relay && holding_->log.bytes() < kMaxLogBytes + kMaxEntryBody ? entry : entry.without_body();
+  const bool may_relay = has_remote_primary() && holding_->log.bytes() < kMaxLogBytes + kMaxEntryBody;
+  return may_relay ? entry : entry.without_body();
 }
 
-void Replica::on_append(const Append& append) {
+// And one that lets replicas lag.
+bool Replica::has_remote_primary() const {
+  return context_.record().has_notaries() && context_.record().primary.host != context_.self.host;
+}
+
+void Replica::on_append(const Append& append, Time now) {
+  if (has_remote_primary()) duplicate_acks_.on_entry(now);
   if (reconciled_ && append.entry.follows(holding_->log.last())) {
     const Entry& entry = append.entry;
     Result<Entry> kept = keep(entry);
@@ -222,7 +227,8 @@ void Replica::apply_through(Index index, uint64_t most_bytes) {
 }
 
 Time Replica::tick(Readiness reach, Time now) {
-  const Time due = acknowledge(reach, now);
+  owes_data_ack_ |= duplicate_acks_.take(now) && reconciled_;
+  const Time due = std::min(acknowledge(reach, now), duplicate_acks_.due());
   if (keeps_stopgap_ && is_following(now) && !is_broken()) stopgap_.tick(*holding_, now);
   return std::min(due, watch_for_swap(now));
 }

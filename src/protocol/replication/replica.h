@@ -2,6 +2,7 @@
 // new primary (R5). A standby and a witness differ only in their Environment.
 #pragma once
 
+#include "protocol/liveness/duplicate_acks.h"
 #include "protocol/replication/primary.h"
 #include "protocol/timing.h"
 
@@ -29,7 +30,7 @@ class Replica {
   void on_heartbeat(Lane lane, const Heartbeat& heartbeat);
   void set_resting(bool is_resting) { is_resting_ = is_resting; }
   void on_open(const Open& open);
-  void on_append(const Append& append);
+  void on_append(const Append& append, Time now);
   void on_gateway(Time now) { wanted_until_ = now + 4 * kReopenAfter; }
   Time tick(Readiness reach, Time now);  // as from Suspicion::reach
   // Call it after each tick, once that tick's acknowledgements have been sent: no reply waits for this work.
@@ -71,6 +72,7 @@ class Replica {
   Time watch_for_swap(Time now);
   Result<Entry> keep(const Entry& entry) const;
   void note_doubled(Index index);
+  bool has_remote_primary() const;
   void note_released();
   void apply_through(Index index, uint64_t most_bytes);
   void refuse(Lane lane, Refusal::Cause cause, const std::string& reason,
@@ -91,6 +93,7 @@ class Replica {
   bool is_resting_ = false;
   bool owes_data_ack_ = false;
   bool owes_control_ack_ = false;
+  DuplicateAcks duplicate_acks_;
   Time answered_;
   Time lease_free_{};
   Time wanted_until_{};

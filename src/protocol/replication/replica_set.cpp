@@ -265,7 +265,9 @@ void ReplicaSet::advance_laggard(Follower& laggard, Time now) {
     laggard.lateness.on_stepped_aside();
     laggard.lag.lapse();
   }
-  if (laggard.has_short_link(now)) laggard.lag.on_short_link();
+  // Catching up from a long stall makes any link look short for a moment.
+  if (laggard.lag.is_brief() ? laggard.has_short_link(now) : laggard.has_slow_link())
+    laggard.lag.on_short_link();
   if (is_well) laggard.lag.on_seen_well(now);
   laggard.lag.tick(is_well && runs_steadily(laggard, now), laggard.held(), laggard.allowance().drain_rate(),
                    log_, now);

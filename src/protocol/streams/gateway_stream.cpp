@@ -202,10 +202,14 @@ void GatewayStream::on_output(const Output& output, Time now) {
   if (releases_input) others_progress_ = output.progress - output.input_released - output_received_;
 }
 
-void GatewayStream::on_served(Time now) {
-  served_ = lead_since_ = now;
-  if (!std::exchange(has_complained_, false)) return;
-  for (const Member& copy : bystanders()) network_.disconnect(copy.id);
+void GatewayStream::on_served(Time now) { served_ = lead_since_ = now; }
+
+// Behind a full link it may complain before each reply, and new handshakes would take the room of entries.
+void GatewayStream::leave_bystanders(Time now) {
+  if (now < next_complaint_ + kStrainFor || !std::exchange(has_complained_, false)) return;
+  for (const Member& copy : bystanders()) {
+    if (copy.id != standby_check_.target()) network_.disconnect(copy.id);
+  }
 }
 
 void GatewayStream::on_link_lost(PeerId peer, Lane lane, Loss loss) {
@@ -262,6 +266,7 @@ void GatewayStream::start_over(const std::string& reason, Time now) {
 }
 
 Time GatewayStream::tick(Time now) {
+  if (connected_) leave_bystanders(now);
   if (keeps_resting(now)) return sent_ + kRestInterval;
   if (input_.size() == 0 && connected_) waiting_since_ = served_ = now;
   seal_batch();
@@ -316,7 +321,7 @@ void GatewayStream::greet(const Member& copy) {
   network_.connect(copy);
   network_.send(copy.id, Lane::kGateway,
                 Hello{term, record_.generation, input_.begin(), input_.end(), output_received_, progress,
-                      progress_term_});
+                      progress_term_, rank_of(record_)});
 }
 
 // Greets the primary, and after a while the other copies too, one of which may have taken over.
@@ -356,7 +361,7 @@ void GatewayStream::complain(Time now) {
     has_complained_ = true;
     for (const Member& copy : bystanders()) greet(copy);
     report_silence(now);
-    next_complaint_ = now + kReopenAfter;
+    next_complaint_ = now + (now - served_ < kStuckAfter ? kReopenAfter : kComplainAfter);
   }
   inquire(now);
   veto(now);

@@ -102,6 +102,7 @@ class GatewayStream {
   void search(Time now);
   void follow_lead(Time now);
   void complain(Time now);
+  void leave_bystanders(Time now);
   void veto(Time now);
   void report_silence(Time now);
   void inquire(Time now);

@@ -90,7 +90,7 @@ uint64_t Gateways::output_end(GatewayId id) const {
 }
 
 void Gateways::on_hello(GatewayId id, const Hello& hello, Time now) {
-  context_.network.send(id, Lane::kGateway, Roster{context_.record()});
+  if (!hello.knows(context_.record())) context_.network.send(id, Lane::kGateway, Roster{context_.record()});
   if (hello.generation != context_.record().generation) return;
   if (streams_.is_retired(id)) return refuse(id, kSilentTooLong);
   const auto [place, is_new] = gateways_.try_emplace(id);
