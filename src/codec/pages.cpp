@@ -151,17 +151,14 @@ bool PageWriter::Trial::holds_for(double new_share) {
 
 void PageWriter::write(std::span<const WholePage> pages, Packing packing, Bytes& out) {
   if (pages.empty()) return;
-  if (!packing.may_use_steps || std::ranges::none_of(pages, has_pointers, &WholePage::contents))
-    return write_list(pages, false, packing, out);
   const size_t start = out.size();
-  const auto share = [&] { return share_of(out.size() - start, pages.size() * kPageSize); };
-  write_list(pages, steps_won_, packing, out);
-  if (of_steps_.holds_for(share())) return;
-  Bytes other;
-  write_list(pages, !steps_won_, packing, other);
-  const bool is_close = std::abs(share_of(other.size(), out.size() - start) - 1) <= 2 * kAlike;
-  if (replace_if_smaller(other, start, out)) steps_won_ = !steps_won_;
-  of_steps_ = {share(), steps_won_ && is_close ? 0 : kBatchesPerTrial};
+  write_list(pages, false, packing, out);
+  if (!packing.may_use_steps || std::ranges::none_of(pages, has_pointers, &WholePage::contents)) return;
+  const double share = share_of(out.size() - start, pages.size() * kPageSize);
+  if (against_steps_.holds_for(share)) return;
+  Bytes steps;
+  write_list(pages, true, packing, steps);
+  against_steps_ = {share, replace_if_smaller(steps, start, out) ? 0 : kBatchesPerTrial};
 }
 
 void PageWriter::write_list(std::span<const WholePage> pages, bool uses_steps, Packing packing, Bytes& out) {
@@ -195,11 +192,11 @@ void PageWriter::write_records(ByteView records, size_t stride, Packing packing,
   const size_t start = out.size();
   write_fields(records, stride, out);
   const double share = share_of(out.size() - start, records.size());
-  if (!packing.compresses || (stride == fields_stride_ && of_fields_.holds_for(share))) return;
+  if (!packing.compresses || (stride == fields_stride_ && against_columns_.holds_for(share))) return;
   Bytes columns;
   write_columns(records, stride, columns);
   fields_stride_ = stride;
-  of_fields_ = {share, replace_if_smaller(columns, start, out) ? 0 : kBatchesPerTrial};
+  against_columns_ = {share, replace_if_smaller(columns, start, out) ? 0 : kBatchesPerTrial};
 }
 
 Result<std::vector<const uint8_t*>> find_pages(Reader& reader, std::span<uint8_t* const> destinations) {

@@ -20,15 +20,15 @@ struct Packing {
   bool may_use_steps = false;   // nor these, which take a second try
 };
 
-// Where it has two ways it tries both, but only now and again while the winner's results stay alike. It
-// belongs to one thread at a time.
+// Where it has two ways it tries both, but only now and again while the first wins and its results stay
+// alike. It belongs to one thread at a time.
 class PageWriter {
  public:
   void write(std::span<const WholePage> pages, Packing packing, Bytes& out);
 
  private:
   struct Trial {
-    double share = 0;   // of the pages' size, that the winner took
+    double share = 0;   // of the pages' size, that the first way took
     int uses_left = 0;  // until the next
 
     bool holds_for(double new_share);
@@ -37,9 +37,8 @@ class PageWriter {
   void write_list(std::span<const WholePage> pages, bool uses_steps, Packing packing, Bytes& out);
   void write_records(ByteView records, size_t stride, Packing packing, Bytes& out);
 
-  Trial of_steps_;
-  bool steps_won_ = false;
-  Trial of_fields_;
+  Trial against_steps_;
+  Trial against_columns_;
   size_t fields_stride_ = 0;
   int random_batches_left_ = 0;  // that go as they are, one for each page that did not shrink
 };
