@@ -19,13 +19,11 @@ int count_duplicates(int entries, Duration pause) {
   return count;
 }
 
-TEST(DuplicateAcks, ASteadyStreamNeedsHardlyAnyAtAnyRate) {
-  for (const Duration pause : {0ms, 3ms, 15ms, 24ms, 200ms}) EXPECT_LE(count_duplicates(1, pause), 1);
+TEST(DuplicateAcks, ASteadyStreamNeedsNoneAtAnyRate) {
+  for (const Duration pause : {0ms, 3ms, 15ms, 24ms, 200ms}) EXPECT_EQ(count_duplicates(1, pause), 0);
 }
 
-TEST(DuplicateAcks, AnUnevenOneGetsOneForEightEntries) { EXPECT_EQ(count_duplicates(8, 20ms), 100); }
-
-TEST(DuplicateAcks, OneThatStopsGetsThree) { EXPECT_EQ(count_duplicates(1000, 1s), 100 * 3); }
+TEST(DuplicateAcks, OneThatStopsGetsAFew) { EXPECT_EQ(count_duplicates(1000, 1s), 100 * 4); }
 
 }  // namespace
 }  // namespace ccr::protocol

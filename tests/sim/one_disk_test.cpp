@@ -117,7 +117,9 @@ TEST_P(OneDisk, ASuccessorThatFindsNoHostForAWitnessUsesItsOwnDisk) {
   lose_primary_where_no_host_takes_a_witness();
   cluster.start(witness->machine);
   ASSERT_NO_FATAL_FAILURE(expect_service());
-  EXPECT_NE(witness_on(standby), 0);
+  // A stand-in whose fill began later may end first.
+  EXPECT_EQ(count_events("resyncing a new witness " + standby->machine.name()), 1);
+  EXPECT_TRUE(cluster.run_until([&] { return witness_on(standby) != 0; }, 1s));
 }
 
 TEST_P(OneDisk, AStallBetweenAnEventAndItsTickIsNotHeldAgainstIt) {

@@ -12,12 +12,11 @@ class DuplicateAcks {
  public:
   void on_entry(Time now);
   bool take(Time now);  // one, if it is due
-  Time due() const;
+  Time due() const { return due_; }
 
  private:
-  Time last_entry_{};
-  Duration usual_gap_{};
-  int savings_ = 0;  // in entries
+  Time arrived_{};
+  Duration usual_gap_ = 2 * kHeartbeatInterval;
   Time due_ = Time::max();
 };
 

@@ -27,6 +27,7 @@ class LinkGauge {
 
   // These buy no patience. They only slow the flow, or show in the status.
   bool has_queue(Time now) const { return now < queued_until_; }  // perhaps one that the lease survives
+  bool is_jammed() const { return is_late_; }
   bool is_full(Time now) const { return is_strained() || has_queue(now); }
   bool has_stopped(Time now) const { return is_strained() || now - kUsualDelay >= expected(); }
   uint64_t window_bytes(bool lease_lapsed, Time now) const;  // the most that should be unacknowledged

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kShortFor = 1s;  // a link, after its credit has held an entry back
 constexpr Duration kLongestBurst = 500ms;
+// None can renew the lease until the queue has drained, and each puts that off.
+constexpr Duration kJammedHeartbeatInterval = 3 * kHeartbeatInterval;
 
 }  // namespace
 
@@ -193,8 +195,11 @@ bool Follower::has_caught_up(const Log& log) const {
 
 // One that is given up could still take over, for as long as it is in sync.
 void Follower::send_heartbeat(const Heartbeat& heartbeat, Time now) {
-  if (!broken_ || awaited()) network_->send(member_.id, Lane::kControl, heartbeat);
   beaten_ = now;
+  if (awaited() && gauge_.is_jammed() && is_lease_overdue(now) &&
+      now - gauge_.sent() < kJammedHeartbeatInterval)
+    return;
+  if (!broken_ || awaited()) network_->send(member_.id, Lane::kControl, heartbeat);
   gauge_.on_sent(now);
 }
 
