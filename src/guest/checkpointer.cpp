@@ -109,9 +109,11 @@ void Checkpointer::set_corked(bool is_wanted) {
 
 void Checkpointer::wait_for_room() {
   ChunkRing& ring = shared().chunks;
-  const auto has_room = [&] {
-    return ChunkRing::fits(ring.written.load() - ring.read.load(), ChunkRing::kMaxRecord);
-  };
+  // A guest gets a ring ahead of a host that is late to pause it, and replies then wait behind all that.
+  // Without their old contents, that would be twice as many pages.
+  const bool is_in_sweep = !delta_.has_room() && shared().control.sweeps.load() == codec::Sweeps::kWhole;
+  const size_t wanted = ChunkRing::kMaxRecord + (is_in_sweep ? ChunkRing::kCapacity * 5 / 8 : 0);
+  const auto has_room = [&] { return ChunkRing::fits(ring.written.load() - ring.read.load(), wanted); };
   while (!has_room()) {
     set_corked(false);
     wake_host(channel::kForRecords);
