@@ -55,7 +55,7 @@ A guest cannot decide this alone: a shifted array changes all over too. The firs
 A sweep's merge leaves nearly every page out, but read them all, to find the few patches and replies between them. The log's writer now keeps those in memory, about 100 bytes for an entry. A page that is needed after all is read by itself.
 Merges fell from 19% of the quiet machine to 2.6%. Fewer bytes explain part of that: with two guests on the busy one, whose bytes fell by only a quarter, they went from 13% to 3%.
 
-An index in each segment would survive a restart, but is a new stored format, and would save only the first merge.
+All of a host's witnesses share 64 MiB for these. An index in each segment would survive a restart, but is a new stored format, and would save only the first merge.
 
 ## The other cases
 
@@ -102,17 +102,39 @@ A longer search does not get there either. This was built as a fourth effort, an
 
 ## Real heaps
 
-Five ordinary processes each did 25 steps of 2,000 or 3,000 operations, and their memory's changes went through the codec. They were not guests, so they had their own allocators. Cells are bytes for a changed page.
+Fields did nothing for ordinary programs. Their whole pages are new objects, which are mostly pointers. The strides that are guessed for them vary, and so split an entry into many small batches.
 
-| | As 0.4.0 | Now | Of that, whole pages | Those with pointers as steps | With each record less the one before |
-|---|--:|--:|--:|--:|--:|
-| Redis, SET | 96 | 96 | 69 | 45 | 58 |
-| Redis, ZADD | 90 | 90 | 42 | 40 | 40 |
-| Python, a dict of tuples | 412 | 408 | 313 | 301 | 248 |
-| SQLite in Python | 424 | 424 | 104 | 99 | 102 |
-| Perl, an array of hashes | 774 | 764 | 746 | 254 | 424 |
+`experiments/real_heaps/record-heap KIND | experiment-real-heaps` sends a process's changes through the codec, in twelve steps of 2,000 operations. These are not guests, so they have their own allocators. Cells are bytes for a changed page.
 
-Fields do nothing for these, and in another recording Redis took 0.15% more than before. Their bytes are pointers, in pages whose guessed strides vary and so split into many small batches.
+| | As 0.4.0 | Pointers as steps, which ships | A word model |
+|---|--:|--:|--:|
+| `perl`, an array of hashes | 627 | 269 | 155 |
+| `redis-set` | 170 | 112 | 90 |
+| `python-dict` | 189 | 129 | 108 |
+| `redis-hset` | 84 | 58 | 53 |
+| `python-heap` | 342 | 264 | 203 |
+| `node`, a map of objects | 388 | 311 | 275 |
+| `redis-zadd` | 113 | 97 | 83 |
+| `bash`, a table of strings | 191 | 191 | 176 |
 
-The fourth column puts all of an entry's whole pages through zstd at once. Before that, each word between 2²² and 2⁴⁷ has its low 18 bits replaced by the step from the last word with the same high bits.
-That would save Perl two thirds and Redis a quarter, for a second pass of zstd. It is the next thing to build. The last three columns guess each page's stride afresh, which by itself saves Python a sixth.
+Both coders were tuned on recordings of these eight. `bench/codec --kind containers`, a real guest that neither had seen, went from 1.08 to 0.94 MB/s, and SQLite from 15.5 to 15.4. The matcher and the synthetic guests gain nothing.
+**So half is met only for Perl.**
+
+| Whole pages, as a share of their old size: the mean of sixteen recordings | |
+|---|--:|
+| All of an entry's in one batch, with no strides | 0.79 |
+| And the low 18 bits of a pointer as a step from the last with the same high bits | 0.70 |
+| **The low 12** | **0.67** |
+| The last one with the same high bits that followed a like word; the step less the last step | 0.68 to 0.69 |
+| Small counters as steps too | 0.67 |
+| zstd 3; zstd 6, at three times the CPU | 0.66; 0.63 |
+| The word model | 0.51 |
+
+I had expected contexts to help. But an allocator's pools are pages, and one context for each page already finds them.
+
+The word model is an arithmetic coder that guesses each word from the same field of earlier objects. It takes 30 to 50 µs for a whole page, where zstd takes 10 and decodes in 3. Its decoder would be as slow as its encoder,
+on the standby that twenty guests share and in every restore. A core would give out about 10 MB/s, so it could pay only on a far shorter link than a share of 156. It stays in `experiments/`.
+
+The encoder tries steps beside the ordinary way, which up to doubles its time on such pages, and so only with thorough effort. Keeping to steps while they seemed to go on winning cost `bash` 2% more than 0.4.0, so the ordinary way is never skipped.
+
+Noise is no longer given to zstd each time. After a batch that looks random and does not shrink, the next ones that look so go as they are, up to 32 of them.

@@ -142,3 +142,38 @@ A guest that dirties 33 MB/s had its standby's link cut to 3 MB/s, and in anothe
 
 So a short link alone makes no laggard, and a laggard does throttle the guest. But the guest first gets about 50 MB further ahead after the replica has returned, and the link then has no room for that debt.
 A stall of under a second so cost a whole resync. The state was `unprotected` throughout, and every reply was right.
+The throttle for laggards waited a second unless the spell was brief. It now starts as soon as the link shows itself slow.
+
+## A collapse is no cut
+
+A replica steps aside after 10 ms. Behind 3 Mbit/s one entry takes 13 to 85, and the primary's question stands behind the entries. So a replica stepped aside, the guest ran 600 to 750 KB ahead before the first late echo, and it lagged for seconds.
+No throttle can mend that afterwards: to be back in 500 ms, the guest would have to stop as the replica steps aside, and that is the pause which stepping aside is there to spare.
+
+But the way back is still clear, and a frozen or cut-off host cannot use it. So a replica whose steady stream stops repeats its acknowledgement unasked.
+
+| Rule | Runs in which a replica lagged for over 500 ms |
+|---|---|
+| Twelve, 4 ms apart. Each restarts the primary's wait | 1 of 3. The first entry took longer than all twelve |
+| Sixteen, spread over 230 ms | 1 of 6. I had counted on each to raise the threshold, but the allowance for bytes hides such short waits |
+| Three. Entries that are overdue when one comes are not late until they have arrived | 2 of 12, and 2 of 8 with six guests on the link |
+| The same, without a budget of one for eight entries, which uneven traffic used up | 1 of 12, which was the idle neighbour, and 0 of 8 |
+
+The runs are of `short-alone-standby`, `short-alone-witness` and `short-beside-idle-standby`, three or four at once on four cores of a machine at a load of about 140.
+An idle neighbour has no stream that could stop, so it may still step aside. The price is that a cut of only the way to a replica holds replies for 500 ms, as in 0.4.0.
+
+## What fills a link of 2 Mbit/s
+
+Six guests share one in `short-shared-2mbit-5ms`. Their replies had all but stopped. I counted the packets that left the narrow host, in kB/s of 250, in one run each.
+
+| | Before | After |
+|---|--:|--:|
+| Answers to `ccr status`, seven times a second | 123 | 18 |
+| To gateways: records, path tests, keepalives and TCP's acknowledgements | 49 | 22 |
+| Heartbeats, pulses and their answers | 59 | 69 |
+| **Entries** | **10** | **130** |
+
+- A host's report has a record for each copy. Large answers are now compressed.
+- A copy repeated its record to each waiting gateway every second. A hello now says which record the gateway has.
+- A waiting gateway greeted three replicas ten times a second, and dialled them anew after each reply. After a second it now greets them three times a second, and it keeps the links for 2 s.
+
+Two more changes came after that count. A copy whose reads of etcd are slow read again without a pause, which took up to 60 kB/s of the way in. And heartbeats go a third as often while the lease has lapsed behind a queue.

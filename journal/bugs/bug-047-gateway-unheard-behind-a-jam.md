@@ -8,5 +8,4 @@
 - **Test:** `SlowLink.ABusyGatewayWhoseInputIsDelayedKeepsItsTurn`. Without the fix the late gateway waits behind 1,000 requests, and with it behind 15.
   The rest is expected to fail in `tests/open_bugs/bug_047_unheard_on_a_shared_link.py`, which showed it in 4 runs of 6 on a busy machine.
 - **Cost:** in that state the other gateways have only about two epochs in flight.
-- **With notaries it is worse.** In both scenarios of 2 Mbit/s, on a busy machine, connections heard nothing for the whole 8 s. Hardly any of the link went to entries: `ccr status` and the links to gateways took most.
-  A replica repeats its record, which has grown, to a waiting gateway every second. Doing so every 10 s gave 6.5 and 8.7 s, one run each, so that is not the whole cause.
+- **With notaries it got worse:** in both scenarios of 2 Mbit/s, connections heard nothing for up to the whole 8 s, since [ccr's own talk](../link-sharing.md#what-fills-a-link-of-2-mbits) left entries a twenty-fifth of the link. They now get about half.

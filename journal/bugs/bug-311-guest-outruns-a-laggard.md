@@ -6,5 +6,5 @@
   It could, since input was fed to it in turns only while an awaited replica was behind a short link.
 - **Fix:** it is fed in turns for such a laggard too. In the one run since in which the standby stepped aside, its backlog fell steadily from 749 to 97 KB in 5 s.
 - **Tried:** awaiting the replica again once a late echo has shown the queue. Its backlog then shrank, but clients heard nothing for 7.2 s.
-- **Test:** the judge's "a short link throttles". The simulator's guest does not show it.
-- **Left:** the replica lags until its backlog has crossed. The judge's "replicas are kept" allows 500 ms, so those scenarios still fail whenever one steps aside.
+- **Test:** `CollapsedLink.ABacklogOfInputDoesNotOutrunOneThatHasSteppedAside`, and the judge's "a short link throttles".
+- **Left:** such a replica lags until its backlog has crossed. It now [seldom steps aside](../link-sharing.md#a-collapse-is-no-cut) in the first place.
