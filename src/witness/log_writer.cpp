@@ -1,5 +1,7 @@
 #include "witness/log_writer.h"
 
+#include "base/heap.h"
+
 namespace ccr::witness {
 namespace {
 
@@ -160,6 +162,7 @@ void LogWriter::wake_thread(Lock lock) {
 
 // After an error or a stop it stays the thread's turn for ever, so nothing more is written.
 Result<> LogWriter::run() {
+  pool_this_threads_buffers();  // a burst's batches outgrow the frame
   const std::unique_ptr<AsyncWriter> async = open_async_(background_.wake_fd());
   std::unique_lock lock(mutex_);
   async_ = async.get();
