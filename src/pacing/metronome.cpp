@@ -10,18 +10,21 @@ namespace ccr::pacing {
 namespace {
 
 constexpr Duration kSampleInterval = 20ms;
-constexpr double kWaitingPart = 0.10;  // of its time, that the thread may spend waiting for a core
+constexpr double kWaitingPart = 0.20;  // of its time, that the thread may spend waiting for a core
 // Some machines are slow to wake a thread even with most cores free. Fewer epochs would gain little there.
 constexpr double kWaitingPartIfFree = 0.35;
 constexpr double kFreeBelow = 0.5;
 constexpr double kBusyAbove = 0.65;
 // The p99 follows the longest ticks, so near that aim the tick hardly moves. It moves quickly only when two
 // samples in a row are far off, as when a spike begins or ends.
-constexpr double kFarOver = 2.5;
+constexpr double kFarOver = 2;
 constexpr double kFarUnder = 0.3;
 constexpr double kQuickRise = 1.15;
 constexpr double kQuickFall = 0.95;
 constexpr double kGain = 0.02;
+// A surge may be over before the tick has risen at that pace. One that is this long already shows that cores
+// were short before it, so one sample is evidence enough.
+constexpr Duration kDoublesFrom = 2ms;
 
 // Epochs that follow each other much sooner than replicas can answer multiply the packets, and gain little.
 constexpr int kEpochsPerHold = 3;
@@ -68,7 +71,8 @@ void Metronome::sample(Duration waited_for_cpu, double core_use, Time now) {
   std::erase_if(gateways_, [&](const auto& one) { return now - one.second.last_batch > kForgetAfter; });
 
   const double excess = to_seconds(waited) / to_seconds(elapsed) / waiting_aim(core_use);
-  const double step = step_for(excess, std::exchange(last_excess_, excess));
+  double step = step_for(excess, std::exchange(last_excess_, excess));
+  if (std::exchange(has_surged_, false) && excess > 1 && ideal_ >= kDoublesFrom) step = 2;
   if (const Duration hold = std::exchange(quickest_hold_, Duration::max()); hold != Duration::max()) {
     const Duration spacing = std::min(hold / kEpochsPerHold, kWidestSpacing);
     if (std::chrono::abs(spacing - spacing_) > spacing_ / 4) spacing_ = spacing;

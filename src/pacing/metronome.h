@@ -27,6 +27,8 @@ class Metronome {
   // An epoch's replies were held for that long.
   void on_release(Duration held) { quickest_hold_ = std::min(quickest_hold_, held); }
 
+  void on_surge() { has_surged_ = true; }  // while it lasts
+
   bool wants_sample(Time now) const { return last_batch_ >= next_sample_ && now >= next_sample_; }
   // `waited_for_cpu` is this thread's total, and `core_use` the busy part of the machine since the last
   // sample.
@@ -58,6 +60,7 @@ class Metronome {
   Time next_sample_{};
   Duration waited_{};
   double last_excess_ = 1;
+  bool has_surged_ = false;                   // since the last sample
   Duration quickest_hold_ = Duration::max();  // since the last sample
 };
 
