@@ -11,6 +11,7 @@ class SurgeMeter {
  public:
   bool add(size_t bytes, Time now);  // true if that has moved the end
   Time end() const { return end_; }
+  double usual_rate() const { return usual_rate_; }
 
  private:
   double quick_rate_ = 0;  // bytes a second, as of `counted_`
