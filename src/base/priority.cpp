@@ -48,6 +48,18 @@ void lower_priority() {
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);  // a refusal only costs time
 }
 
+Boost::Boost(int thread)
+    : thread_(thread),
+      is_usual_((::sched_getscheduler(thread) & ~SCHED_RESET_ON_FORK) == SCHED_OTHER &&
+                ::getpriority(PRIO_PROCESS, thread) == 0) {}
+
+void Boost::set(int steps) {
+  if (!is_usual_ || std::exchange(steps_, steps) == steps) return;
+  Attributes attributes{
+      .policy = SCHED_OTHER, .flags = SCHED_FLAG_RESET_ON_FORK, .niceness = -steps, .slice_ns = 0};
+  ::syscall(SYS_sched_setattr, thread_, &attributes, 0);
+}
+
 CpuWait::CpuWait(int thread)
     : statistics_(::open(
           thread == 0 ? "/proc/thread-self/schedstat" : fmt::format("/proc/{}/schedstat", thread).c_str(),

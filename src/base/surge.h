@@ -13,6 +13,7 @@ namespace ccr {
 inline std::atomic<Time> surge_end{};
 
 inline bool is_surge(Time now) { return now < surge_end.load(std::memory_order_relaxed); }
+inline bool is_surge_or_its_drain(Time now) { return is_surge(now - 200ms); }
 inline void note_surge_until(Time until) { surge_end.store(until, std::memory_order_relaxed); }
 
 }  // namespace ccr

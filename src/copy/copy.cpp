@@ -150,7 +150,7 @@ std::optional<std::string> Copy::run() {
     stalls_.on_turn(spec_.name, was_due, loop_.woke_at(), Clock::now());
     if (node_ && discarded_.empty() && !node_->discarded().empty()) consider_closing(node_->discarded());
     if (leaving_ || !discarded_.empty()) return std::nullopt;
-    return {{due, polling_wish()}};
+    return {{due, polling_wish(), driver_ ? driver_->boost(loop_.woke_at()) : 0}};
   });
   return discarded_.empty() ? std::nullopt : std::optional(discarded_);
 }

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "base/surge.h"
 #include "channel/window_opening.h"
 #include "copy/crash_report.h"
 #include "copy/failed_start.h"
@@ -13,6 +14,15 @@ namespace {
 constexpr Duration kChunkSlice = 500us;  // then acknowledgements and heartbeats get their turn
 constexpr Duration kLogInterval = 5ms;   // a guest that floods its log is slowed, and its host is not
 constexpr size_t kUndonePagesPerEntry = 32;
+constexpr double kCoresShortAbove = 0.5;  // as measured before the surge
+
+// The age of the oldest reply whose epoch the standby lacks.
+Duration standbys_lag(protocol::Primary& primary, const auto& held_since, Time now) {
+  const protocol::Follower* standby = primary.replicas().followers().recorded(protocol::Role::kStandby);
+  if (standby == nullptr) return 0ns;
+  const auto lacked = std::ranges::upper_bound(held_since, std::pair(standby->held(), Time::max()));
+  return lacked == held_since.end() ? 0ns : now - lacked->second;
+}
 
 }  // namespace
 
@@ -54,6 +64,12 @@ Result<bool> GuestDriver::started() {
   return guest_->ready();
 }
 
+bool GuestDriver::push(const Event& event) {
+  const bool had_room = guest_->push(event);
+  events_fed_ += had_room ? 1 : 0;
+  return had_room;
+}
+
 void GuestDriver::take_piece(const OpenEpoch::Piece& piece, codec::Effort effort, protocol::Primary& primary,
                              Time now) {
   const channel::Chunk& chunk = piece.chunk;
@@ -65,6 +81,8 @@ void GuestDriver::take_piece(const OpenEpoch::Piece& piece, codec::Effort effort
       primary.on_chunk({chunk.delta, chunk.output, chunk.ends_epoch, chunk.events_consumed, effort},
                        digest && !piece.is_merged);
   rework_.on_entry(index, chunk.ends_epoch);
+  urgency_.on_consumed(chunk.events_consumed);
+  standing_queue_.on_chunk(piece.raw_bytes + chunk.output.size(), now);
   throttle_.on_chunk(
       {piece.raw_bytes, primary.log().bytes_between(index - 1, index), piece.encoding_time,
        chunk.ends_epoch ? std::optional(chunk.dirty_pages) : std::nullopt, chunk.output.size()},
@@ -86,7 +104,8 @@ void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
   rework_.on_look(epoch_.has_work() || guest_->counters().in_callback, now);
   const codec::Checks checks = primary.dispute().is_open() ? codec::Checks::kLeftOut : codec::Checks::kSent;
   while (!garbled_ && (primary.has_room() || primary.stopping())) {
-    const codec::Effort effort = throttle_.effort(now);
+    codec::Effort effort = throttle_.effort(now);
+    if (standing_queue_.calls_for_compression(now)) effort = std::max(effort, codec::Effort::kLight);
     // A fixed epoch outgrows the log of lines.
     const bool is_flat = throttle_.logs_lines(now) && !pacer_.is_fixed();
     codec::Form form = codec::Form::kPaged;
@@ -129,10 +148,12 @@ Time GuestDriver::settle(protocol::Primary& primary, Time now) {
   guest_->set_unix_offset(services_.clock->offset());
   set_pacing(pacing);
   guest_->flush();
+  follow_surge(primary, now);
   for (; !held_since_.empty() && held_since_.front().first <= primary.released(); held_since_.pop_front()) {
     const Duration held = now - held_since_.front().second;
     holds_.add(held, now);
     metronome_.on_release(held);
+    if (!pacing.fixed) standing_queue_.on_release(held - standbys_lag(primary, held_since_, now), now);
   }
   rework_.on_released(primary.released(), now);
   dirty_rate_.sample(counters.dirty_bytes, now);
@@ -146,6 +167,19 @@ Time GuestDriver::settle(protocol::Primary& primary, Time now) {
   }
   if (primary.has_room() && epoch_.has_work()) return now;
   return guest_->arm(primary.has_room()) ? batch_due.value_or(Time::max()) : now;
+}
+
+int GuestDriver::boost(Time now) const { return is_surge_or_its_drain(now) ? urgency_.boost(now) : 0; }
+
+// A replica that is late in a surge on short cores most likely waits for one. Neither to set it aside nor to
+// stop the guest for it would bring a reply sooner.
+void GuestDriver::follow_surge(protocol::Primary& primary, Time now) {
+  urgency_.on_fed(events_fed_, now);
+  if (!crashed_) guests_boost_.set(boost(now));
+  if (is_surge(now)) metronome_.on_surge();
+  const bool is_crowded = is_surge_or_its_drain(now) && !metronome_.affords_polling() &&
+                          services_.pollers.core_use() > kCoresShortAbove;
+  for (protocol::Follower& follower : primary.replicas().followers()) follower.excuse_delays(is_crowded);
 }
 
 void GuestDriver::set_pacing(const channel::Pacing& pacing) {

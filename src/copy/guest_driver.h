@@ -13,7 +13,9 @@
 #include "image/digest.h"
 #include "pacing/metronome.h"
 #include "pacing/pacer.h"
+#include "pacing/standing_queue.h"
 #include "pacing/throttle.h"
+#include "pacing/urgency.h"
 #include "protocol/replication/primary.h"
 
 namespace ccr::copy {
@@ -24,7 +26,7 @@ class GuestDriver {
               std::shared_ptr<const image::Image> image, std::unique_ptr<channel::GuestProcess> guest);
 
   Result<bool> started();  // a new guest has returned from ccr_on_start
-  bool push(const Event& event) { return guest_->push(event); }
+  bool push(const Event& event);
   void use_settings(const protocol::Spec& recorded) {  // which `ccr set` may change
     pacer_.set_fixed_epoch(Duration(recorded.fixed_epoch_ns));
     guest_->set_hang_limit(Duration(recorded.hang_limit_ns));
@@ -36,6 +38,7 @@ class GuestDriver {
   void flush_input() { guest_->flush(); }
   bool affords_polling() const { return metronome_.affords_polling(); }
   void set_polling(net::Polling polling) { polling_ = polling; }
+  int boost(Time now) const;  // of the guest, and of the thread that feeds it
   bool has_chunk() { return epoch_.has_work(); }
   void take_chunks(protocol::Primary& primary, Time now);
   Time settle(protocol::Primary& primary, Time now);
@@ -72,6 +75,7 @@ class GuestDriver {
   using Waiter = std::function<bool(const channel::Chunk&, protocol::Primary&)>;
 
   void take_piece(const OpenEpoch::Piece& piece, codec::Effort effort, protocol::Primary& primary, Time now);
+  void follow_surge(protocol::Primary& primary, Time now);
   void set_pacing(const channel::Pacing& pacing);
   Waiter epoch_waiter(OnEntry epoch_end);
   bool read_log();
@@ -92,6 +96,10 @@ class GuestDriver {
   pacing::Pacer pacer_;
   pacing::Throttle throttle_{protocol::kMaxLogBytes};
   std::vector<pacing::Queue> queues_;
+  pacing::StandingQueue standing_queue_;
+  pacing::Urgency urgency_;
+  Boost guests_boost_{guest_->pid()};
+  uint64_t events_fed_ = 0;
   bool garbled_ = false;
   bool crashed_ = false;
   std::optional<channel::Refusal> ending_;

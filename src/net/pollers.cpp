@@ -5,6 +5,7 @@
 #include "base/core_seeker.h"
 #include "base/hash.h"
 #include "base/heap.h"
+#include "base/priority.h"
 #include "base/stop.h"
 #include "base/thread.h"
 
@@ -94,11 +95,13 @@ void Pollers::run(Loop& loop, const Step& step) {
   pool_this_threads_buffers();
   pacing::Traffic traffic;
   CoreSeeker seeker;
+  Boost boost;
   Time next_request{};
   ++loops_;
   for (std::optional<Next> next = Next{Time::min()}; next;) {
     if (loop.run_once(next->due)) traffic.on_work(loop.woke_at());
     next = step(Polling::kNo);
+    boost.set(next ? next->boost : 0);
     if (traffic.is_thick() || !has_crowd()) seeker.step(loop.woke_at());  // hundreds would only swap places
     if (!next || !traffic.is_thick() || loop.woke_at() < next_request) continue;
     next_request = loop.woke_at() + kAskAgainAfter;

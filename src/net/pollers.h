@@ -30,6 +30,7 @@ class Pollers {
   struct Next {
     Time due;
     Polling wish = Polling::kYes;
+    int boost = 0;  // for its own thread: see base/priority.h
   };
   // What follows each Loop::run_once. It returns nothing when the loop is to end.
   using Step = std::function<std::optional<Next>(Polling granted)>;

@@ -35,6 +35,7 @@ bool Allowance::hungry(Time now) const { return now < hungry_until_; }
 uint64_t Allowance::window_bytes() const {
   const auto lately_stored = static_cast<uint64_t>(last_sample_ * to_seconds(kLongestWindow));
   const uint64_t proven = std::max({kMinWindowBytes, lately_stored, 2 * sample_bytes_});
+  if (are_delays_excused_) return std::min(credit_.window_bytes, proven);
   const uint64_t needed = std::max({kSpareWindowBytes, credit_.window_bytes / kSpareWindowDivisor,
                                     static_cast<uint64_t>(kWindowOverUsual * usual_in_flight_bytes_)});
   return std::min({credit_.window_bytes, proven, needed});

@@ -25,6 +25,8 @@ class Allowance {
 
   void on_credit(const Credit& credit) { credit_ = credit; }
   void on_acknowledged(uint64_t bytes, Time now);
+  // In a surge on short cores, the whole granted window may be used, though the flow usually needs less.
+  void excuse_delays(bool are_excused) { are_delays_excused_ = are_excused; }
 
   // Takes the credit for the next entry, unless that must wait.
   bool spend(uint64_t bytes, uint64_t unacknowledged_bytes, Time now, uint64_t max_window_bytes = UINT64_MAX);
@@ -47,6 +49,7 @@ class Allowance {
   Time balanced_{};
   Limit limit_ = Limit::kNone;
   Time hungry_until_{};
+  bool are_delays_excused_ = false;
 
   uint64_t in_flight_bytes_ = 0;
   Time in_flight_since_{};

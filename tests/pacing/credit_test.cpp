@@ -87,6 +87,17 @@ TEST_P(CreditTest, KeepsLeasesWhileALinkShrinksAndStaysSmall) {
   }
 }
 
+TEST(Allowance, OnlyAnExcusedSurgeGetsAllOfItsWindow) {
+  Allowance allowance;
+  Time now = Time() + 1h;
+  allowance.on_credit({.window_bytes = kMiB});
+  for (int sample = 0; sample < 3; ++sample) allowance.on_acknowledged(kMiB, now += 20ms);
+  EXPECT_FALSE(allowance.spend(kKiB, kMiB / 2, now));
+  allowance.excuse_delays(true);
+  EXPECT_TRUE(allowance.spend(kKiB, kMiB / 2, now));
+  EXPECT_FALSE(allowance.spend(kKiB, kMiB, now));
+}
+
 TEST_P(CreditTest, KeepsEveryReplicaOnAVerySlowLink) {
   const auto figures = settled({0.1 * kGbit, 0, 1ms, senders(20, 0)});
   EXPECT_GT(figures.total_rate, 0.08 * kGbit);

@@ -44,6 +44,15 @@ TEST_F(LatenessTest, OneLongWaitCountsAsTheThreshold) {
   EXPECT_EQ(lateness.threshold(), 40ms);
 }
 
+TEST_F(LatenessTest, ASurgeOnShortCoresRaisesItOnlyWhileItLasts) {
+  lateness.excuse_delays(true);
+  lateness.begin(0, now);
+  EXPECT_EQ(lateness.threshold(), 100ms);
+  EXPECT_EQ(lateness.doubted_at(), now + 50ms);
+  lateness.excuse_delays(false);
+  EXPECT_EQ(lateness.threshold(), 10ms);
+}
+
 TEST_F(LatenessTest, BytesAreAllowedFor) {
   keep_waiting(250ms, kMiB);
   EXPECT_EQ(lateness.threshold(), 10ms);

@@ -85,6 +85,10 @@ class Follower {
   bool is_too_slow(Time now) const;  // to stay in sync
   bool wanted() const { return wanted_; }
   const pacing::Allowance& allowance() const { return allowance_; }
+  void excuse_delays(bool are_excused) {
+    allowance_.excuse_delays(are_excused);
+    lateness.excuse_delays(are_excused);
+  }
   LinkGauge& gauge() { return gauge_; }
   const LinkGauge& gauge() const { return gauge_; }
   bool link_stays_short(Time now) const;  // and not only in a burst

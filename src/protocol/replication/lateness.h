@@ -2,6 +2,7 @@
 // The threshold follows what is usual for it: journal/quick-lagging.md has the measurements.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "protocol/timing.h"
@@ -9,6 +10,7 @@
 namespace ccr::protocol {
 
 inline constexpr Duration kLeastLateness = 10ms;
+inline constexpr Duration kExcusedLateness = 100ms;
 
 class Lateness {
  public:
@@ -18,9 +20,10 @@ class Lateness {
   void on_stored(Time now);
   void on_own_stall(Duration stall, Time now);  // of the primary, and so perhaps of the whole machine
   void on_stepped_aside();
+  void excuse_delays(bool are_excused) { are_excused_ = are_excused; }  // in a surge on short cores
 
-  Duration threshold() const { return threshold_; }
-  Time doubted_at() const { return when_it_reaches(threshold_ / 2); }
+  Duration threshold() const { return are_excused_ ? std::max(threshold_, kExcusedLateness) : threshold_; }
+  Time doubted_at() const { return when_it_reaches(threshold() / 2); }
   Time stored_at() const { return stored_; }
   bool is_known() const;                      // it has been watched for long enough, and is not always slow
   Time when_it_reaches(Duration wait) const;  // Time::max() if nothing waits for it
@@ -30,6 +33,7 @@ class Lateness {
   Duration threshold_ = kLeastLateness;
   Time stored_{};
   Duration watched_{};
+  bool are_excused_ = false;
 };
 
 }  // namespace ccr::protocol
