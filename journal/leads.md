@@ -15,4 +15,3 @@ None of these is known to lose a reply or to give a wrong one. Each goes once it
 ## Found by reading
 
 - A host reads all its stopgap logs before it listens, which could take minutes after hours without a second witness.
-- A guest's dial goes through one gateway, even if that one alone cannot reach the destination.

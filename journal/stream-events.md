@@ -47,6 +47,9 @@ The old layer also took a lost gateway for an orderly end. Its test fed a `kClos
 The slot reaches the guest as input of that gateway, so both are in one checkpoint. It is not state. A restored guest would otherwise dial through an orphan, and a guest that dials again in `ccr_on_close`
 would keep a dead gateway's slot from ever emptying. The primary withdraws the slot first, and the simulator checks that.
 
+The route used to stay with a gateway that could not reach the destination, however often the program tried. It now moves at each failed dial.
+Trying the next gateway within the same dial would hide even the first failure, but the connection's id has its slot by then, and its early output has gone there.
+
 A restore keeps no `--connect`, since a rehearsal from last night's backup must not log on to the clearing house.
 
 ## Restarts

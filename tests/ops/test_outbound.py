@@ -97,3 +97,19 @@ def test_a_program_with_a_main_is_a_proxy(scope, cluster, binaries, tmp_path):
     assert bank.lines.readline() == b"after its end\r\n"
     with socket.create_connection(("127.0.0.1", second), 60) as other:
         assert other.recv(100) == b"second"
+
+
+def test_after_a_failed_dial_another_gateway_tries(scope, cluster, binaries, tmp_path):
+    shut = scope.enter_context(socket.socket())
+    shut.bind(("127.0.0.1", 0))
+    port, target = cluster.workload_ports[0], shut.getsockname()[1]
+    flags = ["--memory", "128MiB", "--port", port, "--connect", f"127.0.0.1:{target}"]
+    run(cluster.control.command("create", "app", *flags, "--", binaries / "ccr-posix-server"))
+    client = Client(scope, port)
+    logs = [tmp_path / f"cluster/gateway{number}.log" for number in (1, 2)]
+
+    def both_have_tried():
+        assert client.ask(f"proxy\nlocalhost\n{target}").endswith("ECONNREFUSED") and client.hear() == "done"
+        return all("cannot dial" in log.read_text() for log in logs)
+
+    wait_for("a dial by each gateway", both_have_tried)

@@ -191,6 +191,8 @@ bool Gateways::feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_
   gateway.input.drop_before(gateway.input.begin() + input_size);
   fed_.push_back({id, gateway.input.begin(), event.kind, event.connection & kLocalConnectionMask});
   if (is_abort(event.kind)) ++aborts_in_flight_;
+  if (event.kind == EventKind::kClose && !event.data.empty())
+    gateway.last_failed_dial = events_consumed_ + fed_.size();
   if (event.kind == EventKind::kOpen) {
     if (arrivals_.empty() || arrivals_.back().size() >= kArrivalBytesPerEntry) arrivals_.emplace_back();
     append_event(arrivals_.back(), event);
@@ -229,7 +231,8 @@ bool Gateways::feed_own(const Event& event) {
 }
 
 // A route is that gateway's input, so its slot is in the checkpoint before any dial that goes through it. It
-// is withdrawn before the slot's connections are closed, so no dial outlasts the slot.
+// is withdrawn before the slot's connections are closed, so no dial outlasts the slot. After a failed
+// dial it moves on, since another gateway may reach what this one cannot.
 bool Gateways::feed_route(Time now) {
   const Spec& spec = context_.record().spec;
   if (spec.streams == StreamKind::kPlain) return true;
@@ -237,7 +240,7 @@ bool Gateways::feed_route(Time now) {
     const Gateway& gateway = one.second;
     const bool can_dial =
         gateway.connected && gateway.accepted_term && now - gateway.heard < kGatewayAbsentAfter;
-    return std::tuple(can_dial, now >= gateway.drains_until, one.first == route_);
+    return std::tuple(can_dial, now >= gateway.drains_until, ~gateway.last_failed_dial, one.first == route_);
   };
   const auto route = std::ranges::max_element(gateways_, {}, fitness);
   const GatewayId id = route != gateways_.end() && std::get<0>(fitness(*route)) ? route->first : 0;

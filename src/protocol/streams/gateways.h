@@ -99,6 +99,7 @@ class Gateways {
     Time sent_input{};
     std::optional<Time> rests_since;
     Time drains_until = Time::min();
+    uint64_t last_failed_dial = 0;  // as a count of all events fed
     Trickle trickle;
     std::optional<Closing> closing;  // of an orphan
 

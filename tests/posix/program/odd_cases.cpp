@@ -79,7 +79,7 @@ struct Connection {
     socklen_t size = sizeof address;
     SHOW(bind(listener, generic, size) + listen(listener, 1));
     getsockname(listener, generic, &size);
-    connect(near, generic, size);
+    SHOW(connect(near, generic, size));
     far = accept(listener, nullptr, nullptr);
   }
 
