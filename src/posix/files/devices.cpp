@@ -31,6 +31,8 @@ struct Random final : Null {
 struct Log : File {
   long read(Buffer /*to*/, Peek /*peek*/) override { return 0; }
   long write(ByteView bytes) override {
+    // A parked guest's start is thrown away, and so is what the program's malloc says of it.
+    if (guest::shared().setup.parked != 0 && runtime::is_starting()) return std::ssize(bytes);
     return guest::system_call(SYS_write, STDERR_FILENO, bytes.data(), bytes.size());
   }
   uint32_t events() const override { return kWritable; }
