@@ -19,6 +19,11 @@ They are kept by the line. By the page, each SET would add some 12 KiB to its ep
 It costs memory. Linux copies only the pages that are written, and this copies all. The copy is counted against `--memory`, which a host has reserved, so that no save can take another workload's.
 Redis with 384 MiB saved 119 MiB of data, and was refused at 139: its threads' stacks and jemalloc's spare mappings count too.
 
+With two million keys of 100 bytes and one client that sets keys, twelve saves took 4.1 to 6.0 s, and that client's longest wait was 7 to 19 ms. Native Redis took 2.2 to 3.0 s, which is the least that the second option
+would have paused for, and its own longest wait was 13 to 25 ms. A save beside fifty clients was not timed.
+
+The guest's is slower by the copy, and because the parent looks for each 4 KiB write by a timer. Queueing writes would hide that, but one that then met a full disk would already have succeeded.
+
 ## Failovers
 
 The first plan was to tell the parent that its child had been killed, as Linux could. But Redis then refuses writes until its next save, at least 5 s later. Clients would have seen the failover.

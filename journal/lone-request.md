@@ -84,9 +84,27 @@ One matcher takes 371,000 requests a second with witnesses on tmpfs, and 337,000
 
 With fifty, three times Valkey's rate would be 85% of what the same client gets with no replication.
 
+A later build tried six switches for that, each on a cluster of its own, in turn. These are the second of two rounds of 2,000 requests a client. The first lost too much CPU to the machine's host to count.
+
+| Switch | SETs from fifty | From one |
+|---|---|---|
+| Valkey | 15,800 | 1,104 |
+| None | 40,600 | 1,277 |
+| Replicas poll while entries are under 3 ms apart | 37,000 | 1,305 |
+| io_uring's write starts inline | 41,600 | 1,534 |
+| The loop writes | 37,000 | 1,473 |
+| Epochs hardly spaced | 41,200 | 1,215 |
+| Segments zeroed at once | 44,000 | 1,314 |
+| Replicas poll, and the write starts inline | 45,100 | 1,608 |
+| Replicas poll, and the loop writes | 37,600 | 1,475 |
+| Replicas poll, `SQPOLL`, and zeroed at once | 34,500 | 1,401 |
+
+None reaches three times Valkey, and one run cannot show a gain of a tenth, so none was kept. The inline write would also let a frozen file system stop the loop.
+The rate followed the disk's flushes in every variant, at seven to eight SETs for each. The client alone needs 15 µs a request, so it is busy for 750 µs of the 1,050 that three times would allow for a round.
+
 ## What to try next
 
-Neither of the first two has been timed.
+The first has not been timed. The second gained nothing clear, above.
 
 1. **Zeroing for larger batches.** Ten guests' batches come to 16 KiB or more, by their rate and the disk's time, and a log is [no longer zeroed](merge-cost.md#zeroing) above that. 0.4.0's were.
    Fresh space costs the disk 1.7 times as much, so this may be much of the loss against 0.4.0. Larger steps of zeros would also make fewer requests.

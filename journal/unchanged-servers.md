@@ -92,3 +92,5 @@ The same author read the layer for calls that pretend, and ran each suspicion on
 | State lost in a failover | None |
 
 `mprotect` of unmapped heap still succeeds, since the layer cannot tell that from `malloc`'s memory.
+
+After those changes, and with the tests that save no longer skipped, Redis's suite passed 1,791 of 1,792 tests during 749 kills, with the same failure as before. Seven short units ended before their first kill.
