@@ -53,7 +53,7 @@ class Balancer {
   }
 
   static bool takes(const HostInfo& host, const Placed& workload, Role role) {
-    if (!belongs_on(host, workload.spec, role)) return false;
+    if (!belongs_on(host, workload.spec, role) || (role == Role::kPrimary && host.short_of_cpu)) return false;
     const bool has_its_image = host.name == workload.hosts.primary || host.name == workload.hosts.standby;
     if (role != Role::kWitness && has_its_image) return true;
     return !control::rank_hosts({host}, {workload.spec, role, {}, host.name}, 0).hosts.empty();

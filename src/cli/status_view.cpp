@@ -300,6 +300,7 @@ std::string hosts_text(std::vector<HostStatus> hosts, const std::vector<director
   for (const HostStatus& host : hosts) {
     rows.push_back(host_row(host));
     problems.emplace_back(host.problem.empty() ? 0 : 1, host.problem);
+    if (host.info.short_of_cpu) problems.back().emplace_back("a primary has lately been short of CPU here");
     for (const std::string& line : host.unusable) problems.back().push_back("kept, but unusable: " + line);
   }
   return table(rows, problems) + "\n" + gateways_text(gateways) +

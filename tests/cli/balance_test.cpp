@@ -88,6 +88,14 @@ TEST_F(Balance, NothingGoesToAHostThatIsDrainedFullOrInAnotherRack) {
   EXPECT_EQ(copies("h4", Role::kPrimary) + copies("h4", Role::kStandby), 1);
 }
 
+TEST_F(Balance, NoPrimaryGoesToAHostThatHasStarvedOne) {
+  add_hosts(4);
+  hosts[3].short_of_cpu = true;
+  for (int index = 0; index < 8; ++index) add({"h0", "h1", "h2"});
+  rebalance();
+  EXPECT_EQ(copies("h3", Role::kPrimary), 0);
+}
+
 TEST_F(Balance, ANamedHostKeepsItsCopiesAndGetsThemBack) {
   add_hosts(5);
   for (int index = 0; index < 4; ++index)
