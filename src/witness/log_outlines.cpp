@@ -49,7 +49,8 @@ void LogOutlines::note_batch(const Batch& batch, SegmentNumber segment, uint64_t
     if (!add({entry, place, serial++})) return drop_open();
   }
   const uint64_t added = open_->size() - std::exchange(open_claim_, open_->size());
-  if ((all_claimed_bytes += added) > kMostBytes) return drop_open();
+  all_claimed_bytes += added;
+  if (all_claimed_bytes > kMostBytes) return drop_open();
   if (!batch.closes_segment) return;
   Blob outline = Blob::copy_of(*std::exchange(open_, std::nullopt));
   const std::scoped_lock lock(mutex_);
