@@ -97,7 +97,8 @@ class Cases:
         """Fails on a wrong answer, a failover or unequal copies."""
         common = (
             f"--link {self._gbit:g}Gbit --seconds {self._arguments.seconds} --warm-up 2 --sample-seconds 1 "
-            f"--resident 128MiB --witness-dir tmpfs --host-arg=--log-limit={self._log_limit}"
+            f"--resident 128MiB --witness-dir tmpfs --host-arg=--log-limit={self._log_limit} "
+            "--writers-start-with-load"
         )
         options = parse_options([*shlex.split(f"{common} {words}"), *self._rack_words])
         with self._scope.enter_context(ExitStack()) as scope:

@@ -47,6 +47,7 @@ class Options:
     epoch: str | None
     floor: bool
     writers: list[WriterGroup]
+    writers_start_with_load: bool
     rate: float
     calibrate: float | None
     seconds: float
@@ -154,6 +155,7 @@ def add_guest_options(parser: Parser) -> None:
         metavar="N:KIND[:RATE]",
         help="add dense guests that each dirty RATE a second (default 300MB); may be repeated",
     )
+    add("--writers-start-with-load", action="store_true", help="and not as soon as they are created")
 
 
 def add_load_options(parser: Parser) -> None:

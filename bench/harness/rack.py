@@ -57,7 +57,8 @@ def writers(options: Options) -> list[Workload]:
     def writer(index: int, group: WriterGroup) -> Workload:
         name = "ccr-writer-sqlite" if group.kind.startswith("sqlite") else "ccr-writer"
         flags = [f"--kind={group.kind}", f"--rate={group.rate}", f"--resident={options.resident}"]
-        command = [program(options.bin, name), *flags, f"--seed={options.seed + index}", "--await-client"]
+        command = [program(options.bin, name), *flags, f"--seed={options.seed + index}"]
+        command += ["--await-client"] * options.writers_start_with_load
         return Workload(f"{group.kind}{index}", FIRST_WRITER_PORT + index, options.memory, command)
 
     groups = [group for group in options.writers for _ in range(group.count)]
