@@ -368,7 +368,23 @@ TEST_P(LaggingUnderLoad, OneThatFailsAsItIsRecordedCanLagAgain) {
 // The guest is paced, and would write about 2 MB/s.
 class LaggingOnAShortLink : public Lagging {
  protected:
-  LaggingOnAShortLink() : Lagging({.hosts = 3, .request_gap = 4ms, .event_bytes = 2 * kKiB}) {}
+  explicit LaggingOnAShortLink(size_t event_bytes = 2 * kKiB)
+      : Lagging({.hosts = 3, .request_gap = 4ms, .event_bytes = event_bytes}) {}
+
+  void expect_a_laggard_to_rejoin_at(uint64_t bytes_per_second) {
+    late->machine.in.bytes_per_second = bytes_per_second;
+    late->machine.pause();
+    step_until([&] { return record().has_laggard(laggard); });
+    stall(late, 500ms);
+    const auto has_rejoined = [&] {
+      require(leader().replicas().find(laggard) != nullptr, "the laggard was dropped");
+      // Once it is awaited, a reply waits for a window to cross the link, as it does in sync.
+      EXPECT_LT((world.now() - cluster.last_reply) / 1ms,
+                leader().replicas().find(laggard)->awaited() ? 500 : 200);
+      return record().has_replica(laggard);
+    };
+    EXPECT_TRUE(cluster.run_until(has_rejoined, 20s));
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LaggingOnAShortLink, testing::Range<uint64_t>(0, 4));
@@ -380,19 +396,17 @@ TEST_P(LaggingOnAShortLink, TheGuestIsThrottledAndNobodyLags) {
   EXPECT_THAT(cluster.holder(Role::kPrimary)->throttled(), HasSubstr(late->machine.name()));
 }
 
-TEST_P(LaggingOnAShortLink, TheGuestDoesNotOutrunALaggard) {
-  late->machine.in.bytes_per_second = 1'000'000;
-  late->machine.pause();
-  step_until([&] { return record().has_laggard(laggard); });
-  stall(late, 500ms);
-  const auto has_rejoined = [&] {
-    // Once it is awaited, a reply waits for a window to cross the link, as it does in sync.
-    EXPECT_LT((world.now() - cluster.last_reply) / 1ms,
-              leader().replicas().find(laggard)->awaited() ? 500 : 200);
-    return record().has_replica(laggard);
-  };
-  EXPECT_TRUE(cluster.run_until(has_rejoined, 20s));
-}
+TEST_P(LaggingOnAShortLink, TheGuestDoesNotOutrunALaggard) { expect_a_laggard_to_rejoin_at(1'000'000); }
+
+// It is short, but does not count as slow.
+class LaggingOnAFasterLink : public LaggingOnAShortLink {
+ protected:
+  LaggingOnAFasterLink() : LaggingOnAShortLink(12 * kKiB) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LaggingOnAFasterLink, testing::Range<uint64_t>(0, 2));
+
+TEST_P(LaggingOnAFasterLink, NorDoesItThere) { expect_a_laggard_to_rejoin_at(6'000'000); }
 
 }  // namespace
 }  // namespace ccr::sim
