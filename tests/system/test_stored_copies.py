@@ -117,7 +117,9 @@ def test_the_scrub_replaces_damaged_witnesses(start_cluster):
         harm[counter.name](counter.folder)
     wait_for_new_witnesses(damaged)
     for counter in damaged:
-        cluster.processes[PRIMARY].wait_for_output(f"{counter.name}: dropped witness .*{counter.folder}/", 1)
+        # A damaged record loses no entry, so that witness lags, and may open again before it is replaced.
+        event = f"witness {WITNESS} lags" if counter.name == "record" else "dropped witness"
+        cluster.processes[PRIMARY].wait_for_output(f"{counter.name}: {event}.*{counter.folder}/", 1)
     assert not sound.is_replaced()
     assert_a_power_cut_loses_nothing(cluster, [sound, *damaged])
 
