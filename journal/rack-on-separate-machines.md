@@ -21,3 +21,7 @@ Loopback shows neither, since bytes and syncs cost little there. The same rack m
 1. Which of these limits a burst: entries that go uncompressed once the cores are busy, log segments that are not zeroed, the windows, or the link's rate? One run switches among them every 6 s.
 2. Does a starved primary now leave its host, and do the others stay?
 3. How long does a read of etcd take when twenty standbys are late at once? They took 60 to 140 ms to step aside, with thresholds of 10 to 40.
+
+## The third question
+
+Primaries of 2 cores are full in a burst, whatever the policy. 0.4.0's figures for one rack had 4. With those, is the link the limit, with and without `--uplink`? Do the mended rules hold when hosts die in a burst?
