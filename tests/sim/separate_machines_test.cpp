@@ -12,7 +12,10 @@ class SteppingAsideInARack : public DiskScenario {
 
   void SetUp() override {
     DiskScenario::SetUp();
-    world.run_for(500ms);
+    standby->machine.distance = 500us;
+    cluster.holder(Role::kPrimary)->guest()->doom();  // the next term has seen no quicker round trip
+    step_until([&] { return is_released_in(2); });
+    world.run_for(1500ms);
   }
   int64_t ms_lost_to_death_of(Host* host) {
     cluster.longest_wait = {};
@@ -25,7 +28,14 @@ class SteppingAsideInARack : public DiskScenario {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SteppingAsideInARack, testing::Range<uint64_t>(0, 2));
 
-TEST_P(SteppingAsideInARack, ABurstThatUsesUpItsCreditDoesNotPutThatOff) {
+TEST_P(SteppingAsideInARack, AStallThatTwoSwapsWouldOutlastIsSatOut) {
+  standby->machine.pause();
+  const Follower& late = follower(Role::kStandby);
+  step_until([&] { return late.is_overdue; });
+  EXPECT_GE((primary->machine.clock() - late.lateness.when_it_reaches(0ns)) / 1ms, 40);
+}
+
+TEST_P(SteppingAsideInARack, ADeathJustAfterABurstThatUsedUpItsCreditIsNot) {
   cluster.shape.credit.bytes_per_second = 9'000'000;
   world.run_for(100ms);
   ASSERT_TRUE(follower(Role::kStandby).has_short_link(world.now()));
@@ -33,12 +43,12 @@ TEST_P(SteppingAsideInARack, ABurstThatUsesUpItsCreditDoesNotPutThatOff) {
   EXPECT_LT(ms_lost_to_death_of(standby), 150);  // its window is allowed 65 ms to cross
 }
 
-TEST_P(SteppingAsideInARack, NorDoTheReadsOfTwentyPrimariesAtOnce) {
+TEST_P(SteppingAsideInARack, NorIsOneThatTwentyPrimariesAskEtcdAbout) {
   cluster.etcd.slowness = 20ms;
-  EXPECT_LT(ms_lost_to_death_of(standby), 85);
+  EXPECT_LT(ms_lost_to_death_of(standby), 100);
 }
 
-TEST_P(SteppingAsideInARack, ADiskThatOftenStallsPutsItOffOnlySoFar) {
+TEST_P(SteppingAsideInARack, ADiskThatOftenStallsEarnsItsHostOnlySoMuchTime) {
   for (Duration stall = 5ms; stall < 100ms; stall += stall / 8) {
     ++witness->disk_stalls;
     world.run_for(stall);

@@ -9,6 +9,18 @@ namespace {
 constexpr int kLeastWaitInReads = 6;
 constexpr Duration kUsualRead = 20ms;  // when a whole rack asks at once; only the time beyond this counts
 
+// Between hosts this far apart, leaving and rejoining take about this long. To set a replica aside sooner
+// would spare clients little, and machines behind such paths often stall for 20 ms.
+constexpr Duration kFarRoundTrip = 500us;
+constexpr Duration kLeastWaitIfFar = 40ms;
+
+Duration least_wait(const Followers& followers) {
+  const auto is_far = [](const Follower& one) {
+    return one.recorded && one.gauge().round_trip() >= kFarRoundTrip;
+  };
+  return std::ranges::any_of(followers, is_far) ? kLeastWaitIfFar : 0ns;
+}
+
 }  // namespace
 
 // Half way to its threshold a replica is in doubt, and the primary reads the record. That shows how quick a
@@ -27,7 +39,7 @@ Time LagWatch::tick(bool may_step_aside, Time now) {
       has_doubt |= one.recorded;
       const std::optional<Duration> read = one.recorded ? time_for_etcd(now) : 0ns;
       const Duration for_etcd = kLeastWaitInReads * (read.value_or(0ns) - kUsualRead);
-      next = lateness.when_it_reaches(std::max(lateness.threshold(), for_etcd));
+      next = lateness.when_it_reaches(std::max({lateness.threshold(), for_etcd, least_wait(followers_)}));
       one.is_overdue = read && now >= next && do_others_keep_up(one, now);
     }
     if (next > now) due_ = std::min(due_, next);
