@@ -75,6 +75,7 @@ CASE(forked_memory) {
       return 0;
     });
     freed = std::vector<uint64_t>();
+    usleep(100'000);  // in which a guest would give those pages back
     for (int round = 0; round < 3; ++round) {
       scribble(kept, random, stores);
       ready.await();
