@@ -135,6 +135,18 @@ The first version had a failing command give back any unused claim. The two lose
 An archiver cannot report its own death. So the record lists the archives, the archiver tells the primary's host its lag, and that host counts on when it hears nothing. A key in etcd would have cost a write a second for each workload.
 The first version reported the lag just after each write, and showed 6 ms. It now reports the one just before.
 
+## What it costs replies
+
+The aim was a p99 within a tenth of that without an archive. Twenty matchers had 28 quiet cores and witnesses on tmpfs, and the archiver and MinIO the other four. Runs of 8 s alternated.
+
+| The worst server's p99, ms | With | Without |
+|---|---|---|
+| At first | 17.9, 17.2, 17.7 | (20.0), 13.8, 14.1 |
+| The witness reads at low priority, into one buffer, and out of step with the others | (20.2), 20.5, 19.7 | 21.2, 15.4, 15.1 |
+
+Those in brackets were protected for only 99.8% of the time. **So the aim is missed, by a quarter to a third,** and the three changes, which were not timed apart, show no gain.
+We had blamed the witnesses' reading, but that is 3% of a core for each workload, and was a quarter page faults.
+
 ## What was aimed at it
 
 Three runs each took 13 faults in random order under checked writes, with a log limit of 16 MiB: kills and freezes of the primary and a witness, a drain, a switchover, upgrades, resizes, a power cut, and kills of the archiver. One had two archivers.
