@@ -25,3 +25,7 @@ Loopback shows neither, since bytes and syncs cost little there. The same rack m
 ## The third question
 
 Primaries of 2 cores are full in a burst, whatever the policy. 0.4.0's figures for one rack had 4. With those, is the link the limit, with and without `--uplink`? Do the mended rules hold when hosts die in a burst?
+
+## The last question
+
+With 4 cores a primary polls, which doubles its machine's use, and the worst servers were those with the most time stolen. Does polling cause that? And what does the finished version do in every row of the table, in turn with 0.4.0?
