@@ -75,7 +75,6 @@ CASE(forked_memory) {
       return 0;
     });
     freed = std::vector<uint64_t>();
-    usleep(100'000);  // in which a guest would give those pages back
     for (int round = 0; round < 3; ++round) {
       scribble(kept, random, stores);
       ready.await();
@@ -86,6 +85,20 @@ CASE(forked_memory) {
     note(end_of(child) + take(open("sums", O_RDONLY)));
     SHOW(digest(kept) == own);
   }
+}
+
+CASE(forked_then_freed) {
+  std::vector<uint64_t> words(4 << 20, 7);
+  const Pipe go;
+  linger();
+  const pid_t child =
+      start_child([&] { return go.await(), std::ranges::count(words, 7) != std::ssize(words); });
+  linger();
+  words = std::vector<uint64_t>();
+  usleep(50'000);  // in which a guest would give those pages back
+  linger();
+  go.post();
+  note(end_of(child));
 }
 
 // What it wrote just before the fork is still in the open epoch.
