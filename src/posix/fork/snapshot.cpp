@@ -28,13 +28,19 @@ void leave_out(channel::PageRun run) {
 }
 
 // A child reaches files through its parent. Returns how many bytes that saves.
-size_t leave_out_files(const Node& node) {
+size_t leave_out_files() {
   size_t saved = 0;
-  node.contents.for_each_page([&saved](size_t /*offset*/, ByteView bytes) {
-    saved += includes(bytes.data()) ? kPageSize : 0;
-    leave_out({runtime::page_of(bytes.data()), 1});
-  });
-  for (const auto& [name, entry] : node.entries) saved += leave_out_files(*entry);
+  for (Vector<const Node*> left{&root()}; !left.empty();) {  // the proxy's stack is too small to recurse
+    const Node& folder = *left.back();
+    left.pop_back();
+    for (const auto& [name, node] : folder.entries) {
+      if (node->is_folder()) left.push_back(node.get());
+      node->contents.for_each_page([&saved](size_t /*offset*/, ByteView bytes) {
+        saved += includes(bytes.data()) ? kPageSize : 0;
+        leave_out({runtime::page_of(bytes.data()), 1});
+      });
+    }
+  }
   return saved;
 }
 
@@ -55,11 +61,11 @@ bool take() {
   void* const pages = try_to_allocate(size);
   if (pages == nullptr) return false;
   current = new Snapshot(static_cast<PageBits*>(std::memset(pages, UINT8_MAX, size)));
-  runtime::for_each_free_run(leave_out);
+  const size_t in_files = leave_out_files();
+  runtime::for_each_free_run(leave_out);  // the heap must not change from here on
   const ByteView unused = pages_beyond_break();
   leave_out({runtime::page_of(unused.data()), static_cast<uint32_t>(unused.size() / kPageSize)});
-  const size_t copied =
-      runtime::heap_bytes() - runtime::free_bytes() - unused.size() - leave_out_files(root());
+  const size_t copied = runtime::heap_bytes() - runtime::free_bytes() - unused.size() - in_files;
   if (copied > runtime::free_bytes()) return drop(), false;
   old_lines::start(current->pages);
   return true;
