@@ -16,7 +16,8 @@ A child must see memory as of the fork, and keep its stores to itself. Its files
 The last needs nothing new on the store path. The tracker has the old contents of each written line anyway, so the layer takes them just before an epoch closes or spills.
 They are kept by the line. By the page, each SET would add some 12 KiB to its epoch.
 
-It costs memory. Linux copies only the pages that are written, and this copies all. The copy is counted against `--memory`, which a host has reserved, so that no save can take another workload's.
+It costs memory. Linux copies only the pages that are written, and this copies all. At the fork the copy must fit in the free part of `--memory`, which a host has reserved.
+Nothing holds that room afterwards, since a failed `malloc` would crash the parent. So one that fills its heap during a save has the host carry up to half as much again.
 Redis with 384 MiB saved 119 MiB of data, and was refused at 139: its threads' stacks and jemalloc's spare mappings count too.
 
 With two million keys of 100 bytes and one client that sets keys, twelve saves took 4.1 to 6.0 s, and that client's longest wait was 7 to 19 ms. Native Redis took 2.2 to 3.0 s, which is the least that the second option
