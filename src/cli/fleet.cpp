@@ -46,6 +46,7 @@ Result<Blueprint> read_workload(const std::string& name, const toml::table& tabl
     return maker.make(spec, command, files);
   }();
   if (!blueprint) return fail("{}: {}: {}", position_of(table), name, blueprint.error().message);
+  CCR_TRY(check_waiver(blueprint->spec, waived_features));
   blueprint->waive(waived_features);
   return blueprint;
 }

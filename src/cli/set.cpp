@@ -115,6 +115,8 @@ Result<> check_change(const Cluster& cluster, const Change& change) {
   if (!status.record.has_notaries()) return refuse("that needs ccr 0.5 on every host and gateway");
   if (!status.record.handed_over.empty()) return refuse(status.record.why_suspended());
   if (!status.report.upgrade.empty()) return refuse("an upgrade or a resize is under way");
+  if (!status.is(control::State::kDown))
+    CCR_TRY(check_waiver(before, before.cpu_features & change.waived_features));
 
   const Placement now = Placement::of(status.record);
   const Placement wanted = Placement::named_by(change.applied_to({}));

@@ -62,6 +62,7 @@ class CreateCommand : public Command {
     if (!from_.empty()) restore.emplace(CCR_TRY(open_origin(common)), from_, cancel_timer_);
     Blueprint blueprint = CCR_TRY(restore ? restore->plan(spec_, given_, common.after_dashes, files_)
                                           : BlueprintMaker().make(spec_, common.after_dashes, files_));
+    if (!restore) CCR_TRY(check_waiver(blueprint.spec, waived_features_));
     blueprint.waive(waived_features_);
     if (restore) restore->waive(waived_features_);
     const Cluster cluster = CCR_TRY(Cluster::open(common));

@@ -74,6 +74,14 @@ def test_a_program_may_dial_a_new_destination(scope, cluster, binaries):
     bank.trade(client)
 
 
+def test_a_running_program_keeps_libcs_cpu_features(cluster, binaries):
+    flags = ["--memory=128MiB", f"--port={cluster.workload_ports[0]}:7000"]
+    program = ["--", binaries / "ccr-posix-server"]
+    assert "code for avx2:" in expect(cluster, 1, "create", "app", "--without-cpu=avx2", *flags, *program)
+    expect(cluster, 0, "create", "app", "--without-cpu=sha", *flags, *program)
+    assert "code for avx2:" in expect(cluster, 1, "set", "app", "--without-cpu=aes,avx2")
+
+
 def test_copies_move_to_the_hosts_that_are_named(scope, cluster, binaries, monkeypatch):
     monkeypatch.setenv("SUDO_USER", "alice")
     with checked_load(scope, [create(cluster, "kv", binaries / "ccr-kv", **NAMED)]):

@@ -93,7 +93,7 @@ constexpr long kTick = -1;                 // in place of a call's number
 constexpr timeval kTickInterval{0, 1000};  // Linux rounds it up to its own tick
 
 constexpr uint64_t kHasAvx512 = bit_AVX512F | bit_AVX512BW;
-uint64_t first_cpu_features;  // every later host has these
+uint64_t first_cpu_features;  // every later host has these, unless they are waived
 
 // Those by which libc chooses its variants.
 uint64_t read_cpu_features() {
@@ -124,7 +124,8 @@ void divert(ucontext_t& context, long call) {
   const bool is_libcs_call = call != kTick && lies_in(instruction, __ccr_variants_end, __ccr_libc_end);
   set_in_layer(true);
   scratch().call = call;
-  scratch().keeps_avx512 = !is_libcs_call && (first_cpu_features & kHasAvx512) == kHasAvx512;
+  scratch().keeps_avx512 =
+      !is_libcs_call && (first_cpu_features & scratch().cpu_features & kHasAvx512) == kHasAvx512;
   scratch().interrupted_at = std::exchange(instruction, reinterpret_cast<greg_t>(ccr_posix_entry));
 }
 
