@@ -17,6 +17,8 @@ enum class From : uint8_t { kNothing, kSavedState, kRoots };
 
 void start(int argc, char** argv, From from) try {
   ccr::matcher::Options options = ccr::matcher::parse_options(argc, argv);
+  if (options.credentials.empty())
+    std::fputs("ccr-matcher: without --credentials, any Password is accepted\n", stderr);
   // No global may point into the heap of a program that is about to get another's.
   if (!options.credentials.empty()) ccr::matcher::credentials.read(std::exchange(options.credentials, {}));
   const auto make = [](const ccr::matcher::Options& with) {
