@@ -147,15 +147,16 @@ void Copy::note(const std::string& event) {
   const std::optional<std::string> text = services_.events.admit(spec_.name, event, Clock::now());
   if (!text) return;
   const auto unix_ms = services_.clock->now() / 1ms;
+  const bool waits = services_.repair_turns.has_crowd(Clock::now());
   services_.workers.try_start(
-      [&services = services_,
+      [&services = services_, waits,
        logged = directory::LoggedEvent{spec_.name, member_.host, *text, unix_ms}](const Result<>& thread) {
-        while (thread && services.repair_turns.has_crowd(Clock::now()))
+        while (waits && thread && services.repair_turns.has_crowd(Clock::now()))
           std::this_thread::sleep_for(kEventDelay);
         const Result<> added = thread ? services.directory.add_event(logged) : thread;
         if (!added) spdlog::debug("could not log an event in etcd: {}", added.error().message);
       },
-      Workers::Thread::kReused);
+      waits ? Workers::Thread::kOwn : Workers::Thread::kReused);  // swaps count on the idle threads
 }
 
 }  // namespace ccr::copy

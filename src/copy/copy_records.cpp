@@ -94,7 +94,10 @@ protocol::NotaryHealth Copy::notary_health(const protocol::Notary& notary) {
 // A gateway of 0.4.0 goes on serving while it has lost etcd, and so is not listed.
 std::vector<protocol::Notary> Copy::spare_notaries(const protocol::Record& record) {
   if (!record.has_notaries() && peers_.has_legacy_link()) return {};
-  if (services_.repair_turns.has_crowd(Clock::now())) return {};  // that swap costs as much as a takeover
+  // That swap costs as much as a takeover. But a drained host's seat would be dropped for want of a spare.
+  const auto is_leaving = [this](const protocol::Notary& one) { return notary_health(one).is_leaving; };
+  if (services_.repair_turns.has_crowd(Clock::now()) && std::ranges::none_of(record.notaries, is_leaving))
+    return {};
   return services_.notaries.roster().spares(record);
 }
 

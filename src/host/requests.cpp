@@ -189,8 +189,9 @@ control::HostReport Requests::survey(std::optional<protocol::WorkloadId> only) {
 }
 
 control::HostReport Requests::checked_survey(std::optional<protocol::WorkloadId> only) {
+  const Time asked = Clock::now();
   control::HostReport report = survey(only);
-  const std::set<std::string> failing = standby_checks_.failing(standbys_to_check(report));
+  const std::set<std::string> failing = standby_checks_.failing(standbys_to_check(report), asked);
   for (control::CopyReport& copy : report.copies) {
     const protocol::Member* standby = standby_to_check(copy);
     if (standby == nullptr || !failing.contains(standby->address)) continue;

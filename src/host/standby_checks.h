@@ -13,8 +13,9 @@ class StandbyChecks {
  public:
   explicit StandbyChecks(notary::Links& links) : links_(links) {}
 
-  // Those of these addresses where no test of the last second has passed. It waits half a second for them.
-  std::set<std::string> failing(std::set<std::string> addresses);
+  // Those of these addresses where no test of the last second has passed. It waits half a second for them, or
+  // less if the report that was asked for at `asked` has taken long already.
+  std::set<std::string> failing(std::set<std::string> addresses, Time asked = Clock::now());
 
  private:
   struct Check {

@@ -149,7 +149,6 @@ TEST_F(EtcdCrowd, LeavesASilentMemberAboutOneRequestASecond) {
   const size_t before = tap.count("POST ");
   call_all();
   EXPECT_LE(tap.count("POST ") - before, 3 * (2 + 1.5 * to_seconds(Clock::now() - start)));
-  fmt::print("{} and {} requests\n", before, tap.count("POST ") - before);
   tap.swallowed = nullptr;
   for (const auto& call : calls) EXPECT_TRUE(eventually(call));
 }
