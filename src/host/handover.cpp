@@ -170,7 +170,7 @@ Result<> Handover::give_up_primaries() {
   };
   CCR_TRY(announce_return());
   for (const control::CopyReport& report : primaries()) {
-    if (const Result<> asked = requests_.switchover(report.record.spec.id); !asked)
+    if (const Result<> asked = requests_.hand_primary_on(report.record.spec.id); !asked)
       return fail("it is the primary of {}, and {}", report.record.spec.name, asked.error().message);
   }
   for (const Time limit = Clock::now() + kStepLimit;; std::this_thread::sleep_for(2ms)) {

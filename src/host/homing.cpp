@@ -80,7 +80,7 @@ Result<bool> Homing::look_at(const protocol::Record& record, Time now) {
       makes_way ? control::make_way_for_standby(record, hosts, random_())
                 : control::next_move(record, hosts, outreach_.out_of_reach(record.spec.id), random_());
   if (!move) return false;
-  CCR_TRY(move->role == Role::kPrimary ? requests_.switchover(record.spec.id)
+  CCR_TRY(move->role == Role::kPrimary ? requests_.hand_primary_on(record.spec.id)
                                        : requests_.replace(record.spec.id, move->role, move->target, 0));
   watch = {.recent_moves = watch.recent_moves + 1, .last_seen = now, .last_move = now};
   const std::string event = fmt::format("moving the {} {}, to {}", name_of(move->role),

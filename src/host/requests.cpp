@@ -252,13 +252,15 @@ Result<> Requests::withdraw(protocol::WorkloadId workload) {
   return with_primary(workload, &protocol::Primary::withdraw);
 }
 
-Result<> Requests::switchover(protocol::WorkloadId workload) {
+Result<> Requests::switch_over(protocol::WorkloadId workload, bool may_settle_dispute) {
   relay_log_now(services_, CCR_TRY(find_primary(workload)));
   if (!standby_checks_.failing(standbys_to_check(gather(workload))).empty())
     return fail("a switchover needs its replicas in sync: the standby cannot use etcd");
   for (const Time limit = Clock::now() + protocol::kSwitchoverWait;;) {
     bool may_pass = false;
-    Result<> asked = with_primary(workload, [&](protocol::Primary& primary) {
+    Result<> asked = with_primary(workload, [&](protocol::Primary& primary) -> Result<> {
+      if (primary.dispute().is_open() && !may_settle_dispute)
+        return fail("`ccr verify` found that its copies differ: choose first");
       const Time now = Clock::now();
       const protocol::Status status = primary.status(now);
       const auto stalls = [](const protocol::Follower& one) {

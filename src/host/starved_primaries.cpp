@@ -69,7 +69,7 @@ Result<> StarvedPrimaries::move(const protocol::Record& record) {
   if (passes_through && std::ranges::none_of(control::likely_homes(record, hosts, random_id()), is_better))
     return fail("no host with room has more CPU to spare");
 
-  CCR_TRY(requests_.switchover(record.spec.id));
+  CCR_TRY(requests_.hand_primary_on(record.spec.id));
   const std::string event = fmt::format("moving the primary to {}: its host is short of CPU", standby->host);
   spdlog::info("{}: {}", record.spec.name, event);
   std::ignore = services_.directory.add_event({record.spec.name, services_.options.name, event});
