@@ -1,5 +1,6 @@
 """Many hosts and small stores on one machine. Each process has a loopback address of its own."""
 
+import json
 import os
 import re
 import shutil
@@ -105,6 +106,17 @@ class Crowd:
                 page = link.getresponse().read().decode()
             calls += sum(map(float, re.findall(r"^grpc_server_started_total{.*} (\S+)$", page, re.MULTILINE)))
         return calls
+
+    def revisions(self, folder: str) -> dict[str, int]:
+        """Of each key in that folder of etcd, which must not have TLS."""
+        words = ["get", f"/ccr/{folder}/", "--prefix", "--keys-only", "--write-out=json"]
+        found = json.loads(run(["etcdctl", f"--endpoints={self.control.etcd}", *words]))
+        return {one["key"]: one["mod_revision"] for one in found.get("kvs", [])}
+
+    def count_unlisted(self) -> int:
+        """The hosts that have said that they lost etcd, and not yet that they are back."""
+        logs = (host.output() for host in self.hosts)
+        return sum(log.rfind("cannot stay listed") > log.rfind("listed in etcd again") for log in logs)
 
     def wipe(self, host: Process) -> None:
         """Kills it, and empties its disk."""
