@@ -36,6 +36,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [witness-submission](witness-submission.md): Who makes the witness's write
 - [merge-cost](merge-cost.md): What a witness writes, when it merges, and pages that stay in the log
 - [the-burst-again](the-burst-again.md): The rack with two witnesses, and what pacing could and could not gain
+- [burst-priority](burst-priority.md): Where a burst's late requests wait, a boost by age, and a disk that is a little too slow
 - [load-client](load-client.md): The load client's own cost
 - [edge](edge.md): The load client and the gateway in a burst
 
@@ -83,6 +84,7 @@ Each entry records one decision: the problem, the options with their measurement
 ## etcd
 
 - [etcd-client](etcd-client.md): Talking to etcd
+- [etcd-load](etcd-load.md): What each call costs etcd, and why a standby tests it only for a report
 - [gateway-watch](gateway-watch.md): How a gateway finds the primary
 - [restored-etcd](restored-etcd.md): When etcd goes back (replaced by notaries)
 - [stray-etcd](stray-etcd.md): An etcd that answers, and is no use
@@ -94,6 +96,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [one-file](one-file.md): One file that is a program and a guest
 - [stream-events](stream-events.md): Windows, half-close, dials, and restarting a program
 - [preemption](preemption.md): Preempting a thread that spins
+- [fork](fork.md): A child that copies the image while its parent runs, and is run again after a failover
 - [upgrade](upgrade.md): Upgrading a workload's program
 - [upgrade-in-place](upgrade-in-place.md): Keeping the heap through an upgrade or a resize
 - [guest-bugs](guest-bugs.md): After a guest's bug
@@ -104,6 +107,9 @@ Each entry records one decision: the problem, the options with their measurement
 - [gateway-handover](gateway-handover.md): Replacing a gateway's process
 - [visible-waiting](visible-waiting.md): Showing how long input waits
 - [monitoring](monitoring.md): Alerting on a workload that nobody reports
+- [changing-a-workload](changing-a-workload.md): How `ccr set` reaches running copies, and how `ccr rebalance` chooses
+- [read-only-access](read-only-access.md): Why a host looks at the cluster for a reader
+- [matcher-door](matcher-door.md): Password hashes, floods of logons, and cancelling on a disconnect
 
 ## Checks and earlier figures
 
@@ -117,6 +123,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [scale](scale.md): What scale taught
 - [crowds](crowds.md): Hundreds of workloads when hosts or etcd fail, and the question for separate machines
 - [resting](resting.md): How idle workloads sleep while their processes beat for them
+- [rack-on-separate-machines](rack-on-separate-machines.md): Notaries, lagging and compression on a real rack, and why a starved primary moves
 - [separate-machines](separate-machines.md): Runs on separate machines
 - [noisy-links](noisy-links.md): A noisy link is not a full one
 - [earlier-fleet-figures](earlier-fleet-figures.md): The fleet's earlier figures
