@@ -60,8 +60,8 @@ class RebalanceCommand : public ClusterCommand {
     if (dry_run_) return {};
     std::atomic<bool> has_failed = false;  // which may have left a workload unprotected
     CCR_TRY(run_jobs(moves.size(), parallel_, cluster.stop, [&](size_t index) -> Result<> {
-      if (has_failed) return {};
       const Relocation& move = moves[index];
+      if (has_failed) return fail("{} was left alone, since another move failed", move.spec.name);
       cluster.log_event(move.spec.name, "rebalancing: " + move.describe());
       return move_copies(cluster, move.spec, move.to).or_else([&](const Error&) { has_failed = true; });
     }));
