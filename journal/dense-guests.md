@@ -68,11 +68,54 @@ Quiet, one run each. All of them are bound by this machine's cores, and all miss
 | Its noise guests, MB/s | | 144 | 233 |
 | `fill-rack`, s | Not measured | 10.5 | 8.4 |
 
-Noise takes 11.5 ns a byte there, so a full link would need 33 cores. While the link is not full it is the scheduler that shares it, and less evenly than in 0.4.0's run.
+Noise takes 11.5 ns a byte there, so a full link would need 33 cores. While the link is not full it is the scheduler that shares it.
 The same holds for `neighbours`: noise takes every core that the matchers leave, and their tick then lengthens. A cheaper byte only buys the noise more bytes.
 
 A fill's threads take about 3.6 ns a byte, two fifths of it in LZ4, and the matchers leave them 12 cores. That makes 6.4 s. I guessed that the rest was lanes waiting for the window to move, and let it grow whenever they ran dry.
 That gave 10.3 s against 8.4, and on four cores 4.7 against 4.4, so it was dropped. Nothing in a fill changed between the table's two figures.
+
+## Against 0.4.0
+
+[The manual](../docs/performance.md#the-full-link) has the first runs in turn with 0.4.0. For those, both versions' dense guests began with the load, and not as they were created. That cut a run to under half a minute, and no creation failed.
+
+**Noise's shares had not regressed.** They differ by 5 to 12%, against 9 to 13%, and in `witnesses` by 12% against 13%. The 25% and 42% did not recur. My guess is that guests which began at different times met their merges differently; I did not test it.
+
+**Its latency had.** The p99 from send to reply was 74 ms against 47, where 50 are allowed. Each row below is one run of `noise` with one build.
+
+| | Link used | Shares differ by | p99, ms |
+|---|--:|--:|--:|
+| 0.4.0 | 83% | 9% | 47 |
+| Before | 80% | 5% | 74 |
+| The standby never cuts its estimate of the link | 83% | 5% | 74 |
+| That, and windows three times as large | 79% | 7% | 77 |
+| The first, with epochs of 400 KiB and merges at full priority | 85% | 6% | 75 |
+
+So my guesses of false queues, small windows and starved merges explain little, and none of those changes ships. The cause was the guest's ring. A host that waits for a core pauses its guest late, and the guest fills the ring meanwhile.
+Since sweeps go without their old pages, that held 3.6 MiB of noise in place of 1.8. A sweep now uses only 1.1 MiB of it. In the next sitting the p99 was 52 and 48 ms, and 67 with 15% of the CPU stolen, against 0.4.0's 57, and 71 with 8% stolen.
+
+Every target is missed for want of cores. The idle share was 3 to 13%.
+
+| Case | Guests and hosts take | The target would need, of 32 cores |
+|---|---|---|
+| `records` | 5.9 ns a byte, of which the guests 2.1 and the standby 0.9. 0.4.0 took 11.1 | 36, and about 2 for etcd, gateways and the probe |
+| `noise` | 11 ns a byte, as in 0.4.0, though there is a second witness | 32, and the same 2 |
+| `neighbours` | The matchers and their clients leave a quarter of the machine, and noise takes all of that | Cores that the neighbours do not share |
+| `fill-rack` | Four fills at a time, in 2.2 s for each four. The last four took 3.7 s, which was not traced | About 10 beside the matchers, at the 3.6 ns a byte above |
+
+The customer's primaries each have a machine. What they share is the standby, which would need 5.5 cores for `records` and 5 for `noise`.
+
+For `neighbours` I changed the scheduling of the noise's threads from outside, twice each within one run of a matcher and two noise guests on four busy cores.
+
+| The noise's threads | The matcher's usual p99 of 100 ms | Gbit/s of 4 |
+|---|---|---|
+| As they are | 29, 24 | 3.4, 3.6 |
+| `SCHED_BATCH`; a slice of 12 ms | 26, 26; 27, 25 | 3.4 to 3.7 |
+| Nice 10 | 16, 20 | 3.4, 3.4 |
+| `SCHED_IDLE` | 10, 11 | 3.0, 2.8 |
+
+Only a lower priority helps. A thread cannot take that back without privileges, so a guest that was dense once would stay behind for good. None of it ships.
+
+Standbys that wait for their turn asked for it at the same moments, every 200 ms. They now ask at random ones, and a fill's successor began 0 to 0.4 s after it. That change was not measured by itself.
 
 ## How few bytes could do
 
@@ -137,4 +180,6 @@ on the standby that twenty guests share and in every restore. A core would give 
 
 The encoder tries steps beside the ordinary way, which up to doubles its time on such pages, and so only with thorough effort. Keeping to steps while they seemed to go on winning cost `bash` 2% more than 0.4.0, so the ordinary way is never skipped.
 
-Noise is no longer given to zstd each time. After a batch that looks random and does not shrink, the next ones that look so go as they are, up to 32 of them.
+Noise is no longer given to zstd each time. After a batch that looks random and does not shrink, the next ones that look so go as they are, up to 32 of them. Noise that begins to repeat is so found late. The gain in CPU was too small to measure.
+
+On seed 91, `records` took 0.5% more as fields than as columns, since a narrow win is trusted for 32 batches.

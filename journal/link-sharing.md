@@ -160,6 +160,7 @@ But the way back is still clear, and a frozen or cut-off host cannot use it. So 
 
 The runs are of `short-alone-standby`, `short-alone-witness` and `short-beside-idle-standby`, three or four at once on four cores of a machine at a load of about 140.
 An idle neighbour has no stream that could stop, so it may still step aside. The price is that a cut of only the way to a replica holds replies for 500 ms, as in 0.4.0.
+I took that for rare. But a virtual machine that is destroyed stops receiving before it stops sending. On separate machines that cost 540 to 598 ms, where it had cost 113. A repeat also counts as an answer, so a successor that outwaits the lease may wait a little longer.
 
 ## What fills a link of 2 Mbit/s
 
