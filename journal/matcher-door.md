@@ -30,3 +30,15 @@ An order fills its 192 bytes but for four, so two links would have made every sl
 So each session has a row of pointers, and each order keeps its place in three bytes of padding. Without the flag, none of that is touched. The rows are rebuilt as orders load, so the saved state is as before.
 
 All of a session's orders go in one callback. Doing it in slices would let some trade after the disconnect.
+
+## What it costs
+
+These are from a busy machine, whose noise is larger than any difference in CPU time. The table is from `ccr-guest-cost`.
+
+| For each request | Before | After | With `--cancel-on-disconnect` |
+|---|---|---|---|
+| CPU, µs | 11.7 to 12.7 | 9.3 to 13.4 | 11.5 to 12.8 |
+| Delta, bytes | 392 | 381 | 393 |
+| Dirty pages | 2.91 | 2.91 | 3.03 |
+
+An honest Logon took 18 ms during a flood from one address, and 526 ms during one from many. `bench/logons` repeats that. How long a large session's cancels take was not measured.
