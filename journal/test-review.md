@@ -521,3 +521,27 @@ Each part's changed tests were read by somebody who wrote none of that part.
 A model that had not written it read this change, and ran it. It was needed, since `ccr status` reads the record and the primary at different moments.
 But it was weaker than its purpose: a host that the record listed as lagging and the primary did not was excused for a whole phase, so a primary that reported no lags at all would have passed.
 The judge now times such a laggard itself, and allows it 500 ms like any other. The forgery `witness_lags_for_long_by_the_record_alone` shows that.
+
+## The second disk's excuse, collapsing links, `set` and `fork`
+
+Each part was read by a model that wrote none of it. No verdict here rests on a run.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TwoWitnesses.ALastOneThatStalls…` | On three hosts the pause may be 550 ms, not 350, and must be 450. Four hosts keep 350 | The old one demanded bug 380. As strict |
+| The observer's W6 | A failure excuses only releases within 3 s of it. A refused witness excuses them until any is placed | Stricter. But a disk that is mended and left unused for under 3 s passes it, so only the `Stopgaps` scenarios hold that |
+| `Stopgaps.ASuccessorKnowsOfTheGap` | The restore may end before transfers stall | Stricter: the silence is now the new primary's own |
+| Five of `LegacyRecord`, four of `EtcdTrouble`, one each of `StoredBridge` and `Recovery` | Without notaries they recover by force | They follow bug 168's fix. The observer checks nothing after force, so each simulated one now asserts that every released epoch is held. Nothing shows any longer that these cases need no force, because they do |
+| `Recovery.ALiveStandbySpeaksFor…` | A live primary in place of its note | The standby's host still has no note, so it tests the same |
+| `laggard-is-in-sync-by-an-old-etcd` | It runs without the stopgap log, and with it | The old one forbade a recovery that loses nothing. The first form keeps all its demands |
+| The judge's laggards | `lagging` must equal `lags` | Stricter, and it replaces the timing above |
+| `test_the_scrub_replaces_damaged_witnesses` | A damaged record is named in "lags", not in "dropped" | As strict: the witness must still be replaced |
+| Mutations `trust-a-recruits-log` and `never-close-a-gap` | Removed, for four new ones | The second went with its code. The first's condition is still there, with no mutation |
+| `Silence.OrOneThatLosesTime…`, `OneDisk.ASuccessorThatFindsNoHost…` | 3.1 s for a knock, not 1.1; 1 s more for a fill, which must be shown to have begun | Two readers: a little weaker on timing alone, and accepted |
+| `StealTest`; `test_fleet` | Counts in place of the text of `/proc/stat`; a report's wording | A little weaker; about as strict |
+| `MetronomeTest`, two cases | Their models wait twice as much, and one bound went from 600 to 1,000 µs | No fault test. It follows the tick's new aim, and the bound is now nearer the ideal |
+| `tests/posix` | Dropped clients must be reset. `execl` is the refused call, in place of `fork` | Stricter; as strict |
+| `test_only_one_site…`; `stored_files_test` | A refusal within one cluster has new words; entries are visited | As strict |
+| `Fleet.IsComparedWithWhatRuns`, and the tests of status, ranking, beats, repair turns, etcd's API and the notary's client | New features' behaviour, wording and interfaces | As strict |
+
+The fixes for bugs 380, 382 and 168 were read too, and no loss was found in them. The simulated gateway has its own copy of 382's few lines, so only the black box runs the real ones.
