@@ -542,6 +542,9 @@ Each part was read by a model that wrote none of it. No verdict here rests on a 
 | `MetronomeTest`, two cases | Their models wait twice as much, and one bound went from 600 to 1,000 µs | No fault test. It follows the tick's new aim, and the bound is now nearer the ideal |
 | `tests/posix` | Dropped clients must be reset. `execl` is the refused call, in place of `fork` | Stricter; as strict |
 | `test_only_one_site…`; `stored_files_test` | A refusal within one cluster has new words; entries are visited | As strict |
+| `Moving` | The mock host reports its record | As strict: no assertion changed, and real hosts do so |
+| `test_a_host_answers_a_knock…` | The answer may also say that the host loses time | The old one was wrong on a machine with stolen time. As strict on who answers. It no longer catches a host that always says so |
+| `test_gateways_find_the_new_copies…` | It waits for the matcher's failover too | The old one raced. The cut still holds during the wait, and the assertion and final checks stay. The matcher now has that wait's whole limit |
 | `Fleet.IsComparedWithWhatRuns`, and the tests of status, ranking, beats, repair turns, etcd's API and the notary's client | New features' behaviour, wording and interfaces | As strict |
 
 The fixes for bugs 380, 382 and 168 were read too, and no loss was found in them. The simulated gateway has its own copy of 382's few lines, so only the black box runs the real ones.
