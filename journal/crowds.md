@@ -56,17 +56,45 @@ Freezing each copy's host for 4.5 s beforehand did not stop the restore either. 
 `bench/many-hosts storm` aims at the batches of swaps and lookups, the notaries' group commit and links, and the repairs' turns. It wipes one host. Then for 10 s it keeps killing or freezing one to three hosts and any of etcd's members, 0 to 600 ms apart.
 Twelve storms of four seeds struck 36 workloads on seven hosts, each asked ten times a second. Every answer was right, all returned to `protected` unaided within 3.1 s, and `ccr verify` found all copies equal. Three more, with stopgap logs and a request every 2 s so that the workloads rested, did the same.
 
-## At full size
+## Takeovers that fed on their own wait
 
-[The fleet's page](../docs/fleet.md) has the figures. With TLS, all workloads were `protected` 0.80 to 1.07 s after a stalled etcd's return, in six stalls each with 20 and with 200. These targets were missed:
+After the steps above, 200 takeovers on eight quiet cores still took 3.1 and 5.3 s, or 120 to 200 ms of CPU each. A swap, two seals, a stopgap log and a round of notes should take about 10 ms.
+With 100 on four busy cores, one run never settled: the last takeover came after 57 s, and etcd held 20 elections in three minutes. Its profile, 20 s after the kill, showed work that the shortage itself had caused:
 
-- **An idle workload** costs 0.4% of a core, [since it rests](resting.md). From 200 to 400 workloads, each further one cost 0.22%, and the rest is the daemons' own idling.
-- **200 primaries killed.** In the slower run the takeovers were spread evenly over 3 s. A profile of 100 on four cores found those full, and flat: standbys and new primaries took 23%, the hosts' other threads (JSON, libcurl, TLS) 22%, etcd 20%, witnesses 10% and gateways 9%.
-  So it is not one slow step. The guess is that copies which wait keep asking each other every 3 to 25 ms, and so prolong the wait. Backing those off, and holding back events and repairs until the last takeover, were not tried.
-- **etcd** takes 5.2 cores for 420 hosts, against 5.6 before resting. By count, most requests are the five reads a second by which each standby's host tests etcd. They are what ends `protected` within a second, so half a core needs a cheaper test than a transaction in JSON.
-- **2,000 workloads.** A host has about 30 threads, and a workload adds eight with its guests, so 1,000 hosts pass Linux's default `pid_max`. On 18 hosts, 1,638 were created without a warning before the run's 130 s ended.
+| Share | Work | Now |
+|---|---|---|
+| 14% | Each thread found that it waited for its core, and moved to another | In a process with ten loops, only those with thick traffic do |
+| 53% | Copies' turns. A heartbeat that came 10 ms late had its replica look for a stall every 5 ms, and waiting copies asked every 1 to 10 ms | In such a process, timers keep apart by eight times their lateness, up to 35 ms, or 100 ms at a gateway |
+| 18% | etcd, and calls to it that were repeated every 50 ms | A repeat waits longer if its batch is large, or its own thread is late |
 
-Creating 200 on one host took 41 s, and takes 28 now that a request no longer wakes all that host's copies. Twenty dense guests on one named standby were not run.
+Profiles of the first second found work that could wait, or was of no use:
+
+- A dial built its TLS greeting before it was refused. Now it connects first, which costs a good dial the greeting's time.
+- A standby went on consulting its witness, and gateways dialed the witnesses after 300 ms, though the primary's process was known to be gone.
+- Each new primary at once swapped again, to replace the dead notary, logged events, and began its repair. In a crowd these now wait for the other takeovers.
+
+| 100 primaries on four busy cores | Median wait, s | Longest, s |
+|---|---|---|
+| Before | 2.5 | 57 |
+| With fewer moves, spaced timers, patience for batches, and later events and repairs | 1.7 | 3.8 |
+| With all but the later swap of notaries | 1.0 | 2.2 |
+| With all, but half the cores taken by a compiler | | Over 12 |
+
+Those are single runs beside other work, so they only rank the groups, and no change was timed alone. On eight quiet cores, 200 took 0.79 and 0.83 s. That is 30 ms each: etcd 6, the new primary 6, its host's calls and JSON 5, the gateways 4.5, the witness 2.6, the notaries 2.4 and handshakes 1.
+So it is still three times the estimate. etcd got 1,050 transactions for the 200, and 320 checks for a restore, one after each new connection. The last row shows that too few cores still make it far slower than its share.
+
+## A host's threads
+
+An idle host had 31 threads, and Linux's default `pid_max` is 32,768. Most of them slept between small periodic steps. Those are now chores, which the main thread hands to a worker, one in each 50 ms. That leaves 16.
+One thread for all of them would be simpler. But a step that hangs on a dead disk or on etcd would then stop the others.
+
+## 1,000 hosts on one machine
+
+2,000 workloads were created in 122 s, and none failed. At rest they took 30 of the 32 cores, and 31,000 threads. Going by smaller runs, most of that CPU is the hosts' own idling, at 2.5% each: a wake-up costs 70 to 100 µs on this virtual machine.
+`ccr status` then asked all 1,000 at once, which by estimate is 8 s of CPU. It never returned. The logs fill with stalled threads and then with refused ones, so presumably beats came late and woke the workloads, which awake need 40 cores more.
+Separate machines would not share that shortage. But this run does not show that, and the simulator, which has one workload, cannot either.
+
+With TLS, all workloads were `protected` 0.80 to 1.07 s after a stalled etcd's return, in six stalls each with 20 and with 200 on twelve hosts. That was before [bug 360](bugs/bug-360-many-hosts-after-a-stall.md) was fixed.
 
 ## The question for separate machines
 
@@ -75,4 +103,4 @@ On one machine every daemon shares the same cores, so a crowd's pause there most
 1. Whether twenty racks at full rate have a p99 within 1.25 times that of one rack alone. They share only etcd, so any excess is etcd's or the worst machine's.
 2. Whether 400 matchers serve within 15 s of a power cut, when each has its own cores and etcd has four.
 
-One rack answers for its own pauses, and should run first. [Bug 360](bugs/bug-360-many-hosts-after-a-stall.md) should be traced before the second question is asked.
+One rack answers for its own pauses, and should run first.

@@ -33,7 +33,7 @@ So beats now go every 35 ms, as idle heartbeats do, and the silence counts from 
 - Three times the beats. At 100 ms, those of twelve hosts and two gateways took 5.4% of a core.
 - A resting primary's host is sure to survive a stall of 130 ms, where an idle one survived 165.
 
-The kernel knows when the last beat arrived (`tcpi_last_data_recv`). That would win back those 35 ms, and was not built. Nor was one link for both directions between two hosts, which would halve the beats.
+The kernel knows when the last beat arrived (`tcpi_last_data_recv`). That would win back those 35 ms, and was not built. A replica relies on the link that its primary's host has dialed. A standby's host still dials the witness's, since a firewall may cut only that direction.
 
 ## What else woke the copies
 
@@ -44,9 +44,9 @@ These parts were not timed one by one.
 
 ## What is left
 
-Among 200 on twelve hosts, a workload now takes 0.39 to 0.43% of a core, so the target is missed. The 1.8% is from another day, and not from alternating runs.
+Among 200 on twelve hosts, a workload then took 0.39 to 0.43% of a core. With [fewer calls to etcd](etcd-load.md), fewer links for beats and rarer scrubs of many small witnesses, one run gave 0.297%, with all primaries on one host. These figures are from different days, and not from alternating runs.
 
-With 60 workloads on twelve hosts, beats of 100 ms, and four busy cores, threads took these ms of CPU in a second:
+Before those last steps, with 60 workloads on twelve hosts, beats of 100 ms, and four busy cores, threads took these ms of CPU in a second:
 
 | For each workload | | For all hosts and gateways | |
 |---|---|---|---|

@@ -7,7 +7,5 @@
 - **Rejected:** not repeating a call while its member answers others. A write that was lost in an election would then wait up to 300 ms more, which promise 6 cannot spare.
 - **Undone:** a model tester of that fix made etcd 0.8 s late under 45 takeovers. Clients waited 18 s, not 2.6 s, and a live host was unlisted meanwhile. The queue was probably unfair to its lease.
 - **Test:** `tests/open_bugs/bug_044_many_workloads_fail_over.py`.
-- **Still open:** both causes. An idle workload takes about 4% of a core over all its hosts and gateways, and a takeover much more for a moment. With the cores already over half full of that, the pause is over a second.
-  Twice, with 150 and 200 workloads on cores that others used too, and once of those with that bound, a stall set off drops and resyncs that kept the cores full for a minute, with no host lost.
-- **Since:** [bug 291](bug-291-etcd-retry-storm.md) removed the first cause, by batches in place of a queue.
-- **Then:** [repairs take turns, and a dead host is seldom dialed](../crowds.md).
+- **Since:** [bug 291](bug-291-etcd-retry-storm.md) removed the first cause, by batches in place of a queue. [Repairs take turns, and waiting copies no longer take the cores](../crowds.md). 200 takeovers on eight cores take 0.8 s.
+- **Still open:** a takeover costs about 30 ms of CPU over all processes. With more than about 25 for each core, the pause is over a second.
