@@ -24,8 +24,7 @@ void StandingQueue::on_release(Duration held_for_disks, Time now) {
 }
 
 bool StandingQueue::calls_for_compression(Time now) const {
-  const bool is_fresh_surge = now < surge_.end() && queued_part_ < kStandingPart;
-  return now < remembered_until_ && surge_.usual_rate() <= kAffordableRate && !is_fresh_surge;
+  return now < remembered_until_ && surge_.usual_rate() <= kAffordableRate;
 }
 
 }  // namespace ccr::pacing

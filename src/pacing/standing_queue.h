@@ -14,7 +14,7 @@ class StandingQueue {
   // An epoch was held that much longer than the standby is behind. Busy cores would delay both.
   void on_release(Duration held_for_disks, Time now);
 
-  // Not in a surge that found no such queue: cores are then dearer than bytes.
+  // In a surge too, which such a disk would otherwise take twice as long to store.
   bool calls_for_compression(Time now) const;
 
  private:

@@ -50,12 +50,12 @@ TEST_F(StandingQueueTest, StopsAndStartsHideNone) {
   EXPECT_TRUE(queue_.calls_for_compression(now_));
 }
 
-TEST_F(StandingQueueTest, ASurgeNeitherProvesOneNorIsCompressed) {
+TEST_F(StandingQueueTest, ASurgeProvesNoneButIsCompressedAfterOne) {
   compresses_after(200ms, 100ms, 4 * kMatcher);
   EXPECT_FALSE(compresses_after(400ms, 100ms));
   EXPECT_TRUE(compresses_after(3s, 100ms));
   EXPECT_TRUE(compresses_after(1s, 2ms));
-  EXPECT_FALSE(compresses_after(100ms, 100ms, 4 * kMatcher));
+  EXPECT_TRUE(compresses_after(100ms, 100ms, 4 * kMatcher));
   EXPECT_TRUE(compresses_after(1s, 2ms));
 }
 
