@@ -76,3 +76,29 @@ The first detector asked that no epoch be quick for 250 ms. A throttled disk wor
 
 One burst in three had left a workload `unprotected` for 130 ms. With each change of state logged, the only reason given on tmpfs was that a replica's disk or answers were late: its thread had waited for a core, and it had [stepped aside](quick-lagging.md) and rejoined between two samples.
 Lapsed leases show as `holding`, and a strained link lasts 2 s, so it was neither. In a surge on short cores a replica now has 100 ms. One that really stalls just then costs that much.
+
+**That did not end it.** Three of the eighteen short runs below still had 20 to 35 ms of it, two of them with no surge, and so had all three long ones. The logs of two long runs show a witness that stepped aside, three times in all.
+A longer wait whenever cores are short would end those, and slow every real stall of a replica there. It was not tried.
+
+## The whole, against 0.4.0
+
+Six guests on eight cores and tmpfs, in four rounds of first bursts, had 0.70, 0.60, 0.55 and 0.58 of 0.4.0's p99. Before these changes they had 0.83, 0.78, 0.75 and 0.59.
+
+[Twenty guests with one disk](../docs/performance.md#the-rack) had 0.76 and 0.97, and 0.68 in a void run. **So the gain is not shown there**, and the old code was not in that sitting.
+Steady they had 1.04 and 1.14. The 0.57 to 0.72 of [corked-epochs.md](corked-epochs.md#twenty-guests) came from a slow machine, and an earlier quiet pair had 0.99. Ten guests are where they were, so the shorter tick shows no gain on that disk either.
+Two tries to time each change with twenty guests were void: the hypervisor took 10 to 40% of the CPU.
+
+A request costs 23.4 µs in the half second around a burst, where the cores have 16. The client and the gateway take 11.8, and the guest 4.5. Those alone fill the cores, though client and gateway get cheaper as they fall behind.
+
+At 1 GiB for 60 s, with twelve bursts:
+
+| | Stolen | Worst p99 | Each burst's worst 100 ms |
+|---|--:|--:|---|
+| 0.4.0 | 0% | 182 | 193 to 274 |
+| Surges are never compressed | 0% | 631 | Six of 131 to 164, and six of 571 to 803 |
+| 0.4.0, on another machine | 5% | 315 | |
+| **They are, once the disk has proved slow** | 8% | 414 | 240 to 565, compressed throughout |
+| The same | 4% | 541 | 164 to 303; three of 598 to 795 as the disk slowed; then 229 to 319 |
+
+I had guessed that the disk saves up credit while the logs are compressed, so that a burst could go as it is. Half of them could not. Compressing them lowers the worst, costs the others about 100 ms, and is no cure.
+What is left to try: let a surge's own queue count as evidence, which would spare those three bursts, and the cheaper coders above for every entry.

@@ -104,7 +104,8 @@ The rate followed the disk's flushes in every variant, at seven to eight SETs fo
 
 ## What to try next
 
-The first has not been timed. The second gained nothing clear, above.
+The first gained 5% at best, so it is not the cause. With zeros for batches of up to 40 KiB, in steps of 256 KiB, four guests had a p99 of 2.91 ms against 2.98, and ten 8.0 and 8.8 against 8.4 and 9.3.
+With ten, half of the median passed before the gateway read, so [the tick](burst-priority.md#the-steady-tick) was shortened. The second gained nothing clear, above.
 
 1. **Zeroing for larger batches.** Ten guests' batches come to 16 KiB or more, by their rate and the disk's time, and a log is [no longer zeroed](merge-cost.md#zeroing) above that. 0.4.0's were.
    Fresh space costs the disk 1.7 times as much, so this may be much of the loss against 0.4.0. Larger steps of zeros would also make fewer requests.
