@@ -29,3 +29,5 @@ Primaries of 2 cores are full in a burst, whatever the policy. 0.4.0's figures f
 ## The last question
 
 With 4 cores a primary polls, which doubles its machine's use, and the worst servers were those with the most time stolen. Does polling cause that? And what does the finished version do in every row of the table, in turn with 0.4.0?
+
+One more followed from it. A destroyed standby cost 560 ms, where it had cost 113. Is that the repeated acknowledgement of a machine whose network dies first, or a busy link? Three workloads, with a freeze and then a destruction, tell those apart.
