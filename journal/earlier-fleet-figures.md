@@ -247,3 +247,74 @@ One run, with one host killed 100 ms into a burst. No connection dropped.
 | Load | 25,000 requests a second each, from 200 sessions, open loop. After 5 s of warm-up, 15 s steady, then 15 s in which all burst to 4x for 200 ms, three times. |
 | Bare round trips | TCP from each client's machine through its primary's to the standby's and back, in Python, 50 times a second (100 in the first pair), beside the steady load |
 | Checks | Each run had new seeds and a new cluster. Every answer was right, `ccr verify` found the copies equal, and only the kill changed a term. |
+
+## Version 0.4.0
+
+Times are in ms.
+
+### 400 matchers
+
+One run of each kind, at 10 million requests a second. Two racks also ran alone.
+
+| p99 | Steady | All bursting at once |
+|---|---|---|
+| All requests | **754** | **3,768** |
+| Each server: least, median, most | 11, 23, 14,680 | 26, 100, 13,110 |
+| Each rack: least, median, most | 26, 50, 2,064 | 99, 135, 9,568 |
+| Two racks, each alone | 81, 80 | 130, 166 |
+| The same two, in the fleet | 44, 57 | 137, 117 |
+| Two bare round trips: median path, worst | 12, 126 | 16, 134 |
+
+**The fleet misses its target of 1.25 times one rack's p99,** though those two racks meet it. One rack's standby lost 2.7 of its 8 cores to the hypervisor, and took only
+about 4 MB/s from each guest. That rack ran seconds behind under every load, with waits of up to 34 s, and status called it `unprotected` or `holding`. No other server waited a second here.
+
+#### Faults
+
+The first two faults leave that rack out. Cells have the least, median and most.
+
+| Fault | Workloads | Longest wait, ms | Median time to `protected`, s |
+|---|---|---|---|
+| A primary host killed in each rack, 100 ms into a burst | 19 lost their primary | 200, 297, 446 | 3.6 |
+| | 19 lost their witness | 173, 317, **1,081** | 3.9 |
+| | The other 342 | 26, 89, **9,319** | |
+| A standby host destroyed | Its 20 | 536, 561, 696 | 13 |
+| | The other 360 | 23, 56, **3,799** | |
+| All 441 hosts lose power for 5 to 9 s | All 400 | 33,000, 50,000, 112,000 | |
+
+Nothing was lost: every answer was right, and at the end `ccr verify` found all copies equal. But one of the 80,000 sessions was logged out after the power cut, so its
+matcher's client did not finish its checks. The gateway had starved it. The fix for that has not been run at this scale.
+
+**Three workloads outside that rack missed the pause of a second.** Two had lost 0.7 to 0.9 of their machine's 2 cores to the hypervisor. The third waited half a second to drop its witness, and then for its backlog.
+After the power cut, the load on etcd kept restores from starting for 20 s. Primaries ran again 31 to 60 s after the cut. [The journal](scale.md#400-matchers-on-040) traces these.
+
+| Machines | Cores each | In use when steady: median, most | Received, Gbit/s |
+|---|---|---|---|
+| 420 primary hosts, 20 of them spare | 2 | 1.1, 1.3 | 0.08 |
+| 22 standby hosts, 2 of them spare, with `--uplink 2.5Gbit` | 8 | 3.8, 4.2 | 0.94 |
+| 80 gateways, each with 5 clients | 8 | 4.2, 5.1 | 0.23 |
+| 3 etcd members | 4 | 1.6, 1.6 | 0.004 |
+
+### One rack on 0.4.0
+
+Four rounds in which the versions took turns, with primaries of 4 cores.
+
+| | 0.3.2, declared stores | 0.4.0, plain stores, `--uplink 2.5Gbit` |
+|---|---|---|
+| Steady, median server: p99 | 178, 26, 24, 26 | 23, 23, 42, 25 |
+| Steady, worst server: p99 | 274, 83, 50, 33 | **45, 143, 62, 35** |
+| Bursts, median server: p99 | 149, 98, 57, 91 | 97, 106, 91, 151 |
+| Bursts, worst server: p99 | 213, 201, 160, 172 | **199, 295, 135, 193** |
+| Two bare round trips, worst path: p99 | 60, 40, 21, 21 | 28, 57, 40, 25 |
+
+**The targets are missed.** The worst server's p99 should be half of 0.3.2's or, when steady, within 1.2 times that of the bare round trips. It is 0.8 times
+0.3.2's when steady and 1.05 times in bursts, and 1.4 to 2.5 times the worst path's. Without `--uplink`, that commit [did worse](noisy-links.md), and the fix has not been timed.
+
+### Method
+
+| | |
+|---|---|
+| Version | 0.4.0 as of commit ed2c3d6 for the fleet, and ff02179 for the rack. All runs had 0.4.0's load client, with `--spin=no`. |
+| Machines | Virtual (AMD EPYC), joined by tunnels that use their cores, with an MTU of 60,000. Processors differ by up to a factor of two. No link was shaped. The fleet's tunnels were kept in use, since an idle one delays its next packet. |
+| Guests | Matchers with regions of 16 GiB, scaled down to 256 MiB resident |
+| Load | 25,000 requests a second each, from 200 sessions, open loop. After 5 s of warm-up, 12 s steady, then 12 s with three bursts to 4x for 200 ms. The rack's phases took 9 s. |
+| Bare round trips | TCP from each client's machine through its primary's to the standby's and back, in Python, 50 times a second, beside the load |

@@ -21,7 +21,7 @@ In the model, a full link behind such noise is now over 88% used, where it was 3
 of unknown rate, that p99 is unchanged at 25 Gbit/s, and 8.1 ms in place of 5.6 at 1 Gbit/s.
 
 False cuts had kept entries compressed. Without them, and without `--uplink`, the rack sends 2 Gbit/s. That is near what the tunnel carries, and it does
-worse than 0.3.2 when steady. These runs alternated with [the published ones](../docs/fleet.md#one-rack), in ms:
+worse than 0.3.2 when steady. These runs alternated with [the published ones](earlier-fleet-figures.md#one-rack-on-040), in ms:
 
 | | 0.4.0, plain stores |
 |---|---|

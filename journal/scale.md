@@ -144,7 +144,7 @@ The first points at that host's process. If all of it stalled, it came near the 
 
 ## 400 matchers on 0.4.0
 
-[The fleet](../docs/fleet.md) has the figures. Each machine recorded its stolen time, and each wait of a second was set beside that, the bare round trips and the events.
+[The earlier figures](earlier-fleet-figures.md#400-matchers) have that run. Each machine recorded its stolen time, and each wait of a second was set beside that, the bare round trips and the events.
 
 | Who waited | How long, s | What the records show |
 |---|---|---|
