@@ -145,7 +145,7 @@ Pulses, strain and arrears remain too. They tell a queue from a stall, and a rep
 
 ## What is still missed
 
-[Separate machines](rack-on-separate-machines.md#stepping-aside) have since changed the cap on a threshold, the wait for etcd, and what counts as a short link. [The manual](../docs/slow-or-dead.md#what-a-fault-costs) has the table of faults, as of 854800c.
+[Separate machines](rack-on-separate-machines.md#stepping-aside) have since changed the cap on a threshold, the wait for etcd, and what counts as a short link. [The manual](../docs/slow-or-dead.md#what-a-fault-costs) has the table of faults, as of 854800c. The first two causes below are reasoned from the rules, and were not traced.
 
 | Target | Figure | Cause |
 |---|---|---|

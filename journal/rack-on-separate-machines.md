@@ -73,7 +73,7 @@ I had thought the journal commits of unzeroed segments, and then the windows, th
 | Avoid that host for ten minutes | Nothing is stolen from an idle machine, so it would look like the best one. |
 | No timed probe of each host's speed | It would also see slow processors, but on the starved host it competes with the guest, so equal machines would differ twofold. |
 
-The simulator has no cores, so unit tests and a forged `/proc/stat` check this. On real racks it moved three primaries unasked, each to the spare within 6 to 8 s of its switchover.
+The simulator has no cores, so unit tests and a forged `/proc/stat` check this. On real racks it moved three primaries unasked, and each went on to another host within 6 to 8 s.
 Others stayed, since the spare was taken or the standby had 2.5 cores stolen itself. That included the one whose cores I filled with busy loops. None moved in the last rack's three rounds of bursts.
 A guest that is too much for every primary host tries each of them once in ten minutes. A CPU quota shows as starvation, but the primary leaves only if another host has more idle cores too.
 
@@ -91,11 +91,11 @@ Reads of etcd took 6 to 22 ms when the standby froze, and up to 58 the second ti
 
 Primaries of 2 cores are full in a burst, whatever the policy. 0.4.0's figures for one rack had 4. With those, is the link the limit, with and without `--uplink`? Do the mended rules hold when hosts die in a burst?
 
-One run each. The median and worst servers' p99 in bursts were 64 and 121 on 0.4.0, and 43 and 103 now. Without `--uplink` they were 41 and 176, and nine servers had 16 to 35.
+One run each. The median and worst servers' p99 in bursts were 64 and 121 on 0.4.0, and 43 and 103 now. Without `--uplink` they were 41 and 176, and ten servers had 16 to 35.
 So the stated rate sets a floor of about 35, and the machines set the rest. A standby that froze in a burst cost 101 at the median, and 207 at most.
 A primary that was killed in a burst cost 678: its only remaining witness had 2.3 of 4 cores stolen.
 
-The shorter wait for etcd was a mistake by itself. The old rule had also served as a threshold of 20 to 30 ms, and without it replicas stepped aside 16 times in 48 s, for stalls that ended before their swaps did. Each cost 20 to 80 ms of `protected`.
+The shorter wait for etcd was a mistake by itself. The old rule had also served as a threshold of 20 to 30 ms, and without it replicas stepped aside 16 times in 48 s. Each was back within 20 to 80 ms, which is about what its swaps take.
 So among far hosts a replica now has 40 ms. The last rack then had no such step in its three rounds, and three in 90 s of the experiment below, all for disks.
 
 ## The last question
@@ -118,4 +118,4 @@ The worst server's target stays missed, so twenty racks were not run. Half of 0.
 
 One more question followed. A destroyed standby cost 560 ms, where it had cost 113. Is that the repeated acknowledgement of a machine whose network dies first, or a busy link? Three workloads, with a freeze and then a destruction, tell those apart.
 
-The freeze cost 79 to 88 ms, in a burst, and the destruction 540 to 550. So it is the [repeated acknowledgement](link-sharing.md): one is enough to keep a replica for 500 ms.
+The freeze cost 79 to 88 ms, in a burst, and the destruction 540 to 550. So it is not the link. That is [bug 431](bugs/bug-431-machine-stops-receiving-first.md), which is open.

@@ -1,5 +1,6 @@
 // A replica that dies in a rack of separate machines, whose links, disks and etcd have moments of delay (L1).
 #include "tests/sim/disk_scenario.h"
+#include "tests/sim/open_bug.h"
 
 namespace ccr::sim {
 namespace {
@@ -57,6 +58,12 @@ TEST_P(SteppingAsideInARack, ADiskThatOftenStallsEarnsItsHostOnlySoMuchTime) {
   }
   ASSERT_GT(follower(Role::kWitness).lateness.threshold(), 150ms);
   EXPECT_LT(ms_lost_to_death_of(witness), 260);
+}
+
+TEST_P(SteppingAsideInARack, OpenBug431AMachineStopsReceivingFirst) {
+  primary->machine.cut_off.insert(&standby->machine);
+  step_until([&] { return follower(Role::kStandby).waits_for_delivery(); });
+  expect_broken(ms_lost_to_death_of(standby) < 200, "a dead replica soon steps aside");
 }
 
 }  // namespace
