@@ -46,4 +46,13 @@ A switchover asks too. A test that fails is repeated until it passes, and the st
 - A host that misses the word of a drain or a deletion learns of it minutes later.
 - A swap that meets a slot of 100 renewals waits behind 40 ms of etcd's CPU. That was not timed.
 
-[The fleet's page](../docs/fleet.md) has the totals. The three parts were not timed one by one.
+## The gain
+
+Forty idle workloads on 42 hosts, on four cores, in two alternating runs each:
+
+| | Calls a second | etcd's cores | The hosts' cores |
+|---|---|---|---|
+| Before | 254, 238 | 0.48, 0.61 | 0.68, 0.81 |
+| Now | 38, 41 | 0.28, 0.23 | 0.94, 0.75 |
+
+So the hosts themselves gained nothing that these runs can show. For 1,000 hosts the costs above predict about 0.5 core of etcd's, which has not been measured. The three parts were not timed one by one.

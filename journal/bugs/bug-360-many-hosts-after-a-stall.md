@@ -8,3 +8,4 @@
 - **Fix:** a member that has been silent for 600 ms gets only swaps, a probe every second or two, and one request for each late answer, until it answers in time. So the load follows the answers. Idle hosts also [ask far less](../etcd-load.md).
 - **Rejected:** counting a dial as finished only at its answer, which was the first idea. By count, its backoff still allows 16 dials in 5 s.
 - **Test:** `EtcdCrowd.LeavesASilentMemberAboutOneRequestASecond`. In the third and fourth seconds of a silence, a process sent 36 requests, and now sends 3.
+  With 40 workloads on 42 hosts and four cores, in alternating runs, all were `protected` 2.2 and 1.8 s after the stall, and now 0.8 and 1.0 s. **The case with 420 hosts has not been run again.**
