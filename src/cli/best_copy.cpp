@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "protocol/record/current_spec.h"
 #include "protocol/record/legacy.h"
 #include "protocol/replication/handback.h"
 
@@ -55,7 +56,8 @@ std::vector<std::string> describe_forks_of(const Evidence& evidence, const Recor
 bool can_extend(const Record& record, const CopyReport& bridge, const CopyReport& copy) {
   if (!bridge.follows || is_spoilt(bridge) || copy.member.role != Role::kWitness) return false;
   if (bridge.index < copy.complete_at) return false;
-  if (copy.index < *bridge.follows || (copy.spec && bridge.spec && copy.spec != bridge.spec)) return false;
+  if (copy.index < *bridge.follows) return false;
+  if (copy.spec && bridge.spec && !describe_one_image(*copy.spec, *bridge.spec)) return false;
   if (copy.member.id == record.distrusted) return copy.index <= bridge.index;  // a restore adds an entry
   const bool is_lapsed = record.bridge && record.bridge->witness.id == copy.member.id;
   return copy.index < bridge.index && (is_lapsed || copy.term <= bridge.term);
@@ -156,7 +158,7 @@ Result<Source> most_advanced_source(const Evidence& evidence, const Record& last
     if (stems_from_rollback(last, end)) mark.term = sound_term;
     // An upgrade that was only rehearsed, or failed, leaves whole copies with the term and index of real
     // ones.
-    const bool runs_the_program = source.copy->spec.value_or(last.spec) == last.spec;
+    const bool runs_the_program = describe_one_image(source.copy->spec.value_or(last.spec), last.spec);
     return std::tuple(end.record.generation_id, end.record.generation, is_wronged(source), mark.term,
                       runs_the_program, mark.index, last.names(source.copy->member.id),
                       end.member.role != Role::kWitness, source.copy->index);

@@ -70,6 +70,15 @@ TEST_F(Recovery, ForcePrefersTheRealWitnessToTheCopiesOfARehearsal) {
   EXPECT_EQ(plan(true).record.spec, record.spec);
 }
 
+TEST_F(Recovery, ForcePrefersALongerCopyToOneWithNewerSettings) {
+  const protocol::Spec before_set = record.spec;
+  record.spec.hang_limit_ns *= 2;
+  add(witness, 100).spec = before_set;
+  add({8, Role::kWitness, "x", "x:1"}, 50).spec = record.spec;
+  EXPECT_THAT(plan(true).record.replicas, ElementsAre(witness));
+  EXPECT_EQ(plan(true).record.spec, record.spec);
+}
+
 TEST_F(Recovery, ForceLaysNoBridgeOnTheCopyOfARehearsal) {
   add({8, Role::kWitness, "w", "w:1"}, 50).spec = record.spec;
   add_bridge(4, 40, 90);

@@ -5,12 +5,16 @@
 
 namespace ccr::protocol {
 
-// The record's, unless the copy's image is from another side of an upgrade.
-inline Spec current_spec(const Spec& of_copy, const Record& record) {
+// Whether they are from the same side of every upgrade, whatever their settings.
+inline bool describe_one_image(const Spec& one, const Spec& other) {
   const auto image = [](const Spec& spec) {
-    return std::tie(spec.conversion, spec.program_hash, spec.image_bytes);
+    return std::tie(spec.conversion, spec.program_hash, spec.argv, spec.image_bytes);
   };
-  return image(of_copy) == image(record.spec) ? record.spec : of_copy;
+  return image(one) == image(other);
+}
+
+inline Spec current_spec(const Spec& of_copy, const Record& record) {
+  return describe_one_image(of_copy, record.spec) ? record.spec : of_copy;
 }
 
 }  // namespace ccr::protocol
