@@ -6,12 +6,22 @@ None of these is known to lose a reply or to give a wrong one. Each goes once it
 
 | What | When | Guess |
 |---|---|---|
-| A workload is `unprotected` without a fault | For 2.2% of one run in three of the rack's burst, with 3 to 8% of the CPU stolen | None. In another such run, no replica lagged |
 | Noisy guests' shares of the link differ by 25%, and by 42% | One run each of `bench/link`'s `noise` and `witnesses`, with too few cores. 0.4.0 had 11% in the first | None |
 | No restore within 30 s | Once, in `test_a_witness_that_restored_on_its_own_host…`, at a load of 120 | [Four notaries would explain it](crowds.md#a-restore-that-never-came), but only if the fifth host was silent for the whole test |
-| The black-box check "replicas are kept" fails | In three scenarios of a link that collapses, whenever the replica steps aside | It lags until [its backlog has crossed](bugs/bug-311-guest-outruns-a-laggard.md) |
+| The black-box check "replicas are kept" fails | In one run of twelve of a link that collapses | An idle neighbour [repeats no acknowledgement](link-sharing.md#a-collapse-is-no-cut), steps aside, and lags until [its backlog has crossed](bugs/bug-311-guest-outruns-a-laggard.md) |
 | A witness's host keeps over 12 MiB after its load has ended | Once, in `test_a_witness_shrinks_after_its_merges` | A link's large queues, which are now returned. It was not reproduced |
 
 ## Found by reading
 
 - A host reads all its stopgap logs before it listens, which could take minutes after hours without a second witness.
+- A take-over may give back claims for ever. That needs one that could not give back its claim, and a second that claimed past it in the same moment and then failed too. A third would hand the archive from one to the other.
+- A repeated acknowledgement counts as an answer, though it renews no lease. A takeover that must outwait the lease may then take up to 90 ms longer.
+- While a host tries to move a starved primary, it does not update its entry in etcd, which can take seconds.
+- A program with a `main` has never been resumed without AVX-512 after `--without-cpu`.
+
+## Tests that fail on some seeds
+
+Any change to the simulator's draws can bring these out.
+
+- `Fencing.AGatewayThatIsNewHoldsNobodyUp` fails on one seed in 400.
+- `Silence.AHostThatFreezesOrLosesPowerIsReplacedEarly` once took 152 ms, against a limit of 150.

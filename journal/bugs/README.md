@@ -310,13 +310,19 @@ Each of these has a page, which says how far it is fixed:
 - [320](bug-320-verify-after-verify.md): `verify` failed because the last one was not yet tidied away
 - [330](bug-330-damaged-size-stalls-link.md): one changed bit left a gateway's clients waiting, under `protected`
 - [331](bug-331-pool-outgrows-cgroup.md): spare buffers outgrew a container, and Linux killed the daemon
-- [360](bug-360-many-hosts-after-a-stall.md): hundreds of hosts are slow to regain a stalled etcd (open)
+- [360](bug-360-many-hosts-after-a-stall.md): hundreds of hosts were slow to regain a stalled etcd
 - [370](bug-370-avx-turned-off.md): SIGILL where AVX is listed, but turned off
 - [380](bug-380-excuse-outlasts-its-cause.md): replies stayed on one disk after a short stall
 - [381](bug-381-status-of-two-moments.md): `protected` beside a lagging witness
 - [382](bug-382-lost-forced-record.md): a gateway did not put back a forced record that etcd had lost
 - [383](bug-383-first-message-loses-fields.md): a link's first messages lost their new fields
 - [384](bug-384-image-ahead-of-its-log.md): an image could be ahead of its own log
+- [385](bug-385-force-prefers-newer-settings.md): after `ccr set`, a forced recovery could choose a shorter copy
 - [410](bug-410-successors-silent-gap.md): a successor's first replies were missing from a trail that passed for whole
+- [430](bug-430-host-settles-a-dispute.md): a host chose between copies that differ
 - [440](bug-440-reset-reads-as-an-end.md): a server's reset reached its peer as an orderly end
 - [441](bug-441-slash-follows-a-link.md): `rmdir("link/")` removed the link's target
+- [450](bug-450-create-leaves-a-bare-record.md): a create that etcd cut short could not be repeated
+- [451](bug-451-take-over-trusts-a-stale-listing.md): a gateway's take-over trusted a stale listing
+- [452](bug-452-cpu-feature-lost.md): no host would run a workload once all had lost a CPU feature
+- [453](bug-453-checks-pass-while-clients-hang.md): every check passed while a gateway's clients hung
