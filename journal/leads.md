@@ -25,3 +25,9 @@ Any change to the simulator's draws can bring these out.
 
 - `Fencing.AGatewayThatIsNewHoldsNobodyUp` fails on one seed in 400.
 - `Silence.AHostThatFreezesOrLosesPowerIsReplacedEarly` once took 152 ms, against a limit of 150.
+
+## Thinly tested
+
+- The simulator has its own copy of a gateway's objection, so only the black box runs the real fix of [bug 382](bugs/bug-382-lost-forced-record.md).
+- No mutation covers the rule that only a standby in the record may keep a stopgap log.
+- Nothing tests that a host opens a folder before deleting it, or that `recover` outwaits a restore that is refused.

@@ -11,5 +11,5 @@ The simulator missed it, because its observer granted the same excuse: any disk'
 
 ## The fix
 
-A stall counts after 500 ms, and [an excuse ends with its cause](../stopgap-logs.md#an-excuse-ends-with-its-cause). The observer now excuses only a release during a failure.
+A stall counts after 500 ms, and [an excuse ends with its cause](../stopgap-logs.md#an-excuse-ends-with-its-cause). The observer now excuses a release only within 3 s of a failure, or from a refused witness until one is placed. The `Stopgaps` scenarios hold the rest.
 `Stopgaps.ALogCatchesUpOnceItsDiskWorksAgain` and its neighbours are the tests.
