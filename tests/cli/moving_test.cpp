@@ -21,7 +21,9 @@ class Moving : public ::testing::Test {
       ON_CALL(*host, report).WillByDefault([this](auto) {
         const protocol::Record now = must(etcd.directory->find("book"))->record;
         const control::PrimaryReport report{.state = control::State::kProtected};
-        return control::HostReport{.copies = {{.member = now.primary, .term = now.term, .primary = report}}};
+        control::CopyReport copy{.member = now.primary, .term = now.term, .primary = report};
+        copy.record = now;
+        return control::HostReport{.copies = {copy}};
       });
     }
   }
