@@ -7,7 +7,7 @@ import struct
 from fault_run.cluster import HOST_PORT
 from fault_run.trial import PRIMARY
 
-KNOCK, HOST_RUNS = 5, 6
+KNOCK, HOST_RUNS, HOST_LOSES_TIME = 5, 6, 7
 
 
 def datagram(cluster, kind, sender, addressee, rest):
@@ -25,4 +25,5 @@ def test_a_host_answers_a_knock_for_its_copy_and_for_no_other(trial):
         own = "{}:{}".format(*link.getsockname()).encode()
         for stamp, copy in enumerate([primary ^ 1, primary]):
             link.send(datagram(cluster, KNOCK, 7, copy, bytes([1, stamp, len(own)]) + own))
-        assert link.recv(512) == datagram(cluster, HOST_RUNS, primary, 7, bytes([1, 1]))
+        kinds = [HOST_RUNS, HOST_LOSES_TIME]  # the machine's hypervisor decides which
+        assert link.recv(512) in [datagram(cluster, kind, primary, 7, bytes([1, 1])) for kind in kinds]
