@@ -15,5 +15,7 @@ def test_gateways_find_the_new_copies_on_the_hosts_that_they_knew(start_trial, f
         outage.end = time.time()
         cluster.processes[outage.node].restart()
     trial.serve_for(1)
+    # That waited only for the chain's clients.
+    trial.wait_for_status("the matcher's failover", lambda row: row["primary"] != PRIMARY, "matcher")
     assert PRIMARY not in [row["primary"] for row in cluster.status().values()]
     finish(trial)
