@@ -6,7 +6,7 @@ None of these is known to lose a reply or to give a wrong one. Each goes once it
 
 | What | When | Guess |
 |---|---|---|
-| Noisy guests' shares of the link differ by 25%, and by 42% | One run each of `bench/link`'s `noise` and `witnesses`, with too few cores. 0.4.0 had 11% in the first | None |
+| `fill-rack` takes 13.7 s, and took 8.4 | One run of `bench/link`, with no 0.4.0 beside it | A slower machine |
 | No restore within 30 s | Once, in `test_a_witness_that_restored_on_its_own_host…`, at a load of 120 | [Four notaries would explain it](crowds.md#a-restore-that-never-came), but only if the fifth host was silent for the whole test |
 | The black-box check "replicas are kept" fails | In one run of twelve of a link that collapses | An idle neighbour [repeats no acknowledgement](link-sharing.md#a-collapse-is-no-cut), steps aside, and lags until [its backlog has crossed](bugs/bug-311-guest-outruns-a-laggard.md) |
 | A witness's host keeps over 12 MiB after its load has ended | Once, in `test_a_witness_shrinks_after_its_merges` | A link's large queues, which are now returned. It was not reproduced |
