@@ -131,3 +131,12 @@ One matcher of 1 GiB then sent 10.1 MB/s, against 9.9 with merges.
 
 At first a renewal also gave up if the log outran it after its last block had come, which threw away whole images.
 It did so too if an archive lacked the log for 10 s more. Leaving out the next eight renewals would have cost more than it saved, so it now waits: that hold lapses within a log limit.
+
+## A whole cycle
+
+`bench/full-size --size 2GiB --case log-cycle` ran once on the quiet machine, beside `--case noise` with its witnesses on tmpfs.
+
+**The matcher's far witness wrote 2.76 bytes for each byte of entries,** from one new image to the next. The aim was 1.5, and 0.4.0 had 2.8 at that size. The image explains about 0.3.
+The rest is probably padding and [zeroing](#zeroing), since a lone guest makes small epochs, for which the first table has 3.6. That was not measured apart. Without the zeros, each append would take 0.2 ms longer.
+
+The noise guest got 299 MB/s for two minutes, and its longest wait was 53 ms. So its merges keep up. A disk that sustains two such witnesses was not to be had.
