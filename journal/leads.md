@@ -29,5 +29,6 @@ Any change to the simulator's draws can bring these out.
 ## Thinly tested
 
 - The simulator has its own copy of a gateway's objection, so only the black box runs the real fix of [bug 382](bugs/bug-382-lost-forced-record.md).
+- The fix for [bug 360](bugs/bug-360-many-hosts-after-a-stall.md) has run with 42 hosts, and not with the 420 that showed the bug.
 - No mutation covers the rule that only a standby in the record may keep a stopgap log.
 - Nothing tests that a host opens a folder before deleting it, or that `recover` outwaits a restore that is refused.
