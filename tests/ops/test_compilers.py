@@ -12,6 +12,8 @@ from harness.usage import children
 from operating import NICE, ROOT, Client, create, signal_host
 
 COMPILERS = {"gcc": ("gcc-12", "g++-12"), "clang": ("clang-19", "clang++-19")}
+# Plain `ar` may index objects of -flto with another version's plugin, and find no symbols in them.
+ARCHIVERS = {"gcc": "gcc-ar-12", "clang": "llvm-ar-19"}
 LEVELS = {"o0": ["-O0"], "o2": ["-O2"], "native": ["-O3", "-march=native"], "lto": ["-O2", "-flto"]}
 TORTURE = [ROOT / "tests/compiler/torture.cpp", "-std=c++20", "-fno-strict-aliasing", f"-I{ROOT}/src"]
 

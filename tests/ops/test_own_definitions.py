@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness.processes import run
 from operating import NICE, Client, create
-from test_compilers import COMPILERS, build_guest, driver, prefix  # noqa: F401
+from test_compilers import ARCHIVERS, COMPILERS, build_guest, driver, prefix  # noqa: F401
 
 # Those by which the runtime starts, and one that only libc's assert_perror calls.
 LIBCS_PRIVATE = {"__libc_start_main", "_dl_early_allocate", "__assert_fail_base"}
@@ -64,7 +64,7 @@ def build(prefix, compiler, flags, names, program):  # noqa: F811
     inputs = [] if program.name.endswith("same") else [folder / "own.cpp"]
     if program.name.endswith("library"):
         run([*NICE, *driver(prefix, compiler), *flags, "-c", *inputs, "-o", folder / "own.o"], 300)
-        run(["ar", "rcs", folder / "libown.a", folder / "own.o"])
+        run([ARCHIVERS[compiler], "rcs", folder / "libown.a", folder / "own.o"])
         inputs = [folder / "libown.a"]
     return build_guest(prefix, compiler, [*flags, folder / "guest.cpp", *inputs], program)
 
