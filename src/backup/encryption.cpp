@@ -3,7 +3,6 @@
 namespace ccr::backup {
 namespace {
 
-constexpr std::string_view kMagic = "ccrcrypt";
 constexpr uint32_t kVersion = 1;
 constexpr size_t kChunkSize = 256 * kKiB;  // only the last is shorter, and it may be empty
 constexpr size_t kTagSize = sizeof(Cipher::Tag);
@@ -29,12 +28,12 @@ Result<> Encryptor::write_chunk() {
   if (chunk_count_ == 0) {
     Bytes start;
     Writer writer(start);
-    writer.raw(as_bytes(kMagic));
+    writer.raw(as_bytes(kEncryptedMagic));
     writer.fixed(kVersion);
     writer.fixed(cipher_->header());
     CCR_TRY(sink_(start));
   }
-  const Cipher::Tag tag = cipher_->encrypt(chunk_count_++, as_bytes(kMagic), chunk_);
+  const Cipher::Tag tag = cipher_->encrypt(chunk_count_++, as_bytes(kEncryptedMagic), chunk_);
   append(chunk_, tag);
   CCR_TRY(sink_(chunk_));
   chunk_.clear();
@@ -52,10 +51,10 @@ Result<size_t> Decryptor::read(std::span<uint8_t> to) {
 }
 
 Result<> Decryptor::read_start() {
-  chunk_.resize(kMagic.size());
+  chunk_.resize(kEncryptedMagic.size());
   const size_t size = CCR_TRY(read_fully(source_, chunk_));
   unread_ = ByteView(chunk_).first(size);
-  CCR_TRY(check_encryption(as_text(unread_) == kMagic, key_));
+  CCR_TRY(check_encryption(as_text(unread_) == kEncryptedMagic, key_));
   if (!key_) return {};
   unread_ = {};
   chunk_.resize(sizeof kVersion + sizeof(CipherHeader));
@@ -73,7 +72,7 @@ Result<> Decryptor::read_chunk() {
   if (size < kTagSize) return fail("the backup is cut short");
   const std::span<uint8_t> message = std::span(chunk_).first(size - kTagSize);
   const auto tag = Reader(ByteView(chunk_).subspan(message.size())).fixed<Cipher::Tag>();
-  if (!cipher_->decrypt(chunk_count_, as_bytes(kMagic), message, tag))
+  if (!cipher_->decrypt(chunk_count_, as_bytes(kEncryptedMagic), message, tag))
     return fail("the backup is damaged or cut short after byte {}", chunk_count_ * chunk_.size());
   ++chunk_count_;
   has_ended_ = message.size() < kChunkSize;

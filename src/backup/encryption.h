@@ -7,6 +7,8 @@
 
 namespace ccr::backup {
 
+inline constexpr std::string_view kEncryptedMagic = "ccrcrypt";
+
 class Encryptor {
  public:
   Encryptor(const std::optional<Key>& key, Sink sink);

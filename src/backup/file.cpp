@@ -15,7 +15,6 @@ CCR_JSON_FIELDS(Description, spec, epoch, unix_ms, slots, next_slot, position, e
 
 namespace {
 
-constexpr std::string_view kMagic = "ccrbckup";
 constexpr uint32_t kVersion = 1;
 constexpr size_t kMaxBodySize = 3 * kMiB;
 static_assert(kMaxBodySize > kBlockSize + kBlockSize / 4);
@@ -68,7 +67,7 @@ Result<size_t> read_fully(const Source& source, std::span<uint8_t> to) {
 Result<> FileWriter::write_head(const Head& head) {
   Bytes preamble;
   Writer writer(preamble);
-  writer.raw(as_bytes(kMagic));
+  writer.raw(as_bytes(kPlainMagic));
   writer.fixed(kVersion);
   CCR_TRY(sink_(preamble));
   CCR_TRY(write(Part::kDescription, head.program.size(), as_bytes(json_text(head.description))));
@@ -112,8 +111,8 @@ Result<FileReader::Record> FileReader::read_record() {
 }
 
 Result<Head> FileReader::read_head() {
-  Bytes magic(kMagic.size());
-  if (CCR_TRY(fill(magic)) < magic.size() || as_text(magic) != kMagic) return fail("it is not a ccr backup");
+  Bytes magic(kPlainMagic.size());
+  if (CCR_TRY(fill(magic)) < magic.size() || as_text(magic) != kPlainMagic) return fail("it is not a ccr backup");
   uint32_t version = 0;
   CCR_TRY(read_exactly(bytes_of(version)));
   if (version != kVersion)

@@ -15,6 +15,8 @@ void from_json(const nlohmann::json& json, Position& position);
 
 namespace ccr::backup {
 
+inline constexpr std::string_view kPlainMagic = "ccrbckup";
+
 struct Description {
   protocol::Spec spec;
   uint64_t epoch = 0;

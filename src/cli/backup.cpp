@@ -26,6 +26,7 @@ using backup::Reply;
 // The sync of a witness on the same disk waits for all that was written before it, and replies wait for that.
 // So the file goes to the disk in small pieces, one at a time (journal/backups.md).
 constexpr size_t kPieceSize = 128 * kKiB;
+constexpr std::string_view kDraftExtension = ".ccr-draft";  // no whole backup has it
 
 // The kernel must follow it too, since it refuses links that another user may have planted.
 Result<Path> follow_link(const Path& link) {
@@ -35,11 +36,24 @@ Result<Path> follow_link(const Path& link) {
   return fail("{} is a link that leads to no file; name the file itself", link.string());
 }
 
+// Whatever else has that name may be a key, a secret or the only copy of something. An empty file is what
+// mktemp leaves.
+Result<> check_replaceable(const Path& path) {
+  std::error_code ignored;
+  if (!std::filesystem::exists(path, ignored) || std::filesystem::is_empty(path, ignored)) return {};
+  const Fd file = CCR_TRY(open_file(path, O_RDONLY));
+  std::array<uint8_t, backup::kPlainMagic.size()> magic{};
+  if (read_at(file.get(), magic, 0) &&
+      (as_text(magic) == backup::kPlainMagic || as_text(magic) == backup::kEncryptedMagic))
+    return {};
+  return fail("{} is not a ccr backup, so it is not replaced; name another file, or remove it", path.string());
+}
+
 // A backup that runs has its draft locked.
 void remove_abandoned_drafts(const Path& target) {
   const Path folder = std::filesystem::absolute(target).parent_path();
   for (const Path& path : list_directory(folder).value_or(std::vector<Path>())) {
-    if (draft_of(path) != folder / target.filename()) continue;
+    if (path.extension() != kDraftExtension || path.stem().stem() != target.filename()) continue;
     const Result<Fd> draft = open_file(path, O_WRONLY | O_NOFOLLOW | O_NONBLOCK);
     if (draft && ::flock(draft->get(), LOCK_EX | LOCK_NB) == 0) ::unlink(path.c_str());
   }
@@ -63,8 +77,11 @@ class Target {
         exists(status) && !is_regular_file(status))
       return fail("{} is not a regular file; give - to write to a pipe", path_.string());
     if (std::filesystem::is_symlink(path_, ignored)) path_ = CCR_TRY(follow_link(path_));
+    if (path_.extension() == kDraftExtension)
+      return fail("only unfinished backups end with {}; choose another name", kDraftExtension);
+    CCR_TRY(check_replaceable(path_));
     remove_abandoned_drafts(path_);
-    draft_ = fmt::format("{}.{:x}.new", path_.string(), random_id());
+    draft_ = fmt::format("{}.{:x}{}", path_.string(), random_id(), kDraftExtension);
     file_ = CCR_TRY(open_file(draft_, O_WRONLY | O_CREAT | O_EXCL));
     ::flock(file_.get(), LOCK_EX);  // where there are no locks, no draft is removed
     return {};
@@ -86,6 +103,7 @@ class Target {
   Result<> commit() {
     if (is_stream()) return {};
     CCR_TRY(sync());
+    CCR_TRY(check_replaceable(path_));
     if (::rename(draft_.c_str(), path_.c_str()) != 0) return fail_errno("cannot write {}", path_.string());
     return sync_directory(std::filesystem::absolute(path_).parent_path());
   }

@@ -204,7 +204,7 @@ def test_a_backup_replaces_the_file_behind_a_link(scope, binaries, tmp_path, clu
     link.symlink_to(file.name)
     with pytest.raises(Failure, match="leads to no file"):
         run(cluster.control.command("backup", "tally", link))
-    file.write_text("old")
+    file.write_text("ccrbckup, an old one")
     run(cluster.control.command("backup", "tally", link))
     assert link.is_symlink()
     assert Client(scope, restore(cluster, "copy", file)).ask("add") == "2"
@@ -212,7 +212,7 @@ def test_a_backup_replaces_the_file_behind_a_link(scope, binaries, tmp_path, clu
 
 def test_a_backup_removes_only_abandoned_drafts_and_needs_its_output(scope, binaries, tmp_path, cluster):
     create(cluster, "kv", binaries / "ccr-kv")
-    drafts = [tmp_path / name for name in ("kv.ccr.1f.new", "kv.ccr.2f.new", "other.ccr.1f.new")]
+    drafts = [tmp_path / f"{name}.ccr-draft" for name in ("kv.ccr.1f", "kv.ccr.2f", "other.ccr.1f")]
     for draft in drafts:
         draft.write_text("half")
     fcntl.flock(scope.enter_context(drafts[1].open("a")), fcntl.LOCK_EX)
@@ -220,3 +220,21 @@ def test_a_backup_removes_only_abandoned_drafts_and_needs_its_output(scope, bina
     assert [draft.exists() for draft in drafts] == [False, True, True]
     with pytest.raises(Failure, match="standard output is closed"):
         run(["sh", "-c", 'exec "$@" >&-', "sh", *cluster.control.command("backup", "kv", "-")])
+
+
+def test_a_backup_destroys_no_file_but_the_backup_that_it_is_given(binaries, tmp_path, cluster):
+    create(cluster, "kv", binaries / "ccr-kv")
+    key, dated, latest = tmp_path / "kv.key", tmp_path / "kv.20270109.new", tmp_path / "kv"
+    key.write_text("k" * 44)
+    key.chmod(0o400)
+    latest.touch()
+    for target in (dated, latest, latest):
+        run(cluster.control.command("backup", "kv", target, "--key-file", key))
+    assert dated.exists()
+    for target in (key, cluster.control.secret_file):
+        before = target.read_bytes()
+        with pytest.raises(Failure, match="is not a ccr backup"):
+            run(cluster.control.command("backup", "kv", target, "--key-file", key))
+        assert target.read_bytes() == before
+    with pytest.raises(Failure, match="choose another name"):
+        run(cluster.control.command("backup", "kv", tmp_path / "kv.1.ccr-draft"))
