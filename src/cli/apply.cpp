@@ -53,9 +53,9 @@ class ApplyCommand : public Command {
     app->add_flag("--dry-run", dry_run_, "Only say what would be done");
     app->add_flag("--json", json_, "With --dry-run: print JSON")->needs("--dry-run");
     app->add_flag("--prune", prune_, "Also delete the workloads that the file lacks");
-    app->add_flag("--upgrade", upgrade_, "Also upgrade the workloads whose program or arguments differ");
+    app->add_flag("--upgrade", upgrade_, "Also upgrade the workloads whose program, arguments or files differ");
     app->add_flag("--reload-files", reload_files_,
-                  "With --upgrade: also those that have a file, which may have changed")
+                  "With --upgrade: also all others that have a file")
         ->needs("--upgrade");
     app->add_flag("-y,--yes", yes_, "Do not ask before --prune deletes");
     add_number(*app, "--parallel", parallel_, 1, 256, "How many workloads start at once (16)");
@@ -78,13 +78,15 @@ class ApplyCommand : public Command {
       note("warning: " + record.describe());
     const size_t skipped = std::erase_if(
         wanted, [&](const Blueprint& one) { return listing.find_unreadable(one.spec.name) != nullptr; });
-    const FleetPlan plan = plan_fleet(wanted, running, upgrades());
+    const FleetPlan plan = plan_fleet(wanted, running, CCR_TRY(read_files_notes(*cluster.directory)), upgrades());
+    for (const std::string& name : plan.uncompared)
+      note(fmt::format("warning: it is not known which files {} was given, so they were not compared", name));
     CCR_TRY(check_ports(plan, running));
     CCR_TRY(check_unclaimed(cluster, plan.missing));
     show(plan, running);
     CCR_TRY(run_jobs(plan.changes.size(), kParallelChecks, cluster.stop,
                      [&](size_t index) { return check_change(cluster, plan.changes[index]); }));
-    if (!dry_run_) CCR_TRY(carry_out(cluster, plan));
+    if (!dry_run_) CCR_TRY(carry_out(cluster, plan, running));
     if (skipped > 0)
       return fail("{} of the file's workloads were skipped, since their records cannot be read", skipped);
     std::erase_if(running,
@@ -94,14 +96,14 @@ class ApplyCommand : public Command {
                       [&](size_t index) { return check_running(cluster, running[index]); });
     }
     return fail(
-        "--upgrade changes a program and its arguments; a workload keeps its ports, so correct those in the "
-        "file");
+        "--upgrade changes a program, its arguments and its files; a workload keeps its ports, so correct "
+        "those in the file");
   }
 
  private:
   Upgrades upgrades() const {
     if (reload_files_) return Upgrades::kAlsoAllWithFiles;
-    return upgrade_ ? Upgrades::kOtherProgramOrArguments : Upgrades::kNone;
+    return upgrade_ ? Upgrades::kThoseThatDiffer : Upgrades::kNone;
   }
 
   Result<> check_ports(const FleetPlan& plan, const std::vector<protocol::Spec>& running) const {
@@ -140,10 +142,10 @@ class ApplyCommand : public Command {
         prune_ ? plan.unlisted.size() : 0, plan.conflicts.size(), plan.unchanged);
   }
 
-  Result<> carry_out(const Cluster& cluster, const FleetPlan& plan) const {
+  Result<> carry_out(const Cluster& cluster, const FleetPlan& plan, const std::vector<protocol::Spec>& running) const {
     CCR_TRY(check_secret(cluster));
     if (prune_ && !plan.unlisted.empty()) CCR_TRY(prune(cluster, plan.unlisted));
-    CCR_TRY(upgrade(cluster, plan.outdated));
+    CCR_TRY(upgrade(cluster, plan.outdated, running));
     CCR_TRY(run_jobs(plan.changes.size(), std::min(parallel_, kParallelUpgrades), cluster.stop,
                      [&](size_t index) { return change_workload(cluster, plan.changes[index]); }));
     PrimaryChooser chooser(cluster);
@@ -157,11 +159,14 @@ class ApplyCommand : public Command {
   }
 
   // The first goes alone, so that a bad program pauses only one. None begins after a failure.
-  Result<> upgrade(const Cluster& cluster, std::span<const Blueprint> outdated) const {
+  Result<> upgrade(const Cluster& cluster, std::span<const Blueprint> outdated, const std::vector<protocol::Spec>& running) const {
+    const auto upgrade_one = [&](size_t index) {
+      const Blueprint& wanted = outdated[index];
+      return upgrade_workload(cluster, *std::ranges::find(running, wanted.spec.name, &protocol::Spec::name), wanted);
+    };
     for (size_t count = 1; !outdated.empty();
          count = std::min({parallel_, kParallelUpgrades, outdated.size()})) {
-      CCR_TRY(run_jobs(count, count, cluster.stop,
-                       [&](size_t index) { return upgrade_workload(cluster, outdated[index]); }));
+      CCR_TRY(run_jobs(count, count, cluster.stop, upgrade_one));
       outdated = outdated.subspan(count);
     }
     return {};

@@ -87,6 +87,20 @@ Result<> check_settings(const Spec& spec) {
 
 std::string Blueprint::files_hash() const { return files.empty() ? "" : sha256_hex(files.view()); }
 
+std::string Blueprint::users_files_hash() const {
+  Bytes digests;
+  channel::visit_bundle(files.view(), [&](std::string_view name, ByteView contents) {
+    if (name != channel::kDestinationsEntry)
+      channel::add_to_bundle(digests, name, as_bytes(sha256_hex(contents)));
+  });
+  return digests.empty() ? "" : sha256_hex(digests);
+}
+
+bool Blueprint::can_save() const {
+  const Result<channel::ProgramInfo> info = channel::inspect_program(program.view());
+  return info && info->can_save && !info->has_main;
+}
+
 void warn_if_it_cannot_save(const Blueprint& blueprint) {
   const Result<channel::ProgramInfo> info = channel::inspect_program(blueprint.program.view());
   if (info && info->has_main && info->may_fork)

@@ -22,7 +22,9 @@ struct Blueprint {
   std::function<Result<>(const Cluster&, const control::Admission&, ByteView program)> admit{};
   uint64_t usable_features = 0;  // it will need those that its first primary's CPU has
 
-  std::string files_hash() const;  // or empty
+  std::string files_hash() const;        // or empty
+  std::string users_files_hash() const;  // the same, of those of `--file` alone
+  bool can_save() const;                 // so an upgrade needs no `--restart`
   void waive(uint64_t cpu_features) {
     spec.cpu_features &= ~cpu_features;
     usable_features &= ~cpu_features;

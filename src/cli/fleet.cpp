@@ -51,10 +51,19 @@ Result<Blueprint> read_workload(const std::string& name, const toml::table& tabl
   return blueprint;
 }
 
-void plan_change(const protocol::Spec& running, const Blueprint& wanted, Upgrades upgrades, FleetPlan& plan) {
+// Files that are not known may hold a credential that has been withdrawn, so they count as changed.
+void plan_change(const protocol::Spec& running, const std::string& files_hash, const Blueprint& wanted,
+                 Upgrades upgrades, FleetPlan& plan) {
   std::set<std::string> changed = differences(running, wanted.spec);
-  const bool is_outdated = changed.contains("program") || changed.contains("args") ||
-                           (upgrades == Upgrades::kAlsoAllWithFiles && !wanted.files_hash().empty());
+  const std::string wanted_hash = wanted.users_files_hash();
+  if (!wanted_hash.empty() && (wanted_hash != files_hash || upgrades == Upgrades::kAlsoAllWithFiles)) {
+    if (files_hash.empty() && upgrades != Upgrades::kAlsoAllWithFiles && !wanted.can_save()) {
+      plan.uncompared.push_back(running.name);
+    } else {
+      changed.emplace("file");
+    }
+  }
+  const bool is_outdated = changed.contains("program") || changed.contains("args") || changed.contains("file");
   if (changed.empty() && !is_outdated) ++plan.unchanged;
   if (changed.contains("port") || (is_outdated && upgrades == Upgrades::kNone)) {
     return plan.conflicts.push_back(
@@ -62,9 +71,11 @@ void plan_change(const protocol::Spec& running, const Blueprint& wanted, Upgrade
   }
   if (is_outdated) {
     plan.outdated.push_back(wanted);
-    for (const char* name : {"program", "args", "memory", "connect"}) changed.erase(name);
+    for (const char* name : {"program", "args", "file", "memory", "connect"}) changed.erase(name);
   }
-  if (!changed.empty()) plan.changes.push_back({wanted.spec, std::move(changed)});
+  if (changed.empty()) return;
+  plan.changes.push_back({wanted.spec, std::move(changed)});
+  plan.changes.back().values.id = running.id;
 }
 
 }  // namespace
@@ -100,7 +111,7 @@ Result<std::vector<Blueprint>> read_fleet(const Path& file) {
 }
 
 FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<protocol::Spec>& running,
-                     Upgrades upgrades) {
+                     const std::vector<directory::FilesNote>& files, Upgrades upgrades) {
   std::map<std::string, protocol::Spec> unmatched;
   for (const protocol::Spec& spec : running) unmatched[spec.name] = spec;
   FleetPlan plan;
@@ -109,7 +120,7 @@ FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<pro
     if (match.empty()) {
       plan.missing.push_back(blueprint);
     } else {
-      plan_change(match.mapped(), blueprint, upgrades, plan);
+      plan_change(match.mapped(), files_hash_in(files, match.mapped()), blueprint, upgrades, plan);
     }
   }
   for (const auto& [name, spec] : unmatched) plan.unlisted.push_back(spec);

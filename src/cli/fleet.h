@@ -3,6 +3,7 @@
 
 #include "cli/blueprint.h"
 #include "cli/settings.h"
+#include "directory/files_notes.h"
 
 namespace ccr::cli {
 
@@ -15,13 +16,14 @@ struct FleetPlan {
   std::vector<Change> changes;           // after any upgrade
   std::vector<protocol::Spec> unlisted;  // running, but not in the file
   std::vector<std::string> conflicts;    // one line for each that differs in what cannot change
+  std::vector<std::string> uncompared;   // their files are not known, and `apply` could not give them new ones
   size_t unchanged = 0;
 };
 
-// Which workloads are outdated. A record does not say what its files held, so those cannot be compared.
-enum class Upgrades : uint8_t { kNone, kOtherProgramOrArguments, kAlsoAllWithFiles };
+// Which workloads may be upgraded.
+enum class Upgrades : uint8_t { kNone, kThoseThatDiffer, kAlsoAllWithFiles };
 
 FleetPlan plan_fleet(const std::vector<Blueprint>& wanted, const std::vector<protocol::Spec>& running,
-                     Upgrades upgrades = Upgrades::kNone);
+                     const std::vector<directory::FilesNote>& files = {}, Upgrades upgrades = Upgrades::kNone);
 
 }  // namespace ccr::cli

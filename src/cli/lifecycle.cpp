@@ -13,6 +13,7 @@
 #include "cli/named_hosts.h"
 #include "cli/network_flags.h"
 #include "cli/terminal.h"
+#include "directory/files_notes.h"
 #include "notary/cluster_version.h"
 
 namespace ccr::cli {
@@ -332,6 +333,8 @@ Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, Pri
   Result<> created = started.and_then(
       [&](const Spec& placed) { return bring_up(cluster, placed, blueprint.admit != nullptr); });
   if (created) {
+    std::ignore = write_files_note(*cluster.directory,  // they then count as unknown
+                                   {spec.id, spec.conversion, blueprint.users_files_hash()});
     cluster.log_event(
         spec.name, fmt::format("created, with {} on {}", format_size(spec.heap_bytes), describe_ports(spec)));
     return {};

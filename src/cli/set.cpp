@@ -19,6 +19,12 @@ using protocol::Spec;
 constexpr Duration kAdoptionLimit = 2s;  // a copy that is later reads the record by itself
 constexpr Duration kPollInterval = 10ms;
 
+Result<Record> find_same(const Cluster& cluster, const Spec& workload) {
+  Record record = CCR_TRY(cluster.find(workload.name));
+  if (record.spec.id != workload.id) return fail("{} was deleted and made anew meanwhile", workload.name);
+  return record;
+}
+
 void await_adoption(const Cluster& cluster, const Record& record) {
   const Time limit = Clock::now() + kAdoptionLimit;
   const auto is_behind = [&](const control::CopyReport& copy) {
@@ -88,8 +94,9 @@ class SetCommand : public ClusterCommand {
   Result<> run_on(const Cluster& cluster) override {
     change_.settings.insert(unset_.begin(), unset_.end());
     CCR_TRY(check_secret(cluster));
-    CCR_TRY(check_change(cluster, change_));
     const Record record = CCR_TRY(cluster.find(change_.values.name));
+    change_.values.id = record.spec.id;
+    CCR_TRY(check_change(cluster, change_));
     const std::string text = describe_differences(record.spec, change_.applied_to(record.spec));
     const bool moves = !Placement::of(record).satisfies(Placement::named_by(change_.values));
     say("set {}: {}{}", record.spec.name, text.empty() ? "it has those settings already" : text,
@@ -105,7 +112,7 @@ class SetCommand : public ClusterCommand {
 }  // namespace
 
 Result<> check_change(const Cluster& cluster, const Change& change) {
-  const Spec before = CCR_TRY(cluster.find(change.values.name)).spec;
+  const Spec before = CCR_TRY(find_same(cluster, change.values)).spec;
   const Spec after = change.applied_to(before);
   CCR_TRY(check_settings(after));
   const WorkloadStatus status = CCR_TRY(status_of(cluster, before));
@@ -131,18 +138,19 @@ Result<> check_change(const Cluster& cluster, const Change& change) {
 }
 
 Result<> change_workload(const Cluster& cluster, const Change& change) {
-  Spec before = CCR_TRY(cluster.find(change.values.name)).spec;
+  const Spec running = CCR_TRY(find_same(cluster, change.values)).spec;
+  Spec before = running;
   Change rest = change;
   if (rest.settings.erase("memory") > 0 && before.heap_bytes != change.values.heap_bytes) {
     before.heap_bytes = change.values.heap_bytes;
-    CCR_TRY(upgrade_workload(cluster, {before}));
+    CCR_TRY(upgrade_workload(cluster, running, {before}));
   }
   // While copies move, the record names no hosts for them. The old names would draw them back, and with the
   // new ones `ccr apply` would take a change that was cut short for done.
   Change unnamed = rest;
   unnamed.values.preferred_primary = unnamed.values.preferred_standby = unnamed.values.preferred_witness = "";
   const Placement wanted = Placement::named_by(change.applied_to({}));
-  const bool moves = !Placement::of(CCR_TRY(cluster.find(before.name))).satisfies(wanted);
+  const bool moves = !Placement::of(CCR_TRY(find_same(cluster, before))).satisfies(wanted);
   CCR_TRY(record_change(cluster, before, moves ? unnamed : rest));
   const std::string text = describe_differences(before, rest.applied_to(before));
   if (moves || !text.empty())

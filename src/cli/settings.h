@@ -12,7 +12,7 @@ std::set<std::string> differences(const protocol::Spec& running, const protocol:
 std::string describe_differences(const protocol::Spec& running, const protocol::Spec& wanted);
 nlohmann::json settings_json(const protocol::Spec& spec);  // as the flags take them
 
-// New values for some settings of the workload `values.name`.
+// New values for some settings of the workload that has the name and the id of `values`.
 struct Change {
   protocol::Spec values;
   std::set<std::string> settings;

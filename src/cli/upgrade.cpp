@@ -1,12 +1,14 @@
 // `ccr upgrade` and `ccr resize`.
 #include "cli/upgrade.h"
 
+#include "base/hash.h"
 #include "base/units.h"
 #include "cli/await.h"
 #include "cli/command.h"
 #include "cli/halt.h"
 #include "cli/network_flags.h"
 #include "cli/terminal.h"
+#include "directory/files_notes.h"
 #include "protocol/replication/succession.h"
 
 namespace ccr::cli {
@@ -22,23 +24,18 @@ Result<> check_primary(const Cluster& cluster, const Record& record) {
   return fail("its primary on {} does not answer: {}", record.primary.host, report.error().message);
 }
 
-bool runs_the_same(const Spec& one, const Spec& other) {
-  return one.program_hash == other.program_hash && one.argv == other.argv &&
-         one.heap_bytes == other.heap_bytes;
-}
-
 // Whether the swap was made, after all. Whatever the host has said, the swap may still be on its way, so it
 // is barred first.
-Result<bool> has_changed(const Cluster& cluster, const Record& before, const Spec& wanted) {
+Result<bool> has_changed(const Cluster& cluster, const Record& before, uint64_t conversion) {
   protocol::Lookup now = CCR_TRY(cluster.notaries->lookup(before));
   while (true) {
     const Record& record = now.record;
     if (!now.awaited.empty()) return fail("{}", describe_awaited_notaries(now.awaited));
     if (now.state != protocol::Lookup::State::kFound || now.predates_restore() || record.is_objection())
       return fail("etcd has lost its record");
-    if (record.successions != before.successions) return runs_the_same(record.spec, wanted);
-    if (record.term != before.term || record.successions_barred != before.successions_barred)
-      return runs_the_same(record.spec, wanted) && !runs_the_same(before.spec, wanted);
+    if (record.spec.conversion == conversion) return true;
+    if (record.spec.conversion != before.spec.conversion) return fail("{}", control::kChangedMeanwhile);
+    if (record.term != before.term || record.successions_barred != before.successions_barred) return false;
     Record barred = protocol::descended_from(record, record);
     ++barred.successions_barred;
     now = CCR_TRY(cluster.notaries->swap(now, barred));
@@ -47,8 +44,9 @@ Result<bool> has_changed(const Cluster& cluster, const Record& before, const Spe
 
 // Only a primary can be succeeded. If the halt or a restart has destroyed it, a suspended one takes its
 // place.
-Result<Record> find_with_primary(const Cluster& cluster, const std::string& name) {
-  Record record = CCR_TRY(cluster.find(name));
+Result<Record> find_with_primary(const Cluster& cluster, const Spec& running) {
+  Record record = CCR_TRY(cluster.find(running.name));
+  if (record.spec != running) return fail("{} is left alone: {}", running.name, control::kChangedMeanwhile);
   if (!record.is_halted_by_guest() || is_whole(cluster, record, record.primary)) return record;
   CCR_TRY(suspend(cluster, record.spec));
   return CCR_TRY(await(cluster, record.spec, "in sync",
@@ -69,10 +67,13 @@ std::string describe(const control::UpgradeReport& report) {
   const double pause = static_cast<double>(report.pause_us) / 1e6;
   if (report.kept_heap)
     return fmt::format("{:.2f} s: its heap of {} stays in place", pause, format_size(report.resident_bytes));
-  return fmt::format(
-      "{:.2f} s: {:.2f} s to make the new state of {}, and the rest to store it{}", pause,
-      static_cast<double>(report.conversion_us) / 1e6, format_size(report.resident_bytes),
-      report.why_copied.empty() ? "" : ". Its heap cannot stay: " + one_line(report.why_copied));
+  return fmt::format("{:.2f} s: {:.2f} s to make the new state of {}, and the rest to store it", pause,
+                     static_cast<double>(report.conversion_us) / 1e6, format_size(report.resident_bytes));
+}
+
+// It may quote the guest's log, so it is not for events, which the read-only secret shows.
+std::string describe_copying(const control::UpgradeReport& report) {
+  return report.why_copied.empty() ? "" : ". Its heap cannot stay: " + one_line(report.why_copied);
 }
 
 std::string describe_stage(const Cluster& cluster, const Record& record) {
@@ -82,6 +83,14 @@ std::string describe_stage(const Cluster& cluster, const Record& record) {
     return copy.primary->upgrade + (copy.primary->state == control::State::kHolding ? "; clients wait" : "");
   }
   return "waiting for " + record.primary.host;
+}
+
+// A resize keeps them.
+Result<> note_files(const Cluster& cluster, const Spec& running, const Blueprint& wanted, uint64_t conversion) {
+  std::string hash = wanted.users_files_hash();
+  if (wanted.program.empty())
+    hash = files_hash_in(CCR_TRY(read_files_notes(*cluster.directory)), running);
+  return write_files_note(*cluster.directory, {running.id, conversion, hash});
 }
 
 class UpgradeCommand : public Command {
@@ -113,10 +122,12 @@ class UpgradeCommand : public Command {
 
   Result<> run(const Common& common) override {
     const Cluster cluster = CCR_TRY(Cluster::open(common));
-    Spec spec = CCR_TRY(cluster.find(name_)).spec;
+    const Spec running = CCR_TRY(cluster.find(name_)).spec;
+    Spec spec = running;
     spec.heap_bytes = heap_bytes_ != 0 ? heap_bytes_ : spec.heap_bytes;
     if (!destinations_.empty()) spec.destinations = destinations_;
-    return upgrade_workload(cluster, CCR_TRY(BlueprintMaker().make(spec, common.after_dashes, files_)), how_);
+    const Blueprint wanted = CCR_TRY(BlueprintMaker().make(spec, common.after_dashes, files_));
+    return upgrade_workload(cluster, running, wanted, how_);
   }
 
   static void declare_shared_flags(CLI::App& app, control::Upgrade& how) {
@@ -149,13 +160,14 @@ class ResizeCommand : public ClusterCommand {
 
  private:
   Result<> run_on(const Cluster& cluster) override {
-    Blueprint wanted{CCR_TRY(cluster.find(name_)).spec};
+    const Spec running = CCR_TRY(cluster.find(name_)).spec;
+    Blueprint wanted{running};
     if (std::exchange(wanted.spec.heap_bytes, heap_bytes_) == heap_bytes_) {
       say("{} has {} already", name_, format_size(heap_bytes_));
       return {};
     }
     CCR_TRY(check_settings(wanted.spec));
-    return upgrade_workload(cluster, wanted, how_);
+    return upgrade_workload(cluster, running, wanted, how_);
   }
 
   std::string name_;
@@ -165,11 +177,11 @@ class ResizeCommand : public ClusterCommand {
 
 }  // namespace
 
-Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, control::Upgrade how) {
+Result<> upgrade_workload(const Cluster& cluster, const Spec& running, const Blueprint& wanted, control::Upgrade how) {
   const std::string& name = wanted.spec.name;
   const bool is_resize = wanted.program.empty();
   const std::string_view done = is_resize ? "resized" : "upgraded";
-  const Record before = CCR_TRY(find_with_primary(cluster, name));
+  const Record before = CCR_TRY(find_with_primary(cluster, running));
   if (before.dispute.open && !how.keeps_primary) {
     return fail(
         "`ccr verify` found that the copies of {0} differ: `ccr switchover {0}` keeps the replicas' state, "
@@ -179,12 +191,14 @@ Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, contr
   CCR_TRY(protocol::check_cluster_version(wanted.spec, before));
   how.workload = before.spec.id;
   how.successions_barred = before.successions_barred;
-  how.heap_bytes = wanted.spec.heap_bytes;
+  how.before = running;
+  how.conversion = random_id();
+  if (wanted.spec.heap_bytes != running.heap_bytes) how.heap_bytes = wanted.spec.heap_bytes;
   if (!is_resize) {
     how.program_hash = wanted.spec.program_hash;
     how.argv = wanted.spec.argv;
     how.files_hash = wanted.files_hash();
-    how.destinations = wanted.spec.destinations;
+    if (wanted.spec.destinations != running.destinations) how.destinations = wanted.spec.destinations;
     warn_if_it_cannot_save(wanted);
   }
   bool was_sent = false;
@@ -196,14 +210,14 @@ Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, contr
   });
   if (how.check) {
     if (!report) return fail("the rehearsal of {} failed: {}", name, report.error().message);
-    say("{} can be upgraded; expect a pause of {}", name, describe(*report));
+    say("{} can be upgraded; expect a pause of {}{}", name, describe(*report), describe_copying(*report));
     return {};
   }
   if (!report) {
     const bool has_begun = was_sent && report.error().code != control::kNotBegun &&
                            report.error().message != protocol::kSuccessionUnderWay;
     const Result<bool> changed =
-        has_begun ? has_changed(cluster.uninterruptible(), before, wanted.spec) : false;
+        has_begun ? has_changed(cluster.uninterruptible(), before, how.conversion) : false;
     if (!changed)
       return fail("{}; {} may have been {} all the same: {}", report.error().message, name, done,
                   changed.error().message);
@@ -218,7 +232,8 @@ Result<> upgrade_workload(const Cluster& cluster, const Blueprint& wanted, contr
       fmt::format("{} to {} with {}{}", done, wanted.spec.argv.at(0), format_size(wanted.spec.heap_bytes),
                   report ? ", after a pause of " + describe(*report) : "");
   cluster.log_event(name, outcome);
-  say("{} is {}", name, outcome);
+  say("{} is {}{}", name, outcome, report ? describe_copying(*report) : "");
+  std::ignore = note_files(cluster, running, wanted, how.conversion);  // they then count as unknown
   Result<WorkloadStatus> safe = await_lasting_protection(cluster, before.spec);
   if (safe && safe->report.ended && !is_resize) safe = fail("{}", safe->report.reason);
   if (safe) return {};

@@ -115,8 +115,8 @@ Result<> Client::withdraw(protocol::WorkloadId workload) const {
   return ask<void>({{"request", "withdraw"}, {"workload", workload}}, 10s);
 }
 
-Result<> Client::switchover(protocol::WorkloadId workload) const {
-  return ask<void>({{"request", "switchover"}, {"workload", workload}}, 1min);
+Result<> Client::switchover(protocol::WorkloadId workload, bool may_settle_dispute) const {
+  return ask<void>({{"request", "switchover"}, {"workload", workload}, {"may_settle_dispute", may_settle_dispute}}, 1min);
 }
 
 Result<> Client::replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target,

@@ -36,7 +36,8 @@ class Client {
   Result<LogText> logs(protocol::WorkloadId workload, uint64_t offset) const;
   Result<> keep_log(protocol::WorkloadId workload, const LogText& log) const;
   Result<> withdraw(protocol::WorkloadId workload) const;
-  Result<> switchover(protocol::WorkloadId workload) const;
+  // While the copies differ it chooses between them, so it then fails unless it may.
+  Result<> switchover(protocol::WorkloadId workload, bool may_settle_dispute = false) const;
   Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target,
                    protocol::CopyId leaving = 0) const;
   Result<> testify(protocol::WorkloadId workload, const protocol::Released& released,

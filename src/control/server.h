@@ -38,7 +38,7 @@ class Handler {
   virtual Result<bool> has_lost(const protocol::Member& witness) = 0;
 
   // To the primary's host. The first two may return as soon as the work has started.
-  virtual Result<> switchover(protocol::WorkloadId workload) = 0;
+  virtual Result<> switchover(protocol::WorkloadId workload, bool may_settle_dispute) = 0;
   // Holds the output of a workload that has served no client, for good. Fails for any other.
   virtual Result<> withdraw(protocol::WorkloadId workload) = 0;
   // Resyncs a new replica, on `target` unless that is empty, and swaps it for `leaving`, or for that role's

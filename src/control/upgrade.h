@@ -10,6 +10,8 @@ namespace ccr::control {
 inline constexpr int kNotBegun = -1;
 inline Error as_not_begun(Error error) { return {std::move(error.message), kNotBegun}; }
 
+inline constexpr std::string_view kChangedMeanwhile = "another command has changed it meanwhile";
+
 struct Upgrade {
   protocol::WorkloadId workload = 0;
   std::string program_hash;  // empty for a resize
@@ -24,6 +26,8 @@ struct Upgrade {
   uint64_t timeout_ns = Duration(60s).count();  // of the pause
   uint64_t successions_barred = 0;              // as the command has read it
   bool converts = false;                        // by ccr_on_save and ccr_on_load, even if the heap could stay
+  std::optional<protocol::Spec> before{};       // what the command has checked; any other is refused
+  uint64_t conversion = 0;                      // for the new Spec, so that the command knows its own change
 };
 
 struct UpgradeReport {

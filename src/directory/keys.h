@@ -19,11 +19,13 @@ inline const std::string kRestored = "/ccr/restored";  // see restores.h
 inline const std::string kHosts = "/ccr/hosts/";
 inline const std::string kGateways = "/ccr/gateways/";
 inline const std::string kDraining = "/ccr/draining/";
+inline const std::string kFiles = "/ccr/files/";
 inline const std::string kEvents = "/ccr/events/";
 inline const std::string kEventIndex = "/ccr/event-index/";
 
 inline std::string set_aside(protocol::WorkloadId id) { return fmt::format("/ccr/set-aside/{:016x}", id); }
 inline std::string claimant(protocol::WorkloadId id) { return fmt::format("/ccr/claimants/{:016x}", id); }
+inline std::string files(protocol::WorkloadId id) { return fmt::format("{}{:016x}", kFiles, id); }
 inline std::string rack(const std::string& name) { return fmt::format("/ccr/racks/{}/", name); }
 inline std::string namesakes(const std::string& gateway) { return kGateways + gateway + "/"; }
 inline std::string namesake(const std::string& gateway, protocol::GatewayId id) {

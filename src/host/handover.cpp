@@ -65,6 +65,15 @@ Result<> send_images(net::LocalSocket& successor, const std::vector<copy::OldIma
   return successor.send({{"step", "end"}}, Clock::now() + kStepLimit);
 }
 
+// A replica that is closed is filled again from its primary, which would choose between their states.
+Result<> check_undisputed(const control::HostReport& host) {
+  for (const control::CopyReport& copy : host.copies) {
+    if (copy.record.dispute.open)
+      return fail("`ccr verify` found that the copies of {} differ: choose first", copy.record.spec.name);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Handover>> Handover::offer(Services& services, Copies& copies, Requests& requests,
@@ -110,6 +119,7 @@ Result<> Handover::serve(Fd socket) {
     CCR_TRY(check_followers());
     services_.is_leaving = true;
     CCR_TRY(give_up_primaries());
+    CCR_TRY(check_undisputed(requests_.survey()));
     close_copies();
     images = services_.old_images.take_all();
     CCR_TRY(send_images(successor, images));

@@ -48,6 +48,10 @@ std::optional<directory::Spare> as_spare(const Census::Row& row) {
   return {{.workload = spec.id, .disk_bytes = row.answer->disk_bytes}};
 }
 
+Result<> check_undisputed(protocol::Primary& primary) {
+  return primary.dispute().is_open() ? fail("`ccr verify` found that its copies differ: choose first") : Result<>();
+}
+
 }  // namespace
 
 bool Requests::has_program(const std::string& hash) {
@@ -252,15 +256,14 @@ Result<> Requests::withdraw(protocol::WorkloadId workload) {
   return with_primary(workload, &protocol::Primary::withdraw);
 }
 
-Result<> Requests::switch_over(protocol::WorkloadId workload, bool may_settle_dispute) {
+Result<> Requests::switchover(protocol::WorkloadId workload, bool may_settle_dispute) {
   relay_log_now(services_, CCR_TRY(find_primary(workload)));
   if (!standby_checks_.failing(standbys_to_check(gather(workload))).empty())
     return fail("a switchover needs its replicas in sync: the standby cannot use etcd");
   for (const Time limit = Clock::now() + protocol::kSwitchoverWait;;) {
     bool may_pass = false;
     Result<> asked = with_primary(workload, [&](protocol::Primary& primary) -> Result<> {
-      if (primary.dispute().is_open() && !may_settle_dispute)
-        return fail("`ccr verify` found that its copies differ: choose first");
+      if (!may_settle_dispute) CCR_TRY(check_undisputed(primary));
       const Time now = Clock::now();
       const protocol::Status status = primary.status(now);
       const auto stalls = [](const protocol::Follower& one) {
@@ -278,7 +281,8 @@ Result<> Requests::switch_over(protocol::WorkloadId workload, bool may_settle_di
 
 Result<> Requests::replace(protocol::WorkloadId workload, Role role, const std::string& target,
                            protocol::CopyId leaving) {
-  return with_primary(workload, [&](protocol::Primary& primary) {
+  return with_primary(workload, [&](protocol::Primary& primary) -> Result<> {
+    CCR_TRY(check_undisputed(primary));
     return primary.replicas().replace(role, target, leaving);
   });
 }

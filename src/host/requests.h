@@ -27,7 +27,7 @@ class Requests final : public control::Handler {
   Result<control::LogText> logs(protocol::WorkloadId workload, uint64_t offset) override;
   Result<> keep_log(protocol::WorkloadId workload, const control::LogText& log) override;
   Result<> withdraw(protocol::WorkloadId workload) override;
-  Result<> switchover(protocol::WorkloadId workload) override { return switch_over(workload, true); }
+  Result<> switchover(protocol::WorkloadId workload, bool may_settle_dispute) override;
   Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target,
                    protocol::CopyId leaving) override;
   Result<control::HostRecollection> recall(protocol::WorkloadId workload) override;
@@ -48,7 +48,7 @@ class Requests final : public control::Handler {
   Result<uint64_t> digest(protocol::CopyId copy, uint64_t index) override;
 
   // For the host's own ends. It fails while the copies differ, since a switchover then chooses between them.
-  Result<> hand_primary_on(protocol::WorkloadId workload) { return switch_over(workload, false); }
+  Result<> hand_primary_on(protocol::WorkloadId workload) { return switchover(workload, false); }
 
   control::HostReport survey(std::optional<protocol::WorkloadId> only = {});
   // For others to read: it says `protected` only once that standby has been found to reach etcd.
@@ -58,7 +58,6 @@ class Requests final : public control::Handler {
   directory::HostInfo describe_host(protocol::WorkloadId workload = 0);
 
  private:
-  Result<> switch_over(protocol::WorkloadId workload, bool may_settle_dispute);
   std::vector<control::UnusableCopy> unusable();
   control::HostReport gather(std::optional<protocol::WorkloadId> only);
   directory::HostInfo describe_host(const std::vector<Census::Row>& rows);

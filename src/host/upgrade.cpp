@@ -63,7 +63,8 @@ class Upgrader {
 
   Result<> plan() {
     spec_ = CCR_TRY(old_.current_spec());
-    spec_.conversion = random_id();
+    if (request_.before && *request_.before != spec_) return fail("{}", control::kChangedMeanwhile);
+    spec_.conversion = request_.conversion != 0 ? request_.conversion : random_id();
     if (request_.heap_bytes != 0) spec_.heap_bytes = request_.heap_bytes;
     if (spec_.heap_bytes > channel::kMaxHeapSize) return fail("that is more memory than a guest can have");
     program_bytes_ = CCR_TRY(services_.programs.load(spec_));

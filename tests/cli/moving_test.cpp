@@ -1,6 +1,7 @@
 // Commands that meet a move, against a real etcd and hosts that are mocks.
 #include "cli/command.h"
 #include "cli/command_line.h"
+#include "cli/mover.h"
 #include "tests/control/mock_host.h"
 #include "tests/directory/records.h"
 
@@ -35,12 +36,14 @@ class Moving : public ::testing::Test {
     must(etcd.directory->swap(moved, revision));
   }
 
-  std::string error_from(std::unique_ptr<cli::Command> command, const std::string& name) const {
+  std::string error_from(std::unique_ptr<cli::Command> command, const std::string& name,
+                         const std::vector<std::string>& flags = {}) const {
     std::vector<std::unique_ptr<cli::Command>> commands;
     commands.push_back(std::move(command));
     cli::Common common;
-    const std::vector<std::string> words{name,  "book", "--etcd", etcd.config.endpoints[0], "--secret-file",
+    std::vector<std::string> words{name,  "book", "--etcd", etcd.config.endpoints[0], "--secret-file",
                                          secret};
+    words.insert(words.end(), flags.begin(), flags.end());
     return error_of(must(cli::parse_command_line(words, commands, "", common))->run(common));
   }
   std::string verify() const { return error_from(cli::verify_command(), "verify"); }
@@ -86,6 +89,37 @@ TEST_F(Moving, VerifyIsNotRepeatedWithoutAMove) {
 TEST_F(Moving, ASwitchoverThatIsGivenUpIsReported) {
   EXPECT_CALL(first, switchover).WillOnce(Return(Result<>()));
   EXPECT_THAT(error_from(cli::switchover_command(), "switchover"), HasSubstr("book stays on first"));
+}
+
+TEST_F(Moving, OnlyASwitchoverThatKnowsOfADisputeMaySettleIt) {
+  for (const bool is_open : {false, true}) {
+    record = next_version(record);
+    record.dispute.open = is_open;
+    revision = must(etcd.directory->swap(record, revision)).revision;
+    EXPECT_CALL(first, switchover(record.spec.id, is_open)).WillOnce(Return(fail("not now")));
+    EXPECT_THAT(error_from(cli::switchover_command(), "switchover"), HasSubstr("not now"));
+  }
+}
+
+TEST_F(Moving, APlannedMoveStopsAtADispute) {
+  record = next_version(record);
+  record.dispute.open = true;
+  must(etcd.directory->swap(record, revision));
+  const cli::Cluster cluster = must(cli::Cluster::open({.etcd = etcd.config, .secret_file = secret}));
+  EXPECT_THAT(error_of(cli::move_copies(cluster, record.spec, {.primary = "second"})), HasSubstr("differ"));
+}
+
+TEST_F(Moving, AChangeThatFailsDoesNotClaimAnothersThatLooksTheSame) {
+  EXPECT_CALL(first, upgrade).WillOnce([this](const control::Upgrade& request, const auto&) {
+    protocol::Record changed = next_version(record);
+    changed.spec.heap_bytes = request.heap_bytes;
+    changed.spec.conversion = 77;
+    ++changed.successions;
+    must(etcd.directory->swap(changed, revision));
+    return fail("the guest refused");
+  });
+  EXPECT_THAT(error_from(cli::resize_command(), "resize", {"--memory", "77MiB"}),
+              HasSubstr("another command has changed it"));
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ class MockHandler : public control::Handler {
   MOCK_METHOD(Result<control::LogText>, logs, (protocol::WorkloadId, uint64_t), (override));
   MOCK_METHOD(Result<>, keep_log, (protocol::WorkloadId, const control::LogText&), (override));
   MOCK_METHOD(Result<>, withdraw, (protocol::WorkloadId), (override));
-  MOCK_METHOD(Result<>, switchover, (protocol::WorkloadId), (override));
+  MOCK_METHOD(Result<>, switchover, (protocol::WorkloadId, bool), (override));
   MOCK_METHOD(Result<>, replace, (protocol::WorkloadId, protocol::Role, const std::string&, protocol::CopyId),
               (override));
   MOCK_METHOD(Result<control::HostRecollection>, recall, (protocol::WorkloadId), (override));

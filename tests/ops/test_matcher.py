@@ -10,7 +10,7 @@ from harness.control import Workload
 from harness.local_cluster import GATEWAYS
 from harness.processes import run
 from harness.scope import Failure
-from operating import expect, signal_host
+from operating import etcdctl, expect, signal_host
 
 MATCHER = ["ccr-matcher", "--allow-user-tags"]
 
@@ -144,10 +144,16 @@ def test_apply_gives_a_fleet_new_credentials(scope, cluster, tmp_path):
     (tmp_path / "traders").write_text("OTHER:" + run(["openssl", "passwd", "-5", "old"]))
     assert plan()["create"] == ["book"]
     expect(cluster, 0, "apply", fleet)
-    (tmp_path / "traders").write_text("FIRM:" + run(["openssl", "passwd", "-5", "new"]))
     assert plan("--upgrade")["unchanged"] == 1
+    assert plan("--upgrade", "--reload-files")["upgrade"] == ["book"]
+    (tmp_path / "traders").write_text("FIRM:" + run(["openssl", "passwd", "-5", "new"]))
+    assert "book differs from the file in: file" in expect(cluster, 1, "apply", fleet)
     fleet.write_text(fleet.read_text() + 'hang-limit = "20s"')
-    shown = plan("--upgrade", "--reload-files")
+    shown = plan("--upgrade")
     assert (shown["upgrade"], shown["set"]) == (["book"], {"book": ["hang-limit"]})
-    expect(cluster, 0, "apply", fleet, "--upgrade", "--reload-files")
+    expect(cluster, 0, "apply", fleet, "--upgrade")
     assert Engine(scope, port).log_on("|554=new") == 1
+    expect(cluster, 0, "resize", "book", "--memory", "160MiB")
+    assert plan("--upgrade")["upgrade"] == []
+    etcdctl(cluster, "del", "--prefix", "/ccr/files/")
+    assert plan("--upgrade")["upgrade"] == ["book"]

@@ -6,6 +6,8 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 from threading import Event
 
 import pytest
@@ -112,6 +114,26 @@ def test_an_upgrade_that_cannot_begin_leaves_a_running_one_alone(scope, cluster)
     assert "has no ccr_on_load" in ccr(cluster, "upgrade", "w", "--", "ccr-chain-guest", code=1)
     assert "is upgraded" in running.communicate(timeout=60)[0]
     assert client.ask("add") == "new 1"
+
+
+def test_a_slow_upgrade_does_not_undo_a_resize_that_overtakes_it(scope, cluster, tmp_path):
+    start(scope, cluster)
+    (file := tmp_path / "large").write_bytes(bytes(64 << 20))
+    upgrade = begin(cluster, "upgrade", "w", "--file", file, "--", NEW, "new")
+
+    def is_reading():
+        with suppress(OSError):  # descriptors come and go
+            return any(link.readlink() == file for link in Path(f"/proc/{upgrade.pid}/fd").iterdir())
+
+    while upgrade.poll() is None and not is_reading():
+        continue
+    upgrade.send_signal(signal.SIGSTOP)
+    resize = begin(cluster, "resize", "w", "--memory", "32MiB")
+    resize.communicate(timeout=60)
+    upgrade.send_signal(signal.SIGCONT)
+    upgrade.communicate(timeout=60)
+    assert 0 in (resize.returncode, upgrade.returncode)
+    assert cluster.control.status()["w"]["memory_bytes"] == (32 if resize.returncode == 0 else 16) << 20
 
 
 def test_programs_that_cannot_save_are_named(cluster, binaries, tmp_path):

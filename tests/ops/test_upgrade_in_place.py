@@ -51,6 +51,7 @@ def test_a_program_that_declines_or_touches_the_old_heap_has_it_converted(scope,
     client = start_rooted(scope, cluster)
     assert client.ask("churn") == "old 1"
     assert reason in ccr(cluster, "upgrade", "w", "--", SECOND, label)
+    assert reason not in ccr(cluster, "events"), "the read-only secret would show the guest's log"
     assert [client.ask("add"), client.ask("lines")] == [f"{label} 2", f"{label} 0"]
 
 

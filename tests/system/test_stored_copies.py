@@ -12,7 +12,7 @@ import pytest
 from fault_run.damage import copy_live
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.control import ROLES, Workload
-from harness.processes import run
+from harness.processes import Process, run
 from harness.scope import Failure, wait_for
 
 FIRST_PORT = 9000
@@ -177,6 +177,16 @@ def test_a_primary_that_differs_is_unprotected_until_an_operator_chooses(start_c
     cluster.control.verify("app")
     told = counter.told
     assert counter.count_for(0) == told + 1
+
+
+def test_a_reload_of_the_standbys_host_does_not_choose(scope, start_cluster, tmp_path):
+    cluster = start_cluster(hosts=3)
+    Counter(cluster, "app")
+    flip_and_verify(cluster, PRIMARY)
+    successor = Process(scope, "successor", [*cluster.processes[STANDBY].command, "--take-over"], tmp_path)
+    assert successor.wait(60) == 1
+    assert "choose first" in successor.output()
+    run(cluster.control.command("switchover", "app"))
 
 
 def test_three_copies_that_differ_stay_unprotected_through_a_failover(start_cluster):
