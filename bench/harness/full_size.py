@@ -138,7 +138,7 @@ class Cases:
         self._cluster = cluster
         self._matcher = program(options.bin, "ccr-matcher")
         self._memory_mib = options.memory_mib
-        command = [self._matcher, "--prefill", f"{options.mib}MiB"]
+        command = [self._matcher, "--open", "--prefill", f"{options.mib}MiB"]
         cluster.control.create(Workload("book", cluster.ports[0], f"{self._memory_mib}MiB", command), PLACES)
         client = [program(options.bin, "ccr-load"), "--rate", options.rate, "--seconds", UNTIL_STOPPED]
         client += ["--warm-up", 1, "--timeout", SLOW_SECONDS]
@@ -216,12 +216,13 @@ class Cases:
     def upgrade(self) -> Iterator[Row]:
         other = self._options.bin.resolve() / "ccr-matcher-next"
         if other.exists():
-            return self._pause("upgrade to changed code", "1", "upgrade", "--", other)
-        return self._pause("upgrade to the same file", "1", "upgrade", "--", self._matcher)
+            return self._pause("upgrade to changed code", "1", "upgrade", "--", other, "--open")
+        return self._pause("upgrade to the same file", "1", "upgrade", "--", self._matcher, "--open")
 
     def convert(self) -> Iterator[Row]:
         flags = ["--convert"] if self._cluster.has_flag("upgrade", "--convert") else []
-        return self._pause("upgrade to a changed layout", "", "upgrade", *flags, "--", self._matcher)
+        flags += ["--", str(self._matcher), "--open"]
+        return self._pause("upgrade to a changed layout", "", "upgrade", *flags)
 
     def resize(self) -> Iterator[Row]:
         self._memory_mib += self._memory_mib // 8

@@ -50,7 +50,7 @@ class Process:
     def __init__(self, scope: ExitStack, name: str, command: Command, logs: Path) -> None:
         self.name = name
         self.log = logs / f"{name}.log"
-        self._command = ["setpriv", "--pdeathsig", "KILL", *map(str, command)]
+        self.command = ["setpriv", "--pdeathsig", "KILL", *map(str, command)]
         self._child = self._spawn()
         self._retired = False
         scope.callback(self.kill)
@@ -90,9 +90,9 @@ class Process:
 
     def set_flag(self, flag: str, value: str) -> None:
         """From its next restart."""
-        words = list(self._command)
+        words = list(self.command)
         words[words.index(flag) + 1] = value
-        self._command = words
+        self.command = words
 
     def restart(self) -> None:
         self.kill()
@@ -127,5 +127,5 @@ class Process:
     def _spawn(self) -> "subprocess.Popen[bytes]":
         with self.log.open("ab") as log:
             return subprocess.Popen(
-                self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0
+                self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0
             )

@@ -43,6 +43,7 @@ def matcher_name(options: Options) -> str:
 def matchers(options: Options, name: str) -> list[Workload]:
     def matcher(index: int) -> Workload:
         flags = [
+            "--open",
             f"--prefill={index == 0 and options.first_resident or options.resident}",
             f"--stores={'declared' if options.stores == 'declared' else 'plain'}",
             f"--seed={options.seed + index}",

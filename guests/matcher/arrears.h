@@ -1,4 +1,4 @@
-// What a connection has waiting behind a resend, and the turns that such connections take. All of them
+// What a connection has waiting behind a resend or a withdrawal, and the turns that such connections take. All of them
 // together get a fixed amount of work each millisecond.
 #pragma once
 
@@ -25,6 +25,7 @@ struct Arrears {
   std::list<std::string> input;
   std::list<std::string>::iterator keep_at = input.end();
   size_t input_bytes = 0;
+  bool is_held = false;  // a message could not be handled in this turn, so none behind it may be
   std::list<Arrears>::iterator place;
 };
 
@@ -32,6 +33,7 @@ class ArrearsLine {
  public:
   // Units of work. One is a look at an event in the history.
   static constexpr int64_t kWorkToResend = 8;
+  static constexpr int64_t kWorkToHold = 64;
   static constexpr int64_t kInputBytesPerWork = 16;
 
   explicit ArrearsLine(Reserve& reserve) : reserve_(reserve) {}

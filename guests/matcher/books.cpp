@@ -183,11 +183,12 @@ Books::Matches Books::count_matches(const Terms& incoming, Quantity shares) cons
   Matches matches;
   for (const Level* level = best_level(root); level != nullptr && level->rank <= reach_of(incoming);
        level = level_after(root, level->rank)) {
-    for (const QueueLink* link = level->next; link != level; link = link->next) {
-      const Order& resting = *static_cast<const Order*>(link);
+    for (QueueLink* link = level->next; link != level; link = link->next) {
+      Order& resting = *static_cast<Order*>(link);
       ++matches.count;
+      if (resting.session->flags.is_withdrawing) matches.withdrawn = &resting;
       matches.most_kept_fills = std::max(matches.most_kept_fills, resting.session->fills.size);
-      if (resting.leaves() >= shares) return matches;
+      if (resting.leaves() >= shares || matches.withdrawn != nullptr) return matches;
       shares -= resting.leaves();
     }
   }

@@ -53,6 +53,7 @@ class Books {
   struct Matches {
     size_t count = 0;
     uint64_t most_kept_fills = 0;  // of any of their sessions
+    Order* withdrawn = nullptr;    // the count ends at the first that awaits its cancel
   };
   Matches count_matches(const Terms& incoming, Quantity shares) const;
 

@@ -30,6 +30,21 @@ std::string_view trimmed(std::string_view text) {
   return text.substr(0, text.find_last_not_of(kBlanks) + 1);
 }
 
+// Control characters, and what editors put in unasked: blank and zero-width characters and curly quotes. A
+// name with one looks right, and would lock its trader out.
+bool has_stray_character(std::string_view text) {
+  for (size_t place = 0; place < text.size(); ++place) {
+    const std::string_view rest = text.substr(place);
+    if (std::iscntrl(static_cast<uint8_t>(rest[0])) != 0 && rest[0] != '\t') return true;
+    if (rest[0] == '\xa0' && (place == 0 || static_cast<uint8_t>(text[place - 1]) < 0x80)) return true;
+    for (const char* start :
+         {"\xc2\xa0", "\xc2\xad", "\xe2\x80", "\xe2\x81", "\xe3\x80\x80", "\xef\xbb\xbf"}) {
+      if (rest.starts_with(start)) return true;
+    }
+  }
+  return false;
+}
+
 // Nothing unless it is a whole hash of SHA-crypt or bcrypt. The other methods are broken, or map memory,
 // which a guest may not.
 std::optional<microseconds> cost_of(std::string_view hash) {
@@ -74,13 +89,18 @@ void Credentials::read(const std::string& file) {
 }
 
 void Credentials::parse(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   clear();
+  are_new_ = true;
   for (size_t number = 1; !text.empty(); ++number) {
     const auto refuse = [&](const std::string& reason) {
       throw std::runtime_error("--credentials, line " + std::to_string(number) + ": " + reason);
     };
+    if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());  // files may be joined
     const std::string_view line = trimmed(take_until(text, '\n'));
     if (line.empty() || line.starts_with('#')) continue;
+    if (has_stray_character(line))
+      refuse("it has a stray character, such as a no-break space or a curly quote, or the file is UTF-16");
     const size_t colon = line.rfind(':');
     const std::string_view name = trimmed(line.substr(0, colon));
     const std::string_view hash = trimmed(line.substr(colon + 1));

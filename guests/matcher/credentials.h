@@ -3,6 +3,7 @@
 
 #include <array>
 #include <chrono>
+#include <utility>
 #include <string>
 #include <string_view>
 
@@ -29,10 +30,13 @@ class Credentials {
 
   bool are_required() const { return count_ > 0; }
   const Credential* find(std::string_view name) const;  // or null
+  size_t size() const { return count_; }
   void clear() { count_ = 0; }
+  bool take_change() { return are_new_ && std::exchange(are_new_, false); }  // true once after each parse
 
  private:
   size_t count_ = 0;
+  bool are_new_ = false;
   std::array<Credential, kMaxTraders> traders_{};  // by name
 };
 

@@ -77,14 +77,14 @@ class FieldRules {
   constexpr void add_honoured_terms() {
     honour({kAccount, kClOrdId, kOrderQty, kOrdType, kOrigClOrdId, kPrice, kSide, kSymbol, kTimeInForce});
     // These describe the order, its owner or its symbol, and do not bear on how it trades or settles.
-    honour({21,  22,  37,  48,  58,  60,  66,  75,  77,  100, 106, 107, 167, 203, 207, 229,
-            348, 349, 350, 351, 354, 355, 376, 377, 453, 454, 460, 461, 470, 471, 472, 480,
-            481, 494, 497, 513, 526, 528, 529, 543, 581, 582, 583, 586, 660, 762, 849});
+    honour({21, 22, 37, 58, 60, 66, 106, 107, 229, 348, 349, 350, 351, 354, 355, 376, 377, 453, 470, 471, 472,
+            481, 526, 528, 529, 543, 581, 582, 583, 660});
     honour_only(63, '0');   // SettlType: regular
     honour_only(81, '0');   // ProcessCode: regular
     honour_only(114, 'N');  // LocateReqd
     honour_only(121, 'N');  // ForexReq
     honour_only(423, '2');  // PriceType: per unit
+    honour_only(460, '5');  // Product: equity
     honour_only(544, '1');  // CashMargin: cash
     honour_only(775, '0');  // BookingType: regular
     honour_only(854, '0');  // QtyType: units
@@ -151,7 +151,23 @@ constexpr std::array<Tag, sizeof...(kTags) + 3> kRequired{kSenderCompId, kTarget
 const FieldRule& field_rule(Tag standard_tag) { return kFieldRules[standard_tag]; }
 
 // A group stands or falls with the field that counts it.
-bool is_honoured(Tag standard_tag, std::string_view value) {
+bool is_honoured(const fix::Message& order, Tag standard_tag, std::string_view value) {
+  constexpr size_t kDateDigits = 8;
+  switch (standard_tag) {
+    case 48:  // SecurityID
+      return value == order.text(kSymbol);
+    case 75:  // TradeDate
+      return value == order.text(kSendingTime).substr(0, kDateDigits);
+    case 100:  // ExDestination
+    case 207:  // SecurityExchange
+      return value == order.text(kTargetCompId);
+    case 167:  // SecurityType: common stock
+      return value == "CS";
+    case 461:  // CFICode: ordinary shares
+      return value.starts_with("ES");
+    default:
+      break;
+  }
   const FieldRule& rule = kFieldRules[standard_tag];
   if (rule.honours == FieldRule::Term::kOnlyDefault) return value == std::string_view(&rule.default_value, 1);
   return rule.honours == FieldRule::Term::kAnyValue || rule.section != Section::kBody || rule.group != 0;

@@ -4,7 +4,7 @@
 #include <span>
 #include <string_view>
 
-#include "guests/fix/tags.h"
+#include "guests/fix/message.h"
 
 namespace ccr::matcher {
 
@@ -36,7 +36,7 @@ MessageRule message_rule(char type);
 // The values that FIX 4.4 defines for a field whose format is kCharacter.
 std::string_view defined_characters(fix::Tag tag);
 
-bool is_honoured(fix::Tag standard_tag, std::string_view value);
+bool is_honoured(const fix::Message& order, fix::Tag standard_tag, std::string_view value);
 
 bool is_defined_type(std::string_view type);
 

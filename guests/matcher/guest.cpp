@@ -17,9 +17,10 @@ enum class From : uint8_t { kNothing, kSavedState, kRoots };
 
 void start(int argc, char** argv, From from) try {
   ccr::matcher::Options options = ccr::matcher::parse_options(argc, argv);
-  const bool is_open = options.credentials.empty();
+  if (options.credentials.empty() && !options.is_open)
+    throw std::runtime_error("give it --credentials FILE, or --open to let anybody log on as any trader");
   // No global may point into the heap of a program that is about to get another's.
-  if (!is_open) ccr::matcher::credentials.read(std::exchange(options.credentials, {}));
+  if (!options.is_open) ccr::matcher::credentials.read(std::exchange(options.credentials, {}));
   const auto make = [](const ccr::matcher::Options& with) {
     return new ccr::matcher::Matcher(made_with = with);
   };
@@ -27,7 +28,7 @@ void start(int argc, char** argv, From from) try {
             : from == From::kSavedState ? load_state(options, make)
                                         : make(options);
   ccr::matcher::store_mode = options.stores;
-  if (is_open) std::fputs("ccr-matcher: without --credentials, any Password is accepted\n", stderr);
+  if (options.is_open) std::fputs("ccr-matcher: with --open, any Password is accepted\n", stderr);
 } catch (const std::bad_alloc&) {
   std::fputs("ccr-matcher: out of memory: raise --memory, or lower --prefill or --history\n", stderr);
   std::exit(1);

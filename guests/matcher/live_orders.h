@@ -20,13 +20,23 @@ class LiveOrders {
   void add(Order& order) { put(order, order.session->live_orders); }
   void remove(const Order& order);
 
-  Order& any_of(const Session& session) { return *rows_.at(&session)[session.live_orders - 1]; }
-  void forget(const Session& session) { rows_.erase(&session); }  // once it has none
+  void withdraw(Session& session);  // it is withdrawing until its last order is removed
+  bool has_withdrawn() const { return withdrawing_ != nullptr; }
+  Order& next_withdrawn() { return last_of(*withdrawing_); }  // of the session that withdrew last
 
  private:
+  struct Row {
+    std::deque<Order*> orders;
+    Session* earlier = nullptr;  // its neighbours, while it is withdrawing
+    Session* later = nullptr;
+  };
+
+  Order& last_of(const Session& session) { return *rows_.at(&session).orders[session.live_orders - 1]; }
+  void end_withdrawal(Session& session);
   void put(Order& order, uint32_t place);
 
-  std::unordered_map<const Session*, std::deque<Order*>> rows_;
+  std::unordered_map<const Session*, Row> rows_;
+  Session* withdrawing_ = nullptr;  // the last to begin
 };
 
 }  // namespace ccr::matcher

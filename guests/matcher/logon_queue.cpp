@@ -14,9 +14,13 @@ constexpr int kTimePerRetry = 200;
 
 }  // namespace
 
-bool LogonQueue::join(ccr_conn id, std::string_view name, std::string_view input) {
+uint32_t hash_of_address(ccr_conn id) {
   const std::string_view peer = ccr_peer(id);
-  const uint32_t address = Name::hash(peer.substr(0, peer.rfind(':')));
+  return Name::hash(peer.substr(0, peer.rfind(':')));
+}
+
+bool LogonQueue::join(ccr_conn id, std::string_view name, std::string_view input) {
+  const uint32_t address = hash_of_address(id);
   return reserve_.spend_on([&] {
     suspect_until_.resize(kSuspects);
     std::list<ccr_conn> place{id};
@@ -75,8 +79,8 @@ bool LogonQueue::check(ccr_conn id, const Credential& trader, std::string_view p
   next_check_ms_ = after(kTimePerCheck);
   if (trader.accepts(password)) return true;
   next_retry_ms_ = after(kTimePerRetry);
-  const Applicant& applicant = waiting_.at(id);
-  suspect_until_[applicant.address] = suspect_until_[applicant.address_and_name] =
+  const uint32_t address = hash_of_address(id);
+  suspect_until_[address % kSuspects] = suspect_until_[Name::hash(trader.name.data(), address) % kSuspects] =
       now_ms / kMinuteMs + kSuspectMinutes;
   std::fprintf(stderr, "ccr-matcher: a wrong Password for %s came from %s\n", trader.name.data(),
                ccr_peer(id));

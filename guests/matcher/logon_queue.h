@@ -17,6 +17,8 @@
 
 namespace ccr::matcher {
 
+uint32_t hash_of_address(ccr_conn id);
+
 class LogonQueue {
  public:
   explicit LogonQueue(Reserve& reserve) : reserve_(reserve) {}
@@ -32,6 +34,7 @@ class LogonQueue {
   std::string leave(ccr_conn id);                // returns that
 
   std::optional<ccr_conn> next_turn(int64_t now_ms);  // which must then leave
+  bool may_check(int64_t now_ms) const { return now_ms >= next_check_ms_; }  // one that is logged on
   bool check(ccr_conn id, const Credential& trader, std::string_view password, int64_t now_ms);
 
  private:

@@ -119,16 +119,41 @@ void Market::cancel(Order& order) {
   store(order.status, OrderStatus::kCanceled);
 }
 
-void Market::on_disconnect(const Session& session, Outbox& outbox) {
+void Market::on_disconnect(Session& session, Outbox& outbox) {
   if (!live_orders_) return;
-  Reports reports(outbox, last_id);
-  while (session.live_orders > 0) {
-    Order& order = live_orders_->any_of(session);
-    cancel(order);
-    reports.expired(order);
-    close(order);
+  live_orders_->withdraw(session);
+  cancel_slice(outbox);
+}
+
+void Market::on_timer(Outbox& outbox) {
+  if (!live_orders_) return;
+  store(cancels_left_, kCancelsPerSlice);
+  cancel_slice(outbox);
+  store(cancels_left_, kCancelsPerSlice);
+}
+
+bool Market::clear_way_for(const Terms& terms, Reports& reports) {
+  Terms partial = terms;  // whether it can be filled whole is costly to ask, and only known afterwards
+  partial.time_in_force = TimeInForce::kImmediateOrCancel;
+  while (true) {
+    const Books::Matches matches = books.count_matches(partial, terms.quantity);
+    if (matches.withdrawn == nullptr) return true;
+    if (cancels_left_ <= 0) return false;
+    store(cancels_left_, cancels_left_ - static_cast<int64_t>(matches.count));
+    cancel_withdrawn(*matches.withdrawn, reports);
   }
-  live_orders_->forget(session);
+}
+
+void Market::cancel_slice(Outbox& outbox) {
+  Reports reports(outbox, last_id);
+  for (; cancels_left_ > 0 && has_withdrawn_orders(); store(cancels_left_, cancels_left_ - 1))
+    cancel_withdrawn(live_orders_->next_withdrawn(), reports);
+}
+
+void Market::cancel_withdrawn(Order& order, Reports& reports) {
+  cancel(order);
+  reports.expired(order);
+  close(order);
 }
 
 void Market::close(Order& order) {

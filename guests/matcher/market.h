@@ -42,8 +42,13 @@ struct Market {
 
   void cancel(Order& order);
 
-  // Cancels all of the session's orders, with --cancel-on-disconnect.
-  void on_disconnect(const Session& session, Outbox& outbox);
+  // With --cancel-on-disconnect, withdraws all of the session's orders, which then trade no more. They are
+  // canceled and reported in slices, since there may be millions.
+  void on_disconnect(Session& session, Outbox& outbox);
+  bool has_withdrawn_orders() const { return live_orders_ && live_orders_->has_withdrawn(); }
+  void on_timer(Outbox& outbox);  // cancels a slice, and allows one more before the next call
+  // Comes before an order is opened or replaced. False while withdrawn orders stand in its way.
+  bool clear_way_for(const Terms& terms, Reports& reports);
 
   // Comes after the last report of an order that is done.
   void close(Order& order);
@@ -57,12 +62,18 @@ struct Market {
   uint64_t last_id = 0;
 
  private:
+  friend struct SavedState;
+  static constexpr int64_t kCancelsPerSlice = 2048;
+
+  void cancel_withdrawn(Order& order, Reports& reports);
+  void cancel_slice(Outbox& outbox);
   void fill(Order& order, Quantity quantity, Price price, Reports& reports);
   bool has_room_left(size_t count);
   bool make_room(size_t count);
   bool forget(Order* order);  // one that was evicted; false if it is null
 
   std::optional<LiveOrders> live_orders_;
+  int64_t cancels_left_ = kCancelsPerSlice;
 };
 
 }  // namespace ccr::matcher

@@ -53,15 +53,23 @@ Matcher::~Matcher() {
   std::free(last);
 }
 
-// Every callback that may send begins here, so no message of a new day has a number from the old one.
+// Every callback that may send begins here, so no message of a new day has a number from the old one, and
+// no trader that is no longer listed trades.
 Outbox Matcher::open_outbox() {
   const int64_t now = now_ms();
-  if (now >= next_reset_ms_) {
+  const auto log_out_if = [&](auto applies, std::string_view reason) {
     Outbox outbox(history_, arrears_, market_.fills, now, day_);
     connections_.for_each([&](Connection& connection) {
-      if (connection.session != nullptr)
-        SessionRules(sessions_, market_, outbox, connection).log_out("Sequence numbers start again");
+      if (connection.session != nullptr && applies(*connection.session))
+        SessionRules(sessions_, market_, outbox, connection).log_out(reason);
     });
+  };
+  if (credentials.take_change() && credentials.are_required()) {
+    log_out_if([](const Session& session) { return credentials.find(session.name.view()) == nullptr; },
+               "Your credentials have been withdrawn");
+  }
+  if (now >= next_reset_ms_) {
+    log_out_if([](const Session&) { return true; }, "Sequence numbers start again");
     store(next_reset_ms_, next_daily(next_reset_ms_, now));
     store(last_reset_ms_, std::max(last_reset_ms_, next_reset_ms_ - kDayMs));
     store(day_, day_ + 1);
@@ -84,6 +92,7 @@ Connection* Matcher::add_connection(ccr_conn id) {
 
 void Matcher::on_open(ccr_conn id) {
   if (add_connection(id) == nullptr) return ccr_close(id);
+  make_room_for_strangers(sizeof(Connection));
   if (now_ms() > next_tick_ms_) store(timer_, Timer::kOff);  // an operator may have canceled it
   start_timer_if_needed();
 }
@@ -93,8 +102,7 @@ void Matcher::on_data(ccr_conn id, std::string_view data) {
   if (connection == nullptr) return;
   if (connection->arrears != nullptr) return keep_for_later(*connection, data);
   take_input(*connection, data);
-  if (connection->arrears == nullptr) return;
-  settle(*connection);
+  if (connection->arrears != nullptr) settle(*connection);
   start_timer_if_needed();
 }
 
@@ -126,7 +134,7 @@ size_t Matcher::consume(Connection& connection, std::string_view input) {
   size_t used = 0;
   while (used < input.size() && !connection.closing) {
     const std::string_view rest = input.substr(used);
-    if (is_resending(connection)) {
+    if (is_resending(connection) || (connection.arrears != nullptr && connection.arrears->is_held)) {
       keep_for_later(connection, rest);
       break;
     }
@@ -140,31 +148,63 @@ size_t Matcher::consume(Connection& connection, std::string_view input) {
     if (frame.kind == fix::Frame::kOversized) {
       // Its header is read, so that its number counts. Otherwise every Logon would ask for it again.
       if (rest.size() < fix::kMaxMessageBytes) return used;
-      take_message(connection, outbox, rest.substr(0, rest.rfind(fix::kSoh, fix::kMaxMessageBytes - 1) + 1),
-                   false);
+      const std::string_view start = rest.substr(0, rest.rfind(fix::kSoh, fix::kMaxMessageBytes - 1) + 1);
+      if (!take_message(connection, outbox, start, false)) {
+        hold(connection, outbox);
+        continue;
+      }
       store(connection.skip_bytes, frame.size);
       if (frame.size > kMaxSkippedBytes && !connection.closing)
         SessionRules(sessions_, market_, outbox, connection).log_out(kTooLong.text);
       continue;
     }
-    if (frame.kind == fix::Frame::kMessage)
-      take_message(connection, outbox, rest.substr(0, frame.size), true);
-    used += frame.size;
+    if (frame.kind != fix::Frame::kMessage || take_message(connection, outbox, rest.substr(0, frame.size), true)) {
+      used += frame.size;
+    } else {
+      hold(connection, outbox);
+    }
   }
   return input.size();
 }
 
-void Matcher::take_message(Connection& connection, Outbox& outbox, std::string_view bytes, bool is_whole) {
+bool Matcher::take_message(Connection& connection, Outbox& outbox, std::string_view bytes, bool is_whole) {
   fix::Message message(bytes, allow_user_tags_);
   const bool is_resent = message.flag(fix::tag::kPossDupFlag) || message.flag(fix::tag::kPossResend);
   if (!is_whole || (bytes.size() > fix::kMaxOriginalBytes && !is_resent)) message.condemn(kTooLong);
-  if (connection.session == nullptr) return take_logon(connection, outbox, message, is_whole ? bytes : "");
+  if (connection.session == nullptr) {
+    take_logon(connection, outbox, message, is_whole ? bytes : "");
+    return true;
+  }
   SessionRules rules(sessions_, market_, outbox, connection);
+  if (restarts_numbers(message) && credentials.are_required()) {
+    if (!logons_.may_check(outbox.now_ms())) return false;
+    if (!has_right_password(connection.id, message)) rules.disconnect();
+    if (connection.closing) return true;
+  }
   OrderEntry entry(market_, outbox, *connection.session);
+  if (!entry.clear_way(message)) return false;
   entry.prefetch(message, Prefetch::kBucket);
   if (rules.receive(message))
     entry.handle(message, last_reset_ms_ != 0 ? std::optional(last_reset_ms_) : std::nullopt);
   rules.confirm_logout_if_gap_is_closed();
+  return true;
+}
+
+// What a closed connection leaves has used up no number, so its session's next Logon asks for it.
+void Matcher::hold(Connection& connection, Outbox& outbox) {
+  if (!connection.gone && arrears_.join(connection)) return store(connection.arrears->is_held, true);
+  SessionRules(sessions_, market_, outbox, connection).disconnect();
+}
+
+void Matcher::make_room_for_strangers(size_t bytes) {
+  if (!credentials.are_required() || !strangers_.add(bytes)) return;
+  std::vector<Connection*> surplus;
+  market_.reserve.spend_on([&] { surplus = strangers_.count(connections_, logons_); });
+  Outbox outbox(history_, arrears_, market_.fills, now_ms(), day_);
+  for (Connection* connection : surplus) {
+    logons_.leave(connection->id);
+    SessionRules(sessions_, market_, outbox, *connection).disconnect();
+  }
 }
 
 // Or a message behind one that waits. `bytes` is empty if it is too long.
@@ -184,6 +224,13 @@ void Matcher::take_logon(Connection& connection, Outbox& outbox, const fix::Mess
                               password.size() <= kMaxPasswordBytes;
     may_be_right&& logons_.join(connection.id, sender, bytes) ? start_timer_if_needed() : rules.log_out({});
   }
+  if (logons_.has(connection.id)) make_room_for_strangers(bytes.size());
+}
+
+bool Matcher::has_right_password(ccr_conn id, const fix::Message& logon) {
+  const Credential* trader = credentials.find(logon.text(fix::tag::kSenderCompId));
+  const std::string_view password = logon.text(fix::tag::kPassword);
+  return trader != nullptr && password.size() <= kMaxPasswordBytes && logons_.check(id, *trader, password, now_ms());
 }
 
 // The credentials may have changed while it waited.
@@ -193,10 +240,7 @@ void Matcher::check_next_logon() {
   Connection& connection = *find_connection(*id);
   const fix::Message logon(logons_.input_of(*id).substr(0, fix::next_frame(logons_.input_of(*id)).size),
                            allow_user_tags_);
-  const Credential* trader = credentials.find(logon.text(fix::tag::kSenderCompId));
-  const bool is_admitted = trader != nullptr
-                               ? logons_.check(*id, *trader, logon.text(fix::tag::kPassword), now_ms())
-                               : !credentials.are_required();
+  const bool is_admitted = !credentials.are_required() || has_right_password(*id, logon);
   std::string input = logons_.leave(*id);
   if (is_admitted) {
     store(admitted_, &connection);
@@ -222,16 +266,17 @@ void Matcher::take_again(Connection& connection, std::string_view earlier_input)
 void Matcher::keep_for_later(Connection& connection, std::string_view input) {
   if (connection.closing || connection.arrears->keep_input(input, market_.reserve)) return;
   Outbox outbox = open_outbox();
-  SessionRules(sessions_, market_, outbox, connection).log_out("No room for more input during a resend");
+  SessionRules(sessions_, market_, outbox, connection).log_out(is_resending(connection) ? "No room for more input during a resend" : "No room for more input");
 }
 
 void Matcher::take_kept_input(Connection& connection) {
   Arrears& arrears = *connection.arrears;
   const size_t bytes_before = arrears.input_bytes;
+  store(arrears.is_held, false);
   take_input(connection, arrears.take_input());
   arrears.end_of_turn();
-  arrears_.charge(static_cast<int64_t>(bytes_before - arrears.input_bytes) / ArrearsLine::kInputBytesPerWork +
-                  1);
+  arrears_.charge(std::max<int64_t>(static_cast<int64_t>(bytes_before - arrears.input_bytes), 0) / ArrearsLine::kInputBytesPerWork +
+                  (arrears.is_held ? ArrearsLine::kWorkToHold : 1));
 }
 
 void Matcher::work_off_arrears() {
@@ -267,6 +312,7 @@ void Matcher::on_close(ccr_conn id) {
   logons_.leave(id);
   connections_.erase(*connection);
   std::free(connection);
+  start_timer_if_needed();
 }
 
 void Matcher::on_timer() {
@@ -276,6 +322,7 @@ void Matcher::on_timer() {
     store(next_tick_ms_, 0);
   }
   if (!logons_.empty()) check_next_logon();
+  market_.on_timer(outbox);
   work_off_arrears();
   store(timer_, Timer::kOff);
   start_timer_if_needed();
@@ -283,12 +330,9 @@ void Matcher::on_timer() {
 
 void Matcher::tick(Connection& connection, Outbox& outbox) {
   SessionRules rules(sessions_, market_, outbox, connection);
-  if (const Session* session = connection.session) {
-    if (credentials.are_required() && credentials.find(session->name.view()) == nullptr)
-      return rules.log_out("Your credentials have been withdrawn");
-  } else if (logons_.will_serve(connection.id)) {
-    return;
-  } else if (fix::next_frame({connection.partial.data(), connection.partial_bytes}).kind ==
+  if (connection.session != nullptr) return rules.tick();
+  if (logons_.will_serve(connection.id)) return;
+  if (fix::next_frame({connection.partial.data(), connection.partial_bytes}).kind ==
              fix::Frame::kMessage) {
     return take_again(connection, {});  // a saved state has a waiting Logon there
   }
@@ -308,8 +352,9 @@ Connection* Matcher::find_connection(ccr_conn id) const {
 }
 
 void Matcher::start_timer_if_needed() {
-  const Timer wanted = arrears_.empty() && logons_.empty() ? Timer::kForTick : Timer::kForArrears;
-  if (timer_ >= wanted || connections_.size() == 0) return;
+  const bool has_work = !arrears_.empty() || !logons_.empty() || market_.has_withdrawn_orders();
+  const Timer wanted = has_work ? Timer::kForArrears : Timer::kForTick;
+  if (timer_ >= wanted || (connections_.size() == 0 && !has_work)) return;
   const int64_t now = now_ms();
   if (next_tick_ms_ == 0) store(next_tick_ms_, now + kTickMs);
   store(timer_, wanted);

@@ -6,6 +6,7 @@
 #include "guests/matcher/market.h"
 #include "guests/matcher/options.h"
 #include "guests/matcher/session.h"
+#include "guests/matcher/strangers.h"
 
 namespace ccr::matcher {
 
@@ -31,9 +32,13 @@ class Matcher {
   Connection* find_connection(ccr_conn id) const;
   void take_input(Connection& connection, std::string_view data);
   size_t consume(Connection& connection, std::string_view input);
-  void take_message(Connection& connection, Outbox& outbox, std::string_view bytes, bool is_whole);
+  // False if it must wait, and nothing was done with it.
+  bool take_message(Connection& connection, Outbox& outbox, std::string_view bytes, bool is_whole);
+  void hold(Connection& connection, Outbox& outbox);
+  void make_room_for_strangers(size_t bytes);
   void keep_for_later(Connection& connection, std::string_view input);
   void take_logon(Connection& connection, Outbox& outbox, const fix::Message& logon, std::string_view bytes);
+  bool has_right_password(ccr_conn id, const fix::Message& logon);
   void check_next_logon();
   void take_again(Connection& connection, std::string_view earlier_input);
   void tick(Connection& connection, Outbox& outbox);
@@ -54,6 +59,7 @@ class Matcher {
   int64_t last_reset_ms_ = 0;  // of the last of those or the last restore, or 0
   int64_t next_reset_ms_ = INT64_MAX;
   LogonQueue logons_{market_.reserve};
+  Strangers strangers_;
   const Connection* admitted_ = nullptr;  // while the Logon whose password was right is handled
 };
 

@@ -49,12 +49,14 @@ Options parse_options(int argc, char** argv) {
       "Start sequence numbers again each day at HH:MM[:SS], UTC");
   app.add_flag("--allow-user-tags", options.allow_user_tags,
                "Ignore tags from 5000 up, and do not reject them");
-  // Without it anybody can log on as any absent trader, so every venue needs it. It is optional only for
-  // engines that send no Password (journal/matcher-door.md).
   app.add_option("--credentials", options.credentials,
                  "Check each Logon's Password against these NAME:HASH lines")
       ->type_name("FILE")
       ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
+  // It admits engines that send no Password. It is off since anybody can then log on as any absent trader, so
+  // turn it on only where nobody else reaches the port (journal/matcher-door.md).
+  app.add_flag("--open", options.is_open, "Check no Password: anybody can log on as any absent trader")
+      ->excludes("--credentials");
   // No order then trades while its owner cannot watch it. It is off since traders may count on orders that
   // rest overnight, so turn it on where the venue's terms say so (journal/matcher-door.md).
   app.add_flag("--cancel-on-disconnect", options.cancel_on_disconnect,

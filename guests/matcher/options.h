@@ -25,6 +25,7 @@ struct Options {
   bool history_is_given = false;
   bool cancel_on_disconnect = false;
   std::string credentials{};  // a file's name
+  bool is_open = false;
 };
 
 // Exits after --help, or with a one-line message on a bad argument.

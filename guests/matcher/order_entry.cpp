@@ -4,6 +4,7 @@
 
 #include "guests/matcher/dictionary.h"
 #include "guests/matcher/session_rules.h"
+#include "guests/matcher/validation.h"
 
 namespace ccr::matcher {
 namespace {
@@ -28,6 +29,8 @@ constexpr Refusal kTooLate{0, "Too late: the order is done"};
 constexpr Refusal kUnknownOrder{1, "Unknown order"};
 constexpr Refusal kOtherInstrument{kOtherCode, "Symbol and Side must be the order's"};
 constexpr Refusal kOtherAccount{kOtherCode, "Account must be the order's"};
+constexpr Tag kOrigOrdModTime = 586;
+constexpr Refusal kConditionalCancel{kOtherCode, "The term in tag 586 is not supported"};
 constexpr Refusal kCannotRest{kOtherCode, "A replacement must be a Day limit order"};
 constexpr Refusal kAlreadyFilled{kOtherCode, "OrderQty must be above CumQty"};
 
@@ -66,6 +69,15 @@ void OrderEntry::prefetch(const Message& request, Prefetch step) const {
   if (const std::optional<Symbol> symbol = read_symbol(request)) market_.books.prefetch(*symbol, step);
 }
 
+bool OrderEntry::clear_way(const Message& request) {
+  if (!market_.has_withdrawn_orders()) return true;
+  if (session_.flags.is_withdrawing) return !request.has(tag::kClOrdId);
+  const bool may_trade =
+      request.type() == msg_type::kNewOrderSingle || request.type() == msg_type::kOrderCancelReplaceRequest;
+  Terms terms;
+  return !may_trade || validate(request) || read_terms(request, terms) || market_.clear_way_for(terms, reports_);
+}
+
 void OrderEntry::handle(const Message& request, std::optional<int64_t> reset_ms) {
   prefetch(request, Prefetch::kRecord);
   const char type = request.type();
@@ -76,9 +88,9 @@ void OrderEntry::handle(const Message& request, std::optional<int64_t> reset_ms)
   if (OrderType{request.character(tag::kOrdType)} == OrderType::kLimit && !request.has(tag::kPrice))
     return reports_.lacks_price(session_, request);
   bool is_resent = request.flag(tag::kPossResend);
-  if (is_resent && !session_.uses_poss_resend) store(session_.uses_poss_resend, true);
+  if (is_resent && !session_.flags.uses_poss_resend) session_.note_poss_resend();
   if (request.flag(tag::kPossDupFlag)) {
-    is_resent |= session_.uses_poss_resend;  // another engine's copy may have overtaken it
+    is_resent |= session_.flags.uses_poss_resend;  // another engine's copy may have overtaken it
     // An engine that keeps its numbers over a reset is asked for all that it has ever sent. Its clock may be
     // ahead.
     const int64_t sent_ms = *request.timestamp_ms(tag::kOrigSendingTime);
@@ -147,6 +159,7 @@ OrderEntry::Verdict OrderEntry::change(const Message& request, Order* order, con
     return kOtherInstrument;
   }
   if (request.type() == msg_type::kOrderCancelReplaceRequest) return replace(request, *order);
+  if (std::ranges::count(request.fields(), kOrigOrdModTime, &Message::Field::tag) > 0) return kConditionalCancel;
 
   market_.cancel(*order);
   reports_.canceled(*order, request);
@@ -189,7 +202,7 @@ OrderEntry::Verdict OrderEntry::read_terms(const Message& request, Terms& terms)
     return kUnsupportedTimeInForce;
   }
   for (const Message::Field& field : request.fields()) {
-    if (is_honoured(field.tag, request.value(field))) continue;
+    if (is_honoured(request, field.tag, request.value(field))) continue;
     explanation_ = ShortText("The term in tag ", field.tag, " is not supported");
     return Refusal{kUnsupportedTermCode, explanation_.view()};
   }

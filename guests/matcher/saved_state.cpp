@@ -11,7 +11,7 @@ using saved::Reader;
 using saved::Writer;
 
 constexpr std::string_view kProgram = "ccr-matcher";
-constexpr uint32_t kVersion = 4;
+constexpr uint32_t kVersion = 5;
 constexpr int64_t kDayMs = 86'400'000;
 // A list is its items, each after a `true`, and then a `false`.
 constexpr bool kMore = true;
@@ -134,7 +134,7 @@ struct SavedState {
       const Times times =
           connection != nullptr ? Times{connection->received_ms, connection->sent_ms} : Times{};
       session_fields(out, session, times);
-      out(session.restarts, session.uses_poss_resend);
+      out(session.restarts, session.flags.uses_poss_resend);
     });
     out(kEnd);
     save_accounts(out, matcher.market_.accounts);
@@ -146,6 +146,10 @@ struct SavedState {
     save_former_names(out, matcher.market_.orders);
     matcher.connections_.for_each([&](const Connection& connection) {
       save_connection(out, connection, matcher.logons_.input_of(connection.id));
+    });
+    out(kEnd);
+    matcher.sessions_.for_each([&](const Session& session) {
+      if (session.flags.is_withdrawing) out(kMore, session.name.view());
     });
     out(kEnd);
   }
@@ -170,6 +174,11 @@ struct SavedState {
     in(matcher.market_.orders.closed_);
     load_former_names(in, matcher, nameless);
     while (in.take<bool>()) load_connection(in, matcher, session_times);
+    while (in.version() > 4 && in.take<bool>()) {
+      if (!matcher.market_.live_orders_)
+        throw std::runtime_error("--cancel-on-disconnect must stay until a session's orders are canceled");
+      matcher.market_.live_orders_->withdraw(take_session(in, matcher));
+    }
     matcher.market_.books.takes_pages_ = true;
     set_indexes_growing(matcher.market_, true);
     matcher.market_.reserve.refill();
@@ -199,7 +208,7 @@ struct SavedState {
     // Version 1 had the last number beyond a gap in that place. Without it, the gap is asked for once more.
     if (in.version() == 1) session.reset_ms = 0;
     session.restarts = take_restarts(in);
-    if (in.version() > 2) in(session.uses_poss_resend);
+    if (in.version() > 2 && in.take<bool>()) session.note_poss_resend();
   }
 
   // One that has not traded comes back with its orders.

@@ -55,6 +55,10 @@ struct alignas(64) Session {
     History::Position last_event = 0;
     History::Position milestone = 0;  // for the next event's header
   };
+  struct Flags {  // a slot has one byte left for them
+    bool uses_poss_resend : 1 = false;
+    bool is_withdrawing : 1 = false;  // all its live orders await their cancel, and trade no more
+  };
 
   Inbound in;
   Outbound out;
@@ -67,9 +71,11 @@ struct alignas(64) Session {
   uint32_t day = 0;  // to which `in` and `out` belong
   uint32_t live_orders = 0;
   uint16_t restarts = 0;  // changes whenever used numbers may be used again, and never back to 0
-  bool uses_poss_resend = false;
+  Flags flags;
   Name name;  // the trader's SenderCompID
 
+  void note_poss_resend() { store(flags, {true, flags.is_withdrawing}); }
+  void set_withdrawing(bool is_so) { store(flags, {flags.uses_poss_resend, is_so}); }
   void count_restart() { store(restarts, restarts % UINT16_MAX + 1); }
 };
 

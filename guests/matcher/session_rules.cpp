@@ -57,6 +57,11 @@ std::optional<ShortText> logon_refusal(const Message& logon, uint64_t next_out, 
 
 }  // namespace
 
+bool restarts_numbers(const Message& message) {
+  return message.type() == msg_type::kLogon && message.flag(tag::kResetSeqNumFlag) &&
+         !message.flag(tag::kPossDupFlag);
+}
+
 bool SessionRules::receive(const Message& message) {
   if (connection_.logged_out) {
     receive_after_logout(message);
@@ -65,8 +70,7 @@ bool SessionRules::receive(const Message& message) {
   if (connection_.waited_ms != 0) restart_wait(message);
   if (!check_header(message)) return false;
 
-  if (message.type() == msg_type::kLogon && message.flag(tag::kResetSeqNumFlag) &&
-      !message.flag(tag::kPossDupFlag)) {
+  if (restarts_numbers(message)) {
     accept_logon(message);
   } else if (is_reset(message)) {
     if (check_valid(message)) move_sequence(message);
@@ -453,6 +457,12 @@ void SessionRules::log_out(std::string_view reason) {
       if (!reason.empty()) logout.text(tag::kText, reason);
     });
   }
+  close();
+}
+
+void SessionRules::disconnect() {
+  outbox_.end_resend(connection_);
+  withdraw_orders();
   close();
 }
 

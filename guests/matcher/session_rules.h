@@ -18,6 +18,8 @@ inline constexpr int64_t kMinTestRequestTimeoutMs = 3'000;
 inline constexpr int64_t kSendingTimeToleranceMs = 120'000;
 inline constexpr uint64_t kMaxHeartbeatSeconds = 86'400;
 
+bool restarts_numbers(const fix::Message& message);  // a Logon that counts even amid a session
+
 class SessionRules {
  public:
   SessionRules(Sessions& sessions, Market& market, Outbox& outbox, Connection& connection)
@@ -37,6 +39,7 @@ class SessionRules {
 
   // Says why in a Logout, if the connection has a session, and closes it.
   void log_out(std::string_view reason);
+  void disconnect();  // without a Logout, which would use up a number
   void on_closed();  // by either side
 
  private:

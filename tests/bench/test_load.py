@@ -19,7 +19,7 @@ SMALL = ["--rate", 2000, "--sessions", 4, "--warm-up", 0, "--seconds", 1]
 @pytest.fixture
 def port(scope, binaries, tmp_path):
     (port,) = free_ports(scope, 1)
-    command = [program(binaries, "ccr-matcher-floor"), "--listen", f"127.0.0.1:{port}"]
+    command = [program(binaries, "ccr-matcher-floor"), "--listen", f"127.0.0.1:{port}", "--open"]
     Process(scope, "matcher", command, tmp_path).wait_for_listener("127.0.0.1", port)
     return port
 

@@ -265,7 +265,7 @@ def trader_misses_fills(lab):
     """Three fills come while a trader is away, and then a power cut. It returns through the other gateway."""
     port = max(lab.workloads.values()) + 1
     lab.mark("another guest", name="x")
-    lab.must("create", "x", "--memory=256MiB", f"--port={port}", "--", "ccr-matcher")
+    lab.must("create", "x", "--memory=256MiB", f"--port={port}", "--", "ccr-matcher", "--open")
     lab.workloads["x"] = port
     seller, buyer = Trader(lab, port, "A"), Trader(lab, port, "B")
     seller.log_on("g1")

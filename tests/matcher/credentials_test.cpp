@@ -103,10 +103,51 @@ TEST_F(Passwords, ATraderThatIsNoLongerListedIsLoggedOut) {
   EXPECT_THAT(late.replies(), Are());
 }
 
+TEST_F(Passwords, ATraderThatIsNoLongerListedEntersNoFurtherOrder) {
+  Trader& trader = knock("B", "banana");
+  venue.run_for(20ms);
+  credentials.parse("A:" + kApple);
+  EXPECT_THAT(trader.request("35=D|11=a|55=S1|54=1|38=1|40=2|44=1"), Are("35=A", "35=5"));
+}
+
+TEST_F(Passwords, ALogonAmidASessionNeedsTheRightOneToo) {
+  for (const std::string password : {"", "|554=banana"}) {
+    Trader& trader = traders.emplace_back(venue, "A");
+    trader.log_on("108=0|141=Y|554=apple");
+    trader.log_on("34=1|108=0|141=Y|554=apple");
+    trader.send("35=1|112=behind");
+    venue.run_for(1s);
+    EXPECT_THAT(trader.replies(), Are("35=A|34=1", "35=A|34=1", "112=behind"));
+    EXPECT_THAT(trader.log_on("34=1|108=0|141=Y" + password), Are());
+    EXPECT_TRUE(trader.closed());
+    trader.disconnect();
+  }
+}
+
+TEST_F(Passwords, StrangersHoldLittleOfTheHeapAndPushOutOnlyEachOther) {
+  Trader& honest = knock("B", "banana");
+  for (int count = 0; count < 3000; ++count) {
+    Trader& stranger = knock("A", "guess", "10.6.6.6");
+    for (int left = count % 10 == 0 ? 15 : 0; left > 0; --left) stranger.send("35=1|112=" + std::string(3900, 'x'));
+  }
+  EXPECT_GT(refused(), 1500);
+  venue.run_for(20ms);
+  EXPECT_THAT(honest.replies(), Are("35=A"));
+}
+
+TEST_F(Passwords, AByteOrderMarkIsNoPartOfAName) {
+  credentials.parse("\ufeffA:" + kApple + "\r\n\ufeffZ\u00e0:" + kBanana);
+  EXPECT_NE(credentials.find("A"), nullptr);
+  EXPECT_NE(credentials.find("Z\u00e0"), nullptr);
+}
+
 TEST_F(Passwords, MistakesInTheFileAreNamed) {
   const std::vector<std::pair<std::string, std::string>> mistakes{
       {"# nobody\n", "names no trader"},
       {"\nA " + kApple, "line 2: expected a SenderCompID"},
+      {"A\u00a0:" + kApple, "line 1: it has a stray character"},
+      {"\u200bA:" + kApple, "stray character"},
+      {std::string("\xff\xfeX\0:\0", 6), "UTF-16"},
       {"A:apple", "not a hash"},
       {"A:" + kApple.substr(0, 60), "not a hash"},
       {"A:$1$salt$qJH7.N4xYta3aEG/dfqo/0", "not a hash"},

@@ -87,5 +87,53 @@ TEST_F(Disconnect, EachLiveOrderIsCanceledOnceAfterAnyHistory) {
   EXPECT_FALSE(finds_an_offer());
 }
 
+class LargeDisconnect : public Disconnect {
+ protected:
+  static constexpr int kOrders = 20'000;
+  LargeDisconnect() {
+    for (int count = 1; count < kOrders; ++count) sell(std::to_string(count), 50 + count % 20);
+  }
+  static int64_t cancels_in(const Replies& replies) {
+    return std::ranges::count_if(replies, [](const Fields& one) { return has_fields(one, "150=4"); });
+  }
+};
+
+TEST_F(LargeDisconnect, NoCallbackCancelsManyAndOtherSymbolsTradeMeanwhile) {
+  EXPECT_LT(cancels_in(seller.send("35=5")), 5000);
+  EXPECT_THAT(buyer.request("35=D|11=other|55=S2|54=1|38=1|40=2|44=60"), Are("150=0"));
+}
+
+TEST_F(LargeDisconnect, AnOrderWaitsInItsPlaceForThoseThatAreDueAndTradesWithTheNext) {
+  Trader other(venue, "C");
+  other.log_on("108=0");
+  other.request("35=D|11=dear|55=S1|54=2|38=1|40=2|44=99");
+  seller.disconnect();
+  std::string input = buyer.encode("35=D|11=bid|55=S1|54=1|38=1|40=1|59=4|60=" + timestamp());
+  input += buyer.encode("35=1|112=behind");
+  buyer.send_bytes(input.substr(0, 30));
+  EXPECT_THAT(buyer.send_bytes(input.substr(30)), Are());
+  venue.upgrade();
+  EXPECT_THAT(buyer.and_the_rest({}), Are("150=0", "150=F|31=99", "112=behind"));
+}
+
+TEST_F(LargeDisconnect, TheOwnerLogsOnAtOnceHearsOfEachAndKeepsItsNewOrder) {
+  const int64_t cancels = cancels_in(seller.send("35=5"));
+  seller.reconnect();
+  EXPECT_THAT(seller.log_on("108=0"), Are("35=A"));
+  const Replies rest = seller.and_the_rest(sell("new", 50));
+  EXPECT_EQ(cancels + cancels_in(rest), kOrders);
+  EXPECT_THAT(rest.back(), Has("11=new|150=0"));
+  EXPECT_TRUE(finds_an_offer());
+}
+
+TEST_F(LargeDisconnect, ItGoesOnWithNoConnectionLeft) {
+  buyer.disconnect();
+  seller.disconnect();
+  venue.run_for(50ms);
+  seller.reconnect();
+  seller.log_on("108=0");
+  EXPECT_THAT(seller.request("35=H|11=offer|55=S1|54=2"), Are("39=4"));
+}
+
 }  // namespace
 }  // namespace ccr::testing

@@ -12,7 +12,8 @@ from harness.processes import run
 from harness.scope import Failure
 from operating import etcdctl, expect, signal_host
 
-MATCHER = ["ccr-matcher", "--allow-user-tags"]
+BARE_MATCHER = ["ccr-matcher", "--allow-user-tags"]
+MATCHER = [*BARE_MATCHER, "--open"]
 
 
 class Engine:
@@ -106,7 +107,7 @@ def test_quickfix_with_a_file_store_trades_after_each_restore_of_one_backup(clus
 
 def test_passwords_change_while_it_runs_and_only_a_disconnect_cancels(scope, cluster, tmp_path):
     port, traders = cluster.workload_ports[0], tmp_path / "traders"
-    program = ["--", *MATCHER, "--credentials", traders, "--cancel-on-disconnect"]
+    program = ["--", *BARE_MATCHER, "--credentials", traders, "--cancel-on-disconnect"]
     create = ["create", "match", "--memory=256MiB", "--port", port, "--primary=host1"]
     traders.write_text("FIRM:" + run(["openssl", "passwd", "-6", "old"]))
     assert "give it to ccr too, as --file" in expect(cluster, 1, *create, *program)
@@ -153,6 +154,9 @@ def test_apply_gives_a_fleet_new_credentials(scope, cluster, tmp_path):
     assert (shown["upgrade"], shown["set"]) == (["book"], {"book": ["hang-limit"]})
     expect(cluster, 0, "apply", fleet, "--upgrade")
     assert Engine(scope, port).log_on("|554=new") == 1
+    assert "--open" in expect(cluster, 1, "upgrade", "book", "--", *BARE_MATCHER)
+    new = ["--memory", "64MiB", "--port", port + 1]
+    assert "--open" in expect(cluster, 1, "create", "new", *new, "--", *BARE_MATCHER)
     expect(cluster, 0, "resize", "book", "--memory", "160MiB")
     assert plan("--upgrade")["upgrade"] == []
     etcdctl(cluster, "del", "--prefix", "/ccr/files/")

@@ -256,10 +256,10 @@ def test_the_store_keeps_every_type_and_a_half_read_command(scope, cluster):
 
 
 def test_a_small_matcher_is_upgraded_without_its_history_flag(scope, cluster):
-    start(scope, cluster, command=["ccr-matcher", "--history", "1MiB"])
-    ccr(cluster, "upgrade", "w", "--", "ccr-matcher")
+    start(scope, cluster, command=["ccr-matcher", "--open", "--history", "1MiB"])
+    ccr(cluster, "upgrade", "w", "--", "ccr-matcher", "--open")
     for other in "2MiB", "64MiB":
-        refusal = ccr(cluster, "upgrade", "w", "--", "ccr-matcher", "--history", other, code=1)
+        refusal = ccr(cluster, "upgrade", "w", "--", "ccr-matcher", "--open", "--history", other, code=1)
         assert "--history must stay at 1048576 bytes" in refusal
 
 

@@ -76,12 +76,13 @@ def test_a_rehearsal_does_not_wait_for_an_old_program_that_hangs(scope, cluster)
 
 def test_a_matcher_trades_through_every_kind_of_upgrade(scope, binaries, cluster, tmp_path):
     port = cluster.workload_ports[0]
-    cluster.control.create(Workload("w", port, "256MiB", ["ccr-matcher", "--prefill", "48MiB"]))
+    cluster.control.create(Workload("w", port, "256MiB", ["ccr-matcher", "--open", "--prefill", "48MiB"]))
     client = [binaries / "ccr-load", "--rate", 1000, "--seconds", UNTIL_STOPPED, "--timeout", 60]
     load = Load(scope, [*client, "--warm-up", 0], GATEWAYS[:1], [port], tmp_path)
-    assert STAYS in ccr(cluster, "upgrade", "w", "--", "ccr-matcher-next")
+    assert STAYS in ccr(cluster, "upgrade", "w", "--", "ccr-matcher-next", "--open")
     assert STAYS in ccr(cluster, "resize", "w", "--memory", "320MiB")
-    assert "a flag has changed" in ccr(cluster, "upgrade", "w", "--", "ccr-matcher", "--symbols", 2000)
+    wider = ["ccr-matcher", "--open", "--symbols", 2000]
+    assert "a flag has changed" in ccr(cluster, "upgrade", "w", "--", *wider)
     load.stop()
     assert not load.results()["errors"]
     cluster.control.verify("w")

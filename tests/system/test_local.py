@@ -38,8 +38,8 @@ def local(scope, home):
     return LocalCluster(scope, home / "ccr", home)
 
 
-def create(local, home, guest):
-    workload = Workload("app", local.workload_ports[0], "256MiB", [home / guest])
+def create(local, home, guest, *flags):
+    workload = Workload("app", local.workload_ports[0], "256MiB", [home / guest, *flags])
     local.control.create(workload)
     return workload.port
 
@@ -57,7 +57,7 @@ def redis(port, *words):
 
 
 def test_quickfix_trades_through_a_failover(local, home, scope, binaries):
-    port = create(local, home, "ccr-matcher")
+    port = create(local, home, "ccr-matcher", "--open")
     trader = Process(scope, "trader", [program(binaries, "quickfix-trader"), GATEWAYS[0], port, 4], home)
     trader.wait_for_output("^trading$")
     fail_over(local)
@@ -147,7 +147,7 @@ def test_a_bad_create_says_why_and_leaves_nothing(local, home):
         "No such file": ["--memory=64MiB", f"--port={port}", "--", home / "absent"],
         "cannot be a guest": ["--memory=64MiB", f"--port={port}", "--", "/bin/true"],
         "already in use": ["--memory=64MiB", f"--port={taken}", "--", kv],
-        "did not start": ["--memory=64MiB", f"--port={port}", "--", matcher, "--prefill=1GiB"],
+        "did not start": ["--memory=64MiB", f"--port={port}", "--", matcher, "--open", "--prefill=1GiB"],
         "no such host": ["--memory=64MiB", f"--port={port}", "--standby=absent", "--", kv],
     }
     with socket.create_server((GATEWAYS[1], taken)):

@@ -19,7 +19,7 @@ def test_a_witness_shrinks_after_its_merges(start_cluster):
     pid = cluster.processes[WITNESS].pid
     if "san.so" in Path(f"/proc/{pid}/maps").read_text():
         pytest.skip("a sanitizer has a malloc of its own")
-    matcher = [program(cluster.binaries, "ccr-matcher"), "--prefill=256MiB"]
+    matcher = [program(cluster.binaries, "ccr-matcher"), "--open", "--prefill=256MiB"]
     cluster.control.create(Workload("m", MATCHER_PORT, "1GiB", matcher), dict(zip(ROLES, cluster.hosts)))
     command = [program(cluster.binaries, "ccr-load"), f"--rate={PEAK_RATE}", f"--seconds={UNTIL_STOPPED}"]
     load = Load(cluster.scope, command, [cluster.address("gateway0")], [MATCHER_PORT], cluster.logs)

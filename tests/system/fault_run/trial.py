@@ -122,7 +122,8 @@ class Trial:
         chain, matcher = (program(self.cluster.binaries, name) for name in ("ccr-chain-guest", "ccr-matcher"))
         control = self.cluster.control
         control.create(Workload("chain", CHAIN_PORT, "128MiB", [chain]), hosts | chain_options)
-        control.create(Workload("matcher", MATCHER_PORT, "512MiB", [matcher, "--prefill=32MiB"]), hosts)
+        command = [matcher, "--open", "--prefill=32MiB"]
+        control.create(Workload("matcher", MATCHER_PORT, "512MiB", command), hosts)
 
     def _sample(self):
         began = time.time()
