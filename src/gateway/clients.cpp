@@ -90,6 +90,7 @@ void Clients::inherit(const ClientState& state, Fd socket) {
   if (socket) attach(client, std::move(socket));
   client.dial = state.dial;
   client.socket_full = state.dial != Dial::kDone;
+  if (is_outbound(state.id) && state.dial == Dial::kDone) await_release_of_open(client);
   client.flow = state.flow;
   client.input_ended = state.input_ended;
   client.output_ended = state.output_ended;
@@ -218,6 +219,7 @@ void Clients::reset_all() {
   for (const auto& [id, client] : clients_) net::reset_now(client.socket.get());
   clients_.clear();
   for (Line* line : {&line_to_read_, &line_to_write_, &awaiting_answer_}) line->clear();
+  unreleased_opens_.clear();
   turns_.on_answered(UINT64_MAX);
   total_backlog_ = 0;
 }
@@ -278,6 +280,7 @@ void Clients::follow_answers(Time now) {
     line_up_to_read(*client);
   }
   awaiting_answer_.clear();
+  follow_released_opens();
 }
 
 void Clients::read_from(Client& client, Time now) {
@@ -362,6 +365,7 @@ void Clients::send_output(Client& client, Time now) {
   if (backlog_before == 0) client.progressed = now;
   if (client.unread_answers() >= pacing::Turns::kBehindBytes)
     client.unread_since = std::max(client.unread_since, now);
+  client.socket_full |= client.silent_until > stream_.input_released();
   Result<Sent> sent = Sent{.socket_full = client.socket_full};
   if (!client.socket_full && backlog_before > 0) {
     sent = client.backlog.send_to(client.socket.get());

@@ -12,6 +12,7 @@
 // what the socket has taken. The end of input is then a kShutdown, and the kClose waits for the socket's end.
 #pragma once
 
+#include <deque>
 #include <unordered_map>
 
 #include "gateway/backlog.h"
@@ -83,6 +84,7 @@ class Clients {
     bool guest_reset = false;  // until its next turn to write
     Dial dial = Dial::kDone;   // until then `peer` is the destination, and output waits in the backlog
     bool awaits_resolver = false;
+    uint64_t silent_until = 0;  // a dial's peer gets no byte before so much input is released
 
     Flow flow;
     Time progressed;  // when the socket last took output, or had none to take
@@ -116,6 +118,8 @@ class Clients {
   void advance_dial(Client& client);
   void on_resolved(ConnectionId id, const std::string& destination,
                    const Result<net::SocketAddress>& address);
+  void await_release_of_open(Client& client);
+  void follow_released_opens();
   void fail_dial(Client& client, const Error& error);
 
   void take_control(Client& client, const Event& event);
@@ -150,6 +154,7 @@ class Clients {
   Line line_to_write_;
   Line awaiting_answer_;
   Line being_served_;  // only the client whose turn it is may be removed meanwhile
+  std::deque<ConnectionId> unreleased_opens_;
   Replies replies_;
   pacing::Turns turns_;
   uint64_t answered_ = 0;

@@ -39,7 +39,7 @@ void Clients::advance_dial(Client& client) {
     if (std::exchange(client.awaits_resolver, true)) return;
     const Result<net::Address> address = find_allowed(stream_.record().spec, client.peer);
     if (!address) return fail_dial(client, address.error());
-    return net::resolve_in_background(*address, [this, mailbox = loop_.mailbox(), id = client.id,
+    return net::resolve_afresh(*address, [this, mailbox = loop_.mailbox(), id = client.id,
                                                  destination = client.peer](const auto& resolved) {
       mailbox.post([this, id, destination, resolved] { on_resolved(id, destination, resolved); });
     });
@@ -56,8 +56,25 @@ void Clients::advance_dial(Client& client) {
   client.socket_full = false;
   client.readable = true;
   if (!client.guest_closed) stream_.push({EventKind::kOpen, client.id, as_bytes(client.peer)});
+  await_release_of_open(client);
   line_up_to_write(client);
   line_up_to_read(client);
+}
+
+// Until then this gateway may be retired, or have been, and the guest hear that the dial never connected.
+void Clients::await_release_of_open(Client& client) {
+  client.silent_until = stream_.input_end();
+  unreleased_opens_.push_back(client.id);
+}
+
+void Clients::follow_released_opens() {
+  for (; !unreleased_opens_.empty(); unreleased_opens_.pop_front()) {
+    const auto found = clients_.find(unreleased_opens_.front());
+    if (found == clients_.end()) continue;
+    if (found->second.silent_until > answered_) return;
+    found->second.socket_full = false;
+    line_up_to_write(found->second);
+  }
 }
 
 // After a forced recovery the guest may give the same id to another dial.

@@ -50,11 +50,12 @@ Result<SocketAddress> look_up(const Address& address, int flags) {
 // Runs at most one lookup of each name at a time, each on a thread that nobody waits for.
 class Names {
  public:
-  void resolve_name(const Address& address, OnResolved done) {
+  void resolve(const Address& address, bool takes_last_answer, OnResolved done) {
+    if (const auto numeric = look_up(address, AI_NUMERICHOST)) return done(numeric);
     std::unique_lock lock(mutex_);
     Name& name = names_[address];
     const std::optional<SocketAddress> known =
-        name.last_answers.empty() ? std::nullopt : std::optional(name.last_answers.front());
+        !takes_last_answer || name.last_answers.empty() ? std::nullopt : std::optional(name.last_answers.front());
     const bool start = !std::exchange(name.in_progress, true);
     if (!known) name.waiting.push_back(std::exchange(done, nullptr));
     lock.unlock();
@@ -119,9 +120,10 @@ Address SocketAddress::numeric() const {
 Result<SocketAddress> resolve(const Address& address) { return look_up(address, 0); }
 
 void resolve_in_background(const Address& address, OnResolved done) {
-  if (const auto numeric = look_up(address, AI_NUMERICHOST)) return done(numeric);
-  names().resolve_name(address, std::move(done));
+  names().resolve(address, true, std::move(done));
 }
+
+void resolve_afresh(const Address& address, OnResolved done) { names().resolve(address, false, std::move(done)); }
 
 std::vector<std::string> last_answers(const Address& address) {
   std::vector<std::string> hosts;

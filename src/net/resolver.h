@@ -28,6 +28,9 @@ Result<SocketAddress> resolve(const Address& address);
 using OnResolved = std::function<void(const Result<SocketAddress>&)>;
 void resolve_in_background(const Address& address, OnResolved done);
 
+// The same, but a name is always looked up first: for a peer that no handshake checks.
+void resolve_afresh(const Address& address, OnResolved done);
+
 // Never waits. Every numeric host in a name's last answer, which is refreshed every few seconds while it is
 // asked for. Empty for a numeric address, and until the name has resolved.
 std::vector<std::string> last_answers(const Address& address);

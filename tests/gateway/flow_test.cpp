@@ -154,6 +154,21 @@ TEST_F(FlowTest, ADialIsMadeOnceWhereverAHandoverFindsIt) {
   EXPECT_FALSE(Fd(::accept(listener.get(), nullptr, nullptr)));
 }
 
+TEST_F(FlowTest, APeerGetsNoByteOfADialThatTheGuestMaySeeFail) {
+  const Fd listener = listen_as_bank();
+  primary.change([](ToyPrimary::State& state) { state.holding = true; });
+  Bytes events;
+  append_event(events, {EventKind::kConnect, kDial, as_bytes(record.spec.destinations.at(0))});
+  append_event(events, {EventKind::kData, kDial, as_bytes("pay")});
+  primary.say(events);
+  const Fd accepted = accept_from(listener);
+  wait_until([&] { return hand_over().clients.at(0).dial == Dial::kDone; });
+  hand_over();
+  primary.change([](ToyPrimary::State& state) { state.retiring = true; });
+  const Ending ending = read_to_end(accepted);
+  EXPECT_EQ(std::pair(as_text(ending.bytes), ending.error), std::pair(std::string_view(), ECONNRESET));
+}
+
 TEST_F(FlowTest, WhatWasSentBeforeACloseStillArrives) {
   const Fd listener = listen_as_bank();
   Bytes events;

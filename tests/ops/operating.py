@@ -10,6 +10,7 @@ import urllib.request
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import pytest
 from harness.control import Workload
 from harness.counting import Counting
 from harness.local_cluster import GATEWAYS
@@ -36,6 +37,13 @@ class Client:
 
     def hear(self):
         return self._stream.readline().decode().strip()
+
+    def await_reset(self, *lines):
+        """Says those first."""
+        with pytest.raises(ConnectionResetError):
+            for line in lines:
+                self.tell(line)
+            self.hear()
 
 
 def create(cluster, name, program, **options):

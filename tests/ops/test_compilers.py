@@ -72,7 +72,7 @@ def torture(scope, cluster, programs, answers):
     ask("rehash 3")  # it sends every page whole, which would hide a store that escaped before
 
     for port in ports.values():  # what it wrote before it crashed must be undone
-        assert Client(scope, port).ask("crash 99") == ""
+        Client(scope, port).await_reset("crash 99")
     verify()
     ask("all 4")
     for guest in children(cluster.process("host1")["pid"]):

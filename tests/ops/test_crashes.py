@@ -95,11 +95,11 @@ def test_only_many_kills_in_a_row_are_blamed_on_the_input(scope, cluster, curren
     client = Client(scope, create(cluster, "sessions", current, **{"hang-limit": "600s"}))
     client.tell("work 600000")
     kill_at_work(cluster, 5)
-    assert client.hear() == ""
+    client.await_reset()
     assert crashes(cluster) == 5
 
 
 def test_the_last_lines_before_a_crash_are_in_the_log(scope, cluster, current):
-    assert Client(scope, create(cluster, "sessions", current)).ask("abort 600") == ""
+    Client(scope, create(cluster, "sessions", current)).await_reset("abort 600")
     lines = run(cluster.control.command("logs", "sessions")).splitlines()
     assert (len(lines), lines.count("giving up")) == (2 * 601, 2)

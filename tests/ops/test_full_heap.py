@@ -82,6 +82,6 @@ def test_an_input_that_wants_the_whole_heap_costs_only_its_connection(scope, clu
     port = create(cluster, "app", binaries / "ccr-hoard-guest")
     innocent, greedy = Client(scope, port), Client(scope, port)
     assert innocent.ask("keep 4096") == "1"
-    assert greedy.ask(greed) == ""
+    greedy.await_reset(greed)
     assert innocent.ask("keep 1") == "2"
     assert "as one callback outgrew the heap" in status(cluster)["crash"]["reason"]

@@ -134,13 +134,13 @@ def test_a_halted_workload_that_lost_its_witness_is_backed_up(scope, binaries, t
 
 def test_a_crash_names_its_functions_and_keeps_its_input(scope, binaries, cluster):
     port = create(cluster, "tally", binaries / "ccr-tally-guest")
-    assert Client(scope, port).ask("crash \xe9") == ""
+    Client(scope, port).await_reset("crash \xe9")
     event = crash_events(cluster, 2)[-1]
     assert re.search("SIGSEGV.*; in store_nowhere <- go_wrong <- .*ccr_on_data; on connection", event)
     assert re.search(r"on connection \d+ from 127\.0\.0\.1:\d+;", event)
     kept = Path(event.split("its input is in ")[1])
     assert kept.read_bytes() == "crash \xe9\r\n".encode() and kept.stat().st_mode & 0o777 == 0o600
-    assert Client(scope, port).ask("abort") == ""
+    Client(scope, port).await_reset("abort")
     assert re.search("SIGABRT.* abort <- .*ccr_on_data", crash_events(cluster, 4)[-1])
 
 

@@ -32,7 +32,7 @@ def test_it_comes_first_and_once_for_each_restore(scope, cluster, binaries, tmp_
 
     signal_host(cluster, cluster.control.wait_until_protected(60)["copy"]["primary"])
     assert [client.ask("?"), original.ask("?")] == ["oRcoL", "o"]
-    assert Client(scope, port).ask("crash") == ""
+    Client(scope, port).await_reset("crash")
     assert client.ask("?").count("R") == 1
     cluster.control.wait_until_protected(60)
     cluster.control.verify("copy")

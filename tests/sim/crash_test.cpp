@@ -37,6 +37,13 @@ class Crashes : public Scenario {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Crashes, kScenarioSeeds);
 
+TEST_P(Crashes, ResetTheConnectionThatIsBlamed) {
+  crash_by_input();
+  expect_protected();
+  EXPECT_GT(gateway(0).broken(), 0);
+  EXPECT_EQ(gateway(1).broken(), 0);
+}
+
 TEST_P(Crashes, KeepNoDeadGatewayAlive) {
   const GatewayId dead = gateway(1).id();
   cluster.gateway_machines.at(1).pause();

@@ -25,6 +25,7 @@ class Gateway final : public Endpoint, private GatewayEnvironment {
   bool has_dialled() const;  // and that connection is open
   Step last_answer() const { return last_answer_; }
   uint64_t answers() const { return answers_; }
+  uint64_t broken() const { return broken_; }  // connections that the primary has reset
   uint64_t repeated_outputs() const { return repeated_outputs_; }
 
  private:
@@ -59,6 +60,7 @@ class Gateway final : public Endpoint, private GatewayEnvironment {
   GatewayId served_id_ = 0;  // its id at the last output
   Step last_answer_ = 0;
   uint64_t answers_ = 0;
+  uint64_t broken_ = 0;
   uint64_t output_end_ = 0;
   uint64_t repeated_outputs_ = 0;
   Term output_term_ = 0;  // of the message being handled

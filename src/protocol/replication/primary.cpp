@@ -29,7 +29,7 @@ Primary::Primary(const Context& context, Repair& repair, Inheritance inheritance
       fence_(context, holding_.streams, inheritance.lease_free, inheritance.restored_from != 0),
       restored_from_(inheritance.restored_from),
       inherited_progress_(holding_.streams.progress()),
-      gateways_(context, term_, holding_.streams, inheritance.silences, now),
+      gateways_(context, term_, holding_.streams, inheritance.silences, restored_from_ != 0, now),
       blame_(context, term_, gateways_, now),
       followers_(context, holding_.log, now),
       second_disk_(context, followers_, holding_, repair.search),
@@ -258,7 +258,7 @@ bool Primary::keeps_bridge(Time now) const {
 // The last whole copy runs no callback: nothing could be released, and a crash might destroy it. Nor does a
 // guest whose output waits for a new replica, since the others would have to keep all that it wrote.
 bool Primary::guest_must_pause(Time now) const {
-  return !followers_.has_whole_copy(now) || stopping_ || frozen_ || switching_since_ || is_vetting(now) ||
+  return !followers_.has_whole_copy(now) || stopping_ || frozen_ || switching_since_ || gateways_.may_have_dead_connections() ||
          gateways_.output_backlogged(now) || context_.record().is_suspended() || !followers_.can_release(now);
 }
 
@@ -284,7 +284,9 @@ Time Primary::tick(Time now) {
   if (replicas_.wants_fresh_epoch()) append(kEmptyEpoch, {});
   test_witness();
 
-  gateways_.discount_isolation(followers_.hears_no_backer(now) || followers_.awaits_silent_one(now), now);
+  // While it vets it seeks no replicas, so a gateway that it hears is the only sign that it is not cut off.
+  const bool is_in_touch = is_vetting(now) && gateways_.count_heard(kGatewayAbsentAfter, now) > 0;
+  gateways_.discount_isolation(!is_in_touch && (followers_.hears_no_backer(now) || followers_.awaits_silent_one(now)), now);
   gateways_.tick(release(now), followers_.is_behind_queue(now), now);
   gateways_.feed_guest(followers_.is_held_back(now), now);
   send_to_replicas(now);

@@ -16,11 +16,12 @@ constexpr const char* kSilentTooLong = "this gateway was silent for too long";
 }  // namespace
 
 Gateways::Gateways(const Context& context, Term term, const Streams& streams, const Silences& silences,
-                   Time now)
+                   bool is_restored, Time now)
     : context_(context),
       term_(term),
       streams_(streams),
       after_crash_(context.record().crash.came_before(term)),
+      is_restored_(is_restored),
       queue_seen_(silences.queue_seen),
       started_(now),
       discounted_until_(now),
@@ -85,6 +86,7 @@ void Gateways::on_hello(GatewayId id, const Hello& hello, Time now) {
   if (gateway.retirement != Gateway::Retirement::kNone)
     return refuse(id, "this gateway's streams were retired");
 
+  has_inherited_greeting_ |= !is_new && !gateway.greeted;
   if (!std::exchange(gateway.greeted, true)) gateway.resent_until = hello.input_end;
   // While the link holds, what was sent is still on its way. If it was replaced unseen, the gateway takes the
   // Welcome, sends an Input, finds a gap, and greets again from the same offset.
@@ -159,6 +161,7 @@ void Gateways::refuse(GatewayId id, const std::string& reason) {
 
 void Gateways::retire(GatewayId id, Gateway& gateway, const std::string& reason) {
   if (gateway.retirement != Gateway::Retirement::kNone) return;
+  closes_first_ |= may_have_dead_connections();
   if (gateway.fed)
     context_.environment.note(fmt::format("closing the connections of gateway {:016x}: {}", id, reason));
   gateway.retirement = Gateway::Retirement::kDecided;
@@ -212,6 +215,14 @@ bool Gateways::awaits_greeting(Time now) const {
   return std::ranges::any_of(gateways_, [&](const auto& one) {
     const Gateway& gateway = one.second;
     return !gateway.greeted && gateway.retirement == Gateway::Retirement::kNone && now < gateway.retire_at;
+  });
+}
+
+// A forced recovery gives every gateway a new id, so an inherited one that greets shows that it is long over.
+bool Gateways::may_have_dead_connections() const {
+  if (!is_restored_ && (context_.record().generation == 0 || has_inherited_greeting_)) return false;
+  return std::ranges::any_of(gateways_, [](const auto& one) {
+    return !one.second.greeted && one.second.retirement == Gateway::Retirement::kNone;
   });
 }
 

@@ -24,7 +24,7 @@ struct Silences {
 class Gateways {
  public:
   // `streams` is the state after the last entry. The primary applies each update from take_updates to it.
-  Gateways(const Context& context, Term term, const Streams& streams, const Silences& silences, Time now);
+  Gateways(const Context& context, Term term, const Streams& streams, const Silences& silences, bool is_restored, Time now);
 
   void on_hello(GatewayId id, const Hello& hello, Time now);
   void on_input(GatewayId id, const Input& input, Time now);
@@ -59,6 +59,8 @@ class Gateways {
   bool are_out_of_reach(Time now) const;  // as of the last tick
   size_t count_heard(Duration within, Time now) const;
   bool awaits_greeting(Time now) const;    // from a gateway that is not yet due to be retired
+  // After a restore or a forced recovery, the guest must hear of those before anything else happens.
+  bool may_have_dead_connections() const;
   bool output_backlogged(Time now) const;  // the guest must wait for a release, or for a slow gateway
   size_t unreleased_epochs() const { return marks_.size(); }
   bool has_served() const { return has_served_; }  // a real gateway, and not only a backup's orphans
@@ -128,6 +130,7 @@ class Gateways {
   bool feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_size);
   void add_orphan(uint64_t slot, Time now);
   void feed_retirement(GatewayId id, Gateway& gateway, Time now);
+  const Poison* find_poison(GatewayId id, ConnectionId connection) const;
   bool feed_aborts();
   bool feed_own(const Event& event);
   bool feed_route(Time now);
@@ -151,6 +154,7 @@ class Gateways {
   Term term_;
   const Streams& streams_;
   bool after_crash_;
+  bool is_restored_;
   std::optional<Time> queue_seen_;  // on the primary's own link
   Time started_;
   std::map<GatewayId, Time> passed_over_;  // in the last term, and when each was heard
@@ -159,8 +163,7 @@ class Gateways {
   std::vector<Poison> unsent_aborts_;
   size_t aborts_in_flight_ = 0;
   std::set<std::pair<GatewayId, ConnectionId>> aborted_;
-  bool closes_first_;  // it has only orphans, as from a backup, whose connections close before any input is
-                       // fed
+  bool closes_first_;  // dead connections, as after any restore, close before any input is fed
   std::map<GatewayId, Gateway> gateways_;
   uint64_t next_slot_;
   GatewayId fed_first_ = 0;
@@ -175,6 +178,7 @@ class Gateways {
   uint64_t last_chunk_events_ = 0;
   std::deque<Mark> marks_;
   uint64_t released_progress_ = 0;
+  bool has_inherited_greeting_ = false;
   bool has_served_ = false;
   uint64_t announced_version_ = 0;
 };

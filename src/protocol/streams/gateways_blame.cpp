@@ -1,5 +1,6 @@
 // What Blame asks about the connections whose input may have crashed the guest (R10).
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/streams/gateways.h"
 
@@ -20,6 +21,13 @@ GatewayId Gateways::last_owner_of(ConnectionId connection) const {
 
 ConnectionId Gateways::id_of(const Poison& poison) const {
   return gateways_.at(poison.gateway).slot << kSlotShift | poison.connection;
+}
+
+const Poison* Gateways::find_poison(GatewayId id, ConnectionId connection) const {
+  for (const Poison& poison : context_.record().crash.poisoned | std::views::reverse) {
+    if (poison.gateway == id && poison.connection == connection) return &poison;
+  }
+  return nullptr;
 }
 
 bool Gateways::owes_abort(const Poison& poison) const {

@@ -96,14 +96,14 @@ void Gateways::feed_query() {
 }
 
 void Gateways::feed_guest(bool link_is_short, Time now) {
-  if (!feed_aborts() || !feed_route(now)) return;
+  if (may_have_dead_connections() || !feed_aborts() || !feed_route(now)) return;
   feed_query();
-  if (std::exchange(closes_first_, false)) {
-    for (auto& [id, gateway] : gateways_) {
-      if (!gateway.closing || gateway.retirement != Gateway::Retirement::kDecided) continue;
-      feed_retirement(id, gateway, now);
-      closes_first_ |= gateway.retirement == Gateway::Retirement::kDecided;
+  if (closes_first_) {
+    const auto is_due = [](const auto& one) { return one.second.retirement == Gateway::Retirement::kDecided; };
+    for (auto& one : gateways_) {
+      if (is_due(one)) feed_retirement(one.first, one.second, now);
     }
+    closes_first_ = std::ranges::any_of(gateways_, is_due);
     if (closes_first_) return;
   }
   // After a takeover each gateway resends its backlog in one go. Fed as it came, one's clients would hear
@@ -192,7 +192,6 @@ bool Gateways::feed_all_but(uint64_t parts, Time now, size_t most_each) {
 }
 
 bool Gateways::feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave, size_t most_events) {
-  const std::vector<Poison>& poisoned = context_.record().crash.poisoned;
   const bool is_paced = context_.record().spec.streams == StreamKind::kPaced;
   while (gateway.input.piece_count() > pieces_to_leave) {
     const Blob piece = gateway.input.piece_at(gateway.input.begin());
@@ -204,11 +203,8 @@ bool Gateways::feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave
         return true;
       }
       const uint64_t size = event->encoded_size();
-      for (const Poison& poison : poisoned) {
-        if (poison.gateway == id && poison.connection == event->connection) {
-          event = Event{abort_kind(poison), poison.connection, {}};
-        }
-      }
+      if (const Poison* poison = find_poison(id, event->connection))
+        event = Event{abort_kind(*poison), poison->connection, {}};
       if (!feed(id, gateway, *event, size)) return false;
       if (--most_events == 0) return true;
     }

@@ -44,7 +44,12 @@ std::vector<StreamUpdate> Gateways::take_updates(ByteView output, uint64_t event
   }
   while (const std::optional<Event> event = take_event(output)) {
     if (const std::optional<GatewayId> id = gateway_of(event->connection)) {
-      append_event(gateways_.at(*id).output, *event);
+      Bytes& stream = gateways_.at(*id).output;
+      // An end of file would tell that client that the guest had finished with its input.
+      if (event->kind == EventKind::kClose && context_.record().has_notaries() &&
+          find_poison(*id, event->connection & kLocalConnectionMask) != nullptr)
+        append_event(stream, {EventKind::kBroken, event->connection, {}});
+      append_event(stream, *event);
     } else if (event->connection == kNoConnection) {
       queries_.on_output(*event);
     }
