@@ -1,14 +1,16 @@
 """An etcd cluster on the short timeouts that `ccr up` sets."""
 
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from harness.network import Namespace
-from harness.processes import Command, Process
+from harness.processes import Command, Process, run
+from harness.scope import Failure, wait_for
 
 MEMBERS = 3
 READY = "ready to serve client requests"
+HOSTS_LISTED = '{"format":1,"order":"","value":true}'
 
 
 def client_urls(addresses: Sequence[str], first_port: int) -> list[str]:
@@ -34,6 +36,12 @@ def member_command(addresses: Sequence[str], first_port: int, index: int, data: 
     ]
 
 
+def has_succeeded(command: Command) -> bool:
+    with suppress(Failure):
+        return bool(run(command))
+    return False
+
+
 class Etcd:
     def __init__(
         self, scope: ExitStack, places: Sequence[Namespace], first_port: int, data: Path, logs: Path
@@ -52,3 +60,6 @@ class Etcd:
         ]
         for member in self.members:
             member.wait_for_output(READY)
+        # No host is older than this etcd, so the first `ccr create` need not wait for any.
+        etcdctl = [*places[0].enter, "env", "ETCDCTL_API=3", "etcdctl", "--endpoints", self.urls]
+        wait_for("etcd", lambda: has_succeeded([*etcdctl, "put", "/ccr/hosts-listed", HOSTS_LISTED]))

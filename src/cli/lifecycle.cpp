@@ -14,6 +14,7 @@
 #include "cli/network_flags.h"
 #include "cli/terminal.h"
 #include "directory/files_notes.h"
+#include "directory/hosts_listed.h"
 #include "notary/cluster_version.h"
 
 namespace ccr::cli {
@@ -309,6 +310,10 @@ bool was_cut_short(const Cluster& cluster, const protocol::Record& listed) {
 
 Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blueprints) {
   if (blueprints.empty()) return {};
+  CCR_TRY(await_hosts_listed(*cluster.directory, [&](Duration time) {
+    const Ticker ticker("etcd is new, so hosts get " + format_duration(time) + " to list themselves");
+    return cluster.pause(time);
+  }));
   for (const auto& [lost, is_deleted] : CCR_TRY(find_lost_records(cluster))) {
     if (is_deleted) continue;
     for (const Blueprint& blueprint : blueprints) {

@@ -17,6 +17,7 @@ inline const std::string kChanged = "/ccr/changed";    // written together with 
 inline const std::string kProbe = "/ccr/probe";        // named by writes that never apply
 inline const std::string kRestored = "/ccr/restored";  // see restores.h
 inline const std::string kHosts = "/ccr/hosts/";
+inline const std::string kHostsListed = "/ccr/hosts-listed";  // see hosts_listed.h
 inline const std::string kGateways = "/ccr/gateways/";
 inline const std::string kDraining = "/ccr/draining/";
 inline const std::string kFiles = "/ccr/files/";

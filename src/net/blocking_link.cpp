@@ -16,6 +16,8 @@ namespace {
 
 // A host's report repeats a record for each copy, and shrinks to a tenth. No JSON text begins with this byte.
 constexpr uint8_t kCompressedJson = 0;
+constexpr uint8_t kLargeJson = 1;  // a frame by itself, which a transfer of the compressed text follows
+constexpr size_t kMaxJsonSize = 256 * kMiB;  // a report of 500 copies with the longest arguments has 64 MiB
 constexpr size_t kLeastJsonToCompress = kKiB;
 constexpr Version kFirstWithCompressedJson = 5;
 
@@ -162,7 +164,11 @@ Result<ByteView> BlockingLink::receive() { return state_->report(state_->receive
 
 Result<> BlockingLink::send_json(const nlohmann::json& value) {
   const std::string text = encode_json(value);
-  if (text.size() > kMaxFrameSize) return fail("{} bytes of JSON do not fit in a frame", text.size());
+  if (text.size() > kMaxFrameSize) {
+    Bytes compressed;
+    codec::compress(as_bytes(text), compressed);
+    return send({Bytes{kLargeJson}}).and_then([&] { return send_large(compressed); });
+  }
   if (text.size() < kLeastJsonToCompress || version() < kFirstWithCompressedJson)
     return send({as_bytes(text)});
   Bytes frame{kCompressedJson};
@@ -172,8 +178,12 @@ Result<> BlockingLink::send_json(const nlohmann::json& value) {
 
 Result<nlohmann::json> BlockingLink::receive_json() {
   const ByteView frame = CCR_TRY(receive());
-  if (frame.empty() || frame.front() != kCompressedJson) return decode_json(frame);
+  if (frame.empty() || frame.front() > kLargeJson) return decode_json(frame);
   Bytes text;
+  if (frame.front() == kLargeJson) {
+    const Bytes compressed = CCR_TRY(receive_large(kMaxJsonSize));
+    return codec::decompress(compressed, kMaxJsonSize, text).and_then(decode_json);
+  }
   return codec::decompress(frame.subspan(1), kMaxFrameSize, text).and_then(decode_json);
 }
 

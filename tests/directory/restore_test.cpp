@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "directory/etcd.h"
+#include "directory/hosts_listed.h"
 #include "tests/directory/records.h"
 #include "tests/directory/test_etcd.h"
 
@@ -41,6 +42,22 @@ TEST_F(RestoredEtcd, IsToldFromARestartByAProcessThatRemembersNothing) {
   EXPECT_TRUE(look_afresh().predates_restore()) << "the mark outlasts the sign";
   EXPECT_TRUE(must(etcd.directory->list()).at(0).predates_restore());
   EXPECT_EQ(swap(last).record, last.record) << "a swap from before it must lose";
+}
+
+TEST_F(RestoredEtcd, GivesHostsTimeToListThemselvesAsANewOneDoes) {
+  const auto waits = [&] {
+    int count = 0;
+    must(await_hosts_listed(*etcd.directory, [&](Duration) -> Result<> {
+      ++count;
+      return {};
+    }));
+    return count;
+  };
+  EXPECT_EQ(waits(), 1);
+  EXPECT_EQ(waits(), 0);
+  etcd.restore(etcd.back_up());
+  EXPECT_EQ(waits(), 1);
+  EXPECT_EQ(waits(), 0);
 }
 
 TEST_F(RestoredEtcd, DoesNotConfirmASwapThatIsTheFirstToReachIt) {

@@ -170,6 +170,15 @@ TEST_F(LinkTest, LargeJsonGoesCompressed) {
   EXPECT_THAT(ends.second.receive_json().error().message, HasSubstr("over the limit"));
 }
 
+TEST_F(LinkTest, JsonMayOutgrowAFrame) {
+  auto ends = blocking_pair();
+  const nlohmann::json report(150, std::string(32 * kKiB, 'x'));
+  auto sent = std::async([&] { return ends.first.send_json(report) && ends.first.send_json(7); });
+  EXPECT_TRUE(ends.second.receive_json().value() == report);
+  EXPECT_EQ(ends.second.receive_json().value(), 7);
+  EXPECT_TRUE(sent.get());
+}
+
 TEST_F(LinkTest, ABlockingDialKeepsAFrameThatCameWithTheAnswer) {
   auto dialed = std::async([&] { return BlockingLink::dial(security, reception.address(), {}, kPatience); });
   accept().send({as_bytes("with the answer")});
