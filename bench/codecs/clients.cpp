@@ -47,7 +47,8 @@ class MatcherClient : public Client {
         traders_(settings_, timetable_, 0, now_) {}
 
   std::vector<std::string> guest_command(const Path& programs) const override {
-    return {programs / "ccr-matcher", "--open",
+    return {programs / "ccr-matcher",
+            "--open",
             "--prefill",
             std::to_string(scenario_.resident_bytes),
             "--seed",

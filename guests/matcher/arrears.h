@@ -1,5 +1,5 @@
-// What a connection has waiting behind a resend or a withdrawal, and the turns that such connections take. All of them
-// together get a fixed amount of work each millisecond.
+// What a connection has waiting behind a resend or a withdrawal, and the turns that such connections take.
+// All of them together get a fixed amount of work each millisecond.
 #pragma once
 
 #include <list>

@@ -3,9 +3,9 @@
 
 #include <array>
 #include <chrono>
-#include <utility>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "guests/matcher/name.h"
 

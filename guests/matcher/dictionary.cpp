@@ -77,8 +77,8 @@ class FieldRules {
   constexpr void add_honoured_terms() {
     honour({kAccount, kClOrdId, kOrderQty, kOrdType, kOrigClOrdId, kPrice, kSide, kSymbol, kTimeInForce});
     // These describe the order, its owner or its symbol, and do not bear on how it trades or settles.
-    honour({21, 22, 37, 58, 60, 66, 106, 107, 229, 348, 349, 350, 351, 354, 355, 376, 377, 453, 470, 471, 472,
-            481, 526, 528, 529, 543, 581, 582, 583, 660});
+    honour({21,  22,  37,  58,  60,  66,  106, 107, 229, 348, 349, 350, 351, 354, 355,
+            376, 377, 453, 470, 471, 472, 481, 526, 528, 529, 543, 581, 582, 583, 660});
     honour_only(63, '0');   // SettlType: regular
     honour_only(81, '0');   // ProcessCode: regular
     honour_only(114, 'N');  // LocateReqd

@@ -33,7 +33,7 @@ class LogonQueue {
   std::string_view input_of(ccr_conn id) const;  // empty unless it waits
   std::string leave(ccr_conn id);                // returns that
 
-  std::optional<ccr_conn> next_turn(int64_t now_ms);  // which must then leave
+  std::optional<ccr_conn> next_turn(int64_t now_ms);                         // which must then leave
   bool may_check(int64_t now_ms) const { return now_ms >= next_check_ms_; }  // one that is logged on
   bool check(ccr_conn id, const Credential& trader, std::string_view password, int64_t now_ms);
 

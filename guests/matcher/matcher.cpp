@@ -158,7 +158,8 @@ size_t Matcher::consume(Connection& connection, std::string_view input) {
         SessionRules(sessions_, market_, outbox, connection).log_out(kTooLong.text);
       continue;
     }
-    if (frame.kind != fix::Frame::kMessage || take_message(connection, outbox, rest.substr(0, frame.size), true)) {
+    if (frame.kind != fix::Frame::kMessage ||
+        take_message(connection, outbox, rest.substr(0, frame.size), true)) {
       used += frame.size;
     } else {
       hold(connection, outbox);
@@ -230,7 +231,8 @@ void Matcher::take_logon(Connection& connection, Outbox& outbox, const fix::Mess
 bool Matcher::has_right_password(ccr_conn id, const fix::Message& logon) {
   const Credential* trader = credentials.find(logon.text(fix::tag::kSenderCompId));
   const std::string_view password = logon.text(fix::tag::kPassword);
-  return trader != nullptr && password.size() <= kMaxPasswordBytes && logons_.check(id, *trader, password, now_ms());
+  return trader != nullptr && password.size() <= kMaxPasswordBytes &&
+         logons_.check(id, *trader, password, now_ms());
 }
 
 // The credentials may have changed while it waited.
@@ -266,7 +268,9 @@ void Matcher::take_again(Connection& connection, std::string_view earlier_input)
 void Matcher::keep_for_later(Connection& connection, std::string_view input) {
   if (connection.closing || connection.arrears->keep_input(input, market_.reserve)) return;
   Outbox outbox = open_outbox();
-  SessionRules(sessions_, market_, outbox, connection).log_out(is_resending(connection) ? "No room for more input during a resend" : "No room for more input");
+  SessionRules(sessions_, market_, outbox, connection)
+      .log_out(is_resending(connection) ? "No room for more input during a resend"
+                                        : "No room for more input");
 }
 
 void Matcher::take_kept_input(Connection& connection) {
@@ -275,7 +279,8 @@ void Matcher::take_kept_input(Connection& connection) {
   store(arrears.is_held, false);
   take_input(connection, arrears.take_input());
   arrears.end_of_turn();
-  arrears_.charge(std::max<int64_t>(static_cast<int64_t>(bytes_before - arrears.input_bytes), 0) / ArrearsLine::kInputBytesPerWork +
+  arrears_.charge(std::max<int64_t>(static_cast<int64_t>(bytes_before - arrears.input_bytes), 0) /
+                      ArrearsLine::kInputBytesPerWork +
                   (arrears.is_held ? ArrearsLine::kWorkToHold : 1));
 }
 
@@ -332,8 +337,7 @@ void Matcher::tick(Connection& connection, Outbox& outbox) {
   SessionRules rules(sessions_, market_, outbox, connection);
   if (connection.session != nullptr) return rules.tick();
   if (logons_.will_serve(connection.id)) return;
-  if (fix::next_frame({connection.partial.data(), connection.partial_bytes}).kind ==
-             fix::Frame::kMessage) {
+  if (fix::next_frame({connection.partial.data(), connection.partial_bytes}).kind == fix::Frame::kMessage) {
     return take_again(connection, {});  // a saved state has a waiting Logon there
   }
   rules.tick();

@@ -75,7 +75,8 @@ bool OrderEntry::clear_way(const Message& request) {
   const bool may_trade =
       request.type() == msg_type::kNewOrderSingle || request.type() == msg_type::kOrderCancelReplaceRequest;
   Terms terms;
-  return !may_trade || validate(request) || read_terms(request, terms) || market_.clear_way_for(terms, reports_);
+  return !may_trade || validate(request) || read_terms(request, terms) ||
+         market_.clear_way_for(terms, reports_);
 }
 
 void OrderEntry::handle(const Message& request, std::optional<int64_t> reset_ms) {
@@ -159,7 +160,8 @@ OrderEntry::Verdict OrderEntry::change(const Message& request, Order* order, con
     return kOtherInstrument;
   }
   if (request.type() == msg_type::kOrderCancelReplaceRequest) return replace(request, *order);
-  if (std::ranges::count(request.fields(), kOrigOrdModTime, &Message::Field::tag) > 0) return kConditionalCancel;
+  if (std::ranges::count(request.fields(), kOrigOrdModTime, &Message::Field::tag) > 0)
+    return kConditionalCancel;
 
   market_.cancel(*order);
   reports_.canceled(*order, request);

@@ -40,7 +40,7 @@ class SessionRules {
   // Says why in a Logout, if the connection has a session, and closes it.
   void log_out(std::string_view reason);
   void disconnect();  // without a Logout, which would use up a number
-  void on_closed();  // by either side
+  void on_closed();   // by either side
 
  private:
   Session& session() const { return *connection_.session; }

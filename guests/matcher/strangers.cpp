@@ -22,7 +22,8 @@ bool Strangers::add(size_t bytes) {
   return uncounted_bytes_ >= kBytesBetweenCounts;
 }
 
-std::vector<Connection*> Strangers::count(const HashIndex<Connection>& connections, const LogonQueue& logons) {
+std::vector<Connection*> Strangers::count(const HashIndex<Connection>& connections,
+                                          const LogonQueue& logons) {
   std::vector<Stranger> all;
   std::unordered_map<uint32_t, size_t> bytes_by_address;
   size_t total_bytes = 0;

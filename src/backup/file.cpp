@@ -112,7 +112,8 @@ Result<FileReader::Record> FileReader::read_record() {
 
 Result<Head> FileReader::read_head() {
   Bytes magic(kPlainMagic.size());
-  if (CCR_TRY(fill(magic)) < magic.size() || as_text(magic) != kPlainMagic) return fail("it is not a ccr backup");
+  if (CCR_TRY(fill(magic)) < magic.size() || as_text(magic) != kPlainMagic)
+    return fail("it is not a ccr backup");
   uint32_t version = 0;
   CCR_TRY(read_exactly(bytes_of(version)));
   if (version != kVersion)

@@ -53,9 +53,9 @@ class ApplyCommand : public Command {
     app->add_flag("--dry-run", dry_run_, "Only say what would be done");
     app->add_flag("--json", json_, "With --dry-run: print JSON")->needs("--dry-run");
     app->add_flag("--prune", prune_, "Also delete the workloads that the file lacks");
-    app->add_flag("--upgrade", upgrade_, "Also upgrade the workloads whose program, arguments or files differ");
-    app->add_flag("--reload-files", reload_files_,
-                  "With --upgrade: also all others that have a file")
+    app->add_flag("--upgrade", upgrade_,
+                  "Also upgrade the workloads whose program, arguments or files differ");
+    app->add_flag("--reload-files", reload_files_, "With --upgrade: also all others that have a file")
         ->needs("--upgrade");
     app->add_flag("-y,--yes", yes_, "Do not ask before --prune deletes");
     add_number(*app, "--parallel", parallel_, 1, 256, "How many workloads start at once (16)");
@@ -78,7 +78,8 @@ class ApplyCommand : public Command {
       note("warning: " + record.describe());
     const size_t skipped = std::erase_if(
         wanted, [&](const Blueprint& one) { return listing.find_unreadable(one.spec.name) != nullptr; });
-    const FleetPlan plan = plan_fleet(wanted, running, CCR_TRY(read_files_notes(*cluster.directory)), upgrades());
+    const FleetPlan plan =
+        plan_fleet(wanted, running, CCR_TRY(read_files_notes(*cluster.directory)), upgrades());
     for (const std::string& name : plan.uncompared)
       note(fmt::format("warning: it is not known which files {} was given, so they were not compared", name));
     CCR_TRY(check_ports(plan, running));
@@ -142,7 +143,8 @@ class ApplyCommand : public Command {
         prune_ ? plan.unlisted.size() : 0, plan.conflicts.size(), plan.unchanged);
   }
 
-  Result<> carry_out(const Cluster& cluster, const FleetPlan& plan, const std::vector<protocol::Spec>& running) const {
+  Result<> carry_out(const Cluster& cluster, const FleetPlan& plan,
+                     const std::vector<protocol::Spec>& running) const {
     CCR_TRY(check_secret(cluster));
     if (prune_ && !plan.unlisted.empty()) CCR_TRY(prune(cluster, plan.unlisted));
     CCR_TRY(upgrade(cluster, plan.outdated, running));
@@ -159,10 +161,12 @@ class ApplyCommand : public Command {
   }
 
   // The first goes alone, so that a bad program pauses only one. None begins after a failure.
-  Result<> upgrade(const Cluster& cluster, std::span<const Blueprint> outdated, const std::vector<protocol::Spec>& running) const {
+  Result<> upgrade(const Cluster& cluster, std::span<const Blueprint> outdated,
+                   const std::vector<protocol::Spec>& running) const {
     const auto upgrade_one = [&](size_t index) {
       const Blueprint& wanted = outdated[index];
-      return upgrade_workload(cluster, *std::ranges::find(running, wanted.spec.name, &protocol::Spec::name), wanted);
+      return upgrade_workload(cluster, *std::ranges::find(running, wanted.spec.name, &protocol::Spec::name),
+                              wanted);
     };
     for (size_t count = 1; !outdated.empty();
          count = std::min({parallel_, kParallelUpgrades, outdated.size()})) {

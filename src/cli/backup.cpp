@@ -46,7 +46,8 @@ Result<> check_replaceable(const Path& path) {
   if (read_at(file.get(), magic, 0) &&
       (as_text(magic) == backup::kPlainMagic || as_text(magic) == backup::kEncryptedMagic))
     return {};
-  return fail("{} is not a ccr backup, so it is not replaced; name another file, or remove it", path.string());
+  return fail("{} is not a ccr backup, so it is not replaced; name another file, or remove it",
+              path.string());
 }
 
 // A backup that runs has its draft locked.

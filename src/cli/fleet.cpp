@@ -63,7 +63,8 @@ void plan_change(const protocol::Spec& running, const std::string& files_hash, c
       changed.emplace("file");
     }
   }
-  const bool is_outdated = changed.contains("program") || changed.contains("args") || changed.contains("file");
+  const bool is_outdated =
+      changed.contains("program") || changed.contains("args") || changed.contains("file");
   if (changed.empty() && !is_outdated) ++plan.unchanged;
   if (changed.contains("port") || (is_outdated && upgrades == Upgrades::kNone)) {
     return plan.conflicts.push_back(

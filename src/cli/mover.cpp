@@ -20,7 +20,8 @@ class Mover {
     const Placement now = Placement::of(status.record);
     if (now.satisfies(wanted_)) return true;
     if (status.record.dispute.open)
-      return fail("`ccr verify` found that the copies of {} differ, so none may move", status.record.spec.name);
+      return fail("`ccr verify` found that the copies of {} differ, so none may move",
+                  status.record.spec.name);
     if (std::exchange(asked_at_, now) == now && Clock::now() < next_request_) return false;
     if (++requests_ > kMaxRequests) return fail("{} has not moved: {}", status.record.spec.name, refusal_);
     const Result<> asked = ask_for_next_move(status.record);

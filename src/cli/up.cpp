@@ -101,7 +101,8 @@ class UpCommand : public Command {
 
     LocalCluster local(layout_);
     CCR_TRY(start(cluster, local, layout_));
-    CCR_TRY(await_start(cluster, local, "etcd", [&] { return note_hosts_listed(*cluster.directory).has_value(); }));
+    CCR_TRY(await_start(cluster, local, "etcd",
+                        [&] { return note_hosts_listed(*cluster.directory).has_value(); }));
     note(fmt::format("export CCR_ETCD={} CCR_SECRET_FILE='{}'", fmt::join(layout_.etcd_endpoints(), ","),
                      layout_.secret_file.string()));
     say("ready");

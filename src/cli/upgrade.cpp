@@ -86,10 +86,10 @@ std::string describe_stage(const Cluster& cluster, const Record& record) {
 }
 
 // A resize keeps them.
-Result<> note_files(const Cluster& cluster, const Spec& running, const Blueprint& wanted, uint64_t conversion) {
+Result<> note_files(const Cluster& cluster, const Spec& running, const Blueprint& wanted,
+                    uint64_t conversion) {
   std::string hash = wanted.users_files_hash();
-  if (wanted.program.empty())
-    hash = files_hash_in(CCR_TRY(read_files_notes(*cluster.directory)), running);
+  if (wanted.program.empty()) hash = files_hash_in(CCR_TRY(read_files_notes(*cluster.directory)), running);
   return write_files_note(*cluster.directory, {running.id, conversion, hash});
 }
 
@@ -177,7 +177,8 @@ class ResizeCommand : public ClusterCommand {
 
 }  // namespace
 
-Result<> upgrade_workload(const Cluster& cluster, const Spec& running, const Blueprint& wanted, control::Upgrade how) {
+Result<> upgrade_workload(const Cluster& cluster, const Spec& running, const Blueprint& wanted,
+                          control::Upgrade how) {
   const std::string& name = wanted.spec.name;
   const bool is_resize = wanted.program.empty();
   const std::string_view done = is_resize ? "resized" : "upgraded";

@@ -11,6 +11,7 @@ inline constexpr int kChangedButUnprotected = ENOTRECOVERABLE;
 
 // `wanted` gives the program, its arguments, its files and the size; with no program this is a resize. `how`
 // gives the rest. Fails unless the workload still is as `running` says. Returns once it is protected.
-Result<> upgrade_workload(const Cluster& cluster, const protocol::Spec& running, const Blueprint& wanted, control::Upgrade how = {});
+Result<> upgrade_workload(const Cluster& cluster, const protocol::Spec& running, const Blueprint& wanted,
+                          control::Upgrade how = {});
 
 }  // namespace ccr::cli

@@ -151,7 +151,8 @@ class SwitchoverCommand : public ClusterCommand {
   Result<> run_on(const Cluster& cluster) override {
     const protocol::Record before = CCR_TRY(cluster.find(name_));
     if (before.primary.id == 0) return fail("{} is down", name_);
-    const Result<> asked = cluster.host(before.primary.address).switchover(before.spec.id, before.dispute.open);
+    const Result<> asked =
+        cluster.host(before.primary.address).switchover(before.spec.id, before.dispute.open);
     if (!asked) {
       if (!before.halted.empty()) return fail("{} is halted: {}", name_, before.halted);
       return fail("cannot switch {} over from {}: {}", name_, before.primary.host, asked.error().message);

@@ -116,7 +116,8 @@ Result<> Client::withdraw(protocol::WorkloadId workload) const {
 }
 
 Result<> Client::switchover(protocol::WorkloadId workload, bool may_settle_dispute) const {
-  return ask<void>({{"request", "switchover"}, {"workload", workload}, {"may_settle_dispute", may_settle_dispute}}, 1min);
+  return ask<void>(
+      {{"request", "switchover"}, {"workload", workload}, {"may_settle_dispute", may_settle_dispute}}, 1min);
 }
 
 Result<> Client::replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target,

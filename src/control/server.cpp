@@ -117,7 +117,8 @@ Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& req
   if (name == "salvage") return as_json(handler.salvage(request.at("copy"), request.at("keep")));
   if (name == "has_lost") return as_json(handler.has_lost(request.at("witness")));
   if (name == "withdraw") return as_json(handler.withdraw(workload()));
-  if (name == "switchover") return as_json(handler.switchover(workload(), request.value("may_settle_dispute", true)));
+  if (name == "switchover")
+    return as_json(handler.switchover(workload(), request.value("may_settle_dispute", true)));
   if (name == "replace")
     return as_json(handler.replace(workload(), request.at("role"), request.at("target"),
                                    request.value("leaving", protocol::CopyId{0})));

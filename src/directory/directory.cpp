@@ -232,8 +232,8 @@ Result<Lookup> Directory::insert(const Record& record, const std::string& unless
 
 Result<bool> Directory::remove(const Spec& spec, std::optional<int64_t> revision) {
   Txn write{.then = {txn::put(keys::tombstone(spec.id), encode_value(spec.name)),
-                     txn::erase_prefix(keys::floors(spec.id)), txn::erase(keys::files(spec.id)), erase_record(spec), erase_ports(spec),
-                     mark_changed()}};
+                     txn::erase_prefix(keys::floors(spec.id)), txn::erase(keys::files(spec.id)),
+                     erase_record(spec), erase_ports(spec), mark_changed()}};
   if (secret_) {
     const net::Signature signature = secret_->sign(as_bytes(keys::tombstone(spec.id)));
     write.then.push_back(txn::put(keys::signature(spec.id), encode_value(signature)));

@@ -14,7 +14,8 @@ Result<> write_files_note(Directory& directory, const FilesNote& note) {
 }
 
 Result<std::vector<FilesNote>> read_files_notes(Directory& directory) {
-  return decode_readable<FilesNote>(CCR_TRY(directory.etcd().read({txn::get_prefix(keys::kFiles)})).ranges[0]);
+  return decode_readable<FilesNote>(
+      CCR_TRY(directory.etcd().read({txn::get_prefix(keys::kFiles)})).ranges[0]);
 }
 
 std::string files_hash_in(const std::vector<FilesNote>& notes, const protocol::Spec& spec) {

@@ -40,7 +40,7 @@ void Clients::advance_dial(Client& client) {
     const Result<net::Address> address = find_allowed(stream_.record().spec, client.peer);
     if (!address) return fail_dial(client, address.error());
     return net::resolve_afresh(*address, [this, mailbox = loop_.mailbox(), id = client.id,
-                                                 destination = client.peer](const auto& resolved) {
+                                          destination = client.peer](const auto& resolved) {
       mailbox.post([this, id, destination, resolved] { on_resolved(id, destination, resolved); });
     });
   }

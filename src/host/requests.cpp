@@ -49,7 +49,8 @@ std::optional<directory::Spare> as_spare(const Census::Row& row) {
 }
 
 Result<> check_undisputed(protocol::Primary& primary) {
-  return primary.dispute().is_open() ? fail("`ccr verify` found that its copies differ: choose first") : Result<>();
+  return primary.dispute().is_open() ? fail("`ccr verify` found that its copies differ: choose first")
+                                     : Result<>();
 }
 
 }  // namespace

@@ -54,8 +54,9 @@ class Names {
     if (const auto numeric = look_up(address, AI_NUMERICHOST)) return done(numeric);
     std::unique_lock lock(mutex_);
     Name& name = names_[address];
-    const std::optional<SocketAddress> known =
-        !takes_last_answer || name.last_answers.empty() ? std::nullopt : std::optional(name.last_answers.front());
+    const std::optional<SocketAddress> known = !takes_last_answer || name.last_answers.empty()
+                                                   ? std::nullopt
+                                                   : std::optional(name.last_answers.front());
     const bool start = !std::exchange(name.in_progress, true);
     if (!known) name.waiting.push_back(std::exchange(done, nullptr));
     lock.unlock();
@@ -123,7 +124,9 @@ void resolve_in_background(const Address& address, OnResolved done) {
   names().resolve(address, true, std::move(done));
 }
 
-void resolve_afresh(const Address& address, OnResolved done) { names().resolve(address, false, std::move(done)); }
+void resolve_afresh(const Address& address, OnResolved done) {
+  names().resolve(address, false, std::move(done));
+}
 
 std::vector<std::string> last_answers(const Address& address) {
   std::vector<std::string> hosts;

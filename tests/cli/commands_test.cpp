@@ -47,8 +47,8 @@ class Commands : public ::testing::Test {
 
   std::string create(const std::string& name, int port_offset, const std::string& flags = "",
                      const std::string& arguments = "") const {
-    return ccr(fmt::format("create {} --memory 256M --port {} {} -- '{}' {}", name, port + port_offset, flags,
-                           CCR_GUEST " --open", arguments));
+    return ccr(fmt::format("create {} --memory 256M --port {} {} -- '{}' --open {}", name, port + port_offset,
+                           flags, CCR_GUEST, arguments));
   }
 
   void kill_all(const std::string& kind) const {
@@ -131,7 +131,8 @@ TEST_F(Commands, AWrongSecretChangesNothingEvenIfNoHostAnswers) {
 }
 
 TEST_F(Commands, ApplyIsRepeatableAndDeletesOnlyWhenAsked) {
-  std::string text = fmt::format("[defaults]\nprogram = '{}'\nargs = ['--open']\nmemory = '256M'\n[workloads]\n", CCR_GUEST);
+  std::string text =
+      fmt::format("[defaults]\nprogram = '{}'\nargs = ['--open']\nmemory = '256M'\n[workloads]\n", CCR_GUEST);
   const std::string empty = "'" + folder.write("empty.toml", text).string() + "'";
   for (int index = 0; index < 4; ++index) text += fmt::format("book{}.port = {}\n", index, port + 15 + index);
   const std::string fleet = "'" + folder.write("fleet.toml", text).string() + "'";

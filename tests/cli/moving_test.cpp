@@ -41,8 +41,7 @@ class Moving : public ::testing::Test {
     std::vector<std::unique_ptr<cli::Command>> commands;
     commands.push_back(std::move(command));
     cli::Common common;
-    std::vector<std::string> words{name,  "book", "--etcd", etcd.config.endpoints[0], "--secret-file",
-                                         secret};
+    std::vector<std::string> words{name, "book", "--etcd", etcd.config.endpoints[0], "--secret-file", secret};
     words.insert(words.end(), flags.begin(), flags.end());
     return error_of(must(cli::parse_command_line(words, commands, "", common))->run(common));
   }

@@ -251,13 +251,14 @@ TEST_F(HostsWord, AnUpgradeToTheSameProgramIsKnownByItsSwap) {
   copy.primary = {.state = control::State::kProtected};
   ON_CALL(first, report).WillByDefault(Return(HostReport{first.info, {copy}}));
   ON_CALL(first, has_program).WillByDefault(Return(true));
-  EXPECT_CALL(first, upgrade).WillOnce([&](const auto& request, const auto&) -> Result<control::UpgradeReport> {
-    Record next = protocol::descended_from(record, record);
-    next.spec.conversion = request.conversion;
-    ++next.successions;
-    must(etcd.directory->swap(next, before.revision));
-    return fail("interrupted");
-  });
+  EXPECT_CALL(first, upgrade)
+      .WillOnce([&](const auto& request, const auto&) -> Result<control::UpgradeReport> {
+        Record next = protocol::descended_from(record, record);
+        next.spec.conversion = request.conversion;
+        ++next.successions;
+        must(etcd.directory->swap(next, before.revision));
+        return fail("interrupted");
+      });
   EXPECT_EQ(error_from(cli::upgrade_command(), {"upgrade", "book", "--", CCR_GUEST}), "");
 }
 

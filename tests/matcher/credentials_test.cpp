@@ -128,7 +128,8 @@ TEST_F(Passwords, StrangersHoldLittleOfTheHeapAndPushOutOnlyEachOther) {
   Trader& honest = knock("B", "banana");
   for (int count = 0; count < 3000; ++count) {
     Trader& stranger = knock("A", "guess", "10.6.6.6");
-    for (int left = count % 10 == 0 ? 15 : 0; left > 0; --left) stranger.send("35=1|112=" + std::string(3900, 'x'));
+    for (int left = count % 10 == 0 ? 15 : 0; left > 0; --left)
+      stranger.send("35=1|112=" + std::string(3900, 'x'));
   }
   EXPECT_GT(refused(), 1500);
   venue.run_for(20ms);

@@ -29,20 +29,26 @@ class Terms : public ::testing::Test {
 TEST_F(Terms, OneThatWouldNotBeHonouredIsRefusedByItsTag) {
   for (const std::string& term :
        std::vector<std::string>{"126=" + timestamp(2s), "432=20270115", "99=90", "423=3", "15=JPY", "854=1",
-                                "152=500", "78=1|79=X", "65=WI", "849=0.1", "100=XNYS", "207=XLON", "75=19990101", "48=S2", "167=OPT", "461=OCASPS", "77=C"}) {
+                                "152=500", "78=1|79=X", "65=WI", "849=0.1", "100=XNYS", "207=XLON",
+                                "75=19990101", "48=S2", "167=OPT", "461=OCASPS", "77=C"}) {
     const std::string fields = fmt::format("{}|{}", kTerms, term);
     const std::string text = "|58=The term in tag " + term.substr(0, term.find('=')) + " is not supported";
     EXPECT_THAT(trader.request("35=D|11=b" + fields), Are("150=8|103=11" + text));
     EXPECT_THAT(trader.request("35=G|11=b|41=a" + fields), Are("35=9" + text));
   }
   for (const std::string type : {"35=F|11=b|41=a|55=S1|54=1", "35=G|11=b|41=a|55=S1|54=1|38=10|40=2|44=20"})
-    EXPECT_THAT(trader.request(type + "|586=" + timestamp()), Are("35=9|58=The term in tag 586 is not supported"));
+    EXPECT_THAT(trader.request(type + "|586=" + timestamp()),
+                Are("35=9|58=The term in tag 586 is not supported"));
   EXPECT_THAT(trader.request("35=D|11=b|55=S1|54=2|38=1|40=1|44=30"), Are("150=8|103=11"));
 }
 
 TEST_F(Terms, DescriptionsAndDefaultsAreTaken) {
-  EXPECT_THAT(trader.request("35=D|11=b" + kTerms + "|21=1|58=x|528=A|167=CS|453=1|448=p|423=2|854=0|63=0|48=S1|22=8|100=TIDEWATER|461=ESVUFR|75=" + timestamp().substr(0, 8)),
-              Are("150=0"));
+  EXPECT_THAT(
+      trader.request(
+          "35=D|11=b" + kTerms +
+          "|21=1|58=x|528=A|167=CS|453=1|448=p|423=2|854=0|63=0|48=S1|22=8|100=TIDEWATER|461=ESVUFR|75=" +
+          timestamp().substr(0, 8)),
+      Are("150=0"));
   EXPECT_THAT(trader.request("35=D|11=c|55=S2|54=2|38=1|40=1|44=0"), Are("150=0", "150=4"));
 }
 

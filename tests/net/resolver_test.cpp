@@ -14,8 +14,10 @@ std::atomic<const char*> home = nullptr;  // of that name, if it has one
 }  // namespace
 
 // NOLINTBEGIN(bugprone-reserved-identifier): the linker chooses these names
-extern "C" int __real_getaddrinfo(const char* host, const char* port, const addrinfo* hints, addrinfo** found);
-extern "C" int __wrap_getaddrinfo(const char* host, const char* port, const addrinfo* hints, addrinfo** found) {
+extern "C" int __real_getaddrinfo(const char* host, const char* port, const addrinfo* hints,
+                                  addrinfo** found);
+extern "C" int __wrap_getaddrinfo(const char* host, const char* port, const addrinfo* hints,
+                                  addrinfo** found) {
   if (std::string_view(host) != kName) return __real_getaddrinfo(host, port, hints, found);
   if ((hints->ai_flags & AI_NUMERICHOST) != 0 || home == nullptr) return EAI_NONAME;
   return __real_getaddrinfo(home, port, hints, found);
@@ -27,8 +29,9 @@ namespace {
 
 std::string host_by(void (*resolver)(const Address&, OnResolved)) {
   const auto answer = std::make_shared<std::promise<std::string>>();
-  resolver({kName, 4000},
-           [answer](const Result<SocketAddress>& found) { answer->set_value(found ? found->numeric().host : ""); });
+  resolver({kName, 4000}, [answer](const Result<SocketAddress>& found) {
+    answer->set_value(found ? found->numeric().host : "");
+  });
   return answer->get_future().get();
 }
 

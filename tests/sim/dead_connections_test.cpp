@@ -18,7 +18,8 @@ TEST_P(DeadConnections, CloseBeforeANewClientIsAnsweredAfterAPowerCut) {
   }
   restart_all();
   ASSERT_TRUE(cluster.run_until([&, since = world.now()] { return cluster.last_reply > since; }, 10s));
-  for (const GatewayId id : dead) EXPECT_TRUE(cluster.holder(Role::kPrimary)->primary()->streams().is_retired(id));
+  for (const GatewayId id : dead)
+    EXPECT_TRUE(cluster.holder(Role::kPrimary)->primary()->streams().is_retired(id));
   expect_protected();
 }
 

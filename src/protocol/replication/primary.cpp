@@ -258,8 +258,9 @@ bool Primary::keeps_bridge(Time now) const {
 // The last whole copy runs no callback: nothing could be released, and a crash might destroy it. Nor does a
 // guest whose output waits for a new replica, since the others would have to keep all that it wrote.
 bool Primary::guest_must_pause(Time now) const {
-  return !followers_.has_whole_copy(now) || stopping_ || frozen_ || switching_since_ || gateways_.may_have_dead_connections() ||
-         gateways_.output_backlogged(now) || context_.record().is_suspended() || !followers_.can_release(now);
+  return !followers_.has_whole_copy(now) || stopping_ || frozen_ || switching_since_ ||
+         gateways_.may_have_dead_connections() || gateways_.output_backlogged(now) ||
+         context_.record().is_suspended() || !followers_.can_release(now);
 }
 
 Time Primary::tick(Time now) {
@@ -286,7 +287,8 @@ Time Primary::tick(Time now) {
 
   // While it vets it seeks no replicas, so a gateway that it hears is the only sign that it is not cut off.
   const bool is_in_touch = is_vetting(now) && gateways_.count_heard(kGatewayAbsentAfter, now) > 0;
-  gateways_.discount_isolation(!is_in_touch && (followers_.hears_no_backer(now) || followers_.awaits_silent_one(now)), now);
+  gateways_.discount_isolation(
+      !is_in_touch && (followers_.hears_no_backer(now) || followers_.awaits_silent_one(now)), now);
   gateways_.tick(release(now), followers_.is_behind_queue(now), now);
   gateways_.feed_guest(followers_.is_held_back(now), now);
   send_to_replicas(now);

@@ -24,7 +24,8 @@ struct Silences {
 class Gateways {
  public:
   // `streams` is the state after the last entry. The primary applies each update from take_updates to it.
-  Gateways(const Context& context, Term term, const Streams& streams, const Silences& silences, bool is_restored, Time now);
+  Gateways(const Context& context, Term term, const Streams& streams, const Silences& silences,
+           bool is_restored, Time now);
 
   void on_hello(GatewayId id, const Hello& hello, Time now);
   void on_input(GatewayId id, const Input& input, Time now);
@@ -58,7 +59,7 @@ class Gateways {
   bool knows_any() const { return !gateways_.empty(); }
   bool are_out_of_reach(Time now) const;  // as of the last tick
   size_t count_heard(Duration within, Time now) const;
-  bool awaits_greeting(Time now) const;    // from a gateway that is not yet due to be retired
+  bool awaits_greeting(Time now) const;  // from a gateway that is not yet due to be retired
   // After a restore or a forced recovery, the guest must hear of those before anything else happens.
   bool may_have_dead_connections() const;
   bool output_backlogged(Time now) const;  // the guest must wait for a release, or for a slow gateway

@@ -99,7 +99,9 @@ void Gateways::feed_guest(bool link_is_short, Time now) {
   if (may_have_dead_connections() || !feed_aborts() || !feed_route(now)) return;
   feed_query();
   if (closes_first_) {
-    const auto is_due = [](const auto& one) { return one.second.retirement == Gateway::Retirement::kDecided; };
+    const auto is_due = [](const auto& one) {
+      return one.second.retirement == Gateway::Retirement::kDecided;
+    };
     for (auto& one : gateways_) {
       if (is_due(one)) feed_retirement(one.first, one.second, now);
     }
