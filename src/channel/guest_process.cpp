@@ -52,7 +52,9 @@ class DigestLoan {
 // The host's own copy of every position and count is the one that it believes.
 struct GuestProcess::State {
   State(std::unique_ptr<Child> process, Duration hang_limit, bool is_parked)
-      : child(std::move(process)), shared(child->shared()), watchdog(*child, hang_limit), parked(is_parked) {}
+      : child(std::move(process)), shared(child->shared()), watchdog(*child, hang_limit), parked(is_parked) {
+    shared.control.hang_limit_ns.store(hang_limit.count());
+  }
 
   void announce(uint32_t reasons) {
     shared.control.revision.fetch_add(1);
@@ -278,7 +280,10 @@ void GuestProcess::end_digest() {
   state_->digest.reset();
 }
 
-void GuestProcess::set_hang_limit(Duration limit) { state_->watchdog.set_hang_limit(limit); }
+void GuestProcess::set_hang_limit(Duration limit) {
+  state_->watchdog.set_hang_limit(limit);
+  update(state_->shared.control.hang_limit_ns, limit.count());
+}
 
 std::optional<Crash> GuestProcess::check(Time now) {
   State& state = *state_;
@@ -341,6 +346,7 @@ GuestCounters GuestProcess::counters() const {
           .longest_callback = Duration(status.longest_callback_ns.load()),
           .turns = status.turns.load(),
           .in_callback = status.activity.load() != 0,
+          .neglects_clients = status.neglects_clients.load() != 0,
           .heap_used_bytes = status.heap.used_bytes.load(),
           .failed_allocations = status.heap.refusals.load(),
           .peer_table = status.peer_table.load()};

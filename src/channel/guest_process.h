@@ -79,6 +79,7 @@ struct GuestCounters {
   Duration longest_callback{};  // lately: a shorter one replaces it after a second
   uint64_t turns = 0;           // of its loop
   bool in_callback = false;
+  bool neglects_clients = false;
   uint64_t heap_used_bytes = 0;  // at its last checkpoint; these two are 0 too before 0.4
   uint64_t failed_allocations = 0;
   uint64_t peer_table = 0;  // for read_peer

@@ -69,7 +69,11 @@ Remains::Remains(Shared& shared) {
   if (left->magic == CrashStack::kMagic) stack = *left;
   if (shared.status.activity.load() != static_cast<uint32_t>(EventKind::kData)) return;
   ByteView record(shared.input.at(shared.input.read.load()), InputRing::kMaxRecord);
-  if (const std::optional<Event> event = take_event(record)) append(input, event->data);
+  // A program with a `main` may be at work on input that has left the ring.
+  const std::optional<Event> event = take_event(record);
+  if (event && event->connection == shared.status.connection.load() &&
+      shared.input.read.load() != shared.input.written.load())
+    append(input, event->data);
 }
 
 std::vector<std::string> backtrace(const CrashStack& stack, const Path& program) {

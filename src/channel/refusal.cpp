@@ -36,7 +36,8 @@ std::string describe(const Refusal& refusal) {
              "left";
     case kUnknownPort:
       return fmt::format(
-          "closed a new client, since the program has several ports, and none is {} as --port says",
+          "closed a new client, since none of the program's ports is {0} as --port says. If it has several "
+          "ports, or one on loopback, name the right one by --port {0}:INNER",
           refusal.detail);
     case kNoListener:
       return fmt::format("closed a new client, since the program does not listen on port {}", refusal.detail);

@@ -30,7 +30,7 @@ struct alignas(8) Refusal {
     kNotInChild,
     kSnapshotLost,  // these three have no call, and say why a child of fork was killed
     kChildDiverged,
-    kOrphan,
+    kOrphan,         // 1 if it was forked after the program was asked to end
     kSharedLibrary,  // has no call either
   };
 

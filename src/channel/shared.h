@@ -67,7 +67,8 @@ struct alignas(64) Control {
   std::atomic<int64_t> unix_offset_ns;    // from version 2; see GuestOptions
   std::atomic<uint64_t> generation;       // from version 3; see channel/generation.h
   std::atomic<codec::Sweeps> sweeps;
-  std::atomic<bool> logs_lines;  // the host can undo a LineLog, and wants records of lines
+  std::atomic<bool> logs_lines;        // the host can undo a LineLog, and wants records of lines
+  std::atomic<int64_t> hang_limit_ns;  // 0 from a host of 0.5.0
 };
 static_assert(sizeof(Control) == 128, "guests of version 1 have it so");
 
@@ -96,6 +97,8 @@ struct alignas(64) Status {
 
   std::atomic<uint64_t> turns;     // of its loop
   std::atomic<uint32_t> activity;  // the EventKind being handled, one of the two above, or 0
+  std::atomic<uint32_t>
+      neglects_clients;  // a program with a `main` has computed for --hang-limit while they wait
   std::atomic<ConnectionId> connection;
   std::atomic<uint64_t> dirty_pages;
   std::atomic<uint64_t> faults;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "channel/generation.h"
+#include "copy/program_ending.h"
 #include "image/pages.h"
 
 namespace ccr::copy {
@@ -175,6 +176,21 @@ Result<> Conversion::resize() {
   return copy_range(smaller.heap, smaller.heap, smaller.heap_pages * kPageSize);
 }
 
+Result<> Conversion::end_program(Duration patience, protocol::Streams& streams) {
+  CCR_TRY(stop_maker());
+  maker_.process = CCR_TRY(GuestProcess::park(options_for(to_, Errand::kNone)));
+  ProgramEnding ending(*maker_.process, streams, Clock::now() + patience);
+  const Result<> outcome = wait_until([&]() -> Result<bool> {
+                             const Result<> health = maker_.check("");
+                             const bool has_ended =
+                                 CCR_TRY(ending.advance());  // a refusal is the likelier cause
+                             return health.map([=] { return has_ended; });
+                           }).and_then([this] { return maker_.check(""); });
+  services_.logs.add(to_.spec, maker_.log);
+  add_output(streams, ending.output());
+  return outcome.and_then([this] { return stop_maker(); });
+}
+
 Result<> Conversion::resize_tables() {
   CCR_TRY(copy_range(0, 0, channel::ImageLayout(from_.program, 0).heap));
   CCR_TRY(copy_tables());
@@ -215,6 +231,10 @@ Result<> Conversion::copy_range(uint64_t from, uint64_t to, uint64_t size) {
 Result<> Conversion::await_huge_pages() {
   CCR_TRY(
       wait_until([&] { return maker_.check("").map([&] { return maker_.process->counters().turns > 0; }); }));
+  return stop_maker();
+}
+
+Result<> Conversion::stop_maker() {
   maker_.process->stop();
   return wait_until([&] { return maker_.process->stopped(); });
 }

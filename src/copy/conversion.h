@@ -27,6 +27,8 @@ class Conversion {
   // The process that saves has ended by the return, also after a failure.
   Result<> save_and_load(bool closes_connections, const std::string& files_hash, protocol::Streams& streams);
   Result<> resize();
+  // After resize(), for a program with a `main`: as ProgramEnding says. What it sends joins `streams`.
+  Result<> end_program(Duration patience, protocol::Streams& streams);
   // These two leave the heap's contents out, for an ImagePatch. The second is as save_and_load. If the
   // process that saves is done first, it ends then, and the source may change once `on_saved` is called.
   Result<> resize_tables();
@@ -47,6 +49,7 @@ class Conversion {
   Result<> wait_until(const std::function<Result<bool>()>& is_done);
   Result<> stream(channel::Errand save, channel::Errand load, const std::string& files_hash,
                   protocol::Streams& streams, const Step& on_saved = {});
+  Result<> stop_maker();
   Result<> copy_tables();
   Result<> copy_range(uint64_t from, uint64_t to, uint64_t size);
 

@@ -290,6 +290,10 @@ void GuestDriver::report(control::PrimaryReport& report, Time now) {
     report.state = control::State::kUnprotected;
     report.reason = *reason;
   }
+  if (guest_->counters().neglects_clients && report.state >= control::State::kUnprotected) {
+    report.state = control::State::kHolding;
+    report.reason = "its program has computed for longer than --hang-limit, and reads no client's input";
+  }
   if (ending_ && report.state >= control::State::kUnprotected) {
     report.state = control::State::kDown;
     report.reason = describe(*ending_) + "; " + describe_restart(spec_);

@@ -43,7 +43,8 @@ constexpr auto kClasses = [] {
   die({"freed memory twice, or passed the allocator a pointer that is not from malloc"});
 }
 
-// So that the host can name the cause, if this ends in a crash.
+}  // namespace
+
 [[gnu::cold]] void show_refusal(size_t pages, size_t used_pages) {
   channel::Status& status = shared().status;
   status.heap.refused_pages.store(pages);
@@ -51,8 +52,6 @@ constexpr auto kClasses = [] {
   status.heap.refusal_turn.store(status.turns.load());
   count(status.heap.refusals);
 }
-
-}  // namespace
 
 void* Heap::allocate(size_t size) {
   return size <= kMaxSmallSize ? allocate_small(class_of(size)) : allocate_large(size, kPageSize, false);

@@ -6,6 +6,9 @@
 
 namespace ccr::guest {
 
+// So that the host can name the cause, if this ends in a crash.
+void show_refusal(size_t pages, size_t used_pages);
+
 class Heap {
  public:
   static constexpr size_t kMinAlignment = 16;

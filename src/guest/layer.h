@@ -19,6 +19,8 @@ namespace layer {
 [[gnu::weak]] void offer_to_yield();
 // One for which <ccr/guest.h> has no callback. Its connection is open, and has the id that the guest knows.
 [[gnu::weak]] void on_event(const Event& event);
+// The host has blamed a crash on that connection, which may have closed long ago.
+[[gnu::weak]] void on_abort(ConnectionId connection);
 // In each process that takes over. It must change no state.
 [[gnu::weak]] void on_resume();
 // For `fork`: in each process while it may still start another, and before the tracker forgets its

@@ -24,6 +24,10 @@ using ccr::guest::Heap;
 // Lends the heap for one expression.
 struct HeapLoan {
 #ifdef CCR_WITH_THREADS
+  // A thread may spend nearly all its time in here, where no tick can preempt it.
+  struct Afterwards {
+    ~Afterwards() { ccr::guest::layer::offer_to_yield(); }
+  } afterwards;
   ccr::posix::Uninterrupted meanwhile;
 #endif
   Heap* operator->() const { return &ccr::guest::started_runtime().heap(); }

@@ -216,7 +216,7 @@ void Runtime::run_event() {
   ByteView bytes(ring.at(position), InputRing::kMaxRecord);
   const std::optional<Event> event = take_event(bytes);
   if (!event) die({"overwrote its input"});
-  const uint64_t next = position + event->encoded_size();
+  const uint64_t next = end_of_taken_input_ = position + event->encoded_size();
   // The next events are in the cache of the host's core.
   const uint64_t waiting = std::min<uint64_t>(ring.written.load() - next, kPrefetchedInput);
   for (size_t offset = 0; offset < waiting; offset += kLineSize) __builtin_prefetch(ring.at(next + offset));
@@ -238,6 +238,7 @@ void Runtime::run_event() {
 void Runtime::dispatch(const Event& event) {
   const ConnectionId connection = guests_id(event.connection);
   const bool is_open = connections_.contains(event.connection);
+  if (has_layer() && is_abort(event.kind)) layer::on_abort(connection);
   if (event.kind == EventKind::kData) [[likely]] {
     if (is_open) ccr_on_data(connection, event.data.data(), event.data.size());
   } else if (event.kind == EventKind::kOpen) {
@@ -303,6 +304,18 @@ void Runtime::send_event(const Event& event) {
   if (!first_send_) first_send_ = now_;
   epoch_.awaited = true;
   off_state([&] { checkpointer_.send(event); });
+}
+
+void Runtime::blame(ConnectionId connection) {
+  const std::optional<ConnectionId> id =
+      is_outbound(connection) ? connections_.stream_id(connection) : connection;
+  if (!id) return;
+  shared().status.connection.store(*id, std::memory_order_relaxed);
+  shared().status.activity.store(static_cast<uint32_t>(EventKind::kData), std::memory_order_relaxed);
+}
+
+bool Runtime::is_epoch_wanted() const {
+  return first_send_ || corked_.epochs != 0 || shared().control.request.load() != satisfied_request_;
 }
 
 void Runtime::begin_work(uint32_t activity) {
@@ -417,4 +430,7 @@ void ccr_close(ccr_conn conn) { runtime().close(conn); }
 const char* ccr_peer(ccr_conn conn) { return runtime().peers().address_of(conn); }
 void ccr_set_timer(uint64_t after_ns) { runtime().clock().set_timer(after_ns); }
 uint64_t ccr_now_ns() { return runtime().clock().now().count(); }
-void ccr_store(void* to, const void* from, size_t size) { runtime().tracker().store(to, from, size); }
+void ccr_store(void* to, const void* from, size_t size) {
+  runtime().tracker().store(to, from, size);
+  if (ccr::guest::has_layer()) ccr::guest::layer::offer_to_yield();
+}

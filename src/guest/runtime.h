@@ -42,6 +42,9 @@ class Runtime {
   ConnectionId connect(std::string_view address);  // these two are in outbound.cpp
   void send_many(std::span<const ConnectionId> connections, ByteView data);
   void send_event(const Event& event);  // with a stream's id
+  void blame(ConnectionId connection);  // for a crash in the rest of this callback
+  uint64_t end_of_taken_input() const { return end_of_taken_input_; }  // in the ring
+  bool is_epoch_wanted() const;  // output waits for its end, or the host does
 
  private:
   // The rounding modes and exception masks.
@@ -120,6 +123,7 @@ class Runtime {
   ConnectionId route_ = 0;  // a slot, in its place in an id. Each primary names one anew
   uint8_t* const event_buffer_ = allocate_private<uint8_t>(channel::InputRing::kMaxRecord);
 
+  uint64_t end_of_taken_input_ = 0;
   uint64_t revision_ = 0;  // of the host's wishes, as last read
   channel::Pacing pacing_{.paused = true};
   uint64_t request_ = 0;

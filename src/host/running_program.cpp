@@ -1,7 +1,5 @@
 #include "host/running_program.h"
 
-#include <csignal>
-
 namespace ccr::host {
 namespace {
 
@@ -21,22 +19,6 @@ Result<Bytes> ask(const CopyRef& primary, EventKind kind, ByteView data) {
   return fail("its program has not answered; see `ccr status {}`", spec.name);
 }
 
-Result<bool> has_ended(Copy& copy) {
-  const protocol::Record& record = copy.node()->record();
-  return !record.halted.empty() || record.is_suspended() ||
-         (copy.driver() != nullptr && copy.driver()->has_program_ended());
-}
-
-// The answer would say only whether it had ended already, and does not come while replies are held.
-Result<> ask_to_end(Copy& copy) {
-  constexpr uint32_t kSignal = SIGTERM;
-  if (copy.primary() == nullptr) return fail("its primary has changed");
-  const ByteView data = data_of(kSignal);
-  copy.primary()->queries().add(EventKind::kSignal, Bytes(data.begin(), data.end()),
-                                [](const Result<Bytes>&) {});
-  return {};
-}
-
 }  // namespace
 
 Result<> signal_program(const CopyRef& primary, uint32_t number) {
@@ -47,18 +29,12 @@ Result<Bytes> read_programs_file(const CopyRef& primary, const std::string& path
   return ask(primary, EventKind::kReadFile, as_bytes(path));
 }
 
-Result<> end_program(const CopyRef& primary, const std::function<Result<>()>& may_go_on) {
-  if (CCR_TRY(primary.call(has_ended))) return {};
-  CCR_TRY(primary.call(ask_to_end));
-  while (!CCR_TRY(primary.call(has_ended))) {
-    if (const Result<> patient = may_go_on(); !patient) {
-      return fail(
-          "its program has not ended after SIGTERM ({}); `ccr signal {} KILL` ends it without its help",
-          patient.error().message, primary.spec().name);
-    }
-    std::this_thread::sleep_for(1ms);
-  }
-  return may_go_on();
+Result<bool> has_program_ended(const CopyRef& primary) {
+  return primary.call([](Copy& copy) -> Result<bool> {
+    const protocol::Record& record = copy.node()->record();
+    return !record.halted.empty() || record.is_suspended() ||
+           (copy.driver() != nullptr && copy.driver()->has_program_ended());
+  });
 }
 
 }  // namespace ccr::host

@@ -8,7 +8,6 @@ namespace ccr::host {
 Result<> signal_program(const CopyRef& primary, uint32_t number);
 Result<Bytes> read_programs_file(const CopyRef& primary, const std::string& path);
 
-// Sends SIGTERM, and waits until the program has ended or `may_go_on` fails. A halted one counts as ended.
-Result<> end_program(const CopyRef& primary, const std::function<Result<>()>& may_go_on);
+Result<bool> has_program_ended(const CopyRef& primary);  // or halted
 
 }  // namespace ccr::host

@@ -20,6 +20,7 @@ using protocol::Role;
 using protocol::Succession;
 
 constexpr Duration kPollInterval = 1ms;
+constexpr Duration kClientsLeaveAfter = 2s;  // as a program that is ending sees it
 constexpr Duration kResumeLimit = 2s;
 constexpr uint64_t kBytesWorthReserving = 32 * kMiB;
 
@@ -191,10 +192,9 @@ class Upgrader {
 
     incumbent_.set_stage("making the new state");
     incumbent_.begin_pause();
-    if (request_.restarts && !request_.check)
-      CCR_TRY(end_program(old_, [this] { return incumbent_.may_go_on(); }));
     if (!request_.check) checkpoint_ = CCR_TRY(incumbent_.freeze());
     const protocol::Streams saved = checkpoint_.streams;
+    if (request_.restarts && !CCR_TRY(has_program_ended(old_))) CCR_TRY(end_program_on_a_copy());
     CCR_TRY(incumbent_.with_succession([this](Succession& succession) -> Result<> {
       succession.begin_log(checkpoint_.position, Clock::now());
       return {};
@@ -227,8 +227,34 @@ class Upgrader {
     return request_.check ? Result<>() : commit(std::nullopt);
   }
 
+  // That copy is the source from then on. It has any memory that the restart adds, since a save needs room.
+  Result<> end_program_on_a_copy() {
+    incumbent_.set_stage("ending its program");
+    protocol::Spec spec = old_.spec();
+    spec.heap_bytes = std::max(spec.heap_bytes, spec_.heap_bytes);
+    spec.image_bytes = channel::image_size(old_program_, spec.heap_bytes);
+    const auto image = CCR_TRY(make_image([&] { return services_.memory.create_image(spec, source_); }));
+    copy::Conversion conversion = conversion_to({spec, image, old_program_});
+    CCR_TRY(conversion.resize());
+    const Result<> ended = conversion.end_program(kClientsLeaveAfter, checkpoint_.streams);
+    if (!ended) {
+      return fail(
+          "its program did not end well after SIGTERM, so it serves on as if it had had none: {}. `ccr "
+          "signal "
+          "{} KILL` ends it whatever that loses",
+          ended.error().message, spec.name);
+    }
+    source_ = image;
+    source_spec_ = spec;
+    return {};
+  }
+
   copy::Conversion conversion_to(std::shared_ptr<image::Image> image) {
-    return {services_, {old_.spec(), source_, old_program_}, {spec_, std::move(image), program_}, [this] {
+    return conversion_to({spec_, std::move(image), program_});
+  }
+
+  copy::Conversion conversion_to(copy::Conversion::Side to) {
+    return {services_, {source_spec_, source_, old_program_}, std::move(to), [this] {
               return incumbent_.may_go_on();
             }};
   }
@@ -333,6 +359,7 @@ class Upgrader {
 
   channel::ProgramInfo old_program_;
   std::shared_ptr<image::Image> source_;
+  protocol::Spec source_spec_ = old_.spec();
   protocol::Checkpoint checkpoint_;
   std::function<void()> give_window_back_;
 

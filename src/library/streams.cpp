@@ -1,5 +1,7 @@
 // The parts of streams that are no templates: how one is built and destroyed, and how it reads text.
 // Compiled with -fno-access-control, since the originals are members and friends.
+#include <cxxabi.h>
+
 #include <algorithm>
 #include <istream>
 #include <string>
@@ -23,6 +25,9 @@ ios_base::iostate extract(std::istream& in, bool keep_spaces, Read read) {
   if (const std::istream::sentry ready(in, keep_spaces); ready) {
     try {
       return read(*in.rdbuf());
+    } catch (const __cxxabiv1::__forced_unwind&) {  // of a cancelled thread
+      in._M_setstate(ios_base::badbit);
+      throw;
     } catch (...) {
       in._M_setstate(ios_base::badbit);  // throws it on, if the stream asks for that
     }

@@ -140,3 +140,83 @@ def test_an_exit_or_a_crash_loop_leaves_a_way_on(scope, cluster, binaries):
     await_down(control, "SIGABRT")
     run(control.command("upgrade", "app", "--restart", "--", program))
     assert run(control.command("cp", "app:/kept", "-")) == "before the crash"
+
+
+def create_lone_server(cluster, binaries, *flags):
+    port, program = cluster.workload_ports[0], [binaries / "ccr-posix-server", "lone_server"]
+    run(cluster.control.command("create", "app", "--memory", "64MiB", "--port", port, *flags, "--", *program))
+    cluster.control.wait_until_protected(120)
+
+    def restart(*more):
+        return run(cluster.control.command("upgrade", "app", "--restart", *more, "--", *program))
+
+    return port, restart
+
+
+def test_a_bad_request_or_a_full_heap_costs_it_no_memory(scope, cluster, binaries):
+    control, (port, _) = cluster.control, create_lone_server(cluster, binaries)
+    client, culprit, unread = (Client(scope, port) for _ in range(3))
+    assert [client.ask("put"), unread.ask("count")] == ["1", "1"]
+    culprit.tell("bad")
+    culprit.await_reset()
+
+    assert [client.ask("later spin"), client.hear()] == ["1", "busy"]
+    unread.tell("bad")
+    run(control.command("signal", "app", "USR1"))
+    unread.await_reset()
+
+    client.tell("\n".join(["put"] * 40))
+    assert [client.hear() for _ in range(40)][-1] == "41"
+    client.tell("\n".join(["put"] * 30))
+    wait_for("a full heap", lambda: "ccr resize app" in control.status()["app"]["reason"], 60)
+    run(control.command("resize", "app", "--memory", "128MiB"))
+    assert [client.hear() for _ in range(30)] == [str(count) for count in range(42, 72)]
+
+
+def test_a_restart_fails_unless_the_old_program_saves_and_the_new_one_loads(scope, cluster, binaries):
+    port, restart = create_lone_server(cluster, binaries)
+    client = Client(scope, port)
+    for obstacle, words in ("fail", "exited with status 1"), ("unreadable", r"program started.*exit\(1\)"):
+        client.ask(f"write {obstacle}")
+        for flags in ["--check"], []:
+            with pytest.raises(Failure, match=words):
+                restart(*flags)
+        client.ask(f"remove {obstacle}")
+    assert [client.ask("put") for _ in range(40)][-1] == "40"
+    for flags in ["--check"], []:
+        with pytest.raises(Failure, match="larger --memory"):
+            restart(*flags)
+    assert client.ask("put") == "41"
+    restart("--memory", "256MiB")
+    assert [client.hear(), client.hear(), Client(scope, port).ask("count")] == ["bye", "", "41"]
+
+
+def test_a_restart_gives_a_new_process_id_and_drops_withdrawn_files(scope, cluster, binaries, tmp_path):
+    names = ["kept", "withdrawn", "changed", "old/withdrawn"]
+    (tmp_path / "tokens/old").mkdir(parents=True)
+    for name in names:
+        (tmp_path / "tokens" / name).write_text("lent")
+    port, restart = create_lone_server(cluster, binaries, "--file", tmp_path / "tokens")
+    client = Client(scope, port)
+    ids = {client.ask("pid")}
+    for name in "changed", "made":
+        client.ask(f"write tokens/{name}")
+    for name in names[1:]:
+        (tmp_path / "tokens" / name).unlink()
+    (tmp_path / "tokens/old").rmdir()
+    for flags in [], ["--file", tmp_path / "tokens"]:
+        assert client.ask("read tokens/withdrawn") == "'lent'"
+        restart(*flags)
+        ids.add((client := Client(scope, port)).ask("pid"))
+    assert len(ids) == 3
+    found = [client.ask(f"read tokens/{name}") for name in ["kept", "withdrawn", "old", "changed", "made"]]
+    assert found == ["'lent'", "ENOENT", "ENOENT", "'own'", "'own'"]
+
+
+def test_it_is_down_if_it_cannot_do_without_its_peer(scope, cluster, binaries):
+    (unheard := scope.enter_context(socket.socket())).bind(("127.0.0.1", 0))
+    port, peers_port = cluster.workload_ports[0], unheard.getsockname()[1]
+    flags = ["--memory", "128MiB", "--port", port, "--connect", f"127.0.0.1:{peers_port}"]
+    run(cluster.control.command("create", "app", *flags, "--", binaries / "ccr-posix-server"))
+    Client(scope, port).tell(f"dial_or_exit\n127.0.0.1\n{peers_port}")
+    await_down(cluster.control, "exit(1)")

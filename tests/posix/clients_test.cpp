@@ -186,5 +186,56 @@ TEST(Clients, TheyGoToTheWorkloadsPortOrElseWhereTheyWent) {
   EXPECT_EQ(unnamed.play("peer", kOther), "0.0.0.0:0\n");
 }
 
+TEST(Clients, TheyAreNotGivenALonePortOnLoopback) {
+  ServerHost host({.program = kServer, .arguments = {"", "admin_port_first"}, .port = 7000});
+  EXPECT_EQ(host.received[TestHost::kClient], "<reset><closed>");
+  EXPECT_THAT(host.refusals(), Contains(HasSubstr("--port 7000:INNER")));
+}
+
+TEST(Clients, RemoteOnesNeverPassForLocalOnesOrForEachOther) {
+  ServerHost host({.program = kServer, .arguments = {"", "two_sites"}});
+  auto visit = [&, id = kOther](std::string_view peer, uint16_t inner) mutable {
+    Bytes arrival;
+    Arrival{peer, {80, inner}}.write(arrival);
+    host.push(EventKind::kOpen, ++id, as_text(arrival));
+    host.settle();
+    return host.received[id];
+  };
+  EXPECT_EQ(visit("192.0.2.9:5", 7000), "192.0.2.1 192.0.2.9 ");
+  EXPECT_EQ(visit("192.0.2.9:5", 7001), "192.0.0.8 192.0.2.9 ");
+  const std::string first = visit("[2001:db8::1]:5", 7001);
+  EXPECT_THAT(first, ::testing::MatchesRegex("192.0.0.8 2[45][0-9][.].*"));
+  EXPECT_EQ(visit("[2001:db8::1]:6", 7001), first);
+  EXPECT_NE(visit("[2001:db8::2]:5", 7001), first);
+}
+
+TEST(Clients, AWriteToOneThatWasForgottenFails) {
+  ServerHost host;
+  const Sender sender(host, "exit_at_the_end\n");
+  host.push(EventKind::kForget, kOther);
+  EXPECT_THAT(host.play("exit_at_the_end"), HasSubstr("EPIPE"));
+}
+
+TEST(Clients, ThoseThatAnEndedProgramHasNotHeardOutAreReset) {
+  ServerHost host({.program = kServer, .port = 7001});
+  Sender(host, "deaf\n").send_all(100);
+  host.play("second_port");  // which accepts one
+  for (const ConnectionId id : {kOther + 1, kOther + 2}) host.push(EventKind::kOpen, id);
+  EXPECT_EQ(host.ask("exit\n"), "bye\n<closed>");
+  EXPECT_EQ(host.received[kOther], "<reset><closed>");
+  EXPECT_EQ(host.received[kOther + 1], "second<closed>");
+  EXPECT_EQ(host.received[kOther + 2], "<reset><closed>");
+}
+
+TEST(Clients, AFileGoesOnToItsOwnThoughTheDescriptorIsReused) {
+  ServerHost host;
+  const Sender sender(host, "close_during_sendfile\n");
+  while (!host.query(EventKind::kReadFile, "closed").empty()) continue;
+  host.push(EventKind::kOpen, kOther + 1);
+  host.give_credit(kOther, kMiB);
+  host.run_until([&] { return host.received[kOther].size() == kMiB || !host.received[kOther + 1].empty(); });
+  EXPECT_EQ(host.received[kOther + 1].size(), 0);
+}
+
 }  // namespace
 }  // namespace ccr::testing

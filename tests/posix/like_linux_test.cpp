@@ -25,18 +25,17 @@ TEST_P(LikeLinux, TheResultsAreTheSame) {
   EXPECT_EQ(ServerHost().play(GetParam()), run_natively(kServer, GetParam()));
 }
 
-INSTANTIATE_TEST_SUITE_P(Calls, LikeLinux,
-                         ::testing::Values("constructors", "thread_state", "unwinding", "coroutines",
-                                           "stack_bounds", "locks", "robust_mutex", "cancellation",
-                                           "many_threads", "spinning", "preempted_stores",
-                                           "preempted_registers", "clocks", "masks", "awaited_signals",
-                                           "interrupted_calls", "alarms", "signal_stack", "broken_pipe",
-                                           "duplicates", "pipes", "event_files", "epoll", "poll_and_select",
-                                           "tcp", "unix_sockets", "names", "files", "folders", "random_paths",
-                                           "mappings", "mapped_files", "forked_memory", "forked_then_freed",
-                                           "forked_in_mid_epoch", "forked_files", "forked_pipe",
-                                           "forked_endings", "odd_files", "odd_sockets", "odd_process"),
-                         [](const auto& one) { return std::string(one.param); });
+INSTANTIATE_TEST_SUITE_P(
+    Calls, LikeLinux,
+    ::testing::Values("constructors", "thread_state", "unwinding", "coroutines", "stack_bounds", "locks",
+                      "robust_mutex", "cancellation", "cancelled_getline", "many_threads", "spinning",
+                      "preempted_stores", "preempted_registers", "clocks", "masks", "awaited_signals",
+                      "interrupted_calls", "alarms", "signal_stack", "broken_pipe", "duplicates", "pipes",
+                      "event_files", "epoll", "poll_and_select", "tcp", "unix_sockets", "names", "files",
+                      "folders", "random_paths", "mappings", "mapped_files", "forked_memory",
+                      "forked_then_freed", "forked_in_mid_epoch", "forked_files", "forked_pipe",
+                      "forked_endings", "odd_files", "odd_sockets", "odd_process"),
+    [](const auto& one) { return std::string(one.param); });
 
 TEST(OwnMalloc, ItsMemoryIsStateFromLibcsFirstCallOn) {
   constexpr char kProgram[] = "ccr-posix-server-with-malloc";

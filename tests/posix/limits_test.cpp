@@ -76,7 +76,7 @@ TEST(Endings, AnExitClosesTheConnectionsAndKeepsTheFiles) {
   for (const ConnectionId next : {2, 3}) {
     host.push(EventKind::kOpen, next);
     EXPECT_EQ(host.query(EventKind::kReadFile, "farewell"), "written at exit");
-    EXPECT_EQ(host.received[next], "<closed>");
+    EXPECT_EQ(host.received[next], "<reset><closed>");
     EXPECT_THAT(host.refusals(), ElementsAre("its program has exited with status 0"));
     host.fail_over_at_rest();
   }

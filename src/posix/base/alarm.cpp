@@ -41,16 +41,20 @@ void Alarm::settle(size_t place) {
   place_ = place;
 }
 
-void ring_due_alarms() {
-  if (timer_due == kNever || (runtime::is_timer_set() && !runtime::is_starting())) return;
-  timer_due = kNever;
-  for (const Moment time = now(); !heap.empty() && heap[0]->due_ <= time;) {
+void ring_alarms_until(Moment time) {
+  while (!heap.empty() && heap[0]->due_ <= time) {
     Alarm& alarm = *heap[0];
     const Moment due = alarm.due_;
     alarm.set(kNever);
     alarm.ring(due);
   }
-  if (!heap.empty()) want_timer(heap[0]->due_);
+}
+
+void ring_due_alarms() {
+  if (timer_due == kNever || (runtime::is_timer_set() && !runtime::is_starting())) return;
+  timer_due = kNever;
+  ring_alarms_until(now());
+  if (!heap.empty()) want_timer(heap[0]->due());
 }
 
 // A timer that is set too early is left alone, since an event loop moves its deadline with every request.

@@ -43,9 +43,7 @@ class Alarm {
   ~Alarm() { set(kNever); }
 
  private:
-  friend  // If the guest's timer has run out, or `ccr recover` has cancelled it.
-      void
-      ring_due_alarms();
+  friend void ring_alarms_until(Moment time);
 
   virtual void ring(Moment due) = 0;  // it is no longer set
   void settle(size_t place);
@@ -56,6 +54,7 @@ class Alarm {
 
 // If the guest's timer has run out, or `ccr recover` has cancelled it.
 void ring_due_alarms();
-void want_timer(Moment due);  // no later than that
+void ring_alarms_until(Moment time);  // whatever the timer says
+void want_timer(Moment due);          // no later than that
 
 }  // namespace ccr::posix

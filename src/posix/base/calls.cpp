@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "guest/system.h"
+#include "posix/base/runtime.h"
 
 namespace ccr::posix {
 namespace {
@@ -28,6 +28,11 @@ void tell(channel::Refusal refusal) {
 long refuse(int error, Reason reason, uint32_t detail) {
   tell({reason, static_cast<uint16_t>(scratch().call), detail});
   return -error;
+}
+
+long refuse_memory(size_t size) {
+  runtime::show_refusal(size);
+  return refuse(ENOMEM, Reason::kMemory);
 }
 
 void report(Reason reason, uint32_t detail) { tell({reason, 0, detail}); }

@@ -37,6 +37,7 @@ long refuse(int error, Reason reason, uint32_t detail = 0);
 inline long refuse_variant(int error, uint32_t variant) {
   return refuse(error, Reason::kMissingVariant, variant);
 }
+long refuse_memory(size_t size);  // that the program asked for
 // What concerns no call. A dropped client is told at most once a second for each reason.
 void report(Reason reason, uint32_t detail = 0);
 

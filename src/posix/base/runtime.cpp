@@ -17,6 +17,11 @@ bool holds_zeros(PageNumber page) {
   return std::memcmp(guest::Image::alias(page), guest::kZeroPage, kPageSize) == 0;
 }
 
+std::optional<Event> event_at(uint64_t position) {
+  ByteView bytes(guest::shared().input.at(position), channel::InputRing::kMaxRecord);
+  return take_event(bytes);
+}
+
 }  // namespace
 
 void* allocate(size_t size) { return heap().allocate(size); }
@@ -45,6 +50,8 @@ void zero_pages(uintptr_t first, size_t size) {
 }
 
 size_t free_bytes() { return (image().layout().heap_pages - heap().pages().used_pages()) * kPageSize; }
+
+void show_refusal(size_t size) { guest::show_refusal(size / kPageSize, heap().pages().used_pages()); }
 
 PageNumber page_count() { return image().page_count(); }
 PageNumber page_of(const void* address) { return page_of(reinterpret_cast<uintptr_t>(address)); }
@@ -79,10 +86,32 @@ bool is_timer_set() {
 
 bool has_input() { return guest::shared().input.written.load() != guest::shared().input.read.load(); }
 
+Waiting later_input() {
+  const uint64_t first = guest::runtime().end_of_taken_input(), end = guest::shared().input.written.load();
+  for (uint64_t position = first; position < end;) {
+    const std::optional<Event> event = event_at(position);
+    if (!event || event->kind == EventKind::kOpen || event->kind == EventKind::kData) return Waiting::kClient;
+    position += event->encoded_size();
+  }
+  return first < end ? Waiting::kOther : Waiting::kNothing;
+}
+
+bool is_epoch_wanted() { return guest::runtime().is_epoch_wanted(); }
+void blame(ConnectionId connection) { guest::runtime().blame(connection); }
+
+Duration hang_limit() {
+  const Duration limit(guest::shared().control.hang_limit_ns.load());
+  return limit != 0ns ? limit : 10s;
+}
+
+void put_off_hang() {
+  channel::Status& status = guest::shared().status;
+  if (status.heap.refusal_turn.load() == status.turns.load()) guest::count(status.heap.refusal_turn);
+  guest::count(status.turns);
+}
+
 ByteView data_of_event(EventKind kind) {
-  channel::InputRing& ring = guest::shared().input;
-  ByteView bytes(ring.at(ring.read.load()), channel::InputRing::kMaxRecord);
-  const std::optional<Event> event = take_event(bytes);
+  const std::optional<Event> event = event_at(guest::shared().input.read.load());
   return event && event->kind == kind ? event->data : ByteView();
 }
 

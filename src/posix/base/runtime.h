@@ -19,7 +19,8 @@ bool is_zero_page(uintptr_t page);              // gives a hole no memory,
 void zero_pages(uintptr_t first, size_t size);  // and neither does this
 inline size_t heap_bytes() { return guest::shared().setup.heap_bytes; }
 size_t free_bytes();
-PageNumber page_count();  // of the image
+void show_refusal(size_t size);  // of memory for which the heap was not even asked
+PageNumber page_count();         // of the image
 PageNumber page_of(const void* address);
 void for_each_free_run(void (*visit)(channel::PageRun));
 
@@ -34,7 +35,13 @@ long protect_while_starting(uintptr_t first, size_t size, int protection);
 ByteView lent_files();  // a bundle, while it starts
 
 bool is_timer_set();
-bool has_input();
+bool has_input();  // the event that is being handled counts
+enum class Waiting : uint8_t { kNothing, kOther, kClient };
+Waiting later_input();  // behind that event
+bool is_epoch_wanted();
+void blame(ConnectionId connection);
+Duration hang_limit();
+void put_off_hang();                     // the limit begins anew
 ByteView data_of_event(EventKind kind);  // of the one that is being handled, if it is of that kind
 void send_control(const Event& event);   // kShutdown or kCredit
 void answer_operator(EventKind kind, ByteView data);

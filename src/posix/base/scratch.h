@@ -37,6 +37,12 @@ struct Scratch {
   int fruitless_polls;
   Duration input_until;  // input goes before busy threads
 
+  // For threads/requests.cpp.
+  int open_requests;
+  uint64_t refusals_seen;    // of memory, as the current thread began its turn
+  bool others_serve;         // a thread with no request has dealt with a socket, while another has had one
+  Duration neglected_since;  // or 0
+
   // During ccr_on_data. What the program reads by its end never becomes state.
   ClientStream* receiver;
   ByteView arrived;
@@ -46,6 +52,7 @@ struct Scratch {
   // Of a program that may fork.
   Mailbox* mailbox;
   LineCollector* line_collector;
+  bool has_listened;  // as it starts, before this slice
   bool is_child;
 
   struct Answer {

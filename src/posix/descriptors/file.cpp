@@ -7,7 +7,7 @@ namespace ccr::posix {
 long File::wait(uint32_t for_events, Moment deadline) {
   Waiter waiter;
   waiter.watch(*this, for_events);
-  return block(deadline);
+  return block(deadline, brings_clients() ? Awaited::kClients : Awaited::kOther);
 }
 
 void Waiter::watch(File& file, uint32_t events) {

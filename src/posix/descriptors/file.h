@@ -61,6 +61,7 @@ class File : public std::enable_shared_from_this<File> {
   }
   long wait(uint32_t for_events, Moment deadline);  // as block() does; the caller must hold a reference
 
+  bool brings_clients() const { return kind == Kind::kSocket || kind == Kind::kEpoll; }  // or it may
   bool is_blocking() const { return (flags & O_NONBLOCK) == 0; }
   bool may_read() const { return (flags & O_ACCMODE) != O_WRONLY && (flags & O_PATH) == 0; }
   bool may_write() const { return (flags & O_ACCMODE) != O_RDONLY; }

@@ -27,10 +27,14 @@ long await_any(std::span<pollfd> entries, uint32_t unasked, Moment deadline) {
     if (const long count = count_ready(entries, unasked)) return count;
     if (deadline == kAtOnce) return note_fruitless_poll(), 0;
     Vector<Waiter> waiters(entries.size());
+    Awaited awaited = Awaited::kOther;
     for (size_t index = 0; index < entries.size(); ++index) {
-      if (File* file = file_of(entries[index].fd)) waiters[index].watch(*file, entries[index].events);
+      File* const file = file_of(entries[index].fd);
+      if (file == nullptr) continue;
+      waiters[index].watch(*file, entries[index].events);
+      if (file->brings_clients()) awaited = Awaited::kClients;
     }
-    if (const long result = block(deadline)) return result == -ETIMEDOUT ? 0 : result;
+    if (const long result = block(deadline, awaited)) return result == -ETIMEDOUT ? 0 : result;
   }
 }
 

@@ -8,20 +8,32 @@
 #include "posix/sockets/destinations.h"
 #include "posix/sockets/ports.h"
 #include "posix/threads/ending.h"
+#include "posix/threads/requests.h"
 #include "posix/threads/scheduler.h"
 
 namespace ccr::posix {
 namespace {
 
-void close_connections_if_ended() {
-  if (has_ended()) [[unlikely]]
-    ClientStream::close_all();
+// For how long a program that listens may go on loading, before it counts as started all the same.
+constexpr Duration kLoadingBesideOthers = 1s, kLoadingBetweenPolls = 10s;
+
+void finish_turn() {
+  finish_requests();
+  if (!has_ended()) [[likely]]
+    return;
+  ClientStream::close_all();
+  watch_for_neglect(false);
 }
 
 void run_threads() {
   if (!has_ended()) ring_due_alarms();
   run_ready_threads();
-  close_connections_if_ended();
+  finish_turn();
+}
+
+void handle_input() {
+  give_request_to_ready_threads();
+  run_threads();
 }
 
 bool is_inputs_turn() { return runtime::has_input() && now() < scratch().input_until; }
@@ -30,17 +42,33 @@ bool is_inputs_turn() { return runtime::has_input() && now() < scratch().input_u
 void give_busy_thread_a_turn() {
   const Moment began = now();
   run_busy_thread();
-  close_connections_if_ended();
-  scratch().input_until = after(now() - began);
+  const Duration taken = now() - began;
+  finish_turn();
+  scratch().input_until = after(taken);
+  watch_for_neglect(ClientStream::is_any_unread() || is_any_unaccepted());
 }
 
-// It has started once it waits for something, or listens.
+// To listen as it starts gives a thread a request. One that never waits must at least look for clients.
+bool is_still_loading(Duration listened) {
+  if (!has_open_requests() || (listened > kLoadingBesideOthers && can_others_serve())) return false;
+  for (const Thread& thread : all_threads()) {
+    if (thread.empty_polls != 0 && listened > kLoadingBetweenPolls) return false;
+  }
+  return true;
+}
+
+// It has started once it waits for something.
 void start_program() {
   import_lent_files();
+  Moment listens_since = kNever;
   do {
-    run_threads();
+    ring_due_alarms();
+    run_ready_threads();
     run_busy_thread();
-  } while (!is_idle() && !has_listener());
+    scratch().has_listened = has_listener();
+    listens_since = has_listener() ? std::min(listens_since, now()) : kNever;
+  } while (!is_idle() && (!has_listener() || is_still_loading(now() - listens_since)));
+  end_all_requests();
   note_started();
 }
 
@@ -60,22 +88,22 @@ void ccr_on_load(int /*argc*/, char** /*argv*/) {
 }
 
 void ccr_on_open(ccr_conn connection) {
-  if (has_ended()) return ccr_close(connection);
+  if (has_ended()) return ClientStream::turn_away(connection);
   if (ccr::is_outbound(connection)) {
     ClientStream::on_connected(connection);
   } else {
     admit_client(connection, ccr::Arrival::read(runtime::data_of_event(ccr::EventKind::kOpen)));
   }
-  run_threads();
+  handle_input();
 }
 
 void ccr_on_data(ccr_conn connection, const void* data, size_t size) {
-  ClientStream::receive(connection, {static_cast<const uint8_t*>(data), size}, run_threads);
+  ClientStream::receive(connection, {static_cast<const uint8_t*>(data), size}, handle_input);
 }
 
 void ccr_on_close(ccr_conn connection) {
   ClientStream::on_closed(connection, ccr::number_in(runtime::data_of_event(ccr::EventKind::kClose)));
-  run_threads();
+  handle_input();
 }
 
 void ccr_on_timer() {
@@ -91,8 +119,10 @@ void ccr::guest::layer::on_event(const Event& event) {
   } else {
     ClientStream::on_flow_control(event);
   }
-  run_threads();
+  handle_input();
 }
+
+void ccr::guest::layer::on_abort(ConnectionId connection) { ClientStream::on_aborted(connection); }
 
 void ccr::guest::layer::on_resume() {
   report_ending();

@@ -1,12 +1,15 @@
 #include "posix/files/carried_files.h"
 
+#include "posix/files/first_files.h"
 #include "posix/files/tree.h"
+#include "posix/sockets/ports.h"
 
 namespace ccr::posix {
 namespace {
 
 constexpr uint64_t kVersion = 1;
 constexpr uint64_t kEndOfPages = UINT64_MAX;
+constexpr uint64_t kIdAfterAnyOf050 = 6'000'000;
 
 void put_number(uint64_t number) { ccr_save(&number, sizeof number); }
 
@@ -98,12 +101,26 @@ class Loader {
 void save_files() {
   put_number(kVersion);
   save_folder(root());
+  put_number(next_id());
+  put_number(served_port());
+  for (const auto& [path, modified] : lent_paths()) {
+    put_text(path);
+    put_number(modified.count());
+  }
+  put_text("");
 }
 
 void load_files() {
   if (take_number() > kVersion)
     guest::die({"was linked with an older ccr than the program that it replaces"});
   Loader().load_folder(root());
+  uint64_t id = kIdAfterAnyOf050;
+  const bool has_more = ccr_load(&id, sizeof id) != 0;  // a program of 0.5.0 gives only its files
+  change_process_id(static_cast<int>(id));
+  if (!has_more) return;
+  served_port() = take_number();
+  for (String path = take_text(); !path.empty(); path = take_text())
+    lent_paths()[path] = Moment(take_number());
 }
 
 }  // namespace ccr::posix

@@ -1,6 +1,7 @@
 #include "posix/files/first_files.h"
 
 #include <charconv>
+#include <ranges>
 
 #include "channel/file_bundle.h"
 #include "posix/descriptors/table.h"
@@ -14,6 +15,8 @@ extern "C" const char __executable_start[], __data_start[];
 
 namespace ccr::posix {
 namespace {
+
+constinit Lazy<Map<String, Moment>> lent;
 
 // With any folders on the way to it. A path that ends with a slash is a folder's.
 Node& provide(std::string_view path, mode_t mode = S_IFREG | DEFFILEMODE) {
@@ -36,6 +39,28 @@ void store(std::string_view path, std::string_view text) {
   contents.resize(0);
   if (contents.write(0, as_bytes(text)) != text.size())
     guest::die({"has no room for its files, which may take half of --memory"});
+}
+
+// A file is replaced, and not rewritten, since the program may have given the old one another name.
+void import_file(std::string_view path, ByteView bytes) {
+  const Place old = find_name(AT_FDCWD, String(path).c_str());
+  if (old.error == 0 && S_ISREG(old.node->mode)) {
+    old.folder->remove(old.name);
+    provide(path).mode = old.node->mode;
+  }
+  store(path, as_text(bytes));
+  (*lent)[String(path)] = provide(path).modified;
+}
+
+// From each folder that is given again. What the program has made or changed there is its own, and stays.
+void remove_withdrawn_files(const Map<String, Moment>& earlier) {
+  for (const auto& [path, modified] : std::views::reverse(earlier)) {
+    if (lent->contains(path) || !lent->contains(path.substr(0, path.find('/') + 1))) continue;
+    const Place place = find_name(AT_FDCWD, path.c_str());
+    if (place.error == 0 &&
+        (place.node->is_folder() ? place.node->entries.empty() : place.node->modified == modified))
+      place.folder->remove(place.name);
+  }
 }
 
 String describe_range(uintptr_t first, uintptr_t end, std::string_view rights) {
@@ -76,10 +101,15 @@ void make_first_files(uintptr_t stack_bottom) {
   for (const auto open : {open_silence, open_log, open_log}) install(open(nullptr), 0);
 }
 
+Map<String, Moment>& lent_paths() { return *lent; }
+
 void import_lent_files() {
+  Map<String, Moment> earlier = std::exchange(*lent, {});
   channel::visit_bundle(runtime::lent_files(), [](std::string_view path, ByteView bytes) {
-    if (path != channel::kDestinationsEntry) store(path, as_text(bytes));
+    if (path != channel::kDestinationsEntry) import_file(path, bytes);
   });
+  remove_withdrawn_files(earlier);
+  lent->merge(earlier);
   set_destinations(as_text(
       channel::find_in_bundle(runtime::lent_files(), channel::kDestinationsEntry).value_or(ByteView())));
 }

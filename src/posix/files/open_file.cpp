@@ -6,6 +6,7 @@
 #include "posix/base/calls.h"
 #include "posix/descriptors/table.h"
 #include "posix/descriptors/transfer.h"
+#include "posix/threads/ending.h"
 
 namespace ccr::posix {
 namespace {
@@ -79,13 +80,14 @@ long send_file(int to, int from, long* offset, size_t count) {
   if (source == nullptr) return wrong_kind(from, EINVAL);
   if (!source->may_read() || file_of(to) == nullptr || !file_of(to)->may_write()) return -EBADF;
   if (!S_ISREG(source->node->mode) || (offset != nullptr && *offset < 0)) return -EINVAL;
-  const std::shared_ptr<File> held = source->shared_from_this();
+  const std::shared_ptr<File> held = source->shared_from_this(), target = file_of(to)->shared_from_this();
+  if ((target->flags & O_APPEND) != 0 && target->kind != File::Kind::kPipe) return -EINVAL;
   long& position = offset != nullptr ? *offset : source->position;
   Vector<uint8_t> page(kPageSize);
   long total = 0;
   while (const size_t size =
              source->node->contents.read(position, Buffer(page).first(std::min(count - total, kPageSize)))) {
-    const long result = write_to(file_of(to), {{iovec{page.data(), size}}});
+    const long result = write_to(target.get(), {{iovec{page.data(), size}}});
     if (result < 0) return total != 0 ? total : result;
     position += result;
     total += result;
@@ -102,7 +104,7 @@ long reserve(OpenFile& file, int mode, long offset, long size) {
   if (!file.may_write()) return -EBADF;
   if (!S_ISREG(file.node->mode)) return -ENODEV;
   Contents& contents = file.node->contents;
-  if (!contents.reserve(offset, size)) return refuse(ENOSPC, Reason::kFilesFull);
+  if (!contents.reserve(offset, size)) return refuse_write();
   return mode == 0 && offset + size > static_cast<long>(contents.size())
              ? resize_file(*file.node, offset + size)
              : 0;
@@ -148,7 +150,7 @@ long OpenFile::write_at(long& offset, ByteView bytes) const {
   if ((flags & O_APPEND) != 0) offset = static_cast<long>(node->contents.size());
   if (std::ssize(bytes) > INT64_MAX - offset) return -EFBIG;
   const auto count = static_cast<long>(node->contents.write(offset, bytes));
-  if (count == 0) return refuse(ENOSPC, Reason::kFilesFull);
+  if (count == 0) return refuse_write();
   node->touch();
   offset += count;
   return count;

@@ -9,6 +9,8 @@
 #include "posix/fork/waiting.h"
 #include "posix/memory/mappings.h"
 #include "posix/memory/stacks.h"
+#include "posix/threads/ending.h"
+#include "posix/threads/requests.h"
 #include "posix/threads/scheduler.h"
 #include "posix/threads/signals.h"
 
@@ -34,6 +36,7 @@ struct Child final : Allocated, IntervalTimer {
   mode_t mask = creation_mask();
 
   SignalSet signals = 0;  // for the next answer
+  bool is_last_save = is_asked_to_end();
   RecordLog answers{snapshot::includes};
   RecordLog::Reader given{};  // to the current process
   ForwardedCall call;         // it may wait, and so must be state
@@ -145,6 +148,10 @@ void change_places() {
 }
 
 long check_may_fork() {
+  while (runtime::is_starting() && scratch().has_listened) {
+    end_all_requests();  // which ends the start
+    yield();
+  }
   if (runtime::is_starting() || !has_spawner()) return refuse(ENOSYS, Reason::kNewProcess);
   if (child != nullptr) return refuse(EAGAIN, Reason::kSecondChild);
   if (has_shared_mappings()) return refuse(ENOSYS, Reason::kSharedWithChild);
@@ -192,7 +199,8 @@ IntervalTimer* childs_alarm() {
 
 void abandon_child() {
   if (child == nullptr || (child->signals & set_of(SIGKILL)) != 0) return;
-  signal_child(killed(Reason::kOrphan));
+  report(Reason::kOrphan, child->is_last_save);
+  signal_child(SIGKILL);
   end_child_process();
   snapshot::drop();
 }

@@ -283,7 +283,7 @@ void define_childs_calls(int id) {
     return process == thread ? ask(SYS_kill, process, signal) : -ESRCH;
   });
   define(SYS_getpid, [] { return current_thread().id; });
-  define(SYS_getppid, [] { return kProcessId; });
+  define(SYS_getppid, [] { return process_id(); });
   define(SYS_prlimit64, read_limit);
   for (const int call : {SYS_wait4, SYS_waitid}) define(call, [] { return -ECHILD; });
   scratch().answers[SYS_exit] = scratch().answers[SYS_exit_group];

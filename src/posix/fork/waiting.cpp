@@ -24,7 +24,7 @@ siginfo_t describe_end(int id, int status) {
 
 // Returns its id. All children are of the program's own group.
 long await_child(int id, int options, int& status) {
-  const bool takes_any = id == -1 || id == 0 || id == -kProcessId;
+  const bool takes_any = id == -1 || id == 0 || id == -process_id();
   for (;;) {
     if (const auto found = takes_any ? zombies->begin() : zombies->find(id); found != zombies->end()) {
       std::tie(id, status) = *found;

@@ -83,7 +83,7 @@ long add_mapping(Mapping mapping) {
   const size_t need = mapping.size + (mapping.file ? mapping.size / 32 : 0);
   const bool may_fit = has_room() && need <= runtime::free_bytes();
   const auto address = reinterpret_cast<long>(may_fit ? runtime::allocate_pages(mapping.size) : nullptr);
-  if (address == 0) return refuse(ENOMEM, Reason::kMemory);
+  if (address == 0) return may_fit ? refuse(ENOMEM, Reason::kMemory) : refuse_memory(mapping.size);
   if (mapping.file) mapping.file->contents.map(mapping.offset, mapping.size, address);
   mappings->emplace(address, std::move(mapping));
   return address;
@@ -106,7 +106,7 @@ long map(uintptr_t address, size_t size, int protection, int flags, int fd, long
   if (size == 0 || offset < 0 || !is_aligned(offset) || (flags & MAP_TYPE) == 0) return -EINVAL;
   if ((protection & PROT_EXEC) != 0) return refuse_variant(EACCES, PROT_EXEC);
   if ((flags & kLacking) != 0) return refuse_variant(ENOMEM, flags & kLacking);
-  if (size > runtime::heap_bytes()) return refuse(ENOMEM, Reason::kMemory);
+  if (size > runtime::heap_bytes()) return refuse_memory(size);
   const bool is_shared = (flags & MAP_TYPE) != MAP_PRIVATE;
   Mapping wish{whole_pages(size),
                protection == PROT_NONE && (flags & MAP_STACK) != 0,
@@ -152,7 +152,7 @@ long move_mapping(uintptr_t address, const Mapping& old, size_t size) {
 long remap(uintptr_t address, size_t old_size, size_t size, int flags) {
   if ((flags & ~MREMAP_MAYMOVE) != 0 || old_size == 0) return refuse_variant(EINVAL, flags);
   if (!is_aligned(address) || size == 0) return -EINVAL;
-  if (size > runtime::heap_bytes()) return refuse(ENOMEM, Reason::kMemory);
+  if (size > runtime::heap_bytes()) return refuse_memory(size);
   old_size = whole_pages(old_size);
   size = whole_pages(size);
   split_at(address);

@@ -32,7 +32,7 @@ uintptr_t move_break(uintptr_t wish) {
   if (first == 0) choose_place();
   if (first == 0 || wish < first || wish == current) return current;
   reserve();
-  if (wish - first > reserved) return refuse(ENOMEM, Reason::kMemory), current;
+  if (wish - first > reserved) return refuse_memory(wish - current), current;
   if (wish > page_end(current)) runtime::zero_pages(page_end(current), page_end(wish) - page_end(current));
   return current = wish;
 }

@@ -85,4 +85,18 @@ Address Address::loopback() const {
   return address;
 }
 
+// IANA keeps both for an address that must be given, and leads nowhere.
+Address::Host Address::dialled() const {
+  if (is_loopback() || is_any()) return loopback().host;
+  return of_client(is_ipv4() ? "192.0.0.8:0" : "[100::1]:0").host;
+}
+
+void Address::fit_into_ipv4() {
+  constexpr uint32_t kReservedRange = 0xf0000000;
+  if (is_ipv4()) return;
+  const uint32_t stand_in = htonl(kReservedRange | std::hash<std::string_view>()(as_text(host)));
+  host = kAnyIpv4;
+  std::memcpy(&host[kIpv4Offset], &stand_in, kIpv4Size);
+}
+
 }  // namespace ccr::posix

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "posix/base/calls.h"
+#include "posix/threads/requests.h"
 
 namespace ccr::posix {
 namespace {
@@ -24,7 +25,7 @@ ClientStream* find_stream(ccr_conn connection) {
 
 constinit List<ClientStream, &ClientStream::link_> ClientStream::with_input_;
 
-ClientStream::ClientStream(const File& socket, ccr_conn connection)
+ClientStream::ClientStream(const Socket& socket, ccr_conn connection)
     : socket_(socket), connection_(connection) {
   open_streams->emplace(connection, this);
 }
@@ -79,8 +80,21 @@ void ClientStream::on_closed(ccr_conn connection, uint32_t dial_error) {
   stream->end(stream->has_input_ended_ ? 0 : error);
 }
 
+// No thread is woken, since its end may be what crashes the program.
+void ClientStream::on_aborted(ccr_conn connection) {
+  if (ClientStream* const open = find_stream(connection)) open->has_output_ended_ = true;
+  for (ClientStream& stream : with_input_) {
+    if (stream.connection_ == connection) stream.discard(stream.kept_.size());
+  }
+}
+
 void ClientStream::close_all() {
-  while (!open_streams->empty()) open_streams->begin()->second->end(0);
+  while (!open_streams->empty()) {
+    ClientStream& stream = *open_streams->begin()->second;
+    if (stream.socket_.awaits_accept || stream.socket_.resets_on_close() || stream.unread() != 0)
+      stream.reset();
+    stream.end(0);
+  }
 }
 
 void ClientStream::turn_away(ccr_conn connection) {
@@ -94,6 +108,7 @@ long ClientStream::read(Buffer to, Peek peek) {
   const size_t offset = peek.value_or(0);
   if (unread() <= offset) return has_input_ended_ || is_input_shut_ ? -error() : -EAGAIN;
   const size_t count = std::min(to.size(), unread() - offset);
+  take_request_of(connection_);
   if (kept_.empty()) {
     std::memcpy(to.data(), arrived().data() + offset, count);
     if (!peek) scratch().arrived = arrived().subspan(count);
@@ -110,6 +125,7 @@ long ClientStream::write(ByteView bytes) {
   if (!is_connected_ || room_ == 0) return -EAGAIN;
   const size_t count = std::min<size_t>(bytes.size(), room_);
   room_ -= count;
+  note_dealing_with_clients();
   ccr_send(connection_, bytes.data(), count);
   return static_cast<long>(count);
 }

@@ -3,13 +3,13 @@
 #pragma once
 
 #include "posix/sockets/input_window.h"
-#include "posix/sockets/stream.h"
+#include "posix/sockets/socket.h"
 
 namespace ccr::posix {
 
 class ClientStream final : public Stream {
  public:
-  ClientStream(const File& socket, ccr_conn connection);
+  ClientStream(const Socket& socket, ccr_conn connection);
   ~ClientStream() override;
 
   // These ignore a connection that the program has closed. The first keeps what `run_threads` leaves unread.
@@ -17,6 +17,8 @@ class ClientStream final : public Stream {
   static void on_connected(ccr_conn connection);
   static void on_flow_control(const Event& event);
   static void on_closed(ccr_conn connection, uint32_t dial_error);
+  static void on_aborted(ccr_conn connection);
+  static bool is_any_unread() { return !with_input_.empty(); }
   static void close_all();
   static void turn_away(ccr_conn connection);  // one that has no stream
 
@@ -42,7 +44,7 @@ class ClientStream final : public Stream {
   void drop();
   void end(int error);
 
-  const File& socket_;
+  const Socket& socket_;
   ccr_conn connection_;
   InputWindow window_;
   uint32_t room_ = kOutputWindowOfClient;

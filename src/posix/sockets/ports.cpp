@@ -4,6 +4,7 @@
 #include "posix/files/tree.h"
 #include "posix/sockets/client_stream.h"
 #include "posix/sockets/destinations.h"
+#include "posix/threads/requests.h"
 
 namespace ccr::posix {
 namespace {
@@ -15,7 +16,7 @@ constexpr size_t kMostArrivals = 4096;
 constinit List<Socket, &Socket::in_bound> bound;
 constinit Lazy<SocketQueue> early_clients;  // from while nothing listened
 uint16_t ports_given;
-uint16_t served_port;  // the program's, where clients went last
+uint16_t last_served;
 
 uint16_t next_port() { return kFirstFreePort + ports_given++ % kFreePorts; }
 
@@ -59,25 +60,28 @@ Socket* choose_listener(Test suits) {
   return nullptr;
 }
 
-// The workload's port, or the one that was served before, or else the only one. 0 if there is no such.
+// The workload's port, or the one that was served before, or else the only one. 0 if there is no such. One on
+// loopback is never guessed, since it may be for administrators, and open before the public one is.
 uint16_t port_to_serve() {
   uint16_t only = 0;
-  bool are_several = false, has_served = false;
+  bool are_several = false, has_served = false, is_public = false;
   for (const Socket& socket : bound) {
     if (!socket.listens || socket.is_unix()) continue;
     if (socket.local.port == guest::shared().setup.port) return socket.local.port;
-    has_served |= socket.local.port == served_port;
+    has_served |= socket.local.port == last_served;
     are_several |= only != 0 && only != socket.local.port;
+    is_public |= !socket.local.is_loopback();
     only = socket.local.port;
   }
-  // Once a port has been served, another is some other service, such as one for administrators.
-  return has_served ? served_port : are_several || served_port != 0 ? 0 : only;
+  // Once a port has been served, another is some other service.
+  return has_served ? last_served : are_several || last_served != 0 || !is_public ? 0 : only;
 }
 
 void deliver(Socket& listener, std::shared_ptr<Socket> arrival) {
+  if (listener.local.family == AF_INET) arrival->peer.fit_into_ipv4();
   arrival->peer.family = listener.local.family;
   arrival->local = listener.local;
-  if (listener.local.is_any()) arrival->local.host = arrival->peer.loopback().host;
+  if (listener.local.is_any()) arrival->local.host = arrival->peer.dialled();
   arrival->options = listener.options;
   arrival->read_limit = listener.read_limit;
   arrival->write_limit = listener.write_limit;
@@ -85,8 +89,14 @@ void deliver(Socket& listener, std::shared_ptr<Socket> arrival) {
   listener.changed(kReadable);
 }
 
-// Which address the program has bound does not matter, since gateways have their own. Dropping a socket
-// resets it.
+// Any address of the program's will do, since gateways have their own. But it may keep loopback for
+// administrators.
+constexpr int kRanks = 8;
+int rank_of(const Address& own, const Address& peer) {
+  return (own.is_loopback() ? 4 : 0) + (own.is_ipv4() == peer.is_ipv4() ? 0 : 2) + (own.is_any() ? 0 : 1);
+}
+
+// Dropping a socket resets it.
 void route_client(std::shared_ptr<Socket> client) {
   if (!has_listener()) {
     if (early_clients->size() >= kMostArrivals) return report(Reason::kUnaccepted);
@@ -94,13 +104,13 @@ void route_client(std::shared_ptr<Socket> client) {
   }
   const uint16_t port = client->wanted_port != 0 ? client->wanted_port : port_to_serve();
   if (port == 0) return report(Reason::kUnknownPort, guest::shared().setup.port);
-  Socket* listener = choose_listener([&](const Socket& one) {
-    return one.local.port == port && one.local.is_ipv4() == client->peer.is_ipv4();
-  });
-  if (listener == nullptr)
-    listener = choose_listener([=](const Socket& one) { return one.local.port == port; });
+  Socket* listener = nullptr;
+  for (int rank = 0; rank < kRanks && listener == nullptr; ++rank)
+    listener = choose_listener([&](const Socket& one) {
+      return one.local.port == port && rank_of(one.local, client->peer) == rank;
+    });
   if (listener == nullptr) return report(Reason::kNoListener, port);
-  if (client->wanted_port == 0) served_port = port;
+  if (client->wanted_port == 0) last_served = port;
   if (listener->arrivals.size() >= kMostArrivals) return report(Reason::kUnaccepted);
   deliver(*listener, std::move(client));
 }
@@ -192,6 +202,8 @@ long start_listening(Socket& socket) {
   }
   if (!socket.is_unix() && !socket.listens && is_taken(socket, socket.local)) return -EADDRINUSE;
   socket.listens = true;
+  if (!socket.is_unix() && socket.local.port == guest::shared().setup.port) last_served = socket.local.port;
+  if (runtime::is_starting()) begin_request(current_thread());
   if (!early_clients->empty()) usher->set(now());
   return 0;
 }
@@ -225,6 +237,15 @@ bool has_listener() {
   }
   return false;
 }
+
+bool is_any_unaccepted() {
+  for (const Socket& socket : bound) {
+    if (!socket.arrivals.empty()) return true;
+  }
+  return false;
+}
+
+uint16_t& served_port() { return last_served; }
 
 void admit_client(ccr_conn connection, const Arrival& arrival) {
   if (!has_room()) {

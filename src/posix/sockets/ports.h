@@ -12,6 +12,8 @@ void stop_listening(Socket& socket);
 long connect_socket(Socket& socket, const Address& address);
 
 bool has_listener();  // for TCP
+bool is_any_unaccepted();
+uint16_t& served_port();  // the program's, where clients of a lone --port went last, or 0
 void admit_client(ccr_conn connection, const Arrival& arrival);
 
 }  // namespace ccr::posix

@@ -23,11 +23,13 @@ constexpr SignalSet kFaults = set_of(SIGABRT) | set_of(SIGSEGV) | set_of(SIGBUS)
 constexpr Duration kRequestLasts = 1min;
 
 bool has_started;
+bool was_refused_a_write;  // since it was asked to end
 constinit Moment asked_to_end_until{};
 constinit std::optional<Reason> ending;
 uint32_t status_or_signal;
 
-bool is_asked_to_end() { return now() < asked_to_end_until; }
+// Many a server logs that its last save has failed, and exits with 0 all the same.
+bool has_failed_to_save() { return is_asked_to_end() && was_refused_a_write; }
 
 void end(Reason how, int number) {
   ending = how;
@@ -46,7 +48,18 @@ void end(Reason how, int number) {
 }  // namespace
 
 void note_started() { has_started = true; }
-void note_asked_to_end() { asked_to_end_until = after(kRequestLasts); }
+
+void note_asked_to_end() {
+  asked_to_end_until = after(kRequestLasts);
+  was_refused_a_write = false;
+}
+
+long refuse_write() {
+  was_refused_a_write = true;
+  return refuse(ENOSPC, Reason::kFilesFull);
+}
+
+bool is_asked_to_end() { return now() < asked_to_end_until; }
 bool has_ended() { return ending.has_value(); }
 
 void report_ending() {
@@ -55,6 +68,8 @@ void report_ending() {
 
 void exit_program(int status) {
   if (scratch().is_child) end_as_child(W_EXITCODE(status & UINT8_MAX, 0));
+  if (has_failed_to_save())
+    guest::die({"would have ended, though there was no room for what it wrote as it did"});
   if (!has_started || guest::layer::is_crash(status)) guest::die(Cause::kExit, status);
   end_in_thread(Reason::kExited, status & UINT8_MAX);
 }

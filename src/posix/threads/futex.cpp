@@ -15,6 +15,7 @@ struct Waiter {
 };
 using Bucket = List<Waiter, &Waiter::link>;
 
+constexpr int kContendedMutex = 2;  // as libc marks it
 constexpr int kBucketBits = 10;
 constinit Bucket buckets[1 << kBucketBits];
 
@@ -34,12 +35,13 @@ int wake_waiters(const int* word, int most, uint32_t bits = FUTEX_BITSET_MATCH_A
   return woken;
 }
 
-long wait_on(const int* word, int expected, uint32_t bits, Moment deadline) {
+long wait_on(const int* word, int expected, uint32_t bits, Moment deadline,
+             Awaited awaited = Awaited::kOther) {
   if (*word != expected) return -EAGAIN;
   Waiter waiter{current_thread(), word, bits};
   bucket_of(word).push_back(waiter);
   long result = 0;
-  while (result == 0 && waiter.word != nullptr) result = block(deadline);
+  while (result == 0 && waiter.word != nullptr) result = block(deadline, awaited);
   if (waiter.word == nullptr) return 0;
   bucket_of(word).erase(waiter);
   return result;
@@ -54,7 +56,9 @@ long futex(int* word, int operation, int value, const timespec* limit, int* /*ot
     return woken;
   }
   if (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET) return refuse_variant(ENOSYS, command);
-  if (limit == nullptr) return wait_on(word, value, bits, kNever);
+  const bool is_mutex = command == FUTEX_WAIT && value == kContendedMutex;
+  if (limit == nullptr)
+    return wait_on(word, value, bits, kNever, is_mutex ? Awaited::kLock : Awaited::kOther);
   if (!is_valid(*limit)) return -EINVAL;
   const clockid_t clock = (operation & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC;
   return wait_on(word, value, bits, (command == FUTEX_WAIT ? now() : *origin_of(clock)) + length_of(*limit));

@@ -26,7 +26,7 @@ constinit auto limits = [] {
 }();
 
 long change_limit(int process, unsigned resource, const rlimit* wish, rlimit* former) {
-  if (process != 0 && process != kProcessId) return -ESRCH;
+  if (process != 0 && process != process_id()) return -ESRCH;
   if (resource >= limits.size()) return -EINVAL;
   const rlimit before = limits[resource];
   if (wish != nullptr) {
@@ -88,10 +88,10 @@ bool is_real_time(int policy) { return policy == SCHED_FIFO || policy == SCHED_R
 }  // namespace
 
 void define_identity_calls() {
-  for (const int call : {SYS_getpid, SYS_getpgrp}) define(call, [] { return kProcessId; });
+  for (const int call : {SYS_getpid, SYS_getpgrp}) define(call, [] { return process_id(); });
   for (const int call : {SYS_getpgid, SYS_getsid})
     define(call, [](int id) {
-      return id == 0 || id == running_child() || find_thread(id) != nullptr ? kProcessId : -ESRCH;
+      return id == 0 || id == running_child() || find_thread(id) != nullptr ? process_id() : -ESRCH;
     });
   for (const int call : {SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid})
     define(call, [] { return kUserId; });

@@ -1,5 +1,7 @@
 #include "posix/threads/scheduler.h"
 
+#include "posix/threads/requests.h"
+
 namespace ccr::posix {
 namespace {
 
@@ -19,6 +21,7 @@ void run(Thread& thread) {
   const uintptr_t own_pointer = thread_pointer();
   scratch().current = &thread;
   note_progress();
+  begin_turn(thread);
   if (times_threads) thread.cpu_time -= machine_time();
   if (thread.thread_pointer != own_pointer) set_thread_pointer(thread.thread_pointer);
   if (thread.around_turn != nullptr) thread.around_turn();
@@ -53,6 +56,10 @@ bool has_scheduler() { return scratch().scheduler_stack != 0; }
 
 }  // namespace
 
+void give_request_to_ready_threads() {
+  for (Thread& thread : ready) begin_request(thread);
+}
+
 void run_ready_threads() {
   ready.take_all_from(yielded);
   run_slice(kReadyTicks, 0ns);
@@ -70,6 +77,7 @@ void stop_all_threads() { are_stopped = true; }
 void make_ready(Thread& thread) {
   thread.state = Thread::State::kRunnable;
   ready.push_back(thread);
+  if (scratch().current != nullptr) pass_request_to(thread);
 }
 
 void wake(Thread& thread) {
@@ -86,7 +94,7 @@ void Thread::ring(Moment /*due*/) {
   wake(*this);
 }
 
-long block(Moment deadline) {
+long block(Moment deadline, Awaited awaited) {
   Thread& self = current_thread();
   if (self.interrupted) {
     self.had_deadline = deadline != kNever;
@@ -96,6 +104,8 @@ long block(Moment deadline) {
   if (!has_scheduler()) guest::die({"has a malloc that waits while libc starts"});
   self.state = Thread::State::kBlocked;
   self.timed_out = false;
+  self.awaited = awaited;
+  awaited == Awaited::kLock ? heed_refusals() : end_request(self);
   self.set(deadline);
   leave();
   self.set(kNever);
@@ -103,12 +113,17 @@ long block(Moment deadline) {
 }
 
 void yield() {
+  end_request(current_thread());
   if (has_scheduler()) wait_in(yielded);
 }
 
-void give_way() { wait_in(ready); }
+void give_way() {
+  heed_refusals();
+  wait_in(ready);
+}
 
 void end_current_thread() {
+  end_request(current_thread());
   current_thread().state = Thread::State::kEnded;
   leave();
   __builtin_unreachable();
@@ -119,6 +134,7 @@ void note_time(Moment time) {
 }
 
 void note_fruitless_poll() {
+  note_empty_poll();
   if (++scratch().fruitless_polls >= kPollsBeforeYield) yield();
 }
 

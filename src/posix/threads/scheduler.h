@@ -1,5 +1,6 @@
 // Runs the program's threads in turn, inside the guest's callbacks. A callback ends when all of them wait, or
-// when its slice is used up. Those that still want to run then are busy, and get slices of their own.
+// when its slice is used up and none has a request. Those that still want to run then are busy, and get
+// slices of their own.
 #pragma once
 
 #include "posix/threads/thread.h"
@@ -7,6 +8,7 @@
 namespace ccr::posix {
 
 // For callbacks.
+void give_request_to_ready_threads();
 void run_ready_threads();
 void run_busy_thread();
 bool has_busy_threads();
@@ -19,7 +21,7 @@ void interrupt(Thread& thread);
 
 // The rest are for the current thread.
 // 0 if it was woken, and should look again at what it waits for. Otherwise -ETIMEDOUT or -EINTR.
-long block(Moment deadline);
+long block(Moment deadline, Awaited awaited = Awaited::kOther);
 void yield();     // until the next callback
 void give_way();  // to the threads that are ready
 [[noreturn]] void end_current_thread();

@@ -144,14 +144,14 @@ long suspend(const SignalSet* blocked) {
   return -EINTR;
 }
 
-bool is_own_process(int id) { return id == kProcessId || id == -kProcessId || id == 0; }
+bool is_own_process(int id) { return id == process_id() || id == -process_id() || id == 0; }
 
 long send_to_process(int process, int signal, const siginfo_t* info) {
   siginfo_t sent = info != nullptr ? *info : make_signal(signal, SI_USER);
   sent.si_signo = signal;
   if (process > 0 && process == running_child()) return signal_child(signal);
   if (!is_own_process(process)) return is_zombie(process) ? 0 : -ESRCH;
-  if (process != kProcessId && running_child() != 0) signal_child(signal);
+  if (process != process_id() && running_child() != 0) signal_child(signal);
   return send_signal(sent);
 }
 
@@ -166,7 +166,7 @@ long send_to_thread(int process, int id, int signal, const siginfo_t* info) {
 
 siginfo_t make_signal(int signal, int code) {
   siginfo_t info{.si_signo = signal, .si_code = code};
-  info.si_pid = kProcessId;
+  info.si_pid = process_id();
   info.si_uid = kUserId;
   return info;
 }

@@ -28,8 +28,11 @@ ccr_posix_return_as_child:
 namespace ccr::posix {
 namespace {
 
+constexpr int kFirstId = 5'000'000;  // above all real ids, one of which libc keeps for its first thread
+
 constinit Threads threads;
-int last_id = kProcessId;
+int own_id = kFirstId;
+int last_id = kFirstId;
 int first_real_id;  // libc asked for it before the layer could answer
 uintptr_t first_pointer;
 bool is_dumpable = true;
@@ -42,13 +45,6 @@ bool is_dumpable = true;
 }
 
 long refuse_process() { return refuse(ENOSYS, Reason::kNewProcess); }
-
-int next_id() {
-  do {
-    last_id = last_id < FUTEX_TID_MASK ? last_id + 1 : kProcessId + 1;
-  } while (find_thread(last_id) != nullptr);
-  return last_id;
-}
 
 long clone_thread(uint64_t flags, uintptr_t stack_top, int* parents_id, int* childs_id, uintptr_t pointer) {
   constexpr uint64_t kNeeded =
@@ -117,16 +113,27 @@ const Threads& all_threads() { return threads; }
 
 Thread* find_thread(int id) {
   for (Thread& thread : threads) {
-    if (thread.id == (id == first_real_id ? kProcessId : id)) return &thread;
+    if (thread.id == (id == first_real_id ? process_id() : id)) return &thread;
   }
   return nullptr;
 }
+
+int process_id() { return own_id; }
+
+int next_id() {
+  do {
+    last_id = last_id < FUTEX_TID_MASK ? last_id + 1 : kFirstId;
+  } while (last_id == own_id || find_thread(last_id) != nullptr);
+  return last_id;
+}
+
+void change_process_id(int id) { threads.first()->id = own_id = last_id = id; }
 
 uintptr_t first_thread_pointer() { return first_pointer; }
 
 void adopt_first_thread() {
   Thread& first = *new Thread;
-  first.id = kProcessId;
+  first.id = process_id();
   first.thread_pointer = first_pointer = thread_pointer();
   first_real_id = static_cast<int>(guest::system_call(SYS_gettid));
   size_t size = 0;

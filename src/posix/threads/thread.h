@@ -14,8 +14,6 @@
 
 namespace ccr::posix {
 
-inline constexpr int kProcessId =
-    5'000'000;                             // above all real ids, one of which libc keeps for its first thread
 inline constexpr unsigned kUserId = 1000;  // and the group's
 
 using SignalSet = uint64_t;
@@ -33,6 +31,8 @@ struct Registers {
   long rax, rcx, r11, rbx, rbp, r12, r13, r14, r15, flags, instruction;
 };
 
+enum class Awaited : uint8_t { kOther, kClients, kLock };  // the second is a socket or an epoll
+
 struct Thread final : Allocated, Alarm {
   enum class State : uint8_t { kRunnable, kBlocked, kEnded };
 
@@ -43,9 +43,13 @@ struct Thread final : Allocated, Alarm {
   Context context = 0;
   State state = State::kRunnable;
   bool timed_out = false;
-  bool interrupted = false;   // a signal may be due, so it must not block
-  bool had_deadline = false;  // when it was last kept from blocking; such a wait is never restarted
-  bool cancelled = false;     // in a call that libc does not see; see entry/shortcuts.cpp
+  bool interrupted = false;           // a signal may be due, so it must not block
+  bool had_deadline = false;          // when it was last kept from blocking; such a wait is never restarted
+  bool cancelled = false;             // in a call that libc does not see; see entry/shortcuts.cpp
+  Awaited awaited = Awaited::kOther;  // while it is blocked
+  bool has_request = false;           // see requests.h, for the next two as well
+  uint8_t empty_polls = 0;
+  ConnectionId client = kNoConnection;
   Duration cpu_time{};
 
   int id = 0;
@@ -72,6 +76,9 @@ using Threads = List<Thread, &Thread::in_process>;
 const Threads& all_threads();
 Thread* find_thread(int id);
 uintptr_t first_thread_pointer();
-void adopt_first_thread();  // the one that is starting libc
+int process_id();
+int next_id();                   // for a thread or a process
+void change_process_id(int id);  // before the program's own code has run
+void adopt_first_thread();       // the one that is starting libc
 
 }  // namespace ccr::posix

@@ -111,10 +111,12 @@ std::string describe_halt(const CrashNote& crash, const Spec& spec) {
   if (crash.reason.ends_with(kInOnRestore))
     return fmt::format("{}; it needs `ccr upgrade {}`, or `ccr resize` if the heap is full", crash.reason,
                        workload);
-  if (crash.in_timer) return std::string(kTimerHalt) + crash.reason + way_on;
+  const std::string resize = fmt::format("; `ccr resize {} --memory SIZE` lets it go on", workload);
+  const bool is_full = crash.reason.find(" on a full heap: ") != std::string::npos;
+  if (crash.in_timer) return std::string(kTimerHalt) + crash.reason + (is_full ? resize : way_on);
   if (crash.reason.ends_with(kOutsideCallbacks))
     return crash.reason + ", so one may have overwritten the runtime's memory" + way_on;
-  return fmt::format("{}; `ccr resize {} --memory SIZE` lets it go on", crash.reason, workload);
+  return crash.reason + (is_full || way_on.empty() ? resize : way_on);
 }
 
 Record descended_from(const Record& last, Record next) {

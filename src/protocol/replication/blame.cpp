@@ -53,9 +53,12 @@ std::optional<Poison> Blame::input_that_did_it_twice(const GuestCrash& crash, Ti
     return crash.was_killed || !suspect || is_forgotten(*suspect) ? std::nullopt : suspect;
   }
   if (!has_connection(*crash.event)) return std::nullopt;
-  // Closes also come of a timer or a retired gateway, and are then no resent input.
+  // Closes also come of a timer or a retired gateway, and are then no resent input. Neither is what a program
+  // with a `main` was too busy to read before its epoch ended.
   const bool is_repeat =
       gateways_.careful() || !is_clients_input(*crash.event) ||
+      (context_.record().spec.streams == StreamKind::kPaced && ran_last_time_too(crash) &&
+       came_soon(crash, now)) ||
       (crash.event == EventKind::kClose && (ran_last_time_too(crash) || came_soon(crash, now)));
   const std::optional<GatewayId> gateway = gateways_.gateway_of(crash.connection);
   if (!is_repeat || !gateway) return std::nullopt;
@@ -91,9 +94,12 @@ Blame::Verdict Blame::judge(const GuestCrash& crash, bool has_served, Time now) 
   if (!culprit && !is_stuck && !timer_did_it_twice(crash, now)) return verdict;
   // What was running may be innocent of these, or have crashed only once. The crashes must still end.
   const bool is_doubtful = crash.was_killed || is_outside || (is_connections && !ran_last_time_too(crash));
+  // A program with a `main` would wait for ever on a dial whose end it is not told.
+  const bool needs_its_peer = culprit && culprit->skip_on_close && is_outbound(culprit->connection) &&
+                              record.spec.streams == StreamKind::kPaced;
   if (is_doubtful && record.crash.doubts < kMaxDoubts) {
     note.doubts = record.crash.doubts + 1;
-  } else if (!culprit || crash.heap_full) {
+  } else if (!culprit || crash.heap_full || needs_its_peer) {
     if (!culprit && is_stuck) note.reason += kOutsideCallbacks;
     verdict.halted = describe_halt(note, record.spec);
   } else {

@@ -74,6 +74,10 @@ CASE(proxy) {
   close(upstream);
 }
 
+CASE(dial_or_exit) {
+  if (dial(socket(AF_INET, SOCK_STREAM, 0)) != 0) std::exit(1);
+}
+
 CASE(dial_without_waiting) {
   const int fd = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
   sockaddr_storage peer{};

@@ -2,6 +2,7 @@
 #include <pthread.h>
 #include <semaphore.h>
 #include <ucontext.h>
+#include <ext/stdio_filebuf.h>
 
 #include <cfenv>
 #include <csetjmp>
@@ -118,6 +119,19 @@ CASE(robust_mutex) {
   linger();
   SHOW(pthread_mutex_lock(&mutex));
   SHOW(pthread_mutex_consistent(&mutex) + pthread_mutex_unlock(&mutex));
+}
+
+CASE(cancelled_getline) {
+  int ends[2];
+  pipe(ends);
+  std::thread reader([=] {
+    __gnu_cxx::stdio_filebuf<char> buffer(ends[0], std::ios::in);
+    std::istream lines(&buffer);
+    for (std::string line; std::getline(lines, line);) continue;
+  });
+  linger();
+  SHOW(pthread_cancel(reader.native_handle()));
+  reader.join();
 }
 
 CASE(cancellation) {

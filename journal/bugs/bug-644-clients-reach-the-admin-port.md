@@ -1,0 +1,16 @@
+# Bug 644: clients were given a server's admin port
+
+**Fixed.** 0.5.0 has it. A tester's script found it.
+
+## What happened
+
+A server listened on 127.0.0.1:9901, loaded for 3 s, and then listened on port 9000. Meanwhile the clients of `--port 9000` got its admin console.
+
+A lone `--port` took the only port so far for the program's only port.
+
+## The fix
+
+A port on loopback is never guessed. Nor is any, once the program has listened on the named one or been served on another, and that now passes through restarts.
+`Clients.TheyAreNotGivenALonePortOnLoopback` shows it.
+
+A new workload whose first port is open to all addresses is still served there until the named one opens. To end that would end the guess itself, which the manual promises. `--port P:INNER` never guesses.

@@ -1,0 +1,14 @@
+# Bug 840: a bad request halted a server if it first waited for a lock
+
+**Fixed.** 0.5.0 has it. A tester's script found it.
+
+## What happened
+
+One client's long request held a server's lock. Another's waited for it, and then aborted. The workload was `down`, and only a restart on its files was left.
+
+As in bug 623, the request was committed half handled, here while it waited.
+
+## The fix
+
+A wait for a mutex does not end a request. The first in line keeps the epoch open for up to `--hang-limit`: see [dying-servers.md](../dying-servers.md).
+`Requests.TheWaitForALockDoesNotUseUpItsTime` shows it.

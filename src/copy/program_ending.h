@@ -1,0 +1,33 @@
+// Ends a program with a `main` by SIGTERM, for a restart. Its guest runs on a copy of the image and has no
+// replicas, so an ending that fails leaves no trace. This stands in for its primary and its gateways.
+#pragma once
+
+#include "channel/guest_process.h"
+#include "protocol/streams/streams.h"
+
+namespace ccr::copy {
+
+class ProgramEnding {
+ public:
+  // `guest` is parked. It may be waiting for its clients to leave, so they do at `clients_leave`.
+  ProgramEnding(channel::GuestProcess& guest, const protocol::Streams& streams, Time clients_leave);
+
+  // True once it has ended, and its image stands still. Fails if it may have been unable to save.
+  Result<bool> advance();
+  ByteView output() const { return output_; }  // events for the gateways
+
+ private:
+  Result<> take_output();
+  void tell(const Event& event) { append_event(untold_, event); }
+  void push_input();
+
+  channel::GuestProcess& guest_;
+  const protocol::Streams& streams_;
+  Time clients_leave_;
+  Bytes untold_;
+  Bytes output_;
+  uint64_t last_request_ = 0;  // for the epoch after its end
+  uint64_t satisfied_request_ = 0;
+};
+
+}  // namespace ccr::copy

@@ -1,0 +1,130 @@
+#include "posix/threads/requests.h"
+
+#include "posix/threads/scheduler.h"
+
+namespace ccr::posix {
+namespace {
+
+using runtime::Waiting;
+
+constexpr Duration kPatience = 1s;  // of clients whom another thread could serve
+constexpr int kPollsThatAreAWait = 16;
+
+channel::Status& status() { return guest::shared().status; }
+
+void stop_neglecting() {
+  if (std::exchange(scratch().neglected_since, 0ns) != 0ns) status().neglects_clients.store(0);
+}
+
+bool does_any_await(Awaited what, bool has_request = false) {
+  for (const Thread& thread : all_threads()) {
+    if (thread.state == Thread::State::kBlocked && thread.awaited == what &&
+        thread.has_request == has_request)
+      return true;
+  }
+  return false;
+}
+
+bool is_a_client_to_blame() {
+  const uint32_t activity = status().activity.load();
+  return activity != channel::Status::kInTimer && is_clients_input(static_cast<EventKind>(activity));
+}
+
+class Patience {
+ public:
+  bool lasts() {
+    const Waiting input = runtime::later_input();
+    const bool others_can = can_others_serve(), is_behind_lock = does_any_await(Awaited::kLock, true);
+    // To commit would serve nobody. So this is left to the host, which takes it for a hang.
+    if (input == Waiting::kClient && !others_can && !is_behind_lock && is_a_client_to_blame()) return true;
+    runtime::put_off_hang();
+    const Time time = guest::monotonic_now();
+    // Only for the first in line, or a lock that is held for long would cost each in turn the whole limit.
+    if (is_behind_lock && !does_any_await(Awaited::kLock)) runs_since_ = time;
+    const bool is_over =
+        time - began_ >= runtime::hang_limit() || (others_can && time - runs_since_ >= kPatience);
+    return !is_over || (input == Waiting::kNothing && !runtime::is_epoch_wanted());
+  }
+
+ private:
+  const Time began_ = guest::monotonic_now();
+  Time runs_since_ = began_;
+};
+
+}  // namespace
+
+// A child's proxy has no id, and runs none of the program's code.
+void begin_request(Thread& thread, ConnectionId client) {
+  if (thread.id == 0) return;
+  if (!std::exchange(thread.has_request, true)) ++scratch().open_requests;
+  thread.client = client;
+  thread.empty_polls = 0;
+}
+
+void end_request(Thread& thread) {
+  if (std::exchange(thread.has_request, false)) --scratch().open_requests;
+}
+
+void begin_turn(const Thread& thread) {
+  scratch().refusals_seen = status().heap.refusals.load(std::memory_order_relaxed);
+  if (thread.has_request && thread.client != kNoConnection) runtime::blame(thread.client);
+}
+
+void take_request_of(ConnectionId client) {
+  stop_neglecting();
+  begin_request(current_thread(), client);
+  runtime::blame(client);
+}
+
+void pass_request_to(Thread& woken) {
+  heed_refusals();
+  if (current_thread().has_request && !woken.has_request) begin_request(woken, current_thread().client);
+}
+
+void heed_refusals() {
+  if (!current_thread().has_request && status().heap.refusals.load() != scratch().refusals_seen)
+    begin_request(current_thread());
+}
+
+void note_dealing_with_clients() {
+  stop_neglecting();
+  scratch().others_serve |= !current_thread().has_request;
+}
+
+// A server that loads its data may look for clients all the while, only to put them off.
+void note_empty_poll() {
+  Thread& self = current_thread();
+  note_dealing_with_clients();
+  if (self.has_request && self.empty_polls < kPollsThatAreAWait) ++self.empty_polls;
+  if (self.empty_polls == kPollsThatAreAWait && !runtime::is_starting()) end_request(self);
+}
+
+bool can_others_serve() { return scratch().others_serve || does_any_await(Awaited::kClients); }
+
+void finish_requests() {
+  if (!has_open_requests()) [[likely]]
+    return;
+  scratch().others_serve = false;
+  for (Patience patience; has_open_requests() && has_busy_threads() && patience.lasts();) {
+    ring_alarms_until(now());
+    run_ready_threads();
+    run_busy_thread();
+  }
+  end_all_requests();
+}
+
+void end_all_requests() {
+  if (!has_open_requests()) return;
+  for (Thread& thread : all_threads()) {
+    if (thread.has_request) end_request(thread);
+  }
+}
+
+// What has been committed cannot be undone, and may yet come to an end. So it is only reported.
+void watch_for_neglect(bool do_clients_wait) {
+  if (!do_clients_wait || !has_busy_threads() || does_any_await(Awaited::kClients)) return stop_neglecting();
+  if (scratch().neglected_since == 0ns) scratch().neglected_since = now();
+  if (now() - scratch().neglected_since > runtime::hang_limit()) status().neglects_clients.store(1);
+}
+
+}  // namespace ccr::posix

@@ -1,0 +1,28 @@
+// Keeps a server that may be dying from being committed. A thread has a request from when input wakes it, or
+// memory is refused it, until it waits again. The callback lasts for that long, and with it the epoch. So a
+// crash undoes the whole request, and is blamed on its client. journal/dying-servers.md has the reasons.
+#pragma once
+
+#include "posix/threads/thread.h"
+
+namespace ccr::posix {
+
+void begin_request(Thread& thread, ConnectionId client = kNoConnection);  // or the callback's own
+void end_request(Thread& thread);
+void begin_turn(const Thread& thread);
+
+// For the current thread.
+void take_request_of(ConnectionId client);  // whose input it reads
+void pass_request_to(Thread& woken);        // if it has one
+void heed_refusals();                       // as it leaves off without waiting
+void note_dealing_with_clients();
+void note_empty_poll();  // a few of these count as a wait
+
+// For callbacks.
+inline bool has_open_requests() { return scratch().open_requests != 0; }
+bool can_others_serve();  // than the threads that have a request
+void finish_requests();   // runs threads until none has one, or those who wait have waited long enough
+void end_all_requests();
+void watch_for_neglect(bool do_clients_wait);  // after a busy thread's turn
+
+}  // namespace ccr::posix

@@ -1,0 +1,181 @@
+// A server with one thread, which writes a long report before it aborts, as Redis does. Its name is the
+// program's argument. It saves its values on SIGTERM, and like Mosquitto ends even if that fails.
+#include <arpa/inet.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <mutex>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "tests/posix/program/cases.h"
+
+namespace cases {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kValueSize = 1 << 20;
+
+volatile sig_atomic_t last_signal;
+size_t values;
+std::string job;  // which begins after its next sleep
+
+void compute(std::chrono::milliseconds length) {
+  for (const auto end = std::chrono::steady_clock::now() + length; std::chrono::steady_clock::now() < end;)
+    continue;
+}
+
+[[noreturn]] void report_and_abort() {
+  compute(50ms);
+  std::thread(compute, 50ms).join();
+  std::abort();
+}
+
+int listen_on(uint32_t host, uint16_t port) {
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  const sockaddr_in address{AF_INET, htons(port), {htonl(host)}};
+  if (bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) std::abort();
+  listen(listener, SOMAXCONN);
+  return listener;
+}
+
+void add_value() {
+  if (mmap(nullptr, kValueSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == MAP_FAILED)
+    report_and_abort();
+  ++values;
+}
+
+[[noreturn]] void save_and_end(const std::vector<pollfd>& files) {
+  static const std::string page(4096, 'v');
+  std::ofstream dump("new");
+  for (size_t done = 0; done < values * kValueSize; done += page.size()) dump << page;
+  dump.flush() ? rename("new", "dump") : unlink("new");
+  for (size_t index = 1; index < files.size(); ++index) write(files[index].fd, "bye\n", 4);
+  std::exit(access("fail", F_OK) == 0 ? 1 : 0);
+}
+
+std::string answer(const std::string& line) {
+  const std::string verb = line.substr(0, line.find(' ')), rest = line.substr(line.find(' ') + 1);
+  if (verb == "bad") report_and_abort();
+  if (verb == "put") add_value();
+  if (verb == "later") job = rest;
+  if (verb == "write") std::ofstream(rest) << "own";
+  if (verb == "remove") unlink(rest.c_str());
+  if (verb == "read") return access(rest.c_str(), F_OK) == 0 ? take(open(rest.c_str(), O_RDONLY)) : "ENOENT";
+  if (verb == "pid") return std::to_string(getpid());
+  while (verb == "spin" && last_signal != SIGUSR1) continue;
+  return std::to_string(values);
+}
+
+CASE(lone_server) {
+  for (const int signal : {SIGTERM, SIGUSR1}) std::signal(signal, [](int number) { last_signal = number; });
+  std::vector<pollfd> files{{listen_on(INADDR_ANY, 7000), POLLIN}};
+  compute(50ms);
+  if (access("unreadable", F_OK) == 0) std::exit(1);
+  while (access("dump", F_OK) == 0 && values * kValueSize < std::filesystem::file_size("dump")) add_value();
+  for (;;) {
+    if (last_signal == SIGTERM) save_and_end(files);
+    if (!job.empty()) {
+      usleep(50'000);
+      write(files[1].fd, "busy\n", 5);
+      answer(std::exchange(job, {}));
+    }
+    if (poll(files.data(), files.size(), -1) < 0) continue;
+    for (size_t index = 1; index < files.size(); ++index) {
+      if (files[index].revents == 0) continue;
+      std::string line;
+      for (char letter = 0; read(files[index].fd, &letter, 1) == 1 && letter != '\n';) {
+        if (letter != '\r') line += letter;
+      }
+      line.empty() ? close(std::exchange(files[index].fd, -1))
+                   : dprintf(files[index].fd, "%s\n", answer(line).c_str());
+    }
+    if (files[0].revents != 0) files.push_back({accept(files[0].fd, nullptr, nullptr), POLLIN});
+  }
+}
+
+CASE(admin_port_first) {
+  for (const int listener = listen_on(INADDR_LOOPBACK, 7001);;)
+    write(accept(listener, nullptr, nullptr), "admin", 5);
+}
+
+// The rest are for the server with a thread for each client.
+CASE(report_and_abort) { report_and_abort(); }
+CASE(spin) { answer("spin"); }
+
+std::mutex contended;
+
+CASE(hold_a_lock_mostly) {
+  std::thread([] {
+    for (usleep(1000);;) {
+      const std::lock_guard lock(contended);
+      compute(20ms);
+    }
+  }).detach();
+  usleep(10'000);
+}
+
+CASE(hold_a_lock_for_long) {
+  const std::lock_guard lock(contended);
+  write(client(), "locked", 6);
+  usleep(1000);
+  compute(2s);
+}
+
+CASE(exit_at_the_end) {
+  static int watched;
+  if (std::exchange(watched, watched != 0 ? watched : client()) != 0)
+    return void(SHOW(write(watched, "x", 1)));
+  hear();
+  std::exit(1);
+}
+
+CASE(two_sites) {
+  std::vector<pollfd> doors{{listen_on(INADDR_LOOPBACK, 7000), POLLIN},
+                            {listen_on(0xc0000201, 7000), POLLIN},
+                            {listen_on(INADDR_ANY, 7001), POLLIN}};
+  while (poll(doors.data(), doors.size(), -1) > 0) {
+    sockaddr_in own{}, peer{};
+    socklen_t size = sizeof own;
+    const int door = std::ranges::find(doors, POLLIN, &pollfd::revents)->fd;
+    const int visitor = accept(door, reinterpret_cast<sockaddr*>(&peer), &size);
+    getsockname(visitor, reinterpret_cast<sockaddr*>(&own), &size);
+    for (const sockaddr_in& address : {own, peer}) dprintf(visitor, "%s ", inet_ntoa(address.sin_addr));
+  }
+}
+
+CASE(abort_under_the_lock) {
+  contended.lock();
+  report_and_abort();
+}
+
+CASE(calloc_for_ever) {
+  std::thread([] {
+    for (usleep(1000);;) {
+      char* volatile memory = static_cast<char*>(calloc(1, kValueSize));
+      memory[0] = 1;
+      free(memory);
+    }
+  }).detach();
+}
+
+// The next client gets the descriptor, while the file is still on its way to this one.
+CASE(close_during_sendfile) {
+  const int file = open("secret", O_CREAT | O_RDWR, 0600), own = dup(client());
+  ftruncate(file, kValueSize);
+  std::thread([=] { sendfile(own, file, nullptr, kValueSize); }).detach();
+  while (lseek(file, 0, SEEK_CUR) == 0) usleep(1000);
+  close(own);
+  close(creat("closed", 0600));
+  hear();
+}
+
+}  // namespace
+}  // namespace cases

@@ -1,0 +1,155 @@
+// An epoch does not end in the midst of a request, so a server that is dying is not committed.
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "tests/posix/server_host.h"
+
+namespace ccr::testing {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+constexpr ConnectionId kCulprit = 2;
+
+TestOptions lone_server(Duration hang_limit = 60s) {
+  return {kServer, 64 * kMiB, {"", "lone_server"}, hang_limit};
+}
+
+void send_as_culprit(ServerHost& host, std::string_view lines) {
+  host.push(EventKind::kOpen, kCulprit);
+  host.settle();
+  host.push(EventKind::kData, kCulprit, lines);
+}
+
+void undo(ServerHost& host) {
+  while (!host.guest().stopped()) ::sched_yield();
+  host.drain();
+  ASSERT_TRUE(host.guest().roll_back());
+  EXPECT_THAT(host.differences(), IsEmpty());
+}
+
+void expect_blame(const channel::Crash& crash) {
+  EXPECT_EQ(crash.event, EventKind::kData);
+  EXPECT_EQ(crash.connection, kCulprit);
+}
+
+void begin_job(ServerHost& host, const std::string& job) {
+  host.tell("later " + job + "\n");
+  host.run_until([&] { return host.received[TestHost::kClient].ends_with("busy\n"); });
+  host.received.clear();
+}
+
+TEST(Requests, ALongCrashReportIsUndoneWithItsRequestAndItsOutput) {
+  ServerHost host(lone_server());
+  EXPECT_EQ(host.ask("put\n"), "1\n");
+  send_as_culprit(host, "put\nbad\n");
+  expect_blame(host.run_until_crash());
+  undo(host);
+  host.restart();
+  EXPECT_EQ(host.ask("put\n"), "2\n");
+  EXPECT_EQ(host.received[kCulprit], "");
+}
+
+TEST(Requests, SoIsOneAmongOtherThreadsOrBehindALock) {
+  for (const char* request : {"report_and_abort\n", "abort_under_the_lock\n"}) {
+    ServerHost host;
+    host.play("hold_a_lock_mostly");
+    send_as_culprit(host, request);
+    expect_blame(host.run_until_crash());
+  }
+}
+
+TEST(Requests, TheWaitForALockDoesNotUseUpItsTime) {
+  ServerHost host;
+  EXPECT_EQ(host.ask("hold_a_lock_for_long\n"), "locked");
+  host.run_until([&] { return host.guest().counters().busy > 100ms; });
+  send_as_culprit(host, "abort_under_the_lock\n");
+  expect_blame(host.run_until_crash());
+}
+
+TEST(Requests, AThreadThatWasRefusedMemoryIsNotCommitted) {
+  for (const char* request : {"put\n", "later put\n"}) {
+    TestOptions options = lone_server();
+    options.heap_bytes = 16 * kMiB;
+    ServerHost host(options);
+    const auto fill = [&] {
+      for (;;) {
+        host.tell(request);
+        host.run_until(
+            [&] { return host.received[TestHost::kClient].ends_with(*request == 'l' ? "busy\n" : "\n"); });
+        host.received.clear();
+      }
+    };
+    EXPECT_THROW(fill(), std::runtime_error);
+    EXPECT_TRUE(host.run_until_crash().heap_full) << request;
+  }
+}
+
+TEST(Requests, InputThatWasCommittedUnreadIsBlamedAndThenDropped) {
+  ServerHost host(lone_server());
+  host.push(EventKind::kOpen, kCulprit);
+  begin_job(host, "spin");
+  host.push(EventKind::kData, kCulprit, "bad\n");
+  host.settle();
+  host.push(EventKind::kSignal, kNoConnection, as_text(data_of(SIGUSR1)));
+  expect_blame(host.run_until_crash());
+
+  ServerHost next(lone_server());
+  next.push(EventKind::kOpen, kCulprit);
+  begin_job(next, "spin");
+  next.push(EventKind::kData, kCulprit, "bad\n");
+  next.push(EventKind::kAbort, kCulprit);
+  next.push(EventKind::kSignal, kNoConnection, as_text(data_of(SIGUSR1)));
+  for (const char* reply : {"1\n", "1\n2\n"}) {
+    next.tell("put\n");
+    next.run_until([&] { return next.received[TestHost::kClient] == reply; });
+  }
+}
+
+TEST(Requests, AnEndlessOneIsAHangOnlyOnceAClientWaits) {
+  ServerHost host(lone_server(500ms));
+  send_as_culprit(host, "spin\n");
+  host.run_for(1s);
+  host.tell("put\n");
+  const channel::Crash crash = host.run_until_crash();
+  EXPECT_THAT(crash.reason, HasSubstr("hung"));
+  expect_blame(crash);
+}
+
+TEST(Requests, AnEndlessOneStarvesNoOtherThreadsClient) {
+  ServerHost host;
+  send_as_culprit(host, "spin\n");
+  for (int count = 0; count < 200; ++count) EXPECT_THAT(host.play("constructors"), HasSubstr("42"));
+}
+
+TEST(Requests, NorDoesAThreadThatIsMostlyInCalloc) {
+  ServerHost host({.program = kServer, .hang_limit = 5s});
+  host.play("calloc_for_ever");
+  for (int count = 0; count < 200; ++count) EXPECT_THAT(host.play("constructors"), HasSubstr("42"));
+  host.run_until(
+      [&, goal = host.guest().counters().turns + 100] { return host.guest().counters().turns > goal; });
+}
+
+TEST(Requests, AJobThatKeepsClientsWaitingIsReportedUntilItEnds) {
+  ServerHost host(lone_server(2s));
+  begin_job(host, "spin");
+  host.tell("put\n");
+  host.run_until([&] { return host.guest().counters().neglects_clients; });
+  host.push(EventKind::kSignal, kNoConnection, as_text(data_of(SIGUSR1)));
+  host.run_until([&] { return host.received[TestHost::kClient] == "1\n"; });
+  EXPECT_FALSE(host.guest().counters().neglects_clients);
+}
+
+TEST(Requests, AnEndAfterARefusedSaveIsUndone) {
+  ServerHost host(lone_server());
+  for (int count = 0; count < 40; ++count) host.ask("put\n");
+  host.push(EventKind::kSignal, kNoConnection, as_text(data_of(SIGTERM)));
+  EXPECT_THAT(host.run_until_crash().reason, HasSubstr("no room"));
+  host.fail_over();
+  EXPECT_EQ(host.ask("count\n"), "40\n");
+}
+
+}  // namespace
+}  // namespace ccr::testing
