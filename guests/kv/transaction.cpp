@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "guests/kv/arguments.h"
 #include "guests/kv/commands.h"
 
 namespace ccr::kv {
@@ -46,19 +47,22 @@ void Transaction::doom() {
 Reserve Transaction::reserve_room(const Databases& databases) const {
   size_t bytes = 0, sizes = kNodeSizes, text_bytes = 0, copies = 0;
   std::set<std::string_view> growing;
+  std::set<std::pair<std::string_view, std::string_view>> lists;  // by the last SELECT before them
+  std::string_view selected;
   for (const Command& command : commands_) {
     bytes += kNodeBytesPerWord * command.size();
     for (const ClientText& word : command) {
       text_bytes += word.size();
       if (word.size() > std::string().capacity()) ++sizes;
     }
+    if (command.size() == 2 && lower_case(command[0]) == "select") selected = command[1];
     const Growth growth = growth_of(command);
     if (growth == Growth::kNone) continue;
     copies = std::max(copies, growth == Growth::kString ? kCopiesIfAppended : kCopies);
     if (growth == Growth::kWords) continue;
     sizes += command.size() - 2;  // each item may make it double
+    if (growth == Growth::kList && lists.emplace(selected, command[1]).second) bytes += kEmptyListBytes;
     if (!growing.insert(command[1]).second) continue;
-    if (growth == Growth::kList) bytes += kEmptyListBytes;
     for (const Database& database : databases) bytes += room_to_double(database, command[1]);
   }
   if (copies == 0) return {0, 0};
