@@ -121,6 +121,8 @@ void Market::cancel(Order& order) {
 
 void Market::on_disconnect(Session& session, Outbox& outbox) {
   if (!live_orders_) return;
+  if (session.live_orders > 0 && session.cancels() == Session::Cancels::kKnown)
+    session.set_cancels(Session::Cancels::kUnconfirmed);
   live_orders_->withdraw(session);
   cancel_slice(outbox);
 }

@@ -55,6 +55,7 @@ void Outbox::start_day(Session& session) const {
 
 void Outbox::restart_numbers(Session& session) {
   if (session.out.next_sequence > 1) session.count_restart();
+  if (session.cancels() == Session::Cancels::kUnconfirmed) session.set_cancels(Session::Cancels::kLost);
   store(session.out, {});
   KeptFills::unnumber(session.fills);
 }
@@ -208,8 +209,12 @@ void Outbox::announce_loss(Session& session, uint64_t first, uint64_t last) {
 }
 
 void Outbox::announce(Session& session, uint64_t first, uint64_t last, std::string_view fate) {
+  send_news(session, ShortText("Reports from ", first, " to ", last, " ", fate).view());
+}
+
+void Outbox::send_news(Session& session, std::string_view headline) {
   send(session, msg_type::kNews, [&](Builder& news) {
-    news.text(tag::kHeadline, ShortText("Reports from ", first, " to ", last, " ", fate).view());
+    news.text(tag::kHeadline, headline);
     news.number(tag::kLinesOfText, 1)
         .text(tag::kText, "No fill is lost. Ask for the status of each open order");
   });

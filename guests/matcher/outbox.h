@@ -58,6 +58,8 @@ class Outbox {
   // again. Nothing tells which other reports it lacks, so if it has had any, it gets a News.
   void doubt(Session& session, uint64_t sequence);
 
+  void send_news(Session& session, std::string_view headline);  // of reports that the trader may lack
+
   // Sends the numbers `first` to `last` again, with gap fills for those that are not held, and then a News if
   // reports may have been among them. What the line has no credit for is left in the connection's arrears.
   // False, with nothing sent, if the heap is exhausted.

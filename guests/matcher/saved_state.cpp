@@ -149,7 +149,8 @@ struct SavedState {
     });
     out(kEnd);
     matcher.sessions_.for_each([&](const Session& session) {
-      if (session.flags.is_withdrawing) out(kMore, session.name.view());
+      if (session.cancels() != Session::Cancels::kKnown)
+        out(kMore, session.name.view(), session.cancels(), session.flags.is_withdrawing);
     });
     out(kEnd);
   }
@@ -174,11 +175,7 @@ struct SavedState {
     in(matcher.market_.orders.closed_);
     load_former_names(in, matcher, nameless);
     while (in.take<bool>()) load_connection(in, matcher, session_times);
-    while (in.version() > 4 && in.take<bool>()) {
-      if (!matcher.market_.live_orders_)
-        throw std::runtime_error("--cancel-on-disconnect must stay until a session's orders are canceled");
-      matcher.market_.live_orders_->withdraw(take_session(in, matcher));
-    }
+    while (in.version() > 4 && in.take<bool>()) load_withdrawal(in, matcher);
     matcher.market_.books.takes_pages_ = true;
     set_indexes_growing(matcher.market_, true);
     matcher.market_.reserve.refill();
@@ -209,6 +206,15 @@ struct SavedState {
     if (in.version() == 1) session.reset_ms = 0;
     session.restarts = take_restarts(in);
     if (in.version() > 2 && in.take<bool>()) session.note_poss_resend();
+  }
+
+  static void load_withdrawal(Reader& in, Matcher& matcher) {
+    Session& session = take_session(in, matcher);
+    session.set_cancels(in.take<Session::Cancels>());
+    if (!in.take<bool>()) return;
+    if (!matcher.market_.live_orders_)
+      throw std::runtime_error("--cancel-on-disconnect must stay until a session's orders are canceled");
+    matcher.market_.live_orders_->withdraw(session);
   }
 
   // One that has not traded comes back with its orders.

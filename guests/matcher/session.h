@@ -55,9 +55,12 @@ struct alignas(64) Session {
     History::Position last_event = 0;
     History::Position milestone = 0;  // for the next event's header
   };
+  // The reports of its last withdrawal. They are lost if its numbers start again before a receipt for them.
+  enum class Cancels : uint8_t { kKnown, kUnconfirmed, kLost };
   struct Flags {  // a slot has one byte left for them
-    bool uses_poss_resend : 1 = false;
-    bool is_withdrawing : 1 = false;  // all its live orders await their cancel, and trade no more
+    bool uses_poss_resend : 1;
+    bool is_withdrawing : 1;  // all its live orders await their cancel, and trade no more
+    uint8_t cancels : 2;
   };
 
   Inbound in;
@@ -71,11 +74,15 @@ struct alignas(64) Session {
   uint32_t day = 0;  // to which `in` and `out` belong
   uint32_t live_orders = 0;
   uint16_t restarts = 0;  // changes whenever used numbers may be used again, and never back to 0
-  Flags flags;
+  Flags flags{};
   Name name;  // the trader's SenderCompID
 
-  void note_poss_resend() { store(flags, {true, flags.is_withdrawing}); }
-  void set_withdrawing(bool is_so) { store(flags, {flags.uses_poss_resend, is_so}); }
+  void note_poss_resend() { store(flags, {true, flags.is_withdrawing, flags.cancels}); }
+  void set_withdrawing(bool is_so) { store(flags, {flags.uses_poss_resend, is_so, flags.cancels}); }
+  void set_cancels(Cancels cancels) {
+    store(flags, {flags.uses_poss_resend, flags.is_withdrawing, static_cast<uint8_t>(cancels)});
+  }
+  Cancels cancels() const { return Cancels{flags.cancels}; }
   void count_restart() { store(restarts, restarts % UINT16_MAX + 1); }
 };
 

@@ -140,6 +140,8 @@ void SessionRules::accept_logon(const Message& logon) {
     if (resets) reply.character(tag::kResetSeqNumFlag, 'Y');
     if (wanted) reply.number(tag::kNextExpectedMsgSeqNum, session().in.next_sequence);
   });
+  if (session().cancels() == Session::Cancels::kLost)
+    outbox_.send_news(session(), "Your orders were canceled when an earlier connection ended");
   if (resets) return send_waiting_fills();
   // With NextExpectedMsgSeqNum, each side fills the other's gap unasked, up to and over its own Logon.
   if (wanted && *wanted < own_sequence) resend(*wanted, own_sequence);
@@ -324,6 +326,8 @@ void SessionRules::set_test_request(uint64_t sequence) {
 void SessionRules::take_heartbeat(const Message& heartbeat) {
   if (connection_.test_request == 0 || heartbeat.number(tag::kTestReqId) != connection_.test_request) return;
   outbox_.take_receipt(session(), connection_.test_request);
+  if (!session().flags.is_withdrawing && !connection_.logged_out)
+    session().set_cancels(Session::Cancels::kKnown);
   store(connection_.test_request, 0);
   store(connection_.answer_due_ms, 0);
   if (!connection_.logged_out) send_waiting_fills();
@@ -344,7 +348,9 @@ void SessionRules::take_reject(const Message& reject) {
 void SessionRules::tend_fills() {
   const bool has_waited = session().in.next_sequence != connection_.tested_at ||
                           outbox_.now_ms() - connection_.received_ms >= kRequestWaitMs;
-  if (connection_.test_request == 0 && has_waited && outbox_.has_fills_to_settle(session()))
+  const bool needs_receipt =
+      session().cancels() != Session::Cancels::kKnown || outbox_.has_fills_to_settle(session());
+  if (connection_.test_request == 0 && has_waited && needs_receipt && !session().flags.is_withdrawing)
     send_test_request();
 }
 

@@ -49,6 +49,21 @@ TEST_F(Disconnect, ALogoutCancelsButItsLateCloseSparesTheNextConnection) {
   EXPECT_TRUE(finds_an_offer());
 }
 
+TEST_F(Disconnect, ATraderWhoseNumbersStartAgainGetsANewsUntilItHasReadOne) {
+  const std::string news = "35=B|148=Your orders were canceled when an earlier connection ended";
+  const auto log_on_anew = [&] {
+    seller.reconnect();
+    venue.upgrade();
+    seller.next_sequence = 1;
+    return seller.log_on("108=0|141=Y");
+  };
+  EXPECT_THAT(log_on_anew(), Are("35=A", news));
+  EXPECT_THAT(log_on_anew(), Are("35=A", news));
+  venue.run_for(2s);
+  seller.send("35=0|112=" + seller.replies().at(0).at(112));
+  EXPECT_THAT(log_on_anew(), Are("35=A"));
+}
+
 TEST_F(Disconnect, SilenceCancelsButNoFailoverUpgradeOrStrangerDoes) {
   venue.stall_for(60s);
   venue.upgrade();

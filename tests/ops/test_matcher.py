@@ -32,6 +32,11 @@ class Engine:
         message = f"8=FIX.4.4|9={len(body)}|{body}".replace("|", "\1").encode()
         self._socket.sendall(message + b"10=%03d\1" % (sum(message) % 256))
         self.sequence += 1
+        while (reply := self._read())["35"] == "1":  # it gives no receipts
+            continue
+        return reply
+
+    def _read(self):
         while (end := self._input.find(b"\00110=")) < 0 or len(self._input) < end + 8:
             more = self._socket.recv(4096)
             assert more, "the connection was closed"
