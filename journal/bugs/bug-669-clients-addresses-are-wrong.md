@@ -10,5 +10,5 @@ The layer gave such a client to the listener, and had no address of its family f
 
 ## The fix
 
-It is a hash of the real one, in the reserved 240.0.0.0/4. To refuse them, as Linux does, would have cut off clients that are served today.
+It is a hash of the real one, in the reserved 248.0.0.0/5. To refuse them, as Linux does, would have cut off clients that are served today.
 `Clients.RemoteOnesNeverPassForLocalOnesOrForEachOther` shows it.

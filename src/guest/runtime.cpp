@@ -411,14 +411,6 @@ void Runtime::save_split_zones() {
   }
 }
 
-Runtime::FloatControl Runtime::FloatControl::read() {
-  FloatControl control{};
-  asm volatile("stmxcsr %0; fnstcw %1" : "=m"(control.sse), "=m"(control.x87));
-  return control;
-}
-
-void Runtime::FloatControl::restore() const { asm volatile("ldmxcsr %0; fldcw %1" : : "m"(sse), "m"(x87)); }
-
 }  // namespace ccr::guest
 
 using ccr::guest::runtime;

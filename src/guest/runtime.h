@@ -7,6 +7,7 @@
 #include "guest/checkpointer.h"
 #include "guest/connection_set.h"
 #include "guest/files.h"
+#include "guest/float_control.h"
 #include "guest/guest_clock.h"
 #include "guest/heap.h"
 #include "guest/peers.h"
@@ -47,16 +48,6 @@ class Runtime {
   bool is_epoch_wanted() const;  // output waits for its end, or the host does
 
  private:
-  // The rounding modes and exception masks.
-  struct alignas(8) FloatControl {
-    uint32_t sse;
-    uint16_t x87;
-
-    static FloatControl read();
-    void restore() const;
-    bool operator==(const FloatControl&) const = default;
-  };
-
   struct Dials {
     uint64_t count;
     uint8_t* held;  // the events of those that have no slot yet

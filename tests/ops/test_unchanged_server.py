@@ -142,8 +142,8 @@ def test_an_exit_or_a_crash_loop_leaves_a_way_on(scope, cluster, binaries):
     assert run(control.command("cp", "app:/kept", "-")) == "before the crash"
 
 
-def create_lone_server(cluster, binaries, *flags):
-    port, program = cluster.workload_ports[0], [binaries / "ccr-posix-server", "lone_server"]
+def create_lone_server(cluster, binaries, *flags, case="lone_server"):
+    port, program = cluster.workload_ports[0], [binaries / "ccr-posix-server", case]
     run(cluster.control.command("create", "app", "--memory", "64MiB", "--port", port, *flags, "--", *program))
     cluster.control.wait_until_protected(120)
 
@@ -211,6 +211,13 @@ def test_a_restart_gives_a_new_process_id_and_drops_withdrawn_files(scope, clust
     assert len(ids) == 3
     found = [client.ask(f"read tokens/{name}") for name in ["kept", "withdrawn", "old", "changed", "made"]]
     assert found == ["'lent'", "ENOENT", "ENOENT", "'own'", "'own'"]
+
+
+def test_a_mapped_file_needs_no_more_room_in_a_restart(scope, cluster, binaries):
+    port, restart = create_lone_server(cluster, binaries, case="lone_server_with_a_mapping")
+    for starts in "23":
+        restart()
+        assert Client(scope, port).ask("read mapped") == f"'{starts * 100}'"
 
 
 def test_it_is_down_if_it_cannot_do_without_its_peer(scope, cluster, binaries):

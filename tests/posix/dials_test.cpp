@@ -50,6 +50,12 @@ TEST_F(Dials, AFailureSaysWhy) {
   EXPECT_THAT(host_.await_notes(TestHost::kClient), HasSubstr("ENETUNREACH"));
 }
 
+TEST_F(Dials, TwoNamesWithOneHashStayApart) {
+  host_.push(EventKind::kRoute, kSlot, "broker-2038.example:7 broker-10941.example:7");
+  host_.ask("proxy\nbroker-10941.example\n7\n");
+  EXPECT_EQ(host_.received[kDial], "<dials broker-10941.example:7>");
+}
+
 TEST_F(Dials, WhatIsNotListedIsRefusedAtOnce) {
   EXPECT_THAT(host_.play("proxy\nbank.example\n8"), HasSubstr("ENETUNREACH"));
   EXPECT_THAT(host_.play("proxy\nother.example\n7"), HasSubstr("ENOENT"));

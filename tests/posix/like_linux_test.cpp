@@ -22,7 +22,11 @@ std::string run_natively(const std::string& program, const std::string& name) {
 class LikeLinux : public ::testing::TestWithParam<const char*> {};
 
 TEST_P(LikeLinux, TheResultsAreTheSame) {
-  EXPECT_EQ(ServerHost().play(GetParam()), run_natively(kServer, GetParam()));
+  const std::string guests = ServerHost().play(GetParam()), linuxs = run_natively(kServer, GetParam());
+  // Some notes are too long to show whole.
+  const size_t alike = std::ranges::mismatch(guests, linuxs).in1 - guests.begin();
+  const size_t first = alike - std::min<size_t>(alike, 1500);
+  EXPECT_EQ(guests.substr(first, 2000), linuxs.substr(first, 2000));
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -34,7 +38,9 @@ INSTANTIATE_TEST_SUITE_P(
                       "event_files", "epoll", "poll_and_select", "tcp", "unix_sockets", "names", "files",
                       "folders", "random_paths", "mappings", "mapped_files", "forked_memory",
                       "forked_then_freed", "forked_in_mid_epoch", "forked_files", "forked_pipe",
-                      "forked_endings", "odd_files", "odd_sockets", "odd_process"),
+                      "forked_endings", "odd_files", "odd_sockets", "odd_process", "odd_names_and_times",
+                      "random_calls", "random_views", "forked_appends", "forked_waits",
+                      "forked_beside_idle_threads"),
     [](const auto& one) { return std::string(one.param); });
 
 TEST(OwnMalloc, ItsMemoryIsStateFromLibcsFirstCallOn) {

@@ -49,6 +49,16 @@ TEST(Limits, CallsFailOnAFullHeap) {
   EXPECT_THAT(ServerHost({kServer, 32 * kMiB}).play("full_heap"), MatchesRegex("ENOMEM\n.*= 1\n"));
 }
 
+TEST(Limits, AProgramCannotTakeTheMemoryThatItsCallsNeed) {
+  EXPECT_EQ(ServerHost({kServer, 32 * kMiB}).play("careful_on_a_full_heap"), "passed = 43\n");
+}
+
+TEST(Refusals, WhatCannotBeAnsweredRightlyIsTold) {
+  ServerHost host;
+  EXPECT_THAT(host.play("views_that_would_differ"), MatchesRegex(".*ENODEV.*ENOENT\n"));
+  EXPECT_THAT(host.refusals(), ElementsAre(HasSubstr("mmap"), HasSubstr("readlink")));
+}
+
 TEST(Endings, AFaultOrAFailureIsACrashThatIsUndone) {
   for (const auto& [name, reason] :
        std::map<std::string, std::string>{{"overflow", "SIGSEGV|SIGBUS"},

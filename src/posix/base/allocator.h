@@ -1,5 +1,6 @@
-// The layer's own memory, from the guest's heap. Small needs cannot fail, since they fall back on a reserve.
-// So a call that makes something lasting asks has_room() first, and fails as Linux would.
+// The layer's own memory, from the guest's heap. Small needs cannot fail, since they fall back on a reserve
+// that the program cannot take. So a call that makes something lasting asks has_room() first, and fails as
+// Linux would.
 #pragma once
 
 #include <map>
@@ -14,7 +15,8 @@ namespace ccr::posix {
 
 bool has_room();
 void* allocate(size_t size);
-void* try_to_allocate(size_t size);  // leaves the reserve alone
+void* try_to_allocate(size_t size);  // leaves most of the reserve alone
+void release(void* memory);
 
 template <typename T>
 struct Allocator {
@@ -26,7 +28,7 @@ struct Allocator {
 
   // NOLINTNEXTLINE(bugprone-sizeof-expression): T may well be a pointer
   T* allocate(size_t count) { return static_cast<T*>(posix::allocate(count * sizeof(T))); }
-  void deallocate(T* memory, size_t /*count*/) { runtime::release(static_cast<void*>(memory)); }
+  void deallocate(T* memory, size_t /*count*/) { release(static_cast<void*>(memory)); }
   bool operator==(const Allocator&) const = default;
 };
 
@@ -44,7 +46,7 @@ std::shared_ptr<T> make(Arguments&&... arguments) {
 // A base for what is made by `new`.
 struct Allocated {
   static void* operator new(size_t size) { return allocate(size); }
-  static void operator delete(void* memory) { runtime::release(memory); }
+  static void operator delete(void* memory) { release(memory); }
 };
 
 // A global that `exit` does not destroy, since the layer outlasts the program. Every other must be a Lazy, or

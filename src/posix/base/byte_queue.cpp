@@ -56,7 +56,7 @@ void ByteQueue::pop(size_t count) {
   size_ -= count;
   while (first_ != nullptr && count >= first_->end - first_->begin) {
     count -= first_->end - first_->begin;
-    runtime::release(std::exchange(first_, first_->next));
+    release(std::exchange(first_, first_->next));
   }
   if (first_ == nullptr) {
     last_ = nullptr;

@@ -49,6 +49,13 @@ void zero_pages(uintptr_t first, size_t size) {
   }
 }
 
+size_t count_leading_zero_pages(ByteView pages) {
+  const PageNumber first = page_of(pages.data()), end = first + pages.size() / kPageSize;
+  PageNumber page = image().skip_holes(first);
+  while (page < end && holds_zeros(page)) page = image().skip_holes(page + 1);
+  return std::min(page, end) - first;
+}
+
 size_t free_bytes() { return (image().layout().heap_pages - heap().pages().used_pages()) * kPageSize; }
 
 void show_refusal(size_t size) { guest::show_refusal(size / kPageSize, heap().pages().used_pages()); }

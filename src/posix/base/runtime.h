@@ -15,8 +15,9 @@ void split_pages(uintptr_t first, size_t size);
 bool resize_pages(uintptr_t first, size_t size);  // in place; added pages may hold anything
 
 bool is_state(uintptr_t address, size_t size = 1);
-bool is_zero_page(uintptr_t page);              // gives a hole no memory,
-void zero_pages(uintptr_t first, size_t size);  // and neither does this
+bool is_zero_page(uintptr_t page);                // gives a hole no memory,
+void zero_pages(uintptr_t first, size_t size);    // and neither does this
+size_t count_leading_zero_pages(ByteView pages);  // nor this
 inline size_t heap_bytes() { return guest::shared().setup.heap_bytes; }
 size_t free_bytes();
 void show_refusal(size_t size);  // of memory for which the heap was not even asked

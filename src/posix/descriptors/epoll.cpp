@@ -134,8 +134,10 @@ long wait_for(int fd, epoll_event* events, int most, Duration limit, const Signa
   Waiter waiter;
   waiter.watch(*epoll, kReadable);
   for (const Moment deadline = limit < 0ns ? kNever : after(limit);;) {
-    if (const long result = block(deadline, Awaited::kClients)) return result == -ETIMEDOUT ? 0 : result;
-    if (const int count = epoll->collect(room)) return count;
+    const long result = block(deadline, Awaited::kClients);
+    if (result == -EINTR) return result;
+    if (const int count = epoll->collect(room); count != 0 || result == -ETIMEDOUT)
+      return block_usual_signals(), count;
   }
 }
 

@@ -25,7 +25,7 @@ long count_ready(std::span<pollfd> entries, uint32_t unasked) {
 long await_any(std::span<pollfd> entries, uint32_t unasked, Moment deadline) {
   for (;;) {
     if (const long count = count_ready(entries, unasked)) return count;
-    if (deadline == kAtOnce) return note_fruitless_poll(), 0;
+    if (deadline == kAtOnce && !current_thread().interrupted) return note_fruitless_poll(), 0;
     Vector<Waiter> waiters(entries.size());
     Awaited awaited = Awaited::kOther;
     for (size_t index = 0; index < entries.size(); ++index) {
@@ -50,6 +50,7 @@ long within(timespec* limit, const SignalSet* blocked, Wait wait) {
   block_signals_for_this_call(blocked);
   const Moment deadline = limit != nullptr ? after(length_of(*limit)) : kNever;
   const long result = wait(deadline);
+  if (result != -EINTR) block_usual_signals();
   if (limit != nullptr && deadline != kAtOnce) *limit = as_timespec(until(deadline));
   return result;
 }

@@ -11,6 +11,8 @@ using Parts = std::span<const iovec>;
 
 inline Buffer buffer_of(const iovec& part) { return {static_cast<uint8_t*>(part.iov_base), part.iov_len}; }
 
+size_t size_of(Parts parts);
+
 // `flags` are those of recv and send. `file` may be null.
 long read_from(File* file, Parts parts, int flags = 0);
 long write_to(File* file, Parts parts, int flags = 0);

@@ -4,6 +4,7 @@
 #include "posix/files/carried_files.h"
 #include "posix/files/first_files.h"
 #include "posix/fork/snapshot.h"
+#include "posix/memory/mappings.h"
 #include "posix/sockets/client_stream.h"
 #include "posix/sockets/destinations.h"
 #include "posix/sockets/ports.h"
@@ -69,6 +70,7 @@ void start_program() {
     listens_since = has_listener() ? std::min(listens_since, now()) : kNever;
   } while (!is_idle() && (!has_listener() || is_still_loading(now() - listens_since)));
   end_all_requests();
+  drop_ready_mappings();
   note_started();
 }
 

@@ -2,6 +2,7 @@
 
 #include "posix/files/first_files.h"
 #include "posix/files/tree.h"
+#include "posix/memory/mappings.h"
 #include "posix/sockets/ports.h"
 
 namespace ccr::posix {
@@ -43,7 +44,8 @@ void save_folder(const Node& folder) {
   for (const auto& [name, node] : folder.entries) {
     if (S_ISCHR(node->mode) || S_ISSOCK(node->mode) || (&folder == &root() && name == "proc")) continue;
     put_text(name);
-    for (const uint64_t number : {uint64_t{node->mode}, node->number}) put_number(number);
+    for (const uint64_t number : {node->mapped_size / kPageSize << 32 | node->mode, node->number})
+      put_number(number);
     if (node->is_folder()) {
       save_folder(*node);
     } else {
@@ -65,7 +67,8 @@ class Loader {
   void load_folder(Node& folder) {
     for (String name = take_text(); !name.empty(); name = take_text()) {
       require_room(has_room());
-      const auto mode = static_cast<mode_t>(take_number());
+      const uint64_t pages_and_mode = take_number();
+      const auto mode = static_cast<mode_t>(pages_and_mode);
       std::shared_ptr<Node>& node = by_old_number_[take_number()];
       const auto old = folder.entries.find(name);
       const bool is_there = old != folder.entries.end();
@@ -74,6 +77,7 @@ class Loader {
       if (is_there && !is_kept) folder.remove(name);
       if (!is_kept) folder.add(name, node);
       node->mode = mode;
+      if (const size_t pages = pages_and_mode >> 32) lay_mapping_ready(node, pages * kPageSize);
       node->is_folder() ? load_folder(*node) : load_file(*node);
       node->modified = Moment(take_number());
     }

@@ -19,12 +19,15 @@ size_t Contents::room() {
 
 uint8_t* Contents::provide(size_t index) {
   const auto next = pages_.lower_bound(index);
-  if (next != pages_.end() && next->first == index) return next->second.bytes;
+  if (next != pages_.end() && next->first == index) {
+    if (!next->second.was_provided) next->second.was_provided = true;
+    return next->second.bytes;
+  }
   auto* const bytes =
       static_cast<uint8_t*>(room() != 0 && has_room() ? runtime::allocate_pages(kPageSize) : nullptr);
   if (bytes == nullptr) return nullptr;
   ++stored_pages;
-  pages_.emplace_hint(next, index, Page{bytes, false});
+  pages_.emplace_hint(next, index, Page{bytes, false, true});
   return bytes;
 }
 
@@ -64,10 +67,11 @@ bool Contents::reserve(size_t offset, size_t size) {
 void Contents::resize(size_t size) {
   if (std::exchange(size_, size) < size) return;
   for (auto page = pages_.lower_bound(size / kPageSize); page != pages_.end();) {
-    const auto [bytes, is_mapped] = page->second;
+    auto& [bytes, is_mapped, was_provided] = page->second;
     const size_t kept = page->first == size / kPageSize ? size % kPageSize : 0;
     if (kept != 0 || is_mapped) {
       if (!runtime::is_zero_page(address_of(bytes))) std::memset(bytes + kept, 0, kPageSize - kept);
+      was_provided &= kept != 0;
       ++page;
     } else {
       runtime::release(bytes);
@@ -85,7 +89,8 @@ bool Contents::is_mapped(size_t offset, size_t size) const {
 void Contents::map(size_t offset, size_t size, uintptr_t memory) {
   for (size_t done = 0; done < size; done += kPageSize) {
     Page& page = pages_[(offset + done) / kPageSize];
-    uint8_t* const former = std::exchange(page, {reinterpret_cast<uint8_t*>(memory + done), true}).bytes;
+    uint8_t* const former =
+        std::exchange(page, {reinterpret_cast<uint8_t*>(memory + done), true, page.bytes != nullptr}).bytes;
     if (former == nullptr) continue;
     if (!runtime::is_zero_page(address_of(former))) ccr_store(page.bytes, former, kPageSize);
     runtime::release(former);
@@ -97,8 +102,13 @@ void Contents::unmap(size_t offset, size_t size) {
   for (size_t done = 0; done < size; done += kPageSize) {
     Page& page = pages_[(offset + done) / kPageSize];
     if (done + kPageSize < size) runtime::split_pages(address_of(page.bytes), kPageSize);
-    page.is_mapped = false;
-    ++stored_pages;
+    if (page.is_hole() || (!page.was_provided && offset + done >= size_)) {
+      runtime::release(page.bytes);
+      pages_.erase((offset + done) / kPageSize);
+    } else {
+      page = {page.bytes, false, true};
+      ++stored_pages;
+    }
   }
 }
 

@@ -29,19 +29,25 @@ class Contents {
   void for_each_page(Visit visit) const {
     for (const auto& [index, page] : pages_) {
       const size_t offset = index * kPageSize;
-      if (offset < size_) visit(offset, ByteView(page.bytes, std::min(kPageSize, size_ - offset)));
+      if (offset < size_ && !page.is_hole())
+        visit(offset, ByteView(page.bytes, std::min(kPageSize, size_ - offset)));
     }
   }
 
   // These take whole pages. `memory` is from runtime::allocate_pages, and a mapping must not overlap another.
   bool is_mapped(size_t offset, size_t size) const;
   void map(size_t offset, size_t size, uintptr_t memory);
-  void unmap(size_t offset, size_t size);  // of one such allocation, which the file now keeps
+  void unmap(size_t offset, size_t size);  // of one such allocation, of which the file keeps what it needs
 
  private:
   struct Page {
     uint8_t* bytes;
     bool is_mapped;
+    bool was_provided;  // for a write or fallocate, and not only for a mapping
+
+    bool is_hole() const {
+      return !was_provided && runtime::is_zero_page(reinterpret_cast<uintptr_t>(bytes));
+    }
   };
 
   uint8_t* provide(size_t index);

@@ -6,12 +6,11 @@
 #include "posix/base/calls.h"
 #include "posix/descriptors/table.h"
 #include "posix/descriptors/transfer.h"
+#include "posix/memory/mappings.h"
 #include "posix/threads/ending.h"
 
 namespace ccr::posix {
 namespace {
-
-constexpr long kDotEntries = 2;
 
 long seek(OpenFile& file, long offset, int whence) {
   if (S_ISCHR(file.node->mode)) return 0;
@@ -23,34 +22,26 @@ long seek(OpenFile& file, long offset, int whence) {
   if (whence != SEEK_SET && whence != SEEK_CUR && whence != SEEK_END) return -EINVAL;
   const long from = whence == SEEK_SET ? 0 : whence == SEEK_CUR ? file.position : size;
   if (__builtin_add_overflow(from, offset, &offset) || offset < 0) return -EINVAL;
-  if (file.node->is_folder() && offset != file.position) {
-    const long listed = std::min(offset - kDotEntries, std::ssize(file.node->entries));
-    file.last_listed = listed > 0 ? std::next(file.node->entries.begin(), listed - 1)->first : String();
-  }
   return file.position = offset;
 }
 
-// It goes on after the last name, so entries may come and go meanwhile.
 long list(OpenFile& file, uint8_t* to, unsigned room) {
   const Node& folder = *file.node;
   if (!folder.is_folder()) return -ENOTDIR;
   if (folder.links == 0) return -ENOENT;
   size_t used = 0;
-  const auto add = [&](std::string_view name, const Node& node) {
+  const auto add = [&](long position, std::string_view name, const Node& node) {
     const auto size = static_cast<uint16_t>((offsetof(dirent64, d_name) + name.size() + 8) & ~7);
     if (used + size > room) return false;
-    dirent64 entry{node.number, ++file.position, size, static_cast<uint8_t>(IFTODT(node.mode))};
+    dirent64 entry{node.number, file.position = position + 1, size, static_cast<uint8_t>(IFTODT(node.mode))};
     name.copy(entry.d_name, name.size());
     std::memcpy(to + std::exchange(used, used + size), &entry, size);
     return true;
   };
-  bool fits =
-      (file.position != 0 || add(".", folder)) && (file.position != 1 || add("..", *folder.parent.lock()));
-  for (auto entry = folder.entries.upper_bound(file.last_listed); fits && entry != folder.entries.end();
-       ++entry) {
-    fits = add(entry->first, *entry->second);
-    if (fits) file.last_listed = entry->first;
-  }
+  bool fits = (file.position != 0 || add(0, ".", folder)) &&
+              (file.position != 1 || add(1, "..", *folder.parent.lock()));
+  for (auto next = folder.listing.lower_bound(file.position); fits && next != folder.listing.end(); ++next)
+    fits = add(next->first, next->second->first, *next->second->second);
   return !fits && used == 0 ? -EINVAL : static_cast<long>(used);
 }
 
@@ -149,6 +140,7 @@ long OpenFile::write_at(long& offset, ByteView bytes) const {
   if (bytes.empty()) return 0;
   if ((flags & O_APPEND) != 0) offset = static_cast<long>(node->contents.size());
   if (std::ssize(bytes) > INT64_MAX - offset) return -EFBIG;
+  const FileChange change(*node, offset, bytes.size());
   const auto count = static_cast<long>(node->contents.write(offset, bytes));
   if (count == 0) return refuse_write();
   node->touch();
@@ -166,6 +158,7 @@ void OpenFile::unlock() {
 long resize_file(Node& node, long size) {
   if (node.is_folder()) return -EISDIR;
   if (size < 0 || !S_ISREG(node.mode)) return -EINVAL;
+  const FileChange change(node, size, std::max<size_t>(node.contents.size(), size) - size);
   node.contents.resize(size);
   node.touch();
   return 0;

@@ -25,7 +25,6 @@ struct OpenFile : File {
 
   const std::shared_ptr<Node> node;
   long position = 0;
-  String last_listed;  // of a folder
   int lock = LOCK_UN;
 };
 

@@ -41,8 +41,11 @@ long open_at(int at, Name path, int flags, mode_t mode) {
     const long result = place.ends_with_slash ? -EISDIR : create_node(place, mode);
     return result != 0 ? result : open_node(place.node, flags);
   }
-  if ((flags & O_TMPFILE) == O_TMPFILE && place.node->is_folder())
-    return open_node(make<Node>(mode & ~creation_mask()), flags);
+  if ((flags & O_TMPFILE) == O_TMPFILE && place.node->is_folder()) {
+    const auto nameless = make<Node>(mode & ~creation_mask());
+    nameless->awaits_name = (flags & O_EXCL) == 0;
+    return open_node(nameless, flags);
+  }
   if (const long result = check_opening(*place.node, flags)) return result;
   if ((flags & O_TRUNC) != 0) resize_file(*place.node, 0);
   return open_node(place.node, flags);
@@ -73,11 +76,14 @@ long make_link(int from_at, Name from, int at, Name path, int flags) {
   const Place place = locate(at, path, Follow::kNeverLast);
   if (const long result = check_free(place, false)) return result;
   if (source.node->is_folder()) return -EPERM;
+  if (source.node->links == 0 && !source.node->awaits_name) return -ENOENT;
   place.folder->add(place.name, source.node);
   return 0;
 }
 
 long read_link(int at, Name path, char* to, size_t room) {
+  if (path != nullptr && std::string_view(path).starts_with(kOwnDescriptors))
+    return refuse(ENOENT, Reason::kMissingCall);
   const Place place = find_node(at, path, AT_SYMLINK_NOFOLLOW);
   if (place.error != 0) return place.error;
   return S_ISLNK(place.node->mode) ? static_cast<long>(place.node->target.copy(to, room)) : -EINVAL;

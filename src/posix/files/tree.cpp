@@ -26,14 +26,18 @@ Place start_of(int at) {
 
 // Takes what it has used off the front. By /proc/self/fd, programs give a name to a file of O_TMPFILE.
 Place start_of(int at, String& path) {
-  constexpr std::string_view kDescriptors = "/proc/self/fd/";
   if (path[0] != '/') return start_of(at);
-  if (!path.starts_with(kDescriptors)) return {.node = root().shared_from_this()};
+  if (!path.starts_with(kOwnDescriptors)) return {.node = root().shared_from_this()};
   int fd = -1;
-  path.erase(
-      0, std::from_chars(path.data() + kDescriptors.size(), path.data() + path.size(), fd).ptr - path.data());
+  path.erase(0, std::from_chars(path.data() + kOwnDescriptors.size(), path.data() + path.size(), fd).ptr -
+                    path.data());
   if (file_of(fd) == nullptr || (!path.empty() && path[0] != '/')) return {-ENOENT};
   return as<OpenFile>(file_of(fd)) != nullptr ? start_of(fd) : Place{-ENXIO};
+}
+
+// Its own, unless that is taken.
+long first_position_for(std::string_view name) {
+  return static_cast<long>(std::hash<std::string_view>()(name) / 4) + Node::kDotEntries;
 }
 
 Place step(const std::shared_ptr<Node>& folder, std::string_view name) {
@@ -66,7 +70,11 @@ void Node::describe(struct stat& status) const {
 }
 
 void Node::add(const String& name, const std::shared_ptr<Node>& node) {
-  entries.emplace(name, node);
+  long position = first_position_for(name);
+  while (listing.contains(position)) ++position;
+  listing.emplace(position, &*entries.emplace(name, node).first);
+  node->changed = now();
+  node->awaits_name = false;
   ++node->links;
   if (node->is_folder()) {
     node->parent = weak_from_this();
@@ -77,6 +85,9 @@ void Node::add(const String& name, const std::shared_ptr<Node>& node) {
 
 void Node::remove(const String& name) {
   const auto entry = entries.find(name);
+  listing.erase(std::find_if(listing.lower_bound(first_position_for(name)), listing.end(),
+                             [&](const auto& listed) { return listed.second == &*entry; }));
+  entry->second->changed = now();
   --entry->second->links;
   if (entry->second->is_folder()) --links;
   entries.erase(entry);

@@ -7,6 +7,9 @@
 namespace ccr::posix {
 
 struct Node : std::enable_shared_from_this<Node> {
+  using Entries = Map<String, std::shared_ptr<Node>>;
+  static constexpr long kDotEntries = 2;  // which come first in a listing
+
   explicit Node(mode_t its_mode);
 
   bool is_folder() const { return S_ISDIR(mode); }
@@ -23,14 +26,20 @@ struct Node : std::enable_shared_from_this<Node> {
   nlink_t links = 0;
   Moment accessed, modified, changed;
   Contents contents;
-  String target;                               // of a symbolic link
-  Map<String, std::shared_ptr<Node>> entries;  // of a folder,
-  std::weak_ptr<Node> parent;                  // and so is this
+  String target;                                  // of a symbolic link
+  Entries entries;                                // of a folder, like the next two
+  Map<long, const Entries::value_type*> listing;  // by a position that outlasts the other entries
+  std::weak_ptr<Node> parent;
+  size_t mapped_size = 0;             // shared, from its start: now, or until the program was asked to end
+  bool has_private_mappings = false;  // or it had at its last change
+  bool awaits_name = false;           // as one of O_TMPFILE may
   std::shared_ptr<File> (*open_device)(const std::shared_ptr<Node>&) = nullptr;
   int shared_locks = 0;  // of flock, like the next two
   bool has_exclusive_lock = false;
   std::shared_ptr<File> lock_queue;
 };
+
+inline constexpr std::string_view kOwnDescriptors = "/proc/self/fd/";
 
 struct Place {
   long error = 0;

@@ -2,6 +2,7 @@
 
 #include "posix/base/calls.h"
 #include "posix/descriptors/table.h"
+#include "posix/descriptors/transfer.h"
 #include "posix/files/tree.h"
 #include "posix/fork/forwarding.h"
 #include "posix/fork/mailbox.h"
@@ -22,7 +23,7 @@ constexpr int kPatience = 4;
 constexpr Duration kShortestNap = 10us, kLongestNap = 10ms;
 
 struct Child final : Allocated, IntervalTimer {
-  Child() : IntervalTimer(CLOCK_MONOTONIC) {}
+  Child() : IntervalTimer(CLOCK_MONOTONIC) { call.unheeded = 0; }
   void expire(uint64_t /*times*/) override { signal_child(SIGALRM); }
 
   int id = 0;
@@ -39,7 +40,8 @@ struct Child final : Allocated, IntervalTimer {
   bool is_last_save = is_asked_to_end();
   RecordLog answers{snapshot::includes};
   RecordLog::Reader given{};  // to the current process
-  ForwardedCall call;         // it may wait, and so must be state
+  ByteQueue gathered;
+  ForwardedCall call;  // it may wait, and so must be state
   uint8_t proxys_stack[64 * kKiB];
 };
 
@@ -52,15 +54,33 @@ int killed(Reason reason) {
   return SIGKILL;
 }
 
+long write_gathered(ForwardedCall& call) {
+  ByteQueue& gathered = child->gathered;
+  long total = 0, result = 0;
+  while (!gathered.empty() && result >= 0) {
+    total += result;
+    result = write_to(file_of(static_cast<int>(call.arguments[0])),
+                      {{iovec{call.bytes, gathered.copy(call.bytes, 0)}}});
+    gathered.pop(result >= 0 ? result : gathered.size());
+  }
+  return result >= 0 ? total + result : total != 0 ? total : result;
+}
+
 long make_call(ForwardedCall& call) {
-  scratch().call = call.number == ForwardedCall::kRefused ? call.arguments[0] : call.number;
+  scratch().call = call.number == ForwardedCall::kRefused ? call.arguments[0]
+                   : call.number < 0                      ? SYS_write
+                                                          : call.number;
   if (call.number == ForwardedCall::kRefused) return refuse(ENOSYS, Reason::kNotInChild);
   for (size_t index = 0; index < std::size(call.arguments); ++index) {
     if ((call.pointers >> index & 1) != 0) call.arguments[index] += reinterpret_cast<long>(call.bytes);
   }
-  current_thread().interrupted = child->signals != 0 || call.is_interrupted != 0;
-  const Scratch::Answer& answer = scratch().answers[call.number];
-  const long result = answer.invoke(answer.function, call.arguments);
+  current_thread().interrupted = (child->signals & ~call.unheeded) != 0 || call.is_interrupted != 0;
+  if (call.number == ForwardedCall::kGather)
+    return static_cast<long>(child->gathered.push({call.bytes, static_cast<size_t>(call.arguments[2])}));
+  const Scratch::Answer& answer = scratch().answers[scratch().call];
+  const long result = call.number == ForwardedCall::kWriteGathered
+                          ? write_gathered(call)
+                          : answer.invoke(answer.function, call.arguments);
   child->signals |= std::exchange(current_thread().pending_signals, {}).set;
   return result;
 }
@@ -189,13 +209,12 @@ long signal_child(int signal) {
   if (!is_signal(signal)) return signal == 0 ? 0 : -EINVAL;
   if (signal == SIGSTOP) return refuse_variant(EPERM, signal);
   child->signals |= set_of(signal);
-  interrupt(*child->proxy);
+  if ((child->call.unheeded & set_of(signal)) == 0) interrupt(*child->proxy);
   return 0;
 }
 
-IntervalTimer* childs_alarm() {
-  return child != nullptr && child->proxy == &current_thread() ? child : nullptr;
-}
+bool is_childs_proxy() { return child != nullptr && child->proxy == &current_thread(); }
+IntervalTimer* childs_alarm() { return is_childs_proxy() ? child : nullptr; }
 
 void abandon_child() {
   if (child == nullptr || (child->signals & set_of(SIGKILL)) != 0) return;

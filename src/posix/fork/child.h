@@ -11,7 +11,8 @@ namespace ccr::posix {
 long fork_program(int id, int* childs_own_id);  // where the child wants to find it, or null
 int running_child();                            // its id, or 0
 long signal_child(int signal);
-IntervalTimer* childs_alarm();  // if the current thread is its proxy
+bool is_childs_proxy();         // the current thread
+IntervalTimer* childs_alarm();  // if so
 void abandon_child();           // as the program ends
 
 [[noreturn]] void resume_as_child();  // in its process, once that has the snapshot

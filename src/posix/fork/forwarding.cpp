@@ -26,7 +26,6 @@ constexpr int kOwnCalls[] = {SYS_mmap,
                              SYS_mprotect,
                              SYS_madvise,
                              SYS_brk,
-                             SYS_futex,
                              SYS_rt_sigaction,
                              SYS_rt_sigprocmask,
                              SYS_rt_sigpending,
@@ -54,6 +53,7 @@ class Request {
     std::memset(&call_, 0, offsetof(ForwardedCall, bytes));
     call_.number = number;
     call_.is_interrupted = current_thread().interrupted;
+    call_.unheeded = unheeded_signals();
   }
 
   void add(std::integral auto number) { call_.arguments[count_++] = static_cast<long>(number); }
@@ -142,24 +142,25 @@ long transfer(long number, int fd, Bytes bytes, long offset = 0) {
   }
 }
 
-long write_parts(int fd, const iovec* parts, unsigned count) {
+// The parent's threads run between two requests, and may append to the same file.
+long write_parts(int fd, const iovec* first, unsigned count) {
   if (count > IOV_MAX) return -EINVAL;
-  String joined;
-  long total = 0;
-  const auto flush = [&](ByteView bytes) {
-    const long result = transfer(SYS_write, fd, bytes);
-    total = result >= 0 ? total + result : total != 0 ? total : result;
-    return result == std::ssize(bytes);
-  };
-  for (const iovec& part : Parts(parts, count)) {
-    if (joined.size() + part.iov_len <= PIPE_BUF) {
-      joined += as_text(buffer_of(part));
-    } else if (!flush(as_bytes(std::exchange(joined, {}))) || !flush(buffer_of(part))) {
-      return total;
-    }
+  const Parts parts(first, count);
+  const bool is_small = size_of(parts) <= kMostData;
+  if (is_small && count != 1) {
+    String joined;
+    for (const iovec& part : parts) joined += as_text(buffer_of(part));
+    return transfer(SYS_write, fd, as_bytes(joined));
   }
-  flush(as_bytes(joined));
-  return total;
+  const bool gathers = !is_small && (std::max(ask(SYS_fcntl, fd, F_GETFL), 0L) & O_APPEND) != 0;
+  long total = 0;
+  for (const iovec& part : parts) {
+    const long result = transfer(gathers ? ForwardedCall::kGather : SYS_write, fd, ByteView(buffer_of(part)));
+    if (result < 0) return total != 0 ? total : result;
+    total += result;
+    if (static_cast<size_t>(result) < part.iov_len) break;
+  }
+  return !gathers ? total : total != 0 ? ask(ForwardedCall::kWriteGathered, fd) : -ENOSPC;
 }
 
 Buffer bounded(uint8_t* to, size_t size) { return {to, std::min(size, kMostData / 2)}; }
@@ -193,6 +194,18 @@ long sleep_on(clockid_t clock, int flags, const timespec* wish, timespec* left) 
   return result;
 }
 
+// It has no other thread that could wake it.
+long use_futex(const int* word, int operation, int expected, const timespec* limit) {
+  const int command = operation & FUTEX_CMD_MASK;
+  if (command == FUTEX_WAKE || command == FUTEX_WAKE_BITSET) return 0;
+  if (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET) return refuse_in_child();
+  if (*word != expected) return -EAGAIN;
+  if (limit == nullptr) return ask(SYS_pause);
+  const clockid_t clock = (operation & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC;
+  const long result = ask(SYS_clock_nanosleep, clock, command == FUTEX_WAIT ? 0 : TIMER_ABSTIME, limit);
+  return result == 0 ? -ETIMEDOUT : result;
+}
+
 long read_limit(int /*process*/, unsigned resource, const rlimit* wish, rlimit* limit) {
   const Scratch::Answer& own = scratch().answers[SYS_getrlimit];
   const long arguments[] = {resource, reinterpret_cast<long>(limit)};
@@ -206,7 +219,10 @@ void define_transfers() {
       kRestarts);
   define(
       SYS_write,
-      [](int fd, uint8_t* from, size_t size) { return transfer(SYS_write, fd, ByteView(from, size)); },
+      [](int fd, void* from, size_t size) {
+        const iovec whole{from, size};
+        return write_parts(fd, &whole, 1);
+      },
       kRestarts);
   define(SYS_writev, write_parts, kRestarts);
   define(SYS_pread64, [](int fd, uint8_t* to, size_t size, long at) {
@@ -274,6 +290,7 @@ void define_childs_calls(int id) {
     return tells_time(clock) ? ask(SYS_clock_gettime, clock, time) : refuse_in_child();
   });
   define(SYS_clock_nanosleep, sleep_on);
+  define(SYS_futex, use_futex);
   forward<unsigned>({SYS_alarm});
   forward<int, const itimerval*, itimerval*>({SYS_setitimer});
   define(SYS_pause, [] { return ask(SYS_pause); });

@@ -14,6 +14,8 @@ namespace ccr::posix {
 struct ForwardedCall {
   static constexpr size_t kMostData = 64 * kKiB;
   static constexpr long kRefused = -1;  // in place of a number, which is then the first argument
+  static constexpr long kGather = -2;   // as write, but it only keeps the bytes
+  static constexpr long kWriteGathered = -3;
 
   // All that the result may depend on.
   std::string_view request() const {
@@ -27,6 +29,7 @@ struct ForwardedCall {
   uint32_t output_offset, output_size;
   uint32_t result_is_size;  // of the output
   uint32_t is_interrupted;  // already, so it must not wait
+  SignalSet unheeded;       // which must not interrupt it
   uint8_t bytes[kMostData];
 };
 

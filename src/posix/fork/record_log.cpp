@@ -23,7 +23,7 @@ RecordLog::~RecordLog() {
 
 RecordLog::Chunk* RecordLog::take_chunk() {
   while (runtime::free_bytes() > runtime::heap_bytes() / kShareLeftFree) {
-    auto* const memory = static_cast<uint8_t*>(try_to_allocate(sizeof(Chunk)));
+    auto* const memory = static_cast<uint8_t*>(runtime::allocate(sizeof(Chunk)));
     if (memory == nullptr) break;
     taken_.push_back(memory);
     size_t cheap = 0;

@@ -1,6 +1,7 @@
 #include "posix/fork/snapshot.h"
 
 #include "posix/files/tree.h"
+#include "posix/memory/mappings.h"
 #include "posix/memory/program_break.h"
 
 namespace ccr::posix::snapshot {
@@ -44,6 +45,17 @@ size_t leave_out_files() {
   return saved;
 }
 
+// Of each, the zeros between its guard and its deepest frame. Returns how many bytes that saves.
+size_t leave_out_unused(std::span<const ByteView> stacks) {
+  size_t saved = 0;
+  for (const ByteView stack : stacks) {
+    const size_t size = runtime::count_leading_zero_pages(stack.subspan(kPageSize)) * kPageSize;
+    leave_out({runtime::page_of(stack.data()) + 1, static_cast<uint32_t>(size / kPageSize)});
+    saved += size;
+  }
+  return saved;
+}
+
 bool log_old_lines() {
   while (const OldLine* line = old_lines::take()) {
     uint8_t* const to = current->lines.extend(sizeof *line);
@@ -58,14 +70,14 @@ bool log_old_lines() {
 
 bool take() {
   const size_t size = runtime::page_count() / 8;
-  void* const pages = try_to_allocate(size);
+  void* const pages = runtime::allocate(size);
   if (pages == nullptr) return false;
   current = new Snapshot(static_cast<PageBits*>(std::memset(pages, UINT8_MAX, size)));
-  const size_t in_files = leave_out_files();
+  const size_t left_out = leave_out_files() + leave_out_unused(mapped_stacks());
   runtime::for_each_free_run(leave_out);  // the heap must not change from here on
   const ByteView unused = pages_beyond_break();
   leave_out({runtime::page_of(unused.data()), static_cast<uint32_t>(unused.size() / kPageSize)});
-  const size_t copied = runtime::heap_bytes() - runtime::free_bytes() - unused.size() - in_files;
+  const size_t copied = runtime::heap_bytes() - runtime::free_bytes() - unused.size() - left_out;
   if (copied > runtime::free_bytes()) return drop(), false;
   old_lines::start(current->pages);
   return true;

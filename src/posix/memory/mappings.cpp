@@ -11,6 +11,7 @@
 #include "posix/files/open_file.h"
 #include "posix/fork/forwarding.h"
 #include "posix/memory/stacks.h"
+#include "posix/threads/ending.h"
 
 namespace ccr::posix {
 namespace {
@@ -22,6 +23,11 @@ struct Mapping {
   size_t offset = 0;
   bool is_anonymous = true;
   bool is_shared = false;
+  bool is_stack = false;
+  bool is_writable = false;  // as the program sees it
+  bool may_be_writable = true;
+  bool is_only_ready = false;    // the program has yet to ask for it
+  std::shared_ptr<Node> source;  // if it is a private one of a file
 };
 
 constinit Lazy<Map<uintptr_t, Mapping>> mappings;  // by address; each is one allocation
@@ -60,6 +66,30 @@ bool is_all(uintptr_t address, size_t size, Test passes) {
 
 bool is_private(const Mapping& mapping) { return !mapping.is_shared; }
 
+// Nothing tells which pages were written.
+void note_writes(const Mapping& mapping) {
+  if (mapping.file && mapping.is_writable) mapping.file->touch();
+}
+
+// No store to a shared mapping reaches a private one. A writable one may pass for a copy, but not the others.
+bool would_go_stale(const Mapping& wish) {
+  const auto misses = [](const Mapping& view, const Mapping& shared) {
+    return view.source && view.source == shared.file && !view.is_writable && shared.is_writable &&
+           view.offset < shared.offset + shared.size && shared.offset < view.offset + view.size;
+  };
+  return std::ranges::any_of(
+      *mappings, [&](const auto& entry) { return misses(wish, entry.second) || misses(entry.second, wish); });
+}
+
+bool is_as_in_file(const uint8_t* page, const Contents& contents, size_t offset) {
+  for (size_t done = 0; done < kPageSize; done += kKiB) {
+    uint8_t stored[kKiB] = {};
+    contents.read(offset + done, stored);
+    if (std::memcmp(page + done, stored, kKiB) != 0) return false;
+  }
+  return true;
+}
+
 long unmap(uintptr_t address, size_t size) {
   if (!is_aligned(address) || size == 0) return -EINVAL;
   const uintptr_t end = address + whole_pages(size);
@@ -70,6 +100,8 @@ long unmap(uintptr_t address, size_t size) {
     const auto& [first, mapping] = *next;
     lift_guards(first, mapping.size);
     if (mapping.file) {
+      note_writes(mapping);
+      if (!is_asked_to_end()) mapping.file->mapped_size = std::min(mapping.file->mapped_size, mapping.offset);
       mapping.file->contents.unmap(mapping.offset, mapping.size);
     } else {
       runtime::release(reinterpret_cast<void*>(first));
@@ -78,15 +110,33 @@ long unmap(uintptr_t address, size_t size) {
   return 0;
 }
 
+void share_with_file(const Mapping& mapping, uintptr_t address) {
+  mapping.file->contents.map(mapping.offset, mapping.size, address);
+  if (mapping.offset == 0) mapping.file->mapped_size = mapping.size;
+  note_writes(mapping);
+}
+
 long add_mapping(Mapping mapping) {
   // A shared one needs a record for each page, and those must not find the heap full.
   const size_t need = mapping.size + (mapping.file ? mapping.size / 32 : 0);
   const bool may_fit = has_room() && need <= runtime::free_bytes();
   const auto address = reinterpret_cast<long>(may_fit ? runtime::allocate_pages(mapping.size) : nullptr);
   if (address == 0) return may_fit ? refuse(ENOMEM, Reason::kMemory) : refuse_memory(mapping.size);
-  if (mapping.file) mapping.file->contents.map(mapping.offset, mapping.size, address);
+  if (mapping.file) share_with_file(mapping, address);
   mappings->emplace(address, std::move(mapping));
   return address;
+}
+
+// Returns its address, or 0.
+long take_ready_mapping(const Mapping& wish) {
+  for (auto& [address, mapping] : *mappings) {
+    if (!mapping.is_only_ready || mapping.file != wish.file || wish.offset != 0 || mapping.size < wish.size)
+      continue;
+    if (mapping.size > wish.size) unmap(address + wish.size, mapping.size - wish.size);
+    note_writes(mapping = wish);
+    return static_cast<long>(address);
+  }
+  return 0;
 }
 
 // Only over private mappings that are there already.
@@ -95,7 +145,14 @@ long renew_mapping(uintptr_t address, const Mapping& wish) {
   if (wish.is_shared || !is_all(address, wish.size, is_private)) return refuse_variant(ENOMEM, MAP_FIXED);
   split_at(address);
   split_at(address + wish.size);
-  is_all(address, wish.size, [&](Mapping& part) { return part.is_anonymous = wish.is_anonymous, true; });
+  size_t offset = wish.offset;
+  is_all(address, wish.size, [&](Mapping& part) {
+    part.is_anonymous = wish.is_anonymous;
+    part.is_writable = wish.is_writable;
+    part.source = wish.source;
+    part.offset = std::exchange(offset, offset + part.size);
+    return true;
+  });
   lift_guards(address, wish.size);
   runtime::zero_pages(address, wish.size);
   return static_cast<long>(address);
@@ -113,18 +170,27 @@ long map(uintptr_t address, size_t size, int protection, int flags, int fd, long
                nullptr,
                static_cast<size_t>(offset),
                (flags & MAP_ANONYMOUS) != 0,
-               is_shared};
+               is_shared,
+               (flags & MAP_STACK) != 0,
+               (protection & PROT_WRITE) != 0};
   if (!wish.is_anonymous && scratch().is_child) return refuse_in_child();
   const OpenFile* const file = as<OpenFile>(file_of(fd));
   wish.is_anonymous |= file != nullptr && file->node->open_device == open_zeros;
   if (!wish.is_anonymous) {
     if (file_of(fd) == nullptr) return -EBADF;
     if (file == nullptr || !S_ISREG(file->node->mode)) return refuse_variant(ENODEV, MAP_FILE);
-    if (!file->may_read() || (is_shared && (protection & PROT_WRITE) != 0 && !file->may_write()))
-      return -EACCES;
+    wish.may_be_writable = !is_shared || file->may_write();
+    if (!file->may_read() || (wish.is_writable && !wish.may_be_writable)) return -EACCES;
+    (is_shared ? wish.file : wish.source) = file->node;
+    file->node->has_private_mappings |= !is_shared;
+    if (file->node->has_private_mappings && would_go_stale(wish))
+      return refuse_variant(ENODEV, flags & MAP_TYPE);
+    if (is_shared && runtime::is_starting()) {
+      if (const long ready = (flags & MAP_FIXED) == 0 ? take_ready_mapping(wish) : 0) return ready;
+      drop_ready_mappings(wish.file.get());
+    }
     if (is_shared && file->node->contents.is_mapped(offset, wish.size))
       return refuse_variant(ENODEV, MAP_SHARED);
-    if (is_shared) wish.file = file->node;
   }
   const long result = (flags & MAP_FIXED) != 0 ? renew_mapping(address, wish) : add_mapping(wish);
   if (result > 0 && !wish.is_anonymous && !wish.file)
@@ -135,8 +201,7 @@ long map(uintptr_t address, size_t size, int protection, int flags, int fd, long
 long move_mapping(uintptr_t address, const Mapping& old, size_t size) {
   if (old.file && old.file->contents.is_mapped(old.offset + old.size, size - old.size))
     return refuse_variant(ENOMEM, MAP_SHARED);
-  const long moved = add_mapping(
-      {.size = size, .offset = old.offset, .is_anonymous = old.is_anonymous, .is_shared = old.is_shared});
+  const long moved = add_mapping({.size = size});
   if (moved < 0) return moved;
   lift_guards(address, old.size);
   for (size_t done = 0; !old.file && done < old.size; done += kPageSize) {
@@ -144,8 +209,9 @@ long move_mapping(uintptr_t address, const Mapping& old, size_t size) {
       ccr_store(reinterpret_cast<void*>(moved + done), reinterpret_cast<void*>(address + done), kPageSize);
   }
   unmap(address, old.size);
-  (*mappings)[moved].file = old.file;
-  if (old.file) old.file->contents.map(old.offset, size, moved);
+  Mapping& grown = (*mappings)[moved] = old;
+  grown.size = size;
+  if (grown.file) share_with_file(grown, moved);
   return moved;
 }
 
@@ -186,6 +252,8 @@ long protect(uintptr_t address, size_t size, int protection) {
       place_guard(address + size - kPageSize))
     return 0;
   if (protection != (PROT_READ | PROT_WRITE)) return refuse_variant(EACCES, protection);
+  if (is_mapped && !found->second.may_be_writable) return -EACCES;
+  is_all(address, size, [](Mapping& part) { return part.is_writable = true; });
   lift_guards(address, size);
   if (is_mapped && std::exchange(found->second.awaits_guard, false) && address > found->first)
     place_guard(address - kPageSize);
@@ -213,13 +281,57 @@ long advise(uintptr_t address, size_t size, int advice) {
 
 long sync_mapping(uintptr_t address, size_t size) {
   if (!is_aligned(address)) return -EINVAL;
-  return is_all(address, size, [](const Mapping&) { return true; }) ? 0 : -ENOMEM;
+  return is_all(address, size, [](const Mapping& part) { return note_writes(part), true; }) ? 0 : -ENOMEM;
 }
 
 }  // namespace
 
 bool has_shared_mappings() {
   return std::ranges::any_of(*mappings, [](const auto& entry) { return entry.second.is_shared; });
+}
+
+Vector<ByteView> mapped_stacks() {
+  Vector<ByteView> stacks;
+  for (const auto& [address, mapping] : *mappings) {
+    if (mapping.is_stack) stacks.emplace_back(reinterpret_cast<const uint8_t*>(address), mapping.size);
+  }
+  return stacks;
+}
+
+void lay_mapping_ready(const std::shared_ptr<Node>& file, size_t size) {
+  if (!file->contents.is_mapped(0, size))
+    add_mapping(
+        {.size = size, .file = file, .is_anonymous = false, .is_shared = true, .is_only_ready = true});
+}
+
+void drop_ready_mappings(const Node* file) {
+  for (auto next = mappings->begin(); next != mappings->end();) {
+    const auto& [address, mapping] = *next++;
+    if (mapping.is_only_ready && (file == nullptr || file == mapping.file.get()))
+      unmap(address, mapping.size);
+  }
+}
+
+FileChange::FileChange(Node& file, size_t offset, size_t size) : contents_(file.contents) {
+  if (!file.has_private_mappings) [[likely]]
+    return;
+  file.has_private_mappings = false;
+  for (const auto& [address, mapping] : *mappings) {
+    if (mapping.source.get() != &file) continue;
+    file.has_private_mappings = true;
+    auto* const origin = reinterpret_cast<uint8_t*>(address - mapping.offset);
+    const size_t end = std::min(offset + size, mapping.offset + mapping.size);
+    for (size_t at = std::max(offset, mapping.offset), part = 0; at < end; at += part) {
+      part = std::min(end - at, mapping.is_writable ? kPageSize - at % kPageSize : SIZE_MAX);
+      if (!mapping.is_writable || is_as_in_file(origin + (at & -kPageSize), contents_, at & -kPageSize))
+        followers_.emplace_back(at, Buffer(origin + at, part));
+    }
+  }
+}
+
+FileChange::~FileChange() {
+  for (const auto& [offset, bytes] : followers_)
+    std::ranges::fill(bytes.subspan(contents_.read(offset, bytes)), 0);
 }
 
 void define_mapping_calls() {

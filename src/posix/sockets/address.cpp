@@ -92,7 +92,7 @@ Address::Host Address::dialled() const {
 }
 
 void Address::fit_into_ipv4() {
-  constexpr uint32_t kReservedRange = 0xf0000000;
+  constexpr uint32_t kReservedRange = 0xf8000000;
   if (is_ipv4()) return;
   const uint32_t stand_in = htonl(kReservedRange | std::hash<std::string_view>()(as_text(host)));
   host = kAnyIpv4;

@@ -24,7 +24,7 @@ struct Address {
   Address loopback() const;  // of its own version, and with its port
   Host dialled()
       const;  // by a peer with this address. No gateway says, so it is made up unless that is local
-  void fit_into_ipv4();  // one of IPv6 becomes a hash of it, in 240.0.0.0/4
+  void fit_into_ipv4();  // one of IPv6 becomes a hash of it, in 248.0.0.0/5
 
   sa_family_t family = AF_UNSPEC;
   uint16_t port = 0;

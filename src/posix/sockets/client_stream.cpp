@@ -142,7 +142,8 @@ uint32_t ClientStream::events() const {
   const uint32_t ready = (is_writable() ? kWritable : 0) | (has_ended ? kReadable | POLLRDHUP : 0) |
                          (is_peer_gone_ || error_ != 0 ? kEndsAfterInput : 0);
   if (unread() != 0) return ready | kReadable;
-  return ready | (has_ended && has_output_ended_ ? POLLHUP : 0) | (error() != 0 ? POLLERR : 0);
+  return ready | (has_ended && has_output_ended_ ? POLLHUP : 0) |
+         (error() != 0 && !was_error_taken_ ? POLLERR : 0);
 }
 
 size_t ClientStream::unread() const { return kept_.size() + arrived().size(); }

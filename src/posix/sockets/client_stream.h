@@ -31,11 +31,12 @@ class ClientStream final : public Stream {
   void shut_input() override { is_input_shut_ = true; }
   void shut_output() override;
   void reset() override;
-  int error() const override { return is_input_shut_ ? 0 : error_; }
+  int take_error() override { return error() == 0 || std::exchange(was_error_taken_, true) ? 0 : error(); }
   int dial_status() const override { return is_connected_ ? 0 : error_ != 0 ? error_ : EINPROGRESS; }
 
  private:
   static ClientStream& furthest_ahead();
+  int error() const { return is_input_shut_ ? 0 : error_; }
   ByteView arrived() const { return scratch().receiver == this ? scratch().arrived : ByteView(); }
   bool is_writable() const { return has_output_ended_ || (is_connected_ && room_ >= kLeastOutputCredit); }
   void keep(ByteView bytes);
@@ -54,6 +55,7 @@ class ClientStream final : public Stream {
   bool has_output_ended_ = false;
   bool is_peer_gone_ = false;   // though input may still be on its way
   bool is_input_shut_ = false;  // by the program
+  bool was_error_taken_ = false;
   ByteQueue kept_;
   Link<ClientStream> link_;
 

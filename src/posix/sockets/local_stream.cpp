@@ -22,7 +22,7 @@ class LocalStream : public Stream {
   void shut_input() override { input_->close_reader(); }
   void shut_output() override { output_->close_writer(); }
   void reset() override { output_->was_reset = true; }
-  int error() const override { return input_->was_reset ? ECONNRESET : 0; }
+  int take_error() override { return std::exchange(input_->was_reset, false) ? ECONNRESET : 0; }
   uint32_t events() const override {
     uint32_t ready = (input_->size() != 0 ? kReadable : 0) | (input_->was_reset ? POLLERR : 0);
     if (!output_->is_full() || output_->is_broken()) ready |= kWritable;
@@ -30,7 +30,7 @@ class LocalStream : public Stream {
     return ready;
   }
 
- private:
+ protected:
   std::shared_ptr<Pipe> input_, output_;
 };
 
@@ -46,8 +46,17 @@ class LocalTcpStream final : public LocalStream {
   }
   long write(ByteView bytes) override {
     const long result = LocalStream::write(bytes);
-    if (result != -EPIPE || std::exchange(has_output_ended_, true)) return result;
-    return error() != 0 ? -error() : std::ssize(bytes);
+    if (result != -EPIPE) return result;
+    if (const int error = take_error()) return -error;
+    if (has_output_ended_) return -EPIPE;
+    if (bytes.empty()) return 0;
+    has_output_ended_ = was_turned_away_ = true;
+    input_->close_writer();  // again, which wakes those who wait
+    return std::ssize(bytes);
+  }
+  int take_error() override {
+    has_output_ended_ |= input_->was_reset;
+    return std::exchange(was_turned_away_, false) ? EPIPE : LocalStream::take_error();
   }
   void shut_input() override { is_input_shut_ = true; }
   void shut_output() override {
@@ -55,14 +64,15 @@ class LocalTcpStream final : public LocalStream {
     LocalStream::shut_output();
   }
   uint32_t events() const override {
-    const uint32_t hidden = has_output_ended_ || error() != 0 ? 0 : POLLHUP;
-    return (LocalStream::events() & ~hidden) |
+    const uint32_t hidden = has_output_ended_ || input_->was_reset ? 0 : POLLHUP;
+    return (LocalStream::events() & ~hidden) | (was_turned_away_ ? POLLERR : 0) |
            (is_input_shut_ ? kReadable | POLLRDHUP | (has_output_ended_ ? POLLHUP : 0) : 0);
   }
 
  private:
   bool is_input_shut_ = false;
   bool has_output_ended_ = false;
+  bool was_turned_away_ = false;  // its last write was, and it has yet to hear of that
 };
 
 }  // namespace

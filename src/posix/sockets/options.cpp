@@ -60,7 +60,7 @@ std::optional<int> find_fact(const Socket& socket, int name) {
     case SO_ACCEPTCONN:
       return socket.listens;
     case SO_ERROR:
-      return socket.stream ? socket.stream->error() : 0;
+      return socket.stream ? socket.stream->take_error() : 0;
     default:
       return std::nullopt;
   }

@@ -50,6 +50,7 @@ long Pipe::read(Buffer to, Peek peek) {
 
 long Pipe::write(ByteView bytes) {
   if (is_broken()) return -EPIPE;
+  if (bytes.empty()) return 0;
   const size_t room = capacity_ - size();
   if (room < std::min<size_t>(bytes.size(), PIPE_BUF)) return -EAGAIN;
   const size_t count = bytes_.push(bytes.first(std::min(bytes.size(), room)));

@@ -87,8 +87,7 @@ long tell_peer(Socket& socket, sockaddr* to, socklen_t* size) {
 }
 
 [[gnu::noinline]] long discard_input(Socket& socket, Parts parts, int flags) {
-  size_t size = 0;
-  for (const iovec& part : parts) size += part.iov_len;
+  size_t size = size_of(parts);
   Vector<uint8_t> waste(std::min(size, kPageSize));
   Vector<iovec> pieces;
   for (; size != 0 && pieces.size() < IOV_MAX; size -= pieces.back().iov_len)
@@ -99,6 +98,8 @@ long tell_peer(Socket& socket, sockaddr* to, socklen_t* size) {
 long receive_parts(Socket& socket, Parts parts, int flags) {
   constexpr int kKnown = MSG_PEEK | MSG_WAITALL | MSG_DONTWAIT | MSG_NOSIGNAL | MSG_CMSG_CLOEXEC | MSG_TRUNC;
   if ((flags & ~kKnown) != 0) return refuse_variant(EINVAL, flags & ~kKnown);
+  if (char unused = 0; size_of(parts) == 0)
+    return std::min(read_from(&socket, {{iovec{&unused, 1}}}, flags | MSG_PEEK), 0L);
   return (flags & MSG_TRUNC) != 0 && !socket.is_unix() ? discard_input(socket, parts, flags)
                                                        : read_from(&socket, parts, flags);
 }

@@ -22,8 +22,8 @@ class Stream {
 
   virtual void shut_input() = 0;
   virtual void shut_output() = 0;
-  virtual void reset() = 0;  // just before it closes, so that the peer sees no orderly end
-  virtual int error() const { return 0; }
+  virtual void reset() = 0;      // just before it closes, so that the peer sees no orderly end
+  virtual int take_error() = 0;  // for SO_ERROR
   virtual int dial_status() const { return 0; }  // or EINPROGRESS, or why it failed
 };
 

@@ -15,11 +15,6 @@ constexpr Duration kClockTick = 10ms;
 constinit Moment boot{};
 constinit Duration process_time{};
 
-Duration read_process_time() {
-  const Duration counted = guest::read_clock(CLOCK_THREAD_CPUTIME_ID);
-  return process_time += counted - std::exchange(scratch().cpu_time_counted, counted);
-}
-
 // clock_getcpuclockid and pthread_getcpuclockid make the negative ones.
 std::optional<Duration> read_cpu_clock(clockid_t clock) {
   constexpr int kOfThread = 4;
@@ -91,6 +86,11 @@ long get_ticks(tms* used) {
 }
 
 }  // namespace
+
+Duration read_process_time() {
+  const Duration counted = guest::read_clock(CLOCK_THREAD_CPUTIME_ID);
+  return process_time += counted - std::exchange(scratch().cpu_time_counted, counted);
+}
 
 std::optional<Moment> origin_of(clockid_t clock) {
   switch (clock) {

@@ -10,6 +10,8 @@ namespace ccr::posix {
 // When that clock showed 0. Nothing for one that counts CPU time, or does not exist.
 std::optional<Moment> origin_of(clockid_t clock);
 
+Duration read_process_time();
+
 inline bool tells_time(clockid_t clock) {
   return clock >= 0 && clock != CLOCK_PROCESS_CPUTIME_ID && clock != CLOCK_THREAD_CPUTIME_ID;
 }

@@ -1,5 +1,6 @@
 #include "posix/threads/scheduler.h"
 
+#include "posix/threads/clocks.h"
 #include "posix/threads/requests.h"
 
 namespace ccr::posix {
@@ -25,7 +26,9 @@ void run(Thread& thread) {
   if (times_threads) thread.cpu_time -= machine_time();
   if (thread.thread_pointer != own_pointer) set_thread_pointer(thread.thread_pointer);
   if (thread.around_turn != nullptr) thread.around_turn();
+  const int ticks_left = scratch().ticks_left;
   thread.context = switch_to(thread.context);
+  if (scratch().ticks_left != ticks_left) thread.ticks += ticks_left - scratch().ticks_left;
   if (thread.around_turn != nullptr) thread.around_turn();
   if (thread.thread_pointer != own_pointer) set_thread_pointer(own_pointer);
   if (times_threads) thread.cpu_time += machine_time();
@@ -140,7 +143,13 @@ void note_fruitless_poll() {
 
 // While a thread runs, its field lacks the machine's time.
 Duration time_run(Thread& thread) {
-  if (!std::exchange(times_threads, true)) current_thread().cpu_time -= machine_time();
+  if (!std::exchange(times_threads, true)) {
+    int64_t all_ticks = 1;
+    for (const Thread& one : all_threads()) all_ticks += one.ticks;
+    const Duration of_a_tick = read_process_time() / all_ticks;
+    for (Thread& one : all_threads()) one.cpu_time = one.ticks * of_a_tick;
+    current_thread().cpu_time -= machine_time();
+  }
   return thread.cpu_time + (&thread == &current_thread() ? machine_time() : 0ns);
 }
 

@@ -32,7 +32,7 @@ void note_time(Moment time);  // which it has read anyway
 void note_fruitless_poll();   // yields after a few in a row
 inline void note_progress() { scratch().fruitless_polls = 0; }
 
-// How long it has run since the program first asked that of any thread.
+// How long it has run. What came before the program first asked that of any thread is sampled by ticks.
 Duration time_run(Thread& thread);
 
 }  // namespace ccr::posix

@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "guest/float_control.h"
 #include "guest/own_stacks.h"
 #include "posix/base/calls.h"
 #include "posix/fork/child.h"
@@ -149,6 +150,7 @@ bool is_own_process(int id) { return id == process_id() || id == -process_id() |
 long send_to_process(int process, int signal, const siginfo_t* info) {
   siginfo_t sent = info != nullptr ? *info : make_signal(signal, SI_USER);
   sent.si_signo = signal;
+  if (is_childs_proxy()) sent.si_pid = running_child();
   if (process > 0 && process == running_child()) return signal_child(signal);
   if (!is_own_process(process)) return is_zombie(process) ? 0 : -ESRCH;
   if (process != process_id() && running_child() != 0) signal_child(signal);
@@ -217,6 +219,12 @@ SignalSet pending_signals() {
   return of_process.set | (scratch().current != nullptr ? current_thread().pending_signals.set : 0);
 }
 
+SignalSet unheeded_signals() {
+  SignalSet set = current_thread().blocked_signals;
+  for (int signal = 1; is_signal(signal); ++signal) set |= is_ignored(signal) ? set_of(signal) : 0;
+  return set;
+}
+
 std::optional<siginfo_t> take_signal(SignalSet wanted) {
   const std::optional<siginfo_t> own = take_from(current_thread().pending_signals, wanted);
   return own ? own : take_from(of_process, wanted);
@@ -230,10 +238,17 @@ void block_signals_for_this_call(const SignalSet* set) {
   set_blocked(*set);
 }
 
+void block_usual_signals() {
+  if (current_thread().usually_blocked)
+    set_blocked(*std::exchange(current_thread().usually_blocked, std::nullopt));
+}
+
 Handlers run_handlers() {
   Thread& self = current_thread();
   const SignalSet usual = std::exchange(self.usually_blocked, std::nullopt).value_or(self.blocked_signals);
   Handlers ran = Handlers::kNone;
+  std::optional<SignalSet>
+      in_first;  // handler. Linux runs all that those let through before that one returns
   do {
     self.interrupted = false;
     std::optional<siginfo_t> info = take_signal(~self.blocked_signals);
@@ -246,9 +261,14 @@ Handlers run_handlers() {
           std::max(ran, (action.flags & SA_RESTART) != 0 ? Handlers::kAllRestart : Handlers::kSomeInterrupt);
       set_blocked(self.blocked_signals | action.mask |
                   ((action.flags & SA_NODEFER) != 0 ? 0 : set_of(signal)));
+      in_first = in_first.value_or(self.blocked_signals);
+      const auto interrupted = guest::FloatControl::read();
+      guest::FloatControl().restore();
       call_handler(action, *info);
+      interrupted.restore();
     }
-    set_blocked(usual);
+    if (in_first && (pending_signals() & ~*in_first) == 0) in_first.reset();
+    set_blocked(in_first.value_or(usual));
   } while (self.interrupted);
   return ran;
 }

@@ -20,9 +20,11 @@ bool wants_zombies();
 
 // These are for the current thread.
 SignalSet pending_signals();
+SignalSet unheeded_signals();  // blocked or ignored
 std::optional<siginfo_t> take_signal(SignalSet wanted);
 void forget_pending_signals();
 void block_signals_for_this_call(const SignalSet* set);  // if it is not null
+void block_usual_signals();  // again, since none of the others has interrupted that call
 
 // The handlers run outside the layer, and need not return. So the caller must own nothing.
 enum class Handlers : uint8_t { kNone, kAllRestart, kSomeInterrupt };

@@ -53,6 +53,7 @@ struct Thread final : Allocated, Alarm {
   Duration cpu_time{};
 
   int id = 0;
+  int64_t ticks = 0;
   uintptr_t thread_pointer = 0;
   void (*around_turn)() = nullptr;  // called before it runs, and after
   Link<Thread> in_process;

@@ -11,10 +11,12 @@
 
 #include <algorithm>
 #include <chrono>
+#include <condition_variable>
 #include <csignal>
 #include <numeric>
 #include <random>
 #include <span>
+#include <thread>
 
 #include "tests/posix/program/cases.h"
 
@@ -53,6 +55,44 @@ uint64_t digest(const std::vector<uint64_t>& words) {
 void scribble(std::vector<uint64_t>& words, std::mt19937_64& random, size_t stores) {
   for (size_t count = 0; count < stores; ++count) words[random() % words.size()] = random();
   for (int count = 0; count < 50; ++count) memfrob(&words[random() % (words.size() - 1000)], 5000);
+}
+
+CASE(forked_appends) {
+  const int log = open("log", O_CREAT | O_RDWR | O_APPEND, 0600);
+  const pid_t child = start_child([=] {
+    for (int count = 0; count < 60; ++count) {
+      std::string body(count % 2 == 0 ? 5000 : 200'000, 'c'), ends = "<>";
+      const iovec parts[] = {{ends.data(), 1}, {body.data(), body.size()}, {&ends[1], 1}};
+      writev(log, parts, 3);
+    }
+    return 0;
+  });
+  for (; waitpid(child, nullptr, WNOHANG) == 0; usleep(20)) write(log, "p", 1);
+  const std::string text = take(open("log", O_RDONLY), 8 << 20);
+  SHOW(std::ranges::count(text, 'c'));
+  for (const char* tear : {"cp", "<p"}) SHOW(text.find(tear) != std::string::npos);
+}
+
+CASE(forked_waits) {
+  note(end_of(start_child([] {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    return std::condition_variable().wait_for(lock, std::chrono::milliseconds(20), [] { return false; }) ? 1
+                                                                                                         : 2;
+  })));
+
+  std::signal(SIGHUP, SIG_IGN);
+  const Pipe dump;
+  const std::string bytes(300'000, 'd');
+  const pid_t child = start_child([&] { return write(dump.ends[1], bytes.data(), bytes.size()) / 10'000; });
+  dup2(STDIN_FILENO, dump.ends[1]);
+  for (; take(dump.ends[0], 30'000) != "''"; usleep(2000)) kill(child, SIGHUP);
+  note(end_of(child));
+}
+
+CASE(forked_beside_idle_threads) {
+  for (int count = 0; count < 20; ++count) std::thread(pause).detach();
+  note(end_of(start_child([] { return 0; })));
 }
 
 CASE(forked_memory) {

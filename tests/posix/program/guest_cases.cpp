@@ -2,6 +2,7 @@
 #include <arpa/inet.h>
 #include <dlfcn.h>
 #include <netdb.h>
+#include <poll.h>
 #include <sys/inotify.h>
 #include <sys/mman.h>
 
@@ -107,6 +108,33 @@ CASE(full_heap) {
   while (last != nullptr) free(std::exchange(last, *static_cast<void**>(last)));
   note(strerrorname_np(error));
   SHOW(socket(AF_INET, SOCK_STREAM, 0) > opened);
+}
+
+// It takes whatever comes free, between calls that need memory.
+CASE(careful_on_a_full_heap) {
+  void* last = nullptr;
+  int ends[2];
+  pipe(ends);
+  long passed = 0;
+  std::vector<pollfd> entries(300, {ends[0], POLLIN});
+  for (size_t count = 1; count < entries.size(); count += 7) {
+    for (size_t size = 1 << 24; size >= sizeof last; size = size * 7 / 8) {
+      while (void* next = malloc(size)) *static_cast<void**>(next) = std::exchange(last, next);
+    }
+    poll(entries.data(), count, 1);
+    char byte = 0;
+    if (write(ends[1], &byte, 1) == 1) passed += read(ends[0], &byte, 1);
+  }
+  while (last != nullptr) free(std::exchange(last, *static_cast<void**>(last)));
+  SHOW(passed);
+}
+
+CASE(views_that_would_differ) {
+  const int file = open("file", O_CREAT | O_RDWR, 0600);
+  char target[100];
+  SHOW(mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, file, 0) != MAP_FAILED);
+  SHOW(mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+  SHOW(readlink(("/proc/self/fd/" + std::to_string(file)).c_str(), target, sizeof target));
 }
 
 int recurse(const volatile char* outer) {

@@ -101,6 +101,16 @@ CASE(lone_server) {
   }
 }
 
+// Its file takes over half of a --memory of 64 MiB.
+CASE(lone_server_with_a_mapping) {
+  constexpr size_t kSize = 40 * kValueSize;
+  const int file = open("mapped", O_CREAT | O_RDWR, 0600);
+  ftruncate(file, kSize);
+  auto* const bytes = static_cast<char*>(mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+  std::memset(bytes, std::max(bytes[kSize - 1], '0') + 1, kSize);
+  run_lone_server();
+}
+
 CASE(admin_port_first) {
   for (const int listener = listen_on(INADDR_LOOPBACK, 7001);;)
     write(accept(listener, nullptr, nullptr), "admin", 5);

@@ -1,4 +1,5 @@
 // Corners of calls that the other cases use plainly.
+#include <dirent.h>
 #include <netdb.h>
 #include <poll.h>
 #include <pwd.h>
@@ -10,6 +11,7 @@
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 
+#include <cfenv>
 #include <csignal>
 #include <filesystem>
 #include <future>
@@ -71,6 +73,49 @@ CASE(odd_files) {
   SHOW(pread(file, text, 1, 5000) + text[0]);
 }
 
+CASE(odd_names_and_times) {
+  const int file = open("file", O_CREAT | O_RDWR, 0600);
+  write(file, "a", 1);
+  const auto moves = [=](timespec stat::* which, auto change) {
+    const timespec before = status_of(file).*which;
+    usleep(30'000);  // Linux stamps files by a coarse clock
+    change();
+    const timespec after = status_of(file).*which;
+    return std::tie(after.tv_sec, after.tv_nsec) > std::tie(before.tv_sec, before.tv_nsec);
+  };
+  SHOW(moves(&stat::st_ctim, [] { link("file", "second"); }));
+  SHOW(moves(&stat::st_ctim, [] { rename("second", "third"); }));
+  SHOW(moves(&stat::st_ctim, [] { unlink("third"); }));
+  auto* const view = static_cast<char*>(mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+  SHOW(moves(&stat::st_mtim, [=] { msync(&++*view, 1, MS_SYNC); }));
+  munmap(view, 1);
+  SHOW(mprotect(mmap(nullptr, 1, PROT_READ, MAP_SHARED, open("file", O_RDONLY), 0), 1,
+                PROT_READ | PROT_WRITE));
+  SHOW(sendfile(open("log", O_CREAT | O_WRONLY | O_APPEND, 0600), open("file", O_RDONLY), nullptr, 1));
+  unlink("file");
+  for (const int nameless : {file, open(".", O_TMPFILE | O_EXCL | O_RDWR, 0600)})
+    SHOW(linkat(AT_FDCWD, ("/proc/self/fd/" + std::to_string(nameless)).c_str(), AT_FDCWD, "back",
+                AT_SYMLINK_FOLLOW));
+
+  mkdir("spool", 0700);
+  for (int count = 0; count < 10; ++count) creat(("spool/" + std::to_string(count)).c_str(), 0600);
+  for (long place = 0;;) {
+    DIR* const folder = opendir("spool");
+    seekdir(folder, place);
+    const dirent* const entry = readdir(folder);
+    if (entry == nullptr) break;
+    place = telldir(folder);
+    unlinkat(dirfd(folder), entry->d_name, 0);
+  }
+  SHOW(rmdir("spool"));
+
+  for (int count = 0; count < 100; ++count) {  // far more than the heap, if each kept its window
+    const int tiny = open(std::to_string(count).c_str(), O_CREAT | O_RDWR, 0600);
+    SHOW(write(tiny, "a", 1));
+    munmap(mmap(nullptr, 8 << 20, PROT_READ, MAP_SHARED, tiny, 0), 8 << 20);
+  }
+}
+
 struct Connection {
   Connection() {
     const int listener = socket(AF_INET, SOCK_STREAM, 0);
@@ -104,8 +149,12 @@ CASE(odd_sockets) {
   close(closed.far);
   note(take(closed.near));
   SHOW(events_of(closed.near));
+  const int watcher = epoll_create1(0);
+  epoll_event end{};
+  epoll_ctl(watcher, EPOLL_CTL_ADD, closed.near, &end);
   SHOW(send(closed.near, "x", 1, MSG_NOSIGNAL));
-  while ((events_of(closed.near) & POLLHUP) == 0) usleep(100);
+  SHOW(epoll_wait(watcher, &end, 1, 10'000));
+  SHOW(end.events);
   SHOW(send(closed.near, "x", 1, MSG_NOSIGNAL));
 
   SHOW(shutdown(deaf.far, SHUT_RD));
@@ -120,6 +169,15 @@ CASE(odd_sockets) {
 }
 
 CASE(odd_process) {
+  for (const clock_t end = clock() + CLOCKS_PER_SEC / 10; clock() < end;) continue;
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  SHOW(used.tv_sec > 0 || used.tv_nsec > 20'000'000);
+
+  std::signal(SIGPIPE, [](int) { std::fesetround(FE_DOWNWARD); });
+  write(socket(AF_INET, SOCK_STREAM, 0), "x", 1);
+  SHOW(std::fegetround());
+
   SHOW(getpwuid(getuid()) != nullptr);
   SHOW(getsid(4'999'999));
   SHOW(getpgid(4'999'999));
