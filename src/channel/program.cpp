@@ -7,8 +7,9 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <sstream>
 
-#include "base/fd.h"
+#include "base/file.h"
 #include "channel/cpu_names.h"
 #include "channel/cpu_scan.h"
 #include "channel/elf_reader.h"
@@ -155,12 +156,31 @@ Result<> check_for_gaps(const Inspection& found) {
   return {};
 }
 
+// A build may renew a shared library and leave the program, whose guest then has the old code. A library that
+// cannot be read is one of another machine.
+Result<> check_libraries(ByteView note) {
+  std::istringstream entries{std::string(as_text(note))};
+  std::string path;
+  for (uint64_t fingerprint = 0; entries >> fingerprint && std::getline(entries.ignore(), path, '\0');) {
+    std::error_code ignored;
+    if (!std::filesystem::is_regular_file(path, ignored)) continue;
+    const Result<Bytes> library = read_file(path, 4 * kGiB);
+    if (library && compiler::fingerprint(as_text(*library)) != fingerprint)
+      return fail(
+          "its library {} has changed since the guest inside it was linked. Remove the program, and build it "
+          "again",
+          path);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<ByteView> find_guest(ByteView file) {
   const std::vector<Elf64_Phdr> segments = CCR_TRY(list_segments(file));
   if (const std::optional<ByteView> reason = find_note(file, segments, compiler::kFailureNote))
     return fail("{}", as_text(*reason));
+  CCR_TRY(check_libraries(find_note(file, segments, compiler::kLibrariesNote).value_or(ByteView())));
   return find_note(file, segments, compiler::kGuestNote).value_or(file);
 }
 

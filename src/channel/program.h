@@ -8,7 +8,7 @@
 namespace ccr::channel {
 
 // ccr-cc leaves the guest in a note of the native program, or else why there is none. Any other file is
-// returned as it is.
+// returned as it is. Fails if a shared library of the program has changed on this machine since.
 Result<ByteView> find_guest(ByteView file);
 
 inline constexpr std::string_view kForkAdvice =

@@ -61,15 +61,23 @@ Words with_runtime(const Toolchain& tools, const Arguments& arguments) {
 }
 
 // Returns why it failed, if it did.
-std::optional<std::string> link_guest(const Toolchain& tools, const Arguments& arguments,
+std::optional<std::string> link_guest(const Toolchain& tools, const StaticLink& link,
                                       const std::optional<std::string>& input,
                                       const TemporaryFolder& folder) {
-  const StaticLink link = make_static(arguments);
-  if (link.shared_only)
-    return "it needs the shared library " + link.shared_only->string() +
-           ". Build a .a file beside that, and link it again";
-  const Words words = with_runtime(tools, link.arguments) + Words{"-o", folder.path("guest")};
-  const Outcome outcome = run_quietly(guest_link_command(tools, parse_arguments(words), folder), input);
+  for (const Path& shared : link.replaced) {
+    if (std::optional<std::string> reason = why_irreplaceable(shared)) return reason;
+  }
+  Words ending{"-o", folder.path("guest")};
+  if (!link.replaced.empty())
+    ending = ending + Words{"-T", folder.write("order.ld", ordering_script(link.replaced))};
+  const auto attempt = [&](const Arguments& arguments) {
+    return run_quietly(
+        guest_link_command(tools, parse_arguments(with_runtime(tools, arguments) + ending), folder), input);
+  };
+  // Parts that nothing calls may clash, or need libraries that the program does not name.
+  const Arguments whole = with_whole_libraries(link);
+  if (whole.size() != link.arguments.size() && attempt(whole).status == 0) return std::nullopt;
+  const Outcome outcome = attempt(link.arguments);
   return outcome.status == 0 ? std::nullopt : std::optional(summarize(outcome.output));
 }
 
@@ -96,9 +104,14 @@ int link_program(const Toolchain& tools, const Words& words, const Arguments& ar
     input.emplace(std::istreambuf_iterator<char>(std::cin), std::istreambuf_iterator<char>());
 
   const TemporaryFolder folder;
-  const std::optional<std::string> failure = link_guest(tools, arguments, input, folder);
-  const std::string note = failure ? note_assembly(compiler::kFailureNote, folder.write("failure", *failure))
-                                   : note_assembly(compiler::kGuestNote, folder.path("guest"));
+  const StaticLink link = make_static(tools, arguments);
+  const std::string libraries =
+      libraries_note(link.replaced);  // first, since the build may be writing an archive
+  const std::optional<std::string> failure = link_guest(tools, link, input, folder);
+  std::string note = failure ? note_assembly(compiler::kFailureNote, folder.write("failure", *failure))
+                             : note_assembly(compiler::kGuestNote, folder.path("guest"));
+  if (!libraries.empty())
+    note += note_assembly(compiler::kLibrariesNote, folder.write("libraries", libraries));
   const std::string object = folder.path("note.o");
   if (const int status = run(tools.compiler + Words{"-c", "-x", "assembler", "-", "-o", object}, note))
     return status;

@@ -22,45 +22,48 @@ size_t count_unwanted(const Argument& argument) {
       {"-pie", "-E", "-export-dynamic", "-Bdynamic", "-dy", "-call_shared", "-fatal-warnings"});
 }
 
-Path archive_beside(const Path& shared) {
-  const std::string name = shared.filename();
-  return shared.parent_path() / (name.substr(0, name.rfind(".so")) + ".a");
-}
-
-// Left to itself, a static link would pass over it, and might find another version further on.
-std::optional<Path> find_shared(const Argument& library, const Arguments& arguments) {
-  if (!library.text.starts_with('-')) {
-    const std::string name = Path(library.text).filename();
-    const bool is_shared = name.substr(0, name.find_last_not_of(".0123456789") + 1).ends_with(".so");
-    return is_shared ? std::optional<Path>(library.text) : std::nullopt;
-  }
-  if (!library.text.starts_with("-l")) return std::nullopt;
-  for (const Argument& folder : arguments) {
-    if (!folder.text.starts_with("-L")) continue;
-    Path shared = Path(folder.text.substr(2)) / ("lib" + library.text.substr(2) + ".so");
-    std::error_code ignored;
-    if (exists(archive_beside(shared), ignored)) break;
-    if (exists(shared, ignored)) return shared;
-  }
-  return std::nullopt;
+bool is_of_the_toolchain(const Argument& argument) {
+  return argument.is_any_of({"-lc", "-lm", "-ldl", "-lpthread", "-lrt", "-lstdc++"});
 }
 
 }  // namespace
 
-StaticLink make_static(const Arguments& arguments) {
+StaticLink make_static(const Toolchain& tools, const Arguments& arguments) {
   StaticLink link;
+  const bool is_all_static = std::ranges::any_of(arguments, [](const Argument& one) {
+    return one.kind == Kind::kOption && one.is_any_of({"-static", "--static", "-static-pie"});
+  });
+  bool wants_archives = is_all_static, wanted_archives = is_all_static;
   for (size_t index = 0; index < arguments.size();) {
-    if (const size_t unwanted = count_unwanted(arguments[index])) {
+    const Argument& next = arguments[index];
+    if (next.is_any_of({"-Bstatic", "-dn", "-non_shared", "-static"})) wants_archives = true;
+    if (next.is_any_of({"-Bdynamic", "-dy", "-call_shared"})) wants_archives = false;
+    if (next.text == "--push-state") wanted_archives = wants_archives;
+    if (next.text == "--pop-state") wants_archives = wanted_archives;
+    if (const size_t unwanted = count_unwanted(next)) {
       index += unwanted;
       continue;
     }
     Argument& kept = link.arguments.emplace_back(arguments[index++]);
-    if (const std::optional<Path> shared = find_shared(kept, arguments)) {
+    if (wants_archives || is_of_the_toolchain(kept)) continue;
+    // Left to itself, a static link would pass over it, and might find another version further on.
+    if (const std::optional<Path> shared = find_shared(tools, kept, arguments)) {
       kept = {Kind::kForLinker, archive_beside(*shared)};
-      if (!link.shared_only && !std::filesystem::exists(kept.text)) link.shared_only = shared;
+      if (std::ranges::count(link.replaced, *shared) == 0) link.replaced.push_back(*shared);
     }
   }
   return link;
+}
+
+Arguments with_whole_libraries(StaticLink link) {
+  for (const Path& shared : link.replaced) {
+    if (is_of_the_distribution(shared)) continue;
+    auto archive = std::ranges::find(link.arguments, archive_beside(shared).string(), &Argument::text);
+    archive = link.arguments.insert(archive + 1, {Kind::kForLinker, "--pop-state"}) - 1;
+    link.arguments.insert(archive,
+                          {{Kind::kForLinker, "--push-state"}, {Kind::kForLinker, "--whole-archive"}});
+  }
+  return std::move(link.arguments);
 }
 
 }  // namespace ccr::driver
