@@ -2,33 +2,23 @@
 
 #include <fcntl.h>
 #include <linux/futex.h>
-#include <spawn.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
-#include <functional>
-#include <mutex>
-#include <shared_mutex>
 
 #include "base/thread.h"
+#include "channel/launch.h"
 
 namespace ccr::channel {
 namespace {
-
-// The kernel would write restartable-sequence state into protected pages, and libc would open a time zone.
-constexpr const char* kEnvironment[] = {"GLIBC_TUNABLES=glibc.pthread.rseq=0", "TZ=:", nullptr};
 
 Result<Fd> own(int fd, std::string_view what) {
   if (fd < 0) return noted(fail_errno("make the guest's {}", what));
   return Fd(fd);
 }
-
-// The copy's number is above all that the guest is given, so that placing one cannot overwrite another.
-Result<Fd> duplicate(int fd) { return own(::fcntl(fd, F_DUPFD_CLOEXEC, kFilesFd + 1), "descriptors"); }
 
 Result<PageNumber> count_pages(const GuestOptions& options) {
   if (options.heap_bytes == 0 || options.heap_bytes > kMaxHeapSize) {
@@ -39,89 +29,13 @@ Result<PageNumber> count_pages(const GuestOptions& options) {
   return static_cast<PageNumber>(image.st_size / kPageSize);
 }
 
-Result<std::vector<char*>> argument_vector(const std::vector<std::string>& arguments) {
-  std::vector<char*> pointers;
-  size_t size = 0;
-  for (const std::string& argument : arguments) {
-    pointers.push_back(const_cast<char*>(argument.c_str()));
-    size += argument.size() + 1 + sizeof(char*);
-  }
-  if (size > kMaxArgumentsSize) return fail("the guest's arguments exceed {} KiB", kMaxArgumentsSize / kKiB);
-  pointers.push_back(nullptr);
-  return pointers;
-}
-
-// A guest of version 1 runs on the stack that Linux gives it. With an unlimited one, its own tables would
-// also be mapped where its sandbox takes them for state. posix_spawn cannot set a limit, so this sets the
-// host's.
-void pin_stack_limit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_STACK, &limit);
-  limit.rlim_cur = std::min<rlim_t>(kStackSize, limit.rlim_max);
-  ::setrlimit(RLIMIT_STACK, &limit);
-}
-
-// Until its exec, a child holds all of the host's descriptors. If one of them was just used to write another
-// program, Linux calls that file busy. So the second try waits until no other start is under way.
-int spawn_despite_others(const std::function<int()>& spawn) {
-  static std::shared_mutex starts;
-  std::shared_lock beside_others(starts);
-  if (const int error = spawn(); error != ETXTBSY) return error;
-  beside_others.unlock();
-  const std::lock_guard alone(starts);
-  return spawn();
-}
-
-// `descriptors` become the guest's 1, 2, and so on, but for any -1. posix_spawn shares the host's memory
-// until the exec, so it copies no page tables.
-Result<int> run_program(const Path& program, const std::vector<std::string>& arguments,
-                        std::initializer_list<int> descriptors) {
-  const std::vector<char*> argv = CCR_TRY(argument_vector(arguments));
-  std::vector<Fd> copies;
-  for (const int fd : descriptors) copies.push_back(fd < 0 ? Fd() : CCR_TRY(duplicate(fd)));
-
-  posix_spawn_file_actions_t actions;
-  ::posix_spawn_file_actions_init(&actions);
-  int number = STDOUT_FILENO;
-  for (const Fd& copy : copies) {
-    copy ? ::posix_spawn_file_actions_adddup2(&actions, copy.get(), number)
-         : ::posix_spawn_file_actions_addclose(&actions, number);
-    ++number;
-  }
-  ::posix_spawn_file_actions_addclosefrom_np(&actions, number);
-  ::posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-
-  posix_spawnattr_t attributes;
-  sigset_t signals;
-  ::posix_spawnattr_init(&attributes);
-  ::sigemptyset(&signals);
-  ::posix_spawnattr_setsigmask(&attributes, &signals);
-  ::sigfillset(&signals);
-  ::posix_spawnattr_setsigdefault(&attributes, &signals);
-  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
-
-  pin_stack_limit();
-  pid_t pid = 0;
-  const int error = spawn_despite_others([&] {
-    return ::posix_spawn(&pid, program.c_str(), &actions, &attributes, argv.data(),
-                         const_cast<char**>(kEnvironment));
-  });
-  ::posix_spawnattr_destroy(&attributes);
-  ::posix_spawn_file_actions_destroy(&actions);
-  if (error == EAGAIN) note_shortage(Resource::kThreads, "cannot start a guest");
-  if (error != 0)
-    return noted(tl::unexpected(
-        Error{fmt::format("run {}: {}", program.string(), std::generic_category().message(error)), error}));
-  return pid;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Child>> Child::spawn(const GuestOptions& options, bool parked,
                                             const std::vector<std::string>& arguments) {
   std::unique_ptr<Child> child(new Child);
   child->page_count_ = CCR_TRY(count_pages(options));
-  child->image_ = CCR_TRY(duplicate(options.image_fd));
+  child->image_ = CCR_TRY(own(::fcntl(options.image_fd, F_DUPFD_CLOEXEC, 0), "descriptors"));
   child->wake_ = CCR_TRY(own(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"));
   const Fd channel = CCR_TRY(child->make_channel(options, parked));
 
@@ -131,9 +45,9 @@ Result<std::unique_ptr<Child>> Child::spawn(const GuestOptions& options, bool pa
   const Fd log(ends[1]);
   ::fcntl(child->log_fd(), F_SETFL, O_NONBLOCK);
 
-  child->pid_ = CCR_TRY(run_program(options.program, arguments,
-                                    {log.get(), log.get(), child->wake_fd(), child->image_fd(), channel.get(),
-                                     options.stream_fd, options.files_fd}));
+  child->pid_ = CCR_TRY(launch(options.program, arguments,
+                               {log.get(), log.get(), child->wake_fd(), child->image_fd(), channel.get(),
+                                options.stream_fd, options.files_fd}));
   return child;
 }
 

@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "base/core_seeker.h"
+#include "base/shortage.h"
 #include "channel/changed_pages.h"
 #include "channel/child.h"
+#include "channel/confinement.h"
 #include "channel/undo.h"
 #include "channel/watchdog.h"
 
@@ -68,11 +70,27 @@ struct GuestProcess::State {
     return written - chunks_read;
   }
 
+  // Nothing if it cannot tell yet. A guest that only saves is let be, since that is the way to a sound
+  // program.
+  std::optional<bool> check_memory() {
+    if (saves(shared.setup.errand)) return true;
+    const Result<std::optional<std::string>> stray = find_stray_memory(*child);
+    if (stray && !*stray) return true;
+    if (!stray && (child->is_dying() || is_shortage(stray.error()))) return std::nullopt;
+    watchdog.condemn(stray ? **stray : "could not have its memory checked: " + stray.error().message);
+    return false;
+  }
+
+  // The guest stays paused until it is found sound. Returns whether the mode has changed.
+  bool publish_mode() { return is_sound == true && update(shared.control.mode, wanted_mode); }
+
   std::unique_ptr<Child> child;
   Shared& shared;
   Watchdog watchdog;
   CoreSeeker seeker{child->pid()};
   bool parked;
+  std::optional<bool> is_sound;  // once its memory is checked
+  uint32_t wanted_mode = 0;
   bool readiness_told = false;
   bool killed = false;
   std::optional<Crash> crash;
@@ -112,7 +130,15 @@ Result<std::unique_ptr<GuestProcess>> GuestProcess::park(const GuestOptions& opt
       new GuestProcess(std::make_unique<State>(std::move(child), options.hang_limit, true)));
 }
 
-bool GuestProcess::ready() const { return state_->shared.status.ready.load() != 0; }
+bool GuestProcess::ready() const {
+  State& state = *state_;
+  if (!state.is_sound && state.shared.status.ready.load() != 0) [[unlikely]] {
+    state.is_sound = state.check_memory();
+    if (state.publish_mode()) state.announce(kForNews);
+  }
+  return state.is_sound.value_or(false);
+}
+
 int GuestProcess::pid() const { return state_->child->pid(); }
 int GuestProcess::log_fd() const { return state_->child->log_fd(); }
 int GuestProcess::wake_fd() const { return state_->child->wake_fd(); }
@@ -137,7 +163,8 @@ void GuestProcess::set_pacing(const Pacing& pacing) {
   if (update(control.max_dirty_pages, pacing.max_dirty_pages)) reasons |= kForLimits;
   if (update(control.epochs_allowed, pacing.epochs_allowed)) reasons |= kForPermit;
   // Last, so that a guest that sees itself running has seen its limits.
-  if (update(control.mode, mode_of(pacing))) reasons |= kForNews;
+  state_->wanted_mode = mode_of(pacing);
+  if (ready() && state_->publish_mode()) reasons |= kForNews;
   if (reasons != 0) state_->announce(reasons);
 }
 

@@ -107,8 +107,10 @@ class GuestProcess {
   static Result<std::unique_ptr<GuestProcess>> park(const GuestOptions& options);
   ~GuestProcess();  // kills it, and waits on another thread; only stopped() proves that it writes no more
 
-  bool ready() const;  // wake_fd() tells when this turns true
-  void resume();       // of a parked guest, ready or not, from what the image holds now
+  // wake_fd() tells when this turns true. For a guest with memory outside its image, check() reports a crash
+  // instead.
+  bool ready() const;
+  void resume();  // of a parked guest, ready or not, from what the image holds now
   void set_unfilled_blocks(BlockNumber count);  // it never rises
   int pid() const;
   int log_fd() const;  // its standard output and error; non-blocking

@@ -22,6 +22,13 @@ inline constexpr size_t kOldDoublingsOffset = 44;  // of version 1
 inline constexpr size_t kGenerationOffset = kPageSize - sizeof(uint64_t);
 inline constexpr size_t kFirstConnectionSlots = 512;
 
+// The alias is the image again, never write-protected. AMD's caches find a line by the low bits of its
+// virtual address, so those are the same as in the guest's own view.
+inline constexpr uintptr_t kAliasAddress = 0x5000'1000'0000;
+// Where the runtime has its channel, its tables and its stacks, none of which is state.
+inline constexpr uintptr_t kRuntimeAreaAddress = 0x6000'0000'0000;
+inline constexpr uintptr_t kRuntimeAreaEnd = 0x6500'0000'0000;
+
 constexpr uint64_t round_up(uint64_t value, uint64_t unit) { return (value + unit - 1) / unit * unit; }
 
 struct ProgramInfo {

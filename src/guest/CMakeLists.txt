@@ -2,7 +2,7 @@
 add_library(ccr_guest STATIC bulk_stores.cpp crash_stack.cpp errands.cpp files.cpp state_stream.cpp line_miss.cpp
                              checkpointer.cpp connection_set.cpp heap.cpp image.cpp malloc.cpp own_stacks.cpp page_checks.cpp
                              page_heap.cpp peers.cpp roots.cpp runtime.cpp sandbox.cpp signal_return.cpp startup.cpp store_decoder.cpp system.cpp
-                             main.cpp tracker.cpp extended.cpp outbound.cpp
+                             main.cpp strings.cpp tracker.cpp extended.cpp outbound.cpp
                              ../codec/diff.cpp ../codec/lines.cpp ../codec/patch.cpp)
 add_library(ccr::guest ALIAS ccr_guest)
 set_target_properties(ccr_guest PROPERTIES OUTPUT_NAME ccr-guest EXPORT_NAME guest)
@@ -18,13 +18,15 @@ target_compile_options(ccr_guest PRIVATE -O2 -fno-exceptions -fno-stack-protecto
 set_source_files_properties(line_miss.cpp PROPERTIES COMPILE_OPTIONS "-mno-mmx;-mno-sse")
 
 # startup.cpp says why these are wrapped. `-u malloc` finds a library's allocator that only libc calls.
-set(link_options -static -fuse-ld=bfd -Wl,-z,relro,-z,now,-u,malloc
+set(link_options -static -fuse-ld=bfd -Wl,-z,relro,-z,now,--eh-frame-hdr,-u,malloc
     -Wl,--wrap=memcpy,--wrap=memmove,--wrap=memset,-u,__ccr_memmove
     -Wl,--wrap=__libc_start_main,--wrap=_dl_early_allocate,--wrap=exit,--wrap=__assert_fail
     -Wl,--wrap=__assert_fail_base,--wrap=__fortify_fail,--wrap=__libc_fatal)
 target_link_options(ccr_guest INTERFACE ${link_options}
                     $<BUILD_INTERFACE:-T${CMAKE_CURRENT_SOURCE_DIR}/ccr-guest.ld>
                     $<INSTALL_INTERFACE:-T$<INSTALL_PREFIX>/lib/ccr-guest.ld>)
+set_target_properties(ccr_guest PROPERTIES
+                      INTERFACE_LINK_DEPENDS $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}/ccr-guest.ld>)
 
 list(JOIN link_options " " link_line)
 # For ccr-cc, which finds the runtime in the build tree where it does in an install.

@@ -21,6 +21,7 @@ void keep(uint64_t instruction, uint64_t stack_pointer, uint64_t frame_pointer) 
   CrashStack* stack = CrashStack::in(shared());
   if (stack->magic == CrashStack::kMagic) return;
   stack->magic = CrashStack::kMagic;
+  if (has_layer() && process().has_layer_memory) layer::find_trap(instruction, stack_pointer, frame_pointer);
   stack->instruction = instruction;
   stack->stack_pointer = stack_pointer;
   stack->frame_pointer = frame_pointer;

@@ -109,14 +109,16 @@ void Runtime::save() {
   await_end();
 }
 
-void Runtime::load(int argc, char** argv) {
+void Runtime::begin_load() {
   load_connections();
   const auto clock = stream_.take<GuestClock::State>();
   tracker_.edit(state_.clock.latest) = clock.latest;
   tracker_.edit(state_.clock.timer_due) = clock.timer_due;
   clock_.resume();
   clock_.now();
+}
 
+void Runtime::load(int argc, char** argv) {
   streaming_ = true;
   const bool keeps_heap = shared().setup.errand == Errand::kLoadRoots;
   keeps_heap ? load_roots(argc, argv) : ccr_on_load(argc, argv);

@@ -15,6 +15,8 @@ namespace layer {
 [[gnu::weak]] void become_first_thread();
 // Such a page is never opened, so a stack that grows into it crashes. Called in the fault handler.
 [[gnu::weak]] bool is_guard(const void* page);
+// For a crash report. If those registers are the layer's, in a trap, puts the program's in their place.
+[[gnu::weak]] void find_trap(uint64_t& instruction, uint64_t& stack_pointer, uint64_t& frame_pointer);
 // After long work in which the calling thread could not be interrupted.
 [[gnu::weak]] void offer_to_yield();
 // One for which <ccr/guest.h> has no callback. Its connection is open, and has the id that the guest knows.

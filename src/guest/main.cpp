@@ -4,4 +4,7 @@
 
 uintptr_t ccr::guest::first_stack_top() { return kMainStackTop; }
 
-int main(int argc, char** argv) { ccr::guest::runtime().start(argc, argv); }
+int main(int argc, char** argv) {
+  ccr::guest::Runtime& runtime = ccr::guest::runtime();
+  runtime.start(argc, runtime.lasting_arguments({argv, static_cast<size_t>(argc)}));
+}

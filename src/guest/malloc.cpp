@@ -1,5 +1,5 @@
-// libc's allocation functions, served from the guest's heap. ccr-guest.ld gives the first three their
-// names, unless the guest has its own. The others are weak, as in libc.
+// libc's allocation functions, served from the guest's heap. ccr-guest.ld gives each its name wherever libc's
+// would have it. All but the first three are also weak, as in libc, for a guest with its own malloc.
 #include <malloc.h>
 
 #include <bit>
@@ -11,6 +11,7 @@
 #endif
 
 extern "C" {
+void* linked_malloc(size_t size) noexcept asm("__ccr_linked_malloc");  // which --wrap leaves alone
 void* heap_malloc(size_t size) noexcept asm("__ccr_malloc");
 void heap_free(void* memory) noexcept asm("__ccr_free");
 void* heap_realloc(void* memory, size_t size) noexcept asm("__ccr_realloc");
@@ -37,7 +38,7 @@ HeapLoan heap() { return {}; }
 
 // For the weak functions. Another `free` could not take their memory, nor they its `malloc`'s.
 HeapLoan heap_for(const char* function) {
-  auto* linked = &malloc;
+  auto* linked = &linked_malloc;
   asm("" : "+r"(linked));  // a compiler takes two names for two functions
   if (linked != heap_malloc) ccr::guest::die({"has its own malloc, but no ", function, " to go with it"});
   return heap();
@@ -49,8 +50,8 @@ void* or_no_memory(void* memory) {
 }
 
 void* aligned(size_t alignment, size_t size, const char* function = __builtin_FUNCTION()) {
-  if (std::has_single_bit(alignment))
-    return or_no_memory(heap_for(function)->allocate_aligned(size, alignment));
+  if (alignment <= SIZE_MAX / 2 + 1)
+    return or_no_memory(heap_for(function)->allocate_aligned(size, std::bit_ceil(alignment)));
   errno = EINVAL;
   return nullptr;
 }
@@ -116,8 +117,14 @@ void* heap_realloc(void* memory, size_t size) noexcept {
 [[gnu::weak]] void report_and_abort() asm("__libc_message");
 void report_and_abort() { ccr::guest::die({"was aborted by libc"}); }
 
-// Memory goes back by itself, and there is nothing to tune. Both report that they did nothing.
+// Memory goes back by itself, and there is nothing to tune.
 [[gnu::weak]] int malloc_trim(size_t /*pad*/) noexcept { return 0; }
-[[gnu::weak]] int mallopt(int /*parameter*/, int /*value*/) noexcept { return 0; }
+[[gnu::weak]] int mallopt(int /*parameter*/, int /*value*/) noexcept { return 1; }
+
+asm(R"(
+  .irp name, calloc, aligned_alloc, posix_memalign, memalign, valloc, pvalloc, malloc_usable_size, mallinfo2, mallinfo
+  .weak __ccr_\name; .set __ccr_\name, \name
+  .endr
+)");
 
 }  // extern "C"

@@ -16,6 +16,17 @@ ccr_call_on_stack:
   ret
   .cfi_endproc
   .size ccr_call_on_stack, . - ccr_call_on_stack
+
+  .globl ccr_start_on_stack
+  .type ccr_start_on_stack, @function
+ccr_start_on_stack:
+  .cfi_startproc; .cfi_undefined %rip
+  xor %ebp, %ebp
+  mov %rdx, %rsp
+  call *%rsi
+  ud2
+  .cfi_endproc
+  .size ccr_start_on_stack, . - ccr_start_on_stack
   .popsection
 )");
 

@@ -32,6 +32,15 @@ template <typename Work>
   return ccr_call_on_stack(&work, call, top);
 }
 
+// Leaves the caller's stack for good, and an unwinder no way back to it.
+extern "C" [[noreturn]] void ccr_start_on_stack(const void* argument, void (*function)(const void*),
+                                                uintptr_t top);
+
+template <typename Work>
+[[noreturn]] void start_on_stack(uintptr_t top, Work work) {
+  ccr_start_on_stack(&work, [](const void* argument) { (*static_cast<const Work*>(argument))(); }, top);
+}
+
 // `work` must write nothing on its caller's stack.
 template <typename Work>
 [[gnu::always_inline]] inline auto off_state(Work work) {

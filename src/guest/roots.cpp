@@ -26,6 +26,9 @@ asm(R"(
   .popsection
 )");
 
+constexpr char kNeedsUnusedHeap[] =
+    "has too little of its heap left that was never used, and needs more --memory to keep it";
+
 Heap::State old_lists;  // while the new program starts
 
 struct HeapFormat {
@@ -44,6 +47,20 @@ HeapFormat format_of(const Image& image, size_t state_offset) {
 
 }  // namespace
 
+char** Runtime::lasting_arguments(std::span<char*> argv) {
+  if (ccr_on_save_roots == nullptr) return argv.data();
+  size_t size = (argv.size() + 1) * sizeof(char*);
+  for (const std::string_view argument : argv) size += argument.size() + 1;
+  auto** const copy = static_cast<char**>(heap_.allocate_zeroed(size));
+  if (copy == nullptr) die({"has no memory for its arguments"});
+  char* text = reinterpret_cast<char*>(copy + argv.size() + 1);
+  for (size_t index = 0; index < argv.size(); ++index) {
+    copy[index] = text;
+    text += std::string_view(argv[index]).copy(text, size) + 1;
+  }
+  return copy;
+}
+
 void Runtime::save_roots() {
   stream_.put(format_of(image_, offsetof(State, heap)));
   ccr_on_save_roots();
@@ -55,8 +72,7 @@ void Runtime::set_old_heap_aside() {
   auto* const bytes = reinterpret_cast<uint8_t*>(const_cast<State*>(&state_));
   std::fill(bytes, bytes + offsetof(State, heap), 0);
   std::fill(bytes + offsetof(State, heap) + sizeof(Heap::State), bytes + channel::kGenerationOffset, 0);
-  if (!heap_.set_aside(shared().setup.former_heap_pages, old_lists))
-    die({"has no part of its heap left that was never used, and needs more --memory to keep it"});
+  if (!heap_.set_aside(shared().setup.former_heap_pages, old_lists)) die({kNeedsUnusedHeap});
   const auto first = static_cast<PageNumber>(image_.layout().heap / kPageSize);
   const size_t size = (heap_.pages().never_used().first - first) * kPageSize;
   for (const uint8_t* view : {image_.page(first), Image::alias(first)})
@@ -69,7 +85,10 @@ void Runtime::load_roots(int argc, char** argv) {
   ccr_on_load_roots(argc, argv);
 }
 
+// Whoever was refused memory may go on without it for good, as libstdc++ does without its pool for
+// exceptions.
 void Runtime::take_old_heap_back() {
+  if (shared().status.heap.refusals.load() != 0) die({kNeedsUnusedHeap});
   heap_.take_back(old_lists);
   old_lists = {};
 }

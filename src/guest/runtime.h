@@ -27,8 +27,10 @@ class Runtime {
   // In its place, for a channel::Errand. These are in errands.cpp.
   [[noreturn]] void save();
   [[noreturn]] void resize();
+  void begin_load();          // before the constructors, which may dial, read the clock or set the timer
   void set_old_heap_aside();  // for Errand::kLoadRoots, as it is made. This and its kin are in roots.cpp.
-  StateStream& stream(bool to_save);  // ends a guest that is not in that callback
+  char** lasting_arguments(std::span<char*> argv);  // in the heap, if a later program may keep that
+  StateStream& stream(bool to_save);                // ends a guest that is not in that callback
 
   Image& image() { return image_; }
   Tracker& tracker() { return tracker_; }
@@ -151,6 +153,7 @@ struct Process {
   size_t early_bytes;  // of the thread block, given to libc
   size_t table_bytes;  // of addresses, taken by allocate_private
   bool has_runtime;
+  bool has_layer_memory;
   alignas(Runtime) std::byte runtime[sizeof(Runtime)];
 };
 

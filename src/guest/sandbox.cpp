@@ -2,9 +2,6 @@
 #include "guest/crash_stack.h"
 
 #include <fcntl.h>
-#include <linux/audit.h>
-#include <linux/filter.h>
-#include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
@@ -19,86 +16,18 @@
 #include <csignal>
 #include <utility>
 
+#include "channel/filter.h"
 #include "guest/runtime.h"
 #include "guest/signal_return.h"
 
 namespace ccr::guest {
 namespace {
 
+using channel::Filter;
 using Cause = channel::LastWords::Cause;
 
 constexpr size_t kSignalStackSize = 256 * kKiB;
 constexpr greg_t kWriteFault = 2;  // in the CPU's error code
-
-// A seccomp program. The first rule that matches decides, and a call that matches none raises SIGSYS.
-class Filter {
- public:
-  constexpr Filter() {
-    load(offsetof(seccomp_data, arch));
-    add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AUDIT_ARCH_X86_64, 1, 0));
-    answer(SECCOMP_RET_KILL_PROCESS);
-  }
-
-  constexpr void allow(uint32_t call) { decide(call, SECCOMP_RET_ALLOW); }
-  constexpr void fail(uint32_t call, uint32_t error) { decide(call, SECCOMP_RET_ERRNO | error); }
-  constexpr void allow_with(uint32_t call, uint32_t argument, uint32_t value) {
-    allow_if(call, offsetof(seccomp_data, args) + 8 * argument, BPF_JEQ, value);
-  }
-  // Only where that argument points above the guest's own view of its image.
-  constexpr void allow_outside_state(uint32_t call, uint32_t argument = 0) {
-    allow_if(call, offsetof(seccomp_data, args) + 8 * argument + 4, BPF_JGE, kAliasAddress >> 32);
-  }
-  constexpr void allow_first_outside_state(uint32_t call, uint32_t arguments) {
-    while (--arguments > 0) {
-      load(offsetof(seccomp_data, args) + 8 * arguments + 4);
-      skip_unless(BPF_JGE, kAliasAddress >> 32, kStepsOfAllowIf + 2 * (arguments - 1));
-    }
-    allow_outside_state(call);
-  }
-  constexpr void trap_lent_files(uint32_t call) {  // and AT_FDCWD
-    decide_if(call, offsetof(seccomp_data, args), BPF_JGE, Files::kFirstFd, SECCOMP_RET_TRAP);
-  }
-  // A static program's code lies below 4 GiB, and the vDSO above.
-  constexpr void trap_code_but_for(uint32_t instruction) {
-    load(offsetof(seccomp_data, instruction_pointer) + 4);
-    skip_unless(BPF_JEQ, 0, 3);
-    load(offsetof(seccomp_data, instruction_pointer));
-    add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, instruction, 1, 0));
-    answer(SECCOMP_RET_TRAP);
-    answer(SECCOMP_RET_ALLOW);
-  }
-  constexpr void refuse_the_rest() { answer(SECCOMP_RET_TRAP); }
-
-  sock_fprog program() const { return {size_, const_cast<sock_filter*>(steps_)}; }
-
- private:
-  static constexpr uint8_t kStepsOfAllowIf = 5;
-
-  constexpr void add(sock_filter step) { steps_[size_++] = step; }
-  constexpr void load(uint32_t offset) { add(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset)); }
-  constexpr void answer(uint32_t action) { add(BPF_STMT(BPF_RET | BPF_K, action)); }
-  constexpr void skip_unless(uint16_t test, uint32_t value, uint8_t steps) {
-    add({static_cast<uint16_t>(BPF_JMP | test | BPF_K), 0, steps, value});
-  }
-  constexpr void decide(uint32_t call, uint32_t action) {
-    load(offsetof(seccomp_data, nr));
-    skip_unless(BPF_JEQ, call, 1);
-    answer(action);
-  }
-  constexpr void allow_if(uint32_t call, uint32_t offset, uint16_t test, uint32_t value) {
-    decide_if(call, offset, test, value, SECCOMP_RET_ALLOW);
-  }
-  constexpr void decide_if(uint32_t call, uint32_t offset, uint16_t test, uint32_t value, uint32_t action) {
-    load(offsetof(seccomp_data, nr));
-    skip_unless(BPF_JEQ, call, 3);
-    load(offset);
-    skip_unless(test, value, 1);
-    answer(action);
-  }
-
-  sock_filter steps_[320] = {};
-  uint16_t size_ = 0;
-};
 
 constexpr Filter kFilter = [] {
   Filter filter;
@@ -130,14 +59,15 @@ constexpr Filter kFilter = [] {
   filter.allow_outside_state(SYS_clock_nanosleep, 3);
 
   for (const int call : {SYS_read, SYS_write, SYS_close}) filter.allow_with(call, 0, channel::kStreamFd);
-  for (const int call : {SYS_lseek, SYS_fstat, SYS_newfstatat, SYS_ioctl}) filter.trap_lent_files(call);
+  for (const int call : {SYS_lseek, SYS_fstat, SYS_newfstatat, SYS_ioctl})
+    filter.trap_descriptors_from(call, Files::kFirstFd);
 
   // Libraries ask these in passing, and carry on without an answer.
   filter.fail(SYS_ioctl, ENOTTY);
   filter.fail(SYS_lseek, ESPIPE);
   for (const int call : {SYS_newfstatat, SYS_fstat, SYS_getcwd}) filter.fail(call, EACCES);
   for (const int call : {SYS_rt_sigprocmask, SYS_dup}) filter.fail(call, EPERM);
-  filter.refuse_the_rest();
+  filter.trap_the_rest();
   return filter;
 }();
 
@@ -308,7 +238,7 @@ void handle_signals() {
   action.sa_sigaction = on_signal;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER;
   for (const int signal : {SIGBUS, SIGSYS, SIGSEGV, SIGILL, SIGFPE, SIGTRAP, SIGABRT}) {
-    ::sigaction(signal, &action, nullptr);
+    libc::sigaction(signal, &action, nullptr);
   }
 }
 

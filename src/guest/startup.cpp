@@ -5,6 +5,7 @@
 #include <dlfcn.h>
 #include <link.h>
 #include <linux/futex.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -65,6 +66,15 @@ void join_host(const char* program_name) {
   system_call(SYS_prctl, PR_SET_TIMERSLACK, 1);
 }
 
+// GCC puts code on the stack for a nested function. A thread's stack is part of the image, so all of that may
+// run.
+void allow_code_on_stacks_if_asked() {
+  for (const Elf64_Phdr& segment : own_segments()) {
+    if (segment.p_type == PT_GNU_STACK && (segment.p_flags & PF_X) != 0)
+      system_call(SYS_personality, READ_IMPLIES_EXEC);
+  }
+}
+
 // Copies what the kernel put on the stack: argv, the environment and the auxiliary vector, in that order.
 // Strings are packed downward from the end of the area.
 char** copy_arguments(char** from, const Image& image) {
@@ -84,8 +94,9 @@ char** copy_arguments(char** from, const Image& image) {
   }
   auto* kept = reinterpret_cast<Elf64_auxv_t*>(to);
   for (auto* entry = reinterpret_cast<Elf64_auxv_t*>(from); entry->a_type != AT_NULL; ++entry) {
-    if (entry->a_type == AT_EXECFN || entry->a_type == AT_PLATFORM) continue;  // they point into the stack
-    uint64_t value = entry->a_un.a_val;
+    uint64_t value = entry->a_un.a_val;  // three point into the stack
+    if (entry->a_type == AT_EXECFN) value = reinterpret_cast<uintptr_t>(argv[0]);
+    if (entry->a_type == AT_PLATFORM) value = reinterpret_cast<uintptr_t>("x86_64");
     if (entry->a_type == AT_RANDOM)
       value = reinterpret_cast<uintptr_t>(keep(reinterpret_cast<char*>(value), 16));
     *kept++ = {entry->a_type, {value}};
@@ -106,14 +117,23 @@ void forget_vdso(char** environment) {
   }
 }
 
+// A host of 0.5.0 sets GLIBC_TUNABLES, which libc replaces by a copy that may lie outside the image.
+void forget_tunables(char** environment) {
+  for (; *environment != nullptr; ++environment) {
+    if (reinterpret_cast<uintptr_t>(*environment) >= kAliasAddress)
+      *environment = const_cast<char*>("GLIBC_TUNABLES=");
+  }
+}
+
 // libc has started, and no constructor has run.
 void before_constructors(int /*argc*/, char** /*argv*/, char** environment) {
   Runtime& runtime = started_runtime();
   const bool parked = shared().setup.parked != 0;
   arm_life_futex(shared().status.life);
   forget_vdso(environment);
+  forget_tunables(environment);
   if (!has_layer()) handle_signals();  // the layer needed them earlier
-  std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);
+  libc::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);
   const channel::Errand errand = shared().setup.errand;
   const bool saves = channel::saves(errand);
   if (has_layer()) layer::before_sandbox();
@@ -124,6 +144,7 @@ void before_constructors(int /*argc*/, char** /*argv*/, char** environment) {
   if (saves) runtime.save();
   if (errand == channel::Errand::kResize) runtime.resize();
   if (parked) runtime.park();
+  if (channel::loads(errand)) runtime.begin_load();
   if (has_layer()) layer::become_first_thread();
 }
 [[gnu::used, gnu::section(".preinit_array")]] constexpr auto kBeforeConstructors = &before_constructors;
@@ -156,6 +177,7 @@ extern "C" {
 int __wrap___libc_start_main(Main main, int argc, char** argv, void* init, void* fini, void* loader_fini,
                              void* /*stack_end*/) {
   join_host(argv[0]);
+  allow_code_on_stacks_if_asked();
   map_at(compiler::kLineTableAddress, sizeof(LineTable), -1, "map the runtime's memory");
   map_at(kPrivateAddress, sizeof(Process), -1, "map the runtime's memory");
   const Image image = this_image();
@@ -165,10 +187,10 @@ int __wrap___libc_start_main(Main main, int argc, char** argv, void* init, void*
     image.move_globals_in(own_segments());
   }
   map_stacks();
-  return static_cast<int>(call_on_stack(shared().setup.parked != 0 ? kMainStackTop : first_stack_top(), [&] {
-    return __real___libc_start_main(main, argc, copy_arguments(argv, image), init, fini, loader_fini,
-                                    reinterpret_cast<void*>(first_stack_top()));
-  }));
+  start_on_stack(shared().setup.parked != 0 ? kMainStackTop : first_stack_top(), [&] {
+    __real___libc_start_main(main, argc, copy_arguments(argv, image), init, fini, loader_fini,
+                             reinterpret_cast<void*>(first_stack_top()));
+  });
 }
 
 // Where libc gets its thread block, which it would otherwise take from brk.
@@ -189,7 +211,7 @@ CCR_WAY_TO_OWN(__libc_fatal);
 [[noreturn]] void __real_exit(int status);
 [[noreturn]] void __ccr_exit(int status) {
   if (has_layer() && !layer::is_crash(status)) __real_exit(status);
-  std::fflush(has_layer() ? stdout : nullptr);  // a thread that reads stdin never lets go of its lock
+  libc::fflush(has_layer() ? stdout : nullptr);  // a thread that reads stdin never lets go of its lock
   die(channel::LastWords::Cause::kExit, status);
 }
 

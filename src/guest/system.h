@@ -9,16 +9,16 @@
 #include <ctime>
 
 #include "base/time.h"
+#include "channel/image_layout.h"
 #include "channel/shared.h"
 #include "guest/layer.h"
+#include "guest/libc.h"
 
 namespace ccr::guest {
 
 // All that is not state has a fixed address, since a global that pointed to it would be replicated.
-// The alias is the image again, never write-protected. AMD's caches find a line by the low bits of its
-// virtual address, so those are the same as in the guest's own view.
-inline constexpr uintptr_t kAliasAddress = 0x5000'1000'0000;
-inline constexpr uintptr_t kChannelAddress = 0x6000'0000'0000;
+using channel::kAliasAddress;
+inline constexpr uintptr_t kChannelAddress = channel::kRuntimeAreaAddress;
 inline constexpr uintptr_t kPrivateAddress = 0x6100'0000'0000;
 inline constexpr uintptr_t kTablesAddress = 0x6101'0000'0000;  // of allocate_private
 
@@ -54,12 +54,9 @@ T* allocate_private(size_t count) {
   return static_cast<T*>(allocate_private_bytes(count * sizeof(T)));
 }
 
-// By a name that the layer does not replace.
-int libcs_clock(clockid_t clock, timespec* time) noexcept asm("__clock_gettime");
-
 inline Duration read_clock(clockid_t clock) {
   timespec time{};
-  has_layer() ? libcs_clock(clock, &time) : ::clock_gettime(clock, &time);
+  libc::clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 inline Time monotonic_now() { return Time(read_clock(CLOCK_MONOTONIC)); }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <tuple>
 #include <utility>
 
 #include "guest/own_stacks.h"
@@ -97,7 +98,11 @@ bool Tracker::finish_store(PageNumber page, mcontext_t& context) {
   const auto start = reinterpret_cast<uintptr_t>(image_.page(page));
   if (!decoded || decoded->address - start > kPageSize - decoded->size) return false;
 
-  store(reinterpret_cast<void*>(decoded->address), decoded->bytes, decoded->size);
+  // Another store may have been checked and not yet made. Only its tag gets it declared again after a reset.
+  const uintptr_t first = decoded->address, last = first + decoded->size - 1;
+  const std::pair tags{tag_of(first), tag_of(last)};
+  store(reinterpret_cast<void*>(first), decoded->bytes, decoded->size);
+  std::tie(tag_of(first), tag_of(last)) = tags;
   context.gregs[REG_RIP] = static_cast<greg_t>(decoded->next_instruction);
   finished_by_[touch(page)] = site;
   return true;

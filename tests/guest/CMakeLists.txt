@@ -1,12 +1,12 @@
 add_executable(ccr-probe-guest probe_guest.cpp)
 add_executable(ccr-ordinary-guest ordinary_guest.cpp)
 target_link_libraries(ccr-probe-guest PRIVATE ccr::guest ccr_warnings)
-target_link_options(ccr-probe-guest PRIVATE -Wl,--wrap=clock_gettime)
+target_link_options(ccr-probe-guest PRIVATE -Wl,--wrap=__clock_gettime)
 target_link_libraries(ccr-ordinary-guest PRIVATE ccr::guest ccr_warnings sqlite3)
 
 add_executable(ccr-probe-guest-instrumented probe_guest.cpp)
 target_link_libraries(ccr-probe-guest-instrumented PRIVATE ccr::guest ccr::instrument)
-target_link_options(ccr-probe-guest-instrumented PRIVATE -Wl,--wrap=clock_gettime)
+target_link_options(ccr-probe-guest-instrumented PRIVATE -Wl,--wrap=__clock_gettime)
 set_target_properties(ccr-probe-guest-instrumented PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 
 add_executable(ccr-odd-guest odd_guest.cpp)
@@ -34,3 +34,11 @@ ccr_test(guest_test SOURCES ${sources} ${runtime}/signal_return.cpp ${runtime}/s
 add_dependencies(guest_test ccr-probe-guest ccr-probe-guest-instrumented ccr-ordinary-guest ccr-odd-guest
                  ccr-diary-guest ccr-relay-guest)
 target_compile_definitions(guest_test PRIVATE CCR_SAMPLES="${PROJECT_SOURCE_DIR}/tests/samples")
+
+foreach(deed opens maps)
+  string(TOUPPER ${deed} macro)
+  add_executable(ccr-early-guest-${deed} early_guest.c)
+  target_compile_definitions(ccr-early-guest-${deed} PRIVATE ${macro})
+  target_link_libraries(ccr-early-guest-${deed} PRIVATE ccr::guest)
+  add_dependencies(guest_test ccr-early-guest-${deed})
+endforeach()

@@ -27,9 +27,9 @@
 
 // NOLINTBEGIN(bugprone-reserved-identifier): the linker chose these names
 static time_t wall_clock_error = 0;  // in seconds, as this process and its runtime see the machine's clock
-extern "C" int __real_clock_gettime(clockid_t clock, timespec* time);
-extern "C" int __wrap_clock_gettime(clockid_t clock, timespec* time) {
-  const int result = __real_clock_gettime(clock, time);
+extern "C" int __real___clock_gettime(clockid_t clock, timespec* time);
+extern "C" int __wrap___clock_gettime(clockid_t clock, timespec* time) {
+  const int result = __real___clock_gettime(clock, time);
   if (clock == CLOCK_REALTIME) time->tv_sec += wall_clock_error;
   return result;
 }

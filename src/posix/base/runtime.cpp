@@ -77,6 +77,7 @@ void check_lines_again(std::span<const uintptr_t> lines) { guest::runtime().trac
 void prepare() {
   guest::started_runtime();
   guest::map_at(Scratch::kAddress, sizeof(Scratch), -1, "map its layer's memory");
+  guest::process().has_layer_memory = true;
 }
 
 void start() { guest::runtime().start(0, nullptr); }

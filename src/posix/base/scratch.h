@@ -24,6 +24,7 @@ struct Scratch {
   // From a signal handler to ccr_posix_entry, which knows these offsets.
   uintptr_t interrupted_at;
   uint64_t keeps_avx512;
+  uintptr_t interrupted_stack;
   long call;                   // the system call being answered
   const Registers* registers;  // of that call, if it was trapped
 

@@ -51,7 +51,7 @@ extern "C" void __real___libc_init_first(int argc, char** argv, char** environme
 // libc works by now, and is about to call malloc. That may be the program's own, whose mappings must be
 // state. A parked guest does all this in memory that the image then replaces.
 extern "C" void __wrap___libc_init_first(int argc, char** argv, char** environment) {
-  if ((::getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0)
+  if ((guest::libc::getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0)
     guest::die({"has a main, so it needs a CPU with FSGSBASE"});
   runtime::prepare();
   define_calls();

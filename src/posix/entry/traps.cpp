@@ -7,84 +7,12 @@
 #include "guest/sandbox.h"
 #include "guest/signal_return.h"
 #include "posix/entry/dispatch.h"
+#include "posix/entry/layer_stack.h"
 #include "posix/threads/scheduler.h"
 #include "posix/threads/signals.h"
 
-static_assert(ccr::posix::Scratch::kAddress == 0x640000000000 &&
-              offsetof(ccr::posix::Scratch, keeps_avx512) == 8);
-static_assert(sizeof(ccr::posix::Registers) == 144);
-
-// Keeps every register, and the red zone. The thread may go on on another make of CPU, and those lay out
-// XSAVE's area alike only as far as AVX. So the registers of AVX-512 are saved one by one.
-asm(R"(
-  .macro ccr_push register, offset
-  push %\register; .cfi_adjust_cfa_offset 8; .cfi_offset %\register, \offset
-  .endm
-  .pushsection .text
-  .globl ccr_posix_entry
-  .type ccr_posix_entry, @function
-ccr_posix_entry:
-  .cfi_startproc; .cfi_signal_frame
-  lea -128(%rsp), %rsp
-  push %rax; pushf
-  .cfi_def_cfa_offset 144; .cfi_offset %rip, -136
-  ccr_push r15, -152; ccr_push r14, -160; ccr_push r13, -168; ccr_push r12, -176
-  ccr_push rbp, -184; ccr_push rbx, -192
-  push %r11; push %rcx; push %rax; push %r9; push %r8; push %r10; push %rdx; push %rsi; push %rdi
-  movabs 0x640000000008, %rax; push %rax
-  movabs 0x640000000000, %rax; mov %rax, 136(%rsp)
-  mov %rsp, %rbp; .cfi_def_cfa %rbp, 272
-
-  sub $832, %rsp; and $-64, %rsp
-  .irp offset, 512, 520, 528, 536, 544, 552, 560, 568
-  movq $0, \offset(%rsp)
-  .endr
-  mov $7, %eax; xor %edx, %edx; xsave64 (%rsp)
-  emms; cld
-  mov %rbp, %rdi
-  cmpq $0, (%rbp); jne 1f
-  call ccr_posix_enter
-  jmp 2f
-
-1:sub $2112, %rsp
-  .irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31
-  vmovdqa64 %zmm\n, 64*\n(%rsp)
-  .endr
-  .irp n, 0,1,2,3,4,5,6,7
-  kmovq %k\n, 2048+8*\n(%rsp)
-  .endr
-  vzeroupper
-  call ccr_posix_enter
-  test %al, %al; jz 3f
-  .irp n, 0,1,2,3,4,5,6,7
-  kmovq 2048+8*\n(%rsp), %k\n
-  .endr
-  .irp n, 16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31
-  vmovdqa64 64*\n(%rsp), %zmm\n
-  .endr
-  # Loading the upper halves slows all SSE code that follows, even if they are zeros.
-  vpxor %xmm0, %xmm0, %xmm0
-  .irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15
-  vpor 32+64*\n(%rsp), %ymm0, %ymm0
-  .endr
-  vptest %ymm0, %ymm0; vzeroupper; jz 3f
-  .irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15
-  vmovdqa64 64*\n(%rsp), %zmm\n
-  .endr
-3:add $2112, %rsp
-
-2:mov $7, %eax; xor %edx, %edx; xrstor64 (%rsp)
-  lea 8(%rbp), %rsp
-  pop %rdi; pop %rsi; pop %rdx; pop %r10; pop %r8; pop %r9; pop %rax; pop %rcx; pop %r11
-  pop %rbx; pop %rbp; pop %r12; pop %r13; pop %r14; pop %r15; popf
-  ret $128
-  .cfi_endproc
-  .size ccr_posix_entry, . - ccr_posix_entry
-  .popsection
-)");
-
 // NOLINTBEGIN(bugprone-reserved-identifier): ccr-guest.ld has these names
-extern "C" const char ccr_posix_entry[], __ccr_variants[], __ccr_variants_end[], __ccr_libc_end[];
+extern "C" const char __ccr_variants[], __ccr_variants_end[], __ccr_libc_end[];
 // NOLINTEND(bugprone-reserved-identifier)
 
 namespace ccr::posix {
@@ -128,6 +56,7 @@ void divert(ucontext_t& context, long call) {
   scratch().keeps_avx512 =
       !is_libcs_call && (first_cpu_features & scratch().cpu_features & kHasAvx512) == kHasAvx512;
   scratch().interrupted_at = std::exchange(instruction, reinterpret_cast<greg_t>(ccr_posix_entry));
+  scratch().interrupted_stack = std::exchange(context.uc_mcontext.gregs[REG_RSP], layer_stack_top());
 }
 
 void on_system_call(int signal, siginfo_t* info, void* context) {
@@ -149,17 +78,20 @@ void on_tick(int /*signal*/, siginfo_t* /*info*/, void* context) {
   auto& interrupted = *static_cast<ucontext_t*>(context);
   const greg_t* registers = interrupted.uc_mcontext.gregs;
   if (is_slice_over() && !scratch().in_layer && runtime::is_state(registers[REG_RSP]) &&
-      can_resume_anywhere(registers[REG_RIP])) {
+      !is_on_layer_stack(registers[REG_RSP]) && can_resume_anywhere(registers[REG_RIP])) {
     divert(interrupted, kTick);
   }
 }
 
-// A handler may be preempted too, or never return.
-[[gnu::noinline]] void run_handlers_keeping(Vector<uintptr_t>& lines) {
-  uintptr_t kept[compiler::LineTable::kTagCount];
-  uintptr_t* const end = std::ranges::copy(lines, kept).out;
+// A handler may be preempted too, or never return. The lines of one that has left by longjmp stay until the
+// thread is preempted at the same depth, at which no two can be under way: a handler's frames take more than
+// a KiB.
+void run_handlers_keeping_lines(Thread& self) {
+  const uintptr_t depth = trapped_registers().stack_pointer / kKiB;
+  self.lines_under_handlers[depth].swap(self.checked_lines);
   run_handlers();
-  lines.assign(kept, end);
+  self.lines_under_handlers[depth].swap(self.checked_lines);
+  self.lines_under_handlers.erase(depth);
 }
 
 // The thread may be between a store's check and the store, and the epoch may end before it goes on. So it
@@ -170,7 +102,7 @@ void preempt() {
   Thread& self = current_thread();
   self.checked_lines.assign(checked.begin(), checked.end());
   give_way();
-  if (self.interrupted) run_handlers_keeping(self.checked_lines);
+  if (self.interrupted) run_handlers_keeping_lines(self);
   runtime::check_lines_again(self.checked_lines);
 }
 
@@ -178,7 +110,7 @@ void handle(int signal, void (*handler)(int, siginfo_t*, void*), int flags) {
   struct sigaction action{};
   action.sa_sigaction = handler;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK | flags;
-  ::sigaction(signal, &action, nullptr);
+  guest::libc::sigaction(signal, &action, nullptr);
 }
 
 }  // namespace

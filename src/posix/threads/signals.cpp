@@ -7,6 +7,7 @@
 #include "guest/float_control.h"
 #include "guest/own_stacks.h"
 #include "posix/base/calls.h"
+#include "posix/entry/layer_stack.h"
 #include "posix/fork/child.h"
 #include "posix/fork/waiting.h"
 #include "posix/threads/ending.h"
@@ -71,21 +72,41 @@ void set_blocked(SignalSet set) {
   find_takers();
 }
 
+uintptr_t own_frame() { return reinterpret_cast<uintptr_t>(__builtin_frame_address(0)); }
+
 bool is_on(const stack_t& stack) {
-  return static_cast<size_t>(static_cast<char*>(__builtin_frame_address(0)) -
-                             static_cast<char*>(stack.ss_sp)) < stack.ss_size;
+  const uintptr_t pointer = is_on_layer_stack(own_frame()) ? trapped_registers().stack_pointer : own_frame();
+  return pointer - reinterpret_cast<uintptr_t>(stack.ss_sp) < stack.ss_size;
 }
 
-[[gnu::noinline]] void call_handler(const Action& action, siginfo_t& info) {
-  ucontext_t context{};
-  const auto call = [&] {
+struct HandlerCall {
+  static void run(void* argument) {
+    auto& call = *static_cast<HandlerCall*>(argument);
     set_in_layer(false);
-    reinterpret_cast<void (*)(int, siginfo_t*, void*)>(action.handler)(info.si_signo, &info, &context);
+    reinterpret_cast<void (*)(int, siginfo_t*, void*)>(call.handler)(call.info.si_signo, &call.info,
+                                                                     &call.context);
     set_in_layer(true);
-  };
+  }
+
+  uintptr_t handler;
+  siginfo_t info;
+  ucontext_t context{};
+};
+
+[[gnu::noinline]] void call_handler(const Action& action, const siginfo_t& info) {
+  constexpr uintptr_t kRedZone = 128;
+  HandlerCall call{action.handler, info};
   const stack_t& stack = current_thread().signal_stack;
-  if ((action.flags & SA_ONSTACK) == 0 || stack.ss_size == 0 || is_on(stack)) return call();
-  guest::call_on_stack((reinterpret_cast<uintptr_t>(stack.ss_sp) + stack.ss_size) & -16, call);
+  const bool changes_stack = (action.flags & SA_ONSTACK) != 0 && stack.ss_size != 0 && !is_on(stack);
+  const uintptr_t other_top = reinterpret_cast<uintptr_t>(stack.ss_sp) + stack.ss_size;
+  if (is_on_layer_stack(own_frame())) {
+    const uintptr_t top = changes_stack ? other_top : trapped_registers().stack_pointer - kRedZone;
+    ccr_posix_leave_stack(&call, HandlerCall::run, top & -16, layer_stack_top());
+  } else if (changes_stack) {
+    guest::call_on_stack(other_top & -16, [&] { HandlerCall::run(&call); });
+  } else {
+    HandlerCall::run(&call);
+  }
 }
 
 long set_action(int signal, const Action* wish, Action* former) {

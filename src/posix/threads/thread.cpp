@@ -19,7 +19,7 @@ ccr_posix_return_as_child:
   mov 16(%rdi), %rsi; mov 24(%rdi), %rdx; mov 32(%rdi), %r10; mov 40(%rdi), %r8; mov 48(%rdi), %r9
   mov 80(%rdi), %rbx; mov 88(%rdi), %rbp
   mov 96(%rdi), %r12; mov 104(%rdi), %r13; mov 112(%rdi), %r14; mov 120(%rdi), %r15
-  mov 136(%rdi), %rcx; mov 8(%rdi), %rdi
+  mov 128(%rdi), %rcx; mov 8(%rdi), %rdi
   xor %eax, %eax
   jmp *%rcx
   .popsection

@@ -28,7 +28,8 @@ struct PendingSignals {
 struct Registers {
   long keeps_avx512;
   long arguments[6];  // rdi, rsi, rdx, r10, r8 and r9
-  long rax, rcx, r11, rbx, rbp, r12, r13, r14, r15, flags, instruction;
+  long rax, rcx, r11, rbx, rbp, r12, r13, r14, r15;
+  long instruction, code_segment, flags, stack_pointer, stack_segment;  // as iretq pops them
 };
 
 enum class Awaited : uint8_t { kOther, kClients, kLock };  // the second is a socket or an epoll
@@ -60,6 +61,7 @@ struct Thread final : Allocated, Alarm {
   Registers first_registers{};
   uintptr_t first_stack_pointer = 0;
   Vector<uintptr_t> checked_lines;  // while it is preempted
+  Map<uintptr_t, Vector<uintptr_t>> lines_under_handlers;
   int* cleared_at_exit = nullptr;
   const robust_list_head* robust_futexes = nullptr;
   char name[16] = {};
@@ -69,6 +71,8 @@ struct Thread final : Allocated, Alarm {
   std::optional<SignalSet> usually_blocked;  // while a call such as ppoll has changed them
   PendingSignals pending_signals;
   stack_t signal_stack{.ss_flags = SS_DISABLE};
+
+  alignas(16) uint8_t layer_stack[16 * kKiB];  // see entry/layer_stack.h
 };
 
 inline Thread& current_thread() { return *scratch().current; }

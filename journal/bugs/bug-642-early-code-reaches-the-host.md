@@ -1,0 +1,6 @@
+# Bug 642: an ifunc resolver could read and write its host's files
+
+- **Found by:** a tester's script. A resolver read a file of the host, and made another.
+- **Cause:** The guest confined itself, and libc runs resolvers before that.
+- **Fix:** The host [installs a filter](../confinement.md) before `exec`.
+- **Tests:** `Confinement.EarlyCodeGetsNoFileSocketProgramOrBreak`.
