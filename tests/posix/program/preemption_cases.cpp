@@ -45,7 +45,8 @@ CASE(traced_store) {
   const auto store = kStores[std::stoi(hear())];
   char* const to = areas[used++] + 4096 - 16;
   sched_yield();
-  while (ccr::posix::scratch().slice_end.count() == 0) {  // only a busy thread's slice is the last of its callback
+  while (ccr::posix::scratch().slice_end.count() ==
+         0) {  // only a busy thread's slice is the last of its callback
     ccr::posix::scratch().ticks_left = 0;
     getppid();
   }
