@@ -10,5 +10,5 @@ The end of a program closed all connections alike.
 
 ## The fix
 
-As on Linux, those are reset that were not accepted, have unread input, or come later. So are all of a halted program, when it is restarted.
+As on Linux, those are reset that were not accepted, have unread input, or come later. So are all of a halted program, when it is restarted, and those of any guest after `upgrade --close-connections` or past its limit.
 `Clients.ThoseThatAnEndedProgramHasNotHeardOutAreReset` shows it.

@@ -57,7 +57,8 @@ std::string describe(const Refusal& refusal) {
     case kNotInChild:
       return refused + " in a child of fork, which has only memory, files, pipes and clocks";
     case kSnapshotLost:
-      return "killed the program's child, since --memory is nearly full, or has been resized";
+      return "killed the program's child, since --memory has been resized, or is nearly full. It holds all "
+             "that the child has read, and what its parent has overwritten";
     case kChildDiverged:
       return "killed the program's child, which did not repeat itself after a failover, as if it used rdtsc "
              "or rdrand";

@@ -92,7 +92,7 @@ void Checkpointer::close_epoch(const EpochEnd& end) {
   count_dirty_pages(end.now);
   tracker_.reset(end.freed.empty());  // a kept page might be one that is about to be cleared
   if (may_log_lines()) tracker_.start_line_log();
-  for (const PageRun run : end.freed) Image::clear(run);
+  for (const PageRun run : end.freed) image_.clear(run);
   window_ = host_window();
   log.ring_position.store(shared().chunks.written.load(), std::memory_order_release);
   spilled_pages_ = distinct_spilled_pages_ = 0;

@@ -75,8 +75,7 @@ void Runtime::load_connections() {
     for (char& letter : letters) letter = stream_.take<char>();
     const uint16_t port = version > 1 ? stream_.take<uint16_t>() : shared().setup.port;
     if (closes || !connections_.insert(connection)) {
-      if (has_layer()) send_event({EventKind::kBroken, connection});  // the old one was halted in its work
-      send_event({EventKind::kClose, connection});
+      turn_away(connection);
     } else {
       peers_.add(guests_id(connection), {address, letters.size()}, port);
     }

@@ -184,8 +184,14 @@ PageNumber Image::skip_holes(PageNumber first) const {
   return data >= 0 ? static_cast<PageNumber>(data / kPageSize) : data == -ENXIO ? page_count() : first;
 }
 
-void Image::clear(PageRun run) {
+// Linux drops a page's protection if another process maps it meanwhile, as a dying child of fork may.
+void Image::clear(PageRun run) const {
   require(system_call(SYS_madvise, alias(run.first), run.count * kPageSize, MADV_REMOVE), "give memory back");
+  for (PageNumber first = run.first, end = 0; first < run.first + run.count; first = end) {
+    const PageRun zone = pages_of(first / zone_pages_);
+    end = std::min(run.first + run.count, zone.first + zone.count);
+    if (has(split_zones(), first / zone_pages_)) protect({first, end - first});
+  }
 }
 
 }  // namespace ccr::guest

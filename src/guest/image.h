@@ -68,7 +68,7 @@ class Image {
   // Bit 0 of each byte tells whether that page has memory. Reading one that has none would allocate it.
   static void find_resident(PageNumber first, std::span<uint8_t> resident);
   PageNumber skip_holes(PageNumber first) const;  // the first from there on that may hold anything but zeros
-  static void clear(channel::PageRun run);        // and gives the memory back
+  void clear(channel::PageRun run) const;         // and gives the memory back
 
  private:
   static bool has(const Zones& zones, size_t zone) { return (zones[zone / 64] >> zone % 64 & 1) != 0; }

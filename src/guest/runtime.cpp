@@ -265,10 +265,16 @@ void Runtime::open(const Event& event) {
   const ConnectionId connection = guests_id(event.connection);
   const bool is_dial = is_outbound(connection);
   if (connections_.contains(event.connection) != is_dial) return;
-  if (!is_dial && !connections_.insert(connection)) return send_event({EventKind::kClose, connection});
+  if (!is_dial && !connections_.insert(connection)) return turn_away(connection);
   const auto [peer, mapping] = Arrival::read(event.data);
   peers_.add(connection, peer, is_dial || mapping.port != 0 ? mapping.port : shared().setup.port);
   if (ccr_on_open != nullptr) ccr_on_open(connection);
+}
+
+// An end of file would tell its client that the guest had finished with its input.
+void Runtime::turn_away(ConnectionId id) {
+  send_event({EventKind::kBroken, id});
+  send_event({EventKind::kClose, id});
 }
 
 void Runtime::send(ConnectionId connection, ByteView data) {

@@ -84,6 +84,7 @@ class Runtime {
   void run_event();
   void dispatch(const Event& event);
   void open(const Event& event);
+  void turn_away(ConnectionId id);
   void close_slot(ConnectionId member);
   void hold(const Event& event);
   uint8_t* extend_held(size_t size);  // returns where the new bytes go

@@ -155,8 +155,7 @@ def test_connections_can_be_closed_and_a_halted_workload_upgraded(scope, cluster
     client = start(scope, cluster)
     client.ask("add")
     ccr(cluster, "upgrade", "w", "--close-connections", "--", NEW, "new")
-    with pytest.raises((AssertionError, ConnectionError)):
-        assert client.ask("add")
+    client.await_reset()
     client = Client(scope, cluster.workload_ports[0])
     assert [client.ask("closes"), client.ask("add"), client.ask("halt")] == ["new 1", "new 2", "new 0"]
     wait_for("the halt", lambda: "twice" in cluster.control.status()["w"]["reason"])

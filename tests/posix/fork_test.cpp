@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "tests/posix/server_host.h"
 
@@ -48,6 +49,23 @@ TEST(Fork, AChildOutlivesItsParentsCrash) {
   ASSERT_TRUE(host.guest().roll_back());
   host.restart();
   EXPECT_EQ(host.play(""), "exit 7\n");
+}
+
+// A child that has been killed may still be copying. A thread of the test stands in for it.
+TEST(Fork, PagesStayTrackedThoughAnotherProcessReadsThemAsTheyAreFreed) {
+  ServerHost host({kServer, 64 * kMiB});
+  const std::jthread reader([&image = host.image()](const std::stop_token& stop) {
+    for (PageNumber page = 0; !stop.stop_requested(); page = (page + 97) % image.page_count()) {
+      ::madvise(image.page(page), kPageSize, MADV_POPULATE_READ);
+    }
+  });
+  for (int round = 0; round < 20; ++round) {
+    host.play("refill");
+    host.guest().set_pacing({.paused = true});
+    host.close_epoch();
+    ASSERT_THAT(host.differences(), ::testing::IsEmpty());
+    host.guest().set_pacing({});
+  }
 }
 
 int child_of(int process) {

@@ -129,6 +129,15 @@ CASE(careful_on_a_full_heap) {
   SHOW(passed);
 }
 
+// libc's stores are tracked only by faults. It sleeps while the heap gives the last buffer back.
+CASE(refill) {
+  constexpr size_t kSize = 24 << 20;
+  static void* buffer;
+  free(buffer);
+  usleep(100'000);
+  buffer = memfrob(calloc(1, kSize), kSize);
+}
+
 CASE(views_that_would_differ) {
   const int file = open("file", O_CREAT | O_RDWR, 0600);
   char target[100];
