@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kNodeSizes = 8;
 constexpr size_t kNodeBytesPerWord = 128;
-constexpr size_t kEmptyListBytes = 2048;
+constexpr size_t kEmptyListBytes = 1280;  // a deque's map, and a chunk of 512 bytes at each end
 // A word is kept twice at most, and rounded up. A string that keeps doubling leaves smaller copies behind.
 constexpr size_t kCopies = 3;
 constexpr size_t kCopiesIfAppended = 9;
