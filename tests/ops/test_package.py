@@ -10,9 +10,9 @@ from pathlib import Path
 
 import pytest
 from harness.local_cluster import LocalCluster
-from harness.processes import run
+from harness.processes import Process, run
 from harness.scope import Failure, temporary_directory
-from operating import Client, create, signal_host
+from operating import ROOT, Client, create, signal_host
 
 NOBODY = 65534
 
@@ -63,10 +63,21 @@ def test_its_compilers_build_a_guest(unpacked, tmp_path, compiler):
 def test_units_are_valid_and_unprivileged(unpacked, tmp_path, daemon):
     text = (unpacked / f"usr/lib/systemd/system/ccr-{daemon}.service").read_text()
     assert {"User=ccr", "NoNewPrivileges=yes", "CapabilityBoundingSet="} <= set(text.splitlines())
+    assert "\nPrivateTmp" not in text  # a folder under /var/tmp would be wiped at each stop
     unit = tmp_path / f"ccr-{daemon}.service"
     unit.write_text(text.replace("=/usr/bin/", f"={unpacked}/usr/bin/"))
     verified = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
     assert verified.returncode == 0 and unit.name not in verified.stderr, verified.stderr
+
+
+def test_the_hosts_unit_waits_for_its_process(scope, tmp_path):
+    unit = (ROOT / "packaging/systemd/ccr-host.service").read_text()
+    line = re.search(r"^ExecStop=-(.*)", unit, re.MULTILINE)[1].replace("$$", "$")
+    script = "trap 'sleep 0.3; echo stopped; exit' TERM; echo $$; while sleep 0.05; do :; done"
+    slow = Process(scope, "slow", ["sh", "-c", 'sh -c "$0"; true', script], tmp_path)
+    slow.wait_for_output(r"^\d+$")
+    run(["env", f"MAINPID={slow.output().strip()}", "sh", "-c", line])
+    assert "stopped" in slow.output()
 
 
 @pytest.mark.parametrize("daemon", ["host", "gateway"])
