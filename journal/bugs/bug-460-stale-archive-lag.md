@@ -1,7 +1,7 @@
-# Bug 460: an archive's lag is as old as its archiver's last report
+# Bug 460: an archive's lag was as old as its archiver's last report
 
-- **Found by:** the black box's `archive-loses-power`, in two runs of five. It reads the lag, cuts the archive's power, and restores. The archive lacked 61 and 143 replies, or about as many ms, that were older than that lag.
-- **Cause:** `src/host/archive_lags.cpp` repeats the lag that the archiver last reported, and adds the time since only once the archiver counts as silent. Reports come each second, and silence takes 3 s. So the lag can be too low by up to 3 s.
-- **Effect:** `ccr status` understates what the loss of the site would cost. The archive is sound, and `create --from` names its true moment.
-- **Open.** Always counting from `safe_until` to now is a true bound. But a healthy archive's lag would then grow by up to the time between reports, so they should come with each stored object, and the lag's figures must be taken again.
-- **Test:** `tests/open_bugs/bug_460_stale_archive_lag.py`. `archive-loses-power` is unchanged, and fails now and then.
+- **Found by:** the black box's `archive-loses-power`, in two runs of five.
+- **How it showed:** It read the lag, cut the archive's power, and restored. The archive lacked 61 and 143 replies that were older than that lag.
+- **Cause:** The host repeated the last report for up to 3 s. The archiver also took a witness with nothing more to give for one that had all, though it hears of a release late.
+- **Fixed:** The host always counts on, from before the report was made. The archiver asks the primary what it has released, and vouches for that time once the log has reached it. It reports after each object.
+- **Test:** `Health.AHostCountsOnFromTheLastReportAndIsLateWithoutAny`, `Health.AWitnessThatIsBehindItsPrimaryIsNoMeasure`, and `tests/ops/archive_soak`, which restores copies of the store amid faults.

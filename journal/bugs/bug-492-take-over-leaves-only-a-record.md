@@ -1,15 +1,7 @@
-# Bug 492: a take-over that has left only a record cannot be run again
+# Bug 492: a take-over that had left only a record could not be run again
 
-**Open.** It loses nothing.
-
-## What happens
-
-If the new primary's host dies with the command, after the record is made and before it has a witness, the workload stays `down`. It has served nobody.
-A plain `create` replaces such a record. But `create --take-over` first finds it, and says "in this cluster has taken over already". A power cut of every host showed that once, in `tests/ops/feature_soak`.
-
-`ccr delete` the workload, and take over again with `--force`. After a hand-over its warning of a loss is then wrong, since the archive has every reply.
-
-## A fix
-
-Making the record erases the claimant's note in etcd, so `last_unclaimed` cannot give that claim back. If the owner's record `was_cut_short`, one transaction should remove it and put the note back.
-A plain `create` or `apply` of that name must do the same. `tests/ops/test_cut_short_take_over.py` is the expected failure.
+- **Found by:** `tests/ops/feature_soak`, once.
+- **How it showed:** A power cut ended `create --take-over` after the record was made and before it had a witness. The workload stayed `down`, and a second try said "in this cluster has taken over already". Nothing was lost.
+- **Cause:** Making the record erases the claimant's note in etcd, so that claim could not be given back.
+- **Fixed:** The next take-over removes such a record, puts the note back, and goes on as after any unused claim. If it is killed between those two writes, or the record is removed by another command, the way on is still `--force`.
+- **Test:** `tests/ops/test_cut_short_take_over.py`.

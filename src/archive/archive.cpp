@@ -5,15 +5,16 @@ namespace {
 
 constexpr std::string_view kS3Scheme = "s3://";
 constexpr std::string_view kFileScheme = "file://";
+constexpr const char* kReadmeName = "README";
 constexpr std::string_view kReadme = "An archive of ccr, for `ccr create --from` and `ccr replies`.\n";
 
 // Until `visit` returns false.
-Result<> for_each_name(ObjectStore& store, const std::string& folder, std::string after,
-                       const std::function<bool(const std::string&)>& visit) {
+Result<> for_each_listed(ObjectStore& store, const std::string& folder, std::string after,
+                         const std::function<bool(const Listed&)>& visit) {
   while (true) {
-    const std::vector<std::string> names = CCR_TRY(store.list(folder, after));
-    if (names.empty() || !std::ranges::all_of(names, visit)) return {};
-    after = names.back();
+    const std::vector<Listed> objects = CCR_TRY(store.list(folder, after));
+    if (objects.empty() || !std::ranges::all_of(objects, visit)) return {};
+    after = objects.back().name;
   }
 }
 
@@ -83,8 +84,8 @@ Result<Number> Archive::last_number(Number known) const {
   }
   Number last = 0;
   CCR_TRY(
-      for_each_name(*store_, kLogFolder, known > 0 ? log_name(known - 1) : "", [&](const std::string& name) {
-        last = parse_log_name(name).value_or(last);
+      for_each_listed(*store_, kLogFolder, known > 0 ? log_name(known - 1) : "", [&](const Listed& object) {
+        last = parse_log_name(object.name).value_or(last);
         return true;
       }));
   if (last < known) return missing(log_name(known));
@@ -94,14 +95,49 @@ Result<Number> Archive::last_number(Number known) const {
 Result<LogObject> Archive::last(Number known) const {
   const Number number = CCR_TRY(last_number(known));
   if (number == 0) return LogObject();
-  const LogObject object = CCR_TRY(read(number));
-  return LogObject{object.header, {}, object.digest};
+  return read_header(number);
+}
+
+Result<LogObject> Archive::last_readable() const {
+  constexpr Number kMostDamaged = 100;
+  const Number end = CCR_TRY(last_number());
+  if (end == 0) return LogObject();
+  for (Number number = end;; --number) {
+    Result<LogObject> object = read_header(number);
+    if (object || object.error().code == EAGAIN || number == 1 || end - number == kMostDamaged) return object;
+  }
+}
+
+Result<LogObject> Archive::read_header(Number number) const {
+  const std::string name = log_name(number);
+  const Digested payload = CCR_TRY(get(name));
+  LogHeader header = CCR_TRY(
+      decode_log_header(payload.bytes.view()).map_error(std::bind_front(&Archive::unusable, this, name)));
+  if (header.number != number) return misfit(name);
+  return LogObject{std::move(header), {}, payload.digest};
+}
+
+Result<std::map<std::string, std::string>> Archive::stamps(const std::string& after,
+                                                           const std::string& last) const {
+  std::map<std::string, std::string> found;
+  CCR_TRY(for_each_listed(*store_, after.substr(0, after.find('/')), after, [&](const Listed& object) {
+    if (object.name <= last) found[object.name] = object.stamp;
+    return object.name < last;
+  }));
+  return found;
+}
+
+// Nothing removes the README, and a base goes only once there is a later one.
+Result<bool> Archive::was_emptied() const {
+  const Result<Bytes> readme = store_->get(kReadmeName);
+  if (!readme && readme.error().code != ENOENT) return tl::unexpected(readme.error());
+  return !readme && CCR_TRY(bases()).empty();
 }
 
 Result<Number> Archive::first_number() const {
   std::optional<Number> first;
-  CCR_TRY(for_each_name(*store_, kLogFolder, "", [&](const std::string& name) {
-    first = parse_log_name(name);
+  CCR_TRY(for_each_listed(*store_, kLogFolder, "", [&](const Listed& object) {
+    first = parse_log_name(object.name);
     return !first;
   }));
   return first.value_or(0);
@@ -120,7 +156,7 @@ Result<LogObject> Archive::read(Number number) const {
 // Some servers ignore the condition of a write, and two writers would then both succeed.
 Result<> Archive::check_conditional_writes() const {
   for (int tries = 0; tries < 2 && !*refuses_overwrites_; ++tries) {
-    Result<> created = store_->create("README", as_bytes(kReadme));
+    Result<> created = store_->create(kReadmeName, as_bytes(kReadme));
     if (!created && created.error().code != EEXIST) return created;
     *refuses_overwrites_ = !created;
   }
@@ -135,12 +171,15 @@ Result<LogObject> Archive::append(const LogHeader& header, std::span<const proto
 }
 
 Archive::Boundary Archive::search(Number first, Number last,
-                                  const std::function<bool(const LogHeader&)>& is_past) const {
+                                  const std::function<bool(const LogHeader&)>& is_past,
+                                  Unreadable unreadable) const {
   Boundary boundary;
   for (Number end = last + 1; first < end;) {
     const Number middle = first + (end - first) / 2;
     if (Result<LogObject> object = read(middle); object && !is_past(object->header)) {
       boundary.before = std::move(*object);
+      first = middle + 1;
+    } else if (!object && unreadable == Unreadable::kIsBefore) {
       first = middle + 1;
     } else {
       boundary.past = std::move(object);
@@ -152,8 +191,8 @@ Archive::Boundary Archive::search(Number first, Number last,
 
 Result<std::vector<BaseId>> Archive::bases() const {
   std::vector<BaseId> all;
-  CCR_TRY(for_each_name(*store_, kBasesFolder, "", [&](const std::string& name) {
-    if (const std::optional<BaseId> base = parse_manifest_name(name)) all.push_back(*base);
+  CCR_TRY(for_each_listed(*store_, kBasesFolder, "", [&](const Listed& object) {
+    if (const std::optional<BaseId> base = parse_manifest_name(object.name)) all.push_back(*base);
     return true;
   }));
   return all;

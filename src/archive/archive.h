@@ -34,30 +34,39 @@ class Archive {
   // 0 for an empty log. These two fail if the log ends before `known`, or before an object that a base names.
   Result<Number> last_number(Number known = 0) const;
   Result<LogObject> last(Number known = 0) const;  // without its entries
+  // For readers that may not need the very end. It looks back over a few damaged objects.
+  Result<LogObject> last_readable() const;
   Result<Number> first_number() const;
   Result<LogObject> read(Number number) const;
+  Result<LogObject> read_header(Number number) const;  // it checks the entries' bytes too
   // Fails with EEXIST if somebody else has written that number. Returns the object without its entries.
   Result<LogObject> append(const LogHeader& header, std::span<const protocol::Entry> entries = {}) const;
 
-  // Where `is_past` turns true among those objects. One that cannot be read counts as past.
+  // Where `is_past` turns true among those objects.
   struct Boundary {
     std::optional<LogObject> before;
     std::optional<Result<LogObject>> past;
   };
-  Boundary search(Number first, Number last, const std::function<bool(const LogHeader&)>& is_past) const;
+  enum class Unreadable : uint8_t { kIsPast, kIsBefore };
+  Boundary search(Number first, Number last, const std::function<bool(const LogHeader&)>& is_past,
+                  Unreadable unreadable = Unreadable::kIsPast) const;
 
   Result<std::vector<BaseId>> bases() const;  // in order
   Result<Manifest> read(const BaseId& base) const;
   Result<Blob> read_part(const BaseId& base, size_t part, Digest digest) const;
   Result<Blob> read_piece(const LogHeader& header, size_t piece) const;  // decoded
+  Result<Blob> get(const std::string& name, Digest digest) const;        // its payload
   Result<Digest> write(const std::string& name, ByteView payload) const;
 
+  // Of the objects between those two names of one folder, by name.
+  Result<std::map<std::string, std::string>> stamps(const std::string& after, const std::string& last) const;
+  Result<bool> was_emptied() const;  // if it had begun; a writer may have added to the log since
+
+  tl::unexpected<Error> missing(const std::string& name) const;
   tl::unexpected<Error> misfit(const std::string& name) const;  // for an object that is not the one meant
 
  private:
   Result<Digested> get(const std::string& name) const;
-  Result<Blob> get(const std::string& name, Digest digest) const;
-  tl::unexpected<Error> missing(const std::string& name) const;
   Error unusable(const std::string& name, const Error& error) const;
 
   std::shared_ptr<ObjectStore> store_;

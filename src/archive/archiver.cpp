@@ -2,14 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <semaphore>
-
-#include "archive/pruning.h"
-#include "backup/links.h"
 #include "base/hash.h"
 #include "base/stop.h"
 #include "base/thread.h"
-#include "base/units.h"
 
 namespace ccr::archive {
 namespace {
@@ -22,54 +17,28 @@ constexpr Duration kObjectInterval = 250ms;  // the lag, against the requests
 constexpr Duration kMarkDelay = 200ms;       // until a quiet witness has its last release on its disk
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kLookupInterval = 3s;
-constexpr Duration kRetryInterval = 1s;
-constexpr Duration kLongestRest = 1min;
-constexpr int kRestPerFailedWork = 3;  // a base that keeps failing must not keep a witness busy
-constexpr Duration kLongestPruningInterval = 1min;
-constexpr ptrdiff_t kBasesAtOnce = 4;  // in the process, so that they leave the link to the logs
-
-std::counting_semaphore<> base_turns(kBasesAtOnce);
 
 tl::unexpected<Error> is_a_strangers(const Archive& archive) {
   return fail("{} has the history of another workload of that name; choose another URL", archive.url());
 }
 
+// A `create` that fails before anybody is served gives its claim back, which it cannot once a run has
+// followed that.
+Result<bool> may_be_undone(const Site& site, const Progress& known) {
+  if (known.has_served || known.record.is_suspended() || known.record.term > 1 ||
+      !known.record.halted.empty())
+    return false;
+  const protocol::Spec& spec = known.record.spec;
+  return !known.record.is_full() ||
+         std::ranges::any_of(CCR_TRY(site.directory.gateways()), [&](const directory::GatewayInfo& gateway) {
+           return gateway.is_meant_for(spec) && std::ranges::count(gateway.serving, spec.id) == 0;
+         });
+}
+
 }  // namespace
 
-bool Archiver::Progress::is_restorable() const {
-  return base && last.workload == record.spec.id && base->manifest.era == last.era &&
-         last.moment.era == last.era && last.moment.index >= base->manifest.usable_from;
-}
-
-std::string Archiver::Progress::problem() const {
-  if (!log_problem.empty()) return log_problem;
-  return base_problem.empty() && !is_restorable() ? "it has no base yet" : base_problem;
-}
-
-Archiver::Archiver(const Site& site, Archive archive, Record record, const Options& options)
-    : site_(site),
-      archive_(std::move(archive)),
-      spec_(record.spec),
-      options_(options),
-      progress_{std::move(record)} {}
-
-Archiver::Progress Archiver::progress() const {
-  const std::scoped_lock lock(mutex_);
-  return progress_;
-}
-
-void Archiver::update(const Update& change) {
-  const std::scoped_lock lock(mutex_);
-  change(progress_);
-}
-
-void Archiver::note_problem(std::string Progress::* which, const Result<>& outcome) {
-  const std::string problem = outcome ? "" : outcome.error().message;
-  bool was_well = false;
-  update([&](Progress& progress) { was_well = std::exchange(progress.*which, problem).empty(); });
-  if (was_well && !outcome) spdlog::warn("{}: {}", spec_.name, problem);
-  if (!was_well && outcome) spdlog::info("{}: its archive goes on", spec_.name);
-}
+Archiver::Archiver(const Site& site, Archive archive, const Record& record, const Options& options)
+    : site_(site), archive_(std::move(archive)), spec_(record.spec), options_(options), progress_(record) {}
 
 Result<> Archiver::run(const std::stop_token& stop) {
   if (!progress().record.has_notaries()) return fail("an archive needs ccr 0.5 on every host and gateway");
@@ -78,11 +47,33 @@ Result<> Archiver::run(const std::stop_token& stop) {
     if (last.header.number == 0) CCR_TRY(check_may_begin(progress().record, archive_.url()));
     return archive_.check_conditional_writes();
   });
-  if (!usable && usable.error().code != EAGAIN) return usable;
+  // `--keep` may make room in a store that is full.
+  if (!usable && !std::set{EAGAIN, ENOSPC, EDQUOT}.contains(usable.error().code)) return usable;
   spdlog::info("{}: archiving to {}", spec_.name, archive_.url());
   const std::jthread watcher = CCR_TRY(start_thread([this](const std::stop_token& end) { watch(end); }));
-  const std::jthread bases = CCR_TRY(start_thread([this](const std::stop_token& end) { tend_bases(end); }));
+  const std::jthread teller =
+      CCR_TRY(start_thread([this](const std::stop_token& end) { keep_primary_told(end); }));
+  const std::jthread auditor =
+      CCR_TRY(start_thread([this](const std::stop_token& end) { bases_.keep_auditing(end); }));
+  const std::jthread bases =
+      CCR_TRY(start_thread([this](const std::stop_token& end) { bases_.keep_bases(end); }));
   return ship(stop);
+}
+
+Result<Shipper::Step> Archiver::ship_once(Shipper& shipper, Time now) {
+  CCR_TRY(shipper.refresh(now));
+  const Progress known = progress();
+  const LogHeader& last = shipper.last();
+  if (last.number < known.last.number) return fail("{} has lost its newest objects", archive_.url());
+  if (last.owner == spec_.id && last.workload != spec_.id && CCR_TRY(may_be_undone(site_, known)))
+    return Shipper::Step{.wants_record = true};
+  const Shipper::Step step = CCR_TRY(shipper.step(known.record, now, known.whole_until));
+  if (last.number == known.last.number) return step;
+  if (last.run == last.number && last.number > 1 && last.cause == RunCause::kGap)
+    spdlog::warn("{}: its archive has a gap, since no witness had kept the log", spec_.name);
+  if (step.standing == Standing::kReplaced && last.claims != known.last.claims)
+    spdlog::warn("{}: another site has claimed {}", spec_.name, archive_.url());
+  return step;
 }
 
 Result<> Archiver::ship(const std::stop_token& stop) {
@@ -94,23 +85,16 @@ Result<> Archiver::ship(const std::stop_token& stop) {
     const bool is_last = !sleep_unless_stopped(next - Clock::now(), stop);
     if (is_last) std::this_thread::sleep_for(kMarkDelay);
     const Time began = Clock::now();
-    const Progress known = progress();
-    const Result<Shipper::Step> step = shipper.step(known.record, began);
-    const LogHeader& last = shipper.last();
-    if (last.run == last.number && last.number != known.last.number && last.cause == RunCause::kGap)
-      spdlog::warn("{}: its archive has a gap, since no witness had kept the log", spec_.name);
-    update([&](Progress& progress) {
-      progress.last = last;
-      if (step && !step->has_more && progress.is_restorable())
-        progress.peak_lag = Clock::now() - std::exchange(progress.safe_until, began).value_or(began);
-      wants_record_ |= !step || step->wants_record || last.workload != known.last.workload;
-      record_wanted_.notify_one();
+    const Result<Shipper::Step> step = ship_once(shipper, began);
+    progress_.update([&](Progress& progress) {
+      progress.age_us = shipper.age_us(began);
+      progress.on_step(shipper.last(), step, began);
     });
     const Standing standing = step ? step->standing : Standing::kOwner;
     if (standing == Standing::kStranger) return is_a_strangers(archive_);
     const Result<> outcome = standing == Standing::kReplaced ? give_way() : step.map([](const auto&) {});
     if (standing == Standing::kReplaced && outcome) return {};
-    note_problem(&Progress::log_problem, outcome);
+    progress_.note_problem(&Progress::log_problem, outcome);
     if (is_last) return outcome ? shipper.seal() : Result<>();
     next = step && step->has_more ? began : began + kObjectInterval - (began - phase) % kObjectInterval;
   }
@@ -127,6 +111,30 @@ Result<> Archiver::give_way() {
   return {};
 }
 
+// It needs no etcd, so a primary hears of a claim while that is down too.
+void Archiver::keep_primary_told(const std::stop_token& stop) {
+  std::optional<Feed> feed;
+  uint64_t steps = 0;
+  while (progress_.wait([&](const Progress& now) { return now.steps != steps; }, kReportInterval, stop)) {
+    const Progress known = progress();
+    steps = known.steps;
+    if (known.record.primary.id == 0) {
+      progress_.update([](Progress& progress) { progress.primary_problem = "it has no primary"; });
+      continue;
+    }
+    if (!feed || feed->member() != known.record.primary)
+      feed.emplace(site_.security, known.record.primary, archive_.url());
+    const Time asked = Clock::now();
+    const Result<std::optional<PrimaryState>> answer = feed->primary_state();
+    progress_.update([&](Progress& progress) {
+      progress.primary_problem = answer ? "" : answer.error().message;
+      if (answer)
+        progress.on_primary(answer->value_or(PrimaryState{.generation = generation_of(known.record)}), asked);
+    });
+    std::ignore = feed->report(progress().state(Clock::now()));  // or it reports the silence
+  }
+}
+
 // Without etcd it goes on with the record that it has.
 void Archiver::watch(const std::stop_token& stop) {
   std::map<protocol::CopyId, Feed> feeds;
@@ -140,11 +148,11 @@ void Archiver::watch(const std::stop_token& stop) {
       const std::pair wanted(note, generation_of(known.record));
       if (wanted != enlisted && enlist(site_, spec_, note)) enlisted = wanted;
     }
-    tell_hosts(feeds);
-    std::unique_lock lock(mutex_);
-    record_wanted_.wait_for(lock, stop, kReportInterval, [this] { return wants_record_; });
-    if (!std::exchange(wants_record_, false) && Clock::now() < next_lookup) continue;
-    lock.unlock();
+    tell_replicas(feeds);
+    if (!progress_.wait(&Progress::wants_record, kReportInterval, stop)) return;
+    bool is_wanted = false;
+    progress_.update([&](Progress& progress) { is_wanted = std::exchange(progress.wants_record, false); });
+    if (!is_wanted && Clock::now() < next_lookup) continue;
     std::ignore = read_record();
     next_lookup = Clock::now() + kLookupInterval;
   }
@@ -157,11 +165,12 @@ Result<> Archiver::read_record() {
     found = CCR_TRY(site_.notaries.seal(found, known));
   is_deleted_ = found.state == Lookup::State::kDeleted;
   if (found.state == Lookup::State::kFound && rank_of(found.record) > rank_of(known))
-    update([&](Progress& progress) { progress.record = found.record; });
+    progress_.update([&](Progress& progress) { progress.record = found.record; });
   return {};
 }
 
-void Archiver::tell_hosts(std::map<protocol::CopyId, Feed>& feeds) {
+// The standby's host must know the lag at a failover.
+void Archiver::tell_replicas(std::map<protocol::CopyId, Feed>& feeds) {
   const Progress known = progress();
   const Record& record = known.record;
   const std::vector<Member> members = record.members();
@@ -170,6 +179,7 @@ void Archiver::tell_hosts(std::map<protocol::CopyId, Feed>& feeds) {
   std::vector<Witness> witnesses;
   for (const Member& member : members) {
     Feed& feed = feeds.try_emplace(member.id, site_.security, member, archive_.url()).first->second;
+    if (member.role == protocol::Role::kStandby) std::ignore = feed.report(progress().state(Clock::now()));
     if (member.role != protocol::Role::kWitness) continue;
     const bool has_place = known.last.workload == spec_.id && known.last.generation == generation_of(record);
     const Result<WitnessState> state = has_place ? feed.keep_log(known.last.after.index) : feed.state();
@@ -177,92 +187,7 @@ void Archiver::tell_hosts(std::map<protocol::CopyId, Feed>& feeds) {
       witnesses.insert(member.host == record.primary.host ? witnesses.end() : witnesses.begin(),
                        {member, *state});
   }
-  update([&](Progress& progress) { progress.witnesses = witnesses; });
-  if (record.primary.id == 0) return;
-  const Progress now = progress();
-  ArchiverState state{.problem = now.problem()};
-  if (now.safe_until) state.lag_us = std::max(Clock::now() - *now.safe_until, now.peak_lag) / 1us;
-  if (now.last.workload == spec_.id) state.conversion = now.last.conversion;
-  std::ignore = feeds.at(record.primary.id).report(state);  // or it reports the silence
-}
-
-void Archiver::tend_bases(const std::stop_token& stop) {
-  Time next_pruning{};
-  const auto tend = [&]() -> Result<> {
-    CCR_TRY(take_base_if_due(stop));
-    const Progress known = progress();
-    if (!options_.keep || Clock::now() < next_pruning || !known.is_restorable() || known.witnesses.empty())
-      return {};
-    if (!CCR_TRY(prune(archive_, known.witnesses.front().state.now - *options_.keep / 1us)))
-      next_pruning = Clock::now() + std::min(*options_.keep / 4, kLongestPruningInterval);
-    return {};
-  };
-  for (Duration rest{}; sleep_unless_stopped(rest, stop);) {
-    const Time began = Clock::now();
-    const Result<> outcome = tend();
-    rest = outcome ? kObjectInterval / 2
-                   : std::clamp(kRestPerFailedWork * (Clock::now() - began), kRetryInterval, kLongestRest);
-    if (!stop.stop_requested()) note_problem(&Progress::base_problem, outcome);
-  }
-}
-
-void Archiver::note_base(BaseWriter::Base base) {
-  base.manifest.parts = {};
-  base.manifest.peers = {};
-  update([&](Progress& progress) { progress.base = std::move(base); });
-}
-
-Result<> Archiver::take_base_if_due(const std::stop_token& stop) {
-  Progress known;
-  const auto plan = [&] {
-    known = progress();
-    const bool is_own = known.last.workload == spec_.id && known.last.owner == spec_.id;
-    return is_own ? plan_base(known.last, known.base, known.witnesses, options_.keep) : std::nullopt;
-  };
-  if (!plan()) return {};
-  if (const std::vector<BaseId> stored = CCR_TRY(archive_.bases()); !stored.empty()) {  // by any archiver
-    const BaseId newest = std::ranges::max(stored, {}, &BaseId::time);
-    Result<Manifest> manifest = archive_.read(newest);
-    if (!manifest && manifest.error().code == EAGAIN) return tl::unexpected(manifest.error());
-    if (manifest) note_base({newest, std::move(*manifest)});  // a damaged one is as good as none
-  }
-  const std::optional<BasePlan> due = plan();
-  if (!due || !base_turns.try_acquire()) return {};
-  Result<BaseWriter::Base> taken = take_base(*due, known, stop);
-  base_turns.release();
-  if (!taken) return fail("cannot take a base from {}: {}", due->witness.host, taken.error().message);
-  spdlog::info("{}: stored a base of {}", spec_.name, format_size(taken->manifest.bytes));
-  note_base(std::move(*taken));
-  return {};
-}
-
-Result<BaseWriter::Base> Archiver::take_base(const BasePlan& plan, const Progress& begun,
-                                             const std::stop_token& stop) const {
-  if (!plan.is_first)
-    CCR_TRY(Feed(site_.security, begun.record.primary, archive_.url()).peers());  // fail early
-  net::BlockingLink link = CCR_TRY(backup::dial(site_.security, plan.witness.address, backup::kTakePurpose));
-  const std::stop_callback hang_up(stop, link.canceller());
-  CCR_TRY(link.send_json({{"copy", plan.witness.id}, {"floor", 0}, {"as_stored", plan.as_stored}}));
-  backup::FileReader reader(backup::receive_file(link));
-  const backup::Head head = CCR_TRY(reader.read_head());
-  const backup::Description& description = head.description;
-  // A workload that is down must get its first base all the same.
-  Result<Peers> peers = Feed(site_.security, progress().record.primary, archive_.url()).peers();
-  if (!peers && !plan.is_first) return tl::unexpected(peers.error());
-
-  BaseWriter base(archive_, begun.last, (description.unix_ms + 1) * 1000);
-  backup::FileWriter writer(std::bind_front(&BaseWriter::write, &base));
-  CCR_TRY(writer.write_head(head));
-  while (const std::optional<backup::Block> block = CCR_TRY(reader.next_block()))
-    CCR_TRY(writer.write_block(block->number, block->encoded));
-  CCR_TRY(writer.finish());
-
-  const protocol::Index needed = std::max(description.position.index, description.exact_from);
-  LogHeader last = progress().last;
-  for (; last.run == begun.last.run && last.after.index < needed; last = progress().last) {
-    if (!sleep_unless_stopped(kObjectInterval / 2, stop)) return fail("interrupted");
-  }
-  return base.commit(description, std::move(peers).value_or(Peers()), last.number);
+  progress_.update([&](Progress& progress) { progress.witnesses = witnesses; });
 }
 
 }  // namespace ccr::archive

@@ -8,15 +8,17 @@ constexpr Number kMostObjectsPerBase = 20'000;
 
 }  // namespace
 
-std::optional<BasePlan> plan_base(const LogHeader& last, const std::optional<BaseWriter::Base>& newest,
-                                  std::vector<Witness> witnesses, std::optional<Duration> keep) {
+std::optional<BasePlan> plan_base(const LogHeader& last, const std::optional<Base>& newest,
+                                  std::vector<Witness> witnesses, std::optional<Duration> keep,
+                                  bool is_damaged) {
   std::erase_if(witnesses, [&](const Witness& one) {
     return one.state.conversion != last.conversion || one.state.generation != last.generation;
   });
-  if (witnesses.empty()) return std::nullopt;
+  if (witnesses.empty() || last.is_handed_over) return std::nullopt;
   const Witness& best =
       *std::ranges::max_element(witnesses, {}, [](const Witness& one) { return one.state.checkpoint.index; });
   const protocol::Index merged = best.state.checkpoint.index;
+  if (is_damaged) return BasePlan{best.member, false};
   if (!newest || newest->manifest.era != last.era)
     return BasePlan{best.member, merged >= last.run_start, true};
 
@@ -24,9 +26,10 @@ std::optional<BasePlan> plan_base(const LogHeader& last, const std::optional<Bas
   const bool has_grown = last.log_bytes >= manifest.log_bytes + kLogPerBaseByte * manifest.bytes;
   if (has_grown && merged > std::max(manifest.taken_at, manifest.usable_from))
     return BasePlan{best.member, true};
-  const bool is_old = last.number >= id.first_object + kMostObjectsPerBase ||
-                      (keep && best.state.now - id.time >= *keep / 1us);
-  if (is_old && last.moment.index > manifest.usable_from) return BasePlan{best.member, false};
+  const bool is_old = keep && std::abs(best.state.now - id.time) >= *keep / 1us;
+  if ((is_old && last.moment.index > manifest.usable_from) ||
+      last.number >= id.first_object + kMostObjectsPerBase)
+    return BasePlan{best.member, false};
   return std::nullopt;
 }
 

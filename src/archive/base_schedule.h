@@ -20,8 +20,9 @@ struct BasePlan {
   bool is_first = false;  // of its era
 };
 
-// `witnesses` are in sync, and the best comes first.
-std::optional<BasePlan> plan_base(const LogHeader& last, const std::optional<BaseWriter::Base>& newest,
-                                  std::vector<Witness> witnesses, std::optional<Duration> keep);
+// `witnesses` are in sync, and the best comes first. After damage a base must need nothing that is stored.
+std::optional<BasePlan> plan_base(const LogHeader& last, const std::optional<Base>& newest,
+                                  std::vector<Witness> witnesses, std::optional<Duration> keep,
+                                  bool is_damaged = false);
 
 }  // namespace ccr::archive

@@ -14,7 +14,8 @@ constexpr size_t kUploadsAtOnce = 3;
 BaseWriter::BaseWriter(Archive archive, LogHeader last, UnixMicros now)
     : archive_(std::move(archive)),
       begun_at_(std::move(last)),
-      base_{{.time = now, .nonce = random_id()}, {.era = begun_at_.era, .taken_at = begun_at_.after.index}},
+      base_{{.time = std::max(now, begun_at_.moment.time), .nonce = random_id()},
+            {.era = begun_at_.era, .taken_at = begun_at_.after.index, .age_us = begun_at_.age_us}},
       parts_(archive_, std::bind_front(part_name, base_.id), kUploadsAtOnce) {}
 
 Result<> BaseWriter::write(ByteView bytes) {
@@ -32,7 +33,8 @@ Result<LogObject> BaseWriter::find(const protocol::Position& position, Number la
     return header.run > begun_at_.run || header.after.index >= position.index;
   };
   const Number first = std::max(begun_at_.run, CCR_TRY(archive_.first_number()));
-  if (std::optional<Result<LogObject>> found = archive_.search(first, last, is_past).past) {
+  // This base may be the one that gets past a damaged object.
+  if (auto found = archive_.search(first, last, is_past, Archive::Unreadable::kIsBefore).past) {
     LogObject object = CCR_TRY(*found);
     bool has_it = object.header.before == position;
     CCR_TRY(for_each_entry(archive_, object, [&](const protocol::Entry& entry) -> Result<> {
@@ -45,8 +47,7 @@ Result<LogObject> BaseWriter::find(const protocol::Position& position, Number la
       Error{fmt::format("the log lacks entry {}, at which the image stands", position.index), ERANGE});
 }
 
-Result<BaseWriter::Base> BaseWriter::commit(const backup::Description& description, Peers peers,
-                                            Number last) {
+Result<Base> BaseWriter::commit(const backup::Description& description, Peers peers, Number last) {
   if (!part_.empty()) CCR_TRY(start_upload());
   base_.manifest.parts = CCR_TRY(parts_.finish());
   const LogObject first = CCR_TRY(find(description.position, last));

@@ -13,10 +13,6 @@ class BaseWriter {
 
   Result<> write(ByteView bytes);  // the backup's next
 
-  struct Base {
-    BaseId id;
-    Manifest manifest;
-  };
   // Once the log, which now ends at object `last`, has reached the description's position. Fails with ERANGE
   // if the log does not go through that.
   Result<Base> commit(const backup::Description& description, Peers peers, Number last);

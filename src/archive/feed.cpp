@@ -12,7 +12,8 @@ constexpr size_t kMaxTransferSize = 32 * kMiB;
 
 }  // namespace
 
-CCR_JSON_FIELDS(ArchiverState, lag_us, conversion, problem)
+CCR_JSON_FIELDS(ArchiverState, lag_us, conversion, problem, is_broken, claims, is_replaced)
+CCR_JSON_FIELDS(PrimaryState, released, generation, now, has_served)
 CCR_JSON_FIELDS(WitnessState, checkpoint, has_merged_traffic, released, conversion, generation, version,
                 is_following, was_recorded, now, can_continue)
 
@@ -73,6 +74,14 @@ Result<Peers> Feed::peers() {
 Result<> Feed::report(const ArchiverState& state) {
   return ask<bool>({{"ask", "report"}, {"state", state}}).map([](bool) {});
 }
+
+Result<std::optional<PrimaryState>> Feed::primary_state() {
+  Result<PrimaryState> state = ask<PrimaryState>({{"ask", "released"}});
+  if (!state && state.error().message.find(kUnknownRequest) != std::string::npos) return std::nullopt;
+  return state;
+}
+
+Result<protocol::Mark> Feed::close_epoch() { return ask<protocol::Mark>({{"ask", "epoch"}}); }
 
 Result<protocol::Mark> Feed::last_epoch() { return ask<protocol::Mark>({{"ask", "last epoch"}}); }
 

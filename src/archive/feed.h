@@ -12,6 +12,7 @@
 namespace ccr::archive {
 
 inline constexpr std::string_view kFeedPurpose = "archive";
+inline constexpr std::string_view kUnknownRequest = "this host does not know the request";
 inline constexpr size_t kBatchBytes = 8 * kMiB;  // and then one more entry
 
 struct WitnessState {
@@ -27,11 +28,21 @@ struct WitnessState {
   bool can_continue = true;  // from the position that it was asked for
 };
 
-// What an archiver tells a primary's host. It leaves out what it does not know yet.
+struct PrimaryState {
+  protocol::Mark released;
+  protocol::GenerationId generation = 0;
+  UnixMicros now = 0;
+  bool has_served = true;  // any client, in its term
+};
+
+// What an archiver tells the hosts of a primary and its standby. It leaves out what it does not know.
 struct ArchiverState {
-  std::optional<int64_t> lag_us;
+  std::optional<int64_t> lag_us;       // as of no earlier than the link's last answer
   std::optional<uint64_t> conversion;  // of the archive's last era
   std::string problem;
+  bool is_broken = false;    // a restore would fail, whatever was said before
+  uint64_t claims = 0;       // as in the log's last object
+  bool is_replaced = false;  // by the last of those
 };
 
 struct Batch {
@@ -56,8 +67,11 @@ class Feed {
 
   // Of a primary.
   Result<Peers> peers();
-  Result<> report(const ArchiverState& state);
+  Result<std::optional<PrimaryState>> primary_state();  // fails while it holds replies; nothing from 0.5.0
+  Result<protocol::Mark> close_epoch();
   Result<protocol::Mark> last_epoch();  // once it has been handed over: all later ones are empty
+
+  Result<> report(const ArchiverState& state);  // to any copy's host
 
  private:
   template <typename T>
@@ -72,6 +86,8 @@ class Feed {
 
 void to_json(nlohmann::json& json, const WitnessState& state);
 void from_json(const nlohmann::json& json, WitnessState& state);
+void to_json(nlohmann::json& json, const PrimaryState& state);
+void from_json(const nlohmann::json& json, PrimaryState& state);
 void to_json(nlohmann::json& json, const ArchiverState& state);
 void from_json(const nlohmann::json& json, ArchiverState& state);
 

@@ -22,6 +22,7 @@ class FolderStore final : public ObjectStore {
     const Path draft = fmt::format("{}.{:x}.new", path.string(), random_id());
     const auto write = [&]() -> Result<> {
       const Fd file = CCR_TRY(open_file(draft, O_WRONLY | O_CREAT | O_EXCL));
+      give_to_owner(file);
       if (write_at(file.get(), bytes, 0) && ::fsync(file.get()) == 0 &&
           ::link(draft.c_str(), path.c_str()) == 0)
         return {};
@@ -35,9 +36,9 @@ class FolderStore final : public ObjectStore {
 
   Result<Bytes> get(const std::string& name) override { return read_file(root_ / name, kMaxObjectSize); }
 
-  Result<std::vector<std::string>> list(const std::string& folder, const std::string& after) override {
+  Result<std::vector<Listed>> list(const std::string& folder, const std::string& after) override {
     CCR_TRY(open_file(root_, O_RDONLY | O_DIRECTORY));
-    std::vector<std::string> names;
+    std::vector<Listed> names;
     CCR_TRY(add_names(folder, after, names));
     return names;
   }
@@ -50,19 +51,28 @@ class FolderStore final : public ObjectStore {
   }
 
  private:
+  // What root adds, as in a hand-over, must stay open to the archiver's user. For others this does nothing.
+  void give_to_owner(const Fd& made) const {
+    struct stat root{};
+    if (::geteuid() == 0 && ::stat(root_.c_str(), &root) == 0 && root.st_uid != 0)
+      std::ignore = ::fchown(made.get(), root.st_uid, root.st_gid);
+  }
+
   Result<Path> make_folders(const Path& below_root) const {
     Path folder = root_;
     for (const Path& step : below_root) {
       folder /= step;
-      if (::mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST)
+      if (::mkdir(folder.c_str(), S_IRWXU) == 0) {
+        give_to_owner(CCR_TRY(open_file(folder, O_RDONLY | O_DIRECTORY | O_NOFOLLOW)));
+      } else if (errno != EEXIST) {
         return fail_errno("cannot create {}", folder.string());
+      }
       CCR_TRY(sync_directory(folder.parent_path()));  // whoever made it may have died before this
     }
     return folder;
   }
 
-  Result<> add_names(const std::string& folder, const std::string& after,
-                     std::vector<std::string>& names) const {
+  Result<> add_names(const std::string& folder, const std::string& after, std::vector<Listed>& names) const {
     Result<std::vector<Path>> listed = list_directory(root_ / folder);
     if (!listed && listed.error().code == ENOENT) return {};
     std::vector<std::string> children;
@@ -71,10 +81,14 @@ class FolderStore final : public ObjectStore {
     for (const std::string& name : children) {
       if (names.size() >= kEnoughNames) break;
       if (name <= after && !after.starts_with(name + "/")) continue;
-      if (std::error_code gone; std::filesystem::is_directory(root_ / name, gone)) {
+      struct stat file{};
+      if (::stat((root_ / name).c_str(), &file) != 0) {
+        if (errno != ENOENT) return fail_errno("cannot list {}", (root_ / name).string());
+      } else if (S_ISDIR(file.st_mode)) {
         CCR_TRY(add_names(name, after, names));
       } else if (name > after) {
-        names.push_back(name);
+        names.push_back({name, fmt::format("{} {} {}.{}", file.st_ino, file.st_size, file.st_ctim.tv_sec,
+                                           file.st_ctim.tv_nsec)});
       }
     }
     return {};

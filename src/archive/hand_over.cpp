@@ -2,14 +2,11 @@
 
 #include "archive/archiver.h"
 #include "archive/claim.h"
-#include "archive/restore_point.h"
 #include "base/stop.h"
 #include "base/thread.h"
 
 namespace ccr::archive {
 namespace {
-
-using Progress = Archiver::Progress;
 
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kProblemLimit = 30s;
@@ -28,13 +25,20 @@ class HandOver {
 
   Result<Moment> run(uint64_t claims) {
     archiving_ = CCR_TRY(start_async([this] { return archiver_.run(end_archiver_.get_token()); }));
-    CCR_TRY(await([](const Progress& now) -> Result<bool> { return now.safe_until.has_value(); }));
+    CCR_TRY(await([&](const Progress& now) -> Result<bool> {
+      return is_marked(now.last, claims) || (now.safe_until && archiver_.audit() == true);
+    }));
     return halt_and_mark(claims).map_error([](const Error& error) {
       return Error{error.message + "; it may be halted, so run this again, or with --take-back"};
     });
   }
 
  private:
+  // By another such command, behind whose mark nothing more is shipped.
+  bool is_marked(const LogHeader& last, uint64_t claims) const {
+    return last.claims == claims && standing_of(archiver_.progress().record, last) == Standing::kHandedOver;
+  }
+
   Result<Moment> halt_and_mark(uint64_t claims) {
     CCR_TRY(suspend(site_, spec_, archive_.url()));
     protocol::Mark end;
@@ -46,14 +50,18 @@ class HandOver {
     };
     CCR_TRY(await(has_last_epoch));
     CCR_TRY(await([&](const Progress& now) -> Result<bool> {
-      return now.last.after.mark() >= end && now.is_restorable();
+      if (is_marked(now.last, claims) && now.damage) return tl::unexpected(*now.damage);
+      return (now.last.after.mark() >= end || is_marked(now.last, claims)) && now.is_restorable() &&
+             archiver_.audit() == true;
     }));
     end_archiver_.request_stop();
+    const protocol::Record halted = CCR_TRY(site_.notaries.lookup(spec_)).record;
     while (true) {
       LogHeader mark = CCR_TRY(archive_.last(archiver_.progress().last.number)).next_header();
       if (mark.claims != claims || mark.generation != generation)
         return fail("it was claimed or recovered by force meanwhile");
-      CCR_TRY(last_restore_point(archive_, mark));
+      if (mark.is_handed_over) return mark.moment;
+      mark.take_settings(halted);
       mark.is_handed_over = true;
       const Result<LogObject> written = archive_.append(mark);
       if (written) return mark.moment;
@@ -71,9 +79,7 @@ class HandOver {
       const Progress now = archiver_.progress();
       const Result<bool> done = is_done(now);
       if (done == true) return {};
-      const std::string& problem = !done                     ? done.error().message
-                                   : now.log_problem.empty() ? now.base_problem
-                                                             : now.log_problem;
+      const std::string problem = done ? now.obstacle() : done.error().message;
       if (problem.empty()) well = Clock::now();
       if (Clock::now() - well > kProblemLimit) return fail("{}", problem);
     }
@@ -89,6 +95,15 @@ class HandOver {
   std::future<Result<>> archiving_;
 };
 
+Result<> check_whole(const Archive& archive, const LogHeader& last) {
+  for (Audit audit(archive);;) {
+    const Audit::Finding finding = CCR_TRY(audit.check_last_moment(last));
+    if (finding.damage) return tl::unexpected(*finding.damage);
+    if (!finding.base) return fail("{} has lost its base", archive.url());
+    if (finding.is_finished) return {};
+  }
+}
+
 }  // namespace
 
 // The archive is read before the record is changed, and take_back does the opposite. So if they run together,
@@ -101,6 +116,9 @@ Result<Moment> hand_over(const Site& site, const Archive& archive, const protoco
   if (standing_of(record, last) != Standing::kHandedOver)
     return HandOver(site, archive, record, stop).run(last.claims);
   CCR_TRY(suspend(site, record.spec, archive.url()));
+  if (const Result<> whole = check_whole(archive, last); !whole)
+    return fail("it is halted, but {}; --take-back lets it serve, and its archive get a new base",
+                whole.error().message);
   const LogHeader later = CCR_TRY(archive.last(last.number)).header;
   if (later.claims != last.claims && later.owner == record.spec.id)
     return fail("it was taken back meanwhile, and may be halted; run this again, or with --take-back");
@@ -109,6 +127,7 @@ Result<Moment> hand_over(const Site& site, const Archive& archive, const protoco
 
 Result<> take_back(const Site& site, const Archive& archive, const protocol::Record& record) {
   if (record.handed_over.empty()) return fail("it is not handed over");
+  if (record.is_being_deleted()) return resume(site, record);
   if (record.handed_over != archive.url()) return fail("{}", record.why_suspended());
   const LogObject last = CCR_TRY(archive.last());
   if (last.header.number == 0) return fail("there is no archive at {}", archive.url());

@@ -10,6 +10,11 @@ namespace ccr::archive {
 
 inline constexpr size_t kMaxObjectSize = 64 * kMiB;
 
+struct Listed {
+  std::string name;
+  std::string stamp;  // changes if the object is replaced or altered
+};
+
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
@@ -18,8 +23,8 @@ class ObjectStore {
   // error, even that one, the object may be the caller's.
   virtual Result<> create(const std::string& name, ByteView bytes) = 0;
   virtual Result<Bytes> get(const std::string& name) = 0;  // or ENOENT
-  // The first names below `folder` that sort after `after`, in order. None only if there are none.
-  virtual Result<std::vector<std::string>> list(const std::string& folder, const std::string& after) = 0;
+  // The first objects below `folder` that sort after `after`, in order. None only if there are none.
+  virtual Result<std::vector<Listed>> list(const std::string& folder, const std::string& after) = 0;
   virtual Result<> remove(const std::string& name) = 0;  // if it is there
 };
 

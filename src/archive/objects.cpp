@@ -13,14 +13,19 @@ namespace ccr::archive {
 using protocol::Entry;
 
 CCR_JSON_FIELDS(Moment, object, run, era, index, epoch, time)
+CCR_JSON_FIELDS(Setback, object, index, from, to)
+CCR_JSON_FIELDS(Settings, conversion, cpu_features, fixed_epoch_ns, hang_limit_ns, client_buffer_bytes,
+                destinations)
 CCR_JSON_FIELDS(LogHeader, number, previous, owner, former_owners, claims, is_handed_over, workload,
                 generation, run, run_start, cause, repeats, era, conversion, before, after, log_bytes, moment,
-                pieces, nonce)
-CCR_JSON_FIELDS(Manifest, era, first_object, usable_from, parts, bytes, log_bytes, taken_at, peers)
+                pieces, nonce, whole_until, setbacks, age_us, settings, settings_version)
+CCR_JSON_FIELDS(Manifest, era, first_object, usable_from, parts, bytes, log_bytes, taken_at, age_us, peers)
 
 namespace {
 
 constexpr Number kObjectsPerFolder = 1000;
+constexpr size_t kMostSetbacks = 32;
+constexpr int kIdleTimePerMarkInterval = 4;
 
 template <typename T>
 Result<T> parse(ByteView text) {
@@ -38,6 +43,42 @@ void compress_entries(std::span<const Entry> entries, Bytes& out) {
 }
 
 }  // namespace
+
+void Settings::apply_to(protocol::Spec& spec) const {
+  if (spec.conversion != conversion) return;
+  spec.cpu_features = cpu_features;
+  spec.fixed_epoch_ns = fixed_epoch_ns;
+  spec.hang_limit_ns = hang_limit_ns;
+  spec.client_buffer_bytes = client_buffer_bytes;
+  spec.destinations = destinations;
+}
+
+void LogHeader::take_settings(const protocol::Record& record) {
+  const protocol::Spec& spec = record.spec;
+  const Settings now{spec.conversion,    spec.cpu_features,        spec.fixed_epoch_ns,
+                     spec.hang_limit_ns, spec.client_buffer_bytes, spec.destinations};
+  if (settings == now || spec.conversion != conversion || record.version <= settings_version) return;
+  settings = now;
+  settings_version = record.version;
+}
+
+void LogHeader::reach(const Moment& next) {
+  if (next.time < moment.time - Setback::kLeast) {
+    setbacks.push_back({next.object, next.index, moment.time, next.time});
+    whole_until = 0;
+  }
+  if (setbacks.size() > kMostSetbacks) {
+    setbacks[1].from = std::max(setbacks[0].from, setbacks[1].from);
+    setbacks[1].to = std::min(setbacks[0].to, setbacks[1].to);
+    setbacks.erase(setbacks.begin());
+  }
+  moment = next;
+}
+
+Duration LogHeader::mark_interval() const {
+  const auto idle = std::chrono::microseconds(end_time()) - std::chrono::microseconds(moment.time);
+  return std::clamp<std::chrono::microseconds>(idle / kIdleTimePerMarkInterval, 1s, 30s);
+}
 
 bool LogHeader::is_repeat(const Entry& entry) const {
   return entry.position.term <= repeats.term && entry.position.index <= repeats.index;
@@ -95,17 +136,24 @@ Bytes encode(const LogHeader& header, std::span<const Entry> entries) {
   return payload;
 }
 
+Result<LogHeader> decode_log_header(ByteView payload) {
+  LogHeader header = CCR_TRY(parse<LogHeader>(Reader(payload).sized()));
+  if (header.moment.object > header.number || header.cause > RunCause::kTakeOver)
+    return fail("its header is malformed");
+  return header;
+}
+
 Result<LogObject> decode_log_object(ByteView payload) {
   Reader reader(payload);
   LogObject object;
-  object.header = CCR_TRY(parse<LogHeader>(reader.sized()));
+  object.header = CCR_TRY(decode_log_header(payload));
+  reader.sized();
   const Blob plain = CCR_TRY(decode_piece(reader.rest()));
   const LogHeader& header = object.header;
   object.entries = CCR_TRY(read_entries(plain, header.before));
   const protocol::Position& last = object.entries.empty() ? header.before : object.entries.back().position;
   const bool fits = header.pieces.empty() ? header.after == last : object.entries.empty();
-  if (!fits || header.moment.object > header.number || header.cause > RunCause::kTakeOver)
-    return fail("its header does not fit its entries");
+  if (!fits) return fail("its header does not fit its entries");
   return object;
 }
 

@@ -25,6 +25,29 @@ struct Moment {
   UnixMicros time = 0;
 };
 
+// A moment whose time is before that of the one before it, since the hosts' clock went back.
+struct Setback {
+  static constexpr UnixMicros kLeast = 10'000;  // the hosts' clocks agree no better
+
+  Number object = 0;
+  protocol::Index index = 0;
+  UnixMicros from = 0;
+  UnixMicros to = 0;
+};
+
+// What `ccr set` may have changed since a base was taken.
+struct Settings {
+  uint64_t conversion = 0;  // of the spec that they are from
+  uint64_t cpu_features = 0;
+  uint64_t fixed_epoch_ns = 0;
+  uint64_t hang_limit_ns = 0;
+  uint64_t client_buffer_bytes = 0;
+  std::vector<std::string> destinations;
+
+  void apply_to(protocol::Spec& spec) const;  // unless that is of another era
+  bool operator==(const Settings&) const = default;
+};
+
 // Each says all that a writer needs in order to add the next object.
 struct LogHeader {
   Number number = 0;
@@ -46,12 +69,23 @@ struct LogHeader {
 
   protocol::Position before;  // this object's entries
   protocol::Position after;
-  uint64_t log_bytes = 0;  // of all entries up to there
-  Moment moment;           // the last up to there
+  uint64_t log_bytes = 0;         // of all entries up to there
+  Moment moment;                  // the last up to there
+  UnixMicros whole_until = 0;     // the run of that moment has all that was released by then
+  std::vector<Setback> setbacks;  // so far; the first may stand for several
+  int64_t age_us = 0;             // for how long archivers have run, by clocks that never step
+  std::optional<Settings> settings;
+  uint64_t settings_version = 0;  // of their record
 
   // Entries that are too many for one upload are in objects of their own, which are written before this.
   std::vector<Digest> pieces;
   uint64_t nonce = 0;  // keeps them apart from a rival's
+
+  void reach(const Moment& next);
+  void take_settings(const protocol::Record& record);  // of its run's workload
+  UnixMicros end_time() const { return std::max(moment.time, whole_until); }
+  bool covers(UnixMicros time) const { return is_handed_over || time <= end_time(); }
+  Duration mark_interval() const;  // after which an archiver extends that, if the workload stays idle
 
   bool is_repeat(const protocol::Entry& entry) const;
   std::optional<Moment> moment_at(const protocol::Entry& entry) const;  // one of this object's
@@ -85,7 +119,13 @@ struct Manifest {
   uint64_t bytes = 0;
   uint64_t log_bytes = 0;        // as in its first object
   protocol::Index taken_at = 0;  // the log's end then
+  int64_t age_us = 0;            // the log's, then
   Peers peers;                   // of the connections that were open then
+};
+
+struct Base {
+  BaseId id;
+  Manifest manifest;
 };
 
 void write_entry(const protocol::Entry& entry, Bytes& out);
@@ -94,6 +134,7 @@ Result<std::vector<protocol::Entry>> read_entries(const Blob& bytes, const proto
 Bytes encode_piece(std::span<const protocol::Entry> entries);
 Result<Blob> decode_piece(ByteView payload);  // for read_entries
 Bytes encode(const LogHeader& header, std::span<const protocol::Entry> entries);
+Result<LogHeader> decode_log_header(ByteView payload);
 Result<LogObject> decode_log_object(ByteView payload);  // without its digest
 Bytes encode(const Manifest& manifest);
 Result<Manifest> decode_manifest(ByteView payload);

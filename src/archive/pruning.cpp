@@ -1,5 +1,7 @@
 #include "archive/pruning.h"
 
+#include "archive/audit.h"
+
 namespace ccr::archive {
 namespace {
 
@@ -9,7 +11,7 @@ constexpr size_t kBasesCompared = 8;
 // Drafts that a crash has left go too, and files that ccr did not make stay.
 Result<bool> remove_before(ObjectStore& store, const std::string& folder, const std::string& end) {
   size_t count = 0;
-  for (const std::string& name : CCR_TRY(store.list(folder, ""))) {
+  for (const auto& [name, stamp] : CCR_TRY(store.list(folder, ""))) {
     if (name >= end) break;
     if (draft_of(name).value_or(name).string().size() != end.size()) continue;
     CCR_TRY(store.remove(name));
@@ -18,41 +20,43 @@ Result<bool> remove_before(ObjectStore& store, const std::string& folder, const 
   return count > 0;
 }
 
-Result<> check_parts(const Archive& archive, const BaseId& base, size_t count) {
-  std::vector<std::string> listed;
-  std::string previous = Path(part_name(base, 0)).remove_filename();
-  for (size_t part = 0; part < count; ++part) {
-    const std::string name = part_name(base, part);
-    if (listed.empty() || listed.back() < name)
-      listed = CCR_TRY(archive.store().list(kPartsFolder, previous));
-    if (!std::ranges::binary_search(listed, name)) return fail("{}/{} is missing", archive.url(), name);
-    previous = name;
-  }
-  return {};
-}
-
 // Of those, which are in the order of their times. A slow archiver may add a base to an era that has ended.
 Result<BaseId> last_of_last_era(const Archive& archive, std::span<const BaseId> bases) {
   if (bases.size() == 1) return bases[0];
-  std::pair<BaseId, Manifest> best;
+  Base best;
   for (const BaseId& base : bases.last(std::min(bases.size(), kBasesCompared))) {
     Manifest manifest = CCR_TRY(archive.read(base));
-    if (manifest.era >= best.second.era) best = {base, std::move(manifest)};
+    if (manifest.era >= best.manifest.era) best = {base, std::move(manifest)};
   }
-  const Number start = best.first.first_object;
-  if (CCR_TRY(archive.read(start)).digest != best.second.first_object) return archive.misfit(log_name(start));
-  CCR_TRY(check_parts(archive, best.first, best.second.parts.size()));
-  return best.first;
+  if (best.id == bases.front()) return best.id;
+  if (const std::optional<Error> damage = CCR_TRY(Audit(archive).check_first_moment(best)).damage)
+    return fail("--keep removes nothing, since {}", damage->message);
+  return best.id;
+}
+
+// The first of those, up to one that was taken by that age.
+Result<std::span<const BaseId>> taken_by(const Archive& archive, std::span<const BaseId> bases,
+                                         int64_t age_us) {
+  size_t count = 0;
+  for (size_t end = bases.size(), probe = end - 1; count < end; probe = count + (end - count) / 2) {
+    if (CCR_TRY(archive.read(bases[probe])).age_us <= age_us) {
+      count = probe + 1;
+    } else {
+      end = probe;
+    }
+  }
+  return bases.first(count);
 }
 
 }  // namespace
 
-Result<bool> prune(const Archive& archive, UnixMicros oldest) {
+Result<bool> prune(const Archive& archive, UnixMicros oldest, int64_t oldest_age_us) {
   std::vector<BaseId> bases = CCR_TRY(archive.bases());
   std::ranges::sort(bases, {}, &BaseId::time);
   const auto later = std::ranges::upper_bound(bases, oldest, {}, &BaseId::time);
-  if (later == bases.begin()) return false;
-  const BaseId first = CCR_TRY(last_of_last_era(archive, {bases.begin(), later}));
+  const std::span<const BaseId> old = CCR_TRY(taken_by(archive, {bases.begin(), later}, oldest_age_us));
+  if (old.empty()) return false;
+  const BaseId first = CCR_TRY(last_of_last_era(archive, old));
   Number first_object = first.first_object;
   for (const BaseId& base : bases) {
     if (base.time < first.time) {

@@ -37,6 +37,16 @@ Result<> forget(const Site& site, const protocol::Spec& spec, const std::string&
   });
 }
 
+const control::ArchiveReport* first_behind(const Record& record, const control::PrimaryReport& report,
+                                           Duration age) {
+  for (const control::ArchiveReport& archive : report.archives) {
+    const auto note = std::ranges::find(record.archives, archive.url, &protocol::ArchiveNote::url);
+    if (note != record.archives.end() && note->has_begun && std::cmp_greater(archive.lag_us, age / 1us))
+      return &archive;
+  }
+  return nullptr;
+}
+
 Result<> suspend(const Site& site, const protocol::Spec& spec, const std::string& url) {
   std::optional<uint64_t> barred;
   return change_record(site, spec, [&](Record& record) -> Result<> {

@@ -1,6 +1,7 @@
-// What an archive changes in a workload's record. Any thread may call, and the calls block.
+// What an archive has to do with a workload's record. Any thread may call, and the calls block.
 #pragma once
 
+#include "control/messages.h"
 #include "notary/client.h"
 
 namespace ccr::archive {
@@ -19,6 +20,9 @@ Result<> change_record(const Site& site, const protocol::Spec& spec,
 // The primary reports the lag of each archive that is enlisted, whether or not an archiver runs.
 Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note);
 Result<> forget(const Site& site, const protocol::Spec& spec, const std::string& url);
+// One that has begun, and by that report may lack what was released `age` ago. Or null.
+const control::ArchiveReport* first_behind(const protocol::Record& record,
+                                           const control::PrimaryReport& report, Duration age);
 
 // Also ends any upgrade that is under way.
 Result<> suspend(const Site& site, const protocol::Spec& spec, const std::string& url);

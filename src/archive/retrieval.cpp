@@ -24,6 +24,7 @@ Result<size_t> Retrieval::read_base(std::span<uint8_t> to) {
 
 Result<backup::Head> Retrieval::read_head() {
   backup::Head head = CCR_TRY(base_.read_head());
+  if (point_.settings) point_.settings->apply_to(head.description.spec);
   description_ = head.description;
   return head;
 }

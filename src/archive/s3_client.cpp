@@ -5,7 +5,6 @@
 #include <array>
 #include <pugixml.hpp>
 
-#include "archive/object_store.h"
 #include "base/base64.h"
 #include "base/hash.h"
 #include "base/stop.h"
@@ -77,13 +76,22 @@ int is_stopped(void* stop, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
   return static_cast<std::stop_token*>(stop)->stop_requested() ? 1 : 0;
 }
 
+// A server may send its status before it knows the outcome. No object of an archive is XML.
+bool is_error_document(ByteView body) {
+  pugi::xml_document document;
+  const std::string_view text = as_text(body);
+  if (!text.substr(std::min(text.find_first_not_of(" \t\r\n"), text.size())).starts_with('<')) return false;
+  document.load_buffer(body.data(), body.size());
+  return !document.child("Error").empty();
+}
+
 // 409 is a conditional write that met another request, and is to be repeated.
 Error refusal(long status, ByteView body) {
   pugi::xml_document document;
   document.load_buffer(body.data(), body.size());
   const std::string_view code = document.child("Error").child_value("Code");
-  const bool may_pass =
-      (status >= 500 && status != 501) || status == 409 || status == 429 || code == "RequestTimeout";
+  const bool may_pass = (status >= 500 && status != 501) || status == 409 || status == 429 ||
+                        status / 100 == 2 || code == "RequestTimeout";
   return {fmt::format("{} {}: {}", status, code, document.child("Error").child_value("Message")),
           status == 412         ? EEXIST
           : code == "NoSuchKey" ? ENOENT
@@ -159,6 +167,7 @@ Result<Bytes> S3Client::send_once(void* handle, const S3Request& request) {
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.data());
     curl_easy_setopt(handle, CURLOPT_EXPECT_100_TIMEOUT_MS, 0L);  // which would cost a round trip
   }
+  curl_easy_setopt(handle, CURLOPT_PROXY, "");  // whatever the environment says
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectSeconds);
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
@@ -179,7 +188,7 @@ Result<Bytes> S3Client::send_once(void* handle, const S3Request& request) {
     return tl::unexpected(
         Error{error[0] != '\0' ? error.data() : curl_easy_strerror(outcome), lasts ? 0 : EAGAIN});
   }
-  if (status / 100 != 2) return tl::unexpected(refusal(status, body));
+  if (status / 100 != 2 || is_error_document(body)) return tl::unexpected(refusal(status, body));
   return body;
 }
 

@@ -5,8 +5,7 @@
 #include <mutex>
 #include <stop_token>
 
-#include "base/bytes.h"
-#include "base/error.h"
+#include "archive/object_store.h"
 
 namespace ccr::archive {
 
@@ -29,7 +28,7 @@ struct S3Request {
 };
 
 struct S3Page {
-  std::vector<std::string> names;  // without the prefix
+  std::vector<Listed> objects;  // named without the prefix
   std::string next_token;
 };
 

@@ -20,13 +20,13 @@ class S3Store final : public ObjectStore {
   Result<Bytes> get(const std::string& name) override { return client_.send({"GET", prefix_ + name}); }
 
   // A page may be empty and yet not the last.
-  Result<std::vector<std::string>> list(const std::string& folder, const std::string& after) override {
+  Result<std::vector<Listed>> list(const std::string& folder, const std::string& after) override {
     S3Request request{.method = "GET", .query = {{"list-type", "2"}, {"prefix", prefix_ + folder + "/"}}};
     if (!after.empty()) request.query["start-after"] = prefix_ + after;
     while (true) {
       const Bytes text = CCR_TRY(client_.send(request));
       S3Page page = CCR_TRY(parse_listing(text, prefix_, after));
-      if (!page.names.empty() || page.next_token.empty()) return std::move(page.names);
+      if (!page.objects.empty() || page.next_token.empty()) return std::move(page.objects);
       request.query["continuation-token"] = page.next_token;
     }
   }
@@ -48,14 +48,20 @@ Result<S3Page> parse_listing(ByteView text, const std::string& prefix, const std
   const pugi::xml_node page = document.child("ListBucketResult");
   if (!is_xml || page.empty()) return fail("the store's listing is malformed; is it an S3 server?");
 
-  std::vector<std::string> names;
+  std::vector<Listed> objects;
   for (const pugi::xml_node& object : page.children("Contents")) {
     const std::string_view key = object.child_value("Key");
-    if (!key.starts_with(prefix) || key.substr(prefix.size()) <= (names.empty() ? after : names.back()))
+    if (!key.starts_with(prefix) ||
+        key.substr(prefix.size()) <= (objects.empty() ? after : objects.back().name))
       return fail("the store does not list its keys in order");
-    names.emplace_back(key.substr(prefix.size()));
+    objects.push_back({std::string(key.substr(prefix.size())),
+                       fmt::format("{} {} {}", object.child_value("Size"), object.child_value("ETag"),
+                                   object.child_value("LastModified"))});
   }
-  return S3Page{std::move(names), page.child_value("NextContinuationToken")};
+  const std::string next_token = page.child_value("NextContinuationToken");
+  if (objects.empty() && next_token.empty() && page.child("IsTruncated").text().as_bool())
+    return fail("the store's listing stops short");
+  return S3Page{std::move(objects), next_token};
 }
 
 Result<std::shared_ptr<ObjectStore>> open_s3_store(const std::string& place, std::stop_token stop) {

@@ -10,7 +10,7 @@ namespace {
 using protocol::Entry;
 using protocol::Record;
 
-// A write finds a rival's object only until `--keep` has removed that, and an idle shipper makes none.
+// A write also succeeds in a store that was emptied, or where `--keep` has removed a rival's object.
 constexpr Duration kListingInterval = 2s;
 constexpr Duration kSealDelay = 1s;
 constexpr Duration kSwapLimit = 2s;  // a witness that has lost its primary has read the record by then
@@ -20,11 +20,16 @@ constexpr ptrdiff_t kDenseShippersAtOnce = 4;  // in the process, which bounds i
 
 std::counting_semaphore<> dense_turns(kDenseShippersAtOnce);
 
+tl::unexpected<Error> is_gone(const std::string& url) {
+  return tl::unexpected(Error{
+      url + " is gone: mount its disk or put its objects back, or use --forget and then begin anew", ENOENT});
+}
+
 void count_in(LogHeader& header, const std::vector<Entry>& entries) {
   for (const Entry& entry : entries) {
     header.after = entry.position;
     header.log_bytes += protocol::kEntryHeaderSize + entry.size();
-    header.moment = header.moment_at(entry).value_or(header.moment);
+    if (const std::optional<Moment> moment = header.moment_at(entry)) header.reach(*moment);
   }
 }
 
@@ -54,18 +59,31 @@ Standing standing_of(const Record& record, const LogHeader& last) {
 Result<> check_may_begin(const Record& record, const std::string& url) {
   const auto note = std::ranges::find(record.archives, url, &protocol::ArchiveNote::url);
   if (note == record.archives.end() || !note->has_begun) return {};
-  return fail("{} is gone: mount its disk or put its objects back, or use --forget and then begin anew", url);
+  return is_gone(url);
 }
 
+// If the newest objects are gone, it goes on from those that are left.
 Result<> Shipper::refresh(Time now) {
   if (last().number != 0 && confirmed_ && now - *confirmed_ < kListingInterval) return {};
-  if (const Number number = CCR_TRY(archive_.last_number(last().number)); number != last().number)
-    last_ = CCR_TRY(archive_.last(number));
+  if (last().number != 0 && CCR_TRY(archive_.was_emptied())) return is_gone(archive_.url());
+  Result<Number> number = archive_.last_number(last().number);
+  if (!number && number.error().code == ENOENT) {
+    if (const Number left = CCR_TRY(archive_.last_number()); left != 0) number = left;
+  }
+  if (!number) return tl::unexpected(number.error());
+  if (*number != last().number) last_ = CCR_TRY(archive_.read_header(*number));
+  born_ = std::min(born_.value_or(now), now - last().age_us * 1us);
   confirmed_ = now;
   return {};
 }
 
-Result<Shipper::Step> Shipper::step(const Record& record, Time now) {
+bool Shipper::wants_mark(const LogHeader& next, Time now) const {
+  if (next.settings != last().settings) return true;
+  if (last().after != last().before) return now - wrote_ >= kSealDelay;
+  return std::abs(next.whole_until - last().whole_until) >= last().mark_interval() / 1us;
+}
+
+Result<Shipper::Step> Shipper::step(const Record& record, Time now, UnixMicros whole_until) {
   CCR_TRY(refresh(now));
   if (last().number == 0) CCR_TRY(check_may_begin(record, archive_.url()));
   if (const Standing standing = standing_of(record, last()); standing != Standing::kOwner)
@@ -80,6 +98,9 @@ Result<Shipper::Step> Shipper::step(const Record& record, Time now) {
     batch = CCR_TRY(source_.read_after(record, header.before, header.before.index));
   if (!batch) batch = CCR_TRY(begin_run(record, header));
   fit_in_one_era(header, *batch);
+  header.age_us = age_us(now);
+  header.take_settings(record);
+  if (whole_until != 0 && header.moment.run == header.run) header.whole_until = whole_until;
   count_in(header, batch->entries);
   const uint64_t nonce = random_id();
   Uploads pieces(archive_, std::bind_front(piece_name, header.number, nonce), kPiecesAtOnce);
@@ -95,10 +116,9 @@ Result<Shipper::Step> Shipper::step(const Record& record, Time now) {
   const bool is_newly_alone = !witness.is_following && now - followed_ < kSwapLimit;
   Step step{.has_more = header.after.index < witness.released,
             .wants_record = is_newly_alone || witness.version > record.version};
-  if (header.after == header.before && header.run != header.number) {
-    if (now - wrote_ >= kSealDelay) CCR_TRY(seal());
-  } else if (Result<> written = append(header, batch->entries)) {
-    confirmed_ = wrote_ = now;
+  if (header.after == header.before && header.run != header.number && !wants_mark(header, now)) return step;
+  if (Result<> written = append(header, batch->entries)) {
+    wrote_ = now;
   } else {
     if (written.error().code != EEXIST) return tl::unexpected(written.error());
     pieces.set_kept(false);
@@ -133,12 +153,15 @@ Result<Batch> Shipper::begin_run(const Record& record, LogHeader& header) {
   const bool is_own = header.workload == record.spec.id;
   if (is_own) {
     header.cause = header.generation == generation_of(record) ? RunCause::kGap : RunCause::kForcedRecovery;
+  } else if (batch.witness.has_merged_traffic) {
+    header.cause = RunCause::kGap;
   } else if (header.number > 1) {
-    header.cause = batch.witness.has_merged_traffic ? RunCause::kGap : RunCause::kTakeOver;
+    header.cause = RunCause::kTakeOver;
   }
   header.repeats = is_own ? std::max(header.repeats, header.after.mark()) : protocol::Mark();
   header.owner = header.workload = record.spec.id;
   header.is_handed_over = false;
+  header.settings_version = 0;
   header.generation = generation_of(record);
   header.run = header.era = header.number;
   header.conversion = batch.witness.conversion;
@@ -146,7 +169,7 @@ Result<Batch> Shipper::begin_run(const Record& record, LogHeader& header) {
   header.run_start = start.index;
   // An idle workload's witness may have merged all its log.
   if (batch.entries.empty() && start.ends_epoch != 0)
-    header.moment = {header.number, header.run, header.era, start.index, start.epoch, batch.witness.now};
+    header.reach({header.number, header.run, header.era, start.index, start.epoch, batch.witness.now});
   return batch;
 }
 

@@ -22,19 +22,23 @@ class Shipper {
  public:
   Shipper(Archive archive, LogSource& source) : archive_(std::move(archive)), source_(source) {}
 
+  Result<> refresh(Time now);  // looks for the log's end, if that is due; each step does so too
+
   struct Step {
     Standing standing = Standing::kOwner;
     bool has_more = false;      // released entries wait
     bool wants_record = false;  // the one that it was given may be out of date
   };
-  Result<Step> step(const protocol::Record& record, Time now);  // adds one object to the log at most
+  // Adds one object to the log at most. The log has all that was released by `whole_until`, if that is not 0.
+  Result<Step> step(const protocol::Record& record, Time now, UnixMicros whole_until = 0);
   // The loss of the very last object cannot be noticed. So this puts an empty one behind any with entries.
   Result<> seal();
 
   const LogHeader& last() const { return last_.header; }  // as far as it knows
+  int64_t age_us(Time now) const { return born_ ? (now - *born_) / 1us : 0; }
 
  private:
-  Result<> refresh(Time now);
+  bool wants_mark(const LogHeader& next, Time now) const;
   Result<Batch> begin_run(const protocol::Record& record, LogHeader& header);
   Result<> read_on(const protocol::Record& record, LogHeader& header, Batch& batch, Uploads& pieces);
   Result<> append(const LogHeader& header, std::span<const protocol::Entry> entries);
@@ -42,7 +46,8 @@ class Shipper {
   const Archive archive_;
   LogSource& source_;
   LogObject last_;
-  std::optional<Time> confirmed_;  // when that was known to be the last
+  std::optional<Time> confirmed_;  // when a listing last showed the log's end
+  std::optional<Time> born_;       // when the log's age would have been 0
   Time wrote_{};
   Time followed_{};  // when its witness last had a primary
 };

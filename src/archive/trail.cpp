@@ -9,40 +9,78 @@ namespace {
 
 class TrailReader {
  public:
-  TrailReader(const Archive& archive, UnixMicros since, UnixMicros until, const TrailVisitor& visitor)
-      : archive_(archive), since_(since), until_(until), visitor_(visitor) {}
+  TrailReader(const Archive& archive, const Period& period, const TrailVisitor& visitor)
+      : archive_(archive), period_(period), visitor_(visitor) {}
 
   Result<> run() {
     const std::vector<BaseId> bases = CCR_TRY(archive_.bases());
-    const Number first = CCR_TRY(first_object_for(archive_, bases, since_));
-    const Number last = CCR_TRY(archive_.last_number());
-    if (std::ranges::none_of(bases, [&](const BaseId& base) { return base.time <= since_; })) seam_ = Seam();
-    for (LogReader log(archive_, first, last); !log.has_ended() && time_ <= until_;) {
+    LogHeader last = CCR_TRY(archive_.last_readable()).header;
+    const Number end = CCR_TRY(archive_.last_number(last.number));
+    const Number first = CCR_TRY(plan(bases, last.setbacks));
+    for (LogReader log(archive_, first, end); !log.has_ended() && !is_done();) {
       const LogObject object = CCR_TRY(log.next());
-      const LogHeader& header = object.header;
-      if (header.run == header.number && header.number != first) begin_run(header.cause);
+      const LogHeader& header = last = object.header;
+      if (header.number == 1 && seam_ && header.cause == RunCause::kStart) seam_->kind = Seam::Kind::kStart;
+      if (header.run == header.number && header.number != first) CCR_TRY(begin_run(header));
       for (const BaseId& base : std::ranges::equal_range(bases, header.number, {}, &BaseId::first_object))
         peers_.merge(CCR_TRY(archive_.read(base)).peers);
       CCR_TRY(for_each_entry(archive_, object, [&](const protocol::Entry& entry) {
-        return time_ <= until_ ? read(entry, header.is_repeat(entry)) : Result<>();
+        return is_done() ? Result<>() : read(entry, header.is_repeat(entry));
       }));
       if (header.before == header.after && header.moment.object == header.number)
         advance_to(header.moment.time);
+      read_through_ = header.number;
+      whole_until_ = header.end_time();
     }
+    const std::optional<UnixMicros> wanted = period_.until ? period_.until : period_.since;
+    const bool ends_in_gap = seam_ && seam_->kind > Seam::Kind::kLateStart && whole_until_ < until_;
+    if (!is_done() && (ends_in_gap || (wanted && !last.covers(*wanted))))
+      visitor_.on_seam({Seam::Kind::kEnd, whole_until_});
     return {};
   }
 
  private:
-  void begin_run(RunCause cause) {
+  // Returns the first object to read. If the clock went back, it may have passed the period more than once.
+  Result<Number> plan(std::vector<BaseId> bases, const std::vector<Setback>& setbacks) {
+    const Number oldest = CCR_TRY(first_object_for(archive_, bases, 0));
+    for (const Setback& setback : setbacks) {
+      if (setback.object < oldest) continue;
+      if (setback.to <= until_) last_setback_ = setback.object;
+      if (setback.from >= since_)
+        std::erase_if(bases, [&](const BaseId& base) { return base.first_object >= setback.object; });
+    }
+    if (std::ranges::any_of(bases, [&](const BaseId& base) { return base.time <= since_; }))
+      return first_object_for(archive_, bases, since_);
+    seam_ = Seam{Seam::Kind::kLateStart};
+    return oldest;
+  }
+
+  bool is_done() const { return time_ > until_ && read_through_ >= last_setback_; }
+
+  Result<> begin_run(const LogHeader& header) {
+    using enum Seam::Kind;
     peers_.clear();
-    if (!seam_ || cause == RunCause::kGap) seam_ = Seam{cause, time_};
+    const Seam::Kind kind = header.cause == RunCause::kGap                 ? kGap
+                            : header.cause == RunCause::kForcedRecovery    ? kForcedRecovery
+                            : CCR_TRY(follows_hand_over(archive_, header)) ? kHandOver
+                                                                           : kForcedTakeOver;
+    if (!seam_ || kind != kHandOver) seam_ = Seam{kind, whole_until_};
+    return {};
   }
 
   void advance_to(UnixMicros time) {
-    time_ = time;
-    has_begun_ |= time >= since_;
+    const UnixMicros before = std::exchange(time_, time);
     const std::optional<Seam> seam = std::exchange(seam_, std::nullopt);
-    if (seam && time > since_ && seam->from < until_) visitor_.on_seam({seam->cause, seam->from, time});
+    const bool went_back = time < before - Setback::kLeast && time <= until_ && before >= since_;
+    const bool is_asked_for = seam && (seam->from != 0 || period_.since || time > until_);
+    if (is_asked_for && (went_back || (time > since_ && seam->from < until_)))
+      visitor_.on_seam({seam->kind, seam->from, time});
+    if (went_back) {
+      const bool has_skipped = was_within_ && !is_within_;
+      visitor_.on_seam({has_skipped ? Seam::Kind::kClockWasAhead : Seam::Kind::kSetback, before, time});
+    }
+    is_within_ = time <= until_ && (is_within_ || time >= since_);
+    was_within_ |= is_within_;
   }
 
   Result<> read(const protocol::Entry& entry, bool is_repeat) {
@@ -64,7 +102,7 @@ class TrailReader {
 
   Result<> on_output(const Event& event) {
     if (event.kind == EventKind::kClose) peers_.erase(guests_id(event.connection));
-    if (!has_begun_) return {};
+    if (!is_within_) return {};
     if (event.kind == EventKind::kData) return on_data(event.connection, event.data);
     Result<> outcome;
     if (event.kind == EventKind::kMulticast) {
@@ -82,19 +120,24 @@ class TrailReader {
   }
 
   const Archive& archive_;
-  const UnixMicros since_;
-  const UnixMicros until_;
+  const Period period_;
+  const UnixMicros since_ = period_.since.value_or(0);
+  const UnixMicros until_ = period_.until.value_or(INT64_MAX);
   const TrailVisitor& visitor_;
   Peers peers_;
   UnixMicros time_ = 0;
-  bool has_begun_ = false;    // a clock that steps back must leave no hole in the trail
+  Number last_setback_ = 0;  // that may lead back into the period
+  Number read_through_ = 0;
+  UnixMicros whole_until_ = 0;  // by that object
+  bool is_within_ = false;      // the period, which a clock that steps back does not end
+  bool was_within_ = false;
   std::optional<Seam> seam_;  // until the time after it is known
 };
 
 }  // namespace
 
-Result<> read_trail(const Archive& archive, UnixMicros since, UnixMicros until, const TrailVisitor& visitor) {
-  return TrailReader(archive, since, until, visitor).run();
+Result<> read_trail(const Archive& archive, const Period& period, const TrailVisitor& visitor) {
+  return TrailReader(archive, period, visitor).run();
 }
 
 }  // namespace ccr::archive

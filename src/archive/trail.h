@@ -12,11 +12,31 @@ struct Reply {
   ByteView data;
 };
 
-// Where one run of the log follows another. At the archive's start, `from` is 0.
+// Where the trail does not simply go on.
 struct Seam {
-  RunCause cause = RunCause::kStart;
+  enum class Kind : uint8_t {
+    kStart,  // of the workload's life, at `to`
+    kHandOver,
+    kSetback,  // of the clock
+    // From here on, replies that were asked for may be missing.
+    kLateStart,  // the archive begins at `to`, and the workload may have served before
+    kGap,
+    kForcedRecovery,
+    kForcedTakeOver,
+    kClockWasAhead,  // those just before this setback had times past `until`
+    kEnd,            // at `from`
+  };
+  Kind kind = Kind::kStart;
   UnixMicros from = 0;
   UnixMicros to = 0;
+
+  bool may_hide_replies() const { return kind >= Kind::kLateStart; }
+};
+
+// Both times are included. Without one, the trail goes as far as the archive does.
+struct Period {
+  std::optional<UnixMicros> since;
+  std::optional<UnixMicros> until;
 };
 
 struct TrailVisitor {
@@ -24,7 +44,7 @@ struct TrailVisitor {
   std::function<void(const Seam&)> on_seam;
 };
 
-// In the order of release. Both times are included.
-Result<> read_trail(const Archive& archive, UnixMicros since, UnixMicros until, const TrailVisitor& visitor);
+// In the order of release.
+Result<> read_trail(const Archive& archive, const Period& period, const TrailVisitor& visitor);
 
 }  // namespace ccr::archive

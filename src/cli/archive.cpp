@@ -5,6 +5,7 @@
 #include "archive/hand_over.h"
 #include "base/thread.h"
 #include "cli/archive_flags.h"
+#include "cli/archive_origin.h"
 #include "cli/await.h"
 #include "cli/blueprint.h"
 #include "cli/command.h"
@@ -24,10 +25,6 @@ constexpr size_t kListedPerInterval = 40;
 constexpr Duration kRetryInterval = 30s;
 constexpr Duration kLastWritesLimit = 3s;
 constexpr size_t kHandOversAtOnce = 64;
-
-archive::Site site_of(const Cluster& cluster) {
-  return {*cluster.directory, *cluster.notaries, cluster.security};
-}
 
 CLI::Option* add_duration(CLI::App& app, const std::string& flag, std::optional<Duration>& duration,
                           const std::string& help) {

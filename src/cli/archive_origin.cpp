@@ -2,6 +2,8 @@
 
 #include "archive/claim.h"
 #include "archive/retrieval.h"
+#include "base/stop.h"
+#include "cli/lifecycle.h"
 #include "cli/terminal.h"
 #include "directory/claimants.h"
 
@@ -12,14 +14,25 @@ using archive::Archive;
 using archive::LogHeader;
 using archive::LogObject;
 
+// The making of a record has erased its workload's note. If nothing else is left of that, the note comes
+// back.
+Result<> undo_bare_record(const Cluster& cluster, protocol::WorkloadId claimant) {
+  const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
+  for (const protocol::Lookup& stored : listing.readable) {
+    if (stored.record.spec.id == claimant && CCR_TRY(remove_if_cut_short(cluster, stored.record)))
+      return directory::note_claimant(*cluster.directory, stored.record.spec);
+  }
+  return {};
+}
+
 // First it gives back a claim that a `create` in this cluster has left unused.
 Result<LogObject> last_unclaimed(const Cluster& cluster, const Archive& archive) {
   while (true) {
     LogObject last = CCR_TRY(archive.last());
     const LogHeader& header = last.header;
-    if (header.owner == header.workload ||
-        !CCR_TRY(directory::bar_claimant(*cluster.directory, header.owner)))
-      return last;
+    if (header.owner == header.workload) return last;
+    CCR_TRY(undo_bare_record(cluster, header.owner));
+    if (!CCR_TRY(directory::bar_claimant(*cluster.directory, header.owner))) return last;
     CCR_TRY(archive::give_back(archive, last));
   }
 }
@@ -61,7 +74,11 @@ class ArchiveOrigin final : public Origin {
       CCR_TRY(directory::note_claimant(*cluster_.directory, *claimant_));
       const Archive archive = CCR_TRY(archive_.uninterruptible());
       const LogObject last = CCR_TRY(archive.last());
-      if (last.header.owner != claimant_->id || last.header.workload == claimant_->id) return {};
+      if (last.header.owner != claimant_->id) return {};
+      if (last.header.workload == claimant_->id) {
+        note("warning: its archive had begun, so the next take-over needs --force; it has served nobody");
+        return {};
+      }
       return archive::give_back(archive, last);
     };
     if (const Result<> given = give_back(); !given)
@@ -118,8 +135,23 @@ Result<Archive> open_archive(const std::string& url, const Path& key_file, const
   return archive;
 }
 
+Result<> await_time(const Archive& archive, UnixMicros time, const std::stop_token& stop) {
+  constexpr Duration kPollInterval = 200ms;
+  constexpr Duration kSlack = 5s;
+  constexpr Duration kLimit = 1min;
+  for (const Time limit = Clock::now() + kLimit; Clock::now() < limit;) {
+    const LogHeader last = CCR_TRY(archive.last_readable()).header;
+    const UnixMicros now = std::chrono::system_clock::now().time_since_epoch() / 1us;
+    const bool is_overdue = now - (last.mark_interval() + kSlack) / 1us > last.end_time();
+    if (last.covers(time) || is_overdue || time > now + kSlack / 1us) break;
+    if (!sleep_unless_stopped(kPollInterval, stop)) return fail("interrupted");
+  }
+  return {};
+}
+
 Result<std::unique_ptr<Origin>> archive_origin(const Cluster& cluster, const Archive& archive,
                                                const ArchiveChoice& choice) {
+  if (choice.until) CCR_TRY(await_time(archive, *choice.until, cluster.stop));
   LogObject last;
   if (choice.takes_over || !choice.until)
     last = CCR_TRY(choice.takes_over ? last_unclaimed(cluster, archive) : archive.last());

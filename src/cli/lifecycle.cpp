@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "base/units.h"
+#include "cli/archive_wait.h"
 #include "cli/await.h"
 #include "cli/cases.h"
 #include "cli/cpu_flags.h"
@@ -44,16 +45,6 @@ std::optional<int64_t> find_bare_record(const Cluster& cluster, const protocol::
   const Result<protocol::Lookup> sealed = cluster.notaries->lookup(listed.spec);
   if (!sealed || !is_last(*sealed) || !has_never_served(sealed->record)) return std::nullopt;
   return sealed->revision;
-}
-
-Result<bool> remove_if_cut_short(const Cluster& cluster, const protocol::Record& listed) {
-  if (!was_cut_short(cluster, listed)) return false;
-  CCR_TRY(cluster.pause(kReportLimit));  // another command's primary may be about to lead
-  const std::optional<int64_t> revision = find_bare_record(cluster, listed);
-  if (!revision || !CCR_TRY(cluster.directory->remove(listed.spec, revision))) return false;
-  cluster.notaries->tell_deleted(listed);
-  cluster.log_event(listed.spec.name, "removed the record of a create that was cut short");
-  return true;
 }
 
 Result<> free_name_and_ports(const Cluster& cluster, const Spec& spec) {
@@ -245,6 +236,7 @@ Result<Removal> search_for_last(const Cluster& cluster, const protocol::Record& 
 Result<Removal> remove_record(const Cluster& cluster, const protocol::Record& known) {
   const Spec& spec = known.spec;
   Removal removal{known};
+  LastReplies last_replies(cluster);
   for (std::optional<protocol::CopyId> reached;; CCR_TRY(cluster.pause(kPollInterval))) {
     const protocol::Lookup sealed = CCR_TRY(cluster.notaries->lookup(spec));
     if (is_last(sealed)) {
@@ -254,6 +246,9 @@ Result<Removal> remove_record(const Cluster& cluster, const protocol::Record& kn
     }
     if (std::exchange(reached, removal.last.primary.id) != removal.last.primary.id)
       CCR_TRY(check_reach(cluster, removal.last));
+    if (!is_last(sealed) && !removal.last.archives.empty())
+      note("warning: its archive may lack its last replies");
+    if (is_last(sealed) && !CCR_TRY(last_replies.store(sealed.record))) continue;
     if (CCR_TRY(cluster.directory->remove(spec, revision_of(sealed)))) return removal;
   }
 }
@@ -306,6 +301,16 @@ Result<> undo_create(const Cluster& cluster, const Spec& spec, bool was_started,
 
 bool was_cut_short(const Cluster& cluster, const protocol::Record& listed) {
   return find_bare_record(cluster, listed).has_value();
+}
+
+Result<bool> remove_if_cut_short(const Cluster& cluster, const protocol::Record& listed) {
+  if (!was_cut_short(cluster, listed)) return false;
+  CCR_TRY(cluster.pause(kReportLimit));  // another command's primary may be about to lead
+  const std::optional<int64_t> revision = find_bare_record(cluster, listed);
+  if (!revision || !CCR_TRY(cluster.directory->remove(listed.spec, revision))) return false;
+  cluster.notaries->tell_deleted(listed);
+  cluster.log_event(listed.spec.name, "removed the record of a create that was cut short");
+  return true;
 }
 
 Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blueprints) {

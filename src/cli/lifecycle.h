@@ -12,6 +12,7 @@ Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blue
 
 // Whether its create got no further than this record, so that it has no state. Another create replaces it.
 bool was_cut_short(const Cluster& cluster, const protocol::Record& listed);
+Result<bool> remove_if_cut_short(const Cluster& cluster, const protocol::Record& listed);
 
 // Returns once it is protected and every gateway serves its port. After a failure nothing of it is left,
 // unless it may have served a client.

@@ -10,8 +10,6 @@
 namespace ccr::cli {
 namespace {
 
-using archive::RunCause;
-
 constexpr size_t kPrintedAtOnce = 64 * kKiB;
 
 // As `printf %b` reads it.
@@ -28,6 +26,34 @@ std::string escaped(ByteView bytes) {
     }
   }
   return text;
+}
+
+std::string describe(const archive::Seam& seam) {
+  using enum archive::Seam::Kind;
+  const std::string from = format_timestamp(seam.from);
+  const std::string to = format_timestamp(seam.to);
+  const std::string between = fmt::format("between {} and {}", from, to);
+  switch (seam.kind) {
+    case kStart:
+    case kLateStart:
+      return "the archive begins only at " + to;
+    case kHandOver:
+      return "it was handed over to another site " + between;
+    case kSetback:
+      return fmt::format("the clock went back from {} to {}", from, to);
+    case kClockWasAhead:
+      return fmt::format(
+          "the clock went back from {} to {}, and --until leaves out the replies just before that", from, to);
+    case kGap:
+      return "the archive has a gap " + between;
+    case kForcedRecovery:
+      return "it was recovered by force, so the archive has a gap " + between;
+    case kForcedTakeOver:
+      return "another site took it over by force, so the archive has a gap " + between;
+    case kEnd:
+      break;
+  }
+  return "the archive ends at " + from;
 }
 
 class RepliesCommand : public Command {
@@ -60,7 +86,9 @@ class RepliesCommand : public Command {
       return check_output();
     };
     const archive::TrailVisitor visitor{on_reply, std::bind_front(&RepliesCommand::on_seam, this)};
-    Result<> outcome = archive::read_trail(archive, since_.value_or(0), until_.value_or(INT64_MAX), visitor);
+    if (const std::optional<UnixMicros> latest = until_ ? until_ : since_)
+      CCR_TRY(await_time(archive, *latest, common.stop));
+    Result<> outcome = archive::read_trail(archive, {since_, until_}, visitor);
     print(text_);
     CCR_TRY(outcome);
     CCR_TRY(check_output());
@@ -86,26 +114,8 @@ class RepliesCommand : public Command {
 
   void on_seam(const archive::Seam& seam) {
     print(std::exchange(text_, {}));
-    const std::string between =
-        fmt::format("between {} and {}", format_timestamp(seam.from), format_timestamp(seam.to));
-    switch (seam.cause) {
-      case RunCause::kStart:
-        if (since_ || (until_ && *until_ < seam.to))
-          note("the archive begins only at " + format_timestamp(seam.to));
-        break;
-      case RunCause::kGap:
-        gap_ = "the archive has a gap " + between;
-        note(gap_);
-        break;
-      case RunCause::kForcedRecovery:
-        note(fmt::format("it was recovered by force {}, and replies of that time may be missing", between));
-        break;
-      case RunCause::kTakeOver:
-        note(fmt::format(
-            "another site took it over {}; unless it was handed over, replies of that time may be missing",
-            between));
-        break;
-    }
+    note(describe(seam));
+    if (seam.may_hide_replies()) gap_ = describe(seam);
   }
 
   std::string url_;

@@ -62,9 +62,10 @@ std::string describe_lag(const protocol::Member& laggard, const PrimaryReport& r
 }
 
 std::string describe_archive(const control::ArchiveReport& archive) {
-  return fmt::format("archive {}: lag {}{}{}{}", archive.url, format_micros(archive.lag_us),
-                     archive.is_late() ? ", past its --max-lag" : "", archive.problem.empty() ? "" : ": ",
-                     archive.problem);
+  return fmt::format(
+      "archive {}: lag {}{}{}{}", archive.url,
+      archive.lag_us == control::ArchiveReport::kUnknownLag ? "unknown" : format_micros(archive.lag_us),
+      archive.is_late() ? ", past its --max-lag" : "", archive.problem.empty() ? "" : ": ", archive.problem);
 }
 
 double heap_share(const WorkloadStatus& status) {

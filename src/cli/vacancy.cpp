@@ -1,5 +1,6 @@
 #include "cli/vacancy.h"
 
+#include "cli/archive_wait.h"
 #include "cli/survey.h"
 #include "control/ranking.h"
 #include "protocol/record/notary_panel.h"
@@ -132,6 +133,11 @@ Result<Remains> find_remains(const Cluster& cluster, const std::string& host) {
   for (const protocol::Lookup& stored : listing.readable) {
     if (Remains remains = judge_notary(cluster, stored.record, all_hosts, host); !remains.awaited.empty())
       return remains;
+  }
+  const Time emptied = Clock::now();
+  for (const control::CopyReport& copy : report.copies) {
+    if (copy.member.role == Role::kWitness && !copy.record.archives.empty())
+      CCR_TRY(await_archives(cluster, copy.record.spec, emptied));
   }
   return Remains{.has_spares = !report.copies.empty()};
 }

@@ -47,6 +47,8 @@ struct LagReport {
 };
 
 struct ArchiveReport {
+  static constexpr uint64_t kUnknownLag = uint64_t{1} << 52;  // past any --max-lag
+
   std::string url;
   uint64_t lag_us = 0;  // all that was released longer ago can be restored from it
   uint64_t max_lag_us = 0;

@@ -116,6 +116,8 @@ Result<> Copy::start_restore(std::shared_ptr<image::Image> image, const protocol
 
 Result<> Copy::start_witness(std::shared_ptr<witness::Store> store,
                              const std::optional<witness::Recovered>& recovered) {
+  if (recovered && recovered->record)
+    services_.keeper.on_witness_record(member_.id, *store, *recovered->record);
   auto storage = std::make_unique<DiskStorage>(services_.scrubber, loop_, std::move(store), !recovered);
   disk_ = storage.get();
   storage_ = std::move(storage);

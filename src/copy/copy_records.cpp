@@ -66,6 +66,8 @@ void Copy::sync_progress(const protocol::Mark& mark, const protocol::Released& n
 void Copy::remember(const protocol::Record& record) {
   if (record.has_notaries()) peers_.rule_out_legacy();
   storage_->remember(record);
+  if (const auto files = store(); files && !is_bridge())
+    services_.keeper.on_witness_record(member_.id, *files, record);
   if (memory_ != nullptr) services_.last_records.note(record);
 }
 

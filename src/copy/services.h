@@ -37,6 +37,9 @@ class Keeper {
   virtual protocol::Member housed_here(const protocol::Member& member) const = 0;
   virtual bool hands_primaries_on() const = 0;  // once a workload has failed over to it
   virtual Path program_path(const std::string& hash) const = 0;
+  // As a witness starts from its disk, and with each later record.
+  virtual void on_witness_record(protocol::CopyId /*witness*/, witness::Store& /*store*/,
+                                 const protocol::Record& /*record*/) {}
 
   // The rest block.
   virtual Result<Bytes> load_program(const protocol::Spec& spec) = 0;  // then program_path is sound too

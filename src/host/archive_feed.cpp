@@ -2,7 +2,6 @@
 
 #include "archive/feed.h"
 #include "backup/links.h"
-#include "base/hash.h"
 #include "base/json.h"
 #include "base/priority.h"
 #include "channel/open_connections.h"
@@ -24,6 +23,7 @@ class FeedServer {
     const Json request = CCR_TRY(link.receive_json());
     std::optional<Bytes> transfer;
     const Result<Json> value = reading_json("the request", [&] { return answer(request, transfer); });
+    answered_ = Clock::now();
     if (!value) return link.send_json({{"error", value.error().message}});
     CCR_TRY(link.send_json({{"value", *value}}));
     if (!transfer) return {};
@@ -39,15 +39,44 @@ class FeedServer {
     if (!copy) return fail("it is gone");
     if (ask == "state" || ask == "log") return Json(CCR_TRY(read_witness(*copy, request, transfer)));
     if (ask == "last epoch") return Json(CCR_TRY(await_last_epoch(*copy)));
+    if (ask == "epoch") return Json(CCR_TRY(close_epoch(*copy, false)));
+    if (ask == "released") return Json(CCR_TRY(read_primary(*copy)));
     if (ask == "peers") {
       const std::string text = json_text(CCR_TRY(read_peers(*copy)));
       transfer.emplace(text.begin(), text.end());
     } else if (ask == "report") {
-      services_.archive_lags.note(copy->spec().id, request.at("url"), request.at("state"), Clock::now());
+      CCR_TRY(take_report(*copy, request.at("url"), request.at("state")));
     } else {
-      return fail("this host does not know the request '{}'", ask);
+      return fail("{} '{}'", archive::kUnknownRequest, ask);
     }
     return Json(true);
+  }
+
+  Result<> take_report(const CopyRef& reference, const std::string& url,
+                       const archive::ArchiverState& state) {
+    const std::optional<bool> is_claimed =
+        services_.archive_lags.note(reference.spec().id, url, state, answered_, Clock::now());
+    if (!is_claimed) return {};
+    return reference.call([&](Copy& copy) -> Result<> {
+      if (protocol::Primary* primary = copy.primary()) primary->set_claimed(*is_claimed);
+      return {};
+    });
+  }
+
+  // One that holds replies may have been succeeded.
+  Result<archive::PrimaryState> read_primary(const CopyRef& reference) {
+    const UnixMicros now = services_.clock->now() / 1us;
+    return reference.call([&](Copy& copy) -> Result<archive::PrimaryState> {
+      const protocol::Primary* primary = copy.primary();
+      if (primary == nullptr) return fail("it does not lead");
+      const protocol::Status status = primary->status(Clock::now());
+      if (status.state == protocol::Status::State::kHolding)
+        return fail("it holds replies: {}", status.reason);
+      return archive::PrimaryState{{primary->term(), primary->released()},
+                                   generation_of(copy.node()->record()),
+                                   now,
+                                   primary->gateways().has_served()};
+    });
   }
 
   Result<archive::WitnessState> read_witness(const CopyRef& reference, const Json& request,
@@ -63,8 +92,8 @@ class FeedServer {
       return copy.store();
     }));
     if (request.contains("keep")) {
-      store->keep_log(checksum(as_bytes(request.at("url").get<std::string>())), request.at("keep"));
-      services_.archived_witnesses.note(reference.member().id, state.conversion, store->disk_bytes());
+      services_.archived_witnesses.keep_log(reference.member().id, *store, request.at("url"),
+                                            state.generation, request.at("keep"));
     }
     state.was_recorded = services_.archived_witnesses.contains(reference.member().id);
     const witness::StoredFiles files = CCR_TRY(store->files());
@@ -109,26 +138,30 @@ class FeedServer {
     return peers;
   }
 
+  static Result<protocol::Mark> close_epoch(const CopyRef& primary, bool must_be_halted) {
+    protocol::Mark last;
+    const auto close = [&](Copy& copy, const Promise<Index>& closed) {
+      if (copy.driver() == nullptr) return;
+      if (must_be_halted && copy.node()->record().handed_over.empty()) {
+        copy.node()->refresh();
+        return closed->set_value(fail("it has not heard of its halt"));
+      }
+      last.term = copy.primary()->term();
+      copy.driver()->await_epoch(closed);
+    };
+    last.index = CCR_TRY(primary.wait<Index>(kEpochLimit, close));
+    return last;
+  }
+
   // The guest is told to pause before the first of these epochs is taken, so it has by the second's end.
   static Result<protocol::Mark> await_last_epoch(const CopyRef& primary) {
-    protocol::Mark last;
-    for (int epoch = 0; epoch < 2; ++epoch) {
-      const auto close_epoch = [&](Copy& copy, const Promise<Index>& closed) {
-        if (copy.driver() == nullptr) return;
-        if (copy.node()->record().handed_over.empty()) {
-          copy.node()->refresh();
-          return closed->set_value(fail("it has not heard of the hand-over"));
-        }
-        last.term = copy.primary()->term();
-        copy.driver()->await_epoch(closed);
-      };
-      last.index = CCR_TRY(primary.wait<Index>(kEpochLimit, close_epoch));
-    }
-    return last;
+    CCR_TRY(close_epoch(primary, true));
+    return close_epoch(primary, true);
   }
 
   Services& services_;
   Copies& copies_;
+  Time answered_ = Clock::now();  // a request may have waited for long, but was made after this
   protocol::CopyId cursors_copy_ = 0;
   witness::LogCursor cursor_;
   Bytes spare_;  // fresh memory would cost more than the reading

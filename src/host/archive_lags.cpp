@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kSilentAfter = 3s;
 constexpr Duration kForgetAfter = 10min;
-constexpr const char* kSilence = "no archiver reports";
+constexpr Duration kTwinCountsFor = 1s;
 
 }  // namespace
 
@@ -15,31 +15,41 @@ ArchiveLags::Lag& ArchiveLags::find(protocol::WorkloadId workload, const std::st
   std::erase_if(lags_, [&](const auto& one) {
     return one.first.first != workload && now - one.second.used > kForgetAfter;
   });
-  Lag& lag = lags_.try_emplace({workload, url}, Lag{now, now, now, kSilence}).first->second;
+  Lag& lag = lags_[{workload, url}];
   lag.used = now;
   return lag;
 }
 
-void ArchiveLags::note(protocol::WorkloadId workload, const std::string& url,
-                       const archive::ArchiverState& state, Time now) {
+// Of two archivers one may be cut off, and know less. So only damage takes anything back.
+std::optional<bool> ArchiveLags::note(protocol::WorkloadId workload, const std::string& url,
+                                      const archive::ArchiverState& state, Time made, Time now) {
   const std::scoped_lock lock(mutex_);
   Lag& known = find(workload, url, now);
-  if (state.lag_us) known.safe_until = now - *state.lag_us * 1us;
+  if (state.lag_us) known.safe_until = std::max(known.safe_until, std::optional(made - *state.lag_us * 1us));
   if (state.conversion) known.conversion = state.conversion;
+  if (state.lag_us && state.problem.empty()) known.heard_well = now;
+  if (state.is_broken) known.safe_until = known.heard_well = std::nullopt;
   known.heard = now;
   known.problem = state.problem;
+  if (state.claims < known.claims) return std::nullopt;
+  known.claims = state.claims;
+  const bool was_replaced = std::exchange(known.is_replaced, state.is_replaced);
+  return was_replaced || state.is_replaced ? std::optional(state.is_replaced) : std::nullopt;
 }
 
 std::vector<control::ArchiveReport> ArchiveLags::report(const protocol::Record& record, Time now) {
   std::vector<control::ArchiveReport> reports;
-  if (!record.handed_over.empty()) return reports;
   const std::scoped_lock lock(mutex_);
   for (const protocol::ArchiveNote& archive : record.archives) {
+    if (archive.url == record.handed_over) continue;
     const Lag& known = find(record.spec.id, archive.url, now);
-    const bool is_silent = now - known.heard > kSilentAfter;
-    const Duration lag = std::max((is_silent ? now : known.heard) - known.safe_until, 0ns);
-    reports.push_back({archive.url, static_cast<uint64_t>(lag / 1us), archive.max_lag_us,
-                       is_silent ? kSilence : known.problem, known.conversion == record.spec.conversion});
+    control::ArchiveReport report{archive.url, control::ArchiveReport::kUnknownLag, archive.max_lag_us,
+                                  known.problem, known.conversion == record.spec.conversion};
+    if (known.safe_until) report.lag_us = std::max(now - *known.safe_until, 0ns) / 1us;
+    if (known.heard_well > now - kTwinCountsFor) report.problem.clear();
+    if (!known.safe_until && report.problem.empty()) report.problem = "it is being checked";
+    if (known.heard < now - kSilentAfter) report.problem = "no archiver reports";
+    reports.push_back(std::move(report));
   }
   return reports;
 }

@@ -1,4 +1,4 @@
-// What archivers have last told this host of the workloads whose primary it has. Any thread may call.
+// What archivers have told this host of the workloads whose primary or standby it has. Any thread may call.
 #pragma once
 
 #include <mutex>
@@ -13,18 +13,23 @@ namespace ccr::host {
 
 class ArchiveLags {
  public:
-  void note(protocol::WorkloadId workload, const std::string& url, const archive::ArchiverState& state,
-            Time now);
-  // Of each archive that the record names. A lag that nobody knows counts from the first such call.
+  // The archiver made its report after `made`. Returns whether another site has the claim, if that is news
+  // for the primary.
+  std::optional<bool> note(protocol::WorkloadId workload, const std::string& url,
+                           const archive::ArchiverState& state, Time made, Time now);
+  // Of each archive that the record names, but for one through which it is handed over.
   std::vector<control::ArchiveReport> report(const protocol::Record& record, Time now);
 
  private:
   struct Lag {
-    Time safe_until;
-    Time heard;
     Time used;
+    std::optional<Time> safe_until;
+    std::optional<Time> heard;
+    std::optional<Time> heard_well;  // from an archiver with no problem
     std::string problem;
-    std::optional<uint64_t> conversion{};
+    std::optional<uint64_t> conversion;
+    uint64_t claims = 0;
+    bool is_replaced = false;
   };
   Lag& find(protocol::WorkloadId workload, const std::string& url, Time now);
 

@@ -1,8 +1,9 @@
-// The witnesses on this host that an archiver has read. An upgrade replaces all that have the earlier log, so
-// these stay until the archives have it. Any thread may call.
+// Keeps the log that archives lack, on the witnesses of this host that a record has named (A3). Any thread
+// may call.
 #pragma once
 
 #include "copy/services.h"
+#include "witness/store.h"
 
 namespace ccr::host {
 
@@ -10,16 +11,22 @@ class ArchivedWitnesses {
  public:
   explicit ArchivedWitnesses(copy::Services& services) : services_(services) {}
 
-  void note(protocol::CopyId witness, uint64_t conversion, uint64_t disk_bytes);
+  // Until an archiver says how far it is, the witness keeps all of its log.
+  void on_record(protocol::CopyId witness, witness::Store& store, const protocol::Record& record);
+  // That archive ends at entry `stored`, or later: the archiver may be cut off, and have a twin.
+  void keep_log(protocol::CopyId witness, witness::Store& store, const std::string& url,
+                protocol::GenerationId generation, protocol::Index stored);
   bool contains(protocol::CopyId witness);
-  // Of one that `record` no longer names. Never while the disk is short. Blocks.
+  // Whether an archive may lack what it holds, though `record` no longer names it. Never while the disk is
+  // short. Blocks.
   bool is_awaited(protocol::CopyId witness, const protocol::Record& record);
 
  private:
   struct Witness {
-    uint64_t conversion;
-    uint64_t disk_bytes;
+    uint64_t disk_bytes = 0;
+    std::optional<Time> replaced;  // it has had no entry since
   };
+  Witness& add(protocol::CopyId witness, witness::Store& store);
 
   copy::Services& services_;
   std::mutex mutex_;

@@ -62,6 +62,10 @@ struct Services final : copy::Keeper, copy::Services {
   bool hands_primaries_on() const override {
     return options.move_back && !options.takes(protocol::Role::kPrimary);
   }
+  void on_witness_record(protocol::CopyId witness, witness::Store& store,
+                         const protocol::Record& record) override {
+    archived_witnesses.on_record(witness, store, record);
+  }
   Path program_path(const std::string& hash) const override { return programs.sound_path(hash); }
   Result<Bytes> load_program(const protocol::Spec& spec) override { return programs.load(spec); }
   bool would_delete(protocol::CopyId copy, const protocol::Record& known) override {

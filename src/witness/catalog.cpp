@@ -85,7 +85,7 @@ void Catalog::remove_hold(Index index) {
 
 void Catalog::keep_log(uint64_t reader, Index after, uint64_t most_bytes) {
   const std::scoped_lock lock(mutex_);
-  readers_[reader] = after;
+  readers_[reader] = std::max(readers_[reader], after);  // a twin that is cut off may know less
   most_kept_bytes_ = most_bytes;
 }
 
@@ -130,7 +130,13 @@ Index Catalog::merge_target() const {
   Index target = holds_.empty() ? released : std::min(released, *holds_.begin());
   for (const auto& [reader, after] : readers_) {
     const bool is_in_log = manifest_ && after >= manifest_->checkpoint.position.index && after < target;
-    if (is_in_log && bytes_before(released) - bytes_before(after) <= most_kept_bytes_) target = after;
+    if (!is_in_log) continue;
+    // The reader may have nearly all of the segment that it is in.
+    const auto own = std::ranges::find_if(
+        segments_, [index = after](const SegmentSummary& one) { return one.last_index >= index; });
+    if (own == segments_.end() ||
+        bytes_before(released) <= bytes_before(own->last_index + 1) + most_kept_bytes_)
+      target = after;
   }
   return target;
 }

@@ -19,8 +19,7 @@ class Damage : public ArchiveTest, public testing::WithParamInterface<bool> {
     ship_replies({10});
     take_base(11);
     ship_replies({20, 30});
-    Shipper shipper(*archive_, witness_);
-    ASSERT_TRUE(shipper.step(record_, {}) && shipper.seal());
+    ASSERT_TRUE(Shipper(*archive_, witness_).step(record_, Time(1s), 35));
   }
 };
 
@@ -81,7 +80,7 @@ TEST_F(ArchiveTest, AStoreThatOverwritesIsRefused) {
   struct Careless final : ObjectStore {
     Result<> create(const std::string&, ByteView) override { return {}; }
     Result<Bytes> get(const std::string&) override { return {}; }
-    Result<std::vector<std::string>> list(const std::string&, const std::string&) override { return {}; }
+    Result<std::vector<Listed>> list(const std::string&, const std::string&) override { return {}; }
     Result<> remove(const std::string&) override { return {}; }
   };
   EXPECT_THAT(error_of(Archive(std::make_shared<Careless>(), "url", {}).append({.number = 1})),

@@ -79,6 +79,12 @@ void ArchiveTest::ship_replies(std::initializer_list<UnixMicros> times) {
   }
 }
 
+void ArchiveTest::stay_idle_until(UnixMicros time) {
+  LogHeader mark = archive_->last().value().next_header();
+  mark.whole_until = time;
+  ASSERT_TRUE(archive_->append(mark));
+}
+
 void ArchiveTest::take_base(UnixMicros time, Peers peers) {
   const LogHeader last = archive_->last().value().header;
   backup::Head head;
@@ -107,18 +113,18 @@ std::string ArchiveTest::restore(std::optional<UnixMicros> until) const {
   return time ? std::to_string(*time) : time.error().message;
 }
 
-std::string ArchiveTest::trail(UnixMicros since, UnixMicros until) const {
+std::string ArchiveTest::trail(std::optional<UnixMicros> since, std::optional<UnixMicros> until) const {
   std::vector<std::string> words;
   const auto on_reply = [&](const Reply& reply) -> Result<> {
     words.push_back(fmt::format("{}{}", reply.address, as_text(reply.data)));
     return {};
   };
   const auto on_seam = [&](const Seam& seam) {
-    if (seam.cause != RunCause::kStart)
-      words.push_back(
-          fmt::format("[{} {}-{}]", seam.cause == RunCause::kGap ? "gap" : "seam", seam.from, seam.to));
+    constexpr std::array kNames{"start",    "hand-over", "setback", "late start", "gap",
+                                "recovery", "take-over", "ahead",   "end"};
+    words.push_back(fmt::format("[{} {}-{}]", kNames.at(static_cast<size_t>(seam.kind)), seam.from, seam.to));
   };
-  if (const Result<> read = read_trail(*archive_, since, until, {on_reply, on_seam}); !read)
+  if (const Result<> read = read_trail(*archive_, {since, until}, {on_reply, on_seam}); !read)
     words.push_back(read.error().message);
   return fmt::to_string(fmt::join(words, " "));
 }

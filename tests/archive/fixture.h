@@ -42,12 +42,13 @@ class ArchiveTest : public testing::Test {
   void reply(UnixMicros time);  // an epoch at that time, which sends it to kClient
   void ship();
   void ship_replies(std::initializer_list<UnixMicros> times);  // an object for each
+  void stay_idle_until(UnixMicros time);                       // an object that says so
   void take_base(UnixMicros time, Peers peers = {});           // as of the log's end
 
   // The time that a restore reaches, or its error.
   std::string restore(std::optional<UnixMicros> until = {}) const;
   // The replies and seams, and then any error.
-  std::string trail(UnixMicros since = 0, UnixMicros until = INT64_MAX) const;
+  std::string trail(std::optional<UnixMicros> since = {}, std::optional<UnixMicros> until = {}) const;
   std::vector<Path> objects() const;
 
   const Path folder_;

@@ -19,6 +19,7 @@ TEST_F(ArchiveTest, ARestoreTakesTheLastWholeEpochUpToItsTime) {
   EXPECT_EQ(restore(), "30");
   ship_replies({50, 60});
   take_base(61);
+  stay_idle_until(70);
   for (UnixMicros time = 10; time < 70; ++time)
     EXPECT_EQ(restore(time), std::to_string(time / 10 == 4 ? 30 : time / 10 * 10));
   EXPECT_THAT(restore(9), HasSubstr("begins only at 1970-01-01T00:00:00.000010Z"));
@@ -67,7 +68,7 @@ TEST_F(ArchiveTest, AGapIsNamed) {
   EXPECT_EQ(restore(40), "40");
   EXPECT_EQ(trail(), "10 20 [gap 20-40] 40");
   EXPECT_EQ(trail(25, 35), "[gap 20-40]");
-  EXPECT_EQ(trail(0, 20), "10 20");
+  EXPECT_EQ(trail({}, 20), "10 20");
   EXPECT_EQ(trail(40), "40");
 }
 
@@ -105,8 +106,9 @@ TEST_F(ArchiveTest, AForcedRecoveryRepeatsNothingAndShutsOutTheOldGeneration) {
   witness_.term = 100;
   ship_replies({40});
   take_base(41);
-  EXPECT_EQ(trail(), "10 20 30 [seam 30-40] 40");
-  EXPECT_EQ(restore(35), "30");
+  EXPECT_EQ(trail(), "10 20 30 [recovery 30-40] 40");
+  EXPECT_EQ(restore(30), "30");
+  EXPECT_THAT(restore(35), HasSubstr("has a gap"));
   EXPECT_EQ(restore(), "40");
   EXPECT_THAT(error_of(Shipper(*archive_, witness_).step(old, {})), HasSubstr("forced recovery"));
 }
@@ -126,7 +128,7 @@ TEST_F(ArchiveTest, AClaimGoesBehindLateEntriesAndOnlyOneWins) {
   record_.spec.id = 6;
   witness_.log.clear();
   ship_replies({40});
-  EXPECT_EQ(trail(), "10 20 [seam 20-40] 40");
+  EXPECT_EQ(trail(), "10 20 [take-over 20-40] 40");
 }
 
 TEST_F(ArchiveTest, WhatASuccessorMergedBeforeItsArchiverCameIsAGap) {
@@ -207,13 +209,14 @@ TEST_F(ArchiveTest, PruningLeavesEveryKeptMoment) {
     ship_replies({time});
     if (time % 30 == 10) take_base(time + 1);
   }
+  stay_idle_until(100);
   for (UnixMicros oldest = 10; oldest < 100; oldest += 3) {
     while (prune(*archive_, oldest).value()) continue;
     for (UnixMicros time = oldest; time < 100; time += 7)
       ASSERT_EQ(restore(time), std::to_string(time / 10 * 10));
   }
   EXPECT_EQ(trail(), "70 80 90");
-  EXPECT_EQ(objects().size(), 5U);
+  EXPECT_EQ(objects().size(), 6U);
 }
 
 TEST_F(ArchiveTest, PruningKeepsTheLastErasBaseThoughAnotherIsLater) {
@@ -239,8 +242,7 @@ TEST_F(ArchiveTest, PruningKeepsABaseWhileTheNextLacksAPart) {
 
 TEST(BaseSchedule, TakesAMergedImageWhenItCanAndReplaysOnlyWhenItMust) {
   LogHeader last{.number = 50, .era = 1, .log_bytes = 399, .moment = {.index = 900}};
-  const BaseWriter::Base base{{.first_object = 1},
-                              {.era = 1, .usable_from = 5, .bytes = 100, .taken_at = 10}};
+  const Base base{{.first_object = 1}, {.era = 1, .usable_from = 5, .bytes = 100, .taken_at = 10}};
   std::vector<Witness> witnesses{{{.id = 1}, {.now = 1'000'000}},
                                  {{.id = 2}, {.checkpoint = {.index = 800}, .now = 1'000'000}}};
   EXPECT_TRUE(plan_base(last, {}, witnesses, {}).value().is_first);
@@ -253,6 +255,9 @@ TEST(BaseSchedule, TakesAMergedImageWhenItCanAndReplaysOnlyWhenItMust) {
   EXPECT_FALSE(plan_base(last, base, witnesses, {}));
   last.number = 30'000;
   EXPECT_FALSE(plan_base(last, base, witnesses, {}).value().as_stored);
+  last.is_handed_over = true;
+  EXPECT_FALSE(plan_base(last, base, witnesses, {}));
+  last.is_handed_over = false;
   last.conversion = 3;
   EXPECT_FALSE(plan_base(last, {}, witnesses, {}));
 }

@@ -18,7 +18,7 @@ struct WatchedStore final : ObjectStore {
     return inner->create(name, bytes);
   }
   Result<Bytes> get(const std::string& name) override { return inner->get(name); }
-  Result<std::vector<std::string>> list(const std::string& folder, const std::string& after) override {
+  Result<std::vector<Listed>> list(const std::string& folder, const std::string& after) override {
     return inner->list(folder, after);
   }
   Result<> remove(const std::string& name) override { return inner->remove(name); }
@@ -37,7 +37,11 @@ class Pieces : public ArchiveTest {
   }
 
   Result<Shipper::Step> step() { return Shipper({store_, folder_, {}}, witness_).step(record_, {}); }
-  std::vector<std::string> pieces() const { return store_->list(kPiecesFolder, "").value(); }
+  std::vector<std::string> pieces() const {
+    std::vector<std::string> names;
+    std::ranges::transform(store_->list(kPiecesFolder, "").value(), std::back_inserter(names), &Listed::name);
+    return names;
+  }
 
   std::shared_ptr<WatchedStore> store_ = std::make_shared<WatchedStore>(folder_);
 };
@@ -52,6 +56,7 @@ TEST_F(Pieces, GoSideBySideAndKeepEveryMoment) {
   EXPECT_EQ(pieces().size(), 3U);
   EXPECT_EQ(witness_.kept_after, 1U);
   EXPECT_EQ(trail(), "10 20 30 40 50 60");
+  stay_idle_until(70);
   for (UnixMicros time = 15; time < 70; time += 10) EXPECT_EQ(restore(time), std::to_string(time - 5));
 }
 

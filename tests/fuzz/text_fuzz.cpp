@@ -19,8 +19,9 @@ void read_credentials(const std::string& text) {
 
 void read_listing(const std::string& text) {
   const Result<archive::S3Page> page = archive::parse_listing(as_bytes(text), "p/", "b");
-  if (!page || page->names.empty()) return;
-  CCR_CHECK(page->names.front() > "b" && std::ranges::is_sorted(page->names));
+  if (!page || page->objects.empty()) return;
+  CCR_CHECK(page->objects.front().name > "b" &&
+            std::ranges::is_sorted(page->objects, {}, &archive::Listed::name));
 }
 
 void fuzz(const std::string& text) {

@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 from datetime import datetime, timezone
 
 from harness.local_cluster import GATEWAYS
@@ -76,6 +77,17 @@ def await_base(archiver, count=1):
         return archiver.output().count("stored a base") >= count
 
     wait_for("a base", look, 60)
+
+
+def await_archive(cluster, name="kv"):
+    """Until `ccr status` says that all that was released before the call can be restored."""
+    called = time.monotonic()
+
+    def look():
+        age_us = (time.monotonic() - called) * 1e6
+        return any(one["lag_us"] < age_us for one in cluster.control.status()[name]["archives"])
+
+    wait_for("the archive to catch up", look, 60)
 
 
 def trail(cluster, url, *flags):

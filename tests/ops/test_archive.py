@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 import pytest
 from archiving import (
-    Counter, await_base, await_reply, now, restored_count, start_archiver, stop_archiver, trail
+    Counter, await_archive, await_base, await_reply, now, restored_count, start_archiver, stop_archiver, trail
 )
 from harness.local_cluster import LocalCluster
 from harness.processes import Process, run
@@ -89,7 +89,7 @@ def test_a_store_that_is_away_costs_a_gap_only_past_the_log_limit(scope, binarie
     control, url, away = cluster.control, tmp_path / "vault/kv", tmp_path / "away"
     archiver = start_archiver(scope, cluster, tmp_path, "--all", "--to", url.parent, "--max-lag", "500ms")
     client = Client(scope, create(cluster, "kv", binaries / "ccr-kv"))
-    await_base(archiver)
+    await_archive(cluster)
 
     def is_late():
         return any(one["lag_us"] > 500_000 and one["problem"] for one in control.status()["kv"]["archives"])
@@ -166,7 +166,7 @@ def test_a_forced_recovery_begins_a_history_and_a_namesake_is_refused(scope, bin
     assert client.ask("INCRBY n 10") == ":11"
     given_up = now()
     run(control.command("switchover", "kv"))  # so that the record shows what those disks lack
-    await_reply(cluster, url, b":11")
+    wait_for("that time to be archived", lambda: trail(cluster, url, "--until", given_up)[1].returncode == 0)
 
     with hosts_down(scope, cluster, tmp_path, HOSTS):
         for host in HOSTS:
@@ -179,6 +179,7 @@ def test_a_forced_recovery_begins_a_history_and_a_namesake_is_refused(scope, bin
     await_reply(cluster, url, b":2")
     sent, done = trail(cluster, url)
     assert list(sent.values()) == [b":1\r\n:11\r\n", b":2\r\n"] and "recovered by force" in done.stderr
+    assert done.returncode == 1
     assert restored_count(scope, cluster, url, "--until", given_up) == 11
     assert restored_count(scope, cluster, url) == 2
 

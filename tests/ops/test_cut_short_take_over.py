@@ -1,16 +1,14 @@
-"""The open bug 492."""
+"""A take-over whose host lost power before the workload had a witness (bug 492)."""
 
 import json
 import re
 
-import pytest
 from archiving import outcome
 from harness.processes import Process, run
 from harness.scope import wait_for
 from operating import etcdctl
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 492")
 def test_a_take_over_that_left_only_a_record_can_be_run_again(scope, binaries, tmp_path, cluster):
     command, port, url = cluster.control.command, cluster.workload_ports[0], tmp_path / "vault/book"
     guest = binaries / "ccr-upgradable-guest-1"

@@ -1,13 +1,14 @@
 """Moves between clusters that share nothing but an archive."""
 
 import re
+import select
 import shlex
 import signal
 import socket
 from contextlib import ExitStack
 
 import pytest
-from archiving import Counter, await_base, await_reply, outcome, start_archiver, trail
+from archiving import Counter, await_archive, await_base, await_reply, outcome, start_archiver, trail
 from harness.local_cluster import GATEWAYS, LocalCluster, free_ports
 from harness.processes import Process, run
 from harness.s3 import MINIO, S3Server
@@ -82,7 +83,10 @@ def test_the_drill_of_the_manual(request, scope, binaries, tmp_path, store):
     assert client.ask("INCR n") == f":{int(second.replies[-1][1:]) + 1}"
     await_base(step("archive"))
     sent, done = trail(sites["east"], f"{url}/kv", *key)
-    assert sent[second.address] == received and done.returncode == 0 and not steps
+    assert sent[second.address] == received and not steps
+    gap_end = re.search(r"by force, so the archive has a gap between \S+ and (\S+)", done.stderr)[1]
+    later = trail(sites["east"], f"{url}/kv", "--since", gap_end, *key)[1]
+    assert (done.returncode, later.returncode) == (1, 0) and "handed over" in later.stderr
 
 
 def test_only_one_site_gets_a_workload_that_was_handed_over(scope, binaries, tmp_path, cluster):
@@ -159,6 +163,56 @@ def test_an_old_site_halts_when_it_sees_a_forced_claim(scope, binaries, tmp_path
     archived = trail(cluster, url)[0][counter.address]
     assert counter.stop(hang_up=True).startswith(archived)
     assert Client(scope, port).ask("INCR n") == f":{archived.count(b':') + 1}"
+
+
+def test_an_old_site_needs_no_etcd_to_halt(scope, binaries, tmp_path):
+    east, west = (Site(scope, binaries, tmp_path / name) for name in ("east", "west"))
+    url, port = tmp_path / "vault/kv", west.workload_ports[0]
+    old = Client(scope, create(east, "kv", binaries / "ccr-kv"))
+    archiver = start_archiver(scope, east, tmp_path, "kv", "--to", url.parent)
+    await_base(archiver)
+    await_archive(east)
+    signal_host(east, "etcd1", signal.SIGSTOP)
+    signal_host(east, "etcd2", signal.SIGSTOP)
+    run(west.control.command("create", "kv", "--port", port, "--from", url, "--take-over", "--force"))
+
+    def is_silent():
+        old.tell("INCR n")
+        return not (select.select([old.connection], [], [], 3)[0] and old.hear())
+
+    try:
+        wait_for("the old site to fall silent", is_silent, 30)
+    finally:
+        signal_host(east, "etcd1", signal.SIGCONT)
+        signal_host(east, "etcd2", signal.SIGCONT)
+    assert archiver.wait(60) == 0
+    wait_for("the halt", lambda: "handed over" in east.control.status()["kv"]["reason"])
+    assert not select.select([old.connection], [], [], 0)[0]
+
+
+def test_an_archiver_lets_a_failed_take_over_give_its_claim_back(scope, binaries, tmp_path):
+    site, url = Site(scope, binaries, tmp_path / "site"), tmp_path / "vault/kv"
+    command, port = site.control.command, create(site, "kv", binaries / "ccr-kv")
+    assert Client(scope, port).ask("INCR n") == ":1"
+    run(command("archive", "kv", "--to", url.parent, "--hand-over"))
+    run(command("delete", "kv", "--yes"))
+    archiver = start_archiver(scope, site, tmp_path, "--all", "--to", url.parent)
+    take_over = command("create", "kv", "--port", port, "--from", url, "--take-over")
+    signal_host(site, "gateway1", signal.SIGSTOP)
+    try:
+        first = Process(scope, "first", take_over, tmp_path)
+        wait_for("its record", site.control.status)
+        first.signal(signal.SIGSTOP)
+        archiver.wait_for_output("archiving to")
+        wait_for("its report", lambda: site.control.status()["kv"]["archives"])
+        first.signal(signal.SIGINT)
+        first.signal(signal.SIGCONT)
+        wait_for("its removal", lambda: not site.control.status())
+    finally:
+        signal_host(site, "gateway1", signal.SIGCONT)
+    assert first.wait(60) != 0
+    run(take_over)
+    assert Client(scope, port).ask("INCR n") == ":2"
 
 
 def test_s3_may_be_away_and_its_refusals_are_named(s3, scope, binaries, tmp_path, cluster):

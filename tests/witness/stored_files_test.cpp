@@ -66,5 +66,17 @@ TEST_F(Following, MergesSpareWhatAReaderLacksOnlyUpToTheLimit) {
   EXPECT_EQ(catch_up(cursor, history_).error().code, ERANGE);
 }
 
+TEST_F(Following, AStaleReaderDoesNotUndoItsTwinsHold) {
+  store_ = create_filled(directory_, history_, {512 * kKiB}).value();
+  LogCursor cursor{history_.at(History::kFirst).entry.position};
+  for (int round = 0; round < 40; ++round) {
+    ASSERT_OK(catch_up(cursor, history_));
+    store_->keep_log(kReader, History::kFirst);
+    ASSERT_OK(append_epochs(*store_, history_, 10));
+    ASSERT_TRUE(eventually([&] { return !store_->merge_progress(); }));
+  }
+  EXPECT_GT(checkpoint(), History::kFirst);
+}
+
 }  // namespace
 }  // namespace ccr::witness

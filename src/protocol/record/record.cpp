@@ -90,6 +90,9 @@ bool Record::is_halted_by_guest() const {
 }
 
 std::string Record::why_suspended() const {
+  if (is_being_deleted())
+    return "`ccr delete` has halted it; if that has ended, run it again, or undo it with `ccr archive "
+           "--take-back`";
   return handed_over.empty() ? describe_halt(crash, spec)
                              : "it was handed over to another site, through " + handed_over;
 }

@@ -157,6 +157,9 @@ struct ArchiveNote {
   bool operator==(const ArchiveNote&) const = default;
 };
 
+// In place of a URL in `handed_over`, while `ccr delete` waits for the archives.
+inline constexpr std::string_view kForDeletion = "ccr delete";
+
 struct Record {
   Spec spec;
   uint64_t version = 1;  // counts swaps, and unlike a revision outlives the loss of etcd
@@ -204,6 +207,7 @@ struct Record {
   bool is_halted_by_guest() const;  // by its timer, its full heap, or deaths outside its callbacks
   // After such a halt, or a hand-over: a primary keeps the copies, and its guest gets no callback.
   bool is_suspended() const { return crash.suspended || !handed_over.empty(); }
+  bool is_being_deleted() const { return handed_over == kForDeletion; }
   std::string why_suspended() const;
   bool operator==(const Record&) const = default;
 };

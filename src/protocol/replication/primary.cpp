@@ -179,6 +179,7 @@ void Primary::on_link_lost(PeerId peer, Lane lane, Loss loss) {
 }
 
 void Primary::on_record(Time now) {
+  set_claimed(claimed_);
   const Record& record = context_.record();
   if (stopping_) return;
   if (record.term != term_) return stop(fmt::format("term {} has begun", record.term));
@@ -258,7 +259,7 @@ bool Primary::keeps_bridge(Time now) const {
 // The last whole copy runs no callback: nothing could be released, and a crash might destroy it. Nor does a
 // guest whose output waits for a new replica, since the others would have to keep all that it wrote.
 bool Primary::guest_must_pause(Time now) const {
-  return !followers_.has_whole_copy(now) || stopping_ || frozen_ || switching_since_ ||
+  return !followers_.has_whole_copy(now) || stopping_ || frozen_ || claimed_ || switching_since_ ||
          gateways_.may_have_dead_connections() || gateways_.output_backlogged(now) ||
          context_.record().is_suspended() || !followers_.can_release(now);
 }
@@ -403,6 +404,7 @@ void Primary::send_pulse(Follower& follower, Heartbeat heartbeat, Time now) {
 std::optional<std::string> Primary::why_holding(const Shortfalls& shortfalls) const {
   if (stopping_) return "the primary is stopping";
   if (!context_.keeper.fault().empty()) return context_.keeper.fault();
+  if (claimed_) return "another site has taken it over";
   if (withdrawn_) return "`ccr create` has given it up";
   if (is_vetting(shortfalls.now)) return "restored from disk, and waiting for a silent gateway";
   if (std::optional<std::string> reason = shortfalls.why_holding()) return reason;

@@ -79,6 +79,8 @@ class Primary {
   bool has_lost_dispute() const { return dispute_.is_open() && yielded_ && !parting_; }
   // Fails if any client may have had a reply. Otherwise none ever will, so the workload can be deleted.
   Result<> withdraw();
+  // Another site has taken the workload over. That pauses the guest, until the record does (A4).
+  void set_claimed(bool claimed) { claimed_ = claimed && context_.record().handed_over.empty(); }
 
   Term term() const { return term_; }
   bool has_notaries() const { return context_.record().has_notaries(); }  // so no replica is of 0.4.0
@@ -148,6 +150,7 @@ class Primary {
   bool doubts_witness_ = false;
   bool yielded_ = false;
   bool frozen_ = false;
+  bool claimed_ = false;
   bool withdrawn_ = false;
   bool stopping_ = false;
   std::optional<Parting> parting_;

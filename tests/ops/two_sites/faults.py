@@ -1,6 +1,7 @@
 """The faults, and the checks after each."""
 
 import os
+import re
 import shutil
 import signal
 import time
@@ -17,7 +18,8 @@ from two_sites.clients import SERVER, Caller
 from two_sites.site import Site, full_disks, mount_disk
 
 FAULTS = ["strike"] * 3 + ["resize", "switch_over", "go_back", "take_back", "move", "lose_site"]
-FAULTS += ["damage", "namesake", "force_recovery", "new_image", "back_up"]
+FAULTS += ["damage", "namesake", "force_recovery", "new_image", "back_up", "drain", "upgrade"]
+DAMAGE_SHOWS_WITHIN = 10  # seconds
 
 
 def rfc3339(seconds):
@@ -27,6 +29,7 @@ def rfc3339(seconds):
 class Faults:
     def __init__(self, scope, options, logs, draws):
         self.options, self.draws, self.tally = options, draws, Counter()
+        self.promises = []
         self.new_site = lambda: Site(scope, options, logs)
         self.vault, self.s3 = logs / "vault", None
         self.vault.mkdir()
@@ -45,6 +48,7 @@ class Faults:
         if options.guest == "server":
             (logs / "server.c").write_text(SERVER)
             run([options.bin / "ccr-cc", "-w", logs / "server.c", "-o", guest := logs / "server"])
+        self.guest = guest
         self.here.ccr("create", "chain", "--memory=256MiB", f"--port={self.port()}", "--", guest)
         self.begin_serving()
 
@@ -84,14 +88,40 @@ class Faults:
 
         def is_archived():
             self.here.repair()
+            age = time.time() - served
             archives = self.here.control.status()["chain"]["archives"]
-            age = time.time() - served - 1.1  # a report may be a second old
             return any(one["lag_us"] / 1e6 < min(age, 1) and not one["problem"] for one in archives)
 
         wait_for("protection and replies", serves, 90, 0.2)
         served = time.time()
         wait_for("the archive to catch up", is_archived, 90, 0.2)
         self.archived_until = served
+        self.check_promises()
+
+    def save_promise(self):
+        """Copies the store, and notes what the lag says of it. Only of a folder, without --keep."""
+        asked, archives = time.time(), self.here.control.status().get("chain", {}).get("archives")
+        if archives and not self.s3 and not self.options.keep:
+            copy = self.vault / f"promise{len(self.promises)}"
+            copy.mkdir()
+            for folder in "bases", "log", "pieces", "parts":  # each before those that it names
+                outcome(["cp", "-al", self.vault / "chain" / folder, copy])  # drafts come and go
+            safe = [one for one in self.replies() if one.heard < asked - archives[0]["lag_us"] / 1e6]
+            self.promises.append((copy, safe[-1:]))
+
+    def check_promises(self):
+        """If the lag was L, a restore from that instant's store has every reply older than L."""
+        while self.promises:
+            copy, safe = self.promises.pop()
+            words = "create", "past", "--port", self.there.workload_ports[1], "--from", copy
+            for wanted in safe:
+                done = outcome(self.there.control.command(*words))
+                if earlier := re.search(r"can be restored is (--until) ([^\s;]+)", done.stderr):
+                    done = outcome(self.there.control.command(*words, *earlier.groups()))
+                assert done.returncode == 0, done.stderr
+                self.audit_past(wanted)
+                self.tally["lags checked"] += 1
+            shutil.rmtree(copy)
 
     def strike(self, site=None, command=None):
         """One fault, at any party."""
@@ -107,10 +137,14 @@ class Faults:
         elif kind == "kill":
             victim.kill()
             time.sleep(self.draws.random())
+            if site is self.here:
+                self.save_promise()
             victim.restart()
         elif kind == "freeze":
             victim.signal(signal.SIGSTOP)
             time.sleep(2 * self.draws.random())
+            if site is self.here:
+                self.save_promise()
             victim.signal(signal.SIGCONT)
         elif kind == "power cut":
             site.cut_power()
@@ -142,6 +176,15 @@ class Faults:
         """Its new base is under way as the fault comes, if not the resize itself."""
         self.memory_mib += self.draws.choice([-8, 16])
         self.interrupt(self.here, 2, "resize", "chain", "--memory", f"{self.memory_mib}MiB")
+
+    def upgrade(self):
+        if self.options.guest != "server":
+            self.interrupt(self.here, 2, "upgrade", "chain", "--convert", "--", self.guest)
+
+    def drain(self):
+        host = self.here.control.status()["chain"][self.draws.choice(["primary", "witness"])]
+        self.interrupt(self.here, 2, "drain", host)
+        self.repeat(self.here, "drain", host, "--undo")
 
     def new_image(self):
         """Strikes in a merge or a renewal, or in the base that follows it."""
@@ -200,6 +243,9 @@ class Faults:
         spoilt = self.draws.choice([None, whole[:at], flipped, other.read_bytes()])
         file.unlink() if spoilt is None else file.write_bytes(spoilt)
         self.go_back(str(file))
+        time.sleep(DAMAGE_SHOWS_WITHIN)
+        self.save_promise()
+        self.check_promises()
         file.write_bytes(whole)
 
     def namesake(self):
@@ -307,7 +353,8 @@ class Faults:
             caller.stop()
         self.repeat(self.here, "archive", "chain", *self.to, "--hand-over")
         sent, done = trail(self.here, self.url)
-        assert done.returncode == 0, done.stderr
+        gaps = [line for line in done.stderr.splitlines() if "a gap" in line]
+        assert done.returncode == bool(gaps) and all("by force" in gap for gap in gaps), done.stderr
         assert all(caller.address in sent for caller in self.callers), list(sent)
         for caller in self.whole + self.callers + self.cut_off:
             archived, got = sent.pop(caller.address, b""), bytes(caller.received)

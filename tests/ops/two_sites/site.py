@@ -1,4 +1,4 @@
-"""A cluster of three hosts with short logs, and what can be done to it."""
+"""A cluster of four hosts with short logs, and what can be done to it."""
 
 import shutil
 import signal
@@ -13,7 +13,7 @@ from harness.processes import Process, run
 from harness.scope import wait_for
 from operating import signal_host
 
-HOSTS = "host1", "host2", "host3"
+HOSTS = "host1", "host2", "host3", "host4"
 DISK_SIZE = "size=20G"
 
 

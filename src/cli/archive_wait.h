@@ -1,0 +1,28 @@
+// How a command waits for a workload's archives, before it does away with log that they may lack. The calls
+// block.
+#pragma once
+
+#include "cli/cluster.h"
+
+namespace ccr::cli {
+
+// Until each can restore all that was released by `time`. Fails if that takes long.
+Result<> await_archives(const Cluster& cluster, const protocol::Spec& spec, Time time);
+
+// Gets the last replies of a workload that is to be deleted into its archives. One thread calls it.
+class LastReplies {
+ public:
+  explicit LastReplies(const Cluster& cluster) : cluster_(cluster) {}
+  LastReplies(const LastReplies&) = delete;
+  ~LastReplies();  // lets the workload serve again, if this has halted it and it is still there
+
+  // Whether the archives have all that is released under this sealed record. If not, ask again with the next.
+  Result<bool> store(const protocol::Record& record);
+
+ private:
+  const Cluster& cluster_;
+  std::optional<protocol::Spec> halted_;
+  std::optional<uint64_t> stored_in_;  // that halt, by its `successions_barred`
+};
+
+}  // namespace ccr::cli
