@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "guests/kv/arguments.h"
 #include "guests/kv/commands.h"
 
 namespace ccr::kv {
@@ -47,21 +46,20 @@ void Transaction::doom() {
 Reserve Transaction::reserve_room(const Databases& databases) const {
   size_t bytes = 0, sizes = kNodeSizes, text_bytes = 0, copies = 0;
   std::set<std::string_view> growing;
-  std::set<std::pair<std::string_view, std::string_view>> lists;  // by the last SELECT before them
-  std::string_view selected;
+  std::set<std::string_view> lists;  // any other command may remove them, or select another database
   for (const Command& command : commands_) {
     bytes += kNodeBytesPerWord * command.size();
     for (const ClientText& word : command) {
       text_bytes += word.size();
       if (word.size() > std::string().capacity()) ++sizes;
     }
-    if (command.size() == 2 && lower_case(command[0]) == "select") selected = command[1];
     const Growth growth = growth_of(command);
+    if (growth != Growth::kList) lists.clear();
     if (growth == Growth::kNone) continue;
     copies = std::max(copies, growth == Growth::kString ? kCopiesIfAppended : kCopies);
     if (growth == Growth::kWords) continue;
     sizes += command.size() - 2;  // each item may make it double
-    if (growth == Growth::kList && lists.emplace(selected, command[1]).second) bytes += kEmptyListBytes;
+    if (growth == Growth::kList && lists.insert(command[1]).second) bytes += kEmptyListBytes;
     if (!growing.insert(command[1]).second) continue;
     for (const Database& database : databases) bytes += room_to_double(database, command[1]);
   }

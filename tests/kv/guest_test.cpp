@@ -69,14 +69,16 @@ TEST_P(AnyTransaction, RunsWholeOrNotAtAll) {
   EXPECT_EQ(ask("MGET first last\n"), "*2\r\n$1\r\n1\r\n$1\r\n1\r\n");
 }
 
-TEST_F(FullStore, ATransactionNeedsRoomForItsListsInEachDatabase) {
-  std::string transaction = "MULTI\n";
-  for (int database = 0; database < 16; ++database) {
-    transaction += fmt::format("SELECT {}\n", database);
-    for (int key = 0; key < 850; ++key) transaction += fmt::format("LPUSH {} x\n", key);
+TEST_F(FullStore, ATransactionNeedsRoomForEachListOfOneName) {
+  for (const bool flushes : {false, true}) {
+    std::string transaction = "MULTI\n";
+    for (int database = 0; database < 16; ++database) {
+      transaction += flushes ? "FLUSHDB\n" : fmt::format("SELECT {}\n", database);
+      for (int key = 0; key < 850; ++key) transaction += fmt::format("LPUSH {} x\n", key);
+    }
+    EXPECT_TRUE(ask(transaction + "EXEC\n").ends_with(kRefused));
+    EXPECT_EQ(ask("DBSIZE\n"), ":0\r\n");
   }
-  EXPECT_TRUE(ask(transaction + "EXEC\n").ends_with(kRefused));
-  EXPECT_EQ(ask("DBSIZE\n"), ":0\r\n");
 }
 
 TEST_F(FullStore, OpenTransactionsLeaveRoomToReadAndRemove) {
