@@ -172,6 +172,7 @@ Result<> Conversion::stream(Errand save, Errand load, const std::string& files_h
 // The heap comes last, so that a size that is too small is refused quickly.
 Result<> Conversion::resize() {
   CCR_TRY(resize_tables());
+  CCR_TRY(copy_range(0, 0, from_.program.data_size));
   const channel::ImageLayout smaller(to_.program, std::min(from_.spec.heap_bytes, to_.spec.heap_bytes));
   return copy_range(smaller.heap, smaller.heap, smaller.heap_pages * kPageSize);
 }
@@ -192,7 +193,8 @@ Result<> Conversion::end_program(Duration patience, protocol::Streams& streams) 
 }
 
 Result<> Conversion::resize_tables() {
-  CCR_TRY(copy_range(0, 0, channel::ImageLayout(from_.program, 0).heap));
+  const uint64_t globals = from_.program.data_size;
+  CCR_TRY(copy_range(globals, globals, channel::ImageLayout(from_.program, 0).heap - globals));
   CCR_TRY(copy_tables());
   maker_.process = CCR_TRY(GuestProcess::park(options_for(to_, Errand::kResize)));
   return wait_until([&] { return maker_.check("").map([&] { return maker_.process->ready(); }); });

@@ -29,8 +29,9 @@ class Conversion {
   Result<> resize();
   // After resize(), for a program with a `main`: as ProgramEnding says. What it sends joins `streams`.
   Result<> end_program(Duration patience, protocol::Streams& streams);
-  // These two leave the heap's contents out, for an ImagePatch. The second is as save_and_load. If the
-  // process that saves is done first, it ends then, and the source may change once `on_saved` is called.
+  // These two leave the heap's contents out, for an ImagePatch, and the first the globals too. The second is
+  // as save_and_load. If the process that saves is done first, it ends then, and the source may change once
+  // `on_saved` is called.
   Result<> resize_tables();
   Result<> pass_roots(const std::string& files_hash, protocol::Streams& streams, const Step& on_saved);
   // Between these the image may be read. After them a guest may run on it.

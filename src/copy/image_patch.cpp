@@ -24,7 +24,7 @@ BlockNumber next_resident_or(const image::Image& image, BlockNumber from, BlockN
 }  // namespace
 
 Result<ImagePatch> ImagePatch::between(const image::Image& old, std::shared_ptr<const image::Image> changed,
-                                       const channel::ImageLayout& old_layout) {
+                                       const channel::ImageLayout& old_layout, PageNumber first) {
   const auto heap = static_cast<PageNumber>(old_layout.heap / kPageSize);
   const auto heap_end = static_cast<PageNumber>(heap + old_layout.heap_pages);
   const BlockNumber count = changed->block_count();
@@ -36,13 +36,14 @@ Result<ImagePatch> ImagePatch::between(const image::Image& old, std::shared_ptr<
   ImagePatch patch;
   Bytes before(kBlockSize);
   Bytes after(kBlockSize);
-  for (BlockNumber block = next_to_compare(0); block < count; block = next_to_compare(block + 1)) {
+  for (BlockNumber block = next_to_compare(first / kPagesPerBlock); block < count;
+       block = next_to_compare(block + 1)) {
     CCR_TRY(read_block(old, block, before));
     CCR_TRY(read_block(*changed, block, after));
     const codec::PageSet written = image::nonzero_pages(after.data());
     for (size_t offset = 0; offset < kPagesPerBlock; ++offset) {
       const PageNumber page = image::first_page(block) + offset;
-      const bool stays = page >= heap && page < heap_end && !written[offset];
+      const bool stays = page < first || (page >= heap && page < heap_end && !written[offset]);
       const bool differs =
           std::memcmp(&before[offset * kPageSize], &after[offset * kPageSize], kPageSize) != 0;
       if ((differs && !stays) || page == old_layout.runtime / kPageSize) patch.pages.push_back(page);

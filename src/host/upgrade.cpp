@@ -177,7 +177,8 @@ class Upgrader {
   Result<copy::ImagePatch> make_patch() {
     const std::shared_ptr<image::Image> changed = CCR_TRY(image::Image::create(spec_.image_bytes));
     CCR_TRY(is_resize() ? conversion_to(changed).resize_tables() : pass_roots(changed, {}));
-    return copy::ImagePatch::between(*source_, changed, {old_program_, old_.spec().heap_bytes});
+    const auto first = static_cast<PageNumber>(is_resize() ? old_program_.data_size / kPageSize : 0);
+    return copy::ImagePatch::between(*source_, changed, {old_program_, old_.spec().heap_bytes}, first);
   }
 
   // The replicas get the new image while it is being made.
