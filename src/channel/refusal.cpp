@@ -46,6 +46,9 @@ std::string describe(const Refusal& refusal) {
     case kKilled:
       return "its program was ended by " + describe_signal(static_cast<int>(refusal.detail));
     case kSharedLibrary:
+      if (refusal.detail == 1)
+        return "iconv_open failed: a guest is linked statically, and converts only among ASCII, UTF-8 and "
+               "UCS";
       return "refused dlopen: a guest is linked statically, so build its modules into it";
     case kSecondChild:
       return refused + ": a guest has one child at a time";

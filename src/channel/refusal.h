@@ -31,7 +31,7 @@ struct alignas(8) Refusal {
     kSnapshotLost,  // these three have no call, and say why a child of fork was killed
     kChildDiverged,
     kOrphan,         // 1 if it was forked after the program was asked to end
-    kSharedLibrary,  // has no call either
+    kSharedLibrary,  // has no call either; 1 if it was for iconv_open
   };
 
   Reason reason;

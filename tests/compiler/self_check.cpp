@@ -23,7 +23,7 @@ std::vector<long*> make_counts() {
   void* aligned = nullptr;
   if (posix_memalign(&aligned, 64, 8) != 0) std::abort();
   std::vector<long*> counts;
-  for (void* memory : {malloc(8), calloc(1, 8), realloc(nullptr, 8), aligned_alloc(64, 64), memalign(64, 8),
+  for (void* memory : {malloc(8), calloc(1, 8), realloc(nullptr, 8), aligned_alloc(64, 64), memalign(48, 8),
                        valloc(8), aligned, operator new(8), static_cast<void*>(strdup("1234567"))}) {
     *counts.emplace_back(static_cast<long*>(memory)) = 0;
   }

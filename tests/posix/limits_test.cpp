@@ -37,6 +37,12 @@ TEST(Refusals, AModuleIsToldOfThoughNoCallFails) {
   EXPECT_THAT(host.refusals(), Contains(HasSubstr("dlopen")));
 }
 
+TEST(Refusals, SoIsACharacterSetThatNeedsOne) {
+  ServerHost host;
+  EXPECT_THAT(host.play("character_set"), HasSubstr("EINVAL"));
+  EXPECT_THAT(host.refusals(), Contains(HasSubstr("iconv_open")));
+}
+
 TEST(Files, TcpIsKnownByName) { EXPECT_THAT(ServerHost().play("protocols"), HasSubstr("= 6")); }
 
 TEST(Limits, FilesMeetAFullDiskAndLeaveTheHeap) {

@@ -121,6 +121,14 @@ CCR_REPLACE(dlopen, void*, (const char* path, int flags)) {
   return real_dlopen(path, flags);
 }
 
+// libc has most character sets in modules, which it loads by a call of its own.
+CCR_REPLACE(iconv_open, void*, (const char* to, const char* from)) {
+  void* const converter = real_iconv_open(to, from);
+  if (const Uninterrupted meanwhile; reinterpret_cast<intptr_t>(converter) == -1)
+    report(Reason::kSharedLibrary, 1);
+  return converter;
+}
+
 CCR_REPLACE(pthread_cancel, int, (pthread_t target)) {
   const int result = real_pthread_cancel(target);
   const Uninterrupted meanwhile;

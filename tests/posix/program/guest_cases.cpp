@@ -1,6 +1,7 @@
 // Cases in which a guest differs from Linux, or that need a gateway's client. They never run natively.
 #include <arpa/inet.h>
 #include <dlfcn.h>
+#include <iconv.h>
 #include <netdb.h>
 #include <poll.h>
 #include <sys/inotify.h>
@@ -31,6 +32,7 @@ CASE(refusals) {
 CASE(own_program) { SHOW(open(program_invocation_name, O_RDONLY)); }
 
 CASE(protocols) { SHOW(getprotobyname("tcp")->p_proto); }
+CASE(character_set) { SHOW(iconv_open("UTF-8", "ISO-8859-1")); }
 CASE(module) { SHOW(dlopen("libm.so.6", RTLD_NOW)); }
 
 CASE(lent_files) {
