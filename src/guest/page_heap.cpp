@@ -144,17 +144,24 @@ bool PageHeap::take_new_size(uint64_t former_pages) {
   return true;
 }
 
-// A page stays taken between the two parts, so that no span of one is joined to a span of the other.
+// A page stays taken between the two parts, so that no span of one is joined to a span of the other. What the
+// new program takes as it starts may stay for good, so it must not land in the midst of a run that is being
+// cleared.
 bool PageHeap::set_aside(uint64_t former_pages, State& aside) {
-  if (state_.high_water + 1 >= page_count_ || !take_new_size(former_pages)) return false;
-  const PageRun fence{state_.high_water, 1};
-  take_pages(free_span_at(page_count_ - 1), fence, false);
+  const SpanId last = take_new_size(former_pages) ? free_span_at(page_count_ - 1) : 0;
+  if (last == 0) return false;
+  PageRun fence{state_.high_water, 1};
+  while (fence.first > span(last).first && stale_[(fence.first - 1) / 64] == 0)
+    fence.first = std::max((fence.first - 1) / 64 * 64, span(last).first);
+  const bool would_split = has_excess() && fence.first - span(last).first > span(last).pages / 4;
+  if (would_split || fence.first + 1 >= page_count_) return false;
+  take_pages(last, fence, false);
   make_span(Span::Use::kLarge, fence);
-  const PageRun never_used = remove_free(free_span_at(page_count_ - 1));
+  const PageRun cleared = remove_free(free_span_at(page_count_ - 1));
   aside = state_;
   for (const SpanId& bin : state_.bins) tracker_.edit(bin) = 0;
-  add_free(never_used);
-  fence_ = never_used.first;
+  add_free(cleared);
+  fence_ = cleared.first;
   return true;
 }
 

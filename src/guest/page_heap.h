@@ -72,9 +72,10 @@ class PageHeap {
   }
   // Its tables come from a heap of another size. False if that has ever used a page that this one lacks.
   bool take_new_size(uint64_t former_pages);
-  // The same, and from then on it knows only pages that were never used, until take_back. False if there are
-  // none. `aside` gets the lists of the others.
+  // The same, and from then on it knows only the cleared pages at its end, until take_back. False if there
+  // are too few. `aside` gets the lists of the others.
   bool set_aside(uint64_t former_pages, State& aside);
+  size_t pages_set_aside() const { return fence_; }
   void take_back(const State& aside);
   void join_lists(const SpanId& head, SpanId other);
   size_t used_pages() const { return state_.used_pages; }

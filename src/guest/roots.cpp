@@ -1,6 +1,6 @@
 // An upgrade that keeps the heap. The old program saves only its roots, and the new one starts on an image
-// that has the old allocator's tables, but none of the heap's contents. It allocates only where the old one
-// never has, so the host can lay what it wrote over the old image. See docs/formats/upgrade.md.
+// that has the old allocator's tables, but none of the heap's contents. It allocates only in the zeros at
+// the old heap's end, so the host can lay what it wrote over the old image. See docs/formats/upgrade.md.
 #include <ccr/guest.h>
 
 #include "guest/runtime.h"
@@ -27,7 +27,7 @@ asm(R"(
 )");
 
 constexpr char kNeedsUnusedHeap[] =
-    "has too little of its heap left that was never used, and needs more --memory to keep it";
+    "has too little of its heap free at the end, and needs more --memory to keep it";
 
 Heap::State old_lists;  // while the new program starts
 
@@ -74,7 +74,7 @@ void Runtime::set_old_heap_aside() {
   std::fill(bytes + offsetof(State, heap) + sizeof(Heap::State), bytes + channel::kGenerationOffset, 0);
   if (!heap_.set_aside(shared().setup.former_heap_pages, old_lists)) die({kNeedsUnusedHeap});
   const auto first = static_cast<PageNumber>(image_.layout().heap / kPageSize);
-  const size_t size = (heap_.pages().never_used().first - first) * kPageSize;
+  const size_t size = heap_.pages().pages_set_aside() * kPageSize;
   for (const uint8_t* view : {image_.page(first), Image::alias(first)})
     require(system_call(SYS_mprotect, view, size, PROT_NONE, kOwnCallMark), "hide the old heap");
 }

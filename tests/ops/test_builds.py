@@ -3,6 +3,7 @@
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness.processes import run
@@ -206,3 +207,35 @@ def test_a_new_programs_constructor_dials_with_a_new_id(scope, cluster, build):
     assert client.ask("") == "1"
     expect(cluster, 0, "upgrade", "app", "--", program, bank, "again")
     assert client.ask("") == "2"
+
+
+def test_an_upgrade_in_place_leaves_free_memory_in_one_piece(scope, cluster, build):
+    source = """#include <stdlib.h>
+        int answer() { void* volatile memory = malloc(MIB << 20); free(memory); return memory != 0; }"""
+    script = f"ccr-cc guest.c {RUNTIME} -o program -DMIB="
+    program = build(script + "33", {"guest.c": source + ROOTS + CALLBACK})
+    client = Client(scope, create(cluster, "app", program))
+    assert client.ask("") == "1"
+    expect(cluster, 0, "upgrade", "app", "--", build(script + "40"))
+    assert client.ask("") == "1"
+
+
+def test_a_resize_in_place_copies_no_globals(scope, cluster, build):
+    source = """#include <string.h>
+        char table[64 << 20];
+        void ccr_on_start(int argc, char** argv) { memset(table, 7, sizeof table); }
+        int answer() { return table[0] + table[sizeof table - 1]; }"""
+    program = build(f"ccr-cc guest.c {RUNTIME} -o program", {"guest.c": source + CALLBACK})
+    client = Client(scope, create(cluster, "app", program, primary="host1"))
+
+    def written():
+        counters = Path(f"/proc/{cluster.process('host1')['pid']}/io").read_text()
+        return int(counters.split("wchar:")[1].split()[0])
+
+    cluster.control.wait_until_protected(120)
+    before = written()
+    assert "stays in place" in expect(cluster, 0, "resize", "app", "--memory", "128MiB")
+    assert written() - before < 32 << 20
+    assert client.ask("") == "14"
+    cluster.control.wait_until_protected(120)
+    cluster.control.verify("app")
