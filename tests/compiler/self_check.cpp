@@ -20,10 +20,11 @@ namespace {
 constexpr size_t kFrontOfHeap = size_t{10} << 20;  // from the arguments, which lie before it
 
 std::vector<long*> make_counts() {
+  const volatile size_t odd = 48;
   void* aligned = nullptr;
   if (posix_memalign(&aligned, 64, 8) != 0) std::abort();
   std::vector<long*> counts;
-  for (void* memory : {malloc(8), calloc(1, 8), realloc(nullptr, 8), aligned_alloc(64, 64), memalign(48, 8),
+  for (void* memory : {malloc(8), calloc(1, 8), realloc(nullptr, 8), aligned_alloc(64, 64), memalign(odd, 8),
                        valloc(8), aligned, operator new(8), static_cast<void*>(strdup("1234567"))}) {
     *counts.emplace_back(static_cast<long*>(memory)) = 0;
   }
