@@ -79,6 +79,24 @@ void ask_after_witnesses(const Cluster& cluster, Evidence& evidence, const proto
   }
 }
 
+// A former primary or standby may have a stopgap log, and a former witness a copy.
+void note_gaps(Case& found, const Answers& answers) {
+  std::set<std::string> named;
+  for (const protocol::Record* record : found.evidence.all_records()) named.merge(all_addresses_in(*record));
+  for (const auto& [address, problem] : answers.unreached) {
+    if (named.contains(address)) found.withheld = problem;
+  }
+  for (const auto& [address, report] : answers.survey.reports) {
+    if (!report) continue;
+    const std::string& host = report->host.name;
+    if (report->is_reading_stopgaps) found.reading_logs.push_back(address);
+    if (std::ranges::count(report->stuck, found.spec.name, &control::StuckCopy::workload) > 0)
+      found.withheld = fmt::format("its copy on {} is stuck", host);
+    if (!report->unreadable_stopgaps.empty())
+      found.withheld = fmt::format("{} cannot read the stopgap log {}", host, report->unreadable_stopgaps[0]);
+  }
+}
+
 Case make_case(const Cluster& cluster, const protocol::Spec& spec, const Lookup* stored,
                const Answers& answers) {
   Case found{spec, answers.survey.evidence_of(
@@ -99,11 +117,7 @@ Case make_case(const Cluster& cluster, const protocol::Spec& spec, const Lookup*
   for (const std::string& address : addresses_in(last)) {
     if (answers.unreached.contains(address)) found.unreached = answers.unreached.at(address);
   }
-  for (const protocol::Member& member : last.members()) {
-    if (member.role == protocol::Role::kWitness || !answers.unreached.contains(member.address)) continue;
-    found.unreached = answers.unreached.at(member.address);
-    found.unreached_may_serve = true;
-  }
+  note_gaps(found, answers);
   return found;
 }
 

@@ -13,7 +13,8 @@ struct Case {
   std::vector<std::pair<std::string, control::UnusableCopy>> unusable;  // with their hosts' addresses
   std::optional<directory::UnreadableRecord> unreadable;                // what etcd has under its name
   std::string unreached;  // if not empty, a host of its record is running, but does not answer this command
-  bool unreached_may_serve = false;  // one such has the primary or the standby
+  std::string withheld;  // if not empty, why some other running host may hold more of it than it has reported
+  std::vector<std::string> reading_logs;  // the addresses of those that have yet to list their stopgap logs
 
   std::string describe() const;  // tells it from a namesake
 };

@@ -2,10 +2,10 @@
 #include "base/hash.h"
 #include "cli/await.h"
 #include "cli/command.h"
-#include "cli/extensions.h"
 #include "cli/flags.h"
 #include "cli/halt.h"
 #include "cli/jobs.h"
+#include "cli/recovery_steps.h"
 #include "cli/rivals.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
@@ -16,25 +16,9 @@ namespace {
 using protocol::Lookup;
 
 constexpr size_t kAtOnce = 64;
-constexpr int kMaxRounds = 3;
+constexpr int kMaxRounds = 4;
 constexpr Duration kVettingLimit = protocol::kRetireSilentAfter + 1s;
 constexpr Duration kVettingPollInterval = 100ms;
-
-// What is left of a bridge stands in for it, if it still goes further than its witness.
-void add_salvaged(Evidence& evidence, protocol::CopyId damaged, const control::CopyReport& saved) {
-  const auto stand_in = [&](protocol::Record& record) {
-    if (!record.bridge || record.bridge->log.id != damaged) return;
-    const auto is_as_far = [&](const control::CopyReport& copy) {
-      return copy.member.id == record.bridge->witness.id && copy.index >= saved.index;
-    };
-    if (std::ranges::any_of(evidence.copies, is_as_far)) return;
-    record.bridge->log = saved.member;
-    record.replies_lost = true;
-  };
-  evidence.copies.push_back(saved);
-  if (evidence.stored) stand_in(*evidence.stored);
-  for (control::CopyReport& copy : evidence.copies) stand_in(copy.record);
-}
 
 tl::unexpected<Error> overtaken() {
   return tl::unexpected(
@@ -59,9 +43,8 @@ Result<Lookup> write_over(const Cluster& cluster, const Case& found, const proto
                                : cluster.directory->create(record);
 }
 
-// Does what find_last_record only played. A notary may answer and yet fail to sign: then this notes that in
-// the evidence, and returns false.
-Result<bool> put_back(const Cluster& cluster, Case& found, const Recovery& plan) {
+// Does what find_last_record only played. A notary may answer and yet fail to sign.
+Result<> put_back(const Cluster& cluster, Case& found, const Recovery& plan) {
   const protocol::Record& last = plan.parent;
   Evidence& evidence = found.evidence;
   if (found.unreadable) {
@@ -76,13 +59,12 @@ Result<bool> put_back(const Cluster& cluster, Case& found, const Recovery& plan)
       CCR_TRY(sealed != nullptr ? cluster.notaries->lookup(*sealed) : cluster.notaries->lookup(found.spec));
   // A primary that only waited for its record may swap at once.
   const bool has_gone_on = plan.kind == Recovery::Kind::kPutBack && is_later(now.record, last);
-  if (now.awaited.empty() && !(now.is_latest && (now.record == last || has_gone_on))) return overtaken();
+  if (!now.awaited.empty()) return fail("{}", describe_awaited_notaries(now.awaited));
+  if (!now.is_latest || (now.record != last && !has_gone_on)) return overtaken();
   found.unreadable.reset();
   found.revision = now.revision;
   evidence.stored = now.record;
-  for (NotaryAnswer& answer : evidence.notaries)
-    answer.can_sign &= std::ranges::count(now.awaited, answer.notary.host) == 0;
-  return now.is_latest;
+  return {};
 }
 
 // Or they would stay a quorum for the history that was given up. The new notaries tell the rest (N7).
@@ -165,14 +147,13 @@ class RecoverCommand : public ClusterCommand {
     }
     if (jobs.empty() && !all_) return fail("neither etcd nor any running host knows {}", name_);
     if (cases.empty()) say("neither etcd nor any running host knows a workload");
-    std::mutex mutex;
     return run_jobs(jobs.size(), kAtOnce, cluster.stop, [&](size_t index) -> Result<> {
       const Case& found = *jobs[index];
       const Result<> done = recover_among(cluster, found, cases);
       if (done) return {};
       if (done.error().code != ESTALE || is_last)
         return fail("cannot recover {}: {}", found.spec.name, done.error().message);
-      const std::lock_guard lock(mutex);
+      const std::lock_guard lock(mutex_);
       changed.insert(found.spec.id);
       return {};
     });
@@ -192,52 +173,27 @@ class RecoverCommand : public ClusterCommand {
     return {};
   }
 
-  // Only force may use part of a damaged copy, and only if nothing is safe.
-  Result<Recovery> make_plan(const Cluster& cluster, Case& found) const {
-    const auto plan = [&](bool force) -> Result<Recovery> {
-      if (found.evidence.is_empty()) return fail("no running host has a whole copy");
-      return plan_recovery(found.evidence, force, side_);
-    };
-    Result<Recovery> first = plan(force_);
-    if (first && first->kind <= Recovery::Kind::kPutBack) return first;
-    // Force may pass over a disk, which is then kept, but must depose nobody who may be serving.
-    if (!found.unreached.empty() && (!force_ || found.unreached_may_serve))
-      return fail("{}; reach it or stop it, since it may hold the best copy", found.unreached);
-    if (first && first->kind == Recovery::Kind::kSafe) return first;
-    if (first && all_ && found.evidence.is_running(first->parent, control::State::kUnprotected))
-      return fail("{}; it still serves, so --force resets its clients only if you name it", first->doubt);
-    std::string faults = extend_witnesses(cluster, found.evidence, force_, dry_run_);
-    if (Result<Recovery> extended = plan(false)) return extended;
-    for (const auto& [address, copy] : found.unusable) {
-      faults += fmt::format("; on {}, {}", copy.host, copy.describe());
-      if (!force_ || copy.id == 0) continue;
-      const Ticker ticker("checking what is left of the copy on " + copy.host);
-      if (const Result<control::CopyReport> saved = cluster.host(address).salvage(copy.id, !dry_run_)) {
-        faults += fmt::format(", and epoch {} is its last that checks out", saved->epoch);
-        add_salvaged(found.evidence, copy.id, *saved);
-      } else {
-        faults += fmt::format(", and no epoch of it checks out ({})", saved.error().message);
-      }
-    }
-    CCR_TRY(cluster.pause(0s));
-    if (!force_ && !found.unusable.empty())
-      faults += "; mend that, or --force takes the last epoch that checks out";
-    Result<Recovery> second = plan(force_);
-    if (!second) return fail("{}{}", second.error().message, faults);
-    second->doubt = (first ? first->doubt : first.error().message) + faults;
-    return second;
+  // A round that begins again must not settle for less than the last one had found.
+  Result<> hold_to_earlier_plans(protocol::WorkloadId workload, const Recovery& plan) const {
+    const protocol::Mark reach =
+        plan.kind == Recovery::Kind::kForced ? plan.reach : protocol::Mark{UINT64_MAX};
+    const std::lock_guard lock(mutex_);
+    if (reach >= std::exchange(planned_reach_[workload], reach)) return {};
+    return fail("it has changed meanwhile, and would now be {}; run the command again to accept that",
+                describe(plan));
   }
 
   Result<> recover(const Cluster& cluster, Case found, const std::vector<const Case*>& beaten) const {
     const std::string& name = found.spec.name;
     if (found.unreadable && found.unreadable->is_newer) return fail("{}", found.unreadable->problem);
-    Result<Recovery> planned = make_plan(cluster, found);
-    if (found.evidence.stored && !(planned && planned->kind == Recovery::Kind::kNotNeeded) &&
+    Result<Plan> planned = make_plan(cluster, found, force_, side_);
+    if (found.evidence.stored && !(planned && planned->recovery.kind == Recovery::Kind::kNotNeeded) &&
         CCR_TRY(cluster.directory->lookup(name, found.spec.id)).revision != found.revision)
       return overtaken();
     if (!planned && found.unreadable)
       return fail("{}; and {}", found.unreadable->problem, planned.error().message);
-    Recovery plan = CCR_TRY(planned);
+    if (!planned) return tl::unexpected(planned.error());
+    const Recovery& plan = planned->recovery;
     if (plan.kind == Recovery::Kind::kNotNeeded) {
       CCR_TRY(outwait_vetting(cluster, found, plan.parent));
       const control::CopyReport* primary = found.evidence.find_copy(plan.parent.primary.id);
@@ -248,15 +204,19 @@ class RecoverCommand : public ClusterCommand {
       }
       return {};
     }
+    if (plan.kind == Recovery::Kind::kForced && all_ &&
+        found.evidence.is_running(plan.parent, control::State::kUnprotected))
+      return fail("{}; it still serves, so --force resets its clients only if you name it", plan.doubt);
+    CCR_TRY(hold_to_earlier_plans(found.spec.id, plan));
     if (!dry_run_) {
       for (const Case* rival : beaten) CCR_TRY(cluster.directory->set_aside(rival->spec));
-      const bool needs_quorum = plan.kind != Recovery::Kind::kForced && plan.parent.has_notaries();
-      if (needs_quorum && !CCR_TRY(put_back(cluster, found, plan))) {
-        plan = CCR_TRY(make_plan(cluster, found));
-        if (plan.kind != Recovery::Kind::kForced) return overtaken();
-      }
+      if (plan.kind != Recovery::Kind::kForced && plan.parent.has_notaries())
+        CCR_TRY(put_back(cluster, found, plan));
+      CCR_TRY(make_repairs(cluster, *planned).map_error([](const Error& error) {
+        return Error{error.message + "; nothing was given up, so mend that and try again", error.code};
+      }));
     }
-    return carry_out(cluster, found, std::move(plan));
+    return carry_out(cluster, found, plan);
   }
 
   Result<> carry_out(const Cluster& cluster, const Case& found, Recovery plan) const {
@@ -304,6 +264,9 @@ class RecoverCommand : public ClusterCommand {
   bool cancel_timer_ = false;
   bool dry_run_ = false;
   bool yes_ = false;
+
+  mutable std::mutex mutex_;
+  mutable std::map<protocol::WorkloadId, protocol::Mark> planned_reach_;
 };
 
 }  // namespace

@@ -186,8 +186,9 @@ std::string describe_loss(const Evidence& evidence, const LastRecord& last, cons
   if (note == Mark()) return "no notary says how far the workload had got";
   if (mark_of(copy) < note)
     return "that copy ends before the notaries' last note, so it lacks changes that were confirmed";
+  // With two witnesses no reply waits for a note, so the last may be of any age.
   if (last.awaited.empty())
-    return "that copy reaches the notaries' last note, which trails the replies by about 0.1 s";
+    return "that copy reaches the notaries' last note, but may lack any replies since that note";
   return fmt::format("that copy reaches the last note of the notaries that answer, but {} may know of more",
                      fmt::join(last.awaited, ", "));
 }
@@ -207,9 +208,16 @@ std::string describe_old_quorum(const Evidence& evidence, const Record& last) {
       fmt::join(hosts, ", "));
 }
 
+// A record that cannot be proven may well have been sealed, with its settings, archives and hand-over.
 Record forced_record(const Evidence& evidence, const Record& last, const Source& source) {
   const Member member = as_replica(source.copy->member);
-  Record record = without_primary(evidence, last, {member});
+  const Record* newest = &last;
+  for (const Record* known : evidence.all_records()) {
+    if (last.has_notaries() && known->has_notaries() && rank_of(*known) > rank_of(*newest)) newest = known;
+  }
+  Record record = without_primary(evidence, *newest, {member});
+  std::ranges::copy(last.notaries,
+                    std::back_inserter(record.sealers));  // start_generation lists them as former
   leap_ahead(evidence, record, kForcedMargin);
   for (const Record* known : evidence.all_records()) {
     record.generation = std::max(record.generation, known->generation);
@@ -337,7 +345,8 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::
                   last.record,
                   origin,
                   doubt,
-                  loss + describe_old_quorum(evidence, last.record)};
+                  loss + describe_old_quorum(evidence, last.record),
+                  mark_of(source->end())};
 }
 
 // Short of the notes, a log may lead off the history that went on, and cost a witness entries of that one.
@@ -351,9 +360,24 @@ std::vector<control::Extension> plan_extensions(const Evidence& evidence, bool f
   std::vector<control::Extension> extensions;
   for (const CopyReport& copy : evidence.copies) {
     if (is_sound_witness(record, copy))
-      extensions.push_back({copy.member, stretches, force ? Mark() : evidence.last_note(record)});
+      extensions.push_back({copy.member, stretches, force ? Mark() : evidence.last_note(record), true});
   }
   return extensions;
+}
+
+// Every history that can go on safely has the noted entry. After force, only that of its copy does.
+std::vector<control::Extension> needed_extensions(const Evidence& evidence, const Recovery& plan,
+                                                  std::vector<control::Extension> rehearsed) {
+  const bool is_forced = plan.kind == Recovery::Kind::kForced;
+  const Mark note = evidence.last_note(plan.parent);
+  std::erase_if(rehearsed, [&](const control::Extension& one) {
+    return !plan.record.names(one.witness.id) || (!is_forced && one.least < note);
+  });
+  for (control::Extension& one : rehearsed) {
+    one.dry_run = false;
+    one.released = is_forced ? one.least.index : note.index;
+  }
+  return rehearsed;
 }
 
 void start_generation(Record& forced, std::vector<protocol::Notary> notaries, uint64_t unix_ms,

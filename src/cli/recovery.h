@@ -17,17 +17,21 @@ struct Recovery {
   protocol::Record record;
   // The last record. If it has notaries, then unless forced it must first be in etcd, and proven the latest.
   protocol::Record parent;
-  std::string source{};  // the copies that it goes on from
-  std::string doubt{};   // why it had to be forced
-  std::string loss{};    // and what that may cost
+  std::string source{};    // the copies that it goes on from
+  std::string doubt{};     // why it had to be forced
+  std::string loss{};      // and what that may cost
+  protocol::Mark reach{};  // of the copy that force takes
 };
 
 // With `force` it is still not kForced wherever that is possible. The evidence must not be empty. Where its
 // copies have gone two ways, force needs `side`, a host with a copy of the way that is to go on.
 Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::string& side = "");
 
-// What to ask of witnesses if no plan is safe, before planning again (W6).
+// The dry runs to ask of witnesses if no plan is safe, before planning again (W6).
 std::vector<control::Extension> plan_extensions(const Evidence& evidence, bool force);
+// The real ones that a plan rests on. Each of `rehearsed` has led to its `least`.
+std::vector<control::Extension> needed_extensions(const Evidence& evidence, const Recovery& plan,
+                                                  std::vector<control::Extension> rehearsed);
 
 // Gives a forced record its notaries and an id, by which the later of two forced recoveries wins even if
 // neither saw the other. A legacy record stays one if it gets no notaries, or has a bridge.

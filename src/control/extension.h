@@ -11,8 +11,9 @@ inline constexpr std::string_view kStopgapPurpose = "stopgap";  // and of that h
 struct Extension {
   protocol::Member witness;
   std::vector<protocol::Stretch> stretches;
-  protocol::Mark least;  // unless they lead this far, the witness stays as it is
-  bool dry_run = false;
+  protocol::Mark least;          // unless they lead this far, the witness stays as it is
+  bool dry_run = false;          // it fetches and checks the entries, and stores none
+  protocol::Index released = 0;  // no history that goes on lacks those up to here, so they may be merged
 };
 
 void to_json(nlohmann::json& json, const Extension& extension);

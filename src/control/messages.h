@@ -183,6 +183,8 @@ struct HostReport {
   std::vector<UnusableCopy> unusable;
   std::vector<protocol::Record> last_records{};  // that its primaries and standbys knew before they ended
   std::vector<protocol::Stretch> stopgaps{};
+  bool is_reading_stopgaps = false;                // so that list is not whole yet
+  std::vector<std::string> unreadable_stopgaps{};  // why, for each such file
   Cores cores{};
 
   bool has_copies() const { return !copies.empty() || !stuck.empty(); }

@@ -243,7 +243,7 @@ Result<> admit_seeded(Services& services, Copies& copies, const control::Admissi
 void take_stock(Services& services, Copies& copies) {
   services.open_copy = std::bind_front(open_copy, std::ref(services), std::ref(copies));
   services.custody.start();
-  services.stopgaps.load();
+  services.stopgaps.find_files();
 }
 
 // The damaged files stay as they are, so that mending them can still bring everything back.

@@ -8,6 +8,7 @@
 #include "host/admission.h"
 #include "host/legacy.h"
 #include "host/log_relay.h"
+#include "host/stopgaps.h"
 #include "host/verify.h"
 #include "protocol/replication/status.h"
 #include "witness/scrub.h"
@@ -82,6 +83,7 @@ Result<bool> Requests::has_lost(const protocol::Member& witness) {
 std::vector<control::UnusableCopy> Requests::unusable() {
   std::vector<control::UnusableCopy> found = services_.custody.unusable();
   std::ranges::move(services_.programs.unusable(), std::back_inserter(found));
+  std::ranges::move(unusable_stopgaps(services_), std::back_inserter(found));
   return found;
 }
 
@@ -176,7 +178,7 @@ control::HostReport Requests::gather(std::optional<protocol::WorkloadId> only) {
       if (added.primary) added.primary->archives = services_.archive_lags.report(added.record, Clock::now());
     }
   }
-  if (!only) report.stopgaps = services_.stopgaps.list();
+  if (!only) report_stopgaps(services_, report);
   if (!only) report.last_records = services_.last_records.list();
   std::erase_if(report.last_records, [&](const protocol::Record& record) {
     return std::ranges::any_of(report.copies, [&](const control::CopyReport& copy) {

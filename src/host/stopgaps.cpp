@@ -1,32 +1,13 @@
 #include "host/stopgaps.h"
 
-#include <spdlog/spdlog.h>
-
-#include "base/json.h"
-#include "base/stop.h"
-#include "control/extension.h"
-
 namespace ccr::host {
 namespace {
 
-using protocol::Entry;
 using protocol::Lookup;
-using protocol::Mark;
-using protocol::Replica;
 using protocol::Stretch;
 
 constexpr Duration kTendInterval = 500ms;
 constexpr size_t kMaxBlanks = 32;
-constexpr Duration kLinkLimit = 10s;
-
-template <typename Function>
-auto with_replica(const CopyRef& witness, Function function) {
-  return witness.call([&](Copy& copy) -> std::invoke_result_t<Function, Replica&> {
-    Replica* replica = copy.node() != nullptr ? copy.node()->idle_witness(Clock::now()) : nullptr;
-    if (replica == nullptr) return fail("the copy is in use, or has failed");
-    return function(*replica);
-  });
-}
 
 // A copy here keeps up with the record, which spares etcd.
 Result<Lookup> look_up(Services& services, const std::vector<CopyRef>& here, const protocol::Spec& spec) {
@@ -40,53 +21,6 @@ Result<Lookup> look_up(Services& services, const std::vector<CopyRef>& here, con
   if (stored.state == Lookup::State::kDeleted && !CCR_TRY(services.directory.is_deleted_with_secret(spec.id)))
     return fail("this cluster's secret did not sign its deletion");
   return services.notaries.seal(stored);
-}
-
-// Each frame is on the witness's disk before the next is taken.
-Result<> take_stretch(Services& services, const CopyRef& witness, const Stretch& stretch, const Mark& goal) {
-  const std::stop_token stop = services.workers.stop_token();
-  const net::Address address = CCR_TRY(net::Address::parse(stretch.address));
-  net::BlockingLink link = CCR_TRY(net::BlockingLink::dial(
-      services.security, address, {{"purpose", control::kStopgapPurpose}, {"to", 0}}, kLinkLimit));
-  const std::stop_callback hang_up(stop, link.canceller());
-  CCR_TRY(link.send_json(stretch));
-  for (Mark last = stretch.after; last != stretch.last;) {
-    std::vector<Entry> entries;
-    for (Reader reader(CCR_TRY(link.receive())); reader.remaining() > 0;
-         last = entries.back().position.mark())
-      entries.push_back(CCR_TRY(protocol::read_entry(reader)));
-    CCR_TRY(with_replica(witness, [&](Replica& replica) { return replica.extend(entries, goal); }));
-    const auto is_synced = [](const Replica& replica) -> Result<bool> { return replica.is_synced(); };
-    for (const Time limit = Clock::now() + kLinkLimit; !CCR_TRY(with_replica(witness, is_synced));) {
-      if (Clock::now() >= limit || !sleep_unless_stopped(200us, stop)) return fail("its disk has stalled");
-    }
-  }
-  return {};
-}
-
-// Returns the copy's new last entry, or no mark if it stays as it is.
-Result<Mark> extend(Services& services, Copies& copies, const control::Extension& request) {
-  const std::optional<CopyRef> witness = copies.find(request.witness.id);
-  if (!witness) return fail("there is no such copy");
-  const std::vector<Stretch> chain =
-      furthest_chain(CCR_TRY(with_replica(*witness,
-                                          [](const Replica& replica) -> Result<protocol::History> {
-                                            return replica.holding()->log.history();
-                                          })),
-                     request.stretches);
-  if (chain.empty() || chain.back().last < request.least) return Mark();
-  const Mark goal = chain.back().last;
-  if (request.dry_run) return goal;
-  for (const Stretch& stretch : chain) CCR_TRY(take_stretch(services, *witness, stretch, goal));
-  spdlog::info("{}: witness {:016x} took entries {} to {} from stopgap logs", witness->spec().name,
-               request.witness.id, chain.front().after.index + 1, goal.index);
-  return goal;
-}
-
-template <typename Request>
-Result<Request> receive_request(net::BlockingLink& link) {
-  return reading_json("a request",
-                      [&]() -> Result<Request> { return CCR_TRY(link.receive_json()).get<Request>(); });
 }
 
 void tend_stopgaps(Services& services, Copies& copies, Time& next_lookup) {
@@ -110,28 +44,30 @@ void tend_stopgaps(Services& services, Copies& copies, Time& next_lookup) {
 }  // namespace
 
 Chores::Chore stopgap_care(Services& services, Copies& copies) {
-  return {kTendInterval,
-          [&, next_lookup = Time()](const auto&) mutable { tend_stopgaps(services, copies, next_lookup); }};
+  return {kTendInterval, [&, next_lookup = Time()](const std::stop_token& stop) mutable {
+            for (const Time began = Clock::now(); services.stopgaps.read_next(began);) {
+              if (stop.stop_requested()) return;
+            }
+            tend_stopgaps(services, copies, next_lookup);
+          }};
 }
 
-void serve_stopgap(Services& services, net::BlockingLink& link) {
-  const Result<> sent = receive_request<Stretch>(link).and_then([&](const Stretch& stretch) {
-    Bytes frame;
-    return services.stopgaps.read(stretch, [&](const Entry& entry) -> Result<> {
-      Writer writer(frame);
-      write_header(writer, entry);
-      writer.raw(entry.body.view());
-      if (frame.size() < protocol::kStopgapBatchBytes && entry.position.mark() != stretch.last) return {};
-      return link.send({std::exchange(frame, {})});
-    });
-  });
-  if (!sent) spdlog::warn("could not send a stopgap log: {}", sent.error().message);
+// In this order, a file that is read meanwhile is not missed.
+void report_stopgaps(Services& services, control::HostReport& report) {
+  for (const witness::Stopgaps::Unread& file : services.stopgaps.unread()) {
+    report.is_reading_stopgaps |= !file.problem;
+    if (file.problem && file.problem->code != 0)
+      report.unreadable_stopgaps.push_back(fmt::format("{} ({})", file.path.string(), file.problem->message));
+  }
+  report.stopgaps = services.stopgaps.list();
 }
 
-void serve_extension(Services& services, Copies& copies, net::BlockingLink& link) {
-  const Result<Mark> last = receive_request<control::Extension>(link).and_then(
-      [&](const control::Extension& request) { return extend(services, copies, request); });
-  std::ignore = link.send_json(last ? Json{{"last", *last}} : Json{{"error", last.error().message}});
+std::vector<control::UnusableCopy> unusable_stopgaps(Services& services) {
+  std::vector<control::UnusableCopy> found;
+  for (const witness::Stopgaps::Unread& file : services.stopgaps.unread()) {
+    if (file.problem) found.push_back({0, services.options.name, file.path, file.problem->message});
+  }
+  return found;
 }
 
 }  // namespace ccr::host

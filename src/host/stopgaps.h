@@ -1,16 +1,16 @@
-// A host's care of its stopgap logs, and both ends of their way into a witness (W6). The calls block.
+// A host's care of its stopgap logs (W6).
 #pragma once
 
 #include "host/copies.h"
-#include "net/blocking_link.h"
 
 namespace ccr::host {
 
-// Keeps files ready for its primaries and standbys, and removes the logs that are obsolete.
+// Reads the logs that it found at its start, keeps files ready for its primaries and standbys, and removes
+// the logs that are obsolete.
 Chores::Chore stopgap_care(Services& services, Copies& copies);
 
-// For the links of control/extension.h.
-void serve_stopgap(Services& services, net::BlockingLink& link);
-void serve_extension(Services& services, Copies& copies, net::BlockingLink& link);
+// These two wait for no disk.
+void report_stopgaps(Services& services, control::HostReport& report);
+std::vector<control::UnusableCopy> unusable_stopgaps(Services& services);
 
 }  // namespace ccr::host

@@ -76,7 +76,7 @@ class Merger::Schedule final : public GentlePace {
 
   double slack() const override {
     constexpr double kUrgentShare = 0.75;
-    return 1 - used() / (kUrgentShare * static_cast<double>(earned_ + 1));
+    return merger_.is_hurried_ ? 0 : 1 - used() / (kUrgentShare * static_cast<double>(earned_ + 1));
   }
 
   Merger& merger_;
@@ -106,15 +106,21 @@ void Merger::consider() {
   const std::scoped_lock lock(mutex_);
   if (merging_ || background_.stopped()) return;
   const Catalog::Surplus surplus = catalog_.surplus();
-  if (surplus.mergeable > threshold_) {
+  if (surplus.mergeable > (is_hurried_ ? 0 : threshold_)) {
     merging_ = true;
     progress_ = 0;
     background_.spawn("witness-merge", [this] { return run(); });
   } else {
+    is_hurried_ = false;
     // A fill or a hold keeps merges back, and must not let the log grow for ever. A full disk bounds it too.
     const uint64_t held = surplus.released - surplus.mergeable;
     allow(!lacks_room_ && held > 2 * log_limit_ + image_bytes_ ? 0 : UINT64_MAX);
   }
+}
+
+void Merger::hurry() {
+  is_hurried_ = true;
+  consider();
 }
 
 std::optional<double> Merger::progress() const {
@@ -123,7 +129,8 @@ std::optional<double> Merger::progress() const {
 
 Result<> Merger::run() {
   lower_priority();
-  const Result<uint64_t> threshold = merge_if_due();
+  const bool was_hurried = is_hurried_;
+  const Result<uint64_t> threshold = was_hurried ? merge_all() : merge_if_due();
   if (!threshold && (!is_lack_of_room(threshold.error()) || background_.stopped()))
     return tl::unexpected(threshold.error());
   if (!threshold) CCR_TRY(put_off(threshold.error()));
@@ -131,6 +138,7 @@ Result<> Merger::run() {
   {
     const std::scoped_lock lock(mutex_);
     merging_ = false;
+    if (was_hurried) is_hurried_ = false;
     lacks_room_ = !threshold;
     threshold_ = threshold.value_or(catalog_.surplus().mergeable + draw_threshold(log_limit_) / 4);
   }
@@ -138,7 +146,13 @@ Result<> Merger::run() {
   return {};
 }
 
-// Returns the next threshold.
+// These two return the next threshold.
+Result<uint64_t> Merger::merge_all() {
+  CCR_TRY(supply_.keep_spares(0));
+  CCR_TRY(merge(plan_merge(catalog_.merge_scope(), catalog_.replaced_pages(), UINT64_MAX)));
+  return draw_threshold(log_limit_);
+}
+
 Result<uint64_t> Merger::merge_if_due() {
   const uint64_t mergeable = catalog_.surplus().mergeable;
   const MergeScope scope = catalog_.merge_scope();

@@ -35,7 +35,8 @@ class Merger {
 
   // Starts a merge if one is due. Call it whenever the catalog has changed.
   void consider();
-  bool backlogged() const { return catalog_.written_bytes() > allowance_; }
+  void hurry();  // as Store::merge_now
+  bool backlogged() const { return is_hurried_ || catalog_.written_bytes() > allowance_; }
   std::optional<double> progress() const;   // from 0 to 1, while a merge is planned or runs
   std::shared_ptr<Renewal> take_renewal();  // as in Store
 
@@ -45,6 +46,7 @@ class Merger {
 
   Result<> run();
   Result<uint64_t> merge_if_due();
+  Result<uint64_t> merge_all();
   Result<bool> has_room_to_wait(const MergePlan& plan);
   Result<Renewed> renew_if_cheaper(const MergePlan& plan);
   void lend(Renewal& renewal);
@@ -67,6 +69,7 @@ class Merger {
   std::atomic<double> progress_ = 0;
   std::atomic<Renewal*> offered_ = nullptr;
   std::atomic<bool> is_lent_ = false;
+  std::atomic<bool> is_hurried_ = false;
 
   // The merge's thread has these.
   uint64_t claimed_bytes_ = 0;           // of the disk, for its next merge

@@ -50,13 +50,21 @@ Result<ByteView> encode(const StopgapBatch& batch, uint64_t file, uint64_t offse
 
 Result<std::vector<StopgapBatch>> decode_stopgap(uint64_t file, ByteView bytes) {
   std::vector<StopgapBatch> batches;
+  bool is_damaged = false;
   for (uint64_t offset = 0; offset < bytes.size();) {
     const Result<ByteView> payload =
         open_frame(kStopgapFrame, place_of({file, offset}), bytes.subspan(offset));
     if (!payload && offset == 0 && payload.error().code == ENOTSUP) return tl::unexpected(payload.error());
-    if (Result<StopgapBatch> batch = payload.and_then(decode_batch)) batches.push_back(std::move(*batch));
+    if (Result<StopgapBatch> batch = payload.and_then(decode_batch)) {
+      batches.push_back(std::move(*batch));
+    } else {
+      const ByteView sector = bytes.subspan(offset, std::min(kSectorSize, bytes.size() - offset));
+      is_damaged |= std::ranges::any_of(sector, std::identity());
+    }
     offset += payload ? round_up(kFrameHeaderSize + payload->size()) : kSectorSize;
   }
+  if (is_damaged && std::ranges::all_of(batches, [](const auto& batch) { return batch.entries.empty(); }))
+    return fail("none of its entries checks out");
   return batches;
 }
 

@@ -19,7 +19,8 @@ struct StopgapBatch {
 
 // Whole sectors, for that offset of the file with that id. They last as long as `frame`.
 Result<ByteView> encode(const StopgapBatch& batch, uint64_t file, uint64_t offset, SectorFrame& frame);
-// Every batch that checks out, also past damage. It fails only if a later version wrote the file.
+// Every batch that checks out, also past damage. It fails if a later version wrote the file, or if damage
+// leaves no entry, since the file would then pass for a blank.
 Result<std::vector<StopgapBatch>> decode_stopgap(uint64_t file, ByteView bytes);
 
 }  // namespace ccr::witness

@@ -16,28 +16,73 @@ constexpr uint64_t kBlankBytes = 256 * kKiB;  // of zeros, over which a write ch
 constexpr uint64_t kFullBytes = 16 * kMiB;    // a file with this much takes no further batch
 constexpr uint64_t kLeastFreeBytes = 16 * kMiB;
 constexpr uint64_t kLeastFreeInodes = 64;
+constexpr Duration kRetryInterval = 5s;
+constexpr uint64_t kFolderId = 0;  // among the unread, while it cannot be listed. No file is made meanwhile.
 
 }  // namespace
 
-void Stopgaps::load() {
-  for (const Path& path : list_directory(folder_).value_or(std::vector<Path>())) {
+void Stopgaps::find_files() {
+  const Result<std::vector<Path>> paths = list_directory(folder_);
+  std::map<uint64_t, Unread> found;
+  if (!paths && paths.error().code != ENOENT)
+    found[kFolderId] = {folder_, 0, paths.error(), Clock::now() + kRetryInterval};
+  for (const Path& path : paths.value_or(std::vector<Path>())) {
     const uint64_t id = std::strtoull(path.filename().c_str(), nullptr, 16);
-    if (const Result<> loaded = path == path_of(id) ? load(id) : Result<>(); !loaded)
-      spdlog::warn("cannot use the stopgap log {}, which is kept: {}", path.string(), loaded.error().message);
+    std::error_code error;
+    const uint64_t bytes = std::filesystem::file_size(path, error);
+    if (path == path_of(id)) found[id] = {path, error ? 0 : bytes};
   }
+  const std::scoped_lock lock(mutex_);
+  unread_ = std::move(found);
 }
 
 // Its last write may have been torn, so nothing is added to it.
-Result<> Stopgaps::load(uint64_t id) {
-  File file{.id = id, .can_grow = false};
-  for (const StopgapBatch& batch : CCR_TRY(read_batches(id))) {
-    batch.add_to(file.stretches);
-    if (!batch.entries.empty()) file.name = batch.name;
+bool Stopgaps::read_next(Time now) {
+  std::unique_lock lock(mutex_);
+  const auto due = std::ranges::find_if(unread_, [&](const auto& one) { return one.second.next_try <= now; });
+  if (due == unread_.end()) return false;
+  auto& [id, unread] = *due;
+  lock.unlock();
+  if (id == kFolderId) {
+    find_files();
+    return true;
   }
-  file.end = CCR_TRY(DirectFile::open(path_of(id), O_RDONLY).and_then(&DirectFile::size));
+  const Result<std::vector<StopgapBatch>> batches = read_batches(id);
+  lock.lock();
+  if (batches) {
+    File& file = files_.emplace_back(File{.id = id, .end = unread.bytes, .can_grow = false});
+    for (const StopgapBatch& batch : *batches) {
+      batch.add_to(file.stretches);
+      if (!batch.entries.empty()) file.name = batch.name;
+    }
+  } else if (batches.error().code != ENOENT) {
+    if (!std::exchange(unread.problem, batches.error())) {
+      spdlog::warn("cannot use the stopgap log {}, which is kept: {}", unread.path.string(),
+                   batches.error().message);
+    }
+    unread.next_try = std::max(now, Clock::now()) + kRetryInterval;
+    return true;
+  }
+  unread_.erase(due);
+  return true;
+}
+
+std::vector<Stopgaps::Unread> Stopgaps::unread() {
   const std::scoped_lock lock(mutex_);
-  files_.push_back(std::move(file));
-  return {};
+  std::vector<Unread> all;
+  all.reserve(unread_.size());
+  for (const auto& [id, one] : unread_) all.push_back(one);
+  return all;
+}
+
+tl::unexpected<Error> Stopgaps::distrust_files(protocol::WorkloadId workload, const std::string& why) {
+  const std::scoped_lock lock(mutex_);
+  files_.remove_if([&](const File& file) {
+    if (file.is_busy || !file.is_of(workload)) return false;
+    unread_[file.id] = {path_of(file.id), file.end};
+    return true;
+  });
+  return tl::unexpected(Error{why, ESTALE});
 }
 
 Result<std::vector<StopgapBatch>> Stopgaps::read_batches(uint64_t id) const {
@@ -72,7 +117,9 @@ Result<> Stopgaps::keep_blanks(size_t count) {
 Result<> Stopgaps::check_room() {
   const uint64_t room = CCR_TRY(room_for_files(folder_.parent_path(), kLeastFreeInodes));
   const std::scoped_lock lock(mutex_);
+  if (unread_.contains(kFolderId)) return tl::unexpected(*unread_.at(kFolderId).problem);
   uint64_t taken = 0;
+  for (const auto& [id, file] : unread_) taken += file.bytes;
   for (const File& file : files_) taken += file.end;
   if (room >= taken + kLeastFreeBytes) return {};
   return tl::unexpected(Error{fmt::format("the disk of {} is too full", folder_.string()), ENOSPC});
@@ -155,7 +202,9 @@ Result<> Stopgaps::read(const Stretch& stretch,
     const uint64_t id = file->id;
     lock.unlock();
     const protocol::Mark first = next;
-    for (const StopgapBatch& batch : CCR_TRY(read_batches(id))) {
+    const Result<std::vector<StopgapBatch>> batches = read_batches(id);
+    if (!batches) return distrust_files(stretch.workload, batches.error().message);
+    for (const StopgapBatch& batch : *batches) {
       for (const protocol::Entry& entry : batch.entries) {
         if (batch.generation != stretch.generation || entry.position.mark() != next || !stretch.has(next))
           continue;
@@ -163,7 +212,7 @@ Result<> Stopgaps::read(const Stretch& stretch,
         ++next.index;
       }
     }
-    if (next == first) return fail("{} is damaged at entry {}", path_of(id).string(), next.index);
+    if (next == first) return distrust_files(stretch.workload, path_of(id).string() + " is damaged");
   }
   return {};
 }

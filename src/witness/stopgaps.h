@@ -1,5 +1,5 @@
 // A host's stopgap logs: the entries that its primaries and standbys wrote while a witness was missing (W6).
-// Nothing but `ccr recover` reads them. Any thread may call, and all but the two lists block on the disk.
+// Nothing but `ccr recover` reads them. Any thread may call, and all but the lists block on the disk.
 #pragma once
 
 #include <functional>
@@ -15,7 +15,17 @@ class Stopgaps {
  public:
   explicit Stopgaps(Path folder) : folder_(std::move(folder)) {}
 
-  void load();  // first. A file that it cannot read is left alone.
+  struct Unread {
+    Path path;
+    uint64_t bytes = 0;
+    std::optional<Error> problem{};  // of the last try, if there was one. Damage has the code 0.
+    Time next_try{};
+  };
+
+  void find_files();  // first. It reads none.
+  // Reads one of those files, unless none is due. One that fails is kept, and is due again later.
+  bool read_next(Time now);
+  std::vector<Unread> unread();  // the other two lists lack what these hold
 
   // Durable on return. It fails before the logs would take more than they leave free.
   Result<> append(const StopgapBatch& batch);
@@ -24,7 +34,8 @@ class Stopgaps {
 
   std::vector<protocol::Stretch> list();
   std::map<protocol::WorkloadId, std::string> workloads();  // with their names
-  // In order. It may be a part of one that was listed.
+  // In order. It may be a part of one that was listed. If a file no longer has what was listed, this fails
+  // with ESTALE, and that workload's files are unread again.
   Result<> read(const protocol::Stretch& stretch,
                 const std::function<Result<>(const protocol::Entry&)>& visit);
   // The files of that workload in which every stretch is so.
@@ -46,7 +57,7 @@ class Stopgaps {
   };
 
   Path path_of(uint64_t id) const { return folder_ / fmt::format("{:016x}", id); }
-  Result<> load(uint64_t id);
+  tl::unexpected<Error> distrust_files(protocol::WorkloadId workload, const std::string& why);
   Result<std::vector<StopgapBatch>> read_batches(uint64_t id) const;
   Result<uint64_t> make_blank() const;
   Result<> check_room();
@@ -57,6 +68,7 @@ class Stopgaps {
   const Path folder_;
   std::mutex mutex_;
   std::list<File> files_;
+  std::map<uint64_t, Unread> unread_;
 };
 
 }  // namespace ccr::witness

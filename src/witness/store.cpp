@@ -314,6 +314,7 @@ Result<Ticket> Store::poll() {
 
 uint64_t Store::queued_bytes() const { return state_->log.queued_bytes(); }
 bool Store::backlogged() const { return state_->merger.backlogged(); }
+void Store::merge_now() { state_->merger.hurry(); }
 
 std::optional<double> Store::merge_progress() const { return state_->merger.progress(); }
 

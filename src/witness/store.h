@@ -95,6 +95,7 @@ class Store final : public image::BlockSink {
   // Before this entry the image is not of one moment. Only a fill can end before the log has it.
   protocol::Index exact_from() const;
   bool backlogged() const;  // the merge is behind: slow the guest. wake_fd fires when this ends.
+  void merge_now();         // all that is released, at full speed. It is backlogged until then.
   std::optional<double> merge_progress() const;  // from 0 to 1, while there is one
   // Null unless it wants a fresh image in place of a merge. wake_fd fires when it does. Any thread may fill
   // the result, and must drop it in any case. The store merges after all if it was not filled.

@@ -81,14 +81,20 @@ bool recover(Cluster& cluster, bool force) {
   using enum cli::Recovery::Kind;
   cli::Evidence evidence = gather_evidence(cluster);
   if (evidence.is_empty()) return false;
-  if (!cli::plan_recovery(evidence, false)) {
-    for (const control::Extension& request : cli::plan_extensions(evidence, force))
-      evidence.on_extended(request.witness, cluster.find(request.witness.id)->extend(request));
+  std::vector<control::Extension> extensions;
+  if (!cli::plan_recovery(evidence, false)) extensions = cli::plan_extensions(evidence, force);
+  for (control::Extension& request : extensions) {
+    request.least = cluster.find(request.witness.id)->extend(request);
+    evidence.on_extended(request.witness, request.least);
   }
+  std::erase_if(extensions, [](const control::Extension& request) { return request.least == Mark(); });
   Result<cli::Recovery> plan = cli::plan_recovery(evidence, force);
   cluster.world.trace("ccr recover{}: {}", force ? " --force" : "", plan ? "planned" : plan.error().message);
   if (!plan) return false;
   const int64_t revision = cluster.etcd.state().revision;
+  for (const control::Extension& request : cli::needed_extensions(evidence, *plan, extensions)) {
+    if (cluster.find(request.witness.id)->extend(request) < request.least) return false;
+  }
   if (plan->kind == kForced) {
     std::vector<Notary> notaries;
     if (cluster.is_upgraded) notaries = cluster.notaries.first_list(plan->record);

@@ -24,12 +24,13 @@ Mark Copy::extend(const control::Extension& request) {
   if (replica == nullptr || !host_.can_write() || host_.log_full) return {};
   const std::vector<Stretch> chain = furthest_chain(replica->holding()->log.history(), request.stretches);
   if (chain.empty() || chain.back().last < request.least) return {};
+  if (request.dry_run) return chain.back().last;
   for (const Stretch& stretch : chain) {
     std::vector<Entry> entries;
     for (Mark next{stretch.last.term, stretch.after.index + 1}; stretch.has(next); ++next.index)
       entries.push_back(
           *observer_.stopgap_on(stretch.address).entries.at({stretch.generation, next}).read_back());
-    if (!replica->extend(entries, chain.back().last)) return {};
+    if (!replica->extend(entries, chain.back().last, request.released)) return {};
   }
   while (disk_->dirty()) replica->on_stored(disk_->sync(world_.random));
   note("took entries from stopgap logs");

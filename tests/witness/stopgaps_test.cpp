@@ -43,6 +43,13 @@ class StopgapLogs : public StoreTest {
     CCR_TRY(logs.read(wanted, note));
     return found;
   }
+  static void read_due(Stopgaps& logs, Time now = Clock::now()) {
+    while (logs.read_next(now)) continue;
+  }
+  static void load(Stopgaps& logs) {
+    logs.find_files();
+    read_due(logs);
+  }
   void write_three_batches(Stopgaps& logs) {
     ASSERT_OK(logs.append(batch(0, 3)));
     ASSERT_OK(logs.append(batch(3, 3)));
@@ -65,7 +72,7 @@ TEST_F(StopgapLogs, GiveBackWhatWasWrittenAlsoAfterARestart) {
   write_three_batches(logs);
   expect_three_batches(logs);
   Stopgaps reopened(directory_);
-  reopened.load();
+  load(reopened);
   expect_three_batches(reopened);
   ASSERT_OK(reopened.append(batch(8, 9)));
   EXPECT_EQ(indexes(reopened, stretch({2, 7}, {2, 9})), (std::vector<Index>{8, 9}));
@@ -73,7 +80,7 @@ TEST_F(StopgapLogs, GiveBackWhatWasWrittenAlsoAfterARestart) {
 
 TEST_F(StopgapLogs, OfVersion1OpenWhole) {
   Stopgaps logs(Path(CCR_SAMPLES) / "stopgaps-v1");
-  logs.load();
+  load(logs);
   expect_three_batches(logs);
 }
 
@@ -85,9 +92,41 @@ TEST_F(StopgapLogs, DamageCostsOnlyItsBatch) {
   write_files(directory_, files);
   EXPECT_FALSE(indexes(logs, stretch({1, 2}, {2, 5})));
   Stopgaps reopened(directory_);
-  reopened.load();
+  load(reopened);
   EXPECT_THAT(reopened.list(),
               ElementsAre(stretch({}, {1, 2}), stretch({1, 2}, {2, 3}), stretch({2, 7}, {2, 8})));
+  read_due(logs);
+  EXPECT_EQ(logs.list(), reopened.list());
+}
+
+TEST_F(StopgapLogs, ThoseThatAreNotReadYetAreNoBlanks) {
+  Stopgaps logs(directory_);
+  write_three_batches(logs);
+  Stopgaps reopened(directory_);
+  reopened.find_files();
+  EXPECT_EQ(reopened.unread().size(), 1U);
+  ASSERT_OK(reopened.keep_blanks(0));
+  read_due(reopened);
+  EXPECT_TRUE(reopened.unread().empty());
+  expect_three_batches(reopened);
+}
+
+TEST_F(StopgapLogs, OneThatIsWhollyDamagedIsKeptReportedAndTriedAgain) {
+  Stopgaps logs(directory_);
+  write_three_batches(logs);
+  const FileContents sound = read_files(directory_);
+  FileContents files = sound;
+  for (size_t sector = 0; sector < 3; ++sector) files.begin()->second[sector * kSectorSize + 100] ^= 1;
+  write_files(directory_, files);
+  Stopgaps reopened(directory_);
+  load(reopened);
+  ASSERT_OK(reopened.keep_blanks(0));
+  EXPECT_EQ(read_files(directory_), files);
+  ASSERT_EQ(reopened.unread().size(), 1U);
+  EXPECT_TRUE(reopened.unread()[0].problem);
+  write_files(directory_, sound);
+  read_due(reopened, Clock::now() + 1min);
+  expect_three_batches(reopened);
 }
 
 TEST_F(StopgapLogs, AFileOfALaterVersionIsKept) {
@@ -97,7 +136,7 @@ TEST_F(StopgapLogs, AFileOfALaterVersionIsKept) {
   ++files.begin()->second[sizeof kStopgapFrame.magic];
   write_files(directory_, files);
   Stopgaps reopened(directory_);
-  reopened.load();
+  load(reopened);
   ASSERT_OK(reopened.keep_blanks(0));
   EXPECT_THAT(reopened.list(), IsEmpty());
   EXPECT_EQ(read_files(directory_).size(), 1U);

@@ -167,7 +167,7 @@ void Replica::truncate_after(Index index) {
 }
 
 // It drops entries only as the primary that wrote `goal` would have made it (R5).
-Result<> Replica::extend(const std::vector<Entry>& entries, const Mark& goal) {
+Result<> Replica::extend(const std::vector<Entry>& entries, const Mark& goal, Index released_through) {
   Log& log = holding_->log;
   if (log.last().mark() >= goal) return {};  // another command has been quicker
   accept_term(std::max(term_, goal.term));
@@ -182,6 +182,12 @@ Result<> Replica::extend(const std::vector<Entry>& entries, const Mark& goal) {
     writes_.push_back({context_.environment.store_entry(entry), entry.position.index});
     log.append(entry.without_body());
   }
+  if (entries.empty()) return {};
+  // Beyond these entries its log may still be of another history.
+  released_ =
+      std::max(released_, log.last_epoch_end(std::min(released_through, entries.back().position.index)));
+  apply_through(released(), UINT64_MAX);
+  log.drop_through(holding_->applied);
   return {};
 }
 

@@ -57,9 +57,9 @@ class Replica {
   const std::optional<Holding>& holding() const { return holding_; }
   // The last epoch end that a witness holds, once `term` has fenced it.
   std::optional<Index> restore_point(Term term) const;
-  // For a witness that no primary leads: entries from stopgap logs, on the way to that one (W6). Then see
-  // is_synced.
-  Result<> extend(const std::vector<Entry>& entries, const Mark& goal);
+  // For a witness that no primary leads: entries from stopgap logs, on the way to that one (W6). Those up to
+  // `released_through` are never dropped again. Then see is_synced.
+  Result<> extend(const std::vector<Entry>& entries, const Mark& goal, Index released_through);
   // Applies every whole epoch and drops the rest. The replica is then of no more use. If that fails, it is
   // broken.
   std::optional<Inheritance> bequeath();

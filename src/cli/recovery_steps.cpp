@@ -1,0 +1,157 @@
+#include "cli/recovery_steps.h"
+
+#include "base/json.h"
+#include "cli/backup_link.h"
+#include "cli/terminal.h"
+
+namespace ccr::cli {
+namespace {
+
+using protocol::Mark;
+
+constexpr Duration kExtensionLimit = 24h;  // the host gives up by itself once a link or its disk stalls
+constexpr Duration kReadingPollInterval = 200ms;
+
+Result<Mark> extend(const Cluster& cluster, const control::Extension& request) {
+  const std::string& host = request.witness.host;
+  const Ticker ticker(
+      fmt::format("the witness on {} is {} stopgap logs", host, request.dry_run ? "checking" : "taking"));
+  Mark last;
+  const auto talk = [&](net::BlockingLink& link) -> Result<> {
+    link.set_timeout(kExtensionLimit);
+    CCR_TRY(link.send_json(request));
+    const Json answer = CCR_TRY(link.receive_json());
+    return reading_json("its answer", [&]() -> Result<> {
+      if (answer.contains("error"))
+        return tl::unexpected(Error{answer.at("error"), answer.value("stale", false) ? ESTALE : 0});
+      answer.at("last").get_to(last);
+      return {};
+    });
+  };
+  const Result<> done = with_backup_link(cluster, request.witness.address, control::kExtendPurpose, talk);
+  if (done) return last;
+  return tl::unexpected(
+      Error{fmt::format("the witness on {} cannot take the stopgap logs ({})", host, done.error().message),
+            done.error().code});
+}
+
+// What is left of a bridge stands in for it, if it still goes further than its witness.
+void add_salvaged(Evidence& evidence, protocol::CopyId damaged, const control::CopyReport& saved) {
+  const auto stand_in = [&](protocol::Record& record) {
+    if (!record.bridge || record.bridge->log.id != damaged) return;
+    const auto is_as_far = [&](const control::CopyReport& copy) {
+      return copy.member.id == record.bridge->witness.id && copy.index >= saved.index;
+    };
+    if (std::ranges::any_of(evidence.copies, is_as_far)) return;
+    record.bridge->log = saved.member;
+    record.replies_lost = true;
+  };
+  evidence.copies.push_back(saved);
+  if (evidence.stored) stand_in(*evidence.stored);
+  for (control::CopyReport& copy : evidence.copies) stand_in(copy.record);
+}
+
+// Only force may use part of a damaged copy.
+void rehearse_salvages(const Cluster& cluster, Case& found, bool force, Repairs& repairs) {
+  for (const auto& [address, copy] : found.unusable) {
+    repairs.findings += fmt::format("; on {}, {}", copy.host, copy.describe());
+    if (!force || copy.id == 0) continue;
+    const Ticker ticker("checking what is left of the copy on " + copy.host);
+    if (const Result<control::CopyReport> saved = cluster.host(address).salvage(copy.id, false)) {
+      repairs.findings += fmt::format(", and epoch {} is its last that checks out", saved->epoch);
+      repairs.salvages.push_back({address, copy.id, *saved});
+      add_salvaged(found.evidence, copy.id, *saved);
+    } else if (saved.error().code == 0) {
+      repairs.findings += fmt::format(", and no epoch of it checks out ({})", saved.error().message);
+    } else {
+      repairs.failure =
+          fail("{} could not check {} ({})", copy.host, copy.path, saved.error().message).value();
+    }
+  }
+  if (!force && !found.unusable.empty())
+    repairs.findings += "; mend that, or --force takes the last epoch that checks out";
+}
+
+Result<> await_stopgap_lists(const Cluster& cluster, const Case& found) {
+  for (const std::string& address : found.reading_logs) {
+    const Ticker ticker(address + " is reading its stopgap logs");
+    while (CCR_TRY(cluster.host(address).report()).is_reading_stopgaps)
+      CCR_TRY(cluster.pause(kReadingPollInterval));
+  }
+  if (found.reading_logs.empty()) return {};
+  return tl::unexpected(Error{"a host was still reading its stopgap logs; try again", ESTALE});
+}
+
+}  // namespace
+
+Repairs rehearse_repairs(const Cluster& cluster, Case& found, bool force) {
+  Repairs repairs;
+  Evidence& evidence = found.evidence;
+  for (control::Extension& request : plan_extensions(evidence, force)) {
+    const Result<Mark> last = extend(cluster, request);
+    if (!last && !repairs.failure) repairs.failure = last.error();
+    if (!last || *last == Mark()) continue;
+    request.least = *last;
+    evidence.on_extended(request.witness, *last);
+    repairs.extensions.push_back(std::move(request));
+  }
+  if (evidence.is_empty() || !plan_recovery(evidence, false))
+    rehearse_salvages(cluster, found, force, repairs);
+  return repairs;
+}
+
+Result<Plan> make_plan(const Cluster& cluster, Case& found, bool force, const std::string& side) {
+  const auto plan = [&]() -> Result<Recovery> {
+    if (found.evidence.is_empty()) return fail("no running host has a whole copy");
+    return plan_recovery(found.evidence, force, side);
+  };
+  const Result<Recovery> first = plan();
+  if (first && first->kind <= Recovery::Kind::kPutBack) return Plan{*first};
+  if (!found.unreached.empty())
+    return fail("{}; reach it or stop it, since it may hold the best copy", found.unreached);
+  if (first && first->kind == Recovery::Kind::kSafe) return Plan{*first};
+
+  CCR_TRY(await_stopgap_lists(cluster, found));
+  Repairs repairs = rehearse_repairs(cluster, found, force);
+  CCR_TRY(cluster.pause(0s));
+  Result<Recovery> best = plan();
+  if (!best || best->kind == Recovery::Kind::kForced) {
+    if (const Error gap = repairs.failure.value_or(Error{found.withheld}); !gap.message.empty()) {
+      return tl::unexpected(
+          Error{gap.message + "; that may hide replies, so mend it, or give them up by stopping that host",
+                gap.code});
+    }
+  }
+  if (!best) return fail("{}{}", best.error().message, repairs.findings);
+  best->doubt = (first ? first->doubt : first.error().message) + repairs.findings;
+  repairs.extensions = needed_extensions(found.evidence, *best, std::move(repairs.extensions));
+  std::erase_if(repairs.salvages,
+                [&](const Salvage& one) { return !best->record.names(one.saved.member.id); });
+  return Plan{std::move(*best), std::move(repairs)};
+}
+
+Result<> make_repairs(const Cluster& cluster, Plan& plan) {
+  for (const control::Extension& request : plan.repairs.extensions) {
+    if (CCR_TRY(extend(cluster, request)) < request.least)
+      return tl::unexpected(
+          Error{"the witness on " + request.witness.host + " has changed meanwhile", ESTALE});
+  }
+  protocol::Record& record = plan.recovery.record;
+  for (const auto& [address, damaged, planned] : plan.repairs.salvages) {
+    const std::string& host = planned.member.host;
+    const Ticker ticker("saving what is left of the copy on " + host);
+    const Result<control::CopyReport> saved = cluster.host(address).salvage(damaged, true);
+    if (!saved) return fail("{} cannot save what is left of its copy ({})", host, saved.error().message);
+    if (saved->index < planned.index) return fail("the copy on {} now ends at epoch {}", host, saved->epoch);
+    const auto rename = [&, from = planned.member.id](protocol::CopyId& id) {
+      if (id == from) id = saved->member.id;
+    };
+    std::ranges::for_each(record.replicas, rename, &protocol::Member::id);
+    std::ranges::for_each(record.outdone, rename);
+    if (record.bridge) rename(record.bridge->log.id);
+    if (record.bridge) rename(record.bridge->witness.id);
+  }
+  return {};
+}
+
+}  // namespace ccr::cli
