@@ -86,9 +86,10 @@ class Network:
         run([*self.nodes[name].enter, "nft", rule])
 
     @contextmanager
-    def hidden(self, name: str) -> Iterator[None]:
-        """Meanwhile the caller, and so any command, does not reach the node."""
-        rule = f"type filter hook output priority 0; ip daddr {self.nodes[name].address} drop;"
+    def hidden(self, *names: str) -> Iterator[None]:
+        """Meanwhile the caller, and so any command, does not reach those nodes."""
+        addresses = ", ".join(self.nodes[name].address for name in names)
+        rule = f"type filter hook output priority 0; ip daddr {{ {addresses} }} drop;"
         run(["nft", f"table ip hidden {{ chain output {{ {rule} }}; }}"])
         yield
         run(["nft", "delete table ip hidden"])

@@ -71,6 +71,9 @@ LastRecord ask_notaries(const Evidence& evidence, const Record& highest) {
   last.doubt = last.awaited.empty()
                    ? "etcd went back amid a change, and its notaries have signed different records"
                    : describe_awaited_notaries(last.awaited);
+  const auto has_promised = [&](const NotaryAnswer& one) { return one.entry.fence >= rank_of(held); };
+  if (std::ranges::any_of(evidence.notaries, has_promised))
+    last.doubt = "a forced recovery has begun, and must be run again if it was cut short";
   return last;
 }
 
@@ -155,6 +158,8 @@ void Evidence::add(const std::string& address, const Result<control::HostReport>
                    protocol::WorkloadId workload) {
   if (!report) return void(silent.insert(address));
   answered.insert(report->host.name);
+  places.emplace(report->host.name, address);
+  if (!report->can_fence) outdated.insert(report->host.name);
   std::ranges::copy_if(report->copies, std::back_inserter(copies),
                        [&](const CopyReport& copy) { return copy.record.spec.id == workload; });
   for (const protocol::Stretch& stretch : report->stopgaps) {

@@ -28,6 +28,8 @@ struct Evidence {
   std::set<protocol::CopyId> stuck{};                      // and copies
   std::set<protocol::CopyId> lost{};                       // witnesses, by the word of their hosts
   std::vector<protocol::Stretch> stopgaps{};
+  std::set<std::pair<std::string, std::string>> places{};  // the name and address of each that answered
+  std::set<std::string> outdated{};                        // those of them that cannot fence
 
   void add(const std::string& address, const Result<control::HostReport>& report,
            protocol::WorkloadId workload);

@@ -9,6 +9,7 @@
 #include "cli/await.h"
 #include "cli/cases.h"
 #include "cli/cpu_flags.h"
+#include "cli/fence.h"
 #include "cli/jobs.h"
 #include "cli/lost.h"
 #include "cli/named_hosts.h"
@@ -194,8 +195,9 @@ Result<> await_removal(const Cluster& cluster, const Spec& spec, const protocol:
     if (!CCR_TRY(releases[index])) silent.insert(addresses[index]);
   }
   const auto is_silent = [&](const protocol::Member& member) { return silent.contains(member.address); };
-  if (is_silent(last.primary) && !last.replicas.empty() && std::ranges::all_of(last.replicas, is_silent))
-    return fail("neither its primary on {} nor a replica was seen to stop", last.primary.host);
+  const std::vector<protocol::Member> needed = copies_needed_by(last);
+  if (!needed.empty() && std::ranges::all_of(needed, is_silent))
+    return fail("neither its copy on {} nor another in sync was seen to stop", needed.back().host);
   return await_gateways(cluster, spec, false);
 }
 
@@ -255,23 +257,26 @@ Result<Removal> remove_record(const Cluster& cluster, const protocol::Record& kn
 
 // Tells the notaries, and every other host that has been one, so that no older etcd brings the workload back.
 Result<> notarise_removal(const Cluster& cluster, const protocol::Record& last) {
-  protocol::Record holders = last;
+  protocol::Record holders{last.spec};
   bool is_outdated = false;
-  const std::set<std::string> addresses = addresses_of(CCR_TRY(cluster.directory->hosts()));
+  std::set<std::string> addresses = addresses_of(CCR_TRY(cluster.directory->hosts()));
+  addresses.merge(all_addresses_in(last));
   for (const auto& [address, held] : cluster.notaries->read(addresses, last.spec.id)) {
-    if (!held || !held->entries.contains(last.spec.id)) continue;
-    is_outdated |= !last.has_notaries() && held->entries.at(last.spec.id).record;
-    if (std::ranges::count(holders.notaries, held->notary.disk, &protocol::Notary::disk) == 0)
+    if (!held) continue;
+    const bool has_entry = held->entries.contains(last.spec.id);
+    is_outdated |= !last.has_notaries() && has_entry && held->entries.at(last.spec.id).record;
+    if (has_entry ||
+        std::ranges::any_of(last.notaries, std::bind_front(protocol::stands_in_for, held->notary)))
       holders.notaries.push_back(held->notary);
   }
-  if (!holders.has_notaries()) return {};
-  std::vector<std::string> untold = cluster.notaries->tell_deleted(holders);
+  const std::vector<std::string> untold = cluster.notaries->tell_deleted(holders);
   if (is_outdated) return fail("etcd had gone back, and it may have moved to hosts that are not known");
-  std::erase_if(untold, [&](const std::string& host) {
-    return std::ranges::count(last.notaries, host, &protocol::Notary::host) == 0;
-  });
-  if (untold.size() <= last.notaries.size() / 2) return {};
-  return fail("its notaries on {} have not heard of it", fmt::join(untold, ", "));
+  protocol::Tally told(last.notaries);
+  for (const protocol::Notary& notary : holders.notaries) {
+    if (std::ranges::count(untold, notary.host) == 0) told.add_or_stand_in(notary);
+  }
+  if (told.is_quorum()) return {};
+  return fail("its notaries on {} have not heard of it", fmt::join(told.missing(), ", "));
 }
 
 // Clients are served before a workload is protected, and what they were told must outlast a failed create.

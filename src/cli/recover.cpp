@@ -5,7 +5,9 @@
 #include "cli/flags.h"
 #include "cli/halt.h"
 #include "cli/jobs.h"
+#include "cli/network_flags.h"
 #include "cli/recovery_steps.h"
+#include "cli/rescue.h"
 #include "cli/rivals.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
@@ -99,12 +101,19 @@ class RecoverCommand : public ClusterCommand {
   CLI::App* declare(CLI::App& parent) override {
     CLI::App* app =
         add_command(parent, "recover", "Rebuild records from the copies, after etcd's loss or a halt",
-                    "  ccr recover --all\n  ccr recover book --force --yes");
+                    "  ccr recover --all\n  ccr recover book --force --yes\n"
+                    "  ccr recover book --as book2 --port 9001");
     add_name(*app, "WORKLOAD", name_, "Its name, or its id if several had that name");
     app->add_flag("--all", all_, "Every workload that needs it");
     app->add_flag("--force", force_, "If nothing is safe, use the most advanced copy; replies may be lost");
     add_name(*app, "--from", side_,
              "With --force, if its copies have gone two ways: a host of the way to keep");
+    CLI::Option* as =
+        add_name(*app, "--as", rescued_.name, "Leave it alone, and start its best copy as a new workload");
+    declare_port_flag(*app, rescued_);
+    declare_connect_flag(*app, rescued_.destinations);
+    as->needs(app->get_option("--port")->group("Options")->needs(as));
+    app->get_option("--connect")->needs(as);
     app->add_flag("--cancel-timer", cancel_timer_, "Restart one that its timer halted, with no timer set");
     app->add_flag("--dry-run", dry_run_, "Only say what would be done");
     app->add_flag("-y,--yes", yes_, "Do not ask before --force; needed without a terminal");
@@ -113,6 +122,7 @@ class RecoverCommand : public ClusterCommand {
 
   Result<> check_usage(const Common& /*common*/) const override {
     if (all_ != name_.empty()) return fail("name one workload, or give --all");
+    if (!rescued_.name.empty()) return all_ ? fail("--as needs one workload") : Result<>();
     if (!side_.empty() && (all_ || !force_)) return fail("--from needs --force, and one workload");
     return {};
   }
@@ -162,6 +172,8 @@ class RecoverCommand : public ClusterCommand {
   Result<> recover_among(const Cluster& cluster, const Case& found, const std::vector<Case>& cases) const {
     const std::string id = id_text(found.spec);
     const Standing standing = CCR_TRY(judge_rivals(found, cases, id == name_));
+    if (!standing.gives_way && !rescued_.name.empty())
+      return rescue(cluster, found, {rescued_, side_, cancel_timer_, dry_run_});
     if (!standing.gives_way) return recover(cluster, found, standing.beaten);
     const std::string text = fmt::format(
         "{} looks deleted, and is left alone; if `ccr status` still lists it, `ccr delete {}` destroys the "
@@ -212,8 +224,8 @@ class RecoverCommand : public ClusterCommand {
       for (const Case* rival : beaten) CCR_TRY(cluster.directory->set_aside(rival->spec));
       if (plan.kind != Recovery::Kind::kForced && plan.parent.has_notaries())
         CCR_TRY(put_back(cluster, found, plan));
-      CCR_TRY(make_repairs(cluster, *planned).map_error([](const Error& error) {
-        return Error{error.message + "; nothing was given up, so mend that and try again", error.code};
+      CCR_TRY(take_steps(cluster, *planned).map_error([](const Error& error) {
+        return Error{error.message + "; every copy and log is kept, so mend that and try again", error.code};
       }));
     }
     return carry_out(cluster, found, plan);
@@ -259,6 +271,7 @@ class RecoverCommand : public ClusterCommand {
 
   std::string name_;
   std::string side_;
+  protocol::Spec rescued_;
   bool all_ = false;
   bool force_ = false;
   bool cancel_timer_ = false;

@@ -139,7 +139,23 @@ Result<> check_legacy_record(const Evidence& evidence, const Record& last) {
   return {};
 }
 
-Result<Recovery> plan_safely(const Evidence& evidence, const Record& last) {
+// The restore that was refused left its term on each disk that it judged. So the furthest witness is another
+// disk if it lacks that term. The next restore tests it against the notes, or against etcd's floor.
+bool has_another_disk(const Evidence& evidence, const Record& last) {
+  std::vector<const CopyReport*> witnesses;
+  for (const Member& witness : last.witnesses()) {
+    if (const CopyReport* copy = evidence.find_copy(witness.id)) witnesses.push_back(copy);
+  }
+  if (!last.has_notaries() || witnesses.empty() || (last.witnesses().size() > 1 && !evidence.has_kept(last)))
+    return false;
+  const CopyReport& furthest = *std::ranges::max(
+      witnesses, {}, [](const CopyReport* copy) { return std::pair(mark_of(*copy), copy->term); });
+  return furthest.term < last.term && mark_of(furthest) >= evidence.last_note(last);
+}
+
+Result<Recovery> plan_safely(const Evidence& evidence, const Record& parent) {
+  Record last = parent;
+  if (has_another_disk(evidence, last)) last.distrusted = 0;
   if (last.replies_lost) return fail("its copies stem from a disk that was rolled back");
   if (has_forked(evidence, last.generation)) return fail("etcd went back, and it has since gone two ways");
   std::vector<Member> replicas = remaining_replicas(evidence, last);
@@ -175,7 +191,7 @@ Result<Recovery> plan_safely(const Evidence& evidence, const Record& last) {
     if (!evidence.has_kept(last))
       record.recoveries.push_back({record.version - kLegacyMargin, last.last_witness()});
   }
-  return Recovery{Recovery::Kind::kSafe, std::move(record), last,
+  return Recovery{Recovery::Kind::kSafe, std::move(record), parent,
                   fmt::to_string(fmt::join(sources, " and "))};
 }
 
@@ -193,21 +209,6 @@ std::string describe_loss(const Evidence& evidence, const LastRecord& last, cons
                      fmt::join(last.awaited, ", "));
 }
 
-// Nothing stops them while etcd and all who know of the recovery are back in the past, or away (N7).
-std::string describe_old_quorum(const Evidence& evidence, const Record& last) {
-  protocol::Tally away(last.notaries);
-  std::vector<std::string> hosts;
-  for (const protocol::Notary& notary : last.notaries) {
-    if (evidence.answered.contains(notary.host)) continue;
-    away.add(notary.disk, notary.boot);
-    hosts.push_back(notary.host);
-  }
-  if (hosts.empty() || !away.is_quorum()) return "";
-  return fmt::format(
-      "; {} could still go on with the old history, so wipe them, or restore no earlier backup of etcd",
-      fmt::join(hosts, ", "));
-}
-
 // A record that cannot be proven may well have been sealed, with its settings, archives and hand-over.
 Record forced_record(const Evidence& evidence, const Record& last, const Source& source) {
   const Member member = as_replica(source.copy->member);
@@ -222,6 +223,9 @@ Record forced_record(const Evidence& evidence, const Record& last, const Source&
   for (const Record* known : evidence.all_records()) {
     record.generation = std::max(record.generation, known->generation);
     record.generation_id = std::max(record.generation_id, known->generation_id);
+  }
+  for (const NotaryAnswer& answer : evidence.notaries) {
+    if (answer.entry.fence) record.generation_id = std::max(record.generation_id, answer.entry.fence->first);
   }
   ++record.generation;
   record.spec = current_spec(source.copy->spec.value_or(record.spec), record);
@@ -340,13 +344,20 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::
   }
   Record record = forced_record(evidence, last.record, *source);
   record.outdone = find_outdone(chosen, last.record, *source);
-  return Recovery{Recovery::Kind::kForced,
-                  std::move(record),
-                  last.record,
-                  origin,
-                  doubt,
-                  loss + describe_old_quorum(evidence, last.record),
+  return Recovery{Recovery::Kind::kForced, std::move(record), last.record, origin, doubt, loss,
                   mark_of(source->end())};
+}
+
+// A primary's image does not stand still.
+Result<BestCopy> choose_copy(Evidence evidence, const std::string& side) {
+  if (evidence.is_empty()) return fail("no running host has a whole copy");
+  const LastRecord last = find_last_record(evidence);
+  std::erase_if(evidence.copies, [](const CopyReport& copy) { return copy.primary.has_value(); });
+  const Evidence chosen = CCR_TRY(keep_side(evidence, last.record, side));
+  const Source source = CCR_TRY(most_advanced_source(chosen, last.record));
+  if (source.bridge != nullptr)
+    return fail("its best copy ends in a bridge of 0.4.0, which only --force reads");
+  return BestCopy{source.copy->member, describe_loss(evidence, last, *source.copy)};
 }
 
 // Short of the notes, a log may lead off the history that went on, and cost a witness entries of that one.

@@ -27,6 +27,13 @@ struct Recovery {
 // copies have gone two ways, force needs `side`, a host with a copy of the way that is to go on.
 Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::string& side = "");
 
+struct BestCopy {
+  protocol::Member member;
+  std::string loss;
+};
+// For a new workload to start from. Of those that no primary runs, it is the one that force would take.
+Result<BestCopy> choose_copy(Evidence evidence, const std::string& side);
+
 // The dry runs to ask of witnesses if no plan is safe, before planning again (W6).
 std::vector<control::Extension> plan_extensions(const Evidence& evidence, bool force);
 // The real ones that a plan rests on. Each of `rehearsed` has led to its `least`.

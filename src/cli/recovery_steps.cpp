@@ -84,7 +84,8 @@ Result<> await_stopgap_lists(const Cluster& cluster, const Case& found) {
 
 }  // namespace
 
-Repairs rehearse_repairs(const Cluster& cluster, Case& found, bool force) {
+Result<Repairs> rehearse_repairs(const Cluster& cluster, Case& found, bool force) {
+  CCR_TRY(await_stopgap_lists(cluster, found));
   Repairs repairs;
   Evidence& evidence = found.evidence;
   for (control::Extension& request : plan_extensions(evidence, force)) {
@@ -111,8 +112,7 @@ Result<Plan> make_plan(const Cluster& cluster, Case& found, bool force, const st
     return fail("{}; reach it or stop it, since it may hold the best copy", found.unreached);
   if (first && first->kind == Recovery::Kind::kSafe) return Plan{*first};
 
-  CCR_TRY(await_stopgap_lists(cluster, found));
-  Repairs repairs = rehearse_repairs(cluster, found, force);
+  Repairs repairs = CCR_TRY(rehearse_repairs(cluster, found, force));
   CCR_TRY(cluster.pause(0s));
   Result<Recovery> best = plan();
   if (!best || best->kind == Recovery::Kind::kForced) {
@@ -127,24 +127,44 @@ Result<Plan> make_plan(const Cluster& cluster, Case& found, bool force, const st
   repairs.extensions = needed_extensions(found.evidence, *best, std::move(repairs.extensions));
   std::erase_if(repairs.salvages,
                 [&](const Salvage& one) { return !best->record.names(one.saved.member.id); });
-  return Plan{std::move(*best), std::move(repairs)};
+  Result<Fence> fence = best->kind == Recovery::Kind::kForced ? Fence::plan(found.evidence) : Fence();
+  if (!fence) {
+    return fail("{}. Or `ccr recover {} --as NAME --port PORT` starts a new workload from {}: {}",
+                fence.error().message, found.spec.name, best->source, best->loss);
+  }
+  return Plan{std::move(*best), std::move(repairs), std::move(*fence)};
 }
 
-Result<> make_repairs(const Cluster& cluster, Plan& plan) {
+Result<protocol::Member> make_salvage(const Cluster& cluster, const Salvage& salvage) {
+  const std::string& host = salvage.saved.member.host;
+  const Ticker ticker("saving what is left of the copy on " + host);
+  const Result<control::CopyReport> saved = cluster.host(salvage.address).salvage(salvage.damaged, true);
+  if (!saved) return fail("{} cannot save what is left of its copy ({})", host, saved.error().message);
+  if (saved->index < salvage.saved.index)
+    return fail("the copy on {} now ends at epoch {}", host, saved->epoch);
+  return saved->member;
+}
+
+// The fence goes first, since a witness may take entries that the old history would have dropped.
+Result<> take_steps(const Cluster& cluster, Plan& plan) {
+  const auto promise = [&](const protocol::Notary& notary, const protocol::PromiseRequest& request) {
+    return cluster.notaries->promise(notary.address, request);
+  };
+  const auto stop = [&](const protocol::Member& copy, protocol::Term term) {
+    return cluster.host(copy.address).fence(copy.id, term);
+  };
+  CCR_TRY(plan.fence.raise(promise, stop));
+  if (plan.recovery.kind == Recovery::Kind::kForced) CCR_TRY(cluster.pause(protocol::kLeaseOutwait));
   for (const control::Extension& request : plan.repairs.extensions) {
     if (CCR_TRY(extend(cluster, request)) < request.least)
       return tl::unexpected(
           Error{"the witness on " + request.witness.host + " has changed meanwhile", ESTALE});
   }
   protocol::Record& record = plan.recovery.record;
-  for (const auto& [address, damaged, planned] : plan.repairs.salvages) {
-    const std::string& host = planned.member.host;
-    const Ticker ticker("saving what is left of the copy on " + host);
-    const Result<control::CopyReport> saved = cluster.host(address).salvage(damaged, true);
-    if (!saved) return fail("{} cannot save what is left of its copy ({})", host, saved.error().message);
-    if (saved->index < planned.index) return fail("the copy on {} now ends at epoch {}", host, saved->epoch);
-    const auto rename = [&, from = planned.member.id](protocol::CopyId& id) {
-      if (id == from) id = saved->member.id;
+  for (const Salvage& salvage : plan.repairs.salvages) {
+    const protocol::CopyId saved = CCR_TRY(make_salvage(cluster, salvage)).id;
+    const auto rename = [&](protocol::CopyId& id) {
+      if (id == salvage.saved.member.id) id = saved;
     };
     std::ranges::for_each(record.replicas, rename, &protocol::Member::id);
     std::ranges::for_each(record.outdone, rename);

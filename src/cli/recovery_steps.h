@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/cases.h"
+#include "cli/fence.h"
 
 namespace ccr::cli {
 
@@ -19,19 +20,24 @@ struct Repairs {
   std::optional<Error> failure;  // of a step that might have saved more
 };
 
-// Has hosts read all that those repairs would, and changes nothing. The evidence is then as after them.
-Repairs rehearse_repairs(const Cluster& cluster, Case& found, bool force);
+// Has hosts read all that those repairs would, and changes nothing. The evidence is then as after them. Here
+// and below, ESTALE means that the case must be gathered again.
+Result<Repairs> rehearse_repairs(const Cluster& cluster, Case& found, bool force);
 
 struct Plan {
   Recovery recovery;
   Repairs repairs{};  // only of the copies that it goes on from
+  Fence fence{};      // only if it is forced
 };
 
-// It changes nothing, and is forced only if every running host has given all that it holds. As below, ESTALE
-// means that the case must be gathered again.
+// It changes nothing, and is forced only if every running host has given all that it holds.
 Result<Plan> make_plan(const Cluster& cluster, Case& found, bool force, const std::string& side);
 
-// Fails unless each copy gets as far as was planned. The record then names any that were salvaged.
-Result<> make_repairs(const Cluster& cluster, Plan& plan);
+// The new copy, if it gets as far as was rehearsed.
+Result<protocol::Member> make_salvage(const Cluster& cluster, const Salvage& salvage);
+
+// All that comes before the record is written. It fails unless each copy gets as far as was planned. The
+// record then names any that were salvaged.
+Result<> take_steps(const Cluster& cluster, Plan& plan);
 
 }  // namespace ccr::cli

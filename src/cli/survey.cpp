@@ -150,13 +150,15 @@ Evidence Survey::evidence_of(protocol::WorkloadId workload, std::optional<protoc
     if (held && held->entries.contains(workload))
       evidence.notaries.push_back({held->notary, held->entries.at(workload), held->can_write});
   }
-  std::set<protocol::DiskId> named;  // one that has missed every round so far can still sign
+  // One that has missed every round so far can still sign, and a stand-in can promise.
+  std::vector<protocol::Notary> named;
   for (const protocol::Record* record : evidence.all_records()) {
-    for (const protocol::Notary& notary : record->notaries) named.insert(notary.disk);
-    for (const protocol::Notary& sealer : record->sealers) named.insert(sealer.disk);
+    named.insert(named.end(), record->notaries.begin(), record->notaries.end());
+    named.insert(named.end(), record->sealers.begin(), record->sealers.end());
   }
   for (const auto& [address, held] : notaries) {
-    if (held && !held->entries.contains(workload) && named.contains(held->notary.disk))
+    if (held && !held->entries.contains(workload) &&
+        std::ranges::any_of(named, std::bind_front(protocol::stands_in_for, std::cref(held->notary))))
       evidence.notaries.push_back({held->notary, {}, held->can_write});
   }
   return evidence;

@@ -98,6 +98,10 @@ Result<bool> Client::has_lost(const protocol::Member& witness, Duration timeout)
   return ask<bool>({{"request", "has_lost"}, {"witness", witness}}, timeout);
 }
 
+Result<> Client::fence(protocol::CopyId copy, protocol::Term term) const {
+  return ask<void>({{"request", "fence"}, {"copy", copy}, {"term", term}}, kShortRequestLimit);
+}
+
 Result<> Client::refresh(protocol::WorkloadId workload) const {
   return ask<void>({{"request", "refresh"}, {"workload", workload}}, kShortRequestLimit);
 }

@@ -32,6 +32,7 @@ class Client {
   Result<CopyReport> salvage(protocol::CopyId copy, bool keep) const;
   Result<HostRecollection> recall(protocol::WorkloadId workload, Duration timeout) const;
   Result<bool> has_lost(const protocol::Member& witness, Duration timeout = 2s) const;
+  Result<> fence(protocol::CopyId copy, protocol::Term term) const;
   Result<> refresh(protocol::WorkloadId workload) const;
   Result<LogText> logs(protocol::WorkloadId workload, uint64_t offset) const;
   Result<> keep_log(protocol::WorkloadId workload, const LogText& log) const;

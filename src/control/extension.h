@@ -7,6 +7,8 @@ namespace ccr::control {
 
 inline constexpr std::string_view kExtendPurpose = "extend";  // the link of the command to the witness's host
 inline constexpr std::string_view kStopgapPurpose = "stopgap";  // and of that host to one with a log
+// With this one the copy, which may be a standby, stays as it is. The command gets it, and those entries.
+inline constexpr std::string_view kRescuePurpose = "rescue";
 
 struct Extension {
   protocol::Member witness;

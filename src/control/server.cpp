@@ -115,6 +115,7 @@ Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& req
   if (name == "refresh") return as_json(handler.refresh(workload()));
   if (name == "logs") return as_json(handler.logs(workload(), request.at("offset")));
   if (name == "salvage") return as_json(handler.salvage(request.at("copy"), request.at("keep")));
+  if (name == "fence") return as_json(handler.fence(request.at("copy"), request.at("term")));
   if (name == "has_lost") return as_json(handler.has_lost(request.at("witness")));
   if (name == "withdraw") return as_json(handler.withdraw(workload()));
   if (name == "switchover")

@@ -36,6 +36,7 @@ class Handler {
   virtual Result<CopyReport> salvage(protocol::CopyId copy, bool keep) = 0;
   // Whether this is that witness's host, and its folder is gone, damaged, or on a disk that has failed (W5).
   virtual Result<bool> has_lost(const protocol::Member& witness) = 0;
+  virtual Result<> fence(protocol::CopyId copy, protocol::Term term) = 0;  // as Node::fence
 
   // To the primary's host. The first two may return as soon as the work has started.
   virtual Result<> switchover(protocol::WorkloadId workload, bool may_settle_dispute) = 0;

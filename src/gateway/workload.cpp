@@ -43,6 +43,7 @@ Result<std::unique_ptr<Workload>> Workload::inherit(const Surroundings& surround
   for (const ClientState& client : estate.clients)
     workload->clients_.inherit(client, client.has_socket() ? *socket++ : Fd());
   workload->clients_.listen({socket, std::make_move_iterator(sockets.end())});
+  if (surroundings.served != nullptr) workload->share_memories(*surroundings.served);
   CCR_TRY(workload->start_thread());
   return workload;
 }
@@ -54,6 +55,16 @@ Result<std::unique_ptr<Workload>> Workload::create(const Surroundings& surroundi
   std::unique_ptr<net::Loop> sockets = CCR_TRY(net::Loop::create());
   return std::unique_ptr<Workload>(
       new Workload(surroundings, std::move(loop), std::move(sockets), stream, counters));
+}
+
+// Its predecessor may have run without that folder, so either may know of a record that the other lacks.
+void Workload::share_memories(ServedRecords& served) {
+  const protocol::Record& inherited = stream_.record();
+  if (inherited.version != 0) served.note(inherited);
+  served.await_saved(inherited.spec.id, kDiskPatience);
+  if (const std::optional<protocol::Record> kept = served.last(inherited.spec.id);
+      kept && rank_of(*kept) > rank_of(inherited))
+    loop_->mailbox().post([this, kept] { on_roster(0, protocol::Roster{*kept}); });
 }
 
 Result<> Workload::start_thread() {

@@ -56,6 +56,7 @@ class Workload final : private protocol::GatewayEnvironment {
   static Result<std::unique_ptr<Workload>> create(const Surroundings& surroundings,
                                                   const protocol::GatewayStream::Saved& stream,
                                                   WorkloadCounters& counters);
+  void share_memories(ServedRecords& served);
   Result<> start_thread();
   Result<Bequest> bequeath(EstateFile& file);
   template <typename Question>

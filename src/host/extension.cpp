@@ -30,23 +30,8 @@ auto with_replica(const CopyRef& witness, Function function) {
   });
 }
 
-// The stretches that lead on from an entry of a witness's log.
-struct Chain {
-  Position start;
-  std::vector<Stretch> stretches;
-};
-
-Result<Chain> find_chain(const CopyRef& witness, const std::vector<Stretch>& all) {
-  return with_replica(witness, [&](const Replica& replica) -> Result<Chain> {
-    const protocol::Log& log = replica.holding()->log;
-    std::vector<Stretch> chain = furthest_chain(log.history(), all);
-    return Chain{chain.empty() ? log.last() : log.position(chain.front().after.index), std::move(chain)};
-  });
-}
-
-using Visit = std::function<Result<>(const std::vector<Entry>&)>;
-
-Result<> fetch_stretch(Services& services, const Stretch& stretch, Position& last, const Visit& visit) {
+Result<> fetch_stretch(Services& services, const Stretch& stretch, Position& last,
+                       const VisitEntries& visit) {
   const auto name_host = [&](const Error& error) {
     return Error{fmt::format("cannot fetch the log from {}: {}", stretch.address, error.message)};
   };
@@ -68,12 +53,6 @@ Result<> fetch_stretch(Services& services, const Stretch& stretch, Position& las
       return tl::unexpected(Error{"the log at " + stretch.address + " is damaged", ESTALE});
     CCR_TRY(visit(entries));
   }
-  return {};
-}
-
-Result<> fetch_chain(Services& services, const Chain& chain, const Visit& visit) {
-  Position last = chain.start;
-  for (const Stretch& stretch : chain.stretches) CCR_TRY(fetch_stretch(services, stretch, last, visit));
   return {};
 }
 
@@ -139,6 +118,20 @@ Result<Request> receive_request(net::BlockingLink& link) {
 }
 
 }  // namespace
+
+Result<Chain> find_chain(const CopyRef& witness, const std::vector<Stretch>& all) {
+  return with_replica(witness, [&](const Replica& replica) -> Result<Chain> {
+    const protocol::Log& log = replica.holding()->log;
+    std::vector<Stretch> chain = furthest_chain(log.history(), all);
+    return Chain{chain.empty() ? log.last() : log.position(chain.front().after.index), std::move(chain)};
+  });
+}
+
+Result<> fetch_chain(Services& services, const Chain& chain, const VisitEntries& visit) {
+  Position last = chain.start;
+  for (const Stretch& stretch : chain.stretches) CCR_TRY(fetch_stretch(services, stretch, last, visit));
+  return {};
+}
 
 // An empty frame says that the log is not as it was listed. The next list has all of it that checks out.
 void serve_stopgap(Services& services, net::BlockingLink& link) {

@@ -4,8 +4,21 @@
 
 #include "host/copies.h"
 #include "net/blocking_link.h"
+#include "protocol/replication/stretch.h"
 
 namespace ccr::host {
+
+// The stretches that lead on from an entry of a witness's log.
+struct Chain {
+  protocol::Position start;
+  std::vector<protocol::Stretch> stretches;
+};
+using VisitEntries = std::function<Result<>(const std::vector<protocol::Entry>&)>;
+
+// Fails with EBUSY while a primary feeds that witness.
+Result<Chain> find_chain(const CopyRef& witness, const std::vector<protocol::Stretch>& all);
+// From the logs' hosts. Each entry is checked against the one before.
+Result<> fetch_chain(Services& services, const Chain& chain, const VisitEntries& visit);
 
 void serve_stopgap(Services& services, net::BlockingLink& link);
 void serve_extension(Services& services, Copies& copies, net::BlockingLink& link);

@@ -25,6 +25,7 @@
 #include "host/outreach.h"
 #include "host/readers.h"
 #include "host/requests.h"
+#include "host/rescue.h"
 #include "host/starved_primaries.h"
 #include "metrics/server.h"
 #include "notary/links.h"
@@ -96,8 +97,9 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
            net::Incoming incoming) {
   const std::string purpose = hello.at("purpose");
   if (purpose == control::kPurpose || purpose == control::kExtendPurpose ||
-      purpose == control::kStopgapPurpose || purpose == backup::kTakePurpose ||
-      purpose == backup::kSeedPurpose || purpose == archive::kFeedPurpose) {
+      purpose == control::kStopgapPurpose || purpose == control::kRescuePurpose ||
+      purpose == backup::kTakePurpose || purpose == backup::kSeedPurpose ||
+      purpose == archive::kFeedPurpose) {
     return services.workers.try_start(
         [&, purpose, incoming = std::move(incoming)](const Result<>& thread) mutable {
           if (!thread) return incoming.refuse(thread.error().message);
@@ -107,6 +109,7 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
           if (purpose == backup::kSeedPurpose) return serve_seed(services, copies, link);
           if (purpose == control::kExtendPurpose) return serve_extension(services, copies, link);
           if (purpose == control::kStopgapPurpose) return serve_stopgap(services, link);
+          if (purpose == control::kRescuePurpose) return serve_rescue(services, copies, link);
           if (purpose == archive::kFeedPurpose) return serve_feed(services, copies, link);
           control::serve(link, requests);
         });

@@ -69,6 +69,13 @@ Result<control::CopyReport> Requests::salvage(protocol::CopyId copy, bool keep) 
   return host::salvage(services_, copies_, copy, keep);
 }
 
+Result<> Requests::fence(protocol::CopyId copy, protocol::Term term) {
+  const std::optional<CopyRef> found = copies_.find(copy);
+  if (!found) return fail("host {} has no such copy", identity_.name);
+  return found->call(
+      [&](Copy& one) { return one.node() != nullptr ? one.node()->fence(term) : fail("it is starting"); });
+}
+
 Result<bool> Requests::has_lost(const protocol::Member& witness) {
   if (witness.host != identity_.name) return false;
   const std::optional<CopyRef> open = copies_.find(witness.id);
@@ -164,6 +171,7 @@ control::HostReport Requests::gather(std::optional<protocol::WorkloadId> only) {
   const std::vector<Census::Row> rows =
       census_.take([&](const CopyRef& copy) { return !only || copy.spec().id == *only; });
   control::HostReport report{describe_host(rows)};
+  report.can_fence = true;
   report.cores = services_.steal.lately();
   report.unusable = unusable();
   std::erase_if(report.unusable, [&](const control::UnusableCopy& copy) {

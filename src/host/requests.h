@@ -18,6 +18,7 @@ class Requests final : public control::Handler {
   Result<> store_program(const std::string& hash, ByteView program) override;
   Result<Bytes> program(const std::string& hash) override { return services_.programs.read(hash); }
   Result<control::CopyReport> salvage(protocol::CopyId copy, bool keep) override;
+  Result<> fence(protocol::CopyId copy, protocol::Term term) override;
   Result<bool> has_lost(const protocol::Member& witness) override;
   Result<> admit(const control::Admission& admission, const std::function<bool()>& caller_gone) override;
   Result<control::HostReport> report(std::optional<protocol::WorkloadId> only) override {

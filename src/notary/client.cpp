@@ -206,6 +206,12 @@ std::vector<std::string> Client::tell_sealed(const Record& sealed, const std::ve
   return tell(notaries, protocol::SignRequest{sealed, true});
 }
 
+Result<Signature> Client::promise(const std::string& address, const protocol::PromiseRequest& request) {
+  Round round(*links_, kPatience);
+  round.ask(address, request);
+  return round.next().as<Signature>();
+}
+
 std::vector<std::string> Client::tell(const std::vector<Notary>& notaries, const Request::Body& request) {
   Round round(*links_, kPatience);
   for (const Notary& notary : notaries) round.ask(roster_->address_of(notary), request);

@@ -52,6 +52,7 @@ class Client {
   // Likewise for a forced record, so that the last generation's notaries are no quorum any more.
   std::vector<std::string> tell_sealed(const protocol::Record& sealed,
                                        const std::vector<protocol::Notary>& notaries);
+  Result<protocol::Signature> promise(const std::string& address, const protocol::PromiseRequest& request);
 
   Links& links() { return *links_; }  // these two never block, and are for a host's copies
   Roster& roster() { return *roster_; }

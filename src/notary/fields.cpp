@@ -14,12 +14,21 @@ using protocol::Record;
 constexpr size_t kMaxRecentRecords = 128;
 constexpr size_t kMaxRecentBytes = 8 * kKiB;  // of each
 
+enum class State : uint8_t { kOpen, kDeleted, kFenced };  // of an entry
+
 void write_mark(Writer& writer, const Mark& mark) {
   writer.varint(mark.term);
   writer.varint(mark.index);
 }
 
 Mark read_mark(Reader& reader) { return {reader.varint(), reader.varint()}; }
+
+void write_rank(Writer& writer, const protocol::Rank& rank) {
+  writer.varint(rank.first);
+  writer.varint(rank.second);
+}
+
+protocol::Rank read_rank(Reader& reader) { return {reader.varint(), reader.varint()}; }
 
 // A round sends one record to each notary in turn.
 void write_record(Writer& writer, const Record& record) {
@@ -60,15 +69,20 @@ void write_entry(Writer& writer, const NotaryEntry& entry) {
   writer.fixed(entry.is_sealed);
   writer.varint(entry.note_generation);
   write_mark(writer, entry.note);
-  writer.fixed(entry.is_deleted);
+  writer.fixed(entry.is_deleted ? State::kDeleted : entry.fence ? State::kFenced : State::kOpen);
+  if (entry.fence) write_rank(writer, *entry.fence);
 }
 
 NotaryEntry read_entry(Reader& reader) {
-  return {.record = read_record(reader),
-          .is_sealed = read_flag(reader),
-          .note_generation = reader.varint(),
-          .note = read_mark(reader),
-          .is_deleted = read_flag(reader)};
+  NotaryEntry entry{.record = read_record(reader),
+                    .is_sealed = read_flag(reader),
+                    .note_generation = reader.varint(),
+                    .note = read_mark(reader)};
+  const auto state = reader.fixed<State>();
+  if (state > State::kFenced) reader.reject();
+  entry.is_deleted = state == State::kDeleted;
+  if (state == State::kFenced) entry.fence = read_rank(reader);
+  return entry;
 }
 
 bool read_flag(Reader& reader) {

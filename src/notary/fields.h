@@ -10,6 +10,8 @@ inline constexpr size_t kMaxRecordBytes = 2 * kMiB;  // etcd takes no larger one
 
 void write_mark(Writer& writer, const protocol::Mark& mark);
 protocol::Mark read_mark(Reader& reader);
+void write_rank(Writer& writer, const protocol::Rank& rank);
+protocol::Rank read_rank(Reader& reader);
 void write_record(Writer& writer, const protocol::Record& record);
 void write_record(Writer& writer, const std::optional<protocol::Record>& record);
 std::optional<protocol::Record> read_record(Reader& reader);

@@ -40,6 +40,13 @@ void GroupCommit::take_note(const protocol::NoteRequest& request, Answer answer,
   answer_when_synced(request.workload, std::move(signature), std::move(answer));
 }
 
+void GroupCommit::promise(const protocol::PromiseRequest& request, Answer answer, Time now) {
+  Signature signature = entries_[request.workload].promise(request);
+  note_change(request.workload, false, now);
+  unsynced_[request.workload] = open_batch_;
+  answer_when_synced(request.workload, std::move(signature), std::move(answer));
+}
+
 void GroupCommit::mark_deleted(WorkloadId workload, Answer answer, Time now) {
   if (NotaryEntry& entry = entries_[workload]; !entry.is_deleted) {
     entry = {.is_deleted = true};

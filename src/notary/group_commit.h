@@ -22,6 +22,7 @@ class GroupCommit {
 
   void sign(const protocol::SignRequest& request, Answer answer, Time now);
   void take_note(const protocol::NoteRequest& request, Answer answer, Time now);
+  void promise(const protocol::PromiseRequest& request, Answer answer, Time now);
   void mark_deleted(protocol::WorkloadId workload, Answer answer, Time now);
 
   Time next_batch_at() const { return is_saving_ ? Time::max() : due_; }

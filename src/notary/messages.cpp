@@ -35,6 +35,15 @@ void write(Writer& writer, const NoteRequest& note) {
 }
 void read(Reader& reader, NoteRequest& note) { note = {read_id(reader), reader.varint(), read_mark(reader)}; }
 
+void write(Writer& writer, const protocol::PromiseRequest& request) {
+  writer.fixed(request.workload);
+  write_rank(writer, request.last);
+  write_rank(writer, request.seen);
+}
+void read(Reader& reader, protocol::PromiseRequest& request) {
+  request = {read_id(reader), read_rank(reader), read_rank(reader)};
+}
+
 void write(Writer& writer, const Deletion& deletion) { writer.fixed(deletion.workload); }
 void read(Reader& reader, Deletion& deletion) { deletion = {read_id(reader)}; }
 

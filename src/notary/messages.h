@@ -23,7 +23,8 @@ struct Query {                        // answered by a Held for each entry, and 
 struct EtcdTest {};  // answered by a Presence, once etcd has passed a test by that notary's host
 
 struct Request {
-  using Body = std::variant<Beat, protocol::SignRequest, protocol::NoteRequest, Deletion, Query, EtcdTest>;
+  using Body = std::variant<Beat, protocol::SignRequest, protocol::NoteRequest, Deletion, Query, EtcdTest,
+                            protocol::PromiseRequest>;
 
   uint64_t id = 0;  // 0: only a Beat is answered, and the notary may put off the sync
   Body body;

@@ -171,6 +171,8 @@ void Service::on_request(LinkId link, uint64_t id, const Request::Body& body) {
     commit_->sign(*sign, answer_to(link, id), now);
   if (const auto* note = std::get_if<protocol::NoteRequest>(&body))
     commit_->take_note(*note, answer_to(link, id), now);
+  if (const auto* promise = std::get_if<protocol::PromiseRequest>(&body))
+    commit_->promise(*promise, answer_to(link, id), now);
   if (const auto* deletion = std::get_if<Deletion>(&body))
     commit_->mark_deleted(deletion->workload, answer_to(link, id), now);
 }

@@ -62,7 +62,9 @@ Result<Store> Store::open(const Path& path) {
   return store;
 }
 
+// 0.5.0 takes a promise for damage, so a snapshot drops each one that has ended.
 Result<> Store::save(const Entries& changes) {
+  for (const auto& [workload, change] : changes) needs_snapshot_ |= entries_[workload].fence && !change.fence;
   notary::apply(changes, entries_);
   const Bytes payload = encode_entries(changes);
   const bool fits = !needs_snapshot_ && live_.size() + sectors_for(payload.size()) <= file_sectors() / 2;

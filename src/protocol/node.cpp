@@ -113,6 +113,13 @@ void Node::on_stopgap_written(Term term, const Result<>& outcome, Time now) {
   if (replica_) replica_->on_stopgap_written(term, outcome, now);
 }
 
+Result<> Node::fence(Term term) {
+  if (!replica_ && (!primary_ || primary_->term() > term)) return fail("the copy has another role by now");
+  if (replica_) replica_->fence(term);
+  if (primary_ && !primary_->stopping()) primary_->stop("a forced recovery has replaced it");
+  return {};
+}
+
 Replica* Node::idle_witness(Time now) {
   const bool is_whole = replica_ && self_.role == Role::kWitness && replica_->is_complete();
   return is_whole && !replica_->is_following(now) && (!relay_ || relay_->is_over()) ? replica_.get()

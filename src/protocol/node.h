@@ -51,6 +51,8 @@ class Node {
   }
   // `intact`: the image is as it was after the last chunk, and that ended an epoch.
   void on_guest_stopped(bool intact, Time now);
+  // For a forced recovery: once a lease has passed, nothing of that term is released (N7).
+  Result<> fence(Term term);
   void refresh() { keeper_.refresh(); }
   void put_off_polls(bool on) { keeper_.put_off_polls(on); }
   Time tick(Time now, Time earliest = {});  // returns no time between those two

@@ -15,9 +15,13 @@ def forced_record_is(lab, fate, knower):
     back_up_etcd_both_ways(lab)
     away = [host for host in lab.status()[0]["notaries"] if host != witness] + GATEWAYS[1:]
     lab.await_protected()
-    lab.mark.phase("a quorum and a gateway are frozen", limit=6 * LONGER_S, moves="*", drops="*")
+    lab.mark.phase("a quorum and a gateway are away", limit=6 * LONGER_S, moves="*", drops="*")
     lab.freeze(*away)
+    lab.kill(*away)
     done = lab.ccr("recover", "w0", "--force", "--yes", extra_s=LONGER_S)
+    lab.mark.expect("force needs a quorum", "might still serve" in done.stderr, done.stdout + done.stderr)
+    with lab.stand_ins(*(node for node in away if node not in GATEWAYS)):
+        done = lab.ccr("recover", "w0", "--force", "--yes", extra_s=LONGER_S)
     lab.mark.expect("ccr recover succeeds", "by force" in done.stdout, done.stdout + done.stderr)
     sleep(OUTLAST_S)
 
@@ -29,7 +33,7 @@ def forced_record_is(lab, fate, knower):
         lab.start(copies[1])  # it had only the standby
     sleep(TURN_S)
     lab.mark.phase(f"they return, and one {knower} knows better", limit=6 * LONGER_S, moves="*", drops="*")
-    lab.wake(*away)
+    lab.start(*away)
     sleep(OUTLAST_S)
     done = lab.ccr("recover", "w0", extra_s=2 * TURN_S - lab.patience)
     lab.mark("recover", said=done.stdout + done.stderr)

@@ -1,6 +1,7 @@
 // The planner, for records with notaries. recovery_test.cpp has those without, and the choice among copies.
 #include <gmock/gmock.h>
 
+#include "cli/fence.h"
 #include "cli/recovery.h"
 #include "tests/directory/test_etcd.h"
 
@@ -40,6 +41,20 @@ class NotarisedRecovery : public ::testing::Test {
   void add_restarted(const Member& member, uint64_t index = 100) { ++add(member, index).member.boot; }
   cli::Recovery plan(bool force = false) const { return must(cli::plan_recovery(evidence, force)); }
   std::string refusal(bool force = false) const { return error_of(cli::plan_recovery(evidence, force)); }
+  // Returns the copies that it stopped.
+  Result<std::vector<Member>> raise(const cli::Fence& fence) {
+    const auto promise = [&](const protocol::Notary& notary, const protocol::PromiseRequest& request) {
+      auto& entry = std::ranges::find(evidence.notaries, notary, &cli::NotaryAnswer::notary)->entry;
+      return protocol::Signature{entry.promise(request).verdict, notary.disk, notary.boot};
+    };
+    std::vector<Member> stopped;
+    const auto stop = [&](const Member& copy, protocol::Term) {
+      stopped.push_back(copy);
+      return Result<>();
+    };
+    return fence.raise(promise, stop).map([&] { return stopped; });
+  }
+  std::string lack() const { return error_of(cli::Fence::plan(evidence)); }
 
   const Member primary{1, Role::kPrimary, "p", "p"};
   const Member standby{2, Role::kStandby, "s", "s"};
@@ -148,13 +163,77 @@ TEST_F(NotarisedRecovery, ARestartedWitnessWaitsForTheOtherOrForNewsOfItsLoss) {
   EXPECT_EQ(plan().source, "the witness on p");
 }
 
-TEST_F(NotarisedRecovery, ForceNamesAnAbsentQuorumThatCouldGoOnWithoutIt) {
+TEST_F(NotarisedRecovery, ForceNeedsAQuorumInWhichAStandInCountsAsRestarted) {
   add(far);
   hear("wx", record);
-  evidence.answered = {"w", "x"};
-  EXPECT_THAT(plan(true).loss, HasSubstr("p, s, y could still go on"));
-  evidence.answered.insert("y");  // wiped
-  EXPECT_THAT(plan(true).loss, ::testing::Not(HasSubstr("could still go on")));
+  EXPECT_THAT(lack(), HasSubstr("of p, s, y,"));
+  evidence.notaries.push_back({{"y", "y", 998, 1}});
+  evidence.notaries.push_back({{"s", "elsewhere", 999, 1}});
+  EXPECT_THAT(lack(), HasSubstr("of p, s,"));
+  evidence.notaries.back().notary.address = "s";
+  EXPECT_THAT(must(raise(must(cli::Fence::plan(evidence)))), ElementsAre(far));
+  evidence.outdated = {"x"};
+  EXPECT_THAT(lack(), HasSubstr("upgrade ccr on x"));
+}
+
+TEST_F(NotarisedRecovery, ForceNeedsACopyInSyncToStopOrToBeGone) {
+  record.settled = true;
+  record.sealers = record.notaries = notaries_on("xyz");
+  hear("xyz", record);
+  add({9, Role::kWitness, "x", "x"});
+  evidence.places = {{"p", "elsewhere"}};
+  EXPECT_THAT(lack(), HasSubstr("needs one of p, s, w,"));
+  evidence.places = {{"s", "s"}};
+  evidence.stuck = {standby.id};
+  EXPECT_THAT(lack(), HasSubstr("needs one of p, s, w,"));
+  evidence.stuck.clear();
+  EXPECT_THAT(must(raise(must(cli::Fence::plan(evidence)))), ElementsAre());
+}
+
+TEST_F(NotarisedRecovery, ForceAlsoFencesALaterRecordThatOnlyEtcdHasAndKeepsWhatThatSays) {
+  add(far);
+  hear("pswx", record);
+  evidence.notaries[0] = {{"p", "p", 998, 1}};
+  evidence.notaries[1] = {{"s", "s", 999, 1}};
+  Record& later = evidence.stored.emplace(descended_from(record, record));
+  later.handed_over = "s3://vault";
+  later.archives = {{later.handed_over}};
+  later.spec.client_buffer_bytes = 1;
+  const Record forced = plan(true).record;
+  EXPECT_EQ(std::tie(forced.handed_over, forced.archives, forced.spec),
+            std::tie(later.handed_over, later.archives, later.spec));
+  later.notaries = notaries_on("wxabc");
+  EXPECT_THAT(lack(), HasSubstr("of a, b, c,"));
+}
+
+TEST_F(NotarisedRecovery, AFenceFailsIfANotaryHasSignedMoreAndCanBeRaisedAgain) {
+  add(far, 50);
+  hear("wxy", record);
+  const cli::Fence fence = must(cli::Fence::plan(evidence));
+  evidence.notaries.back().entry.sign({descended_from(record, record)});
+  EXPECT_EQ(raise(fence).error().code, ESTALE);
+  EXPECT_THAT(refusal(), HasSubstr("a forced recovery has begun"));
+  EXPECT_EQ(plan(true).kind, Kind::kForced);
+  EXPECT_TRUE(raise(must(cli::Fence::plan(evidence))));
+}
+
+TEST_F(NotarisedRecovery, ANoteOfUnknownAgeBoundsNoLoss) {
+  add_restarted(far);
+  hear("sxy", record);
+  EXPECT_THAT(plan(true).loss, HasSubstr("may lack any replies since"));
+}
+
+TEST_F(NotarisedRecovery, TheRightDiskEndsAHaltForARollback) {
+  record.replicas = {far};
+  add_restarted(far);
+  record.term += 1;
+  record.halted = "rolled back";
+  record.distrusted = far.id;
+  hear("wxy", record);
+  EXPECT_EQ(plan().source, "the witness on w");
+  EXPECT_EQ(plan().record.distrusted, 0U);
+  evidence.copies[0].term = record.term;  // the very disk that was refused
+  EXPECT_THAT(refusal(), HasSubstr("rolled back"));
 }
 
 TEST_F(NotarisedRecovery, ACopyMustReachTheNoteAndTheFloor) {

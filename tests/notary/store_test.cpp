@@ -181,6 +181,18 @@ TEST_F(NotaryStore, TheSampleOpensWhole) {
   EXPECT_EQ(reopen().disk(), found.disk);
 }
 
+const Entries kPromises{{7, {.fence = protocol::Rank(3, 41)}}, {8, {.is_deleted = true}}};
+
+TEST_F(NotaryStore, TheSampleWithAPromiseOpensWhole) {
+  std::filesystem::copy_file(CCR_SAMPLES "/notary-v1-promise/notary", path_);
+  EXPECT_EQ(reopen().entries(), kPromises);
+}
+
+TEST_F(NotaryStore, DISABLED_WriteSampleWithAPromise) {
+  std::filesystem::create_directory(CCR_SAMPLES "/notary-promise-new");
+  must(must(Store::open(CCR_SAMPLES "/notary-promise-new/notary")).save(kPromises));
+}
+
 TEST_F(NotaryStore, DISABLED_WriteSample) {
   std::filesystem::create_directory(CCR_SAMPLES "/notary-new");
   Store store = must(Store::open(CCR_SAMPLES "/notary-new/notary"));

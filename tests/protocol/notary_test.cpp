@@ -27,6 +27,25 @@ TEST_F(OneNotary, SignsItsOwnRecordOrAHigherVersion) {
   EXPECT_EQ(entry.sign({descended_from(rival, rival)}).verdict, kSigned);
 }
 
+TEST_F(OneNotary, AfterAPromiseItSignsOnlyALaterGeneration) {
+  entry.sign({second});
+  EXPECT_EQ(entry.promise({0, rank_of(first), rank_of(first)}).verdict, kRefused);
+  EXPECT_EQ(entry.promise({0, rank_of(second), rank_of(second)}).verdict, kSigned);
+  EXPECT_EQ(entry.sign({second, true}).verdict, kRefused);
+  EXPECT_EQ(entry.sign({descended_from(second, second)}).verdict, kRefused);
+  EXPECT_EQ(entry.take_note({0, 0, {9, 99}}).verdict, kRefused);
+  Record forced = first;
+  forced.generation_id = 7;
+  EXPECT_EQ(entry.sign({forced}).verdict, kSigned);
+  EXPECT_FALSE(entry.fence);
+}
+
+TEST_F(OneNotary, APromiseEndsIfTheOthersHaveSealedALaterRecord) {
+  entry.promise({0, rank_of(first), rank_of(first)});
+  EXPECT_EQ(entry.sign({second, true}).verdict, kSigned);
+  EXPECT_EQ(entry.sign({descended_from(second, second)}).verdict, kSigned);
+}
+
 TEST_F(OneNotary, GivesUpABeatenRecordButNeverASealedOne) {
   entry.sign({rival});
   EXPECT_EQ(entry.sign({second, true}).verdict, kSigned);

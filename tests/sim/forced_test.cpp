@@ -1,15 +1,15 @@
-// A forced recovery has given up a whole quorum with its copies, and they return (N7).
+// A forced recovery has gone on without the hosts of the last record, and they return (N7).
 #include "tests/sim/disk_scenario.h"
 #include "tests/sim/open_bug.h"
 
 namespace ccr::sim {
 namespace {
 
-class Forced : public DiskScenario {
+class Fenced : public DiskScenario {
  protected:
-  Forced() : DiskScenario({.hosts = 10, .gateway_folder = true}) {}
+  Fenced() : DiskScenario({.hosts = 10, .gateway_folder = true}) {}
 
-  // The recovery goes on from a witness that had been replaced. The second gateway is away with the others.
+  // Only a witness that had been replaced is left. The second gateway is away with the others.
   void SetUp() override {
     DiskScenario::SetUp();
     cluster.power_off(witness->machine);
@@ -22,7 +22,32 @@ class Forced : public DiskScenario {
     for (Machine* machine : away) machine->pause();
     cluster.start(witness->machine);
     world.run_for(2s);
+    ASSERT_FALSE(recover(cluster, true));
+  }
+  // Empty hosts stand in for so many notaries, and four answer in all, only for the moment of the recovery.
+  void force_with_stand_ins(size_t count) {
+    for (const Notary& notary : record().notaries) {
+      if (notary.host != record().primary.host && called.size() < 4)
+        called.push_back(&cluster.host_named(notary.host));
+    }
+    stand_ins = std::span(called).first(count);
+    for (Host* host : called) cluster.power_off(host->machine);
+    for (Host* host : stand_ins) {
+      cluster.back_up(*host);
+      cluster.wipe(*host);
+    }
+    for (Host* host : called) {
+      host->is_drained = true;
+      host->machine.resume();
+      const auto disks = std::exchange(host->disks, {});  // their copies are slow to open
+      cluster.start(host->machine);
+      host->disks = disks;
+    }
     ASSERT_TRUE(recover(cluster, true));
+    for (Host* host : called) {
+      host->is_drained = false;
+      cluster.power_off(host->machine);
+    }
     expect_service();
     world.run_for(2s);
   }
@@ -31,10 +56,21 @@ class Forced : public DiskScenario {
       if (!away.contains(&host->machine)) cluster.power_off(host->machine);
     }
   }
-  // Each primary reads etcd, and waits for the notaries' answers.
+  // With the disks that were called destroyed. Each primary reads etcd, and waits for the notaries' answers.
   void let_the_others_return() {
+    for (Host* host : stand_ins) cluster.roll_back(*host);
+    for (Host* host : called) cluster.start(host->machine);
     for (Machine* machine : cluster.machines()) machine->resume();
     world.run_for(kLookupInterval + 2s);
+  }
+  bool does_the_old_history_serve_if_nobody_knows() {
+    stop_the_hosts_that_know();
+    cluster.power_off(cluster.gateway_machines.front());
+    cluster.restore_etcd(backup);
+    const Time last_reply = cluster.last_reply;
+    let_the_others_return();
+    world.run_for(20s);
+    return cluster.last_reply > last_reply + 1s;  // the paused gateway may have had some on their way
   }
   void expect_only_the_recovered_history() {
     expect_no_reply_for(20s);
@@ -46,9 +82,27 @@ class Forced : public DiskScenario {
 
   Lookup backup;
   std::set<Machine*> away;
+  std::vector<Host*> called;
+  std::span<Host*> stand_ins;
 };
 
+// All who promised were stand-ins, and the real disks return after all.
+class Forced : public Fenced {
+ protected:
+  void SetUp() override {
+    Fenced::SetUp();
+    force_with_stand_ins(4);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Fenced, kScenarioSeeds);
 INSTANTIATE_TEST_SUITE_P(Seeds, Forced, kScenarioSeeds);
+
+TEST_P(Fenced, TheOldHistoryNeverServesThoughOneDiskThatWasCalledDestroyedReturns) {
+  force_with_stand_ins(1);
+  EXPECT_FALSE(does_the_old_history_serve_if_nobody_knows());
+  expect_only_the_recovered_history();
+}
 
 TEST_P(Forced, TheOldPrimaryHoldsItsOutputThoughNobodySaysThatTheRecoveryWasSealed) {
   stop_the_hosts_that_know();
@@ -112,13 +166,8 @@ TEST_P(Forced, AndServesNoOldHistoryThatWasThereBeforeIt) {
 }
 
 TEST_P(Forced, OpenBug301NobodyWhoKnowsOfItRuns) {
-  stop_the_hosts_that_know();
-  cluster.power_off(cluster.gateway_machines.front());
-  cluster.restore_etcd(backup);
-  let_the_others_return();
-  const Time last_reply = cluster.last_reply;
-  world.run_for(20s);
-  expect_broken(cluster.last_reply == last_reply, "a history that the operator gave up is never served");
+  expect_broken(!does_the_old_history_serve_if_nobody_knows(),
+                "a history that the operator gave up is never served");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "tests/sim/recovery.h"
 
+#include "cli/fence.h"
 #include "cli/recovery.h"
 
 namespace ccr::sim {
@@ -52,6 +53,7 @@ cli::Evidence gather_evidence(Cluster& cluster) {
     }
     if (!answers) continue;
     evidence.answered.insert(name);
+    evidence.places.emplace(name, "");
     evidence.notaries.push_back({host->as_notary(), host->notary.entry, host->can_write()});
     for (const Stretch& stretch : cluster.observer.stopgap_on(name).stretches)
       evidence.stopgaps.emplace_back(stretch).address = name;
@@ -75,6 +77,18 @@ void write_and_seal(Cluster& cluster, const Record& record, int64_t revision) {
         cluster.notaries.sealing(cluster.command, {.version = 0}, 0, [](const auto&) {}));
 }
 
+// The real command waits for each disk.
+Result<> raise_fence(Cluster& cluster, const cli::Evidence& evidence) {
+  const auto promise = [&](const Notary& to, const PromiseRequest& request) -> Result<Signature> {
+    NotaryState& notary = cluster.host_named(to.host).notary;
+    const Signature::Verdict verdict = notary.entry.promise(request).verdict;
+    notary.disk.entry.fence = notary.entry.fence;
+    return Signature{verdict, notary.disk.id, notary.boot};
+  };
+  const auto stop = [&](const Member& copy, Term term) { return cluster.find(copy.id)->node().fence(term); };
+  return CCR_TRY(cli::Fence::plan(evidence)).raise(promise, stop);
+}
+
 }  // namespace
 
 bool recover(Cluster& cluster, bool force) {
@@ -92,6 +106,10 @@ bool recover(Cluster& cluster, bool force) {
   cluster.world.trace("ccr recover{}: {}", force ? " --force" : "", plan ? "planned" : plan.error().message);
   if (!plan) return false;
   const int64_t revision = cluster.etcd.state().revision;
+  if (const Result<> fenced = plan->kind == kForced ? raise_fence(cluster, evidence) : Result<>(); !fenced) {
+    cluster.world.trace("ccr recover --force: {}", fenced.error().message);
+    return false;
+  }
   for (const control::Extension& request : cli::needed_extensions(evidence, *plan, extensions)) {
     if (cluster.find(request.witness.id)->extend(request) < request.least) return false;
   }
@@ -102,7 +120,13 @@ bool recover(Cluster& cluster, bool force) {
     cli::start_generation(plan->record, std::move(notaries), cluster.console.clock().time_since_epoch() / 1ms,
                           cluster.new_id());
   }
-  if (plan->kind == kForced || !plan->parent.has_notaries()) {
+  if (plan->kind == kForced && plan->parent.has_notaries()) {
+    cluster.world.after(kLeaseOutwait, [&cluster, record = plan->record, revision] {
+      write_and_seal(cluster, record, revision);
+    });
+    return true;
+  }
+  if (!plan->parent.has_notaries()) {
     if (plan->kind != kNotNeeded) write_and_seal(cluster, plan->record, revision);
     return plan->kind != kNotNeeded;
   }

@@ -281,8 +281,12 @@ def test_force_keeps_the_newer_copies_that_it_did_not_see(start_cluster):
     cluster.network.cut(["host3"], cluster.hosts)  # it still reaches etcd
     with cluster.network.hidden("host3"):
         cluster.processes["host3"].restart()
-        run(cluster.control.command("recover", "--all", "--force", "--yes"))
-    cluster.network.heal()
+        cluster.control.wait_for_nodes(5, 2)
+        with pytest.raises(Failure, match="host3 is running, but does not answer"):
+            force(cluster, "--all")
+    cluster.stop("host3")
+    force(cluster, "--all")
+    cluster.repair()
     for store in stores:
         store.told = 20
         store.count()

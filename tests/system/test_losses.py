@@ -163,7 +163,8 @@ def test_a_forced_recovery_outlasts_a_longer_history_that_it_did_not_see(start_c
     cluster.cut_power(*other_hosts(cluster))  # the gateways stay, and remember that history
     lose_etcd(cluster)
     start(cluster, *FIRST_HOSTS)
-    assert "too few of its notaries" in force(cluster)
+    with cluster.stand_ins(*other_hosts(cluster)):
+        assert "too few of its notaries" in force(cluster)
     store.told -= 1  # the count since the last of those hosts left
     store.count(20)
 
@@ -185,7 +186,8 @@ def give_up_a_quorum(store):
     given_up = {row["primary"], row["standby"], *row["witnesses"], *row["notaries"]}
     cluster.cut_power(*given_up)
     start(cluster, WITNESS)
-    force(cluster)
+    with cluster.stand_ins(*given_up):
+        force(cluster)
     store.told -= 1  # the count since that witness left
     store.count(20)
     return given_up
@@ -203,7 +205,8 @@ def test_a_gateway_remembers_a_forced_recovery_through_a_power_cut(start_cluster
     start(cluster, *cluster.etcd, *given_up, "gateway0")
     store.assert_silent()
     wait_for("the forced record", lambda: cluster.record("kv")["generation_id"] == generation, PATIENCE)
-    force(cluster)
+    with cluster.stand_ins(*(set(cluster.hosts) - given_up)):
+        force(cluster)
     store.told -= 19
     store.count()
 

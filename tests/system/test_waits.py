@@ -17,6 +17,10 @@ def cluster(start_cluster):
     return start_cluster(hosts=3)
 
 
+def refusal_of_force(cluster):
+    return failing(cluster, "recover", "kv", "--force", "--yes")
+
+
 @pytest.mark.parametrize("end", ["return", "force"])
 def test_a_standby_waits_for_a_quorum(cluster, end):
     store = Counter(cluster)
@@ -29,7 +33,9 @@ def test_a_standby_waits_for_a_quorum(cluster, end):
         assert f"waits for {PRIMARY}, notary1" in run(cluster.control.command("status"))
         start(cluster, "notary1")
     else:
-        assert f"the notaries that answer, but {PRIMARY}, notary1 may know of more" in force(cluster)
+        assert f"more of its notaries, of {PRIMARY}, notary1," in refusal_of_force(cluster)
+        with cluster.stand_ins("notary1"):
+            assert f"the notaries that answer, but {PRIMARY}, notary1 may know of more" in force(cluster)
         assert cluster.status()["kv"]["notaries"] == [STANDBY, WITNESS, "notary0"]
     store.count()
     cluster.repair()
@@ -41,7 +47,8 @@ def test_force_frees_a_primary_that_waits_for_a_quorum(cluster):
     store = Counter(cluster)
     cluster.cut_power(STANDBY, "notary0", "notary1")
     assert store.wait_until_awaiting(STANDBY, "notary0", "notary1")["state"] == "holding"
-    assert f"waits for {STANDBY}, notary0, notary1" in force(cluster)
+    with cluster.stand_ins("notary0", "notary1"):
+        assert f"waits for {STANDBY}, notary0, notary1" in force(cluster)
     store.count()
 
 
@@ -52,7 +59,13 @@ def test_force_frees_a_primary_whose_notaries_answer_but_cannot_write(start_clus
         cluster.disks[host].lose_power()
     cluster.kill(STANDBY)
     store.wait_until_awaiting(STANDBY, *cluster.notaries)
-    assert "recovered by force" in force(cluster)
+    assert f"more of its notaries, of {STANDBY}, notary0, notary1," in refusal_of_force(cluster)
+    cluster.kill(*cluster.notaries)
+    for host in cluster.notaries:
+        cluster.processes[host].kill()
+        cluster.disks[host].power_on()
+    with cluster.stand_ins(*cluster.notaries):
+        assert "recovered by force" in force(cluster)
     store.count()
 
 

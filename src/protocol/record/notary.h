@@ -22,6 +22,15 @@ struct NoteRequest {
   Mark mark;
 };
 
+using Rank = std::pair<GenerationId, uint64_t>;  // as from rank_of
+
+// A forced recovery asks a notary to sign nothing more of the history that it gives up (N7).
+struct PromiseRequest {
+  WorkloadId workload = 0;
+  Rank last;  // of any record that it has seen
+  Rank seen;  // this notary refuses if it has signed a later one
+};
+
 struct Signature {
   enum class Verdict : uint8_t { kSigned, kRefused, kDeleted };
 
@@ -34,17 +43,19 @@ struct Signature {
   std::optional<Record> held;  // that record, if it refuses
 };
 
-// An answer may go out only once the entry's record, note and deletion are on disk as that call left them.
-// The caller fills in `disk` and `boot`.
+// An answer may go out only once the entry's record, note, promise and deletion are on disk as that call left
+// them. The caller fills in `disk` and `boot`.
 struct NotaryEntry {
   Signature sign(const SignRequest& request);
   Signature take_note(const NoteRequest& request);
+  Signature promise(const PromiseRequest& request);
 
   std::optional<Record> record;
   bool is_sealed = false;
   GenerationId note_generation = 0;
   Mark note;
-  bool is_deleted = false;  // for good, so that no older etcd brings the workload back
+  bool is_deleted = false;      // for good, so that no older etcd brings the workload back
+  std::optional<Rank> fence{};  // the `last` of its promise
 
   bool operator==(const NotaryEntry&) const = default;
 };
@@ -58,12 +69,18 @@ struct Signers {
   bool are_quorum_of(size_t notaries) const;  // an empty list needs none
 };
 
+inline bool stands_in_for(const Notary& one, const Notary& named) {
+  return one.disk == named.disk || (one.host == named.host && one.address == named.address);
+}
+
 // Counts signers against one list of notaries.
 class Tally {
  public:
   explicit Tally(std::vector<Notary> notaries) : notaries_(std::move(notaries)) {}
 
   void add(DiskId disk, BootId boot);  // one that the list does not name counts for nothing
+  // For a fence. A host with a notary's name and address, and another disk, stands in for it as restarted.
+  void add_or_stand_in(const Notary& signer);
   bool is_quorum() const;
   std::vector<std::string> missing() const;  // the hosts that do not count yet
 

@@ -25,6 +25,10 @@ class Replica {
   // It stays whole, with all that it has acknowledged, and its primary goes on without it.
   void step_aside(const std::string& reason) { refuse(Lane::kData, Refusal::Cause::kUnusable, reason); }
 
+  void fence(Term term) {  // it acknowledges nothing more of that term
+    if (term_ <= term) accept_term(term + 1);
+  }
+
   // Of a primary's message. False if it was refused.
   bool admit(PeerId from, Lane lane, Term term, Time now);
   void on_heartbeat(Lane lane, const Heartbeat& heartbeat);

@@ -6,7 +6,7 @@ import shutil
 import signal
 import time
 import urllib.request
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from fault_run.clocks import WallClock
@@ -144,6 +144,24 @@ class Cluster:
         """Empties the disk of a node that was killed."""
         self.processes[name].kill()
         shutil.rmtree(self.data / name if name in self.etcd else self.folder(name))
+
+    @contextmanager
+    def stand_ins(self, *hosts):
+        """Meanwhile those hosts, which were killed, run on empty folders, and are given no work."""
+        etcdctl = ["etcdctl", f"--endpoints={self.control.etcd}"]
+        for host in hosts:
+            process = self.processes[host]
+            process.kill()
+            self.folder(host).rename(self.data / host / "aside")
+            run([*etcdctl, "put", f"/ccr/draining/{host}", '{"format":1,"value":true}'])
+            starts = process.output().count("is listening on")
+            process.restart()
+            wait_for(f"{host} to start", lambda: process.output().count("is listening on") > starts)
+        yield
+        for host in hosts:
+            self.wipe(host)
+            (self.data / host / "aside").rename(self.folder(host))
+            run([*etcdctl, "del", f"/ccr/draining/{host}"])
 
     def lose_power(self):
         """Kills every host and etcd, and drops what the hosts had not synced. Gateways are elsewhere."""

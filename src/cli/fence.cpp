@@ -1,0 +1,129 @@
+#include "cli/fence.h"
+
+#include <algorithm>
+
+namespace ccr::cli {
+namespace {
+
+using protocol::Member;
+using protocol::Notary;
+using protocol::Record;
+using protocol::Signature;
+
+// The last that is known to be sealed, and all that may follow it, by rank. Any record shows that its parent
+// was sealed. Only those that may be unsealed keep their sealers, who could still seal a rival.
+std::vector<Record> records_in_force(const Evidence& evidence) {
+  const Record* sealed = evidence.newest_sealed();
+  const std::vector<const Record*> all = evidence.all_records();
+  std::vector<Record> records;
+  for (const Record* record : all) {
+    const auto outdates = [&](const Record* other) {
+      return other->has_notaries() && generation_of(*other) == generation_of(*record) &&
+             other->version > record->version + 1;
+    };
+    const bool is_open = record == sealed || sealed == nullptr || rank_of(*record) > rank_of(*sealed);
+    if (!is_open || !record->has_notaries() || std::ranges::any_of(all, outdates)) continue;
+    if (std::ranges::count(records, *record) == 0) records.push_back(*record);
+    if (record == sealed) records.back().sealers.clear();
+  }
+  std::ranges::sort(records, {}, protocol::rank_of);
+  return records;
+}
+
+// A witness that has restarted counts again only after a swap (W1).
+bool has_stopped(const Evidence& evidence, const Record& record, const Member& member) {
+  if (const control::CopyReport* copy = evidence.find_copy(member.id)) {
+    return member.role == protocol::Role::kWitness && copy->member.host == member.host &&
+           copy->member.boot != member.boot;
+  }
+  const auto has_its_disk = [&](const NotaryAnswer& answer) {
+    const auto named = std::ranges::find(record.notaries, answer.notary.disk, &Notary::disk);
+    return named != record.notaries.end() && named->host == member.host &&
+           evidence.answered.contains(answer.notary.host);
+  };
+  const bool has_answered = evidence.places.contains({member.host, member.address}) ||
+                            std::ranges::any_of(evidence.notaries, has_its_disk);
+  return has_answered && !evidence.stuck.contains(member.id);
+}
+
+Error explain(const Evidence& evidence, const Error& lack) {
+  std::string text = lack.message;
+  if (!evidence.outdated.empty())
+    text += fmt::format(" (upgrade ccr on {} first)", fmt::join(evidence.outdated, ", "));
+  return {text +
+          ", so the old history might still serve. Start those hosts, with disks that work; for one that "
+          "is destroyed, start one of the same name and address on an empty folder"};
+}
+
+}  // namespace
+
+// The primary of an unsettled record may be a restore, without which its predecessor can still go on.
+std::vector<Member> copies_needed_by(const Record& record) {
+  std::vector<Member> copies = record.replicas;
+  if (!copies.empty() && record.settled && record.primary.id != 0) copies.push_back(record.primary);
+  return copies;
+}
+
+Result<Fence> Fence::plan(const Evidence& evidence) {
+  Fence fence;
+  fence.records_ = records_in_force(evidence);
+  if (fence.records_.empty()) return fence;
+  const Record& first = fence.records_.front();
+  std::vector<Notary> signers;
+  for (const auto& [notary, entry, can_sign] : evidence.notaries) {
+    if (!can_sign || evidence.outdated.contains(notary.host)) continue;
+    const protocol::Rank seen = std::max(rank_of(first), rank_of(entry.record.value_or(first)));
+    fence.promises_.push_back({notary, {first.spec.id, rank_of(fence.records_.back()), seen}});
+    signers.push_back(notary);
+  }
+  CCR_TRY(fence.check_quorums(signers).map_error(std::bind_front(explain, std::cref(evidence))));
+  for (const Record& record : fence.records_) {
+    fence.term_ = std::max(fence.term_, record.term);
+    const std::vector<Member> needed = copies_needed_by(record);
+    const auto is_stopped = [&](const Member& member) { return has_stopped(evidence, record, member); };
+    if (needed.empty() || std::ranges::any_of(needed, is_stopped)) continue;
+    std::vector<Member>& running = fence.running_.emplace_back();
+    std::set<std::string> hosts;
+    for (const Member& member : needed) {
+      const control::CopyReport* copy = evidence.find_copy(member.id);
+      if (copy != nullptr && copy->member.host == member.host && !evidence.outdated.contains(member.host))
+        running.push_back(copy->member);
+      hosts.insert(member.host);
+    }
+    if (running.empty())
+      return tl::unexpected(
+          explain(evidence, {fmt::format("force needs one of {}", fmt::join(hosts, ", "))}));
+  }
+  return fence;
+}
+
+Result<> Fence::check_quorums(const std::vector<Notary>& signers) const {
+  for (const Record& record : records_) {
+    for (const std::vector<Notary>& list : {record.notaries, record.sealers}) {
+      protocol::Tally tally(list);
+      for (const Notary& signer : signers) tally.add_or_stand_in(signer);
+      if (!tally.is_quorum())
+        return fail("force needs more of its notaries, of {}", fmt::join(tally.missing(), ", "));
+    }
+  }
+  return {};
+}
+
+// The notaries go first, or the primary would drop the copy that has stopped.
+Result<> Fence::raise(const Promise& promise, const Stop& stop) const {
+  std::vector<Notary> signers;
+  for (const auto& [notary, request] : promises_) {
+    const Result<Signature> answer = promise(notary, request);
+    if (answer && answer->verdict != Signature::Verdict::kSigned)
+      return tl::unexpected(Error{notary.host + " has signed a later record meanwhile", ESTALE});
+    if (answer) signers.push_back({notary.host, notary.address, answer->disk, answer->boot});
+  }
+  CCR_TRY(check_quorums(signers));
+  for (const std::vector<Member>& copies : running_) {
+    if (std::ranges::none_of(copies, [&](const Member& copy) { return stop(copy, term_).has_value(); }))
+      return tl::unexpected(Error{"its copy on " + copies.front().host + " was not seen to stop", ESTALE});
+  }
+  return {};
+}
+
+}  // namespace ccr::cli

@@ -1,0 +1,35 @@
+// How a forced recovery makes sure that the old history can never serve again, before it starts a new one
+// (N7). No I/O: the command and the simulator both run this.
+#pragma once
+
+#include <functional>
+
+#include "cli/evidence.h"
+
+namespace ccr::cli {
+
+// If one of these copies has stopped, nothing more is released under that record. Without any, nothing is.
+std::vector<protocol::Member> copies_needed_by(const protocol::Record& record);
+
+class Fence {
+ public:
+  using Promise =
+      std::function<Result<protocol::Signature>(const protocol::Notary&, const protocol::PromiseRequest&)>;
+  using Stop = std::function<Result<>(const protocol::Member&, protocol::Term)>;
+
+  // Fails unless enough hosts have answered, and names the others. It is empty for records without notaries.
+  static Result<Fence> plan(const Evidence& evidence);
+
+  // Afterwards outwait a lease. It fails with ESTALE if there is a later record than the evidence had.
+  Result<> raise(const Promise& promise, const Stop& stop) const;
+
+ private:
+  Result<> check_quorums(const std::vector<protocol::Notary>& signers) const;
+
+  std::vector<protocol::Record> records_;  // each that may be in force
+  std::vector<std::pair<protocol::Notary, protocol::PromiseRequest>> promises_;
+  std::vector<std::vector<protocol::Member>> running_;  // one copy of each list must stop
+  protocol::Term term_ = 0;
+};
+
+}  // namespace ccr::cli

@@ -1,0 +1,147 @@
+"""`ccr recover` does what its dry run says or nothing, and force never leaves two histories."""
+
+import os
+import random
+import shutil
+import signal
+import socket
+
+import pytest
+from fault_run.damage import flip
+from fault_run.trial import PRIMARY, STANDBY, WITNESS
+from harness.processes import Process, run
+from harness.scope import wait_for
+from test_etcd import failing
+from test_keeping import PATIENCE, Counter, force
+from test_restored_etcd import start
+from test_slow_power_cut import recover, stopgap_files
+
+FORCE = "recover", "kv", "--force", "--yes"
+
+
+def leave_only_a_stopgap_log(start_cluster, write, **options):
+    """Returns a store whose last replies are only in the log on the standby's disk. All hosts are off."""
+    cluster = start_cluster(hosts=3, flags={STANDBY: ["--disk=1MiB"]}, **options)
+    store = Counter(cluster)
+    cluster.kill(WITNESS)
+    write(store)
+    store.count(5)
+    cluster.cut_power(PRIMARY, STANDBY)
+    cluster.wipe(PRIMARY)
+    return cluster, store
+
+
+def count_in_rescued_copy(store):
+    said = recover(store.cluster, "kv", "--as", "other", "--port", "9001")
+    with socket.create_connection((store.cluster.address("gateway1"), 9001), PATIENCE) as connection:
+        connection.sendall(b"INCRBY n 0\r\n")
+        count = connection.makefile().readline()
+    run(store.cluster.control.command("delete", "other", "--yes"))
+    return said, int(count[1:])
+
+
+def test_a_full_disk_costs_no_log_and_a_log_may_be_longer_than_the_room(start_cluster):
+    """Bugs 603 and 604."""
+
+    def write(store):
+        for seed in range(120):
+            assert store.ask(b"SET", b"ballast", random.Random(seed).randbytes(1 << 20)) == "+OK"
+
+    cluster, store = leave_only_a_stopgap_log(start_cluster, write, disks=True, log_limit=None)
+    filler = cluster.data / WITNESS / "filler"
+    size = shutil.disk_usage(filler.parent).free - (18 << 20)
+    run(["fallocate", "--length", size, filler])
+    start(cluster, *cluster.hosts)
+    assert "No space left" in failing(cluster, *FORCE)
+    os.truncate(filler, size - (80 << 20))
+    store.wait_for("the witness", lambda row: "No space" not in str(row))
+    assert "with nothing lost" in force(cluster)
+    store.count()
+
+
+def test_a_log_that_cannot_be_fetched_or_read_stops_both_runs(start_cluster):
+    """Bugs 609 and 820."""
+    cluster, store = leave_only_a_stopgap_log(start_cluster, Counter.count)
+    (log,) = stopgap_files(cluster, STANDBY)
+    aside = log.rename(cluster.data / "log")
+    log.symlink_to(log)  # so that it does not open
+    start(cluster, *cluster.hosts)
+    assert f"cannot read the stopgap log {log}" in failing(cluster, *FORCE)
+    assert str(log) in run(cluster.control.command("status", "--hosts"))
+    aside.rename(log)
+    wait_for("the log", lambda: str(log) not in run(cluster.control.command("status", "--hosts")), PATIENCE)
+    cluster.network.cut([WITNESS], [STANDBY])
+    assert "cannot fetch the log" in failing(cluster, *FORCE, "--dry-run")
+    cluster.network.heal()
+    assert count_in_rescued_copy(store)[1] == store.told
+    assert "with nothing lost" in force(cluster)
+    store.count()
+
+
+def test_force_takes_the_entries_before_a_damaged_one(start_cluster):
+    """Bug 822."""
+    marks = []
+
+    def write(store):
+        store.count(5)
+        marks.append(store.mark_log())
+
+    cluster, store = leave_only_a_stopgap_log(start_cluster, write)
+    start(cluster, *cluster.hosts)
+    assert "with nothing lost" in recover(cluster, "kv", "--dry-run")
+    (log,) = stopgap_files(cluster, STANDBY)
+    flip(log, log.read_bytes().index(marks[0]))
+    assert "lacks changes that were confirmed" in force(cluster)
+    store.told -= 5
+    store.count()
+
+
+def test_a_host_serves_before_it_has_read_its_logs(start_cluster):
+    """Bug 470."""
+    cluster = start_cluster(hosts=3)
+    store = Counter(cluster)
+    cluster.cut_power(*cluster.hosts)
+    (cluster.folder(WITNESS) / "stopgaps").mkdir(exist_ok=True)
+    os.mkfifo(cluster.folder(WITNESS) / "stopgaps" / ("1" * 16))  # reading it never ends
+    start(cluster, *cluster.hosts)
+    store.count()
+
+
+def test_a_gateway_that_takes_over_stores_the_forced_recovery(start_cluster, scope, tmp_path):
+    """Bug 607."""
+    cluster = start_cluster(hosts=3)
+    store = Counter(cluster)
+    cluster.cut_power(PRIMARY, STANDBY, *cluster.notaries)
+    start(cluster, "notary0")
+    with cluster.stand_ins(PRIMARY, STANDBY):
+        for host in PRIMARY, STANDBY:
+            run(cluster.control.command("drain", host, "--undo"))
+        assert "by force" in force(cluster)
+        store.count(20)
+        cluster.cut_power(WITNESS, PRIMARY, STANDBY)
+
+    folder = cluster.folder("gateway0")
+    flags = "--name=gateway0", f"--bind={cluster.address('gateway0')}", f"--data={folder}", "--take-over"
+    command = [*cluster.network.nodes["gateway0"].enter, *cluster.control.command("gateway", *flags)]
+    Process(scope, "successor", command, tmp_path)
+    cluster.processes["gateway0"].wait(PATIENCE)
+    assert list(folder.glob("served-by-gateway0/*"))
+
+
+def test_force_starts_no_primary_beside_one_that_is_cut_off(start_cluster):
+    """Bug 611. A former standby's state can serve elsewhere."""
+    cluster = start_cluster(hosts=6)
+    store = Counter(cluster)
+    cluster.freeze(STANDBY)
+    row = store.wait_until_protected(without=STANDBY)
+    inside = [row["primary"], row["standby"], *row["witnesses"], "gateway0"]
+    cluster.isolate(*set(inside))
+    cluster.processes[STANDBY].signal(signal.SIGCONT)
+    with cluster.network.hidden(*set(inside) - {"gateway0"}):
+        assert "so the old history might still serve" in failing(cluster, *FORCE)
+        said, count = count_in_rescued_copy(store)
+        assert f"on {STANDBY}" in said and count == 20
+        store.count()
+    cluster.repair()
+    store.wait_until_protected()
+    store.count()
