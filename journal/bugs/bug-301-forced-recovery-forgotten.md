@@ -1,4 +1,4 @@
-# Bug 301: hosts that missed a forced recovery can go on without it (open, if nobody who knows runs)
+# Bug 301: hosts that missed a forced recovery can go on without it
 
 `ccr recover --force` names new notaries because it lacks a quorum of the old ones. So that quorum may still exist, among hosts that are away. If they
 return and etcd has lost the forced record, they go on with the history that the operator left. Replies that were given since the recovery are missing from it.
@@ -26,24 +26,20 @@ A notary keeps quiet about a forced record that it does not know to be sealed or
 | Notaries compare every forced record with etcd each second | After `--all --force` that is five reads a second for each workload, for good. |
 | The gateway's veto makes the old copies put it back | It finds them only through etcd, so it can write there itself. |
 
-## What is left, and why it must be
+## The fence
 
-Take two runs. In one, the hosts are away for a while, and nothing else happens. In the other, the operator forces a recovery meanwhile, and then etcd is restored and
-everything that knows is switched off. The hosts that return have the same bytes, and get the same answers, in both. They must go on in the first, so they do in the second.
-The same holds for the seconds until somebody who knows has reached etcd or them. Only a gateway that never served the recovery, or has restarted without a folder, passes those replies on.
-Once a host or gateway that knows returns, the recovery wins, and the other side's disks are kept.
+That left the case in which nobody who knows runs. A tester's script showed it: a confirmed count of 200 went back to 100, with no command.
+We had argued that no fix exists, since the hosts that return have the same bytes whether or not a recovery happened. The mistake was to let force go on without changing those bytes.
+It now [needs a quorum's promise](../one-plan-and-a-fence.md#the-fence). `Fenced.TheOldHistoryNeverServesThoughOneDiskThatWasCalledDestroyedReturns` shows it.
 
-To wait in both runs is to wait for every host that ever had a copy, since force may take any of them. The loss of one host would then need an operator.
-Waiting only after a restore that etcd shows would stop every workload that a power cut and a restore hit together, and would miss a data folder that was copied back.
-
-That was weighed again, with the price in availability accepted. Three more designs fail on paper:
-
-| Design | Why it does not close it |
+| Also weighed | Why it does not close it |
 |---|---|
-| `--force` needs enough old notaries to block every quorum | Then three destroyed hosts leave no way out at all. A further flag for that case only renames force. |
-| A record lists each dropped witness until its host has confirmed its end, and returning hosts wait for all of those | They cannot tell when a recovery may have happened, so they must wait after every outage of etcd or power. One host that died a year ago would then need `--force` each time. |
+| A record lists each dropped witness until its host has confirmed its end, and returning hosts wait for all of those | They cannot tell when a recovery may have happened, so they must wait after every outage of etcd or power. |
 | After etcd's loss, plain `recover` needs all five notaries | Force may have taken a copy on a host that is none of them, and the rollback of a folder needs no command. |
 
-`--force` now names the absent hosts if they are a quorum, with what to do about them. Playing each fate of etcd against each kind of knower found [bug 382](bug-382-lost-forced-record.md).
+Playing each fate of etcd against each kind of knower found [bug 382](bug-382-lost-forced-record.md).
 
-`Forced.OpenBug301NobodyWhoKnowsOfItRuns` is expected to fail. An operator closes it by never restoring etcd from before a forced recovery, or by wiping the hosts that it gave up.
+## What is left
+
+Empty hosts may promise for destroyed ones. If three or more of those disks return after all, they can be part of a quorum that never promised, and only those who know can stop it.
+`Forced.OpenBug301NobodyWhoKnowsOfItRuns` plays that, and is expected to fail.

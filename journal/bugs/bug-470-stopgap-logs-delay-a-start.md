@@ -1,6 +1,7 @@
-# Bug 470: a host reads all its stopgap logs before it listens (open)
+# Bug 470: a host read all its stopgap logs before it listened
 
-- **Found by:** reading.
-- **Effect:** the logs grow for as long as a witness is missing, up to half of the free disk. After a power cut, that host's witnesses and its notary are away until all are read. Nothing is lost.
-- **To see it:** link 20,000 names to one file of 16 MiB of zeros in `stopgaps/`. The host has not started after 15 s. No test in the tree does that yet.
-- **A fix that was tried, and worked:** read for a second, listen, and read the rest in the host's chore. Meanwhile its report must say so, and `ccr recover` must refuse what is not safe without the logs. Otherwise `--force` would give up replies that are about to be found.
+A reader of the code saw that those logs may fill half of a disk. A tester's script then made clients wait 60 s after a power cut, for a notary whose host was reading 248 MiB that nothing needed.
+
+A host now only lists the files at its start, and reads them in the background. Until then they count against the logs' room, are no blanks, and `ccr recover` waits for them unless it has a safe way without.
+
+`test_a_host_serves_before_it_has_read_its_logs` and `StopgapLogs.ThoseThatAreNotReadYetAreNoBlanks` show it.

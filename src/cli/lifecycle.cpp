@@ -197,7 +197,7 @@ Result<> await_removal(const Cluster& cluster, const Spec& spec, const protocol:
   const auto is_silent = [&](const protocol::Member& member) { return silent.contains(member.address); };
   const std::vector<protocol::Member> needed = copies_needed_by(last);
   if (!needed.empty() && std::ranges::all_of(needed, is_silent))
-    return fail("neither its copy on {} nor another in sync was seen to stop", needed.back().host);
+    return fail("neither its primary on {} nor a replica was seen to stop", last.primary.host);
   return await_gateways(cluster, spec, false);
 }
 

@@ -334,21 +334,22 @@ class Lab(Console):
         """It drops what was not synced, and fails every call until it is mounted again."""
         self.control_disk(host, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
 
-    @contextmanager
+    @contextlib.contextmanager
     def stand_ins(self, *hosts):
         """Meanwhile those hosts, which are off, run drained on empty folders."""
+        endpoint = f"--endpoints={self.url(ETCD[0])}"
         for host in hosts:
             (self.scratch / host / "ccr").rename(self.scratch / host / "aside")
         self.start(*hosts)
         time.sleep(2)
         for host in hosts:
-            self.etcdctl("put", f"/ccr/draining/{host}", '{"format":1,"value":true}')
+            self.etcdctl(endpoint, "put", f"/ccr/draining/{host}", '{"format":1,"value":true}')
         yield
         self.kill(*hosts)
         for host in hosts:
             run("rm", "-r", self.scratch / host / "ccr")
             (self.scratch / host / "aside").rename(self.scratch / host / "ccr")
-            self.etcdctl("del", f"/ccr/draining/{host}")
+            self.etcdctl(endpoint, "del", f"/ccr/draining/{host}")
 
     def wipe(self, host):
         self.unmount(host)

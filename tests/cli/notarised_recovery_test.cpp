@@ -227,6 +227,7 @@ TEST_F(NotarisedRecovery, TheRightDiskEndsAHaltForARollback) {
   record.replicas = {far};
   add_restarted(far);
   record.term += 1;
+  record.version += 2;
   record.halted = "rolled back";
   record.distrusted = far.id;
   hear("wxy", record);

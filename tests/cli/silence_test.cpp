@@ -143,6 +143,13 @@ TEST_F(HostsWord, DeleteFailsIfNeitherThePrimaryNorItsReplicaIsSeenToStop) {
   }
 }
 
+TEST_F(HostsWord, DeleteAwaitsAReplicaOfARecordWithoutAPrimary) {
+  record.primary = {};
+  record.replicas[0].address = "127.0.0.1:1";
+  must(etcd.directory->create(record));
+  EXPECT_THAT(error_from(cli::delete_command(), {"delete", "book", "--yes"}), HasSubstr("was seen to stop"));
+}
+
 TEST_F(HostsWord, DeleteSucceedsOnceOneReplicaHasStopped) {
   record.primary.address = "127.0.0.1:1";
   record.replicas.push_back({3, Role::kWitness, "third", "127.0.0.1:1"});

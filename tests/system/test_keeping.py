@@ -283,7 +283,7 @@ def test_force_keeps_the_newer_copies_that_it_did_not_see(start_cluster):
         cluster.processes["host3"].restart()
         cluster.control.wait_for_nodes(5, 2)
         with pytest.raises(Failure, match="host3 is running, but does not answer"):
-            force(cluster, "--all")
+            force(cluster, "silent")
     cluster.stop("host3")
     force(cluster, "--all")
     cluster.repair()
@@ -440,11 +440,10 @@ def test_force_passes_over_a_witness_whose_log_ends_before_its_fill(start_cluste
         path.unlink()
     for host in (PRIMARY, STANDBY):
         cluster.wipe(host)
-    cluster.repair(WITNESS, "host3")
-    for host in (WITNESS, "host3"):
+    cluster.repair()
+    for host in cluster.hosts:
         wait_for("its start", lambda: cluster.processes[host].output().count("is listening on") > 1, PATIENCE)
     command = cluster.control.command("recover", "kv", "--force", "--yes")
     assert f"by force from the copy on {WITNESS}" in run([*command, "--dry-run"])
-    cluster.repair()
     run(command, timeout=60)
     store.count()

@@ -6,7 +6,6 @@ import shutil
 import signal
 import socket
 
-import pytest
 from fault_run.damage import flip
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import Process, run
