@@ -18,6 +18,7 @@ constexpr size_t kLeastCost = 16 * kKiB;  // a small request keeps a disk as bus
 constexpr size_t kMergeThreads = 4;
 constexpr int kMergesAfterSlowRenewal = 8;
 constexpr Duration kLoanPollInterval = 10ms;
+constexpr Duration kReaderPatience = 10s;
 
 // What the next merges of all the process's stores will need. They share a disk.
 std::atomic<uint64_t> all_claimed_bytes = 0;
@@ -150,6 +151,10 @@ Result<> Merger::run() {
 Result<uint64_t> Merger::merge_all() {
   CCR_TRY(supply_.keep_spares(0));
   CCR_TRY(merge(plan_merge(catalog_.merge_scope(), catalog_.replaced_pages(), UINT64_MAX)));
+  // A scrub's slice keeps the old log until it ends.
+  for (const Time limit = Clock::now() + kReaderPatience;
+       catalog_.manifests_in_use().size() > 1 && Clock::now() < limit && !background_.stopped();)
+    std::this_thread::sleep_for(kLoanPollInterval);
   return draw_threshold(log_limit_);
 }
 

@@ -30,6 +30,8 @@ class Fenced : public DiskScenario {
       if (notary.host != record().primary.host && called.size() < 4)
         called.push_back(&cluster.host_named(notary.host));
     }
+    Host* const in_sync = &cluster.host_named(record().replica(Role::kStandby)->host);
+    if (std::ranges::count(called, in_sync) == 0) called.push_back(in_sync);
     stand_ins = std::span(called).first(count);
     for (Host* host : called) cluster.power_off(host->machine);
     for (Host* host : stand_ins) {

@@ -47,6 +47,7 @@ def test_a_full_disk_costs_no_log_and_a_log_may_be_longer_than_the_room(start_cl
             assert store.ask(b"SET", b"ballast", random.Random(seed).randbytes(1 << 20)) == "+OK"
 
     cluster, store = leave_only_a_stopgap_log(start_cluster, write, disks=True, log_limit=None)
+    assert sum(path.stat().st_size for path in stopgap_files(cluster, STANDBY)) > 120 << 20
     filler = cluster.data / WITNESS / "filler"
     size = shutil.disk_usage(filler.parent).free - (18 << 20)
     run(["fallocate", "--length", size, filler])
