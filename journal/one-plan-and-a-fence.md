@@ -9,7 +9,7 @@ The old command planned and acted in one pass. A step that failed became a claus
 Now both runs rehearse: hosts fetch every log and check it against the copy, and store nothing. One plan is made from that. The real run then does only the steps that this plan needs, and fails if any falls short.
 A plan is forced only if every running host has given all that it holds. A round that begins again, because the record changed, may not settle for less than the one before.
 
-Two commands share no state, so a host that dies between the dry and the real run still changes the plan. The real run says what it did.
+That still left a host that dies between the two commands. So the dry run notes in etcd how far its plan reaches ([bug 824](bugs/bug-824-plan-changes-after-dry-run.md)).
 
 | For a log longer than the witness's disk | Verdict |
 |---|---|
@@ -34,3 +34,11 @@ Force fences each record that may be in force, and not only the last that is pro
 It is not enough that the primary of an unsettled record is gone. That may be a restore, whose predecessor still has all its replicas.
 
 The price is availability: force now needs four of five notaries, or three that have not restarted, where it needed none.
+
+## What no rule can close
+
+| Case | Why |
+|---|---|
+| Two forced recoveries that did not see each other | Their quorums now share a notary, which the first tells of its record at once. The second misses that only if the first command died just then, etcd lost the record, and all who knew of it are away. |
+| A notary resumes from a snapshot of its memory | It has its old boot and its old answers, like one that was paused. To allow for it, every quorum would need four of five, and the loss of the primary and the standby together would need an operator. |
+| Two disks go back together, and whoever saw more is away | Those who answer then have exactly the bytes of a cluster that lost power at that earlier moment, which must go on. |

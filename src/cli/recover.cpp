@@ -11,6 +11,7 @@
 #include "cli/rivals.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
+#include "directory/dry_runs.h"
 
 namespace ccr::cli {
 namespace {
@@ -185,14 +186,20 @@ class RecoverCommand : public ClusterCommand {
     return {};
   }
 
-  // A round that begins again must not settle for less than the last one had found.
-  Result<> hold_to_earlier_plans(protocol::WorkloadId workload, const Recovery& plan) const {
-    const protocol::Mark reach =
-        plan.kind == Recovery::Kind::kForced ? plan.reach : protocol::Mark{UINT64_MAX};
+  // A real run settles for no less than the last dry run found, or its own last round.
+  Result<> hold_to_earlier_plans(const Cluster& cluster, const Case& found, const Recovery& plan) const {
+    const protocol::WorkloadId workload = found.spec.id;
+    const directory::Outlook outlook{generation_of(plan.parent), found.evidence.last_note(plan.parent),
+                                     plan.kind != Recovery::Kind::kForced, plan.reach};
+    if (dry_run_) return write_dry_run(*cluster.directory, workload, outlook);
+    const directory::Outlook shown = CCR_TRY(read_dry_run(*cluster.directory, workload));
     const std::lock_guard lock(mutex_);
-    if (reach >= std::exchange(planned_reach_[workload], reach)) return {};
-    return fail("it has changed meanwhile, and would now be {}; run the command again to accept that",
-                describe(plan));
+    if (!outlook.is_worse_than(shown) && !outlook.is_worse_than(std::exchange(outlooks_[workload], outlook)))
+      return {};
+    return fail(
+        "a better copy was in reach when it was last planned, and it would now be {}; bring that back, or "
+        "accept this by another --dry-run",
+        describe(plan));
   }
 
   Result<> recover(const Cluster& cluster, Case found, const std::vector<const Case*>& beaten) const {
@@ -219,7 +226,7 @@ class RecoverCommand : public ClusterCommand {
     if (plan.kind == Recovery::Kind::kForced && all_ &&
         found.evidence.is_running(plan.parent, control::State::kUnprotected))
       return fail("{}; it still serves, so --force resets its clients only if you name it", plan.doubt);
-    CCR_TRY(hold_to_earlier_plans(found.spec.id, plan));
+    CCR_TRY(hold_to_earlier_plans(cluster, found, plan));
     if (!dry_run_) {
       for (const Case* rival : beaten) CCR_TRY(cluster.directory->set_aside(rival->spec));
       if (plan.kind != Recovery::Kind::kForced && plan.parent.has_notaries())
@@ -279,7 +286,7 @@ class RecoverCommand : public ClusterCommand {
   bool yes_ = false;
 
   mutable std::mutex mutex_;
-  mutable std::map<protocol::WorkloadId, protocol::Mark> planned_reach_;
+  mutable std::map<protocol::WorkloadId, directory::Outlook> outlooks_;
 };
 
 }  // namespace

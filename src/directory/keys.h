@@ -25,6 +25,7 @@ inline const std::string kEvents = "/ccr/events/";
 inline const std::string kEventIndex = "/ccr/event-index/";
 
 inline std::string set_aside(protocol::WorkloadId id) { return fmt::format("/ccr/set-aside/{:016x}", id); }
+inline std::string dry_run(protocol::WorkloadId id) { return fmt::format("/ccr/dry-runs/{:016x}", id); }
 inline std::string claimant(protocol::WorkloadId id) { return fmt::format("/ccr/claimants/{:016x}", id); }
 inline std::string files(protocol::WorkloadId id) { return fmt::format("{}{:016x}", kFiles, id); }
 inline std::string rack(const std::string& name) { return fmt::format("/ccr/racks/{}/", name); }

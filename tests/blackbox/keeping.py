@@ -378,8 +378,7 @@ def forced_recovery_keeps(lab, way):
         lab.freeze(host)
     plain = lab.ccr("recover", "--all")
     lab.mark.expect("the recovery needs force", absent in plain.stderr, plain.stdout + plain.stderr)
-    with lab.stand_ins(absent):
-        lab.must("recover", "--all", "--force", "--yes")
+    lab.must("recover", "--all", "--force", "--yes")
     lab.start(absent)
     lab.settle()
     lab.kill(host)

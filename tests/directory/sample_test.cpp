@@ -8,6 +8,7 @@
 #include <fstream>
 #include <thread>
 
+#include "directory/dry_runs.h"
 #include "directory/etcd.h"
 #include "directory/keys.h"
 #include "directory/registration.h"
@@ -96,6 +97,14 @@ TEST_F(EtcdSample, TheAdditionsOpenWhole) {
   expect_whole(keys::kGateways, must(directory_.gateways_named("edge")));
   EXPECT_TRUE(must(with_secret(kSecret)->is_deleted_with_secret(kGone.spec.id)));
   EXPECT_FALSE(must(with_secret("the secret of another cluster")->is_deleted_with_secret(kGone.spec.id)));
+}
+
+TEST_F(EtcdSample, ADryRunBindsOnlyUntilItsWorkloadGoesOn) {
+  load("etcd-v2-dry-run");
+  const directory::Outlook shown = must(read_dry_run(directory_, 1));
+  EXPECT_EQ(shown, (directory::Outlook{3, {4, 90}, false, {4, 70}}));
+  EXPECT_TRUE((directory::Outlook{3, {4, 80}, false, {4, 69}}).is_worse_than(shown));
+  EXPECT_FALSE((directory::Outlook{3, {4, 91}, false, {4, 69}}).is_worse_than(shown));
 }
 
 TEST_F(EtcdSample, AnAncestorIsStillKnownByItsDigest) {

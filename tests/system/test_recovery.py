@@ -79,7 +79,7 @@ def test_a_log_that_cannot_be_fetched_or_read_stops_both_runs(start_cluster):
 
 
 def test_force_takes_the_entries_before_a_damaged_one(start_cluster):
-    """Bug 822."""
+    """Bugs 822 and 824."""
     marks = []
 
     def write(store):
@@ -91,6 +91,8 @@ def test_force_takes_the_entries_before_a_damaged_one(start_cluster):
     assert "with nothing lost" in recover(cluster, "kv", "--dry-run")
     (log,) = stopgap_files(cluster, STANDBY)
     flip(log, log.read_bytes().index(marks[0]))
+    assert "a better copy was in reach" in failing(cluster, *FORCE)
+    assert "lacks changes that were confirmed" in force(cluster, "kv", "--dry-run")
     assert "lacks changes that were confirmed" in force(cluster)
     store.told -= 5
     store.count()
