@@ -184,6 +184,10 @@ std::vector<protocol::CopyId> find_outdone(const Evidence& evidence, const Recor
     const bool is_behind = bridge.term <= best.end().term && bridge.index <= best.end().index;
     if (bridge.follows && is_behind && !is_spoilt(bridge)) add(bridge);
   }
+  for (const protocol::Stretch& log : evidence.stopgaps) {
+    if (log.generation == generation_of(best.copy->record) && log.last <= mark_of(best.end()))
+      ids.insert(log.id());
+  }
   return {ids.begin(), ids.end()};
 }
 

@@ -25,9 +25,11 @@ Result<> check_room_for_replicas(const std::vector<HostInfo>& hosts, const Spec&
       CCR_TRY(hosts_with_room(hosts, spec, Role::kWitness, {primary.name, standby.name}))[0];
   const control::Ranking disks =
       control::rank_hosts(hosts, control::need_of_disk(spec, {witness.name}, spec.image_bytes), 0);
-  if (!disks.hosts.empty()) return {};
-  return fail("{} needs a witness on each of two hosts' disks, and only {} has room ({})", spec.name,
-              witness.name, disks.obstacles);
+  if (disks.hosts.size() >= 2) return {};
+  return fail(
+      "{} needs room for a witness on three hosts' disks, so that one may fail, and only {}{} room ({})",
+      spec.name, witness.name, disks.hosts.empty() ? " has" : " and " + disks.hosts[0].name + " have",
+      disks.obstacles);
 }
 
 }  // namespace

@@ -61,7 +61,6 @@ Result<protocol::Member> offer(Ranking ranking, const net::Security& security, c
   silent_hosts().move_last(ranking.hosts);
   std::vector<std::string> reasons;
   const HostInfo* busy = nullptr;
-  bool has_silent_host = false;
   for (const HostInfo& host : ranking.hosts) {
     if (stop.stop_requested()) return fail("interrupted");
     if (busy != nullptr && !is_as_good(host, *busy, need)) continue;
@@ -71,17 +70,14 @@ Result<protocol::Member> offer(Ranking ranking, const net::Security& security, c
     if (admitted) return member;
     if (admitted.error().code == EBUSY && busy == nullptr) busy = &host;
     silent_hosts().note(host, admitted.error());
-    has_silent_host |= admitted.error().code == EHOSTUNREACH;
     if (reasons.size() < kMaxRefusalsShown) reasons.push_back(host.name + ": " + admitted.error().message);
   }
   if (busy != nullptr) {
     return tl::unexpected(Error{fmt::format("a new {} {}", name_of(need.role), kAwaitsTurn), EBUSY});
   }
   if (!ranking.obstacles.empty()) reasons.push_back(ranking.obstacles);
-  const std::string message =
-      fmt::format("no host has {} a {} ({})", ranking.passes_over ? "yet taken" : "room for",
-                  name_of(need.role), fmt::join(reasons, "; "));
-  return tl::unexpected(Error{message, has_silent_host ? 0 : ENOSPC});
+  return fail("no host has {} a {} ({})", ranking.passes_over ? "yet taken" : "room for", name_of(need.role),
+              fmt::join(reasons, "; "));
 }
 
 Result<protocol::Member> offer_until_its_turn(const Ranking& ranking, const net::Security& security,

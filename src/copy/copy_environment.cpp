@@ -38,7 +38,8 @@ protocol::Readiness Copy::readiness() {
   // Otherwise the primary's host asks for a test before it reports.
   if (!lacks_guest && !node_->record().has_notaries()) services_.etcd_contact.keep_testing(now);
   if (!lacks_guest && services_.etcd_contact.is_lost(now)) return kNoEtcd;
-  return lacks_guest ? kNoGuest : kReady;
+  if (lacks_guest) return kNoGuest;
+  return disk_ == nullptr && now >= services_.cannot_log_from.load() ? kNoLog : kReady;
 }
 
 protocol::Credit Copy::credit() {

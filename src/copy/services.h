@@ -71,6 +71,7 @@ struct Services {
   legacy::ProgressNotes progress_notes{data};
   legacy::LastRecords last_records{data};
   witness::Stopgaps stopgaps{data / "stopgaps"};
+  std::atomic<Time> cannot_log_from = Time::max();  // by the last test of those
   Scrubber scrubber{};
   net::Pollers pollers{net::Pollers::Watcher::kOwner};
   Workers workers{};

@@ -35,8 +35,7 @@ std::vector<CopyRef> copies_like(Copies& copies, const control::Admission& admis
 // Closes it if no primary counts on it (R11), and then returns its image, which is null for a witness. Only a
 // restore gives `latest`, since a standby that lags there can never take over.
 std::optional<copy::OldImage> close_if_spare(const CopyRef& old, std::string_view reason,
-                                             const protocol::Record& latest = {},
-                                             uint64_t free_bytes = UINT64_MAX) {
+                                             const protocol::Record& latest = {}) {
   std::optional<copy::OldImage> taken;
   const Time asked = Clock::now();
   Duration limit = kSpareAnswerLimit;
@@ -48,7 +47,7 @@ std::optional<copy::OldImage> close_if_spare(const CopyRef& old, std::string_vie
     const bool lags = latest.has_laggard(old.member().id) && node.record() == latest;
     const bool is_left_out = node.record().version != 0 && !node.record().names(old.member().id);
     if (is_left_out && copy.image()) limit = kOldImageLimit;
-    if (!lags && !node.is_spare(asked, free_bytes < copy.disk_bytes() + kLeastFreeDisk)) return false;
+    if (!lags && !node.is_spare(asked)) return false;
     taken = copy.close_for_image(std::string(reason));
     return true;
   };
@@ -195,7 +194,7 @@ void make_room_for_witness(Services& services, Copies& copies, const control::Ad
     if (known && services.archived_witnesses.is_awaited(id, *known) &&
         free_bytes() > admission.spec.image_bytes)
       continue;
-    if (!close_if_spare(old, "a resync takes its place", {}, free_bytes())) continue;
+    if (!close_if_spare(old, "a resync takes its place")) continue;
     std::error_code error;
     wait_while([&] { return std::filesystem::exists(services.witness_path(id), error); }, kFreeingLimit);
   }

@@ -5,7 +5,7 @@
 #include "base/thread.h"
 #include "control/client.h"
 #include "host/services.h"
-#include "protocol/record/outdone.h"
+#include "protocol/replication/deletion.h"
 #include "witness/manifest.h"
 #include "witness/salvage.h"
 #include "witness/scrub.h"
@@ -13,12 +13,14 @@
 namespace ccr::host {
 namespace {
 
+using protocol::Fate;
 using protocol::Lookup;
 using protocol::Record;
 
 constexpr Duration kLeastRest = 1s;
 constexpr int kRestPerWork = 10;  // checking a large copy again and again takes a tenth of the disk at most
 constexpr Duration kLongestRest = 1min;
+constexpr int kErrorsOfALoss = 3;
 
 // 0 unless the folder has a name that ccr gives.
 protocol::CopyId id_in_name(const Path& folder) {
@@ -37,19 +39,25 @@ bool is_gone(const Path& path) {
   return !std::filesystem::exists(path, error) && !error;
 }
 
-// A record does not prove that its witness is whole, nor that etcd is up to date. Its primary's lease does.
-bool has_working_witness(Services& services, const Record& record) {
-  if (record.replica(protocol::Role::kWitness) == nullptr || record.primary.id == 0) return false;
+// One whose guest is suspended is down, and still keeps its copies.
+bool has_lease(const control::PrimaryReport& primary) {
+  return primary.state == control::State::kDown ? primary.in_sync : primary.state != control::State::kHolding;
+}
+
+}  // namespace
+
+// A record does not prove that its witnesses are whole, nor that etcd is up to date. Its primary's lease
+// does.
+bool is_serving(Services& services, const Record& record) {
+  if (!names_successors(record) || record.primary.id == 0) return false;
   const Result<control::HostReport> report =
       control::Client(services.security, record.primary.address, services.workers.stop_token())
           .report(record.spec.id);
   return report && std::ranges::any_of(report->copies, [&](const control::CopyReport& copy) {
            return copy.member.id == record.primary.id && rank_of(copy.record) == rank_of(record) &&
-                  copy.primary && copy.primary->state >= control::State::kUnprotected;
+                  copy.primary && has_lease(*copy.primary);
          });
 }
-
-}  // namespace
 
 void Custody::start() {
   std::vector<std::jthread> openers;
@@ -68,6 +76,7 @@ void Custody::start() {
 }
 
 bool Custody::reopen(const Path& folder, const std::optional<Error>& failure) {
+  if (failure) count_error(id_in_name(folder), *failure);
   return take(folder, {.report = {.problem = failure ? failure->message : ""},
                        .was_damaged = failure && witness::is_damage(*failure)});
 }
@@ -98,6 +107,22 @@ bool Custody::has_lost(protocol::CopyId witness) {
   const std::lock_guard lock(mutex_);
   const auto found = wards_.find(folder);
   return found != wards_.end() && found->second.is_lost;
+}
+
+// A restore takes this word in place of the witness's, and one error of a disk says nothing of its contents.
+bool Custody::shows_loss(protocol::CopyId witness, const Error& error) {
+  if (!witness::is_loss(error)) return false;
+  const std::lock_guard lock(mutex_);
+  const auto found = errors_.find(witness);
+  return !witness::is_disk_error(error) || (found != errors_.end() && found->second.count >= kErrorsOfALoss);
+}
+
+void Custody::count_error(protocol::CopyId witness, const Error& error) {
+  if (!witness::is_disk_error(error)) return;
+  const Time now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  std::erase_if(errors_, [&](const auto& one) { return now - one.second.last > 2 * kLongestRest; });
+  errors_[witness] = {errors_[witness].count + 1, now};
 }
 
 bool Custody::take(const Path& folder, Ward ward) {
@@ -155,17 +180,13 @@ bool Custody::try_to_settle(const Path& folder, Ward& ward) {
     ward.standing = Standing::kWanted;  // `ccr recover --force` can use it, named or not
     return try_to_open(folder, ward);
   }
-  // If its disk works again, only its copy knows whether a stopgap log still needs it (W6).
-  const bool may_open =
-      verdict == Verdict::kSuperseded && ward.standing == Standing::kWanted && !ward.is_lost;
-  if (may_open && try_to_open(folder, ward)) return true;
   if (const Result<> destroyed = witness::Store::destroy(folder); !destroyed) {
     if (destroyed.error().code != EBUSY) ward.report.problem = destroyed.error().message;
     return false;
   }
   spdlog::info("removed {}: {}", folder.string(),
                verdict == Verdict::kDeleted      ? "its workload was deleted"
-               : verdict == Verdict::kSuperseded ? "a newer witness is recorded, and works"
+               : verdict == Verdict::kSuperseded ? "newer witnesses are recorded, and work"
                                                  : "it was never whole");
   return true;
 }
@@ -179,7 +200,8 @@ bool Custody::try_to_open(const Path& folder, Ward& ward) {
   if (error.code == EBUSY && !ward.report.problem.empty()) return false;  // it says less than the last error
   ward.next_try = Clock::now() + std::min((Clock::now() - began) * kRestPerWork, kLongestRest);
   ward.was_damaged |= witness::is_damage(error);
-  ward.is_lost = error.code != EBUSY && witness::is_loss(error);
+  count_error(ward.report.id, error);
+  ward.is_lost = shows_loss(ward.report.id, error);
   if (std::exchange(ward.report.problem, error.message) != error.message)
     spdlog::warn("cannot use the copy in {}, which is kept: {}", folder.string(), error.message);
   return false;
@@ -209,10 +231,11 @@ Result<Custody::Verdict> Custody::judge(const Path& folder, Ward& ward) {
     if (lookup.record.has_notaries()) known = lookup.record;
     return Verdict::kNamed;
   }
-  if (lookup.record.has_notaries() && !lookup.is_latest) return Verdict::kUnknown;  // N6
-  if (passes_over(lookup.record, *known, ward.report.id)) return Verdict::kPassedOver;
+  const Fate fate = fate_of(protocol::Deposit::of_copy(ward.report.id, *known), lookup,
+                            is_serving(services_, lookup.record));
+  if (fate == Fate::kPassedOver) return Verdict::kPassedOver;
   if (are_forks(*known, lookup.record)) return Verdict::kKeep;  // it cannot object while it does not open
-  return has_working_witness(services_, lookup.record) ? Verdict::kSuperseded : Verdict::kKeep;
+  return fate == Fate::kSuperseded ? Verdict::kSuperseded : Verdict::kKeep;
 }
 
 // Later, only those that an operator has put here. A Store locks its folder, but not from the first moment.

@@ -13,6 +13,9 @@ namespace ccr::host {
 
 struct Services;
 
+// As protocol::fate_of needs it. Blocks.
+bool is_serving(Services& services, const protocol::Record& record);
+
 class Custody {
  public:
   static constexpr Duration kWatchInterval = 250ms;
@@ -35,6 +38,7 @@ class Custody {
   bool would_delete(protocol::CopyId copy, const protocol::Record& known);
   std::vector<control::UnusableCopy> unusable();
   bool has_lost(protocol::CopyId witness);  // its folder is gone, or too damaged to open
+  bool shows_loss(protocol::CopyId witness, const Error& error);
 
  private:
   enum class Standing : uint8_t { kWanted, kRetired, kNeverWhole };
@@ -45,6 +49,10 @@ class Custody {
     bool is_lost = false;      // the last try to open it met damage
     bool busy = true;          // a thread tends it
     Time next_try{};
+  };
+  struct DiskErrors {
+    int count = 0;  // with no long break
+    Time last{};
   };
   // From kPassedOver on, a copy closes. From kDeleted on, these are the only grounds for deleting a folder.
   enum class Verdict : uint8_t {
@@ -58,6 +66,7 @@ class Custody {
     kNeverWhole
   };
 
+  void count_error(protocol::CopyId witness, const Error& error);
   bool take(const Path& folder, Ward ward);
   bool tend(const Path& folder);
   bool try_to_settle(const Path& folder, Ward& ward);
@@ -72,6 +81,7 @@ class Custody {
   std::vector<Path> sighted_;  // once is not enough: its copy may be about to retire it
   std::mutex mutex_;
   std::map<Path, Ward> wards_;
+  std::map<protocol::CopyId, DiskErrors> errors_;
 };
 
 }  // namespace ccr::host

@@ -62,9 +62,7 @@ Result<> Heirs::place_standby() { return place(Role::kStandby); }
 Result<> Heirs::place_witnesses(uint64_t resident_bytes) {
   CCR_TRY(place(Role::kWitness));
   if (!record_.has_notaries()) return {};
-  // No stopgap log leads to the new image (W6). But a workload that has found no second disk may go on so.
-  Result<Member> second = place_second_witness(resident_bytes);
-  return !second && record_.witnesses().size() < 2 ? Result<>() : add(CCR_TRY(second));
+  return add(CCR_TRY(place_second_witness(resident_bytes)));  // no stopgap log leads to the new image (W6)
 }
 
 Result<Member> Heirs::place_second_witness(uint64_t resident_bytes) {

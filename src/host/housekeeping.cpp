@@ -9,6 +9,9 @@ namespace {
 
 using enum Chores::Thread;
 
+constexpr Duration kLogTestInterval = 2s;
+constexpr Duration kLogStalledAfter = 2s;
+
 std::vector<Chores::Handle> add_all(Chores& chores, std::initializer_list<Chores::Chore> all) {
   std::vector<Chores::Handle> handles;
   for (const Chores::Chore& chore : all) handles.push_back(chores.add(chore));
@@ -19,6 +22,18 @@ void scrub_programs(Services& services, Copies& copies) {
   std::vector<protocol::Spec> in_use;
   for (const CopyRef& copy : copies.list()) in_use.push_back(copy.spec());
   services.programs.scrub(in_use);
+}
+
+bool has_standby(Copies& copies) {
+  return std::ranges::any_of(
+      copies.list(), [](const CopyRef& copy) { return copy.member().role == protocol::Role::kStandby; });
+}
+
+// A standby is not ready from when this write has failed or stalled, until one has worked in time (R9).
+void test_stopgap_log(Services& services) {
+  const Time stalled = Clock::now() + kLogStalledAfter;
+  services.cannot_log_from = std::min(services.cannot_log_from.load(), stalled);
+  services.cannot_log_from = services.stopgaps.append({}) && Clock::now() < stalled ? Time::max() : Time();
 }
 
 }  // namespace
@@ -46,10 +61,15 @@ std::vector<Chores::Handle> keep_services(Services& services, Copies& copies) {
 }
 
 std::vector<Chores::Handle> keep_disk(Services& services, Copies& copies) {
-  return add_all(services.chores, {{Custody::kWatchInterval, [&](const auto&) { services.custody.watch(); },
-                                    [&] { return services.custody.needs_watch(); }},
-                                   stopgap_care(services, copies),
-                                   {1s, [&](const auto&) { scrub_programs(services, copies); }}});
+  return add_all(services.chores,
+                 {{Custody::kWatchInterval, [&](const auto&) { services.custody.watch(); },
+                   [&] { return services.custody.needs_watch(); }},
+                  stopgap_care(services, copies),
+                  {LogCustody::kTendInterval, [&](const auto&) { services.log_custody.tend(copies); },
+                   [&] { return !services.stopgaps.workloads().empty(); }},
+                  {kLogTestInterval, [&](const auto&) { test_stopgap_log(services); },
+                   [&] { return has_standby(copies) || services.cannot_log_from.load() != Time::max(); }},
+                  {1s, [&](const auto&) { scrub_programs(services, copies); }}});
 }
 
 }  // namespace ccr::host

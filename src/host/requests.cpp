@@ -10,8 +10,8 @@
 #include "host/log_relay.h"
 #include "host/stopgaps.h"
 #include "host/verify.h"
+#include "protocol/replication/deletion.h"
 #include "protocol/replication/status.h"
-#include "witness/scrub.h"
 
 namespace ccr::host {
 namespace {
@@ -45,7 +45,7 @@ std::optional<directory::Spare> as_spare(const Census::Row& row) {
   if (report->record.names(report->member.id) && !gives_way) return std::nullopt;
   const protocol::Spec& spec = row.copy.spec();
   if (row.answer->role != Role::kWitness) return {{spec.id, spec.heap_bytes}};
-  if (report->record.replica(Role::kWitness) == nullptr) return std::nullopt;  // no disk may hold more
+  if (!names_successors(report->record)) return std::nullopt;
   return {{.workload = spec.id, .disk_bytes = row.answer->disk_bytes}};
 }
 
@@ -81,14 +81,15 @@ Result<bool> Requests::has_lost(const protocol::Member& witness) {
   const std::optional<CopyRef> open = copies_.find(witness.id);
   if (!open) return services_.custody.has_lost(witness.id);
   // On a disk that fails every write, it opens again and again, and can never accept a restore's term.
-  return open->call([](Copy& copy) -> Result<bool> {
+  return open->call([&](Copy& copy) -> Result<bool> {
     const Result<protocol::Ticket> stored = copy.storage().stored();
-    return !stored && witness::is_loss(stored.error());
+    return !stored && services_.custody.shows_loss(witness.id, stored.error());
   });
 }
 
 std::vector<control::UnusableCopy> Requests::unusable() {
   std::vector<control::UnusableCopy> found = services_.custody.unusable();
+  std::ranges::move(services_.log_custody.passed_over(), std::back_inserter(found));
   std::ranges::move(services_.programs.unusable(), std::back_inserter(found));
   std::ranges::move(unusable_stopgaps(services_), std::back_inserter(found));
   return found;

@@ -7,6 +7,7 @@
 #include "host/chores.h"
 #include "host/custody.h"
 #include "host/host.h"
+#include "host/log_custody.h"
 #include "host/old_images.h"
 #include "host/programs.h"
 #include "host/steal.h"
@@ -32,6 +33,7 @@ struct Services final : copy::Keeper, copy::Services {
   Chores chores{workers};
   Programs programs{*this};
   Custody custody{*this};
+  LogCustody log_custody{*this};
   Steal steal;
   std::atomic<bool> is_short_of_cpu = false;  // as in HostInfo
   OldImages old_images;

@@ -3,39 +3,10 @@
 namespace ccr::host {
 namespace {
 
-using protocol::Lookup;
-using protocol::Stretch;
-
 constexpr Duration kTendInterval = 500ms;
 constexpr size_t kMaxBlanks = 32;
 
-// A copy here keeps up with the record, which spares etcd.
-Result<Lookup> look_up(Services& services, const std::vector<CopyRef>& here, const protocol::Spec& spec) {
-  if (!here.empty()) {
-    return here.front().call([](Copy& copy) -> Result<Lookup> {
-      if (copy.node() == nullptr) return fail("it is starting");
-      return Lookup{.record = copy.node()->record()};
-    });
-  }
-  const Lookup stored = CCR_TRY(services.directory.lookup(spec.name, spec.id));
-  if (stored.state == Lookup::State::kDeleted && !CCR_TRY(services.directory.is_deleted_with_secret(spec.id)))
-    return fail("this cluster's secret did not sign its deletion");
-  return services.notaries.seal(stored);
-}
-
-void tend_stopgaps(Services& services, Copies& copies, Time& next_lookup) {
-  const bool may_ask_etcd = Clock::now() >= next_lookup;
-  if (may_ask_etcd) next_lookup = Clock::now() + protocol::kLookupInterval;
-  for (const auto& [id, name] : services.stopgaps.workloads()) {
-    const std::vector<CopyRef> here = copies.list(id);
-    if (here.empty() && !may_ask_etcd) continue;
-    const Result<Lookup> found = look_up(services, here, {.id = id, .name = name});
-    if (!found) continue;
-    services.stopgaps.remove(id, [&](const Stretch& stretch) {
-      return found->state == Lookup::State::kDeleted ||
-             (found->state == Lookup::State::kFound && stretch.is_obsolete(found->record));
-    });
-  }
+void keep_blanks(Services& services, Copies& copies) {
   const size_t in_memory = std::ranges::count_if(
       copies.list(), [](const CopyRef& copy) { return copy.member().role != protocol::Role::kWitness; });
   std::ignore = services.stopgaps.keep_blanks(std::min(in_memory, kMaxBlanks));  // a write will say why not
@@ -44,11 +15,11 @@ void tend_stopgaps(Services& services, Copies& copies, Time& next_lookup) {
 }  // namespace
 
 Chores::Chore stopgap_care(Services& services, Copies& copies) {
-  return {kTendInterval, [&, next_lookup = Time()](const std::stop_token& stop) mutable {
+  return {kTendInterval, [&](const std::stop_token& stop) {
             for (const Time began = Clock::now(); services.stopgaps.read_next(began);) {
               if (stop.stop_requested()) return;
             }
-            tend_stopgaps(services, copies, next_lookup);
+            keep_blanks(services, copies);
           }};
 }
 

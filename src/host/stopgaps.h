@@ -5,8 +5,7 @@
 
 namespace ccr::host {
 
-// Reads the logs that it found at its start, keeps files ready for its primaries and standbys, and removes
-// the logs that are obsolete.
+// Reads the logs that it found at its start, and keeps files ready for its primaries and standbys.
 Chores::Chore stopgap_care(Services& services, Copies& copies);
 
 // These two wait for no disk.

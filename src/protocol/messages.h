@@ -91,6 +91,7 @@ enum class Readiness : uint8_t {
   kHasStalled,        // its host has lately stopped more than once, for long
   kDiskFull,          // a witness that could not store a takeover's record
   kNoNotaries,        // it reaches no quorum without the primary's host
+  kNoLog,             // its host cannot write a stopgap log, which a failover needs (W6)
 };
 
 struct Ack {

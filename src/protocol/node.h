@@ -86,9 +86,8 @@ class Node {
   // What no takeover from a sound disk can undo. Only a primary and a recorded standby know.
   std::optional<Released> released() const;
   const std::string& takeover_cause() const { return takeover_cause_; }
-  // No primary counts on it, as of a record read since then: a resync may take its place (R11). A witness
-  // may be half of the second copy (W6), and then gives way only if its disk has no room for both.
-  bool is_spare(Time read_since, bool is_in_the_way = false) const;
+  // No primary counts on it, as of a record read since then: a resync may take its place (R11).
+  bool is_spare(Time read_since) const;
   // If not empty, why the owner must now drop the node and its copy.
   const std::string& discarded() const { return discarded_; }
   // Or it keeps a whole replica or a bridge for now, which then asks again after its next read of etcd.

@@ -1,6 +1,7 @@
-// When a copy that no record names may be deleted (R11, N6).
+// When a copy that no record names offers to close (R11, N6). Its host then asks fate_of.
 #include "protocol/node.h"
 #include "protocol/record/outdone.h"
+#include "protocol/replication/deletion.h"
 
 namespace ccr::protocol {
 
@@ -21,14 +22,12 @@ bool Node::is_replaced_here() const {
          std::ranges::count(record().witnesses(), self_.host, &Member::host) > 0;
 }
 
-bool Node::is_spare(Time read_since, bool is_in_the_way) const {
+bool Node::is_spare(Time read_since) const {
   if (!replica_ || keeper_.unsettled() || !keeper_.fault().empty() || !keeper_.read_since(read_since)) {
     return false;
   }
   if (replica_->is_filled() && !keeper_.was_latest_since(read_since)) return false;  // N6
-  const size_t successors = record().has_notaries() && !is_in_the_way && !is_replaced_here() ? 2 : 1;
-  if (self_.role == Role::kWitness && replica_->is_filled() && record().witnesses().size() < successors)
-    return false;
+  if (self_.role == Role::kWitness && replica_->is_filled() && !names_successors(record())) return false;
   // A recruit may be recorded for as long as a primary speaks to it, and then by a swap that is slow to land.
   const bool may_be_proposed = replica_->is_filled() && !was_named_ && record().term <= replica_->term();
   const Duration patience = may_be_proposed ? kDiscardAfter + kSteadyGap : kSteadyGap;

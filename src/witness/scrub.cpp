@@ -87,9 +87,16 @@ Result<> scrub_slice(const Folder& folder, const Catalog& catalog, ScrubCursor& 
   return {};
 }
 
+bool is_disk_error(const Error& error) {
+  constexpr std::array kCodes{EIO,     EROFS,   EFBIG,  ENXIO,     ENODEV, ENODATA,
+                              EBADMSG, EUCLEAN, EILSEQ, EREMOTEIO, ENOLINK};
+  return std::ranges::count(kCodes, error.code) > 0;
+}
+
+// ccr's own checks fail with no code, or for a frame's version with ENOTSUP.
 bool is_damage(const Error& error) {
-  constexpr std::array kInnocent{EMFILE, ENFILE, ENOMEM, EAGAIN, EINTR, ENOSPC, EDQUOT, ECANCELED, ERANGE};
-  return std::ranges::find(kInnocent, error.code) == kInnocent.end();
+  constexpr std::array kCodes{0, ENOTSUP, kRecordDamage, ENOENT, ENOTDIR, EISDIR};
+  return std::ranges::count(kCodes, error.code) > 0 || is_disk_error(error);
 }
 
 bool is_loss(const Error& error) { return is_damage(error) && error.code != kRecordDamage; }

@@ -17,7 +17,8 @@ struct ScrubCursor {
 // Blocks. An error leaves the cursor where it was.
 Result<> scrub_slice(const Folder& folder, const Catalog& catalog, ScrubCursor& cursor, Pace& pace);
 
-// Whether an error from reading a copy speaks against its files. The rest are shortages, or a wrong question.
+bool is_disk_error(const Error& error);  // of the device or its file system, and so it may pass
+// That, or one which speaks against a copy's files. The rest are shortages, denials, or a wrong question.
 bool is_damage(const Error& error);
 bool is_loss(const Error& error);  // damage to more than the record, without which a copy still opens
 

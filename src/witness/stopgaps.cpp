@@ -217,6 +217,16 @@ Result<> Stopgaps::read(const Stretch& stretch,
   return {};
 }
 
+std::vector<std::pair<Path, Stretch>> Stopgaps::pieces(protocol::WorkloadId workload) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::pair<Path, Stretch>> all;
+  for (const File& file : files_) {
+    if (!file.is_of(workload)) continue;
+    for (const Stretch& stretch : file.stretches) all.emplace_back(path_of(file.id), stretch);
+  }
+  return all;
+}
+
 void Stopgaps::remove(protocol::WorkloadId workload, const std::function<bool(const Stretch&)>& is_obsolete) {
   remove_if([&](const File& file) {
     return file.is_of(workload) && std::ranges::all_of(file.stretches, is_obsolete);

@@ -38,6 +38,8 @@ class Stopgaps {
   // with ESTALE, and that workload's files are unread again.
   Result<> read(const protocol::Stretch& stretch,
                 const std::function<Result<>(const protocol::Entry&)>& visit);
+  std::vector<std::pair<Path, protocol::Stretch>> pieces(
+      protocol::WorkloadId workload);  // what each file has
   // The files of that workload in which every stretch is so.
   void remove(protocol::WorkloadId workload,
               const std::function<bool(const protocol::Stretch&)>& is_obsolete);

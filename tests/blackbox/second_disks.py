@@ -39,9 +39,9 @@ def recover(lab):
 def stopgap_disk_works_again(lab, way, guest_dies=""):
     standby = keep_witnesses_off_the_standby(lab)
     primary, _ = make_it_lag(lab, "witness")
-    lab.mark.phase(f"the standby's disk {way}", limit=2, moves=[primary])
+    lab.mark.phase(f"the standby's disk {way}", limit=4 * LONGER_S, moves=[primary])
     with (lab.full_disk if way == "full" else lab.stalled_disk)(standby):
-        lab.await_report("one disk is reported", lambda each: "only one disk keeps" in each["reason"])
+        lab.await_report("replies wait", lambda each: "waiting for a second disk" in each["reason"])
         if guest_dies:
             lab.kill_guests(primary)
         sleep(OUTLAST_S)

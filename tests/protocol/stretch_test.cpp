@@ -38,15 +38,5 @@ TEST(Chain, NeverTakesALogBackToAnEarlierTerm) {
   EXPECT_THAT(furthest_chain({{{1, 10}, {2, 15}}, 20}, {stretch({1, 12}, {1, 50})}), IsEmpty());
 }
 
-TEST(Stretch, IsObsoleteOnlyUnderTheFloorOfTwoWitnesses) {
-  Record record{.replicas = {{1, Role::kWitness}, {2, Role::kStandby}}, .floor = {2, 30}};
-  EXPECT_FALSE(stretch({1, 10}, {1, 20}).is_obsolete(record));
-  record.replicas[1].role = Role::kWitness;
-  EXPECT_TRUE(stretch({1, 10}, {1, 40}).is_obsolete(record));
-  EXPECT_TRUE(stretch({2, 25}, {2, 30}).is_obsolete(record));
-  EXPECT_FALSE(stretch({2, 25}, {2, 31}).is_obsolete(record));
-  EXPECT_FALSE((Stretch{.generation = 1, .last = {1, 1}}.is_obsolete(record)));
-}
-
 }  // namespace
 }  // namespace ccr::protocol

@@ -33,6 +33,18 @@ class AnyDisk : public DiskScenario {
     ASSERT_NO_FATAL_FAILURE(expect_service());
     EXPECT_NE(witness_on(host), 0);
   }
+  void expect_use_of_the_standbys_disk() {
+    ASSERT_NO_FATAL_FAILURE(expect_service());
+    const bool has_log = !cluster.observer.stopgap_on(standby->machine.name()).entries.empty();
+    EXPECT_TRUE(witness_on(standby) != 0 || (witness_on(spare) != 0 && has_log));
+  }
+  // Under notaries no reply comes until then (W6).
+  void mend_a_second_disk(Host* host) {
+    if (is_legacy()) return;
+    expect_no_reply_for(3s);
+    host->disk_full = false;
+    host->disk_stalls = 0;
+  }
 
   Host* spare = nullptr;
 };
@@ -42,7 +54,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, AnyDisk, testing::Range<uint64_t>(0, 2 * scenari
 TEST_P(AnyDisk, TheStandbysDiskStandsInForAFullOne) {
   primary->disk_full = true;
   cluster.power_off(witness->machine);
-  expect_witness_on(standby);
+  expect_use_of_the_standbys_disk();
   EXPECT_LT(cluster.longest_wait, 1s);
 }
 
@@ -51,8 +63,9 @@ TEST_P(AnyDisk, AHostWithNoCopyStandsInForBoth) {
               : void(++primary->disk_stalls);  // only a witness shows a stall
   standby->disk_full = true;
   cluster.kill(witness->machine);
+  mend_a_second_disk(standby);
   expect_witness_on(spare);
-  EXPECT_LT(cluster.longest_wait, 1s);
+  EXPECT_LT(cluster.longest_wait, is_legacy() ? 1s : 3s + 1s);
 }
 
 TEST_P(AnyDisk, WithNoneOutputIsHeldUntilOneWorks) {
@@ -60,6 +73,7 @@ TEST_P(AnyDisk, WithNoneOutputIsHeldUntilOneWorks) {
   cluster.kill(witness->machine);
   expect_holding("no disk can keep replies");
   primary->disk_full = false;
+  mend_a_second_disk(spare);
   expect_witness_on(primary);
 }
 
@@ -71,6 +85,7 @@ TEST_P(AnyDisk, TheOldWitnessGoesOnWithoutAResync) {
   stall_transfers();
   witness->disk_full = false;
   cluster.start(witness->machine);
+  mend_a_second_disk(standby);
   expect_service();
   EXPECT_EQ(witness_on(witness), old);
   EXPECT_EQ(record().term, 1);
@@ -82,6 +97,7 @@ TEST_P(AnyDisk, AWitnessThatWasFullGoesOnInTheSameTerm) {
   fill_disks();
   expect_holding("its disk is full");
   witness->disk_full = false;
+  mend_a_second_disk(standby);
   expect_service();
   EXPECT_EQ(witness_on(witness), old);
   EXPECT_EQ(record().term, 1);
@@ -99,7 +115,7 @@ TEST_P(AnyDisk, ARestoreWaitsForADiskThatIsSlowToTakeItsTerm) {
 }
 
 TEST_P(AnyDisk, ThePrimarysDiskGoesOnWhenItAnswersAgain) {
-  standby->disk_full = spare->disk_full = true;
+  standby->has_room_for_witness = spare->has_room_for_witness = false;
   cluster.kill(witness->machine);
   world.run_for(1s);
   const Record before = record();
@@ -117,6 +133,7 @@ TEST_P(AnyDisk, ASuccessorWithAFullDiskUsesAnother) {
   cluster.kill(primary->machine);
   expect_holding("no host has room for a witness");
   spare->disk_full = false;
+  mend_a_second_disk(standby);
   expect_witness_on(spare);
 }
 
@@ -125,6 +142,7 @@ TEST_P(AnyDisk, APrimaryThatHasLostBothReplicasUsesItsOwnDiskAgain) {
   for (Host* host : {standby, witness}) cluster.kill(host->machine);
   expect_holding("no host has room for a witness");
   primary->disk_full = false;
+  mend_a_second_disk(spare);
   expect_witness_on(primary);
 }
 
@@ -132,11 +150,13 @@ TEST_P(AnyDisk, ASuccessorUsesItsOwnIfTheOnlyOtherHostsHasStalled) {
   spare->takes_witnesses = true;
   ++spare->disk_stalls;
   for (Host* host : {primary, witness}) cluster.kill(host->machine);
+  mend_a_second_disk(spare);
   expect_witness_on(standby);
 }
 
 TEST_P(AnyDisk, ADamagedWitnessIsFilledAfresh) {
-  standby->disk_full = spare->disk_full = primary->disk_full = true;
+  spare->disk_full = primary->disk_full = true;
+  standby->has_room_for_witness = false;
   Copy& damaged = *cluster.holder(Role::kWitness);
   damaged.handle([&] { damaged.fail_storage("a bit has flipped", Refusal::Damage::kLost); });
   const CopyId id = damaged.id();
@@ -155,6 +175,8 @@ TEST_P(AnyDisk, AFirstStartWaitsForOne) {
   const auto has_replied = [&] { return fresh.last_reply != Time(); };
   EXPECT_FALSE(fresh.run_until(has_replied, 3s));
   fresh.hosts[1].disk_full = false;
+  EXPECT_EQ(fresh.run_until(has_replied, 2s), is_legacy());
+  fresh.hosts[0].disk_full = false;
   EXPECT_TRUE(fresh.run_until(has_replied, 2s));
 }
 
@@ -172,7 +194,8 @@ TEST_P(AnyDiskUnderLoad, AFullLogDoesNotStopTheResync) {
   expect_holding("no disk can keep replies");
   EXPECT_FALSE(leader().has_room());
   standby->disk_full = false;
-  expect_witness_on(standby);
+  mend_a_second_disk(spare);
+  expect_use_of_the_standbys_disk();
 }
 
 }  // namespace

@@ -293,13 +293,15 @@ TEST_P(HomeWitness, IsJoinedByOneBesideTheStandby) {
   expect_to_outlive_a_power_cut();
 }
 
-TEST_P(HomeWitness, OnAStalledDiskGivesWayToOneBesideTheStandby) {
+TEST_P(HomeWitness, OnAStalledDiskHoldsRepliesWhileOneIsFilledBesideTheStandby) {
   leave_it_alone();
   ++primary->disk_stalls;
   world.run_for(2s);
-  EXPECT_TRUE(has_one_beside_the_standby());
-  EXPECT_LT(cluster.longest_wait, 1s);
+  EXPECT_LT(cluster.last_reply, world.now() - 1950ms);
   --primary->disk_stalls;
+  world.run_for(500ms);
+  EXPECT_TRUE(has_one_beside_the_standby());
+  EXPECT_GT(cluster.last_reply, world.now() - 500ms);
   expect_to_outlive_a_power_cut();
 }
 

@@ -54,6 +54,7 @@ Cluster::Cluster(World& in, const Shape& of, const Cluster* beside)
   while (gateways_.size() < shape.gateways) {
     gateways_.emplace_back(*this, gateway_machines.emplace_back(world, fmt::format("g{}", gateways_.size())));
   }
+  tend_stopgaps();
 }
 
 void Cluster::create(Record record) {
@@ -82,9 +83,6 @@ void Cluster::on_signed(const Record& record, const Signature& signature) {
 void Cluster::on_record(const Record& record) {
   observer.on_record(record, record.has_notaries() && etcd.has_forgotten(record));
   note_what_is_owed(record);
-  for (const Host& host : hosts) {
-    if (host.machine.running) observer.stopgap_on(host.machine.name()).remove_if_obsolete(record);
-  }
 }
 
 // A takeover from a legacy record must heed what all its hosts have noted. `ccr recover`, which skips terms,
@@ -181,12 +179,19 @@ bool Cluster::could_serve() {
     return works(host.machine) && host.machine.talks_to(etcd.machine);
   };
   const auto has_disk = [](const Host& host) { return host.disk_stalls == 0 && !host.disk_full; };
+  const auto reaches_two_disks = [&](const Host& from) {
+    return std::ranges::count_if(hosts, [&](const Host& host) {
+             return is_sound(host) && has_disk(host) && from.machine.talks_to(host.machine);
+           }) >= 2;
+  };
+  const bool needs_two = record().has_notaries();
   const auto can_help = [&](const Host& first, const Host& second) {
     const auto reaches_both = [&](const Machine& gateway) {
       return works(gateway) && gateway.talks_to(first.machine) && gateway.talks_to(second.machine);
     };
-    return &first != &second && is_sound(second) && (has_disk(first) || has_disk(second)) &&
-           first.machine.talks_to(second.machine) && std::ranges::any_of(gateway_machines, reaches_both);
+    const bool has_disks = needs_two ? reaches_two_disks(first) : has_disk(first) || has_disk(second);
+    return &first != &second && is_sound(second) && has_disks && first.machine.talks_to(second.machine) &&
+           std::ranges::any_of(gateway_machines, reaches_both);
   };
   const auto is_usable = [&](const Copy* copy) {
     return copy != nullptr && copy->facts().whole && !copy->facts().destroyed && is_sound(copy->host()) &&
@@ -195,8 +200,13 @@ bool Cluster::could_serve() {
   // A primary that only lacks a disk is not replaced, even if its standby could reach one.
   const auto may_lead = [&](const Copy* copy) {
     const Copy* primary = holder(Role::kPrimary);
-    return copy == primary || has_disk(copy->host()) || !is_usable(primary) ||
-           !primary->machine().talks_to(copy->machine());
+    if (copy == primary || !is_usable(primary)) return true;
+    if (!needs_two) return has_disk(copy->host()) || !primary->machine().talks_to(copy->machine());
+    const auto backs_it = [&](const Member& one) {
+      const Host& host = host_named(one.host);
+      return &host != &primary->host() && host.answers(primary->machine());
+    };
+    return reaches_two_disks(primary->host()) || std::ranges::none_of(record().replicas, backs_it);
   };
   const auto can_vouch = [&](const Copy& copy) {
     const auto is_heard = [&](const Member& witness) {
@@ -237,20 +247,15 @@ Copy& Cluster::add_copy(Host& host, const Member& member, std::shared_ptr<Disk> 
 
 Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
   std::vector<Host*> candidates;
-  bool has_silent_host = false;
   for (Host& host : hosts) {
     const Machine& machine = host.machine;
     const bool answers = machine.running && !machine.paused() && asker.machine().talks_to(machine);
     const bool suits = std::ranges::count(wish.avoid, machine.name()) == 0 &&
                        (wish.wanted.empty() || wish.wanted == machine.name());
     const bool has_role = wish.here ? &host == &asker.host() : host.takes_witnesses || wish.any_disk;
-    has_silent_host |= suits && !answers;
     if (!answers || !suits || (wish.role == Role::kWitness && !has_role)) continue;
-    if (wish.role == Role::kWitness && (host.disk_full || !host.has_room_for_witness)) {
-      observer.on_witness_refused(machine.name());
-    } else {
+    if (wish.role != Role::kWitness || (!host.disk_full && host.has_room_for_witness))
       candidates.push_back(&host);
-    }
   }
   if (wish.role == Role::kPrimary && candidates.size() > 1) std::erase(candidates, &asker.host());
   const auto is_misplaced = [&](const Host* host) {
@@ -258,14 +263,10 @@ Result<Member> Cluster::place(Copy& asker, const HostWish& wish) {
   };
   if (!std::ranges::all_of(candidates, is_misplaced)) std::erase_if(candidates, is_misplaced);
   if (candidates.empty() && !wish.shunned.empty()) return fail("{} is passed over", wish.shunned.front());
-  if (candidates.empty()) {
-    return tl::unexpected(
-        Error{fmt::format("no host has room for a {}", name_of(wish.role)), has_silent_host ? 0 : ENOSPC});
-  }
+  if (candidates.empty()) return fail("no host has room for a {}", name_of(wish.role));
 
   Host& host = *world.random.pick(candidates);
   if (wish.role != Role::kPrimary) reclaim_spares(host);
-  if (wish.role == Role::kWitness) observer.on_witness_placed();
   Member member{new_id(), wish.role, host.machine.name(), {}};
   std::shared_ptr<Disk> disk;
   if (wish.role == Role::kWitness)
@@ -284,7 +285,7 @@ void Cluster::reclaim_spares(Host& host) {
     if (!copy.alive() || &copy.host() != &host) continue;
     copy.post(0ms, [&copy] { copy.node().refresh(); });
     copy.post(world.random.between(1ms, 200ms), [&copy, asked = host.machine.clock()] {
-      if (copy.node().is_spare(asked)) copy.discard("a resync takes its place");
+      if (copy.node().is_spare(asked)) copy.offer_to_close("a resync takes its place");
     });
   }
 }
@@ -321,10 +322,8 @@ void Cluster::wipe(Host& host) {
 }
 
 void Cluster::lose_stopgaps() {
-  for (const Host& host : hosts) {
-    observer.stopgap_on(host.machine.name()) = {};
-    observer.on_disk_failure(host.machine.name());
-  }
+  for (const Host& host : hosts) observer.stopgap_on(host.machine.name()) = {};
+  observer.on_logs_lost();
 }
 
 void Cluster::kill(Machine& machine) {

@@ -97,8 +97,9 @@ class Cluster {
   bool is_protected();
   bool all_answered() const;
   bool remembers_version(uint64_t version);  // or a later one: some running copy does
-  // A recorded copy, one more host, etcd and a gateway all work and reach each other, and either host's disk
-  // works. The copy also reaches a quorum, and if it is a witness that has restarted, the other witness.
+  // A recorded copy, one more host, etcd and a gateway all work and reach each other, and the copy reaches
+  // two disks that work. It also reaches a quorum, and if it is a witness that has restarted, the other
+  // witness.
   bool could_serve();
   bool run_until(const std::function<bool()>& condition, Duration limit, Duration step = 20ms);
 
@@ -107,6 +108,10 @@ class Cluster {
   void reopen(Host& host, const std::shared_ptr<Disk>& disk);
 
   void on_signed(const Record& record, const Signature& signature);
+
+  // What a host that wants to delete something finds out, as host::Custody does.
+  Lookup read_record(const Host& asker);
+  bool is_serving(const Host& asker);
 
   void restore_etcd(const Lookup& backup);
 
@@ -159,6 +164,7 @@ class Cluster {
   Copy& add_copy(Host& host, const Member& member, std::shared_ptr<Disk> disk, std::optional<Record> known,
                  int64_t revision = 0);
   void reclaim_spares(Host& host);
+  void tend_stopgaps();
 
   std::deque<Machine> host_machines_;
   uint64_t last_id_ = 0;

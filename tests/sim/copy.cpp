@@ -71,7 +71,7 @@ Time Copy::step(Time now) {
     if (note->term != host_.note.term || note->progress > host_.note.progress) host_.note = *note;
   }
   check_queues();
-  if (!node_->discarded().empty()) discard(node_->discarded());
+  if (!node_->discarded().empty()) offer_to_close(node_->discarded());
   return due;
 }
 

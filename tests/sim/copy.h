@@ -31,6 +31,7 @@ class Copy final : public Endpoint, private Environment {
   Mark extend(const control::Extension& request);
   void kill();
   void discard(const std::string& reason);
+  void offer_to_close(const std::string& reason);  // and its host decides
   void fail_storage(const std::string& reason, Refusal::Damage damage = Refusal::Damage::kNone);
 
  private:

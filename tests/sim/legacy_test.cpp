@@ -149,10 +149,10 @@ TEST_P(LegacyRecord, AfterASnapshotIsRestoredItWaitsForTheOperator) {
   expect_every_reply_by_force();
 }
 
-TEST_P(LegacyRecord, GetsNotariesAndASecondWitnessWithoutAPause) {
+TEST_P(LegacyRecord, GetsNotariesAndPausesOnlyForTheFillOfASecondWitness) {
   expect_upgrade();
   EXPECT_EQ(record().term, 1);
-  EXPECT_LT(cluster.longest_wait, 200ms);
+  EXPECT_LT(cluster.longest_wait, 100ms + cluster.shape.transfer_time);
 }
 
 TEST_P(LegacyRecord, GetsNoNotariesIfAHostKnowsALaterOne) {

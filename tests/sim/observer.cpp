@@ -1,7 +1,5 @@
 #include "tests/sim/observer.h"
 
-#include <bit>
-
 namespace ccr::sim {
 namespace {
 
@@ -79,9 +77,6 @@ void Observer::on_record(const Record& record, bool etcd_had_forgotten_it) {
   check_second_copy();
   const bool named_disk = names_disk();
   const Record old = std::exchange(record_, record);
-  if (old.witnesses().size() > 1 || (record.version == 1 && record.has_notaries()))
-    two_witnesses_until_ = world_.now();
-  releases_ = 0;
   if (record.version == 1 || forced()) return;
   const std::vector<Member> witnesses = record.witnesses();
   require(witnesses.size() < 2 || witnesses[0].host != witnesses[1].host, "R12: two witnesses share a disk");
@@ -174,10 +169,9 @@ void Observer::on_release(const Facts& primary, const Position& position, uint64
     throw UnnoticedRollback();
   }
   require(steps_.release(epoch.step), "promise 1: the guest's history forked");
-  released_ = epoch.mark;
-  released_at_ = world_.now();
+  const Mark before = std::exchange(released_, epoch.mark);
   check_recorded_copies();
-  if (std::has_single_bit(++releases_)) check_second_copy();  // it takes as long as the lag has lasted
+  check_second_copy(std::exchange(has_released_under_notaries_, record_.has_notaries()) ? before.index : 0);
   const auto backs_it = [&](const Member& member) {
     const Facts& copy = facts_.at(member.id);
     return member.host != primary.member.host && (copy.rolled_back || holds_released(copy));

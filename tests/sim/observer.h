@@ -72,9 +72,7 @@ class Observer {
   void on_record(const Record& record, bool etcd_had_forgotten_it);
   void on_rolled_back(const std::string& host) { rolled_back_hosts_.insert(host); }
   void on_wiped(const std::string& host) { wiped_hosts_.insert(host); }
-  void on_disk_failure(const std::string& host);                                            // that excuses W6
-  void on_witness_refused(const std::string& host) { disk_failures_[host] = Time::max(); }  // so does that,
-  void on_witness_placed();                                                                 // until this
+  void on_logs_lost() { has_lost_logs_ = true; }
   void on_resume(const Facts& copy, const Position& position, Step step, bool consistent) const;
   void on_release(const Facts& primary, const Position& position, uint64_t inherited_progress);
   void on_note(const Facts& copy, const protocol::Released& note);
@@ -88,7 +86,8 @@ class Observer {
   void check_ack(const Facts& replica, const Ack& ack) const;
   void check_protected(const Facts& primary, const Record& its_record) const;
   void check_discard(const Facts& copy) const;
-  void check_second_copy() const;
+  // Of the entries after that index. Whatever takes bytes off a disk must be followed by a check of all.
+  void check_second_copy(Index after = 0) const;
 
   // Whether a recorded copy or bridge still has all that was released. If so, the workload must come back.
   bool recoverable() const { return is_recoverable(record_); }
@@ -121,7 +120,8 @@ class Observer {
   std::set<std::string> hosts_that_went_back() const;
   std::set<std::string> forgetful_hosts() const;  // those and the wiped ones
   bool must_do_without(const std::string& host) const;
-  bool can_rebuild(uint64_t entry, const std::string& without) const;  // from the disks of all other hosts
+  // From the disks of all other hosts, if they can rebuild that index.
+  bool can_rebuild(uint64_t entry, const std::string& without, Index known) const;
 
   World& world_;
   std::map<CopyId, Facts> facts_;
@@ -134,14 +134,12 @@ class Observer {
   std::unordered_map<uint64_t, Epoch> epochs_;  // the last that had ended at each entry
   std::unordered_map<uint64_t, Mark> marks_;
   std::map<std::string, StopgapLog> stopgaps_;
-  std::map<std::string, Time> disk_failures_;  // the last of each host
-  std::optional<Time> two_witnesses_until_;    // or it began, with notaries
-  uint64_t releases_ = 0;                      // under this record
+  bool has_lost_logs_ = false;
+  bool has_released_under_notaries_ = false;
   Term releasing_term_ = 0;
   Notes notes_;
   Seals seals_;
   Mark released_;
-  Time released_at_{};
   std::set<std::string> rolled_back_hosts_;
   std::set<std::string> wiped_hosts_;
 };

@@ -120,8 +120,6 @@ TEST_P(OneDisk, ASuccessorThatFindsNoHostForAWitnessUsesItsOwnDisk) {
   cluster.start(witness->machine);
   step_until([&] { return count_events(fill) > fills; });
   EXPECT_EQ(count_events(fill + standby->machine.name()), 1);  // before any stand-in
-  for (Host& host : cluster.hosts)
-    host.has_room_for_witness = &host == standby;  // whose fill could end first
   ASSERT_NO_FATAL_FAILURE(expect_service());
   EXPECT_NE(witness_on(standby), 0);
   EXPECT_EQ(count_events(fill + standby->machine.name()), 1);
@@ -165,16 +163,19 @@ TEST_P(OneDisk, ThatSecondDoesNotKeepTheStandbyOffItsHost) {
       [&] { return !record().names(old) && cluster.holder(Role::kStandby) != nullptr; }, 5s));
 }
 
-TEST_P(OneDisk, GivesWayToTheStandbysIfItFillsOrStalls) {
+TEST_P(OneDisk, IfItFillsOrStallsTheStandbysDiskIsNotEnough) {
   GetParam() % 2 == 0 ? void(primary->disk_full = true) : void(++primary->disk_stalls);
-  expect_pause_under(600ms);
+  expect_holding("no disk can keep replies");
+  cluster.start(witness->machine);
+  expect_service();
+  world.run_for(4s);
   EXPECT_NE(witness_on(standby), 0);
   EXPECT_EQ(witness_on(primary), 0);
   expect_to_outlive_a_power_cut();
 }
 
 TEST_P(OneDisk, APrimaryWithoutEtcdGivesWayToTheStandbysDiskOnceThatHostHasRestarted) {
-  primary->disk_full = witness->log_full = true;
+  primary->log_full = witness->log_full = true;
   witness->takes_witnesses = false;
   expect_pause_under(600ms);
   ASSERT_NE(witness_on(standby), 0);
@@ -183,8 +184,9 @@ TEST_P(OneDisk, APrimaryWithoutEtcdGivesWayToTheStandbysDiskOnceThatHostHasResta
   cluster.kill(standby->machine);
   cluster.start(standby->machine);
   world.run_for(10s);
-  expect_service();
   EXPECT_GT(record().term, 1);
+  witness->log_full = false;
+  expect_service();
 }
 
 TEST_P(OneDisk, NeedsNoForceIfEtcdIsLost) {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "protocol/replication/stretch.h"
+#include "protocol/replication/deletion.h"
 
 namespace ccr::sim {
 
@@ -16,8 +16,11 @@ struct StopgapLog {
       entries.insert_or_assign({generation, mark}, entry);
     }
   }
-  void remove_if_obsolete(const protocol::Record& record) {
-    if (std::ranges::all_of(stretches, [&](const auto& one) { return one.is_obsolete(record); })) *this = {};
+  void tend(const protocol::Lookup& sealed, bool is_serving) {
+    const auto goes = [&](const auto& one) {
+      return may_go(fate_of(protocol::Deposit::of_log(one), sealed, is_serving));
+    };
+    if (std::ranges::all_of(stretches, goes)) *this = {};
   }
 
   std::vector<protocol::Stretch> stretches;

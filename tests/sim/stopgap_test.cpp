@@ -35,15 +35,10 @@ class Stopgaps : public DiskScenario {
     ASSERT_TRUE(cluster.run_until([&, since = world.now()] { return cluster.last_reply > since; }, 20s, 1ms));
     EXPECT_EQ(record().witnesses().size(), 2);
   }
-  // The far witness is then alone, and the second copy has a gap that only it could fill.
-  void serve_on_one_disk_and_drop_the_entries() {
+  void leave_only_the_far_disk() {
     stall_transfers();
-    const CopyId home = witness_on(primary);
     primary->disk_full = standby->disk_full = true;
-    step_until([&] { return lags(primary); });
-    leader().replicas().find(home)->give_up("it lacks too much");
-    expect_pause_under(700ms);
-    EXPECT_THAT(leaders_status().reason, HasSubstr("only one disk keeps replies"));
+    expect_holding("");
   }
   bool has_log(const Host* host) {
     return !cluster.observer.stopgap_on(host->machine.name()).entries.empty();
@@ -120,11 +115,11 @@ TEST_P(Stopgaps, RepliesWaitForTheLogAndSoDoesTheFloor) {
   lose_power_and_the_disk_of(primary);
 }
 
-TEST_P(Stopgaps, ADiskThatFailsEndsTheWait) {
+TEST_P(Stopgaps, ADiskThatFailsIsNoExcuse) {
   stall_transfers();
   GetParam() % 2 == 0 ? void(standby->disk_full = true) : void(++standby->disk_stalls);
   cluster.power_off(witness->machine);
-  expect_pause_under(700ms);
+  expect_holding("waiting for a second disk");
   EXPECT_EQ(count_events("cannot keep a stopgap log"), GetParam() % 2 == 0 ? 1 : 0);
   mend_disks();
   resume_transfers();
@@ -152,37 +147,34 @@ TEST_P(Stopgaps, AShortStallOfThePrimarysDiskIsNoExcuseWhileTheStandbyLags) {
 TEST_P(Stopgaps, ALogCatchesUpOnceItsDiskWorksAgain) {
   stall_transfers();
   GetParam() % 2 == 0 ? void(standby->disk_full = true) : void(++standby->disk_stalls);
-  serve_without(witness);
+  cluster.power_off(witness->machine);
   if (GetParam() % 4 < 2) cluster.holder(Role::kPrimary)->guest()->doom();
-  world.run_for(1s);
+  expect_no_reply_for(2s);
   mend_disks();
+  world.run_for(500ms);
   cluster.longest_wait = {};
   expect_pause_under(100ms);
   lose_power_and_the_disk_of(primary);
 }
 
-TEST_P(Stopgaps, IfItCannotRepliesWaitForASecondWitness) {
-  serve_on_one_disk_and_drop_the_entries();
-  mend_disks();
-  world.run_for(400ms);
-  expect_no_reply_for(4s);
-}
-
-TEST_P(Stopgaps, ASuccessorKnowsOfTheGap) {
-  serve_on_one_disk_and_drop_the_entries();
+TEST_P(Stopgaps, ASuccessorWaitsForASecondDiskToo) {
+  leave_only_the_far_disk();
   GetParam() % 2 == 0 ? cluster.kill(primary->machine) : cut_power();
-  mend_disks();
-  resume_transfers();  // for the restore
+  resume_transfers();
   start_all();
-  step_until([&] { return count_events("became primary") > 0; });
-  stall_transfers();
   expect_no_reply_for(8s);
+  EXPECT_GT(count_events("became primary"), 0);
+  mend_disks();
+  expect_protected();
 }
 
 TEST_P(Stopgaps, ARecruitBesideTheLastWitnessIsNoSecondDisk) {
-  serve_on_one_disk_and_drop_the_entries();
-  resume_transfers();
+  standby->has_room_for_witness = false;
+  primary->disk_full = true;
+  expect_pause_under(700ms);
   ++witness->disk_stalls;
+  world.run_for(50ms);  // only an entry shows a stall
+  standby->disk_full = true;
   step_until([&] { return leader().replicas().is_resyncing(); });
   mend_disks();
   expect_protected();
@@ -206,13 +198,15 @@ TEST_P(Stopgaps, ANewStandbyLacksTheEntriesSoRepliesWaitForASecondWitness) {
   expect_no_reply_on_one_witness();
 }
 
-TEST_P(Stopgaps, TheyGoOnIfNoDiskHasRoomForOne) {
+TEST_P(Stopgaps, TheyWaitForGoodIfNoDiskHasRoomForOne) {
   standby->has_room_for_witness = false;
   cluster.power_off(witness->machine);
   expect_service();
   cluster.kill(standby->machine);
   cluster.start(standby->machine);
-  expect_service();
+  expect_no_reply_for(10s);
+  standby->has_room_for_witness = true;
+  expect_no_reply_on_one_witness();
 }
 
 TEST_P(Stopgaps, AForcedRecoveryServesOnlyOnceItsImageIsOnTwoDisks) {
@@ -222,6 +216,25 @@ TEST_P(Stopgaps, AForcedRecoveryServesOnlyOnceItsImageIsOnTwoDisks) {
   world.run_for(1s);
   ASSERT_TRUE(recover(cluster, true));
   expect_no_reply_on_one_witness();
+}
+
+TEST_P(Stopgaps, ALogOutlastsAForcedRecoveryThatDidNotSeeIt) {
+  const bool is_seen = GetParam() % 2 == 0;
+  stall_transfers();
+  serve_without(witness);
+  cut_power();
+  cluster.wipe(*primary);
+  for (Host& host : cluster.notary_hosts) cluster.wipe(host);
+  resume_transfers();
+  start_all();
+  if (!is_seen) cluster.power_off(standby->machine);
+  world.run_for(1s);
+  ASSERT_TRUE(recover(cluster, true));
+  world.run_for(1s);
+  start_all();
+  expect_protected();
+  world.run_for(5s);
+  EXPECT_EQ(has_log(standby), !is_seen);
 }
 
 TEST_P(Stopgaps, ALogIsKeptOnlyWhileAWitnessIsMissing) {
@@ -254,6 +267,13 @@ class StopgapsOnFourHosts : public Stopgaps {
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StopgapsOnFourHosts, kScenarioSeeds);
+
+TEST_P(StopgapsOnFourHosts, IfNoDiskCanLogRepliesWaitOnlyForAFill) {
+  GetParam() % 2 == 0 ? void(standby->disk_full = true) : void(++standby->disk_stalls);
+  GetParam() % 4 < 2 ? cluster.power_off(witness->machine) : void(primary->disk_full = true);
+  expect_no_reply_on_one_witness();
+  EXPECT_LT(cluster.longest_wait, 1500ms);
+}
 
 TEST_P(StopgapsOnFourHosts, ARestoredPrimaryKeepsOneAndNeedsNoResyncToServe) {
   for (Host& host : cluster.hosts) host.has_room_for_witness = false;

@@ -2,15 +2,9 @@
 #include "tests/sim/cluster.h"
 
 namespace ccr::sim {
-namespace {
-
-constexpr Duration kFailureIsNewsFor = 3s;
-
-}  // namespace
 
 void Copy::write_stopgap(Term term, Mark after, std::vector<Entry> entries) {
   post(sync_time(), [=, this, generation = generation_of(node_->record())] {
-    if (!host_.can_write()) observer_.on_disk_failure(machine().name());
     if (host_.disk_full) return node_->on_stopgap_written(term, fail("its disk is full"), now());
     if (host_.disk_stalls > 0) return write_stopgap(term, after, entries);
     observer_.stopgap_on(machine().name()).append(generation, after, entries);
@@ -37,10 +31,11 @@ Mark Copy::extend(const control::Extension& request) {
   return chain.back().last;
 }
 
-bool Observer::can_rebuild(uint64_t entry, const std::string& without) const {
-  std::optional<Index> held;
+bool Observer::can_rebuild(uint64_t entry, const std::string& without, Index known) const {
+  std::optional<Index> held = known != 0 ? std::optional(known) : std::nullopt;
   for (const auto& [id, copy] : facts_) {
-    if (copy.member.role == Role::kWitness && copy.whole && !copy.destroyed && copy.member.host != without)
+    if (copy.member.role == Role::kWitness && copy.whole && !copy.destroyed && copy.member.host != without &&
+        copy.held.index >= known)
       held = std::max(held.value_or(0), entries_.shared_depth(entry, copy.held.checksum));
   }
   if (!held) return false;
@@ -53,31 +48,23 @@ bool Observer::can_rebuild(uint64_t entry, const std::string& without) const {
   return true;
 }
 
-void Observer::on_disk_failure(const std::string& host) {
-  disk_failures_[host] = std::max(disk_failures_[host], world_.now());
-}
-
-void Observer::on_witness_placed() {
-  for (auto& [host, until] : disk_failures_) until = std::min(until, world_.now());
-}
-
-// Unless another host's disk was failing at the last release on one witness, or has ever forgotten anything.
+// Unless another host's disk has forgotten something. One that only fails to write is no excuse.
 bool Observer::must_do_without(const std::string& host) const {
-  const auto is_second_failure = [&](const auto& failure) {
-    return failure.first != host &&
-           failure.second >= std::max(*two_witnesses_until_, released_at_) - kFailureIsNewsFor;
-  };
   std::set<std::string> others = forgetful_hosts();
   others.erase(host);
-  return two_witnesses_until_ && !forced() && others.empty() &&
-         std::ranges::none_of(disk_failures_, is_second_failure);
+  return has_released_under_notaries_ && !forced() && others.empty() && !has_lost_logs_;
 }
 
-void Observer::check_second_copy() const {
-  const std::vector<Member> witnesses = record_.witnesses();
-  if (witnesses.size() != 1 || released_ == Mark() || !must_do_without(witnesses[0].host)) return;
-  require(can_rebuild(entries_.last_released(), witnesses[0].host),
-          "W6: released replies rest on the disk of {} alone", witnesses[0].host);
+void Observer::check_second_copy(Index after) const {
+  std::set<std::string> hosts;
+  for (const auto& [id, copy] : facts_) {
+    if (copy.member.role == Role::kWitness && !copy.destroyed) hosts.insert(copy.member.host);
+  }
+  for (const Member& witness : record_.witnesses()) hosts.insert(witness.host);
+  for (const std::string& host : hosts) {
+    require(!must_do_without(host) || can_rebuild(entries_.last_released(), host, after),
+            "W6: released replies rest on the disk of {} alone", host);
+  }
 }
 
 // A takeover's floor may be ahead of the log for a moment. Nothing above it has been released then.

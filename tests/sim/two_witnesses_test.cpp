@@ -75,10 +75,11 @@ TEST_P(TwoWitnesses, OutputIsHeldIfBothFail) {
   expect_to_outlive_a_power_cut();
 }
 
-TEST_P(TwoWitnesses, ALastOneThatStallsLeavesAfterHalfASecondIfOnlyOneDiskIsLeft) {
+TEST_P(TwoWitnesses, ALastOneThatStallsHoldsRepliesIfOnlyOneDiskIsLeft) {
   stall_the_last_one();
-  expect_no_reply_for(450ms);
-  expect_pause_under(550ms);
+  expect_no_reply_for(3s);
+  --primary->disk_stalls;
+  expect_pause_under(3s + 200ms);
   EXPECT_NE(witness_on(standby), 0);
 }
 
@@ -241,7 +242,21 @@ TEST_P(OneWitness, OutputIsHeldUntilItsSuccessorIsFilled) {
 TEST_P(OneWitness, TheSecondComesWithTheNotaries) {
   cluster.is_upgraded = true;
   EXPECT_TRUE(cluster.run_until([&] { return witness_on(primary) != 0 && cluster.is_protected(); }, 10s));
-  EXPECT_LT(cluster.longest_wait, 100ms);
+  EXPECT_LT(cluster.longest_wait, 100ms + cluster.shape.transfer_time);
+}
+
+TEST_P(OneWitness, NoLogStandsInForASecondThatNeverWas) {
+  primary->has_room_for_witness = standby->has_room_for_witness = false;
+  cluster.is_upgraded = true;
+  step_until([&] { return record().has_notaries(); });
+  expect_holding("a second disk");
+  cluster.kill(primary->machine);
+  if (GetParam() % 2 == 0) cluster.kill(standby->machine);
+  start_all();
+  expect_no_reply_for(8s);
+  EXPECT_GT(record().term, 1);
+  mend_disks();
+  expect_back_unaided();
 }
 
 }  // namespace

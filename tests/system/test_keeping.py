@@ -234,6 +234,8 @@ def test_a_dropped_witness_stays_until_its_replacement_is_filled(start_cluster):
     time.sleep(1)
     cluster.network.limit(WITNESS, 2e6)
     cluster.repair()
+    store.assert_silent()
+    (cluster.disks[STANDBY].folder / "filler").unlink()
 
     def is_in_sync():
         assert list(cluster.folder(WITNESS).glob("witness/*/manifest")), "no disk has a whole copy"

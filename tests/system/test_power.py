@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from fault_run.trial import PRIMARY, PROMISED_PAUSE, STANDBY, WITNESS
+from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import run
 from harness.scope import wait_for
 
@@ -96,29 +96,33 @@ def test_the_last_disk_fails(trial, finish, fault):
     trial.serve_for(0.5)
     disk = cluster.disks[PRIMARY]
     getattr(disk, fault)()
-    trial.client().ask("noise", 4)
-    trial.wait_for_status("a witness on the standby's disk", lambda row: row["witness"] == STANDBY)
+    client = trial.client()
+    client.send("noise", 4)
+    trial.wait_for_status("replies to wait", lambda row: row["reason"].startswith("no disk can"))
+    cluster.processes[PRIMARY].wait_for_output(f"chain: resyncing a new witness {STANDBY}")
+    cluster.repair(WITNESS)
+    assert client.receive()
     trial.serve_for(0.5)
     disk.resume()
     (disk.folder / "filler").unlink(missing_ok=True)
-    assert finish(trial) < PROMISED_PAUSE
+    finish(trial)
     wait_for_folders(cluster, 4)
 
 
-def test_power_fails_while_only_the_standbys_disk_backs_replies(trial, finish):
+def test_power_fails_while_only_the_standbys_disk_works(trial, finish):
     cluster = trial.cluster
     lose_the_far_witness(trial)
     trial.serve_for(0.5)
     cluster.network.limit(STANDBY, 8e6)  # so that the matcher's next witness takes seconds to fill
     cluster.disks[PRIMARY].stall()
-    trial.wait_for_status("the standby's disk", lambda row: row["witnesses"] == [STANDBY], "matcher")
-    trial.serve_for()
+    trial.wait_for_status("replies to wait", lambda row: row["reason"].startswith("no disk can"), "matcher")
+    cluster.processes[PRIMARY].wait_for_output(f"matcher: resyncing a new witness {STANDBY}")
     cluster.cut_power(STANDBY)
     cluster.disks[PRIMARY].resume()
     cluster.cut_power(PRIMARY)
     cluster.network.unlimit(STANDBY)
     finish(trial)
-    assert f"matcher: restoring from witness {STANDBY}" in logs(cluster)
+    assert f"matcher: restoring from witness {PRIMARY}" in logs(cluster)
     wait_for_folders(cluster, 4)
 
 

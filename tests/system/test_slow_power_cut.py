@@ -1,6 +1,9 @@
 """Bug 302: power fails host by host, replies flow meanwhile, and the last witness's disk does not return."""
 
+import random
+import re
 import shutil
+import time
 
 import pytest
 from fault_run.damage import copy_live
@@ -27,6 +30,16 @@ def stopgap_files(cluster, host):
         return head.startswith(MAGIC) and int.from_bytes(head[8:], "little") > PROBE_BYTES
 
     return [path for path in cluster.folder(host).glob("stopgaps/*") if has_entries(path)]
+
+
+def lose_the_primarys_disk(store):
+    cluster = store.cluster
+    cluster.cut_power(PRIMARY, STANDBY)
+    cluster.wipe(PRIMARY)
+    cluster.repair()
+    cluster.control.wait_for_nodes(5, 2)
+    assert "with nothing lost" in recover(cluster, "kv")
+    store.count()
 
 
 @pytest.mark.parametrize("first,last", [(WITNESS, PRIMARY), (PRIMARY, WITNESS)])
@@ -72,19 +85,91 @@ def test_a_log_that_stalled_catches_up_in_the_next_term(start_cluster):
     cluster.kill(WITNESS)
     store.count()
     cluster.disks[STANDBY].stall()
-    store.count(5)
+    store.assert_silent()
     kill_guests(cluster, PRIMARY)
-    store.wait_for("one disk", lambda row: row["term"] > 1 and "only one disk keeps" in row["reason"])
-    store.count(5)
+    store.wait_for("the reason", lambda row: row["term"] > 1 and "a second disk" in row["reason"])
+    store.assert_silent()
     cluster.disks[STANDBY].resume()
-    store.wait_for("the log", lambda row: row["state"] == "unprotected" and "one disk" not in row["reason"])
     store.count()
+    lose_the_primarys_disk(store)
+
+
+def test_replies_wait_for_a_standby_that_cannot_log(start_cluster):
+    cluster = start_cluster(hosts=3, flags={STANDBY: ["--disk=1MiB"]})
+    store = Counter(cluster)
+    folder = cluster.folder(STANDBY) / "stopgaps"
+    cluster.freeze(STANDBY)
+    shutil.rmtree(folder, ignore_errors=True)
+    folder.touch()
+    cluster.repair()
+    store.wait_for("the reason", lambda row: f"standby {STANDBY} cannot keep a stopgap log" in row["reason"])
+    cluster.kill(WITNESS)
+    store.wait_for("the reason", lambda row: "a second disk" in row["reason"])
+    store.assert_silent()
+    folder.unlink()
+    store.count()
+    lose_the_primarys_disk(store)
+
+
+def drop_the_far_witness(store):
+    store.cluster.kill(WITNESS)
+    noise = random.Random(1)
+    for _ in range(270):  # more than is kept for a laggard
+        store.ask(b"SET", b"0", noise.randbytes(1 << 20))
+    store.wait_for("it to be dropped", lambda row: not row["lagging"])
+
+
+def test_a_dropped_witness_stays_though_it_is_in_the_way(start_cluster):
+    cluster = start_cluster(hosts=3, flags={STANDBY: ["--disk=1MiB"], WITNESS: ["--disk=20MiB"]})
+    store = Counter(cluster)
+    store.ask(b"SET", b"ballast", random.Random(2).randbytes(8 << 20))
+    drop_the_far_witness(store)
+    cluster.repair()
+    store.wait_for("the obstacle", lambda row: re.search(f"{WITNESS}[^;]*: its disk is full", row["reason"]))
+    store.count()
+    lose_the_primarys_disk(store)
+
+
+def test_a_dropped_witness_stays_though_it_does_not_open(start_cluster):
+    cluster = start_cluster(hosts=3, flags={STANDBY: ["--disk=1MiB"]})
+    store = Counter(cluster)
+    store.ask(b"SET", b"ballast", random.Random(2).randbytes(8 << 20))
+    drop_the_far_witness(store)
+    image = (store.folder / "image").rename(cluster.folder(WITNESS) / "image")
+    cluster.network.limit(WITNESS, 2e6)  # so that its successor is not filled
+    cluster.repair()
+    cluster.processes[WITNESS].wait_for_output("cannot use the copy in")
+    time.sleep(4)  # its host judges it every second
+    image.rename(store.folder / "image")
+    cluster.processes[WITNESS].wait_for_output("reopened witness copy")
+    cluster.freeze(PRIMARY, STANDBY)
+    cluster.network.unlimit(WITNESS)
+    lose_the_primarys_disk(store)
+
+
+def test_a_log_that_a_forced_recovery_missed_is_kept_and_named(start_cluster):
+    cluster = start_cluster(hosts=3, flags={STANDBY: ["--disk=1MiB"]})
+    store = Counter(cluster)
+    cluster.kill(WITNESS)
+    store.count(20)
     cluster.cut_power(PRIMARY, STANDBY)
     cluster.wipe(PRIMARY)
+    logs = {path: path.read_bytes() for path in stopgap_files(cluster, STANDBY)}
+    shutil.rmtree(cluster.folder(STANDBY) / "stopgaps")
     cluster.repair()
     cluster.control.wait_for_nodes(5, 2)
-    assert "with nothing lost" in recover(cluster, "kv")
-    store.count()
+    recover(cluster, "kv", "--force", "--yes")
+    cluster.kill(STANDBY)
+    for path, contents in logs.items():
+        path.parent.mkdir(exist_ok=True)
+        path.write_bytes(contents)
+    cluster.repair()
+    store.wait_until_protected()
+    store.wait_for("the log to be named", lambda row: str(min(logs)) in str(row["unusable"]))
+    assert all(path.read_bytes() == contents for path, contents in logs.items())
+    for path in logs:
+        path.unlink()
+    store.wait_for("that to end", lambda row: not row["unusable"])
 
 
 def test_a_log_goes_with_its_workload(start_cluster):

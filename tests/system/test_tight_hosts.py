@@ -84,9 +84,13 @@ def test_a_standby_that_cannot_catch_up_makes_room_for_a_restore(start_cluster):
 
 def test_a_deposed_copy_makes_no_room_for_damaged_witnesses(start_cluster):
     flags = dict.fromkeys((PRIMARY, STANDBY), [*ONE_COPY, "--disk=1MiB"])
-    flags |= dict.fromkeys(witnesses := (WITNESS, "host3"), ["--roles=witness"])
-    cluster = start_cluster(hosts=4, overcommit=False, flags=flags)
+    flags |= dict.fromkeys(disks := {WITNESS, "host3", "host4"}, ["--roles=witness"])
+    cluster = start_cluster(hosts=5, notaries=6, overcommit=False, flags=flags)
     store = Counter(cluster)
+    witnesses = store.wait_until_protected()["witnesses"]
+    (spare,) = disks - set(witnesses)
+    cluster.kill(spare)
+    store.wait_until_dismissed(spare)
     sound = store.told
     depose_and_lose_the_successor(cluster, store)
     store.wait_for("the obstacle to show", lambda row: "no host has room for a primary" in row["reason"])

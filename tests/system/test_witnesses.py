@@ -23,10 +23,11 @@ def backed_up_count(store, tmp_path):
     return read
 
 
-def test_a_workload_is_refused_unless_two_disks_have_room(start_cluster):
-    small = ["--disk=32MiB"]
-    cluster = start_cluster(hosts=3, overcommit=False, flags={PRIMARY: small, STANDBY: small})
-    with pytest.raises(Failure, match=f"two hosts' disks, and only {WITNESS} has room .*of disk free"):
+def test_a_workload_is_refused_unless_three_disks_have_room(start_cluster):
+    cluster = start_cluster(hosts=3, overcommit=False, flags={STANDBY: ["--disk=512KiB"]})
+    with pytest.raises(Failure, match="checks failed"):
+        run(cluster.control.command("doctor"))
+    with pytest.raises(Failure, match=f"three hosts' disks.* only {WITNESS} and {PRIMARY} have room .*free"):
         Counter(cluster)
     assert cluster.status() == {}
 

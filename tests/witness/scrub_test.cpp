@@ -147,5 +147,11 @@ TEST_F(Scrub, ARestoreFailsTheStoreOnlyForDamage) {
   }
 }
 
+TEST(Errors, OnlyThoseOfTheFilesOrTheDeviceAreDamage) {
+  for (const int code : {0, ENOENT, EIO, EROFS}) EXPECT_TRUE(is_damage({"", code})) << code;
+  for (const int code : {EINVAL, EACCES, EPERM, EBUSY, EMFILE, ENOSPC})
+    EXPECT_FALSE(is_damage({"", code})) << code;
+}
+
 }  // namespace
 }  // namespace ccr::witness

@@ -28,7 +28,7 @@ struct Cover {
 
   std::string_view primary_host;
   size_t witnesses_wanted;
-  // A lone witness then needs one of these on another host, which keeps a stopgap log or has failed to (W6).
+  // A lone witness then needs one of these on another host, which keeps a stopgap log (W6).
   bool needs_stopgap = false;
   std::array<std::string_view, 2> stopgap_hosts;
 

@@ -48,7 +48,7 @@ class ReplicationEnvironment {
   // Other copies.
   // Before a place() for which no reply waits, at each tick until it may. So many replicas are well.
   virtual bool may_repair(size_t /*replicas*/) { return true; }
-  // on_placed, unless another call follows first. It fails with ENOSPC if all hosts are known to refuse.
+  // on_placed, unless another call follows first.
   virtual void place(const HostWish& wish) = 0;
   // The target gets on_seeded and on_filled, and then this end on_resynced. One at a time. It must
   // outlast a restart of the guest.

@@ -74,7 +74,7 @@ class Follower {
   Readiness readiness() const { return readiness_; }
   bool ready() const {
     return readiness_ == Readiness::kReady || readiness_ == Readiness::kSlowLink ||
-           paths_.is_witness_path_poor();
+           readiness_ == Readiness::kNoLog || paths_.is_witness_path_poor();
   }
   PoorPaths& paths() { return paths_; }
   const PoorPaths& paths() const { return paths_; }

@@ -76,7 +76,7 @@ bool Followers::can_spare(const Follower& follower, Time now) const {
   for (const Follower& one : all_) {
     if (&one == &follower || !one.awaited() || one.hardly_runs(now) || one.failure(now, kDropReplicaAfter))
       continue;
-    has_disk |= one.member().role == Role::kWitness;
+    has_disk |= one.member().role == Role::kWitness && !disks_.lack_log;
     has_backer |= is_elsewhere(one);
   }
   return has_disk && has_backer;

@@ -42,8 +42,15 @@ class Followers {
   // Of those that are in sync and well.
   bool has_disk(Time now) const;
   bool has_backer(Time now) const;  // on another host
-  bool can_release(Time now) const { return has_disk(now) && has_backer(now) && !lacks_second_disk_; }
-  void set_lacks_second_disk(bool lacks) { lacks_second_disk_ = lacks; }  // no stopgap log can be one (W6)
+  bool can_release(Time now) const {
+    return has_disk(now) && has_backer(now) && !(disks_.lack_log && disks_.lack_witness);
+  }
+  // What SecondDisk has found (W6).
+  struct Disks {
+    bool lack_log = false;      // one witness is sound, and no stopgap log can be kept beside it
+    bool lack_witness = false;  // fewer than two work, however slowly
+  };
+  void set_disks(Disks disks) { disks_ = disks; }
   // Of the named ones that lag, or soon may, and are not lost. The log should keep what it lacks (L3).
   Follower* furthest_behind(Time now, std::optional<Role> role = std::nullopt);
   void on_opened(const Follower& follower) { opened_.insert(follower.member().id); }
@@ -66,7 +73,7 @@ class Followers {
   Context context_;
   const Log& log_;
   std::list<Follower> all_;
-  bool lacks_second_disk_ = false;
+  Disks disks_;
   Time timely_at_;           // when one on another host last had a lease, or none was heard
   std::set<CopyId> opened_;  // those that have a copy which this primary can go on with
 };

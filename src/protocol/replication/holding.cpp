@@ -7,6 +7,14 @@ constexpr Index kMaxDroppedAtOnce = 4096;  // to free all that a laggard lacked 
 
 }  // namespace
 
+bool may_believe_doubled(const Record& record) {
+  const auto witnesses = [](const auto& list) {
+    return std::ranges::count(list, Role::kWitness, &Member::role);
+  };
+  return record.has_notaries() &&
+         (record.notarised_at == 0 || witnesses(record.replicas) + witnesses(record.lagging) > 1);
+}
+
 Keep Holding::keep(Environment& environment) const {
   return streams.held_bytes() > kSpillAbove ? std::bind_front(&Environment::spill, &environment) : Keep();
 }

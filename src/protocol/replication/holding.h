@@ -10,6 +10,10 @@ inline constexpr uint64_t kSpillAbove = 32 * kMiB;
 // A laggard that lacks more is filled afresh (L3).
 inline constexpr uint64_t kMaxRetainedBytes = 256 * kMiB;
 
+// Whether a copy that knows of nothing doubled may take another's word for it. A workload that began without
+// notaries had one image, which its primary called doubled, and which 0.5.0 went on calling so.
+bool may_believe_doubled(const Record& record);
+
 // Its image and `streams` stand at `applied`.
 struct Holding {
   Log log;

@@ -69,7 +69,6 @@ std::optional<HostSearch::Step> HostSearch::next_step(const Cover& cover, Time n
 bool HostSearch::is_due(const Cover& cover, Time now) {
   const bool is_short = cover.disks < cover.witnesses_wanted;
   short_of_disks_since_ = is_short ? std::optional(short_of_disks_since_.value_or(now)) : std::nullopt;
-  if (!is_short) finds_no_disk_ = has_met_full_disk_ = false;
   if (replacement_ && !context_.record().names(replacement_->leaving.id)) replacement_.reset();
   std::erase_if(slow_, [&](const auto& host) { return host.second <= now; });
   if (std::exchange(flowed_, cover.lets_output_flow()) && !flowed_) hurry();
@@ -97,7 +96,6 @@ void HostSearch::hurry() {
 }
 
 void HostSearch::end_round(Time now) {
-  finds_no_disk_ = has_met_full_disk_;
   tried_.clear();
   shunned_.clear();
   replacement_.reset();
@@ -158,12 +156,9 @@ std::optional<Member> HostSearch::on_placed(const Result<Member>& member, Time n
   const std::optional<Step> step = std::exchange(placing_, std::nullopt);
   if (!step) return std::nullopt;
   if (!member) {
-    has_met_full_disk_ |=
-        step == Step::kOwnDisk || (step == Step::kStandbysDisk && member.error().code == ENOSPC);
     on_refused(*step, member.error().message, now);
     return std::nullopt;
   }
-  if (member->role == Role::kWitness) finds_no_disk_ = has_met_full_disk_ = false;
   if (step == Step::kWitnessHost) stand_ins_.erase(member->host);
   if (step == Step::kStandbysDisk || step == Step::kAnyDisk) add_stand_in(member->host);
   tried_.clear();
@@ -212,18 +207,12 @@ bool HostSearch::on_slow(const std::string& host, Time now) {
   return slow_.insert_or_assign(host, now + kShunSlowFor).second;
 }
 
-void HostSearch::on_disk_mended() {
-  finds_no_disk_ = has_met_full_disk_ = false;
-  own_disk_shunned_until_ = {};
-}
-
 void HostSearch::on_resync_failed(const Member& recruit, std::string obstacle, Time now) {
   obstacle_ = std::move(obstacle);
   failed_role_ = recruit.role;
   if (recruit.host == context_.self.host) {
     doubt_own_disk(now);
     own_disk_shunned_until_ = now + kShunFor;
-    has_met_full_disk_ = true;
   } else {
     shunned_[recruit.host] = now + kShunFailedRecruitFor;
   }

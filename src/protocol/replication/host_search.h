@@ -29,15 +29,13 @@ class HostSearch {
   void on_failed(const Member& replica, Time now);
   bool on_slow(const std::string& host,
                Time now);  // no slow replica moves there for long. True if that is news.
-  void on_own_disk_late() { doubts_own_disk_ = true; }  // it then comes last
-  void on_disk_mended();  // the primary's or the standby's, so what it refused before says nothing
+  void on_own_disk_late() { doubts_own_disk_ = true; }     // it then comes last
+  void on_disk_mended() { own_disk_shunned_until_ = {}; }  // what it refused before says nothing
   void on_resync_failed(const Member& recruit, std::string obstacle, Time now);
   // A witness there was not meant to be the far one, so it need not keep the standby away.
   void add_stand_in(const std::string& host) { stand_ins_.insert(host); }
   bool is_stand_in(const std::string& host) const { return stand_ins_.contains(host); }
 
-  // No host has taken a witness in a whole round, and the primary's or the standby's disk is unable to.
-  bool finds_no_disk() const { return finds_no_disk_; }
   std::string obstacle() const;  // why the last tries failed
 
  private:
@@ -70,8 +68,6 @@ class HostSearch {
   std::map<std::string, Time> slow_;     // likewise
   std::set<std::string> stand_ins_;
   bool doubts_own_disk_ = false;
-  bool has_met_full_disk_ = false;  // since a witness was last placed
-  bool finds_no_disk_ = false;
   Time own_disk_shunned_until_{};
   Time next_move_home_{};
   Duration move_home_interval_{};

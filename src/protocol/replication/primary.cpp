@@ -365,7 +365,7 @@ void Primary::send_to_replicas(Time now) {
                       .record_version = context_.keeper.is_in_doubt(now) ? 0 : context_.record().version,
                       .stuck = is_stuck,
                       .yield = yielded_,
-                      .doubled = std::min(released_, holding_.doubled)};
+                      .doubled = std::min(released_, std::max(holding_.doubled, second_disk_.cleared()))};
   heartbeat.rests = beats && lull_.offer(may_rest && !is_stuck, current_status, now);
   if (beats) replicas_.reassure_recruit(heartbeat);
   for (Follower& follower : followers_) {

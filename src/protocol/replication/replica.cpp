@@ -41,6 +41,7 @@ void Replica::on_record() {
 }
 
 void Replica::note_doubled(Index index) {
+  if (holding_->doubled == 0 && !may_believe_doubled(context_.record())) return;
   holding_->doubled = std::max(holding_->doubled, std::min(index, holding_->log.last().index));
 }
 

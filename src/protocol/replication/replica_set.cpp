@@ -348,6 +348,7 @@ std::string ReplicaSet::why_needless(const Recruit& recruit, Time now) {
   const Member& member = recruit.member;
   const Follower* old = recruit.started ? nullptr : old_copy_beside(recruit, now);
   if (old != nullptr && followers_.is_well(*old, now)) return "the old one is back";
+  if (member.role == Role::kWitness && faltering_last_disk(now) != 0) return "";
   Cover others = cover(now, member.id);
   const bool is_disputed = context_.record().dispute.open;
   if (others.has_place_for(member)) {

@@ -1,5 +1,6 @@
 #include "protocol/replication/restore.h"
 
+#include "protocol/replication/holding.h"
 #include "protocol/timing.h"
 
 namespace ccr::protocol {
@@ -43,7 +44,8 @@ void Restore::on_ack(PeerId from, const Ack& ack, Time now) {
   if (promised_) return;
   held_[from] = ack.whole;
   const Index doubled = std::max(ack.logged, witnesses.size() > 1 ? ack.dropped : 0);  // which was released
-  doubled_[from] = witness->boot != 0 ? doubled : 0;  // `ccr recover` may have named the only copy left
+  // With no boot, `ccr recover` has named it, and it may be the only copy left.
+  doubled_[from] = witness->boot != 0 && may_believe_doubled(context_.record()) ? doubled : 0;
   ack.boot == witness->boot ? fetch(*witness, now) : choose_latest(now);
 }
 

@@ -24,12 +24,13 @@ void SecondDisk::tick(Time now) {
   in_sync_.clear();
   const Follower* sound = nullptr;
   size_t sound_ones = 0;
+  size_t working_ones = 0;
   for (Follower& one : followers_) {
     if (!one.recorded) continue;
     in_sync_.push_back(&one);
-    if (!is_witness(&one)) continue;
-    if (one.leaving || one.is_overdue || one.is_too_slow(now) || one.failure(now, kDoubtLastDiskAfter))
-      continue;
+    if (!is_witness(&one) || one.leaving || one.is_overdue || one.failure(now, kDoubtLastDiskAfter)) continue;
+    ++working_ones;
+    if (one.is_too_slow(now)) continue;
     sound = &one;
     ++sound_ones;
   }
@@ -37,12 +38,19 @@ void SecondDisk::tick(Time now) {
   const bool has_failed_log =
       stopgap_.has_failed(now) || std::ranges::any_of(followers_, &Follower::has_failed_stopgap);
   if (std::exchange(had_failed_log_, has_failed_log) && !has_failed_log) search_.on_disk_mended();
-  std::tie(holding_.doubled, cleared_) = reach_of(in_sync_, now);
+  cleared_ = cleared_by(in_sync_, now);
+  if (is_needed()) holding_.doubled = cleared_;
 
-  const Help help = sound_ones == 1 ? help_for(*sound, in_sync_, now) : Help{.is_excused = true};
-  followers_.set_lacks_second_disk(!help.logged && !help.is_excused);
+  const bool lacks_log = is_needed() && sound_ones == 1 && !logged_beside(*sound, in_sync_, now);
+  followers_.set_disks({.lack_log = lacks_log, .lack_witness = working_ones < 2});
   asks_standby_ = false;
-  if (sound_ones < 2 && !is_excused()) arrange_logs(sound, now);
+  if (sound_ones < 2 && is_needed()) arrange_logs(sound, now);
+}
+
+// A swap that names the first notaries may be the record by now (N4).
+bool SecondDisk::is_needed() const {
+  return context_.record().has_notaries() ||
+         std::ranges::any_of(context_.keeper.proposals(), &Record::has_notaries);
 }
 
 // This host's disk goes first, since others share the standby's. But not if its own witness is the late one.
@@ -84,43 +92,30 @@ bool SecondDisk::has_own_disk_failed(Time now) const {
          (home != nullptr && !home->is_down() && home->failure(now, kDropReplicaAfter));
 }
 
-SecondDisk::Help SecondDisk::help_for(const Follower& witness, const Set& set, Time now) const {
-  if (is_excused()) return {.is_excused = true};
+std::optional<Index> SecondDisk::logged_beside(const Follower& witness, const Set& set, Time now) const {
   const std::string& host = witness.member().host;
-  Help help{.is_excused = search_.finds_no_disk()};
-  if (context_.self.host != host) {
-    if (can_log_here(now)) help.logged = stopgap_.reach(holding_);
-    help.is_excused |= has_own_disk_failed(now);
+  std::optional<Index> logged;
+  if (context_.self.host != host && can_log_here(now)) logged = stopgap_.reach(holding_);
+  for (const Follower* one : set) {
+    if (one->member().host != host && can_log(*one)) logged = std::max(logged.value_or(0), one->logged());
   }
-  for (const Follower& one : followers_) {
-    if (one.member().host == host) continue;
-    if (can_log(one) && std::ranges::count(set, &one) > 0)
-      help.logged = std::max(help.logged.value_or(0), one.logged());
-    help.is_excused |= one.has_failed_stopgap() && one.answers(now);
-  }
-  return help;
+  return logged;
 }
 
-// Without notaries one witness counts for two, so that no reply waits while the second is filled.
-std::pair<Index, Index> SecondDisk::reach_of(const Set& set, Time now) const {
+Index SecondDisk::cleared_by(const Set& set, Time now) const {
   const auto first = std::ranges::find_if(set, is_witness);
-  if (first == set.end()) return {holding_.doubled, holding_.doubled};
+  if (first == set.end()) return holding_.doubled;
+  if (!is_needed()) return (*first)->held();
   const auto second = std::find_if(first + 1, set.end(), is_witness);
-  const Help help = second != set.end() ? Help{(*second)->held()} : help_for(**first, set, now);
-  const Index held = (*first)->held();
-  const Index doubled =
-      std::max(holding_.doubled, is_excused() ? held : std::min(held, help.logged.value_or(0)));
-  return {doubled, help.is_excused && !help.logged ? std::max(doubled, held) : doubled};
+  const Index beside = second != set.end() ? (*second)->held() : logged_beside(**first, set, now).value_or(0);
+  return std::max(holding_.doubled, std::min((*first)->held(), beside));
 }
-
-Index SecondDisk::cleared_by(const Set& set, Time now) const { return reach_of(set, now).second; }
 
 void SecondDisk::describe_to(Cover& cover, Time now) const {
-  cover.needs_stopgap = !is_excused() && !search_.finds_no_disk();
-  if (stopgap_.can_go_on(holding_) || has_own_disk_failed(now)) cover.stopgap_hosts[0] = context_.self.host;
+  cover.needs_stopgap = context_.record().has_notaries();
+  if (can_log_here(now)) cover.stopgap_hosts[0] = context_.self.host;
   for (const Follower& one : followers_) {
-    if ((can_log(one) || one.has_failed_stopgap()) && followers_.is_well(one, now))
-      cover.stopgap_hosts[1] = one.member().host;
+    if (can_log(one) && followers_.is_well(one, now)) cover.stopgap_hosts[1] = one.member().host;
   }
 }
 

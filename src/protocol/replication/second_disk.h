@@ -2,8 +2,7 @@
 // Usually two witnesses do that. While one is missing, a stopgap log on the primary's or the standby's host
 // takes its place: with the missing witness's copy, such logs make a whole second one.
 //
-// Only a disk that has failed excuses that, and only while it fails. The second copy then ends where it did,
-// so once the disk works, replies wait until a log has caught up from there, or two witnesses are in sync.
+// Nothing excuses that. If neither host can log, replies wait until one can, or two witnesses are in sync.
 #pragma once
 
 #include "protocol/replication/followers.h"
@@ -24,23 +23,16 @@ class SecondDisk {
   void tick(Time now);  // before a swap is proposed, and before Release::tick
   Stopgap& stopgap() { return stopgap_; }
 
-  Index cleared() const { return cleared_; }         // each entry up to here is doubled, or is excused now
+  // Each entry up to here is doubled. A record without notaries has one witness, which need only hold it.
+  Index cleared() const { return cleared_; }
   Index cleared_by(const Set& set, Time now) const;  // if those replicas were the ones in sync
   void describe_to(Cover& cover, Time now) const;
   bool asks(const Follower& follower) const;  // to keep a stopgap log
-  bool has_gap() const { return cleared_ > holding_.doubled; }
 
  private:
-  // What the other hosts' disks can do for a witness that is alone.
-  struct Help {
-    std::optional<Index> logged;  // nothing if no log can go on
-    bool is_excused = false;
-  };
-
-  Help help_for(const Follower& witness, const Set& set, Time now) const;
-  bool is_excused() const { return !context_.record().has_notaries(); }
-  // Up to here each entry is doubled, and up to the second it is that or excused.
-  std::pair<Index, Index> reach_of(const Set& set, Time now) const;
+  bool is_needed() const;
+  // How far the logs on other hosts than that witness's go. Nothing if none can go on.
+  std::optional<Index> logged_beside(const Follower& witness, const Set& set, Time now) const;
   bool can_log(const Follower& follower) const;
   bool has_own_disk_failed(Time now) const;
   bool can_log_here(Time now) const { return stopgap_.can_go_on(holding_) && !has_own_disk_failed(now); }

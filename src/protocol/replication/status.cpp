@@ -18,6 +18,7 @@ std::string_view describe(Readiness lack) {
   if (lack == Readiness::kStalling) return "has been stalling: a failover would be slow";
   if (lack == Readiness::kHasStalled) return "has been stalling for long: a failover would be slow";
   if (lack == Readiness::kDiskFull) return "has a full disk: a failover would wait for a new witness";
+  if (lack == Readiness::kNoLog) return "cannot keep a stopgap log: a failover would wait for a new witness";
   if (lack == Readiness::kBehind) return "is behind in applying epochs: a failover would be slow";
   return "is not ready to run: a failover would be slow";
 }
@@ -77,9 +78,7 @@ std::string Shortfalls::describe_absence(Role role, std::string_view place, std:
   }
   const std::string cause =
       lags.empty() ? set.describe_loss(role) : fmt::format(" ({})", fmt::join(lags, "; "));
-  return fmt::format("no {}{}: {}{}", place, cause,
-                     set.second_disk().has_gap() ? "only one disk keeps replies" : cost,
-                     set.describe_repair());
+  return fmt::format("no {}{}: {}{}", place, cause, cost, set.describe_repair());
 }
 
 std::optional<std::string> Shortfalls::why_unprotected() const {
@@ -137,6 +136,7 @@ std::optional<std::string> Shortfalls::why_slow() const {
                          describe(one->member()));
     }
   }
+  if (standby->readiness() == Readiness::kNoLog) return describe(standby->member(), Readiness::kNoLog);
   return if_any(standby->paths().why_thin(context.record(), now));
 }
 

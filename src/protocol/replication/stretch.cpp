@@ -1,5 +1,6 @@
 #include "protocol/replication/stretch.h"
 
+#include "base/hash.h"
 #include "base/json.h"
 
 namespace ccr::protocol {
@@ -17,9 +18,8 @@ std::optional<Mark> junction(const History& held, const Stretch& stretch) {
 
 }  // namespace
 
-bool Stretch::is_obsolete(const Record& record) const {
-  return record.witnesses().size() > 1 &&
-         std::pair(generation_of(record), record.floor) >= std::pair(generation, last);
+CopyId Stretch::id() const {
+  return checksum(as_bytes(fmt::format("{} {} {}", generation, last.term, last.index)));
 }
 
 void add_stretch(std::vector<Stretch>& all, Stretch next) {

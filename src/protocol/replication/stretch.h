@@ -16,8 +16,7 @@ struct Stretch {
   bool has(const Mark& mark) const {
     return mark.term == last.term && mark.index > after.index && mark.index <= last.index;
   }
-  // By any sealed record of its workload: two witnesses have held all of it that will ever be released.
-  bool is_obsolete(const Record& record) const;
+  CopyId id() const;  // for Record::outdone. Stretches that end with the same entry share it.
   bool operator==(const Stretch&) const = default;
 };
 
