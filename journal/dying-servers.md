@@ -9,7 +9,7 @@ A restart had the same flaw: it committed the old program's end before it knew w
 ## Requests
 
 A thread has a *request* from when input wakes it, it reads a client's bytes, or it is refused memory, until it waits again. It passes that to each thread that it wakes or starts: Redis joins its helpers in the midst of its report.
-To wait for a mutex whose holder is running is no wait. Sixteen empty polls are one, since some servers never sleep. One would be too few, as Asio polls between reading a request and handling it.
+To wait for a mutex whose holder is running is no wait. Nor is a sleep of up to 3 s before the reply, if no other thread waits for clients: some servers let their log drain so. Sixteen empty polls are one, since some servers never sleep. One would be too few, as Asio polls between reading a request and handling it.
 
 | Option | Why not, or why |
 |---|---|
@@ -30,7 +30,7 @@ The second of patience is a guess at the longest crash report. It begins only on
 Input that comes while its reader is preempted is committed unread. So the blame goes to the connection that a thread last read, even in the timer, and the host's abort drops what that connection has queued.
 Work that was committed half done cannot be undone, and may yet finish. To call it a hang would only take the workload down, so it is reported as `holding`.
 
-What is left: a thread that sleeps or waits for a condition between the fatal request and its abort is still committed, unless a thread that it woke runs meanwhile. So is a request that is queued for a worker which has been busy for over a second.
+What is left: a thread that sleeps beside others that serve, or waits for a condition, between the fatal request and its abort is still committed, unless a thread that it woke runs meanwhile. So is a request that is queued for a worker which has been busy for over a second.
 
 ## Restarts
 

@@ -61,6 +61,14 @@ TEST(Requests, SoIsOneAmongOtherThreadsOrBehindALock) {
   }
 }
 
+TEST(Requests, SoIsALoneThreadsNapOrItsExitOnAFullHeap) {
+  for (const char* request : {"drowsy\n", "quit_when_full\n"}) {
+    ServerHost host(lone_server());
+    send_as_culprit(host, request);
+    expect_blame(host.run_until_crash());
+  }
+}
+
 TEST(Requests, TheWaitForALockDoesNotUseUpItsTime) {
   ServerHost host;
   EXPECT_EQ(host.ask("hold_a_lock_for_long\n"), "locked");

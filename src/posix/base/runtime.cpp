@@ -112,9 +112,14 @@ Duration hang_limit() {
   return limit != 0ns ? limit : 10s;
 }
 
+bool was_refused_memory() {
+  const channel::Status& status = guest::shared().status;
+  return status.heap.refusals.load() != 0 && status.heap.refusal_turn.load() == status.turns.load();
+}
+
 void put_off_hang() {
   channel::Status& status = guest::shared().status;
-  if (status.heap.refusal_turn.load() == status.turns.load()) guest::count(status.heap.refusal_turn);
+  if (was_refused_memory()) guest::count(status.heap.refusal_turn);
   guest::count(status.turns);
 }
 

@@ -42,6 +42,7 @@ Waiting later_input();  // behind that event
 bool is_epoch_wanted();
 void blame(ConnectionId connection);
 Duration hang_limit();
+bool was_refused_memory();               // in this callback
 void put_off_hang();                     // the limit begins anew
 ByteView data_of_event(EventKind kind);  // of the one that is being handled, if it is of that kind
 void send_control(const Event& event);   // kShutdown or kCredit

@@ -125,7 +125,7 @@ long ClientStream::write(ByteView bytes) {
   if (!is_connected_ || room_ == 0) return -EAGAIN;
   const size_t count = std::min<size_t>(bytes.size(), room_);
   room_ -= count;
-  note_dealing_with_clients();
+  note_reply();
   ccr_send(connection_, bytes.data(), count);
   return static_cast<long>(count);
 }

@@ -66,7 +66,7 @@ long sleep_on(clockid_t clock, int flags, const timespec* wish, timespec* left) 
   const bool is_absolute = (flags & TIMER_ABSTIME) != 0;
   const Moment end = (is_absolute ? *origin : now()) + length_of(*wish);
   long result = 0;
-  while (result == 0) result = block(end);
+  while (result == 0) result = block(end, Awaited::kTime);
   if (result == -ETIMEDOUT) return 0;
   if (left != nullptr && !is_absolute) *left = as_timespec(until(end));
   return result;

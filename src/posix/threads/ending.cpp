@@ -70,7 +70,8 @@ void exit_program(int status) {
   if (scratch().is_child) end_as_child(W_EXITCODE(status & UINT8_MAX, 0));
   if (has_failed_to_save())
     guest::die({"would have ended, though there was no room for what it wrote as it did"});
-  if (!has_started || guest::layer::is_crash(status)) guest::die(Cause::kExit, status);
+  if (!has_started || guest::layer::is_crash(status) || runtime::was_refused_memory())
+    guest::die(Cause::kExit, status);
   end_in_thread(Reason::kExited, status & UINT8_MAX);
 }
 

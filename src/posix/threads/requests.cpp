@@ -8,12 +8,19 @@ namespace {
 using runtime::Waiting;
 
 constexpr Duration kPatience = 1s;  // of clients whom another thread could serve
+constexpr Duration kLongestNap = 3s;
+constexpr timespec kNapStep{0, 100'000};
 constexpr int kPollsThatAreAWait = 16;
 
 channel::Status& status() { return guest::shared().status; }
 
 void stop_neglecting() {
   if (std::exchange(scratch().neglected_since, 0ns) != 0ns) status().neglects_clients.store(0);
+}
+
+void note_dealing_with_clients() {
+  stop_neglecting();
+  scratch().others_serve |= !current_thread().has_request;
 }
 
 bool does_any_await(Awaited what, bool has_request = false) {
@@ -33,6 +40,11 @@ bool is_a_client_to_blame() {
 class Patience {
  public:
   bool lasts() {
+    if (does_any_await(Awaited::kTime, true)) {
+      runtime::put_off_hang();
+      return guest::monotonic_now() - began_ <= kLongestNap;
+    }
+    if (!has_busy_threads()) return false;
     const Waiting input = runtime::later_input();
     const bool others_can = can_others_serve(), is_behind_lock = does_any_await(Awaited::kLock, true);
     // To commit would serve nobody. So this is left to the host, which takes it for a hang.
@@ -58,6 +70,7 @@ void begin_request(Thread& thread, ConnectionId client) {
   if (thread.id == 0) return;
   if (!std::exchange(thread.has_request, true)) ++scratch().open_requests;
   thread.client = client;
+  thread.has_replied = false;
   thread.empty_polls = 0;
 }
 
@@ -86,9 +99,20 @@ void heed_refusals() {
     begin_request(current_thread());
 }
 
-void note_dealing_with_clients() {
-  stop_neglecting();
-  scratch().others_serve |= !current_thread().has_request;
+// Some sleep for a moment before they abort, to let a log drain. Only a lone thread can do so at no cost.
+void note_wait(Moment deadline) {
+  Thread& self = current_thread();
+  if (self.awaited == Awaited::kLock) return heed_refusals();
+  const bool owes_reply =
+      self.has_request && self.client != kNoConnection && !self.has_replied && self.empty_polls == 0;
+  if (self.awaited != Awaited::kTime || !owes_reply || until(deadline) > kLongestNap ||
+      does_any_await(Awaited::kClients))
+    end_request(self);
+}
+
+void note_reply() {
+  note_dealing_with_clients();
+  current_thread().has_replied = true;
 }
 
 // A server that loads its data may look for clients all the while, only to put them off.
@@ -105,7 +129,8 @@ void finish_requests() {
   if (!has_open_requests()) [[likely]]
     return;
   scratch().others_serve = false;
-  for (Patience patience; has_open_requests() && has_busy_threads() && patience.lasts();) {
+  for (Patience patience; has_open_requests() && patience.lasts();) {
+    if (timespec left{}; is_idle()) guest::system_call(SYS_nanosleep, &kNapStep, &left);
     ring_alarms_until(now());
     run_ready_threads();
     run_busy_thread();

@@ -15,7 +15,8 @@ void begin_turn(const Thread& thread);
 void take_request_of(ConnectionId client);  // whose input it reads
 void pass_request_to(Thread& woken);        // if it has one
 void heed_refusals();                       // as it leaves off without waiting
-void note_dealing_with_clients();
+void note_wait(Moment deadline);            // which mostly ends its request
+void note_reply();
 void note_empty_poll();  // a few of these count as a wait
 
 // For callbacks.

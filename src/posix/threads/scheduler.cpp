@@ -108,7 +108,7 @@ long block(Moment deadline, Awaited awaited) {
   self.state = Thread::State::kBlocked;
   self.timed_out = false;
   self.awaited = awaited;
-  awaited == Awaited::kLock ? heed_refusals() : end_request(self);
+  note_wait(deadline);
   self.set(deadline);
   leave();
   self.set(kNever);

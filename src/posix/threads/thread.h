@@ -32,7 +32,7 @@ struct Registers {
   long instruction, code_segment, flags, stack_pointer, stack_segment;  // as iretq pops them
 };
 
-enum class Awaited : uint8_t { kOther, kClients, kLock };  // the second is a socket or an epoll
+enum class Awaited : uint8_t { kOther, kClients, kLock, kTime };  // the second is a socket or an epoll
 
 struct Thread final : Allocated, Alarm {
   enum class State : uint8_t { kRunnable, kBlocked, kEnded };
@@ -48,7 +48,8 @@ struct Thread final : Allocated, Alarm {
   bool had_deadline = false;          // when it was last kept from blocking; such a wait is never restarted
   bool cancelled = false;             // in a call that libc does not see; see entry/shortcuts.cpp
   Awaited awaited = Awaited::kOther;  // while it is blocked
-  bool has_request = false;           // see requests.h, for the next two as well
+  bool has_request = false;           // see requests.h, for the next three as well
+  bool has_replied = false;
   uint8_t empty_polls = 0;
   ConnectionId client = kNoConnection;
   Duration cpu_time{};

@@ -64,6 +64,10 @@ void add_value() {
 std::string answer(const std::string& line) {
   const std::string verb = line.substr(0, line.find(' ')), rest = line.substr(line.find(' ') + 1);
   if (verb == "bad") report_and_abort();
+  if (verb == "drowsy" && usleep(50'000) == 0) std::abort();
+  while (verb == "quit_when_full") {
+    if (void* volatile value = malloc(kValueSize); value == nullptr) std::exit(0);
+  }
   if (verb == "put") add_value();
   if (verb == "later") job = rest;
   if (verb == "write") std::ofstream(rest) << "own";
