@@ -9,7 +9,7 @@ A restart had the same flaw: it committed the old program's end before it knew w
 ## Requests
 
 A thread has a *request* from when input wakes it, it reads a client's bytes, or it is refused memory, until it waits again. It passes that to each thread that it wakes or starts: Redis joins its helpers in the midst of its report.
-To wait for a mutex whose holder is running is no wait. Nor is a sleep of up to 3 s before the reply, if no other thread waits for clients: some servers let their log drain so. Sixteen empty polls are one, since some servers never sleep. One would be too few, as Asio polls between reading a request and handling it.
+To wait for a mutex whose holder is running is no wait. Nor is a sleep of up to 3 s before the reply, if no other thread waits for clients: some servers let their log drain so. Four polls with no read between them are a wait, or two after the reply, since some servers never sleep. One would be too few, as Asio polls between reading a request and handling it.
 
 | Option | Why not, or why |
 |---|---|
@@ -40,6 +40,6 @@ What is left: a thread that sleeps beside others that serve, or waits for a cond
 | A private mapping of the image, as for `ccr_on_save` | The same. And the image's two views would part, so instrumented stores would not work |
 | **A copy of the image, with an ordinary guest on it** | It works for programs of 0.5.0, `fork` too. The copy is a resize, so a larger `--memory` gives the save its room. A rehearsal does the same on the witness's copy |
 
-The price is one more copy in the host's memory, and the time to make it, inside the pause. The program also hears no more from its peers as it ends: that would be input which a failed restart could not give back.
+The price is one more copy in the host's memory, and the time to make it, inside the pause. The program also hears no more from its peers as it ends: that would be input which a failed restart could not give back. So a restart fails if the copy turns to one (bug 848).
 
-A new program has started once the thread that listened has waited. A server may never wait, so it also counts after 1 s if other threads wait for clients, and after 10 s if it polls for them, as Redis does while it loads.
+A new program has started once the thread that listened has waited. A server may never wait, so it also counts after 1 s if other threads wait for clients, and after 3 s if it polls for them, as Redis does while it loads.

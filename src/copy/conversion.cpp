@@ -180,7 +180,7 @@ Result<> Conversion::resize() {
 Result<> Conversion::end_program(Duration patience, protocol::Streams& streams) {
   CCR_TRY(stop_maker());
   maker_.process = CCR_TRY(GuestProcess::park(options_for(to_, Errand::kNone)));
-  ProgramEnding ending(*maker_.process, streams, Clock::now() + patience);
+  ProgramEnding ending(*maker_.process, to_.spec, streams, Clock::now() + patience);
   const Result<> outcome = wait_until([&]() -> Result<bool> {
                              const Result<> health = maker_.check("");
                              const bool has_ended =

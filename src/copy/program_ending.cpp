@@ -41,11 +41,14 @@ Result<> check_refusal(const channel::Refusal& refusal) {
 
 }  // namespace
 
-ProgramEnding::ProgramEnding(channel::GuestProcess& guest, const protocol::Streams& streams,
-                             Time clients_leave)
+ProgramEnding::ProgramEnding(channel::GuestProcess& guest, const protocol::Spec& spec,
+                             const protocol::Streams& streams, Time clients_leave)
     : guest_(guest), streams_(streams), clients_leave_(clients_leave) {
   guest_.resume();
   guest_.set_pacing({});
+  // Without a route, a dial would wait unseen.
+  tell({EventKind::kRoute, streams.next_slot() << kSlotShift,
+        as_bytes(fmt::format("{}", fmt::join(spec.destinations, " ")))});
   tell({EventKind::kSignal, kNoConnection, data_of(kSignal)});
 }
 
@@ -58,6 +61,10 @@ Result<bool> ProgramEnding::advance() {
     last_request_ = guest_.request_epoch();
   }
   if (guest_.counters().failed_allocations != 0) return fail("its heap was full. {}", kMoreMemory);
+  if (has_dialled_ || (may_await_peer_ && last_request_ == 0))
+    return fail(
+        "it turned to a peer of --connect, which cannot answer in a restart. End it by `ccr signal` TERM "
+        "first");
   if (Clock::now() >= clients_leave_) {
     clients_leave_ = Time::max();
     for (const auto& [gateway, stream] : streams_.live())
@@ -74,10 +81,13 @@ Result<> ProgramEnding::take_output() {
       if (event->kind == EventKind::kClose && clients_leave_ == Time::max())
         append_event(output_,
                      {EventKind::kBroken, event->connection});  // so that none takes it for a receipt
+      has_dialled_ |= event->kind == EventKind::kConnect;
+      has_sent_to_peer_ |= event->kind == EventKind::kData && is_outbound(event->connection);
       if (event->connection != kNoConnection) append_event(output_, *event);
       if (event->kind == EventKind::kData && output_.size() < kMostCreditedOutput)
         tell({EventKind::kCredit, event->connection, data_of(static_cast<uint32_t>(event->data.size()))});
     }
+    may_await_peer_ |= has_sent_to_peer_ && chunk->ends_epoch;
     satisfied_request_ = std::max(satisfied_request_, chunk->request);
     guest_.pop();
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "channel/guest_process.h"
+#include "protocol/record/record.h"
 #include "protocol/streams/streams.h"
 
 namespace ccr::copy {
@@ -10,7 +11,8 @@ namespace ccr::copy {
 class ProgramEnding {
  public:
   // `guest` is parked. It may be waiting for its clients to leave, so they do at `clients_leave`.
-  ProgramEnding(channel::GuestProcess& guest, const protocol::Streams& streams, Time clients_leave);
+  ProgramEnding(channel::GuestProcess& guest, const protocol::Spec& spec, const protocol::Streams& streams,
+                Time clients_leave);
 
   // True once it has ended, and its image stands still. Fails if it may have been unable to save.
   Result<bool> advance();
@@ -24,6 +26,9 @@ class ProgramEnding {
   channel::GuestProcess& guest_;
   const protocol::Streams& streams_;
   Time clients_leave_;
+  bool has_dialled_ = false;
+  bool has_sent_to_peer_ = false;
+  bool may_await_peer_ = false;  // an epoch has ended since
   Bytes untold_;
   Bytes output_;
   uint64_t last_request_ = 0;  // for the epoch after its end

@@ -225,5 +225,8 @@ def test_it_is_down_if_it_cannot_do_without_its_peer(scope, cluster, binaries):
     port, peers_port = cluster.workload_ports[0], unheard.getsockname()[1]
     flags = ["--memory", "128MiB", "--port", port, "--connect", f"127.0.0.1:{peers_port}"]
     run(cluster.control.command("create", "app", *flags, "--", binaries / "ccr-posix-server"))
-    Client(scope, port).tell(f"dial_or_exit\n127.0.0.1\n{peers_port}")
+    notes(client := Client(scope, port), f"dial_on_sigterm\n{peers_port}")
+    with pytest.raises(Failure, match="turned to a peer"):
+        run(cluster.control.command("upgrade", "app", "--restart", "--", binaries / "ccr-posix-server"))
+    client.tell(f"dial_or_exit\n127.0.0.1\n{peers_port}")
     await_down(cluster.control, "exit(1)")

@@ -126,6 +126,14 @@ TEST(Requests, AnEndlessOneIsAHangOnlyOnceAClientWaits) {
   expect_blame(crash);
 }
 
+TEST(Requests, AServerWhosePollIsNeverEmptyStartsAndServes) {
+  ServerHost host({.program = kServer, .arguments = {"", "restless_server"}, .hang_limit = 1h});
+  for (const char* letter : {"a", "b"}) {
+    host.tell(letter);
+    host.run_until([&] { return host.received[TestHost::kClient].ends_with(letter); });
+  }
+}
+
 TEST(Requests, AnEndlessOneStarvesNoOtherThreadsClient) {
   ServerHost host;
   send_as_culprit(host, "spin\n");

@@ -3,6 +3,7 @@
 
 #include "posix/base/calls.h"
 #include "posix/descriptors/table.h"
+#include "posix/threads/requests.h"
 #include "posix/threads/scheduler.h"
 #include "posix/threads/signals.h"
 
@@ -127,8 +128,9 @@ long wait_for(int fd, epoll_event* events, int most, Duration limit, const Signa
   if (epoll == nullptr) return wrong_kind(fd, EINVAL);
   if (most <= 0) return -EINVAL;
   const std::span<epoll_event> room(events, most);
+  note_look(Look::kPoll);
   if (const int count = epoll->collect(room)) return count;
-  if (limit == 0ns) return note_fruitless_poll(), 0;
+  if (limit == 0ns) return note_empty_poll(), 0;
 
   block_signals_for_this_call(blocked);
   Waiter waiter;

@@ -3,6 +3,7 @@
 
 #include "posix/base/calls.h"
 #include "posix/descriptors/table.h"
+#include "posix/threads/requests.h"
 #include "posix/threads/scheduler.h"
 #include "posix/threads/signals.h"
 
@@ -23,9 +24,10 @@ long count_ready(std::span<pollfd> entries, uint32_t unasked) {
 }
 
 long await_any(std::span<pollfd> entries, uint32_t unasked, Moment deadline) {
+  note_look(Look::kPoll);
   for (;;) {
     if (const long count = count_ready(entries, unasked)) return count;
-    if (deadline == kAtOnce && !current_thread().interrupted) return note_fruitless_poll(), 0;
+    if (deadline == kAtOnce && !current_thread().interrupted) return note_empty_poll(), 0;
     Vector<Waiter> waiters(entries.size());
     Awaited awaited = Awaited::kOther;
     for (size_t index = 0; index < entries.size(); ++index) {

@@ -5,6 +5,7 @@
 
 #include "posix/base/calls.h"
 #include "posix/sockets/pipe.h"
+#include "posix/threads/requests.h"
 
 namespace ccr::posix {
 namespace {
@@ -99,6 +100,7 @@ long control_device(int fd, unsigned request, int* argument) {
     case FIONCLEX:
       return control(fd, F_SETFD, request == FIOCLEX ? FD_CLOEXEC : 0);
     case FIONREAD:
+      note_look(Look::kAtOneFile);
       if (file->unread() < 0) return file->unread();
       *argument = static_cast<int>(std::min<long>(file->unread(), INT32_MAX));
       return 0;

@@ -36,7 +36,7 @@ class Patience {
 };
 
 long conclude(size_t total, long last_result) {
-  if (total == 0 && last_result == -EAGAIN) note_fruitless_poll();
+  if (total == 0 && last_result == -EAGAIN) note_fruitless_call();
   if (total == 0) return last_result;
   note_progress();
   return static_cast<long>(total);

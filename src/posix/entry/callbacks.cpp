@@ -16,7 +16,7 @@ namespace ccr::posix {
 namespace {
 
 // For how long a program that listens may go on loading, before it counts as started all the same.
-constexpr Duration kLoadingBesideOthers = 1s, kLoadingBetweenPolls = 10s;
+constexpr Duration kLoadingBesideOthers = 1s, kLoadingBetweenPolls = 3s;
 
 void finish_turn() {
   finish_requests();
@@ -53,7 +53,7 @@ void give_busy_thread_a_turn() {
 bool is_still_loading(Duration listened) {
   if (!has_open_requests() || (listened > kLoadingBesideOthers && can_others_serve())) return false;
   for (const Thread& thread : all_threads()) {
-    if (thread.empty_polls != 0 && listened > kLoadingBetweenPolls) return false;
+    if (thread.looks != 0 && listened > kLoadingBetweenPolls) return false;
   }
   return true;
 }

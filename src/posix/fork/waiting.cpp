@@ -32,7 +32,7 @@ long await_child(int id, int options, int& status) {
       return id;
     }
     if (running_child() == 0 || (!takes_any && id != running_child())) return -ECHILD;
-    if ((options & WNOHANG) != 0) return note_fruitless_poll(), 0;
+    if ((options & WNOHANG) != 0) return note_fruitless_call(), 0;
     if (!*endings) *endings = make<File>();
     // The end comes before its SIGCHLD.
     if (current_thread().interrupted) return block(kNever);

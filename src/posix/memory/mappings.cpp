@@ -253,7 +253,13 @@ long protect(uintptr_t address, size_t size, int protection) {
     return 0;
   if (protection != (PROT_READ | PROT_WRITE)) return refuse_variant(EACCES, protection);
   if (is_mapped && !found->second.may_be_writable) return -EACCES;
-  is_all(address, size, [](Mapping& part) { return part.is_writable = true; });
+  if (Mapping wish = is_mapped ? found->second : Mapping{};
+      wish.file && !std::exchange(wish.is_writable, true) && would_go_stale(wish))
+    return refuse_variant(EACCES, protection);
+  is_all(address, size, [](Mapping& part) {
+    part.is_writable = true;
+    return note_writes(part), true;
+  });
   lift_guards(address, size);
   if (is_mapped && std::exchange(found->second.awaits_guard, false) && address > found->first)
     place_guard(address - kPageSize);

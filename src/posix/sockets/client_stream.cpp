@@ -108,7 +108,7 @@ long ClientStream::read(Buffer to, Peek peek) {
   const size_t offset = peek.value_or(0);
   if (unread() <= offset) return has_input_ended_ || is_input_shut_ ? -error() : -EAGAIN;
   const size_t count = std::min(to.size(), unread() - offset);
-  take_request_of(connection_);
+  peek ? note_look(Look::kAtOneFile) : take_request_of(connection_);
   if (kept_.empty()) {
     std::memcpy(to.data(), arrived().data() + offset, count);
     if (!peek) scratch().arrived = arrived().subspan(count);

@@ -51,7 +51,7 @@ long accept_with(Socket& listener, sockaddr* peer, socklen_t* size, int flags) {
   const std::shared_ptr<File> held = listener.shared_from_this();
   for (const Moment deadline = deadline_of(listener.read_limit); listener.arrivals.empty();) {
     if (!listener.listens) return -EINVAL;
-    if (!listener.is_blocking()) return note_fruitless_poll(), -EAGAIN;
+    if (!listener.is_blocking()) return note_fruitless_call(), -EAGAIN;
     if (const long result = listener.wait(kReadable, deadline))
       return result == -ETIMEDOUT ? -EAGAIN : result;
   }

@@ -10,7 +10,7 @@ using runtime::Waiting;
 constexpr Duration kPatience = 1s;  // of clients whom another thread could serve
 constexpr Duration kLongestNap = 3s;
 constexpr timespec kNapStep{0, 100'000};
-constexpr int kPollsThatAreAWait = 16;
+constexpr int kLooksThatAreAWait = 16;
 
 channel::Status& status() { return guest::shared().status; }
 
@@ -71,7 +71,7 @@ void begin_request(Thread& thread, ConnectionId client) {
   if (!std::exchange(thread.has_request, true)) ++scratch().open_requests;
   thread.client = client;
   thread.has_replied = false;
-  thread.empty_polls = 0;
+  thread.looks = 0;
 }
 
 void end_request(Thread& thread) {
@@ -104,7 +104,7 @@ void note_wait(Moment deadline) {
   Thread& self = current_thread();
   if (self.awaited == Awaited::kLock) return heed_refusals();
   const bool owes_reply =
-      self.has_request && self.client != kNoConnection && !self.has_replied && self.empty_polls == 0;
+      self.has_request && self.client != kNoConnection && !self.has_replied && self.looks == 0;
   if (self.awaited != Awaited::kTime || !owes_reply || until(deadline) > kLongestNap ||
       does_any_await(Awaited::kClients))
     end_request(self);
@@ -115,12 +115,15 @@ void note_reply() {
   current_thread().has_replied = true;
 }
 
-// A server that loads its data may look for clients all the while, only to put them off.
-void note_empty_poll() {
+// One is too few, since some poll between reading a request and handling it. A server that loads its data may
+// look for clients all the while, only to put them off.
+void note_look(Look look) {
   Thread& self = current_thread();
   note_dealing_with_clients();
-  if (self.has_request && self.empty_polls < kPollsThatAreAWait) ++self.empty_polls;
-  if (self.empty_polls == kPollsThatAreAWait && !runtime::is_starting()) end_request(self);
+  if (!self.has_request) return;
+  const int as_many_as_a_wait = self.has_replied ? 2 : look == Look::kPoll ? 4 : kLooksThatAreAWait;
+  self.looks = std::min(self.looks + kLooksThatAreAWait / as_many_as_a_wait, kLooksThatAreAWait);
+  if (self.looks == kLooksThatAreAWait && !runtime::is_starting()) end_request(self);
 }
 
 bool can_others_serve() { return scratch().others_serve || does_any_await(Awaited::kClients); }

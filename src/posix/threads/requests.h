@@ -17,7 +17,8 @@ void pass_request_to(Thread& woken);        // if it has one
 void heed_refusals();                       // as it leaves off without waiting
 void note_wait(Moment deadline);            // which mostly ends its request
 void note_reply();
-void note_empty_poll();  // a few of these count as a wait
+enum class Look : bool { kAtOneFile, kPoll };
+void note_look(Look look);  // for input, whatever it finds. A few with no read between them count as a wait
 
 // For callbacks.
 inline bool has_open_requests() { return scratch().open_requests != 0; }

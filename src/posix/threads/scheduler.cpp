@@ -136,8 +136,12 @@ void note_time(Moment time) {
   if (is_in_busy_slice() && time >= scratch().slice_end) scratch().ticks_left = 0;
 }
 
-void note_fruitless_poll() {
+void note_fruitless_call() {
+  note_look(Look::kAtOneFile);
   note_empty_poll();
+}
+
+void note_empty_poll() {
   if (++scratch().fruitless_polls >= kPollsBeforeYield) yield();
 }
 

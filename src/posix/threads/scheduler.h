@@ -29,7 +29,8 @@ void give_way();  // to the threads that are ready
 inline bool is_slice_over() { return scratch().ticks_left == 0; }
 inline bool is_in_busy_slice() { return scratch().slice_end != 0ns; }
 void note_time(Moment time);  // which it has read anyway
-void note_fruitless_poll();   // yields after a few in a row
+void note_fruitless_call();   // on one file. These two yield after a few in a row
+void note_empty_poll();
 inline void note_progress() { scratch().fruitless_polls = 0; }
 
 // How long it has run. What came before the program first asked that of any thread is sampled by ticks.

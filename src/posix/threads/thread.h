@@ -50,7 +50,7 @@ struct Thread final : Allocated, Alarm {
   Awaited awaited = Awaited::kOther;  // while it is blocked
   bool has_request = false;           // see requests.h, for the next three as well
   bool has_replied = false;
-  uint8_t empty_polls = 0;
+  uint8_t looks = 0;
   ConnectionId client = kNoConnection;
   Duration cpu_time{};
 

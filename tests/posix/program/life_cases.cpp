@@ -74,6 +74,14 @@ CASE(proxy) {
   close(upstream);
 }
 
+CASE(dial_on_sigterm) {
+  static sockaddr_in peer{AF_INET, htons(std::stoi(hear())), {htonl(INADDR_LOOPBACK)}};
+  std::signal(SIGTERM, [](int) {
+    const int fd = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
+    _exit(connect(fd, reinterpret_cast<sockaddr*>(&peer), sizeof peer) + 1);
+  });
+}
+
 CASE(dial_or_exit) {
   if (dial(socket(AF_INET, SOCK_STREAM, 0)) != 0) std::exit(1);
 }

@@ -115,6 +115,15 @@ CASE(lone_server_with_a_mapping) {
   run_lone_server();
 }
 
+// Its poll always finds something, so it never waits.
+CASE(restless_server) {
+  std::vector<pollfd> files{{listen_on(INADDR_ANY, 7000), POLLIN}, {STDERR_FILENO, POLLOUT}};
+  for (char letter = 0; poll(files.data(), files.size(), -1) > 0;) {
+    if (files[0].revents != 0) files.push_back({accept(files[0].fd, nullptr, nullptr), POLLIN});
+    if (files.back().revents == POLLIN) write(files.back().fd, &letter, read(files.back().fd, &letter, 1));
+  }
+}
+
 CASE(admin_port_first) {
   for (const int listener = listen_on(INADDR_LOOPBACK, 7001);;)
     write(accept(listener, nullptr, nullptr), "admin", 5);

@@ -89,6 +89,12 @@ CASE(odd_names_and_times) {
   auto* const view = static_cast<char*>(mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
   SHOW(moves(&stat::st_mtim, [=] { msync(&++*view, 1, MS_SYNC); }));
   munmap(view, 1);
+  auto* const later = static_cast<char*>(mmap(nullptr, 1, PROT_READ, MAP_SHARED, file, 0));
+  SHOW(moves(&stat::st_mtim, [=] {
+    mprotect(later, 1, PROT_READ | PROT_WRITE);
+    ++*later;
+  }));
+  munmap(later, 1);
   SHOW(mprotect(mmap(nullptr, 1, PROT_READ, MAP_SHARED, open("file", O_RDONLY), 0), 1,
                 PROT_READ | PROT_WRITE));
   SHOW(sendfile(open("log", O_CREAT | O_WRONLY | O_APPEND, 0600), open("file", O_RDONLY), nullptr, 1));
