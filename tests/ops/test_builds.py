@@ -122,10 +122,23 @@ def test_the_runtime_needs_no_function_by_a_public_name(prefix):  # noqa: F811
     assert {name for name in needed if not name.startswith(("_", "ccr_"))} == {"stdout"}
 
 
+NESTED = """
+#include <threads.h>
+int nest(void* unused) { int x = 7; int get() { return x; } int (*volatile call)() = get; return call(); }
+int answer() {
+  int result = nest(0);
+#ifdef THREAD
+  thrd_t thread;
+  if (thrd_create(&thread, nest, 0) || thrd_join(thread, &result)) return -1;
+#endif
+  return result;
+}
+"""
+
+
 def test_a_nested_function_runs(scope, cluster, build):
-    nested = "int answer() { int x = 7; int get() { return x; } int (*volatile f)() = get; return f(); }"
-    for name, rest, flags in ("callback", CALLBACK, RUNTIME), ("server", SERVER, ""):
-        program = build(f"ccr-cc guest.c {flags} -o program", {"guest.c": nested + rest})
+    for name, rest, flags in ("callback", CALLBACK, RUNTIME), ("server", SERVER, "-DTHREAD"):
+        program = build(f"ccr-cc guest.c {flags} -o program", {"guest.c": NESTED + rest})
         assert Client(scope, create(cluster, name, program)).ask("") == "7"
 
 

@@ -251,6 +251,8 @@ long protect(uintptr_t address, size_t size, int protection) {
   if (protection == PROT_NONE && (!is_mapped || found->second.is_anonymous) &&
       place_guard(address + size - kPageSize))
     return 0;
+  // libc asks that for a thread's stack only if the program does, and then the whole image may run.
+  if (is_mapped && found->second.awaits_guard) protection &= ~PROT_EXEC;
   if (protection != (PROT_READ | PROT_WRITE)) return refuse_variant(EACCES, protection);
   if (is_mapped && !found->second.may_be_writable) return -EACCES;
   if (Mapping wish = is_mapped ? found->second : Mapping{};
