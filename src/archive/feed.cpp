@@ -29,13 +29,21 @@ Result<Json> Feed::exchange(const Json& request) {
   return answer;
 }
 
+Result<Bytes> Feed::receive_transfer() {
+  Result<Bytes> bytes = link_->receive_large(kMaxTransferSize);
+  if (!bytes) link_.reset();
+  return bytes;
+}
+
 template <typename T>
 Result<T> Feed::ask(Json request) {
   request.update({{"copy", member_.id}, {"url", url_}});
   const bool was_idle = link_.has_value();  // the host may have closed it since
   Result<Json> answer = exchange(request);
   if (!answer && was_idle && answer.error().code != ETIMEDOUT) answer = exchange(request);
-  if (!answer) return fail("{} does not answer: {}", member_.host, answer.error().message);
+  if (!answer)
+    return tl::unexpected(
+        Error{fmt::format("{} does not answer: {}", member_.host, answer.error().message), EAGAIN});
   return reading_json("the answer of " + member_.host, [&]() -> Result<T> {
     if (answer->contains("error"))
       return fail("the {} on {}: {}", name_of(member_.role), member_.host,
@@ -56,18 +64,23 @@ Result<Batch> Feed::read_log(const protocol::Position& after, protocol::Index st
   if (through) request["through"] = *through;
   Batch batch;
   batch.witness = CCR_TRY(ask<WitnessState>(std::move(request)));
-  Result<Bytes> entries = link_->receive_large(kMaxTransferSize);
-  if (!entries) link_.reset();
-  const Blob bytes(CCR_TRY(entries));
+  const Blob bytes(CCR_TRY(receive_transfer()));
   batch.entries = CCR_TRY(read_entries(bytes, after));
   return batch;
 }
 
+Result<Prelude> Feed::prelude(const protocol::Position& end) {
+  Prelude prelude{CCR_TRY(ask<protocol::Position>({{"ask", "prelude"}, {"end", end}}))};
+  const Blob bytes(CCR_TRY(receive_transfer()));
+  prelude.entries = CCR_TRY(read_entries(bytes, prelude.before));
+  if ((prelude.entries.empty() ? prelude.before : prelude.entries.back().position) != end)
+    return fail("{} sent entries of another history", member_.host);
+  return prelude;
+}
+
 Result<Peers> Feed::peers() {
   CCR_TRY(ask<bool>({{"ask", "peers"}}));
-  Result<Bytes> text = link_->receive_large(kMaxTransferSize);
-  if (!text) link_.reset();
-  const Json peers = CCR_TRY(text.and_then(net::decode_json));
+  const Json peers = CCR_TRY(receive_transfer().and_then(net::decode_json));
   return reading_json("its clients' addresses", [&]() -> Result<Peers> { return peers.get<Peers>(); });
 }
 

@@ -2,8 +2,8 @@
 // block.
 //
 // The hello is {"purpose": "archive", "to": 0}. Each request is JSON with "ask" and "copy", and each answer
-// has "value" or "error". Those to "log" and "peers" are followed by one transfer, with the entries or the
-// addresses.
+// has "value" or "error". Those to "log", "prelude" and "peers" are followed by one transfer, with the
+// entries or the addresses.
 #pragma once
 
 #include "archive/objects.h"
@@ -50,6 +50,12 @@ struct Batch {
   std::vector<protocol::Entry> entries;
 };
 
+// What led up to a witness's first checkpoint, as far back as its primary's host has kept that.
+struct Prelude {
+  protocol::Position before;
+  std::vector<protocol::Entry> entries{};
+};
+
 class Feed {
  public:
   // `security` must outlive it. `url` tells the archives of one workload apart.
@@ -69,6 +75,7 @@ class Feed {
   Result<Peers> peers();
   Result<std::optional<PrimaryState>> primary_state();  // fails while it holds replies; nothing from 0.5.0
   Result<protocol::Mark> close_epoch();
+  Result<Prelude> prelude(const protocol::Position& end);
   Result<protocol::Mark> last_epoch();  // once it has been handed over: all later ones are empty
 
   Result<> report(const ArchiverState& state);  // to any copy's host
@@ -76,6 +83,7 @@ class Feed {
  private:
   template <typename T>
   Result<T> ask(nlohmann::json request);
+  Result<Bytes> receive_transfer();
   Result<nlohmann::json> exchange(const nlohmann::json& request);
 
   const net::Security* security_;

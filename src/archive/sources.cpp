@@ -47,7 +47,7 @@ void Sources::follow(const Record& record) {
   });
 }
 
-// Those from before an upgrade stay until the archive has their log. A registration shows them a little late.
+// Those that were replaced stay until the archive has their log. A registration shows them a little late.
 Result<bool> Sources::find_former_witnesses(const Record& record) {
   std::set<std::string> addresses;
   for (const Member& member : record.members()) addresses.insert(member.address);
@@ -80,11 +80,33 @@ Result<Batch> Sources::read(Source& source, const Position& after, Index stored)
   return batch;
 }
 
+// A former witness may never hear that its last entries were released, and later ones may be on no witness at
+// all. But their checksums lead to the checkpoint of the next.
+std::optional<Batch> Sources::read_up_to(const WitnessState& next, const Record& record,
+                                         const std::vector<Source*>& former, const Position& position,
+                                         Index stored) const {
+  Prelude prelude{next.checkpoint};
+  for (const Member& member : record.members()) {
+    if (prelude.entries.empty())
+      prelude = Feed(site_.security, member, url_).prelude(next.checkpoint).value_or(prelude);
+  }
+  std::vector<protocol::Entry>& entries = prelude.entries;
+  const auto first =
+      std::ranges::find_if(entries, [&](const protocol::Entry& one) { return one.follows(position); });
+  if (first != entries.end()) return Batch{next, {first, entries.end()}};
+  for (Source* source : former) {
+    Result<Batch> batch = source->feed.read_log(position, stored, prelude.before.index);
+    if (batch && !batch->entries.empty() && batch->entries.back().position == prelude.before)
+      return std::move(*batch);
+  }
+  return std::nullopt;
+}
+
 Result<std::optional<Batch>> Sources::read_after(const Record& record, const Position& position,
                                                  Index stored) {
   follow(record);
   std::optional<Batch> quiet;
-  std::optional<Position> resumption;  // the earliest checkpoint of those that cannot continue
+  std::optional<WitnessState> resumption;  // of those that cannot continue, the one whose log begins next
   std::vector<Source*> former;
   Error obstacle{"it has no witness that is in sync"};
   ptrdiff_t undecided = std::ranges::count(record.members(), protocol::Role::kWitness, &Member::role);
@@ -92,11 +114,16 @@ Result<std::optional<Batch>> Sources::read_after(const Record& record, const Pos
     const protocol::CopyId id = source->feed.member().id;
     Result<Batch> batch = read(*source, position, stored);
     if (!batch) {
-      if (record.names(id)) obstacle = batch.error();
+      // A former witness's host may only be restarting.
+      const bool is_awaited = !record.names(id) && batch.error().code == EAGAIN;
+      if (record.names(id) || is_awaited) obstacle = batch.error();
+      undecided += is_awaited ? 1 : 0;
     } else if (!batch->witness.can_continue) {
       undecided -= record.names(id) ? 1 : 0;
-      if (!resumption || batch->witness.checkpoint.index < resumption->index)
-        resumption = batch->witness.checkpoint;
+      const auto distance = [&](const WitnessState& one) {
+        return std::pair(one.checkpoint.index <= position.index, one.checkpoint.index);
+      };
+      if (!resumption || distance(batch->witness) < distance(*resumption)) resumption = batch->witness;
     } else if (!batch->entries.empty() || (record.has_replica(id) && batch->witness.is_following)) {
       source->needed = Clock::now();
       sources_.splice(sources_.begin(), sources_, source);
@@ -110,13 +137,7 @@ Result<std::optional<Batch>> Sources::read_after(const Record& record, const Pos
   }
   if (quiet) return quiet;
   if (!resumption) return tl::unexpected(obstacle);
-  // A witness from before an upgrade may never hear that its last entries were released. But the new ones
-  // start from those.
-  for (Source* source : former) {
-    Result<Batch> batch = source->feed.read_log(position, stored, resumption->index);
-    if (batch && !batch->entries.empty() && batch->entries.back().position == *resumption)
-      return std::move(*batch);
-  }
+  if (std::optional<Batch> batch = read_up_to(*resumption, record, former, position, stored)) return batch;
   if (undecided > 0) return tl::unexpected(obstacle);
   if (CCR_TRY(find_former_witnesses(record))) return read_after(record, position, stored);
   return std::nullopt;

@@ -41,6 +41,9 @@ class Sources final : public LogSource {
 
   void follow(const protocol::Record& record);
   Result<bool> find_former_witnesses(const protocol::Record& record);  // whether any is new
+  std::optional<Batch> read_up_to(const WitnessState& next, const protocol::Record& record,
+                                  const std::vector<Source*>& former, const protocol::Position& position,
+                                  protocol::Index stored) const;
   Result<Batch> read(Source& source, const protocol::Position& after, protocol::Index stored) const;
 
   const Site site_;

@@ -127,6 +127,8 @@ void Copy::seek_company() {
 
 void Copy::start_resync(const protocol::Member& target, const protocol::Checkpoint& start) {
   next_resync_.emplace(target, start);
+  if (target.role == protocol::Role::kWitness && primary() != nullptr)
+    services_.keeper.on_witness_fill(node_->record(), primary()->log());
 }
 
 void Copy::cancel_resync() {

@@ -20,6 +20,7 @@
 #include "peers/local_network.h"
 #include "peers/prober.h"
 #include "protocol/liveness/late_arrivals.h"
+#include "protocol/replication/log.h"
 #include "witness/stopgaps.h"
 #include "witness/store.h"
 
@@ -40,6 +41,8 @@ class Keeper {
   // As a witness starts from its disk, and with each later record.
   virtual void on_witness_record(protocol::CopyId /*witness*/, witness::Store& /*store*/,
                                  const protocol::Record& /*record*/) {}
+  virtual void on_witness_fill(const protocol::Record& /*record*/, const protocol::Log& /*log*/) {
+  }  // by a primary
 
   // The rest block.
   virtual Result<Bytes> load_program(const protocol::Spec& spec) = 0;  // then program_path is sound too

@@ -41,6 +41,7 @@ class FeedServer {
     if (ask == "last epoch") return Json(CCR_TRY(await_last_epoch(*copy)));
     if (ask == "epoch") return Json(CCR_TRY(close_epoch(*copy, false)));
     if (ask == "released") return Json(CCR_TRY(read_primary(*copy)));
+    if (ask == "prelude") return Json(read_prelude(*copy, request.at("end"), transfer.emplace()));
     if (ask == "peers") {
       const std::string text = json_text(CCR_TRY(read_peers(*copy)));
       transfer.emplace(text.begin(), text.end());
@@ -61,6 +62,13 @@ class FeedServer {
       if (protocol::Primary* primary = copy.primary()) primary->set_claimed(*is_claimed);
       return {};
     });
+  }
+
+  protocol::Position read_prelude(const CopyRef& primary, const protocol::Position& end, Bytes& entries) {
+    const FillPreludes::Prelude prelude =
+        services_.fill_preludes.find(primary.spec().id, end).value_or(FillPreludes::Prelude{end});
+    for (const protocol::Entry& entry : prelude.entries) archive::write_entry(entry, entries);
+    return prelude.before;
   }
 
   // One that holds replies may have been succeeded.

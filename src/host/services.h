@@ -6,6 +6,7 @@
 #include "host/archived_witnesses.h"
 #include "host/chores.h"
 #include "host/custody.h"
+#include "host/fill_preludes.h"
 #include "host/host.h"
 #include "host/log_custody.h"
 #include "host/old_images.h"
@@ -38,6 +39,7 @@ struct Services final : copy::Keeper, copy::Services {
   std::atomic<bool> is_short_of_cpu = false;  // as in HostInfo
   OldImages old_images;
   ArchiveLags archive_lags;
+  FillPreludes fill_preludes;
   ArchivedWitnesses archived_witnesses{*this};
   std::atomic<bool> is_leaving = false;          // a new process is taking over, so this one takes no copies
   std::unique_ptr<ccr::notary::Service> notary;  // these two from before the first request
@@ -67,6 +69,9 @@ struct Services final : copy::Keeper, copy::Services {
   void on_witness_record(protocol::CopyId witness, witness::Store& store,
                          const protocol::Record& record) override {
     archived_witnesses.on_record(witness, store, record);
+  }
+  void on_witness_fill(const protocol::Record& record, const protocol::Log& log) override {
+    if (!record.archives.empty()) fill_preludes.note(record.spec.id, log);
   }
   Path program_path(const std::string& hash) const override { return programs.sound_path(hash); }
   Result<Bytes> load_program(const protocol::Spec& spec) override { return programs.load(spec); }

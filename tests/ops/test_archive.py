@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import tarfile
+import time
 from contextlib import contextmanager
 
 import pytest
@@ -80,6 +81,26 @@ def test_it_has_every_reply_and_moment_through_failovers_and_upgrades(scope, bin
     assert trail(cluster, vault / "kv", *between)[0] == {counter.address: some}
     wait_for("the old witnesses to go", lambda: not any(folder.exists() for folder in replaced), 60)
     stop_archiver(first)
+
+
+def test_the_loss_of_both_witnesses_hosts_leaves_no_gap(scope, binaries, tmp_path):
+    cluster, url = LocalCluster(scope, binaries / "ccr", tmp_path, ["--hosts", 5]), tmp_path / "vault/kv"
+    counter = Counter(scope, create(cluster, "kv", binaries / "ccr-kv"))
+    start_archiver(scope, cluster, tmp_path, "kv", "--to", url.parent)
+    await_archive(cluster)
+    status, other = cluster.control.wait_until_protected(60)["kv"], Client(scope, cluster.workload_ports[0])
+    signal_host(cluster, status["witness"], signal.SIGSTOP)
+    other.tell("INCR other")  # in an entry which that witness lacks
+    run(cluster.control.command("events"))
+    signal_host(cluster, status["primary"])
+    with hosts_down(scope, cluster, tmp_path, [status["witness"]]):
+        counter.advance()
+        time.sleep(4)  # the outage outlasts the archiver's next look at the record
+    received = counter.stop()
+    await_reply(cluster, url, counter.replies[-1])
+    sent, done = trail(cluster, url)
+    assert done.returncode == 0, done.stderr
+    assert (sent.pop(counter.address), list(sent.values()), other.hear()) == (received, [b":1\r\n"], ":1")
 
 
 def test_a_store_that_is_away_costs_a_gap_only_past_the_log_limit(scope, binaries, tmp_path):
