@@ -84,6 +84,7 @@ void BaseKeeper::prune_if_due() {
 Result<> BaseKeeper::take_base_if_due(const std::stop_token& stop) {
   const auto plan = [&](const Progress& known) -> std::optional<BasePlan> {
     if (!known.is_own() || !known.log_problem.empty()) return std::nullopt;
+    if (known.last.moment.era != known.last.era) return std::nullopt;  // no audit would find that base yet
     return plan_base(known.last, known.base, known.witnesses, keep_, known.damage.has_value());
   };
   const auto take = [&]() -> Result<> {
