@@ -9,7 +9,7 @@ A restart had the same flaw: it committed the old program's end before it knew w
 ## Requests
 
 A thread has a *request* from when input wakes it, it reads a client's bytes, or it is refused memory, until it waits again. It passes that to each thread that it wakes or starts: Redis joins its helpers in the midst of its report.
-To wait for a mutex whose holder is running is no wait. Nor is a sleep of up to 3 s before the reply, if no other thread waits for clients: some servers let their log drain so. Four polls with no read between them are a wait, or two after the reply, since some servers never sleep. One would be too few, as Asio polls between reading a request and handling it.
+To wait for a mutex or a read-write lock whose holder is running is no wait. Nor is a sleep of up to 3 s before the reply, if no other thread waits for clients: some servers let their log drain so. Four polls with no read between them are a wait, or two after the reply, since some servers never sleep. One would be too few, as Asio polls between reading a request and handling it.
 
 | Option | Why not, or why |
 |---|---|
@@ -30,7 +30,7 @@ The second of patience is a guess at the longest crash report. It begins only on
 Input that comes while its reader is preempted is committed unread. So the blame goes to the connection that a thread last read, even in the timer, and the host's abort drops what that connection has queued.
 Work that was committed half done cannot be undone, and may yet finish. To call it a hang would only take the workload down, so it is reported as `holding`.
 
-What is left: a thread that sleeps beside others that serve, or waits for a condition, between the fatal request and its abort is still committed, unless a thread that it woke runs meanwhile. So is a request that is queued for a worker which has been busy for over a second.
+What is left: a thread that sleeps beside others that serve, or waits for a condition, a semaphore or a lock whose holder sleeps, between the fatal request and its abort is still committed, unless a thread that it woke runs meanwhile. So is a request that is queued for a worker which has been busy for over a second.
 
 ## Restarts
 
@@ -41,5 +41,7 @@ What is left: a thread that sleeps beside others that serve, or waits for a cond
 | **A copy of the image, with an ordinary guest on it** | It works for programs of 0.5.0, `fork` too. The copy is a resize, so a larger `--memory` gives the save its room. A rehearsal does the same on the witness's copy |
 
 The price is one more copy in the host's memory, and the time to make it, inside the pause. The program also hears no more from its peers as it ends: that would be input which a failed restart could not give back. So a restart fails if the copy turns to one (bug 848).
+
+`ccr signal TERM` ends the real program, whose callback then lasts for a second, or as long as a request does. An end in that time is a crash if a write or memory was refused. At first any such end was, but to undo it once its signal is committed only drops the save (bug 850).
 
 A new program has started once the thread that listened has waited. A server may never wait, so it also counts after 1 s if other threads wait for clients, and after 3 s if it polls for them, as Redis does while it loads.

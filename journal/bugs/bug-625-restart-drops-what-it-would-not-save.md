@@ -11,4 +11,4 @@ The restart sent SIGTERM to the only running program, and took any end for a goo
 ## The fix
 
 The program now ends on a copy of its image, which has any memory that the restart adds. If that goes wrong, the copy is dropped and the program serves on: see [dying-servers.md](../dying-servers.md).
-After `ccr signal`, an exit that follows a refused write is a crash. `test_a_restart_fails_unless_the_old_program_saves_and_the_new_one_loads` and `Requests.AnEndAfterARefusedSaveIsUndone` show it.
+Just after `ccr signal`, an end that follows a refused write or allocation is a crash. `test_a_restart_fails_unless_the_old_program_saves_and_the_new_one_loads` and `Requests.AnEndAfterARefusedSaveIsUndone` show it.

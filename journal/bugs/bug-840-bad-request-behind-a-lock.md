@@ -10,5 +10,5 @@ As in bug 623, the request was committed half handled, here while it waited.
 
 ## The fix
 
-A wait for a mutex does not end a request. The first in line keeps the epoch open for up to `--hang-limit`: see [dying-servers.md](../dying-servers.md).
-`Requests.TheWaitForALockDoesNotUseUpItsTime` shows it.
+A wait for a mutex or a read-write lock does not end a request. The first in line keeps the epoch open for up to `--hang-limit`: see [dying-servers.md](../dying-servers.md).
+`Requests.TheWaitForALockDoesNotUseUpItsTime` and `Requests.OneGoesOnThroughTheWaitForAReadWriteLock` show it.

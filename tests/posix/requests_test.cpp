@@ -77,6 +77,23 @@ TEST(Requests, TheWaitForALockDoesNotUseUpItsTime) {
   expect_blame(host.run_until_crash());
 }
 
+TEST(Requests, OneGoesOnThroughTheWaitForAReadWriteLock) {
+  ServerHost host;
+  EXPECT_EQ(host.ask("keep_reading_under_a_lock\n"), "locked");
+  host.run_until([&] { return host.guest().counters().busy > 100ms; });  // so its holder is awake
+  send_as_culprit(host, "abort_as_a_writer\n");
+  expect_blame(host.run_until_crash());
+}
+
+TEST(Requests, ASaveIsNotUndoneWithoutItsSignal) {
+  ServerHost host({kServer, 64 * kMiB});
+  host.tell("save_late_on_a_full_disk\n");
+  host.run_until([&] { return host.received[TestHost::kClient] == "full"; });
+  host.query(EventKind::kSignal, as_text(data_of(SIGTERM)));
+  host.ask("\n");
+  EXPECT_EQ(host.query(EventKind::kReadFile, "saved"), "all");
+}
+
 TEST(Requests, AThreadThatWasRefusedMemoryIsNotCommitted) {
   for (const char* request : {"put\n", "later put\n"}) {
     TestOptions options = lone_server();

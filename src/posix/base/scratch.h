@@ -44,6 +44,9 @@ struct Scratch {
   bool others_serve;         // a thread with no request has dealt with a socket, while another has had one
   Duration neglected_since;  // or 0
 
+  bool is_signal_uncommitted;  // by which this callback has asked the program to end
+  bool was_refused_a_write;    // since
+
   // During ccr_on_data. What the program reads by its end never becomes state.
   ClientStream* receiver;
   ByteView arrived;

@@ -52,6 +52,15 @@ bool flip_lock(pthread_mutex_t* mutex, int from) {
   return true;
 }
 
+// These locks wait as conditions do, but a request goes on through that.
+template <typename... Arguments>
+int take_lock(int (*take)(Arguments...), Arguments... arguments) {
+  current_thread().is_locking = true;
+  const int result = take(arguments...);
+  current_thread().is_locking = false;
+  return result;
+}
+
 }  // namespace
 
 CCR_REPLACE(clock_gettime, int, (clockid_t clock, timespec* time)) {
@@ -146,6 +155,33 @@ CCR_REPLACE(pthread_mutex_trylock, int, (pthread_mutex_t * mutex)) {
 }
 CCR_REPLACE(pthread_mutex_unlock, int, (pthread_mutex_t * mutex)) {
   return flip_lock(mutex, 1) ? 0 : real_pthread_mutex_unlock(mutex);
+}
+
+CCR_REPLACE(pthread_rwlock_rdlock, int, (pthread_rwlock_t * lock)) {
+  return take_lock(real_pthread_rwlock_rdlock, lock);
+}
+CCR_REPLACE(pthread_rwlock_wrlock, int, (pthread_rwlock_t * lock)) {
+  return take_lock(real_pthread_rwlock_wrlock, lock);
+}
+CCR_REPLACE(pthread_rwlock_timedrdlock, int, (pthread_rwlock_t * lock, const timespec* limit)) {
+  return take_lock(real_pthread_rwlock_timedrdlock, lock, limit);
+}
+CCR_REPLACE(pthread_rwlock_timedwrlock, int, (pthread_rwlock_t * lock, const timespec* limit)) {
+  return take_lock(real_pthread_rwlock_timedwrlock, lock, limit);
+}
+CCR_REPLACE(pthread_rwlock_clockrdlock, int,
+            (pthread_rwlock_t * lock, clockid_t clock, const timespec* limit)) {
+  return take_lock(real_pthread_rwlock_clockrdlock, lock, clock, limit);
+}
+CCR_REPLACE(pthread_rwlock_clockwrlock, int,
+            (pthread_rwlock_t * lock, clockid_t clock, const timespec* limit)) {
+  return take_lock(real_pthread_rwlock_clockwrlock, lock, clock, limit);
+}
+CCR_REPLACE(pthread_mutex_timedlock, int, (pthread_mutex_t * lock, const timespec* limit)) {
+  return take_lock(real_pthread_mutex_timedlock, lock, limit);
+}
+CCR_REPLACE(pthread_mutex_clocklock, int, (pthread_mutex_t * lock, clockid_t clock, const timespec* limit)) {
+  return take_lock(real_pthread_mutex_clocklock, lock, clock, limit);
 }
 
 }  // namespace ccr::posix

@@ -23,13 +23,9 @@ constexpr SignalSet kFaults = set_of(SIGABRT) | set_of(SIGSEGV) | set_of(SIGBUS)
 constexpr Duration kRequestLasts = 1min;
 
 bool has_started;
-bool was_refused_a_write;  // since it was asked to end
 constinit Moment asked_to_end_until{};
 constinit std::optional<Reason> ending;
 uint32_t status_or_signal;
-
-// Many a server logs that its last save has failed, and exits with 0 all the same.
-bool has_failed_to_save() { return is_asked_to_end() && was_refused_a_write; }
 
 void end(Reason how, int number) {
   ending = how;
@@ -39,7 +35,11 @@ void end(Reason how, int number) {
   report_ending();
 }
 
+// Many a server logs that its last save has failed, and ends all the same. To crash helps only while that
+// undoes the signal too.
 [[noreturn]] void end_in_thread(Reason how, int number) {
+  if (scratch().is_signal_uncommitted && (scratch().was_refused_a_write || runtime::was_refused_memory()))
+    guest::die({"would have ended, though there was no room for its last work"});
   end(how, number);
   yield();
   __builtin_unreachable();
@@ -51,11 +51,12 @@ void note_started() { has_started = true; }
 
 void note_asked_to_end() {
   asked_to_end_until = after(kRequestLasts);
-  was_refused_a_write = false;
+  scratch().is_signal_uncommitted = true;
+  scratch().was_refused_a_write = false;
 }
 
 long refuse_write() {
-  was_refused_a_write = true;
+  scratch().was_refused_a_write = true;
   return refuse(ENOSPC, Reason::kFilesFull);
 }
 
@@ -68,9 +69,7 @@ void report_ending() {
 
 void exit_program(int status) {
   if (scratch().is_child) end_as_child(W_EXITCODE(status & UINT8_MAX, 0));
-  if (has_failed_to_save())
-    guest::die({"would have ended, though there was no room for what it wrote as it did"});
-  if (!has_started || guest::layer::is_crash(status) || runtime::was_refused_memory())
+  if (!has_started || guest::layer::is_crash(status) || (runtime::was_refused_memory() && !is_asked_to_end()))
     guest::die(Cause::kExit, status);
   end_in_thread(Reason::kExited, status & UINT8_MAX);
 }

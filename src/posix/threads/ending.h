@@ -8,7 +8,7 @@ namespace ccr::posix {
 void note_started();
 void note_asked_to_end();
 bool is_asked_to_end();
-long refuse_write();  // for lack of room. If it has been asked to end, that end is then a crash
+long refuse_write();  // for lack of room. If it has just been asked to end, that end is then a crash
 bool has_ended();
 void report_ending();  // to the host, if it has ended
 

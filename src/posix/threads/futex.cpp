@@ -35,8 +35,7 @@ int wake_waiters(const int* word, int most, uint32_t bits = FUTEX_BITSET_MATCH_A
   return woken;
 }
 
-long wait_on(const int* word, int expected, uint32_t bits, Moment deadline,
-             Awaited awaited = Awaited::kOther) {
+long wait_on(const int* word, int expected, uint32_t bits, Moment deadline, Awaited awaited) {
   if (*word != expected) return -EAGAIN;
   Waiter waiter{current_thread(), word, bits};
   bucket_of(word).push_back(waiter);
@@ -56,12 +55,14 @@ long futex(int* word, int operation, int value, const timespec* limit, int* /*ot
     return woken;
   }
   if (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET) return refuse_variant(ENOSYS, command);
-  const bool is_mutex = command == FUTEX_WAIT && value == kContendedMutex;
-  if (limit == nullptr)
-    return wait_on(word, value, bits, kNever, is_mutex ? Awaited::kLock : Awaited::kOther);
+  const bool is_lock =
+      current_thread().is_locking || (command == FUTEX_WAIT && value == kContendedMutex && limit == nullptr);
+  const Awaited awaited = is_lock ? Awaited::kLock : Awaited::kOther;
+  if (limit == nullptr) return wait_on(word, value, bits, kNever, awaited);
   if (!is_valid(*limit)) return -EINVAL;
   const clockid_t clock = (operation & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC;
-  return wait_on(word, value, bits, (command == FUTEX_WAIT ? now() : *origin_of(clock)) + length_of(*limit));
+  return wait_on(word, value, bits, (command == FUTEX_WAIT ? now() : *origin_of(clock)) + length_of(*limit),
+                 awaited);
 }
 
 void release_robust(const robust_list_head& head, int id) {

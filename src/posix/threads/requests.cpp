@@ -1,5 +1,6 @@
 #include "posix/threads/requests.h"
 
+#include "posix/threads/ending.h"
 #include "posix/threads/scheduler.h"
 
 namespace ccr::posix {
@@ -40,17 +41,20 @@ bool is_a_client_to_blame() {
 class Patience {
  public:
   bool lasts() {
-    if (does_any_await(Awaited::kTime, true)) {
+    if (has_ended()) return false;
+    const Time time = guest::monotonic_now();
+    // Many a handler only sets a flag, which the program sees at its next tick.
+    if (does_any_await(Awaited::kTime, true) ||
+        (scratch().is_signal_uncommitted && time - began_ < kPatience)) {
       runtime::put_off_hang();
-      return guest::monotonic_now() - began_ <= kLongestNap;
+      return time - began_ <= kLongestNap;
     }
-    if (!has_busy_threads()) return false;
+    if (!has_open_requests() || !has_busy_threads()) return false;
     const Waiting input = runtime::later_input();
     const bool others_can = can_others_serve(), is_behind_lock = does_any_await(Awaited::kLock, true);
     // To commit would serve nobody. So this is left to the host, which takes it for a hang.
     if (input == Waiting::kClient && !others_can && !is_behind_lock && is_a_client_to_blame()) return true;
     runtime::put_off_hang();
-    const Time time = guest::monotonic_now();
     // Only for the first in line, or a lock that is held for long would cost each in turn the whole limit.
     if (is_behind_lock && !does_any_await(Awaited::kLock)) runs_since_ = time;
     const bool is_over =
@@ -129,15 +133,17 @@ void note_look(Look look) {
 bool can_others_serve() { return scratch().others_serve || does_any_await(Awaited::kClients); }
 
 void finish_requests() {
-  if (!has_open_requests()) [[likely]]
+  if (!has_open_requests() && !scratch().is_signal_uncommitted) [[likely]]
     return;
   scratch().others_serve = false;
-  for (Patience patience; has_open_requests() && patience.lasts();) {
+  for (Patience patience; patience.lasts();) {
     if (timespec left{}; is_idle()) guest::system_call(SYS_nanosleep, &kNapStep, &left);
     ring_alarms_until(now());
+    if (scratch().is_signal_uncommitted) give_request_to_ready_threads();
     run_ready_threads();
     run_busy_thread();
   }
+  scratch().is_signal_uncommitted = false;
   end_all_requests();
 }
 

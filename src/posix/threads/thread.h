@@ -48,6 +48,7 @@ struct Thread final : Allocated, Alarm {
   bool had_deadline = false;          // when it was last kept from blocking; such a wait is never restarted
   bool cancelled = false;             // in a call that libc does not see; see entry/shortcuts.cpp
   Awaited awaited = Awaited::kOther;  // while it is blocked
+  bool is_locking = false;            // so any futex that it waits on is a lock's
   bool has_request = false;           // see requests.h, for the next three as well
   bool has_replied = false;
   uint8_t looks = 0;

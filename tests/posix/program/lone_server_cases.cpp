@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <fstream>
 #include <mutex>
+#include <shared_mutex>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -54,6 +55,7 @@ void add_value() {
 
 [[noreturn]] void save_and_end(const std::vector<pollfd>& files) {
   static const std::string page(4096, 'v');
+  usleep(1000);
   std::ofstream dump("new");
   for (size_t done = 0; done < values * kValueSize; done += page.size()) dump << page;
   dump.flush() ? rename("new", "dump") : unlink("new");
@@ -150,6 +152,32 @@ CASE(hold_a_lock_for_long) {
   write(client(), "locked", 6);
   usleep(1000);
   compute(2s);
+}
+
+std::shared_mutex shared;
+
+CASE(keep_reading_under_a_lock) {
+  const std::shared_lock lock(shared);
+  write(client(), "locked", 6);
+  usleep(1000);
+  compute(1s);
+}
+
+CASE(abort_as_a_writer) {
+  shared.lock();
+  std::abort();
+}
+
+// It saves only once it has heard another line, and so long after the signal was committed.
+CASE(save_late_on_a_full_disk) {
+  const int log = creat("log", 0600);
+  for (const std::string line(kValueSize, 'l'); write(log, line.data(), line.size()) > 0;) continue;
+  std::signal(SIGTERM, [](int) {});
+  write(client(), "full", 4);
+  hear();
+  write(log, "ending", 6);
+  ftruncate(log, 0);
+  _exit(write(creat("saved", 0600), "all", 3) != 3);
 }
 
 CASE(exit_at_the_end) {
