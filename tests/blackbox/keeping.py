@@ -378,10 +378,14 @@ def forced_recovery_keeps(lab, way):
         lab.freeze(host)
     plain = lab.ccr("recover", "--all")
     lab.mark.expect("the recovery needs force", absent in plain.stderr, plain.stdout + plain.stderr)
-    lab.must("recover", "--all", "--force", "--yes")
-    lab.start(absent)
-    lab.settle()
-    lab.kill(host)
+    unseen = [host] if way == "silent" else []  # force needs an empty host in its place
+    lab.kill(*unseen)
+    with lab.stand_ins(*unseen):
+        lab.must("recover", "--all", "--force", "--yes")
+        lab.start(absent)
+        lab.settle()
+    if not unseen:
+        lab.kill(host)
     shutil.copytree(sound, folder, dirs_exist_ok=True)
     os.sync()
     lab.start(host)

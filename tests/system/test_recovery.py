@@ -103,8 +103,11 @@ def test_a_host_serves_before_it_has_read_its_logs(start_cluster):
     cluster = start_cluster(hosts=3)
     store = Counter(cluster)
     cluster.cut_power(*cluster.hosts)
-    (cluster.folder(WITNESS) / "stopgaps").mkdir(exist_ok=True)
-    os.mkfifo(cluster.folder(WITNESS) / "stopgaps" / ("1" * 16))  # reading it never ends
+    folder = cluster.folder(WITNESS) / "stopgaps"
+    folder.mkdir(exist_ok=True)
+    (folder / "log").write_bytes(bytes(16 << 20))
+    for number in range(1, 50_000):  # together they take minutes to read
+        os.link(folder / "log", folder / f"{number:016x}")
     start(cluster, *cluster.hosts)
     store.count()
 
