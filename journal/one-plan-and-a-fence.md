@@ -33,6 +33,8 @@ A promise by a minority must not cripple a workload that goes on. It ends once t
 Force fences each record that may be in force, and not only the last that is proven: etcd's may be sealed among hosts that are away.
 It is not enough that the primary of an unsettled record is gone. That may be a restore, whose predecessor still has all its replicas.
 
+A primary that the fence stops in mid-epoch may lose its image, as the simulator showed. So force takes a running primary only if no replica in sync follows it.
+
 The price is availability: force now needs four of five notaries, or three that have not restarted, where it needed none.
 
 ## What no rule can close

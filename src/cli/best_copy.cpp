@@ -80,6 +80,17 @@ std::vector<Source> find_sources(const Evidence& evidence, const Record& record)
   return sources;
 }
 
+// It may lose its image as it is stopped, and a replica that still follows it has all that it has released.
+bool is_needless_primary(const Evidence& evidence, const CopyReport& copy) {
+  const auto follows = [&](const protocol::Member& member) {
+    const CopyReport* replica = evidence.find_copy(member.id);
+    return replica != nullptr && replica->complete && replica->member.boot == member.boot &&
+           mark_of(*replica).term == copy.term;
+  };
+  return copy.primary && copy.record.has_notaries() && !copy.record.dispute.open &&
+         std::ranges::any_of(copy.record.replicas, follows);
+}
+
 }  // namespace
 
 bool stems_from_rollback(const Record& last, const CopyReport& copy) {
@@ -134,7 +145,8 @@ Result<Evidence> keep_side(Evidence evidence, const Record& last, const std::str
 
 // A later term has all that an earlier one released, while a longer log in an earlier term may not.
 Result<Source> most_advanced_source(const Evidence& evidence, const Record& last) {
-  const std::vector<Source> sources = find_sources(evidence, last);
+  std::vector<Source> sources = find_sources(evidence, last);
+  std::erase_if(sources, [&](const Source& source) { return is_needless_primary(evidence, *source.copy); });
   if (sources.empty()) return fail("no running host has a whole copy");
   // A stale folder has led to a halt, and its original or its mirror is here.
   const auto is_wronged = [&](const Source& source) {
