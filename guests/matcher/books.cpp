@@ -137,22 +137,69 @@ void Books::add(Order& order) {
 }
 
 void Books::remove(Order& order) {
-  if (order.previous == order.next) {
-    BookSide& side = own_side(order.terms);
-    erase(side.root, *order.level);
-    if (order.level->rank == side.best_rank)
+  remove_run(order, order, order.leaves());
+  store(order.level, nullptr);
+}
+
+void Books::remove_run(const Order& first, const Order& last, uint64_t quantity) {
+  Level& level = *first.level;
+  if (first.previous == last.next) {
+    BookSide& side = own_side(first.terms);
+    erase(side.root, level);
+    if (level.rank == side.best_rank)
       store(side.best_rank, side.root != nullptr ? best_level(side.root)->rank : INT64_MAX);
-    if (order.level->has_slot) {
-      slots_.give_back(*order.level);
+    if (level.has_slot) {
+      slots_.give_back(level);
     } else {
-      books_[order.terms.symbol]->give_back(*order.level);
+      books_[first.terms.symbol]->give_back(level);
     }
   } else {
-    store(order.previous->next, order.next);
-    store(order.next->previous, order.previous);
-    reduce(order, order.leaves());
+    store(first.previous->next, last.next);
+    store(last.next->previous, first.previous);
+    store(level.quantity, level.quantity - quantity);
   }
-  store(order.level, nullptr);
+}
+
+void Books::set_aside_withdrawn(const Terms& incoming) {
+  if (books_[incoming.symbol] == nullptr) return;
+  if (incoming.time_in_force == TimeInForce::kFillOrKill && !can_fill(incoming)) return;
+  const BookSide& side = opposite_side(incoming);
+  const auto behind = [](const Order& order) {
+    return order.next != order.level ? static_cast<Order*>(order.next) : nullptr;
+  };
+  const auto is_withdrawn = [](const Order* order) {
+    return order != nullptr && order->session->flags.is_withdrawing;
+  };
+  uint64_t shares = 0;
+  for (Order* next = first_match(incoming); next != nullptr && shares < incoming.quantity;) {
+    Order& first = *next;
+    Order* last = &first;
+    uint64_t quantity = first.leaves();
+    while (is_withdrawn(&first) && is_withdrawn(behind(*last))) {
+      last = behind(*last);
+      quantity += last->leaves();
+    }
+    next = behind(*last);
+    if (next == nullptr) {
+      const Level* worse = level_after(side.root, first.level->rank);
+      if (worse != nullptr && worse->rank <= reach_of(incoming)) next = static_cast<Order*>(worse->next);
+    }
+    if (is_withdrawn(&first)) {
+      remove_run(first, *last, quantity);
+      store(last->next, set_aside_);
+      store(set_aside_, &first);
+    } else {
+      shares += quantity;
+    }
+  }
+}
+
+Order* Books::take_set_aside() {
+  Order* order = set_aside_;
+  if (order == nullptr) return nullptr;
+  store(set_aside_, static_cast<Order*>(order->next));
+  store(order->level, nullptr);
+  return order;
 }
 
 void Books::reduce(const Order& order, Quantity by) {
@@ -183,12 +230,11 @@ Books::Matches Books::count_matches(const Terms& incoming, Quantity shares) cons
   Matches matches;
   for (const Level* level = best_level(root); level != nullptr && level->rank <= reach_of(incoming);
        level = level_after(root, level->rank)) {
-    for (QueueLink* link = level->next; link != level; link = link->next) {
-      Order& resting = *static_cast<Order*>(link);
+    for (const QueueLink* link = level->next; link != level; link = link->next) {
+      const Order& resting = *static_cast<const Order*>(link);
       ++matches.count;
-      if (resting.session->flags.is_withdrawing) matches.withdrawn = &resting;
       matches.most_kept_fills = std::max(matches.most_kept_fills, resting.session->fills.size);
-      if (resting.leaves() >= shares || matches.withdrawn != nullptr) return matches;
+      if (resting.leaves() >= shares) return matches;
       shares -= resting.leaves();
     }
   }

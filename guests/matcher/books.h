@@ -53,9 +53,13 @@ class Books {
   struct Matches {
     size_t count = 0;
     uint64_t most_kept_fills = 0;  // of any of their sessions
-    Order* withdrawn = nullptr;    // the count ends at the first that awaits its cancel
   };
   Matches count_matches(const Terms& incoming, Quantity shares) const;
+
+  // Takes the orders of withdrawing sessions out of an incoming one's way. A run of them goes at once, with
+  // no write to those within, so each must later leave by take_set_aside and not by remove.
+  void set_aside_withdrawn(const Terms& incoming);
+  Order* take_set_aside();  // or null
 
  private:
   friend struct SavedState;
@@ -85,11 +89,13 @@ class Books {
   BookSide& own_side(const Terms& terms) const;
   const BookSide& opposite_side(const Terms& terms) const;
   Level& find_or_add_level(const Terms& terms);
+  void remove_run(const Order& first, const Order& last, uint64_t quantity);  // of one level
 
   std::vector<Book*> books_;  // by symbol; null until its first order
   Reserve& reserve_;
   Slots& slots_;
   Pool<Page> pages_;
+  Order* set_aside_ = nullptr;  // a list, through `next`
   bool takes_pages_ = true;  // but not while saved orders are loaded
 };
 

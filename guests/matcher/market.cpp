@@ -18,6 +18,7 @@ size_t excess_of(uint64_t kept_fills) {
 
 Market::Shortage Market::make_room_for(const Session& session, const Terms& terms, Quantity leaves) {
   forget(orders.evict_surplus());
+  if (has_withdrawn_orders()) books.set_aside_withdrawn(terms);
   if (!has_room_left(2 * excess_of(session.fills.size))) return Shortage::kOwnFills;
   // One resting order can add fills without end, a share at a time.
   const Books::Matches matches = books.count_matches(terms, leaves);
@@ -134,28 +135,15 @@ void Market::on_timer(Outbox& outbox) {
   store(cancels_left_, kCancelsPerSlice);
 }
 
-bool Market::clear_way_for(const Terms& terms, Reports& reports) {
-  Terms partial = terms;  // whether it can be filled whole is costly to ask, and only known afterwards
-  partial.time_in_force = TimeInForce::kImmediateOrCancel;
-  while (true) {
-    const Books::Matches matches = books.count_matches(partial, terms.quantity);
-    if (matches.withdrawn == nullptr) return true;
-    if (cancels_left_ <= 0) return false;
-    store(cancels_left_, cancels_left_ - static_cast<int64_t>(matches.count));
-    cancel_withdrawn(*matches.withdrawn, reports);
-  }
-}
-
 void Market::cancel_slice(Outbox& outbox) {
   Reports reports(outbox, last_id);
-  for (; cancels_left_ > 0 && has_withdrawn_orders(); store(cancels_left_, cancels_left_ - 1))
-    cancel_withdrawn(live_orders_->next_withdrawn(), reports);
-}
-
-void Market::cancel_withdrawn(Order& order, Reports& reports) {
-  cancel(order);
-  reports.expired(order);
-  close(order);
+  for (; cancels_left_ > 0 && has_withdrawn_orders(); store(cancels_left_, cancels_left_ - 1)) {
+    Order* set_aside = books.take_set_aside();
+    Order& order = set_aside != nullptr ? *set_aside : live_orders_->next_withdrawn();
+    cancel(order);
+    reports.expired(order);
+    close(order);
+  }
 }
 
 void Market::close(Order& order) {

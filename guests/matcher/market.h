@@ -22,7 +22,7 @@ struct Market {
   enum class Shortage : uint8_t { kNone, kHeap, kOwnFills, kCounterpartysFills };
 
   // Comes before an order is opened or replaced, and finds all the slots that this and its fills can take. It
-  // may forget retired orders.
+  // may forget retired orders, and takes withdrawn ones out of its way.
   Shortage make_room_for(const Session& session, const Terms& terms, Quantity leaves);
   void make_room_for_a_session() { make_room(1); }
 
@@ -47,8 +47,6 @@ struct Market {
   void on_disconnect(Session& session, Outbox& outbox);
   bool has_withdrawn_orders() const { return live_orders_ && live_orders_->has_withdrawn(); }
   void on_timer(Outbox& outbox);  // cancels a slice, and allows one more before the next call
-  // Comes before an order is opened or replaced. False while withdrawn orders stand in its way.
-  bool clear_way_for(const Terms& terms, Reports& reports);
 
   // Comes after the last report of an order that is done.
   void close(Order& order);
@@ -65,7 +63,6 @@ struct Market {
   friend struct SavedState;
   static constexpr int64_t kCancelsPerSlice = 2048;
 
-  void cancel_withdrawn(Order& order, Reports& reports);
   void cancel_slice(Outbox& outbox);
   void fill(Order& order, Quantity quantity, Price price, Reports& reports);
   bool has_room_left(size_t count);

@@ -179,11 +179,12 @@ bool Matcher::take_message(Connection& connection, Outbox& outbox, std::string_v
   SessionRules rules(sessions_, market_, outbox, connection);
   if (restarts_numbers(message) && credentials.are_required()) {
     if (!logons_.may_check(outbox.now_ms())) return false;
-    if (!has_right_password(connection.id, message)) rules.disconnect();
+    if (message.text(fix::tag::kSenderCompId) != connection.session->name.view() ||
+ !has_right_password(connection.id, message)) rules.disconnect();
     if (connection.closing) return true;
   }
+  if (connection.session->flags.is_withdrawing && message.has(fix::tag::kClOrdId)) return false;
   OrderEntry entry(market_, outbox, *connection.session);
-  if (!entry.clear_way(message)) return false;
   entry.prefetch(message, Prefetch::kBucket);
   if (rules.receive(message))
     entry.handle(message, last_reset_ms_ != 0 ? std::optional(last_reset_ms_) : std::nullopt);

@@ -4,7 +4,6 @@
 
 #include "guests/matcher/dictionary.h"
 #include "guests/matcher/session_rules.h"
-#include "guests/matcher/validation.h"
 
 namespace ccr::matcher {
 namespace {
@@ -67,16 +66,6 @@ void OrderEntry::prefetch(const Message& request, Prefetch step) const {
     market_.accounts.prefetch(request.text(tag::kAccount), step);
   }
   if (const std::optional<Symbol> symbol = read_symbol(request)) market_.books.prefetch(*symbol, step);
-}
-
-bool OrderEntry::clear_way(const Message& request) {
-  if (!market_.has_withdrawn_orders()) return true;
-  if (session_.flags.is_withdrawing) return !request.has(tag::kClOrdId);
-  const bool may_trade =
-      request.type() == msg_type::kNewOrderSingle || request.type() == msg_type::kOrderCancelReplaceRequest;
-  Terms terms;
-  return !may_trade || validate(request) || read_terms(request, terms) ||
-         market_.clear_way_for(terms, reports_);
 }
 
 void OrderEntry::handle(const Message& request, std::optional<int64_t> reset_ms) {

@@ -24,10 +24,6 @@ class OrderEntry {
   // `reset_ms` is the time of the latest daily reset or restore.
   void handle(const fix::Message& request, std::optional<int64_t> reset_ms);
 
-  // False while the request must wait for withdrawn orders to go: its own session's, or any that it would
-  // meet.
-  bool clear_way(const fix::Message& request);
-
  private:
   using Verdict = std::optional<Refusal>;
 

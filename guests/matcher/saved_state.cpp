@@ -266,6 +266,8 @@ struct SavedState {
       save_levels(out, book->buys.root);
       save_levels(out, book->sells.root);
     }
+    for (const QueueLink* link = market.books.set_aside_; link != nullptr; link = link->next)
+      save_order(out, *static_cast<const Order*>(link));
     out(kEnd);
     for_each_known(market.orders.done_, [&](const Order& order) { save_order(out, order); });
     out(kEnd);

@@ -56,7 +56,7 @@ void plan_change(const protocol::Spec& running, const std::string& files_hash, c
                  Upgrades upgrades, FleetPlan& plan) {
   std::set<std::string> changed = differences(running, wanted.spec);
   const std::string wanted_hash = wanted.users_files_hash();
-  if (!wanted_hash.empty() && (wanted_hash != files_hash || upgrades == Upgrades::kAlsoAllWithFiles)) {
+  if (wanted_hash != files_hash || (!wanted_hash.empty() && upgrades == Upgrades::kAlsoAllWithFiles)) {
     if (files_hash.empty() && upgrades != Upgrades::kAlsoAllWithFiles && !wanted.can_save()) {
       plan.uncompared.push_back(running.name);
     } else {

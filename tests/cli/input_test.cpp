@@ -119,6 +119,9 @@ TEST_F(Fleet, IsComparedWithWhatRuns) {
   EXPECT_EQ(plan.missing.at(0).spec.name, "c");
   EXPECT_EQ(plan.unlisted.at(0).name, "old");
 
+  EXPECT_THAT(cli::plan_fleet(fleet, running, {{.workload = 7, .hash = "of a file that it had"}}).conflicts,
+              ElementsAre("a differs from the file in: file"));
+
   running[1].port = 9;
   EXPECT_THAT(cli::plan_fleet(fleet, running).conflicts,
               ElementsAre("b differs from the file in: memory, port"));

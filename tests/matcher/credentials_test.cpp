@@ -118,6 +118,7 @@ TEST_F(Passwords, ALogonAmidASessionNeedsTheRightOneToo) {
     trader.send("35=1|112=behind");
     venue.run_for(1s);
     EXPECT_THAT(trader.replies(), Are("35=A|34=1", "35=A|34=1", "112=behind"));
+    venue.upgrade();
     EXPECT_THAT(trader.log_on("34=1|108=0|141=Y" + password), Are());
     EXPECT_TRUE(trader.closed());
     trader.disconnect();

@@ -118,17 +118,27 @@ TEST_F(LargeDisconnect, NoCallbackCancelsManyAndOtherSymbolsTradeMeanwhile) {
   EXPECT_THAT(buyer.request("35=D|11=other|55=S2|54=1|38=1|40=2|44=60"), Are("150=0"));
 }
 
-TEST_F(LargeDisconnect, AnOrderWaitsInItsPlaceForThoseThatAreDueAndTradesWithTheNext) {
+TEST_F(LargeDisconnect, AnOrderPassesOverThoseThatAreDueAtOnce) {
   Trader other(venue, "C");
   other.log_on("108=0");
-  other.request("35=D|11=dear|55=S1|54=2|38=1|40=2|44=99");
-  seller.disconnect();
-  std::string input = buyer.encode("35=D|11=bid|55=S1|54=1|38=1|40=1|59=4|60=" + timestamp());
-  input += buyer.encode("35=1|112=behind");
-  buyer.send_bytes(input.substr(0, 30));
-  EXPECT_THAT(buyer.send_bytes(input.substr(30)), Are());
+  for (const int price : {49, 55, 56, 99}) {
+    other.request(fmt::format("35=D|11={0}|55=S1|54=2|38=1|40=2|44={0}", price));
+    sell(fmt::format("behind{}", price), price);
+  }
+  for (int count = 0; count < 3000; ++count) sell(fmt::format("last{}", count), 200);
+  seller.send("35=5");
+  const auto buy_whole = [&](int shares) {
+    return buyer.request(fmt::format("35=D|11=bid|55=S1|54=1|38={}|40=1|59=4", shares));
+  };
+  EXPECT_THAT(buy_whole(2), Are("150=0", "31=49", "31=55"));
   venue.upgrade();
-  EXPECT_THAT(buyer.and_the_rest({}), Are("150=0", "150=F|31=99", "112=behind"));
+  EXPECT_THAT(buy_whole(1), Are("150=0", "31=56"));
+  venue.run_for(1ms);
+  EXPECT_THAT(buy_whole(2), Are("150=0", "150=4"));
+  EXPECT_THAT(buy_whole(1), Are("150=0", "31=99"));
+  venue.run_for(50ms);
+  seller.reconnect();
+  EXPECT_EQ(cancels_in(seller.and_the_rest(seller.log_on("108=0|789=1"))), kOrders + 3004);
 }
 
 TEST_F(LargeDisconnect, TheOwnerLogsOnAtOnceHearsOfEachAndKeepsItsNewOrder) {
