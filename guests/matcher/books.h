@@ -96,7 +96,7 @@ class Books {
   Slots& slots_;
   Pool<Page> pages_;
   Order* set_aside_ = nullptr;  // a list, through `next`
-  bool takes_pages_ = true;  // but not while saved orders are loaded
+  bool takes_pages_ = true;     // but not while saved orders are loaded
 };
 
 }  // namespace ccr::matcher

@@ -81,9 +81,10 @@ bool LogonQueue::check(ccr_conn id, const Credential& trader, std::string_view p
   next_retry_ms_ = after(kTimePerRetry);
   const uint32_t address = hash_of_address(id);
   if (reserve_.spend_on([&] { suspect_until_.resize(kSuspects); })) {
-  suspect_until_[address % kSuspects] = suspect_until_[Name::hash(trader.name.data(), address) % kSuspects] =
-      now_ms / kMinuteMs + kSuspectMinutes;
-}
+    suspect_until_[address % kSuspects] =
+        suspect_until_[Name::hash(trader.name.data(), address) % kSuspects] =
+            now_ms / kMinuteMs + kSuspectMinutes;
+  }
   std::fprintf(stderr, "ccr-matcher: a wrong Password for %s came from %s\n", trader.name.data(),
                ccr_peer(id));
   return false;

@@ -180,7 +180,8 @@ bool Matcher::take_message(Connection& connection, Outbox& outbox, std::string_v
   if (restarts_numbers(message) && credentials.are_required()) {
     if (!logons_.may_check(outbox.now_ms())) return false;
     if (message.text(fix::tag::kSenderCompId) != connection.session->name.view() ||
- !has_right_password(connection.id, message)) rules.disconnect();
+        !has_right_password(connection.id, message))
+      rules.disconnect();
     if (connection.closing) return true;
   }
   if (connection.session->flags.is_withdrawing && message.has(fix::tag::kClOrdId)) return false;

@@ -112,7 +112,8 @@ void Gateway::deliver(const Event& event) {
   Client& client = found->second;
   if (event.kind == EventKind::kClose || event.kind == EventKind::kBroken) {
     broken_ += event.kind == EventKind::kBroken ? 1 : 0;
-    const bool expected = client.poisoned || (event.kind == EventKind::kClose && client.closing && client.answered == client.sent);
+    const bool expected = client.poisoned || (event.kind == EventKind::kClose && client.closing &&
+                                              client.answered == client.sent);
     require(expected || cluster_.bad_luck > 0, "R10: an innocent connection was closed");
     clients_.erase(found);
     return;
