@@ -41,9 +41,7 @@ Result<T> Feed::ask(Json request) {
   const bool was_idle = link_.has_value();  // the host may have closed it since
   Result<Json> answer = exchange(request);
   if (!answer && was_idle && answer.error().code != ETIMEDOUT) answer = exchange(request);
-  if (!answer)
-    return tl::unexpected(
-        Error{fmt::format("{} does not answer: {}", member_.host, answer.error().message), EAGAIN});
+  if (!answer) return fail("{} does not answer: {}", member_.host, answer.error().message);
   return reading_json("the answer of " + member_.host, [&]() -> Result<T> {
     if (answer->contains("error"))
       return fail("the {} on {}: {}", name_of(member_.role), member_.host,

@@ -114,10 +114,8 @@ Result<std::optional<Batch>> Sources::read_after(const Record& record, const Pos
     const protocol::CopyId id = source->feed.member().id;
     Result<Batch> batch = read(*source, position, stored);
     if (!batch) {
-      // A former witness's host may only be restarting.
-      const bool is_awaited = !record.names(id) && batch.error().code == EAGAIN;
-      if (record.names(id) || is_awaited) obstacle = batch.error();
-      undecided += is_awaited ? 1 : 0;
+      obstacle = batch.error();
+      undecided += record.names(id) ? 0 : 1;  // its host may be restarting, or its disk be full for a moment
     } else if (!batch->witness.can_continue) {
       undecided -= record.names(id) ? 1 : 0;
       const auto distance = [&](const WitnessState& one) {
