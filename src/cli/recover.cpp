@@ -174,7 +174,10 @@ class RecoverCommand : public ClusterCommand {
     const std::string id = id_text(found.spec);
     const Standing standing = CCR_TRY(judge_rivals(found, cases, id == name_));
     if (!standing.gives_way && !rescued_.name.empty())
-      return rescue(cluster, found, {rescued_, side_, cancel_timer_, dry_run_});
+      return rescue(
+          cluster, found,
+          {rescued_, side_, cancel_timer_, dry_run_,
+           std::bind_front(&RecoverCommand::hold_to_earlier_plans, this, std::cref(cluster), found.spec.id)});
     if (!standing.gives_way) return recover(cluster, found, standing.beaten);
     const std::string text = fmt::format(
         "{} looks deleted, and is left alone; if `ccr status` still lists it, `ccr delete {}` destroys the "
@@ -187,10 +190,8 @@ class RecoverCommand : public ClusterCommand {
   }
 
   // A real run settles for no less than the last dry run found, or its own last round.
-  Result<> hold_to_earlier_plans(const Cluster& cluster, const Case& found, const Recovery& plan) const {
-    const protocol::WorkloadId workload = found.spec.id;
-    const directory::Outlook outlook{generation_of(plan.parent), found.evidence.last_note(plan.parent),
-                                     plan.kind != Recovery::Kind::kForced, plan.reach};
+  Result<> hold_to_earlier_plans(const Cluster& cluster, protocol::WorkloadId workload,
+                                 const directory::Outlook& outlook, const std::string& outcome) const {
     if (dry_run_) return write_dry_run(*cluster.directory, workload, outlook);
     const directory::Outlook shown = CCR_TRY(read_dry_run(*cluster.directory, workload));
     const std::lock_guard lock(mutex_);
@@ -199,7 +200,7 @@ class RecoverCommand : public ClusterCommand {
     return fail(
         "a better copy was in reach when it was last planned, and it would now be {}; bring that back, or "
         "accept this by another --dry-run",
-        describe(plan));
+        outcome);
   }
 
   Result<> recover(const Cluster& cluster, Case found, const std::vector<const Case*>& beaten) const {
@@ -215,6 +216,8 @@ class RecoverCommand : public ClusterCommand {
     const Recovery& plan = planned->recovery;
     if (plan.kind == Recovery::Kind::kNotNeeded) {
       CCR_TRY(outwait_vetting(cluster, found, plan.parent));
+      const directory::Outlook all_term{generation_of(plan.parent), {plan.parent.term, UINT64_MAX}, true};
+      if (dry_run_ && force_) CCR_TRY(write_dry_run(*cluster.directory, found.spec.id, all_term));
       const control::CopyReport* primary = found.evidence.find_copy(plan.parent.primary.id);
       if (primary != nullptr && primary->primary && primary->primary->ended) {
         say("{} needs no recovery, but {}", name, primary->primary->reason);
@@ -226,7 +229,9 @@ class RecoverCommand : public ClusterCommand {
     if (plan.kind == Recovery::Kind::kForced && all_ &&
         found.evidence.is_running(plan.parent, control::State::kUnprotected))
       return fail("{}; it still serves, so --force resets its clients only if you name it", plan.doubt);
-    CCR_TRY(hold_to_earlier_plans(cluster, found, plan));
+    const directory::Outlook outlook{generation_of(plan.parent), found.evidence.last_note(plan.parent),
+                                     plan.kind != Recovery::Kind::kForced, plan.reach};
+    CCR_TRY(hold_to_earlier_plans(cluster, found.spec.id, outlook, describe(plan)));
     if (!dry_run_) {
       for (const Case* rival : beaten) CCR_TRY(cluster.directory->set_aside(rival->spec));
       if (plan.kind != Recovery::Kind::kForced && plan.parent.has_notaries())

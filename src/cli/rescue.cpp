@@ -3,6 +3,7 @@
 #include "backup/first_checkpoint.h"
 #include "base/json.h"
 #include "cli/backup_link.h"
+#include "cli/best_copy.h"
 #include "cli/lifecycle.h"
 #include "cli/recovery_steps.h"
 #include "cli/restore.h"
@@ -73,6 +74,13 @@ Result<> rescue(const Cluster& cluster, Case found, const Rescue& wish) {
   const BestCopy best = CCR_TRY(choose_copy(found.evidence, wish.side));
   const std::string origin =
       fmt::format("from the copy of {} on {}: {}", found.spec.name, best.member.host, best.loss);
+  const Evidence& evidence = found.evidence;
+  const protocol::Record last = find_last_record(evidence).record;
+  const protocol::Mark reach = mark_of(*evidence.find_copy(best.member.id));
+  const bool is_safe = reach >= evidence.last_note(last) && plan_recovery(evidence, false);
+  CCR_TRY(wish.approve(
+      {generation_of(last), evidence.last_note(last), is_safe, is_safe ? protocol::Mark() : reach},
+      "started " + origin));
   if (wish.is_dry_run) {
     say("{} would start {}", name, origin);
     return {};

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cli/cases.h"
+#include "directory/dry_runs.h"
 
 namespace ccr::cli {
 
@@ -11,6 +12,7 @@ struct Rescue {
   std::string side;      // as for plan_recovery
   bool cancels_timer = false;
   bool is_dry_run = false;
+  std::function<Result<>(const directory::Outlook&, const std::string& outcome)> approve;  // in either run
 };
 
 Result<> rescue(const Cluster& cluster, Case found, const Rescue& wish);  // ESTALE as in recovery_steps.h

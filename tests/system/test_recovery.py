@@ -91,7 +91,8 @@ def test_force_takes_the_entries_before_a_damaged_one(start_cluster):
     assert "with nothing lost" in recover(cluster, "kv", "--dry-run")
     (log,) = stopgap_files(cluster, STANDBY)
     flip(log, log.read_bytes().index(marks[0]))
-    assert "a better copy was in reach" in failing(cluster, *FORCE)
+    for flags in FORCE[2:], ("--as", "other", "--port", "9001"):
+        assert "a better copy was in reach" in failing(cluster, "recover", "kv", *flags)
     assert "lacks changes that were confirmed" in force(cluster, "kv", "--dry-run")
     assert "lacks changes that were confirmed" in force(cluster)
     store.told -= 5
@@ -113,14 +114,18 @@ def test_a_host_serves_before_it_has_read_its_logs(start_cluster):
 
 
 def test_a_gateway_that_takes_over_stores_the_forced_recovery(start_cluster, scope, tmp_path):
-    """Bug 607."""
+    """Bugs 607 and 824."""
     cluster = start_cluster(hosts=3)
     store = Counter(cluster)
+    assert "needs no recovery" in force(cluster, "kv", "--dry-run")
+    store.count()
     cluster.cut_power(PRIMARY, STANDBY, *cluster.notaries)
     start(cluster, "notary0")
     with cluster.stand_ins(PRIMARY, STANDBY):
         for host in PRIMARY, STANDBY:
             run(cluster.control.command("drain", host, "--undo"))
+        assert "a better copy was in reach" in failing(cluster, *FORCE)
+        force(cluster, "kv", "--dry-run")
         assert "by force" in force(cluster)
         store.count(20)
         cluster.cut_power(WITNESS, PRIMARY, STANDBY)
