@@ -156,22 +156,18 @@ Result<> check_for_gaps(const Inspection& found) {
   return {};
 }
 
-// A build may renew a shared library and leave the program, whose guest then has the old code. A library that
-// cannot be read is one of another machine.
-Result<> check_libraries(ByteView note) {
-  std::istringstream entries{std::string(as_text(note))};
-  std::string path;
-  for (uint64_t fingerprint = 0; entries >> fingerprint && std::getline(entries.ignore(), path, '\0');) {
-    std::error_code ignored;
-    if (!std::filesystem::is_regular_file(path, ignored)) continue;
-    const Result<Bytes> library = read_file(path, 4 * kGiB);
-    if (library && compiler::fingerprint(as_text(*library)) != fingerprint)
-      return fail(
-          "its library {} has changed since the guest inside it was linked. Remove the program, and build it "
-          "again",
-          path);
-  }
-  return {};
+std::optional<uint64_t> fingerprint_of(const Path& library) {
+  std::error_code ignored;
+  if (!is_regular_file(library, ignored)) return std::nullopt;
+  const Result<Bytes> contents = read_file(library, 4 * kGiB);
+  return contents ? std::optional(compiler::fingerprint(as_text(*contents))) : std::nullopt;
+}
+
+bool is_installed_with(const Path& program, const Path& library, uint64_t fingerprint) {
+  return std::ranges::any_of(
+      std::array{".", "../lib", "../lib64", "../lib/x86_64-linux-gnu"}, [&](const char* folder) {
+        return fingerprint_of(program.parent_path() / folder / library.filename()) == fingerprint;
+      });
 }
 
 }  // namespace
@@ -180,8 +176,27 @@ Result<ByteView> find_guest(ByteView file) {
   const std::vector<Elf64_Phdr> segments = CCR_TRY(list_segments(file));
   if (const std::optional<ByteView> reason = find_note(file, segments, compiler::kFailureNote))
     return fail("{}", as_text(*reason));
-  CCR_TRY(check_libraries(find_note(file, segments, compiler::kLibrariesNote).value_or(ByteView())));
   return find_note(file, segments, compiler::kGuestNote).value_or(file);
+}
+
+// A release that was copied out of its build folder stays good, whatever is built there later.
+Result<> check_libraries(ByteView file, const Path& path) {
+  const std::vector<Elf64_Phdr> segments = CCR_TRY(list_segments(file));
+  std::istringstream note{
+      std::string(as_text(find_note(file, segments, compiler::kLibrariesNote).value_or(ByteView())))};
+  std::string linked_as, library;
+  std::getline(note, linked_as, '\0');
+  std::error_code ignored;
+  for (uint64_t linked = 0; note >> linked && std::getline(note.ignore(), library, '\0');) {
+    const uint64_t current = fingerprint_of(library).value_or(linked);
+    if (current != linked &&
+        (equivalent(path, linked_as, ignored) || is_installed_with(path, library, current)))
+      return fail(
+          "its library {} has changed since the guest inside it was linked. Remove the program, and build it "
+          "again",
+          library);
+  }
+  return {};
 }
 
 Result<ProgramInfo> inspect_program(ByteView elf) { return CCR_TRY(inspect(elf)).program; }

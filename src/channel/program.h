@@ -1,15 +1,17 @@
 // What a host must know about a guest program, and about its own machine, before it runs one.
 #pragma once
 
-#include "base/bytes.h"
-#include "base/error.h"
+#include "base/file.h"
 #include "channel/image_layout.h"
 
 namespace ccr::channel {
 
 // ccr-cc leaves the guest in a note of the native program, or else why there is none. Any other file is
-// returned as it is. Fails if a shared library of the program has changed on this machine since.
+// returned as it is.
 Result<ByteView> find_guest(ByteView file);
+
+// Fails if a build has renewed a shared library and left the program, whose guest then has the old code.
+Result<> check_libraries(ByteView file, const Path& path);
 
 inline constexpr std::string_view kForkAdvice =
     "a guest has one child at a time, for work on files. Run it in the foreground, and if it saves by fork, "

@@ -159,6 +159,14 @@ def test_another_version_of_a_library_is_refused(cluster, build):
         assert reason in refusal(cluster, build(f"{FIRST_FEES}; {script}", FEES))
 
 
+def test_a_release_outlasts_the_next_build_in_its_folder(scope, cluster, build, tmp_path):
+    install = "mkdir {0}; cp program old/libfees.so {0}".format
+    build(f"{FIRST_FEES}; ccr-cc server.c -o program -Lold -lfees; {install('first')}", FEES)
+    build(f"{NEW_FEES} old/libfees.so; {install('stale')}")
+    assert "libfees.so has changed" in refusal(cluster, tmp_path / "stale/program")
+    assert Client(scope, create(cluster, "app", tmp_path / "first/program")).hear() == "1"
+
+
 @pytest.mark.parametrize("compiler", COMPILERS)
 def test_libraries_are_constructed_as_the_loader_would(scope, cluster, build, compiler):
     step = "extern int order; static int step = order = 10 * order + %d;"

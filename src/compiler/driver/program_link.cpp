@@ -38,6 +38,15 @@ bool is_linked(const Argument& argument) {
   return argument.kind == Kind::kInput && kind != ".h" && kind != ".hh" && kind != ".hpp" && kind != ".hxx";
 }
 
+Path output_of(const Arguments& arguments) {
+  Path output = "a.out";
+  for (const Argument& argument : arguments) {
+    if (argument.kind == Kind::kOption && argument.text.starts_with("-o"))
+      output = argument.value.value_or(argument.text.substr(2));
+  }
+  return output;
+}
+
 // The linker's warnings are about libc, and say nothing of why it failed.
 std::string summarize(const std::string& output) {
   std::istringstream lines(output);
@@ -105,8 +114,8 @@ int link_program(const Toolchain& tools, const Words& words, const Arguments& ar
 
   const TemporaryFolder folder;
   const StaticLink link = make_static(tools, arguments);
-  const std::string libraries =
-      libraries_note(link.replaced);  // first, since the build may be writing an archive
+  const std::string libraries = libraries_note(
+      output_of(arguments), link.replaced);  // first, since the build may be writing an archive
   const std::optional<std::string> failure = link_guest(tools, link, input, folder);
   std::string note = failure ? note_assembly(compiler::kFailureNote, folder.write("failure", *failure))
                              : note_assembly(compiler::kGuestNote, folder.path("guest"));

@@ -119,14 +119,14 @@ std::string ordering_script(const Libraries& libraries) {
 }
 
 // The distribution's differ from one machine to the next, and are meant to work alike.
-std::string libraries_note(const Libraries& libraries) {
+std::string libraries_note(const Path& program, const Libraries& libraries) {
   std::ostringstream note;
   for (const Path& shared : libraries) {
     if (is_of_the_distribution(shared)) continue;
     for (const Path& file : {shared, archive_beside(shared)})
       note << compiler::fingerprint(read_text(file).value_or("")) << ' ' << absolute(file).string() << '\0';
   }
-  return note.str();
+  return note.view().empty() ? "" : absolute(program).string() + '\0' + note.str();
 }
 
 }  // namespace ccr::driver

@@ -20,6 +20,6 @@ bool is_of_the_distribution(const Path& shared);
 // libraries'.
 std::string ordering_script(const Libraries& libraries);
 
-std::string libraries_note(const Libraries& libraries);  // see compiler/embedding.h
+std::string libraries_note(const Path& program, const Libraries& libraries);  // see compiler/embedding.h
 
 }  // namespace ccr::driver

@@ -1,0 +1,6 @@
+# Bug 861: an installed release was refused once its build folder had moved on
+
+- **Found by:** a tester's script. There was no way back to release 1 after release 2 was built. The fix of bug 634 caused it.
+- **Cause:** The libraries at the paths of the link were compared, wherever the program lay.
+- **Fix:** A change counts only for a program that is still where it was linked, or has the changed library installed beside it or in `../lib`. A stale program that is installed with a stripped library is not noticed.
+- **Tests:** `test_a_release_outlasts_the_next_build_in_its_folder`.
