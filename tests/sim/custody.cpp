@@ -26,6 +26,7 @@ void Cluster::tend_stopgaps() {
 
 // A folder that is passed over is of no more use to ccr, and so counts as destroyed.
 void Copy::offer_to_close(const std::string& reason) {
+  if (!facts_.destroyed) observer_.check_discard(facts_);  // a copy must not rely on its host's second look
   const bool is_on_disk = disk_ && facts_.whole && !facts_.destroyed;
   const Deposit deposit = Deposit::of_copy(id(), node_->record());
   if (is_on_disk && fate_of(deposit, cluster_.read_record(host_), cluster_.is_serving(host_)) == Fate::kStays)

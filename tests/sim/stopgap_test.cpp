@@ -168,6 +168,18 @@ TEST_P(Stopgaps, ASuccessorWaitsForASecondDiskToo) {
   expect_protected();
 }
 
+// A primary of 0.5.0 may have released its last entries from that disk alone.
+TEST_P(Stopgaps, NoLogJoinsALoneWitnessThatHasRestarted) {
+  standby->has_room_for_witness = false;
+  serve_without(witness);
+  cut_power();
+  start_all();
+  cluster.power_off(witness->machine);
+  expect_no_reply_for(10s);
+  start_all();
+  expect_service();
+}
+
 TEST_P(Stopgaps, ARecruitBesideTheLastWitnessIsNoSecondDisk) {
   standby->has_room_for_witness = false;
   primary->disk_full = true;
