@@ -72,6 +72,9 @@ Each entry records one decision: the problem, the options with their measurement
 
 ## Keeping data
 
+- [two-disks](two-disks.md): Two disks with no excuse, and one rule for deleting
+- [one-plan-and-a-fence](one-plan-and-a-fence.md): A recovery keeps to its dry run, and force fences first
+- [archive-health](archive-health.md): An archive's health is read from its store
 - [deleting](deleting.md): What may be deleted
 - [recovery-with-notaries](recovery-with-notaries.md): Plain and forced recovery by the notaries' word
 - [upgrading-from-0.4](upgrading-from-0.4.md): One guard for records without notaries
@@ -90,6 +93,8 @@ Each entry records one decision: the problem, the options with their measurement
 
 ## Guests, clients and operators
 
+- [confinement](confinement.md): All of a guest's state is in its image, and the host checks that
+- [dying-servers](dying-servers.md): A server that is dying is not committed
 - [unchanged-servers](unchanged-servers.md): Servers with a main
 - [one-file](one-file.md): One file that is a program and a guest
 - [stream-events](stream-events.md): Windows, half-close, dials, and restarting a program
@@ -123,6 +128,7 @@ Each entry records one decision: the problem, the options with their measurement
 
 ## Checks and earlier figures
 
+- [record-of-0.5](record-of-0.5.md): What clients of 0.5.0 sent and got, checked against the promises
 - [simulator](simulator.md): The simulator, and the bugs that it found
 - [fault-runs](fault-runs.md): Faults on real processes
 - [independent-check](independent-check.md): The black-box check of the promises

@@ -172,7 +172,6 @@ Each of these has a page, which says how far it is fixed:
 - [166](bug-166-many-rejects-lose-fills.md): of 100,000 fills that an engine rejected as too old, 98% never came again
 - [167](bug-167-daily-reset-drops-resent-fill.md): `--reset-at` dropped an old fill whose resend had not been read
 - [168](bug-168-stale-last-record.md): plain `recover` trusts the last record on a disk that had stopped
-- [460](bug-460-stale-archive-lag.md): an archive's lag is as old as its archiver's last report
 - [169](bug-169-delete-of-cut-off-hosts.md): `delete` succeeded while a workload that was cut off went on serving
 - [170](bug-170-restore-hidden-by-health-checks.md): health checks hid a restore of a young etcd
 - [171](bug-171-drained-gateway-false-alert.md): a gateway that was restarted while drained fired `CcrGatewayCutOff`
@@ -296,12 +295,12 @@ Each of these has a page, which says how far it is fixed:
 - [290](bug-290-own-libc-function.md): a guest's own snprintf was replaced in silence
 - [291](bug-291-etcd-retry-storm.md): with TLS, retries kept a stalled etcd down
 - [292](bug-292-hello-refused.md): node-redis could not connect to ccr-kv
-- [297](bug-297-status-misses-unlisted-primary.md): `status` said `down` while replies flowed
-- [298](bug-298-deleted-workload-stays-down.md): a workload that had moved and was deleted showed as `down` for good
 - [293](bug-293-meson.md): Meson could not link a guest
 - [294](bug-294-lld.md): lld made a guest that crashed
 - [295](bug-295-response-file.md): a response file made a guest slow
 - [296](bug-296-fortified-percent-n.md): a correct guest aborted under _FORTIFY_SOURCE=2
+- [297](bug-297-status-misses-unlisted-primary.md): `status` said `down` while replies flowed
+- [298](bug-298-deleted-workload-stays-down.md): a workload that had moved and was deleted showed as `down` for good
 - [299](bug-299-apply-passes-dead-workload.md): `apply` succeeded though a workload was only a record
 - [300](bug-300-drain-leaves-no-quorum.md): a drained host was still needed for a failover
 - [301](bug-301-forced-recovery-forgotten.md): hosts that missed a forced recovery can go on without it (open)
@@ -329,7 +328,136 @@ Each of these has a page, which says how far it is fixed:
 - [451](bug-451-take-over-trusts-a-stale-listing.md): a gateway's take-over trusted a stale listing
 - [452](bug-452-cpu-feature-lost.md): no host would run a workload once all had lost a CPU feature
 - [453](bug-453-checks-pass-while-clients-hang.md): every check passed while a gateway's clients hung
-- [470](bug-470-stopgap-logs-delay-a-start.md): a host reads all its stopgap logs before it listens (open)
+- [460](bug-460-stale-archive-lag.md): an archive's lag is as old as its archiver's last report
+- [470](bug-470-stopgap-logs-delay-a-start.md): a host reads all its stopgap logs before it listens
+- [490](bug-490-claim-in-a-pruned-place.md): a late claim won where `--keep` had removed the winner's
+- [491](bug-491-claims-given-back-for-ever.md): a take-over could give claims back for ever
+- [492](bug-492-take-over-leaves-only-a-record.md): a take-over that had left only a record could not be run again
 - [550](bug-550-upgrade-script-stops.md): the manual's upgrade stopped at the first host
 - [551](bug-551-mistyped-url-is-a-folder.md): a mistyped URL kept the archive on the archiver's own disk
 - [552](bug-552-avx512-after-a-waiver.md): ccr's own code used AVX-512 after it had been waived
+- [600](bug-600-one-disk-after-notaries.md): a workload that had just got its notaries released replies from one disk
+- [601](bug-601-descriptors-pass-for-dead-disk.md): a host with no descriptors left passed for a failed disk
+- [603](bug-603-dry-run-promises-no-loss.md): force lost replies that its dry run called safe, on a full disk
+- [604](bug-604-long-stopgap-cannot-be-recovered.md): stopgap logs longer than the witness's disk could never be used
+- [605](bug-605-old-copy-deleted-despite-room.md): a witness's old copy was deleted before its successor was whole
+- [607](bug-607-gateway-forgets-after-take-over.md): a gateway that got its folder by a take-over forgot a forced recovery
+- [609](bug-609-recover-loses-behind-a-cut-link.md): force lost replies that its dry run called safe, behind a cut link
+- [610](bug-610-failed-open-deletes-second-copy.md): one failed read made a host delete a copy that the stopgap logs needed
+- [611](bug-611-force-beside-cut-off-primary.md): force started a primary beside one that still served
+- [612](bug-612-force-deletes-unseen-stopgap-log.md): a host that missed a forced recovery deleted its stopgap log
+- [614](bug-614-one-disk-for-good-after-upgrade.md): with no room for a second witness, an upgraded workload rested on one disk for good
+- [616](bug-616-apply-outruns-hosts-after-etcd-loss.md): apply made an empty workload before its hosts were listed again
+- [617](bug-617-planned-move-settles-dispute.md): a planned move chose between copies that differ
+- [618](bug-618-reload-overwrites-sound-standby.md): a reload overwrote the sound standby
+- [619](bug-619-dry-run-trusts-a-stale-note.md): the dry run bounded the loss by a note of any age
+- [622](bug-622-right-disk-back-does-not-help.md): putting the right disk back did not end a halt for a rollback
+- [623](bug-623-failed-assertion-is-not-undone.md): one failed assertion halted a server for good
+- [624](bug-624-full-heap-loses-all-memory.md): a server that reported its full heap could not be resized
+- [625](bug-625-restart-drops-what-it-would-not-save.md): a restart dropped the memory that it had refused to save
+- [626](bug-626-lc-puts-calloc-outside-the-image.md): with `-lc`, a guest's `calloc` gave memory outside its image
+- [627](bug-627-own-malloc-is-not-state.md): a guest with callbacks and jemalloc lost its heap at the first failover
+- [628](bug-628-preempted-store-is-lost.md): a preempted thread could make a store that no replica got
+- [629](bug-629-small-file-differences.md): six calls on files and sockets answered otherwise than on Linux
+- [630](bug-630-callbacks-in-a-library-are-dropped.md): callbacks in a static library were left out
+- [631](bug-631-constructors-dial-reuses-an-id.md): in an upgrade, a constructor's dial got the id of an open connection
+- [632](bug-632-library-constructors-run-late.md): a shared library's constructors ran after the program's
+- [633](bug-633-links-another-version-of-a-library.md): a program and its guest were linked with different versions of a library
+- [634](bug-634-meson-leaves-old-code-inside.md): a rebuilt shared library left old code in the guest
+- [635](bug-635-own-clock-function-moves-ccr-now.md): the runtime read the time through a guest's own `clock_gettime`
+- [636](bug-636-upgrade-in-place-overwrites-argv.md): an upgrade in place overwrote the old `argv`
+- [637](bug-637-childs-append-is-torn.md): a child's append had its parent's lines inside
+- [638](bug-638-preemption-overruns-small-stack.md): a preemption overwrote the data below a small stack
+- [639](bug-639-small-silent-differences.md): seven calls answered otherwise than on Linux
+- [640](bug-640-private-mapping-is-stale.md): a private mapping never showed later writes to its file
+- [641](bug-641-restart-keeps-removed-files.md): a restart kept files that had been removed from a folder of `--file`
+- [642](bug-642-early-code-reaches-the-host.md): an ifunc resolver could read and write its host's files
+- [643](bug-643-sendfile-goes-to-next-client.md): a waiting `sendfile` went on to the next client
+- [644](bug-644-clients-reach-the-admin-port.md): clients were given a server's admin port
+- [645](bug-645-nested-function-crashes.md): a GNU C nested function crashed its guest
+- [646](bug-646-sorted-sections-break-exceptions.md): `--sort-section=alignment` broke a guest's exceptions
+- [647](bug-647-upgrade-loses-the-exception-pool.md): an upgrade in place could lose libstdc++'s pool for exceptions
+- [648](bug-648-childs-timed-wait-crashes.md): a child's timed wait aborted it
+- [649](bug-649-cancelled-getline-aborts.md): cancelling a thread in `std::getline` aborted the server
+- [650](bug-650-full-heap-ends-careful-server.md): a server that coped with its full heap was ended by the layer's own need
+- [651](bug-651-dlopen-crashes.md): a failing `dlopen` crashed after a failover
+- [652](bug-652-getenv-crashes-after-failover.md): `getenv` crashed after a failover
+- [653](bug-653-backtrace-crashes-after-failover.md): `backtrace` crashed a server after a failover
+- [654](bug-654-calloc-loop-starves-all.md): a loop of `calloc` starved all clients
+- [655](bug-655-hung-server-passes-every-check.md): a server in an endless loop stayed `protected`
+- [656](bug-656-mapped-file-blocks-restart.md): a server with a mapped file could not restart in the same memory
+- [657](bug-657-own-pid-file-blocks-restart.md): a server found itself running in its old pid file
+- [658](bug-658-resize-in-place-copies-all-globals.md): a resize in place paused clients in proportion to the globals
+- [659](bug-659-room-for-globals-is-half.md): a guest had under 16 MiB of its promised 32 for globals
+- [660](bug-660-small-silent-differences.md): four calls of libc failed in a workload, and nothing said so
+- [661](bug-661-upgrades-cut-up-the-heap.md): an upgrade in place split the heap's free memory for good
+- [662](bug-662-wrapped-malloc-cannot-start.md): a server linked with `--wrap=malloc` could not start
+- [663](bug-663-fork-fails-with-ample-memory.md): `fork` failed with six times the data as memory
+- [664](bug-664-rehearsal-passes-what-cannot-load.md): a rehearsal passed a program that could not load the old one's file
+- [665](bug-665-unmapped-file-keeps-its-memory.md): a file kept all the memory of its mapping
+- [666](bug-666-credentials-mark-locks-out-trader.md): a byte order mark locked out the first trader
+- [667](bug-667-large-disconnect-leaves-orders-live.md): a large session's orders outlived its disconnect
+- [668](bug-668-volume-limit-is-ignored.md): some of an order's instructions were ignored
+- [669](bug-669-clients-addresses-are-wrong.md): every client of IPv6 was 0.0.0.0 to a server on IPv4
+- [670](bug-670-crash-looks-like-clean-close.md): a crash looked like an orderly close
+- [671](bug-671-dial-goes-to-old-address.md): a dial went to a name's old address
+- [672](bug-672-orders-trade-after-site-power-cut.md): a restored guest took input before it heard of dead connections
+- [673](bug-673-thawed-gateway-makes-dead-dial.md): a thawed gateway sent a failed dial's data
+- [674](bug-674-logon-inside-session-needs-no-password.md): a Logon amid a session needed no Password
+- [675](bug-675-reader-sees-guests-log.md): an event quoted a guest's log
+- [676](bug-676-open-by-default.md): the matcher admitted anybody by default
+- [677](bug-677-strangers-waiting-logons-take-the-heap.md): strangers could take the matcher's heap
+- [678](bug-678-apply-keeps-revoked-trader.md): apply did not notice changed files
+- [679](bug-679-upgrade-opens-closed-matcher.md): an upgrade that forgot a flag opened the matcher
+- [692](bug-692-reset-logon-hides-cancels.md): a trader that reset its numbers never heard of its cancels
+- [697](bug-697-unit-archives-into-private-tmp.md): the unit archived into a private /var/tmp
+- [698](bug-698-delete-cuts-the-trail.md): `delete` cut the trail
+- [699](bug-699-backup-deletes-other-backup.md): a backup deleted other backups
+- [700](bug-700-moved-witnesses-leave-a-gap.md): witnesses that moved left a gap
+- [701](bug-701-cut-off-archiver-undoes-its-twin.md): an archiver that was cut off undid its twin
+- [702](bug-702-emptied-under-load-looks-healthy.md): an archive that was emptied under load looked healthy
+- [703](bug-703-hand-over-passes-damaged-archive.md): a hand-over passed a damaged archive
+- [704](bug-704-backup-overwrites-its-key.md): a backup replaced its own key
+- [705](bug-705-s3-error-in-200-leaves-a-hole.md): an error with the status 200 left a hole
+- [706](bug-706-force-undoes-hand-over.md): force restarted a workload that was handed over
+- [707](bug-707-time-after-the-archives-end.md): a time after the archive's end passed
+- [708](bug-708-forced-recovery-hides-gap.md): a forced recovery hid a gap
+- [709](bug-709-old-site-serves-on-without-etcd.md): the old site served on while its etcd was down
+- [710](bug-710-clock-step-hides-replies.md): a clock's step hid replies
+- [711](bug-711-failed-upgrade-claims-anothers.md): a failed upgrade took another's success for its own
+- [712](bug-712-upgrade-undoes-resize-and-set.md): a slow upgrade undid a resize and a set
+- [713](bug-713-s3-follows-proxy-variables.md): requests to S3 followed proxy variables
+- [714](bug-714-reloaded-unit-is-killed-at-stop.md): a reloaded host was killed at its stop
+- [715](bug-715-handed-over-workloads-block-bases.md): handed-over workloads blocked all bases
+- [717](bug-717-full-store-never-pruned.md): a full store was never pruned
+- [718](bug-718-second-hand-over-hangs.md): a second hand-over hung
+- [719](bug-719-hand-over-drops-settings.md): a hand-over dropped settings
+- [723](bug-723-failed-take-over-keeps-claim.md): a failed take-over kept its claim
+- [724](bug-724-lag-restarts-at-failover.md): a failover set the lag back to zero
+- [727](bug-727-large-report-shows-all-down.md): a large report made a host look silent
+- [800](bug-800-one-error-passes-for-a-lost-witness.md): one error made a host say that it had lost a witness
+- [820](bug-820-unreadable-stopgap-log-forgotten.md): a stopgap log that could not be read at a start was forgotten
+- [821](bug-821-damaged-stopgap-log-deleted.md): a wholly damaged stopgap log was deleted as a blank
+- [822](bug-822-entries-before-damage-dropped.md): force lost the sound entries before a damaged one in a stopgap log
+- [823](bug-823-delete-without-a-fence.md): `delete` could call a workload stopped that was not fenced
+- [824](bug-824-plan-changes-after-dry-run.md): force lost more than its dry run had said, if a copy went away in between
+- [840](bug-840-bad-request-behind-a-lock.md): a bad request halted a server if it first waited for a lock
+- [841](bug-841-outsiders-pass-for-loopback.md): remote clients got the site that a server kept for 127.0.0.1
+- [842](bug-842-forgotten-connection-takes-writes.md): writes to a forgotten connection succeeded
+- [843](bug-843-ended-server-closes-cleanly.md): clients that an ended server had never accepted read an orderly end
+- [844](bug-844-ignored-signal-cuts-childs-write.md): a signal that a child ignored cut its write short
+- [845](bug-845-two-names-share-an-address.md): two names of `--connect` got one made-up address
+- [846](bug-846-killed-child-hides-writes.md): after a child was killed, writes to freed pages could reach no replica
+- [847](bug-847-loop-that-never-waits-is-a-hang.md): a server whose poll was never empty served nobody
+- [848](bug-848-restart-drops-a-save-to-a-peer.md): a restart succeeded though the old program could not save to its peer
+- [849](bug-849-restart-removes-a-changed-file.md): a restart removed a file that the program had changed through a mapping
+- [850](bug-850-good-save-is-undone.md): a good save was undone because a line of a log had been refused
+- [860](bug-860-no-threads-with-executable-stacks.md): a server that asks for an executable stack could start no thread
+- [861](bug-861-rollback-is-refused.md): an installed release was refused once its build folder had moved on
+- [880](bug-880-keep-trusts-a-listing.md): `--keep` removed a good base for a damaged one
+- [881](bug-881-keep-trusts-the-clock.md): `--keep` removed history when the clocks jumped
+- [882](bug-882-unreadable-folder-ends-the-log.md): a folder that could not be examined passed for the log's end
+- [883](bug-883-restarted-witnesses-leave-a-gap.md): a restart of both witnesses' hosts left a gap
+- [900](bug-900-kv-transaction-outgrows-reserve.md): a transaction over several databases halted ccr-kv
+- [901](bug-901-closed-connection-swallows-input.md): a closed connection takes input without end
+- [902](bug-902-childs-reads-fill-the-heap.md): what a forked child reads stays in the heap

@@ -60,6 +60,14 @@ def incr(times=1, ip="127.0.0.1", timeout=5, pace=0):
     return told
 
 
+def fill(megabytes):
+    kv = Kv()
+    for n in range(megabytes):
+        for part in range(16):
+            kv.send("SET", f"k{n}-{part}", os.urandom(65000))
+        assert all(kv.read() == b"+OK" for _ in range(16))
+
+
 def wipe(lab, *names):
     for name in names:
         shutil.rmtree(lab.data(name))
@@ -107,6 +115,16 @@ def recover(lab, *flags, timeout=30):
     code, text = lab.ccr("recover", "kv", *flags, timeout=timeout)
     say("recover", *flags, f"exits with {code}:", text)
     return code, text
+
+
+def best_count(lab):
+    """All that an operator can do: wait, recover, and force."""
+    got = lab.get(seconds=10)
+    for flags in ((), ("--force", "--yes")):
+        if got == "NO ANSWER":
+            recover(lab, *flags)
+            got = lab.get(seconds=4)
+    return got
 
 
 def regroup(lab, group, *names):
