@@ -17,7 +17,7 @@ def scenario(lab, trigger):
     store_balance(Kv())
     time.sleep(2)
     assert lab.ccr("verify", "kv")[0] == 0
-    counter = Counter()
+    Counter()
     assert spoil(lab, "host1" if trigger else "host2", SOUND, SPOILT)
     time.sleep(20)
     row, check = lab.status(), lab.ccr("status", "--check")[0]
