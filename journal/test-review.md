@@ -554,3 +554,17 @@ The fixes for bugs 380, 382 and 168 were read too, and no loss was found in them
 `test_a_host_with_few_descriptors…` leaves a host two spare descriptors, and expects `create` to be refused by name. With 14 copies at once, it timed out instead in 12 runs of 40, and in 7 of 40 on an earlier build.
 In the failures that were read, the host had just started, and had taken one of the two for itself and kept it. The test now repeats a round, eight times at most, if it timed out and fewer than two were left. In between it waits for the host's report. Without that wait, 6 of 56 runs lost a descriptor in four rounds running.
 A host that is so short still gives a command no reason, and only logs one. A descriptor in reserve would mend that.
+
+## After 0.5.0
+
+Models that wrote none of these changes read each altered test. Most were as strict, given that a reply now needs two disks and force a quorum. These were not:
+
+| Test | Verdict | Since |
+|---|---|---|
+| The simulator's gateway | It took a reset for a close, also of an innocent client | Mended |
+| Seven tests of a last disk, in `test_power.py`, `test_any_disk.py`, the simulator and the black box | Nothing bounded the wait after a second disk returned | Some have a bound again. That has had no second reader |
+| The simulator's `may_lead` | It excuses a primary that reaches one disk, though its standby reaches two | Open |
+| Bug 460's script | Only unit tests replaced it | Open |
+| `archive_soak` | It has four hosts for three, and its forced recovery may no longer use the smallest quorum | Open |
+
+`Cork.LetsTheHostSleepUntilEightEpochsAreThere` failed in 8 runs of 60 on one core, as it does on 0.5.0. The first `arm` after a start reports readiness, and a quick start had made none. The test now makes one first, and passed 150 of 150. That has had no second reader either.

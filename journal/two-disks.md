@@ -31,3 +31,8 @@ If the other disk were then lost too, the whole workload would go with it, wheth
 
 Its copies deleted themselves, with no host to ask, and its observer excused any failed write for 3 s. It also demanded nothing of a workload that had never had two witnesses.
 Its hosts now call `fate_of`. At each release, swap and deletion, the observer takes away each witness's disk in turn, and rebuilds the last released entry from the rest.
+
+## What it costs a reply
+
+Nothing that shows. With this change and those to guests, gateways and the matcher, the worst p99 of four matchers was 3.6, 4.4 and 3.6 ms, against 0.5.0's 5.8, 4.5 and 4.2.
+That is `bench/rack --guests 4 --resident 128MiB --seconds 6 --warm-up 3`, in turn on a quiet machine with 32 vCPUs. A whole rack and `redis-speed` were not timed.

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from harness.control import Control
 from harness.processes import Command, Process
-from harness.scope import Failure, Json
+from harness.scope import Json, wait_for
 
 GATEWAYS = ("127.0.0.1", "127.0.0.2")
 CLUSTER_PORTS = 100
@@ -21,7 +21,8 @@ def free_ports(scope: ExitStack, count: int) -> range:
     """Consecutive free ports, below those that the kernel gives to outgoing connections. The last port of
     their block stays bound, so that no other cluster takes the same ones before they are in use."""
     claim = scope.enter_context(socket.socket())
-    for _ in range(100):
+
+    def try_a_block() -> range | None:
         first = random.SystemRandom().randrange(10_000, 32_000 - BLOCK_PORTS, BLOCK_PORTS)
         try:
             for port in range(first, first + count):
@@ -29,9 +30,11 @@ def free_ports(scope: ExitStack, count: int) -> range:
                     probe.bind((GATEWAYS[0], port))
             claim.bind((GATEWAYS[0], first + BLOCK_PORTS - 1))
         except OSError:
-            continue
+            return None
         return range(first, first + count)
-    raise Failure(f"found no {count} free ports in a row")
+
+    # A used block stays in TIME_WAIT for a minute, and many short tests can use them all.
+    return wait_for(f"{count} free ports in a row", try_a_block, 90, interval=0.005)
 
 
 class LocalCluster:

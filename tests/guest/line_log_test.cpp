@@ -188,6 +188,7 @@ class Cork : public LineLog {
 };
 
 TEST_F(Cork, LetsTheHostSleepUntilEightEpochsAreThere) {
+  host.guest().arm();  // the first call reports that the guest is ready, and a quick start needs none
   EXPECT_EQ(work_off(11), 8);
   EXPECT_TRUE(host.guest().arm());
 }
