@@ -74,6 +74,9 @@ class DiskScenario : public Scenario {
     world.run_for(time);
     EXPECT_EQ(cluster.last_reply, last_reply);
   }
+  void expect_reply_within(Duration limit) {
+    EXPECT_TRUE(cluster.run_until([&, since = world.now()] { return cluster.last_reply > since; }, limit));
+  }
   void expect_holding(std::string_view reason) {
     world.run_for(1s);
     expect_no_reply_for(3s);

@@ -167,7 +167,7 @@ TEST_P(OneDisk, IfItFillsOrStallsTheStandbysDiskIsNotEnough) {
   GetParam() % 2 == 0 ? void(primary->disk_full = true) : void(++primary->disk_stalls);
   expect_holding("no disk can keep replies");
   cluster.start(witness->machine);
-  expect_service();
+  expect_reply_within(600ms);
   world.run_for(4s);
   EXPECT_NE(witness_on(standby), 0);
   EXPECT_EQ(witness_on(primary), 0);

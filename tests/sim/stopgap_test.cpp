@@ -151,7 +151,8 @@ TEST_P(Stopgaps, ALogCatchesUpOnceItsDiskWorksAgain) {
   if (GetParam() % 4 < 2) cluster.holder(Role::kPrimary)->guest()->doom();
   expect_no_reply_for(2s);
   mend_disks();
-  world.run_for(500ms);
+  expect_reply_within(300ms);  // a log is tried again every 250 ms
+  world.run_for(100ms);        // for the requests that waited
   cluster.longest_wait = {};
   expect_pause_under(100ms);
   lose_power_and_the_disk_of(primary);
