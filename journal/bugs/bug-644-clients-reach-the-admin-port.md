@@ -1,6 +1,6 @@
 # Bug 644: clients were given a server's admin port
 
-**Fixed.** 0.5.0 has it. A tester's script found it.
+**Fixed in part.** 0.5.0 has it. A tester's script found it.
 
 ## What happened
 
@@ -14,3 +14,4 @@ A port on loopback is never guessed. Nor is any, once the program has listened o
 `Clients.TheyAreNotGivenALonePortOnLoopback` shows it.
 
 A new workload whose first port is open to all addresses is still served there until the named one opens. To end that would end the guess itself, which the manual promises. `--port P:INNER` never guesses.
+`tests/open_bugs/bug_644_first_port_is_guessed.py` shows what is left.
