@@ -45,6 +45,7 @@ Result<> Archiver::run(const std::stop_token& stop) {
   Result<> usable = archive_.last().and_then([&](const LogObject& last) -> Result<> {
     if (standing_of(progress().record, last.header) == Standing::kStranger) return is_a_strangers(archive_);
     if (last.header.number == 0) CCR_TRY(check_may_begin(progress().record, archive_.url()));
+    if (standing_of(progress().record, last.header) == Standing::kReplaced) return {};  // it need only halt
     return archive_.check_conditional_writes();
   });
   // `--keep` may make room in a store that is full.
@@ -131,7 +132,10 @@ void Archiver::keep_primary_told(const std::stop_token& stop) {
       if (answer)
         progress.on_primary(answer->value_or(PrimaryState{.generation = generation_of(known.record)}), asked);
     });
-    std::ignore = feed->report(progress().state(Clock::now()));  // or it reports the silence
+    const ArchiverState state = progress().state(Clock::now());
+    if (const Member* standby = known.record.any_standby(); standby != nullptr && state.is_replaced)
+      std::ignore = Feed(site_.security, *standby, archive_.url()).report(state);
+    std::ignore = feed->report(state);  // or it reports the silence
   }
 }
 

@@ -28,7 +28,10 @@ class HandOver {
     CCR_TRY(await([&](const Progress& now) -> Result<bool> {
       return is_marked(now.last, claims) || (now.safe_until && archiver_.audit() == true);
     }));
-    return halt_and_mark(claims).map_error([](const Error& error) {
+    const auto finish = [&](const Moment& last) {
+      return finish_hand_over(site_, spec_, archive_.url()).map([&] { return last; });
+    };
+    return halt_and_mark(claims).and_then(finish).map_error([](const Error& error) {
       return Error{error.message + "; it may be halted, so run this again, or with --take-back"};
     });
   }
@@ -40,7 +43,7 @@ class HandOver {
   }
 
   Result<Moment> halt_and_mark(uint64_t claims) {
-    CCR_TRY(suspend(site_, spec_, archive_.url()));
+    CCR_TRY(suspend(site_, spec_, unfinished(archive_.url())));
     protocol::Mark end;
     protocol::GenerationId generation = 0;
     const auto has_last_epoch = [&](const Progress& now) -> Result<bool> {
@@ -95,6 +98,10 @@ class HandOver {
   std::future<Result<>> archiving_;
 };
 
+bool goes_through(const protocol::Record& record, const Archive& archive) {
+  return record.handed_over == archive.url() || record.handed_over == unfinished(archive.url());
+}
+
 Result<> check_whole(const Archive& archive, const LogHeader& last) {
   for (Audit audit(archive);;) {
     const Audit::Finding finding = CCR_TRY(audit.check_last_moment(last));
@@ -110,7 +117,7 @@ Result<> check_whole(const Archive& archive, const LogHeader& last) {
 // one of them notices.
 Result<Moment> hand_over(const Site& site, const Archive& archive, const protocol::Record& record,
                          const std::stop_token& stop) {
-  if (!record.handed_over.empty() && record.handed_over != archive.url())
+  if (!record.handed_over.empty() && !goes_through(record, archive))
     return fail("{}", record.why_suspended());
   const LogHeader last = CCR_TRY(archive.last()).header;
   if (standing_of(record, last) != Standing::kHandedOver)
@@ -128,7 +135,7 @@ Result<Moment> hand_over(const Site& site, const Archive& archive, const protoco
 Result<> take_back(const Site& site, const Archive& archive, const protocol::Record& record) {
   if (record.handed_over.empty()) return fail("it is not handed over");
   if (record.is_being_deleted()) return resume(site, record);
-  if (record.handed_over != archive.url()) return fail("{}", record.why_suspended());
+  if (!goes_through(record, archive)) return fail("{}", record.why_suspended());
   const LogObject last = CCR_TRY(archive.last());
   if (last.header.number == 0) return fail("there is no archive at {}", archive.url());
   if (last.header.owner != record.spec.id) return fail("another site has taken it over");

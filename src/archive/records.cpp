@@ -33,18 +33,23 @@ Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::Ar
 Result<> forget(const Site& site, const protocol::Spec& spec, const std::string& url) {
   return change_record(site, spec, [&](Record& record) -> Result<> {
     std::erase_if(record.archives, [&](const protocol::ArchiveNote& note) { return note.url == url; });
+    if (record.handed_over == unfinished(url)) record.handed_over = url;
     return {};
   });
 }
 
-const control::ArchiveReport* first_behind(const Record& record, const control::PrimaryReport& report,
-                                           Duration age) {
+const control::ArchiveReport* first_behind(const control::PrimaryReport& report, Duration age) {
   for (const control::ArchiveReport& archive : report.archives) {
-    const auto note = std::ranges::find(record.archives, archive.url, &protocol::ArchiveNote::url);
-    if (note != record.archives.end() && note->has_begun && std::cmp_greater(archive.lag_us, age / 1us))
-      return &archive;
+    if (std::cmp_greater(archive.lag_us, age / 1us)) return &archive;
   }
   return nullptr;
+}
+
+Result<> finish_hand_over(const Site& site, const protocol::Spec& spec, const std::string& url) {
+  return change_record(site, spec, [&](Record& record) -> Result<> {
+    if (record.handed_over == unfinished(url)) record.handed_over = url;
+    return {};
+  });
 }
 
 Result<> suspend(const Site& site, const protocol::Spec& spec, const std::string& url) {

@@ -20,9 +20,13 @@ Result<> change_record(const Site& site, const protocol::Spec& spec,
 // The primary reports the lag of each archive that is enlisted, whether or not an archiver runs.
 Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note);
 Result<> forget(const Site& site, const protocol::Spec& spec, const std::string& url);
-// One that has begun, and by that report may lack what was released `age` ago. Or null.
-const control::ArchiveReport* first_behind(const protocol::Record& record,
-                                           const control::PrimaryReport& report, Duration age);
+// One that by that report may lack what was released `age` ago. Or null.
+const control::ArchiveReport* first_behind(const control::PrimaryReport& report, Duration age);
+
+// What `handed_over` holds until the end of that archive is marked.
+inline constexpr std::string_view kUnfinished = ", but that command has not finished";
+inline std::string unfinished(const std::string& url) { return url + std::string(kUnfinished); }
+Result<> finish_hand_over(const Site& site, const protocol::Spec& spec, const std::string& url);
 
 // Also ends any upgrade that is under way.
 Result<> suspend(const Site& site, const protocol::Spec& spec, const std::string& url);

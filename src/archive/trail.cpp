@@ -20,7 +20,9 @@ class TrailReader {
     for (LogReader log(archive_, first, end); !log.has_ended() && !is_done();) {
       const LogObject object = CCR_TRY(log.next());
       const LogHeader& header = last = object.header;
-      if (header.number == 1 && seam_ && header.cause == RunCause::kStart) seam_->kind = Seam::Kind::kStart;
+      // 0.5.0 wrote no settings, and gave that cause to any first run.
+      if (header.number == 1 && seam_ && header.cause == RunCause::kStart && header.settings)
+        seam_->kind = Seam::Kind::kStart;
       if (header.run == header.number && header.number != first) CCR_TRY(begin_run(header));
       for (const BaseId& base : std::ranges::equal_range(bases, header.number, {}, &BaseId::first_object))
         peers_.merge(CCR_TRY(archive_.read(base)).peers);

@@ -200,7 +200,7 @@ class ArchiveCommand : public ClusterCommand {
   }
 
   Result<std::string> forget(const Cluster& cluster, const Record& record) const {
-    if (!all_ && !is_expected(record))
+    if (!all_ && !is_expected(record) && record.handed_over != archive::unfinished(url_of(record)))
       return fail("it has no archive at {}; `ccr status` names those that it has", url_of(record));
     CCR_TRY(archive::forget(site_of(cluster), record.spec, url_of(record)));
     return "no longer expected in " + url_of(record);

@@ -33,9 +33,8 @@ Result<> keep_trying(const Cluster& cluster, const protocol::Spec& spec,
 }
 
 bool is_archived(const Record& record) {
-  return std::ranges::any_of(record.archives, [&](const protocol::ArchiveNote& note) {
-    return note.has_begun && note.url != record.handed_over;
-  });
+  return std::ranges::any_of(
+      record.archives, [&](const protocol::ArchiveNote& note) { return note.url != record.handed_over; });
 }
 
 Result<> await_last_release(const Cluster& cluster, const protocol::Spec& spec) {
@@ -57,7 +56,7 @@ Result<> await_archives(const Cluster& cluster, const protocol::Spec& spec, Time
     const Duration age = std::exchange(asked, Clock::now()) - time;
     if (!is_archived(status.record)) return {};
     if (status.report.archives.empty()) return fail("it has no primary that could tell");
-    const control::ArchiveReport* behind = archive::first_behind(status.record, status.report, age);
+    const control::ArchiveReport* behind = archive::first_behind(status.report, age);
     if (behind == nullptr) return {};
     return fail("{} lags{}{}", behind->url, behind->problem.empty() ? "" : ", since ", behind->problem);
   });
@@ -76,6 +75,11 @@ LastReplies::~LastReplies() {
 // It halts the workload only once the archives are seen to keep up. Each halt raises `successions_barred`.
 Result<bool> LastReplies::store(const Record& record) {
   const protocol::Spec& spec = record.spec;
+  if (record.handed_over.ends_with(archive::kUnfinished)) {
+    return fail(
+        "the archive may lack the last replies of {}: {}. Run it again, or with --take-back or --forget",
+        spec.name, record.why_suspended());
+  }
   if (!is_archived(record) || (!record.handed_over.empty() && stored_in_ == record.successions_barred))
     return true;
   CCR_TRY(suspend(cluster_, spec));  // so that it has a primary

@@ -177,6 +177,8 @@ void Copy::consider_closing(std::string reason) {
 
 // The order is that of a reply's path: what others wait for goes out before anything is tidied.
 Time Copy::step(Time now) {
+  claimed_ &= node_->record().handed_over.empty();
+  if (node_->primary() != nullptr) node_->primary()->set_claimed(claimed_);
   if (protocol::Replica* replica = node_->replica()) {
     if (disk_ != nullptr) disk_->set_replaceable(replica->is_following(now));
     if (replica->is_following(now)) restore_obstacle_.clear();

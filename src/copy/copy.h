@@ -47,6 +47,7 @@ class Copy final : private protocol::Environment {
 
   // Runs until the copy is of no more use, and returns why, or until leave(), and returns nothing.
   std::optional<std::string> run();
+  void set_claimed(bool claimed) { claimed_ = claimed; }  // as for a Primary, which it may yet become
   void leave() { leaving_ = true; }
   void discard(std::string reason) { discarded_ = std::move(reason); }
   OldImage close_for_image(std::string reason);  // discards a replica; the image is null for a witness
@@ -182,6 +183,7 @@ class Copy final : private protocol::Environment {
   pacing::Traffic entries_{pacing::kLongestTickToPoll};
   bool has_messages_ = false;  // since the last step
   bool leaving_ = false;
+  bool claimed_ = false;
   bool must_reopen_ = false;
   std::optional<Time> next_room_check_;
   Time next_disk_check_{};

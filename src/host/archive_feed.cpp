@@ -59,7 +59,7 @@ class FeedServer {
         services_.archive_lags.note(reference.spec().id, url, state, answered_, Clock::now());
     if (!is_claimed) return {};
     return reference.call([&](Copy& copy) -> Result<> {
-      if (protocol::Primary* primary = copy.primary()) primary->set_claimed(*is_claimed);
+      copy.set_claimed(*is_claimed);
       return {};
     });
   }

@@ -31,7 +31,7 @@ std::optional<bool> ArchiveLags::note(protocol::WorkloadId workload, const std::
   if (state.is_broken) known.safe_until = known.heard_well = std::nullopt;
   known.heard = now;
   known.problem = state.problem;
-  if (state.claims < known.claims) return std::nullopt;
+  if (state.claims < known.claims && !state.is_replaced) return std::nullopt;  // a new archive counts anew
   known.claims = state.claims;
   const bool was_replaced = std::exchange(known.is_replaced, state.is_replaced);
   return was_replaced || state.is_replaced ? std::optional(state.is_replaced) : std::nullopt;

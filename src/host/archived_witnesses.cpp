@@ -9,6 +9,7 @@ namespace ccr::host {
 namespace {
 
 constexpr uint64_t kRoomPerByte = 3;  // so that its successor can grow and merge
+constexpr uint64_t kLeastRoom = 256 * kMiB;
 
 }  // namespace
 
@@ -29,8 +30,7 @@ void ArchivedWitnesses::on_record(protocol::CopyId witness, witness::Store& stor
   lock.unlock();
   const Result<witness::StoredFiles> files = store.files();
   for (const protocol::ArchiveNote& archive : record.archives) {
-    if (files && archive.has_begun)
-      keep_log(witness, store, archive.url, generation_of(record), files->checkpoint().index);
+    if (files) keep_log(witness, store, archive.url, generation_of(record), files->checkpoint().index);
   }
 }
 
@@ -53,13 +53,13 @@ bool ArchivedWitnesses::is_awaited(protocol::CopyId witness, const protocol::Rec
   const Time replaced = found->second.replaced.value_or(Clock::now());
   const uint64_t disk_bytes = found->second.disk_bytes;
   lock.unlock();
-  if (!services_.disk_has(kRoomPerByte * disk_bytes + kGiB)) return false;
+  if (!services_.disk_has(kRoomPerByte * disk_bytes + kLeastRoom)) return false;
   const Duration age = Clock::now() - replaced;
   const Result<control::HostReport> report =
       control::Client(services_.security, record.primary.address, services_.workers.stop_token())
           .report(record.spec.id);
   for (const control::CopyReport& copy : report ? report->copies : std::vector<control::CopyReport>()) {
-    if (copy.primary) return archive::first_behind(copy.record, *copy.primary, age) != nullptr;
+    if (copy.primary) return archive::first_behind(*copy.primary, age) != nullptr;
   }
   return services_.directory.is_deleted(record.spec.id) != true;
 }

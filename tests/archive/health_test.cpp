@@ -137,6 +137,7 @@ TEST_F(Health, ATwinThatKnowsLessTakesNothingBack) {
   EXPECT_EQ(tell({.claims = 1, .is_replaced = true}, Time(51s)), true);
   EXPECT_EQ(tell({.claims = 0}, Time(51s)), std::nullopt);
   EXPECT_EQ(tell({.claims = 2}, Time(52s)), false);
+  EXPECT_EQ(tell({.claims = 1, .is_replaced = true}, Time(53s)), true);  // of an archive begun anew
 }
 
 }  // namespace

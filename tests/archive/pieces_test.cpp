@@ -114,6 +114,7 @@ TEST_F(ArchiveTest, TheSampleWithPiecesStillOpens) {
   archive_.emplace(open_folder_store(CCR_SAMPLES "/archive-pieces-v1"), "sample", std::nullopt);
   EXPECT_EQ(trail(), "10 20 30 40 50 60");
   EXPECT_EQ(restore(45), "40");
+  EXPECT_EQ(trail(5, 10), "[late start 0-10] 10");
 }
 
 TEST_F(Pieces, DISABLED_WriteSample) {

@@ -25,6 +25,38 @@ def test_delete_waits_for_the_last_reply(scope, binaries, tmp_path, cluster):
     assert trail(cluster, url)[0] == {counter.address: counter.stop()}
 
 
+def test_delete_waits_for_an_archive_that_has_not_begun(scope, binaries, tmp_path, cluster):
+    create(cluster, "kv", binaries / "ccr-kv")
+    words = cluster.control.command("archive", "--all", "--to", tmp_path / "vault")
+    (tmp_path / "vault").mkdir()
+    (tmp_path / "vault/kv").touch()
+    Process(scope, "archiver", words, tmp_path)
+    wait_for("its lag", lambda: cluster.control.status()["kv"]["archives"])
+    assert "--forget" in expect(cluster, 1, "delete", "kv", "--yes")
+
+
+def test_delete_refuses_after_a_hand_over_that_has_not_finished(scope, binaries, tmp_path):
+    cluster = LocalCluster(scope, binaries / "ccr", tmp_path, ["--hosts", 3])
+    create(cluster, "kv", binaries / "ccr-kv")
+    words = "archive", "kv", "--to", tmp_path / "vault"
+    watch = ["env", "ETCDCTL_API=3", "etcdctl", "--endpoints", cluster.control.etcd, "watch", "--rev=1"]
+    watcher = Process(scope, "watcher", [*watch, "/ccr/workloads/kv"], tmp_path)
+
+    def was_cut_short():
+        seen = watcher.output().count("has not finished")
+        hand_over = Process(scope, f"try{seen}", cluster.control.command(*words, "--hand-over"), tmp_path)
+        wait_for("its halt", lambda: watcher.output().count("has not finished") > seen, 60, 0.002)
+        hand_over.kill()
+        if "has not finished" in etcdctl(cluster, "get", "/ccr/workloads/kv"):
+            return True
+        expect(cluster, 0, *words, "--take-back")
+
+    wait_for("a hand-over to be cut short", was_cut_short, 120)
+    assert "has not finished" in expect(cluster, 1, "delete", "kv", "--yes")
+    expect(cluster, 0, *words, "--hand-over")
+    expect(cluster, 0, "delete", "kv", "--yes")
+
+
 def test_witnesses_that_move_keep_their_log_for_the_archive(scope, binaries, tmp_path):
     cluster, url = LocalCluster(scope, binaries / "ccr", tmp_path, ["--hosts", 5]), tmp_path / "vault/kv"
     client, control = Client(scope, create(cluster, "kv", binaries / "ccr-kv")), cluster.control

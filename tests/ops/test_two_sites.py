@@ -165,13 +165,15 @@ def test_an_old_site_halts_when_it_sees_a_forced_claim(scope, binaries, tmp_path
     assert Client(scope, port).ask("INCR n") == f":{archived.count(b':') + 1}"
 
 
-def test_an_old_site_needs_no_etcd_to_halt(scope, binaries, tmp_path):
+@pytest.mark.parametrize("then", ["calm", "failover"])
+def test_an_old_site_needs_no_etcd_to_halt(scope, binaries, tmp_path, then):
     east, west = (Site(scope, binaries, tmp_path / name) for name in ("east", "west"))
     url, port = tmp_path / "vault/kv", west.workload_ports[0]
     old = Client(scope, create(east, "kv", binaries / "ccr-kv"))
     archiver = start_archiver(scope, east, tmp_path, "kv", "--to", url.parent)
     await_base(archiver)
     await_archive(east)
+    primary = east.control.wait_until_protected(60)["kv"]["primary"]
     signal_host(east, "etcd1", signal.SIGSTOP)
     signal_host(east, "etcd2", signal.SIGSTOP)
     run(west.control.command("create", "kv", "--port", port, "--from", url, "--take-over", "--force"))
@@ -182,10 +184,18 @@ def test_an_old_site_needs_no_etcd_to_halt(scope, binaries, tmp_path):
 
     try:
         wait_for("the old site to fall silent", is_silent, 30)
+        if then == "failover":
+            archiver.kill()
+            signal_host(east, primary)
     finally:
         signal_host(east, "etcd1", signal.SIGCONT)
         signal_host(east, "etcd2", signal.SIGCONT)
-    assert archiver.wait(60) == 0
+    if then == "failover":
+        status = east.control.command("status")
+        wait_for("its successor", lambda: "another site has taken it over" in outcome(status).stdout, 60)
+        (url / "README").unlink()
+        archiver.restart()
+    assert archiver.wait(60) == 0 and (url / "README").exists() == (then == "calm")
     wait_for("the halt", lambda: "handed over" in east.control.status()["kv"]["reason"])
     assert not select.select([old.connection], [], [], 0)[0]
 

@@ -179,7 +179,6 @@ void Primary::on_link_lost(PeerId peer, Lane lane, Loss loss) {
 }
 
 void Primary::on_record(Time now) {
-  set_claimed(claimed_);
   const Record& record = context_.record();
   if (stopping_) return;
   if (record.term != term_) return stop(fmt::format("term {} has begun", record.term));

@@ -80,7 +80,7 @@ class Primary {
   // Fails if any client may have had a reply. Otherwise none ever will, so the workload can be deleted.
   Result<> withdraw();
   // Another site has taken the workload over. That pauses the guest, until the record does (A4).
-  void set_claimed(bool claimed) { claimed_ = claimed && context_.record().handed_over.empty(); }
+  void set_claimed(bool claimed) { claimed_ = claimed; }
 
   Term term() const { return term_; }
   bool has_notaries() const { return context_.record().has_notaries(); }  // so no replica is of 0.4.0
