@@ -108,8 +108,8 @@ def await_reply(cluster, url, reply, *flags):
 
 def restored_count(scope, cluster, url, *flags):
     """The value of `n` in a workload that lives only for this call."""
-    port = cluster.workload_ports[-1]
-    run(cluster.control.command("create", "probe", "--port", port, "--from", url, *flags))
+    port, name = cluster.workload_ports[-1], f"probe{time.monotonic_ns()}"  # --all refuses a namesake
+    run(cluster.control.command("create", name, "--port", port, "--from", url, *flags))
     count = int(Client(scope, port).ask("INCR n")[1:]) - 1
-    run(cluster.control.command("delete", "probe", "--yes"))
+    run(cluster.control.command("delete", name, "--yes"))
     return count
