@@ -260,7 +260,11 @@ Result<control::CopyReport> salvage(Services& services, Copies& copies, protocol
   const auto save = is_bridge ? witness::salvage_bridge : witness::salvage;
   const Result<witness::Salvaged> salvaged = save(source, target, member);
   if (!salvaged && keep) services.custody.abandon(target);
-  if (!salvaged) return tl::unexpected(salvaged.error());
+  if (!salvaged) {  // force may pass over a copy only if the error cannot pass
+    const Error& error = salvaged.error();
+    const bool is_final = witness::is_damage(error) && !witness::is_disk_error(error);
+    return tl::unexpected(Error{error.message, is_final ? 0 : EBUSY});
+  }
   if (keep && !services.custody.reopen(target) && !copies.find(member.id))
     return fail("{} was saved from it, but does not open", target.string());
   return control::CopyReport{

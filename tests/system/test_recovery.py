@@ -11,7 +11,7 @@ from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import Process, run
 from harness.scope import wait_for
 from test_etcd import failing
-from test_keeping import PATIENCE, Counter, force
+from test_keeping import PATIENCE, Counter, force, stop_with_one_witness
 from test_restored_etcd import start
 from test_slow_power_cut import recover, stopgap_files
 
@@ -97,6 +97,17 @@ def test_force_takes_the_entries_before_a_damaged_one(start_cluster):
     assert "lacks changes that were confirmed" in force(cluster)
     store.told -= 5
     store.count()
+
+
+def test_force_does_not_give_up_a_copy_that_only_fails_to_open(start_cluster):
+    """Bug 825."""
+    cluster = start_cluster(hosts=3)
+    image = Counter(cluster).folder / "image"
+    stop_with_one_witness(cluster)
+    image.unlink()
+    image.symlink_to(image)
+    start(cluster, *cluster.hosts)
+    assert f"{WITNESS} could not check" in failing(cluster, *FORCE)
 
 
 def test_a_host_serves_before_it_has_read_its_logs(start_cluster):
