@@ -341,12 +341,14 @@ Each of these has a page, which says how far it is fixed:
 - [603](bug-603-dry-run-promises-no-loss.md): force lost replies that its dry run called safe, on a full disk
 - [604](bug-604-long-stopgap-cannot-be-recovered.md): stopgap logs longer than the witness's disk could never be used
 - [605](bug-605-old-copy-deleted-despite-room.md): a witness's old copy was deleted before its successor was whole
+- [606](bug-606-both-witnesses-on-one-disk.md): both witnesses can lie on one disk
 - [607](bug-607-gateway-forgets-after-take-over.md): a gateway that got its folder by a take-over forgot a forced recovery
 - [609](bug-609-recover-loses-behind-a-cut-link.md): force lost replies that its dry run called safe, behind a cut link
 - [610](bug-610-failed-open-deletes-second-copy.md): one failed read made a host delete a copy that the stopgap logs needed
 - [611](bug-611-force-beside-cut-off-primary.md): force started a primary beside one that still served
 - [612](bug-612-force-deletes-unseen-stopgap-log.md): a host that missed a forced recovery deleted its stopgap log
 - [614](bug-614-one-disk-for-good-after-upgrade.md): with no room for a second witness, an upgraded workload rested on one disk for good
+- [615](bug-615-flipped-bit-replaces-good-replicas.md): a flipped bit on the primary replaces sound replicas
 - [616](bug-616-apply-outruns-hosts-after-etcd-loss.md): apply made an empty workload before its hosts were listed again
 - [617](bug-617-planned-move-settles-dispute.md): a planned move chose between copies that differ
 - [618](bug-618-reload-overwrites-sound-standby.md): a reload overwrote the sound standby
@@ -436,11 +438,14 @@ Each of these has a page, which says how far it is fixed:
 - [724](bug-724-lag-restarts-at-failover.md): a failover set the lag back to zero
 - [727](bug-727-large-report-shows-all-down.md): a large report made a host look silent
 - [800](bug-800-one-error-passes-for-a-lost-witness.md): one error made a host say that it had lost a witness
+- [801](bug-801-old-copy-blocks-its-successor.md): an old copy blocks its own successor (open)
+- [802](bug-802-standby-that-cannot-log-stays.md): a standby that cannot log is never replaced (open)
 - [820](bug-820-unreadable-stopgap-log-forgotten.md): a stopgap log that could not be read at a start was forgotten
 - [821](bug-821-damaged-stopgap-log-deleted.md): a wholly damaged stopgap log was deleted as a blank
 - [822](bug-822-entries-before-damage-dropped.md): force lost the sound entries before a damaged one in a stopgap log
 - [823](bug-823-delete-without-a-fence.md): `delete` could call a workload stopped that was not fenced
 - [824](bug-824-plan-changes-after-dry-run.md): force lost more than its dry run had said, if a copy went away in between
+- [825](bug-825-force-passes-over-a-read-only-copy.md): force passed over a whole copy on a read-only disk
 - [840](bug-840-bad-request-behind-a-lock.md): a bad request halted a server if it first waited for a lock
 - [841](bug-841-outsiders-pass-for-loopback.md): remote clients got the site that a server kept for 127.0.0.1
 - [842](bug-842-forgotten-connection-takes-writes.md): writes to a forgotten connection succeeded
@@ -458,6 +463,15 @@ Each of these has a page, which says how far it is fixed:
 - [881](bug-881-keep-trusts-the-clock.md): `--keep` removed history when the clocks jumped
 - [882](bug-882-unreadable-folder-ends-the-log.md): a folder that could not be examined passed for the log's end
 - [883](bug-883-restarted-witnesses-leave-a-gap.md): a restart of both witnesses' hosts left a gap
+- [884](bug-884-delete-trusts-an-unfinished-hand-over.md): `delete` trusted an unfinished hand-over
+- [885](bug-885-delete-skips-an-archive-not-begun.md): `delete` skipped an archive that had not begun
+- [886](bug-886-drain-on-a-small-disk-makes-a-gap.md): `drain` on a small disk made a gap
+- [887](bug-887-claimed-site-serves-after-failover.md): a site that had halted without etcd served after a failover
+- [888](bug-888-read-only-store-hides-the-claim.md): a store that refused writes hid the claim
+- [889](bug-889-late-start-of-050-passes-for-whole.md): a late start by 0.5.0 passed for whole
+- [890](bug-890-begun-anew-ignores-a-claim.md): a host ignored the claim of an archive that was begun anew
+- [891](bug-891-drain-while-handed-over-makes-a-gap.md): a move between a hand-over and its take-back leaves a gap
+- [892](bug-892-archiver-needs-etcd-to-start.md): an archiver that starts while etcd is down sees no claim
 - [900](bug-900-kv-transaction-outgrows-reserve.md): a transaction over several databases halted ccr-kv
 - [901](bug-901-closed-connection-swallows-input.md): a closed connection takes input without end
 - [902](bug-902-childs-reads-fill-the-heap.md): what a forked child reads stays in the heap

@@ -4,3 +4,5 @@
 - **How it shows:** the disk of the standby's host is full. Replies flow, but the workload stays `unprotected` beside idle hosts, until that disk is mended or its host drained. `create`, `upgrade`, `resize` and `switchover` may wait for protection in vain, and then fail.
 - **Cause:** nothing replaces a standby for `Readiness::kNoLog`, and placement does not know of it.
 - **To fix it:** publish it in `HostInfo`, rank such hosts last, and let such a standby give way as a slow one does.
+
+[An unfinished fix](../attempts/blocked-refills.patch) has never been built.
