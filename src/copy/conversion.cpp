@@ -188,7 +188,7 @@ Result<> Conversion::end_program(Duration patience, protocol::Streams& streams) 
                              return health.map([=] { return has_ended; });
                            }).and_then([this] { return maker_.check(""); });
   services_.logs.add(to_.spec, maker_.log);
-  add_output(streams, ending.output());
+  for (const Bytes& piece : ending.output()) add_output(streams, piece);
   return outcome.and_then([this] { return stop_maker(); });
 }
 

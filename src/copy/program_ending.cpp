@@ -77,16 +77,18 @@ Result<bool> ProgramEnding::advance() {
 Result<> ProgramEnding::take_output() {
   while (const std::optional<channel::Chunk> chunk = CCR_TRY(guest_.peek())) {
     const Bytes sent(chunk->output.begin(), chunk->output.end());
+    output_size_ += sent.size();
+    Bytes piece;
     for (ByteView rest = sent; const std::optional<Event> event = take_event(rest);) {
       if (event->kind == EventKind::kClose && clients_leave_ == Time::max())
-        append_event(output_,
-                     {EventKind::kBroken, event->connection});  // so that none takes it for a receipt
+        append_event(piece, {EventKind::kBroken, event->connection});  // so that none takes it for a receipt
       has_dialled_ |= event->kind == EventKind::kConnect;
       has_sent_to_peer_ |= event->kind == EventKind::kData && is_outbound(event->connection);
-      if (event->connection != kNoConnection) append_event(output_, *event);
-      if (event->kind == EventKind::kData && output_.size() < kMostCreditedOutput)
+      if (event->connection != kNoConnection) append_event(piece, *event);
+      if (event->kind == EventKind::kData && output_size_ < kMostCreditedOutput)
         tell({EventKind::kCredit, event->connection, data_of(static_cast<uint32_t>(event->data.size()))});
     }
+    if (!piece.empty()) output_.push_back(std::move(piece));
     may_await_peer_ |= has_sent_to_peer_ && chunk->ends_epoch;
     satisfied_request_ = std::max(satisfied_request_, chunk->request);
     guest_.pop();

@@ -16,7 +16,8 @@ class ProgramEnding {
 
   // True once it has ended, and its image stands still. Fails if it may have been unable to save.
   Result<bool> advance();
-  ByteView output() const { return output_; }  // events for the gateways
+  // Events for the gateways, in pieces that each fit in an entry.
+  const std::vector<Bytes>& output() const { return output_; }
 
  private:
   Result<> take_output();
@@ -30,7 +31,8 @@ class ProgramEnding {
   bool has_sent_to_peer_ = false;
   bool may_await_peer_ = false;  // an epoch has ended since
   Bytes untold_;
-  Bytes output_;
+  std::vector<Bytes> output_;
+  size_t output_size_ = 0;
   uint64_t last_request_ = 0;  // for the epoch after its end
   uint64_t satisfied_request_ = 0;
 };

@@ -194,7 +194,7 @@ class Upgrader {
     incumbent_.set_stage("making the new state");
     incumbent_.begin_pause();
     if (!request_.check) checkpoint_ = CCR_TRY(incumbent_.freeze());
-    const protocol::Streams saved = checkpoint_.streams;
+    const protocol::Checkpoint start = checkpoint_;  // all later output goes to the heirs as entries
     if (request_.restarts && !CCR_TRY(has_program_ended(old_))) CCR_TRY(end_program_on_a_copy());
     CCR_TRY(incumbent_.with_succession([this](Succession& succession) -> Result<> {
       succession.begin_log(checkpoint_.position, Clock::now());
@@ -204,7 +204,7 @@ class Upgrader {
     resync::SenderHooks hooks;
     hooks.next_early_block = std::bind_front(&copy::EarlyBlocks::next, early);
     hooks.on_read = std::bind_front(&copy::EarlyBlocks::on_read, early);
-    CCR_TRY(heirs_.begin_fill(image_, checkpoint_, std::move(hooks), true, [early] { early->stop(); }));
+    CCR_TRY(heirs_.begin_fill(image_, start, std::move(hooks), true, [early] { early->stop(); }));
     const auto describe_fill = [this] { return heirs_.describe_fill(); };
     incumbent_.set_stage("making the new state", describe_fill);
     copy::Conversion conversion = conversion_to(image_);
@@ -217,7 +217,7 @@ class Upgrader {
     incumbent_.set_stage("storing the new state", describe_fill);
     CCR_TRY(heirs_.await_blocks());
     const std::vector<PageNumber> changed = CCR_TRY(early->changed_pages());
-    CCR_TRY(store_the_rest(*image_, changed, saved));
+    CCR_TRY(store_the_rest(*image_, changed, start.streams));
     const Duration stored = incumbent_.pause();
     CCR_TRY(conversion.await_huge_pages());
     spdlog::info(
@@ -317,7 +317,7 @@ class Upgrader {
         [&] { return conversion.save_and_load(closes, request_.files_hash, checkpoint_.streams); });
   }
 
-  // What the heirs lack after their blocks. `saved` are the streams from before the new program ran.
+  // What the heirs lack after their blocks. `saved` are the streams that they have.
   Result<> store_the_rest(const image::Image& image, std::span<const PageNumber> pages,
                           const protocol::Streams& saved) {
     CCR_TRY(incumbent_.send_pages(image, pages));

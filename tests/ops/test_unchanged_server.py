@@ -4,6 +4,7 @@ import select
 import socket
 import struct
 import subprocess
+from contextlib import suppress
 
 import pytest
 from harness.local_cluster import GATEWAYS
@@ -189,6 +190,20 @@ def test_a_restart_fails_unless_the_old_program_saves_and_the_new_one_loads(scop
     assert client.ask("put") == "41"
     restart("--memory", "256MiB")
     assert [client.hear(), client.hear(), Client(scope, port).ask("count")] == ["bye", "", "41"]
+
+
+@pytest.mark.parametrize("dots", [0, 6 << 20])
+def test_its_last_words_come_once_and_shift_no_later_reply(scope, cluster, binaries, dots):
+    control, (port, restart) = cluster.control, create_lone_server(cluster, binaries)
+    old = Client(scope, port)
+    old.ask("write chatty" if dots else "count")
+    restart()
+    with suppress(ConnectionResetError):  # if the ending was slow
+        assert [len(old.hear()), old.hear()] == [dots + len("bye"), ""]
+    client = Client(scope, port)
+    assert [client.ask("put") for _ in range(9)] == list("123456789")
+    signal_host(cluster, control.wait_until_protected(120)["app"]["primary"])
+    assert [client.ask("put") for _ in range(3)] == ["10", "11", "12"]
 
 
 def test_a_restart_gives_a_new_process_id_and_drops_withdrawn_files(scope, cluster, binaries, tmp_path):

@@ -59,7 +59,9 @@ void add_value() {
   std::ofstream dump("new");
   for (size_t done = 0; done < values * kValueSize; done += page.size()) dump << page;
   dump.flush() ? rename("new", "dump") : unlink("new");
-  for (size_t index = 1; index < files.size(); ++index) write(files[index].fd, "bye\n", 4);
+  const std::string farewell = std::string(access("chatty", F_OK) == 0 ? 6 * kValueSize : 0, '.') + "bye\n";
+  for (size_t index = 1; index < files.size(); ++index)
+    write(files[index].fd, farewell.data(), farewell.size());
   std::exit(access("fail", F_OK) == 0 ? 1 : 0);
 }
 
