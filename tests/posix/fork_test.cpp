@@ -89,7 +89,7 @@ TEST(Fork, AChildIsInTheSandboxAndALostSpawnerRestartsTheGuest) {
   host.run_until([&] { return filters_of(child_of(spawner)) == filters_of(host.guest().pid()); });
 
   ::kill(spawner, SIGKILL);
-  host.run_until([&] { return child_of(spawner) == 0; });
+  while (child_of(spawner) != 0) ::sched_yield();  // not run_until, since the guest may notice first
   host.tell("\n");
   EXPECT_THAT(host.run_until_crash().reason, HasSubstr("starts its children"));
 }
