@@ -163,7 +163,9 @@ def test_a_release_outlasts_the_next_build_in_its_folder(scope, cluster, build, 
     install = "mkdir {0}; cp program old/libfees.so {0}".format
     build(f"{FIRST_FEES}; ccr-cc server.c -o program -Lold -lfees; {install('first')}", FEES)
     build(f"{NEW_FEES} old/libfees.so; {install('stale')}")
-    assert "libfees.so has changed" in refusal(cluster, tmp_path / "stale/program")
+    build(f"{install('stripped')}; strip stripped/*")
+    for folder in "stale", "stripped":
+        assert "libfees.so has changed" in refusal(cluster, tmp_path / folder / "program")
     assert Client(scope, create(cluster, "app", tmp_path / "first/program")).hear() == "1"
 
 
@@ -182,6 +184,25 @@ def test_libraries_are_constructed_as_the_loader_would(scope, cluster, build, co
         ccr-c++ ../server.o -L"$PWD" -Wl,-rpath,"$PWD",--gc-sections -lbase -luser -o ../program"""
     program = build(script, files, compiler)
     assert [run([program, "native"]), Client(scope, create(cluster, "app", program)).hear()] == ["1234"] * 2
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_librarys_private_names_stay_its_own(scope, cluster, build, compiler):
+    files = {
+        "rate.cpp": "struct Rate { int value; Rate() : value(RATE) {} }; int rate() { return Rate().value; }",
+        "entry.cpp": 'int rate(); [[gnu::visibility("default")]] int ENTRY() { return rate(); }',
+        "server.cpp": "int fee(), tax(), rate(); int answer() { return 100 * fee() + 10 * tax() + rate(); }"
+        + SERVER,
+    }
+    script = """for library in fee:1 tax:2; do
+            name=${library%%:*}; mkdir -p $name; cd $name; rm -f *.a
+            ccr-c++ -fPIC -fvisibility=hidden -DENTRY=$name -DRATE=${library#*:} -c ../entry.cpp ../rate.cpp
+            ar %s lib$name.a *.o; c++ -shared *.o -o lib$name.so; cd ..
+        done
+        ccr-c++ -DRATE=3 server.cpp rate.cpp "$PWD"/fee/*.so "$PWD"/tax/*.so -o program"""
+    program = build(script % "rc", files, compiler)
+    assert [run([program, "native"]), Client(scope, create(cluster, "app", program)).hear()] == ["123"] * 2
+    assert "multiple definition" in refusal(cluster, build(script % "rcT", files, compiler))
 
 
 KEEPER = """

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "compiler/driver/guest_link.h"
+#include "compiler/driver/private_names.h"
 #include "compiler/driver/static_link.h"
 #include "compiler/embedding.h"
 
@@ -76,16 +77,23 @@ std::optional<std::string> link_guest(const Toolchain& tools, const StaticLink& 
   for (const Path& shared : link.replaced) {
     if (std::optional<std::string> reason = why_irreplaceable(shared)) return reason;
   }
+  const PrivateArchives archives = keep_names_private(link.replaced, folder);
   Words ending{"-o", folder.path("guest")};
   if (!link.replaced.empty())
-    ending = ending + Words{"-T", folder.write("order.ld", ordering_script(link.replaced))};
-  const auto attempt = [&](const Arguments& arguments) {
+    ending = ending + Words{"-T", folder.write("order.ld", ordering_script(link.replaced, archives.copies))};
+  const auto attempt = [&](Arguments arguments) {
+    for (Argument& argument : arguments) argument.text = substitute(archives.copies, argument.text);
     return run_quietly(
         guest_link_command(tools, parse_arguments(with_runtime(tools, arguments) + ending), folder), input);
   };
   // Parts that nothing calls may clash, or need libraries that the program does not name.
   const Arguments whole = with_whole_libraries(link);
-  if (whole.size() != link.arguments.size() && attempt(whole).status == 0) return std::nullopt;
+  if (whole.size() != link.arguments.size()) {
+    const Outcome outcome = attempt(whole);
+    if (outcome.status == 0) return std::nullopt;
+    if (!archives.is_complete && outcome.output.find("multiple definition") != std::string::npos)
+      return summarize(outcome.output);
+  }
   const Outcome outcome = attempt(link.arguments);
   return outcome.status == 0 ? std::nullopt : std::optional(summarize(outcome.output));
 }

@@ -64,6 +64,11 @@ std::string as_pattern(std::string path) {
 
 }  // namespace
 
+std::string substitute(const Substitutes& substitutes, const std::string& file) {
+  const auto found = substitutes.find(file);
+  return found == substitutes.end() ? file : found->second;
+}
+
 // The linker is asked, since it also searches LIBRARY_PATH and folders of its own. It first names what it
 // found.
 std::optional<Path> find_shared(const Toolchain& tools, const Argument& library, const Arguments& arguments) {
@@ -102,10 +107,10 @@ bool is_of_the_distribution(const Path& shared) {
 }
 
 // Each list begins before the linker's own, and runs on into it. Destructors run from the end.
-std::string ordering_script(const Libraries& libraries) {
+std::string ordering_script(const Libraries& libraries, const Substitutes& substitutes) {
   Words archives{"*/libc.a", "*/libgcc.a", "*/libstdc++.a"};
   for (const Path& shared : in_order_of_construction(libraries))
-    archives.push_back(as_pattern(archive_beside(shared)));
+    archives.push_back(as_pattern(substitute(substitutes, archive_beside(shared))));
   std::ostringstream script;
   for (const char* list : {"init_array", "fini_array"}) {
     script << "SECTIONS { ." << list << ".libraries ALIGN(8) : {\nHIDDEN(__" << list << "_start = .);\n";
