@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/crypto.h"
+
 namespace ccr::backup {
 namespace {
 
@@ -21,9 +23,10 @@ Context run_gcm(bool encrypts, const uint8_t* key, uint64_t number, ByteView con
                 std::span<uint8_t> message) {
   std::array<uint8_t, 12> nonce{};
   std::memcpy(nonce.data(), &number, sizeof number);
+  static const EVP_CIPHER* const cipher = EVP_CIPHER_fetch(crypto_library(), "AES-256-GCM", nullptr);
   Context gcm(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
   int size = 0;
-  CCR_CHECK(gcm && EVP_CipherInit(gcm.get(), EVP_aes_256_gcm(), key, nonce.data(), encrypts ? 1 : 0) == 1);
+  CCR_CHECK(gcm && EVP_CipherInit(gcm.get(), cipher, key, nonce.data(), encrypts ? 1 : 0) == 1);
   CCR_CHECK(EVP_CipherUpdate(gcm.get(), nullptr, &size, context.data(), static_cast<int>(context.size())) ==
             1);
   CCR_CHECK(EVP_CipherUpdate(gcm.get(), message.data(), &size, message.data(),
@@ -45,7 +48,7 @@ Result<std::optional<Key>> Key::load(const Path& file) {
 
 Cipher::Cipher(const Key& key, const CipherHeader& header) : header_(header) {
   const std::unique_ptr<EVP_PKEY_CTX, decltype(&EVP_PKEY_CTX_free)> hkdf(
-      EVP_PKEY_CTX_new_id(EVP_PKEY_HKDF, nullptr), EVP_PKEY_CTX_free);
+      EVP_PKEY_CTX_new_from_name(crypto_library(), "HKDF", nullptr), EVP_PKEY_CTX_free);
   std::array<uint8_t, sizeof key_ + sizeof header_.key_check> derived{};
   size_t size = derived.size();
   CCR_CHECK(hkdf && EVP_PKEY_derive_init(hkdf.get()) == 1 &&
@@ -60,7 +63,7 @@ Cipher::Cipher(const Key& key, const CipherHeader& header) : header_(header) {
 
 Cipher Cipher::draw(const Key& key) {
   CipherHeader header;
-  CCR_CHECK(RAND_bytes(header.salt.data(), header.salt.size()) == 1);
+  CCR_CHECK(RAND_bytes_ex(crypto_library(), header.salt.data(), header.salt.size(), 0) == 1);
   return {key, header};
 }
 

@@ -1,11 +1,13 @@
 #include "base/hash.h"
 
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 #include <sys/random.h>
 #include <xxh_x86dispatch.h>
 
 #include <array>
 
+#include "base/crypto.h"
 #include "base/error.h"
 
 namespace ccr {
@@ -16,7 +18,8 @@ uint64_t checksum(ByteView bytes, uint64_t seed) {
 
 std::string sha256_hex(ByteView bytes) {
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(bytes.data(), bytes.size(), digest.data());
+  CCR_CHECK(EVP_Q_digest(crypto_library(), "SHA256", nullptr, bytes.data(), bytes.size(), digest.data(),
+                         nullptr) == 1);
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 

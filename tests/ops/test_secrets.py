@@ -104,11 +104,22 @@ def test_doctor_names_a_next_secret_that_others_may_read(cluster):
     assert f"others may read {following}" in run(cluster.control.command("doctor"))
 
 
-@pytest.mark.parametrize("rule", ["MaxProtocol=TLSv1.2", "Protocol=-TLSv1.3", "CipherString=ALL@SECLEVEL=4"])
-def test_links_ignore_the_machines_rules_for_tls(cluster, tmp_path, rule):
-    settings = tmp_path / "openssl.cnf"
-    settings.write_text(f"openssl_conf=a\n[a]\nssl_conf=b\n[b]\nsystem_default=c\n[c]\n{rule}\n")
-    assert "all answer" in run(["env", f"OPENSSL_CONF={settings}", *cluster.control.command("doctor")])
+TLS_RULES = ["MaxProtocol=TLSv1.2", "Protocol=-TLSv1.3", "CipherString=ALL@SECLEVEL=4"]
+TLS_RULES += ["VerifyMode=Peer", "CipherString=SUITEB192"]
+OPENSSL_RULES = [f"ssl_conf=b\n[b]\nsystem_default=c\n[c]\n{rule}" for rule in TLS_RULES]
+OPENSSL_RULES += ["alg_section=b\n[b]\ndefault_properties=fips=yes"]
+
+
+@pytest.mark.parametrize("rule", OPENSSL_RULES, ids=lambda rule: rule.split()[-1])
+def test_links_and_backups_ignore_openssls_settings(scope, binaries, tmp_path, monkeypatch, rule):
+    settings, key = tmp_path / "openssl.cnf", tmp_path / "key"
+    settings.write_text(f"openssl_conf=a\n[a]\n{rule}\n")
+    key.write_text(os.urandom(32).hex())
+    monkeypatch.setenv("OPENSSL_CONF", str(settings))
+    cluster = LocalCluster(scope, binaries / "ccr", tmp_path, ["--hosts", 3])
+    assert "all answer" in run(cluster.control.command("doctor"))
+    assert Client(scope, create(cluster, "kv", binaries / "ccr-kv")).ask("SET key value") == "+OK"
+    run(cluster.control.command("backup", "kv", tmp_path / "kv.ccr", "--key-file", key))
 
 
 def count_until(client, stop):
