@@ -4,6 +4,12 @@ groups:
   - name: ccr
     interval: 5s
     rules:
+      # The daemons that know of a workload. If the last of them stop answering, they stay here until they are back.
+      - record: ccr:workload_known
+        expr: |
+          ccr_workload_term
+          or (ccr:workload_known and on (cluster, job, instance) up == 0 unless on (cluster, workload) ccr_workload_term)
+
       # 0 down, 1 holding, 2 unprotected, 3 protected. Only a primary in the newest term is believed. A
       # workload that a replica or a gateway knows of, and that has no such primary, is down.
       - record: ccr:workload_state
@@ -13,7 +19,7 @@ groups:
               ccr_primary_term == on (cluster, workload) group_left max by (cluster, workload) (ccr_workload_term)
             )
           )
-          or 0 * max by (cluster, workload) (ccr_workload_term)
+          or 0 * max by (cluster, workload) (ccr:workload_known)
 
       - alert: CcrWorkloadDown
         expr: ccr:workload_state == 0

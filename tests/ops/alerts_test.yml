@@ -46,6 +46,23 @@ tests:
           - exp_labels: {severity: critical, workload: book}
             exp_annotations: {summary: "book is down: no primary reports"}
 
+  - name: a workload stays down once all who know it are dead, but one that is deleted does not
+    interval: 5s
+    input_series:
+      - {series: 'up{job="ccr", instance="host"}', values: 1x5 0x195}
+      - {series: 'up{job="ccr", instance="gateway"}', values: 1x20 0x180}
+      - {series: 'up{job="ccr", instance="notary"}', values: 1x200}
+      - {series: 'ccr_workload_term{job="ccr", instance="host", workload="book"}', values: 1x5 stale}
+      - {series: 'ccr_workload_term{job="ccr", instance="gateway", workload="book"}', values: 1x20 stale}
+      - {series: 'ccr_workload_term{job="ccr", instance="host", workload="deleted"}', values: 1x5 stale}
+      - {series: 'ccr_workload_term{job="ccr", instance="gateway", workload="deleted"}', values: 1x12 stale}
+    alert_rule_test:
+      - alertname: CcrWorkloadDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, workload: book}
+            exp_annotations: {summary: "book is down: no primary reports"}
+
   - name: a deposed primary that says protected is not believed
     interval: 5s
     input_series:
