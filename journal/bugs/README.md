@@ -431,12 +431,16 @@ Each of these has a page, which says how far it is fixed:
 - [713](bug-713-s3-follows-proxy-variables.md): requests to S3 followed proxy variables
 - [714](bug-714-reloaded-unit-is-killed-at-stop.md): a reloaded host was killed at its stop
 - [715](bug-715-handed-over-workloads-block-bases.md): handed-over workloads blocked all bases
+- [716](bug-716-up-with-other-hosts.md): `ccr up` with other `--hosts` stranded its folder's workloads
 - [717](bug-717-full-store-never-pruned.md): a full store was never pruned
 - [718](bug-718-second-hand-over-hangs.md): a second hand-over hung
 - [719](bug-719-hand-over-drops-settings.md): a hand-over dropped settings
 - [723](bug-723-failed-take-over-keeps-claim.md): a failed take-over kept its claim
 - [724](bug-724-lag-restarts-at-failover.md): a failover set the lag back to zero
 - [727](bug-727-large-report-shows-all-down.md): a large report made a host look silent
+- [734](bug-734-openssl-settings.md): a hardened `openssl.cnf` broke links, or aborted ccr
+- [735](bug-735-host-ignores-its-cgroup.md): a host without `--memory` took more than its cgroup allows
+- [739](bug-739-dead-site-resolves-alert.md): `CcrWorkloadDown` resolved when the last daemon that knew the workload died
 - [800](bug-800-one-error-passes-for-a-lost-witness.md): one error made a host say that it had lost a witness
 - [801](bug-801-old-copy-blocks-its-successor.md): an old copy blocks its own successor (open)
 - [802](bug-802-standby-that-cannot-log-stays.md): a standby that cannot log is never replaced (open)
@@ -475,3 +479,4 @@ Each of these has a page, which says how far it is fixed:
 - [900](bug-900-kv-transaction-outgrows-reserve.md): a transaction over several databases halted ccr-kv
 - [901](bug-901-closed-connection-swallows-input.md): a closed connection takes input without end
 - [902](bug-902-childs-reads-fill-the-heap.md): what a forked child reads stays in the heap
+- [1300](bug-1300-libraries-share-private-names.md): in a guest, one library called another's private function

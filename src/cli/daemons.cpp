@@ -94,7 +94,7 @@ class HostCommand : public DaemonCommand {
             CLI::IsMember({"primary", "standby", "witness", "notary"}, CLI::ignore_case).description(""))
         ->transform([](const std::string& name) { return CLI::detail::trim_copy(name); });  // runs first
     app->add_option("--rack", options_.rack, "Placement keeps a workload within a rack where it can");
-    add_size(*app, "--memory", options_.memory_bytes, "For all its primaries and standbys (the machine's)");
+    add_size(*app, "--memory", options_.memory_bytes, "For all its primaries and standbys (all it may use)");
     add_size(*app, "--disk", options_.disk_bytes, "For all its witnesses (the file system's)");
     app->add_flag("--overcommit", options_.overcommit, "Count what copies use, not what they could");
     add_parsed(*app, "--uplink", "RATE", "The link that checkpoints to its standbys share",

@@ -114,7 +114,7 @@ class UpCommand : public Command {
   }
 
  private:
-  // A folder that was used before keeps its port, since etcd stores its members' addresses.
+  // A folder that was used before keeps its port and hosts, since etcd and the records name them.
   Result<> complete_layout(const Common& common) {
     layout_.folder = std::filesystem::absolute(layout_.folder).lexically_normal();
     layout_.secret_file = std::filesystem::absolute(common.secret_file.empty() ? layout_.folder / "secret"
@@ -129,10 +129,11 @@ class UpCommand : public Command {
       return fail("the cluster in {} was made with --port {}", layout_.folder.string(), earlier->port);
     }
     if (layout_.port == 0) layout_.port = earlier ? earlier->port : kDefaultPort;
-    if (layout_.hosts == 0) {
-      layout_.hosts =
-          earlier ? std::ranges::count(earlier->processes, "host", &LocalNode::kind) : kDefaultHosts;
-    }
+    const size_t hosts =
+        earlier ? std::ranges::count(earlier->processes, "host", &LocalNode::kind) : kDefaultHosts;
+    if (earlier && layout_.hosts != 0 && layout_.hosts != hosts)
+      return fail("the cluster in {} was made with --hosts {}", layout_.folder.string(), hosts);
+    if (layout_.hosts == 0) layout_.hosts = hosts;
     return {};
   }
 

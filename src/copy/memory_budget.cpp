@@ -2,12 +2,18 @@
 
 #include <unistd.h>
 
+#include "base/memory_limit.h"
 #include "base/units.h"
 
 namespace ccr::copy {
+namespace {
+
+uint64_t available_memory() { return std::min(::sysconf(_SC_PHYS_PAGES) * kPageSize, memory_limit()); }
+
+}  // namespace
 
 MemoryBudget::MemoryBudget(uint64_t capacity, bool overcommit)
-    : capacity_(capacity != 0 ? capacity : ::sysconf(_SC_PHYS_PAGES) * kPageSize), overcommit_(overcommit) {}
+    : capacity_(capacity != 0 ? capacity : available_memory()), overcommit_(overcommit) {}
 
 Result<MemoryBudget::ImagePtr> MemoryBudget::create_image(const protocol::Spec& spec, const ImagePtr& old) {
   return add(spec, old, false);

@@ -13,7 +13,7 @@ class MemoryBudget {
  public:
   using ImagePtr = std::shared_ptr<image::Image>;
 
-  MemoryBudget(uint64_t capacity, bool overcommit);  // a capacity of 0 is all of the machine's
+  MemoryBudget(uint64_t capacity, bool overcommit);  // a capacity of 0 is the machine's or the cgroup's
 
   // One that is to replace `old` inherits its reservation. Until then it needs only what both really hold.
   Result<ImagePtr> create_image(const protocol::Spec& spec, const ImagePtr& old = nullptr);

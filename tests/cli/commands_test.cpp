@@ -72,6 +72,11 @@ class Commands : public ::testing::Test {
   cli::Process up;
 };
 
+TEST_F(Commands, UpKeepsTheHostsOfItsFolder) {
+  EXPECT_THAT(ccr(fmt::format("up --dir '{}' --hosts 5", folder.path.string())),
+              HasSubstr("was made with --hosts 4"));
+}
+
 TEST_F(Commands, AWorkloadsLife) {
   ASSERT_THAT(create("book", 15, "--primary host1 --standby host2 --witness host3"),
               HasSubstr("primary host1, standby host2, witness host3"));

@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import json
 import os
 import resource
 import shutil
@@ -172,6 +173,23 @@ def test_a_workload_may_take_all_of_a_hosts_memory(start_cluster):
     assert cluster.status()["app"]["primary"] == "host0"
     flags = ["--memory=1MiB", "--port=9001", "--primary=host0"]
     assert_fails_in_one_line(cluster.control.command("create", "more", *flags, "--", guest), "memory")
+
+
+def test_a_hosts_memory_follows_its_cgroup(scope, binaries, tmp_path):
+    if os.geteuid() != 0:
+        pytest.skip("a mount needs root")
+    contained = tmp_path / "contained"
+    contained.write_text(
+        f"""#!/bin/sh
+        exec unshare --mount sh -ec 'cd /sys/fs; mount -t tmpfs none cgroup; mkdir cgroup/memory
+            echo {256 << 20} | tee cgroup/memory.max > cgroup/memory/memory.limit_in_bytes
+            exec "$@"' - '{binaries.resolve()}/ccr' "$@"
+        """
+    )
+    contained.chmod(0o755)
+    cluster = LocalCluster(scope, contained, tmp_path, ["--hosts", 3])
+    hosts = json.loads(run(cluster.control.command("status", "--hosts", "--json")))["hosts"]
+    assert {host["memory_capacity"] for host in hosts if host["name"].startswith("host")} == {256 << 20}
 
 
 def test_up_on_a_port_in_use(scope, home):
