@@ -41,6 +41,5 @@ The price is availability: force now needs four of five notaries, or three that 
 
 | Case | Why |
 |---|---|
-| Two forced recoveries that did not see each other | Their quorums now share a notary, which the first tells of its record at once. The second misses that only if the first command died just then, etcd lost the record, and all who knew of it are away. |
 | A notary resumes from a snapshot of its memory | It has its old boot and its old answers, like one that was paused. To allow for it, every quorum would need four of five, and the loss of the primary and the standby together would need an operator. |
 | Two disks go back together, and whoever saw more is away | Those who answer then have exactly the bytes of a cluster that lost power at that earlier moment, which must go on. |

@@ -5,6 +5,7 @@
 
 #include "protocol/record/current_spec.h"
 #include "protocol/record/legacy.h"
+#include "protocol/record/outdone.h"
 #include "protocol/replication/handback.h"
 
 namespace ccr::cli {
@@ -91,6 +92,31 @@ bool is_needless_primary(const Evidence& evidence, const CopyReport& copy) {
          std::ranges::any_of(copy.record.replicas, follows);
 }
 
+// Hosts report at different moments, and replies may flow until the fence. Only such a copy is sure to get
+// them, whatever its report says.
+bool gets_every_reply(const Evidence& evidence, const Record& last, const CopyReport& copy) {
+  const auto awaits_it = [&](const Record* record) {
+    return rank_of(*record) < rank_of(last) || std::ranges::count(record->replicas, copy.member) > 0 ||
+           (copy.primary && record->primary.id == copy.member.id);
+  };
+  return last.has_notaries() && mark_of(copy) >= evidence.last_note(last) &&
+         !stems_from_rollback(last, copy) && std::ranges::all_of(evidence.all_records(), awaits_it);
+}
+
+// The record whose generation its entries are of. A copy that force has outdone takes the new record, and
+// keeps the old entries.
+const Record& origin_of(const CopyReport& copy, const Record& last, const std::vector<Source>& sources) {
+  const Record* origin = copy.record.version == 0 && last.names(copy.member.id) ? &last : &copy.record;
+  if (mark_of(copy).term + protocol::kForcedMargin > origin->term) return *origin;
+  for (const Source& source : sources) {
+    const CopyReport& other = source.end();
+    if (other.record.version != 0 && mark_of(other).term >= mark_of(copy).term &&
+        generation_of(other.record) < generation_of(*origin))
+      origin = &other.record;
+  }
+  return *origin;
+}
+
 }  // namespace
 
 bool stems_from_rollback(const Record& last, const CopyReport& copy) {
@@ -155,9 +181,6 @@ Result<Source> most_advanced_source(const Evidence& evidence, const Record& last
              return other.copy == source.copy || other.end().index < source.end().index;
            });
   };
-  // A laggard, or a witness that a restore has fenced, has accepted a term of which it holds nothing.
-  const bool have_marks =
-      std::ranges::all_of(sources, [](const Source& source) { return source.end().whole.has_value(); });
   // A refused term began from an older history, which can be of this term at best.
   protocol::Term sound_term = std::min(evidence.last_note(last).term, last.term - 1);
   for (const Source& source : sources) {
@@ -166,14 +189,16 @@ Result<Source> most_advanced_source(const Evidence& evidence, const Record& last
   }
   return std::ranges::max(sources, {}, [&](const Source& source) {
     const CopyReport& end = source.end();
-    protocol::Mark mark = have_marks ? mark_of(end) : protocol::Mark{end.term, end.index};
+    protocol::Mark mark = mark_of(end);
     if (stems_from_rollback(last, end)) mark.term = sound_term;
     // An upgrade that was only rehearsed, or failed, leaves whole copies with the term and index of real
     // ones.
     const bool runs_the_program = describe_one_image(source.copy->spec.value_or(last.spec), last.spec);
-    return std::tuple(end.record.generation_id, end.record.generation, is_wronged(source), mark.term,
-                      runs_the_program, mark.index, last.names(source.copy->member.id),
-                      end.member.role != Role::kWitness, source.copy->index);
+    const Record& origin = origin_of(end, last, sources);
+    return std::tuple(end.whole.has_value(), origin.generation_id, origin.generation, is_wronged(source),
+                      mark.term, runs_the_program, gets_every_reply(evidence, last, end), mark.index,
+                      last.names(source.copy->member.id), end.member.role != Role::kWitness,
+                      source.copy->index);
   });
 }
 

@@ -13,7 +13,7 @@ struct Source {
   const control::CopyReport& end() const { return bridge != nullptr ? *bridge : *copy; }
 };
 
-// A host of 0.4.0 reports only the term that a copy has accepted.
+// A copy in the middle of a large epoch reports only the term that it has accepted.
 inline protocol::Mark mark_of(const control::CopyReport& copy) {
   return copy.whole.value_or(protocol::Mark{copy.term, copy.index});
 }

@@ -175,6 +175,10 @@ void Evidence::add(const std::string& address, const Result<control::HostReport>
 void Evidence::on_extended(const protocol::Member& witness, const protocol::Mark& last) {
   for (CopyReport& copy : copies) {
     if (copy.member != witness || copy.whole >= last) continue;
+    if (copy.complete_at > last.index) continue;
+    extended_from.try_emplace(witness.id, copy.whole.value_or(protocol::Mark()));
+    copy.complete = true;
+    copy.complete_at.reset();
     copy.whole = last;
     copy.index = last.index;
     copy.term = std::max(copy.term, last.term);

@@ -28,8 +28,9 @@ struct Evidence {
   std::set<protocol::CopyId> stuck{};                      // and copies
   std::set<protocol::CopyId> lost{};                       // witnesses, by the word of their hosts
   std::vector<protocol::Stretch> stopgaps{};
-  std::set<std::pair<std::string, std::string>> places{};  // the name and address of each that answered
-  std::set<std::string> outdated{};                        // those of them that cannot fence
+  std::set<std::pair<std::string, std::string>> places{};      // the name and address of each that answered
+  std::set<std::string> outdated{};                            // those of them that cannot fence
+  std::map<protocol::CopyId, protocol::Mark> extended_from{};  // where each ended before on_extended
 
   void add(const std::string& address, const Result<control::HostReport>& report,
            protocol::WorkloadId workload);

@@ -81,18 +81,22 @@ Result<Fence> Fence::plan(const Evidence& evidence) {
     fence.term_ = std::max(fence.term_, record.term);
     const std::vector<Member> needed = copies_needed_by(record);
     const auto is_stopped = [&](const Member& member) { return has_stopped(evidence, record, member); };
-    if (needed.empty() || std::ranges::any_of(needed, is_stopped)) continue;
-    std::vector<Member>& running = fence.running_.emplace_back();
+    std::vector<Member> running;
     std::set<std::string> hosts;
     for (const Member& member : needed) {
       const control::CopyReport* copy = evidence.find_copy(member.id);
-      if (copy != nullptr && copy->member.host == member.host && !evidence.outdated.contains(member.host))
+      if (copy != nullptr && copy->member.host == member.host && !evidence.outdated.contains(member.host) &&
+          !is_stopped(member))
         running.push_back(copy->member);
       hosts.insert(member.host);
     }
-    if (running.empty())
+    // The host that says that a copy is gone may be a stand-in, so one that can be stopped always is.
+    if (!running.empty()) {
+      fence.running_.push_back(std::move(running));
+    } else if (!needed.empty() && std::ranges::none_of(needed, is_stopped)) {
       return tl::unexpected(
           explain(evidence, {fmt::format("force needs one of {}", fmt::join(hosts, ", "))}));
+    }
   }
   return fence;
 }
@@ -102,7 +106,12 @@ Result<> Fence::check_quorums(const std::vector<Notary>& signers) const {
     for (const std::vector<Notary>& list : {record.notaries, record.sealers}) {
       protocol::Tally tally(list);
       for (const Notary& signer : signers) tally.add_or_stand_in(signer);
-      if (!tally.is_quorum())
+      // A quorum allows for one signer that forgets. A disk that had a stand-in may return, and never knew.
+      const auto is_stand_in = [&](const Notary& signer) {
+        return std::ranges::count(list, signer.disk, &Notary::disk) == 0 &&
+               std::ranges::any_of(list, std::bind_front(protocol::stands_in_for, signer));
+      };
+      if (std::ranges::count_if(signers, is_stand_in) > 1 ? !tally.missing().empty() : !tally.is_quorum())
         return fail("force needs more of its notaries, of {}", fmt::join(tally.missing(), ", "));
     }
   }

@@ -6,6 +6,7 @@
 #include "cli/best_copy.h"
 #include "protocol/record/current_spec.h"
 #include "protocol/record/legacy.h"
+#include "protocol/record/outdone.h"
 
 namespace ccr::cli {
 namespace {
@@ -17,9 +18,7 @@ using protocol::Record;
 using protocol::Role;
 
 // How far the new version and term go past those reported. Without notaries one swap may have applied unseen.
-// Under force any number may have, and their copies must still find the new record the newer.
 constexpr uint64_t kLegacyMargin = 2;
-constexpr uint64_t kForcedMargin = 100;
 constexpr int kRandomBits = 16;  // of a generation's id
 constexpr size_t kMaxFormerNotaries = 3 * protocol::kNotaries;
 
@@ -87,10 +86,13 @@ const CopyReport* trusted_primary(const Evidence& evidence, const Record& last) 
   return mark_of(*copy) >= evidence.last_note(last) ? copy : nullptr;
 }
 
+bool can_take_logs(const Record& last, const CopyReport& copy) {
+  return copy.member.role == Role::kWitness && (copy.complete || copy.complete_at) &&
+         !stems_from_rollback(last, copy) && copy.spec.value_or(last.spec).conversion == last.spec.conversion;
+}
+
 bool is_sound_witness(const Record& last, const CopyReport& copy) {
-  return copy.member.role == Role::kWitness && copy.complete && copy.member.id != last.distrusted &&
-         !stems_from_rollback(last, copy) &&
-         copy.spec.value_or(last.spec).conversion == last.spec.conversion &&
+  return can_take_logs(last, copy) && copy.complete && copy.member.id != last.distrusted &&
          (copy.record.version == 0 || generation_of(copy.record) == generation_of(last));
 }
 
@@ -99,8 +101,10 @@ bool is_sound_witness(const Record& last, const CopyReport& copy) {
 bool do_notes_cover_all(const Evidence& evidence, const Record& last) {
   const Mark note = evidence.last_note(last);
   const CopyReport* distrusted = evidence.find_copy(last.distrusted);
-  return last.has_notaries() && last.witnesses().size() == 1 && note != Mark() &&
-         (distrusted == nullptr || mark_of(*distrusted) < note);
+  if (!last.has_notaries() || last.witnesses().size() != 1 || note == Mark()) return false;
+  const auto extended = evidence.extended_from.find(last.distrusted);
+  if (extended != evidence.extended_from.end()) return extended->second < note;
+  return distrusted == nullptr || mark_of(*distrusted) < note;
 }
 
 // Any witness that reaches them then has every reply, whether or not the record names it (W6).
@@ -195,7 +199,7 @@ Result<Recovery> plan_safely(const Evidence& evidence, const Record& parent) {
                   fmt::to_string(fmt::join(sources, " and "))};
 }
 
-std::string describe_loss(const Evidence& evidence, const LastRecord& last, const CopyReport& copy) {
+std::string compare_with_notes(const Evidence& evidence, const LastRecord& last, const CopyReport& copy) {
   const Mark note = evidence.last_note(last.record);
   if (stems_from_rollback(last.record, copy))
     return "that copy stems from a disk that went back, so it lacks changes that were confirmed";
@@ -209,6 +213,36 @@ std::string describe_loss(const Evidence& evidence, const LastRecord& last, cons
                      fmt::join(last.awaited, ", "));
 }
 
+std::string describe_loss(const Evidence& evidence, const LastRecord& last, const CopyReport& copy) {
+  std::set<std::string> further;
+  for (const protocol::Stretch& log : evidence.stopgaps) {
+    if (log.last > mark_of(copy)) further.insert("the stopgap log at " + log.address);
+  }
+  for (const CopyReport& other : evidence.copies) {
+    if (!other.complete && !other.follows && !other.problem.empty() && other.whole > mark_of(copy))
+      further.insert(fmt::format("the copy on {} ({})", other.member.host, other.problem));
+  }
+  std::string text = compare_with_notes(evidence, last, copy);
+  if (further.empty()) return text;
+  return fmt::format("{}; it cannot take the later entries of {}, which may have been confirmed", text,
+                     fmt::join(further, " and "));
+}
+
+// Each as it answers now, or its stand-in.
+std::vector<protocol::Notary> present_notaries(const Evidence& evidence, const Record& record) {
+  std::vector<protocol::Notary> seats = record.notaries;
+  for (protocol::Notary& seat : seats) {
+    const protocol::Notary named = seat;
+    for (const auto& [notary, entry, can_sign] : evidence.notaries) {
+      const bool is_named = std::ranges::count(record.notaries, notary.disk, &protocol::Notary::disk) > 0;
+      if (!can_sign || !(is_named ? notary.disk == named.disk : stands_in_for(notary, named))) continue;
+      seat = notary;
+      if (is_named) break;
+    }
+  }
+  return seats;
+}
+
 // A record that cannot be proven may well have been sealed, with its settings, archives and hand-over.
 Record forced_record(const Evidence& evidence, const Record& last, const Source& source) {
   const Member member = as_replica(source.copy->member);
@@ -217,9 +251,11 @@ Record forced_record(const Evidence& evidence, const Record& last, const Source&
     if (last.has_notaries() && known->has_notaries() && rank_of(*known) > rank_of(*newest)) newest = known;
   }
   Record record = without_primary(evidence, *newest, {member});
-  std::ranges::copy(last.notaries,
-                    std::back_inserter(record.sealers));  // start_generation lists them as former
-  leap_ahead(evidence, record, kForcedMargin);
+  for (const auto* list : {&last.notaries, &newest->sealers, &newest->notaries})
+    record.former_notaries.insert(record.former_notaries.begin(), list->begin(), list->end());
+  // So the fence of any later recovery meets one that has signed this record (N7).
+  record.sealers = present_notaries(evidence, last);
+  leap_ahead(evidence, record, protocol::kForcedMargin);
   for (const Record* known : evidence.all_records()) {
     record.generation = std::max(record.generation, known->generation);
     record.generation_id = std::max(record.generation_id, known->generation_id);
@@ -365,12 +401,17 @@ std::vector<control::Extension> plan_extensions(const Evidence& evidence, bool f
   if (evidence.is_empty()) return {};
   const LastRecord last = find_last_record(evidence);
   const Record& record = last.record;
-  std::vector<protocol::Stretch> stretches = evidence.stopgaps;
-  std::erase_if(stretches, [&](const auto& one) { return one.generation != generation_of(record); });
-  if (stretches.empty() || (!force && !(last.is_proven && do_notes_cover_all(evidence, record)))) return {};
+  if (!force && !(last.is_proven && do_notes_cover_all(evidence, record))) return {};
   std::vector<control::Extension> extensions;
   for (const CopyReport& copy : evidence.copies) {
-    if (is_sound_witness(record, copy))
+    if (!(force ? can_take_logs(record, copy) : is_sound_witness(record, copy))) continue;
+    // A copy takes a forced record before it gets any entry of that generation.
+    const protocol::GenerationId generation = generation_of(copy.record.version != 0 ? copy.record : record);
+    std::vector<protocol::Stretch> stretches = evidence.stopgaps;
+    std::erase_if(stretches, [&](const protocol::Stretch& one) {
+      return force ? one.generation > generation : one.generation != generation;
+    });
+    if (!stretches.empty())
       extensions.push_back({copy.member, stretches, force ? Mark() : evidence.last_note(record), true});
   }
   return extensions;
@@ -395,16 +436,15 @@ void start_generation(Record& forced, std::vector<protocol::Notary> notaries, ui
                       uint64_t random) {
   if (!forced.has_notaries() && (notaries.empty() || forced.bridge)) return;
   std::vector<protocol::Notary> former;
-  for (const auto* list : {&forced.notaries, &forced.sealers, &forced.former_notaries}) {
-    std::ranges::copy_if(*list, std::back_inserter(former), [&](const protocol::Notary& one) {
-      const auto is_in = [&](const auto& all) {
-        return std::ranges::count(all, one.disk, &protocol::Notary::disk) > 0;
-      };
-      return former.size() < kMaxFormerNotaries && !is_in(notaries) && !is_in(former);
-    });
-  }
+  std::ranges::copy_if(forced.former_notaries, std::back_inserter(former), [&](const protocol::Notary& one) {
+    const auto is_in = [&](const auto& all) {
+      return std::ranges::count(all, one.disk, &protocol::Notary::disk) > 0;
+    };
+    return former.size() < kMaxFormerNotaries && !is_in(notaries) && !is_in(former);
+  });
   forced.former_notaries = std::move(former);
-  forced.sealers = forced.notaries = std::move(notaries);
+  if (forced.sealers.empty()) forced.sealers = notaries;
+  forced.notaries = std::move(notaries);
   const uint64_t drawn = (unix_ms << kRandomBits) | (random & ((uint64_t{1} << kRandomBits) - 1));
   forced.generation_id = std::max(forced.generation_id + 1, drawn);
 }

@@ -2,6 +2,7 @@
 
 #include "base/json.h"
 #include "cli/backup_link.h"
+#include "cli/best_copy.h"
 #include "cli/terminal.h"
 
 namespace ccr::cli {
@@ -51,6 +52,20 @@ void add_salvaged(Evidence& evidence, protocol::CopyId damaged, const control::C
   for (control::CopyReport& copy : evidence.copies) stand_in(copy.record);
 }
 
+// No host has that copy yet, so the logs are checked against it only by the real run.
+void extend_salvaged(Evidence& evidence, const control::CopyReport& saved, Repairs& repairs) {
+  for (control::Extension& request : plan_extensions(evidence, true)) {
+    if (request.witness != saved.member) continue;
+    const Mark end = mark_of(saved);
+    const protocol::History held = protocol::Log({.term = end.term, .index = end.index}).history();
+    const std::vector<protocol::Stretch> chain = furthest_chain(held, request.stretches);
+    if (chain.empty()) continue;
+    request.least = chain.back().last;
+    evidence.on_extended(request.witness, request.least);
+    repairs.extensions.push_back(std::move(request));
+  }
+}
+
 // Only force may use part of a damaged copy.
 void rehearse_salvages(const Cluster& cluster, Case& found, bool force, Repairs& repairs) {
   for (const auto& [address, copy] : found.unusable) {
@@ -61,6 +76,7 @@ void rehearse_salvages(const Cluster& cluster, Case& found, bool force, Repairs&
       repairs.findings += fmt::format(", and epoch {} is its last that checks out", saved->epoch);
       repairs.salvages.push_back({address, copy.id, *saved});
       add_salvaged(found.evidence, copy.id, *saved);
+      extend_salvaged(found.evidence, *saved, repairs);
     } else if (saved.error().code == 0) {
       repairs.findings += fmt::format(", and no epoch of it checks out ({})", saved.error().message);
     } else {
@@ -155,11 +171,6 @@ Result<> take_steps(const Cluster& cluster, Plan& plan) {
   };
   CCR_TRY(plan.fence.raise(promise, stop));
   if (plan.recovery.kind == Recovery::Kind::kForced) CCR_TRY(cluster.pause(protocol::kLeaseOutwait));
-  for (const control::Extension& request : plan.repairs.extensions) {
-    if (CCR_TRY(extend(cluster, request)) < request.least)
-      return tl::unexpected(
-          Error{"the witness on " + request.witness.host + " has changed meanwhile", ESTALE});
-  }
   protocol::Record& record = plan.recovery.record;
   for (const Salvage& salvage : plan.repairs.salvages) {
     const protocol::CopyId saved = CCR_TRY(make_salvage(cluster, salvage)).id;
@@ -170,6 +181,12 @@ Result<> take_steps(const Cluster& cluster, Plan& plan) {
     std::ranges::for_each(record.outdone, rename);
     if (record.bridge) rename(record.bridge->log.id);
     if (record.bridge) rename(record.bridge->witness.id);
+    for (control::Extension& request : plan.repairs.extensions) rename(request.witness.id);
+  }
+  for (const control::Extension& request : plan.repairs.extensions) {
+    if (CCR_TRY(extend(cluster, request)) < request.least)
+      return tl::unexpected(
+          Error{"the witness on " + request.witness.host + " has changed meanwhile", ESTALE});
   }
   return {};
 }

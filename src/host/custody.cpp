@@ -5,6 +5,7 @@
 #include "base/thread.h"
 #include "control/client.h"
 #include "host/services.h"
+#include "protocol/record/outdone.h"
 #include "protocol/replication/deletion.h"
 #include "witness/manifest.h"
 #include "witness/salvage.h"
@@ -164,6 +165,7 @@ bool Custody::try_to_settle(const Path& folder, Ward& ward) {
 
   const Verdict verdict = judge(folder, ward).value_or(Verdict::kUnknown);
   if (verdict == Verdict::kPassedOver) {
+    ward.is_lost = true;
     ward.report.problem =
         "a forced recovery went on without it, and it may hold later replies; remove it if they are not "
         "needed";
@@ -227,6 +229,7 @@ Result<Custody::Verdict> Custody::judge(const Path& folder, Ward& ward) {
   if (lookup.state != Lookup::State::kFound || rank_of(lookup.record) < rank_of(*known))
     return Verdict::kUnknown;
   if (lookup.record.names(ward.report.id)) {
+    if (passes_over(lookup.record, *known, ward.report.id)) return Verdict::kPassedOver;
     known->generation = lookup.record.generation;
     if (lookup.record.has_notaries()) known = lookup.record;
     return Verdict::kNamed;

@@ -163,11 +163,87 @@ TEST_F(NotarisedRecovery, ARestartedWitnessWaitsForTheOtherOrForNewsOfItsLoss) {
   EXPECT_EQ(plan().source, "the witness on p");
 }
 
+TEST_F(NotarisedRecovery, Bug1200WithTwoStandInsEveryNotaryMustPromise) {
+  add(far);
+  hear("wx", record);
+  evidence.notaries.push_back({{"p", "p", 998, 1}});
+  evidence.notaries.push_back({{"s", "s", 999, 1}});
+  evidence.places = {{"p", "p"}, {"s", "s"}};
+  EXPECT_THAT(lack(), HasSubstr("of y,"));
+  hear("y", record);
+  EXPECT_THAT(must(raise(must(cli::Fence::plan(evidence)))), ElementsAre(far));
+}
+
+TEST_F(NotarisedRecovery, Bug1201ForceExtendsAWitnessThatWentBackOrWasNotYetWhole) {
+  record.replicas = {home};
+  record.distrusted = home.id;
+  add(home, 70).whole->term = note.term = 3;
+  control::CopyReport& recruit = add(far, 65);
+  std::tie(recruit.complete, recruit.complete_at, recruit.whole->term) = std::tuple(false, 80, 3);
+  hear("pswxy", record);
+  evidence.stopgaps = {{.after = {3, 60}, .last = note}};
+  EXPECT_THAT(cli::plan_extensions(evidence, false), ElementsAre());
+  EXPECT_EQ(cli::plan_extensions(evidence, true).size(), 2U);
+  evidence.on_extended(home, note);
+  EXPECT_EQ(plan(true).reach, note);
+  evidence.on_extended(far, note);
+  EXPECT_EQ(plan(true).kind, Kind::kSafe);
+}
+
+TEST_F(NotarisedRecovery, Bug1201ForceNamesTheLaterEntriesThatItCannotTake) {
+  add({9, Role::kWitness, "x", "x"});
+  control::CopyReport& failed = add(far, 130);
+  std::tie(failed.complete, failed.problem) = std::tuple(false, "its disk is full");
+  hear("pswxy", record);
+  evidence.stopgaps = {{.after = {4, 110}, .last = {4, 120}, .address = "s"}};
+  EXPECT_THAT(plan(true).loss, HasSubstr("of the copy on w (its disk is full) and the stopgap log at s,"));
+}
+
+TEST_F(NotarisedRecovery, Bug1202ASecondForceJudgesCopiesAndLogsByTheirEntries) {
+  add({8, Role::kWitness, "x", "x"}, 600);
+  record.generation = record.generation_id = 1;
+  record.term += 100;
+  const Member outdone{9, Role::kWitness, "y", "y"};
+  add(outdone, 100).whole->term = 4;
+  note = {};
+  hear("pswxy", record);
+  EXPECT_EQ(plan(true).source, "the copy on x");
+  evidence.stopgaps = {{.after = {4, 90}, .last = {4, 700}}};
+  EXPECT_EQ(cli::plan_extensions(evidence, true).size(), 2U);
+  add({10, Role::kWitness, "z", "z"}, 101);
+  EXPECT_EQ(plan(true).source, "the copy on z");
+}
+
+TEST_F(NotarisedRecovery, Bug1203ForceTakesACopyInSyncThoughALaggardReportedLater) {
+  record.replicas = {standby, home};
+  record.lagging = {far};
+  add(standby, 100);
+  add(far, 105);
+  hear("sw", record);
+  EXPECT_EQ(plan(true).source, "the copy on s");
+}
+
+TEST_F(NotarisedRecovery, Bug1204AForcedRecordIsSealedByThoseWhoPromised) {
+  add_restarted(far);
+  hear("wxy", record, true, 2);
+  evidence.notaries.push_back({{"p", "p", 998, 1}});
+  Record first = plan(true).record;
+  cli::start_generation(first, notaries_on("abc"), 1000, 0);
+  EXPECT_THAT(first.sealers,
+              ElementsAre(evidence.notaries[3].notary, record.notaries[1], evidence.notaries[0].notary,
+                          evidence.notaries[1].notary, evidence.notaries[2].notary));
+  evidence.notaries[0].entry.sign({first});
+  EXPECT_THAT(lack(), HasSubstr("of a, b, c,"));
+  Record second = plan(true).record;
+  cli::start_generation(second, notaries_on("wxy"), 5, 0);  // by a clock that is behind
+  EXPECT_GT(second.generation_id, first.generation_id);
+}
+
 TEST_F(NotarisedRecovery, ForceNeedsAQuorumInWhichAStandInCountsAsRestarted) {
   add(far);
   hear("wx", record);
   EXPECT_THAT(lack(), HasSubstr("of p, s, y,"));
-  evidence.notaries.push_back({{"y", "y", 998, 1}});
+  hear("y", record, true, 2);
   evidence.notaries.push_back({{"s", "elsewhere", 999, 1}});
   EXPECT_THAT(lack(), HasSubstr("of p, s,"));
   evidence.notaries.back().notary.address = "s";
@@ -192,7 +268,7 @@ TEST_F(NotarisedRecovery, ForceNeedsACopyInSyncToStopOrToBeGone) {
 
 TEST_F(NotarisedRecovery, ForceAlsoFencesALaterRecordThatOnlyEtcdHasAndKeepsWhatThatSays) {
   add(far);
-  hear("pswx", record);
+  hear("pswxy", record, true, 2);
   evidence.notaries[0] = {{"p", "p", 998, 1}};
   evidence.notaries[1] = {{"s", "s", 999, 1}};
   Record& later = evidence.stored.emplace(descended_from(record, record));

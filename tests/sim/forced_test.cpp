@@ -25,6 +25,8 @@ class Fenced : public DiskScenario {
     ASSERT_FALSE(recover(cluster, true));
   }
   // Empty hosts stand in for so many notaries, and four answer in all, only for the moment of the recovery.
+  // With several, one must stand in for the primary's host too. All then forget the forced record, so that
+  // only their promises count.
   void force_with_stand_ins(size_t count) {
     for (const Notary& notary : record().notaries) {
       if (notary.host != record().primary.host && called.size() < 4)
@@ -45,13 +47,26 @@ class Fenced : public DiskScenario {
       cluster.start(host->machine);
       host->disks = disks;
     }
-    ASSERT_TRUE(recover(cluster, true));
+    std::vector<Notary> fifth;
+    if (count > 1) {
+      ASSERT_FALSE(recover(cluster, true));
+      fifth.push_back({record().primary.host, {}, cluster.new_id(), cluster.new_id()});
+    }
+    Machine& old_primary = cluster.holder(Role::kPrimary)->machine();
+    old_primary.powered = false;  // or it would find the requests to sign when it wakes
+    ASSERT_TRUE(recover(cluster, true, fifth));
+    std::map<Host*, NotaryDisk> promised;
+    for (Host* host : called) promised[host] = host->notary.disk;
+    step_until([&] { return record().generation != 0; });
+    world.run_for(10ms);  // for the news of the seal
     for (Host* host : called) {
       host->is_drained = false;
       cluster.power_off(host->machine);
+      host->notary.disk = promised[host];
     }
     expect_service();
     world.run_for(2s);
+    old_primary.powered = true;
   }
   void stop_the_hosts_that_know() {
     for (Host* host : cluster.all_hosts()) {

@@ -6,7 +6,7 @@ import shutil
 import signal
 import socket
 
-from fault_run.damage import flip
+from fault_run.damage import copy_live, flip
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import Process, run
 from harness.scope import wait_for
@@ -124,6 +124,35 @@ def test_a_host_serves_before_it_has_read_its_logs(start_cluster):
     store.count()
 
 
+def test_the_right_disk_is_kept_if_it_turns_up_after_force_took_its_snapshot(start_cluster, tmp_path):
+    """Bug 1205."""
+    cluster = start_cluster(hosts=3, flags={STANDBY: ["--disk=1MiB"]})
+    store = Counter(cluster)
+    snapshot = copy_live(store.folder, tmp_path / "snapshot")
+    store.count(20)
+    cluster.cut_power(*cluster.hosts)
+    cluster.wipe(PRIMARY)
+    cluster.processes[WITNESS].kill()
+    right = shutil.move(store.folder, tmp_path / "right")
+    shutil.move(snapshot, store.folder)
+    start(cluster, *cluster.hosts)
+    store.wait_for("the halt", lambda row: "rolled back" in row["reason"])
+    force(cluster)
+    store.told -= 20
+    store.count()
+    assert WITNESS in store.wait_until_protected()["witnesses"]
+
+    cluster.cut_power(*cluster.hosts)
+    cluster.processes[WITNESS].kill()
+    shutil.rmtree(store.folder)
+    shutil.move(right, store.folder)
+    logs = {path: path.read_bytes().rstrip(b"\0") for path in store.folder.glob("log-*")}
+    start(cluster, *cluster.hosts)
+    store.wait_for("it to be set aside", lambda row: f"{store.folder}: a forced" in str(row["unusable"]))
+    store.count()
+    assert all(path.read_bytes().startswith(kept) for path, kept in logs.items() if b"ccwB" in kept)
+
+
 def test_a_gateway_that_takes_over_stores_the_forced_recovery(start_cluster, scope, tmp_path):
     """Bugs 607 and 824."""
     cluster = start_cluster(hosts=3)
@@ -131,7 +160,7 @@ def test_a_gateway_that_takes_over_stores_the_forced_recovery(start_cluster, sco
     assert "needs no recovery" in force(cluster, "kv", "--dry-run")
     store.count()
     cluster.cut_power(PRIMARY, STANDBY, *cluster.notaries)
-    start(cluster, "notary0")
+    start(cluster, *cluster.notaries)
     with cluster.stand_ins(PRIMARY, STANDBY):
         for host in PRIMARY, STANDBY:
             run(cluster.control.command("drain", host, "--undo"))

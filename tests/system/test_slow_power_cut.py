@@ -6,7 +6,7 @@ import shutil
 import time
 
 import pytest
-from fault_run.damage import copy_live
+from fault_run.damage import copy_live, flip
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import run
 from harness.scope import Failure, wait_for
@@ -77,6 +77,35 @@ def test_it_comes_back_old_and_the_log_comes_back_last(start_cluster, tmp_path):
     assert "with nothing lost" in recover(cluster, "kv")
     store.count()
     wait_for("the log to go", lambda: not stopgap_files(cluster, STANDBY))
+
+
+@pytest.mark.parametrize("fault", ["old", "damaged"])
+def test_force_lays_the_log_on_the_only_witness_that_is_left(start_cluster, tmp_path, fault):
+    """Bug 1201."""
+    cluster = start_cluster(hosts=3, flags={STANDBY: ["--disk=1MiB"]})
+    store = Counter(cluster)
+    home = store.folder_on(PRIMARY)
+    cluster.kill(WITNESS)
+    store.count()
+    old = copy_live(home, tmp_path / "old")
+    store.count(20)
+    cluster.cut_power(PRIMARY, STANDBY)
+    cluster.processes[PRIMARY].kill()
+    cluster.wipe(WITNESS)
+    if fault == "old":
+        shutil.rmtree(home)
+        shutil.copytree(old, home)
+    else:
+        logs = sorted(home.glob("log-*"))
+        batches = [(log, found.start()) for log in logs for found in re.finditer(b"ccwB", log.read_bytes())]
+        log, offset = batches[-10]
+        flip(log, offset + 30)
+    cluster.repair()
+    cluster.control.wait_for_nodes(5, 2)
+    cause = "rolled back" if fault == "old" else str(home)
+    store.wait_for("the cause", lambda row: cause in row["reason"])
+    recover(cluster, "kv", "--force", "--yes")
+    store.count()
 
 
 def test_a_log_that_stalled_catches_up_in_the_next_term(start_cluster):

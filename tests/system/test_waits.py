@@ -48,7 +48,9 @@ def test_force_frees_a_primary_that_waits_for_a_quorum(cluster):
     cluster.cut_power(STANDBY, "notary0", "notary1")
     assert store.wait_until_awaiting(STANDBY, "notary0", "notary1")["state"] == "holding"
     with cluster.stand_ins("notary0", "notary1"):
-        assert f"waits for {STANDBY}, notary0, notary1" in force(cluster)
+        assert f"more of its notaries, of {STANDBY}," in refusal_of_force(cluster), "bug 1200"
+        with cluster.stand_ins(STANDBY):
+            assert f"waits for {STANDBY}, notary0, notary1" in force(cluster)
     store.count()
 
 
@@ -64,7 +66,7 @@ def test_force_frees_a_primary_whose_notaries_answer_but_cannot_write(start_clus
     for host in cluster.notaries:
         cluster.processes[host].kill()
         cluster.disks[host].power_on()
-    with cluster.stand_ins(*cluster.notaries):
+    with cluster.stand_ins(STANDBY, *cluster.notaries):
         assert "recovered by force" in force(cluster)
     store.count()
 

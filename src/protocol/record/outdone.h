@@ -7,6 +7,10 @@
 
 namespace ccr::protocol {
 
+// How far a forced record's version and term go past those reported. Any number of swaps may have applied
+// unseen, and their copies must still find it the newer.
+inline constexpr uint64_t kForcedMargin = 100;
+
 // Whether etcd has gone back past the forced recovery behind `known`, if that was seen before `stored` was
 // read. No quorum can find that out, since the two generations need share no notary. So whoever knows it
 // swaps `known` in again (N7).
@@ -26,10 +30,12 @@ inline bool must_remember(const Record& served, const Record* kept) {
 }
 
 // Whether a forced recovery since `known`, or one that has beaten the one behind `known`, has gone on without
-// that copy. A copy that has lost its record must count as of generation 0.
+// that copy. A copy that has lost its record must count as of generation 0. The folder that force took
+// learns of that before any primary does, so one that is named and learns later is another with the same id.
 inline bool passes_over(const Record& stored, const Record& known, CopyId copy) {
+  const bool is_namesake = known.version != 0 && (stored.primary.id != 0 || stored.floor != Mark());
   return (stored.generation_id > known.generation_id || stored.generation > known.generation) &&
-         !stored.names(copy);
+         (is_namesake || !stored.names(copy));
 }
 
 // Whether the forced recovery after that generation saw that the copy holds no more than the one that it

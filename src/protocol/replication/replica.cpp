@@ -1,5 +1,7 @@
 #include "protocol/replication/replica.h"
 
+#include "protocol/record/outdone.h"
+
 namespace ccr::protocol {
 namespace {
 
@@ -87,6 +89,10 @@ void Replica::accept_term(Term term) {
 bool Replica::admit(PeerId from, Lane lane, Term term, Time now) {
   if (const Term highest = std::max(term_, context_.record().term); term < highest) {
     context_.network.send(from, lane, Refusal{highest, Refusal::Cause::kNewerTerm, {}});
+    return false;
+  }
+  if (filled_ && term >= std::max(term_, context_.record().term) + kForcedMargin) {
+    context_.keeper.refresh();  // only the forced record tells whether it went on from this copy
     return false;
   }
   if (term > term_) {
