@@ -18,10 +18,14 @@ Until the check has passed the guest stays paused, and a standby is not ready.
 
 The filter fails calls with `EACCES` rather than trapping them. Of two filters a trap outranks an error, so the runtime's handlers still see and name every call.
 
-It is no wall against a hostile guest. Two calls stay open to early code because guests of 0.5.0 need them:
+Guests of 0.5.0 need two calls whose arguments a filter cannot judge:
 
 - `readlink` with libc's size of buffer. Without its own path, libc allocates otherwise than in the process that made the image, which is bug 651.
 - `kill` with SIGKILL, by which the spawner ends a child. seccomp cannot tell whose process an id is.
+
+A second filter refers those to a thread of the host. It answers for `/proc/self/exe` alone, and lets a process kill only its own child.
+A namespace for process ids would cover only `kill`, and the packaged unit forbids namespaces. To fail `kill` would leave an old spawner waiting for its child for good.
+The calls stay open where Linux denies the means: both in a container that has a seccomp supervisor of its own, and `readlink` where a parent may not trace its child.
 
 A runtime of 0.3 lets Linux place its tables, so its anonymous mappings cannot be told from an allocator's, and pass.
 

@@ -12,6 +12,7 @@
 namespace ccr::channel {
 
 // For the process before its exec. It allows what the runtime of any version needs, and opens no file.
+// channel/supervisor.h narrows its readlink and kill.
 sock_fprog outer_filter();
 inline constexpr uint32_t kHostsExecMark = 0x63637278;  // a fourth argument, without which execve fails
 

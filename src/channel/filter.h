@@ -23,6 +23,7 @@ class Filter {
   }
 
   constexpr void allow(uint32_t call) { decide(call, SECCOMP_RET_ALLOW); }
+  constexpr void refer(uint32_t call) { decide(call, SECCOMP_RET_USER_NOTIF); }
   constexpr void fail(uint32_t call, uint32_t error) { decide(call, SECCOMP_RET_ERRNO | error); }
   constexpr void allow_with(uint32_t call, uint32_t argument, uint32_t value) {
     allow_if(call, offsetof(seccomp_data, args) + 8 * argument, BPF_JEQ, value);
@@ -50,6 +51,7 @@ class Filter {
     answer(SECCOMP_RET_TRAP);
     answer(SECCOMP_RET_ALLOW);
   }
+  constexpr void allow_the_rest() { answer(SECCOMP_RET_ALLOW); }
   constexpr void trap_the_rest() { answer(SECCOMP_RET_TRAP); }
   constexpr void fail_the_rest(uint32_t error) { answer(SECCOMP_RET_ERRNO | error); }
 

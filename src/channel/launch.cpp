@@ -1,6 +1,7 @@
 #include "channel/launch.h"
 
 #include <fcntl.h>
+#include <linux/close_range.h>
 #include <linux/seccomp.h>
 #include <sched.h>
 #include <sys/prctl.h>
@@ -15,6 +16,7 @@
 
 #include "base/shortage.h"
 #include "channel/confinement.h"
+#include "channel/supervisor.h"
 
 namespace ccr::channel {
 
@@ -32,7 +34,9 @@ struct Plan {
   int descriptors[kFilesFd + 1];  // for each of its numbers, one above them all, or -1
   rlimit stack_limit;
   sock_fprog filter;
-  int error;  // which the child sets
+  sock_fprog supervised;
+  int listener = -1;  // the child sets these two
+  int error = 0;
 };
 
 Result<std::vector<char*>> argument_vector(const std::vector<std::string>& arguments) {
@@ -57,10 +61,17 @@ rlimit stack_limit() {
 }
 
 // Runs in the host's memory, beside its other threads, so it makes nothing but system calls. Returns if one
-// fails.
-[[gnu::no_sanitize("address", "thread")]] void confine_and_exec(const Plan& plan) {
+// fails. At first it shares the host's descriptors too, so the listener is the host's. Linux gives none to a
+// process that has a supervisor already, as in some containers.
+[[gnu::no_sanitize("address", "thread")]] void confine_and_exec(Plan& plan) {
+  if (::syscall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L) != 0) return;
+  plan.listener = static_cast<int>(
+      ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                SECCOMP_FILTER_FLAG_SPEC_ALLOW | SECCOMP_FILTER_FLAG_NEW_LISTENER, &plan.supervised));
+  if ((plan.listener < 0 && errno != EBUSY) ||
+      ::syscall(SYS_close_range, 0, kFilesFd, CLOSE_RANGE_UNSHARE) != 0)
+    return;
   for (int number = 0; number <= kFilesFd; ++number) {
-    ::syscall(SYS_close, number);
     if (plan.descriptors[number] >= 0 && ::syscall(SYS_dup2, plan.descriptors[number], number) < 0) return;
   }
   static constexpr uint64_t kDefaultAction[4] = {}, kNoSignals = 0;
@@ -70,7 +81,6 @@ rlimit stack_limit() {
       ::syscall(SYS_open, "/dev/null", O_RDONLY) == STDIN_FILENO &&
       ::syscall(SYS_rt_sigprocmask, SIG_SETMASK, &kNoSignals, nullptr, sizeof kNoSignals) == 0 &&
       ::syscall(SYS_setrlimit, RLIMIT_STACK, &plan.stack_limit) == 0 &&
-      ::syscall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L) == 0 &&
       ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &plan.filter) == 0) {
     ::syscall(SYS_execve, plan.program, plan.argv, kEnvironment, kHostsExecMark);
   }
@@ -84,13 +94,15 @@ rlimit stack_limit() {
 }
 
 // Like posix_spawn, which cannot install a filter, it copies no page tables. Returns an errno value, or 0.
-int spawn(Plan plan, int& pid) {
+int spawn(Plan plan, int& pid, Fd& listener) {
   Bytes stack(64 * kKiB);
   sigset_t all, before;
   ::sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, &before);  // or the child might run a handler of the host's
-  pid = plain_clone(run_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &plan);
+  pid = plain_clone(run_child, stack.data() + stack.size(), CLONE_VM | CLONE_FILES | CLONE_VFORK | SIGCHLD,
+                    &plan);
   const int error = pid < 0 ? errno : plan.error;
+  listener = Fd(plan.listener);
   if (pid > 0 && error != 0) ::waitpid(pid, nullptr, 0);
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
   return error;
@@ -113,7 +125,7 @@ Result<int> launch(const Path& program, const std::vector<std::string>& argument
                    std::initializer_list<int> descriptors) {
   CCR_CHECK(descriptors.size() == kFilesFd);
   const std::vector<char*> argv = CCR_TRY(argument_vector(arguments));
-  Plan plan{program.c_str(), argv.data(), {-1}, stack_limit(), outer_filter(), 0};
+  Plan plan{program.c_str(), argv.data(), {-1}, stack_limit(), outer_filter(), supervised_filter()};
   std::vector<Fd> copies;
   for (const int fd : descriptors) {
     const Fd& copy = copies.emplace_back(fd < 0 ? -1 : ::fcntl(fd, F_DUPFD_CLOEXEC, kFilesFd + 1));
@@ -122,12 +134,15 @@ Result<int> launch(const Path& program, const std::vector<std::string>& argument
   }
 
   int pid = 0;
-  const int error = spawn_despite_others([&] { return spawn(plan, pid); });
+  Fd listener;
+  const int error = spawn_despite_others([&] { return spawn(plan, pid, listener); });
   if (error == EAGAIN) note_shortage(Resource::kThreads, "cannot start a guest");
   if (error != 0)
     return noted(tl::unexpected(
         Error{fmt::format("run {}: {}", program.string(), std::generic_category().message(error)), error}));
-  return pid;
+  const Result<> supervised = listener ? supervise(std::move(listener)) : Result<>();
+  if (!supervised && ::kill(pid, SIGKILL) == 0) ::waitpid(pid, nullptr, 0);
+  return supervised.map([pid] { return pid; });
 }
 
 }  // namespace ccr::channel

@@ -9,7 +9,7 @@ namespace {
 using ::testing::ContainsRegex;
 
 TEST(Confinement, EarlyCodeGetsNoFileSocketProgramOrBreak) {
-  EXPECT_EQ(TestHost({"ccr-early-guest-opens"}).ask("?"), fmt::format("{0} {0} {0} 0", -EACCES));
+  EXPECT_EQ(TestHost({"ccr-early-guest-opens"}).ask("?"), fmt::format("{0} {0} {0} 0 {0} {0} 1", -EACCES));
 }
 
 TEST(Confinement, AGuestWithMemoryOutsideItsImageIsNeverReady) {
