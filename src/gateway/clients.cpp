@@ -307,6 +307,12 @@ void Clients::read_from(Client& client, Time now) {
       end_input(client);
       return remove_if_ended(client);
     }
+    // Linux would reset it at once. This first gives it time to read its replies.
+    if (is_paced_ && client.guest_closed) {
+      client.unheard_since = std::min(client.unheard_since, now);
+      if (now - client.unheard_since >= kLinger)
+        return disconnect(client, "which went on writing after the guest's close");
+    }
     const ByteView input = ByteView(read_buffer_).first(count);
     counters_.input_bytes.add(input.size());
     client.flow.input_credit -= std::min<uint64_t>(client.flow.input_credit, input.size());

@@ -89,7 +89,8 @@ class Clients {
     Flow flow;
     Time progressed;  // when the socket last took output, or had none to take
     Time unread_since = Time::max();
-    Blob held;  // input
+    Time unheard_since = Time::max();  // its first input after the guest's close
+    Blob held;                         // input
     pacing::Ration ration;
     Backlog backlog;
     net::Watch watch;

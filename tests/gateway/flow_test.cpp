@@ -180,6 +180,14 @@ TEST_F(FlowTest, WhatWasSentBeforeACloseStillArrives) {
   EXPECT_EQ(std::pair(as_text(ending.bytes), ending.error), std::pair(std::string_view("note"), 0));
 }
 
+TEST_F(FlowTest, AClosedClientThatOnlyWritesIsReset) {
+  const Fd client = connect();
+  for (int count = 0; count < 4; ++count) primary.say({EventKind::kData, kClient, Bytes(60 * kKiB)});
+  primary.say({EventKind::kClose, kClient, {}});
+  wait_until(
+      [&] { return ::send(client.get(), "x", 1, MSG_NOSIGNAL | MSG_DONTWAIT) < 0 && errno != EAGAIN; });
+}
+
 TEST_F(FlowTest, AFailedDialSaysWhyAndOnlyTheListIsDialled) {
   primary.say({EventKind::kConnect, kDial, as_bytes(record.spec.destinations.at(0))});
   await(kDial, fmt::format("<close {}>", ECONNREFUSED));
