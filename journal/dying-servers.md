@@ -30,7 +30,28 @@ The second of patience is a guess at the longest crash report. It begins only on
 Input that comes while its reader is preempted is committed unread. So the blame goes to the connection that a thread last read, even in the timer, and the host's abort drops what that connection has queued.
 Work that was committed half done cannot be undone, and may yet finish. To call it a hang would only take the workload down, so it is reported as `holding`.
 
-What is left: a thread that sleeps beside others that serve, or waits for a condition, a semaphore or a lock whose holder sleeps, between the fatal request and its abort is still committed, unless a thread that it woke runs meanwhile. So is a request that is queued for a worker which has been busy for over a second.
+## Loose ends
+
+A thread may sleep, or wait for a condition, a semaphore or a pipe, between the fatal request and its abort. Or it leaves the request to another thread's next tick (bug 840).
+
+| Option | Why not, or why |
+|---|---|
+| Stay in the callback through the wait | Requests that each sleep for 10 ms would run one after another, at 100 a second in all |
+| Go back to an older checkpoint, and replay all input but the culprit's | Threads and clocks do not repeat themselves, so the replay would not give the replies that were released |
+| **Let other input run, and wait for the loose ends just before the epoch closes** | The waits of one epoch overlap. No input joins during that last callback, so even a loaded server gets between requests |
+
+A thread has done once it waits for clients, or at the *place* where it waited before the request. A place is a hash of the stack's depth, the kind of wait, and a sleep's magnitude.
+
+Some waits are for another client, as in a long poll, and some input never gets an answer. To hold each such epoch to its bound would stall a server for good. So a place that has delayed others is passed over for a minute, then 8, up to a day. A crash handler's sleep is a new place, and is held. The bounds are guesses, and [the manual](../docs/unchanged-servers.md) lists them.
+
+A timed wait for input after an answer is never held: the client cannot reply to what it has not got, so ccr itself would make that timeout expire.
+
+## Threads that were committed
+
+No bound catches every crash. If a thread that has served a client crashes outside any request while others wait for clients, the layer blames a made-up dialled connection that stands for the thread. So hosts need no change, and 0.5.0's do the same. The host's abort of it stops the thread where it was committed.
+Linux might also never schedule it, so no answer becomes wrong. Others may wait for its locks for good, which is no worse than the halt that it replaces. To stop the thread at its crash instead would keep its half-made changes.
+
+That leaves a server's only thread, or one that never served a client. In general no fix exists: ccr must release an answer at some time, and a program can abort just after that. Every state that has the answer then leads to the crash.
 
 ## Restarts
 
@@ -42,6 +63,15 @@ What is left: a thread that sleeps beside others that serve, or waits for a cond
 
 The price is one more copy in the host's memory, and the time to make it, inside the pause. The program also hears no more from its peers as it ends: that would be input which a failed restart could not give back. So a restart fails if the copy turns to one (bug 848).
 
-`ccr signal TERM` ends the real program, whose callback then lasts for a second, or as long as a request does. An end in that time is a crash if a write or memory was refused. At first any such end was, but to undo it once its signal is committed only drops the save (bug 850).
+The ending may also rest on a save that failed before it (bug 1240). So the layer keeps each *setback* as state: a lack of room or of a descriptor, or a child that failed. It stands until the program has opened a file afresh and written to it, up to half the size at which a save was cut short. That is a guess at "has saved since". If it errs by refusing, `ccr signal TERM` is the way on.
+
+`ccr signal TERM` ends the real program, whose callback then lasts for a second, or as long as a request, its first sleep or a child's save does. An end in that time is a crash after a setback. At first any such end was, but to undo it once its signal is committed only drops the save (bug 850).
+
+| For a later lack of room | Why not, or why |
+|---|---|
+| Hold the signal until the program ends | One that logs its peers out would hear nothing from them |
+| Rehearse on a copy first | It says nothing of such a program either, and needs the memory |
+| Halt as for a full heap | The other threads would stop serving too |
+| **Let the call wait for `ccr resize`** | Memory is kept, and the save goes on where it stood |
 
 A new program has started once the thread that listened has waited. A server may never wait, so it also counts after 1 s if other threads wait for clients, and after 3 s if it polls for them, as Redis does while it loads.

@@ -13,4 +13,6 @@ The restart sent SIGTERM to the only running program, and took any end for a goo
 The program now ends on a copy of its image, which has any memory that the restart adds. If that goes wrong, the copy is dropped and the program serves on: see [dying-servers.md](../dying-servers.md).
 Just after `ccr signal`, an end that follows a refused write or allocation is a crash. `test_a_restart_fails_unless_the_old_program_saves_and_the_new_one_loads` and `Requests.AnEndAfterARefusedSaveIsUndone` show it.
 
-An end that comes over a second after `ccr signal`, and outside a request, is still committed though its save was refused. `tests/open_bugs/bug_625_late_end_after_a_signal.py` shows what is left.
+Once the signal is committed, a call that finds no room waits for `ccr resize`. `Requests.ASaveWaitsForRoomOnceItsSignalIsCommitted` shows that. The price is that a program which declines to end may wait so too, in the next minute.
+
+The program's end waits for such a thread too. A child cannot wait so, since a resize kills it. `tests/open_bugs/bug_625_late_end_after_a_signal.py` shows what is left.

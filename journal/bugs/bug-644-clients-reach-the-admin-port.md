@@ -13,5 +13,7 @@ A lone `--port` took the only port so far for the program's only port.
 A port on loopback is never guessed. Nor is any, once the program has listened on the named one or been served on another, and that now passes through restarts.
 `Clients.TheyAreNotGivenALonePortOnLoopback` shows it.
 
-A new workload whose first port is open to all addresses is still served there until the named one opens. To end that would end the guess itself, which the manual promises. `--port P:INNER` never guesses.
+For 10 s after its first `listen`, clients wait while some thread runs or sleeps that has had nothing to do with clients. `Clients.NorOneThatIsAloneOnlyWhileTheProgramStarts` shows it. The price is that wait, once, for a server with a ticking thread and another port.
+
+A program that opens the named port later, or from its event loop, is still served on the other until then. ccr cannot tell it from one that never will, so only the end of the guess would fix that, and the manual promises the guess. `--port P:INNER` never guesses.
 `tests/open_bugs/bug_644_first_port_is_guessed.py` shows what is left.

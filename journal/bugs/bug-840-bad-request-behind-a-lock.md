@@ -13,4 +13,7 @@ As in bug 623, the request was committed half handled, here while it waited.
 A wait for a mutex or a read-write lock does not end a request. The first in line keeps the epoch open for up to `--hang-limit`: see [dying-servers.md](../dying-servers.md).
 `Requests.TheWaitForALockDoesNotUseUpItsTime` and `Requests.OneGoesOnThroughTheWaitForAReadWriteLock` show it.
 
-A request that waits for a semaphore, a condition or a lock whose holder sleeps is still committed. `tests/open_bugs/bug_840_bad_request_behind_a_semaphore.py` shows what is left.
+After other waits the epoch stays open up to a bound, while other input runs. A thread that crashes still later is stopped, if others can serve.
+`Requests.SoIsACrashAfterAWaitOrAHandOff` and `test_a_thread_that_was_committed_on_its_way_to_a_crash_is_stopped` show those. The price is that such a wait delays all replies: by up to 100 ms each time, and by seconds now and then.
+
+A server's only thread that crashes after its answer was released still halts the workload, and no fix exists for that. `tests/open_bugs/bug_840_crash_after_the_answer.py` shows it.

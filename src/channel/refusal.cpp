@@ -68,6 +68,20 @@ std::string describe(const Refusal& refusal) {
     case kOrphan:
       return "killed the program's child, since the program has ended. If it meant to become a daemon, run "
              "it in the foreground";
+    case kNoDescriptor:
+      return refused + " for lack of a descriptor";
+    case kAskedAgain:
+      return "asked the program to end again, which may cut short the save that it is making";
+    case kAwaitsRoom:
+      return "its program is ending, and waits for room to save. `ccr resize` gives it that";
+    case kSetback:
+      return "its program's last save may be missing, since it lacked room or a descriptor, or lost a child "
+             "or a thread, and has not saved since";
+    case kThreadStopped:
+      return fmt::format(
+          "stopped the program's thread {} for good, since it crashed each time. Others may wait for it, so "
+          "let the program save, and restart it",
+          refusal.detail);
   }
   return refused;
 }

@@ -30,8 +30,13 @@ struct alignas(8) Refusal {
     kNotInChild,
     kSnapshotLost,  // these three have no call, and say why a child of fork was killed
     kChildDiverged,
-    kOrphan,         // 1 if it was forked after the program was asked to end
+    kOrphan,
     kSharedLibrary,  // has no call either; 1 if it was for iconv_open
+    kNoDescriptor,
+    kAskedAgain,  // the rest have no call
+    kAwaitsRoom,
+    kSetback,
+    kThreadStopped,  // its id
   };
 
   Reason reason;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "channel/generation.h"
+#include "channel/open_connections.h"
 #include "copy/program_ending.h"
 #include "image/pages.h"
 
@@ -177,10 +178,12 @@ Result<> Conversion::resize() {
   return copy_range(smaller.heap, smaller.heap, smaller.heap_pages * kPageSize);
 }
 
-Result<> Conversion::end_program(Duration patience, protocol::Streams& streams) {
+Result<> Conversion::end_program(protocol::Streams& streams) {
   CCR_TRY(stop_maker());
   maker_.process = CCR_TRY(GuestProcess::park(options_for(to_, Errand::kNone)));
-  ProgramEnding ending(*maker_.process, to_.spec, streams, Clock::now() + patience);
+  const auto open =
+      CCR_TRY(channel::read_open_connections(to_.image->fd(), to_.program, to_.spec.heap_bytes));
+  ProgramEnding ending(*maker_.process, to_.spec, streams, std::ranges::any_of(open, is_outbound));
   const Result<> outcome = wait_until([&]() -> Result<bool> {
                              const Result<> health = maker_.check("");
                              const bool has_ended =

@@ -1,5 +1,7 @@
 #include "copy/program_ending.h"
 
+#include <sys/syscall.h>
+
 #include <csignal>
 
 #include "base/event_data.h"
@@ -12,6 +14,35 @@ constexpr uint32_t kStatusForSignal = 128 + kSignal;  // as a shell gives it, an
 constexpr size_t kMostCreditedOutput = 64 * kMiB;
 constexpr std::string_view kMoreMemory = "A restart with a larger --memory gives it more room as it ends";
 
+constexpr std::string_view kSignalFirst = "To go on all the same, end it by `ccr signal` TERM first";
+constexpr Duration kClientsLeaveAfter = 1s;  // since it may be waiting for that
+constexpr uint64_t kEventsThroughSignal = 2;
+
+// A save can do without these, and libraries make them in passing.
+bool is_dispensable(int call) {
+  constexpr int kCalls[] = {SYS_getsockopt,
+                            SYS_setsockopt,
+                            SYS_ioctl,
+                            SYS_madvise,
+                            SYS_mprotect,
+                            SYS_mlock,
+                            SYS_mlock2,
+                            SYS_mlockall,
+                            SYS_munlock,
+                            SYS_munlockall,
+                            SYS_membarrier,
+                            SYS_rseq,
+                            SYS_prctl,
+                            SYS_prlimit64,
+                            SYS_setrlimit,
+                            SYS_setitimer,
+                            SYS_setpriority,
+                            SYS_sched_setaffinity,
+                            SYS_sched_setscheduler,
+                            SYS_statx};
+  return std::ranges::count(kCalls, call) != 0;
+}
+
 Result<> check_refusal(const channel::Refusal& refusal) {
   using enum channel::Refusal::Reason;
   switch (refusal.reason) {
@@ -20,9 +51,22 @@ Result<> check_refusal(const channel::Refusal& refusal) {
     case kNoRoomForChild:
     case kSnapshotLost:
       return fail("ccr {}. {}", describe(refusal), kMoreMemory);
+    case kMissingCall:
+    case kMissingVariant:
+    case kNotInChild:
+      if (is_dispensable(refusal.call)) return {};
+      return fail("ccr {}. {}", describe(refusal), kSignalFirst);
+    case kSetback:
+      return fail("{}. {}", describe(refusal), kSignalFirst);
+    case kAskedAgain:
+      return fail(
+          "it is ending already, and a second signal might cut its save short. Wait until it is down, or for "
+          "a minute if it has declined");
+    case kAwaitsRoom:
+      return fail("{}", describe(refusal));
     case kOrphan:
-      if (refusal.detail == 0) return {};
-      [[fallthrough]];
+    case kNoDescriptor:
+    case kSharedLibrary:
     case kNewProcess:
     case kSecondChild:
     case kSharedWithChild:
@@ -42,8 +86,8 @@ Result<> check_refusal(const channel::Refusal& refusal) {
 }  // namespace
 
 ProgramEnding::ProgramEnding(channel::GuestProcess& guest, const protocol::Spec& spec,
-                             const protocol::Streams& streams, Time clients_leave)
-    : guest_(guest), streams_(streams), clients_leave_(clients_leave) {
+                             const protocol::Streams& streams, bool has_peers)
+    : guest_(guest), streams_(streams), has_peers_(has_peers) {
   guest_.resume();
   guest_.set_pacing({});
   // Without a route, a dial would wait unseen.
@@ -61,12 +105,13 @@ Result<bool> ProgramEnding::advance() {
     last_request_ = guest_.request_epoch();
   }
   if (guest_.counters().failed_allocations != 0) return fail("its heap was full. {}", kMoreMemory);
-  if (has_dialled_ || (may_await_peer_ && last_request_ == 0))
+  if (has_dialled_ || (has_peers_ && signalled_at_ && last_request_ == 0))
     return fail(
-        "it turned to a peer of --connect, which cannot answer in a restart. End it by `ccr signal` TERM "
+        "it turned to a peer of --connect, or may be waiting for one, which cannot answer in a restart. End "
+        "it by `ccr signal` TERM "
         "first");
-  if (Clock::now() >= clients_leave_) {
-    clients_leave_ = Time::max();
+  if (signalled_at_ && Clock::now() >= *signalled_at_ + kClientsLeaveAfter &&
+      !std::exchange(have_clients_left_, true)) {
     for (const auto& [gateway, stream] : streams_.live())
       tell({EventKind::kCloseSlot, stream.slot << kSlotShift});
   }
@@ -80,16 +125,19 @@ Result<> ProgramEnding::take_output() {
     output_size_ += sent.size();
     Bytes piece;
     for (ByteView rest = sent; const std::optional<Event> event = take_event(rest);) {
-      if (event->kind == EventKind::kClose && clients_leave_ == Time::max())
-        append_event(piece, {EventKind::kBroken, event->connection});  // so that none takes it for a receipt
+      // None must take its end for a receipt. But a reset would drop what is on its way.
+      if (event->kind == EventKind::kData || event->kind == EventKind::kShutdown)
+        addressed_.insert(event->connection);
+      if (event->kind == EventKind::kClose && have_clients_left_ && !addressed_.contains(event->connection))
+        append_event(piece, {EventKind::kBroken, event->connection});
       has_dialled_ |= event->kind == EventKind::kConnect;
-      has_sent_to_peer_ |= event->kind == EventKind::kData && is_outbound(event->connection);
       if (event->connection != kNoConnection) append_event(piece, *event);
       if (event->kind == EventKind::kData && output_size_ < kMostCreditedOutput)
         tell({EventKind::kCredit, event->connection, data_of(static_cast<uint32_t>(event->data.size()))});
     }
     if (!piece.empty()) output_.push_back(std::move(piece));
-    may_await_peer_ |= has_sent_to_peer_ && chunk->ends_epoch;
+    if (!signalled_at_ && chunk->ends_epoch && chunk->events_consumed >= kEventsThroughSignal)
+      signalled_at_ = Clock::now();
     satisfied_request_ = std::max(satisfied_request_, chunk->request);
     guest_.pop();
   }

@@ -2,6 +2,8 @@
 // replicas, so an ending that fails leaves no trace. This stands in for its primary and its gateways.
 #pragma once
 
+#include <set>
+
 #include "channel/guest_process.h"
 #include "protocol/record/record.h"
 #include "protocol/streams/streams.h"
@@ -10,9 +12,9 @@ namespace ccr::copy {
 
 class ProgramEnding {
  public:
-  // `guest` is parked. It may be waiting for its clients to leave, so they do at `clients_leave`.
+  // `guest` is parked, and `has_peers` if a connection that it dialled is open.
   ProgramEnding(channel::GuestProcess& guest, const protocol::Spec& spec, const protocol::Streams& streams,
-                Time clients_leave);
+                bool has_peers);
 
   // True once it has ended, and its image stands still. Fails if it may have been unable to save.
   Result<bool> advance();
@@ -26,10 +28,11 @@ class ProgramEnding {
 
   channel::GuestProcess& guest_;
   const protocol::Streams& streams_;
-  Time clients_leave_;
+  const bool has_peers_;
   bool has_dialled_ = false;
-  bool has_sent_to_peer_ = false;
-  bool may_await_peer_ = false;  // an epoch has ended since
+  std::optional<Time> signalled_at_;  // once that epoch has ended
+  bool have_clients_left_ = false;
+  std::set<ConnectionId> addressed_;
   Bytes untold_;
   std::vector<Bytes> output_;
   size_t output_size_ = 0;

@@ -19,7 +19,13 @@ namespace layer {
 [[gnu::weak]] void find_trap(uint64_t& instruction, uint64_t& stack_pointer, uint64_t& frame_pointer);
 // After long work in which the calling thread could not be interrupted.
 [[gnu::weak]] void offer_to_yield();
+// After the heap has refused the calling thread. True if it has waited, and should ask again.
+[[gnu::weak]] bool await_room();
+// A last callback before an epoch ends, for the requests that are not over.
+[[gnu::weak]] bool has_loose_ends();
+[[gnu::weak]] void tie_loose_ends();
 // One for which <ccr/guest.h> has no callback. Its connection is open, and has the id that the guest knows.
+// A kCloseSlot comes here too.
 [[gnu::weak]] void on_event(const Event& event);
 // The host has blamed a crash on that connection, which may have closed long ago.
 [[gnu::weak]] void on_abort(ConnectionId connection);
@@ -30,6 +36,7 @@ namespace layer {
 [[gnu::weak]] void before_sandbox();
 [[gnu::weak]] void before_spill();
 [[gnu::weak]] void before_close();
+[[gnu::weak]] void before_destructors();
 // Such an `exit` runs no destructors, since an epoch could end among them, and only the last is undone.
 [[gnu::weak]] bool is_crash(int exit_status);
 

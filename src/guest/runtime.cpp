@@ -245,6 +245,7 @@ void Runtime::dispatch(const Event& event) {
     open(event);
   } else if (event.kind == EventKind::kCloseSlot) {
     close_slot(event.connection);
+    if (has_layer()) layer::on_event(event);
   } else if (is_any_close(event.kind) && is_open && event.kind != EventKind::kForget) {
     close(connection);
   } else if (is_abort(event.kind)) {
@@ -348,6 +349,11 @@ void Runtime::end_work() {
 }
 
 void Runtime::close_epoch(bool more_follows) {
+  while (has_layer() && layer::has_loose_ends()) {  // a ccr_on_close may leave more
+    begin_work(channel::Status::kInTimer);
+    layer::tie_loose_ends();
+    end_work();
+  }
   work_.note(WorkMeter::Work::kEpoch);
   save_float_control();
   save_split_zones();

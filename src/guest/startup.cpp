@@ -210,7 +210,10 @@ CCR_WAY_TO_OWN(__libc_fatal);
 // Only a program with a `main` runs destructors.
 [[noreturn]] void __real_exit(int status);
 [[noreturn]] void __ccr_exit(int status) {
-  if (has_layer() && !layer::is_crash(status)) __real_exit(status);
+  if (has_layer() && !layer::is_crash(status)) {
+    layer::before_destructors();
+    __real_exit(status);
+  }
   libc::fflush(has_layer() ? stdout : nullptr);  // a thread that reads stdin never lets go of its lock
   die(channel::LastWords::Cause::kExit, status);
 }

@@ -32,6 +32,8 @@ Result<Bytes> read_programs_file(const CopyRef& primary, const std::string& path
 Result<bool> has_program_ended(const CopyRef& primary) {
   return primary.call([](Copy& copy) -> Result<bool> {
     const protocol::Record& record = copy.node()->record();
+    if (record.halted.find(" on a full heap: ") != std::string::npos)
+      return fail("its program is halted on a full heap, and cannot save until `ccr resize` lets it go on");
     return !record.halted.empty() || record.is_suspended() ||
            (copy.driver() != nullptr && copy.driver()->has_program_ended());
   });

@@ -20,7 +20,6 @@ using protocol::Role;
 using protocol::Succession;
 
 constexpr Duration kPollInterval = 1ms;
-constexpr Duration kClientsLeaveAfter = 2s;  // as a program that is ending sees it
 constexpr Duration kResumeLimit = 2s;
 constexpr uint64_t kBytesWorthReserving = 32 * kMiB;
 
@@ -237,7 +236,7 @@ class Upgrader {
     const auto image = CCR_TRY(make_image([&] { return services_.memory.create_image(spec, source_); }));
     copy::Conversion conversion = conversion_to({spec, image, old_program_});
     CCR_TRY(conversion.resize());
-    const Result<> ended = conversion.end_program(kClientsLeaveAfter, checkpoint_.streams);
+    const Result<> ended = conversion.end_program(checkpoint_.streams);
     if (!ended) {
       return fail(
           "its program did not end well after SIGTERM, so it serves on as if it had had none: {}. `ccr "

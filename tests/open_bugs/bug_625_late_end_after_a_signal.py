@@ -1,7 +1,7 @@
 """A full heap never costs a server its memory.
 
-After `ccr signal TERM` a server finds no room for its save, and exits with 0.
-Trigger: it first sleeps for two seconds, by when the signal is committed.
+After `ccr signal TERM` a server's child finds no memory for its save, and the server exits with 0.
+Trigger: it first sleeps for four seconds, by when the signal is committed.
 """
 
 import time
@@ -10,11 +10,17 @@ from lab import main, say, until
 from server_lib import ask, build
 
 SERVER = r"""
+#include <sys/wait.h>
+
 static int count, seconds;
 
 static void save_and_end(int number) {
   sleep(seconds);
-  if (posix_fallocate(creat("dump", 0600), 0, 48 << 20) != 0) fputs("Error saving\n", stderr);
+  if (fork() == 0) {
+    void* volatile buffer = malloc(64 << 20);
+    _exit(buffer == NULL);
+  }
+  wait(NULL);
   exit(0);
 }
 
@@ -33,10 +39,10 @@ int main(int argc, char** argv) {
 
 
 def scenario(lab, trigger):
-    lab.create(memory="64MiB", program=[build(lab, SERVER), 2 if trigger else 0])
+    lab.create(memory="64MiB", program=[build(lab, SERVER), 4 if trigger else 0])
     assert ask("+") == "1"
     say(*lab.ccr("signal", "kv", "TERM"))
-    time.sleep(3)
+    time.sleep(6)
     if not until(lambda: ask("?") == "1", 5):
         return f"its save was refused, and its count is gone: {lab.status()['reason']}"
 

@@ -1,6 +1,6 @@
 """Clients of `--port 9000` reach only the program's port 9000, if it has one.
 
-Trigger: a new workload opens its admin port first, on all addresses, and port 9000 only after three seconds.
+Trigger: a new workload opens its admin port first, on all addresses, and port 9000 only after 12 seconds.
 In the control it opens both at once.
 """
 
@@ -15,7 +15,7 @@ static void* greet(void* port) {
 int main(int argc, char** argv) {
   pthread_t thread;
   pthread_create(&thread, NULL, greet, (void*)9901);
-  if (argc > 1) sleep(3);
+  if (argc > 1) sleep(12);
   greet((void*)9000);
 }
 """
@@ -23,7 +23,7 @@ int main(int argc, char** argv) {
 
 def scenario(lab, trigger):
     lab.create(memory="64MiB", program=[build(lab, SERVER), *["late"] * trigger])
-    assert (port := until(lambda: ask("?"), 10))
+    assert (port := until(lambda: ask("?"), 20))
     return port != "9000" and f"a client of port 9000 was given the admin port {port}"
 
 

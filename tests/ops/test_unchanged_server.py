@@ -143,6 +143,65 @@ def test_an_exit_or_a_crash_loop_leaves_a_way_on(scope, cluster, binaries):
     assert run(control.command("cp", "app:/kept", "-")) == "before the crash"
 
 
+def create_threaded_server(cluster, binaries, *flags):
+    port, program = cluster.workload_ports[0], binaries / "ccr-posix-server"
+    run(cluster.control.command("create", "app", "--memory", "128MiB", "--port", port, *flags, "--", program))
+    cluster.control.wait_until_protected(120)
+    return port, lambda: run(cluster.control.command("upgrade", "app", "--restart", "--", program))
+
+
+@pytest.mark.parametrize(
+    "endings",
+    [
+        {"with_a_short_write": "of room", "without_a_call": "splice", "without_a_descriptor": "descriptor"},
+        dict.fromkeys(
+            ["with_a_crashed_child", "with_a_child_without_memory", "after_a_failed_save"], "missing"
+        ),
+    ],
+    ids=["refusals", "setbacks"],
+)
+def test_a_restart_notices_a_save_that_the_program_let_fail(scope, cluster, binaries, endings):
+    port, restart = create_threaded_server(cluster, binaries)
+    client = Client(scope, port)
+    for ending, words in endings.items():
+        notes(client, f"end_{ending}")
+        with pytest.raises(Failure, match=words):
+            restart()
+
+
+def test_a_restart_hurries_no_program_that_awaits_its_peer_or_is_ending(scope, cluster, binaries):
+    peers_port = scope.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+    port, restart = create_threaded_server(cluster, binaries, "--connect", f"127.0.0.1:{peers_port}")
+    notes(client := Client(scope, port), f"end_after_its_peers_receipt\n{peers_port}")
+    with pytest.raises(Failure, match="turned to a peer"):
+        restart()
+    notes(client, "decline_sigterm")
+    run(cluster.control.command("signal", "app", "TERM"))
+    notes(client, "end_with_a_save")
+    with pytest.raises(Failure, match="ending already"):
+        restart()
+
+
+def test_a_restart_keeps_the_last_output_of_a_slow_end_and_files_in_proc(scope, cluster, binaries):
+    port, restart = create_threaded_server(cluster, binaries)
+    notes(client := Client(scope, port), "write_in_proc")
+    notes(client, "end_after_its_client")
+    restart()
+    assert [len(client.hear()), client.hear()] == [1 << 20, ""]
+    assert run(cluster.control.command("cp", "app:proc/job", "-")) == "work"
+
+
+def test_a_thread_that_was_committed_on_its_way_to_a_crash_is_stopped(scope, cluster, binaries):
+    control, (port, restart) = cluster.control, create_threaded_server(cluster, binaries)
+    notes(client := Client(scope, port), "end_with_a_save")
+    Client(scope, port).await_reset("abort_much_later")
+    assert notes(client, "constructors")
+    wait_for("its event", lambda: "stopped the program's thread" in run(control.command("events", "app")))
+    control.wait_until_protected(120)
+    restart()
+    assert run(control.command("cp", "app:saved", "-")) == "all"
+
+
 def create_lone_server(cluster, binaries, *flags, case="lone_server"):
     port, program = cluster.workload_ports[0], [binaries / "ccr-posix-server", case]
     run(cluster.control.command("create", "app", "--memory", "64MiB", "--port", port, *flags, "--", *program))
@@ -155,7 +214,7 @@ def create_lone_server(cluster, binaries, *flags, case="lone_server"):
 
 
 def test_a_bad_request_or_a_full_heap_costs_it_no_memory(scope, cluster, binaries):
-    control, (port, _) = cluster.control, create_lone_server(cluster, binaries)
+    control, (port, restart) = cluster.control, create_lone_server(cluster, binaries)
     client, culprit, unread = (Client(scope, port) for _ in range(3))
     assert [client.ask("put"), unread.ask("count")] == ["1", "1"]
     culprit.tell("bad")
@@ -170,6 +229,8 @@ def test_a_bad_request_or_a_full_heap_costs_it_no_memory(scope, cluster, binarie
     assert [client.hear() for _ in range(40)][-1] == "41"
     client.tell("\n".join(["put"] * 30))
     wait_for("a full heap", lambda: "ccr resize app" in control.status()["app"]["reason"], 60)
+    with pytest.raises(Failure, match="cannot save until"):
+        restart("--memory", "128MiB")
     run(control.command("resize", "app", "--memory", "128MiB"))
     assert [client.hear() for _ in range(30)] == [str(count) for count in range(42, 72)]
 

@@ -192,6 +192,12 @@ TEST(Clients, TheyAreNotGivenALonePortOnLoopback) {
   EXPECT_THAT(host.refusals(), Contains(HasSubstr("--port 7000:INNER")));
 }
 
+TEST(Clients, NorOneThatIsAloneOnlyWhileTheProgramStarts) {
+  ServerHost host({.program = kServer, .arguments = {"", "public_admin_port_first"}, .port = 7000});
+  host.run_until([&] { return !host.received[TestHost::kClient].empty(); });
+  EXPECT_EQ(host.received[TestHost::kClient], "7000");
+}
+
 TEST(Clients, RemoteOnesNeverPassForLocalOnesOrForEachOther) {
   ServerHost host({.program = kServer, .arguments = {"", "two_sites"}});
   auto visit = [&, id = kOther](std::string_view peer, uint16_t inner) mutable {

@@ -38,6 +38,10 @@ TEST(Fork, TheChildGivesWayWhenTheHeapIsFull) {
   EXPECT_EQ(host.await_notes(TestHost::kClient), "KILL\nstd::ranges::count(words, 2) = 1048576\n");
 }
 
+TEST(Fork, AChildMayReadMoreThanTheHeapHolds) {
+  EXPECT_EQ(ServerHost({kServer, 64 * kMiB}).play("child_that_reads_much"), "status = 0\n");
+}
+
 TEST(Fork, AChildOutlivesItsParentsCrash) {
   ServerHost host;
   EXPECT_EQ(host.ask("waiting_child\n"), "waiting\n");

@@ -69,6 +69,54 @@ TEST(Requests, SoIsALoneThreadsNapOrItsExitOnAFullHeap) {
   }
 }
 
+TEST(Requests, SoIsACrashAfterAWaitOrAHandOff) {
+  for (const std::string request :
+       {"sleep_and_abort", "answer_sleep_and_abort", "await_a_condition_and_abort",
+        "await_a_semaphore_and_abort", "abort_at_the_next_tick"}) {
+    SCOPED_TRACE(request);
+    ServerHost host;
+    host.play("start_ticking");
+    send_as_culprit(host, request + "\n");
+    expect_blame(host.run_until_crash());
+    undo(host);
+    host.restart();
+    host.run_for(100ms);
+    EXPECT_THAT(host.play("constructors"), HasSubstr("42"));
+    EXPECT_EQ(host.received[kCulprit], "");
+  }
+}
+
+TEST(Requests, AThreadThatSleepsAgainAndAgainHoldsNoAnswerForGood) {
+  EXPECT_EQ(ServerHost().ask("answer_and_tick_for_ever\n"), "ok");
+}
+
+TEST(Requests, ASaveWaitsForRoomOnceItsSignalIsCommitted) {
+  for (const char* ending :
+       {"end_late_with_a_large_file\n", "end_late_with_a_large_buffer\n", "end_late_and_impatiently\n"}) {
+    ServerHost host;
+    host.play("take_room");
+    send_as_culprit(host, ending);
+    host.query(EventKind::kSignal, as_text(data_of(SIGTERM)));
+    host.push(EventKind::kData, kCulprit, "\n");
+    std::vector<std::string> told;
+    host.run_until([&] { return !told.empty() || !(told = host.refusals()).empty(); });
+    ASSERT_THAT(told.back(), HasSubstr("waits for room"));
+    host.push(EventKind::kData, kCulprit, "\n");
+    host.settle();
+    host.tell("make_room\n");
+    host.run_until([&] { return host.received[kCulprit].ends_with("<closed>"); });
+    EXPECT_EQ(host.query(EventKind::kReadFile, "saved"), "all");
+  }
+}
+
+TEST(Requests, AChildFinishesItsSaveAfterItsParentHasEnded) {
+  ServerHost host;
+  host.play("end_before_its_child");
+  host.query(EventKind::kSignal, as_text(data_of(SIGTERM)));
+  host.run_until([&] { return host.received[TestHost::kClient] == "<closed>"; });
+  EXPECT_EQ(host.query(EventKind::kReadFile, "saved"), "all");
+}
+
 TEST(Requests, TheWaitForALockDoesNotUseUpItsTime) {
   ServerHost host;
   EXPECT_EQ(host.ask("hold_a_lock_for_long\n"), "locked");

@@ -50,6 +50,8 @@ void ring_alarms_until(Moment time) {
   }
 }
 
+Moment next_alarm() { return heap.empty() ? kNever : heap[0]->due(); }
+
 void ring_due_alarms() {
   if (timer_due == kNever || (runtime::is_timer_set() && !runtime::is_starting())) return;
   timer_due = kNever;

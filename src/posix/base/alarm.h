@@ -55,6 +55,7 @@ class Alarm {
 // If the guest's timer has run out, or `ccr recover` has cancelled it.
 void ring_due_alarms();
 void ring_alarms_until(Moment time);  // whatever the timer says
-void want_timer(Moment due);          // no later than that
+Moment next_alarm();
+void want_timer(Moment due);  // no later than that
 
 }  // namespace ccr::posix

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "posix/base/runtime.h"
+#include "posix/base/setbacks.h"
 
 namespace ccr::posix {
 namespace {
@@ -27,6 +28,13 @@ void tell(channel::Refusal refusal) {
 
 long refuse(int error, Reason reason, uint32_t detail) {
   tell({reason, static_cast<uint16_t>(scratch().call), detail});
+  if (reason == Reason::kMemory || reason == Reason::kFilesFull || reason == Reason::kNoRoomForChild) {
+    scratch().lacked_room = true;
+    note_lack_of_room();
+  } else if (reason == Reason::kNoDescriptor || reason == Reason::kSecondChild ||
+             reason == Reason::kSharedWithChild) {
+    note_setback();
+  }
   return -error;
 }
 

@@ -3,7 +3,6 @@
 #include <ccr/uninstrumented.h>
 
 #include "guest/runtime.h"
-#include "posix/base/scratch.h"
 
 namespace ccr::posix::runtime {
 namespace {
@@ -102,6 +101,25 @@ Waiting later_input() {
     position += event->encoded_size();
   }
   return first < end ? Waiting::kOther : Waiting::kNothing;
+}
+
+void for_each_later_sender(void (*visit)(ConnectionId)) {
+  const uint64_t end = guest::shared().input.written.load();
+  for (uint64_t position = guest::runtime().end_of_taken_input(); position < end;) {
+    const std::optional<Event> event = event_at(position);
+    if (!event) return;
+    if (event->kind == EventKind::kData) visit(event->connection);
+    position += event->encoded_size();
+  }
+}
+
+Suspect suspect() {
+  return {guest::shared().status.activity.load(), guest::shared().status.connection.load()};
+}
+
+void blame(Suspect suspect) {
+  guest::shared().status.connection.store(suspect.connection, std::memory_order_relaxed);
+  guest::shared().status.activity.store(suspect.activity, std::memory_order_relaxed);
 }
 
 bool is_epoch_wanted() { return guest::runtime().is_epoch_wanted(); }

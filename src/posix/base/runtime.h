@@ -3,6 +3,7 @@
 #pragma once
 
 #include "guest/system.h"
+#include "posix/base/scratch.h"
 
 namespace ccr::posix::runtime {
 
@@ -39,7 +40,10 @@ bool is_timer_set();
 bool has_input();  // the event that is being handled counts
 enum class Waiting : uint8_t { kNothing, kOther, kClient };
 Waiting later_input();  // behind that event
+void for_each_later_sender(void (*visit)(ConnectionId));
 bool is_epoch_wanted();
+Suspect suspect();
+void blame(Suspect suspect);
 void blame(ConnectionId connection);
 Duration hang_limit();
 bool was_refused_memory();               // in this callback

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/event.h"
 #include "base/time.h"
 #include "channel/refusal.h"
 #include "compiler/check.h"
@@ -16,6 +17,12 @@ struct Mailbox;
 struct Registers;
 struct Thread;
 class ClientStream;
+
+// What the host would blame for a crash now, as channel::Status has it.
+struct Suspect {
+  uint32_t activity;
+  ConnectionId connection;
+};
 
 struct Scratch {
   static constexpr uintptr_t kAddress = 0x6400'0000'0000;
@@ -45,7 +52,20 @@ struct Scratch {
   Duration neglected_since;  // or 0
 
   bool is_signal_uncommitted;  // by which this callback has asked the program to end
-  bool was_refused_a_write;    // since
+  bool awaits_peer;            // since then, or just before
+  Duration signal_held_until;
+  bool lacked_room;  // the call being answered
+
+  // For threads/loose_ends.cpp.
+  size_t unanswered_count;
+  size_t followed_count;
+  ConnectionId unanswered[256];
+  struct Followed {
+    Thread* thread;
+    Suspect suspect;
+    Duration wakes_at;  // from its first wait, if that is a sleep
+    uint16_t place;     // of that wait
+  } followed[256];
 
   // During ccr_on_data. What the program reads by its end never becomes state.
   ClientStream* receiver;

@@ -1,6 +1,8 @@
 #include "posix/entry/queries.h"
 
+#include "posix/base/calls.h"
 #include "posix/files/tree.h"
+#include "posix/sockets/client_stream.h"
 #include "posix/threads/ending.h"
 #include "posix/threads/signals.h"
 
@@ -31,7 +33,11 @@ void take_operators_signal(int signal) {
   const Fate fate = fate_of(signal);
   if (fate == Fate::kFatal && signal != SIGTERM)
     return refuse_query("its program has no handler for it, and only TERM and KILL may end a program so");
-  if (fate != Fate::kIgnored && (kRequestsToEnd & set_of(signal)) != 0) note_asked_to_end();
+  if (fate != Fate::kIgnored && (kRequestsToEnd & set_of(signal)) != 0) {
+    if (is_asked_to_end() || (was_ever_asked_to_end() && fate == Fate::kFatal)) report(Reason::kAskedAgain);
+    note_asked_to_end();
+    scratch().awaits_peer = ClientStream::does_any_await_peer();
+  }
   siginfo_t info = make_signal(signal, SI_USER);
   info.si_pid = 1;
   if (send_signal(info) != 0) refuse_query("too many signals wait for its program");

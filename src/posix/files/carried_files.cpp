@@ -39,15 +39,15 @@ void require_room(bool has_it) {
   if (!has_it) guest::die({"has no room for its files, which may take half of --memory"});
 }
 
-// The new program has devices and a /proc of its own, and binds its sockets again.
-void save_folder(const Node& folder) {
+// The new program has devices and a /proc/self/maps of its own, and binds its sockets again.
+void save_folder(const Node& folder, const Node* maps) {
   for (const auto& [name, node] : folder.entries) {
-    if (S_ISCHR(node->mode) || S_ISSOCK(node->mode) || (&folder == &root() && name == "proc")) continue;
+    if (S_ISCHR(node->mode) || S_ISSOCK(node->mode) || node.get() == maps) continue;
     put_text(name);
     for (const uint64_t number : {node->mapped_size / kPageSize << 32 | node->mode, node->number})
       put_number(number);
     if (node->is_folder()) {
-      save_folder(*node);
+      save_folder(*node, maps);
     } else {
       put_text(node->target);
       put_number(node->contents.size());
@@ -104,7 +104,7 @@ class Loader {
 
 void save_files() {
   put_number(kVersion);
-  save_folder(root());
+  save_folder(root(), find_name(AT_FDCWD, "/proc/self/maps").node.get());
   put_number(next_id());
   put_number(served_port());
   for (const auto& [path, modified] : lent_paths()) {

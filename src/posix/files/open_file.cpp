@@ -49,6 +49,7 @@ template <bool kWrites>
 long transfer_parts_at(OpenFile& file, const iovec* parts, int count, long offset) {
   if (offset < 0 || count < 0) return -EINVAL;
   if (!(kWrites ? file.may_write() : file.may_read())) return -EBADF;
+  const std::shared_ptr<File> held = count > 1 ? file.shared_from_this() : nullptr;  // a write may wait
   long total = 0;
   for (const iovec& part : Parts(parts, count)) {
     const long result =
@@ -95,7 +96,7 @@ long reserve(OpenFile& file, int mode, long offset, long size) {
   if (!file.may_write()) return -EBADF;
   if (!S_ISREG(file.node->mode)) return -ENODEV;
   Contents& contents = file.node->contents;
-  if (!contents.reserve(offset, size)) return refuse_write();
+  if (!contents.reserve(offset, size)) return refuse(ENOSPC, Reason::kFilesFull);
   return mode == 0 && offset + size > static_cast<long>(contents.size())
              ? resize_file(*file.node, offset + size)
              : 0;
@@ -138,11 +139,25 @@ long OpenFile::read_at(long& offset, Buffer to) const {
 
 long OpenFile::write_at(long& offset, ByteView bytes) const {
   if (bytes.empty()) return 0;
-  if ((flags & O_APPEND) != 0) offset = static_cast<long>(node->contents.size());
-  if (std::ssize(bytes) > INT64_MAX - offset) return -EFBIG;
+  const bool appends = (flags & O_APPEND) != 0;
+  std::shared_ptr<const File> held;
+  // A file that the program has gone on with since it was full, such as a log, is not worth a wait.
+  for (;; await_room()) {
+    if (appends) offset = static_cast<long>(node->contents.size());
+    if (std::ssize(bytes) > INT64_MAX - offset) return -EFBIG;
+    if (was_cut_short || !must_await_room() || node->contents.reserve(offset, bytes.size())) break;
+    held = shared_from_this();
+  }
   const FileChange change(*node, offset, bytes.size());
   const auto count = static_cast<long>(node->contents.write(offset, bytes));
-  if (count == 0) return refuse_write();
+  if (count < std::ssize(bytes)) {
+    was_cut_short = true;
+    note_setback(appends ? 0 : node->contents.size());
+    const long error = refuse(ENOSPC, Reason::kFilesFull);
+    scratch().lacked_room = false;
+    if (count == 0) return error;
+  }
+  if (!appends) note_file_written(setbacks_at_opening, node->contents.size());
   node->touch();
   offset += count;
   return count;

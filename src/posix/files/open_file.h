@@ -3,6 +3,7 @@
 
 #include <sys/file.h>
 
+#include "posix/base/setbacks.h"
 #include "posix/files/tree.h"
 
 namespace ccr::posix {
@@ -26,6 +27,8 @@ struct OpenFile : File {
   const std::shared_ptr<Node> node;
   long position = 0;
   int lock = LOCK_UN;
+  const uint64_t setbacks_at_opening = setback_count();
+  mutable bool was_cut_short = false;
 };
 
 long resize_file(Node& node, long size);

@@ -6,7 +6,6 @@
 #include "posix/base/calls.h"
 #include "posix/descriptors/table.h"
 #include "posix/files/open_file.h"
-#include "posix/threads/ending.h"
 
 namespace ccr::posix {
 namespace {
@@ -135,7 +134,7 @@ long check_free(const Place& place, bool for_folder) {
   if (place.node) return -EEXIST;
   if (place.folder->links == 0 || (place.ends_with_slash && !for_folder)) return -ENOENT;
   if (!place.folder->allows(S_IWUSR)) return -EACCES;
-  return has_room() ? 0 : refuse_write();
+  return has_room() ? 0 : refuse(ENOSPC, Reason::kFilesFull);
 }
 
 long create_node(Place& place, mode_t mode) {

@@ -21,6 +21,7 @@ namespace {
 // The proxy looks for a call after this part of the time for which the child has made none.
 constexpr int kPatience = 4;
 constexpr Duration kShortestNap = 10us, kLongestNap = 10ms;
+constexpr size_t kShareLeftToSnapshot = 8;  // of the heap
 
 struct Child final : Allocated, IntervalTimer {
   Child() : IntervalTimer(CLOCK_MONOTONIC) { call.unheeded = 0; }
@@ -38,8 +39,11 @@ struct Child final : Allocated, IntervalTimer {
 
   SignalSet signals = 0;  // for the next answer
   bool is_last_save = is_asked_to_end();
+  bool was_signalled = false;  // by its parent, which then expects no save of it
+  uint64_t setbacks_at_fork = setback_count();
   RecordLog answers{snapshot::includes};
   RecordLog::Reader given{};  // to the current process
+  bool can_run_again = true;  // `answers` are all there
   ByteQueue gathered;
   ForwardedCall call;  // it may wait, and so must be state
   uint8_t proxys_stack[64 * kKiB];
@@ -85,6 +89,18 @@ long make_call(ForwardedCall& call) {
   return result;
 }
 
+// Only a failover needs the earlier ones, so those go before the child does.
+uint8_t* extend_answers(size_t size) {
+  const bool keeps_them =
+      child->given.chunk == child->answers.first() ||
+      (child->can_run_again && runtime::free_bytes() > runtime::heap_bytes() / kShareLeftToSnapshot);
+  if (uint8_t* const record = keeps_them ? child->answers.extend(size) : nullptr) return record;
+  child->can_run_again = false;
+  child->answers.clear();
+  child->given = {};
+  return child->answers.extend(size);
+}
+
 // The guest may be on another host by the time that this returns.
 bool make_and_log_call() {
   ForwardedCall& call = child->call;
@@ -92,7 +108,7 @@ bool make_and_log_call() {
   ForwardedAnswer answer{hash_of(call), make_call(call)};
   answer.signals = std::exchange(child->signals, child->signals & set_of(SIGKILL));
   if (answer.result >= 0) answer.output_size = call.result_is_size != 0 ? answer.result : call.output_size;
-  uint8_t* const record = child->answers.extend(answer.size());
+  uint8_t* const record = extend_answers(answer.size());
   if (record == nullptr) return false;
   std::memcpy(record, &answer, sizeof answer);
   std::memcpy(record + sizeof answer, call.bytes + call.output_offset, answer.output_size);
@@ -120,7 +136,7 @@ int serve_child() {
     if ((box.spawners_life.load() & FUTEX_OWNER_DIED) != 0)
       guest::die({"lost the process that starts its children"});
     if (!is_child_started()) {
-      if (!snapshot::bring_up_to_date()) return killed(Reason::kSnapshotLost);
+      if (!child->can_run_again || !snapshot::bring_up_to_date()) return killed(Reason::kSnapshotLost);
       child->given = {child->answers.first()};
       start_child_process();
     }
@@ -137,7 +153,10 @@ int serve_child() {
     } else if (const uint8_t* record = child->given.peek()) {
       if (!give(*reinterpret_cast<const ForwardedAnswer*>(record))) return killed(Reason::kChildDiverged);
     } else {
-      if (box.call.number == SYS_exit_group) return static_cast<int>(box.call.arguments[0]);
+      if (box.call.number == SYS_exit_group) {
+        if (static_cast<uint64_t>(box.call.arguments[1]) != child->setbacks_at_fork) note_setback();
+        return static_cast<int>(box.call.arguments[0]);
+      }
       if (!make_and_log_call()) return killed(Reason::kSnapshotLost);
       continue;
     }
@@ -161,6 +180,7 @@ void change_places() {
   if (!snapshot::take()) child->at_fork = 0;
   scratch().scheduler_stack = switch_to(forker);
   const int status = serve_child();
+  if (status != 0 && !child->was_signalled) note_setback();
   end_child_process();
   snapshot::drop();
   note_childs_end(child->id, status);
@@ -205,10 +225,13 @@ long fork_program(int id, int* childs_own_id) {
 
 int running_child() { return child != nullptr ? child->id : 0; }
 
+bool is_child_saving() { return child != nullptr && child->is_last_save; }
+
 long signal_child(int signal) {
   if (!is_signal(signal)) return signal == 0 ? 0 : -EINVAL;
   if (signal == SIGSTOP) return refuse_variant(EPERM, signal);
   child->signals |= set_of(signal);
+  child->was_signalled |= scratch().current != nullptr && !is_childs_proxy();
   if ((child->call.unheeded & set_of(signal)) == 0) interrupt(*child->proxy);
   return 0;
 }
@@ -218,7 +241,7 @@ IntervalTimer* childs_alarm() { return is_childs_proxy() ? child : nullptr; }
 
 void abandon_child() {
   if (child == nullptr || (child->signals & set_of(SIGKILL)) != 0) return;
-  report(Reason::kOrphan, child->is_last_save);
+  report(Reason::kOrphan);
   signal_child(SIGKILL);
   end_child_process();
   snapshot::drop();

@@ -5,6 +5,7 @@
 #include <sys/statfs.h>
 
 #include "posix/base/calls.h"
+#include "posix/base/setbacks.h"
 #include "posix/descriptors/transfer.h"
 #include "posix/fork/mailbox.h"
 #include "posix/threads/clocks.h"
@@ -309,7 +310,8 @@ void define_childs_calls(int id) {
 long refuse_in_child() { return ask(ForwardedCall::kRefused, scratch().call); }
 
 void end_as_child(int wait_status) {
-  for (;;) ask(SYS_exit_group, wait_status);
+  if (guest::shared().status.heap.refusals.load() != 0) note_setback();
+  for (;;) ask(SYS_exit_group, wait_status, setback_count());
 }
 
 }  // namespace ccr::posix

@@ -17,8 +17,10 @@ const uint8_t* RecordLog::Reader::peek() {
   return nullptr;
 }
 
-RecordLog::~RecordLog() {
+void RecordLog::clear() {
   for (void* const memory : taken_) runtime::release(memory);
+  taken_.clear();
+  first_ = last_ = nullptr;
 }
 
 RecordLog::Chunk* RecordLog::take_chunk() {

@@ -26,8 +26,9 @@ class RecordLog {
   explicit RecordLog(bool (*is_costly)(const void* page)) : is_costly_(is_costly) {}
   RecordLog(const RecordLog&) = delete;
   RecordLog& operator=(const RecordLog&) = delete;
-  ~RecordLog();
+  ~RecordLog() { clear(); }
 
+  void clear();
   const Chunk* first() const { return first_; }
   uint8_t* extend(size_t size);  // a multiple of 8. Null if the program would be left short of memory
 

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "posix/base/calls.h"
+#include "posix/threads/loose_ends.h"
 #include "posix/threads/requests.h"
 
 namespace ccr::posix {
@@ -33,12 +34,14 @@ ClientStream::ClientStream(const Socket& socket, ccr_conn connection)
 ClientStream::~ClientStream() {
   if (scratch().receiver == this) scratch().receiver = nullptr;
   discard(kept_.size());
+  note_answered(connection_);
   if (open_streams->erase(connection_) != 0) ccr_close(connection_);
 }
 
 void ClientStream::receive(ccr_conn connection, ByteView bytes, void (*run_threads)()) {
   ClientStream* const stream = find_stream(connection);
   if (stream == nullptr) return;
+  if (is_outbound(connection)) stream->spoke_last_ = false;
   stream->window_.on_arrived(bytes.size());
   if (stream->kept_.empty()) {
     scratch().receiver = stream;
@@ -88,6 +91,11 @@ void ClientStream::on_aborted(ccr_conn connection) {
   }
 }
 
+bool ClientStream::does_any_await_peer() {
+  return std::ranges::any_of(
+      *open_streams, [](const auto& one) { return one.second->spoke_last_ || !one.second->is_connected_; });
+}
+
 void ClientStream::close_all() {
   while (!open_streams->empty()) {
     ClientStream& stream = *open_streams->begin()->second;
@@ -125,7 +133,8 @@ long ClientStream::write(ByteView bytes) {
   if (!is_connected_ || room_ == 0) return -EAGAIN;
   const size_t count = std::min<size_t>(bytes.size(), room_);
   room_ -= count;
-  note_reply();
+  if (is_outbound(connection_)) spoke_last_ = true;
+  note_reply(connection_);
   ccr_send(connection_, bytes.data(), count);
   return static_cast<long>(count);
 }

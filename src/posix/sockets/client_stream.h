@@ -19,8 +19,9 @@ class ClientStream final : public Stream {
   static void on_closed(ccr_conn connection, uint32_t dial_error);
   static void on_aborted(ccr_conn connection);
   static bool is_any_unread() { return !with_input_.empty(); }
+  static bool does_any_await_peer();  // that it has dialled
   static void close_all();
-  static void turn_away(ccr_conn connection);  // one that has no stream
+  static void turn_away(ccr_conn connection);  // by a reset
 
   long read(Buffer to, Peek peek) override;
   long write(ByteView bytes) override;
@@ -55,6 +56,7 @@ class ClientStream final : public Stream {
   bool has_output_ended_ = false;
   bool is_peer_gone_ = false;   // though input may still be on its way
   bool is_input_shut_ = false;  // by the program
+  bool spoke_last_ = false;
   bool was_error_taken_ = false;
   ByteQueue kept_;
   Link<ClientStream> link_;

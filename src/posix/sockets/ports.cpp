@@ -12,9 +12,11 @@ namespace {
 constexpr uint16_t kFirstFreePort = 32768, kFreePorts = 28232;
 // Whatever the program asks of listen, since a gateway's client is connected already and cannot try again.
 constexpr size_t kMostArrivals = 4096;
+constexpr Duration kLongestStart = 10s, kStartLookInterval = 20ms;
 
 constinit List<Socket, &Socket::in_bound> bound;
-constinit Lazy<SocketQueue> early_clients;  // from while nothing listened
+constinit Lazy<SocketQueue> early_clients;  // from while nothing listened, or a guess was too early
+constinit Moment starts_until{};
 uint16_t ports_given;
 uint16_t last_served;
 
@@ -96,9 +98,26 @@ int rank_of(const Address& own, const Address& peer) {
   return (own.is_loopback() ? 4 : 0) + (own.is_ipv4() == peer.is_ipv4() ? 0 : 2) + (own.is_any() ? 0 : 1);
 }
 
+// Routes them once the program has opened all the ports that it was about to.
+struct Usher final : Alarm {
+  void ring(Moment due) override;
+};
+constinit Lazy<Usher> usher;
+
+// A thread that has had nothing to do with clients, and will run without them, may yet open the right port.
+bool is_too_early_to_guess() {
+  if (last_served != 0 || now() >= starts_until) return false;
+  for (const Thread& thread : all_threads()) {
+    if (!thread.has_faced_clients && (thread.state == Thread::State::kRunnable || thread.due() != kNever))
+      return true;
+  }
+  return false;
+}
+
 // Dropping a socket resets it.
 void route_client(std::shared_ptr<Socket> client) {
-  if (!has_listener()) {
+  if (!has_listener() || (client->wanted_port == 0 && is_too_early_to_guess())) {
+    if (has_listener() && usher->due() == kNever) usher->set(after(kStartLookInterval));
     if (early_clients->size() >= kMostArrivals) return report(Reason::kUnaccepted);
     return early_clients->push_back(std::move(client));
   }
@@ -115,13 +134,9 @@ void route_client(std::shared_ptr<Socket> client) {
   deliver(*listener, std::move(client));
 }
 
-// Routes them once the program has opened all the ports that it was about to.
-struct Usher final : Alarm {
-  void ring(Moment /*due*/) override {
-    for (std::shared_ptr<Socket>& client : std::exchange(*early_clients, {})) route_client(std::move(client));
-  }
-};
-constinit Lazy<Usher> usher;
+void Usher::ring(Moment /*due*/) {
+  for (std::shared_ptr<Socket>& client : std::exchange(*early_clients, {})) route_client(std::move(client));
+}
 
 // Of TCP, it leaves `listener` null if there is none.
 long find_local_listener(const Address& address, Socket*& listener) {
@@ -167,7 +182,9 @@ long dial(Socket& socket, const Address& target) {
     return refuse(target.is_loopback() ? ECONNREFUSED : ENETUNREACH, Reason::kOutbound, target.port);
   if (!has_room()) return refuse(ENOBUFS, Reason::kMemory);
   name_both_ends(socket, target);
-  socket.stream = make<ClientStream>(socket, ccr_connect(destination.c_str()));
+  const ccr_conn connection = ccr_connect(destination.c_str());
+  note_reply(connection);
+  socket.stream = make<ClientStream>(socket, connection);
   socket.is_dialling = true;
   return await_dial(socket, -EINPROGRESS);
 }
@@ -201,6 +218,7 @@ long start_listening(Socket& socket) {
     if (const long result = bind_socket(socket, socket.local)) return result;
   }
   if (!socket.is_unix() && !socket.listens && is_taken(socket, socket.local)) return -EADDRINUSE;
+  if (!socket.is_unix() && !has_listener()) starts_until = after(kLongestStart);
   socket.listens = true;
   if (!socket.is_unix() && socket.local.port == guest::shared().setup.port) last_served = socket.local.port;
   if (runtime::is_starting()) begin_request(current_thread());

@@ -3,16 +3,16 @@
 // end is a crash, which is undone. A program that ends as it starts fails that start.
 #pragma once
 
+#include "posix/base/setbacks.h"
+
 namespace ccr::posix {
 
 void note_started();
-void note_asked_to_end();
-bool is_asked_to_end();
-long refuse_write();  // for lack of room. If it has just been asked to end, that end is then a crash
 bool has_ended();
 void report_ending();  // to the host, if it has ended
 
 // For the current thread.
+bool await_room();  // for a moment, if it must. It should then try again
 [[noreturn]] void exit_program(int status);
 [[noreturn]] void die_of(int signal);
 

@@ -29,6 +29,7 @@ int wake_waiters(const int* word, int most, uint32_t bits = FUTEX_BITSET_MATCH_A
     if (waiter.word != word || (waiter.bits & bits) == 0) continue;
     bucket_of(word).erase(waiter);
     waiter.word = nullptr;
+    if (waiter.thread.state == Thread::State::kStopped) continue;
     wake(waiter.thread);
     if (++woken >= most) break;
   }
@@ -84,6 +85,15 @@ void release_futexes(const Thread& thread) {
   if (thread.cleared_at_exit == nullptr) return;
   *thread.cleared_at_exit = 0;
   wake_waiters(thread.cleared_at_exit, 1);
+}
+
+void wake_all_futexes() {
+  for (Bucket& bucket : buckets) {
+    while (Waiter* const waiter = bucket.pop_front()) {
+      waiter->word = nullptr;
+      wake(waiter->thread);
+    }
+  }
 }
 
 void define_futex_calls() { define(SYS_futex, futex, AfterSignal::kRestarts); }

@@ -1,6 +1,9 @@
 #include "posix/threads/requests.h"
 
+#include "posix/fork/child.h"
+#include "posix/threads/doomed.h"
 #include "posix/threads/ending.h"
+#include "posix/threads/loose_ends.h"
 #include "posix/threads/scheduler.h"
 
 namespace ccr::posix {
@@ -10,6 +13,7 @@ using runtime::Waiting;
 
 constexpr Duration kPatience = 1s;  // of clients whom another thread could serve
 constexpr Duration kLongestNap = 3s;
+constexpr Duration kLongestSaveByChild = 10s;
 constexpr timespec kNapStep{0, 100'000};
 constexpr int kLooksThatAreAWait = 16;
 
@@ -19,18 +23,14 @@ void stop_neglecting() {
   if (std::exchange(scratch().neglected_since, 0ns) != 0ns) status().neglects_clients.store(0);
 }
 
-void note_dealing_with_clients() {
-  stop_neglecting();
-  scratch().others_serve |= !current_thread().has_request;
+void note_facing_clients() {
+  if (!current_thread().has_faced_clients) current_thread().has_faced_clients = true;
 }
 
-bool does_any_await(Awaited what, bool has_request = false) {
-  for (const Thread& thread : all_threads()) {
-    if (thread.state == Thread::State::kBlocked && thread.awaited == what &&
-        thread.has_request == has_request)
-      return true;
-  }
-  return false;
+void note_dealing_with_clients() {
+  stop_neglecting();
+  note_facing_clients();
+  scratch().others_serve |= !current_thread().has_request;
 }
 
 bool is_a_client_to_blame() {
@@ -43,9 +43,11 @@ class Patience {
   bool lasts() {
     if (has_ended()) return false;
     const Time time = guest::monotonic_now();
-    // Many a handler only sets a flag, which the program sees at its next tick.
-    if (does_any_await(Awaited::kTime, true) ||
-        (scratch().is_signal_uncommitted && time - began_ < kPatience)) {
+    if (scratch().is_signal_uncommitted && may_still_end(time)) {
+      runtime::put_off_hang();
+      return true;
+    }
+    if (does_any_await(Awaited::kTime, true)) {
       runtime::put_off_hang();
       return time - began_ <= kLongestNap;
     }
@@ -63,17 +65,40 @@ class Patience {
   }
 
  private:
+  // Many a handler only sets a flag, which the program sees at its next tick.
+  bool may_still_end(Time time) const {
+    if (is_child_saving() && time - began_ < kLongestSaveByChild) return true;
+    return !scratch().awaits_peer && (time - began_ < kPatience || now() < held_until_);
+  }
+
+  const Moment held_until_ = scratch().signal_held_until;
   const Time began_ = guest::monotonic_now();
   Time runs_since_ = began_;
 };
 
 }  // namespace
 
+bool does_any_await(Awaited what, bool has_request) {
+  for (const Thread& thread : all_threads()) {
+    if (thread.state == Thread::State::kBlocked && thread.awaited == what &&
+        thread.has_request == has_request)
+      return true;
+  }
+  return false;
+}
+
+bool is_a_connection_to_blame() {
+  const uint32_t activity = status().activity.load();
+  return activity != 0 && activity < channel::Status::kInTimer &&
+         has_connection(static_cast<EventKind>(activity));
+}
+
 // A child's proxy has no id, and runs none of the program's code.
 void begin_request(Thread& thread, ConnectionId client) {
   if (thread.id == 0) return;
   if (!std::exchange(thread.has_request, true)) ++scratch().open_requests;
   thread.client = client;
+  if (client != kNoConnection && !is_outbound(client)) thread.last_client = client;
   thread.has_replied = false;
   thread.looks = 0;
 }
@@ -82,20 +107,36 @@ void end_request(Thread& thread) {
   if (std::exchange(thread.has_request, false)) --scratch().open_requests;
 }
 
-void begin_turn(const Thread& thread) {
+std::optional<Suspect> begin_turn(const Thread& thread) {
   scratch().refusals_seen = status().heap.refusals.load(std::memory_order_relaxed);
   if (thread.has_request && thread.client != kNoConnection) runtime::blame(thread.client);
+  if (thread.has_request) return std::nullopt;
+  const Suspect displaced = runtime::suspect();
+  has_loose_ends() ? blame_a_loose_end(thread) : blame_own_crash_on(thread);
+  return displaced;
+}
+
+void end_turn(std::optional<Suspect> displaced) {
+  if (displaced) runtime::blame(*displaced);
+  if (status().heap.refusals.load(std::memory_order_relaxed) != scratch().refusals_seen) note_lack_of_room();
+  scratch().lacked_room = false;
 }
 
 void take_request_of(ConnectionId client) {
   stop_neglecting();
   begin_request(current_thread(), client);
+  note_unanswered(client);
   runtime::blame(client);
 }
 
 void pass_request_to(Thread& woken) {
   heed_refusals();
-  if (current_thread().has_request && !woken.has_request) begin_request(woken, current_thread().client);
+  if (woken.has_request) return;
+  if (current_thread().has_request) {
+    begin_request(woken, (woken.is_followed ? woken : current_thread()).client);
+  } else {
+    follow_wake(woken);
+  }
 }
 
 void heed_refusals() {
@@ -106,7 +147,12 @@ void heed_refusals() {
 // Some sleep for a moment before they abort, to let a log drain. Only a lone thread can do so at no cost.
 void note_wait(Moment deadline) {
   Thread& self = current_thread();
+  follow_wait(deadline);
+  if (self.awaited == Awaited::kClients) note_facing_clients();
   if (self.awaited == Awaited::kLock) return heed_refusals();
+  if (scratch().is_signal_uncommitted && self.has_request && self.awaited == Awaited::kTime &&
+      until(deadline) <= kLongestNap)
+    scratch().signal_held_until = std::max(scratch().signal_held_until, deadline + kPatience / 2);
   const bool owes_reply =
       self.has_request && self.client != kNoConnection && !self.has_replied && self.looks == 0;
   if (self.awaited != Awaited::kTime || !owes_reply || until(deadline) > kLongestNap ||
@@ -114,7 +160,10 @@ void note_wait(Moment deadline) {
     end_request(self);
 }
 
-void note_reply() {
+void note_reply(ConnectionId to) {
+  note_answered(to);
+  note_answered(current_thread().client);
+  scratch().awaits_peer |= is_outbound(to);
   note_dealing_with_clients();
   current_thread().has_replied = true;
 }
@@ -132,17 +181,19 @@ void note_look(Look look) {
 
 bool can_others_serve() { return scratch().others_serve || does_any_await(Awaited::kClients); }
 
+void run_without_input() {
+  if (timespec left{}; is_idle()) guest::system_call(SYS_nanosleep, &kNapStep, &left);
+  ring_alarms_until(now());
+  if (scratch().is_signal_uncommitted) give_request_to_ready_threads();
+  run_ready_threads();
+  run_busy_thread();
+}
+
 void finish_requests() {
   if (!has_open_requests() && !scratch().is_signal_uncommitted) [[likely]]
     return;
   scratch().others_serve = false;
-  for (Patience patience; patience.lasts();) {
-    if (timespec left{}; is_idle()) guest::system_call(SYS_nanosleep, &kNapStep, &left);
-    ring_alarms_until(now());
-    if (scratch().is_signal_uncommitted) give_request_to_ready_threads();
-    run_ready_threads();
-    run_busy_thread();
-  }
+  for (Patience patience; patience.lasts();) run_without_input();
   scratch().is_signal_uncommitted = false;
   end_all_requests();
 }

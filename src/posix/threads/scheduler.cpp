@@ -1,6 +1,7 @@
 #include "posix/threads/scheduler.h"
 
 #include "posix/threads/clocks.h"
+#include "posix/threads/loose_ends.h"
 #include "posix/threads/requests.h"
 
 namespace ccr::posix {
@@ -19,10 +20,11 @@ bool times_threads;  // costs two readings of the clock for each switch
 Duration machine_time() { return guest::monotonic_now().time_since_epoch(); }
 
 void run(Thread& thread) {
+  if (thread.state == Thread::State::kStopped) return;
   const uintptr_t own_pointer = thread_pointer();
   scratch().current = &thread;
   note_progress();
-  begin_turn(thread);
+  const std::optional<Suspect> displaced = begin_turn(thread);
   if (times_threads) thread.cpu_time -= machine_time();
   if (thread.thread_pointer != own_pointer) set_thread_pointer(thread.thread_pointer);
   if (thread.around_turn != nullptr) thread.around_turn();
@@ -33,6 +35,7 @@ void run(Thread& thread) {
   if (thread.thread_pointer != own_pointer) set_thread_pointer(own_pointer);
   if (times_threads) thread.cpu_time += machine_time();
   scratch().current = nullptr;
+  end_turn(displaced);
   if (thread.state == Thread::State::kEnded) delete &thread;
 }
 
@@ -76,6 +79,15 @@ void run_busy_thread() {
 bool has_busy_threads() { return !busy.empty() && !are_stopped; }
 bool is_idle() { return (busy.empty() && yielded.empty()) || are_stopped; }
 void stop_all_threads() { are_stopped = true; }
+
+void stop_thread(Thread& thread) {
+  end_request(thread);
+  stop_following(thread);
+  thread.state = Thread::State::kStopped;
+  thread.set(kNever);
+  thread.blocked_signals = ~SignalSet{0};
+  thread.awaited_signals = 0;
+}
 
 void make_ready(Thread& thread) {
   thread.state = Thread::State::kRunnable;
@@ -127,6 +139,7 @@ void give_way() {
 
 void end_current_thread() {
   end_request(current_thread());
+  stop_following(current_thread());
   current_thread().state = Thread::State::kEnded;
   leave();
   __builtin_unreachable();

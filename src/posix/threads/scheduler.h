@@ -13,7 +13,8 @@ void run_ready_threads();
 void run_busy_thread();
 bool has_busy_threads();
 bool is_idle();
-void stop_all_threads();  // for good; the current one runs until it waits or yields
+void stop_thread(Thread& thread);  // another, for good
+void stop_all_threads();           // for good; the current one runs until it waits or yields
 
 void make_ready(Thread& thread);  // a new one
 void wake(Thread& thread);        // if it is blocked

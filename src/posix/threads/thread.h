@@ -35,7 +35,7 @@ struct Registers {
 enum class Awaited : uint8_t { kOther, kClients, kLock, kTime };  // the second is a socket or an epoll
 
 struct Thread final : Allocated, Alarm {
-  enum class State : uint8_t { kRunnable, kBlocked, kEnded };
+  enum class State : uint8_t { kRunnable, kBlocked, kStopped, kEnded };
 
   void ring(Moment due) override;
 
@@ -52,7 +52,11 @@ struct Thread final : Allocated, Alarm {
   bool has_request = false;           // see requests.h, for the next three as well
   bool has_replied = false;
   uint8_t looks = 0;
+  bool has_faced_clients = false;  // it has waited or looked for them
+  bool is_followed = false;        // see loose_ends.h, for the next as well
+  uint16_t idle_place = 0;
   ConnectionId client = kNoConnection;
+  ConnectionId last_client = kNoConnection;  // but for dialled peers
   Duration cpu_time{};
 
   int id = 0;

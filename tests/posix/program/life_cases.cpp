@@ -173,10 +173,8 @@ CASE(ignore_sigterm) { std::signal(SIGTERM, SIG_IGN); }
 
 CASE(crash_later) {
   std::ofstream("kept") << "before the crash";
-  std::thread([] {
-    usleep(300'000);
-    std::abort();
-  }).detach();
+  std::signal(SIGALRM, [](int) { std::abort(); });  // in the first thread, which serves no client
+  alarm(1);
 }
 
 }  // namespace

@@ -133,6 +133,16 @@ CASE(admin_port_first) {
     write(accept(listener, nullptr, nullptr), "admin", 5);
 }
 
+CASE(public_admin_port_first) {
+  const auto greet = [](uint16_t port) {
+    for (const int listener = listen_on(INADDR_ANY, port);;)
+      dprintf(accept(listener, nullptr, nullptr), "%d", port);
+  };
+  std::thread(greet, 7001).detach();
+  sleep(1);
+  greet(7000);
+}
+
 // The rest are for the server with a thread for each client.
 CASE(report_and_abort) { report_and_abort(); }
 CASE(spin) { answer("spin"); }

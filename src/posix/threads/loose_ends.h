@@ -1,0 +1,22 @@
+// What is left of requests whose threads have all waited: input that has no answer yet, and threads that
+// sleep or wait on the way. Other input goes on meanwhile, but the epoch ends only after these, or a bound.
+// So a crash that they lead to is still undone. journal/dying-servers.md has the reasons.
+#pragma once
+
+#include "posix/threads/thread.h"
+
+namespace ccr::posix {
+
+void note_unanswered(ConnectionId client);
+void note_answered(ConnectionId client);
+
+// For the current thread, whose request ends here if it has one.
+void follow_wait(Moment deadline);
+void follow_wake(Thread& woken);
+
+void stop_following(Thread& thread);
+bool has_loose_ends();
+void blame_a_loose_end(const Thread& thread);  // its own, if it has one
+void tie_loose_ends();                         // in a callback, just before an epoch ends
+
+}  // namespace ccr::posix
