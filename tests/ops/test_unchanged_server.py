@@ -222,7 +222,8 @@ def test_a_bad_request_or_a_full_heap_costs_it_no_memory(scope, cluster, binarie
 
     assert [client.ask("later spin"), client.hear()] == ["1", "busy"]
     unread.tell("bad")
-    run(control.command("signal", "app", "USR1"))
+    signal = [str(word) for word in control.command("signal", "app", "USR1")]
+    wait_for("a signal that the crash does not undo", lambda: subprocess.run(signal).returncode == 0, 60)
     unread.await_reset()
 
     client.tell("\n".join(["put"] * 40))
