@@ -20,6 +20,7 @@ constexpr size_t kLargeRecord = 64 * kKiB;
 constexpr size_t kMaxAnnouncedReadSize = kMiB;  // all the room that a header alone can make us take
 constexpr size_t kLargeQueue = 64 * kKiB;
 constexpr size_t kKeptSendBuffer = 16 * kMiB;
+constexpr const char* kRetired = "the secret that opened this link was removed";
 
 Cause cause_of(int error_code) {
   if (error_code == ECONNREFUSED) return Cause::kRefused;
@@ -117,6 +118,7 @@ void Connection::close() {
 }
 
 Outcome<bool> Connection::read() {
+  if (retirement_.stop_requested()) return closed_by(Cause::kError, kRetired);
   const size_t size = next_read_size();
   const ssize_t count = ::recv(socket_.get(), from_socket_.prepare(size), size, 0);
   if (count > 0) {
@@ -173,6 +175,7 @@ Outcome<> Connection::shake_hands() {
   if (SSL_session_reused(tls_.get()) != 1) return closed_by(Cause::kError, "the peer did not use the secret");
   secured_ = true;
   is_read_only_ = has_read_only_dialer(tls_.get());
+  retirement_ = security_.retirement_of(tls_.get());
   if (has_agreed_on_records(tls_.get())) begin_records();
   return {};
 }
@@ -276,6 +279,7 @@ void Connection::encrypt(ByteView bytes) {
 
 size_t Connection::flush(size_t most_bytes) {
   if (is_connecting_ && !greet_if_connected()) return 0;
+  if (retirement_.stop_requested()) fail_sending({Cause::kError, kRetired});
   if (secured_) encrypt_queued();
   const size_t size = std::min(to_socket_.size(), most_bytes);
   if (size == 0) return 0;

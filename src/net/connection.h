@@ -95,6 +95,7 @@ class Connection {
   bool is_connecting_ = false;
   bool secured_ = false;
   bool is_read_only_ = false;
+  std::stop_token retirement_;  // of the secret that opened it
   Version version_ = 0;
 
   ByteQueue from_socket_;

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -71,8 +72,19 @@ Signature signature_of(const Key& key, ByteView message) {
   return signature;
 }
 
+int identity_slot() {
+  static const int kSlot = SSL_get_ex_new_index(
+      0, nullptr, nullptr, nullptr,
+      [](void*, void* identity, CRYPTO_EX_DATA*, int, long, void*) { OPENSSL_free(identity); });
+  return kSlot;
+}
+
+// Of the last key that the handshake was given, which is the one that OpenSSL uses.
+Digest* identity_in(const SSL* tls) { return static_cast<Digest*>(SSL_get_ex_data(tls, identity_slot())); }
+
 // OpenSSL takes an external pre-shared key in the form of a session to resume.
 SSL_SESSION* session_for(SSL* tls, const Key& key) {
+  *identity_in(tls) = key.identity;
   SSL_SESSION* session = SSL_SESSION_new();
   CCR_CHECK(session != nullptr);
   CCR_CHECK(SSL_SESSION_set1_master_key(session, key.secret.data(), key.secret.size()) == 1);
@@ -135,6 +147,8 @@ class Security::Context {
     Tls tls(SSL_new(openssl_.get()));
     CCR_CHECK(tls != nullptr);
     SSL_set_app_data(tls.get(), this);
+    CCR_CHECK(SSL_set_ex_data(tls.get(), identity_slot(), OPENSSL_zalloc(sizeof(Digest))) == 1 &&
+              identity_in(tls.get()) != nullptr);
     return tls;
   }
 
@@ -154,7 +168,13 @@ class Security::Context {
       if (!key && problem != earlier) spdlog::warn("{}; its last good contents stay in use", problem);
       if (key && std::exchange(identity, key->identity) != key->identity)
         spdlog::info("{} has a new secret", file_.string());
+      retire_removed_secrets();
     };
+  }
+
+  std::stop_token retirement_of(const Digest& identity) {
+    const std::lock_guard lock(mutex_);
+    return in_use_[identity].get_token();
   }
 
   // A secret moves from F.next to F to F.old. Reading in that order cannot miss one that is moving.
@@ -194,6 +214,26 @@ class Security::Context {
     return key;
   }
 
+  // A file that is there and cannot be read may still have any secret.
+  void retire_removed_secrets() {
+    std::unique_lock lock(mutex_);
+    std::map<Digest, std::stop_source> removed = in_use_;
+    lock.unlock();
+    for (const std::string_view suffix : {".next", "", ".old", ".read-only"}) {
+      const Result<Key> key =
+          read_own(file_.string().append(suffix), suffix == ".read-only" ? Access::kReadOnly : access_);
+      if (key) removed.erase(key->identity);
+      if (removed.empty() || (!key && (suffix.empty() || key.error().code != ENOENT))) return;
+    }
+    lock.lock();
+    for (auto& [identity, links] : removed) {
+      links.request_stop();
+      in_use_.erase(identity);
+    }
+    lock.unlock();
+    spdlog::info("a secret was removed, so the links that it opened are no longer heard");
+  }
+
   static Context& of(SSL* tls) { return *static_cast<Context*>(SSL_get_app_data(tls)); }
 
   static int offer_key(SSL* tls, const EVP_MD*, const uint8_t** identity, size_t* size,
@@ -230,6 +270,7 @@ class Security::Context {
   std::mutex mutex_;
   Key last_key_;
   Time read_at_{};
+  std::map<Digest, std::stop_source> in_use_;  // the secrets that have opened links, by their identities
 };
 
 void FreeTls::operator()(SSL* tls) const { SSL_free(tls); }
@@ -266,6 +307,10 @@ void Security::follow_file(const std::stop_token& stop) const {
 }
 
 std::function<void()> Security::file_follower() const { return context_->file_follower(); }
+
+std::stop_token Security::retirement_of(const SSL* tls) const {
+  return context_->retirement_of(*identity_in(tls));
+}
 
 Tls Security::new_tls() const { return context_->new_tls(); }
 

@@ -56,6 +56,9 @@ class Security {
   std::function<void()> file_follower() const;  // the same, for one thread at a time to call in each interval
   static constexpr Duration kFollowInterval = 250ms;
 
+  // For a handshake that is done. It stops once the follower finds that no file has that secret any more.
+  std::stop_token retirement_of(const SSL* tls) const;
+
   Tls new_tls() const;  // for either end; keep a copy of this Security until its handshake is done
   // They may go by an earlier reading of F, up to `max_age` old. Only a new reading refuses a signature.
   Signature sign(ByteView message, Duration max_age = {}) const;

@@ -205,6 +205,35 @@ TEST(Security, AnotherUsersFileIsNoSecret) {
   }
 }
 
+TEST(Security, ALinkEndsOnceNoFileHasTheSecretThatOpenedIt) {
+  const SecretFile secret;
+  secret.write(".old", 2);
+  const Security security = secret.load();
+  Loop loop;
+  Reception reception(loop, security);
+  const auto open = [&](const Security& dialer) {
+    auto dialed = std::async([&] { return BlockingLink::dial(dialer, reception.address(), {}, kPatience); });
+    BlockingLink accepted = BlockingLink::accept(reception.next().incoming, kPatience);
+    return std::pair(dialed.get().value(), std::move(accepted));
+  };
+  const auto is_heard = [](auto& ends) {
+    return ends.first.send({as_bytes("word")}) && ends.second.receive();
+  };
+  const Security other = SecretFile(2).load();
+  auto lasting = open(security), speaking = open(other), listening = open(other);
+  const auto follow = security.file_follower();
+  follow();
+  secret.write(".old", 2, 0);  // it may be amid a write
+  follow();
+  EXPECT_TRUE(is_heard(speaking));
+
+  std::filesystem::remove(secret.path(".old"));
+  follow();
+  EXPECT_FALSE(is_heard(speaking));
+  EXPECT_FALSE(listening.second.send({as_bytes("news")}));
+  EXPECT_TRUE(is_heard(lasting));
+}
+
 TEST(Security, TheSecretChangesWithEveryMachineReachableThroughout) {
   const std::array<SecretFile, 2> files = {SecretFile(1), SecretFile(1)};
   const std::array<Security, 2> machines = {files[0].load(), files[1].load()};
