@@ -32,6 +32,7 @@ uint32_t mode_of(const Pacing& pacing) {
   if (pacing.polls) mode |= Control::kPolls;
   if (pacing.fixed) mode |= Control::kFixed;
   if (pacing.one_event_per_epoch) mode |= Control::kOneEventPerEpoch;
+  if (pacing.holds_timer) mode |= Control::kHoldsTimer;
   return mode;
 }
 

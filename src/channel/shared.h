@@ -48,7 +48,7 @@ struct Setup {
 
 // Written by the host.
 struct alignas(64) Control {
-  enum Mode : uint32_t { kRunning = 1, kFixed = 2, kOneEventPerEpoch = 4, kPolls = 8 };
+  enum Mode : uint32_t { kRunning = 1, kFixed = 2, kOneEventPerEpoch = 4, kPolls = 8, kHoldsTimer = 16 };
 
   std::atomic<uint64_t> revision;  // rises after each change to the rest of this cache line
   std::atomic<uint32_t> mode;

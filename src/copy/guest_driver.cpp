@@ -141,6 +141,7 @@ Time GuestDriver::settle(protocol::Primary& primary, Time now) {
       pacer_.pacing(epochs_closed_, primary.gateways().unreleased_epochs(), counters.faults, now);
   pacing.paused = primary.guest_must_pause(now) || epoch_.needs_pause();
   pacing.one_event_per_epoch = primary.gateways().careful();
+  pacing.holds_timer = primary.gateways().holds_timer();
   pacing.polls = polling_ == net::Polling::kWithGuest && !pacing.fixed;
   const std::optional<Time> batch_due = metronome_.pace(pacing, polling_ != net::Polling::kNo, now);
   primary.replicas().followers().survey_queues(queues_, now);

@@ -160,7 +160,8 @@ void Runtime::read_control() {
              .max_dirty_pages = control.max_dirty_pages.load(),
              .one_event_per_epoch = (mode & Control::kOneEventPerEpoch) != 0,
              .polls = (mode & Control::kPolls) != 0,
-             .paused = (mode & Control::kRunning) == 0};
+             .paused = (mode & Control::kRunning) == 0,
+             .holds_timer = (mode & Control::kHoldsTimer) != 0};
   if (may_owe_restore_ && !pacing_.paused) look_for_restore();
 }
 
@@ -188,8 +189,8 @@ bool Runtime::run_callback() {
     return true;
   }
   const bool input = has_input();
-  timer_ran_last_ =
-      !pacing_.paused && clock_.timer_due() <= now_ && !(input && (timer_ran_last_ || is_abort_next()));
+  timer_ran_last_ = !pacing_.paused && !pacing_.holds_timer && clock_.timer_due() <= now_ &&
+                    !(input && (timer_ran_last_ || is_abort_next()));
   if (timer_ran_last_) {
     begin_work(channel::Status::kInTimer);
     clock_.take_timer();
@@ -393,7 +394,7 @@ void Runtime::sleep(Time close_time) {
     } else {
       reasons |= channel::kForRecords;
     }
-    deadline = std::min(deadline, clock_.timer_due());
+    if (!pacing_.holds_timer) deadline = std::min(deadline, clock_.timer_due());
     if (!epoch_.opened && heap_.pages().has_excess()) deadline = std::min(deadline, next_trim_);
   }
   if (epoch_.opened) reasons |= channel::kForLimits;

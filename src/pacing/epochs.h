@@ -24,6 +24,7 @@ struct Pacing {
   bool one_event_per_epoch = false;  // closes an epoch after every callback, whatever the permits
   bool polls = false;                // does not sleep for a while after work
   bool paused = false;               // starts no callback, timers included, but still closes epochs
+  bool holds_timer = false;          // takes only input. The runtime of 0.5.0 ignores this.
 };
 
 struct EpochProgress {

@@ -47,6 +47,8 @@ void Node::become_replica(std::optional<Holding> holding, Term term, Time answer
 
 void Node::become_primary(Inheritance inheritance, Time now) {
   inheritance.predecessor = std::exchange(predecessor_, {});
+  inheritance.follows_outage =
+      inheritance.restored_from != 0 || (suspicion_ && suspicion_->follows_outage(now));
   takeover_.reset();
   replica_.reset();
   suspicion_.reset();

@@ -51,6 +51,7 @@ inline constexpr Duration kSlowSwitchoverLimit = 4s;  // while a slow link still
 inline constexpr Duration kGatewayKeepalive = 250ms;
 inline constexpr Duration kGatewayAbsentAfter = 700ms;
 inline constexpr Duration kRetireSilentAfter = 5s;
+inline constexpr Duration kOutageAfter = 2s;  // without service. The guest then waits for every gateway (R7).
 
 inline constexpr Duration kReachCheckInterval = 1s;  // of the links that only a failover needs
 inline constexpr Duration kLookupInterval = 3s;

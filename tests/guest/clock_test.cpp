@@ -40,6 +40,20 @@ TEST(GuestClock, TheMachinesClockDoesNotMoveIt) {
   expect_offset(host, kOffset);
 }
 
+TEST(GuestClock, ATimerThatIsHeldLetsAllInputGoFirst) {
+  TestHost host({.unix_offset = kOffset});
+  host.guest().set_pacing({.holds_timer = true});
+  host.tell("after 1 now");
+  for (int round = 0; round < 3; ++round) {
+    host.tell("wall-ahead 0");
+    host.settle();
+  }
+  const size_t without_timer = std::exchange(host.received[TestHost::kClient], {}).size();
+  EXPECT_LT(without_timer, std::to_string(kOffset.count()).size());
+  host.guest().set_pacing({});
+  EXPECT_GT(await_timer(host), kOffset);
+}
+
 TEST(GuestClock, FollowsALeapForwardAtOnce) {
   TestHost host({.unix_offset = kOffset});
   host.guest().set_unix_offset(kOffset + kDay);

@@ -1,7 +1,6 @@
 """What the fix-* scripts share: a matcher with credentials, and a FIX 4.4 trader."""
 
 import socket
-import threading
 import time
 from contextlib import suppress
 
@@ -163,24 +162,3 @@ def trader(name, receipts=True, **how):
     made = Trader(name, receipts)
     assert made.log_on(**how), f"{name} cannot log on"
     return made
-
-
-class EarlyBuyer(threading.Thread):
-    """Connects until it is served, and sends its Logon, an IOC bid and 300 opening orders together.
-    `answers` are those to the bid."""
-
-    def __init__(self, name, ip):
-        super().__init__(daemon=True)
-        self.trader, self.ip, self.answers = Trader(name), ip, []
-        self.start()
-
-    def run(self):
-        while not self.answers:
-            with suppress(OSError):
-                got = self.trader.connect(self.ip).ask(
-                    self.trader.logon(reset=True),
-                    order("bid", BUY, 1, 50, more={59: 3}),
-                    *[order(f"q{n}", BUY, 1, 5, "S1") for n in range(300)],
-                )
-                self.answers = [message for message in got if "bid" in (message.get(11), message.get(379))]
-            time.sleep(0.02)

@@ -125,7 +125,13 @@ void Copy::observe(Primary& primary) {
     observer_.on_inherited(facts_, {node_->record().generation, primary.term(), *inherited_progress_});
   }
   while (applied_.index < primary.log().last().index) {  // the empty epochs that a primary closes by itself
-    advance(Entry::after(applied_, primary.term(), true, {}, {}).position, {});
+    std::vector<StreamUpdate> mark;                      // all that such an entry may hold
+    if (applied_.index >= primary.log().base().index)
+      mark = Streams::decode(primary.log().entry(applied_.index + 1)).value();
+    std::erase_if(mark, [](const StreamUpdate& update) { return update.gateway != kOutageMark; });
+    const Bytes updates = primary.has_notaries() ? Streams::encode_beside({}, mark, codec::Effort::kLight)
+                                                 : Streams::encode(mark);
+    advance(Entry::after(applied_, primary.term(), true, {}, updates).position, {});
   }
   require(applied_ == primary.log().last(), "promise 2: a primary's log does not match its image");
   std::optional<Position> released;

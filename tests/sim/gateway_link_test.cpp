@@ -116,7 +116,10 @@ TEST_P(TwoGateways, ThatTimeOutlastsACrashOfTheGuest) {
   world.run_for(8s);
   cluster.etcd.machine.cut_off.clear();
   for (Host& host : cluster.hosts) host.machine.cut_off = {&late};
+  standby->machine.cut_off.insert(&cluster.etcd.machine);  // after a takeover now, service would await `late`
   expect_service();
+  ASSERT_EQ(record().term, 1);
+  standby->machine.cut_off = {&late};
   if (GetParam() % 2 == 0) {
     world.run_for(600ms);  // by when its last request to etcd has timed out, so that it restarts in place
     crash_guest();

@@ -8,7 +8,7 @@ namespace ccr::protocol {
 Fence::Fence(const Context& context, const Streams& inherited, Time lease_end, bool is_from_disk)
     : lease_end_(lease_end), knows_gateways_(!is_from_disk && context.record().has_notaries()) {
   for (const auto& [gateway, stream] : inherited.live()) {
-    if (gateway == orphan_of(stream.slot)) continue;
+    if (gateway == orphan_of(stream.slot) || gateway == kOutageMark) continue;
     unfenced_.insert(gateway);
     context.network.send(gateway, Lane::kGateway, Roster{context.record()});  // over its link to the standby
   }

@@ -121,6 +121,7 @@ void Suspicion::on_link_lost(PeerId peer, Lane lane, Loss loss) {
 void Suspicion::forgive(Duration stall) {
   heard_ += stall;
   addressed_ += stall;
+  if (stall >= kOutageAfter) outage_until_ = heard_ + kOutageAfter;
   if (rests_until_) *rests_until_ += stall;
   watches_until_ = heard_ + kWatchFor;
   delay_.forgive(stall);

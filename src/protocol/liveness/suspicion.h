@@ -41,6 +41,7 @@ class Suspicion {
   // kReady, unless a standby has lately failed to reach what a quick takeover needs.
   Readiness reach(Time now) const;
   Duration ask_after() const;  // of this silence: what others say from then on is from after the fault
+  bool follows_outage(Time now) const { return now < outage_until_; }
   Time heard() const { return heard_; }
   Time addressed() const { return std::max(heard_, addressed_); }  // even by a primary that is stuck
 
@@ -60,6 +61,7 @@ class Suspicion {
   Time spoke_;
   Time heard_;  // the same, plus this copy's own stalls since
   Time addressed_{};
+  Time outage_until_ = Time::min();  // outlasts a new term, and heartbeats that waited through a stall
   std::optional<Time> rests_until_;
   uint64_t pulse_stamp_ = 0;
   Time swamped_{};  // when it last said so

@@ -19,6 +19,7 @@ bool Suspicion::is_vouched_for() {
 }
 
 void Suspicion::watch_rest(Time now) {
+  if (!rests_until_ && now - spoke_ >= kOutageAfter) outage_until_ = now + kOutageAfter;
   if (!rests_until_) return;
   spoke_ = heard_ = now;
   context_.keeper.on_rest(now);

@@ -29,7 +29,7 @@ Primary::Primary(const Context& context, Repair& repair, Inheritance inheritance
       fence_(context, holding_.streams, inheritance.lease_free, inheritance.restored_from != 0),
       restored_from_(inheritance.restored_from),
       inherited_progress_(holding_.streams.progress()),
-      gateways_(context, term_, holding_.streams, inheritance.silences, restored_from_ != 0, now),
+      gateways_(context, term_, holding_.streams, inheritance.silences, inheritance.follows_outage, now),
       blame_(context, term_, gateways_, now),
       followers_(context, holding_.log, now),
       second_disk_(context, followers_, holding_, repair.search),
@@ -38,7 +38,8 @@ Primary::Primary(const Context& context, Repair& repair, Inheritance inheritance
   const Mark inherited = holding_.log.last().mark();
   take_over_from(inheritance.predecessor, repair.search);
   // Once every replica has this entry it has reconciled, and all that was inherited may be released (R5).
-  append(kEmptyEpoch, {});
+  const std::optional<StreamUpdate> mark = gateways_.take_outage_mark();
+  append(kEmptyEpoch, mark ? std::vector{*mark} : std::vector<StreamUpdate>());
   first_index_ = holding_.applied;
   context_.environment.run_guest();
   if (inherited < context_.record().floor || inherited_progress_ < context_.keeper.floor()) {
@@ -150,6 +151,11 @@ void Primary::test_witness() {
   digest_at_ = holding_.applied;
   for (const Member& witness : context_.record().witnesses())
     context_.environment.test_witness(witness, digest_at_);
+}
+
+void Primary::mark_outage() {
+  if (frozen_ || switching_since_ || holding_.log.last().ends_epoch == 0) return;
+  if (const std::optional<StreamUpdate> mark = gateways_.take_outage_mark()) append(kEmptyEpoch, {*mark});
 }
 
 void Primary::on_pulse(CopyId from, const Pulse& pulse, Time now) {
@@ -271,7 +277,7 @@ Time Primary::tick(Time now) {
     switching_since_.reset();
     yielded_ = false;
   }
-  if (blame_.watches_timer()) blame_.tick(guest_must_pause(now), now);
+  if (blame_.watches_timer()) blame_.tick(guest_must_pause(now) || gateways_.holds_timer(), now);
   if (followers_.all_answer(now)) context_.keeper.on_all_answered(now);
   Time due = Time::max();
   if (!is_vetting(now)) {
@@ -291,6 +297,7 @@ Time Primary::tick(Time now) {
       !is_in_touch && (followers_.hears_no_backer(now) || followers_.awaits_silent_one(now)), now);
   gateways_.tick(release(now), followers_.is_behind_queue(now), now);
   gateways_.feed_guest(followers_.is_held_back(now), now);
+  mark_outage();
   send_to_replicas(now);
   trim_log(now);
   raise_legacy_floor(now);

@@ -43,6 +43,7 @@ struct Inheritance {
   CopyId restored_from = 0;  // the witness, if the copy came from disk
   Silences silences;
   Predecessor predecessor;
+  bool follows_outage = false;
 };
 
 class Primary {
@@ -103,6 +104,7 @@ class Primary {
   void on_hello(GatewayId id, const Hello& hello, Time now);
   void on_replica_message(Follower& follower, const Message& message, Time now);
   void test_witness();
+  void mark_outage();
   void refuse_rollback(const std::string& evidence);
   bool is_vetting(Time now) const;
   std::optional<std::string> why_holding(const Shortfalls& shortfalls) const;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kMaxUnfedInput = 32 * kMiB;  // far more than a gateway's own window
 constexpr Duration kRecoveryTime = 6s;
+constexpr Duration kTimeToResend = 2s;  // a path may carry a Hello, and lose all that is larger
 constexpr Duration kLongestExcuse = 30s;
 constexpr Duration kTimeToGiveWay = kRetireSilentAfter - kOutOfReachAfter;  // as with no excuse
 constexpr const char* kSilentTooLong = "this gateway was silent for too long";
@@ -16,20 +17,18 @@ constexpr const char* kSilentTooLong = "this gateway was silent for too long";
 }  // namespace
 
 Gateways::Gateways(const Context& context, Term term, const Streams& streams, const Silences& silences,
-                   bool is_restored, Time now)
+                   bool follows_outage, Time now)
     : context_(context),
       term_(term),
       streams_(streams),
       after_crash_(context.record().crash.came_before(term)),
-      is_restored_(is_restored),
       queue_seen_(silences.queue_seen),
       started_(now),
       discounted_until_(now),
       unsent_aborts_(context.record().crash.poisoned),
-      closes_first_(std::ranges::all_of(
-          streams.live(), [](const auto& one) { return one.first == orphan_of(one.second.slot); })),
       next_slot_(streams.next_slot()) {
   for (const auto& [id, stream] : streams.live()) {
+    if (id == kOutageMark) continue;
     const Silences::Silence silence = silences.of.contains(id) ? silences.of.at(id) : Silences::Silence();
     const Time heard = now - silence.total;
     gateways_[id] = {.slot = stream.slot,
@@ -43,6 +42,15 @@ Gateways::Gateways(const Context& context, Term term, const Streams& streams, co
                      .isolated = silence.isolated};
     if (id == orphan_of(stream.slot)) add_orphan(stream.slot, now);
   }
+  wants_outage_mark_ = streams.live().contains(kOutageMark);
+  const bool is_from_backup = knows_any() && std::ranges::all_of(gateways_, [](const auto& one) {
+                                return one.second.closing.has_value();
+                              });
+  if (follows_outage || wants_outage_mark_ || is_from_backup) {
+    outage_ = Outage::kWaiting;
+    wants_outage_mark_ = knows_any();
+    for (auto& [id, gateway] : gateways_) doubt(gateway);
+  }
   for (const GatewayId id : silences.passed_over) passed_over_[id] = now - silences.of.at(id).total;
 }
 
@@ -50,6 +58,7 @@ void Gateways::Gateway::hear(Time when) {
   heard = when;
   retire_at = when + kRetireSilentAfter;
   isolated = {};
+  is_doubted = false;
   rests_since.reset();
 }
 
@@ -79,6 +88,10 @@ void Gateways::on_hello(GatewayId id, const Hello& hello, Time now) {
   const auto [place, is_new] = gateways_.try_emplace(id);
   Gateway& gateway = place->second;
   if (is_new) gateway.slot = next_slot_++;
+  if (gateway.is_doubted) {
+    gateway.announced_input = hello.input_end;
+    gateway.resends_by = now + kTimeToResend;
+  }
   gateway.hear(now);
   if (hello.input_begin > gateway.consumed || hello.output_received > output_end(id)) {
     retire(id, gateway, "it has seen output that this copy lacks");
@@ -161,7 +174,7 @@ void Gateways::refuse(GatewayId id, const std::string& reason) {
 
 void Gateways::retire(GatewayId id, Gateway& gateway, const std::string& reason) {
   if (gateway.retirement != Gateway::Retirement::kNone) return;
-  closes_first_ |= may_have_dead_connections();
+  if (may_have_dead_connections()) doubt(gateway);
   if (gateway.fed)
     context_.environment.note(fmt::format("closing the connections of gateway {:016x}: {}", id, reason));
   gateway.retirement = Gateway::Retirement::kDecided;
@@ -215,14 +228,6 @@ bool Gateways::awaits_greeting(Time now) const {
   return std::ranges::any_of(gateways_, [&](const auto& one) {
     const Gateway& gateway = one.second;
     return !gateway.greeted && gateway.retirement == Gateway::Retirement::kNone && now < gateway.retire_at;
-  });
-}
-
-// A forced recovery gives every gateway a new id, so an inherited one that greets shows that it is long over.
-bool Gateways::may_have_dead_connections() const {
-  if (!is_restored_ && (context_.record().generation == 0 || has_inherited_greeting_)) return false;
-  return std::ranges::any_of(gateways_, [](const auto& one) {
-    return !one.second.greeted && one.second.retirement == Gateway::Retirement::kNone;
   });
 }
 

@@ -25,7 +25,7 @@ class Gateways {
  public:
   // `streams` is the state after the last entry. The primary applies each update from take_updates to it.
   Gateways(const Context& context, Term term, const Streams& streams, const Silences& silences,
-           bool is_restored, Time now);
+           bool follows_outage, Time now);
 
   void on_hello(GatewayId id, const Hello& hello, Time now);
   void on_input(GatewayId id, const Input& input, Time now);
@@ -60,14 +60,18 @@ class Gateways {
   bool are_out_of_reach(Time now) const;  // as of the last tick
   size_t count_heard(Duration within, Time now) const;
   bool awaits_greeting(Time now) const;  // from a gateway that is not yet due to be retired
-  // After a restore or a forced recovery, the guest must hear of those before anything else happens.
+  // After an outage, the guest must hear of those before anything else happens.
   bool may_have_dead_connections() const;
+  bool holds_timer() const;
+  std::optional<StreamUpdate>
+  take_outage_mark();                      // for the next entry, so that later primaries know that too
   bool output_backlogged(Time now) const;  // the guest must wait for a release, or for a slow gateway
   size_t unreleased_epochs() const { return marks_.size(); }
   bool has_served() const { return has_served_; }  // a real gateway, and not only a backup's orphans
   uint64_t released_progress() const { return released_progress_; }
 
  private:
+  enum class Outage : uint8_t { kWaiting, kClosing, kOver };
   struct Offsets {
     uint64_t input = 0;
     uint64_t output = 0;
@@ -95,6 +99,10 @@ class Gateways {
     bool connected = false;
     bool accepted_term = false;
     bool owed_answer = false;
+    bool is_doubted = false;       // it has not been heard since an outage
+    uint64_t announced_input = 0;  // the end of what it had when it next greeted
+    Time resends_by{};
+    std::set<ConnectionId> ended;  // in that input
     enum class Retirement : uint8_t { kNone, kDecided, kFed, kConsumed } retirement = Retirement::kNone;
     Time heard;
     Time retire_at;
@@ -131,6 +139,9 @@ class Gateways {
   bool feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_size);
   void add_orphan(uint64_t slot, Time now);
   void feed_retirement(GatewayId id, Gateway& gateway, Time now);
+  void doubt(Gateway& gateway);
+  bool feed_closes(Time now);
+  bool feed_to_the_last_end();
   const Poison* find_poison(GatewayId id, ConnectionId connection) const;
   bool feed_aborts();
   bool feed_own(const Event& event);
@@ -155,7 +166,6 @@ class Gateways {
   Term term_;
   const Streams& streams_;
   bool after_crash_;
-  bool is_restored_;
   std::optional<Time> queue_seen_;  // on the primary's own link
   Time started_;
   std::map<GatewayId, Time> passed_over_;  // in the last term, and when each was heard
@@ -164,7 +174,9 @@ class Gateways {
   std::vector<Poison> unsent_aborts_;
   size_t aborts_in_flight_ = 0;
   std::set<std::pair<GatewayId, ConnectionId>> aborted_;
-  bool closes_first_;  // dead connections, as after any restore, close before any input is fed
+  Outage outage_ = Outage::kOver;
+  bool wants_outage_mark_ = false;
+  uint64_t closes_until_ = 0;  // of the last outage, as a count of all events fed
   std::map<GatewayId, Gateway> gateways_;
   uint64_t next_slot_;
   GatewayId fed_first_ = 0;

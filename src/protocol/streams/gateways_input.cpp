@@ -98,16 +98,7 @@ void Gateways::feed_query() {
 void Gateways::feed_guest(bool link_is_short, Time now) {
   if (may_have_dead_connections() || !feed_aborts() || !feed_route(now)) return;
   feed_query();
-  if (closes_first_) {
-    const auto is_due = [](const auto& one) {
-      return one.second.retirement == Gateway::Retirement::kDecided;
-    };
-    for (auto& one : gateways_) {
-      if (is_due(one)) feed_retirement(one.first, one.second, now);
-    }
-    closes_first_ = std::ranges::any_of(gateways_, is_due);
-    if (closes_first_) return;
-  }
+  if (outage_ != Outage::kOver && !feed_closes(now)) return;
   // After a takeover each gateway resends its backlog in one go. Fed as it came, one's clients would hear
   // nothing until another's had all been answered. So the backlogs are gathered, and then mixed in
   // proportion.

@@ -50,6 +50,9 @@ struct Stream {
 // Stands for the gateway that had this slot in the workload of a backup. Real gateways' ids are random.
 constexpr GatewayId orphan_of(uint64_t slot) { return ~slot; }
 
+// No gateway. Its stream is live from an outage until the guest has heard of the connections that died in it.
+inline constexpr GatewayId kOutageMark = orphan_of(0);
+
 // One gateway's share of an entry.
 struct StreamUpdate {
   GatewayId gateway = 0;
