@@ -1,5 +1,7 @@
 # Upgrading from 0.4.0
 
+This was 0.5.0's design. [One protocol](one-protocol.md) has replaced it.
+
 ## The problem
 
 Notaries prove that a record is the last. A *legacy* record has none. That is every record that 0.4.0 or 0.3.2 stored, and every one written while a daemon of 0.4.0 is listed.

@@ -34,5 +34,5 @@ The manual lists the rest among the limits of an upgrade. These would narrow it 
 | A primary names no new copy until its own disk has noted that it will | One stalled disk and one dead host would stop the workload. The note needs a place that 0.4.0 does not mistake for a record, and forks that 0.4.0 makes would remain. |
 | A workload gets notaries once its own hosts and the gateways are upgraded | It shortens the time, and closes nothing. Hosts of 0.4.0 could no longer stand in, and a half-upgraded cluster could not go back. |
 
-The black box's `etcd-is-copied-back-in-an-upgrade` plays it beside the real 0.4.0. If the first primary's disk is sound, it has noted the later hosts, and nothing is lost. If it had stopped, the history forks, even when every host is upgraded and only the gateways are not.
-`tests/open_bugs/bug_168_etcd_copied_back_in_an_upgrade.py` is the expected failure. There the disk goes back, which no note on it could help.
+**The fix** gives up the premise that a stopped cluster must open by itself. [No copy acts on such a record](../one-protocol.md), and `recover --hosts` hears every host first.
+`LegacyRecord.Number168*` and the black box's `etcd-is-copied-back-in-an-upgrade` show it.

@@ -114,8 +114,8 @@ Case make_case(const Cluster& cluster, const protocol::Spec& spec, const Lookup*
   if (evidence.is_empty()) return found;
   const protocol::Record last = find_last_record(evidence).record;
   ask_after_witnesses(cluster, evidence, last);
-  for (const std::string& address : addresses_in(last)) {
-    if (answers.unreached.contains(address)) found.unreached = answers.unreached.at(address);
+  for (const auto& [address, problem] : answers.unreached) {
+    if (!last.has_notaries() || addresses_in(last).contains(address)) found.unreached = problem;
   }
   note_gaps(found, answers);
   return found;

@@ -106,6 +106,11 @@ std::vector<protocol::HostAnswer> hosts_answers(const Evidence& evidence) {
     answer.term = std::max(answer.term, copy.term);
     answer.copies.push_back(copy.member.id);
   }
+  for (const auto& [host, note] : evidence.old_notes) {
+    protocol::HostAnswer& answer = by_host[host];
+    answer.term = std::max(answer.term, note.term);
+    answer.copies.push_back(note.author);
+  }
   for (const Record* record : evidence.all_records()) {
     for (const protocol::Member& member : members_and_bridge(*record)) {
       if (evidence.stuck.contains(member.id)) by_host.erase(member.host);
@@ -169,6 +174,15 @@ void Evidence::add(const std::string& address, const Result<control::HostReport>
   for (const Record& record : report->last_records) {
     if (record.spec.id == workload) last_records[report->host.name] = record;
   }
+  for (const control::UnusableCopy& copy : report->unusable) {
+    const std::optional<Record>& record = copy.record;
+    if (!record || record->spec.id != workload || record->version == 0 || record->has_notaries()) continue;
+    Record& known = last_records.try_emplace(report->host.name, *record).first->second;
+    if (is_later(*record, known)) known = *record;
+  }
+  for (const control::OldNote& note : report->old_notes) {
+    if (note.workload == workload) old_notes.emplace(report->host.name, note);
+  }
 }
 
 // Notes and floors end epochs, so it makes no difference to them whether that entry does.
@@ -212,7 +226,7 @@ bool Evidence::knows_deletion() const {
 const Record* Evidence::newest_sealed() const { return highest_with_notaries(hosts_records()); }
 
 protocol::Mark Evidence::last_note(const Record& record) const {
-  protocol::Mark note = record.floor;
+  protocol::Mark note = progress_in(record.floor) == 0 ? record.floor : protocol::Mark();
   for (const NotaryAnswer& answer : notaries) {
     if (answer.entry.note_generation == generation_of(record)) note = std::max(note, answer.entry.note);
   }
@@ -246,6 +260,43 @@ LastRecord find_last_record(const Evidence& evidence) {
   }
   if (!evidence.knows_deletion()) return last;
   return {.record = std::move(last.record), .doubt = "it was deleted", .is_deleted = true};
+}
+
+Result<> check_stopped(const Evidence& evidence) {
+  if (evidence.roll.empty()) return fail("{}", protocol::kIsUnopened);
+  if (evidence.outdated.empty()) return {};
+  return fail("it may still run without notaries, so upgrade ccr on {} first",
+              fmt::join(evidence.outdated, ", "));
+}
+
+Result<uint64_t> call_roll(const Evidence& evidence, const Record& last) {
+  CCR_TRY(check_stopped(evidence));
+  std::set<std::string> absent = evidence.roll;
+  std::erase_if(absent, [&](const std::string& host) { return evidence.answered.contains(host); });
+  if (!absent.empty())
+    return fail("it waits for {}, where it may have gone on without the others", fmt::join(absent, ", "));
+
+  std::set<std::string> unlisted = evidence.answered;
+  std::set<std::string> renamed;
+  const std::vector<protocol::HostAnswer> answers = hosts_answers(evidence);
+  for (const Record* record : evidence.all_records()) {
+    for (const protocol::Member& member : members_and_bridge(*record)) {
+      const auto has_its_disk = [&](const protocol::HostAnswer& answer) {
+        return answer.host != member.host && std::ranges::count(answer.copies, member.id) > 0;
+      };
+      (std::ranges::any_of(answers, has_its_disk) ? renamed : unlisted).insert(member.host);
+    }
+  }
+  std::erase_if(unlisted, [&](const std::string& host) {
+    return evidence.roll.contains(host) || renamed.contains(host);
+  });
+  if (!unlisted.empty()) return fail("--hosts leaves out {}", fmt::join(unlisted, ", "));
+
+  uint64_t progress = evidence.stored && evidence.stored->generation == last.generation ? evidence.floor : 0;
+  for (const auto& [host, note] : evidence.old_notes) {
+    if (note.generation == last.generation) progress = std::max(progress, note.progress);
+  }
+  return progress;
 }
 
 std::string describe_awaited_notaries(const std::vector<std::string>& hosts) {

@@ -31,6 +31,10 @@ struct Evidence {
   std::set<std::pair<std::string, std::string>> places{};      // the name and address of each that answered
   std::set<std::string> outdated{};                            // those of them that cannot fence
   std::map<protocol::CopyId, protocol::Mark> extended_from{};  // where each ended before on_extended
+  // These matter only without notaries.
+  std::multimap<std::string, control::OldNote> old_notes{};  // by host
+  uint64_t floor = 0;                                        // etcd's, in the generation of `stored`
+  std::set<std::string> roll{};  // all hosts of the cluster, by the operator's word
 
   void add(const std::string& address, const Result<control::HostReport>& report,
            protocol::WorkloadId workload);
@@ -65,6 +69,12 @@ struct LastRecord {
 // With notaries, this is what a Sealing would find, played on copies of their entries. So a proven record may
 // still need their signatures, and putting back into etcd. The evidence must not be empty.
 LastRecord find_last_record(const Evidence& evidence);
+
+// No quorum guards a legacy record, so only all hosts together show that it is the last, and that nothing
+// runs under it. If they do, this is the progress that was released, as far as they and etcd have noted.
+Result<uint64_t> call_roll(const Evidence& evidence, const protocol::Record& last);
+// The part of that which force cannot waive.
+Result<> check_stopped(const Evidence& evidence);
 
 std::string describe_awaited_notaries(const std::vector<std::string>& hosts);
 

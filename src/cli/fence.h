@@ -17,7 +17,7 @@ class Fence {
       std::function<Result<protocol::Signature>(const protocol::Notary&, const protocol::PromiseRequest&)>;
   using Stop = std::function<Result<>(const protocol::Member&, protocol::Term)>;
 
-  // Fails unless enough hosts have answered, and names the others. It is empty for records without notaries.
+  // Fails unless enough hosts have answered, and names the others. It is empty for a legacy record.
   static Result<Fence> plan(const Evidence& evidence);
 
   // Afterwards outwait a lease. It fails with ESTALE if there is a later record than the evidence had.

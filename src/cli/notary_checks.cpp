@@ -41,19 +41,19 @@ std::vector<Finding> check_hosts(const std::vector<directory::HostInfo>& hosts) 
 Result<std::vector<Finding>> check_all(const Cluster& cluster) {
   const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
   const std::vector<std::string> old = notary::old_daemons(hosts, CCR_TRY(cluster.directory->gateways()));
-  if (!old.empty()) {
-    return std::vector{warning("no workload gets notaries while ccr 0.4.0 runs on " + some_of(old),
-                               "upgrade or stop each of those")};
-  }
   std::vector<Finding> findings = check_hosts(hosts);
+  if (!old.empty())
+    findings.push_back(
+        failure(fmt::format("{} {}", notary::kRefusedOn, some_of(old)), "upgrade or stop each of those"));
   const directory::Listing records = CCR_TRY(cluster.directory->list_each());
   std::vector<std::string> without;
   for (const protocol::Lookup& stored : records.readable) {
     if (!stored.record.has_notaries()) without.push_back(stored.record.spec.name);
   }
   if (!without.empty()) {
-    findings.push_back(warning("there are none yet for " + some_of(without),
-                               "start all of each workload's hosts, and `ccr recover` any that is halted"));
+    findings.push_back(
+        failure("there are none yet for " + some_of(without),
+                "start every host with this release, and run `ccr recover --all --hosts LIST`"));
   }
   return findings;
 }

@@ -1,5 +1,6 @@
 // `ccr recover`: carries out what rivals.h and recovery.h make of the evidence.
 #include "base/hash.h"
+#include "base/units.h"
 #include "cli/await.h"
 #include "cli/command.h"
 #include "cli/flags.h"
@@ -83,6 +84,8 @@ Result<> write_record(const Cluster& cluster, const Case& found, Recovery plan) 
   if (plan.kind == Recovery::Kind::kForced) {
     const auto unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
     start_generation(record, CCR_TRY(cluster.notaries->choose_notaries(record)), unix_ms, random_id());
+  } else if (!plan.parent.has_notaries()) {
+    record.sealers = record.notaries = CCR_TRY(cluster.notaries->choose_notaries(plan.parent));
   }
   const Lookup after = CCR_TRY(cluster.notaries->seal(write_over(cluster, found, record)));
   if (after.state == Lookup::State::kUnsealed)
@@ -90,11 +93,24 @@ Result<> write_record(const Cluster& cluster, const Case& found, Recovery plan) 
   // Only the next takeover follows the new record. A rival that won in its place has no higher term.
   const bool has_gone_on =
       after.record.generation_id == record.generation_id && after.record.term > record.term;
-  const bool took = after.state == Lookup::State::kFound && !after.predates_restore() &&
+  const bool took = after.state == Lookup::State::kFound && after.record.has_notaries() &&
                     (after.record == record || has_gone_on);
   if (!took) return overtaken();
   if (plan.kind == Recovery::Kind::kForced) tell_former_notaries(cluster, found.evidence, after.record);
   return {};
+}
+
+// A legacy record has one witness, and no reply is released until there is a second (W6). Unopened, it can at
+// least be backed up.
+Result<> check_room_to_open(const Cluster& cluster, const protocol::Record& record) {
+  const protocol::Member* first =
+      record.bridge ? &record.bridge->witness : record.replica(protocol::Role::kWitness);
+  for (const directory::HostInfo& host : CCR_TRY(cluster.directory->hosts())) {
+    const bool is_another = !host.roles.empty() && (first == nullptr || host.name != first->host);
+    if (is_another && host.disk_used + record.spec.image_bytes <= host.disk_capacity) return {};
+  }
+  return fail("no host has room for its second witness, which needs {} of disk",
+              format_size(record.spec.image_bytes));
 }
 
 class RecoverCommand : public ClusterCommand {
@@ -109,6 +125,10 @@ class RecoverCommand : public ClusterCommand {
     app->add_flag("--force", force_, "If nothing is safe, use the most advanced copy; replies may be lost");
     add_name(*app, "--from", side_,
              "With --force, if its copies have gone two ways: a host of the way to keep");
+    app->add_option("--hosts", roll_, "Every host of the cluster, to open what was stored without notaries")
+        ->type_name("LIST")
+        ->delimiter(',')
+        ->allow_extra_args(false);
     CLI::Option* as =
         add_name(*app, "--as", rescued_.name, "Leave it alone, and start its best copy as a new workload");
     declare_port_flag(*app, rescued_);
@@ -206,6 +226,9 @@ class RecoverCommand : public ClusterCommand {
   Result<> recover(const Cluster& cluster, Case found, const std::vector<const Case*>& beaten) const {
     const std::string& name = found.spec.name;
     if (found.unreadable && found.unreadable->is_newer) return fail("{}", found.unreadable->problem);
+    found.evidence.roll.insert(roll_.begin(), roll_.end());
+    if (found.evidence.stored && !found.evidence.stored->has_notaries())
+      found.evidence.floor = CCR_TRY(cluster.directory->lookup(name, found.spec.id)).floor;
     Result<Plan> planned = make_plan(cluster, found, force_, side_);
     if (found.evidence.stored && !(planned && planned->recovery.kind == Recovery::Kind::kNotNeeded) &&
         CCR_TRY(cluster.directory->lookup(name, found.spec.id)).revision != found.revision)
@@ -229,6 +252,7 @@ class RecoverCommand : public ClusterCommand {
     if (plan.kind == Recovery::Kind::kForced && all_ &&
         found.evidence.is_running(plan.parent, control::State::kUnprotected))
       return fail("{}; it still serves, so --force resets its clients only if you name it", plan.doubt);
+    if (!plan.parent.has_notaries()) CCR_TRY(check_room_to_open(cluster, plan.record));
     const directory::Outlook outlook{generation_of(plan.parent), found.evidence.last_note(plan.parent),
                                      plan.kind != Recovery::Kind::kForced, plan.reach};
     CCR_TRY(hold_to_earlier_plans(cluster, found.spec.id, outlook, describe(plan)));
@@ -283,6 +307,7 @@ class RecoverCommand : public ClusterCommand {
 
   std::string name_;
   std::string side_;
+  std::vector<std::string> roll_;
   protocol::Spec rescued_;
   bool all_ = false;
   bool force_ = false;

@@ -128,21 +128,6 @@ std::string describe_absent_logs(const Evidence& evidence, const Record& last) {
                      fmt::join(hosts, ", "));
 }
 
-// Without notaries, a primary or a standby can go on with other hosts though its own disk notes nothing of
-// that. Only etcd, or that copy itself, can then say that it did not.
-Result<> check_legacy_record(const Evidence& evidence, const Record& last) {
-  if (last.has_notaries() || evidence.has_kept(last)) return {};
-  for (const Member& member : last.members()) {
-    if (member.role == Role::kWitness || evidence.find_copy(member.id) != nullptr) continue;
-    return fail(
-        "it has no notaries yet, and etcd has lost its record or gone back, so nothing shows that its {} on "
-        "{} "
-        "did not go on with other hosts: start every host that you can",
-        name_of(member.role), member.host);
-  }
-  return {};
-}
-
 // The restore that was refused left its term on each disk that it judged. So the furthest witness is another
 // disk if it lacks that term. The next restore tests it against the notes, or against etcd's floor.
 bool has_another_disk(const Evidence& evidence, const Record& last) {
@@ -182,7 +167,6 @@ Result<Recovery> plan_safely(const Evidence& evidence, const Record& parent) {
   } else {
     return fail("{}{}", trusted.error().message, describe_absent_logs(evidence, last));
   }
-  CCR_TRY(check_legacy_record(evidence, last));
 
   Record record = without_primary(evidence, last, std::move(replicas));
   std::erase_if(record.lagging, [&](const Member& laggard) { return record.has_replica(laggard.id); });
@@ -191,6 +175,7 @@ Result<Recovery> plan_safely(const Evidence& evidence, const Record& parent) {
     record = descended_from(last, std::move(record));
   } else {
     leap_ahead(evidence, record, kLegacyMargin);
+    record.notarised_at = record.version;
     record.ancestors = {digest_of_unseen_swap(last)};
     if (!evidence.has_kept(last))
       record.recoveries.push_back({record.version - kLegacyMargin, last.last_witness()});
@@ -285,8 +270,7 @@ Record forced_record(const Evidence& evidence, const Record& last, const Source&
 bool goes_on_by_itself(const Evidence& evidence, const LastRecord& last) {
   const Record& record = last.record;
   if (!record.halted.empty() || !evidence.is_running(record, control::State::kHolding)) return false;
-  if (record.has_notaries()) return last.is_proven;
-  return evidence.has_kept(record) && evidence.find_copy(record.primary.id)->awaited.empty();
+  return record.has_notaries() && last.is_proven;
 }
 
 }  // namespace
@@ -347,7 +331,8 @@ bool is_forsaken(const Evidence& evidence) {
   if (evidence.is_empty()) return false;
   const LastRecord last = find_last_record(evidence);
   if (last.is_deleted || last.record.has_notaries()) return last.is_deleted;
-  if ((!evidence.stored && evidence.copies.empty()) || plan_recovery(evidence, false)) return false;
+  if ((!evidence.stored && evidence.copies.empty()) || (last.is_proven && plan_safely(evidence, last.record)))
+    return false;
   std::vector<Member> heard = last.record.members();
   std::erase_if(heard, [&](const Member& member) {
     return member.role == Role::kWitness || evidence.is_silent(member);
@@ -366,7 +351,14 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::
                     last.record};
   }
   Result<Recovery> safe = last.is_proven ? plan_safely(evidence, last.record) : fail("{}", last.doubt);
+  if (safe && !last.record.has_notaries()) {
+    safe = call_roll(evidence, last.record).map([&](uint64_t progress) {
+      safe->record.floor = protocol::progress_as_floor(progress);
+      return *safe;
+    });
+  }
   if (safe) return safe;
+  if (!last.record.has_notaries()) CCR_TRY(check_stopped(evidence));
 
   const Evidence chosen = CCR_TRY(keep_side(evidence, last.record, side));
   const std::string doubt = safe.error().message + describe_spoilt_bridges(chosen);
@@ -434,7 +426,6 @@ std::vector<control::Extension> needed_extensions(const Evidence& evidence, cons
 
 void start_generation(Record& forced, std::vector<protocol::Notary> notaries, uint64_t unix_ms,
                       uint64_t random) {
-  if (!forced.has_notaries() && (notaries.empty() || forced.bridge)) return;
   std::vector<protocol::Notary> former;
   std::ranges::copy_if(forced.former_notaries, std::back_inserter(former), [&](const protocol::Notary& one) {
     const auto is_in = [&](const auto& all) {

@@ -16,6 +16,7 @@ struct Recovery {
   Kind kind = Kind::kNotNeeded;
   protocol::Record record;
   // The last record. If it has notaries, then unless forced it must first be in etcd, and proven the latest.
+  // If not, `record` still needs its first, who also seal it.
   protocol::Record parent;
   std::string source{};    // the copies that it goes on from
   std::string doubt{};     // why it had to be forced
@@ -41,7 +42,7 @@ std::vector<control::Extension> needed_extensions(const Evidence& evidence, cons
                                                   std::vector<control::Extension> rehearsed);
 
 // Gives a forced record its notaries and an id, by which the later of two forced recoveries wins even if
-// neither saw the other. A legacy record stays one if it gets no notaries, or has a bridge.
+// neither saw the other.
 void start_generation(protocol::Record& forced, std::vector<protocol::Notary> notaries, uint64_t unix_ms,
                       uint64_t random);
 

@@ -126,6 +126,7 @@ Result<Plan> make_plan(const Cluster& cluster, Case& found, bool force, const st
   if (first && first->kind <= Recovery::Kind::kPutBack) return Plan{*first};
   if (!found.unreached.empty())
     return fail("{}; reach it or stop it, since it may hold the best copy", found.unreached);
+  if (first && !first->parent.has_notaries() && !found.withheld.empty()) return fail("{}", found.withheld);
   if (first && first->kind == Recovery::Kind::kSafe) return Plan{*first};
 
   Repairs repairs = CCR_TRY(rehearse_repairs(cluster, found, force));

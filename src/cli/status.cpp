@@ -7,6 +7,7 @@
 #include "cli/queries.h"
 #include "cli/status_view.h"
 #include "cli/terminal.h"
+#include "notary/cluster_version.h"
 
 namespace ccr::cli {
 namespace {
@@ -191,22 +192,28 @@ Result<Overview> take_overview(const Cluster& cluster, const std::string& name, 
   for (const auto& [key, host] : listed) hosts.push_back(host_status(host, reports.at(host.address)));
   std::vector<directory::GatewayInfo> gateways = CCR_TRY(cluster.directory->gateways());
   for (WorkloadStatus& status : workloads) status.unserved = find_gateway_faults(status, gateways);
-  return Overview{std::move(workloads), std::move(hosts), std::move(gateways)};
+  std::vector<std::string> refused = notary::old_daemons(registered, gateways);
+  return Overview{std::move(workloads), std::move(hosts), std::move(gateways), std::move(refused)};
 }
 
 Result<Json> answer_status(const Cluster& cluster, const Json& query) {
   const bool with_hosts = query.at("hosts");
-  const auto [workloads, hosts, gateways] = CCR_TRY(take_overview(cluster, query.at("workload"), with_hosts));
+  const auto [workloads, hosts, gateways, refused] =
+      CCR_TRY(take_overview(cluster, query.at("workload"), with_hosts));
   Json shown;
   if (query.at("json")) {
     if (with_hosts) shown = daemons_json(hosts, gateways);
     shown["workloads"] = workloads_json(workloads);
+    if (!refused.empty()) shown["refused"] = refused;
   } else {
     shown = with_hosts
                 ? hosts_text(hosts, gateways)
                 : workloads_text(workloads, to_seconds(std::chrono::system_clock::now().time_since_epoch()));
+    if (!refused.empty())
+      shown =
+          fmt::format("{}{} {}\n", shown.get<std::string>(), notary::kRefusedOn, fmt::join(refused, ", "));
   }
-  return Json{{"shown", std::move(shown)}, {"code", monitoring_code(workloads)}};
+  return Json{{"shown", std::move(shown)}, {"code", refused.empty() ? monitoring_code(workloads) : 2}};
 }
 
 std::unique_ptr<Command> status_command() { return std::make_unique<StatusCommand>(); }

@@ -9,6 +9,7 @@ struct Overview {
   std::vector<WorkloadStatus> workloads;
   std::vector<HostStatus> hosts;  // only if asked for
   std::vector<directory::GatewayInfo> gateways;
+  std::vector<std::string> refused;  // daemons that are too old
 };
 
 // Of one workload, unless `name` is empty.

@@ -298,6 +298,8 @@ WorkloadStatus assess_stored(const protocol::Record& stored, const Survey& surve
   if (!status.is(State::kDown)) return status;
   const LastRecord last = find_last_record(evidence);
   if (last.is_deleted) return without_primary(stored, describe_leftover(stored.spec), survey.reports);
+  if (!last.record.has_notaries())
+    return without_primary(stored, std::string(protocol::kIsUnopened), survey.reports);
   add_awaited_by_copies(status, evidence);
   const auto was_asked = [&](const protocol::Notary& one) { return survey.notaries.contains(one.address); };
   if (!last.record.has_notaries() || !std::ranges::all_of(last.record.notaries, was_asked)) return status;

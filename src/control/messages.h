@@ -176,12 +176,22 @@ struct Cores {
   double stolen_share = 0;  // of the time for which they wanted to run, or of one core if that is more
 };
 
+// How far a primary or standby of a legacy record knew replies to have gone.
+struct OldNote {
+  protocol::WorkloadId workload = 0;
+  protocol::CopyId author = 0;
+  uint64_t generation = 0;
+  protocol::Term term = 0;
+  uint64_t progress = 0;
+};
+
 struct HostReport {
   directory::HostInfo host;
   std::vector<CopyReport> copies;
   std::vector<StuckCopy> stuck;
   std::vector<UnusableCopy> unusable;
   std::vector<protocol::Record> last_records{};  // that its primaries and standbys knew before they ended
+  std::vector<OldNote> old_notes{};
   std::vector<protocol::Stretch> stopgaps{};
   bool is_reading_stopgaps = false;                // so that list is not whole yet
   std::vector<std::string> unreadable_stopgaps{};  // why, for each such file

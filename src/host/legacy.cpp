@@ -16,10 +16,7 @@ LegacyNotes start_legacy_notes(Services& services) {
       services.last_records.sweep([&](protocol::WorkloadId id) { return services.directory.is_deleted(id); },
                                   stop);
     });
-    services.workers.start([&services, stop, offered] {
-      legacy::publish_notes({services.directory, services.security, stop}, services.progress_notes,
-                            services.options.name, [&] { offered->set_value(); });
-    });
+    offered->set_value();
   };
   const auto has_any = [&] {
     return !services.progress_notes.list().empty() || !services.last_records.list().empty();
@@ -36,6 +33,14 @@ LegacyNotes start_legacy_notes(Services& services) {
                                               },
                                           .is_wanted = [=] { return !*has_started && has_any(); },
                                           .thread = Chores::Thread::kNone})};
+}
+
+void report_legacy_notes(Services& services, control::HostReport& report) {
+  report.last_records = services.last_records.list();
+  for (const legacy::Note& note : services.progress_notes.list()) {
+    const auto& [generation, term, progress] = note.released;
+    report.old_notes.push_back({note.workload, note.copy, generation, term, progress});
+  }
 }
 
 // 0.4.0 takes an answer without a host's name for none, and so goes on waiting.

@@ -15,6 +15,7 @@ struct LegacyNotes {
 // unchallenged.
 LegacyNotes start_legacy_notes(Services& services);
 
+void report_legacy_notes(Services& services, control::HostReport& report);
 control::HostRecollection read_legacy_notes(Services& services, protocol::WorkloadId workload);
 
 }  // namespace ccr::host

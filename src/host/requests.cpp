@@ -188,12 +188,7 @@ control::HostReport Requests::gather(std::optional<protocol::WorkloadId> only) {
     }
   }
   if (!only) report_stopgaps(services_, report);
-  if (!only) report.last_records = services_.last_records.list();
-  std::erase_if(report.last_records, [&](const protocol::Record& record) {
-    return std::ranges::any_of(report.copies, [&](const control::CopyReport& copy) {
-      return copy.member.role != Role::kWitness && record.names(copy.member.id);  // it speaks for itself
-    });
-  });
+  if (!only) report_legacy_notes(services_, report);
   return report;
 }
 

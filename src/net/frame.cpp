@@ -72,7 +72,7 @@ Result<Version> choose_version(VersionRange ours, VersionRange theirs) {
   if (highest >= std::max(ours.lowest, theirs.lowest)) return highest;
   return fail("no protocol version in common: {} to {} were offered, and {} to {} are spoken{}",
               theirs.lowest, theirs.highest, ours.lowest, ours.highest,
-              theirs.highest < ours.lowest ? ": upgrade all that runs ccr 0.3 to 0.4 first" : "");
+              theirs.highest < ours.lowest ? ": upgrade all that runs ccr 0.4 or older" : "");
 }
 
 std::string encode_json(const nlohmann::json& value) {

@@ -29,7 +29,7 @@ struct VersionRange {
   Version lowest = 0;
   Version highest = 0;
 };
-inline constexpr VersionRange kSpokenVersions{4, 5};  // ccr 0.4.0 speaks up to 4
+inline constexpr VersionRange kSpokenVersions{5, 5};  // ccr 0.4.0 speaks up to 4
 
 struct Hello {
   VersionRange versions;

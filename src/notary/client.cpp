@@ -143,7 +143,6 @@ Result<Lookup> Client::swap(const Lookup& parent, const Record& next) {
 
 Result<Lookup> Client::create(Record first) {
   first.sealers = first.notaries = CCR_TRY(choose_notaries(first));
-  CCR_TRY(protocol::check_cluster_version(first.spec, first));
   const Lookup stored = CCR_TRY(directory_.create(first));
   for (int round = 1;; ++round) {
     Lookup created = CCR_TRY(seal(stored, {.version = 0}, first.primary.id));
@@ -159,7 +158,6 @@ Result<Lookup> Client::put_back(const Record& held) { return seal(directory_.put
 Result<std::vector<Notary>> Client::choose_notaries(const Record& record) {
   CCR_TRY(roster_->refresh());
   std::vector<Notary> chosen;
-  if (!record.has_notaries() && roster_->has_old_daemons()) return chosen;
   const std::vector<std::string> candidates = roster_->candidates(record);
   for (std::span rest(candidates); !rest.empty() && chosen.size() < protocol::kNotaries;) {
     const size_t count = std::min(rest.size(), protocol::kNotaries - chosen.size());

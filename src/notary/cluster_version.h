@@ -1,4 +1,4 @@
-// Whether records may name notaries: that is so once every listed host and gateway reads their format.
+// The listed daemons that cannot read a record with notaries. No link accepts them.
 #pragma once
 
 #include <span>
@@ -7,7 +7,9 @@
 
 namespace ccr::notary {
 
-// Those that hold the cluster's version back, as "host a" or "gateway g".
+inline constexpr std::string_view kRefusedOn = "ccr 0.4.0 or older is refused, and runs on";
+
+// Each as "host a" or "gateway g".
 std::vector<std::string> old_daemons(std::span<const directory::HostInfo> hosts,
                                      std::span<const directory::GatewayInfo> gateways);
 

@@ -81,6 +81,7 @@ void Node::notice_stall(Time now) {
 void Node::on_message(PeerId from, Lane lane, const Message& message, Time now) {
   notice_stall(now);
   if (const auto* roster = std::get_if<Roster>(&message)) return on_roster(from, roster->record, now);
+  if (keeper_.is_unopened()) return;  // or a primary of 0.5.0 could release on its word
   if (succession_ && succession_->on_message(from, message, now)) return;
   if (primary_) return primary_->on_message(from, lane, message, now);
   if (!relocation_.lets_through(from, lane, message)) return;

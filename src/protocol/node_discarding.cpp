@@ -13,6 +13,7 @@ void Node::discard(const std::string& reason) {
 bool Node::was_passed_over(const Lookup& lookup) const {
   const bool is_new = record().version == 0 && !is_from_disk_;
   const uint64_t generation = record().generation;
+  if (!lookup.record.has_notaries()) return false;
   if (is_new || self_.role != Role::kWitness || !passes_over(lookup.record, record(), self_.id)) return false;
   return !keeper_.read_since(Time::min()) || !is_outdone(lookup.record, generation, self_.id);
 }

@@ -46,7 +46,8 @@ def parse_options():
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     parser.add_argument("programs", type=path, help="the bin folder of an installed tree")
-    parser.add_argument("--released", type=path, help="the same of an earlier version, to upgrade from")
+    parser.add_argument("--released", type=path, help="the same of 0.5.0, for rolling upgrades")
+    parser.add_argument("--refused", type=path, help="the same of 0.4.0, for upgrades with a stop")
     parser.add_argument("--out", type=path, required=True, help="a new folder for records and logs")
     parser.add_argument("--scratch", type=path, default="/dev/shm", help="where the nodes' disks go")
     parser.add_argument("--only", nargs="+", default=["*"], metavar="GLOB", help=" ".join(SCENARIOS))
@@ -70,11 +71,15 @@ def build_guest(programs, target, scenario):
     run(compiler, "-O2", *defines, Path(__file__).with_name("chain.c"), "-o", target, *flags)
 
 
+def first_programs(options, scenario):
+    return getattr(options, scenario.released or "programs")
+
+
 def play(options, name, scratch):
     """Runs in the scenario's own namespaces."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     scenario, out = SCENARIOS[name], options.out / name
-    programs = options.released if scenario.released else options.programs
+    programs = first_programs(options, scenario)
     build_guest(programs, scratch / "chain", scenario)
     flags = {"h2": [f"--uplink={scenario.uplink}"]} if scenario.uplink else {}
     log_limit = "96MiB" if scenario.manner == "hot" else "8MiB"  # a short log is never renewed
@@ -123,9 +128,6 @@ def launch(options, name):
         }
         print(f"{name}: {'ok: the judge sees the forced loss' if caught else 'FAILED'}", flush=True)
         return caught
-    if fnmatch.fnmatch(name, "etcd-is-copied-back-*-stopped") and "one history" in verdict["broken"]:
-        print(f"{name}: expected failure: bug 168 forks the history", flush=True)
-        return True
     print(f"{name}: {summary(verdict)}", flush=True)
     if name == "calm":
         missed = doctored.missed(out)
@@ -139,12 +141,12 @@ def main():
     if options.inside:
         return play(options, options.inside[0], Path(options.inside[1]))
     names = dict.fromkeys(name for glob in options.only for name in fnmatch.filter(SCENARIOS, glob))
-    skipped = [name for name in names if SCENARIOS[name].released and not options.released]
+    skipped = [name for name in names if not first_programs(options, SCENARIOS[name])]
     names = [name for name in names if name not in skipped]
     options.out.mkdir(parents=True)
     with ThreadPoolExecutor(options.jobs) as pool:
         passed = list(pool.map(lambda name: launch(options, name), names))
-    print(f"{sum(passed)} of {len(names)} scenarios passed" + f"; {skipped} need --released" * bool(skipped))
+    print(f"{sum(passed)} of {len(names)} scenarios passed" + f"; {skipped} need a release" * bool(skipped))
     return 0 if names and all(passed) else 1
 
 

@@ -40,7 +40,7 @@ class Lab(Console):
         super().__init__(options.programs / "ccr", out, options.patience)
         self.options, self.scratch, self.flags, self.log_limit = options, scratch, flags, log_limit
         self.hosts = [f"h{number + 1}" for number in range(host_count)]
-        lacking = NOTARIES - host_count if programs == options.programs else 0
+        lacking = NOTARIES - host_count if programs != options.refused else 0
         self.notaries = [f"n{number + 1}" for number in range(lacking)]
         self.nodes = ETCD + self.hosts + GATEWAYS + self.notaries
         self.address = {node: str(options.subnet[2 + index]) for index, node in enumerate(self.nodes)}

@@ -28,7 +28,7 @@ def send_large_frames(lab):
             lab.mark.expect("a large reply is whole", answers.read(MEBIBYTE + 5)[MEBIBYTE:] == b"done\n")
 
 
-@scenario(released=True, placements=EVERY_ORDER[::2], hosts=4, noise=4096)
+@scenario(released="released", placements=EVERY_ORDER[::2], hosts=4, noise=4096)
 def mixed_versions_fail_over(lab):
     mix(lab)
     for host, way in zip(lab.hosts, WAYS):
@@ -40,7 +40,7 @@ def mixed_versions_fail_over(lab):
         lab.settle()
 
 
-@scenario(released=True, placements=EVERY_ORDER[::2], hosts=4, noise=4096)
+@scenario(released="released", placements=EVERY_ORDER[::2], hosts=4, noise=4096)
 def mixed_versions_on_spoilt_links(lab):
     """Only the links' own seals can notice a changed byte."""
     mix(lab)
@@ -50,9 +50,24 @@ def mixed_versions_on_spoilt_links(lab):
     sleep(OUTLAST_S)
 
 
-def expect_no_notaries(lab):
-    reports = lab.status()
-    lab.mark.expect("no notaries while versions are mixed", not any(r["notaries"] for r in reports), reports)
+def stop_and_upgrade(lab):
+    lab.power_off(*lab.processes)
+    lab.programs = dict.fromkeys(lab.nodes, lab.options.programs)
+
+
+def open_all(lab, *flags):
+    return lab.ccr("recover", "--all", "--hosts", ",".join(lab.hosts), *flags)
+
+
+def start_and_open(lab):
+    lab.restore()
+    lab.await_nodes()
+    lab.must("recover", "--all", "--hosts", ",".join(lab.hosts))
+
+
+def expect_refusal(lab, done, *words):
+    said = done.stdout + done.stderr
+    lab.mark.expect("a refusal says why", done.returncode != 0 and all(w in said for w in words), said)
 
 
 def finish_upgrade(lab):
@@ -68,9 +83,8 @@ def finish_upgrade(lab):
 
 
 def mark_loss(lab, what, node):
-    """While versions are mixed, a witness's loss costs a resync's pause. No other loss may."""
     lab.mark.phase(what, limit=LONGER_S, moves=[node], drops=[node])
-    lab.mark.demand(prompt=[each["name"] for each in lab.status() if each["witness"] != node])
+    lab.mark.demand(prompt=list(lab.workloads))
 
 
 def upgrade_in_order(lab, node):
@@ -99,13 +113,14 @@ def upgrade_node(lab, node, way):
 
 @scenario(
     *itertools.product(["hosts", "gateways"], ["drained", "killed", "restarted"]),
-    released=True,
+    released="released",
     placements=EVERY_ORDER[::2],
     hosts=4,
 )
 def upgrade(lab, first, way):
     """One daemon at a time. A primary is lost after each but the last."""
-    nodes = lab.hosts + GATEWAYS if first == "hosts" else GATEWAYS + lab.hosts
+    hosts = lab.hosts + lab.notaries
+    nodes = hosts + GATEWAYS if first == "hosts" else GATEWAYS + hosts
     for node, fault in zip(nodes[:-1], itertools.cycle(WAYS)):
         upgrade_node(lab, node, way)
         primary = lab.await_protected()[0]
@@ -114,69 +129,53 @@ def upgrade(lab, first, way):
         sleep(OUTLAST_S)
         lab.restore()
         lab.settle()
-        expect_no_notaries(lab)
     upgrade_node(lab, nodes[-1], way)
     finish_upgrade(lab)
 
 
-@scenario(("protected",), ("bridged",), released=True, placements=EVERY_ORDER, hosts=3)
+@scenario(("protected",), ("bridged",), released="refused", placements=EVERY_ORDER, hosts=3)
 def upgrade_while_stopped(lab, state):
     if state == "bridged":
         lab.mark.phase("a host is lost, and none can replace it", moves=["h3"])
         lab.power_off("h3")
         sleep(3)
     lab.mark.phase("all are stopped and upgraded", limit=LONGER_S, moves="*", drops="*")
-    lab.power_off(*lab.processes)
-    lab.programs = dict.fromkeys(lab.nodes, lab.options.programs)
-    lab.restore()
+    stop_and_upgrade(lab)
+    start_and_open(lab)
     finish_upgrade(lab)
 
 
-@scenario(released=True, hosts=3)
-def released_gateways_lose_etcd(lab):
-    """Their entries lapse, so only their links show that they could not read a record with notaries."""
-    lab.mark.phase("all hosts are upgraded", limit=LONGER_S, moves="*", drops="*")
-    lab.kill(*lab.hosts)
-    lab.programs.update(dict.fromkeys(lab.hosts, lab.options.programs))
-    lab.restore()
-    sleep(OUTLAST_S)
-    lab.settle()
-    lab.mark.phase("the gateways are cut from etcd")
-    lab.cut(GATEWAYS, ETCD)
-    sleep(12)
-    expect_no_notaries(lab)
-    lab.heal()
-    sleep(OUTLAST_S)
-
-
-@scenario(("h1",), ("h2",), ("h3",), released=True, hosts=3)
-def mixed_versions_hand_a_bridge_back(lab, new):
-    """The bridge's host, the mirror's or the lapsed witness's returns with this version."""
+@scenario(("h1",), ("h2",), ("h3",), released="refused", hosts=3)
+def a_bridge_waits_until_no_refused_host_runs(lab, old):
+    """The bridge's host, the mirror's or the lapsed witness's returns with the old version."""
     lab.mark.phase("the witness is lost, and none can replace it")
     lab.power_off("h3")
     sleep(2)
-    lab.mark.phase(f"power cut, and {new} is upgraded", limit=LONGER_S, moves="*")
-    lab.power_off("h1", "h2")
-    lab.programs[new] = lab.options.programs
+    lab.mark.phase(f"power cut, and only {old} and g2 stay old", limit=4 * LONGER_S, moves="*", drops="*")
+    stop_and_upgrade(lab)
+    lab.programs.update(dict.fromkeys([old, "g2"], lab.options.refused))
     lab.restore()
+    lab.await_nodes()
+    expect_refusal(lab, open_all(lab, "--force", "--yes"), f"{old} is running")
+    for words in ["doctor"], ["status", "--check"]:
+        expect_refusal(lab, lab.ccr(*words), f"host {old}", "gateway g2")
+    stop_and_upgrade(lab)
+    start_and_open(lab)
 
 
-@scenario(("h3",), ("h1", "h2"), released=True, hosts=3)
-def mixed_versions_refuse_a_rolled_back_witness(lab, *new):
-    """Only the disks of h1 and h2 know of the later replies, and the witness has the other version."""
-    lab.mark.phase("some hosts are upgraded", limit=LONGER_S, moves="*")
-    lab.kill(*new)
-    lab.programs.update(dict.fromkeys(new, lab.options.programs))
-    lab.restore()
-    sleep(OUTLAST_S)
+@scenario(released="refused", hosts=3)
+def an_upgrade_refuses_a_rolled_back_witness(lab):
+    """Only the disks of h1 and h2 know of the later replies."""
     witness = lab.settle()[2]
     lab.mark.phase("the witness's disk goes back", limit=3 * LONGER_S, moves="*", drops="*")
     lab.kill(*ETCD)
     lab.copy_disk(witness, "other")
     sleep(1)
-    lab.power_off(*lab.processes)
+    stop_and_upgrade(lab)
     lab.swap_disk(witness, "other")
     lab.restore()
+    lab.await_nodes()
+    expect_refusal(lab, open_all(lab), "rolled back")
     lab.await_report("a rolled-back disk is refused", lambda each: "rolled back" in each["reason"])
     lab.kill(witness)
     lab.swap_disk(witness, "other")
@@ -187,15 +186,16 @@ def mixed_versions_refuse_a_rolled_back_witness(lab, *new):
     sleep(OUTLAST_S)
 
 
-@scenario(released=True, hosts=5)
+@scenario(released="refused", hosts=5)
 def a_released_host_keeps_what_it_cannot_read(lab):
     """Every host goes back to the released version, and so does the command."""
     lab.mark.phase("all are upgraded, and go back", limit=4 * LONGER_S, moves="*", drops="*")
-    for programs in (lab.options.programs, lab.options.released):
+    for programs in (lab.options.programs, lab.options.refused):
         lab.power_off(*lab.hosts, *GATEWAYS)
         lab.programs = dict.fromkeys(lab.nodes, programs)
         lab.restore()
         if programs == lab.options.programs:
+            start_and_open(lab)
             lab.await_report("two witnesses", lambda each: len(each["witnesses"]) == 2)
             lab.settle()
             sleep(1)
@@ -219,13 +219,13 @@ def a_released_host_keeps_what_it_cannot_read(lab):
     sleep(OUTLAST_S)
 
 
-@scenario(*itertools.product(["released", "upgraded"], ["sound", "stopped"]), released=True)
+@scenario(*itertools.product(["refused", "released"], ["sound", "stopped"]), released="refused")
 def etcd_is_copied_back_in_an_upgrade(lab, hosts, disk):
     """Only the first primary's disk can note that the later hosts went on. If it stops, that is bug 168."""
     lab.mark.phase("the workload leaves its hosts, and they return", limit=6 * LONGER_S, moves="*", drops="*")
-    if hosts == "upgraded":
+    if hosts == "released":  # 0.5.0 in mid-upgrade
         lab.kill(*lab.hosts)
-        lab.programs.update(dict.fromkeys(lab.hosts, lab.options.programs))
+        lab.programs.update(dict.fromkeys(lab.hosts, lab.options.released))
         lab.restore()
         sleep(OUTLAST_S)
     earlier = lab.settle()
@@ -242,12 +242,10 @@ def etcd_is_copied_back_in_an_upgrade(lab, hosts, disk):
     sleep(OUTLAST_S)
     lab.power_off(*later, *GATEWAYS)
     lab.roll_etcd_back()
-    lab.programs.update(dict.fromkeys(lab.hosts, lab.options.programs))
+    lab.programs = dict.fromkeys(lab.nodes, lab.options.programs)
     lab.heal()
     lab.start(*earlier, *GATEWAYS)
     sleep(LONGER_S)
-    if disk == "sound":
-        lab.restore()
-        lab.await_nodes()
-        lab.must("recover", "w0", "--force", "--yes")
-        sleep(OUTLAST_S)
+    expect_refusal(lab, open_all(lab), "waits for", *later)
+    start_and_open(lab)
+    sleep(OUTLAST_S)

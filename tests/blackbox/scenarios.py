@@ -30,7 +30,7 @@ def scenario(
     hosts=5,
     placements=ONE,
     noise=512,
-    released=False,
+    released=None,
     idle=(),
     uplink=None,
     instrumented=False,
@@ -38,7 +38,7 @@ def scenario(
     manner="first",
 ):
     """`uplink` is given to h2, which is the standby in `ONE`. `ahead` has hosts' head starts in seconds.
-    `manner` is the guest's argument."""
+    `manner` is the guest's argument. `released` names the option whose release the cluster starts with."""
     settings = (hosts, placements, noise, released, idle, uplink, instrumented, dict(ahead), manner)
 
     def register(play):

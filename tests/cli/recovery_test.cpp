@@ -38,8 +38,15 @@ class Recovery : public ::testing::Test {
     add(standby);
     add(witness);
   }
-  cli::Recovery plan(bool force = false) const { return must(cli::plan_recovery(evidence, force)); }
-  std::string refusal(bool force = false) const { return error_of(cli::plan_recovery(evidence, force)); }
+  // The operator lists every host, and all answer that are not silent.
+  cli::Evidence with_roll() const {
+    cli::Evidence all = evidence;
+    all.answered = all.roll = {"b", "p", "s", "w", "x", "y"};
+    std::erase_if(all.answered, [&](const std::string& host) { return all.silent.contains(host + ":1"); });
+    return all;
+  }
+  cli::Recovery plan(bool force = false) const { return must(cli::plan_recovery(with_roll(), force)); }
+  std::string refusal(bool force = false) const { return error_of(cli::plan_recovery(with_roll(), force)); }
 
   const Member primary{1, Role::kPrimary, "p", "p:1"};
   const Member standby{2, Role::kStandby, "s", "s:1"};
@@ -51,7 +58,34 @@ class Recovery : public ::testing::Test {
 TEST_F(Recovery, LeavesARunningWorkloadAloneEvenWithForce) {
   add_all();
   evidence.stored = record;
-  EXPECT_EQ(plan(true).kind, Kind::kNotNeeded);
+  evidence.outdated = {"p"};  // no later release runs it
+  EXPECT_THAT(refusal(true), HasSubstr("upgrade ccr on p first"));
+}
+
+TEST_F(Recovery, NeedsAListOfAllHostsAndAnAnswerFromEach) {
+  add_notes();
+  add(witness);
+  evidence.stored = record;
+  EXPECT_THAT(error_of(cli::plan_recovery(evidence, true)), HasSubstr("--hosts LIST"));
+  EXPECT_EQ(plan().kind, Kind::kSafe);
+  evidence.last_records["x"] = {.version = 1, .primary = {7, Role::kPrimary, "z", "z:1"}};
+  EXPECT_THAT(refusal(), HasSubstr("--hosts leaves out z;"));
+  evidence.silent = {"y:1"};
+  EXPECT_THAT(refusal(), HasSubstr("it waits for y,"));
+  EXPECT_EQ(plan(true).kind, Kind::kForced);
+}
+
+TEST_F(Recovery, TheNewRecordCarriesTheHighestNoteOrFloorOfItsGeneration) {
+  record.generation = 1;
+  add_notes();
+  add(witness);
+  evidence.stored = record;
+  evidence.old_notes = {{"p", {0, 1, 1, 4, 70}}, {"s", {0, 2, 1, 4, 60}}, {"x", {0, 9, 0, 2, 900}}};
+  EXPECT_EQ(progress_in(plan().record.floor), 70);
+  evidence.floor = 80;
+  EXPECT_EQ(progress_in(plan().record.floor), 80);
+  evidence.old_notes.insert({"y", {0, 8, 1, 5, 90}});
+  EXPECT_THAT(refusal(), HasSubstr("on y has accepted term 5"));
 }
 
 TEST_F(Recovery, ACopyFromBeforeAnUpgradeBringsItsOwnProgramBack) {
@@ -178,10 +212,10 @@ TEST_F(Recovery, AForkOutlastsTheDigestsAndFurtherRecoveries) {
   record = unseen;
   add(unseen.replicas[0]);
   EXPECT_THAT(refusal(), HasSubstr("gone two ways"));
-  const protocol::Record chosen = must(cli::plan_recovery(evidence, true, "x")).record;
+  const protocol::Record chosen = must(cli::plan_recovery(with_roll(), true, "x")).record;
   EXPECT_EQ(chosen.replicas, unseen.replicas);
   EXPECT_FALSE(objection(much_later, chosen));
-  EXPECT_FALSE(objection(unseen, must(cli::plan_recovery(evidence, true, "w")).record));
+  EXPECT_FALSE(objection(unseen, must(cli::plan_recovery(with_roll(), true, "w")).record));
 }
 
 TEST_F(Recovery, ClearingAHaltDoesNotGrowTheRecord) {
@@ -374,7 +408,8 @@ TEST_F(Recovery, ForcePrefersALaterTermToALongerLog) {
 TEST_F(Recovery, ForceLeavesAloneAPrimaryThatHoldsItsOutput) {
   evidence.stored = record;
   add(primary).primary = {.state = control::State::kHolding};
-  EXPECT_EQ(plan(true).kind, Kind::kNotNeeded);
+  evidence.outdated = {"p"};
+  EXPECT_THAT(refusal(true), HasSubstr("it may still run"));
 }
 
 TEST_F(Recovery, EtcdsWordExcusesNoHost) {
@@ -414,18 +449,18 @@ TEST_F(Recovery, Bug286AForkShowsThoughTheUnseenSideIsFarAhead) {
   EXPECT_THAT(refusal(), HasSubstr("gone two ways"));
 }
 
-TEST_F(Recovery, Bug168NoDiskAnswersForACopyInMemoryOnceEtcdHasGoneBack) {
+TEST_F(Recovery, Bug168OnlyAllDisksAnswerForACopyInMemory) {
   evidence.stored = record;
   evidence.predates_restore = true;
   add(witness);
   evidence.last_records["p"] = record;
   EXPECT_THAT(refusal(), HasSubstr("it waits for s,"));
   evidence.last_records["s"] = record;
-  EXPECT_THAT(refusal(), HasSubstr("did not go on with other hosts"));
+  evidence.silent = {"y:1"};
+  EXPECT_THAT(refusal(), HasSubstr("it waits for y,"));
   EXPECT_THAT(plan(true).record.replicas, ElementsAre(witness));
-  evidence.predates_restore = false;
+  evidence.silent.clear();
   EXPECT_THAT(plan().record.replicas, ElementsAre(witness));
-  evidence.predates_restore = true;
 
   protocol::Record later = record;
   later.replicas[1] = {4, Role::kWitness, "x", "x:1"};
@@ -451,7 +486,7 @@ TEST_F(Recovery, TheOperatorChoosesBetweenForks) {
   add(witness, 101).epoch = 101;
   for (const bool force : {false, true})
     EXPECT_THAT(refusal(force), HasSubstr("on w (term 5, epoch 101); and on x (term 4, epoch 150)"));
-  const protocol::Record chosen = must(cli::plan_recovery(evidence, true, "x")).record;
+  const protocol::Record chosen = must(cli::plan_recovery(with_roll(), true, "x")).record;
   EXPECT_THAT(chosen.replicas, ElementsAre(current));
   EXPECT_THAT(chosen.outdone, ElementsAre(current.id));
   EXPECT_GT(chosen.term, 5);

@@ -261,12 +261,12 @@ TEST(Fallback, AnAcceptorThatChoosesNoProtocolGetsFramesInsideTls) {
   Bytes hello(kKiB);
   hello.resize(std::max(SSL_read(tls.get(), hello.data(), kKiB), 4));
   EXPECT_TRUE(decode_hello(ByteView(hello).subspan(kFrameHeaderSize)));
-  const Bytes answer = encode_answer({.version = 4});
+  const Bytes answer = encode_answer({.version = 5});
   Bytes frame;
   Writer(frame).fixed(frame_size({answer}));
   append(frame, answer);
   ASSERT_GT(SSL_write(tls.get(), frame.data(), static_cast<int>(frame.size())), 0);
-  EXPECT_EQ(dialed.get().value().version(), 4);
+  EXPECT_EQ(dialed.get().value().version(), 5);
 }
 
 }  // namespace

@@ -82,9 +82,9 @@ TEST_F(ServerTest, NegotiatesTheVersion) {
     return RawPeer(security, server->address()).say_hello(encode_hello({versions, {{"welcome", true}}}));
   };
   EXPECT_EQ(offer({1, 999}).version, kSpokenVersions.highest);
-  EXPECT_EQ(offer({1, 4}).version, 4);
-  EXPECT_EQ(offer({1, 2}).version, 0);
-  EXPECT_THAT(offer({1, 2}).reason, HasSubstr("upgrade all that runs ccr 0.3"));
+  EXPECT_EQ(offer({4, 5}).version, 5);
+  EXPECT_EQ(offer({1, 4}).version, 0);
+  EXPECT_THAT(offer({1, 4}).reason, HasSubstr("upgrade all that runs ccr 0.4"));
   EXPECT_EQ(offer({998, 999}).version, 0);
   EXPECT_THAT(offer({998, 999}).reason, HasSubstr("no protocol version in common"));
 }
@@ -112,7 +112,7 @@ TEST_F(ServerTest, ADialerThatOffersNoRecordsKeepsItsFramesInsideTls) {
   Loop loop;
   Reception reception(loop, security);
   RawPeer peer(security, reception.address());
-  const Bytes hello = encode_hello({{4, 4}, nlohmann::json::object()});
+  const Bytes hello = encode_hello({{4, 5}, nlohmann::json::object()});
   peer.send_frame(hello.size(), hello);
   Bytes received;
   const auto on_frame = [&](const Blob& frame) { append(received, frame.view()); };
@@ -120,7 +120,7 @@ TEST_F(ServerTest, ADialerThatOffersNoRecordsKeepsItsFramesInsideTls) {
   const Bytes frame = random_bytes(40'000, 1);
   peer.send_frame(frame.size(), frame);
   run_until(loop, [&] { return received == frame; });
-  EXPECT_EQ(decode_answer(peer.read_frame()).value().version, 4);
+  EXPECT_EQ(decode_answer(peer.read_frame()).value().version, 5);
   for (uint64_t count = 0; count < kRecordsPerKey + 100; ++count) {
     link.send({as_bytes("x")});
     link.flush();

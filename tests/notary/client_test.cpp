@@ -200,13 +200,9 @@ TEST_F(NotaryClient, AForcedRecordThatWasNeverSealedDoesNotUndoTheNextOneFromASl
   EXPECT_EQ(must(directory_->lookup("book", 1)).record, second);
 }
 
-TEST_F(NotaryClient, AnOldDaemonHoldsTheFirstNotariesBack) {
+TEST_F(NotaryClient, AnOldDaemonHoldsNoNotariesBack) {
   put(keys::kGateways + "old", {{"name", "old"}});
-  const Record legacy = must(client_.create(book_)).record;
-  EXPECT_FALSE(legacy.has_notaries());
-  EXPECT_TRUE(client_.roster().spares(legacy).empty());
-  erase(keys::kGateways + "old");
-  EXPECT_TRUE(eventually([&] { return client_.roster().spares(legacy).size() == 5; }));
+  EXPECT_EQ(must(client_.create(book_)).record.notaries.size(), 5U);
 }
 
 TEST_F(NotaryClient, ANotaryIsItsDiskWhateverItsNameAndAddress) {

@@ -1,35 +1,13 @@
-"""What the release-* scripts share: a cluster of 0.4.0 and its upgrade, disks that are lost or go back,
-and cuts."""
+"""What several scripts share: disks that are lost or go back, and cuts."""
 
 import os
 import shutil
 import time
 from contextlib import suppress
-from pathlib import Path
 
-import lab as harness
-from lab import BIN, Kv, say, sh
+from lab import Kv, say, sh
 
 ETCD, GATEWAYS = ("etcd1", "etcd2", "etcd3"), ("gateway1", "gateway2")
-
-
-def old_bin():
-    return Path(os.environ["CCR_OLD_BIN"]).resolve()
-
-
-def as_old(function, *args, **more):
-    """Calls one of Lab's methods with 0.4.0's `ccr`."""
-    harness.BIN = old_bin()
-    try:
-        return function(*args, **more)
-    finally:
-        harness.BIN = BIN
-
-
-def install(lab, folder, *names):
-    """Their next start runs that version."""
-    for name in names:
-        lab.processes[name]["argv"][0] = str(folder / "ccr")
 
 
 def flag(lab, name, which):
@@ -39,14 +17,6 @@ def flag(lab, name, which):
 
 def port(lab, name, which="--listen"):
     return int(flag(lab, name, which).rsplit(":", 1)[1])
-
-
-def upgrade_all_but(lab, *left):
-    """The changelog's "stop everything and start it with 0.5.0"."""
-    names = list(lab.processes)
-    lab.kill(*names)
-    install(lab, BIN, *[name for name in names if name not in (*ETCD, *left)])
-    lab.start(*names)
 
 
 def incr(times=1, ip="127.0.0.1", timeout=5, pace=0):

@@ -99,7 +99,7 @@ def test_a_data_folder_that_runs_no_programs(doctor, tmp_path):
     assert "noexec" in doctor("--data=data", enter=mounted)["disk"]
 
 
-def test_too_few_notaries_and_a_daemon_that_holds_them_back(cluster):
+def test_too_few_notaries_and_a_daemon_that_is_refused(cluster):
     control = cluster.control
 
     def verdict():
@@ -112,7 +112,10 @@ def test_too_few_notaries_and_a_daemon_that_holds_them_back(cluster):
     assert level == "warn" and text.startswith("4 hosts can sign")
     old = '{"format":1,"order":"","value":{"name":"old"}}'
     run(["etcdctl", f"--endpoints={control.etcd}", "put", "/ccr/gateways/old", old])
-    assert verdict() == [("warn", "no workload gets notaries while ccr 0.4.0 runs on gateway old")]
+    for words in ["doctor"], ["status", "--check"]:  # bug 621
+        command = control.command(*words)
+        done = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+        assert done.returncode != 0 and "is refused, and runs on gateway old" in done.stdout
 
 
 def test_scripts_get_the_findings_as_json(binaries, tmp_path):

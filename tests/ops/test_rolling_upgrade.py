@@ -41,7 +41,8 @@ def act_as_systemd(scope, cluster, folder, name, verb):
 def test_no_client_notices(scope, cluster, binaries, tmp_path, verb):
     script = manuals_script()
     if verb == "restart":
-        script = script.replace("*=0.4.*)", "*)")  # as if these hosts were of that version
+        drained = 'ccr drain "$host"; patch "$host" restart ccr-host; ccr drain "$host" --undo'
+        script = script.replace('patch "$host" reload ccr-host', drained)
     listener = scope.enter_context(socket.create_server(("127.0.0.1", 0)))
     listener.settimeout(0.1)
     (tmp_path / "ssh").write_text(SSH.format(python=sys.executable, address=listener.getsockname()))

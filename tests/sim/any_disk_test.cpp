@@ -4,17 +4,10 @@
 namespace ccr::sim {
 namespace {
 
-// Odd seeds have a record without notaries, and so only one witness.
 class AnyDisk : public DiskScenario {
  protected:
   explicit AnyDisk(Duration request_gap = Shape().request_gap, size_t ballast = 0)
-      : DiskScenario({.hosts = 4,
-                      .notaries = 9,
-                      .legacy = is_legacy(),
-                      .request_gap = request_gap,
-                      .ballast = ballast}) {}
-
-  static bool is_legacy() { return GetParam() % 2 == 1; }
+      : DiskScenario({.hosts = 4, .notaries = 9, .request_gap = request_gap, .ballast = ballast}) {}
 
   void SetUp() override {
     DiskScenario::SetUp();
@@ -38,9 +31,8 @@ class AnyDisk : public DiskScenario {
     const bool has_log = !cluster.observer.stopgap_on(standby->machine.name()).entries.empty();
     EXPECT_TRUE(witness_on(standby) != 0 || (witness_on(spare) != 0 && has_log));
   }
-  // Under notaries no reply comes until then (W6).
+  // No reply comes until then (W6).
   void mend_a_second_disk(Host* host) {
-    if (is_legacy()) return;
     expect_no_reply_for(3s);
     host->disk_full = false;
     host->disk_stalls = 0;
@@ -49,7 +41,7 @@ class AnyDisk : public DiskScenario {
   Host* spare = nullptr;
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, AnyDisk, testing::Range<uint64_t>(0, 2 * scenario_seeds()));
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyDisk, testing::Range<uint64_t>(0, 2 * scenario_seeds(), 2));
 
 TEST_P(AnyDisk, TheStandbysDiskStandsInForAFullOne) {
   primary->disk_full = true;
@@ -59,13 +51,12 @@ TEST_P(AnyDisk, TheStandbysDiskStandsInForAFullOne) {
 }
 
 TEST_P(AnyDisk, AHostWithNoCopyStandsInForBoth) {
-  is_legacy() ? void(primary->disk_full = true)
-              : void(++primary->disk_stalls);  // only a witness shows a stall
+  ++primary->disk_stalls;  // only a witness shows a stall
   standby->disk_full = true;
   cluster.kill(witness->machine);
   mend_a_second_disk(standby);
   expect_witness_on(spare);
-  EXPECT_LT(cluster.longest_wait, is_legacy() ? 1s : 3s + 1s);
+  EXPECT_LT(cluster.longest_wait, 3s + 1s);
 }
 
 TEST_P(AnyDisk, WithNoneOutputIsHeldUntilOneWorks) {
@@ -167,7 +158,7 @@ TEST_P(AnyDisk, ADamagedWitnessIsFilledAfresh) {
 
 TEST_P(AnyDisk, AFirstStartWaitsForOne) {
   World other(GetParam(), Trace::kNone);
-  Cluster fresh(other, {.hosts = 2, .legacy = is_legacy()});
+  Cluster fresh(other, {.hosts = 2});
   for (Host& host : fresh.hosts) {
     host.takes_witnesses = false;
     host.disk_full = true;
@@ -175,7 +166,7 @@ TEST_P(AnyDisk, AFirstStartWaitsForOne) {
   const auto has_replied = [&] { return fresh.last_reply != Time(); };
   EXPECT_FALSE(fresh.run_until(has_replied, 3s));
   fresh.hosts[1].disk_full = false;
-  EXPECT_EQ(fresh.run_until(has_replied, 2s), is_legacy());
+  EXPECT_FALSE(fresh.run_until(has_replied, 2s));
   fresh.hosts[0].disk_full = false;
   EXPECT_TRUE(fresh.run_until(has_replied, 2s));
 }
@@ -186,7 +177,7 @@ class AnyDiskUnderLoad : public AnyDisk {
   AnyDiskUnderLoad() : AnyDisk(10ms, 768 * kKiB) {}
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, AnyDiskUnderLoad, testing::Range<uint64_t>(0, 2));
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyDiskUnderLoad, testing::Range<uint64_t>(0, 1));
 
 TEST_P(AnyDiskUnderLoad, AFullLogDoesNotStopTheResync) {
   fill_disks();

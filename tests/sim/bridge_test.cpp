@@ -6,7 +6,7 @@ namespace {
 
 class StoredBridge : public LegacyScenario {
  protected:
-  // Moves the witness's last entries into a recorded bridge. Only the standby's host runs on.
+  // Moves the witness's last entries into a recorded bridge.
   void leave_bridge(Duration length = 1s) {
     Disk& lapsed = *witness->disks.back();
     const Position base = lapsed.facts().held;
@@ -19,11 +19,11 @@ class StoredBridge : public LegacyScenario {
       }
     }
     const Index released = cluster.holder(Role::kPrimary)->primary()->released();
-    for (Host& host : cluster.hosts) {
-      if (&host != standby) cluster.power_off(host.machine);
-    }
+    cluster.stop_as_old_release();
     lapsed.roll_back();
-    lapsed.facts().rolled_back = false;
+    lapsed.facts().rolled_back = lapsed.facts().went_back = false;
+    lapsed.write(record());
+    while (lapsed.dirty()) lapsed.sync(world.random);
 
     const Member member{cluster.new_id(), Role::kWitness, primary->machine.name(), {}};
     Facts& facts = cluster.observer.facts(member.id) = {.member = member, .bridge_base = base, .whole = true};
@@ -45,12 +45,6 @@ class StoredBridge : public LegacyScenario {
     log->write(std::move(write));
     while (log->dirty()) log->sync(world.random);
   }
-  void let_standby_inherit_it_where_no_host_takes_a_witness() {
-    leave_bridge();
-    world.run_for(1s);
-    for (Host& host : cluster.hosts) host.takes_witnesses = false;
-    cluster.start(witness->machine);
-  }
 
   std::shared_ptr<Disk> log;
 };
@@ -59,100 +53,45 @@ INSTANTIATE_TEST_SUITE_P(Seeds, StoredBridge, kScenarioSeeds);
 
 TEST_P(StoredBridge, IsHandedBackAndThenGoes) {
   leave_bridge();
-  cluster.is_upgraded = true;
-  restart_all();
-  expect_back_unaided();
-  expect_upgrade();
+  start_without({});
+  expect_no_swap();
+  open();
+  expect_every_reply();
   EXPECT_TRUE(cluster.run_until([&] { return log->facts().destroyed; }, 10s));
-}
-
-TEST_P(StoredBridge, IsInheritedByAStandbyThatRanOn) {
-  leave_bridge();
-  cluster.is_upgraded = true;
-  start_without({primary, witness});
-  expect_back_unaided();
-  expect_upgrade();
-  EXPECT_FALSE(record().bridge);
-}
-
-TEST_P(StoredBridge, OutlivesThatStandby) {
-  let_standby_inherit_it_where_no_host_takes_a_witness();
-  step_until([&] { return record().term == 2; });
-  EXPECT_TRUE(record().bridge);
-  restart_all();
-  expect_service();
-}
-
-TEST_P(StoredBridge, DoesNotEndWithAWitnessBesideAPrimaryThatHasNoOtherReplica) {
-  let_standby_inherit_it_where_no_host_takes_a_witness();
-  step_until([&] { return record().term == 2 && !record().replicas.empty(); });
-  cluster.power_off(standby->machine);
-  for (const std::shared_ptr<Disk>& disk : standby->disks) disk->facts().destroyed = true;
-  EXPECT_TRUE(cluster.observer.recoverable());
-}
-
-TEST_P(StoredBridge, AStandbyThatFindsNoHostForAWitnessUsesItsOwnDisk) {
-  let_standby_inherit_it_where_no_host_takes_a_witness();
-  ASSERT_NO_FATAL_FAILURE(expect_service());
-  EXPECT_EQ(&cluster.holder(Role::kWitness)->host(), standby);
-}
-
-TEST_P(StoredBridge, GoesOnWithoutASuccessorThatHasLostEtcd) {
-  leave_bridge();
-  world.run_for(1s);
-  cut(standby->machine, cluster.etcd.machine);
-  start_without({});
-  expect_service();
-}
-
-TEST_P(StoredBridge, GoesOnWithoutAStandbyThatHasLostEtcd) {
-  leave_bridge();
-  cut(standby->machine, cluster.etcd.machine);
-  start_without({});
-  expect_service();
 }
 
 TEST_P(StoredBridge, AGatewayWithoutEtcdFollowsItThroughTheLapsedWitness) {
   leave_bridge();
+  open();
   for (Machine& gateway : cluster.gateway_machines) cut(gateway, cluster.etcd.machine);
-  restart_all();
-  expect_back_unaided();
+  expect_every_reply();
 }
 
 TEST_P(StoredBridge, IsPartOfAForcedRecoveryAfterEtcdIsLost) {
   leave_bridge();
-  cluster.is_upgraded = GetParam() % 2 == 0;
   cluster.etcd.lose_everything();
-  restart_all();
-  world.run_for(1s);
   for (Host& host : cluster.hosts) host.lose_notes();
-  EXPECT_FALSE(recover(cluster, false));
-  EXPECT_TRUE(recover(cluster, true));
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.holder(Role::kWitness) != nullptr; }, 10s));
-  EXPECT_GE(cluster.holder(Role::kWitness)->facts().held.index, log->facts().held.index);
-  expect_protected();
+  start_without({});
+  expect_every_reply_by_force();
 }
 
-TEST_P(StoredBridge, NeedsForceIfEtcdIsLostAndThenLosesNothing) {
+TEST_P(StoredBridge, NeedsNoForceIfEtcdIsLost) {
   leave_bridge();
   cluster.etcd.lose_everything();
-  restart_all();
-  world.run_for(1s);
-  EXPECT_FALSE(recover(cluster, false));
-  EXPECT_TRUE(recover(cluster, true));
-  expect_protected();
-  EXPECT_TRUE(cluster.observer.holds_released(cluster.holder(Role::kPrimary)->facts()));
+  open();
+  expect_every_reply();
 }
 
 TEST_P(StoredBridge, SaysThatItsWitnessIsFullAndGoesOnOnceThatHasRoom) {
   leave_bridge();
   witness->disk_full = true;
-  restart_all();
+  open();
+  world.run_for(1s);
   expect_no_swap();
   EXPECT_TRUE(cluster.find(log->facts().member.id)->node().problem().ends_with("its disk is full"));
   witness->disk_full = false;
-  expect_service();
-  expect_back_unaided();
+  step_until([&] { return !record().bridge; });
+  expect_every_reply();
 }
 
 TEST_P(StoredBridge, AFullWitnessNeedsNothingOfOneThatEndsNoEpoch) {
@@ -162,7 +101,7 @@ TEST_P(StoredBridge, AFullWitnessNeedsNothingOfOneThatEndsNoEpoch) {
   cluster.observer.on_entry(base, unfinished.position, 0);
   store(unfinished);
   witness->log_full = true;
-  restart_all();
+  open();
   expect_service();
   witness->log_full = false;
   expect_back_unaided();
@@ -170,20 +109,20 @@ TEST_P(StoredBridge, AFullWitnessNeedsNothingOfOneThatEndsNoEpoch) {
 
 TEST_P(StoredBridge, PowerMayFailAtAnyPointOfItsHandback) {
   leave_bridge();
+  open();
   for (int cuts = 0; cuts < 5; ++cuts) {
     restart_all();
     const Index before = witness->disks.back()->facts().held.index;
     step_until([&] { return witness->disks.back()->facts().held.index > before || !record().bridge; });
     world.run_for(world.random.between(0ms, 3ms));
   }
-  expect_service();
-  expect_back_unaided();
+  expect_every_reply();
 }
 
 TEST_P(StoredBridge, ARecoveryThatChoseARolledBackOneHalts) {
   leave_bridge();
   const Facts& lapsed = witness->disks.back()->facts();
-  restart_all();
+  open();
   step_until([&] { return lapsed.held == log->facts().held; });
   cluster.power_off(primary->machine);
   log->roll_back();
@@ -196,35 +135,13 @@ TEST_P(StoredBridge, ARecoveryThatChoseARolledBackOneHalts) {
   expect_protected();
 }
 
-TEST_P(StoredBridge, APrimaryThatNoGatewayReachesGivesWayToIt) {
-  leave_bridge();
-  for (Host& host : cluster.hosts) host.takes_witnesses = false;
-  for (Machine& gateway : cluster.gateway_machines) {
-    for (Host* host : {primary, standby}) cut(gateway, host->machine);
-  }
-  start_without({});
-  ASSERT_TRUE(cluster.run_until([&] { return record().replica(Role::kWitness) != nullptr; }, 5s));
-  EXPECT_EQ(record().replica(Role::kWitness)->host, witness->machine.name());
-}
-
-TEST_P(StoredBridge, APrimaryWhoseGatewaysAreDownStays) {
-  leave_bridge();
-  for (Machine& gateway : cluster.gateway_machines) gateway.pause();
-  for (Host* host : {primary, witness}) cluster.start(host->machine);
-  world.run_for(7s);
-  EXPECT_EQ(record().term, 2);
-  EXPECT_FALSE(record().bridge);
-}
-
 TEST_P(StoredBridge, ThatWasRolledBackWaitsForTheStandbysHostAndIsRefused) {
-  cluster.etcd.machine.powered = false;
   leave_bridge();
-  power_everything_off();
   log->roll_back();
   primary->note = {};
   start_without({standby});
-  expect_no_swap();
-  start_without({});
+  expect_to_wait();
+  open();
   expect_refusal();
 }
 

@@ -82,23 +82,7 @@ void Cluster::on_signed(const Record& record, const Signature& signature) {
 
 void Cluster::on_record(const Record& record) {
   observer.on_record(record, record.has_notaries() && etcd.has_forgotten(record));
-  note_what_is_owed(record);
-}
-
-// A takeover from a legacy record must heed what all its hosts have noted. `ccr recover`, which skips terms,
-// need not.
-void Cluster::note_what_is_owed(const Record& next) {
-  const Record last = std::exchange(previous_, next);
-  if (next.term == last.term) return;
-  if (next.term != last.term + 1 || last.has_notaries()) return void(owed_ = 0);
-  for (const Member& member : last.members()) {
-    const Host& host = host_named(member.host);
-    if (host.last_record && host.note.generation == last.generation)
-      owed_ = std::max(owed_, host.note.progress);
-  }
-  if (next.primary.id == 0) return;
-  uint64_t& told_of = observer.facts(next.primary.id).told_of;
-  told_of = std::max(told_of, owed_);
+  previous_ = record;
 }
 
 void Cluster::restore_etcd(const Lookup& backup) {
@@ -184,14 +168,12 @@ bool Cluster::could_serve() {
              return is_sound(host) && has_disk(host) && from.machine.talks_to(host.machine);
            }) >= 2;
   };
-  const bool needs_two = record().has_notaries();
   const auto can_help = [&](const Host& first, const Host& second) {
     const auto reaches_both = [&](const Machine& gateway) {
       return works(gateway) && gateway.talks_to(first.machine) && gateway.talks_to(second.machine);
     };
-    const bool has_disks = needs_two ? reaches_two_disks(first) : has_disk(first) || has_disk(second);
-    return &first != &second && is_sound(second) && has_disks && first.machine.talks_to(second.machine) &&
-           std::ranges::any_of(gateway_machines, reaches_both);
+    return &first != &second && is_sound(second) && reaches_two_disks(first) &&
+           first.machine.talks_to(second.machine) && std::ranges::any_of(gateway_machines, reaches_both);
   };
   const auto is_usable = [&](const Copy* copy) {
     return copy != nullptr && copy->facts().whole && !copy->facts().destroyed && is_sound(copy->host()) &&
@@ -201,7 +183,6 @@ bool Cluster::could_serve() {
   const auto may_lead = [&](const Copy* copy) {
     const Copy* primary = holder(Role::kPrimary);
     if (copy == primary || !is_usable(primary)) return true;
-    if (!needs_two) return has_disk(copy->host()) || !primary->machine().talks_to(copy->machine());
     const auto backs_it = [&](const Member& one) {
       const Host& host = host_named(one.host);
       return &host != &primary->host() && host.answers(primary->machine());

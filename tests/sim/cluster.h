@@ -11,7 +11,6 @@ namespace ccr::sim {
 struct Shape {
   size_t hosts = 5;
   size_t notaries = kNotaries;  // hosts with no other role are added to reach this
-  bool legacy = false;          // its records have no notaries, until Cluster::is_upgraded is set
   size_t gateways = 2;
   Duration latency = 200us;
   Duration request_gap = 60ms;
@@ -27,7 +26,7 @@ struct Shape {
   bool fragile_images = false;  // a guest that stops may spoil its image
   bool hides_culprits = false;  // a crash names no input
   bool carries_pulses = true;
-  bool dials = false;           // its guest; that needs notaries
+  bool dials = false;           // its guest
   bool gateway_folder = false;  // the first gateway has --data
   size_t first_host = 0;
   std::string standby_host;  // if not empty, it takes the standby while it can, and nothing else
@@ -114,6 +113,8 @@ class Cluster {
   bool is_serving(const Host& asker);
 
   void restore_etcd(const Lookup& backup);
+  // Stops a protected workload's hosts and gateways, and leaves etcd and all disks as 0.4.0 would have.
+  void stop_as_old_release();
 
   // Of all that a host has on its disk. For the last two it must be down.
   void back_up(Host& host);
@@ -145,7 +146,6 @@ class Cluster {
   Machine console{world, "console"};
   Operator command{world, console};
   bool trading = true;
-  bool is_upgraded = !shape.legacy;  // no daemon of 0.4.0 is left
 
   Time last_reply{};
   Duration longest_wait{};            // for a reply
@@ -160,7 +160,6 @@ class Cluster {
   void on_stored(const Record& record);
   void on_record(const Record& record);
   void announce(const Record& record);
-  void note_what_is_owed(const Record& next);
   Copy& add_copy(Host& host, const Member& member, std::shared_ptr<Disk> disk, std::optional<Record> known,
                  int64_t revision = 0);
   void reclaim_spares(Host& host);
@@ -169,7 +168,6 @@ class Cluster {
   std::deque<Machine> host_machines_;
   uint64_t last_id_ = 0;
   Record previous_;
-  uint64_t owed_ = 0;        // progress that any later primary could have been told of
   std::deque<Copy> copies_;  // the dead too
   std::deque<Gateway> gateways_;
 };

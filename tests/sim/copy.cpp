@@ -68,7 +68,6 @@ Time Copy::step(Time now) {
   }
   if (const auto note = node_->released()) {
     observer_.on_note(facts_, *note);
-    if (note->term != host_.note.term || note->progress > host_.note.progress) host_.note = *note;
   }
   check_queues();
   if (!node_->discarded().empty()) offer_to_close(node_->discarded());
@@ -101,10 +100,6 @@ void Copy::step_guest(Primary& primary, Time now) {
   if (!primary.has_room()) return;
   if (const std::optional<ToyGuest::Chunk> chunk = guest_->run(pacing_.most_events())) {
     primary.on_chunk({chunk->pages, chunk->output, chunk->ends_epoch, chunk->events_consumed});
-    const ByteView streams = primary.log().entry(primary.log().last().index).streams();
-    Bytes scratch;
-    require(node_->record().has_notaries() || streams.empty() || codec::decompress(streams, kGiB, scratch),
-            "a replica of 0.4.0 could not read an entry");
     pacing_.on_chunk(*chunk, primary.log(), now);
     advance(primary.log().last(), chunk->pages);
     next_run_ = now + world_.random.between(50us, cluster_.shape.chunk_time);
@@ -278,8 +273,6 @@ void Copy::reopen_once_there_is_room() {
 
 void Copy::remember(const Record& record) {
   if (disk_) write(record);
-  if (!disk_ && !record.has_notaries() && (!host_.last_record || host_.last_record->version < record.version))
-    host_.last_record = record;
 }
 
 Ticket Copy::store_term(Term term) {

@@ -1,5 +1,4 @@
-// Named failures of etcd: an outage, a loss, and a restore from a backup (R11). Each runs with notaries, and
-// then without.
+// Named failures of etcd: an outage, a loss, and a restore from a backup (R11).
 #include "tests/sim/scenario.h"
 
 namespace ccr::sim {
@@ -7,8 +6,6 @@ namespace {
 
 class EtcdTrouble : public Scenario {
  protected:
-  EtcdTrouble() : Scenario({.legacy = GetParam() >= scenario_seeds()}) {}
-
   // The frozen standby misses its own removal, and etcd then forgets that too.
   void restore_etcd_behind_a_frozen_standby() {
     const Lookup backup = cluster.etcd.state();
@@ -24,23 +21,22 @@ class EtcdTrouble : public Scenario {
     world.run_for(10s);
     EXPECT_EQ(record().term, 1);
   }
-  // With notaries, no operator is needed. Without, it takes force once a copy in memory has ended.
-  void expect_back_once_all_have_returned(bool one_has_ended = false) {
+  // No operator is needed.
+  void expect_back_once_all_have_returned() {
     for (Machine* machine : cluster.machines()) {
       machine->cut_off.clear();
       machine->resume();
       cluster.start(*machine);
     }
     world.run_for(2s);
-    if (cluster.shape.legacy) recover(cluster, one_has_ended);
     expect_protected();
     expect_service();
-    EXPECT_EQ(record().generation, cluster.shape.legacy && one_has_ended ? 1 : 0);
+    EXPECT_EQ(record().generation, 0);
     EXPECT_TRUE(cluster.observer.holds_released(cluster.holder(Role::kPrimary)->facts()));
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, EtcdTrouble, testing::Range<uint64_t>(0, 2 * scenario_seeds()));
+INSTANTIATE_TEST_SUITE_P(Seeds, EtcdTrouble, kScenarioSeeds);
 
 TEST_P(EtcdTrouble, ALostEtcdIsRebuiltFromTheCopies) {
   cluster.etcd.lose_everything();
@@ -64,7 +60,7 @@ TEST_P(EtcdTrouble, NorIfItAloneReachesEtcd) {
     if (machine != &standby->machine) cut(*machine, cluster.etcd.machine);
   }
   expect_no_takeover_once_the_standby_wakes();
-  EXPECT_TRUE(cluster.shape.legacy || cluster.etcd.state().record == record());
+  EXPECT_TRUE(cluster.etcd.state().record == record());
   expect_back_once_all_have_returned();
 }
 
@@ -75,7 +71,7 @@ TEST_P(EtcdTrouble, NorIfEveryOtherHostIsAway) {
   }
   expect_no_takeover_once_the_standby_wakes();
   EXPECT_FALSE(recover(cluster, false));
-  expect_back_once_all_have_returned(true);
+  expect_back_once_all_have_returned();
 }
 
 TEST_P(EtcdTrouble, NorIfTheOthersServeWhereNeitherItNorEtcdCanSee) {
@@ -107,7 +103,6 @@ TEST_P(EtcdTrouble, TheStandbyGoesFirstThoughItFindsEtcdAgainLater) {
   cluster.etcd.machine.powered = false;
   cluster.power_off(primary->machine);
   world.run_for(10s);
-  if (cluster.shape.legacy) cluster.start(primary->machine);  // every host must then answer
   cut(standby->machine, cluster.etcd.machine);
   cluster.etcd.machine.powered = true;
   world.run_for(1s);
@@ -150,8 +145,6 @@ TEST_P(EtcdTrouble, AWitnessThatNeverReadItsRecordOutwaitsARestoredEtcd) {
   };
   ASSERT_TRUE(cluster.run_until(has_new_witness, 5s));
   const Copy& recruit = *cluster.holder(Role::kWitness);
-  // Without notaries, a swap that no host has heard of leaves no trace, and no reply depends on it.
-  if (cluster.shape.legacy) step_until([&] { return primary->last_record == record(); });
   for (Host* host : {primary, standby}) cluster.power_off(host->machine);
   for (Machine& gateway : cluster.gateway_machines) gateway.pause();
   world.run_for(5s);
@@ -162,7 +155,7 @@ TEST_P(EtcdTrouble, AWitnessThatNeverReadItsRecordOutwaitsARestoredEtcd) {
   for (Machine& gateway : cluster.gateway_machines) gateway.resume();
   world.run_for(10s);
   EXPECT_TRUE(recruit.alive());
-  expect_back_once_all_have_returned(true);
+  expect_back_once_all_have_returned();
 }
 
 // Its old replicas still answer it, and know no more than it does.
@@ -210,9 +203,9 @@ TEST_P(EtcdTrouble, AnOldWitnessWaitsForHostsThatBootLateAfterARestore) {
   for (Machine& gateway : cluster.gateway_machines) cluster.start(gateway);
   world.run_for(1min);
   const Record& stored = cluster.etcd.state().record;
-  EXPECT_TRUE(cluster.shape.legacy ? stored == backup.record || stored.is_objection() : stored == last);
+  EXPECT_TRUE(stored == last);
   EXPECT_FALSE(recover(cluster, false));
-  expect_back_once_all_have_returned(true);
+  expect_back_once_all_have_returned();
 }
 
 TEST_P(EtcdTrouble, AStandbyThatWasAwayForAMomentDoesNotTakeOverFromASnapshot) {
@@ -230,7 +223,7 @@ TEST_P(EtcdTrouble, AStandbyThatWasAwayForAMomentDoesNotTakeOverFromASnapshot) {
   standby->machine.resume();
   world.run_for(20s);
   EXPECT_EQ(record().term, backup.record.term);
-  expect_back_once_all_have_returned(true);
+  expect_back_once_all_have_returned();
 }
 
 TEST_P(EtcdTrouble, AWorkloadWhoseCopiesAllAnswerOutlastsARestoreUnaided) {

@@ -225,7 +225,6 @@ std::vector<Host*> Notaries::by_merit(const Record& record) {
 
 std::vector<Notary> Notaries::spares(Host& asker, const Record& record) {
   std::vector<Notary> found;
-  if (!cluster_.is_upgraded) return found;
   for (const Host* host : by_merit(record)) {
     if (std::ranges::count(record.notaries, host->notary.disk.id, &Notary::disk) > 0) continue;
     const NotaryHealth seen = health(asker, host->as_notary());
@@ -236,7 +235,6 @@ std::vector<Notary> Notaries::spares(Host& asker, const Record& record) {
 
 std::vector<Notary> Notaries::first_list(const Record& record) {
   std::vector<Notary> list;
-  if (!cluster_.is_upgraded) return list;
   for (const Host* host : by_merit(record)) {
     if (list.size() < kNotaries && host->answers(host->machine) && host->can_write())
       list.push_back(host->as_notary());

@@ -74,10 +74,11 @@ void Observer::check_lookup(const Lookup& lookup) const {
 }
 
 void Observer::on_record(const Record& record, bool etcd_had_forgotten_it) {
-  check_second_copy();
+  if (record.has_notaries()) check_second_copy();
   const bool named_disk = names_disk();
   const Record old = std::exchange(record_, record);
-  if (record.version == 1 || forced()) return;
+  if (!record.has_notaries()) has_released_ = false;
+  if (record.version == 1 || forced() || !record.has_notaries()) return;
   const std::vector<Member> witnesses = record.witnesses();
   require(witnesses.size() < 2 || witnesses[0].host != witnesses[1].host, "R12: two witnesses share a disk");
   require(record.floor >= old.floor, "W2: the floor fell");
@@ -117,8 +118,7 @@ bool Observer::may_lack_replies(const Member& replica) const {
 }
 
 void Observer::check_lone_witness() const {
-  if (!record_.has_notaries() || std::ranges::count(record_.replicas, Role::kWitness, &Member::role) > 1)
-    return;
+  if (!has_released_ || std::ranges::count(record_.replicas, Role::kWitness, &Member::role) > 1) return;
   require(released_ <= record_.floor || seals_.is_noted(released_, record_),
           "W4: nothing would show it if the only witness went back");
 }
@@ -161,6 +161,7 @@ void Observer::on_inherited(const Facts& primary, const protocol::Released& inhe
 
 void Observer::on_release(const Facts& primary, const Position& position, uint64_t inherited_progress) {
   const Epoch& epoch = epochs_.at(position.checksum);
+  require(record_.has_notaries(), "N3: an epoch was released under a record without notaries");
   if (forced() || entries_.is_released(epoch.end)) return;
   if (!entries_.release(epoch.end)) {
     require(primary.rolled_back && !promise_holds(), "promise 1: {} rolled back past released output",
@@ -170,8 +171,8 @@ void Observer::on_release(const Facts& primary, const Position& position, uint64
   }
   require(steps_.release(epoch.step), "promise 1: the guest's history forked");
   const Mark before = std::exchange(released_, epoch.mark);
+  check_second_copy(std::exchange(has_released_, true) ? before.index : 0);
   check_recorded_copies();
-  check_second_copy(std::exchange(has_released_under_notaries_, record_.has_notaries()) ? before.index : 0);
   const auto backs_it = [&](const Member& member) {
     const Facts& copy = facts_.at(member.id);
     return member.host != primary.member.host && (copy.rolled_back || holds_released(copy));
@@ -217,7 +218,7 @@ void Observer::check_protected(const Facts& primary, const Record& its_record) c
     require(!clocks_sane || record_.term > its_record.term || record_.replica(role) != nullptr,
             "R9: protected by a {} that is no longer recorded", name_of(role));
   }
-  require(!its_record.has_notaries() || its_record.witnesses().size() == 2, "R9: protected by one disk");
+  require(its_record.witnesses().size() == 2, "R9: protected by one disk");
   const std::string& standby_host = its_record.replica(Role::kStandby)->host;
   require(standby_host != its_record.replica(Role::kWitness)->host, "R9: protected by two replicas on {}",
           standby_host);
@@ -247,7 +248,7 @@ std::set<std::string> Observer::forgetful_hosts() const {
 }
 
 bool Observer::promise_holds() const {
-  return hosts_that_went_back().empty() || (record_.has_notaries() && forgetful_hosts().size() == 1);
+  return hosts_that_went_back().empty() || forgetful_hosts().size() == 1;
 }
 
 bool Observer::has_sound_witness(const Record& record) const {

@@ -55,7 +55,7 @@ struct Facts {
   Time answered{};
 };
 
-// The run is over: a rolled-back disk was believed. With notaries that takes a second host's disk, which went
+// The run is over: a rolled-back disk was believed. That takes a second host's disk, which went
 // back too or was wiped.
 struct UnnoticedRollback {};
 
@@ -135,7 +135,7 @@ class Observer {
   std::unordered_map<uint64_t, Mark> marks_;
   std::map<std::string, StopgapLog> stopgaps_;
   bool has_lost_logs_ = false;
-  bool has_released_under_notaries_ = false;
+  bool has_released_ = false;  // since it was created, or opened from what an old release stored
   Term releasing_term_ = 0;
   Notes notes_;
   Seals seals_;

@@ -29,13 +29,14 @@ control::CopyReport report_of(Copy& copy) {
   } else if (const Handback* handback = node.handback()) {
     report.term = handback->summary().term();
     report.index = handback->summary().history.last;
+    report.whole = {report.term, report.index};
   }
   return report;
 }
 
 cli::Evidence gather_evidence(Cluster& cluster) {
   const Lookup& stored = cluster.etcd.state();
-  cli::Evidence evidence{.predates_restore = stored.predates_restore()};
+  cli::Evidence evidence{.predates_restore = stored.predates_restore(), .floor = stored.floor};
   if (stored.state == Lookup::State::kFound) evidence.stored = stored.record;
   for (const auto& [id, listener] : cluster.switchboard.listeners) {
     if (!listener->machine().paused()) evidence.copies.push_back(report_of(*cluster.find(id)));
@@ -51,6 +52,7 @@ cli::Evidence gather_evidence(Cluster& cluster) {
       if (!answers) evidence.stuck.insert(member.id);
       if (answers && cluster.observer.facts(member.id).destroyed) evidence.lost.insert(member.id);
     }
+    evidence.roll.insert(name);
     if (!answers) continue;
     evidence.answered.insert(name);
     evidence.places.emplace(name, "");
@@ -58,6 +60,8 @@ cli::Evidence gather_evidence(Cluster& cluster) {
     for (const Stretch& stretch : cluster.observer.stopgap_on(name).stretches)
       evidence.stopgaps.emplace_back(stretch).address = name;
     if (host->last_record) evidence.last_records[name] = *host->last_record;
+    if (const auto& [generation, term, progress] = host->note; term != 0)
+      evidence.old_notes.emplace(name, control::OldNote{0, 0, generation, term, progress});
   }
   return evidence;
 }
@@ -116,9 +120,8 @@ bool recover(Cluster& cluster, bool force, const std::vector<Notary>& stand_ins)
     if (cluster.find(request.witness.id)->extend(request) < request.least) return false;
   }
   if (plan->kind == kForced) {
-    std::vector<Notary> notaries;
-    if (cluster.is_upgraded) notaries = cluster.notaries.first_list(plan->record);
-    if (notaries.empty() && plan->record.has_notaries()) return false;
+    std::vector<Notary> notaries = cluster.notaries.first_list(plan->record);
+    if (notaries.empty()) return false;
     cli::start_generation(plan->record, std::move(notaries), cluster.console.clock().time_since_epoch() / 1ms,
                           cluster.new_id());
   }
@@ -129,8 +132,10 @@ bool recover(Cluster& cluster, bool force, const std::vector<Notary>& stand_ins)
     return true;
   }
   if (!plan->parent.has_notaries()) {
-    if (plan->kind != kNotNeeded) write_and_seal(cluster, plan->record, revision);
-    return plan->kind != kNotNeeded;
+    if (plan->kind == kSafe)
+      plan->record.sealers = plan->record.notaries = cluster.notaries.first_list(plan->parent);
+    if (plan->record.has_notaries()) write_and_seal(cluster, plan->record, revision);
+    return plan->record.has_notaries();
   }
   const auto go_on = [&cluster, plan = *plan](const Result<Lookup>& last) {
     if (plan.kind == kSafe && last && last->is_latest && last->record == plan.parent)

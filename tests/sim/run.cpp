@@ -10,11 +10,13 @@ constexpr Duration kProtectWithin = 10s;
 constexpr Duration kHealWithin = 40s;
 constexpr int kRecoveryAttempts = 3;
 
-Shape draw_shape(Random& random, bool stormy, bool may_be_legacy) {
+Shape draw_shape(Random& random, bool stormy, bool& is_stored) {
   const auto either = [&](auto usual, auto unusual) { return random.one_in(4) ? unusual : usual; };
-  return {.hosts = 3 + random.below(3),
-          .notaries = either(kNotaries, 3 + random.below(2)),
-          .legacy = may_be_legacy && random.one_in(10),
+  const size_t hosts = 3 + random.below(3);
+  const size_t notaries = either(kNotaries, 3 + random.below(2));
+  is_stored = is_stored && random.one_in(10);
+  return {.hosts = hosts,
+          .notaries = notaries,
           .gateways = 1 + random.below(3),
           .latency = either(200us, 3000us),
           .request_gap = either(200ms, 30ms),
@@ -77,9 +79,7 @@ Ending run_single_fault(Cluster& cluster, Faults& faults) {
   cluster.world.run_for(2500ms);
   faults.heal();
   require(settle(cluster), "one fault left the workload unprotected, or input unanswered");
-  // Without notaries there is one witness, and replies wait while another is filled.
-  const Duration resync = cluster.shape.legacy ? cluster.shape.transfer_time : 0s;
-  require(cluster.longest_wait < 1s + resync, "promise 6: one fault paused a client for {} ms",
+  require(cluster.longest_wait < 1s, "promise 6: one fault paused a client for {} ms",
           cluster.longest_wait / 1ms);
   require(cluster.resets == 0, "promise 6: one fault reset clients");
   return Ending::kSingleFault;
@@ -135,8 +135,8 @@ bool may_need_force(Cluster& cluster) {
   const auto are_rivals = [](const Record& one, const Record& other) {
     return rank_of(one) == rank_of(other);
   };
-  return !last.has_notaries() || is_dead_end(last) || !cluster.notaries.could_seal(cluster.console) ||
-         std::ranges::any_of(undecided, is_dead_end) ||
+  return (!last.has_notaries() && cluster.observer.any_host_has_forgotten()) || is_dead_end(last) ||
+         !cluster.notaries.could_seal(cluster.console) || std::ranges::any_of(undecided, is_dead_end) ||
          std::ranges::adjacent_find(undecided, are_rivals) != undecided.end();
 }
 
@@ -151,12 +151,8 @@ bool comes_back(Cluster& cluster, Time since) {
   };
   const auto is_down = [&] {
     const Lookup& stored = cluster.etcd.state();
-    const bool may_await_disk = !cluster.record().has_notaries() &&
-                                cluster.observer.any_host_has_forgotten() &&
-                                cluster.world.now() - since > kProtectWithin && !cluster.is_protected();
-    return may_await_disk || stored.predates_restore() || stored.record.is_objection() ||
-           cluster.etcd.is_lost() || is_halted() || !cluster.observer.recoverable() ||
-           !cluster.notaries.could_seal(cluster.console);
+    return !cluster.record().has_notaries() || !stored.record.has_notaries() || cluster.etcd.is_lost() ||
+           is_halted() || !cluster.observer.recoverable() || !cluster.notaries.could_seal(cluster.console);
   };
   cluster.world.run_for(300ms);
   // Clients have stopped asking, so replies end. Only an overloaded link is given the time to drain.
@@ -167,7 +163,7 @@ bool comes_back(Cluster& cluster, Time since) {
   for (; !is_down() && !is_back(); cluster.world.run_for(20ms)) {
     require(!is_late(), "a recorded copy survives, but the workload did not come back");
   }
-  require(cluster.record().halted.empty() || cluster.record().is_objection() || cluster.bad_luck >= 2 ||
+  require(cluster.record().halted.empty() || cluster.bad_luck >= 2 ||
               may_refuse_disks(cluster.observer, cluster.record()),
           "halted for no cause: {}", cluster.record().halted);
   return !is_down();
@@ -210,17 +206,32 @@ Ending converge(Cluster& cluster, Faults& faults) {
 
 Ending run_many_faults(Cluster& cluster, Faults& faults) {
   Random& random = cluster.world.random;
-  if (cluster.shape.legacy && !random.one_in(3))
-    cluster.world.after(random.between(0s, 4s), [&cluster] { cluster.is_upgraded = true; });
   if (random.one_in(4)) faults.force_one_witness();
   if (random.one_in(5)) faults.spoil_both_witnesses();
   if (!random.one_in(5)) {
     weather_storm(cluster, faults);
-  } else if (cluster.shape.legacy) {  // it may wait for any host that is away
-    faults.restore_etcd();
   } else {
     outlast_faults(cluster, faults);
   }
+  return converge(cluster, faults);
+}
+
+// Faults strike before the operator's command, and at any point of what follows it.
+Ending open_what_was_stored(Cluster& cluster, Faults& faults) {
+  Random& random = cluster.world.random;
+  require(cluster.run_until(
+              [&] { return cluster.is_protected() && cluster.etcd.state().record == cluster.record(); },
+              kHealWithin),
+          "it was never protected");
+  cluster.stop_as_old_release();
+  const Lookup stored = cluster.etcd.state();
+  for (Machine* machine : cluster.machines()) cluster.start(*machine);
+  if (random.one_in(3)) faults.inject();
+  cluster.world.run_for(1s);
+  recover(cluster, false);
+  cluster.world.run_for(random.between(0s, random.one_in(2) ? 30ms : 8s));
+  if (random.one_in(4)) cluster.restore_etcd(stored);
+  weather_storm(cluster, faults);
   return converge(cluster, faults);
 }
 
@@ -259,9 +270,10 @@ Outcome run(uint64_t seed, Trace trace) {
   Random& random = world.random;
   const uint64_t draw = random.below(150);
   const bool stormy = draw >= 20 && draw < 100;
-  Shape shape = draw_shape(random, stormy, draw < 110);
+  bool is_stored = draw < 110;
+  Shape shape = draw_shape(random, stormy, is_stored);
   shape.gateway_folder = draw % 3 == 0;
-  shape.dials = seed % 8 == 7 && !shape.legacy;
+  shape.dials = seed % 8 == 7 && !is_stored;
   Cluster cluster(world, shape);
   for (Machine* machine : cluster.machines()) machine->bend_clock(0s, 97 + random.below(7));
   for (Host& host : cluster.hosts) {
@@ -270,14 +282,16 @@ Outcome run(uint64_t seed, Trace trace) {
   Faults faults(cluster);
   Outcome outcome;
   try {
-    if (draw < 20 || draw >= 110 || !random.one_in(20)) {
+    if (is_stored || draw < 20 || draw >= 110 || !random.one_in(20)) {
       const Duration limit = is_overloaded(cluster.shape) ? kHealWithin : kProtectWithin;
       require(cluster.run_until([&] { return cluster.is_protected(); }, limit), "it was never protected");
     }
     world.run_for(random.between(100ms, 300ms));
     if (seed % 5 == 0 && draw != 1) warm_up(cluster);
     if (seed % 3 == 1 && draw != 1) calm_down(cluster);
-    if (draw >= 110) {
+    if (is_stored) {
+      outcome.ending = open_what_was_stored(cluster, faults);
+    } else if (draw >= 110) {
       faults.test_the_promise();
       outcome.ending = converge(cluster, faults);
     } else if (draw >= 100) {
@@ -290,7 +304,7 @@ Outcome run(uint64_t seed, Trace trace) {
       outcome.ending = run_quietly(cluster);
     } else {
       outcome.ending = run_single_fault(cluster, faults);
-      if (!cluster.shape.legacy) outcome.pause = cluster.longest_wait;
+      outcome.pause = cluster.longest_wait;
       if (random.one_in(2)) restore_etcd_under_running_hosts(cluster, faults);
     }
   } catch (const UnnoticedRollback&) {

@@ -30,7 +30,7 @@ inline constexpr std::array kEndingNames{
     "needed it, since too few notaries had their disks",
     "needed it, since etcd went back and rival records split the signatures",
     "lost every copy, and served nothing more",
-    "believed a rolled-back disk, with a second disk's fault or with no notaries",
+    "believed a rolled-back disk, with a second disk's fault",
 };
 
 struct Outcome {

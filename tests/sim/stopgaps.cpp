@@ -52,7 +52,7 @@ bool Observer::can_rebuild(uint64_t entry, const std::string& without, Index kno
 bool Observer::must_do_without(const std::string& host) const {
   std::set<std::string> others = forgetful_hosts();
   others.erase(host);
-  return has_released_under_notaries_ && !forced() && others.empty() && !has_lost_logs_;
+  return has_released_ && !forced() && others.empty() && !has_lost_logs_;
 }
 
 void Observer::check_second_copy(Index after) const {

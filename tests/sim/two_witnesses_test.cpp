@@ -213,51 +213,5 @@ TEST_P(TwoWitnessesAndASpare, ALastOneThatStallsLeavesAsSoonAsAnotherIsFilled) {
   EXPECT_EQ(witness_on(primary), 0);
 }
 
-class OneWitness : public DiskScenario {
- protected:
-  OneWitness() : DiskScenario({.hosts = 3, .legacy = true}) {}
-};
-
-INSTANTIATE_TEST_SUITE_P(Seeds, OneWitness, kScenarioSeeds);
-
-TEST_P(OneWitness, ARecordWithoutNotariesHasNoOtherAndNoLaggard) {
-  const auto has_either = [&] { return record().witnesses().size() != 1 || !record().lagging.empty(); };
-  for (Host* host : {standby, witness}) {
-    host->machine.pause();
-    EXPECT_FALSE(cluster.run_until(has_either, 2s));
-    host->machine.resume();
-    EXPECT_FALSE(cluster.run_until(has_either, 2s));
-    expect_protected();
-  }
-  EXPECT_LT(cluster.longest_wait, 1s);
-}
-
-TEST_P(OneWitness, OutputIsHeldUntilItsSuccessorIsFilled) {
-  stall_transfers();
-  cluster.power_off(witness->machine);
-  expect_holding("no disk can keep replies");
-  expect_to_outlive_a_power_cut();
-}
-
-TEST_P(OneWitness, TheSecondComesWithTheNotaries) {
-  cluster.is_upgraded = true;
-  EXPECT_TRUE(cluster.run_until([&] { return witness_on(primary) != 0 && cluster.is_protected(); }, 10s));
-  EXPECT_LT(cluster.longest_wait, 100ms + cluster.shape.transfer_time);
-}
-
-TEST_P(OneWitness, NoLogStandsInForASecondThatNeverWas) {
-  primary->has_room_for_witness = standby->has_room_for_witness = false;
-  cluster.is_upgraded = true;
-  step_until([&] { return record().has_notaries(); });
-  expect_holding("a second disk");
-  cluster.kill(primary->machine);
-  if (GetParam() % 2 == 0) cluster.kill(standby->machine);
-  start_all();
-  expect_no_reply_for(8s);
-  EXPECT_GT(record().term, 1);
-  mend_disks();
-  expect_back_unaided();
-}
-
 }  // namespace
 }  // namespace ccr::sim

@@ -1,15 +1,13 @@
-"""What earlier releases stored opens whole, and is guarded until its records have notaries."""
+"""What earlier releases stored without notaries serves nobody until `recover --hosts` opens it whole."""
 
-import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from fault_run.damage import copy_live, flip
+from fault_run.damage import flip
 from harness.processes import run
 from harness.scope import Failure, wait_for
-from stored_cluster import ROOT, add, ask, etcdctl, load, read_keys
-
-OLD_GATEWAY = "/ccr/gateways/old"
+from stored_cluster import HOSTS, add, ask, etcdctl, load, read_keys
 
 
 @pytest.fixture
@@ -35,20 +33,33 @@ def assert_goes_on(cluster, counts):
     return later
 
 
-def start_beside_an_old_gateway(cluster):
-    """Its entry never expires, and so holds the cluster's version back."""
-    stored = load(cluster, "cluster-0.4.0/protected")
-    etcdctl(cluster, "put", OLD_GATEWAY, stored["keys"]["/ccr/gateways/gateway0"].replace("gateway0", "old"))
-    cluster.repair()
-    counts = assert_goes_on(cluster, stored["counts"])
-    return counts, cluster.control.wait_until_protected(60)
+def start(cluster, without=None):
+    cluster.repair(*cluster.processes.keys() - {without})
+    cluster.control.wait_for_nodes(len(cluster.hosts) + len(cluster.notaries) - bool(without), 2)
+
+
+def recover(cluster, *words, hosts=None):
+    hosts = ",".join(hosts or [*HOSTS, *cluster.notaries])
+    return run(cluster.control.command("recover", *words, "--hosts", hosts))
+
+
+def roll_back(folder):
+    _, last, *later = sorted(folder.glob("log-*"))
+    last.write_bytes(last.read_bytes()[:8192].ljust(last.stat().st_size, b"\0"))
+    for segment in later:
+        segment.unlink()
+
+
+def open_all(cluster, **options):
+    start(cluster)
+    assert recover(cluster, "--all", **options).count("with nothing lost") == 3
 
 
 @pytest.mark.parametrize("state", ["protected", "bridged"])
 @pytest.mark.parametrize("release", ["0.3.2", "0.4.0"])
 def test_a_stopped_cluster_opens_whole_and_gets_notaries(cluster, release, state):
     stored = load(cluster, f"cluster-{release}/{state}")
-    cluster.repair()
+    open_all(cluster)
     counts = assert_goes_on(cluster, stored["counts"])
     wait_for_upgrade(cluster)
     for name in counts:
@@ -56,28 +67,49 @@ def test_a_stopped_cluster_opens_whole_and_gets_notaries(cluster, release, state
     wait_for("the bridges to go", lambda: not list(cluster.data.glob("*/ccr/bridges/*")), 60)
 
 
-def test_beside_an_old_daemon_workloads_fail_over_and_get_no_notaries(cluster):
-    counts, status = start_beside_an_old_gateway(cluster)
-    cluster.kill(status["a"]["primary"])
-    counts = assert_goes_on(cluster, counts)
-    cluster.repair()
-    cluster.control.wait_until_protected(60)
-    assert {json.loads(value)["format"] for value in read_keys(cluster).values()} == {1}
-    etcdctl(cluster, "del", OLD_GATEWAY)
-    wait_for_upgrade(cluster)
-    assert_goes_on(cluster, counts)
+def test_nothing_opens_without_a_list_of_all_hosts(cluster, tmp_path):
+    """Bugs 168, 602 and 613."""
+    stored = load(cluster, "cluster-0.4.0/protected")
+    start(cluster)
+    assert wait_for_row(cluster, "a", "the step", lambda row: "--hosts" in row["reason"])["state"] == "down"
+    with pytest.raises(Failure, match="--hosts LIST"):
+        run(cluster.control.command("recover", "a", "--force", "--yes"))
+    with pytest.raises(Failure, match="leaves out notary0, notary1"):
+        recover(cluster, "a", hosts=HOSTS)
+    run(cluster.control.command("backup", "a", tmp_path / "a.ccr"))
+    assert read_keys(cluster)["/ccr/workloads/a"] == stored["keys"]["/ccr/workloads/a"]
+
+
+def test_it_opens_whole_though_etcd_is_lost(cluster):
+    stored = load(cluster, "cluster-0.4.0/bridged")
+    etcdctl(cluster, "del", "--prefix", "/ccr/")
+    open_all(cluster)
+    assert_goes_on(cluster, stored["counts"])
+
+
+def test_one_with_no_room_for_a_second_witness_stays_as_it_is(start_cluster):
+    cluster = start_cluster(hosts=3, flags=dict.fromkeys(["host0", "host1"], ["--disk=1MiB"]))
+    stored = load(cluster, "cluster-0.4.0/protected")
+    start(cluster)
+    with pytest.raises(Failure, match="recover a: no host has room for its second witness, which needs"):
+        recover(cluster, "a")
+    with pytest.raises(Failure, match="1 of 3"):
+        recover(cluster, "--all")
+    assert read_keys(cluster)["/ccr/workloads/a"] == stored["keys"]["/ccr/workloads/a"]
+    for name in "bc":
+        assert int(ask(cluster, name, "add")) == stored["counts"][name] + 1
 
 
 def test_a_bridge_waits_for_every_host_and_knows_a_renamed_one(cluster):
     stored = load(cluster, "cluster-0.4.0/bridged")
     cluster.processes["host0"].set_flag("--name", "renamed")
-    cluster.repair(*cluster.processes.keys() - {"host1"})
-    row = wait_for_row(cluster, "a", "the wait", lambda row: "waits for host1" in row["reason"])
-    assert row["state"] == "down"
-    with pytest.raises(Failure, match="host1"):
-        run(cluster.control.command("recover", "a"))
+    hosts = ["renamed", "host1", "host2", *cluster.notaries]
+    start(cluster, without="host1")
+    with pytest.raises(Failure, match="waits for host1"):
+        recover(cluster, "a", hosts=hosts)
+    assert cluster.status()["a"]["state"] == "down"
     assert "handing the bridge back" not in cluster.processes["host0"].output()
-    cluster.repair()
+    open_all(cluster, hosts=hosts)
     assert_goes_on(cluster, stored["counts"])
 
 
@@ -88,10 +120,7 @@ def test_a_rolled_back_bridge_shuts_out_neither_its_mirror_nor_its_original(clus
     etcdctl(cluster, "del", "--prefix", "/ccr/floors/")
     (bridge,) = cluster.folder("host0").glob("bridges/*")
     original = shutil.copytree(bridge, cluster.data / "original")
-    _, last, *later = sorted(bridge.glob("log-*"))
-    last.write_bytes(last.read_bytes()[:8192].ljust(last.stat().st_size, b"\0"))
-    for segment in later:
-        segment.unlink()
+    roll_back(bridge)
     if found != "mirror":
         shutil.rmtree(cluster.folder("host1") / "bridges")
 
@@ -102,7 +131,9 @@ def test_a_rolled_back_bridge_shuts_out_neither_its_mirror_nor_its_original(clus
         original.rename(bridge)
         cluster.repair()
 
-    cluster.repair()
+    start(cluster)
+    with pytest.raises(Failure, match="rolled back"):
+        recover(cluster, "a")
     row = wait_for_row(cluster, "a", "a refusal", lambda row: "rolled back" in row["reason"])
     assert row["state"] == "down"
     if found == "early":
@@ -123,9 +154,9 @@ def test_force_takes_what_is_left_of_a_bridge(cluster):
     (log,) = cluster.folder("host0").glob("bridges/*/log-00000001")
     flip(log, log.read_bytes().index(b"ccwB") + 30)
     shutil.rmtree(cluster.folder("host1") / "bridges")  # the mirror is whole, and would be taken
-    cluster.repair()
+    start(cluster)
     wait_for_row(cluster, "a", "the damage to be named", lambda row: str(log) in str(row))
-    assert "may be lost" in run(cluster.control.command("recover", "a", "--force", "--yes"))
+    assert "may be lost" in recover(cluster, "a", "--force", "--yes")
     assert stored["counts"]["a"] / 2 + 1 < int(ask(cluster, "a", "add")) <= stored["counts"]["a"]
 
 
@@ -133,62 +164,36 @@ def test_a_bridge_says_that_its_witness_is_full_and_goes_on_once_that_has_room(s
     cluster = start_cluster(hosts=3, disks=True)
     stored = load(cluster, "cluster-0.4.0/bridged")  # the logs' unused ends are holes
     cluster.disks["host2"].fill()
-    cluster.repair()
-    wait_for_row(cluster, "a", "the cause", lambda row: "No space left" in row["reason"])
-    (cluster.disks["host2"].folder / "filler").unlink()
+    start(cluster)
+    with ThreadPoolExecutor() as pool:
+        opening = pool.submit(recover, cluster, "--all")
+        wait_for_row(cluster, "a", "the cause", lambda row: "No space left" in row["reason"])
+        (cluster.disks["host2"].folder / "filler").unlink()
+        opening.result()
     assert_goes_on(cluster, stored["counts"])
 
 
-def roll_back_unseen(cluster):
-    """Undoes replies that only two hosts' notes know of, and leaves every node killed."""
-    row = start_beside_an_old_gateway(cluster)[1]["a"]
-    folder = cluster.folder(row["witness"]) / "witness"
-    cluster.kill(*cluster.etcd)
-    backups = [copy_live(each, cluster.data / "backup" / each.name) for each in folder.iterdir()]
-    for host in 2 * [row["primary"], row["standby"]]:  # the first write may be of an earlier note
-        files = sorted(cluster.folder(host).glob("progress-*"))
-        before = [each.read_bytes() for each in files]
-        wait_for(
-            "a note",
-            lambda: ask(cluster, "a", "add") and all(each.read_bytes() not in before for each in files),
-        )
-    cluster.cut_power(*cluster.hosts, *cluster.gateways)
-    shutil.rmtree(folder)
-    shutil.copytree(backups[0].parent, folder)
-    return row
-
-
-def test_a_rolled_back_witness_waits_for_the_disks_that_expose_it(cluster):
-    late = roll_back_unseen(cluster)["primary"]
-    cluster.repair(*cluster.processes.keys() - {late})
-    row = wait_for_row(cluster, "a", "the wait", lambda row: f"waits for {late}" in row["reason"])
-    assert row["state"] == "down"
-    cluster.repair()
-    row = wait_for_row(cluster, "a", "a refusal", lambda row: "rolled back" in row["reason"])
-    assert row["state"] == "down" and "etcd has seen" in row["reason"], "it must halt before any reply"
-
-
-def test_a_note_that_returns_late_still_exposes_a_rollback(cluster):
-    row = roll_back_unseen(cluster)
-    notes = {}
-    for host in row["primary"], row["standby"]:
-        notes[host] = {path: path.read_bytes() for path in cluster.folder(host).glob("progress-*")}
-        for path in notes[host]:
+@pytest.mark.parametrize("knower", ["host0", "host1", "etcd"])
+def test_one_note_or_floor_exposes_a_rolled_back_witness(cluster, knower):
+    load(cluster, "cluster-0.4.0/protected")
+    (witness,) = cluster.folder("host2").glob("witness/*")
+    roll_back(witness)
+    floor = 10**6 if knower == "etcd" else 0  # the sample's is only of the first reply
+    for key in filter(lambda key: "/floors/" in key, read_keys(cluster)):
+        etcdctl(cluster, "put", key, f'{{"format":1,"order":"{floor:020}","value":{floor}}}')
+    for host in {"host0", "host1"} - {knower}:
+        for path in cluster.folder(host).glob("progress-*"):
             path.unlink()
-    cluster.repair()
-    ask(cluster, "a", *["add"] * 2000)  # so that no floor can tell
-    late = min(notes.keys() - {cluster.control.wait_until_protected(60)["a"]["primary"]})
-    cluster.kill(late)
-    cluster.processes[late].kill()
-    for path, content in notes[late].items():
-        path.write_bytes(content)
-    cluster.repair()
-    wait_for_row(cluster, "a", "a refusal", lambda row: f"the disk of {late} has seen" in row["reason"])
+    start(cluster)
+    with pytest.raises(Failure, match="rolled back"):
+        recover(cluster, "a")
+    row = cluster.status()["a"]
+    assert row["state"] == "down" and "etcd has seen" in row["reason"], "it must halt before any reply"
 
 
 def test_etcd_may_go_back_to_before_the_notaries(cluster):
     stored = load(cluster, "cluster-0.4.0/protected")
-    cluster.repair()
+    open_all(cluster)
     wait_for_upgrade(cluster)
     counts = add(cluster, 10)
     cluster.cut_power(*cluster.hosts, *cluster.gateways)
@@ -198,12 +203,3 @@ def test_etcd_may_go_back_to_before_the_notaries(cluster):
     cluster.repair()
     assert_goes_on(cluster, counts)
     wait_for_upgrade(cluster)
-
-
-def test_a_gateway_that_reaches_no_host_objects_to_an_older_record(cluster):
-    start_beside_an_old_gateway(cluster)
-    cluster.cut_power(*cluster.hosts)
-    older = json.loads((ROOT / "tests/samples/cluster-0.4.0/protected.json").read_text())["keys"]
-    etcdctl(cluster, "put", "/ccr/workloads/a", older["/ccr/workloads/a"])
-    etcdctl(cluster, "put", "/ccr/changed", older["/ccr/changed"])
-    wait_for("an objection", lambda: "gone back" in cluster.record("a")["halted"])

@@ -1,5 +1,5 @@
-// The rules for a legacy record: one without notaries, which daemons of 0.4.0 may share. They go with the
-// next release. journal/upgrading-from-0.4.md says why each is needed until then.
+// How to read a legacy record: one without notaries, as releases up to 0.5.0 stored. No copy acts on one.
+// `ccr recover --hosts` finds the last, and replaces it. See journal/one-protocol.md.
 #pragma once
 
 #include "protocol/record/record.h"
@@ -29,6 +29,16 @@ struct HostsVerdict {
   bool is_last() const { return awaited.empty() && !later && !has_later_term; }
 };
 HostsVerdict weigh_answers(const Record& record, const std::vector<HostAnswer>& answers);
+
+// Those releases noted Streams::progress in place of marks. The record that opens their data carries it as a
+// floor of term 0, until a primary that has it all sets a real one.
+inline Mark progress_as_floor(uint64_t progress) { return {0, progress}; }
+inline uint64_t progress_in(const Mark& floor) { return floor.term == 0 ? floor.index : 0; }
+
+inline constexpr std::string_view kIsUnopened =
+    "an earlier release stored it without notaries: start every host with this one, and run `ccr recover "
+    "--all "
+    "--hosts LIST`";
 
 std::vector<Member> members_and_bridge(const Record& record);
 

@@ -74,23 +74,6 @@ void LegacyGuard::on_lookup(const Result<Lookup>& lookup, Time asked_at, Time no
   proven_version_.reset();
 }
 
-std::string_view LegacyGuard::judge(const Lookup& lookup, Time now) {
-  const Record& known = keeper_.latest();
-  const Record& found = lookup.record;
-  if (found.has_notaries()) {
-    if (are_forks(context_.record(), found))
-      return "etcd went back before the workload had notaries, and this copy may hold replies that it lacks";
-    return is_later(found, context_.record()) ? "" : kRecordIsLost;
-  }
-  std::optional<Record> better = objection(known, found);
-  if (!better && known.has_notaries() && !are_forks(known, found) && is_later(known, found)) better = known;
-  if (better) keeper_.send(*better, lookup.revision, now);
-  if (better || known.has_notaries() || found.is_objection()) return kRecordIsLost;
-  if (!lookup.predates_restore()) return "";
-  if (found.version == known.version) restored_revision_ = lookup.revision;
-  return "etcd was restored, and this workload may have gone on since: run `ccr recover`";
-}
-
 // Those that an unsettled swap names may have gone on from it. They may also have left no trace at all.
 Record LegacyGuard::with_recruits() const {
   Record record = context_.record();

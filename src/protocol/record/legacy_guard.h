@@ -20,8 +20,6 @@ class LegacyGuard {
   void on_hosts_answered(const std::vector<HostAnswer>& answers, Time now);
   void on_proposed(Time now) { proposed_at_ = now; }
   void on_lookup(const Result<Lookup>& lookup, Time asked_at, Time now);  // each one, first
-  // Why the keeper must not take that record, or empty. It or the keeper's own has no notaries.
-  std::string_view judge(const Lookup& lookup, Time now);
   Time tick(Time now);
 
   bool is_in_doubt(Time now) const;

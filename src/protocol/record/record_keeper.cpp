@@ -66,6 +66,10 @@ bool RecordKeeper::is_cut_off(Time now) const {
   return is_long(failing_since_) || is_long(panel_.lacks_quorum_since());
 }
 
+bool RecordKeeper::is_unopened() const {
+  return !record_.has_notaries() && (record_.version != 0 || fault_ == kIsUnopened);
+}
+
 bool RecordKeeper::is_slow() const { return slow_answers_ >= kMaxSlowAnswers; }
 
 std::vector<std::string> RecordKeeper::awaited() const {
@@ -133,7 +137,7 @@ void RecordKeeper::on_lookup(const Result<Lookup>& lookup, Time now) {
   if (slow_answers_ > 0) next_poll_ = is_slow() ? now + kLonelyLookupInterval : now;
   const bool may_predate_news = hearsay_ && asked_at <= heard_at_;
   if (may_predate_news && !record_.has_notaries()) return refresh();
-  if (const std::string fault = judge(*lookup, now); !fault.empty()) {
+  if (const std::string fault = judge(*lookup); !fault.empty()) {
     next_request_ = now + kReopenAfter * 5;
     return set_fault(fault);
   }
@@ -152,10 +156,13 @@ void RecordKeeper::on_failure(std::vector<std::string> awaited, Time asked_at, T
   next_request_ = now + (urgent ? kRetryInterval : kReopenAfter * 2);
 }
 
-std::string RecordKeeper::judge(const Lookup& lookup, Time now) {
+std::string RecordKeeper::judge(const Lookup& lookup) const {
   const Record& found = lookup.record;
   if (lookup.state == Lookup::State::kMissing) return std::string(kRecordIsLost);
-  if (!record_.has_notaries() || !found.has_notaries()) return std::string(legacy_->judge(lookup, now));
+  if (!found.has_notaries()) return std::string(record_.has_notaries() ? kRecordIsLost : kIsUnopened);
+  if (are_forks(record_, found))
+    return "etcd went back before the workload had notaries, and this copy may hold replies that it lacks";
+  if (!record_.has_notaries()) return is_later(found, record_) ? "" : std::string(kRecordIsLost);
   return rank_of(found) >= rank_of(record_) ? "" : std::string(kRecordIsLost);
 }
 

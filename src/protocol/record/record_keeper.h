@@ -44,6 +44,7 @@ class RecordKeeper {
   Mark noted() const { return noted_; }  // what this copy must hold, if the record makes it the primary (W5)
   bool deleted() const { return deleted_; }
   const std::string& fault() const { return fault_; }  // if not empty, why its record is not to be trusted
+  bool is_unopened() const;  // the workload has no notaries, so this copy takes no part in it
   bool unsettled() const { return !proposals_.empty(); }
   const std::vector<Record>& proposals() const { return proposals_; }  // each may yet be sealed
   bool is_in_doubt(Time now) const;                               // only ever of a record without notaries
@@ -62,7 +63,7 @@ class RecordKeeper {
 
   void send(const Record& record, int64_t revision, Time now);
   void on_failure(std::vector<std::string> awaited, Time asked_at, Time now);
-  std::string judge(const Lookup& lookup, Time now);
+  std::string judge(const Lookup& lookup) const;
   void adopt(const Lookup& lookup, Time now);
   void set_fault(const std::string& fault);
   bool may_send(Time now) const;

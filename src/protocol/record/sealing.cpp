@@ -124,6 +124,7 @@ Sealing::Step Sealing::on_no_quorum() {
 Sealing::Step Sealing::finish(Lookup::State state) {
   stored_.state = state;
   stored_.noted = noted_;
+  stored_.floor = std::max(stored_.floor, progress_in(stored_.record.floor));
   return Done{stored_, news_};
 }
 

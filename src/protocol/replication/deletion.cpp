@@ -40,7 +40,7 @@ Fate fate_of(const Deposit& deposit, const Lookup& sealed, bool is_serving) {
   const Record& record = sealed.record;
   if (sealed.state == Lookup::State::kDeleted) return Fate::kDeleted;
   if (sealed.state != Lookup::State::kFound || is_in_use(deposit, record)) return Fate::kStays;
-  if (record.has_notaries() && !sealed.is_latest) return Fate::kStays;  // N6
+  if (!sealed.is_latest) return Fate::kStays;  // N6
   if (is_passed_over(deposit, record)) return Fate::kPassedOver;
   return names_successors(record) && is_serving ? Fate::kSuperseded : Fate::kStays;
 }
