@@ -37,3 +37,7 @@ The word is replicated, undone and backed up with the callback's own work, so no
 MsgSeqNum cannot leap in that way, since QuickFIX keeps it in an `int`. Demanding a reset of every session would break a planned move by backup, in which the numbers still match.
 So the matcher guards against the two harms of an engine that keeps its numbers. It refuses requests that were first sent before the restore, which that engine resends though it has had their answers.
 And it sends a fill without a receipt again after a Logon, since the engine may have taken its number for an old one. Both use fields that the saved state had, so its version stays 4.
+
+## What is left
+
+A server with a `main` is not told, since Linux has no such notice that it could heed. ccr cannot tell which of its words are counters. `tests/open_bugs/bug_288_restored_server_repeats_its_ids.py` shows it.
