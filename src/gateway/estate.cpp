@@ -88,7 +88,7 @@ class EstateFile::Encoder {
  public:
   Encoder(EstateFile& file, Bytes& index) : file_(file), index_(index) {}
 
-  Result<> encode(const Estate& estate) {
+  Result<> encode(const Estate& estate, uint64_t version) {
     const protocol::GatewayStream::Saved& stream = estate.stream;
     index_.sized(as_bytes(json_text(stream.record)));
     for (const uint64_t number : {stream.id, stream.progress, stream.progress_term, stream.next_connection,
@@ -104,7 +104,7 @@ class EstateFile::Encoder {
       index_.varint(client.window_bytes);
       CCR_TRY(piece(client.held_input));
       CCR_TRY(pieces(client.unsent_output));
-      if (version_for(estate) < 3) continue;
+      if (version < 3) continue;
       const Flow& flow = client.flow;
       for (const uint64_t number : {static_cast<uint64_t>(client.dial), flow.input_credit, flow.output_taken,
                                     uint64_t{flow.guest_shut}, uint64_t{flow.was_reset}})
@@ -160,10 +160,11 @@ Result<uint64_t> EstateFile::store_ahead(const Blob& piece) {
 
 Result<Fd> EstateFile::finish(const Estate& estate) {
   Bytes index;
-  CCR_TRY(Encoder(*this, index).encode(estate));
+  const uint64_t version = version_for(estate);
+  CCR_TRY(Encoder(*this, index).encode(estate, version));
   if (index.size() > kMaxIndexBytes) return fail("there is too much state to hand over");
   Bytes header;
-  Writer(header).fixed(Header{kMagic, version_for(estate), index.size(), checksum(index)});
+  Writer(header).fixed(Header{kMagic, version, index.size(), checksum(index)});
   CCR_TRY(write_at(file_.get(), index, size_));
   CCR_TRY(write_at(file_.get(), header, 0));
   Fd copy(::fcntl(file_.get(), F_DUPFD_CLOEXEC, 0));

@@ -3,6 +3,8 @@
 
 #include <sys/mman.h>
 
+#include <ctime>
+
 #include "base/file.h"
 #include "base/hash.h"
 #include "tests/gateway/toy_primary.h"
@@ -246,6 +248,24 @@ TEST(Estate, TheSampleOfVersion3HasDialsAndWindows) {
   EXPECT_EQ(std::pair(client.dial, client.flow), std::pair(Dial::kConnecting, Flow{7, 8, true, false}));
 }
 TEST(Estate, TheSampleOfVersion2IsReadAndDamageIsRefused) { check_sample("handover-v2", 4136); }
+
+// Reading is the yardstick, in CPU time. When writing was quadratic, it took over 100 times as long.
+TEST(Estate, ManyClientsAreWrittenAboutAsFastAsTheyAreRead) {
+  const Estate estate{.clients = std::vector<ClientState>(40'000)};
+  const auto least_cost = [](const auto& work) {
+    std::clock_t least = std::numeric_limits<std::clock_t>::max();
+    for (int round = 0; round < 3; ++round) {
+      const std::clock_t before = std::clock();
+      work();
+      least = std::min(least, std::clock() - before);
+    }
+    return std::max<std::clock_t>(least, CLOCKS_PER_SEC / 100);
+  };
+  Fd file;
+  const auto writing = least_cost([&] { file = EstateFile::create().value()->finish(estate).value(); });
+  const auto reading = least_cost([&] { EXPECT_EQ(read_estate(file.get()).value().clients.size(), 40'000); });
+  EXPECT_LT(writing, 30 * reading);
+}
 
 }  // namespace
 }  // namespace ccr::gateway::test
