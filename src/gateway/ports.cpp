@@ -95,7 +95,8 @@ void Ports::describe(directory::GatewayInfo& info) const {
   for (const auto& [id, port] : ports_) {
     port.listens || draining_ ? info.serving.push_back(id) : info.failures.push_back({id, port.failure});
     const protocol::Record& record = port.record;
-    if (port.listens && should_serve(record) && port.counters->misses_primary(Clock::now())) {
+    const bool is_needed = port.listens || port.counters->connections.get() > 0;
+    if (is_needed && should_serve(record) && port.counters->misses_primary(Clock::now())) {
       info.failures.push_back(
           {id, fmt::format("cannot reach the primary of {} on {}", record.spec.name, record.primary.host)});
     } else if (port.listens && Clock::now() < port.refuses_until) {

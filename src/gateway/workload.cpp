@@ -193,7 +193,7 @@ Time Workload::step() {
                  counters_.workload);
   }
   counters_.connected.set(stream_.connected() ? 1 : 0);
-  if (stream_.connected()) counters_.connected_at.store(now, std::memory_order_relaxed);
+  if (stream_.reaches_primary()) counters_.connected_at.store(now, std::memory_order_relaxed);
   counters_.unreleased_bytes.set(stream_.unreleased_bytes());
   if (now - loop_->woke_at() > kStall) counters_.loop_stalls.add();
   return clients_.has_work() ? Time::min() : next_tick_;

@@ -53,6 +53,16 @@ TEST_F(PortsTest, AGatewayThatStartsDrainedReportsNoLinkAsLost) {
   EXPECT_THAT(page(), HasSubstr("ccr_gateway_connected"));
 }
 
+TEST_F(PortsTest, ADrainedGatewayReportsAMissedPrimaryWhileItHasClients) {
+  ports.set_draining(true);  // so no thread runs, and the counters are the test's
+  after({.changed = {record(7)}});
+  const auto counters = std::const_pointer_cast<WorkloadCounters>(metrics.workloads().at(0));
+  counters->connected_at = Clock::now() - 4s;
+  EXPECT_TRUE(after({}).failures.empty());
+  counters->connections.set(1);
+  EXPECT_THAT(after({}).failures.at(0).reason, HasSubstr("cannot reach the primary"));
+}
+
 TEST_F(PortsTest, ADeletedWorkloadResetsItsClientsAndFreesItsPort) {
   after({.changed = {record(7)}});
   const Fd client = connect_plainly(port.address());

@@ -15,6 +15,49 @@ TEST_F(LoneStream, APrimaryIsHeardWhileAFrameOfItsArrives) {
   EXPECT_FALSE(stream.connected());
 }
 
+class RenewedLink : public LoneStream {
+ protected:
+  void renew(uint64_t input_offset) {
+    stream.tick(now);
+    stream.on_link_lost(kPrimary, Lane::kGateway, Loss::kUnknown);
+    stream.on_message(kPrimary, Welcome{1, input_offset}, now += 2s);
+    ASSERT_TRUE(stream.connected());
+  }
+  void answer_keepalive(uint64_t input_released) {
+    stream.tick(now += kGatewayKeepalive);
+    stream.on_message(kPrimary, Output{.term = 1, .input_released = input_released}, now);
+  }
+
+  Time now = started;
+};
+
+TEST_F(RenewedLink, ReachesThePrimaryAtOnceIfTheLastOneWorked) {
+  stream.open();
+  answer_keepalive(0);
+  renew(stream.input_end());
+  EXPECT_TRUE(stream.reaches_primary());
+}
+
+TEST_F(RenewedLink, MustCarryTheInputThatTheLastOneLost) {
+  stream.open();
+  for (int links = 0; links < 3; ++links) {
+    renew(0);
+    answer_keepalive(0);
+    EXPECT_FALSE(stream.reaches_primary());
+  }
+  answer_keepalive(stream.input_end());
+  EXPECT_TRUE(stream.reaches_primary());
+}
+
+TEST_F(RenewedLink, MustBringMoreThanAWelcomeIfTheLastOneDidNot) {
+  for (int links = 0; links < 3; ++links) {
+    renew(0);
+    EXPECT_FALSE(stream.reaches_primary());
+  }
+  answer_keepalive(0);
+  EXPECT_TRUE(stream.reaches_primary());
+}
+
 class ListedRecord : public LoneStream {
  protected:
   Record led_by(CopyId primary, Term term, uint64_t version) const {

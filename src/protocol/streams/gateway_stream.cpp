@@ -13,6 +13,7 @@ constexpr size_t kMaxBatch = 128 * kKiB;
 constexpr uint64_t kConfirmEvery = 256 * kKiB;
 constexpr Duration kImpatientAfter = 100ms;  // with input unanswered
 constexpr Duration kComplainAfter = 300ms;
+constexpr Duration kProvenAfter = 200ms;  // from a Welcome; the second keepalive is answered later
 // Each Hello has the primary resend its unconfirmed output, which a full link cannot bear often.
 constexpr Duration kRepeatHelloAfter = 2s;
 
@@ -168,9 +169,21 @@ void GatewayStream::on_welcome(PeerId from, const Welcome& welcome, Time now) {
   connected_ = link_holds_ = confirms_at_once_ = true;
   next_hello_ = now;
   primary_ = from;
+  proof_ = proof_for(welcome, now);
+  last_welcome_ = welcome;
+  welcomed_ = now;
   input_sent_ = welcome.input_offset;
   heard_ = waiting_since_ = now;
   sent_ = {};
+}
+
+GatewayStream::Proof GatewayStream::proof_for(const Welcome& welcome, Time now) const {
+  Proof proof;
+  if (welcome.term != last_welcome_.term) return proof;
+  if (welcome.input_offset == last_welcome_.input_offset && input_sent_ > welcome.input_offset)
+    proof.input_released = welcome.input_offset + 1;
+  if (heard_ < welcomed_ + kProvenAfter) proof.heard = now + kProvenAfter;
+  return proof;
 }
 
 void GatewayStream::on_output(const Output& output, Time now) {
@@ -260,6 +273,7 @@ void GatewayStream::start_over(const std::string& reason, Time now) {
   batch_.clear();
   input_ = StreamBuffer();
   input_sent_ = output_received_ = output_confirmed_ = 0;
+  last_welcome_ = {};
   connected_ = link_holds_ = false;
   next_hello_ = heard_ = waiting_since_ = now;
   environment_.reset(id_, reason);

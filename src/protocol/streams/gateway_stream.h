@@ -75,6 +75,10 @@ class GatewayStream {
 
   const Record& record() const { return record_; }  // only a spec until a copy has sent one
   bool connected() const { return connected_; }
+  // A path that loses only large packets carries each new link's Hello and Welcome, and then nothing more.
+  bool reaches_primary() const {
+    return connected_ && input_.begin() >= proof_.input_released && heard_ >= proof_.heard;
+  }
   bool misses_standby() const { return standby_check_.unreachable() != 0; }
   uint64_t unreleased_bytes() const { return input_.size() + batch_.size(); }
   uint64_t input_released() const { return input_.begin(); }  // its output has been delivered too
@@ -83,6 +87,10 @@ class GatewayStream {
 
  private:
   enum class RestState : uint8_t { kAwake, kOffered, kAsleep };
+  struct Proof {  // that a link must give, if the one before it carried nothing
+    uint64_t input_released = 0;
+    Time heard = Time::min();
+  };
 
   bool may_rest();
   bool offer_rest();
@@ -90,6 +98,7 @@ class GatewayStream {
   bool keeps_resting(Time now);
   void on_roster(const Record& record, Time now);
   void on_welcome(PeerId from, const Welcome& welcome, Time now);
+  Proof proof_for(const Welcome& welcome, Time now) const;
   void on_output(const Output& output, Time now);
   void start_over(const std::string& reason, Time now);
   void seal_batch();
@@ -144,6 +153,9 @@ class GatewayStream {
   bool confirms_at_once_ = false;  // the first output after a Welcome, which a restarted primary may await
   PeerId primary_ = 0;             // the copy that welcomed this gateway last
   Time heard_;
+  Welcome last_welcome_;
+  Time welcomed_{};
+  Proof proof_;
   Trickle trickle_;
   std::optional<Member> deposed_;  // a primary that may not know of its successor, which has yet to answer
   Time next_notice_{};
