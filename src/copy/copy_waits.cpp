@@ -16,10 +16,11 @@ void Copy::watch_waits(const protocol::Primary& primary, Time now) {
   if (!tenure_.waits.is_due(now)) return;
 
   if (driver_) tenure_.load.sample(driver_->counters(), now);
-  WaitWatch::Circumstances circumstances{.guest_busy_share = tenure_.load.busy_share(),
-                                         .running_callback = tenure_.load.running_callback(),
-                                         .restraint = driver_ ? driver_->throttled(now) : "",
-                                         .paused_for_gateway = primary.gateways().output_backlogged(now)};
+  WaitWatch::Circumstances circumstances{
+      .guest_busy_share = tenure_.load.busy_share(),
+      .running_callback = tenure_.load.running_callback(),
+      .restraint = driver_ ? driver_->throttled(now) : "",
+      .paused_for_gateway = primary.gateways().output_backlogged(now) || primary.gateways().holds_input()};
   if (const protocol::Status status = primary.status(now);
       status.state == protocol::Status::State::kHolding) {
     circumstances.restraint = status.reason;

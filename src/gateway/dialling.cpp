@@ -34,7 +34,8 @@ void Clients::dial(ConnectionId id, std::string_view destination) {
 }
 
 void Clients::advance_dial(Client& client) {
-  if (client.guest_closed && client.backlog.empty()) return remove(client);
+  if (client.guest_closed && client.backlog.empty())
+    return fail_dial(client, {"the guest gave up before it connected", ECANCELED});
   if (client.dial == Dial::kResolving) {
     if (std::exchange(client.awaits_resolver, true)) return;
     const Result<net::Address> address = find_allowed(stream_.record().spec, client.peer);

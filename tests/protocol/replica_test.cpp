@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/protocol/idle_environment.h"
+
 namespace ccr::protocol {
 namespace {
 
@@ -10,7 +12,7 @@ class Lost final : public Kept::Place {
   Result<Blob> read() const override { return fail("a checksum fails"); }
 };
 
-class SpillingStandby : public testing::Test, Environment, Network {
+class SpillingStandby : public testing::Test, IdleEnvironment {
  protected:
   // It has one whole epoch, which is not released, and whose second half was spilled.
   Replica standby_with(const std::function<Kept(const Blob&)>& keep) const {
@@ -42,44 +44,12 @@ class SpillingStandby : public testing::Test, Environment, Network {
   bool has_room = true;
 
  private:
-  void lookup() override {}
-  void swap(const Record&, int64_t) override {}
-  void raise_floor(uint64_t, uint64_t) override {}
-  void sync_progress(const Mark&, const Released&) override {}
-  void remember(const Record&) override {}
-  NotaryHealth notary_health(const Notary&) override { return {}; }
-  std::vector<Notary> spare_notaries(const Record&) override { return {}; }
-  void send_note(const Notary&, const NoteRequest&, bool) override {}
-  void ask_after_witness(const Member&) override {}
-  Ticket store_term(Term) override { return 0; }
-  Ticket store_entry(const Entry&) override { return 0; }
-  Ticket store_truncation(Index) override { return 0; }
-  void apply(const Entry&) override {}
-  Credit credit() override { return {}; }
-  Readiness readiness() override { return Readiness::kReady; }
   Result<Kept> spill(Blob bytes) override {
     if (!has_room) return fail("no room");
     return Kept(std::move(bytes));
   }
   bool retain(uint64_t) override { return has_room; }
-  void write_stopgap(Term /*term*/, Mark /*after*/, std::vector<Entry> /*entries*/) override {}
-  void read_bridge(Index) override {}
-  void run_guest() override {}
-  bool push_event(const Event&) override { return false; }
-  LateArrivals& late_arrivals() override { return late_arrivals_; }
-  void send_pulse(const Member&, const Pulse&) override {}
-  void place(const HostWish&) override {}
-  void seek_company() override {}
-  void ask_hosts(const Record&) override {}
-  void start_resync(const Member&, const Checkpoint&) override {}
-  void cancel_resync() override {}
-  void fetch(const Member&, Term) override {}
-  void note(const std::string&) override {}
-  void connect(const Member&) override {}
-  void disconnect(PeerId) override {}
-  void send(PeerId, Lane, const Message&) override {}
 
-  LateArrivals late_arrivals_;
   const Member self_{2, Role::kStandby};
   RecordKeeper keeper_{*this, *this, self_, {}, 0};
   const Context context_{*this, *this, keeper_, self_};

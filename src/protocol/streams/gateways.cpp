@@ -161,6 +161,7 @@ void Gateways::forgive(Duration stall) {
   for (auto& [id, gateway] : gateways_) {
     gateway.heard += stall;
     gateway.retire_at += stall;
+    gateway.lag.stuck_since += stall;
   }
 }
 
@@ -212,6 +213,7 @@ void Gateways::tick(bool may_release, bool behind_queue, Time now) {
       retire(id, gateway, "it has stopped answering");
       refuse(id, kSilentTooLong);  // a frozen gateway finds this as it wakes, before it takes new clients
     }
+    watch_output(id, gateway, may_retire, now);
     if (!gateway.connected) continue;
     if (record_changed) context_.network.send(id, Lane::kGateway, Roster{context_.record()});
     if (gateway.accepted_term) send_output(id, gateway, may_release);

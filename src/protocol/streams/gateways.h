@@ -4,6 +4,7 @@
 
 #include "protocol/record/record_keeper.h"
 #include "protocol/streams/closing.h"
+#include "protocol/streams/dials.h"
 #include "protocol/streams/queries.h"
 #include "protocol/streams/trickle.h"
 
@@ -66,6 +67,7 @@ class Gateways {
   std::optional<StreamUpdate>
   take_outage_mark();                      // for the next entry, so that later primaries know that too
   bool output_backlogged(Time now) const;  // the guest must wait for a release, or for a slow gateway
+  bool holds_input() const;                // of a slow gateway, until that has taken its output
   size_t unreleased_epochs() const { return marks_.size(); }
   bool has_served() const { return has_served_; }  // a real gateway, and not only a backup's orphans
   uint64_t released_progress() const { return released_progress_; }
@@ -110,7 +112,13 @@ class Gateways {
     Time sent_input{};
     std::optional<Time> rests_since;
     Time drains_until = Time::min();
-    uint64_t last_failed_dial = 0;  // as a count of all events fed
+    uint64_t last_failed_dial = 0;  // a value of failed_dials_
+    struct Lag {
+      uint64_t holds_input_until = 0;  // it has confirmed this much output
+      Time held_since{};
+      uint64_t last_confirmed = 0;
+      Time stuck_since{};
+    } lag{};
     Trickle trickle;
     std::optional<Closing> closing;  // of an orphan
 
@@ -119,6 +127,7 @@ class Gateways {
     bool has_caught_up() const {
       return accepted_term && input.end() >= resent_until && output_confirmed >= inherited.output;
     }
+    bool is_input_held() const { return output_confirmed < lag.holds_input_until; }
     bool has_had_turn() const {
       return has_caught_up() && (consumed > inherited.input || consumed >= resent_until);
     }
@@ -157,6 +166,8 @@ class Gateways {
   bool feed_input(GatewayId id, Gateway& gateway, size_t pieces_to_leave, size_t most_events);
   void hear_trickle(GatewayId id, Gateway& gateway, Time now);
   void send_output(GatewayId id, Gateway& gateway, bool may_release);
+  void watch_output(GatewayId id, Gateway& gateway, bool may_retire, Time now);
+  bool serves_another(Time now) const;
   void retire(GatewayId id, Gateway& gateway, const std::string& reason);
   bool is_excused(const Gateway& gateway, Time now) const;
   void refuse(GatewayId id, const std::string& reason);
@@ -182,6 +193,8 @@ class Gateways {
   GatewayId fed_first_ = 0;
   GatewayId route_ = 0;                 // through which the guest dials, or 0
   std::vector<std::string> routed_to_;  // the destinations that it was told with that
+  Dials dials_;
+  uint64_t failed_dials_ = 0;
   Queries queries_;
   bool takes_turns_ = false;  // since a link was short, and until the backlog is fed
   std::deque<Fed> fed_;

@@ -28,8 +28,7 @@ bool Gateways::feed(GatewayId id, Gateway& gateway, Event event, uint64_t input_
   gateway.input.drop_before(gateway.input.begin() + input_size);
   fed_.push_back({id, gateway.input.begin(), event.kind, event.connection & kLocalConnectionMask});
   if (is_abort(event.kind)) ++aborts_in_flight_;
-  if (event.kind == EventKind::kClose && !event.data.empty())
-    gateway.last_failed_dial = events_consumed_ + fed_.size();
+  if (is_outbound(event.connection) && dials_.on_input(event)) gateway.last_failed_dial = ++failed_dials_;
   if (event.kind == EventKind::kOpen) {
     if (arrivals_.empty() || arrivals_.back().size() >= kArrivalBytesPerEntry) arrivals_.emplace_back();
     append_event(arrivals_.back(), event);
@@ -162,6 +161,7 @@ bool Gateways::expects_input(Time now) const {
 // One event of each gateway that has none unreleased.
 void Gateways::feed_the_answered() {
   for (auto& [id, gateway] : gateways_) {
+    if (gateway.is_input_held()) continue;
     if (gateway.retirement == Gateway::Retirement::kNone && gateway.input.begin() <= gateway.released.input)
       feed_input(id, gateway, 0, 1);
   }
@@ -177,7 +177,7 @@ bool Gateways::feed_all_but(uint64_t parts, Time now, size_t most_each) {
     auto& [id, gateway] = *next;
     if (turn == 0) fed_first_ = id;
     const size_t to_leave = gateway.backlog * parts / kBacklogParts;
-    if (gateway.retirement == Gateway::Retirement::kNone)
+    if (gateway.retirement == Gateway::Retirement::kNone && !gateway.is_input_held())
       has_room &= feed_input(id, gateway, to_leave, most_each);
     if (gateway.retirement == Gateway::Retirement::kDecided) feed_retirement(id, gateway, now);
   }

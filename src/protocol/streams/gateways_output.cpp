@@ -2,13 +2,11 @@
 #include <algorithm>
 
 #include "protocol/streams/gateways.h"
-#include "protocol/timing.h"
 
 namespace ccr::protocol {
 namespace {
 
 constexpr uint64_t kOutputWindow = 4 * kMiB;
-constexpr uint64_t kMaxUnconfirmedOutput = 16 * kMiB;
 
 }  // namespace
 
@@ -44,7 +42,11 @@ std::vector<StreamUpdate> Gateways::take_updates(ByteView output, uint64_t event
   }
   while (const std::optional<Event> event = take_event(output)) {
     if (const std::optional<GatewayId> id = gateway_of(event->connection)) {
-      Bytes& stream = gateways_.at(*id).output;
+      Gateway& gateway = gateways_.at(*id);
+      Bytes& stream = gateway.output;
+      if (is_outbound(event->connection) &&
+          dials_.on_output(*event, output_end(*id) + stream.size(), gateway.released.output))
+        gateway.last_failed_dial = ++failed_dials_;
       // An end of file would tell that client that the guest had finished with its input.
       if (event->kind == EventKind::kClose && context_.record().has_notaries() &&
           find_poison(*id, event->connection & kLocalConnectionMask) != nullptr)
@@ -118,17 +120,6 @@ void Gateways::send_output(GatewayId id, Gateway& gateway, bool may_release) {
   }
   note_answered();
   if (gateway.owed_answer || gateway.input_reported < gateway.input_answered) send({});
-}
-
-bool Gateways::output_backlogged(Time now) const {
-  return std::ranges::any_of(gateways_, [&](const auto& one) {
-    const auto& [id, gateway] = one;
-    // A silent gateway delays nobody: its output is spilled until it is retired.
-    const bool silent = !gateway.connected || now - gateway.heard >= kGatewayAbsentAfter / 2;
-    const uint64_t from =
-        silent ? std::max(gateway.released.output, gateway.output_confirmed) : gateway.output_confirmed;
-    return output_end(id) - from > kMaxUnconfirmedOutput;
-  });
 }
 
 }  // namespace ccr::protocol
