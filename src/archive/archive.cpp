@@ -20,6 +20,8 @@ Result<> for_each_listed(ObjectStore& store, const std::string& folder, std::str
 
 std::string normal(const Path& path) { return (path / "").lexically_normal().parent_path(); }
 
+bool is_loss(const Error& error) { return error.code == ENOENT || error.code == EBADMSG || error.code == EIO; }
+
 bool is_s3_url(std::string_view url) { return url.starts_with(kS3Scheme); }
 
 }  // namespace
@@ -33,6 +35,22 @@ Result<std::string> canonical_url(const std::string& url) {
   const bool looks_remote = path.find(':') < path.find('/') || path.find("://") != std::string::npos;
   if (error || looks_remote) return fail("'{}' is neither a folder nor s3://BUCKET/PREFIX", url);
   return normal(absolute);
+}
+
+Result<std::vector<std::string>> names_under(const std::string& url, const std::stop_token& stop) {
+  const Archive root = CCR_TRY(Archive::open(url, {}, Archive::IfAbsent::kFail, stop));
+  std::vector<std::string> names;
+  if (!is_s3_url(root.url())) {
+    for (const Path& path : CCR_TRY(list_directory(root.url()))) names.push_back(path.filename());
+    return names;
+  }
+  for (std::string after;;) {
+    const std::vector<Listed> objects = CCR_TRY(root.store().list("", after));
+    if (objects.empty()) return names;
+    after = objects.front().name;
+    if (const size_t slash = after.find('/'); slash != std::string::npos)
+      after = std::max(after, names.emplace_back(after.substr(0, slash)) + "/~");
+  }
 }
 
 Result<Archive> Archive::open(const std::string& url, std::optional<Key> key, IfAbsent if_absent,
@@ -51,18 +69,25 @@ tl::unexpected<Error> Archive::missing(const std::string& name) const {
 }
 
 Error Archive::unusable(const std::string& name, const Error& error) const {
-  return {fmt::format("cannot use {}/{}: {}", url_, name, error.message)};
+  return {fmt::format("cannot use {}/{}: {}", url_, name, error.message), EBADMSG};
 }
 
 tl::unexpected<Error> Archive::misfit(const std::string& name) const {
   return fail("{}/{} is of another history than the objects before it", url_, name);
 }
 
-Result<Digested> Archive::get(const std::string& name) const {
+Result<Digested> Archive::get(const std::string& name, const std::string& place) const {
   if (stop_.stop_requested()) return fail("interrupted");
-  Result<Bytes> object = store_->get(name);
+  Result<Bytes> object = store_->get(place);
   if (!object && object.error().code == ENOENT) return missing(name);
   return unwrap(name, CCR_TRY(object), key_).map_error(std::bind_front(&Archive::unusable, this, name));
+}
+
+Result<Digested> Archive::get_from_log(Number number) const {
+  Result<Digested> object = get(log_name(number));
+  if (object || !is_loss(object.error())) return object;
+  Result<Digested> copy = get(log_name(number), copy_name(number));
+  return copy || !is_loss(copy.error()) ? copy : object;
 }
 
 // A request that was repeated may meet its own first try.
@@ -77,17 +102,32 @@ Result<Digest> Archive::write(const std::string& name, ByteView payload) const {
   return object.digest;
 }
 
-Result<Number> Archive::last_number(Number known) const {
-  if (known == 0) {
-    const std::vector<BaseId> all = CCR_TRY(bases());
-    if (!all.empty()) known = all.back().first_object;
-  }
+Result<Number> Archive::last_named() const {
+  const std::vector<BaseId> all = CCR_TRY(bases());
+  return all.empty() ? 0 : all.back().first_object;
+}
+
+Result<Number> Archive::last_claim(Number from) const {
   Number last = 0;
-  CCR_TRY(
-      for_each_listed(*store_, kLogFolder, known > 0 ? log_name(known - 1) : "", [&](const Listed& object) {
-        last = parse_log_name(object.name).value_or(last);
-        return true;
-      }));
+  CCR_TRY(for_each_listed(*store_, kClaimsFolder, from > 0 ? copy_name(from - 1) : "", [&](const Listed& copy) {
+    last = parse_log_name(copy.name.substr(kClaimsFolder.size() + 1)).value_or(last);
+    return true;
+  }));
+  return last;
+}
+
+Result<Number> Archive::last_listed(Number from) const {
+  Number last = 0;
+  CCR_TRY(for_each_listed(*store_, kLogFolder, from > 0 ? log_name(from - 1) : "", [&](const Listed& object) {
+    last = parse_log_name(object.name).value_or(last);
+    return true;
+  }));
+  return std::max(last, CCR_TRY(last_claim(from)));
+}
+
+Result<Number> Archive::last_number(Number known) const {
+  if (known == 0) known = CCR_TRY(last_named());
+  const Number last = CCR_TRY(last_listed(known));
   if (last < known) return missing(log_name(known));
   return last;
 }
@@ -98,19 +138,36 @@ Result<LogObject> Archive::last(Number known) const {
   return read_header(number);
 }
 
-Result<LogObject> Archive::last_readable() const {
+Result<LogObject> Archive::readable_up_to(Number end) const {
   constexpr Number kMostDamaged = 100;
-  const Number end = CCR_TRY(last_number());
   if (end == 0) return LogObject();
   for (Number number = end;; --number) {
     Result<LogObject> object = read_header(number);
-    if (object || object.error().code == EAGAIN || number == 1 || end - number == kMostDamaged) return object;
+    if (object || !is_loss(object.error()) || number == 1 || end - number == kMostDamaged) return object;
   }
+}
+
+Result<LogObject> Archive::last_readable() const { return readable_up_to(CCR_TRY(last_number())); }
+
+Result<LogObject> Archive::last_to_follow(Number known) const {
+  const Number named = known != 0 ? known : CCR_TRY(last_named());
+  Number listed = CCR_TRY(last_listed(named));
+  if (listed < named) listed = CCR_TRY(last_listed(0));
+  LogObject last = CCR_TRY(readable_up_to(listed));
+  const Number end = std::max(listed, named);
+  if (last.header.number == end) return last;
+  if (listed == 0) return missing(log_name(end));
+  // 0.5.0 kept no copies, so whatever follows a mark may have been a claim.
+  if (last.header.is_handed_over || CCR_TRY(last_claim(last.header.number + 1)) != 0)
+    return fail("{}/{} is damaged or missing, and may be another site's claim", url_, log_name(end));
+  last.header.number = end;
+  last.digest = 0;
+  return last;
 }
 
 Result<LogObject> Archive::read_header(Number number) const {
   const std::string name = log_name(number);
-  const Digested payload = CCR_TRY(get(name));
+  const Digested payload = CCR_TRY(get_from_log(number));
   LogHeader header = CCR_TRY(
       decode_log_header(payload.bytes.view()).map_error(std::bind_front(&Archive::unusable, this, name)));
   if (header.number != number) return misfit(name);
@@ -145,7 +202,7 @@ Result<Number> Archive::first_number() const {
 
 Result<LogObject> Archive::read(Number number) const {
   const std::string name = log_name(number);
-  const Digested payload = CCR_TRY(get(name));
+  const Digested payload = CCR_TRY(get_from_log(number));
   LogObject object = CCR_TRY(
       decode_log_object(payload.bytes.view()).map_error(std::bind_front(&Archive::unusable, this, name)));
   if (object.header.number != number) return misfit(name);
@@ -168,6 +225,14 @@ Result<LogObject> Archive::append(const LogHeader& header, std::span<const proto
   CCR_TRY(check_conditional_writes());
   const Digest digest = CCR_TRY(write(log_name(header.number), encode(header, entries)));
   return LogObject{header, {}, digest};
+}
+
+Result<LogObject> Archive::append_claim(const LogHeader& header) const {
+  LogObject claim = CCR_TRY(append(header));
+  const Bytes stored = CCR_TRY(store_->get(log_name(header.number)));
+  const Result<> copied = store_->create(copy_name(header.number), stored);
+  if (!copied && copied.error().code != EEXIST) return tl::unexpected(copied.error());
+  return claim;
 }
 
 Archive::Boundary Archive::search(Number first, Number last,

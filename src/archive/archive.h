@@ -12,6 +12,8 @@ namespace ccr::archive {
 
 // The one way to write it, from any working directory.
 Result<std::string> canonical_url(const std::string& url);
+// The names of the folders there, each of which may be an archive.
+Result<std::vector<std::string>> names_under(const std::string& url, const std::stop_token& stop);
 
 class Archive {
  public:
@@ -36,11 +38,16 @@ class Archive {
   Result<LogObject> last(Number known = 0) const;  // without its entries
   // For readers that may not need the very end. It looks back over a few damaged objects.
   Result<LogObject> last_readable() const;
+  // For writers. If the log ends with objects that are damaged or lost, and were no claims, this stands in for
+  // the last of them, and has the fields of the one before.
+  Result<LogObject> last_to_follow(Number known = 0) const;
   Result<Number> first_number() const;
   Result<LogObject> read(Number number) const;
   Result<LogObject> read_header(Number number) const;  // it checks the entries' bytes too
   // Fails with EEXIST if somebody else has written that number. Returns the object without its entries.
   Result<LogObject> append(const LogHeader& header, std::span<const protocol::Entry> entries = {}) const;
+  // Also stores a copy, which stands in for it. Its loss would revive the mark or the owner before it.
+  Result<LogObject> append_claim(const LogHeader& header) const;
 
   // Where `is_past` turns true among those objects.
   struct Boundary {
@@ -56,6 +63,7 @@ class Archive {
   Result<Blob> read_part(const BaseId& base, size_t part, Digest digest) const;
   Result<Blob> read_piece(const LogHeader& header, size_t piece) const;  // decoded
   Result<Blob> get(const std::string& name, Digest digest) const;        // its payload
+  Result<Digested> get(const std::string& name) const { return get(name, name); }
   Result<Digest> write(const std::string& name, ByteView payload) const;
 
   // Of the objects between those two names of one folder, by name.
@@ -66,7 +74,12 @@ class Archive {
   tl::unexpected<Error> misfit(const std::string& name) const;  // for an object that is not the one meant
 
  private:
-  Result<Digested> get(const std::string& name) const;
+  Result<Digested> get(const std::string& name, const std::string& place) const;
+  Result<Digested> get_from_log(Number number) const;
+  Result<Number> last_named() const;                  // by a base
+  Result<Number> last_listed(Number from) const;      // these two give 0 if there is none from there on
+  Result<Number> last_claim(Number from) const;
+  Result<LogObject> readable_up_to(Number end) const;
   Error unusable(const std::string& name, const Error& error) const;
 
   std::shared_ptr<ObjectStore> store_;

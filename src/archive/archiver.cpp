@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/contacts.h"
 #include "base/hash.h"
 #include "base/stop.h"
 #include "base/thread.h"
@@ -42,7 +43,7 @@ Archiver::Archiver(const Site& site, Archive archive, const Record& record, cons
 
 Result<> Archiver::run(const std::stop_token& stop) {
   if (!progress().record.has_notaries()) return fail("an archive needs ccr 0.5 on every host and gateway");
-  Result<> usable = archive_.last().and_then([&](const LogObject& last) -> Result<> {
+  Result<> usable = archive_.last_to_follow().and_then([&](const LogObject& last) -> Result<> {
     if (standing_of(progress().record, last.header) == Standing::kStranger) return is_a_strangers(archive_);
     if (last.header.number == 0) CCR_TRY(check_may_begin(progress().record, archive_.url()));
     if (standing_of(progress().record, last.header) == Standing::kReplaced) return {};  // it need only halt
@@ -69,6 +70,8 @@ Result<Shipper::Step> Archiver::ship_once(Shipper& shipper, Time now) {
   if (last.owner == spec_.id && last.workload != spec_.id && CCR_TRY(may_be_undone(site_, known)))
     return Shipper::Step{.wants_record = true};
   const Shipper::Step step = CCR_TRY(shipper.step(known.record, now, known.whole_until));
+  if (last.owner == spec_.id && contacts_in(known.record) != stored_contacts_ && store_contacts(archive_, known.record))
+    stored_contacts_ = contacts_in(known.record);
   if (last.number == known.last.number) return step;
   if (last.run == last.number && last.number > 1 && last.cause == RunCause::kGap)
     spdlog::warn("{}: its archive has a gap, since no witness had kept the log", spec_.name);
@@ -79,7 +82,7 @@ Result<Shipper::Step> Archiver::ship_once(Shipper& shipper, Time now) {
 
 Result<> Archiver::ship(const std::stop_token& stop) {
   Sources sources(site_, archive_.url());
-  Shipper shipper(archive_, sources);
+  Shipper shipper(archive_, sources, options_.passes_marks);
   const Time phase{
       Duration(random_id() % kObjectInterval.count())};  // so that a rack's reads do not come together
   for (Time next = Clock::now(); !is_deleted_;) {
@@ -104,7 +107,7 @@ Result<> Archiver::ship(const std::stop_token& stop) {
 }
 
 Result<> Archiver::give_way() {
-  CCR_TRY(suspend(site_, spec_, archive_.url()));
+  CCR_TRY(suspend(site_, spec_, archive_.url(), Cause::kClaim));
   const std::string text = "halted, since another site has taken it over through " + archive_.url();
   spdlog::warn("{}: {}", spec_.name, text);
   std::ignore =
@@ -168,8 +171,10 @@ Result<> Archiver::read_record() {
   if (found.state == Lookup::State::kFound && found.record != known)
     found = CCR_TRY(site_.notaries.seal(found, known));
   is_deleted_ = found.state == Lookup::State::kDeleted;
-  if (found.state == Lookup::State::kFound && rank_of(found.record) > rank_of(known))
-    progress_.update([&](Progress& progress) { progress.record = found.record; });
+  progress_.update([&](Progress& progress) {
+    if (found.state == Lookup::State::kFound && rank_of(found.record) > rank_of(progress.record))
+      progress.record = found.record;
+  });
   return {};
 }
 

@@ -11,6 +11,7 @@ class Archiver {
   struct Options {
     std::optional<Duration> keep;     // or for ever
     std::optional<Duration> max_lag;  // if set, it enlists the archive
+    bool passes_marks = false;  // as for a Shipper
   };
   // `record` is sealed.
   Archiver(const Site& site, Archive archive, const protocol::Record& record, const Options& options);
@@ -22,6 +23,7 @@ class Archiver {
   // From any thread.
   Progress progress() const { return progress_.get(); }
   Result<bool> audit() { return bases_.audit(); }
+  Result<> read_record();
 
  private:
   Result<> ship(const std::stop_token& stop);
@@ -29,13 +31,13 @@ class Archiver {
   Result<> give_way();
   void keep_primary_told(const std::stop_token& stop);
   void watch(const std::stop_token& stop);
-  Result<> read_record();
   void tell_replicas(std::map<protocol::CopyId, Feed>& feeds);
 
   const Site site_;
   const Archive archive_;
   const protocol::Spec spec_;  // for its name and id
   const Options options_;
+  std::set<std::string> stored_contacts_;
   std::atomic<bool> is_deleted_ = false;
   SharedProgress progress_;
   BaseKeeper bases_{site_, archive_, progress_, options_.keep};

@@ -2,7 +2,7 @@
 
 namespace ccr::archive {
 
-Result<LogHeader> claim(const Archive& archive, const LogObject& seen, protocol::WorkloadId claimant) {
+Result<LogHeader> claim(const Archive& archive, const LogObject& seen, protocol::WorkloadId claimant, bool is_forced) {
   constexpr size_t kMaxFormerOwners = 32;
   for (LogObject last = seen; last.header.claims == seen.header.claims;) {
     LogHeader next = last.next_header();
@@ -10,8 +10,9 @@ Result<LogHeader> claim(const Archive& archive, const LogObject& seen, protocol:
     next.former_owners.resize(std::min(next.former_owners.size(), kMaxFormerOwners));
     next.owner = claimant;
     next.is_handed_over = false;
+    next.is_forced = is_forced;
     ++next.claims;
-    const Result<LogObject> written = archive.append(next);
+    const Result<LogObject> written = archive.append_claim(next);
     if (!written && written.error().code != EEXIST) return tl::unexpected(written.error());
     // A write also succeeds where `--keep` has removed an object, so only the log's end tells who has won.
     last = CCR_TRY(archive.last(next.number));
@@ -39,7 +40,7 @@ Result<> give_back(const Archive& archive, const LogObject& claim) {
   next.former_owners = earlier.header.former_owners;
   next.is_handed_over = earlier.header.is_handed_over;
   ++next.claims;
-  const Result<LogObject> written = archive.append(next);
+  const Result<LogObject> written = archive.append_claim(next);
   if (!written && written.error().code != EEXIST) return tl::unexpected(written.error());
   return {};
 }

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kProblemLimit = 30s;
 
+tl::unexpected<Error> was_taken_back() { return fail("it was taken back meanwhile"); }
+
 class HandOver {
  public:
   HandOver(const Site& site, const Archive& archive, const protocol::Record& record,
@@ -19,57 +21,70 @@ class HandOver {
         archive_(archive),
         spec_(record.spec),
         stop_(stop),
-        archiver_(site, archive, record, {}) {}
+        archiver_(site, archive, record, {.passes_marks = true}) {}
   HandOver(const HandOver&) = delete;
   ~HandOver() { end_archiver_.request_stop(); }
 
+  // It trusts no mark that it finds: the log must first reach the end that the primary names now.
   Result<Moment> run(uint64_t claims) {
     archiving_ = CCR_TRY(start_async([this] { return archiver_.run(end_archiver_.get_token()); }));
     CCR_TRY(await([&](const Progress& now) -> Result<bool> {
-      return is_marked(now.last, claims) || (now.safe_until && archiver_.audit() == true);
+      return (now.last.is_handed_over && is_halted_for(now.record, archive_.url())) ||
+             (now.safe_until && archiver_.audit() == true);
     }));
-    const auto finish = [&](const Moment& last) {
-      return finish_hand_over(site_, spec_, archive_.url()).map([&] { return last; });
-    };
-    return halt_and_mark(claims).and_then(finish).map_error([](const Error& error) {
+    return halt_and_mark(claims).map_error([](const Error& error) {
       return Error{error.message + "; it may be halted, so run this again, or with --take-back"};
     });
   }
 
  private:
-  // By another such command, behind whose mark nothing more is shipped.
-  bool is_marked(const LogHeader& last, uint64_t claims) const {
-    return last.claims == claims && standing_of(archiver_.progress().record, last) == Standing::kHandedOver;
-  }
-
   Result<Moment> halt_and_mark(uint64_t claims) {
-    CCR_TRY(suspend(site_, spec_, unfinished(archive_.url())));
-    protocol::Mark end;
-    protocol::GenerationId generation = 0;
-    const auto has_last_epoch = [&](const Progress& now) -> Result<bool> {
-      generation = generation_of(now.record);
-      end = CCR_TRY(Feed(site_.security, now.record.primary, archive_.url()).last_epoch());
+    CCR_TRY(suspend(site_, spec_, archive_.url(), Cause::kHandOver));
+    protocol::Record halted;
+    Standstill standstill;
+    CCR_TRY(await([&](const Progress& /*now*/) -> Result<bool> {
+      const protocol::Lookup sealed = CCR_TRY(site_.notaries.lookup(spec_));
+      if (sealed.state != protocol::Lookup::State::kFound) return fail("it has no sealed record");
+      halted = sealed.record;
+      if (!is_halted_for(halted, archive_.url())) return true;
+      CCR_TRY(archiver_.read_record());
+      standstill = CCR_TRY(find_standstill(site_, halted));
       return true;
-    };
-    CCR_TRY(await(has_last_epoch));
+    }));
+    if (!is_halted_for(halted, archive_.url())) return was_taken_back();
     CCR_TRY(await([&](const Progress& now) -> Result<bool> {
-      if (is_marked(now.last, claims) && now.damage) return tl::unexpected(*now.damage);
-      return (now.last.after.mark() >= end || is_marked(now.last, claims)) && now.is_restorable() &&
-             archiver_.audit() == true;
+      return now.last.after.mark() >= standstill.end && now.is_restorable() && archiver_.audit() == true;
     }));
     end_archiver_.request_stop();
-    const protocol::Record halted = CCR_TRY(site_.notaries.lookup(spec_)).record;
+    const Moment last = CCR_TRY(mark(halted, standstill, claims));
+    CCR_TRY(change_record(site_, spec_, std::bind_front(&HandOver::finish, this)));
+    return last;
+  }
+
+  Result<Moment> mark(const protocol::Record& halted, const Standstill& standstill, uint64_t claims) const {
     while (true) {
-      LogHeader mark = CCR_TRY(archive_.last(archiver_.progress().last.number)).next_header();
-      if (mark.claims != claims || mark.generation != generation)
-        return fail("it was claimed or recovered by force meanwhile");
-      if (mark.is_handed_over) return mark.moment;
-      mark.take_settings(halted);
-      mark.is_handed_over = true;
-      const Result<LogObject> written = archive_.append(mark);
-      if (written) return mark.moment;
+      LogHeader next = CCR_TRY(archive_.last(archiver_.progress().last.number)).next_header();
+      if (next.claims != claims || next.generation != generation_of(halted))
+        return fail("it was claimed, taken back or recovered by force meanwhile");
+      if (next.after.mark() < standstill.end) return fail("{} has lost its newest objects", archive_.url());
+      if (next.is_handed_over) return next.moment;
+      next.take_settings(halted);
+      next.is_handed_over = true;
+      next.halted_at = halted.version;
+      next.halted_progress = standstill.progress;
+      const Result<LogObject> written = archive_.append(next);
+      if (written) return next.moment;
       if (written.error().code != EEXIST) return tl::unexpected(written.error());
     }
+  }
+
+  // The halt in that record may be a later command's, which has not stored its replies.
+  Result<> finish(protocol::Record& record) const {
+    const LogHeader last = CCR_TRY(archive_.last(archiver_.progress().last.number)).header;
+    if (!is_halted_for(record, archive_.url()) || (last.owner == spec_.id && !last.is_handed_over))
+      return was_taken_back();
+    record.handed_over = archive_.url();
+    return {};
   }
 
   // A failover or a hiccup of the store gets time to pass.
@@ -80,6 +95,8 @@ class HandOver {
         return fail("it has been deleted or taken over");
       }
       const Progress now = archiver_.progress();
+      if (now.last.is_handed_over && now.damage && is_halted_for(now.record, archive_.url()))
+        return fail("{}, and only --take-back gets it a new base", now.damage->message);
       const Result<bool> done = is_done(now);
       if (done == true) return {};
       const std::string problem = done ? now.obstacle() : done.error().message;
@@ -98,45 +115,23 @@ class HandOver {
   std::future<Result<>> archiving_;
 };
 
-bool goes_through(const protocol::Record& record, const Archive& archive) {
-  return record.handed_over == archive.url() || record.handed_over == unfinished(archive.url());
-}
-
-Result<> check_whole(const Archive& archive, const LogHeader& last) {
-  for (Audit audit(archive);;) {
-    const Audit::Finding finding = CCR_TRY(audit.check_last_moment(last));
-    if (finding.damage) return tl::unexpected(*finding.damage);
-    if (!finding.base) return fail("{} has lost its base", archive.url());
-    if (finding.is_finished) return {};
-  }
-}
-
 }  // namespace
 
 // The archive is read before the record is changed, and take_back does the opposite. So if they run together,
 // one of them notices.
 Result<Moment> hand_over(const Site& site, const Archive& archive, const protocol::Record& record,
                          const std::stop_token& stop) {
-  if (!record.handed_over.empty() && !goes_through(record, archive))
+  if (!record.handed_over.empty() && !is_halted_for(record, archive.url()))
     return fail("{}", record.why_suspended());
-  const LogHeader last = CCR_TRY(archive.last()).header;
-  if (standing_of(record, last) != Standing::kHandedOver)
-    return HandOver(site, archive, record, stop).run(last.claims);
-  CCR_TRY(suspend(site, record.spec, archive.url()));
-  if (const Result<> whole = check_whole(archive, last); !whole)
-    return fail("it is halted, but {}; --take-back lets it serve, and its archive get a new base",
-                whole.error().message);
-  const LogHeader later = CCR_TRY(archive.last(last.number)).header;
-  if (later.claims != last.claims && later.owner == record.spec.id)
-    return fail("it was taken back meanwhile, and may be halted; run this again, or with --take-back");
-  return last.moment;
+  const uint64_t claims = CCR_TRY(archive.last_to_follow()).header.claims;
+  return HandOver(site, archive, record, stop).run(claims);
 }
 
 Result<> take_back(const Site& site, const Archive& archive, const protocol::Record& record) {
   if (record.handed_over.empty()) return fail("it is not handed over");
   if (record.is_being_deleted()) return resume(site, record);
-  if (!goes_through(record, archive)) return fail("{}", record.why_suspended());
-  const LogObject last = CCR_TRY(archive.last());
+  if (!is_halted_for(record, archive.url())) return fail("{}", record.why_suspended());
+  const LogObject last = CCR_TRY(archive.last_to_follow());
   if (last.header.number == 0) return fail("there is no archive at {}", archive.url());
   if (last.header.owner != record.spec.id) return fail("another site has taken it over");
   CCR_TRY(claim(archive, last, record.spec.id));

@@ -18,7 +18,7 @@ CCR_JSON_FIELDS(Settings, conversion, cpu_features, fixed_epoch_ns, hang_limit_n
                 destinations)
 CCR_JSON_FIELDS(LogHeader, number, previous, owner, former_owners, claims, is_handed_over, workload,
                 generation, run, run_start, cause, repeats, era, conversion, before, after, log_bytes, moment,
-                pieces, nonce, whole_until, setbacks, age_us, settings, settings_version)
+                pieces, nonce, whole_until, setbacks, age_us, settings, settings_version, halted_at, halted_progress, is_forced, is_gap_silent)
 CCR_JSON_FIELDS(Manifest, era, first_object, usable_from, parts, bytes, log_bytes, taken_at, age_us, peers)
 
 namespace {
@@ -98,6 +98,7 @@ LogHeader LogObject::next_header() const {
   next.before = next.after;
   next.pieces.clear();
   next.nonce = 0;
+  next.is_forced = false;
   return next;
 }
 
@@ -175,6 +176,8 @@ std::optional<Number> parse_log_name(const std::string& name) {
   const Number number = folder * kObjectsPerFolder + rest;
   return log_name(number) == name ? std::optional(number) : std::nullopt;
 }
+
+std::string copy_name(Number claim) { return kClaimsFolder + "/" + log_name(claim); }
 
 std::string piece_name(Number number, uint64_t nonce, size_t piece) {
   return fmt::format("{}/{:09}/{:03}-{:016x}-{:02}", kPiecesFolder, number / kObjectsPerFolder,

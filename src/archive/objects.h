@@ -57,12 +57,16 @@ struct LogHeader {
   std::vector<protocol::WorkloadId> former_owners;  // they must not serve again
   uint64_t claims = 0;                              // counts take-overs and take-backs
   bool is_handed_over = false;  // the owner is halted, and the log has all that it released
+  uint64_t halted_at = 0;       // a version of the record that had that halt
+  std::optional<uint64_t> halted_progress;  // and its Streams::progress then
+  bool is_forced = false;                   // of a claim, whose workload may not go on from a mark's moment
 
   protocol::WorkloadId workload = 0;  // whose run this is
   protocol::GenerationId generation = 0;
   Number run = 0;
   protocol::Index run_start = 0;  // the entry that its first follows
   RunCause cause = RunCause::kStart;
+  bool is_gap_silent = false;  // no client sent or got anything in it
   protocol::Mark repeats;  // the end of the workload's last run, which this one may overlap
   Number era = 0;
   uint64_t conversion = 0;
@@ -143,9 +147,11 @@ inline const std::string kLogFolder = "log";
 inline const std::string kBasesFolder = "bases";
 inline const std::string kPartsFolder = "parts";
 inline const std::string kPiecesFolder = "pieces";
+inline const std::string kClaimsFolder = "claims";
 
 std::string log_name(Number number);
 std::optional<Number> parse_log_name(const std::string& name);
+std::string copy_name(Number claim);  // each is stored twice
 std::string piece_name(Number number, uint64_t nonce, size_t piece);
 std::string manifest_name(const BaseId& base);
 std::optional<BaseId> parse_manifest_name(const std::string& name);

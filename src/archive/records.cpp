@@ -1,5 +1,6 @@
 #include "archive/records.h"
 
+#include "archive/feed.h"
 #include "control/client.h"
 
 namespace ccr::archive {
@@ -21,9 +22,10 @@ Result<> change_record(const Site& site, const protocol::Spec& spec,
   }
 }
 
-Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note) {
+Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note, IfListed if_listed) {
   return change_record(site, spec, [&](Record& record) -> Result<> {
     const auto known = std::ranges::find(record.archives, note.url, &protocol::ArchiveNote::url);
+    if (known != record.archives.end() && if_listed == IfListed::kLeave) return {};
     protocol::ArchiveNote& kept = known != record.archives.end() ? *known : record.archives.emplace_back();
     kept = {note.url, note.max_lag_us, note.has_begun || kept.has_begun};
     return {};
@@ -45,21 +47,37 @@ const control::ArchiveReport* first_behind(const control::PrimaryReport& report,
   return nullptr;
 }
 
-Result<> finish_hand_over(const Site& site, const protocol::Spec& spec, const std::string& url) {
+bool is_halted_for(const Record& record, const std::string& url) {
+  return record.handed_over == url || record.handed_over == unfinished(url);
+}
+
+Result<> suspend(const Site& site, const protocol::Spec& spec, const std::string& url, Cause cause) {
+  const std::string note = cause == Cause::kClaim ? url : unfinished(url);
+  std::optional<uint64_t> barred;
   return change_record(site, spec, [&](Record& record) -> Result<> {
-    if (record.handed_over == unfinished(url)) record.handed_over = url;
+    const bool is_free = record.handed_over.empty() || (cause == Cause::kClaim && record.is_being_deleted());
+    if (!is_free && !is_halted_for(record, url)) return fail("{}", record.why_suspended());
+    if (!barred) barred = record.successions_barred;
+    if (record.successions_barred == barred || record.handed_over != note) ++record.successions_barred;
+    record.handed_over = note;
     return {};
   });
 }
 
-Result<> suspend(const Site& site, const protocol::Spec& spec, const std::string& url) {
-  std::optional<uint64_t> barred;
-  return change_record(site, spec, [&](Record& record) -> Result<> {
-    if (!barred) barred = record.successions_barred;
-    if (record.successions_barred == barred || record.handed_over != url) ++record.successions_barred;
-    record.handed_over = url;
-    return {};
-  });
+Result<Standstill> find_standstill(const Site& site, const Record& halted) {
+  const control::Client host(site.security, halted.primary.address);
+  const auto read_progress = [&]() -> Result<uint64_t> {
+    const control::HostReport report = CCR_TRY(host.report(halted.spec.id));
+    for (const control::CopyReport& copy : report.copies) {
+      if (copy.member.id == halted.primary.id && rank_of(copy.record) >= rank_of(halted)) return copy.progress;
+    }
+    std::ignore = host.refresh(halted.spec.id);
+    return fail("the primary on {} has not heard of its halt", halted.primary.host);
+  };
+  if (halted.primary.id == 0) return fail("it has no primary");
+  CCR_TRY(read_progress());
+  const protocol::Mark end = CCR_TRY(Feed(site.security, halted.primary, "").last_epoch());
+  return Standstill{end, CCR_TRY(read_progress())};
 }
 
 Result<> resume(const Site& site, const Record& seen) {

@@ -17,8 +17,11 @@ struct Site {
 Result<> change_record(const Site& site, const protocol::Spec& spec,
                        const std::function<Result<>(protocol::Record&)>& edit);
 
+inline constexpr Duration kDefaultMaxLag = 1min;
+
 // The primary reports the lag of each archive that is enlisted, whether or not an archiver runs.
-Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note);
+enum class IfListed : uint8_t { kUpdate, kLeave };
+Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note, IfListed if_listed = IfListed::kUpdate);
 Result<> forget(const Site& site, const protocol::Spec& spec, const std::string& url);
 // One that by that report may lack what was released `age` ago. Or null.
 const control::ArchiveReport* first_behind(const control::PrimaryReport& report, Duration age);
@@ -26,10 +29,21 @@ const control::ArchiveReport* first_behind(const control::PrimaryReport& report,
 // What `handed_over` holds until the end of that archive is marked.
 inline constexpr std::string_view kUnfinished = ", but that command has not finished";
 inline std::string unfinished(const std::string& url) { return url + std::string(kUnfinished); }
-Result<> finish_hand_over(const Site& site, const protocol::Spec& spec, const std::string& url);
+bool is_halted_for(const protocol::Record& record, const std::string& url);  // finished or not
 
-// Also ends any upgrade that is under way.
-Result<> suspend(const Site& site, const protocol::Spec& spec, const std::string& url);
+// Also ends any upgrade that is under way. Fails if it is halted for another archive, whose mark would outlast
+// a take-back from this one.
+enum class Cause : uint8_t { kHandOver, kClaim };
+Result<> suspend(const Site& site, const protocol::Spec& spec, const std::string& url, Cause cause);
+
+// Where a halted workload stands. All later epochs are empty.
+struct Standstill {
+  protocol::Mark end;
+  uint64_t progress = 0;  // Streams::progress, or less
+};
+// Fails until the primary knows that record. Under an earlier halt, it may yet hear of a take-back, and serve.
+Result<Standstill> find_standstill(const Site& site, const protocol::Record& halted);
+
 // Fails if it has been suspended anew since `seen`.
 Result<> resume(const Site& site, const protocol::Record& seen);
 

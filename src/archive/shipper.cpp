@@ -3,6 +3,7 @@
 #include <semaphore>
 
 #include "base/hash.h"
+#include "protocol/streams/streams.h"
 
 namespace ccr::archive {
 namespace {
@@ -45,15 +46,24 @@ void fit_in_one_era(LogHeader& header, Batch& batch) {
   header.conversion = batch.witness.conversion;
 }
 
+// Whether a hand-over's mark still holds behind those entries. It does not if the store has lost a take-back.
+Result<bool> stays_handed_over(const Record& record, const std::string& url, const LogHeader& header,
+                               const std::vector<Entry>& entries) {
+  if (!header.is_handed_over || header.era == header.number) return false;
+  if (header.halted_at != 0 && record.version > header.halted_at && !is_halted_for(record, url)) return false;
+  for (const Entry& entry : entries) {
+    for (const protocol::StreamUpdate& update : CCR_TRY(protocol::Streams::decode(entry))) {
+      if (!update.output.empty()) return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 Standing standing_of(const Record& record, const LogHeader& last) {
-  if (last.number == 0) return Standing::kOwner;
-  if (last.owner != record.spec.id)
-    return std::ranges::count(last.former_owners, record.spec.id) > 0 ? Standing::kReplaced
-                                                                      : Standing::kStranger;
-  return last.is_handed_over && last.generation >= generation_of(record) ? Standing::kHandedOver
-                                                                         : Standing::kOwner;
+  if (last.number == 0 || last.owner == record.spec.id) return Standing::kOwner;
+  return std::ranges::count(last.former_owners, record.spec.id) > 0 ? Standing::kReplaced : Standing::kStranger;
 }
 
 Result<> check_may_begin(const Record& record, const std::string& url) {
@@ -62,23 +72,24 @@ Result<> check_may_begin(const Record& record, const std::string& url) {
   return is_gone(url);
 }
 
-// If the newest objects are gone, it goes on from those that are left.
+// If the newest objects are gone or damaged, it goes on from those that are left.
 Result<> Shipper::refresh(Time now) {
   if (last().number != 0 && confirmed_ && now - *confirmed_ < kListingInterval) return {};
   if (last().number != 0 && CCR_TRY(archive_.was_emptied())) return is_gone(archive_.url());
-  Result<Number> number = archive_.last_number(last().number);
-  if (!number && number.error().code == ENOENT) {
-    if (const Number left = CCR_TRY(archive_.last_number()); left != 0) number = left;
+  const Result<Number> number = archive_.last_number(last().number);
+  if (!number && number.error().code != ENOENT) return tl::unexpected(number.error());
+  if (number != last().number) {
+    LogObject end = CCR_TRY(archive_.last_to_follow(number.value_or(0)));
+    if (end.header.number == 0) return archive_.missing(log_name(last().number));
+    last_ = std::move(end);
   }
-  if (!number) return tl::unexpected(number.error());
-  if (*number != last().number) last_ = CCR_TRY(archive_.read_header(*number));
   born_ = std::min(born_.value_or(now), now - last().age_us * 1us);
   confirmed_ = now;
   return {};
 }
 
 bool Shipper::wants_mark(const LogHeader& next, Time now) const {
-  if (next.settings != last().settings) return true;
+  if (next.settings != last().settings || next.is_handed_over != last().is_handed_over) return true;
   if (last().after != last().before) return now - wrote_ >= kSealDelay;
   return std::abs(next.whole_until - last().whole_until) >= last().mark_interval() / 1us;
 }
@@ -88,6 +99,8 @@ Result<Shipper::Step> Shipper::step(const Record& record, Time now, UnixMicros w
   if (last().number == 0) CCR_TRY(check_may_begin(record, archive_.url()));
   if (const Standing standing = standing_of(record, last()); standing != Standing::kOwner)
     return Step{standing};
+  if (!passes_marks_ && last().is_handed_over && record.handed_over == archive_.url() && last().generation >= generation_of(record))
+    return Step();
   const bool is_own_run = last().workload == record.spec.id;
   if (is_own_run && last().generation > generation_of(record))
     return fail("{} goes on from a forced recovery that this cluster does not know of", archive_.url());
@@ -98,13 +111,14 @@ Result<Shipper::Step> Shipper::step(const Record& record, Time now, UnixMicros w
     batch = CCR_TRY(source_.read_after(record, header.before, header.before.index));
   if (!batch) batch = CCR_TRY(begin_run(record, header));
   fit_in_one_era(header, *batch);
+  header.is_handed_over = CCR_TRY(stays_handed_over(record, archive_.url(), header, batch->entries));
   header.age_us = age_us(now);
   header.take_settings(record);
   if (whole_until != 0 && header.moment.run == header.run) header.whole_until = whole_until;
   count_in(header, batch->entries);
   const uint64_t nonce = random_id();
   Uploads pieces(archive_, std::bind_front(piece_name, header.number, nonce), kPiecesAtOnce);
-  if (header.after.index < batch->witness.released && dense_turns.try_acquire()) {
+  if (header.after.index < batch->witness.released && !header.is_handed_over && dense_turns.try_acquire()) {
     header.nonce = nonce;
     const Result<> read = read_on(record, header, *batch, pieces);
     dense_turns.release();
@@ -153,11 +167,13 @@ Result<Batch> Shipper::begin_run(const Record& record, LogHeader& header) {
   const bool is_own = header.workload == record.spec.id;
   if (is_own) {
     header.cause = header.generation == generation_of(record) ? RunCause::kGap : RunCause::kForcedRecovery;
-  } else if (batch.witness.has_merged_traffic) {
+  } else if (batch.witness.has_merged_traffic || generation_of(record) != 0) {
     header.cause = RunCause::kGap;
   } else if (header.number > 1) {
     header.cause = RunCause::kTakeOver;
   }
+  if (!is_own || header.cause != RunCause::kGap) header.halted_progress.reset();
+  header.is_gap_silent = header.halted_progress && header.halted_progress == batch.witness.progress;
   header.repeats = is_own ? std::max(header.repeats, header.after.mark()) : protocol::Mark();
   header.owner = header.workload = record.spec.id;
   header.is_handed_over = false;

@@ -9,7 +9,6 @@ namespace ccr::archive {
 
 enum class Standing : uint8_t {
   kOwner,
-  kHandedOver,
   kReplaced,  // by a take-over
   kStranger,
 };
@@ -20,7 +19,8 @@ Result<> check_may_begin(const protocol::Record& record, const std::string& url)
 
 class Shipper {
  public:
-  Shipper(Archive archive, LogSource& source) : archive_(std::move(archive)), source_(source) {}
+  // It rests behind the mark of a finished hand-over, unless it `passes_marks`.
+  Shipper(Archive archive, LogSource& source, bool passes_marks = false) : archive_(std::move(archive)), source_(source), passes_marks_(passes_marks) {}
 
   Result<> refresh(Time now);  // looks for the log's end, if that is due; each step does so too
 
@@ -45,6 +45,7 @@ class Shipper {
 
   const Archive archive_;
   LogSource& source_;
+  const bool passes_marks_;
   LogObject last_;
   std::optional<Time> confirmed_;  // when a listing last showed the log's end
   std::optional<Time> born_;       // when the log's age would have been 0

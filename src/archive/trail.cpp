@@ -61,6 +61,7 @@ class TrailReader {
 
   Result<> begin_run(const LogHeader& header) {
     using enum Seam::Kind;
+    if (header.is_gap_silent) return {};
     peers_.clear();
     const Seam::Kind kind = header.cause == RunCause::kGap                 ? kGap
                             : header.cause == RunCause::kForcedRecovery    ? kForcedRecovery

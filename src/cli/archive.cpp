@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/archiver.h"
+#include "archive/contacts.h"
 #include "archive/hand_over.h"
 #include "base/thread.h"
 #include "cli/archive_flags.h"
@@ -11,6 +12,7 @@
 #include "cli/command.h"
 #include "cli/halt.h"
 #include "cli/jobs.h"
+#include "cli/lost.h"
 #include "cli/terminal.h"
 
 namespace ccr::cli {
@@ -25,6 +27,7 @@ constexpr size_t kListedPerInterval = 40;
 constexpr Duration kRetryInterval = 30s;
 constexpr Duration kLastWritesLimit = 3s;
 constexpr size_t kHandOversAtOnce = 64;
+constexpr size_t kClaimsAtOnce = 16;
 
 CLI::Option* add_duration(CLI::App& app, const std::string& flag, std::optional<Duration>& duration,
                           const std::string& help) {
@@ -77,9 +80,9 @@ class ArchiveCommand : public ClusterCommand {
 
   Result<> run_on(const Cluster& cluster) override {
     key_ = CCR_TRY(backup::Key::load(key_file_));
+    if (!hands_over_ && !takes_back_ && !forgets_) return follow(cluster);
     CCR_TRY(check_secret(cluster));
     const std::vector<protocol::Spec> specs = CCR_TRY(chosen(cluster));
-    if (!hands_over_ && !takes_back_ && !forgets_) return follow(cluster, specs);
     const std::stop_callback interrupt(cluster.stop, [this] { abandon_store_.request_stop(); });
     return run_jobs(specs.size(), kHandOversAtOnce, cluster.stop, [&](size_t index) -> Result<> {
       const Record record = CCR_TRY(cluster.find(specs[index].name));
@@ -117,10 +120,48 @@ class ArchiveCommand : public ClusterCommand {
     return Archive::open(url_of(record), key_, Archive::IfAbsent::kCreate, abandon_store_.get_token());
   }
 
-  Result<> follow(const Cluster& cluster, std::vector<protocol::Spec> specs) {
-    CCR_TRY(Archive::open(url_, key_, Archive::IfAbsent::kCreate, {}));
+  // For workloads whose records cannot be read, and that may serve all the same.
+  void pass_on_claims(const net::Security& security, const std::vector<std::string>& names,
+                      const std::stop_token& stop) const {
+    in_parallel(names.size(), kClaimsAtOnce, [&](size_t index) {
+      const Result<> told =
+          Archive::open(Path(url_) / names[index], key_, Archive::IfAbsent::kFail, stop)
+              .and_then([&](const Archive& archive) { return tell_former_owners(archive, security, stop); });
+      if (!told) spdlog::debug("{}: {}", names[index], told.error().message);
+    });
+  }
+
+  Result<std::vector<protocol::Spec>> await_etcd(const Cluster& cluster) const {
+    for (bool has_warned = false;;) {
+      auto specs = check_secret(cluster).and_then([&] { return chosen(cluster); });
+      if (specs) return specs;
+      const bool may_return = specs.error().code == EHOSTUNREACH;
+      if (may_return && !std::exchange(has_warned, true))
+        spdlog::warn("{}; until it answers, this only looks for claims", specs.error().message);
+      pass_on_claims(cluster.security, all_ ? archive::names_under(url_, cluster.stop).value_or(names_) : names_,
+                     cluster.stop);
+      if (!may_return) return specs;
+      if (!cluster.pause(kListingInterval)) return {};
+    }
+  }
+
+  void watch_lost_records(Cluster cluster, const std::stop_token& stop) const {
+    cluster.stop = stop;
+    do {
+      std::vector<std::string> names;
+      for (const LostRecord& lost : find_lost_records(cluster).value_or(std::vector<LostRecord>()))
+        names.push_back(lost.record.spec.name);
+      pass_on_claims(cluster.security, names, stop);
+    } while (cluster.pause(kRetryInterval));
+  }
+
+  Result<> follow(const Cluster& cluster) {
     const std::jthread secret_follower =
         CCR_TRY(start_thread([&](const std::stop_token& stop) { cluster.security.follow_file(stop); }));
+    std::vector<protocol::Spec> specs = CCR_TRY(await_etcd(cluster));
+    CCR_TRY(Archive::open(url_, key_, Archive::IfAbsent::kCreate, {}));
+    std::jthread watcher;
+    if (all_) watcher = CCR_TRY(start_thread([&](const std::stop_token& stop) { watch_lost_records(cluster, stop); }));
     std::map<protocol::WorkloadId, Job> jobs;
     Result<> outcome;
     const auto is_running = [](const auto& one) { return one.second.outcome.valid(); };
@@ -168,7 +209,10 @@ class ArchiveCommand : public ClusterCommand {
     do {
       const Result<protocol::Lookup> found = cluster.notaries->lookup(spec);
       if (found && found->state == protocol::Lookup::State::kDeleted) break;
-      if (!found || found->state != protocol::Lookup::State::kFound) continue;
+      if (!found || found->state != protocol::Lookup::State::kFound) {
+        pass_on_claims(cluster.security, {spec.name}, cluster.stop);
+        continue;
+      }
       if (has_given_way && !found->record.handed_over.empty()) continue;
       Result<> outcome = open(found->record).and_then([&](const Archive& archive) {
         return archive::Archiver(site_of(cluster), archive, found->record, options_).run(cluster.stop);
@@ -209,7 +253,7 @@ class ArchiveCommand : public ClusterCommand {
   std::vector<std::string> names_;
   bool all_ = false;
   std::string url_;
-  archive::Archiver::Options options_{.max_lag = 1min};
+  archive::Archiver::Options options_{.max_lag = archive::kDefaultMaxLag};
   Path key_file_;
   std::optional<backup::Key> key_;
   bool hands_over_ = false;

@@ -4,6 +4,7 @@
 #include "archive/retrieval.h"
 #include "base/stop.h"
 #include "cli/lifecycle.h"
+#include "cli/lost.h"
 #include "cli/terminal.h"
 #include "directory/claimants.h"
 
@@ -25,6 +26,18 @@ Result<> undo_bare_record(const Cluster& cluster, protocol::WorkloadId claimant)
   return {};
 }
 
+// Whether that workload is of this cluster, and if so its record. etcd may have lost that.
+Result<std::optional<protocol::Record>> find_here(const Cluster& cluster, protocol::WorkloadId workload) {
+  const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
+  for (const protocol::Lookup& stored : listing.readable) {
+    if (stored.record.spec.id == workload) return stored.record;
+  }
+  for (const LostRecord& lost : CCR_TRY(find_lost_records(cluster))) {
+    if (lost.record.spec.id == workload && !lost.is_deleted && lost.record.version != 0) return lost.record;
+  }
+  return std::nullopt;
+}
+
 // First it gives back a claim that a `create` in this cluster has left unused.
 Result<LogObject> last_unclaimed(const Cluster& cluster, const Archive& archive) {
   while (true) {
@@ -32,7 +45,7 @@ Result<LogObject> last_unclaimed(const Cluster& cluster, const Archive& archive)
     const LogHeader& header = last.header;
     if (header.owner == header.workload) return last;
     CCR_TRY(undo_bare_record(cluster, header.owner));
-    if (!CCR_TRY(directory::bar_claimant(*cluster.directory, header.owner))) return last;
+    if (CCR_TRY(find_here(cluster, header.owner)) || !CCR_TRY(directory::bar_claimant(*cluster.directory, header.owner))) return last;
     CCR_TRY(archive::give_back(archive, last));
   }
 }
@@ -40,12 +53,12 @@ Result<LogObject> last_unclaimed(const Cluster& cluster, const Archive& archive)
 class ArchiveOrigin final : public Origin {
  public:
   ArchiveOrigin(Cluster cluster, const Archive& archive, archive::RestorePoint point,
-                const ArchiveChoice& choice, LogObject last)
+                const ArchiveChoice& choice, LogObject last, bool is_forced)
       : cluster_(std::move(cluster)),
         archive_(archive),
         retrieval_(archive, std::move(point)),
         choice_(choice),
-        last_(std::move(last)) {}
+        last_(std::move(last)), is_forced_(is_forced) {}
 
   Result<backup::Head> read_head() override { return retrieval_.read_head(); }
 
@@ -60,11 +73,19 @@ class ArchiveOrigin final : public Origin {
     if (!choice_.takes_over) return {};
     CCR_TRY(directory::note_claimant(*cluster_.directory, made));
     claimant_ = made;
-    const archive::Moment last = CCR_TRY(archive::claim(archive_, last_, made.id)).moment;
+    const archive::Moment last = CCR_TRY(archive::claim(archive_, last_, made.id, is_forced_)).moment;
     if (last.object == last_.header.moment.object) return {};
-    note("warning: the old site was still running, and halts when its archiver sees the claim");
+    if (!last_.header.is_handed_over) note("warning: the old site was still running, and halts when its archiver sees the claim");
     if (choice_.until || last.era != retrieval_.moment().era) return {};
     return retrieval_.go_on_to(last, sink);
+  }
+
+  // So its witnesses keep their log for the archive, and `delete` waits for that, before any archiver has run.
+  void on_created() const override {
+    if (!claimant_ || Path(archive_.url()).filename() != claimant_->name) return;
+    const Result<> enlisted =
+        archive::enlist(site_of(cluster_), *claimant_, {archive_.url(), archive::kDefaultMaxLag / 1us, true}, archive::IfListed::kLeave);
+    if (!enlisted) note("warning: its archive is not expected until an archiver runs: " + enlisted.error().message);
   }
 
   // Its record may have erased the note, which the next try needs if this fails.
@@ -91,16 +112,16 @@ class ArchiveOrigin final : public Origin {
   archive::Retrieval retrieval_;
   const ArchiveChoice choice_;
   const LogObject last_;
+  const bool is_forced_;
   std::optional<protocol::Spec> claimant_;
 };
 
-Result<> check_take_over(const Cluster& cluster, const Archive& archive, const LogHeader& last,
+// Returns whether it takes force.
+Result<bool> check_take_over(const Cluster& cluster, const Archive& archive, const LogHeader& last,
                          const archive::Moment& moment, bool force) {
-  const directory::Listing listing = CCR_TRY(cluster.directory->list_each());
-  for (const protocol::Lookup& stored : listing.readable) {
-    if (last.owner != last.workload && stored.record.spec.id == last.owner)
-      return fail("{} in this cluster has taken over {} already", stored.record.spec.name, archive.url());
-  }
+  const std::optional<protocol::Record> owner = CCR_TRY(find_here(cluster, last.owner));
+  if (owner && last.owner != last.workload)
+    return fail("{} in this cluster has taken over {} already", owner->spec.name, archive.url());
   // Such a successor would never see a second claim. Only this cluster's tombstone shows that it is gone.
   if (last.owner != last.workload && !CCR_TRY(cluster.directory->is_deleted(last.owner))) {
     return fail(
@@ -109,15 +130,15 @@ Result<> check_take_over(const Cluster& cluster, const Archive& archive, const L
         "and archive to a new URL",
         archive.url());
   }
-  if (last.is_handed_over && moment.object == last.moment.object && moment.index == last.moment.index)
-    return {};
+  const bool is_halted = last.is_handed_over && !(owner && owner->handed_over.empty());
+  if (is_halted && moment.object == last.moment.object && moment.index == last.moment.index) return false;
   const std::string risk =
       fmt::format("all that clients were told after {} is lost, and the old site must have been stopped",
                   format_timestamp(moment.time));
   if (!force)
     return fail("{} was not handed over at that moment, so this needs --force: {}", archive.url(), risk);
   note("warning: " + risk);
-  return {};
+  return true;
 }
 
 }  // namespace
@@ -157,11 +178,12 @@ Result<std::unique_ptr<Origin>> archive_origin(const Cluster& cluster, const Arc
     last = CCR_TRY(choice.takes_over ? last_unclaimed(cluster, archive) : archive.last());
   archive::RestorePoint point = CCR_TRY(choice.until ? restore_point_at(archive, *choice.until)
                                                      : last_restore_point(archive, last.header));
+  bool is_forced = false;
   if (choice.takes_over) {
-    CCR_TRY(check_take_over(cluster, archive, last.header, point.moment, choice.force));
+    is_forced = CCR_TRY(check_take_over(cluster, archive, last.header, point.moment, choice.force));
     CCR_TRY(archive.check_conditional_writes());
   }
-  return std::make_unique<ArchiveOrigin>(cluster, archive, std::move(point), choice, std::move(last));
+  return std::make_unique<ArchiveOrigin>(cluster, archive, std::move(point), choice, std::move(last), is_forced);
 }
 
 }  // namespace ccr::cli

@@ -41,7 +41,7 @@ Result<> await_last_release(const Cluster& cluster, const protocol::Spec& spec) 
   std::optional<protocol::Mark> end;
   return keep_trying(cluster, spec, [&](const WorkloadStatus& status) -> Result<> {
     archive::Feed primary(cluster.security, status.record.primary, "");
-    if (!end) end = CCR_TRY(primary.last_epoch());
+    if (!end) end = CCR_TRY(archive::find_standstill(site_of(cluster), status.record)).end;
     const std::optional<archive::PrimaryState> state = CCR_TRY(primary.primary_state());
     if (!state) return fail("{} runs ccr 0.5.0, which cannot tell", status.record.primary.host);
     return state->released >= *end ? Result<>() : fail("its last epoch is not released");
@@ -60,6 +60,14 @@ Result<> await_archives(const Cluster& cluster, const protocol::Spec& spec, Time
     if (behind == nullptr) return {};
     return fail("{} lags{}{}", behind->url, behind->problem.empty() ? "" : ", since ", behind->problem);
   });
+}
+
+Result<> check_unarchived(const Record& record) {
+  if (!is_archived(record) && !record.handed_over.ends_with(archive::kUnfinished)) return {};
+  return fail(
+      "an archive may lack the last replies of {0}, whose record is lost or in doubt. Run `ccr recover {0}` "
+      "first, or give those up with `ccr delete --forget-archives`",
+      record.spec.name);
 }
 
 LastReplies::~LastReplies() {

@@ -9,6 +9,9 @@ namespace ccr::cli {
 // Until each can restore all that was released by `time`. Fails if that takes long.
 Result<> await_archives(const Cluster& cluster, const protocol::Spec& spec, Time time);
 
+// For a workload whose archives cannot be waited for, since its record is not known to be the last.
+Result<> check_unarchived(const protocol::Record& record);
+
 // Gets the last replies of a workload that is to be deleted into its archives. One thread calls it.
 class LastReplies {
  public:

@@ -221,6 +221,7 @@ std::optional<int64_t> revision_of(const protocol::Lookup& lookup) {
 struct Removal {
   protocol::Record last;
   std::optional<std::string> doubt{};  // why there may be a later record
+  bool was_deleted = false;
 };
 
 // For when neither etcd nor a round among the notaries can tell.
@@ -229,13 +230,13 @@ Result<Removal> search_for_last(const Cluster& cluster, const protocol::Record& 
   const Case* found = find_case(cases, known.spec.id);
   if (found == nullptr || found->evidence.is_empty()) return Removal{known, "no copy remembers a record"};
   LastRecord last = find_last_record(found->evidence);
-  if (last.is_deleted || has_no_unknown_primary(found->evidence)) return Removal{std::move(last.record)};
+  if (last.is_deleted || has_no_unknown_primary(found->evidence)) return Removal{std::move(last.record), {}, last.is_deleted};
   return Removal{std::move(last.record), std::move(last.doubt)};
 }
 
 // The checks take seconds, in which the workload may move, and the hosts that it left cannot say that it
 // has stopped. So only the record that was read is removed.
-Result<Removal> remove_record(const Cluster& cluster, const protocol::Record& known) {
+Result<Removal> remove_record(const Cluster& cluster, const protocol::Record& known, bool forgets_archives) {
   const Spec& spec = known.spec;
   Removal removal{known};
   LastReplies last_replies(cluster);
@@ -245,12 +246,11 @@ Result<Removal> remove_record(const Cluster& cluster, const protocol::Record& kn
       removal = {sealed.record};
     } else if (sealed.state != protocol::Lookup::State::kDeleted) {
       removal = CCR_TRY(search_for_last(cluster, known));
+      if (!removal.was_deleted && !forgets_archives) CCR_TRY(check_unarchived(removal.last));
     }
     if (std::exchange(reached, removal.last.primary.id) != removal.last.primary.id)
       CCR_TRY(check_reach(cluster, removal.last));
-    if (!is_last(sealed) && !removal.last.archives.empty())
-      note("warning: its archive may lack its last replies");
-    if (is_last(sealed) && !CCR_TRY(last_replies.store(sealed.record))) continue;
+    if (is_last(sealed) && !forgets_archives && !CCR_TRY(last_replies.store(sealed.record))) continue;
     if (CCR_TRY(cluster.directory->remove(spec, revision_of(sealed)))) return removal;
   }
 }
@@ -361,11 +361,11 @@ Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, Pri
               undone.error().message);
 }
 
-Result<> delete_workload(const Cluster& cluster, const protocol::Record& known, bool by_id) {
+Result<> delete_workload(const Cluster& cluster, const protocol::Record& known, const Deletion& how) {
   const Spec& spec = known.spec;
-  const std::string name = by_id ? id_text(spec) : spec.name;
-  const auto [last, doubt] = CCR_TRY(remove_record(cluster, known));
-  cluster.log_event(spec.name, by_id ? "the one with the id " + name + " is deleted" : "deleted");
+  const std::string name = how.by_id ? id_text(spec) : spec.name;
+  const auto [last, doubt, was_deleted] = CCR_TRY(remove_record(cluster, known, how.forgets_archives));
+  cluster.log_event(spec.name, how.by_id ? "the one with the id " + name + " is deleted" : "deleted");
   const Result<> notarised = notarise_removal(cluster.uninterruptible(), last);
   Result<> removed = await_removal(cluster, spec, last);
   if (removed && doubt) removed = fail("it may have moved to hosts that are not known ({})", *doubt);

@@ -18,8 +18,11 @@ Result<bool> remove_if_cut_short(const Cluster& cluster, const protocol::Record&
 // unless it may have served a client.
 Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, PrimaryChooser& chooser);
 
-// Returns once its name, port and room can be used again. `by_id` reports its id, since the name may be
-// another's.
-Result<> delete_workload(const Cluster& cluster, const protocol::Record& known, bool by_id = false);
+struct Deletion {
+  bool by_id = false;  // it reports the id, since the name may be another's
+  bool forgets_archives = false;
+};
+// Returns once its name, port and room can be used again.
+Result<> delete_workload(const Cluster& cluster, const protocol::Record& known, const Deletion& how = {});
 
 }  // namespace ccr::cli

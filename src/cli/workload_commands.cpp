@@ -69,6 +69,7 @@ class CreateCommand : public Command {
     CCR_TRY(check_unclaimed(cluster, {&blueprint, 1}));
     PrimaryChooser chooser(cluster);
     CCR_TRY(create_workload(cluster, blueprint, chooser));
+    if (restore) restore->origin().on_created();
     if (names_archive(from_)) say("{} goes on from {}", spec_.name, restore->origin().describe_moment());
     warn_if_it_cannot_save(blueprint);
     return {};
@@ -102,6 +103,7 @@ class DeleteCommand : public ClusterCommand {
                                 "  ccr delete book --yes");
     required(add_name(*app, "WORKLOAD", name_, "Its name, or its id if several had that name"));
     app->add_flag("-y,--yes", yes_, "Do not ask first; needed without a terminal");
+    app->add_flag("--forget-archives", forgets_archives_, "Go on though an archive may lack its last replies");
     return app;
   }
 
@@ -113,7 +115,7 @@ class DeleteCommand : public ClusterCommand {
     const std::string which =
         by_id ? fmt::format("{} ({} on port {})", name_, record.spec.name, record.spec.port) : name_;
     if (!yes_) CCR_TRY(confirm("delete", "Destroy " + which + " and all of its state?", cluster.stop));
-    return delete_workload(cluster, record, by_id);
+    return delete_workload(cluster, record, {by_id, forgets_archives_});
   }
 
   // A name in a restored etcd may be that of a workload that was deleted since, and created again.
@@ -135,6 +137,7 @@ class DeleteCommand : public ClusterCommand {
 
   std::string name_;
   bool yes_ = false;
+  bool forgets_archives_ = false;
 };
 
 class SwitchoverCommand : public ClusterCommand {

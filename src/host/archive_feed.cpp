@@ -107,7 +107,8 @@ class FeedServer {
     const witness::StoredFiles files = CCR_TRY(store->files());
     store.reset();
     state.checkpoint = files.checkpoint();
-    state.has_merged_traffic = files.manifest().checkpoint.streams.progress() > 0;
+    state.progress = files.manifest().checkpoint.streams.progress();
+  state.has_merged_traffic = state.progress > 0;
     state.released = files.released();
     if (!request.contains("after")) return state;
 
