@@ -1,5 +1,6 @@
 #include "cli/mover.h"
 
+#include "cli/archive_wait.h"
 #include "cli/await.h"
 #include "cli/terminal.h"
 
@@ -24,6 +25,8 @@ class Mover {
                   status.record.spec.name);
     if (std::exchange(asked_at_, now) == now && Clock::now() < next_request_) return false;
     if (++requests_ > kMaxRequests) return fail("{} has not moved: {}", status.record.spec.name, refusal_);
+    // A short disk does not keep an old witness for an archive.
+    if (!status.record.archives.empty()) CCR_TRY(await_archives(cluster_, status.record.spec, Clock::now()));
     const Result<> asked = ask_for_next_move(status.record);
     refusal_ = asked ? "each attempt failed; see `ccr events`" : asked.error().message;
     next_request_ = Clock::now() + kRetryInterval;

@@ -1,8 +1,11 @@
 #include "host/archived_witnesses.h"
 
+#include <fcntl.h>
+
 #include "archive/records.h"
 #include "base/hash.h"
 #include "control/client.h"
+#include "host/services.h"
 #include "witness/stored_files.h"
 
 namespace ccr::host {
@@ -13,17 +16,24 @@ constexpr uint64_t kLeastRoom = 256 * kMiB;
 
 }  // namespace
 
-ArchivedWitnesses::Witness& ArchivedWitnesses::add(protocol::CopyId witness, witness::Store& store) {
-  Witness& known = witnesses_[witness];
-  known.disk_bytes = store.disk_bytes();
-  return known;
+// The file is for after a restart. It is synced with the record that replaces the witness, if not before.
+void ArchivedWitnesses::add(protocol::CopyId witness, witness::Store& store) {
+  if (!contains(witness))
+    std::ignore = open_file(witness::Folder{services_.witness_path(witness)}.archived(), O_WRONLY | O_CREAT);
+  const std::scoped_lock lock(mutex_);
+  witnesses_[witness].disk_bytes = store.disk_bytes();
 }
 
 void ArchivedWitnesses::on_record(protocol::CopyId witness, witness::Store& store,
                                   const protocol::Record& record) {
+  std::error_code error;
+  if (record.archives.empty() ||
+      (!record.names(witness) && !contains(witness) &&
+       !std::filesystem::exists(witness::Folder{services_.witness_path(witness)}.archived(), error)))
+    return;
+  add(witness, store);
   std::unique_lock lock(mutex_);
-  if (record.archives.empty() || (!record.names(witness) && !witnesses_.contains(witness))) return;
-  Witness& known = add(witness, store);
+  Witness& known = witnesses_.at(witness);
   known.replaced =
       record.names(witness) ? std::nullopt : std::optional(known.replaced.value_or(Clock::now()));
   if (known.replaced) return;
@@ -36,7 +46,6 @@ void ArchivedWitnesses::on_record(protocol::CopyId witness, witness::Store& stor
 
 void ArchivedWitnesses::keep_log(protocol::CopyId witness, witness::Store& store, const std::string& url,
                                  protocol::GenerationId generation, protocol::Index stored) {
-  const std::scoped_lock lock(mutex_);
   add(witness, store);
   store.keep_log(checksum(as_bytes(url), generation), stored);  // a forced recovery may go back
 }
@@ -53,7 +62,7 @@ bool ArchivedWitnesses::is_awaited(protocol::CopyId witness, const protocol::Rec
   const Time replaced = found->second.replaced.value_or(Clock::now());
   const uint64_t disk_bytes = found->second.disk_bytes;
   lock.unlock();
-  if (!services_.disk_has(kRoomPerByte * disk_bytes + kLeastRoom)) return false;
+  if (!services_.disk_has(kRoomPerByte * disk_bytes + kLeastRoom) && services_.directory.is_draining(services_.options.name) == false) return false;
   const Duration age = Clock::now() - replaced;
   const Result<control::HostReport> report =
       control::Client(services_.security, record.primary.address, services_.workers.stop_token())

@@ -2,14 +2,18 @@
 // may call.
 #pragma once
 
-#include "copy/services.h"
+#include <map>
+#include <mutex>
+
 #include "witness/store.h"
 
 namespace ccr::host {
 
+struct Services;
+
 class ArchivedWitnesses {
  public:
-  explicit ArchivedWitnesses(copy::Services& services) : services_(services) {}
+  explicit ArchivedWitnesses(Services& services) : services_(services) {}
 
   // Until an archiver says how far it is, the witness keeps all of its log.
   void on_record(protocol::CopyId witness, witness::Store& store, const protocol::Record& record);
@@ -17,8 +21,8 @@ class ArchivedWitnesses {
   void keep_log(protocol::CopyId witness, witness::Store& store, const std::string& url,
                 protocol::GenerationId generation, protocol::Index stored);
   bool contains(protocol::CopyId witness);
-  // Whether an archive may lack what it holds, though `record` no longer names it. Never while the disk is
-  // short. Blocks.
+  // Whether an archive may lack what it holds, though `record` no longer names it. Never while other copies
+  // may need its room. Blocks.
   bool is_awaited(protocol::CopyId witness, const protocol::Record& record);
 
  private:
@@ -26,9 +30,9 @@ class ArchivedWitnesses {
     uint64_t disk_bytes = 0;
     std::optional<Time> replaced;  // it has had no entry since
   };
-  Witness& add(protocol::CopyId witness, witness::Store& store);
+  void add(protocol::CopyId witness, witness::Store& store);
 
-  copy::Services& services_;
+  Services& services_;
   std::mutex mutex_;
   std::map<protocol::CopyId, Witness> witnesses_;
 };

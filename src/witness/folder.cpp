@@ -34,6 +34,7 @@ Result<> Folder::remove() const {
   CCR_TRY(tidy());
   for (const SegmentNumber number : CCR_TRY(list_segments())) CCR_TRY(remove_file(segment(number)));
   CCR_TRY(remove_file(image()));
+  CCR_TRY(remove_file(archived()));
   CCR_TRY(remove_file(record()));
   if (::rmdir(path.c_str()) != 0 && errno != ENOTEMPTY && errno != ENOTDIR)
     return fail_errno("cannot remove {}", path.string());

@@ -17,6 +17,7 @@ struct Folder {
   Path manifest() const { return path / "manifest"; }
   Path record() const { return path / "record"; }
   Path image() const { return path / "image"; }
+  Path archived() const { return path / "archived"; }  // empty, and only if an archive may trust its log
   Path segment(SegmentNumber number) const { return path / fmt::format("log-{:08}", number); }
 
   // One owner at a time, until the descriptor closes. Waits a while for the last owner's threads to end.

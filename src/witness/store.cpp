@@ -227,7 +227,7 @@ Result<Store::Opened> Store::open(const Path& directory, const Options& options)
   for (const SegmentNumber number : merged) CCR_TRY(state->supply.retire(number));
   state->catalog.install(std::move(manifest));
   if (!at_once) state->check_in_background();
-  state->merger.consider();
+  if (!recovered.record || recovered.record->archives.empty()) state->merger.consider();  // or keep_log does
   return Opened{std::unique_ptr<Store>(new Store(std::move(state))), std::move(recovered)};
 }
 
@@ -341,6 +341,7 @@ Hold Store::hold(Index index) {
 
 void Store::keep_log(uint64_t reader, Index after) {
   state_->catalog.keep_log(reader, after, state_->log_limit);
+  state_->merger.consider();
 }
 
 Result<StoredFiles> Store::files() const {
