@@ -29,6 +29,41 @@ Result<> check_running(const Cluster& cluster, const protocol::Spec& spec) {
   }
 }
 
+// Whatever room the rest of the plan frees.
+Result<> check_hosts(const Cluster& cluster, const std::vector<Blueprint>& missing) {
+  using enum protocol::Role;
+  std::vector<directory::HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
+  for (directory::HostInfo& host : hosts)
+    host.memory_used = host.disk_used = host.uplink_used = host.primaries = host.standbys = host.witnesses = 0;
+  for (const Blueprint& blueprint : missing) {
+    for (const protocol::Role role : {kPrimary, kStandby, kWitness}) CCR_TRY(hosts_with_room(hosts, blueprint.spec, role, {}));
+  }
+  return {};
+}
+
+// Otherwise each repeat of a failed command would give a bad build to one more workload.
+Result<> check_earlier_upgrades(const Cluster& cluster, const FleetPlan& plan,
+                                const std::vector<protocol::Spec>& running) {
+  std::set<std::string> programs;
+  std::set<std::pair<std::string, std::vector<std::string>>> commands;
+  std::vector<protocol::Spec> done = running;
+  for (const Blueprint& wanted : plan.outdated) {
+    const auto before = std::ranges::find(done, wanted.spec.name, &protocol::Spec::name);
+    if (before->program_hash != wanted.spec.program_hash) programs.insert(wanted.spec.program_hash);
+    commands.emplace(wanted.spec.program_hash, wanted.spec.argv);
+    done.erase(before);
+  }
+  std::erase_if(done, [&](const protocol::Spec& spec) {
+    return (!programs.contains(spec.program_hash) && !commands.contains({spec.program_hash, spec.argv})) ||
+           std::ranges::count(plan.unlisted, spec) > 0;
+  });
+  return run_jobs(done.size(), kParallelChecks, cluster.stop, [&](size_t index) {
+    return check_running(cluster, done[index]).map_error([](const Error& error) {
+      return Error{error.message + "; no other workload gets its program meanwhile"};
+    });
+  });
+}
+
 Json plan_json(const FleetPlan& plan) {
   Json json{{"create", Json::array()},   {"upgrade", Json::array()},    {"set", Json::object()},
             {"unlisted", Json::array()}, {"different", plan.conflicts}, {"unchanged", plan.unchanged}};
@@ -85,6 +120,8 @@ class ApplyCommand : public Command {
     CCR_TRY(check_ports(plan, running));
     CCR_TRY(check_unclaimed(cluster, plan.missing));
     show(plan, running);
+    CCR_TRY(check_hosts(cluster, plan.missing));
+    CCR_TRY(check_earlier_upgrades(cluster, plan, running));
     CCR_TRY(run_jobs(plan.changes.size(), kParallelChecks, cluster.stop,
                      [&](size_t index) { return check_change(cluster, plan.changes[index]); }));
     if (!dry_run_) CCR_TRY(carry_out(cluster, plan, running));

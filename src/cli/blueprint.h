@@ -21,6 +21,7 @@ struct Blueprint {
   // If set, it has the host create the workload from a state that exists already.
   std::function<Result<>(const Cluster&, const control::Admission&, ByteView program)> admit{};
   uint64_t usable_features = 0;  // it will need those that its first primary's CPU has
+  uint64_t waived_features = 0;
 
   std::string files_hash() const;        // or empty
   std::string users_files_hash() const;  // the same, of those of `--file` alone
@@ -28,6 +29,7 @@ struct Blueprint {
   void waive(uint64_t cpu_features) {
     spec.cpu_features &= ~cpu_features;
     usable_features &= ~cpu_features;
+    waived_features |= cpu_features;
   }
 };
 

@@ -65,7 +65,10 @@ void plan_change(const protocol::Spec& running, const std::string& files_hash, c
   }
   const bool is_outdated =
       changed.contains("program") || changed.contains("args") || changed.contains("file");
-  if (changed.empty() && !is_outdated) ++plan.unchanged;
+  // An upgrade takes the features from its host anew.
+  const bool is_upgraded = is_outdated && upgrades != Upgrades::kNone;
+  if ((wanted.waived_features & (is_upgraded ? UINT64_MAX : running.cpu_features)) != 0) changed.emplace("without-cpu");
+  if (changed.empty()) ++plan.unchanged;
   if (changed.contains("port") || (is_outdated && upgrades == Upgrades::kNone)) {
     return plan.conflicts.push_back(
         fmt::format("{} differs from the file in: {}", running.name, fmt::join(changed, ", ")));
@@ -75,7 +78,7 @@ void plan_change(const protocol::Spec& running, const std::string& files_hash, c
     for (const char* name : {"program", "args", "file", "memory", "connect"}) changed.erase(name);
   }
   if (changed.empty()) return;
-  plan.changes.push_back({wanted.spec, std::move(changed)});
+  plan.changes.push_back({wanted.spec, std::move(changed), wanted.waived_features});
   plan.changes.back().values.id = running.id;
 }
 

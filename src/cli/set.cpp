@@ -2,6 +2,7 @@
 #include "cli/set.h"
 
 #include "archive/records.h"
+#include "base/units.h"
 #include "cli/command.h"
 #include "cli/cpu_flags.h"
 #include "cli/flags.h"
@@ -43,6 +44,7 @@ Result<> record_change(const Cluster& cluster, const Spec& workload, const Chang
   Record last;
   const auto edit = [&](Record& record) -> Result<> {
     const Spec before = std::exchange(record.spec, change.applied_to(record.spec));
+    if (record.spec != before && !record.handed_over.empty()) return fail("{}", record.why_suspended());
     if (record.spec != before) ++record.successions_barred;  // an upgrade under way has the old settings
     last = record;
     return {};
@@ -122,6 +124,8 @@ Result<> check_change(const Cluster& cluster, const Change& change) {
   if (!status.record.has_notaries()) return refuse("that needs ccr 0.5 on every host and gateway");
   if (!status.record.handed_over.empty()) return refuse(status.record.why_suspended());
   if (!status.report.upgrade.empty()) return refuse("an upgrade or a resize is under way");
+  if (after.heap_bytes < before.heap_bytes && after.heap_bytes < status.report.heap_used_bytes)
+    return refuse(fmt::format("it has {} of its heap in use", format_size(status.report.heap_used_bytes)));
   if (!status.is(control::State::kDown))
     CCR_TRY(check_waiver(before, before.cpu_features & change.waived_features));
 
