@@ -85,8 +85,10 @@ Result<> store_contacts(const Archive& archive, const protocol::Record& record) 
 Result<> tell_former_owners(const Archive& archive, const net::Security& security, const std::stop_token& stop) {
   const LogHeader last = CCR_TRY(archive.last_readable()).header;
   const Messenger messenger(security, archive.url(), last.claims, stop);
-  for (const protocol::WorkloadId workload : last.former_owners)
-    CCR_TRY(messenger.tell(workload, CCR_TRY(last_contacts(archive, workload))));
+  for (const protocol::WorkloadId workload : last.former_owners) {
+    Addresses contacts = CCR_TRY(last_contacts(archive, workload));
+    CCR_TRY(messenger.tell(workload, std::move(contacts)));
+  }
   return {};
 }
 

@@ -42,7 +42,7 @@ class HandOver {
     CCR_TRY(suspend(site_, spec_, archive_.url(), Cause::kHandOver));
     protocol::Record halted;
     Standstill standstill;
-    CCR_TRY(await([&](const Progress& /*now*/) -> Result<bool> {
+    const auto stands_still = [&](const Progress& /*now*/) -> Result<bool> {
       const protocol::Lookup sealed = CCR_TRY(site_.notaries.lookup(spec_));
       if (sealed.state != protocol::Lookup::State::kFound) return fail("it has no sealed record");
       halted = sealed.record;
@@ -50,7 +50,8 @@ class HandOver {
       CCR_TRY(archiver_.read_record());
       standstill = CCR_TRY(find_standstill(site_, halted));
       return true;
-    }));
+    };
+    CCR_TRY(await(stands_still));
     if (!is_halted_for(halted, archive_.url())) return was_taken_back();
     CCR_TRY(await([&](const Progress& now) -> Result<bool> {
       return now.last.after.mark() >= standstill.end && now.is_restorable() && archiver_.audit() == true;

@@ -165,6 +165,33 @@ def test_an_old_site_halts_when_it_sees_a_forced_claim(scope, binaries, tmp_path
     assert Client(scope, port).ask("INCR n") == f":{archived.count(b':') + 1}"
 
 
+def is_silent(client):
+    client.tell("INCR n")
+    return not (select.select([client.connection], [], [], 3)[0] and client.hear())
+
+
+@pytest.mark.parametrize("which, store", [("kv", "folder"), ("--all", "folder"), ("--all", "s3")])
+def test_an_archiver_needs_no_etcd_to_start(request, scope, binaries, tmp_path, cluster, which, store):
+    if store == "s3":
+        request.getfixturevalue("s3")
+    url = "s3://vault/ccr" if store == "s3" else tmp_path / "vault"
+    old, port = Client(scope, create(cluster, "kv", binaries / "ccr-kv")), cluster.workload_ports[1]
+    archiver = start_archiver(scope, cluster, tmp_path, which, "--to", url)
+    await_archive(cluster)
+    archiver.kill()
+    run(cluster.control.command("create", "next", "--port", port, "--from", f"{url}/kv", "--take-over", "--force"))
+    signal_host(cluster, "etcd1", signal.SIGSTOP)
+    signal_host(cluster, "etcd2", signal.SIGSTOP)
+    try:
+        archiver.restart()
+        archiver.wait_for_output("only looks for claims")
+        wait_for("the old site to fall silent", lambda: is_silent(old), 60)
+    finally:
+        signal_host(cluster, "etcd1", signal.SIGCONT)
+        signal_host(cluster, "etcd2", signal.SIGCONT)
+    archiver.wait_for_output("halted, since another site")
+
+
 @pytest.mark.parametrize("then", ["calm", "failover"])
 def test_an_old_site_needs_no_etcd_to_halt(scope, binaries, tmp_path, then):
     east, west = (Site(scope, binaries, tmp_path / name) for name in ("east", "west"))
@@ -178,12 +205,8 @@ def test_an_old_site_needs_no_etcd_to_halt(scope, binaries, tmp_path, then):
     signal_host(east, "etcd2", signal.SIGSTOP)
     run(west.control.command("create", "kv", "--port", port, "--from", url, "--take-over", "--force"))
 
-    def is_silent():
-        old.tell("INCR n")
-        return not (select.select([old.connection], [], [], 3)[0] and old.hear())
-
     try:
-        wait_for("the old site to fall silent", is_silent, 30)
+        wait_for("the old site to fall silent", lambda: is_silent(old), 30)
         if then == "failover":
             archiver.kill()
             signal_host(east, primary)

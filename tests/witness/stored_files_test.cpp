@@ -66,6 +66,18 @@ TEST_F(Following, MergesSpareWhatAReaderLacksOnlyUpToTheLimit) {
   EXPECT_EQ(catch_up(cursor, history_).error().code, ERANGE);
 }
 
+TEST_F(Following, ARestartMergesNothingBeforeAnArchiveHasItsHoldAgain) {
+  store_ = create_filled(directory_, history_, {}).value();
+  store_->save_record({.spec = test_spec(), .archives = {{"vault"}}});
+  ASSERT_OK(append_epochs(*store_, history_, 400));
+  store_.reset();
+  store_ = Store::open(directory_, {512 * kKiB}).value().store;
+  EXPECT_FALSE(store_->merge_progress());
+  EXPECT_EQ(checkpoint(), History::kFirst);
+  store_->keep_log(kReader, history_.last());
+  EXPECT_TRUE(eventually([&] { return checkpoint() > History::kFirst; }));
+}
+
 TEST_F(Following, AStaleReaderDoesNotUndoItsTwinsHold) {
   store_ = create_filled(directory_, history_, {512 * kKiB}).value();
   LogCursor cursor{history_.at(History::kFirst).entry.position};

@@ -1,0 +1,46 @@
+"""`ccr apply` and `ccr set` check what they can before they change anything."""
+
+import pytest
+from archiving import outcome
+from harness.scope import wait_for
+from operating import Client, expect
+
+
+@pytest.fixture
+def fleet(cluster, tmp_path):
+    def describe(names, label="one", more=""):
+        defaults = f'program = "ccr-upgradable-guest-1"\nargs = ["{label}"]\nmemory = "16MiB"\n{more}\n'
+        ports = [f"[workloads.{name}]\nport = {port}\n" for name, port in zip(names, cluster.workload_ports)]
+        (tmp_path / "fleet.toml").write_text(f"[defaults]\n{defaults}{''.join(ports)}")
+        return tmp_path / "fleet.toml"
+
+    return describe
+
+
+def test_a_repeat_gives_a_bad_build_to_no_more_workloads(scope, cluster, fleet):
+    expect(cluster, 0, "apply", fleet("ab"))
+    first, second = (Client(scope, port) for port in cluster.workload_ports[:2])
+    assert [first.ask("tick"), second.ask("tick")] == ["one 0"] * 2
+    outcome(cluster.control.command("apply", fleet("a", "doomed"), "--upgrade"))
+    wait_for("its halt", lambda: "crashed it twice" in cluster.control.status()["a"]["reason"], 60)
+    assert "no other workload gets" in expect(cluster, 1, "apply", fleet("ab", "doomed"), "--upgrade")
+    assert second.ask("add") == "one 1"
+
+
+def test_a_waiver_reaches_a_workload_that_exists_and_outlasts_an_upgrade(cluster, fleet):
+    waive = "set", "a", "--without-cpu", "sse4.2", "--dry-run"
+    expect(cluster, 0, "apply", fleet("a"))
+    assert "may lack" in expect(cluster, 0, *waive)
+    for label in "one", "two":
+        expect(cluster, 0, "apply", fleet("a", label, 'without-cpu = ["sse4.2"]'), "--upgrade")
+        assert "already" in expect(cluster, 0, *waive)
+
+
+def test_a_misspelt_host_or_too_little_memory_fails_a_dry_run(scope, cluster, fleet):
+    expect(cluster, 0, "apply", fleet("a"))
+    client = Client(scope, cluster.workload_ports[0])
+    assert client.ask("fill") == "one 15"
+    assert "in use" in expect(cluster, 1, "set", "a", "--memory", "8MiB", "--dry-run")
+    for flag in "--dry-run", "--yes":
+        assert "no host can" in expect(cluster, 1, "apply", fleet("b", more='primary = "hots1"'), "--prune", flag)
+    assert client.ask("add") == "one 1"
