@@ -3,5 +3,6 @@
 - **Found by:** a tester's script, `archive-drain-while-handed-over-makes-a-gap`.
 - **How it showed:** `replies` names a gap and exits 1, though no reply is missing.
 - **Cause:** Old witnesses do not wait for the archive of a finished hand-over, and they had the empty entries behind its mark.
-- **Open.** It loses nothing. Such a seam could count as whole if the streams did not move across it.
-- **Test:** `tests/open_bugs` has that script.
+- **Fixed:** The mark has the count of all input and output. If the new witness begins at the same count, the trail has no seam there. `--until` still refuses a time in it, since timers may have run.
+  Keeping the old witnesses would have made `drain` wait for an archiver that a handed-over site no longer runs.
+- **Test:** `test_witnesses_may_move_before_a_take_back`, and `Marks.HideNoGapThatHadSome`.

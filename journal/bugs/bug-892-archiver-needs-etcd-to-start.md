@@ -3,5 +3,8 @@
 - **Found by:** a tester, by reading. It is what is left of bug 709.
 - **How it shows:** after a forced take-over, the old workload goes on confirming writes.
 - **Cause:** an archiver finds a workload's hosts only through etcd.
-- **Open.** No fix has been tried. The log's header could name the primary and the standby.
-- **Test:** `tests/open_bugs/bug_892_archiver_needs_etcd_to_start.py`.
+- **Fixed:** an archiver stores its workload's addresses in the archive. While it cannot read a record, it tells those hosts of any claim, and then the hosts that they name. It waits for etcd, where it used to exit.
+  The log's header would not do, since a successor writes its own and prunes the old ones. Nor does it ship without etcd: two sites may share a secret, and it could not tell whose workload it had found.
+- **Test:** `test_an_archiver_needs_no_etcd_to_start`.
+
+An old site with no archiver, or no way to the store, still serves on. [No fix exists](../archive-health.md#an-old-site-with-no-way-to-the-store) for that, and `tests/open_bugs` shows it.

@@ -67,6 +67,14 @@ class ArchiveOrigin final : public Origin {
                        format_timestamp(retrieval_.moment().time));
   }
 
+  Result<> give_up_memory() override {
+    is_forced_ = true;
+    if (!choice_.takes_over || choice_.force) return {};
+    return fail(
+        "all that its program has not saved would be lost, so this needs --force; or take it over without "
+        "-- PROGRAM, and then use `ccr upgrade --restart`");
+  }
+
   // The claim comes after all that can be wrong with the archive, and before the workload has a record.
   Result<> put_into(image::StoredSink& sink, const protocol::Spec& made) override {
     CCR_TRY(retrieval_.put_into(sink));
@@ -112,7 +120,7 @@ class ArchiveOrigin final : public Origin {
   archive::Retrieval retrieval_;
   const ArchiveChoice choice_;
   const LogObject last_;
-  const bool is_forced_;
+  bool is_forced_;
   std::optional<protocol::Spec> claimant_;
 };
 

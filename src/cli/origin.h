@@ -16,6 +16,7 @@ class Origin {
   virtual Result<backup::Head> read_head() = 0;
   virtual std::string describe_moment() const = 0;
   virtual Result<> put_into(image::StoredSink& sink, const protocol::Spec& made) = 0;
+  virtual Result<> give_up_memory() { return {}; }  // before put_into, if only the files are to be kept
   virtual void on_created() const {}
   virtual void on_undone() {}  // that workload has served nobody, and never will
 };

@@ -89,8 +89,10 @@ Result<Blueprint> Restore::plan(const protocol::Spec& given, const std::set<std:
     note(fmt::format("warning: it dialled {}, and may do so again only with --connect",
                      fmt::join(description_.spec.destinations, ", ")));
   }
-  if (upgrades_ && info->has_main)
+  if (upgrades_ && info->has_main) {
+    CCR_TRY(origin_->give_up_memory());
     note("warning: the new program gets only its files, and none of its memory");
+  }
   return blueprint;
 }
 

@@ -91,3 +91,11 @@ def test_witnesses_may_move_before_a_take_back(scope, binaries, tmp_path):
     archive(cluster, 0, url, "--hand-over")
     sent, done = trail(cluster, url)
     assert (list(sent.values()), done.returncode) == ([b":1\r\n:2\r\n"], 0)
+
+
+def test_a_take_over_that_drops_a_servers_memory_needs_force(binaries, tmp_path, cluster):
+    program, url = binaries / "ccr-posix-server", tmp_path / "vault/kv"
+    create(cluster, "kv", program)
+    archive(cluster, 0, url, "--hand-over")
+    assert "needs --force" in expect(cluster, 1, *take_over(cluster, url), "--", program)
+    expect(cluster, 0, *take_over(cluster, url))

@@ -1,6 +1,6 @@
-"""An old site halts once its archiver can read the claim, even while its etcd is down.
+"""Only one site serves after a forced take-over.
 
-Trigger: the archiver starts during that outage. In the control etcd is up.
+Trigger: the old site's archiver cannot reach the store. In the control it can.
 """
 
 import time
@@ -18,7 +18,7 @@ def scenario(lab, trigger):
     code, text = lab.ccr("create", "next", "--port", 9001, "--from", url, "--take-over", "--force")
     assert code == 0, text
     if trigger:
-        lab.kill("etcd1", "etcd2", "etcd3")
+        url.parent.rename(lab.dir / "unmounted")
     archiver(lab, url.parent)
     time.sleep(8)
     before = old.last
