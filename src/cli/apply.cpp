@@ -94,6 +94,7 @@ class ApplyCommand : public Command {
         ->needs("--upgrade");
     app->add_flag("-y,--yes", yes_, "Do not ask before --prune deletes");
     add_number(*app, "--parallel", parallel_, 1, 256, "How many workloads start at once (16)");
+    declare_absent_hosts_flag(*app, absent_hosts_);
     return app;
   }
 
@@ -118,7 +119,8 @@ class ApplyCommand : public Command {
     for (const std::string& name : plan.uncompared)
       note(fmt::format("warning: it is not known which files {} was given, so they were not compared", name));
     CCR_TRY(check_ports(plan, running));
-    CCR_TRY(check_unclaimed(cluster, plan.missing));
+    if (dry_run_ && absent_hosts_ == AbsentHosts::kForget) absent_hosts_ = AbsentHosts::kIgnoreOnce;
+    CCR_TRY(check_unclaimed(cluster, plan.missing, absent_hosts_));
     show(plan, running);
     CCR_TRY(check_hosts(cluster, plan.missing));
     CCR_TRY(check_earlier_upgrades(cluster, plan, running));
@@ -222,6 +224,7 @@ class ApplyCommand : public Command {
   }
 
   Path file_;
+  AbsentHosts absent_hosts_ = AbsentHosts::kRefuse;
   bool dry_run_ = false;
   bool json_ = false;
   bool prune_ = false;

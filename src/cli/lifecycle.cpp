@@ -16,7 +16,6 @@
 #include "cli/network_flags.h"
 #include "cli/terminal.h"
 #include "directory/files_notes.h"
-#include "directory/hosts_listed.h"
 #include "notary/cluster_version.h"
 
 namespace ccr::cli {
@@ -318,12 +317,9 @@ Result<bool> remove_if_cut_short(const Cluster& cluster, const protocol::Record&
   return true;
 }
 
-Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blueprints) {
+Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blueprints, AbsentHosts absent) {
   if (blueprints.empty()) return {};
-  CCR_TRY(await_hosts_listed(*cluster.directory, [&](Duration time) {
-    const Ticker ticker("etcd is new, so hosts get " + format_duration(time) + " to list themselves");
-    return cluster.pause(time);
-  }));
+  CCR_TRY(await_all_hosts(cluster, absent));
   for (const auto& [lost, is_deleted] : CCR_TRY(find_lost_records(cluster))) {
     if (is_deleted) continue;
     for (const Blueprint& blueprint : blueprints) {

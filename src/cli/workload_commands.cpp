@@ -45,6 +45,7 @@ class CreateCommand : public Command {
     for (const char* flag : {"--memory", "--epoch", "--hang-limit", "--client-buffer"})
       app->get_option(flag)->each([this, flag](const std::string&) { given_.insert(flag); });
     declare_file_flag(*app, files_);
+    declare_absent_hosts_flag(*app, absent_hosts_);
     return app;
   }
 
@@ -66,7 +67,7 @@ class CreateCommand : public Command {
     blueprint.waive(waived_features_);
     if (restore) restore->waive(waived_features_);
     const Cluster cluster = CCR_TRY(Cluster::open(common));
-    CCR_TRY(check_unclaimed(cluster, {&blueprint, 1}));
+    CCR_TRY(check_unclaimed(cluster, {&blueprint, 1}, absent_hosts_));
     PrimaryChooser chooser(cluster);
     CCR_TRY(create_workload(cluster, blueprint, chooser));
     if (restore) restore->origin().on_created();
@@ -90,6 +91,7 @@ class CreateCommand : public Command {
   Path from_;
   Path key_file_;
   ArchiveChoice choice_;
+  AbsentHosts absent_hosts_ = AbsentHosts::kRefuse;
   bool cancel_timer_ = false;
   uint64_t waived_features_ = 0;
   std::set<std::string> given_;

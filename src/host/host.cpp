@@ -99,7 +99,7 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
   if (purpose == control::kPurpose || purpose == control::kExtendPurpose ||
       purpose == control::kStopgapPurpose || purpose == control::kRescuePurpose ||
       purpose == backup::kTakePurpose || purpose == backup::kSeedPurpose ||
-      purpose == archive::kFeedPurpose) {
+      purpose == archive::kFeedPurpose || purpose == control::kKnownHostsPurpose) {
     return services.workers.try_start(
         [&, purpose, incoming = std::move(incoming)](const Result<>& thread) mutable {
           if (!thread) return incoming.refuse(thread.error().message);
@@ -111,6 +111,7 @@ void route(Services& services, Copies& copies, Requests& requests, const nlohman
           if (purpose == control::kStopgapPurpose) return serve_stopgap(services, link);
           if (purpose == control::kRescuePurpose) return serve_rescue(services, copies, link);
           if (purpose == archive::kFeedPurpose) return serve_feed(services, copies, link);
+          if (purpose == control::kKnownHostsPurpose) return services.known_hosts.serve(link);
           control::serve(link, requests);
         });
   }

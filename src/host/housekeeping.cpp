@@ -65,6 +65,7 @@ std::vector<Chores::Handle> keep_disk(Services& services, Copies& copies) {
                  {{Custody::kWatchInterval, [&](const auto&) { services.custody.watch(); },
                    [&] { return services.custody.needs_watch(); }},
                   stopgap_care(services, copies),
+                  services.known_hosts.start(),
                   {LogCustody::kTendInterval, [&](const auto&) { services.log_custody.tend(copies); },
                    [&] { return !services.stopgaps.workloads().empty(); }},
                   {kLogTestInterval, [&](const auto&) { test_stopgap_log(services); },

@@ -8,6 +8,7 @@
 #include "host/custody.h"
 #include "host/fill_preludes.h"
 #include "host/host.h"
+#include "host/known_hosts.h"
 #include "host/log_custody.h"
 #include "host/old_images.h"
 #include "host/programs.h"
@@ -37,6 +38,7 @@ struct Services final : copy::Keeper, copy::Services {
   LogCustody log_custody{*this};
   Steal steal;
   std::atomic<bool> is_short_of_cpu = false;  // as in HostInfo
+  KnownHosts known_hosts{*this};
   OldImages old_images;
   ArchiveLags archive_lags;
   FillPreludes fill_preludes;

@@ -1,0 +1,21 @@
+// The link on which a host tells which hosts it has ever known, by name. Any thread may call, and it blocks.
+//
+// The hello is {"purpose": "known hosts", "to": 0}. The one request is JSON with the lists "add" and "forget",
+// and the answer is the list after those changes.
+#pragma once
+
+#include <set>
+
+#include "net/security.h"
+
+namespace ccr::control {
+
+inline constexpr std::string_view kKnownHostsPurpose = "known hosts";
+
+using HostNames = std::set<std::string>;
+
+// A host of 0.5.0 knows none.
+Result<HostNames> ask_known_hosts(const net::Security& security, const std::string& address,
+                                  const HostNames& add = {}, const HostNames& forget = {});
+
+}  // namespace ccr::control

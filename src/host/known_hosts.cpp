@@ -1,0 +1,81 @@
+#include "host/known_hosts.h"
+
+#include <fmt/ranges.h>
+
+#include <random>
+#include <sstream>
+
+#include "base/hash.h"
+#include "base/json.h"
+#include "host/services.h"
+#include "net/blocking_link.h"
+
+namespace ccr::host {
+namespace {
+
+using control::HostNames;
+
+constexpr const char* kFileName = "known-hosts";
+constexpr size_t kMostIntroductions = 16;
+constexpr Duration kLongestRest = 10s;
+
+}  // namespace
+
+Chores::Chore KnownHosts::start() {
+  const Bytes text = read_file(services_.data / kFileName, kMiB).value_or(Bytes());
+  std::istringstream lines{std::string(as_text(text))};
+  for (std::string name; lines >> name;) names_.insert(name);
+  const auto step = [this](const std::stop_token& stop) {
+    if (!has_met_) has_met_ = meet_listed_hosts(stop).has_value();
+    if (save() && has_met_) return;
+    next_try_ = Clock::now() + rest_;
+    rest_ = std::min(2 * rest_, kLongestRest);
+  };
+  return {.step = step, .is_wanted = [this] { return !(has_met_ && is_saved_) && Clock::now() >= next_try_; }};
+}
+
+HostNames KnownHosts::change(const HostNames& add, const HostNames& forget) {
+  const std::scoped_lock lock(mutex_);
+  const HostNames before = names_;
+  names_.insert(add.begin(), add.end());
+  std::erase_if(names_, [&](const std::string& name) { return forget.contains(name); });
+  if (names_ != before) is_saved_ = false;
+  return names_;
+}
+
+// It reads the list only once it is on it. So of two hosts that start together, one sees the other.
+Result<> KnownHosts::meet_listed_hosts(const std::stop_token& stop) {
+  const std::string& self = services_.options.name;
+  std::vector<directory::HostInfo> others = CCR_TRY(services_.directory.hosts());
+  if (std::erase_if(others, [&](const directory::HostInfo& host) { return host.name == self; }) == 0)
+    return fail("it is not listed yet");
+  HostNames listed;
+  for (const directory::HostInfo& host : others) listed.insert(host.name);
+  if (change(listed).contains(self)) return {};
+  std::ranges::shuffle(others, std::mt19937_64(random_id()));
+  others.resize(std::min(others.size(), kMostIntroductions));
+  for (const directory::HostInfo& host : others) {
+    if (stop.stop_requested()) return fail("interrupted");
+    CCR_TRY(control::ask_known_hosts(services_.security, host.address, {self}));
+  }
+  change({self});
+  return {};
+}
+
+Result<> KnownHosts::save() {
+  if (is_saved_.exchange(true)) return {};
+  const std::string text = fmt::format("{}\n", fmt::join(change({}), "\n"));
+  Result<> saved = replace_file(services_.data / kFileName, as_bytes(text));
+  if (!saved) is_saved_ = false;
+  return saved;
+}
+
+void KnownHosts::serve(net::BlockingLink& link) {
+  std::ignore = link.receive_json().and_then([&](const Json& request) {
+    return reading_json("the request", [&] {
+      return link.send_json(change(request.at("add").get<HostNames>(), request.at("forget").get<HostNames>()));
+    });
+  });
+}
+
+}  // namespace ccr::host

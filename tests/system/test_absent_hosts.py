@@ -1,0 +1,28 @@
+"""After etcd's loss, no empty workload takes the place of one that absent hosts hold (bug 616)."""
+
+from contextlib import suppress
+
+from harness.processes import program, run
+from harness.scope import wait_for
+from test_etcd import failing
+from test_keeping import Counter
+from test_restored_etcd import restart_all
+
+
+def test_create_waits_for_every_host_that_is_remembered(start_cluster):
+    cluster = start_cluster(hosts=8)
+    row = Counter(cluster).wait_until_protected()
+    late = {row["primary"], row["standby"], *row["witnesses"], *row["notaries"]}
+    present = set(cluster.hosts) - late
+
+    def all_remember(hosts):
+        with suppress(FileNotFoundError):
+            return all(set((cluster.folder(one) / "known-hosts").read_text().split()) == hosts for one in present)
+
+    wait_for("the hosts to meet", lambda: all_remember(set(cluster.hosts)), 60)
+    restart_all(cluster, late=late)
+    create = "create", "kv", "--memory=64MiB", "--port=9000"
+    guest = "--", program(cluster.binaries, "ccr-kv")
+    assert f"absent: {', '.join(sorted(late))}." in failing(cluster, *create, *guest)
+    run(cluster.control.command(*create, "--forget-absent-hosts", *guest))
+    wait_for("them to forget", lambda: all_remember(present), 60)
