@@ -85,6 +85,7 @@ Result<> Archiver::ship(const std::stop_token& stop) {
   Shipper shipper(archive_, sources, options_.passes_marks);
   const Time phase{
       Duration(random_id() % kObjectInterval.count())};  // so that a rack's reads do not come together
+  bool was_listed = false;
   for (Time next = Clock::now(); !is_deleted_;) {
     const bool is_last = !sleep_unless_stopped(next - Clock::now(), stop);
     if (is_last) std::this_thread::sleep_for(kMarkDelay);
@@ -96,6 +97,11 @@ Result<> Archiver::ship(const std::stop_token& stop) {
     });
     const Standing standing = step ? step->standing : Standing::kOwner;
     if (standing == Standing::kStranger) return is_a_strangers(archive_);
+    // After `--forget`, the next archiver may begin anew.
+    const bool is_listed = is_enlisted(progress().record, archive_.url());
+    was_listed |= is_listed;
+    if (!step && step.error().code == ENOENT && was_listed && !is_listed)
+      return tl::unexpected(step.error());
     const Result<> outcome = standing == Standing::kReplaced ? give_way() : step.map([](const auto&) {});
     if (standing == Standing::kReplaced && outcome) return {};
     progress_.note_problem(&Progress::log_problem, outcome);
@@ -153,7 +159,9 @@ void Archiver::watch(const std::stop_token& stop) {
       const protocol::ArchiveNote note{archive_.url(), static_cast<uint64_t>(*options_.max_lag / 1us),
                                        known.last.workload == spec_.id};
       const std::pair wanted(note, generation_of(known.record));
-      if (wanted != enlisted && enlist(site_, spec_, note)) enlisted = wanted;
+      // One that was forgotten while its store was away is expected again once it works.
+      const bool is_back = !is_enlisted(known.record, note.url) && known.safe_until > Clock::now() - kReportInterval;
+      if ((wanted != enlisted || is_back) && enlist(site_, spec_, note)) enlisted = wanted;
     }
     tell_replicas(feeds);
     if (!progress_.wait(&Progress::wants_record, kReportInterval, stop)) return;

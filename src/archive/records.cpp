@@ -32,6 +32,10 @@ Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::Ar
   });
 }
 
+bool is_enlisted(const Record& record, const std::string& url) {
+  return std::ranges::count(record.archives, url, &protocol::ArchiveNote::url) > 0;
+}
+
 Result<> forget(const Site& site, const protocol::Spec& spec, const std::string& url) {
   return change_record(site, spec, [&](Record& record) -> Result<> {
     std::erase_if(record.archives, [&](const protocol::ArchiveNote& note) { return note.url == url; });

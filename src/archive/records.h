@@ -22,6 +22,7 @@ inline constexpr Duration kDefaultMaxLag = 1min;
 // The primary reports the lag of each archive that is enlisted, whether or not an archiver runs.
 enum class IfListed : uint8_t { kUpdate, kLeave };
 Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note, IfListed if_listed = IfListed::kUpdate);
+bool is_enlisted(const protocol::Record& record, const std::string& url);
 Result<> forget(const Site& site, const protocol::Spec& spec, const std::string& url);
 // One that by that report may lack what was released `age` ago. Or null.
 const control::ArchiveReport* first_behind(const control::PrimaryReport& report, Duration age);

@@ -107,6 +107,7 @@ Result<std::optional<Batch>> Sources::read_after(const Record& record, const Pos
   follow(record);
   std::optional<Batch> quiet;
   std::optional<WitnessState> resumption;  // of those that cannot continue, the one whose log begins next
+  protocol::CopyId next_witness = 0;
   std::vector<Source*> former;
   Error obstacle{"it has no witness that is in sync"};
   ptrdiff_t undecided = std::ranges::count(record.members(), protocol::Role::kWitness, &Member::role);
@@ -121,7 +122,10 @@ Result<std::optional<Batch>> Sources::read_after(const Record& record, const Pos
       const auto distance = [&](const WitnessState& one) {
         return std::pair(one.checkpoint.index <= position.index, one.checkpoint.index);
       };
-      if (!resumption || distance(batch->witness) < distance(*resumption)) resumption = batch->witness;
+      if (!resumption || distance(batch->witness) < distance(*resumption)) {
+        resumption = batch->witness;
+        next_witness = resumption->checkpoint.index > position.index ? id : 0;
+      }
     } else if (!batch->entries.empty() || (record.has_replica(id) && batch->witness.is_following)) {
       source->needed = Clock::now();
       sources_.splice(sources_.begin(), sources_, source);
@@ -138,14 +142,16 @@ Result<std::optional<Batch>> Sources::read_after(const Record& record, const Pos
   if (std::optional<Batch> batch = read_up_to(*resumption, record, former, position, stored)) return batch;
   if (undecided > 0) return tl::unexpected(obstacle);
   if (CCR_TRY(find_former_witnesses(record))) return read_after(record, position, stored);
+  past_gap_ = next_witness;
   return std::nullopt;
 }
 
 Result<Batch> Sources::read_oldest(const Record& record) {
   follow(record);
   Result<std::pair<Source*, Position>> oldest = fail("it has no witness that is in sync");
+  const protocol::CopyId past_gap = std::exchange(past_gap_, 0);
   for (Source& source : sources_) {
-    if (!record.has_replica(source.feed.member().id)) continue;
+    if (const protocol::CopyId id = source.feed.member().id; !record.has_replica(id) && id != past_gap) continue;
     const Result<WitnessState> state = source.feed.state();
     if (!state && !oldest) oldest = tl::unexpected(state.error());
     if (state && (!oldest || state->checkpoint.index < oldest->second.index))

@@ -21,7 +21,7 @@ class LogSource {
   virtual Result<std::optional<Batch>> read_after(const protocol::Record& record,
                                                   const protocol::Position& position,
                                                   protocol::Index stored) = 0;
-  // Those after the checkpoint of the witness whose log goes back furthest.
+  // Those after the checkpoint of the witness whose log goes back furthest, or begins next after a gap.
   virtual Result<Batch> read_oldest(const protocol::Record& record) = 0;
 };
 
@@ -49,6 +49,7 @@ class Sources final : public LogSource {
   const Site site_;
   const std::string url_;
   protocol::GenerationId generation_ = 0;
+  protocol::CopyId past_gap_ = 0;  // the witness whose log begins next, if read_after has just found a gap
   std::list<Source> sources_;  // the best first
 };
 

@@ -109,10 +109,6 @@ class ArchiveCommand : public ClusterCommand {
 
   std::string url_of(const Record& record) const { return Path(url_) / record.spec.name; }
 
-  bool is_expected(const Record& record) const {
-    return std::ranges::count(record.archives, url_of(record), &protocol::ArchiveNote::url) > 0;
-  }
-
   Result<Archive> open(const Record& record) const {
     std::error_code error;
     if (Path(url_).is_absolute() && !std::filesystem::exists(url_of(record), error) && !error)
@@ -244,7 +240,7 @@ class ArchiveCommand : public ClusterCommand {
   }
 
   Result<std::string> forget(const Cluster& cluster, const Record& record) const {
-    if (!all_ && !is_expected(record) && record.handed_over != archive::unfinished(url_of(record)))
+    if (!all_ && !archive::is_enlisted(record, url_of(record)) && record.handed_over != archive::unfinished(url_of(record)))
       return fail("it has no archive at {}; `ccr status` names those that it has", url_of(record));
     CCR_TRY(archive::forget(site_of(cluster), record.spec, url_of(record)));
     return "no longer expected in " + url_of(record);
