@@ -20,7 +20,9 @@ Result<> for_each_listed(ObjectStore& store, const std::string& folder, std::str
 
 std::string normal(const Path& path) { return (path / "").lexically_normal().parent_path(); }
 
-bool is_loss(const Error& error) { return error.code == ENOENT || error.code == EBADMSG || error.code == EIO; }
+bool is_loss(const Error& error) {
+  return error.code == ENOENT || error.code == EBADMSG || error.code == EIO;
+}
 
 bool is_s3_url(std::string_view url) { return url.starts_with(kS3Scheme); }
 
@@ -109,10 +111,11 @@ Result<Number> Archive::last_named() const {
 
 Result<Number> Archive::last_claim(Number from) const {
   Number last = 0;
-  CCR_TRY(for_each_listed(*store_, kClaimsFolder, from > 0 ? copy_name(from - 1) : "", [&](const Listed& copy) {
-    last = parse_log_name(copy.name.substr(kClaimsFolder.size() + 1)).value_or(last);
-    return true;
-  }));
+  CCR_TRY(
+      for_each_listed(*store_, kClaimsFolder, from > 0 ? copy_name(from - 1) : "", [&](const Listed& copy) {
+        last = parse_log_name(copy.name.substr(kClaimsFolder.size() + 1)).value_or(last);
+        return true;
+      }));
   return last;
 }
 

@@ -38,8 +38,8 @@ class Archive {
   Result<LogObject> last(Number known = 0) const;  // without its entries
   // For readers that may not need the very end. It looks back over a few damaged objects.
   Result<LogObject> last_readable() const;
-  // For writers. If the log ends with objects that are damaged or lost, and were no claims, this stands in for
-  // the last of them, and has the fields of the one before.
+  // For writers. If the log ends with objects that are damaged or lost, and were no claims, this stands in
+  // for the last of them, and has the fields of the one before.
   Result<LogObject> last_to_follow(Number known = 0) const;
   Result<Number> first_number() const;
   Result<LogObject> read(Number number) const;
@@ -76,8 +76,8 @@ class Archive {
  private:
   Result<Digested> get(const std::string& name, const std::string& place) const;
   Result<Digested> get_from_log(Number number) const;
-  Result<Number> last_named() const;                  // by a base
-  Result<Number> last_listed(Number from) const;      // these two give 0 if there is none from there on
+  Result<Number> last_named() const;              // by a base
+  Result<Number> last_listed(Number from) const;  // these two give 0 if there is none from there on
   Result<Number> last_claim(Number from) const;
   Result<LogObject> readable_up_to(Number end) const;
   Error unusable(const std::string& name, const Error& error) const;

@@ -70,7 +70,8 @@ Result<Shipper::Step> Archiver::ship_once(Shipper& shipper, Time now) {
   if (last.owner == spec_.id && last.workload != spec_.id && CCR_TRY(may_be_undone(site_, known)))
     return Shipper::Step{.wants_record = true};
   const Shipper::Step step = CCR_TRY(shipper.step(known.record, now, known.whole_until));
-  if (last.owner == spec_.id && contacts_in(known.record) != stored_contacts_ && store_contacts(archive_, known.record))
+  if (last.owner == spec_.id && contacts_in(known.record) != stored_contacts_ &&
+      store_contacts(archive_, known.record))
     stored_contacts_ = contacts_in(known.record);
   if (last.number == known.last.number) return step;
   if (last.run == last.number && last.number > 1 && last.cause == RunCause::kGap)
@@ -100,8 +101,7 @@ Result<> Archiver::ship(const std::stop_token& stop) {
     // After `--forget`, the next archiver may begin anew.
     const bool is_listed = is_enlisted(progress().record, archive_.url());
     was_listed |= is_listed;
-    if (!step && step.error().code == ENOENT && was_listed && !is_listed)
-      return tl::unexpected(step.error());
+    if (!step && step.error().code == ENOENT && was_listed && !is_listed) return tl::unexpected(step.error());
     const Result<> outcome = standing == Standing::kReplaced ? give_way() : step.map([](const auto&) {});
     if (standing == Standing::kReplaced && outcome) return {};
     progress_.note_problem(&Progress::log_problem, outcome);
@@ -160,7 +160,8 @@ void Archiver::watch(const std::stop_token& stop) {
                                        known.last.workload == spec_.id};
       const std::pair wanted(note, generation_of(known.record));
       // One that was forgotten while its store was away is expected again once it works.
-      const bool is_back = !is_enlisted(known.record, note.url) && known.safe_until > Clock::now() - kReportInterval;
+      const bool is_back =
+          !is_enlisted(known.record, note.url) && known.safe_until > Clock::now() - kReportInterval;
       if ((wanted != enlisted || is_back) && enlist(site_, spec_, note)) enlisted = wanted;
     }
     tell_replicas(feeds);

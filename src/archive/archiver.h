@@ -11,7 +11,7 @@ class Archiver {
   struct Options {
     std::optional<Duration> keep;     // or for ever
     std::optional<Duration> max_lag;  // if set, it enlists the archive
-    bool passes_marks = false;  // as for a Shipper
+    bool passes_marks = false;        // as for a Shipper
   };
   // `record` is sealed.
   Archiver(const Site& site, Archive archive, const protocol::Record& record, const Options& options);

@@ -2,7 +2,8 @@
 
 namespace ccr::archive {
 
-Result<LogHeader> claim(const Archive& archive, const LogObject& seen, protocol::WorkloadId claimant, bool is_forced) {
+Result<LogHeader> claim(const Archive& archive, const LogObject& seen, protocol::WorkloadId claimant,
+                        bool is_forced) {
   constexpr size_t kMaxFormerOwners = 32;
   for (LogObject last = seen; last.header.claims == seen.header.claims;) {
     LogHeader next = last.next_header();

@@ -35,7 +35,8 @@ class Messenger {
 
   // The workload may have moved since, so it goes on to the hosts that those name.
   Result<> tell(protocol::WorkloadId workload, Addresses next) const {
-    for (Addresses told; !next.empty(); std::erase_if(next, [&](const auto& one) { return told.contains(one); })) {
+    for (Addresses told; !next.empty();
+         std::erase_if(next, [&](const auto& one) { return told.contains(one); })) {
       std::vector<std::future<Addresses>> answers;
       for (const std::string& address : std::exchange(next, {})) {
         told.insert(address);
@@ -82,7 +83,8 @@ Result<> store_contacts(const Archive& archive, const protocol::Record& record) 
   return {};
 }
 
-Result<> tell_former_owners(const Archive& archive, const net::Security& security, const std::stop_token& stop) {
+Result<> tell_former_owners(const Archive& archive, const net::Security& security,
+                            const std::stop_token& stop) {
   const LogHeader last = CCR_TRY(archive.last_readable()).header;
   const Messenger messenger(security, archive.url(), last.claims, stop);
   for (const protocol::WorkloadId workload : last.former_owners) {

@@ -13,6 +13,7 @@ std::set<std::string> contacts_in(const protocol::Record& record);  // of its co
 Result<> store_contacts(const Archive& archive, const protocol::Record& record);
 
 // Pauses each workload that a claim has replaced, if hosts with that secret run it.
-Result<> tell_former_owners(const Archive& archive, const net::Security& security, const std::stop_token& stop);
+Result<> tell_former_owners(const Archive& archive, const net::Security& security,
+                            const std::stop_token& stop);
 
 }  // namespace ccr::archive

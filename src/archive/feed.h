@@ -16,10 +16,10 @@ inline constexpr std::string_view kUnknownRequest = "this host does not know the
 inline constexpr size_t kBatchBytes = 8 * kMiB;  // and then one more entry
 
 struct WitnessState {
-  protocol::Position checkpoint;    // of its image, which its log follows
-  bool has_merged_traffic = false;  // it had served somebody by then
+  protocol::Position checkpoint;     // of its image, which its log follows
+  bool has_merged_traffic = false;   // it had served somebody by then
   std::optional<uint64_t> progress;  // Streams::progress then; not from 0.5.0
-  protocol::Index released = 0;     // as its disk has it
+  protocol::Index released = 0;      // as its disk has it
   uint64_t conversion = 0;
   protocol::GenerationId generation = 0;  // these two are of the last record that it knows
   uint64_t version = 0;

@@ -56,8 +56,8 @@ struct LogHeader {
   protocol::WorkloadId owner = 0;                   // whose entries may come next
   std::vector<protocol::WorkloadId> former_owners;  // they must not serve again
   uint64_t claims = 0;                              // counts take-overs and take-backs
-  bool is_handed_over = false;  // the owner is halted, and the log has all that it released
-  uint64_t halted_at = 0;       // a version of the record that had that halt
+  bool is_handed_over = false;              // the owner is halted, and the log has all that it released
+  uint64_t halted_at = 0;                   // a version of the record that had that halt
   std::optional<uint64_t> halted_progress;  // and its Streams::progress then
   bool is_forced = false;                   // of a claim, whose workload may not go on from a mark's moment
 
@@ -67,7 +67,7 @@ struct LogHeader {
   protocol::Index run_start = 0;  // the entry that its first follows
   RunCause cause = RunCause::kStart;
   bool is_gap_silent = false;  // no client sent or got anything in it
-  protocol::Mark repeats;  // the end of the workload's last run, which this one may overlap
+  protocol::Mark repeats;      // the end of the workload's last run, which this one may overlap
   Number era = 0;
   uint64_t conversion = 0;
 

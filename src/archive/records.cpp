@@ -22,7 +22,8 @@ Result<> change_record(const Site& site, const protocol::Spec& spec,
   }
 }
 
-Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note, IfListed if_listed) {
+Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note,
+                IfListed if_listed) {
   return change_record(site, spec, [&](Record& record) -> Result<> {
     const auto known = std::ranges::find(record.archives, note.url, &protocol::ArchiveNote::url);
     if (known != record.archives.end() && if_listed == IfListed::kLeave) return {};
@@ -73,7 +74,8 @@ Result<Standstill> find_standstill(const Site& site, const Record& halted) {
   const auto read_progress = [&]() -> Result<uint64_t> {
     const control::HostReport report = CCR_TRY(host.report(halted.spec.id));
     for (const control::CopyReport& copy : report.copies) {
-      if (copy.member.id == halted.primary.id && rank_of(copy.record) >= rank_of(halted)) return copy.progress;
+      if (copy.member.id == halted.primary.id && rank_of(copy.record) >= rank_of(halted))
+        return copy.progress;
     }
     std::ignore = host.refresh(halted.spec.id);
     return fail("the primary on {} has not heard of its halt", halted.primary.host);

@@ -21,7 +21,8 @@ inline constexpr Duration kDefaultMaxLag = 1min;
 
 // The primary reports the lag of each archive that is enlisted, whether or not an archiver runs.
 enum class IfListed : uint8_t { kUpdate, kLeave };
-Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note, IfListed if_listed = IfListed::kUpdate);
+Result<> enlist(const Site& site, const protocol::Spec& spec, const protocol::ArchiveNote& note,
+                IfListed if_listed = IfListed::kUpdate);
 bool is_enlisted(const protocol::Record& record, const std::string& url);
 Result<> forget(const Site& site, const protocol::Spec& spec, const std::string& url);
 // One that by that report may lack what was released `age` ago. Or null.
@@ -32,8 +33,8 @@ inline constexpr std::string_view kUnfinished = ", but that command has not fini
 inline std::string unfinished(const std::string& url) { return url + std::string(kUnfinished); }
 bool is_halted_for(const protocol::Record& record, const std::string& url);  // finished or not
 
-// Also ends any upgrade that is under way. Fails if it is halted for another archive, whose mark would outlast
-// a take-back from this one.
+// Also ends any upgrade that is under way. Fails if it is halted for another archive, whose mark would
+// outlast a take-back from this one.
 enum class Cause : uint8_t { kHandOver, kClaim };
 Result<> suspend(const Site& site, const protocol::Spec& spec, const std::string& url, Cause cause);
 
@@ -42,7 +43,8 @@ struct Standstill {
   protocol::Mark end;
   uint64_t progress = 0;  // Streams::progress, or less
 };
-// Fails until the primary knows that record. Under an earlier halt, it may yet hear of a take-back, and serve.
+// Fails until the primary knows that record. Under an earlier halt, it may yet hear of a take-back, and
+// serve.
 Result<Standstill> find_standstill(const Site& site, const protocol::Record& halted);
 
 // Fails if it has been suspended anew since `seen`.

@@ -107,7 +107,8 @@ Result<std::optional<Base>> base_for(const Archive& archive, const std::vector<B
 
 // The claim lies between the mark and the run.
 Result<bool> follows_hand_over(const Archive& archive, const LogHeader& header) {
-  return header.cause == RunCause::kTakeOver && !CCR_TRY(archive.read_header(header.run - 1)).header.is_forced &&
+  return header.cause == RunCause::kTakeOver &&
+         !CCR_TRY(archive.read_header(header.run - 1)).header.is_forced &&
          CCR_TRY(archive.read_header(header.run - 2)).header.is_handed_over;
 }
 

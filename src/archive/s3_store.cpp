@@ -21,7 +21,9 @@ class S3Store final : public ObjectStore {
 
   // A page may be empty and yet not the last.
   Result<std::vector<Listed>> list(const std::string& folder, const std::string& after) override {
-    S3Request request{.method = "GET", .query = {{"list-type", "2"}, {"prefix", prefix_ + folder + (folder.empty() ? "" : "/")}}};
+    S3Request request{
+        .method = "GET",
+        .query = {{"list-type", "2"}, {"prefix", prefix_ + folder + (folder.empty() ? "" : "/")}}};
     if (!after.empty()) request.query["start-after"] = prefix_ + after;
     while (true) {
       const Bytes text = CCR_TRY(client_.send(request));

@@ -63,7 +63,8 @@ Result<bool> stays_handed_over(const Record& record, const std::string& url, con
 
 Standing standing_of(const Record& record, const LogHeader& last) {
   if (last.number == 0 || last.owner == record.spec.id) return Standing::kOwner;
-  return std::ranges::count(last.former_owners, record.spec.id) > 0 ? Standing::kReplaced : Standing::kStranger;
+  return std::ranges::count(last.former_owners, record.spec.id) > 0 ? Standing::kReplaced
+                                                                    : Standing::kStranger;
 }
 
 Result<> check_may_begin(const Record& record, const std::string& url) {
@@ -99,7 +100,8 @@ Result<Shipper::Step> Shipper::step(const Record& record, Time now, UnixMicros w
   if (last().number == 0) CCR_TRY(check_may_begin(record, archive_.url()));
   if (const Standing standing = standing_of(record, last()); standing != Standing::kOwner)
     return Step{standing};
-  if (!passes_marks_ && last().is_handed_over && record.handed_over == archive_.url() && last().generation >= generation_of(record))
+  if (!passes_marks_ && last().is_handed_over && record.handed_over == archive_.url() &&
+      last().generation >= generation_of(record))
     return Step();
   const bool is_own_run = last().workload == record.spec.id;
   if (is_own_run && last().generation > generation_of(record))

@@ -20,7 +20,8 @@ Result<> check_may_begin(const protocol::Record& record, const std::string& url)
 class Shipper {
  public:
   // It rests behind the mark of a finished hand-over, unless it `passes_marks`.
-  Shipper(Archive archive, LogSource& source, bool passes_marks = false) : archive_(std::move(archive)), source_(source), passes_marks_(passes_marks) {}
+  Shipper(Archive archive, LogSource& source, bool passes_marks = false)
+      : archive_(std::move(archive)), source_(source), passes_marks_(passes_marks) {}
 
   Result<> refresh(Time now);  // looks for the log's end, if that is due; each step does so too
 

@@ -151,7 +151,8 @@ Result<Batch> Sources::read_oldest(const Record& record) {
   Result<std::pair<Source*, Position>> oldest = fail("it has no witness that is in sync");
   const protocol::CopyId past_gap = std::exchange(past_gap_, 0);
   for (Source& source : sources_) {
-    if (const protocol::CopyId id = source.feed.member().id; !record.has_replica(id) && id != past_gap) continue;
+    if (const protocol::CopyId id = source.feed.member().id; !record.has_replica(id) && id != past_gap)
+      continue;
     const Result<WitnessState> state = source.feed.state();
     if (!state && !oldest) oldest = tl::unexpected(state.error());
     if (state && (!oldest || state->checkpoint.index < oldest->second.index))

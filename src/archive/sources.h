@@ -50,7 +50,7 @@ class Sources final : public LogSource {
   const std::string url_;
   protocol::GenerationId generation_ = 0;
   protocol::CopyId past_gap_ = 0;  // the witness whose log begins next, if read_after has just found a gap
-  std::list<Source> sources_;  // the best first
+  std::list<Source> sources_;      // the best first
 };
 
 }  // namespace ccr::archive

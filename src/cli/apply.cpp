@@ -34,9 +34,11 @@ Result<> check_hosts(const Cluster& cluster, const std::vector<Blueprint>& missi
   using enum protocol::Role;
   std::vector<directory::HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
   for (directory::HostInfo& host : hosts)
-    host.memory_used = host.disk_used = host.uplink_used = host.primaries = host.standbys = host.witnesses = 0;
+    host.memory_used = host.disk_used = host.uplink_used = host.primaries = host.standbys = host.witnesses =
+        0;
   for (const Blueprint& blueprint : missing) {
-    for (const protocol::Role role : {kPrimary, kStandby, kWitness}) CCR_TRY(hosts_with_room(hosts, blueprint.spec, role, {}));
+    for (const protocol::Role role : {kPrimary, kStandby, kWitness})
+      CCR_TRY(hosts_with_room(hosts, blueprint.spec, role, {}));
   }
   return {};
 }

@@ -134,8 +134,8 @@ class ArchiveCommand : public ClusterCommand {
       const bool may_return = specs.error().code == EHOSTUNREACH;
       if (may_return && !std::exchange(has_warned, true))
         spdlog::warn("{}; until it answers, this only looks for claims", specs.error().message);
-      pass_on_claims(cluster.security, all_ ? archive::names_under(url_, cluster.stop).value_or(names_) : names_,
-                     cluster.stop);
+      pass_on_claims(cluster.security,
+                     all_ ? archive::names_under(url_, cluster.stop).value_or(names_) : names_, cluster.stop);
       if (!may_return) return specs;
       if (!cluster.pause(kListingInterval)) return {};
     }
@@ -157,7 +157,9 @@ class ArchiveCommand : public ClusterCommand {
     std::vector<protocol::Spec> specs = CCR_TRY(await_etcd(cluster));
     CCR_TRY(Archive::open(url_, key_, Archive::IfAbsent::kCreate, {}));
     std::jthread watcher;
-    if (all_) watcher = CCR_TRY(start_thread([&](const std::stop_token& stop) { watch_lost_records(cluster, stop); }));
+    if (all_)
+      watcher =
+          CCR_TRY(start_thread([&](const std::stop_token& stop) { watch_lost_records(cluster, stop); }));
     std::map<protocol::WorkloadId, Job> jobs;
     Result<> outcome;
     const auto is_running = [](const auto& one) { return one.second.outcome.valid(); };
@@ -240,7 +242,8 @@ class ArchiveCommand : public ClusterCommand {
   }
 
   Result<std::string> forget(const Cluster& cluster, const Record& record) const {
-    if (!all_ && !archive::is_enlisted(record, url_of(record)) && record.handed_over != archive::unfinished(url_of(record)))
+    if (!all_ && !archive::is_enlisted(record, url_of(record)) &&
+        record.handed_over != archive::unfinished(url_of(record)))
       return fail("it has no archive at {}; `ccr status` names those that it has", url_of(record));
     CCR_TRY(archive::forget(site_of(cluster), record.spec, url_of(record)));
     return "no longer expected in " + url_of(record);

@@ -45,7 +45,9 @@ Result<LogObject> last_unclaimed(const Cluster& cluster, const Archive& archive)
     const LogHeader& header = last.header;
     if (header.owner == header.workload) return last;
     CCR_TRY(undo_bare_record(cluster, header.owner));
-    if (CCR_TRY(find_here(cluster, header.owner)) || !CCR_TRY(directory::bar_claimant(*cluster.directory, header.owner))) return last;
+    if (CCR_TRY(find_here(cluster, header.owner)) ||
+        !CCR_TRY(directory::bar_claimant(*cluster.directory, header.owner)))
+      return last;
     CCR_TRY(archive::give_back(archive, last));
   }
 }
@@ -58,7 +60,8 @@ class ArchiveOrigin final : public Origin {
         archive_(archive),
         retrieval_(archive, std::move(point)),
         choice_(choice),
-        last_(std::move(last)), is_forced_(is_forced) {}
+        last_(std::move(last)),
+        is_forced_(is_forced) {}
 
   Result<backup::Head> read_head() override { return retrieval_.read_head(); }
 
@@ -83,17 +86,21 @@ class ArchiveOrigin final : public Origin {
     claimant_ = made;
     const archive::Moment last = CCR_TRY(archive::claim(archive_, last_, made.id, is_forced_)).moment;
     if (last.object == last_.header.moment.object) return {};
-    if (!last_.header.is_handed_over) note("warning: the old site was still running, and halts when its archiver sees the claim");
+    if (!last_.header.is_handed_over)
+      note("warning: the old site was still running, and halts when its archiver sees the claim");
     if (choice_.until || last.era != retrieval_.moment().era) return {};
     return retrieval_.go_on_to(last, sink);
   }
 
-  // So its witnesses keep their log for the archive, and `delete` waits for that, before any archiver has run.
+  // So its witnesses keep their log for the archive, and `delete` waits for that, before any archiver has
+  // run.
   void on_created() const override {
     if (!claimant_ || Path(archive_.url()).filename() != claimant_->name) return;
     const Result<> enlisted =
-        archive::enlist(site_of(cluster_), *claimant_, {archive_.url(), archive::kDefaultMaxLag / 1us, true}, archive::IfListed::kLeave);
-    if (!enlisted) note("warning: its archive is not expected until an archiver runs: " + enlisted.error().message);
+        archive::enlist(site_of(cluster_), *claimant_, {archive_.url(), archive::kDefaultMaxLag / 1us, true},
+                        archive::IfListed::kLeave);
+    if (!enlisted)
+      note("warning: its archive is not expected until an archiver runs: " + enlisted.error().message);
   }
 
   // Its record may have erased the note, which the next try needs if this fails.
@@ -126,7 +133,7 @@ class ArchiveOrigin final : public Origin {
 
 // Returns whether it takes force.
 Result<bool> check_take_over(const Cluster& cluster, const Archive& archive, const LogHeader& last,
-                         const archive::Moment& moment, bool force) {
+                             const archive::Moment& moment, bool force) {
   const std::optional<protocol::Record> owner = CCR_TRY(find_here(cluster, last.owner));
   if (owner && last.owner != last.workload)
     return fail("{} in this cluster has taken over {} already", owner->spec.name, archive.url());
@@ -191,7 +198,8 @@ Result<std::unique_ptr<Origin>> archive_origin(const Cluster& cluster, const Arc
     is_forced = CCR_TRY(check_take_over(cluster, archive, last.header, point.moment, choice.force));
     CCR_TRY(archive.check_conditional_writes());
   }
-  return std::make_unique<ArchiveOrigin>(cluster, archive, std::move(point), choice, std::move(last), is_forced);
+  return std::make_unique<ArchiveOrigin>(cluster, archive, std::move(point), choice, std::move(last),
+                                         is_forced);
 }
 
 }  // namespace ccr::cli

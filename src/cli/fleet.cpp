@@ -67,7 +67,8 @@ void plan_change(const protocol::Spec& running, const std::string& files_hash, c
       changed.contains("program") || changed.contains("args") || changed.contains("file");
   // An upgrade takes the features from its host anew.
   const bool is_upgraded = is_outdated && upgrades != Upgrades::kNone;
-  if ((wanted.waived_features & (is_upgraded ? UINT64_MAX : running.cpu_features)) != 0) changed.emplace("without-cpu");
+  if ((wanted.waived_features & (is_upgraded ? UINT64_MAX : running.cpu_features)) != 0)
+    changed.emplace("without-cpu");
   if (changed.empty()) ++plan.unchanged;
   if (changed.contains("port") || (is_outdated && upgrades == Upgrades::kNone)) {
     return plan.conflicts.push_back(

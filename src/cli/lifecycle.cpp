@@ -229,7 +229,8 @@ Result<Removal> search_for_last(const Cluster& cluster, const protocol::Record& 
   const Case* found = find_case(cases, known.spec.id);
   if (found == nullptr || found->evidence.is_empty()) return Removal{known, "no copy remembers a record"};
   LastRecord last = find_last_record(found->evidence);
-  if (last.is_deleted || has_no_unknown_primary(found->evidence)) return Removal{std::move(last.record), {}, last.is_deleted};
+  if (last.is_deleted || has_no_unknown_primary(found->evidence))
+    return Removal{std::move(last.record), {}, last.is_deleted};
   return Removal{std::move(last.record), std::move(last.doubt)};
 }
 

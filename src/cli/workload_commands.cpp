@@ -105,7 +105,8 @@ class DeleteCommand : public ClusterCommand {
                                 "  ccr delete book --yes");
     required(add_name(*app, "WORKLOAD", name_, "Its name, or its id if several had that name"));
     app->add_flag("-y,--yes", yes_, "Do not ask first; needed without a terminal");
-    app->add_flag("--forget-archives", forgets_archives_, "Go on though an archive may lack its last replies");
+    app->add_flag("--forget-archives", forgets_archives_,
+                  "Go on though an archive may lack its last replies");
     return app;
   }
 

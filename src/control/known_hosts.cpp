@@ -11,11 +11,13 @@ Result<HostNames> ask_known_hosts(const net::Security& security, const std::stri
   const net::Address host = CCR_TRY(net::Address::parse(address));
   Result<net::BlockingLink> link =
       net::BlockingLink::dial(security, host, {{"purpose", kKnownHostsPurpose}, {"to", 0}}, kAnswerLimit);
-  if (!link && link.error().code == EACCES && link.error().message.ends_with("no such copy")) return HostNames();
+  if (!link && link.error().code == EACCES && link.error().message.ends_with("no such copy"))
+    return HostNames();
   if (!link) return tl::unexpected(link.error());
   CCR_TRY(link->send_json({{"add", add}, {"forget", forget}}));
   const Json answer = CCR_TRY(link->receive_json());
-  return reading_json("the answer from " + address, [&]() -> Result<HostNames> { return answer.get<HostNames>(); });
+  return reading_json("the answer from " + address,
+                      [&]() -> Result<HostNames> { return answer.get<HostNames>(); });
 }
 
 }  // namespace ccr::control

@@ -1,7 +1,7 @@
 // The link on which a host tells which hosts it has ever known, by name. Any thread may call, and it blocks.
 //
-// The hello is {"purpose": "known hosts", "to": 0}. The one request is JSON with the lists "add" and "forget",
-// and the answer is the list after those changes.
+// The hello is {"purpose": "known hosts", "to": 0}. The one request is JSON with the lists "add" and
+// "forget", and the answer is the list after those changes.
 #pragma once
 
 #include <set>

@@ -108,7 +108,7 @@ class FeedServer {
     store.reset();
     state.checkpoint = files.checkpoint();
     state.progress = files.manifest().checkpoint.streams.progress();
-  state.has_merged_traffic = state.progress > 0;
+    state.has_merged_traffic = state.progress > 0;
     state.released = files.released();
     if (!request.contains("after")) return state;
 

@@ -62,7 +62,9 @@ bool ArchivedWitnesses::is_awaited(protocol::CopyId witness, const protocol::Rec
   const Time replaced = found->second.replaced.value_or(Clock::now());
   const uint64_t disk_bytes = found->second.disk_bytes;
   lock.unlock();
-  if (!services_.disk_has(kRoomPerByte * disk_bytes + kLeastRoom) && services_.directory.is_draining(services_.options.name) == false) return false;
+  if (!services_.disk_has(kRoomPerByte * disk_bytes + kLeastRoom) &&
+      services_.directory.is_draining(services_.options.name) == false)
+    return false;
   const Duration age = Clock::now() - replaced;
   const Result<control::HostReport> report =
       control::Client(services_.security, record.primary.address, services_.workers.stop_token())

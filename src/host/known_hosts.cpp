@@ -31,7 +31,8 @@ Chores::Chore KnownHosts::start() {
     next_try_ = Clock::now() + rest_;
     rest_ = std::min(2 * rest_, kLongestRest);
   };
-  return {.step = step, .is_wanted = [this] { return !(has_met_ && is_saved_) && Clock::now() >= next_try_; }};
+  return {.step = step,
+          .is_wanted = [this] { return !(has_met_ && is_saved_) && Clock::now() >= next_try_; }};
 }
 
 HostNames KnownHosts::change(const HostNames& add, const HostNames& forget) {
@@ -73,7 +74,8 @@ Result<> KnownHosts::save() {
 void KnownHosts::serve(net::BlockingLink& link) {
   std::ignore = link.receive_json().and_then([&](const Json& request) {
     return reading_json("the request", [&] {
-      return link.send_json(change(request.at("add").get<HostNames>(), request.at("forget").get<HostNames>()));
+      return link.send_json(
+          change(request.at("add").get<HostNames>(), request.at("forget").get<HostNames>()));
     });
   });
 }

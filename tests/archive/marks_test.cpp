@@ -133,7 +133,8 @@ TEST_F(DamagedEnd, ButNotOneThatWasAClaim) {
   cut(log_name(number));
   EXPECT_EQ(Shipper(*archive_, witness_).step(record_, {}).value().standing, Standing::kReplaced);
   cut(copy_name(number));
-  EXPECT_THAT(error_of(Shipper(*archive_, witness_).step(record_, {})), HasSubstr("may be another site's claim"));
+  EXPECT_THAT(error_of(Shipper(*archive_, witness_).step(record_, {})),
+              HasSubstr("may be another site's claim"));
 }
 
 TEST_F(DamagedEnd, NorOneBehindAMark) {

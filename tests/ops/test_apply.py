@@ -41,6 +41,7 @@ def test_a_misspelt_host_or_too_little_memory_fails_a_dry_run(scope, cluster, fl
     client = Client(scope, cluster.workload_ports[0])
     assert client.ask("fill") == "one 15"
     assert "in use" in expect(cluster, 1, "set", "a", "--memory", "8MiB", "--dry-run")
+    misspelt = fleet("b", more='primary = "hots1"')
     for flag in "--dry-run", "--yes":
-        assert "no host can" in expect(cluster, 1, "apply", fleet("b", more='primary = "hots1"'), "--prune", flag)
+        assert "no host can" in expect(cluster, 1, "apply", misspelt, "--prune", flag)
     assert client.ask("add") == "one 1"

@@ -42,7 +42,8 @@ def test_of_hand_overs_through_two_archives_only_one_marks_its_end(scope, binari
     create(cluster, "kv", binaries / "ccr-kv")
     stores, command = [tmp_path / "near", tmp_path / "far"], cluster.control.command
     rivals = [
-        Process(scope, to.name, command("archive", "kv", "--to", to, "--hand-over"), tmp_path) for to in stores
+        Process(scope, to.name, command("archive", "kv", "--to", to, "--hand-over"), tmp_path)
+        for to in stores
     ]
     codes = [rival.wait(120) for rival in rivals]
     assert sorted(codes) == [0, 1]
@@ -58,7 +59,7 @@ def test_going_back_by_force_is_no_hand_over(scope, binaries, tmp_path, cluster)
     expect(cluster, 0, "delete", "kv", "--yes")
     expect(cluster, 0, *take_over(cluster, url, "kv"), "--until", earlier, "--force")
     assert Client(scope, cluster.workload_ports[1]).ask("INCR n") == ":1"
-    assert [one["url"] for one in cluster.control.status()["kv"]["archives"]] == [str(url)]  # so `delete` waits
+    assert [one["url"] for one in cluster.control.status()["kv"]["archives"]] == [str(url)]
     archive(cluster, 0, url, "--hand-over")
     done = trail(cluster, url)[1]
     assert done.returncode == 1 and "took it over by force" in done.stderr

@@ -179,7 +179,8 @@ def test_an_archiver_needs_no_etcd_to_start(request, scope, binaries, tmp_path, 
     archiver = start_archiver(scope, cluster, tmp_path, which, "--to", url)
     await_archive(cluster)
     archiver.kill()
-    run(cluster.control.command("create", "next", "--port", port, "--from", f"{url}/kv", "--take-over", "--force"))
+    take_over = "create", "next", "--port", port, "--from", f"{url}/kv", "--take-over", "--force"
+    run(cluster.control.command(*take_over))
     signal_host(cluster, "etcd1", signal.SIGSTOP)
     signal_host(cluster, "etcd2", signal.SIGSTOP)
     try:

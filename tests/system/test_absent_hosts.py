@@ -17,7 +17,8 @@ def test_create_waits_for_every_host_that_is_remembered(start_cluster):
 
     def all_remember(hosts):
         with suppress(FileNotFoundError):
-            return all(set((cluster.folder(one) / "known-hosts").read_text().split()) == hosts for one in present)
+            files = [cluster.folder(host) / "known-hosts" for host in present]
+            return all(set(file.read_text().split()) == hosts for file in files)
 
     wait_for("the hosts to meet", lambda: all_remember(set(cluster.hosts)), 60)
     restart_all(cluster, late=late)

@@ -22,7 +22,8 @@ def test_old_witnesses_outlast_a_restart_on_a_small_disk(start_cluster, tmp_path
     start_archiver(store, vault).kill()
     store.count(5)
     hosts = store.wait_until_protected()["witnesses"]
-    for drain in [Process(cluster.scope, f"drain-{host}", command("drain", host), cluster.logs) for host in hosts]:
+    drains = [Process(cluster.scope, f"drain-{host}", command("drain", host), cluster.logs) for host in hosts]
+    for drain in drains:
         assert drain.wait(120) == 1 and "an archive may lack" in drain.output()
     cluster.kill(*hosts)
     start(cluster, *hosts)
