@@ -1,5 +1,7 @@
 """`ccr apply` and `ccr set` check what they can before they change anything."""
 
+from functools import partial
+
 import pytest
 from archiving import outcome
 from harness.scope import wait_for
@@ -17,12 +19,21 @@ def fleet(cluster, tmp_path):
     return describe
 
 
+def has_upgraded(cluster, file):
+    """A failover cancels an upgrade."""
+    return outcome(cluster.control.command("apply", file, "--upgrade")).returncode == 0
+
+
 def test_a_repeat_gives_a_bad_build_to_no_more_workloads(scope, cluster, fleet):
     expect(cluster, 0, "apply", fleet("ab"))
     first, second = (Client(scope, port) for port in cluster.workload_ports[:2])
     assert [first.ask("tick"), second.ask("tick")] == ["one 0"] * 2
-    outcome(cluster.control.command("apply", fleet("a", "doomed"), "--upgrade"))
-    wait_for("its halt", lambda: "crashed it twice" in cluster.control.status()["a"]["reason"], 60)
+
+    def halts_the_first():
+        has_upgraded(cluster, fleet("a", "doomed"))
+        return "crashed it twice" in cluster.control.status()["a"]["reason"]
+
+    wait_for("its halt", halts_the_first, 120)
     assert "no other workload gets" in expect(cluster, 1, "apply", fleet("ab", "doomed"), "--upgrade")
     assert second.ask("add") == "one 1"
 
@@ -32,7 +43,8 @@ def test_a_waiver_reaches_a_workload_that_exists_and_outlasts_an_upgrade(cluster
     expect(cluster, 0, "apply", fleet("a"))
     assert "may lack" in expect(cluster, 0, *waive)
     for label in "one", "two":
-        expect(cluster, 0, "apply", fleet("a", label, 'without-cpu = ["sse4.2"]'), "--upgrade")
+        file = fleet("a", label, 'without-cpu = ["sse4.2"]')
+        wait_for("the file to apply", partial(has_upgraded, cluster, file), 120)
         assert "already" in expect(cluster, 0, *waive)
 
 
