@@ -150,3 +150,20 @@ def test_s3_takes_no_proxy_and_no_error_for_an_answer(scope, binaries):
     done = outcome(["env", "-i", *variables, binaries / "ccr", "replies", "s3://vault/kv"])
     assert done.returncode == 1 and "200 InternalError" in done.stderr
     assert len(paths) > 1 and all(path.startswith("/vault") for path in paths)  # a proxy gets whole URLs
+
+
+def test_a_running_archiver_follows_forget(scope, binaries, tmp_path, cluster):
+    create(cluster, "kv", binaries / "ccr-kv")
+    words = "kv", "--to", tmp_path / "vault"
+    archiver = start_archiver(scope, cluster, tmp_path, *words)
+    await_archive(cluster)
+    expect(cluster, 0, "archive", *words, "--forget")
+    await_archive(cluster)
+    (tmp_path / "vault").rename(tmp_path / "lost")
+
+    def has_ended():
+        outcome(cluster.control.command("archive", *words, "--forget"))
+        return not archiver.running()
+
+    wait_for("it to end", has_ended, 60)
+    assert archiver.kill() == 1
