@@ -320,7 +320,7 @@ Result<bool> remove_if_cut_short(const Cluster& cluster, const protocol::Record&
 
 Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blueprints, AbsentHosts absent) {
   if (blueprints.empty()) return {};
-  CCR_TRY(await_all_hosts(cluster, absent));
+  Result<> are_present = await_all_hosts(cluster, absent);  // a workload that is found says more
   for (const auto& [lost, is_deleted] : CCR_TRY(find_lost_records(cluster))) {
     if (is_deleted) continue;
     for (const Blueprint& blueprint : blueprints) {
@@ -331,7 +331,7 @@ Result<> check_unclaimed(const Cluster& cluster, std::span<const Blueprint> blue
           lost.spec.name, lost.spec.port, id_text(lost.spec));
     }
   }
-  return {};
+  return are_present;
 }
 
 Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, PrimaryChooser& chooser) {
