@@ -1,0 +1,7 @@
+# Bug 720: an upgrade is refused while the primary has a newer CPU
+
+- **Found by:** a tester's script.
+- **How it shows:** `upgrade` finds no host for a standby, and changes nothing. Move the primary to an older host first.
+- **Cause:** An upgrade takes the CPU's features from its host anew.
+- **Open.** Keeping the old features was weighed, and not built. The new program may choose its code by this CPU as it starts, and would then crash at a failover, which is worse than a refusal. A safe fix starts it on an older host.
+- **Test:** `tests/open_bugs/bug_720_upgrade_on_newer_cpu.py`.
