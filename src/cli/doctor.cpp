@@ -156,6 +156,20 @@ Finding check_hosts(const Cluster& cluster) {
   return good(fmt::format("{} running; all answer, and can take a workload", hosts->size()));
 }
 
+std::vector<Finding> check_shared_disks(const Cluster& cluster) {
+  const protocol::SharedDisks shared =
+      directory::shared_disks(cluster.directory->hosts().value_or(std::vector<directory::HostInfo>()));
+  std::vector<Finding> findings;
+  findings.reserve(shared.groups.size());
+  for (const protocol::SharedDisks::Group& group : shared.groups) {
+    findings.push_back(
+        warning(fmt::format("{} share a disk{}", fmt::join(group, ", "),
+                            shared.has_another ? "" : ", whose loss would lose every workload"),
+                "give each host's --data a disk of its own"));
+  }
+  return findings;
+}
+
 // Reads each as its hosts do.
 std::vector<Finding> check_records(const Cluster& cluster) {
   const Result<directory::Listing> listing = cluster.directory->list_each();
@@ -226,6 +240,7 @@ class DoctorCommand : public Command {
     if (const Result<Cluster> cluster = open_cluster(common)) {
       for (const Finding& finding : check_records(*cluster)) show("records", finding);
       show("hosts", check_hosts(*cluster));
+      for (const Finding& finding : check_shared_disks(*cluster)) show("disks", finding);
       for (const Finding& finding : check_notaries(*cluster)) show("notaries", finding);
       show("gateways", check_gateways(*cluster));
       for (const Finding& finding : check_clients(*cluster)) show("clients", finding);

@@ -183,8 +183,11 @@ Result<Overview> take_overview(const Cluster& cluster, const std::string& name, 
   if (seeks_lost) workloads = CCR_TRY(lost_workloads(cluster, listing, survey, name));
   if (!name.empty() && records.empty() && workloads.empty())
     return fail("there is no workload named {}", name);
+  const protocol::SharedDisks shared = directory::shared_disks(registered);
   for (const protocol::Record& record : records) {
     WorkloadStatus& status = workloads.emplace_back(assess_stored(record, survey));
+    const std::vector<protocol::Member> both = status.record.witnesses();
+    status.shares_disk = both.size() == 2 && shared.join(both[0].host, both[1].host);
     status.is_unknown = may_be_running(status.record, reports, registered);
   }
   std::vector<HostStatus> hosts;

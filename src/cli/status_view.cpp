@@ -146,6 +146,8 @@ std::string summary(const std::vector<WorkloadStatus>& workloads) {
   const auto is_unserved = [](const WorkloadStatus& status) { return !status.unserved.empty(); };
   if (const auto count = std::ranges::count_if(workloads, is_unserved); count > 0)
     counts.push_back(fmt::format("{} with clients that are not served", count));
+  if (const auto count = std::ranges::count_if(workloads, &WorkloadStatus::shares_disk); count > 0)
+    counts.push_back(fmt::format("{} with both witnesses on one disk", count));
   return fmt::to_string(fmt::join(counts, ", "));
 }
 
@@ -231,7 +233,7 @@ std::vector<std::string> find_gateway_faults(const WorkloadStatus& status,
 Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
   Json list = Json::array();
   for (const WorkloadStatus& status : workloads) {
-    const auto& [record, report, epoch, unusable, is_unknown, awaited, unserved] = status;
+    const auto& [record, report, epoch, unusable, is_unknown, awaited, unserved, shares_disk] = status;
     Json entry = report;
     entry.update({{"name", record.spec.name},
                   {"state", state_name(status)},
@@ -250,6 +252,7 @@ Json workloads_json(const std::vector<WorkloadStatus>& workloads) {
                   {"notaries", hosts_of(record.notaries)},
                   {"awaited", awaited},
                   {"unserved", unserved},
+                  {"shares_disk", shares_disk},
                   {"unusable", unusable},
                   {"crash", nullptr}});
     if (record.crash.count > 0)

@@ -18,6 +18,7 @@ struct WorkloadStatus {
   bool is_unknown = false;              // only `ccr status` says so, in place of `down`
   std::vector<std::string> awaited{};   // the hosts without which it cannot go on
   std::vector<std::string> unserved{};  // what keeps clients from a primary that runs
+  bool shares_disk = false;             // its two witnesses are on one
 
   bool is(control::State state) const { return report.state == state; }
   bool is_protected_but_for_epochs() const { return report.is_protected_but_for_epochs(); }

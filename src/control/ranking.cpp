@@ -124,6 +124,11 @@ bool lacks_home_disk(const HostInfo& host, const Need& need) {
          !obstacle(host, need_of_disk(need.spec, {}, need.spec.image_bytes)).empty();
 }
 
+// With another copy's host. A witness or a stopgap log there would be lost together with that one's.
+bool shares_a_disk(const HostInfo& host, const std::vector<const HostInfo*>& taken) {
+  return std::ranges::any_of(taken, [&](const HostInfo* other) { return host.shares_disk_with(*other); });
+}
+
 // When a host dies, many primaries choose at once from the same stale figures, so loads that are close must
 // come in either order. New primaries are chosen from fresh figures, and only ties need breaking.
 double blurred(double exact, const Need& need, double chance) {
@@ -194,8 +199,13 @@ Ranking rank_hosts(const std::vector<HostInfo>& hosts, const Need& need, uint64_
   const std::vector<std::string> spared = hosts_to_spare(hosts, need);
   std::mt19937_64 random(seed);
   std::uniform_real_distribution<double> chance;
-  std::multimap<std::tuple<bool, Drawbacks, int, bool, bool, double>, const HostInfo*> by_drawbacks;
+  std::multimap<std::tuple<bool, bool, Drawbacks, int, bool, bool, bool, double>, const HostInfo*>
+      by_drawbacks;
   std::map<std::string, std::vector<std::string>> by_obstacle;
+  std::vector<const HostInfo*> taken;
+  for (const HostInfo& host : hosts) {
+    if (std::ranges::count(need.avoid, host.name) > 0) taken.push_back(&host);
+  }
   for (const HostInfo& host : hosts) {
     if (!need.wanted.empty() && host.name != need.wanted) continue;
     if (need.wanted.empty() && host.roles.empty()) continue;  // only a notary, and not worth naming
@@ -203,8 +213,10 @@ Ranking rank_hosts(const std::vector<HostInfo>& hosts, const Need& need, uint64_
       by_obstacle[reason].push_back(host.name);
       continue;
     }
-    by_drawbacks.emplace(std::tuple(host.draining, drawbacks(host, need), rank_by_past(host, need),
-                                    std::ranges::count(spared, host.name) > 0, lacks_home_disk(host, need),
+    const bool shares = shares_a_disk(host, taken);
+    by_drawbacks.emplace(std::tuple(host.draining, shares && need.any_disk_with, drawbacks(host, need),
+                                    rank_by_past(host, need), std::ranges::count(spared, host.name) > 0,
+                                    shares, lacks_home_disk(host, need),
                                     blurred(load(host, eventual_role(need)), need, chance(random))),
                          &host);
   }

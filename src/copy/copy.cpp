@@ -10,6 +10,7 @@
 #include "channel/open_connections.h"
 #include "control/client.h"
 #include "copy/timer.h"
+#include "notary/roster.h"
 
 #include "copy/conversion.h"
 
@@ -175,10 +176,19 @@ void Copy::consider_closing(std::string reason) {
                 });
 }
 
+void Copy::look_at_disks(Time now) {
+  notary::Roster& roster = services_.notaries.roster();
+  const uint64_t listings = roster.listings();
+  if (std::exchange(listings_seen_, listings) == listings && now < next_look_at_disks_) return;
+  next_look_at_disks_ = now + 500ms;
+  shared_disks_ = roster.shared_disks(node_->record());
+}
+
 // The order is that of a reply's path: what others wait for goes out before anything is tidied.
 Time Copy::step(Time now) {
   claimed_ &= node_->record().handed_over.empty();
   if (node_->primary() != nullptr) node_->primary()->set_claimed(claimed_);
+  if (memory_ != nullptr) look_at_disks(now);
   if (protocol::Replica* replica = node_->replica()) {
     if (disk_ != nullptr) disk_->set_replaceable(replica->is_following(now));
     if (replica->is_following(now)) restore_obstacle_.clear();

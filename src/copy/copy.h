@@ -85,6 +85,7 @@ class Copy final : private protocol::Environment {
   Time step_guest(protocol::Primary& primary, Time now);
   Time await_room(Time now);
   bool is_disk_full(Time now);
+  void look_at_disks(Time now);
   void consider_closing(std::string reason);
   void tend_images(Time now);
   void tend_rest(Time now);
@@ -147,6 +148,7 @@ class Copy final : private protocol::Environment {
   bool may_repair(size_t replicas) override {
     return services_.repair_turns.ask(member_.id, replicas, Clock::now());
   }
+  const protocol::SharedDisks& shared_disks() override { return shared_disks_; }
   void place(const protocol::HostWish& wish) override;
   void seek_company() override;
   void start_resync(const protocol::Member& target, const protocol::Checkpoint& start) override;
@@ -186,6 +188,9 @@ class Copy final : private protocol::Environment {
   bool claimed_ = false;
   bool must_reopen_ = false;
   std::optional<Time> next_room_check_;
+  protocol::SharedDisks shared_disks_;
+  uint64_t listings_seen_ = 0;
+  Time next_look_at_disks_{};
   Time next_disk_check_{};
   bool disk_is_full_ = false;
   std::string discarded_;

@@ -14,6 +14,18 @@ uint64_t HostInfo::copies(Role role) const {
   return role == Role::kPrimary ? primaries : role == Role::kStandby ? standbys : witnesses;
 }
 
+protocol::SharedDisks shared_disks(const std::vector<HostInfo>& hosts) {
+  std::map<std::string, protocol::SharedDisks::Group> by_device;
+  for (const HostInfo& host : hosts) {
+    if (!host.roles.empty() && !host.device.empty()) by_device[host.device].insert(host.name);
+  }
+  protocol::SharedDisks shared{.has_another = by_device.size() > 1};
+  for (auto& [device, names] : by_device) {
+    if (names.size() > 1) shared.groups.push_back(std::move(names));
+  }
+  return shared;
+}
+
 CCR_JSON_FIELDS(Spare, workload, memory_bytes, disk_bytes)
 CCR_JSON_FIELDS(PortFailure, workload, reason)
 CCR_JSON_FIELDS(ClientsLeft, workload, count, addresses)
@@ -24,7 +36,7 @@ namespace fields {
 CCR_JSON_FIELDS(HostInfo, name, address, roles, rack, overcommit, cpu_features, memory_capacity, memory_used,
                 disk_capacity, disk_used, uplink_capacity, uplink_used, primaries, standbys, witnesses,
                 resyncs, unusable, draining, spares, disk, boot, record_format, notary_problem, version,
-                short_of_cpu)
+                short_of_cpu, device)
 CCR_JSON_FIELDS(GatewayInfo, name, address, rack, id, serving, failures, draining, left, machine,
                 record_format, version)
 CCR_JSON_FIELDS(LoggedEvent, workload, host, text, unix_ms, by)
@@ -40,7 +52,10 @@ void read_daemon(const Json& json, Daemon& daemon) {
 
 }  // namespace
 
-void to_json(Json& json, const HostInfo& host) { fields::to_json(json, host); }
+void to_json(Json& json, const HostInfo& host) {
+  fields::to_json(json, host);
+  if (host.device.empty()) json.erase("device");
+}
 void from_json(const Json& json, HostInfo& host) { read_daemon(json, host); }
 void to_json(Json& json, const GatewayInfo& gateway) { fields::to_json(json, gateway); }
 void from_json(const Json& json, GatewayInfo& gateway) { read_daemon(json, gateway); }

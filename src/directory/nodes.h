@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "protocol/record/record.h"
+#include "protocol/replication/shared_disks.h"
 
 namespace ccr::directory {
 
@@ -44,7 +45,9 @@ struct HostInfo {
   uint64_t record_format = kNotarisedFormat;    // the highest that it reads
   std::optional<std::string> notary_problem{};  // why it cannot sign
   std::string version{};                        // ccr's, from 0.5
+  std::string device{};  // the same for hosts whose folders share a disk; empty if not known
 
+  bool shares_disk_with(const HostInfo& other) const { return !device.empty() && device == other.device; }
   bool has_old_image(protocol::WorkloadId workload) const {  // among its spares, in memory
     return std::ranges::any_of(
         spares, [&](const Spare& one) { return one.workload == workload && one.memory_bytes > 0; });
@@ -53,6 +56,9 @@ struct HostInfo {
   uint64_t copies(protocol::Role role) const;
   bool operator==(const HostInfo&) const = default;
 };
+
+// Of the hosts that take copies.
+protocol::SharedDisks shared_disks(const std::vector<HostInfo>& hosts);
 
 struct PortFailure {
   protocol::WorkloadId workload = 0;

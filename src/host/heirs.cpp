@@ -3,6 +3,7 @@
 #include "base/thread.h"
 #include "base/units.h"
 #include "control/placement.h"
+#include "notary/roster.h"
 
 namespace ccr::host {
 namespace {
@@ -69,6 +70,11 @@ Result<Member> Heirs::place_second_witness(uint64_t resident_bytes) {
   control::Need need = control::need_of_disk(spec_, {members_.back().host}, resident_bytes);
   need.has_notaries = true;
   const std::stop_token stop = services_.workers.stop_token();
+  const protocol::SharedDisks shared = services_.notaries.roster().shared_disks(record_);
+  if (shared.count_as_one(record_.primary.host, members_.back().host)) {
+    if (Result<Member> apart = control::place(services_.directory, services_.security, need, program_, stop))
+      return apart;
+  }
   Result<Member> home = until_there_is_room(
       [&] { return control::place_beside(record_.primary, services_.security, need, program_, stop); });
   if (home) return home;

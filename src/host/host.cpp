@@ -4,7 +4,11 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
+
+#include <fstream>
 
 #include "archive/feed.h"
 #include "backup/links.h"
@@ -62,6 +66,19 @@ Result<Fd> claim_data_folder(const Services& services) {
   return lock;
 }
 
+// The kernel's boot and its number for the disk, which for a partition is that of the whole.
+Result<std::string> device_of(const Path& folder) {
+  CCR_TRY(make_private_directory(folder));
+  struct stat status{};
+  if (::stat(folder.c_str(), &status) != 0) return fail_errno("cannot look at {}", folder.string());
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  std::string number = fmt::format("{}:{}", major(status.st_dev), minor(status.st_dev));
+  const Path block = Path("/sys/dev/block") / number;
+  if (std::ifstream(block / "partition")) std::ifstream(block / "../dev") >> number;
+  return boot.empty() ? "" : boot + " " + number;
+}
+
 Result<directory::HostInfo> identify(const Services& services) {
   const Options& options = services.options;
   directory::HostInfo host{.name = options.name,
@@ -72,7 +89,8 @@ Result<directory::HostInfo> identify(const Services& services) {
                            .cpu_features = channel::cpu_features(),
                            .memory_capacity = services.memory.capacity(),
                            .uplink_capacity = options.uplink_bytes_per_second,
-                           .version = options.version};
+                           .version = options.version,
+                           .device = CCR_TRY(device_of(options.data))};
   if (host.has_role(Role::kPrimary) || host.has_role(Role::kStandby)) CCR_TRY(channel::check_kernel());
   return host;
 }

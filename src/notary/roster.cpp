@@ -15,6 +15,7 @@ using State = NotaryHealth::State;
 
 constexpr Duration kLeastListingLife = 500ms;
 constexpr Duration kLifeForEachHost = 10ms;
+constexpr int kLivesOfSharing = 60;      // in which a host with another disk may come or go
 constexpr size_t kMaxCandidates = 20;    // a host that is cut off must not dial the whole fleet
 constexpr Duration kRelistingTime = 2s;  // a daemon whose entry etcd has lost is listed again by then
 
@@ -96,6 +97,20 @@ std::vector<Notary> Roster::spares(const protocol::Record& record) {
   return found;
 }
 
+// Where each of the record's hosts has a disk of its own, an old listing will do.
+protocol::SharedDisks Roster::shared_disks(const protocol::Record& record) {
+  const std::shared_ptr<const Listing> listed = listing();
+  const auto is_in_doubt = [&](const protocol::Member& member) {
+    const auto host = std::ranges::find(listed->hosts, member.host, &HostInfo::name);
+    const auto seat = std::ranges::find(record.notaries, member.host, &Notary::host);
+    return host == listed->hosts.end() || (seat != record.notaries.end() && seat->boot != host->boot) ||
+           (listed->shared_disks.join(member.host, member.host) &&
+            Clock::now() - listed->read_at > kLivesOfSharing * listed->life());
+  };
+  if (std::ranges::any_of(record.members(), is_in_doubt)) want_refresh();
+  return listed->shared_disks;
+}
+
 bool Roster::has_old_daemons() { return !listing()->all_new_since; }
 
 std::shared_ptr<const Roster::Listing> Roster::listing() {
@@ -123,12 +138,14 @@ Result<> Roster::refresh() {
   fresh.hosts = CCR_TRY(directory_.hosts());
   const bool is_all_new = old_daemons(fresh.hosts, CCR_TRY(directory_.gateways())).empty();
   for (const HostInfo& host : fresh.hosts) fresh.addresses[host.disk] = host.address;
+  fresh.shared_disks = directory::shared_disks(fresh.hosts);
   const std::lock_guard lock(mutex_);
   if (fresh.read_at < listing_->read_at) return {};
   if (is_all_new && listing_->is_recent(fresh.read_at)) fresh.all_new_since = listing_->all_new_since;
   if (is_all_new && !fresh.all_new_since) fresh.all_new_since = fresh.read_at;
   next_refresh_ = fresh.read_at + fresh.life();
   listing_ = std::make_shared<const Listing>(std::move(fresh));
+  ++listings_;
   return {};
 }
 

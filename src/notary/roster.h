@@ -22,6 +22,8 @@ class Roster {
   std::string address_of(const protocol::Notary& notary);
   std::vector<std::string> candidates(const protocol::Record& record);  // hosts' addresses, the best first
   bool has_old_daemons();
+  protocol::SharedDisks shared_disks(const protocol::Record& record);
+  uint64_t listings() const { return listings_; }  // how many it has read
   bool is_wanted() const { return is_wanted_; }
 
   // These block.
@@ -32,6 +34,7 @@ class Roster {
   struct Listing {
     std::vector<directory::HostInfo> hosts;
     std::map<protocol::DiskId, std::string> addresses;
+    protocol::SharedDisks shared_disks;
     Time read_at{};
     std::optional<Time> all_new_since;  // every listing since then has lacked daemons of 0.4.0
 
@@ -48,6 +51,7 @@ class Roster {
   Links& links_;
   std::mutex mutex_;
   std::shared_ptr<const Listing> listing_ = std::make_shared<Listing>();
+  std::atomic<uint64_t> listings_ = 0;
   std::atomic<bool> is_wanted_ = false;
   Time next_refresh_{};
 };

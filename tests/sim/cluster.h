@@ -145,6 +145,7 @@ class Cluster {
   std::optional<Record> served_record;  // in the one gateway's folder
   Machine console{world, "console"};
   Operator command{world, console};
+  SharedDisks shared_disks;
   bool trading = true;
 
   Time last_reply{};

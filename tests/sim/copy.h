@@ -87,6 +87,7 @@ class Copy final : public Endpoint, private Environment {
   std::optional<std::vector<ConnectionId>> open_connections() override {
     return guest_ ? std::optional(guest_->open_connections()) : std::nullopt;
   }
+  const SharedDisks& shared_disks() override;
   void place(const HostWish& wish) override;
   LateArrivals& late_arrivals() override;
   void send_pulse(const Member& to, const Pulse& pulse) override;

@@ -26,6 +26,8 @@ void Copy::place(const HostWish& wish) {
   cluster_.etcd.lookup(*this, choose);  // placement reads the list of hosts there
 }
 
+const SharedDisks& Copy::shared_disks() { return cluster_.shared_disks; }
+
 LateArrivals& Copy::late_arrivals() { return *host_.late_arrivals; }
 
 // It may be lost, repeated or overtaken.

@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from fault_run.cluster import mount_private_memory
 from fault_run.damage import copy_live
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import run
@@ -30,6 +31,26 @@ def test_a_workload_is_refused_unless_three_disks_have_room(start_cluster):
     with pytest.raises(Failure, match=f"three hosts' disks.* only {WITNESS} and {PRIMARY} have room .*free"):
         Counter(cluster)
     assert cluster.status() == {}
+
+
+def test_a_disk_that_two_hosts_share_is_lost(start_cluster):
+    cluster = start_cluster(hosts=3)
+    assert "share a disk, whose loss" in run(cluster.control.command("doctor"))
+    cluster.kill(STANDBY)
+    cluster.processes[STANDBY].kill()
+    shutil.rmtree(cluster.folder(STANDBY))
+    mount_private_memory(cluster.scope, cluster.folder(STANDBY))
+    cluster.repair()
+    store = Counter(cluster)
+    store.wait_for("two disks", lambda row: set(row["witnesses"]) == {STANDBY, WITNESS})
+    assert not store.wait_until_protected()["shares_disk"]
+    assert f"{PRIMARY}, {WITNESS} share a disk" in run(cluster.control.command("doctor"))
+    store.count(20)
+    cluster.cut_power(PRIMARY, WITNESS)
+    for host in (PRIMARY, WITNESS):
+        cluster.wipe(host)
+    cluster.repair()
+    store.count()
 
 
 def test_a_second_witness_that_cannot_be_at_home_is_drained_and_resized_like_any(start_cluster):

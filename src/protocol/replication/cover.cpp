@@ -19,13 +19,18 @@ void Cover::add(const Member& replica, bool is_well, bool keeps_place) {
     uses_own_disk |= is_here;
   }
   if (keeps_place) {
+    has_witnesses_apart |= witnesses > 0 && is_apart(replica.host);
+    if (is_far(replica) && (far_host.empty() || !shared->count_as_one(primary_host, replica.host)))
+      far_host = replica.host;
     if (std::exchange(witness_host, replica.host) != replica.host) ++witnesses;
     has_far_witness |= is_far(replica);
   }
 }
 
 bool Cover::has_enough_disks() const {
-  const auto is_another = [&](std::string_view host) { return !host.empty() && host != disk_host; };
+  const auto is_another = [&](std::string_view host) {
+    return !host.empty() && !shared->count_as_one(host, disk_host);
+  };
   return disks > 1 || (disks == 1 && (!needs_stopgap || std::ranges::any_of(stopgap_hosts, is_another)));
 }
 

@@ -5,12 +5,15 @@
 #include <array>
 
 #include "protocol/record/record.h"
+#include "protocol/replication/shared_disks.h"
 
 namespace ccr::protocol {
 
 struct Cover {
-  explicit Cover(const Record& record)
-      : primary_host(record.primary.host), witnesses_wanted(record.has_notaries() ? 2 : 1) {}
+  Cover(const Record& record, const SharedDisks& disks_shared)
+      : shared(&disks_shared),
+        primary_host(record.primary.host),
+        witnesses_wanted(record.has_notaries() ? 2 : 1) {}
 
   // Standbys first. One that is well may have to give way, and one that is not may keep its place for a
   // while.
@@ -21,11 +24,17 @@ struct Cover {
   bool lacks_witness() const { return witnesses < witnesses_wanted; }
   bool has_vacancy() const { return !has_standby || !has_far_witness || lacks_witness(); }
   bool has_place_for(const Member& replica) const;
-  bool could_move_home() const { return !has_vacancy() && witnesses_wanted > 1 && !uses_own_disk; }
+  bool could_move_home() const {
+    return !has_vacancy() && witnesses_wanted > 1 && !uses_own_disk &&
+           !shared->count_as_one(primary_host, far_host);
+  }
+  bool could_move_apart() const { return !has_vacancy() && witnesses > 1 && !has_witnesses_apart; }
+  bool is_apart(std::string_view host) const { return !shared->count_as_one(host, witness_host); }
   bool is_far(const Member& witness) const {
     return witness.host != primary_host && witness.host != standby_host;
   }
 
+  const SharedDisks* shared;
   std::string_view primary_host;
   size_t witnesses_wanted;
   // A lone witness then needs one of these on another host, which keeps a stopgap log (W6).
@@ -41,7 +50,9 @@ struct Cover {
   // Of those that keep their places.
   bool has_standby = false;
   bool has_far_witness = false;
+  bool has_witnesses_apart = false;  // two of them share no disk
   size_t witnesses = 0;
+  std::string_view far_host;
   std::string_view witness_host;  // of any one
 
   std::string_view standby_host;  // of either kind

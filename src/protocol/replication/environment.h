@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/messages.h"
+#include "protocol/replication/shared_disks.h"
 #include "protocol/streams/streams.h"
 
 namespace ccr::protocol {
@@ -46,6 +47,10 @@ class ReplicationEnvironment {
   virtual void read_bridge(Index after) = 0;  // for a Handback: one or more entries; on_bridge_read
 
   // Other copies.
+  virtual const SharedDisks& shared_disks() {  // as last heard; good until this event or tick ends
+    static const SharedDisks none;
+    return none;
+  }
   // Before a place() for which no reply waits, at each tick until it may. So many replicas are well.
   virtual bool may_repair(size_t /*replicas*/) { return true; }
   // on_placed, unless another call follows first.

@@ -70,7 +70,7 @@ bool Membership::holds_up_its_successor(const Follower& follower, Time now) cons
 }
 
 Cover Membership::cover_of(const Set& set) const {
-  Cover cover(context_.record());
+  Cover cover(context_.record(), context_.environment.shared_disks());
   for (const bool witnesses : {false, true}) {
     for (const Follower* one : set) {
       if (is_witness(one) == witnesses) cover.add(one->member());
@@ -112,7 +112,7 @@ void Membership::admit(Follower& joiner, Set& set) const {
     Set rest = set;
     std::erase(rest, one);
     const Cover cover = cover_of(rest);
-    return std::tuple(cover.has_far_witness, gives_way(*one), cover.uses_own_disk,
+    return std::tuple(cover.has_far_witness, gives_way(*one), cover.has_witnesses_apart, cover.uses_own_disk,
                       search_.is_stand_in(one->member().host), one != followers_.recorded(Role::kWitness));
   };
   std::erase(set, *std::ranges::max_element(witnesses, {}, merit_without));

@@ -163,7 +163,7 @@ void ReplicaSet::reassure_recruit(const Heartbeat& heartbeat) {
 // Of the named replicas and the recruits that are filled. Nobody is awaited back while replies wait.
 Cover ReplicaSet::cover(Time now, CopyId without) const {
   const Recruit* unfilled = repair_.unfilled();
-  Cover strict(context_.record());
+  Cover strict(context_.record(), context_.environment.shared_disks());
   second_disk_.describe_to(strict, now);
   Cover patient = strict;
   for (const Role role : {Role::kStandby, Role::kWitness}) {
@@ -356,7 +356,11 @@ std::string ReplicaSet::why_needless(const Recruit& recruit, Time now) {
     if (recruit.filled || !recruit.is_enough || others.lets_output_flow()) return "";
     return others.has_enough_disks() ? "a replica on another host is needed first" : "a disk is needed first";
   }
-  if (member.host == context_.self.host && !others.uses_own_disk && others.witnesses_wanted > 1) {
+  const bool moves_home =
+      member.host == context_.self.host && !others.uses_own_disk && others.witnesses_wanted > 1;
+  const bool moves_apart =
+      member.role == Role::kWitness && others.could_move_apart() && others.is_apart(member.host);
+  if (moves_home || moves_apart) {
     if (is_disputed) return "the copies differ";
     return others.has_vacancy() ? "another replica is needed first" : "";
   }

@@ -58,17 +58,17 @@ bool SecondDisk::is_needed() const {
 void SecondDisk::arrange_logs(const Follower* witness, Time now) {
   witness_host_ = witness != nullptr ? witness->member().host : "";
   const bool standby_can = std::ranges::any_of(in_sync_, [&](const Follower* one) {
-    return can_log(*one) && one->member().host != witness_host_ && !one->leaving &&
+    return can_log(*one) && are_apart(one->member().host, witness_host_) && !one->leaving &&
            !followers_.failure(*one, now);
   });
-  const bool is_of_use_here = context_.self.host != witness_host_;
+  const bool is_of_use_here = are_apart(context_.self.host, witness_host_);
   asks_standby_ = witness == nullptr || !is_of_use_here || !can_log_here(now) ||
                   (standby_can && home_witness() != nullptr);
   if (witness == nullptr || (is_of_use_here && !(asks_standby_ && standby_can))) stopgap_.tick(holding_, now);
 }
 
 bool SecondDisk::asks(const Follower& follower) const {
-  return asks_standby_ && !is_witness(&follower) && follower.member().host != witness_host_;
+  return asks_standby_ && !is_witness(&follower) && are_apart(follower.member().host, witness_host_);
 }
 
 const Follower* SecondDisk::home_witness() const {
@@ -95,9 +95,10 @@ bool SecondDisk::has_own_disk_failed(Time now) const {
 std::optional<Index> SecondDisk::logged_beside(const Follower& witness, const Set& set, Time now) const {
   const std::string& host = witness.member().host;
   std::optional<Index> logged;
-  if (context_.self.host != host && can_log_here(now)) logged = stopgap_.reach(holding_);
+  if (are_apart(context_.self.host, host) && can_log_here(now)) logged = stopgap_.reach(holding_);
   for (const Follower* one : set) {
-    if (one->member().host != host && can_log(*one)) logged = std::max(logged.value_or(0), one->logged());
+    if (are_apart(one->member().host, host) && can_log(*one))
+      logged = std::max(logged.value_or(0), one->logged());
   }
   return logged;
 }

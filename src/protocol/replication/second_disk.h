@@ -31,6 +31,9 @@ class SecondDisk {
 
  private:
   bool is_needed() const;
+  bool are_apart(const std::string& host, const std::string& other) const {
+    return !context_.environment.shared_disks().count_as_one(host, other);
+  }
   // How far the logs on other hosts than that witness's go. Nothing if none can go on.
   std::optional<Index> logged_beside(const Follower& witness, const Set& set, Time now) const;
   bool can_log(const Follower& follower) const;

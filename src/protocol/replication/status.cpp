@@ -112,6 +112,11 @@ std::optional<std::string> Shortfalls::why_one_disk() const {
   if (!context.record().has_notaries()) return std::nullopt;
   if (std::ranges::count_if(followers, stays) < 2)
     return describe_absence(Role::kWitness, "second witness", "only one disk has a current copy");
+  const std::vector<Member> both = context.record().witnesses();
+  if (both.size() == 2 && context.environment.shared_disks().count_as_one(both[0].host, both[1].host)) {
+    return fmt::format("the witnesses on {} and {} share a disk{}", both[0].host, both[1].host,
+                       set.describe_repair());
+  }
   // While the workload is idle, no entry fails on such a disk.
   for (const Follower& one : followers) {
     const bool is_full = one.readiness() == Readiness::kDiskFull;
