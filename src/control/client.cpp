@@ -149,8 +149,9 @@ Result<> Client::testify(protocol::WorkloadId workload, const protocol::Released
                    kShortRequestLimit);
 }
 
-Result<Verification> Client::verify(protocol::WorkloadId workload) const {
-  return ask<Verification>({{"request", "verify"}, {"workload", workload}}, kLongRequestLimit);
+Result<Verification> Client::verify(protocol::WorkloadId workload, protocol::CopyId in_doubt) const {
+  return ask<Verification>({{"request", "verify"}, {"workload", workload}, {"in_doubt", in_doubt}},
+                           kLongRequestLimit);
 }
 
 Result<channel::FaultSample> Client::faults(protocol::WorkloadId workload) const {

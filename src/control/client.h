@@ -43,7 +43,7 @@ class Client {
                    protocol::CopyId leaving = 0) const;
   Result<> testify(protocol::WorkloadId workload, const protocol::Released& released,
                    const std::string& host) const;
-  Result<Verification> verify(protocol::WorkloadId workload) const;
+  Result<Verification> verify(protocol::WorkloadId workload, protocol::CopyId in_doubt = 0) const;
   Result<channel::FaultSample> faults(protocol::WorkloadId workload) const;
   Result<> signal(protocol::WorkloadId workload, uint32_t number) const;
   Result<Bytes> guest_file(protocol::WorkloadId workload, const std::string& path) const;

@@ -128,7 +128,8 @@ Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& req
     return as_json(handler.testify(workload(), released, request.at("host")));
   }
   if (name == "recall") return as_json(handler.recall(workload()));
-  if (name == "verify") return as_json(handler.verify(workload()));
+  if (name == "verify")
+    return as_json(handler.verify(workload(), request.value("in_doubt", protocol::CopyId{0})));
   if (name == "signal") return as_json(handler.signal(workload(), request.at("number")));
   if (name == "faults") return as_json(handler.faults(workload()));
   if (name == "digest") return as_json(handler.digest(request.at("copy"), request.at("index")));

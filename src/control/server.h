@@ -50,7 +50,8 @@ class Handler {
   virtual Result<> testify(protocol::WorkloadId workload, const protocol::Released& released,
                            const std::string& host) = 0;
   virtual Result<UpgradeReport> upgrade(const Upgrade& upgrade, const std::function<bool()>& caller_gone) = 0;
-  virtual Result<Verification> verify(protocol::WorkloadId workload) = 0;
+  // `in_doubt` is the replica that asks because it has failed a check, or 0 for an operator.
+  virtual Result<Verification> verify(protocol::WorkloadId workload, protocol::CopyId in_doubt) = 0;
   virtual Result<channel::FaultSample> faults(protocol::WorkloadId workload) = 0;
   // These two are for a program with a `main`, and return once the epoch in which it took them is released.
   virtual Result<> signal(protocol::WorkloadId workload, uint32_t number) = 0;

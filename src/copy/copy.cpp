@@ -192,6 +192,7 @@ Time Copy::step(Time now) {
   if (protocol::Replica* replica = node_->replica()) {
     if (disk_ != nullptr) disk_->set_replaceable(replica->is_following(now));
     if (replica->is_following(now)) restore_obstacle_.clear();
+    tend_doubt(*replica, now);
     if (const Result<protocol::Ticket> stored = storage_->stored()) {
       replica->on_stored(*stored);
     } else {

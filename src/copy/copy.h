@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/mapping.h"
+#include "copy/appeal.h"
 #include "copy/disk_storage.h"
 #include "copy/guest_load.h"
 #include "copy/image_loan.h"
@@ -87,6 +88,8 @@ class Copy final : private protocol::Environment {
   bool is_disk_full(Time now);
   void look_at_disks(Time now);
   void consider_closing(std::string reason);
+  void tend_doubt(const protocol::Replica& replica, Time now);
+  void on_appeal_heard(Appeal appeal, protocol::Index failed);
   void tend_images(Time now);
   void tend_rest(Time now);
   void tend_succession(Time now);
@@ -195,6 +198,7 @@ class Copy final : private protocol::Environment {
   bool disk_is_full_ = false;
   std::string discarded_;
   std::set<protocol::CopyId> asked_after_;  // whose hosts have yet to answer
+  Time next_appeal_{};
   Time next_rehearsal_{};
   std::string restore_obstacle_;  // since a primary last led this witness
   bool backlogged_ = false;       // the storage, at this step

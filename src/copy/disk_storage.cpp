@@ -16,7 +16,7 @@ Result<image::Digest> check_and_digest(witness::Store& store, protocol::Index in
   const auto digest = [&]() -> Result<image::Digest> {
     lower_priority();
     const std::shared_ptr<witness::Pace> pace = store.backup_pace();
-    return image::digest_of(*CCR_TRY(store.snapshot(index, *pace)));
+    return image::digest_of(*CCR_TRY(store.snapshot_to_compare(index, *pace)));
   };
   return CCR_TRY(start_async(digest)).get();
 }

@@ -29,6 +29,9 @@ class DiskStorage final : public Storage {
   std::shared_ptr<image::BlockSink> sink() override { return to_fill_ ? store_ : nullptr; }
   void mark_digest(protocol::Index index, Time now) override;
   DigestWork take_digest(protocol::Index index) override;
+  image::Doubt* doubt() override { return &store_->doubt(); }
+  void clear_of_doubt(protocol::Index through) override { store_->clear_of_doubt(through); }
+  void condemn(const Error& damage) override { health_->report(damage); }
 
   // Damage fails it only while a primary could replace it. A restore may still get past a damaged file.
   void set_replaceable(bool replaceable) { replaceable_ = replaceable; }

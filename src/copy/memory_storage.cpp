@@ -142,6 +142,7 @@ void MemoryStorage::keep_guest_parked(Time now) {
 }
 
 Result<std::unique_ptr<channel::GuestProcess>> MemoryStorage::resume_guest() {
+  if (is_in_doubt()) condemn(mirror_->doubt().failure());
   CCR_TRY(Result<>(health_));
   if (mirror_) mirror_->cancel();
   mirror_.reset();

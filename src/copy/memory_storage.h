@@ -22,7 +22,7 @@ class MemoryStorage final : public Storage {
   Result<> prepare_to_fill();
 
   void apply(const protocol::Entry& entry) override;
-  bool ready_to_run() const override { return parked_ && parked_->ready(); }
+  bool ready_to_run() const override { return parked_ && parked_->ready() && !is_in_doubt(); }
   Result<protocol::Ticket> stored() override {
     return health_.map([] { return protocol::Ticket{0}; });
   }
@@ -32,6 +32,9 @@ class MemoryStorage final : public Storage {
   std::shared_ptr<image::BlockSink> sink() override { return mirror_; }
   void mark_digest(protocol::Index index, Time now) override;
   DigestWork take_digest(protocol::Index index) override;
+  image::Doubt* doubt() override { return mirror_ ? &mirror_->doubt() : nullptr; }
+  void clear_of_doubt(protocol::Index through) override { mirror_->doubt().clear(through); }
+  void condemn(const Error& damage) override { health_ = tl::unexpected(damage); }
 
   const std::shared_ptr<image::Image>& image() const { return image_; }
   channel::GuestOptions guest_options() const;
@@ -50,6 +53,7 @@ class MemoryStorage final : public Storage {
     Time since;
   };
 
+  bool is_in_doubt() const { return mirror_ && mirror_->doubt().is_open(); }
   Duration lag() const;
   Time batch_due();
   Result<> apply_backlog(Time until);

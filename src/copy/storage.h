@@ -3,6 +3,7 @@
 
 #include "copy/workers.h"
 #include "image/digest.h"
+#include "image/doubt.h"
 #include "protocol/environment.h"
 
 namespace ccr::copy {
@@ -36,6 +37,11 @@ class Storage {
   // Mark comes before that entry is stored. Take gives nothing until the copy has reached it.
   virtual void mark_digest(protocol::Index index, Time now) = 0;
   virtual DigestWork take_digest(protocol::Index index) = 0;
+
+  virtual image::Doubt* doubt() = 0;  // null unless it follows a primary
+  // One of these ends it.
+  virtual void clear_of_doubt(protocol::Index through) = 0;
+  virtual void condemn(const Error& damage) = 0;
 };
 
 }  // namespace ccr::copy

@@ -303,8 +303,8 @@ Result<> Requests::testify(protocol::WorkloadId workload, const protocol::Releas
   });
 }
 
-Result<control::Verification> Requests::verify(protocol::WorkloadId workload) {
-  return verify_copies(services_, CCR_TRY(find_primary(workload)));
+Result<control::Verification> Requests::verify(protocol::WorkloadId workload, protocol::CopyId in_doubt) {
+  return verify_copies(services_, CCR_TRY(find_primary(workload)), in_doubt);
 }
 
 Result<channel::FaultSample> Requests::faults(protocol::WorkloadId workload) {

@@ -38,7 +38,7 @@ class Requests final : public control::Handler {
                                          const std::function<bool()>& caller_gone) override {
     return host::upgrade(services_, copies_, request, caller_gone);
   }
-  Result<control::Verification> verify(protocol::WorkloadId workload) override;
+  Result<control::Verification> verify(protocol::WorkloadId workload, protocol::CopyId in_doubt) override;
   Result<channel::FaultSample> faults(protocol::WorkloadId workload) override;
   Result<> signal(protocol::WorkloadId workload, uint32_t number) override {
     return signal_program(CCR_TRY(find_primary(workload)), number);

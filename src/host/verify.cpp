@@ -105,13 +105,14 @@ void await_laggards(const CopyRef& primary) {
 
 // Returns once the record has the outcome, so that no failover after the command's answer can lose it.
 void act_on(const CopyRef& primary, protocol::Term term, const std::vector<protocol::Member>& members,
-            const std::vector<control::CopyDigest>& copies) {
+            const std::vector<control::CopyDigest>& copies, protocol::CopyId in_doubt) {
+  if (in_doubt != 0 && std::ranges::count(members, in_doubt, &protocol::Member::id) == 0) return;
   const auto digest_of = [](const control::CopyDigest& copy) {
     return copy.error.empty() ? std::optional(copy.digest) : std::nullopt;
   };
   std::vector<protocol::Digested> replicas(members.size());
   for (size_t index = 0; index < members.size(); ++index)
-    replicas[index] = {members[index].id, digest_of(copies[index + 1])};
+    replicas[index] = {members[index].id, digest_of(copies[index + 1]), members[index].id == in_doubt};
   primary.post([term, own = digest_of(copies[0]), replicas](Copy& copy) {
     if (std::ranges::any_of(replicas, [&](const protocol::Digested& one) { return one.digest != own; }))
       copy.rejoin().distrust();
@@ -127,7 +128,8 @@ void act_on(const CopyRef& primary, protocol::Term term, const std::vector<proto
 
 }  // namespace
 
-Result<control::Verification> verify_copies(Services& services, const CopyRef& primary) {
+Result<control::Verification> verify_copies(Services& services, const CopyRef& primary,
+                                            protocol::CopyId in_doubt) {
   await_laggards(primary);
   const auto comparison = CCR_TRY(primary.call(&Copy::begin_comparison));
   protocol::Term term = 0;
@@ -147,7 +149,7 @@ Result<control::Verification> verify_copies(Services& services, const CopyRef& p
   control::Verification verification{digesting->position.epoch,
                                      {describe(primary.member().host, protocol::Role::kPrimary, own)}};
   for (ReplicaDigest& replica : replicas) verification.copies.push_back(replica.collect(primary));
-  act_on(primary, term, digesting->replicas, verification.copies);
+  act_on(primary, term, digesting->replicas, verification.copies, in_doubt);
   return verification;
 }
 

@@ -5,7 +5,8 @@
 
 namespace ccr::host {
 
-Result<control::Verification> verify_copies(Services& services, const CopyRef& primary);
+Result<control::Verification> verify_copies(Services& services, const CopyRef& primary,
+                                            protocol::CopyId in_doubt);
 Result<uint64_t> digest_replica(const CopyRef& replica, protocol::Index index);
 
 }  // namespace ccr::host

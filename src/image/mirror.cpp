@@ -32,7 +32,7 @@ Result<bool> Mirror::apply(const protocol::Entry& entry) {
     const PageNumber page_count = image()->page_count();
     const auto changes = CCR_TRY(exact_ && digest_.expired() ? decoder_.decode_flat(entry.pages(), page_count)
                                                              : decoder_.decode(entry.pages(), page_count));
-    cursor_ = Cursor{entry.body, changes};
+    cursor_ = Cursor{entry.position.index, entry.body, changes};
   }
   if (!CCR_TRY(apply_changes(*cursor_, digest_.lock().get()))) return false;
   cursor_.reset();
@@ -55,7 +55,7 @@ Result<bool> Mirror::apply_changes(Cursor& cursor, DigestScan* digest) {
     if (change.kind == Kind::kLines) {
       CCR_TRY(write_lines(change));
     } else if (change.kind == Kind::kCheck) {
-      CCR_TRY(check_page(change));
+      CCR_TRY(check_page(cursor.index, change));
     } else {
       done = CCR_TRY(change.kind == Kind::kZero ? zero_some(change, cursor.zeroed, digest)
                                                 : write_page(change, digest));
@@ -108,12 +108,16 @@ Result<bool> Mirror::zero_some(const codec::Change& change, uint32_t& zeroed, Di
   return true;
 }
 
-Result<> Mirror::check_page(const codec::Change& change) {
+Result<> Mirror::check_page(protocol::Index index, const codec::Change& change) {
   if (!exact_) return {};
-  if (target_->is_mapped(change.page)) return decoder_.apply(change, target_->address(change.page));
+  const auto check = [&](uint8_t* page) {
+    const Result<> checked = decoder_.apply(change, page);
+    return checked ? checked : doubt_.pass_over(index, checked.error());
+  };
+  if (target_->is_mapped(change.page)) return check(target_->address(change.page));
   std::array<uint8_t, kPageSize> contents;
   CCR_TRY(image()->read(change.page, contents));
-  return decoder_.apply(change, contents.data());
+  return check(contents.data());
 }
 
 // A prefetch never faults, so holes are safe.

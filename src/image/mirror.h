@@ -5,6 +5,7 @@
 #include "codec/delta.h"
 #include "image/blocks.h"
 #include "image/digest.h"
+#include "image/doubt.h"
 #include "image/fill.h"
 #include "image/mapped_image.h"
 
@@ -29,6 +30,7 @@ class Mirror final : public BlockSink {
 
   // From any thread.
   const std::shared_ptr<Image>& image() const { return target_->image(); }
+  Doubt& doubt() { return doubt_; }
   bool filled() const;  // finish has succeeded: the image is exact at each epoch end applied from now on
   // Fails the fill's calls and a digest, now and later. Call it before a guest resumes on the image, and
   // before dropping a Mirror that other threads may still hold.
@@ -50,6 +52,7 @@ class Mirror final : public BlockSink {
  private:
   // How far the event loop has come in an entry.
   struct Cursor {
+    protocol::Index index = 0;
     Blob body;  // the changes may point into it
     std::span<const codec::Change> changes;
     uint32_t zeroed = 0;  // pages of the first change
@@ -62,12 +65,13 @@ class Mirror final : public BlockSink {
   Result<bool> write_page(const codec::Change& change, DigestScan* digest);
   Result<bool> zero_some(const codec::Change& change, uint32_t& zeroed, DigestScan* digest);
   Result<> write_lines(const codec::Change& change);
-  Result<> check_page(const codec::Change& change);
+  Result<> check_page(protocol::Index index, const codec::Change& change);
   void prefetch(const codec::Change& change) const;
   Result<Fill*> fill();
 
   const std::unique_ptr<MappedImage> target_;
   Fill fill_;
+  Doubt doubt_;
 
   // The event loop's.
   codec::Decoder decoder_;

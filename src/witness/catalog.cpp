@@ -102,8 +102,7 @@ Catalog::Surplus Catalog::surplus() const {
 
 MergeScope Catalog::merge_scope() const {
   const std::scoped_lock lock(mutex_);
-  MergeScope scope{{manifest_, cuts_, std::max(merge_target(), manifest_->checkpoint.position.index)},
-                   opened_at_};
+  MergeScope scope{plan_through(std::max(merge_target(), manifest_->checkpoint.position.index)), opened_at_};
   scope.most.outlines = &outlines_;
   for (const SegmentSummary& segment : segments_) {
     if (segment.number < manifest_->log_start.segment) continue;
@@ -122,7 +121,19 @@ Result<ReplayPlan> Catalog::plan_snapshot(Index index) const {
   if (index > std::max(state_.last_index, manifest_->checkpoint.position.index)) {
     return fail("the witness's log ends before entry {}", index);
   }
-  return ReplayPlan{manifest_, cuts_, index};
+  return plan_through(index);
+}
+
+bool Catalog::could_merge(Index index) const {
+  const std::scoped_lock lock(mutex_);
+  return manifest_ && manifest_->checkpoint.position.index < index && index <= merge_target();
+}
+
+ReplayPlan Catalog::plan_through(Index index) const {
+  return {.manifest = manifest_,
+          .cuts = cuts_,
+          .through = index,
+          .on_failed_check = std::bind_front(&image::Doubt::on_failed_check, doubt_)};
 }
 
 Index Catalog::merge_target() const {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "image/doubt.h"
 #include "witness/merge_plan.h"
 
 namespace ccr::witness {
@@ -53,15 +54,19 @@ class Catalog {
   MergeScope merge_scope() const;  // needs a manifest
   ReplacedPages& replaced_pages() { return replaced_; }
   Result<ReplayPlan> plan_snapshot(protocol::Index index) const;
+  const std::shared_ptr<image::Doubt>& doubt() const { return doubt_; }  // plans report to it
+  bool could_merge(protocol::Index index) const;  // it is in the log, and nothing keeps it there
 
   uint64_t log_bytes() const { return log_bytes_; }
   uint64_t written_bytes() const { return written_bytes_; }  // only grows
 
  private:
+  ReplayPlan plan_through(protocol::Index index) const;
   protocol::Index merge_target() const;
   uint64_t bytes_before(protocol::Index index) const;
 
   const protocol::Index opened_at_;
+  const std::shared_ptr<image::Doubt> doubt_ = std::make_shared<image::Doubt>();
   ReplacedPages replaced_;
   LogOutlines outlines_;
   std::atomic<uint64_t> log_bytes_ = 0;

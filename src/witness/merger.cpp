@@ -26,6 +26,8 @@ std::atomic<uint64_t> all_claimed_bytes = 0;
 // Witnesses that were created together should not merge together.
 uint64_t draw_threshold(uint64_t log_limit) { return log_limit - random_id() % (log_limit / 2 + 1); }
 
+bool may_pass(const Error& error) { return is_lack_of_room(error) || error.code == image::kInDoubt; }
+
 }  // namespace
 
 Result<> GentlePace::admit(size_t bytes) {
@@ -63,6 +65,7 @@ class Merger::Schedule final : public GentlePace {
   }
 
   void go_on_to_the_end() { when_behind_ = WhenBehind::kGoOn; }
+  void take_no_rest() { is_urgent_ = true; }
   bool has_run_out() const { return used() > headroom_; }
 
   void report(double fraction_done) override {
@@ -77,13 +80,15 @@ class Merger::Schedule final : public GentlePace {
 
   double slack() const override {
     constexpr double kUrgentShare = 0.75;
-    return merger_.is_hurried_ ? 0 : 1 - used() / (kUrgentShare * static_cast<double>(earned_ + 1));
+    return is_urgent_ || merger_.is_hurried_ ? 0
+                                             : 1 - used() / (kUrgentShare * static_cast<double>(earned_ + 1));
   }
 
   Merger& merger_;
   const uint64_t start_;
   const double headroom_;
   WhenBehind when_behind_;
+  bool is_urgent_ = false;
   std::atomic<uint64_t> earned_ = 0;
 };
 
@@ -107,10 +112,14 @@ void Merger::consider() {
   const std::scoped_lock lock(mutex_);
   if (merging_ || background_.stopped()) return;
   const Catalog::Surplus surplus = catalog_.surplus();
-  if (surplus.mergeable > (is_hurried_ ? 0 : threshold_)) {
+  // A failed check that stays in the log would stop a restore after the next restart.
+  const protocol::Index cleared = catalog_.doubt()->cleared();
+  const bool sheds_check = cleared > cleared_ && catalog_.could_merge(cleared);
+  if (sheds_check) cleared_ = cleared;
+  if (sheds_check || surplus.mergeable > (is_hurried_ ? 0 : threshold_)) {
     merging_ = true;
     progress_ = 0;
-    background_.spawn("witness-merge", [this] { return run(); });
+    background_.spawn("witness-merge", [this, sheds_check] { return run(sheds_check); });
   } else {
     is_hurried_ = false;
     // A fill or a hold keeps merges back, and must not let the log grow for ever. A full disk bounds it too.
@@ -128,11 +137,11 @@ std::optional<double> Merger::progress() const {
   return merging_ ? std::optional(progress_.load()) : std::nullopt;
 }
 
-Result<> Merger::run() {
+Result<> Merger::run(bool takes_all) {
   lower_priority();
   const bool was_hurried = is_hurried_;
-  const Result<uint64_t> threshold = was_hurried ? merge_all() : merge_if_due();
-  if (!threshold && (!is_lack_of_room(threshold.error()) || background_.stopped()))
+  const Result<uint64_t> threshold = was_hurried || takes_all ? merge_all() : merge_if_due();
+  if (!threshold && (!may_pass(threshold.error()) || background_.stopped()))
     return tl::unexpected(threshold.error());
   if (!threshold) CCR_TRY(put_off(threshold.error()));
   for (const SegmentNumber number : catalog_.take_merged_segments()) CCR_TRY(supply_.retire(number));
@@ -140,7 +149,7 @@ Result<> Merger::run() {
     const std::scoped_lock lock(mutex_);
     merging_ = false;
     if (was_hurried) is_hurried_ = false;
-    lacks_room_ = !threshold;
+    lacks_room_ = !threshold && is_lack_of_room(threshold.error());
     threshold_ = threshold.value_or(catalog_.surplus().mergeable + draw_threshold(log_limit_) / 4);
   }
   consider();
@@ -150,7 +159,7 @@ Result<> Merger::run() {
 // These two return the next threshold.
 Result<uint64_t> Merger::merge_all() {
   CCR_TRY(supply_.keep_spares(0));
-  CCR_TRY(merge(plan_merge(catalog_.merge_scope(), catalog_.replaced_pages(), UINT64_MAX)));
+  CCR_TRY(merge(plan_merge(catalog_.merge_scope(), catalog_.replaced_pages(), UINT64_MAX), true));
   // A scrub's slice keeps the old log until it ends.
   for (const Time limit = Clock::now() + kReaderPatience;
        catalog_.manifests_in_use().size() > 1 && Clock::now() < limit && !background_.stopped();)
@@ -241,17 +250,18 @@ Result<bool> Merger::has_room_to_wait(const MergePlan& plan) {
 
 // The copy is whole without the merge, and may be needed for a restore. But a manifest that failed late may
 // have taken the old one's place, and then its blocks must stay.
-Result<> Merger::put_off(const Error& lack_of_room) {
+Result<> Merger::put_off(const Error& obstacle) {
   if (CCR_TRY(Manifest::load(folder_)).checkpoint.position != catalog_.manifest()->checkpoint.position)
-    return tl::unexpected(lack_of_room);
-  spdlog::warn("a merge is put off: {}", lack_of_room.message);
+    return tl::unexpected(obstacle);
+  spdlog::warn("a merge is put off: {}", obstacle.message);
   image_->free_all_but(catalog_.manifests_in_use());
   return image_->shrink();
 }
 
-Result<> Merger::merge(const MergePlan& plan) {
+Result<> Merger::merge(const MergePlan& plan, bool is_urgent) {
   const protocol::Index through = plan.replay.through;
   Schedule schedule(*this, headroom(plan), Schedule::WhenBehind::kSlowTheGuest);
+  if (is_urgent) schedule.take_no_rest();
   Replay replay(folder_, image_, plan.replay, schedule, kMergeThreads);
   CCR_TRY(replay.read_log());
 

@@ -44,15 +44,15 @@ class Merger {
   class Schedule;
   enum class Renewed : uint8_t { kYes, kLater, kNo };
 
-  Result<> run();
+  Result<> run(bool takes_all);
   Result<uint64_t> merge_if_due();
   Result<uint64_t> merge_all();
   Result<bool> has_room_to_wait(const MergePlan& plan);
   Result<Renewed> renew_if_cheaper(const MergePlan& plan);
   void lend(Renewal& renewal);
   uint64_t headroom(const MergePlan& plan) const;
-  Result<> merge(const MergePlan& plan);
-  Result<> put_off(const Error& lack_of_room);
+  Result<> merge(const MergePlan& plan, bool is_urgent = false);
+  Result<> put_off(const Error& obstacle);
   void allow(uint64_t written_bytes);
 
   const Folder folder_;
@@ -78,8 +78,9 @@ class Merger {
 
   std::mutex mutex_;
   std::atomic<bool> merging_ = false;
-  uint64_t threshold_;       // of mergeable bytes, past which a merge may be due
-  bool lacks_room_ = false;  // the last merge did
+  uint64_t threshold_;           // of mergeable bytes, past which a merge may be due
+  bool lacks_room_ = false;      // the last merge did
+  protocol::Index cleared_ = 0;  // the last failed check for which a merge was begun
 };
 
 }  // namespace ccr::witness

@@ -85,6 +85,8 @@ class Replay::StripeBuilder {
     suspects_.note(change);
     if (is_early_check) {
       suspects_.check(decoder_, change, page);
+    } else if (change.kind == codec::Change::Kind::kCheck) {
+      CCR_TRY(judge_check(index, decoder_.apply(change, page)));
     } else if (change.kind == codec::Change::Kind::kZero) {
       std::memset(page, 0, change.count * kPageSize);
     } else {
@@ -94,7 +96,8 @@ class Replay::StripeBuilder {
   }
 
   Result<> finish(Blocks which, const Visit& visit) {
-    CCR_TRY(std::exchange(suspects_, {}).verdict(replay_.plan_.is_replaced_later));
+    CCR_TRY(judge_check(manifest_.exact_from,
+                        std::exchange(suspects_, {}).verdict(replay_.plan_.is_replaced_later)));
     for (BlockNumber block = first_; block < first_ + kBlocksPerStripe; ++block) {
       if (!slot(block).changed && !(which == Blocks::kStored && manifest_.blocks.contains(block))) continue;
       if (!slot(block).loaded) CCR_TRY(load(block));
@@ -115,6 +118,11 @@ class Replay::StripeBuilder {
   Slot& slot(BlockNumber block) { return slots_[block % kBlocksPerStripe]; }
   uint8_t* contents(BlockNumber block) const {
     return memory_.data() + block % kBlocksPerStripe * kBlockSize;
+  }
+
+  Result<> judge_check(protocol::Index index, const Result<>& checked) const {
+    const auto& on_failed = replay_.plan_.on_failed_check;
+    return checked || !on_failed ? checked : on_failed(index, checked.error());
   }
 
   Result<> apply_changes(StripeNumber stripe) {

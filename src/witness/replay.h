@@ -22,6 +22,8 @@ struct ReplayPlan {
   const LogOutlines* outlines = nullptr;                // spare it the reading of those
   std::function<bool(PageNumber)> is_replaced_later{};  // needed if it ends before the copy is exact
   double first_pass_share = 0.5;                        // of the whole work, for the reports of progress
+  // With the index of the entry that has the check, or a later one. If this succeeds, the replay goes on.
+  std::function<Result<>(protocol::Index, const Error&)> on_failed_check{};
 
   LogRange range() const { return {manifest->log_start, cuts, manifest->checkpoint.position, through}; }
 };

@@ -344,6 +344,13 @@ void Store::keep_log(uint64_t reader, Index after) {
   state_->merger.consider();
 }
 
+image::Doubt& Store::doubt() { return *state_->catalog.doubt(); }
+
+void Store::clear_of_doubt(Index through) {
+  doubt().clear(through);
+  state_->merger.consider();
+}
+
 Result<StoredFiles> Store::files() const {
   CCR_TRY(state_->background.status());
   Durable durable = state_->catalog.durable();
@@ -361,6 +368,12 @@ std::shared_ptr<Pace> Store::backup_pace() const {
 
 Result<std::unique_ptr<image::Snapshot>> Store::snapshot(Index index, Pace& pace) {
   return take_snapshot(CCR_TRY(State::plan_reading(state_, index)), pace);
+}
+
+Result<std::unique_ptr<image::Snapshot>> Store::snapshot_to_compare(Index index, Pace& pace) {
+  CopyToRead copy = CCR_TRY(State::plan_reading(state_, index));
+  copy.plan.on_failed_check = std::bind_front(&image::Doubt::pass_over, state_->catalog.doubt());
+  return take_snapshot(copy, pace);
 }
 
 Result<> Store::read_stored(Index index, Pace& pace, image::StoredSink& sink) {

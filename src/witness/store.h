@@ -11,6 +11,7 @@
 
 #include "base/file.h"
 #include "image/blocks.h"
+#include "image/doubt.h"
 #include "image/stored_copy.h"
 #include "witness/async_writer.h"
 
@@ -105,12 +106,17 @@ class Store final : public image::BlockSink {
   Hold hold(protocol::Index index);
   // For an archive: the same, until that reader's next call, or until a log limit of entries follows.
   void keep_log(uint64_t reader, protocol::Index after);
-  Result<StoredFiles> files() const;  // as they are now; does not block
+  // While it is open, merges are put off and snapshots fail, but the store goes on.
+  image::Doubt& doubt();
+  void clear_of_doubt(protocol::Index through);  // a merge then takes those checks out of the log
+  Result<StoredFiles> files() const;             // as they are now; does not block
   // The copy as of a durable epoch end that no merge has passed. Blocks. The result may outlive the store,
   // but may need its files. Any other index fails with ERANGE.
   Result<std::unique_ptr<image::Snapshot>> snapshot(protocol::Index index);
   // The same at `pace`, which must outlive it. An error of that counts as damage, unless it is ECANCELED.
   Result<std::unique_ptr<image::Snapshot>> snapshot(protocol::Index index, Pace& pace);
+  // The same, and it goes on past a check that puts the copy in doubt.
+  Result<std::unique_ptr<image::Snapshot>> snapshot_to_compare(protocol::Index index, Pace& pace);
   // Gives the blocks and entries from which such a snapshot would be made. It tests their checksums, but no
   // page.
   Result<> read_stored(protocol::Index index, Pace& pace, image::StoredSink& sink);

@@ -8,9 +8,10 @@ class Outvoted : public Scenario {
  protected:
   Primary& leader() { return *cluster.holder(Role::kPrimary)->primary(); }
   // Of the standby, the far witness and the other. The primary's is 1.
-  void compare(const std::vector<uint64_t>& digests) {
+  void compare(const std::vector<uint64_t>& digests, std::optional<size_t> asker = {}) {
     std::vector<Digested> replicas;
     for (const Member& one : record().replicas) replicas.push_back({one.id, digests.at(replicas.size())});
+    if (asker) replicas.at(*asker).has_asked = true;
     leader().on_compared(1, replicas);
   }
   void verify() {
@@ -105,9 +106,29 @@ TEST_P(Outvoted, NorDoesOneWitnessOutvoteTheStandbyAndTheOther) {
   EXPECT_EQ(record().replicas, before);
 }
 
+// So may the standby.
+TEST_P(Outvoted, TwoWitnessesThatAgreeAreReplacedOnlyOnceTheOperatorKnows) {
+  const std::vector<Member> before = record().replicas;
+  compare({1, 2, 2}, GetParam() % 2 == 0 ? std::optional<size_t>(1) : std::nullopt);
+  compare({1, 2, 2}, 2);
+  world.run_for(3s);
+  EXPECT_TRUE(record().dispute.open);
+  EXPECT_EQ(record().replicas, before);
+
+  compare({1, 2, 2});
+  expect_protected();
+  for (const Member& one : before) EXPECT_EQ(record().names(one.id), one.role == Role::kStandby);
+}
+
+TEST_P(Outvoted, AComparisonThatAReplicaAskedForSettlesNothing) {
+  compare({2, 2, 2}, 0);
+  compare({1, 1, 1}, 0);
+  EXPECT_TRUE(leader().dispute().is_open());
+}
+
 TEST_P(Outvoted, OthersThatDifferFromThePrimaryAndAReplicaAreReplaced) {
   for (const std::vector<uint64_t>& digests :
-       {std::vector<uint64_t>{2, 1, 1}, {1, 2, 1}, {1, 1, 2}, {1, 2, 2}, {2, 3, 1}}) {
+       {std::vector<uint64_t>{2, 1, 1}, {1, 2, 1}, {1, 1, 2}, {2, 3, 1}}) {
     const std::vector<Member> before = record().replicas;
     compare(digests);
     expect_protected();

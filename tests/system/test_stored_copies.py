@@ -155,6 +155,17 @@ def test_verify_replaces_a_replica_that_differs_from_the_other_two(start_cluster
     cluster.control.verify("app")
 
 
+def side_with_the_primary(counter):
+    cluster = counter.cluster
+    cluster.kill(STANDBY)
+    counter.wait_for_status("the standby's loss", lambda row: not row["standby"])
+    cluster.repair()
+    counter.wait_for_status("a new standby", lambda row: "copies differ" in row["reason"])
+    with pytest.raises(Failure, match="differ"):
+        run(cluster.control.command("verify", "app"))
+    wait_for_new_witnesses([counter])
+
+
 @pytest.mark.parametrize("trusted", ["primary", "replicas"])
 def test_a_primary_that_differs_is_unprotected_until_an_operator_chooses(start_cluster, trusted):
     cluster = start_cluster(hosts=3)
@@ -165,13 +176,7 @@ def test_a_primary_that_differs_is_unprotected_until_an_operator_chooses(start_c
     if trusted == "replicas":
         run(cluster.control.command("switchover", "app"))
     else:
-        cluster.kill(STANDBY)
-        counter.wait_for_status("the standby's loss", lambda row: not row["standby"])
-        cluster.repair()
-        counter.wait_for_status("a new standby", lambda row: "copies differ" in row["reason"])
-        with pytest.raises(Failure, match="differ"):
-            run(cluster.control.command("verify", "app"))
-        wait_for_new_witnesses([counter])
+        side_with_the_primary(counter)
     row = counter.wait_for_status("protection", lambda row: row["state"] == "protected")
     assert row["primary"] == (PRIMARY if trusted == "primary" else STANDBY)
     cluster.control.verify("app")
@@ -202,35 +207,68 @@ def test_three_copies_that_differ_stay_unprotected_through_a_failover(start_clus
     cluster.control.verify("app")
 
 
-def flip_value_on_primary(counter):
-    """Stores a value on pages that nothing writes again, and has a running check find it changed."""
-    value = os.urandom(16).hex().encode()
-    padding = b"." * 8192
-    with socket.create_connection((counter.cluster.address("gateway0"), counter.port), 60) as link:
-        link.sendall(b"SET v " + padding + value + padding + b"\r\n")
-        assert link.makefile("rb").readline() == b"+OK\r\n"
-    primary = counter.cluster.processes[PRIMARY]
-    for descriptor in Path(f"/proc/{primary.pid}/fd").iterdir():
-        with suppress(FileNotFoundError):
-            if "ccr-image" in os.readlink(descriptor):
-                for found in re.finditer(value, descriptor.read_bytes()):
-                    flip(descriptor, found.start())
-                break
+class Value:
+    """It lies on pages that nothing writes again."""
 
-    def has_failed():
-        counter.count_for(0.2)  # checks come only with epochs
-        return "differs from the primary" in primary.output()
+    def __init__(self, counter):
+        self._counter, self._mark = counter, os.urandom(16).hex().encode()
+        self._whole = b"." * 8192 + self._mark + b"." * 8192
+        assert self._ask(b"SET v " + self._whole, 1) == b"+OK"
 
-    wait_for("a failed check", has_failed, 120)
+    def _ask(self, request, lines):
+        address = (self._counter.cluster.address("gateway0"), self._counter.port)
+        with socket.create_connection(address, 60) as link, link.makefile("rb") as replies:
+            link.sendall(request + b"\r\n")
+            return [replies.readline() for _ in range(lines)][-1].strip()
+
+    def is_sound(self):
+        return self._ask(b"GET v", 2) == self._whole
+
+    def flip_on(self, host):
+        cluster = self._counter.cluster
+        cluster.control.verify(self._counter.name)  # so the standby has applied it
+        for descriptor in Path(f"/proc/{cluster.processes[host].pid}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                if "ccr-image" in os.readlink(descriptor):
+                    for found in re.finditer(self._mark, descriptor.read_bytes()):
+                        flip(descriptor, found.start())
+                    break
+
+        def has_failed():
+            self._counter.count_for(0.2)  # checks come only with epochs
+            return re.search("differs from the primary|copies differ", cluster.processes[PRIMARY].output())
+
+        wait_for("a failed check", has_failed, 120)
 
 
-def test_a_witness_that_shares_a_failed_check_is_replaced_too(start_cluster):
-    cluster = start_cluster(hosts=4)
-    counter = Counter(cluster, "app")
-    flip_value_on_primary(counter)
-    wait_for("the old witness to go", lambda: not counter.folder.exists())
+def test_a_standby_that_alone_fails_a_check_is_replaced(start_cluster):
+    cluster = start_cluster(hosts=3)
+    value = Value(Counter(cluster, "app"))
+    value.flip_on(STANDBY)
     cluster.control.wait_until_protected()
     cluster.control.verify("app")
+    assert value.is_sound()
+
+
+@pytest.mark.parametrize("trusted", ["primary", "replicas"])
+def test_replicas_that_share_a_failed_check_stay_until_an_operator_chooses(start_cluster, trusted):
+    cluster = start_cluster(hosts=3)
+    counter = Counter(cluster, "app")
+    value = Value(counter)
+    paths = [folder / "manifest" for folder in counter.first_folders.values()]
+    manifests = {path: path.read_bytes() for path in paths}
+    value.flip_on(PRIMARY)
+    wait_for("merges", lambda: all(path.read_bytes() != old for path, old in manifests.items()))
+    counter.wait_for_status("a dispute", lambda row: "copies differ" in row["reason"])
+    assert not counter.has_new_witness()
+    if trusted == "replicas":
+        run(cluster.control.command("switchover", "app"))
+    else:
+        side_with_the_primary(counter)
+    cluster.control.wait_until_protected()
+    cluster.control.verify("app")
+    assert_a_power_cut_loses_nothing(cluster, [counter])
+    assert value.is_sound() == (trusted == "replicas")
 
 
 def test_the_scrub_replaces_a_damaged_home_witness(start_cluster):

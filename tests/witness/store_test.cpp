@@ -1,5 +1,6 @@
 // The store's calls, on a disk that works.
 #include "tests/witness/driver.h"
+#include "witness/direct_file.h"
 #include "witness/manifest.h"
 
 namespace ccr::witness {
@@ -166,6 +167,27 @@ TEST_F(StoreTest, AMergeFailsOnAPageThatDiffers) {
     return !wait_for(*store_, store_->append(entry));
   }));
   EXPECT_THAT(error_of(store_->poll()), HasSubstr("page 700 differs"));
+}
+
+TEST_F(StoreTest, ACopyThatIsClearedOfAFailedCheckMergesItAway) {
+  store_ = create_filled(directory_, history_, {}).value();
+  store_->doubt().set_can_appeal(true);
+  const Bytes check = encode_delta([](codec::DeltaWriter& writer) { writer.check(700, 1); }, History::kPages);
+  Moment moment = history_.at(History::kFirst);
+  moment.entry = protocol::Entry::after(moment.entry.position, 1, true, check, {});
+  const Index index = moment.entry.position.index;
+  ASSERT_OK(wait_for(*store_, store_->append(moment.entry)));
+  store_->release(index);
+
+  ASSERT_OK(compare(*store_->snapshot_to_compare(index, Pace::full_speed()).value(), moment));
+  EXPECT_EQ(store_->doubt().failed(), index);
+  EXPECT_THAT(error_of(compare(*store_->snapshot(index).value(), moment)), HasSubstr("page 700 differs"));
+  ASSERT_OK(store_->poll());
+
+  store_->clear_of_doubt(index);
+  ASSERT_TRUE(eventually([&] { return Manifest::load({directory_})->checkpoint.position.index == index; }));
+  ASSERT_OK(reopen({.check_at_once = true}));
+  ASSERT_OK(check_snapshot(*store_, moment));
 }
 
 // More changes than fit in memory, in one unreleased epoch. Each page is written many times, so order

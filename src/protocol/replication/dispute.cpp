@@ -7,6 +7,8 @@
 namespace ccr::protocol {
 
 std::vector<CopyId> Dispute::judge(std::optional<uint64_t> own, const std::vector<Digested>& replicas) {
+  if ((own && open_if_outvoted(*own, replicas)) || std::ranges::any_of(replicas, &Digested::has_asked))
+    return {};
   std::multiset<uint64_t> digests;
   if (own) digests.insert(*own);
   for (const Digested& replica : replicas) {
@@ -43,6 +45,19 @@ std::vector<CopyId> Dispute::judge(std::optional<uint64_t> own, const std::vecto
       note_.agreeing.push_back(one.copy);
   }
   return {};
+}
+
+bool Dispute::open_if_outvoted(uint64_t own, const std::vector<Digested>& replicas) {
+  if (is_open()) return false;
+  std::vector<CopyId> agreeing;
+  for (const Digested& one : replicas) {
+    if (one.digest && one.digest != own && std::ranges::count(replicas, one.digest, &Digested::digest) > 1)
+      agreeing.push_back(one.copy);
+  }
+  if (agreeing.empty()) return false;
+  context_.environment.note("its copies differ: replicas agree against the primary");
+  note_ = {.open = true, .agreeing = std::move(agreeing)};
+  return true;
 }
 
 bool Dispute::agreed(CopyId copy) const { return std::ranges::count(note_.agreeing, copy) > 0; }

@@ -1,5 +1,6 @@
-// What `ccr verify` has found, for as long as a failover might change the state. The primary keeps it in the
-// record, so that its successor is not `protected` either until the copies are known to be equal (R9).
+// What a comparison of the copies has found, for as long as a failover might change the state. The primary
+// keeps it in the record, so that its successor is not `protected` either until the copies are known to be
+// equal (R9).
 #pragma once
 
 #include "protocol/record/record_keeper.h"
@@ -9,6 +10,7 @@ namespace ccr::protocol {
 struct Digested {
   CopyId copy = 0;
   std::optional<uint64_t> digest;  // nothing if it could not be read
+  bool has_asked = false;          // since it failed a check, and so no operator did
 };
 
 class Dispute {
@@ -17,7 +19,8 @@ class Dispute {
 
   // Replicas that differ from the primary and another copy are wrong, and are returned, to be replaced. But
   // if a witness sides with the standby, the primary may still be right: it has the stores that a guest
-  // failed to declare. So that, like any other difference, is the operator's.
+  // failed to declare. So that, like any other difference, is the operator's. Two replicas that agree are
+  // never replaced by the comparison that finds them, and one that a replica asked for decides nothing.
   std::vector<CopyId> judge(std::optional<uint64_t> own, const std::vector<Digested>& replicas);
   void tick(Time now);
 
@@ -29,6 +32,7 @@ class Dispute {
   const DisputeNote& note() const { return note_; }
 
  private:
+  bool open_if_outvoted(uint64_t own, const std::vector<Digested>& replicas);
   bool agreed(CopyId copy) const;  // with those that outvoted the primary
   bool has_vote(CopyId ally) const;
 
