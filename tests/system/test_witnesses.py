@@ -3,10 +3,10 @@
 import shutil
 
 import pytest
-from fault_run.cluster import mount_private_memory
 from fault_run.damage import copy_live
 from fault_run.trial import PRIMARY, STANDBY, WITNESS
 from harness.processes import run
+from harness.sandbox import mount_private_memory
 from harness.scope import Failure, wait_for
 from test_keeping import PATIENCE, Counter
 
@@ -51,6 +51,18 @@ def test_a_disk_that_two_hosts_share_is_lost(start_cluster):
         cluster.wipe(host)
     cluster.repair()
     store.count()
+
+
+def test_a_witness_that_is_moved_beside_the_other_is_no_second_disk(start_cluster):
+    flags = {STANDBY: ["--disk=1MiB"], WITNESS: ["--roles=witness"]}
+    cluster = start_cluster(hosts=3, flags=flags)
+    store = Counter(cluster)
+    home = store.folder_on(PRIMARY)
+    cluster.cut_power(*cluster.hosts)
+    shutil.copytree(home, store.folder.parent / home.name)
+    cluster.repair(STANDBY, WITNESS)
+    store.count(20)
+    assert store.wait_for("a status", bool)["witnesses"] == [WITNESS]
 
 
 def test_a_second_witness_that_cannot_be_at_home_is_drained_and_resized_like_any(start_cluster):

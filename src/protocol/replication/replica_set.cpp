@@ -17,6 +17,18 @@ void sift(std::vector<Repair::Recruit>& recruits, const auto& stays) {
   for (auto one = recruits.begin(); one != recruits.end();) one = stays(*one) ? one + 1 : recruits.erase(one);
 }
 
+// An operator may have moved a witness's folder to the other one's host (R13). The rules count witnesses, so
+// only one stays.
+void drop_witness_beside_another(Followers& followers, Time now) {
+  const Follower* first = nullptr;
+  for (Follower& one : followers) {
+    if (!one.recorded || one.member().role != Role::kWitness || !one.has_reconciled()) continue;
+    if (first != nullptr && first->member().host == one.member().host && followers.is_well(*first, now))
+      one.give_up("its host has the other witness");
+    first = &one;
+  }
+}
+
 }  // namespace
 
 ReplicaSet::ReplicaSet(const Context& context, Followers& followers, const Release& release,
@@ -142,6 +154,7 @@ void ReplicaSet::on_left(Follower& follower, const std::optional<Failure>& failu
 
 void ReplicaSet::tick(bool may_swap, Time now) {
   if (context_.record().dispute.open) search_.cancel_replacement();
+  drop_witness_beside_another(followers_, now);
   take_answers(now);
   leave_slow_hosts(now);
   laggard_is_ready_ = false;
