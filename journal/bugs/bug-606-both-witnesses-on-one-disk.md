@@ -1,5 +1,10 @@
 # Bug 606: both witnesses can lie on one disk
 
-**Open.** A tester's script showed it: placement goes by hosts, and cannot tell that two share a file system.
-
-[An unfinished fix](../attempts/shared-disk.patch) passes its scenarios in the simulator. Its one run on a cluster failed as the hosts started, and the mend for that has not been run. `tests/open_bugs` shows the bug.
+- **Found by:** a tester's script.
+- **How it showed:** the primary's host and the far witness's kept their folders on one file system. The state was `protected`, and a power cut that cost that disk lost the workload.
+- **Cause:** placement and rule W6 went by hosts, and nothing told them that two share a disk.
+- **Fix:** each host publishes its kernel's boot id with the number of its folder's device, or of the whole disk for a partition. A stopgap log counts only on another disk than the witness's. A second witness goes on the first one's disk only if replies wait and no other has room. The state is then `unprotected`, and it moves when it can. If all hosts share one disk, they count as before, and `status` and `doctor` say so.
+- **Tests:** `SharedDisk` in the simulator, `test_a_disk_that_two_hosts_share_is_lost`, and the mutation `take-each-host-for-another-disk`.
+- **Cost:** if the primary, the standby and the last witness share a disk, and the cluster has another, replies wait for a fill. Hosts that share a disk list the hosts every 30 s, plus 0.6 s for each.
+- **A wrong guess:** the first attempt let a far witness join on the home witness's disk, and moved the home witness afterwards. That ended the stopgap log, and so left replies on one disk for a whole fill.
+- **What is left:** ccr cannot see through LVM, a hypervisor or a network to a shared device. A host of 0.5.0 names no device, and counts as having its own.

@@ -63,7 +63,7 @@ class Moving : public ::testing::Test {
 };
 
 TEST_F(Moving, VerifyFollowsASwitchover) {
-  EXPECT_CALL(first, verify).WillOnce([this](auto) -> Result<Verification> {
+  EXPECT_CALL(first, verify).WillOnce([this](auto, auto) -> Result<Verification> {
     move_to_second();
     return fail("the primary changed meanwhile");
   });
@@ -72,7 +72,7 @@ TEST_F(Moving, VerifyFollowsASwitchover) {
 }
 
 TEST_F(Moving, AMoveHidesNoDifference) {
-  EXPECT_CALL(first, verify).WillOnce([this](auto) {
+  EXPECT_CALL(first, verify).WillOnce([this](auto, auto) {
     move_to_second();
     return with_witness(8, "it is no longer a replica");
   });

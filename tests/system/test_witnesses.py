@@ -1,6 +1,7 @@
 """Two witnesses, and replicas that lag, as commands and hosts meet them."""
 
 import shutil
+import subprocess
 
 import pytest
 from fault_run.damage import copy_live
@@ -35,16 +36,21 @@ def test_a_workload_is_refused_unless_three_disks_have_room(start_cluster):
 
 def test_a_disk_that_two_hosts_share_is_lost(start_cluster):
     cluster = start_cluster(hosts=3)
-    assert "share a disk, whose loss" in run(cluster.control.command("doctor"))
+
+    def doctor_says(text):
+        return text.encode() in subprocess.run(cluster.control.command("doctor"), capture_output=True).stdout
+
+    assert doctor_says("share a disk, whose loss")
     cluster.kill(STANDBY)
     cluster.processes[STANDBY].kill()
     shutil.rmtree(cluster.folder(STANDBY))
     mount_private_memory(cluster.scope, cluster.folder(STANDBY))
     cluster.repair()
+    wait_for("the new disk", lambda: doctor_says(f"{PRIMARY}, {WITNESS} share a disk"), PATIENCE)
+    wait_for("its host", lambda: doctor_says("all answer"), PATIENCE)
     store = Counter(cluster)
     store.wait_for("two disks", lambda row: set(row["witnesses"]) == {STANDBY, WITNESS})
     assert not store.wait_until_protected()["shares_disk"]
-    assert f"{PRIMARY}, {WITNESS} share a disk" in run(cluster.control.command("doctor"))
     store.count(20)
     cluster.cut_power(PRIMARY, WITNESS)
     for host in (PRIMARY, WITNESS):
