@@ -5,4 +5,4 @@
 - **Cause:** the old copy goes only once two witnesses work, and the second is placed only once it has gone. `create` demands room on a third host, but reserves none, and 0.5.0 demanded none.
 - **To fix it:** extend the old copy from the stopgap logs. Where only `--disk` is in the way, it is enough not to count that copy.
 
-[An unfinished fix](../attempts/blocked-refills.patch) has never been built.
+[An unfinished fix](../disk-budget.md#how-far-it-was-tested) does the latter. Its own test passed.
