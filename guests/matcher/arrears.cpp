@@ -8,6 +8,7 @@ namespace {
 
 constexpr int64_t kWorkPerMs = 2048;  // about 200 reports, or 32 KiB of requests
 constexpr int64_t kMostSavedMs = 3;
+constexpr int64_t kMostDebt = 16 * kWorkPerMs;  // everybody in the line waits while it is repaid
 constexpr size_t kJoinedBelow = 16 << 10;
 
 }  // namespace
@@ -20,12 +21,8 @@ bool Arrears::keep_input(std::string_view bytes, Reserve& reserve) {
   });
 }
 
-bool Arrears::keep_output(std::string_view bytes) try {
-  if (output.size() + bytes.size() > kMaxBytes) return false;
-  output.append(bytes);
-  return true;
-} catch (const std::bad_alloc&) {
-  return false;
+bool Arrears::keep_output(std::string_view bytes, Reserve& reserve) {
+  return output.size() + bytes.size() <= kMaxBytes && reserve.spend_spare_on([&] { output.append(bytes); });
 }
 
 std::string Arrears::take_input() {
@@ -56,11 +53,16 @@ Connection& ArrearsLine::next_turn() {
 
 bool ArrearsLine::may_work(int64_t now_ms) {
   if (now_ms != credited_ms_) {
-    const int64_t passed_ms = std::clamp<int64_t>(now_ms - credited_ms_, 0, kMostSavedMs);
+    const int64_t passed_ms =
+        std::clamp<int64_t>(now_ms - credited_ms_, 0, kMostSavedMs + kMostDebt / kWorkPerMs);
     credit_ = std::min(credit_ + passed_ms * kWorkPerMs, kMostSavedMs * kWorkPerMs);
     credited_ms_ = now_ms;
   }
   return credit_ > 0;
 }
+
+void ArrearsLine::charge(int64_t work) { credit_ = std::max(credit_ - work, -kMostDebt); }
+
+bool ArrearsLine::is_overdrawn(int64_t now_ms) { return !may_work(now_ms) && credit_ < -kMostDebt / 2; }
 
 }  // namespace ccr::matcher

@@ -1,4 +1,4 @@
-// What a connection has waiting behind a resend or a withdrawal, and the turns that such connections take.
+// What a connection has waiting behind a resend or other long work, and the turns that such connections take.
 // All of them together get a fixed amount of work each millisecond.
 #pragma once
 
@@ -15,7 +15,7 @@ struct Arrears {
 
   // False if there is too much already, or the heap is exhausted.
   bool keep_input(std::string_view bytes, Reserve& reserve);
-  bool keep_output(std::string_view bytes);
+  bool keep_output(std::string_view bytes, Reserve& reserve);
   std::string take_input();  // what is kept of it again, before end_of_turn(), stays in front
   void end_of_turn() { keep_at = input.end(); }
 
@@ -25,7 +25,7 @@ struct Arrears {
   std::list<std::string> input;
   std::list<std::string>::iterator keep_at = input.end();
   size_t input_bytes = 0;
-  bool is_held = false;  // a message could not be handled in this turn, so none behind it may be
+  bool is_held = false;  // none of its input is handled before its next turn
   std::list<Arrears>::iterator place;
 };
 
@@ -34,6 +34,7 @@ class ArrearsLine {
   // Units of work. One is a look at an event in the history.
   static constexpr int64_t kWorkToResend = 8;
   static constexpr int64_t kWorkToHold = 64;
+  static constexpr int64_t kOrdinaryWork = 256;  // that any message may take without a turn
   static constexpr int64_t kInputBytesPerWork = 16;
 
   explicit ArrearsLine(Reserve& reserve) : reserve_(reserve) {}
@@ -46,7 +47,8 @@ class ArrearsLine {
   Connection& next_turn();
 
   bool may_work(int64_t now_ms);
-  void charge(int64_t work) { credit_ -= work; }
+  void charge(int64_t work);
+  bool is_overdrawn(int64_t now_ms);  // so whoever has done more than ordinary work must wait for a turn
 
  private:
   Reserve& reserve_;

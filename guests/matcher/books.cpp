@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "guests/matcher/session.h"
-
 namespace ccr::matcher {
 namespace {
 
@@ -15,13 +13,6 @@ int64_t reach_of(const Terms& incoming) {
   return incoming.type == OrderType::kMarket ? std::numeric_limits<int64_t>::max() : -rank_of(incoming);
 }
 
-// A level's height in the treap: a mix of its rank, so the shape depends on the prices alone.
-uint64_t priority(int64_t rank) {
-  uint64_t bits = static_cast<uint64_t>(rank) * 0x9e3779b97f4a7c15;
-  bits = (bits ^ (bits >> 32)) * 0xd6e8feb86659fd93;
-  return bits ^ (bits >> 32);
-}
-
 Level** toward(Level& level, int64_t rank) { return rank < level.rank ? &level.better : &level.worse; }
 
 // Puts a new level at `link`, and divides the subtree that was there between its two children.
@@ -30,6 +21,7 @@ void insert_at(Level*& link, Level& level) {
   Level** worse = &level.worse;
   for (Level* rest = link; rest != nullptr;) {
     Level**& side = rest->rank < level.rank ? better : worse;
+    rest->set_total(0);
     store(*side, rest);
     side = toward(*rest, level.rank);
     rest = *side;
@@ -37,21 +29,6 @@ void insert_at(Level*& link, Level& level) {
   if (*better != nullptr) store(*better, nullptr);
   if (*worse != nullptr) store(*worse, nullptr);
   store(link, &level);
-}
-
-// Replaces a level with the merger of its children.
-void erase(Level*& root, const Level& level) {
-  Level** link = &root;
-  while (*link != &level) link = toward(**link, level.rank);
-  Level* better = level.better;
-  Level* worse = level.worse;
-  while (better != nullptr && worse != nullptr) {
-    Level*& higher = priority(better->rank) > priority(worse->rank) ? better : worse;
-    store(*link, higher);
-    link = toward(*higher, level.rank);
-    higher = *link;
-  }
-  store(*link, better != nullptr ? better : worse);
 }
 
 // The best level whose rank is above `after`, or null.
@@ -66,7 +43,52 @@ const Level* level_after(const Level* root, int64_t after) {
 
 const Level* best_level(const Level* root) { return level_after(root, std::numeric_limits<int64_t>::min()); }
 
+struct Tally {
+  int64_t reach;
+  uint64_t wanted;
+  int64_t& steps_left;
+  uint64_t found = 0;
+
+  // Adds the levels in reach, best first. False if it has stopped early.
+  // NOLINTNEXTLINE(misc-no-recursion): a treap's depth is logarithmic
+  bool add(Level* level, bool is_all_in_reach) {
+    if (level == nullptr) return true;
+    if (is_all_in_reach && level->notes.total != 0) return (found += level->notes.total) < wanted;
+    if (--steps_left < 0) return false;
+    if (level->rank > reach) return add(level->better, false);
+    const uint64_t before = found;
+    if (!add(level->better, true)) return false;
+    found += level->quantity;
+    if (found >= wanted || !add(level->worse, is_all_in_reach)) return false;
+    if (is_all_in_reach) level->set_total(found - before);
+    return true;
+  }
+};
+
 }  // namespace
+
+// A level's height in the treap.
+uint64_t Books::priority(int64_t rank) const {
+  uint64_t bits = (static_cast<uint64_t>(rank) ^ salt_) * 0x9e3779b97f4a7c15;
+  bits = (bits ^ (bits >> 32)) * 0xd6e8feb86659fd93;
+  return bits ^ (bits >> 32);
+}
+
+// Replaces a level with the merger of its children.
+void Books::erase(Level*& root, const Level& level) const {
+  Level** link = &root;
+  for (; *link != &level; link = toward(**link, level.rank)) (*link)->set_total(0);
+  Level* better = level.better;
+  Level* worse = level.worse;
+  while (better != nullptr && worse != nullptr) {
+    Level*& higher = priority(better->rank) > priority(worse->rank) ? better : worse;
+    higher->set_total(0);
+    store(*link, higher);
+    link = toward(*higher, level.rank);
+    higher = *link;
+  }
+  store(*link, better != nullptr ? better : worse);
+}
 
 void Books::Book::give_back(Level& level) {
   store(level.worse, spare);
@@ -114,14 +136,15 @@ Level& Books::find_or_add_level(const Terms& terms) {
   const int64_t rank = rank_of(terms);
   BookSide& side = own_side(terms);
   Level** link = &side.root;
-  while (*link != nullptr && priority((*link)->rank) > priority(rank)) link = toward(**link, rank);
+  for (; *link != nullptr && priority((*link)->rank) > priority(rank); link = toward(**link, rank))
+    (*link)->set_total(0);
   if (*link != nullptr && (*link)->rank == rank) return **link;
 
   Level*& spare = books_[terms.symbol]->spare;
   const bool has_slot = spare == nullptr;
   Level& level = has_slot ? slots_.take<Level>() : *spare;
   if (!has_slot) store(spare, level.worse);
-  store(level, {{&level, &level}, 0, rank, nullptr, nullptr, has_slot});
+  store(level, {{&level, &level}, 0, rank, nullptr, nullptr, {0, has_slot}});
   insert_at(*link, level);
   if (rank < side.best_rank) store(side.best_rank, rank);
   return level;
@@ -134,111 +157,56 @@ void Books::add(Order& order) {
   store(level.previous->next, &order);
   store(level.previous, &order);
   store(level.quantity, level.quantity + order.leaves());
+  level.set_total(0);
 }
 
 void Books::remove(Order& order) {
-  remove_run(order, order, order.leaves());
-  store(order.level, nullptr);
-}
-
-void Books::remove_run(const Order& first, const Order& last, uint64_t quantity) {
-  Level& level = *first.level;
-  if (first.previous == last.next) {
-    BookSide& side = own_side(first.terms);
+  Level& level = *order.level;
+  if (order.previous == order.next) {
+    BookSide& side = own_side(order.terms);
     erase(side.root, level);
     if (level.rank == side.best_rank)
       store(side.best_rank, side.root != nullptr ? best_level(side.root)->rank : INT64_MAX);
-    if (level.has_slot) {
+    if (level.notes.has_slot) {
       slots_.give_back(level);
     } else {
-      books_[first.terms.symbol]->give_back(level);
+      books_[order.terms.symbol]->give_back(level);
     }
   } else {
-    store(first.previous->next, last.next);
-    store(last.next->previous, first.previous);
-    store(level.quantity, level.quantity - quantity);
+    store(order.previous->next, order.next);
+    store(order.next->previous, order.previous);
+    reduce(order, order.leaves());
   }
-}
-
-void Books::set_aside_withdrawn(const Terms& incoming) {
-  if (books_[incoming.symbol] == nullptr) return;
-  if (incoming.time_in_force == TimeInForce::kFillOrKill && !can_fill(incoming)) return;
-  const BookSide& side = opposite_side(incoming);
-  const auto behind = [](const Order& order) {
-    return order.next != order.level ? static_cast<Order*>(order.next) : nullptr;
-  };
-  const auto is_withdrawn = [](const Order* order) {
-    return order != nullptr && order->session->flags.is_withdrawing;
-  };
-  uint64_t shares = 0;
-  for (Order* next = first_match(incoming); next != nullptr && shares < incoming.quantity;) {
-    Order& first = *next;
-    Order* last = &first;
-    uint64_t quantity = first.leaves();
-    while (is_withdrawn(&first) && is_withdrawn(behind(*last))) {
-      last = behind(*last);
-      quantity += last->leaves();
-    }
-    next = behind(*last);
-    if (next == nullptr) {
-      const Level* worse = level_after(side.root, first.level->rank);
-      if (worse != nullptr && worse->rank <= reach_of(incoming)) next = static_cast<Order*>(worse->next);
-    }
-    if (is_withdrawn(&first)) {
-      remove_run(first, *last, quantity);
-      store(last->next, set_aside_);
-      store(set_aside_, &first);
-    } else {
-      shares += quantity;
-    }
-  }
-}
-
-Order* Books::take_set_aside() {
-  Order* order = set_aside_;
-  if (order == nullptr) return nullptr;
-  store(set_aside_, static_cast<Order*>(order->next));
-  store(order->level, nullptr);
-  return order;
+  store(order.level, nullptr);
 }
 
 void Books::reduce(const Order& order, Quantity by) {
-  store(order.level->quantity, order.level->quantity - by);
+  Level& level = *order.level;
+  store(level.quantity, level.quantity - by);
+  if (level.notes.total == 0) return;
+  for (Level* above = own_side(order.terms).root; above != &level; above = *toward(*above, level.rank))
+    above->set_total(0);
+  level.set_total(0);
 }
 
 Order* Books::first_match(const Terms& incoming) const {
+  if (books_[incoming.symbol] == nullptr) return nullptr;
   const BookSide& side = opposite_side(incoming);
   if (side.root == nullptr || side.best_rank > reach_of(incoming)) return nullptr;
   return static_cast<Order*>(best_level(side.root)->next);
 }
 
-bool Books::can_fill(const Terms& incoming) const {
-  const Level* root = opposite_side(incoming).root;
-  uint64_t available = 0;
-  for (const Level* level = best_level(root); level != nullptr && level->rank <= reach_of(incoming);
-       level = level_after(root, level->rank)) {
-    available += level->quantity;
-    if (available >= incoming.quantity) return true;
-  }
-  return false;
+Order* Books::next_match(const Terms& incoming, const Order& after) const {
+  if (after.next != after.level) return static_cast<Order*>(after.next);
+  const Level* worse = level_after(opposite_side(incoming).root, after.level->rank);
+  return worse != nullptr && worse->rank <= reach_of(incoming) ? static_cast<Order*>(worse->next) : nullptr;
 }
 
-Books::Matches Books::count_matches(const Terms& incoming, Quantity shares) const {
-  if (books_[incoming.symbol] == nullptr || first_match(incoming) == nullptr) return {};
-  if (incoming.time_in_force == TimeInForce::kFillOrKill && !can_fill(incoming)) return {};
-  const Level* root = opposite_side(incoming).root;
-  Matches matches;
-  for (const Level* level = best_level(root); level != nullptr && level->rank <= reach_of(incoming);
-       level = level_after(root, level->rank)) {
-    for (const QueueLink* link = level->next; link != level; link = link->next) {
-      const Order& resting = *static_cast<const Order*>(link);
-      ++matches.count;
-      matches.most_kept_fills = std::max(matches.most_kept_fills, resting.session->fills.size);
-      if (resting.leaves() >= shares) return matches;
-      shares -= resting.leaves();
-    }
-  }
-  return matches;
+std::optional<bool> Books::can_fill(const Terms& incoming, int64_t& steps_left) {
+  if (first_match(incoming) == nullptr) return false;
+  Tally tally{reach_of(incoming), incoming.quantity, steps_left};
+  if (tally.add(opposite_side(incoming).root, false)) return false;
+  return tally.found >= tally.wanted ? std::optional(true) : std::nullopt;
 }
 
 }  // namespace ccr::matcher

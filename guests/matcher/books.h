@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "guests/matcher/hash_index.h"
@@ -20,7 +21,16 @@ struct Level : QueueLink {
   int64_t rank = 0;  // lower is better: a sell's price, or a buy's negated
   Level* better = nullptr;
   Level* worse = nullptr;
-  bool has_slot = false;
+  struct {
+    // Of its subtree. Only a fill-or-kill order adds that up, so others write nothing for it. 0 if it is not
+    // known, and then neither is that of any level above.
+    uint64_t total : 63;
+    bool has_slot : 1;
+  } notes{};
+
+  void set_total(uint64_t total) {
+    if (notes.total != total) store(notes, {total, notes.has_slot});
+  }
 };
 
 class Books {
@@ -42,24 +52,14 @@ class Books {
 
   // Each takes an order that rests, before its own quantities change.
   void remove(Order& order);
-  static void reduce(const Order& order, Quantity by);
+  void reduce(const Order& order, Quantity by);
 
   // The first resting order that an incoming one trades with, or null.
   Order* first_match(const Terms& incoming) const;
+  Order* next_match(const Terms& incoming, const Order& after) const;
 
-  bool can_fill(const Terms& incoming) const;
-
-  // The resting orders that so many shares of an incoming one would trade with.
-  struct Matches {
-    size_t count = 0;
-    uint64_t most_kept_fills = 0;  // of any of their sessions
-  };
-  Matches count_matches(const Terms& incoming, Quantity shares) const;
-
-  // Takes the orders of withdrawing sessions out of an incoming one's way. A run of them goes at once, with
-  // no write to those within, so each must later leave by take_set_aside and not by remove.
-  void set_aside_withdrawn(const Terms& incoming);
-  Order* take_set_aside();  // or null
+  // Nothing if the steps run out first. The next call then goes on from there.
+  std::optional<bool> can_fill(const Terms& incoming, int64_t& steps_left);
 
  private:
   friend struct SavedState;
@@ -89,14 +89,15 @@ class Books {
   BookSide& own_side(const Terms& terms) const;
   const BookSide& opposite_side(const Terms& terms) const;
   Level& find_or_add_level(const Terms& terms);
-  void remove_run(const Order& first, const Order& last, uint64_t quantity);  // of one level
+  uint64_t priority(int64_t rank) const;
+  void erase(Level*& root, const Level& level) const;
 
   std::vector<Book*> books_;  // by symbol; null until its first order
   Reserve& reserve_;
   Slots& slots_;
   Pool<Page> pages_;
-  Order* set_aside_ = nullptr;  // a list, through `next`
-  bool takes_pages_ = true;     // but not while saved orders are loaded
+  const uint64_t salt_ = new_salt();
+  bool takes_pages_ = true;  // but not while saved orders are loaded
 };
 
 }  // namespace ccr::matcher

@@ -16,7 +16,8 @@ struct Fill {
   bool sent = false;   // under its present number, and nothing since suggests that it went unread
   bool again = false;  // it has had another number, so it goes with PossResend
   Standing after{};
-  uint64_t sequence = 0;  // or kWaiting
+  uint64_t sequence =
+      0;  // or kWaiting in a saved state. One that waits keeps its old fields until it has a new number.
   int64_t time_ms = 0;
   Name name;  // the order's ClOrdID at the time
 };

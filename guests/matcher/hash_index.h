@@ -10,9 +10,13 @@
 #include <cstdint>
 #include <cstdlib>
 
+#include "guests/matcher/reserve.h"
 #include "guests/matcher/store.h"
 
 namespace ccr::matcher {
+
+// So that no trader can work out names or prices that all fall on one chain.
+inline uint64_t new_salt() { return ccr_now_ns() * 0x9e3779b97f4a7c15; }
 
 enum class Prefetch : uint8_t { kBucket, kRecord };
 
@@ -39,6 +43,14 @@ class HashIndex {
   size_t needed_buckets() const { return std::min(size_, bucket_count_); }  // of those that it has
 
   void set_growing(bool grows) { grows_ = grows; }  // by inserts
+
+  // For one whose growth has failed while the reserve held the heap.
+  void relieve(Reserve& from) {
+    if (size_ <= 2 * bucket_count_) return;
+    from.spend_spare_on([&] {
+      if (!split_bucket()) throw std::bad_alloc();
+    });
+  }
 
   void reserve(size_t records) {
     while (bucket_count_ < records && split_bucket()) continue;

@@ -43,9 +43,10 @@ std::optional<History::Event> History::find(Position position) const {
   return event;
 }
 
-History::Position History::find_by_number(Position newest, uint64_t sequence) const {
+History::Position History::find_by_number(Position newest, uint64_t sequence, int64_t& steps) const {
   Position position = newest;
   for (auto event = find(position); event && event->header.sequence > sequence; event = find(position)) {
+    ++steps;
     const std::optional<Event> far = find(event->header.milestone);
     position = far && far->header.sequence >= sequence ? event->header.milestone : event->header.previous;
   }

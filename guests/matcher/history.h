@@ -41,8 +41,8 @@ class History {
   std::optional<Event> find(Position position) const;
 
   // Goes back from `newest` to the first event whose number is `sequence` or below, and gives its position.
-  // That is 0 if there never was one.
-  Position find_by_number(Position newest, uint64_t sequence) const;
+  // That is 0 if there never was one. It adds its steps to `steps`.
+  Position find_by_number(Position newest, uint64_t sequence, int64_t& steps) const;
 
   size_t capacity() const { return capacity_; }
   bool has_wrapped() const { return end_ > 3 * capacity_; }

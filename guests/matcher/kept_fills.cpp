@@ -20,14 +20,20 @@ Fill& take_first_waiting(FillQueue& queue) {
   return fill;
 }
 
-void make_wait(FillQueue& queue, Fill& fill) {
-  store(fill.sequence, Fill::kWaiting);
-  store(fill.sent, false);
-  store(fill.again, true);
-  Fill* const last = queue.last_waiting;
-  store(fill.next, last != nullptr ? last->next : &fill);
-  if (last != nullptr) store(last->next, &fill);
-  store(queue.last_waiting, &fill);
+// A run of them, with no write to those within.
+void make_wait(FillQueue& queue, Fill& first, Fill& last) {
+  Fill* const before = queue.last_waiting;
+  store(last.next, before != nullptr ? before->next : &first);
+  if (before != nullptr) store(before->next, &first);
+  store(queue.last_waiting, &last);
+}
+
+void make_wait_through(FillQueue& queue, Fill& last) {
+  Fill& first = *queue.oldest;
+  store(queue.oldest, last.next);
+  if (queue.newest == &last) store(queue.newest, nullptr);
+  if (queue.passed != nullptr && queue.passed->sequence <= last.sequence) store(queue.passed, nullptr);
+  make_wait(queue, first, last);
 }
 
 }  // namespace
@@ -38,15 +44,18 @@ Fill& KeptFills::add(const Fill& fill) {
   store(fill.order->kept_fills, fill.order->kept_fills + 1);
   FillQueue& queue = fill.order->session->fills;
   store(queue.size, queue.size + 1);
+  if (excess_of(queue) > 0) store(excess_, excess_ + 1);
   return kept;
 }
 
 void KeptFills::append(FillQueue& queue, Fill& fill) {
-  if (fill.sequence == Fill::kWaiting) return make_wait(queue, fill);
+  if (fill.sequence == Fill::kWaiting) return make_wait(queue, fill, fill);
   store(fill.next, nullptr);
   store(link_after(queue, queue.newest), &fill);
   store(queue.newest, &fill);
-  while (fill.sequence - queue.oldest->sequence >= kWindow) make_wait(queue, take_oldest(queue));
+  Fill* last_old = nullptr;
+  for (Fill* old = queue.oldest; fill.sequence - old->sequence >= kWindow; old = old->next) last_old = old;
+  if (last_old != nullptr) make_wait_through(queue, *last_old);
 }
 
 Fill* KeptFills::seek(FillQueue& queue, uint64_t sequence, int64_t& steps) {
@@ -63,21 +72,25 @@ void KeptFills::unlink_found(FillQueue& queue) {
   store(link, link->next);
 }
 
-void KeptFills::doubt(FillQueue& queue, uint64_t sequence) {
-  for (Fill* fill = queue.oldest; fill != nullptr && fill->sequence < sequence; fill = fill->next) {
+int64_t KeptFills::doubt(FillQueue& queue, uint64_t sequence) {
+  int64_t steps = 0;
+  for (Fill* fill = queue.oldest; fill != nullptr && fill->sequence < sequence; fill = fill->next, ++steps) {
     if (fill->sent) store(fill->sent, false);
   }
+  return steps;
 }
 
 void KeptFills::unnumber(FillQueue& queue) {
   Fill* const last = queue.last_waiting;
-  while (queue.oldest != nullptr) make_wait(queue, take_oldest(queue));
+  if (queue.newest != nullptr) make_wait_through(queue, *queue.newest);
   if (last != nullptr) store(queue.last_waiting, last);  // so those that had numbers come first
 }
 
 void KeptFills::number_batch(Session& session) {
   for (size_t count = 0; count < kBatch && has_waiting(session.fills); ++count) {
     Fill& fill = take_first_waiting(session.fills);
+    store(fill.sent, false);
+    store(fill.again, true);
     store(fill.sequence, session.out.next_sequence);
     store(session.out.next_sequence, fill.sequence + 1);
     append(session.fills, fill);
@@ -85,9 +98,10 @@ void KeptFills::number_batch(Session& session) {
 }
 
 void KeptFills::take_receipt(FillQueue& queue, uint64_t sequence) {
-  while (queue.oldest != nullptr && queue.oldest->sequence < sequence) {
+  for (size_t left = kMostPerReceipt;
+       left > 0 && queue.oldest != nullptr && queue.oldest->sequence < sequence; --left) {
     Fill& fill = take_oldest(queue);
-    fill.sent ? release(fill) : make_wait(queue, fill);
+    fill.sent ? release(fill) : make_wait(queue, fill, fill);
   }
 }
 
@@ -95,6 +109,7 @@ void KeptFills::release(Fill& fill) {
   Order& order = *fill.order;
   slots_.give_back(fill);
   store(order.kept_fills, order.kept_fills - 1);
+  if (excess_of(order.session->fills) > 0) store(excess_, excess_ - 1);
   store(order.session->fills.size, order.session->fills.size - 1);
   orders_.retire_if_settled(order);
 }

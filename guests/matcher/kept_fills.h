@@ -14,6 +14,13 @@ class KeptFills {
   static constexpr size_t kBatch = 4096;
   // A fill that is so many numbers older than the newest waits for a new one. That bounds every walk.
   static constexpr uint64_t kWindow = 1 << 20;
+  static constexpr size_t kMostPerReceipt = 1 << 16;  // the others need the next
+
+  // Any trader has some fills on their way, so the first are not held against it.
+  static uint64_t excess_of(const FillQueue& queue) {
+    return queue.size - std::min<uint64_t>(queue.size, 4096);
+  }
+  uint64_t excess() const { return excess_; }  // of all sessions
 
   KeptFills(Slots& slots, OrderTable& orders) : slots_(slots), orders_(orders) {}
 
@@ -25,7 +32,9 @@ class KeptFills {
   static void for_each(const FillQueue& queue, auto visit) {
     for (const Fill* fill = queue.oldest; fill != nullptr; fill = fill->next) visit(*fill);
     for (const Fill* fill = queue.last_waiting; fill != nullptr;) {
-      visit(*(fill = fill->next));
+      Fill waiting = *(fill = fill->next);
+      waiting.sequence = Fill::kWaiting;
+      visit(waiting);
       if (fill == queue.last_waiting) break;
     }
   }
@@ -35,8 +44,8 @@ class KeptFills {
   static Fill* seek(FillQueue& queue, uint64_t sequence, int64_t& steps);
   static void unlink_found(FillQueue& queue);  // what `seek` has just returned
 
-  // Takes those before the number `sequence` as never sent.
-  static void doubt(FillQueue& queue, uint64_t sequence);
+  // Takes those before the number `sequence` as never sent. Returns its steps.
+  static int64_t doubt(FillQueue& queue, uint64_t sequence);
 
   // For when numbers start again: all wait for new ones.
   static void unnumber(FillQueue& queue);
@@ -53,6 +62,7 @@ class KeptFills {
 
   Slots& slots_;
   OrderTable& orders_;
+  uint64_t excess_ = 0;
 };
 
 }  // namespace ccr::matcher

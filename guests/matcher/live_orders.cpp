@@ -2,13 +2,11 @@
 
 namespace ccr::matcher {
 
-bool LiveOrders::make_room(const Session& session) try {
-  if (session.live_orders >> (8 * sizeof(Order::place)) != 0) return false;
-  std::deque<Order*>& row = rows_[&session].orders;
-  if (row.size() == session.live_orders) row.push_back(nullptr);
-  return true;
-} catch (const std::bad_alloc&) {
-  return false;
+bool LiveOrders::make_room(const Session& session, Reserve& reserve) {
+  return session.live_orders >> (8 * sizeof(Order::place)) == 0 && reserve.spend_spare_on([&] {
+    std::deque<Order*>& row = rows_[&session].orders;
+    if (row.size() == session.live_orders) row.push_back(nullptr);
+  });
 }
 
 void LiveOrders::remove(const Order& order) {

@@ -4,6 +4,7 @@
 // Session::live_orders count, and each order knows its place in that.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <unordered_map>
 
@@ -14,7 +15,8 @@ namespace ccr::matcher {
 
 class LiveOrders {
  public:
-  bool make_room(const Session& session);  // for one more; false if the heap is full, or it has 2^24
+  bool make_room(const Session& session,
+                 Reserve& reserve);  // for one more; false if the heap is full, or it has 2^24
 
   // Each comes before Session::live_orders changes.
   void add(Order& order) { put(order, order.session->live_orders); }
@@ -23,6 +25,10 @@ class LiveOrders {
   void withdraw(Session& session);  // it is withdrawing until its last order is removed
   bool has_withdrawn() const { return withdrawing_ != nullptr; }
   Order& next_withdrawn() { return last_of(*withdrawing_); }  // of the session that withdrew last
+  void for_each_withdrawn(auto visit) const {
+    for (const Session* session = withdrawing_; session != nullptr; session = rows_.at(session).earlier)
+      std::for_each_n(rows_.at(session).orders.begin(), session->live_orders, visit);
+  }
 
  private:
   struct Row {

@@ -13,17 +13,35 @@ struct Market {
   // An order, its account, its routing fields and its place in a book.
   static constexpr size_t kMaxSlotsPerOrder = 2 + KeptRoute::kMaxSlots + Books::kMaxSlotsPerOrder;
   static constexpr size_t kSlotsForSessions = 1024;  // which orders leave available
+  static constexpr size_t kMostMatchesAtOnce = 8192;
+  static constexpr size_t kOrdinaryCount = 4096;  // of a session's orders or accounts, which need no share
 
   Market(size_t symbols, bool cancel_on_disconnect) : books(symbols, reserve, slots) {
     if (cancel_on_disconnect) live_orders_.emplace();
   }
 
-  // Kept fills may not take the heap from all others, so a session that has too many gets no more.
-  enum class Shortage : uint8_t { kNone, kHeap, kOwnFills, kCounterpartysFills };
+  // What lies before so many shares of an incoming order.
+  struct Way {
+    enum class End : uint8_t { kReached, kBlocked, kFar };
+    size_t matches = 0;  // the resting orders with which it can trade now
+    End end = End::kReached;
+  };
+  // Takes orders that may not trade out of it, for one slice of work. While it is blocked, call again.
+  Way clear_way(const Terms& terms, Quantity leaves, Outbox& outbox,
+                size_t most_matches = kMostMatchesAtOnce);
 
-  // Comes before an order is opened or replaced, and finds all the slots that this and its fills can take. It
-  // may forget retired orders, and takes withdrawn ones out of its way.
-  Shortage make_room_for(const Session& session, const Terms& terms, Quantity leaves);
+  // No session may take the heap from all others, by its fills, its orders or its accounts.
+  enum class Shortage : uint8_t { kNone, kHeap, kOwnFills, kTime };
+  struct Room {
+    Shortage shortage = Shortage::kNone;
+    size_t matches = 0;
+  };
+
+  // Comes before an order is opened or replaced. It clears its way, and finds all the slots that it and those
+  // fills can take. It may forget retired orders.
+  Room make_room_for(const Session& session, const Terms& terms, Quantity leaves, Outbox& outbox,
+                     size_t most_matches = kMostMatchesAtOnce);
+  bool is_within_share(const Session& session, const Terms& terms, std::string_view account);  // a new order
   void make_room_for_a_session() { make_room(1); }
 
   // Makes a live order that is in no book yet. An empty account is none. Null if there are too many accounts,
@@ -31,8 +49,11 @@ struct Market {
   Order* open(Session& session, std::string_view name, std::string_view account, const Terms& terms,
               uint64_t id, const fix::Route* route = nullptr);
 
-  // Trades an order that is in no book, then rests or cancels what is left.
-  void execute(Order& order, Reports& reports);
+  // Trades an order that is in no book, then rests or cancels what is left. If it has more matches than
+  // those that there is room for, it sweeps on in slices. Its symbol and its session must wait for that.
+  void execute(Order& order, size_t matches, Reports& reports);
+  bool has_sweeps() const { return sweeps_.next != &sweeps_; }
+  Order* find_sweep(const Session& session, std::optional<Symbol> or_symbol = std::nullopt) const;
 
   // Gives a resting order new terms. True if it lost its place, and must be executed again.
   bool amend(Order& order, const Terms& terms);
@@ -46,7 +67,8 @@ struct Market {
   // canceled and reported in slices, since there may be millions.
   void on_disconnect(Session& session, Outbox& outbox);
   bool has_withdrawn_orders() const { return live_orders_ && live_orders_->has_withdrawn(); }
-  void on_timer(Outbox& outbox);  // cancels a slice, and allows one more before the next call
+  bool cancels_on_disconnect() const { return live_orders_.has_value(); }
+  void on_timer(Outbox& outbox);  // a slice of each, and it allows one more of cancels before the next call
 
   // Comes after the last report of an order that is done.
   void close(Order& order);
@@ -63,6 +85,11 @@ struct Market {
   friend struct SavedState;
   static constexpr int64_t kCancelsPerSlice = 2048;
 
+  void add_sweep(Order& order);
+  void sweep_slice(Outbox& outbox);
+  uint64_t fills_held_against(const Session& session, int64_t now_ms) const;
+  void cancel_unasked(Order& order, Outbox& outbox);
+  void cancel_for_want_of_room(Order& order, Outbox& outbox);
   void cancel_slice(Outbox& outbox);
   void fill(Order& order, Quantity quantity, Price price, Reports& reports);
   bool has_room_left(size_t count);
@@ -70,6 +97,7 @@ struct Market {
   bool forget(Order* order);  // one that was evicted; false if it is null
 
   std::optional<LiveOrders> live_orders_;
+  QueueLink sweeps_{&sweeps_, &sweeps_};  // they take turns
   int64_t cancels_left_ = kCancelsPerSlice;
 };
 

@@ -161,6 +161,7 @@ size_t Matcher::consume(Connection& connection, std::string_view input) {
     if (frame.kind != fix::Frame::kMessage ||
         take_message(connection, outbox, rest.substr(0, frame.size), true)) {
       used += frame.size;
+      if (outbox.take_overdraft() && !connection.closing) hold(connection, outbox);
     } else {
       hold(connection, outbox);
     }
@@ -184,9 +185,9 @@ bool Matcher::take_message(Connection& connection, Outbox& outbox, std::string_v
       rules.disconnect();
     if (connection.closing) return true;
   }
-  if (connection.session->flags.is_withdrawing && message.has(fix::tag::kClOrdId)) return false;
   OrderEntry entry(market_, outbox, *connection.session);
   entry.prefetch(message, Prefetch::kBucket);
+  if (!entry.prepare(message)) return false;
   if (rules.receive(message))
     entry.handle(message, last_reset_ms_ != 0 ? std::optional(last_reset_ms_) : std::nullopt);
   rules.confirm_logout_if_gap_is_closed();
@@ -294,13 +295,16 @@ void Matcher::work_off_arrears() {
       SessionRules(sessions_, market_, outbox, connection).continue_resend();
     } else if (!connection.arrears->input.empty()) {
       take_kept_input(connection);
+    } else {
+      store(connection.arrears->is_held, false);
     }
     settle(connection);
   }
 }
 
 void Matcher::settle(Connection& connection) {
-  if (connection.closing || (!is_resending(connection) && connection.arrears->input.empty()))
+  if (connection.closing ||
+      (!is_resending(connection) && !connection.arrears->is_held && connection.arrears->input.empty()))
     arrears_.leave(connection);
 }
 
@@ -340,7 +344,7 @@ void Matcher::tick(Connection& connection, Outbox& outbox) {
   if (connection.session != nullptr) return rules.tick();
   if (logons_.will_serve(connection.id)) return;
   if (fix::next_frame({connection.partial.data(), connection.partial_bytes}).kind == fix::Frame::kMessage) {
-    return take_again(connection, {});  // a saved state has a waiting Logon there
+    return take_again(connection, {});  // an older saved state has a waiting Logon there
   }
   rules.tick();
 }
@@ -358,7 +362,8 @@ Connection* Matcher::find_connection(ccr_conn id) const {
 }
 
 void Matcher::start_timer_if_needed() {
-  const bool has_work = !arrears_.empty() || !logons_.empty() || market_.has_withdrawn_orders();
+  const bool has_work =
+      !arrears_.empty() || !logons_.empty() || market_.has_withdrawn_orders() || market_.has_sweeps();
   const Timer wanted = has_work ? Timer::kForArrears : Timer::kForTick;
   if (timer_ >= wanted || (connections_.size() == 0 && !has_work)) return;
   const int64_t now = now_ms();

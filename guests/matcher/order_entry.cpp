@@ -4,6 +4,7 @@
 
 #include "guests/matcher/dictionary.h"
 #include "guests/matcher/session_rules.h"
+#include "guests/matcher/validation.h"
 
 namespace ccr::matcher {
 namespace {
@@ -21,8 +22,9 @@ constexpr Refusal kBadPrice{kOtherCode, "Price must be from 0.0001 to 1000000000
 constexpr Refusal kLongName{kOtherCode, "ClOrdID and Account must be at most 64 bytes"};
 constexpr Refusal kNoRoom{kOtherCode, "Out of memory"};
 constexpr Refusal kOwnFills{kOtherCode, "Too many fills without a receipt: answer the next TestRequest"};
-constexpr Refusal kCounterpartysFills{
-    kOtherCode, "It would trade with a session that has too many fills without a receipt"};
+constexpr Refusal kBeyondShare{kOtherCode, "Out of memory: the rest is kept for other traders"};
+constexpr Refusal kTooManyMatches{kOtherCode, "A FOK order can trade with at most 8192 orders"};
+static_assert(Market::kMostMatchesAtOnce == 8192);
 
 constexpr Refusal kTooLate{0, "Too late: the order is done"};
 constexpr Refusal kUnknownOrder{1, "Unknown order"};
@@ -41,7 +43,7 @@ bool is_one_of(Enum value, std::initializer_list<Enum> allowed) {
 std::optional<Refusal> refusal_for(Market::Shortage shortage) {
   if (shortage == Market::Shortage::kNone) return std::nullopt;
   if (shortage == Market::Shortage::kHeap) return kNoRoom;
-  return shortage == Market::Shortage::kOwnFills ? kOwnFills : kCounterpartysFills;
+  return shortage == Market::Shortage::kOwnFills ? kOwnFills : kTooManyMatches;
 }
 
 bool names_fit(const Message& request) {
@@ -66,6 +68,28 @@ void OrderEntry::prefetch(const Message& request, Prefetch step) const {
     market_.accounts.prefetch(request.text(tag::kAccount), step);
   }
   if (const std::optional<Symbol> symbol = read_symbol(request)) market_.books.prefetch(*symbol, step);
+}
+
+bool OrderEntry::prepare(const Message& request) {
+  if (session_.flags.is_withdrawing && request.has(tag::kClOrdId)) return false;
+  if (market_.has_sweeps() && request.type() != msg_type::kHeartbeat &&
+      market_.find_sweep(session_, read_symbol(request)) != nullptr)
+    return false;
+  const bool replaces = request.type() == msg_type::kOrderCancelReplaceRequest;
+  if (!replaces && request.type() != msg_type::kNewOrderSingle) return true;
+  // Any other order could clear its way in a sweep, but that would hold up its whole symbol.
+  if (TimeInForce{request.character(tag::kTimeInForce)} != TimeInForce::kFillOrKill &&
+      !market_.has_withdrawn_orders())
+    return true;
+  Terms terms;
+  if (validate(request) || read_terms(request, terms)) return true;
+  Quantity leaves = terms.quantity;
+  if (replaces) {
+    const Order* order = market_.orders.find(session_, request.text(tag::kOrigClOrdId));
+    if (order == nullptr || order->filled >= leaves) return true;
+    leaves -= order->filled;
+  }
+  return market_.clear_way(terms, leaves, outbox_).end != Market::Way::End::kBlocked;
 }
 
 void OrderEntry::handle(const Message& request, std::optional<int64_t> reset_ms) {
@@ -124,8 +148,9 @@ OrderEntry::Verdict OrderEntry::enter(const Message& request) {
   Terms terms;
   if (!names_fit(request)) return kLongName;
   if (const Verdict refusal = read_terms(request, terms)) return refusal;
-  if (const Verdict refusal = refusal_for(market_.make_room_for(session_, terms, terms.quantity)))
-    return refusal;
+  if (!market_.is_within_share(session_, terms, request.text(tag::kAccount))) return kBeyondShare;
+  const Market::Room room = market_.make_room_for(session_, terms, terms.quantity, outbox_);
+  if (const Verdict refusal = refusal_for(room.shortage)) return refusal;
 
   Order* namesake = find_name(request);  // anew, since it may have made the room
   const Route route = Route::back_from(request);
@@ -134,7 +159,7 @@ OrderEntry::Verdict OrderEntry::enter(const Message& request) {
   if (order == nullptr) return kNoRoom;
   if (namesake != nullptr) market_.orders.forget(*namesake);
   reports_.accepted(*order);
-  market_.execute(*order, reports_);
+  market_.execute(*order, room.matches, reports_);
   return std::nullopt;
 }
 
@@ -167,14 +192,15 @@ OrderEntry::Verdict OrderEntry::replace(const Message& request, Order& order) {
       (order.account == nullptr || order.account->name.view() != request.text(tag::kAccount))) {
     return kOtherAccount;
   }
-  const Verdict no_room = refusal_for(market_.make_room_for(session_, terms, terms.quantity - order.filled));
+  const Market::Room room = market_.make_room_for(session_, terms, terms.quantity - order.filled, outbox_);
+  const Verdict no_room = refusal_for(room.shortage);
   if (no_room && !Market::keeps_place(order, terms)) return no_room;
   if (Order* namesake = find_name(request)) market_.orders.forget(*namesake);
 
   market_.orders.rename(order, request.text(tag::kClOrdId), !no_room);
   const bool lost_place = market_.amend(order, terms);
   reports_.replaced(order, request);
-  if (lost_place) market_.execute(order, reports_);
+  if (lost_place) market_.execute(order, room.matches, reports_);
   return std::nullopt;
 }
 

@@ -16,10 +16,13 @@ inline constexpr Price kMaxPrice = 1'000'000'000 * fix::kPriceScale;
 class OrderEntry {
  public:
   OrderEntry(Market& market, Outbox& outbox, Session& session)
-      : market_(market), reports_(outbox, market.last_id), session_(session) {}
+      : market_(market), outbox_(outbox), reports_(outbox, market.last_id), session_(session) {}
 
   // Takes any message, valid or not.
   void prefetch(const fix::Message& request, Prefetch step) const;
+
+  // So does this. False if it must wait for a sweep, or for more slices of work, of which this does one.
+  bool prepare(const fix::Message& request);
 
   // `reset_ms` is the time of the latest daily reset or restore.
   void handle(const fix::Message& request, std::optional<int64_t> reset_ms);
@@ -36,6 +39,7 @@ class OrderEntry {
   std::optional<Symbol> read_symbol(const fix::Message& request) const;
 
   Market& market_;
+  Outbox& outbox_;
   Reports reports_;
   Session& session_;
   ShortText explanation_;  // of a Verdict

@@ -19,6 +19,7 @@ class OrderTable {
   explicit OrderTable(Slots& slots) : slots_(slots) {}
 
   void reserve_index(size_t orders) { index_.reserve(orders); }
+  void relieve_index(Reserve& reserve) { index_.relieve(reserve); }
   void prefetch(const Session& session, std::string_view name, Prefetch step) const;
 
   Order* find(const Session& session, std::string_view name) const;

@@ -28,9 +28,9 @@ void send_kept_output(const Connection& connection) {
 }
 
 // FIX allows new messages amid a resend, but not every engine keeps them.
-void transmit_new(const Connection& connection, std::string_view bytes) {
+void transmit_new(const Connection& connection, std::string_view bytes, Reserve& reserve) {
   if (is_resending(connection)) {
-    if (connection.arrears->keep_output(bytes)) return;
+    if (connection.arrears->keep_output(bytes, reserve)) return;
     send_kept_output(connection);
   }
   transmit(connection, bytes);
@@ -46,6 +46,12 @@ void Outbox::add_route(Builder& message, const Session& session, const Route* ro
   }
 }
 
+void Outbox::charge(int64_t work) {
+  if (work <= ArrearsLine::kOrdinaryWork) return;
+  line_.charge(work);
+  has_charged_ = true;
+}
+
 void Outbox::start_day(Session& session) const {
   store(session.in, {});
   store(session.day, day_);
@@ -55,7 +61,7 @@ void Outbox::start_day(Session& session) const {
 
 void Outbox::restart_numbers(Session& session) {
   if (session.out.next_sequence > 1) session.count_restart();
-  if (session.cancels() == Session::Cancels::kUnconfirmed) session.set_cancels(Session::Cancels::kLost);
+  if (session.cancels() != Session::Cancels::kKnown) session.set_cancels(Session::Cancels::kLost);
   store(session.out, {});
   KeptFills::unnumber(session.fills);
 }
@@ -71,7 +77,7 @@ void Outbox::commit(Session& session, char type, Builder& message) {
   store(session.out, out);
   if (session.connection == nullptr) return;
   store(session.connection->sent_ms, now_ms_);
-  transmit_new(*session.connection, message.finish());
+  transmit_new(*session.connection, message.finish(), line_.reserve());
 }
 
 void Outbox::send_fill(Fill& fill) {
@@ -104,7 +110,7 @@ bool Outbox::repeat_fill(Session& session, uint64_t sequence) {
 }
 
 void Outbox::repeat(Session& session, uint64_t sequence) {
-  const History::Position position = history_.find_by_number(session.out.last_event, sequence);
+  const History::Position position = seek_event(session, sequence);
   const std::optional<History::Event> event = history_.find(position);
   if (position != 0 && !event) return announce_loss(session, sequence, sequence);
   if (!event || event->header.sequence != sequence || event->header.repeated) return;
@@ -118,8 +124,8 @@ void Outbox::repeat(Session& session, uint64_t sequence) {
 }
 
 void Outbox::doubt(Session& session, uint64_t sequence) {
-  KeptFills::doubt(session.fills, sequence);
-  if (sequence > 1 && history_.find_by_number(session.out.last_event, sequence - 1) != 0)
+  charge(KeptFills::doubt(session.fills, sequence));
+  if (sequence > 1 && seek_event(session, sequence - 1) != 0)
     announce(session, 1, sequence - 1, "may have been rejected: a gap fill hides your answers");
 }
 
@@ -185,7 +191,7 @@ bool Outbox::resend_fills(Session& session, Resend& resend, uint64_t end) {
   return true;
 }
 
-void Outbox::resend_event(Session& session, Resend& resend, const History::Event& event) const {
+void Outbox::resend_event(Session& session, Resend& resend, const History::Event& event) {
   const auto& [header, body] = event;
   fill_gap(session, resend.next, header.sequence);
   Builder message(header.type, {kCompId, session.name.view(), header.sequence, now_ms_, header.time_ms});
@@ -196,11 +202,18 @@ void Outbox::resend_event(Session& session, Resend& resend, const History::Event
   if (fill != nullptr && fill->sequence == header.sequence && !fill->sent) store(fill->sent, true);
 }
 
-Fill* Outbox::seek_fill(Session& session, uint64_t sequence) const {
+Fill* Outbox::seek_fill(Session& session, uint64_t sequence) {
   int64_t steps = 0;
   Fill* fill = KeptFills::seek(session.fills, sequence, steps);
-  line_.charge(steps);
+  charge(steps);
   return fill;
+}
+
+History::Position Outbox::seek_event(const Session& session, uint64_t sequence) {
+  int64_t steps = 0;
+  const History::Position position = history_.find_by_number(session.out.last_event, sequence, steps);
+  charge(steps);
+  return position;
 }
 
 // A gap fill alone would tell the trader that those numbers held nothing that matters.

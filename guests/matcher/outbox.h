@@ -11,9 +11,13 @@ class Outbox {
  public:
   // `day` counts the daily resets so far.
   Outbox(History& history, ArrearsLine& line, KeptFills& fills, int64_t now_ms, uint32_t day)
-      : history_(history), line_(line), fills_(fills), now_ms_(now_ms), day_(day) {}
+      : history_(history), line_(line), fills_(fills), now_ms_(now_ms), day_(static_cast<uint16_t>(day)) {}
 
   int64_t now_ms() const { return now_ms_; }
+
+  // For work that grows with a book or a history. More than the ordinary is charged to the line.
+  void charge(int64_t work);
+  bool take_overdraft() { return std::exchange(has_charged_, false) && line_.is_overdrawn(now_ms_); }
 
   // A session that was away at a daily reset starts again when it is next used.
   void bring_up_to_date(Session& session) const {
@@ -73,8 +77,9 @@ class Outbox {
   void commit(Session& session, char type, fix::Builder& message);
   bool resend_step(Session& session, Resend& resend);
   bool resend_fills(Session& session, Resend& resend, uint64_t end);
-  void resend_event(Session& session, Resend& resend, const History::Event& event) const;
-  Fill* seek_fill(Session& session, uint64_t sequence) const;
+  void resend_event(Session& session, Resend& resend, const History::Event& event);
+  Fill* seek_fill(Session& session, uint64_t sequence);
+  History::Position seek_event(const Session& session, uint64_t sequence);
   void announce_loss(Session& session, uint64_t first, uint64_t last);
   void announce(Session& session, uint64_t first, uint64_t last, std::string_view fate);
   void fill_gap(const Session& session, uint64_t first, uint64_t next) const;
@@ -83,7 +88,8 @@ class Outbox {
   ArrearsLine& line_;
   KeptFills& fills_;
   const int64_t now_ms_;
-  const uint32_t day_;
+  const uint16_t day_;
+  bool has_charged_ = false;
 };
 
 }  // namespace ccr::matcher

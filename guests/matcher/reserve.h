@@ -26,21 +26,24 @@ class Reserve {
   void* any_chunk();
 
   // Gives chunks back to the heap for as long as `allocate` throws std::bad_alloc. False if none is left.
-  bool spend_on(auto allocate) {
+  bool spend_on(auto allocate) { return spend_above(0, allocate); }
+  bool spend_spare_on(auto allocate) { return spend_above(wanted_bytes_, allocate); }  // leaves it whole
+
+ private:
+  struct Chunk {
+    Chunk* next;
+  };
+
+  bool spend_above(size_t kept_bytes, auto allocate) {
     do {
       try {
         allocate();
         return true;
       } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the loop tries again
       }
-    } while (free_chunk());
+    } while (held_bytes_ >= kept_bytes + kChunkBytes && free_chunk());
     return false;
   }
-
- private:
-  struct Chunk {
-    Chunk* next;
-  };
 
   void* take_chunk();
   bool free_chunk();

@@ -11,7 +11,7 @@ using saved::Reader;
 using saved::Writer;
 
 constexpr std::string_view kProgram = "ccr-matcher";
-constexpr uint32_t kVersion = 5;
+constexpr uint32_t kVersion = 6;
 constexpr int64_t kDayMs = 86'400'000;
 // A list is its items, each after a `true`, and then a `false`.
 constexpr bool kMore = true;
@@ -46,9 +46,9 @@ struct Times {
   int64_t sent_ms = 0;
 };
 
-void session_fields(auto& stream, auto& session, auto& times) {
+void session_fields(auto& stream, auto& session, auto& times, uint32_t& day) {
   stream(session.in.next_sequence, session.reset_ms, times.received_ms, session.in.peer_time_ms,
-         session.out.next_sequence, session.out.last_event, session.out.milestone, times.sent_ms, session.day,
+         session.out.next_sequence, session.out.last_event, session.out.milestone, times.sent_ms, day,
          session.highest_forgotten);
 }
 
@@ -133,7 +133,8 @@ struct SavedState {
       const Connection* connection = session.connection;
       const Times times =
           connection != nullptr ? Times{connection->received_ms, connection->sent_ms} : Times{};
-      session_fields(out, session, times);
+      uint32_t day = session.day;
+      session_fields(out, session, times, day);
       out(session.restarts, session.flags.uses_poss_resend);
     });
     out(kEnd);
@@ -144,15 +145,14 @@ struct SavedState {
     out(kEnd);
     out(matcher.market_.orders.closed_);
     save_former_names(out, matcher.market_.orders);
-    matcher.connections_.for_each([&](const Connection& connection) {
-      save_connection(out, connection, matcher.logons_.input_of(connection.id));
-    });
+    matcher.connections_.for_each([&](const Connection& connection) { save_connection(out, connection); });
     out(kEnd);
     matcher.sessions_.for_each([&](const Session& session) {
       if (session.cancels() != Session::Cancels::kKnown)
         out(kMore, session.name.view(), session.cancels(), session.flags.is_withdrawing);
     });
     out(kEnd);
+    save_turns_and_shares(out, matcher);
   }
 
   static void load(Reader& in, Matcher& matcher) {
@@ -176,6 +176,7 @@ struct SavedState {
     load_former_names(in, matcher, nameless);
     while (in.take<bool>()) load_connection(in, matcher, session_times);
     while (in.version() > 4 && in.take<bool>()) load_withdrawal(in, matcher);
+    if (in.version() > 5) load_turns_and_shares(in, matcher);
     matcher.market_.books.takes_pages_ = true;
     set_indexes_growing(matcher.market_, true);
     matcher.market_.reserve.refill();
@@ -200,7 +201,9 @@ struct SavedState {
   static void load_session(Reader& in, Matcher& matcher, SessionTimes& session_times) {
     Session& session = take_session(in, matcher);
     Times times;
-    session_fields(in, session, times);
+    uint32_t day = 0;
+    session_fields(in, session, times, day);
+    session.day = static_cast<uint16_t>(day);
     if (times.sent_ms != 0) session_times[&session] = times;
     // Version 1 had the last number beyond a gap in that place. Without it, the gap is asked for once more.
     if (in.version() == 1) session.reset_ms = 0;
@@ -215,6 +218,40 @@ struct SavedState {
     if (!matcher.market_.live_orders_)
       throw std::runtime_error("--cancel-on-disconnect must stay until a session's orders are canceled");
     matcher.market_.live_orders_->withdraw(session);
+  }
+
+  static void for_each_sweep(const Market& market, auto visit) {
+    for (const QueueLink* link = market.sweeps_.next; link != &market.sweeps_; link = link->next)
+      visit(*static_cast<const Order*>(link));
+  }
+
+  static void save_turns_and_shares(Writer& out, const Matcher& matcher) {
+    for_each_sweep(matcher.market_,
+                   [&](const Order& order) { out(kMore, order.session->name.view(), order.name.view()); });
+    out(kEnd);
+    matcher.logons_.for_each([&](ccr_conn id) { out(kMore, id, matcher.logons_.input_of(id)); });
+    out(kEnd);
+    matcher.sessions_.for_each([&](const Session& session) {
+      if (session.new_accounts > 0) out(kMore, session.name.view(), session.new_accounts);
+    });
+    out(kEnd);
+  }
+
+  static void load_turns_and_shares(Reader& in, Matcher& matcher) {
+    Market& market = matcher.market_;
+    while (in.take<bool>()) {
+      const Session& session = take_session(in, matcher);
+      Order& order = must(market.orders.find(session, take_name(in).view()));
+      market.books.remove(order);
+      market.add_sweep(order);
+    }
+    while (in.take<bool>()) {
+      const auto id = in.take<ccr_conn>();
+      const auto input = in.take<std::string>();
+      const fix::Message logon(std::string_view(input).substr(0, fix::next_frame(input).size), true);
+      if (!matcher.logons_.join(id, logon.text(fix::tag::kSenderCompId), input)) throw std::bad_alloc();
+    }
+    while (in.take<bool>()) in(take_session(in, matcher).new_accounts);
   }
 
   // One that has not traded comes back with its orders.
@@ -266,8 +303,13 @@ struct SavedState {
       save_levels(out, book->buys.root);
       save_levels(out, book->sells.root);
     }
-    for (const QueueLink* link = market.books.set_aside_; link != nullptr; link = link->next)
-      save_order(out, *static_cast<const Order*>(link));
+    // These are in no book. They are loaded into one, and can trade with nothing there.
+    for_each_sweep(market, [&](const Order& order) { save_order(out, order); });
+    if (market.live_orders_) {
+      market.live_orders_->for_each_withdrawn([&](const Order* order) {
+        if (order->level == nullptr) save_order(out, *order);
+      });
+    }
     out(kEnd);
     for_each_known(market.orders.done_, [&](const Order& order) { save_order(out, order); });
     out(kEnd);
@@ -382,14 +424,9 @@ struct SavedState {
     mark_fields(stream, resend.cursor_);
   }
 
-  // A Logon that waits is saved as the start of the partial message. If too much has followed it, all is left
-  // out, and the trader must connect again.
-  static void save_connection(Writer& out, const Connection& connection, std::string_view waiting) {
-    std::string_view partial(connection.partial.data(), connection.partial_bytes);
-    if (waiting.size() + partial.size() > connection.partial.size()) waiting = partial = {};
+  static void save_connection(Writer& out, const Connection& connection) {
     out(kMore, connection.id, connection.route.fields(),
-        static_cast<uint32_t>(waiting.size() + partial.size()));
-    for (const std::string_view piece : {waiting, partial}) out.raw(piece.data(), piece.size());
+        std::string_view(connection.partial.data(), connection.partial_bytes));
     connection_fields(out, connection);
     out(connection.last_ahead, connection.restarts);
     const Session* session = connection.session;

@@ -55,8 +55,9 @@ struct alignas(64) Session {
     History::Position last_event = 0;
     History::Position milestone = 0;  // for the next event's header
   };
-  // The reports of its last withdrawal. They are lost if its numbers start again before a receipt for them.
-  enum class Cancels : uint8_t { kKnown, kUnconfirmed, kLost };
+  // The reports of orders that were canceled unasked. They are lost if its numbers start again before a
+  // receipt for them. While they are untested, no TestRequest has followed them.
+  enum class Cancels : uint8_t { kKnown, kUnconfirmed, kLost, kUntested };
   struct Flags {  // a slot has one byte left for them
     bool uses_poss_resend : 1;
     bool is_withdrawing : 1;  // all its live orders await their cancel, and trade no more
@@ -71,7 +72,8 @@ struct alignas(64) Session {
   Connection* connection = nullptr;  // while logged on
   Session* next_in_bucket = nullptr;
   uint32_t hash = 0;
-  uint32_t day = 0;  // to which `in` and `out` belong
+  uint16_t day = 0;           // to which `in` and `out` belong
+  uint16_t new_accounts = 0;  // that its orders were the first to name, up to Market::kOrdinaryCount
   uint32_t live_orders = 0;
   uint16_t restarts = 0;  // changes whenever used numbers may be used again, and never back to 0
   Flags flags{};

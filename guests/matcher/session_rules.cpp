@@ -128,7 +128,7 @@ void SessionRules::accept_logon(const Message& logon) {
   resets ? Outbox::restart_numbers(session()) : KeptFills::number_batch(session());
   store(connection_.restarts, session().restarts);
   // Its engine may have counted from before a restart, and would then pass over what it has never read.
-  if (session().restarts != 0) KeptFills::doubt(session().fills, UINT64_MAX);
+  if (session().restarts != 0) outbox_.charge(KeptFills::doubt(session().fills, UINT64_MAX));
   store(connection_.last_ahead, 0);
   set_test_request(0);
   const uint64_t own_sequence = session().out.next_sequence;
@@ -140,8 +140,11 @@ void SessionRules::accept_logon(const Message& logon) {
     if (resets) reply.character(tag::kResetSeqNumFlag, 'Y');
     if (wanted) reply.number(tag::kNextExpectedMsgSeqNum, session().in.next_sequence);
   });
-  if (session().cancels() == Session::Cancels::kLost)
-    outbox_.send_news(session(), "Your orders were canceled when an earlier connection ended");
+  if (session().cancels() == Session::Cancels::kLost) {
+    outbox_.send_news(session(), market_.cancels_on_disconnect()
+                                     ? "Your orders were canceled when an earlier connection ended"
+                                     : "Orders of yours were canceled for too many fills without a receipt");
+  }
   if (resets) return send_waiting_fills();
   // With NextExpectedMsgSeqNum, each side fills the other's gap unasked, up to and over its own Logon.
   if (wanted && *wanted < own_sequence) resend(*wanted, own_sequence);
@@ -313,6 +316,8 @@ void SessionRules::send_waiting_fills() {
 // one.
 void SessionRules::send_test_request() {
   set_test_request(session().out.next_sequence);
+  if (session().cancels() == Session::Cancels::kUntested)
+    session().set_cancels(Session::Cancels::kUnconfirmed);
   outbox_.send(session(), msg_type::kTestRequest,
                [&](Builder& request) { request.number(tag::kTestReqId, connection_.test_request); });
 }
@@ -326,7 +331,8 @@ void SessionRules::set_test_request(uint64_t sequence) {
 void SessionRules::take_heartbeat(const Message& heartbeat) {
   if (connection_.test_request == 0 || heartbeat.number(tag::kTestReqId) != connection_.test_request) return;
   outbox_.take_receipt(session(), connection_.test_request);
-  if (!session().flags.is_withdrawing && !connection_.logged_out)
+  if (!session().flags.is_withdrawing && !connection_.logged_out &&
+      session().cancels() != Session::Cancels::kUntested)
     session().set_cancels(Session::Cancels::kKnown);
   store(connection_.test_request, 0);
   store(connection_.answer_due_ms, 0);

@@ -70,6 +70,32 @@ TEST_F(Passwords, AFloodFromManyAddressesGetsAFifthOfTheTime) {
   EXPECT_NEAR(refused(), 20, 1);
 }
 
+TEST_F(Passwords, AFloodWithTheRightOneDelaysNobodyElse) {
+  for (const int addresses : {1, 200}) {
+    for (int count = 0; count < 200; ++count)
+      knock("B", "banana", fmt::format("10.6.6.{}", count % addresses));
+    Trader& victim = addresses == 1 ? knock("A", "apple") : knock("C", "cherry");
+    venue.run_for(60ms);
+    EXPECT_THAT(victim.replies(), Are("35=A"));
+  }
+}
+
+TEST_F(Passwords, ALogonAmidASessionTakesTurnsWithThoseThatWait) {
+  Trader& trader = knock("A", "apple");
+  venue.run_for(1ms);
+  for (int count = 0; count < 200; ++count) knock("B", "banana");
+  trader.log_on("34=1|108=0|141=Y|554=apple");
+  venue.run_for(60ms);
+  EXPECT_THAT(trader.replies(), Are("35=A|141=Y"));
+}
+
+TEST_F(Passwords, AnUpgradeKeepsAllThatWaitsBehindALogon) {
+  Trader& trader = knock("A", "apple");
+  for (int count = 0; count < 15; ++count) trader.send("35=1|112=" + std::string(3900, 'x'));
+  venue.upgrade();
+  EXPECT_EQ(trader.and_the_rest({}).size(), 16);
+}
+
 TEST_F(Passwords, InputBehindAWaitingLogonCountsOnlyIfThatIsRight) {
   for (const bool upgrades : {false, true}) {
     for (const std::string password : {"guess", "apple"}) {

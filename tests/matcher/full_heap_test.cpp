@@ -18,11 +18,17 @@ class FullHeap : public ::testing::Test {
  protected:
   FullHeap() { runaway.log_on("108=0"); }
 
-  // Returns how many orders that took.
+  // Returns how many orders the runaway has.
   size_t fill_heap(size_t chunks) {
     chunks_left = chunks;
     size_t accepted = 0;
     while (has_fields(runaway.request(buy(accepted)).at(0), "150=0")) ++accepted;
+    for (size_t more = accepted, number = 0; more > matcher::Market::kOrdinaryCount; ++number) {
+      Trader next(venue, fmt::format("RUNAWAY{}", number));  // it takes what the last had to leave
+      next.log_on("108=0");
+      for (more = 0; has_fields(next.request(buy(more)).at(0), "150=0");) ++more;
+      next.disconnect();
+    }
     return accepted;
   }
 

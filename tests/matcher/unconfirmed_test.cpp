@@ -93,29 +93,43 @@ TEST_F(Unconfirmed, TheRefusalOutlastsAnUpgrade) {
   EXPECT_THAT(silent.request("35=D|11=next|55=S0|54=1|38=1|40=1"), Are("150=0", "150=F", "150=F"));
 }
 
-TEST_F(Unconfirmed, AnAbsentTraderKeepsItsOrderAndStopsOnlyThoseThatWouldTradeWithIt) {
-  const std::string refusal = "58=It would trade with a session that has too many fills without a receipt";
+TEST_F(Unconfirmed, AnAbsentTraderLosesTheOrderThatWouldStopOthersAndIsTold) {
   silent.request("35=D|11=offer|55=S0|54=2|38=1000000|40=2|44=20");
+  silent.request("35=D|11=unmet|55=S2|54=2|38=1|40=2|44=20");
   silent.disconnect();
   let_other_buy("55=S0|40=1", kMoreThanFits);
   const size_t bought = other_firm.fills.size();
   EXPECT_GT(bought, 20'000);
   let_other_buy("55=S1|40=2|44=5", 5000);
-  EXPECT_EQ(other_firm.order_ids.size(), bought + 5000);
+  EXPECT_EQ(other_firm.order_ids.size(), kMoreThanFits + 5000);
 
   Trader third(venue, "THIRD");
   third.log_on("108=0");
-  EXPECT_THAT(third.request("35=D|11=better|55=S0|54=2|38=2|40=2|44=19"), Are("150=0"));
-  EXPECT_THAT(third.request("35=D|11=both|55=S0|54=1|38=3|40=1"), Are("150=8|" + refusal));
-  EXPECT_THAT(third.request("35=D|11=one|55=S0|54=1|38=2|40=1"), Are("150=0", "150=F", "150=F"));
-  EXPECT_THAT(third.request("35=D|11=bid|55=S0|54=1|38=1|40=2|44=5"), Are("150=0"));
-  EXPECT_THAT(third.request("35=G|11=up|41=bid|55=S0|54=1|38=1|40=2|44=20"), Are("35=9|39=0|" + refusal));
+  EXPECT_THAT(third.request("35=D|11=worse|55=S0|54=2|38=2|40=2|44=21"), Are("150=0"));
+  EXPECT_THAT(third.request("35=D|11=one|55=S0|54=1|38=2|40=1"), Are("150=0", "150=F|31=21", "150=F"));
 
   venue.upgrade();
+  silent.reconnect();
+  EXPECT_THAT(silent.log_on("34=1|108=0|141=Y").at(1),
+              Has("35=B|148=Orders of yours were canceled for too many fills without a receipt"));
   catch_up();
   EXPECT_EQ(silent_firm.fills.size(), bought);
   third.replies();
-  EXPECT_THAT(third.request("35=G|11=up|41=bid|55=S0|54=1|38=1|40=2|44=20"), Are("150=5", "150=F|31=20"));
+  EXPECT_THAT(third.request("35=D|11=two|55=S2|54=1|38=1|40=1"), Are("150=0", "150=F|31=20"));
+}
+
+TEST_F(Unconfirmed, SeveralAbsentTradersLeaveAsMuchAsOne) {
+  chunks_left = 4 * kChunks;
+  for (int number = 0; number < 4; ++number) {
+    Trader away(venue, fmt::format("AWAY{}", number));
+    away.log_on("108=0");
+    away.request(fmt::format("35=D|11=offer|55=S{}|54=2|38=1000000|40=2|44=20", number));
+    away.disconnect();
+    for (size_t bought = SIZE_MAX; std::exchange(bought, other_firm.fills.size()) != other_firm.fills.size();)
+      let_other_buy(fmt::format("55=S{}|40=1", number), 500);
+  }
+  let_other_buy("55=S9|40=2|44=5", 20'000);
+  EXPECT_EQ(other_firm.order_ids.size(), other_orders);
 }
 
 TEST_F(Unconfirmed, AFewFillsCostNothingWhenOthersHaveFilledTheHeap) {

@@ -1,0 +1,40 @@
+# What a trader can make the matcher do
+
+Testers halted the book, or had others' orders refused, in seven ways (bugs 680 to 684, 689 and 691). Each was a loop or an allocation whose size a client chose. These are all of them.
+
+## Time
+
+| Loop | Bound |
+|---|---|
+| Levels that a fill-or-kill order adds up | 4,096 in a slice, and the totals are kept |
+| Orders that one order trades with | 8,192 at once, then 128 in a slice |
+| Withdrawn orders in an order's way | 16,384 in a slice, or 2,048 that each take a level or a report with them |
+| Cancels after a disconnect or a reset | 2,048 in a slice |
+| Costly messages in a row | Their connection waits once the shared credit is 8 ms in debt. The debt ends at 16 ms. |
+| Ordinary messages in a callback | 64 KiB, or at a close the 4 MiB that may have waited |
+| A resend | The shared credit |
+| Fills when numbers start again | None: the list is spliced |
+| Fills that a receipt frees | 65,536 |
+| A search of the fills, or a doubt of them | The window of 1,048,576 numbers. **It is charged, but not sliced.** |
+| A search of the history | One step for 256 numbers, and charged |
+| The depth of a book, and chains of names | Salted from the clock, so a trader cannot work out a bad case |
+| Password checks | A fifth of the time, in rounds |
+| Connections, at a tick or a reset | The listed traders and the strangers' budget. With `--open`, only the gateways' limits. |
+
+## Heap
+
+| Allocation | Bound |
+|---|---|
+| Fills without a receipt | 4,096 for each session. Beyond that, absent and late sessions together get two thirds of what is free. |
+| A session's orders, with their levels and routes | It leaves a slot for every eight orders |
+| Accounts | A session that has opened 4,096 leaves a slot and a place in the table for every eight |
+| Waiting input and output | 4 MiB each for a connection, and 64 KiB behind a Logon |
+| Done orders, former names and the history | Fixed. All share them, so a busy trader shortens others' memory. |
+
+## Choices
+
+- **Totals in the book.** Keeping them exact would write a path of levels for each order, and so dirty more lines on the main job. They are lazy instead, and fit in a level's padding.
+- **Long sweeps.** Refusing them is simplest, but then a trader with many orders of one share shuts out large buyers. So they go in slices, and their symbol waits. A fill-or-kill order cannot: a seller's disconnect or a full heap between slices would leave it half done.
+- **Withdrawn orders** used to leave the book in runs, with no write to those within, on a list that all sessions shared. A small session's cancels then waited behind a large one's. Each now leaves by itself.
+
+`bench/conduct` times another symbol's trader through the three worst cases.

@@ -1,0 +1,189 @@
+// No trader takes the matcher's time or heap from the others. Work shows as answers that wait for the timer.
+#include <fmt/format.h>
+
+#include <random>
+
+#include "tests/matcher/venue.h"
+
+namespace ccr::testing {
+namespace {
+
+constexpr int kDeep = 20'000;
+
+int64_t count(const Replies& replies, const std::string& fields) {
+  return std::ranges::count_if(replies, [&](const Fields& one) { return has_fields(one, fields); });
+}
+
+class Conduct : public ::testing::Test {
+ protected:
+  Conduct() {
+    for (Trader* trader : {&maker, &taker, &other}) trader->log_on("108=0");
+  }
+
+  void offer_one_share_at_each_price(int prices) {
+    for (int number = 0; number < prices; ++number)
+      maker.request(fmt::format("35=D|11={}|55=S1|54=2|38=1|40=2|44={}", number, 100 + number));
+  }
+  Replies buy(int shares, const std::string& terms) {
+    return taker.request(fmt::format("35=D|11=bid|55=S1|54=1|38={}|{}", shares, terms));
+  }
+  void expect_another_symbol_to_trade_at_once() {
+    EXPECT_THAT(other.request("35=D|11=mine|55=S2|54=1|38=1|40=1"), Are("150=0", "150=4"));
+  }
+  // Returns how many were accepted before the refusal.
+  static int enter_until_refused(Trader& trader, const std::string& terms, const std::string& refusal) {
+    for (int number = 0;; ++number) {
+      const std::string fields = fmt::format(fmt::runtime("35=D|11={0}|54=1|38=1|" + terms), number);
+      const Fields answer = trader.request(fields).at(0);
+      if (has_fields(answer, "150=0")) continue;
+      EXPECT_THAT(answer.at(58), ::testing::HasSubstr(refusal));
+      return number;
+    }
+  }
+
+  Venue venue{{.cancel_on_disconnect = true}};
+  Trader maker{venue, "MAKER"};
+  Trader taker{venue, "TAKER"};
+  Trader other{venue, "OTHER"};
+};
+
+TEST_F(Conduct, ADeepBookIsAddedUpInSlicesAndOnlyOnce) {
+  offer_one_share_at_each_price(kDeep);
+  EXPECT_THAT(buy(kDeep + 1, "40=1|59=4"), Are());
+  expect_another_symbol_to_trade_at_once();
+  venue.run_for(100ms);
+  EXPECT_THAT(taker.replies(), Are("150=0", "150=4"));
+  for (int number = 0; number < 450; ++number) {
+    maker.request(fmt::format("35=F|11=x|41={}|55=S1|54=2", 40 * number));
+    ASSERT_THAT(buy(kDeep - number, "40=1|59=4"), Are("150=0", "150=4"));
+  }
+}
+
+TEST_F(Conduct, TheTotalsThatABookKeepsFollowEveryChange) {
+  std::mt19937_64 random(1);
+  std::map<std::string, std::pair<int, int>> offers;  // the price, and what is left
+  for (int step = 0; step < 4000; ++step) {
+    const std::string terms =
+        fmt::format("11={}|55=S1|54=2|38={}|40=2|44={}", step, 1 + random() % 3, 1 + random() % 60);
+    const std::array<std::string, 4> kinds{"35=D|", "35=D|", fmt::format("35=G|41={}|", step - random() % 8),
+                                           ""};
+    const std::string& kind = kinds[random() % kinds.size()];
+    for (const Fields& report : maker.request(
+             kind.empty() ? fmt::format("35=F|11=x|41={}|55=S1|54=2", step - random() % 40) : kind + terms)) {
+      if (has_fields(report, "35=8"))
+        offers[report.at(37)] = {std::stoi(report.at(44)), std::stoi(report.at(151))};
+    }
+    std::erase_if(offers, [](const auto& one) { return one.second.second == 0; });
+    const int limit = 1 + static_cast<int>(random() % 60);
+    int in_reach = 0;
+    for (const auto& [id, offer] : offers) in_reach += offer.first <= limit ? offer.second : 0;
+    const std::string whole = fmt::format("40=2|44={}|59=4", limit);
+    ASSERT_THAT(buy(in_reach + 1, whole), Are("150=0", "150=4"));
+    if (in_reach == 0 || random() % 16 != 0) continue;
+    ASSERT_THAT(buy(in_reach, whole).back(), Has("39=2"));
+    venue.run_for(1ms);
+  }
+}
+
+TEST_F(Conduct, ALongSweepGoesInSlicesAndNothingInItsSymbolOvertakesIt) {
+  offer_one_share_at_each_price(kDeep);
+  Replies bought = buy(kDeep + 5, "40=2|44=99999");
+  EXPECT_LT(bought.size(), kDeep / 2);
+  expect_another_symbol_to_trade_at_once();
+  EXPECT_THAT(other.request("35=D|11=late|55=S1|54=1|38=1|40=1"), Are());
+  EXPECT_THAT(taker.send("35=1|112=behind"), Are());
+  maker.request(fmt::format("35=F|11=x|41={}|55=S1|54=2", kDeep - 1));
+  venue.upgrade();
+  bought = taker.and_the_rest(bought);
+  ASSERT_EQ(bought.size(), kDeep + 2);
+  for (int number = 0; number < kDeep; ++number)
+    ASSERT_EQ(bought[1 + number].at(31), std::to_string(100 + number));
+  EXPECT_THAT(other.replies(), Are("150=0", "150=4"));
+  EXPECT_THAT(maker.replies().back(), Has("35=9|39=2"));
+  EXPECT_THAT(other.request("35=D|11=rest|55=S1|54=2|38=9|40=1"), Are("150=0", "32=5|31=99999", "150=4"));
+}
+
+TEST_F(Conduct, ASweepEndsWithItsConnection) {
+  offer_one_share_at_each_price(kDeep);
+  const int64_t bought = count(buy(kDeep, "40=1"), "150=F");
+  taker.disconnect();
+  EXPECT_EQ(count(maker.and_the_rest({}), "150=F"), bought);
+  EXPECT_THAT(other.request("35=D|11=next|55=S1|54=1|38=1|40=1"),
+              Are("150=0", fmt::format("31={}", 100 + bought)));
+}
+
+TEST_F(Conduct, AFillOrKillOrderThatWouldNeedASweepIsRefusedWhole) {
+  offer_one_share_at_each_price(9000);
+  EXPECT_THAT(taker.and_the_rest(buy(8193, "40=1|59=4")), Are("150=8"));
+  venue.run_for(100ms);
+  EXPECT_EQ(count(buy(8192, "40=1|59=4"), "150=F"), 8192);
+}
+
+TEST_F(Conduct, ABurstOfLargeOrdersTakesTurns) {
+  offer_one_share_at_each_price(kDeep);
+  int64_t filled = 0;
+  for (int number = 0; number < kDeep / 1000; ++number) filled += count(buy(1000, "40=1"), "39=2");
+  EXPECT_LT(filled, 5);
+  expect_another_symbol_to_trade_at_once();
+  EXPECT_EQ(filled + count(taker.and_the_rest({}), "39=2"), kDeep / 1000);
+}
+
+TEST_F(Conduct, WithdrawnOrdersLeaveAnOrdersWayInSlices) {
+  offer_one_share_at_each_price(kDeep);
+  other.request("35=D|11=last|55=S1|54=2|38=1|40=2|44=99999");
+  maker.disconnect();
+  EXPECT_THAT(buy(2, "40=1"), Are());
+  expect_another_symbol_to_trade_at_once();
+  venue.upgrade();
+  venue.run_for(100ms);
+  EXPECT_THAT(taker.replies(), Are("150=0", "31=99999", "150=4"));
+  maker.reconnect();
+  EXPECT_EQ(count(maker.and_the_rest(maker.log_on(fmt::format("108=0|789={}", kDeep))), "150=4"), kDeep);
+}
+
+TEST_F(Conduct, RejectsOfFillsNewestFirstLeaveNoDebtToOthers) {
+  constexpr int kFills = 4000;
+  offer_one_share_at_each_price(kFills);
+  buy(kFills, "40=1");
+  venue.run_for(100ms);
+  Replies copies;
+  for (int number = kFills + 2; number > 2; --number)
+    std::ranges::move(taker.send(fmt::format("35=3|45={}|373=10", number)), std::back_inserter(copies));
+  expect_another_symbol_to_trade_at_once();
+  other.send("35=2|7=2|16=2");
+  venue.run_for(40ms);
+  EXPECT_THAT(other.replies(), Are("34=2|43=Y|150=0"));
+  EXPECT_EQ(count(taker.and_the_rest(copies), "150=F|97=Y"), kFills);
+}
+
+TEST_F(Conduct, OneSessionsOrdersLeaveRoomForOthers) {
+  chunks_left = 24;
+  const int accepted = enter_until_refused(maker, "55=S1|40=2|44=5", "kept for other traders");
+  EXPECT_GT(enter_until_refused(other, "55=S2|40=2|44=5", "Out of memory"), accepted / 20);
+}
+
+TEST_F(Conduct, OneSessionsAccountsLeaveRoomForOthers) {
+  chunks_left = 24;
+  maker.request("35=D|11=offer|55=S1|54=2|38=1000000|40=2|44=5");
+  const auto open_account = [&](int number) { return buy(1, fmt::format("40=1|1=A{}", number)).at(0); };
+  int opened = 0;
+  while (has_fields(open_account(opened), "150=0")) {
+    if (++opened % 200 != 0) continue;
+    venue.stall_for(1100ms);
+    for (Trader* trader : {&maker, &taker}) trader->send("35=0|112=" + trader->replies().back().at(112));
+  }
+  EXPECT_THAT(open_account(0), Has("150=0"));
+  EXPECT_GT(enter_until_refused(other, "55=S2|40=2|44=5|1=B{0}", "Out of memory"), opened / 40);
+}
+
+TEST_F(Conduct, RoomThatWasTakenAheadListsAnybodysOrders) {
+  chunks_left = 24;
+  maker.request("35=D|11=offer|55=S1|54=2|38=1000000|40=2|44=5");
+  enter_until_refused(maker, "55=S1|40=1", "without a receipt");
+  const std::string first = other.encode("35=D|11=first|55=S2|54=1|38=1|40=2|44=5|60=" + timestamp());
+  failing_news = 1;
+  EXPECT_THAT(other.send_bytes(first), Are("150=0"));
+}
+
+}  // namespace
+}  // namespace ccr::testing
