@@ -19,7 +19,6 @@ None of these is known to lose a reply or to give a wrong one. Each goes once it
 
 ## Found by reading
 
-- A number such as `1e50` in a peer's or etcd's JSON is cast to an integer's type unchecked, by the library. That is undefined, and on x86 gives some number. `json_fuzz` found it, and now leaves such numbers out.
 - A child of `fork` that waits on a futex, as for a timed condition, probably aborts, where the manual promises `ENOSYS`.
 - While a host tries to move a starved primary, it does not update its entry in etcd, which can take seconds.
 

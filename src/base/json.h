@@ -25,6 +25,16 @@ struct nlohmann::adl_serializer<std::optional<T>> {
   }
 };
 
+// The library would cast a number such as 1e50, which is undefined. So include this, and never the library.
+template <std::integral T>
+struct nlohmann::adl_serializer<T> {
+  static void to_json(json& to, T from) { nlohmann::to_json(to, from); }
+  static void from_json(const json& from, T& to) {
+    if (from.is_number_float()) throw json::type_error::create(302, "a number must be whole", &from);
+    nlohmann::from_json(from, to);
+  }
+};
+
 namespace ccr {
 
 using Json = nlohmann::json;

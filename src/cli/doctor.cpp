@@ -21,6 +21,7 @@
 #include "cli/notary_checks.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
+#include "witness/direct_file.h"
 
 namespace ccr::cli {
 namespace {
@@ -101,12 +102,25 @@ Result<Duration> median_sync_time(const Path& folder) {
   return times[times.size() / 2];
 }
 
+// As direct I/O sees it, or 0 if Linux does not say.
+uint32_t sector_size(const Path& folder) {
+  struct statx status{};
+  if (const Result<Fd> file = open_file(folder, O_WRONLY | O_TMPFILE))
+    ::statx(file->get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status);
+  return status.stx_dio_offset_align;
+}
+
 Finding check_disk(const Path& folder) {
   const Result<Duration> time = median_sync_time(folder);
   if (!time) return failure(time.error().message, "give --data a writable folder on the host's local disk");
   if (struct statvfs mount{}; ::statvfs(folder.c_str(), &mount) == 0 && (mount.f_flag & ST_NOEXEC) != 0) {
     return failure(folder.string() + " is mounted noexec, and a host runs guests from its data folder",
                    "mount it with exec, or give the host another --data");
+  }
+  if (const uint32_t sector = sector_size(folder); sector > witness::kSectorSize) {
+    return failure(fmt::format("{} has sectors of {}, and a witness writes {} at a time", folder.string(),
+                               format_size(sector), format_size(witness::kSectorSize)),
+                   "give the host a --data on another disk");
   }
   std::error_code ignored;
   const std::filesystem::space_info space = std::filesystem::space(folder, ignored);

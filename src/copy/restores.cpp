@@ -1,6 +1,6 @@
 #include "copy/restores.h"
 
-#include <nlohmann/json.hpp>
+#include "base/json.h"
 
 #include "base/hash.h"
 #include "copy/transfers.h"

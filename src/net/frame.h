@@ -10,9 +10,9 @@
 #pragma once
 
 #include <initializer_list>
-#include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
+#include "base/json.h"
 
 #include "base/bytes.h"
 #include "base/error.h"

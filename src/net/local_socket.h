@@ -2,9 +2,9 @@
 // until their deadline.
 #pragma once
 
-#include <nlohmann/json.hpp>
 #include <span>
 #include <vector>
+#include "base/json.h"
 
 #include "base/error.h"
 #include "base/fd.h"

@@ -6,7 +6,7 @@
 
 #include <functional>
 #include <memory>
-#include <nlohmann/json.hpp>
+#include "base/json.h"
 
 #include "net/address.h"
 #include "net/frame.h"

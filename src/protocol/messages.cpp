@@ -1,6 +1,6 @@
 #include "protocol/messages.h"
 
-#include <nlohmann/json.hpp>
+#include "base/json.h"
 
 #include "codec/delta.h"
 

@@ -1,6 +1,6 @@
 #include "witness/manifest.h"
 
-#include <nlohmann/json.hpp>
+#include "base/json.h"
 
 #include "witness/frame.h"
 

@@ -1,6 +1,6 @@
 #include "witness/record_file.h"
 
-#include <nlohmann/json.hpp>
+#include "base/json.h"
 
 #include "witness/direct_file.h"
 #include "witness/frame.h"

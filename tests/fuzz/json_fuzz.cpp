@@ -11,16 +11,7 @@
 namespace ccr {
 namespace {
 
-bool has_fraction(const Json& value) {
-  return value.is_structured() ? std::any_of(value.begin(), value.end(), has_fraction)
-                               : value.is_number_float();
-}
-
-// The library casts such a number to an integer's type unchecked: see journal/leads.md.
-Json parsed(ByteView text) {
-  const Json value = net::decode_json(text).value_or(Json());
-  return has_fraction(value) ? Json() : value;
-}
+Json parsed(ByteView text) { return net::decode_json(text).value_or(Json()); }
 
 Json any_value(Reader& script) {
   const auto kind = script.fixed<uint8_t>() % 4;

@@ -70,5 +70,11 @@ TEST(ByteQueue, ActsLikeAVector) {
   }
 }
 
+TEST(Json, AFractionIsNoInteger) {
+  EXPECT_THROW(Json::parse("1e50").get<uint64_t>(), Json::type_error);
+  EXPECT_THROW(Json::parse("[-1.5]").get<std::vector<uint16_t>>(), Json::type_error);
+  EXPECT_EQ(Json::parse("7").get<int>(), 7);
+}
+
 }  // namespace
 }  // namespace ccr::net::test

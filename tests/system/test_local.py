@@ -192,6 +192,17 @@ def test_a_hosts_memory_follows_its_cgroup(scope, binaries, tmp_path):
     assert {host["memory_capacity"] for host in hosts if host["name"].startswith("host")} == {256 << 20}
 
 
+def test_doctor_fails_a_disk_with_large_sectors(binaries, tmp_path):
+    script = """truncate -s 64M image; mkdir disk; device=$(losetup --find --show --sector-size 16384 image)
+        trap 'losetup --detach $device' EXIT
+        mkfs.ext4 -q -F -b 16384 $device; mount $device disk; echo mounted; "$0" doctor --data disk"""
+    command = ["unshare", "--mount", "sh", "-ec", script, binaries.resolve() / "ccr"]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    if "mounted" not in done.stdout:
+        pytest.skip("such a disk needs root, and a kernel whose ext4 takes it")
+    assert done.returncode != 0 and "has sectors of 16KiB" in done.stdout
+
+
 def test_up_on_a_port_in_use(scope, home):
     port = free_ports(scope, 100)[0]
     with socket.create_server((GATEWAYS[0], port)):
