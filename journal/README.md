@@ -75,6 +75,9 @@ Each entry records one decision: the problem, the options with their measurement
 - [two-disks](two-disks.md): Two disks with no excuse, and one rule for deleting
 - [one-plan-and-a-fence](one-plan-and-a-fence.md): A recovery keeps to its dry run, and force fences first
 - [archive-health](archive-health.md): An archive's health is read from its store
+- [one-protocol](one-protocol.md): No reply under a record without notaries
+- [hand-over-marks](hand-over-marks.md): When a hand-over's mark can be trusted
+- [disk-budget](disk-budget.md): One budget for each disk, unfinished
 - [deleting](deleting.md): What may be deleted
 - [recovery-with-notaries](recovery-with-notaries.md): Plain and forced recovery by the notaries' word
 - [upgrading-from-0.4](upgrading-from-0.4.md): One guard for records without notaries

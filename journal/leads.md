@@ -1,6 +1,6 @@
 # Leads: suspicions that are not yet traced
 
-None of these is known to lose a reply or to give a wrong one. Each goes once it has a cause, as a fix or as a numbered bug.
+None of these has been shown to lose a reply or to give a wrong one. Each goes once it has a cause, as a fix or as a numbered bug.
 
 ## Seen
 
@@ -16,9 +16,22 @@ None of these is known to lose a reply or to give a wrong one. Each goes once it
 | The black-box check "replicas are kept" fails | In one run of twelve of a link that collapses | An idle neighbour [sends no reminder](link-sharing.md#a-collapse-is-no-cut), or the way back is full too. The replica steps aside, and lags until [its backlog has crossed](bugs/bug-311-guest-outruns-a-laggard.md) |
 | A witness's host keeps over 12 MiB after its load has ended | Once, in `test_a_witness_shrinks_after_its_merges` | A link's large queues, which are now returned. It was not reproduced |
 | etcd with TLS stayed out of reach for four minutes, until everything was stopped. No lease was renewed at the member that was watched | Once, when [24 hosts, 20 matchers and etcd](operators-run.md) filled the three cores that they shared | Handshakes keep it down, as in [bug 291](bugs/bug-291-etcd-retry-storm.md). That member took 1,200 new connections, and libcrypto led the hosts' profile |
+| A workload stays `unprotected` for 70 s | Once, with small disks | Its standby had the only host with room for a far witness, and did not move |
+| An archive names a gap, though no reply is missing | Once, in a rolling upgrade, while four hosts ran 0.5.0 | |
+| `recover --as` refuses unless three hosts have room for a witness | While hosts were gone | It shares `create`'s check, which its dry run lacks |
 
 ## Found by reading
 
+- `upgrade --restart` does not refuse a primary of 0.5.0, which restarts whether or not the program could save.
+- A new program that is refused memory as it loads, and carries on, may pass a restart.
+- `verify` compares only memory, so a replica whose held output differs passes.
+- In a guest, a program's weak function may lose to a shared library's, a library that `--as-needed` drops may run its constructors, and `dlsym(RTLD_DEFAULT)` may fail with no event.
+- A primary that was long cut off from its replicas, and goes on with no takeover, notices a gateway's death only 5 s later.
+- A gateway that is over 256 MiB behind, and still takes output, paces the guest for everybody.
+- `replies --since` exits with 0 on an archive that has since stopped, and does not say where it ends.
+- An archiver that has just started accepts a gap if a former witness's host misses one report.
+- If a store goes back while an archiver is frozen, that may write behind another site's claim, and undo it.
+- An archive's log keeps the check of a page that flipped on the primary. A restore across it has not been tried. A power cut between that check and the witnesses' merge needs `recover --force`.
 - A child of `fork` that waits on a futex, as for a timed condition, probably aborts, where the manual promises `ENOSYS`.
 - While a host tries to move a starved primary, it does not update its entry in etcd, which can take seconds.
 
@@ -26,3 +39,5 @@ None of these is known to lose a reply or to give a wrong one. Each goes once it
 
 - The simulator has its own copy of a gateway's objection, so only the black box runs the real fix of [bug 382](bugs/bug-382-lost-forced-record.md).
 - Nothing tests that a host opens a folder before deleting it, or that `recover` outwaits a restore that is refused.
+- The simulator's guest never makes 16 MiB of output, so a slow gateway's held input meets no failover there.
+- Bug 1268, and the race at the end of bug 1261, have no test.

@@ -338,6 +338,7 @@ Each of these has a page, which says how far it is fixed:
 - [552](bug-552-avx512-after-a-waiver.md): ccr's own code used AVX-512 after it had been waived
 - [600](bug-600-one-disk-after-notaries.md): a workload that had just got its notaries released replies from one disk
 - [601](bug-601-descriptors-pass-for-dead-disk.md): a host with no descriptors left passed for a failed disk
+- [602](bug-602-witness-goes-on-unseen.md): in mid-upgrade, two frozen hosts served an older history
 - [603](bug-603-dry-run-promises-no-loss.md): force lost replies that its dry run called safe, on a full disk
 - [604](bug-604-long-stopgap-cannot-be-recovered.md): stopgap logs longer than the witness's disk could never be used
 - [605](bug-605-old-copy-deleted-despite-room.md): a witness's old copy was deleted before its successor was whole
@@ -347,12 +348,14 @@ Each of these has a page, which says how far it is fixed:
 - [610](bug-610-failed-open-deletes-second-copy.md): one failed read made a host delete a copy that the stopgap logs needed
 - [611](bug-611-force-beside-cut-off-primary.md): force started a primary beside one that still served
 - [612](bug-612-force-deletes-unseen-stopgap-log.md): a host that missed a forced recovery deleted its stopgap log
+- [613](bug-613-stalled-disk-hides-a-rollback.md): in mid-upgrade, a stalled disk hid a witness's rollback
 - [614](bug-614-one-disk-for-good-after-upgrade.md): with no room for a second witness, an upgraded workload rested on one disk for good
 - [615](bug-615-flipped-bit-replaces-good-replicas.md): a flipped bit on the primary replaces sound replicas
 - [616](bug-616-apply-outruns-hosts-after-etcd-loss.md): apply made an empty workload before its hosts were listed again
 - [617](bug-617-planned-move-settles-dispute.md): a planned move chose between copies that differ
 - [618](bug-618-reload-overwrites-sound-standby.md): a reload overwrote the sound standby
 - [619](bug-619-dry-run-trusts-a-stale-note.md): the dry run bounded the loss by a note of any age
+- [621](bug-621-old-gateway-passes-checks.md): a gateway of 0.4.0 served nobody, and passed every check
 - [622](bug-622-right-disk-back-does-not-help.md): putting the right disk back did not end a halt for a rollback
 - [623](bug-623-failed-assertion-is-not-undone.md): one failed assertion halted a server for good
 - [624](bug-624-full-heap-loses-all-memory.md): a server that reported its full heap could not be resized
@@ -411,7 +414,14 @@ Each of these has a page, which says how far it is fixed:
 - [677](bug-677-strangers-waiting-logons-take-the-heap.md): strangers could take the matcher's heap
 - [678](bug-678-apply-keeps-revoked-trader.md): apply did not notice changed files
 - [679](bug-679-upgrade-opens-closed-matcher.md): an upgrade that forgot a flag opened the matcher
+- [685](bug-685-two-destinations-never-find-a-way.md): a program that tried two peers in turn got the wrong gateway for each
+- [686](bug-686-one-bad-path-stalls-all-clients.md): one gateway's bad path stalled the clients of all
+- [687](bug-687-retries-stick-to-blocked-gateway.md): retries stayed with a gateway whose dials hang
+- [688](bug-688-cut-off-pair-fails-over-for-ever.md): two hosts that no gateway reaches swap roles for ever
 - [692](bug-692-reset-logon-hides-cancels.md): a trader that reset its numbers never heard of its cancels
+- [694](bug-694-drained-and-cut-off-passes-check.md): a drained gateway that was cut off passed every check
+- [695](bug-695-stuck-input-looks-healthy.md): a gateway whose path lost large packets looked healthy
+- [696](bug-696-take-over-is-quadratic.md): a gateway's take-over paused for the square of its clients
 - [697](bug-697-unit-archives-into-private-tmp.md): the unit archived into a private /var/tmp
 - [698](bug-698-delete-cuts-the-trail.md): `delete` cut the trail
 - [699](bug-699-backup-deletes-other-backup.md): a backup deleted other backups
@@ -435,9 +445,18 @@ Each of these has a page, which says how far it is fixed:
 - [717](bug-717-full-store-never-pruned.md): a full store was never pruned
 - [718](bug-718-second-hand-over-hangs.md): a second hand-over hung
 - [719](bug-719-hand-over-drops-settings.md): a hand-over dropped settings
+- [720](bug-720-upgrade-on-a-newer-cpu.md): an upgrade is refused while the primary has a newer CPU
+- [721](bug-721-apply-ignores-without-cpu.md): `apply` ignored `without-cpu` for a workload that exists
+- [722](bug-722-rack-script-passes-dead-hosts.md): the manual's script for a rack went on past hosts that did not return
 - [723](bug-723-failed-take-over-keeps-claim.md): a failed take-over kept its claim
 - [724](bug-724-lag-restarts-at-failover.md): a failover set the lag back to zero
+- [725](bug-725-apply-again-halts-the-next.md): each repeat of `apply --upgrade` halted one more workload
+- [726](bug-726-dry-run-passes-what-fails.md): a dry run passed what then failed
 - [727](bug-727-large-report-shows-all-down.md): a large report made a host look silent
+- [728](bug-728-own-log-fills-every-disk.md): ccr's own logs fill every disk (open)
+- [730](bug-730-full-of-merged-log-never-reopens.md): a witness that is full of merged log never opens again (open)
+- [732](bug-732-slow-backup-fills-the-disk.md): a slow backup fills the disk (open)
+- [733](bug-733-large-sectors.md): `doctor` passed a disk on which no witness can be kept
 - [734](bug-734-openssl-settings.md): a hardened `openssl.cnf` broke links, or aborted ccr
 - [735](bug-735-host-ignores-its-cgroup.md): a host without `--memory` took more than its cgroup allows
 - [739](bug-739-dead-site-resolves-alert.md): `CcrWorkloadDown` resolved when the last daemon that knew the workload died
@@ -479,4 +498,26 @@ Each of these has a page, which says how far it is fixed:
 - [900](bug-900-kv-transaction-outgrows-reserve.md): a transaction over several databases halted ccr-kv
 - [901](bug-901-closed-connection-swallows-input.md): a closed connection takes input without end
 - [902](bug-902-childs-reads-fill-the-heap.md): what a forked child reads stays in the heap
+- [1048](bug-1048-failover-after-a-restart-repeats-replies.md): a failover after a restart repeated replies
+- [1200](bug-1200-two-stand-ins.md): with two stand-ins, force went on while the old history could still serve
+- [1201](bug-1201-force-passes-over-logs.md): force passed over stopgap logs that held confirmed replies
+- [1202](bug-1202-second-force-takes-a-worse-copy.md): a second forced recovery preferred a copy that the first had outdone
+- [1203](bug-1203-force-takes-a-laggard.md): force could take a laggard over a copy in sync
+- [1204](bug-1204-rival-forced-recoveries.md): of two forced recoveries that did not see each other, a wrong clock let the earlier win
+- [1205](bug-1205-right-disk-after-force.md): after force took a disk's old snapshot, the right disk was deleted or halted the workload
+- [1220](bug-1220-moved-witness-counts-as-a-second-disk.md): a witness that is moved beside the other counts as a second disk
+- [1240](bug-1240-restarts-that-dropped-a-save.md): more restarts succeeded though they dropped a save
+- [1241](bug-1241-fork-needs-a-whole-copy.md): `fork` fails once a server's data takes half of `--memory`
+- [1260](bug-1260-hand-over-trusts-an-earlier-mark.md): a hand-over trusted an earlier one's mark
+- [1261](bug-1261-two-hand-overs-leave-a-false-mark.md): hand-overs through two archives left a false mark
+- [1262](bug-1262-lost-claim-revives-a-mark.md): the loss of a claim revived the mark before it
+- [1263](bug-1263-going-back-passes-for-a-hand-over.md): going back by force passed for a hand-over
+- [1264](bug-1264-damaged-last-object-stops-the-archiver.md): a damaged last object stopped the archiver for good
+- [1265](bug-1265-delete-drops-unarchived-replies.md): `delete` dropped replies that no archive had
+- [1266](bug-1266-restarted-witness-drops-an-archives-log.md): a witness that restarted dropped log that an archive lacked
+- [1267](bug-1267-take-over-with-a-program-drops-memory.md): a take-over that named a program dropped a server's memory
+- [1268](bug-1268-resize-after-a-halt-cuts-the-trail.md): a resize after a halt cut the trail
+- [1269](bug-1269-archiver-ignores-forget.md): a running archiver ignored `--forget`
+- [1270](bug-1270-halted-successor-keeps-its-claim.md): a take-over whose guest halts keeps its claim
 - [1300](bug-1300-libraries-share-private-names.md): in a guest, one library called another's private function
+- [1301](bug-1301-json-fractions.md): a number such as `1e50` in JSON was cast to an integer
