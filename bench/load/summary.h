@@ -9,9 +9,9 @@
 //   series: offered, answered, p50_ms, p99_ms and max_ms for each 100 ms
 #pragma once
 
+#include <nlohmann/json.hpp>
 #include <span>
 #include <string>
-#include "base/json.h"
 
 #include "bench/load/measurements.h"
 #include "bench/load/timetable.h"
