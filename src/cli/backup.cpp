@@ -143,13 +143,13 @@ Result<protocol::Record> last_record(const Cluster& cluster, const protocol::Loo
   const std::vector<Case> cases = CCR_TRY(gather_cases(cluster));
   const Case* found = find_case(cases, stored.record.spec.id);
   if (found == nullptr) return fail("it has been deleted");
-  const Result<Recovery> plan =
-      judge_rivals(*found, cases, false).and_then([&](const Standing& standing) -> Result<Recovery> {
+  Result<protocol::Record> safe =
+      judge_rivals(*found, cases, false).and_then([&](const Standing& standing) -> Result<protocol::Record> {
         if (standing.gives_way) return fail("{} looks deleted", found->describe());
-        return plan_recovery(found->evidence, false);
+        return find_safe_record(found->evidence);
       });
-  if (!plan) return fail("etcd has gone back, and `ccr recover` would say: {}", plan.error().message);
-  return plan->record;
+  if (!safe) return fail("etcd has gone back, and `ccr recover` would say: {}", safe.error().message);
+  return safe;
 }
 
 // W5. The far one goes first, since reading slows a disk. In a dispute, one that was filled since goes last.

@@ -376,6 +376,18 @@ Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::
                   mark_of(source->end())};
 }
 
+Result<Record> find_safe_record(const Evidence& evidence) {
+  const LastRecord last = find_last_record(evidence);
+  const auto may_have_gone_on = [&](const Member& member) {
+    return member.role != Role::kWitness && evidence.find_copy(member.id) == nullptr;
+  };
+  const bool speaks_for_itself = !last.record.has_notaries() && last.is_proven &&
+                                 last.record.primary.id != 0 &&
+                                 std::ranges::none_of(last.record.members(), may_have_gone_on);
+  return CCR_TRY(speaks_for_itself ? plan_safely(evidence, last.record) : plan_recovery(evidence, false))
+      .record;
+}
+
 // A primary's image does not stand still.
 Result<BestCopy> choose_copy(Evidence evidence, const std::string& side) {
   if (evidence.is_empty()) return fail("no running host has a whole copy");

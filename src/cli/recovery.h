@@ -28,6 +28,10 @@ struct Recovery {
 // copies have gone two ways, force needs `side`, a host with a copy of the way that is to go on.
 Result<Recovery> plan_recovery(const Evidence& evidence, bool force, const std::string& side = "");
 
+// The record of a safe plan, for a command that only reads its witness. A legacy record needs no list of
+// hosts for that while its primary and standby still run.
+Result<protocol::Record> find_safe_record(const Evidence& evidence);
+
 struct BestCopy {
   protocol::Member member;
   std::string loss;

@@ -86,7 +86,8 @@ def play(options, name, scratch):
     lab = Lab(options, out, scratch, scenario.hosts, programs, flags, scenario.ahead, log_limit)
     lab.program = str(programs / "ccr")
     lab.create(scratch / "chain", scenario.placements, scenario.manner)
-    lab.program = str(options.programs / "ccr")
+    if scenario.released != "refused":
+        lab.program = str(options.programs / "ccr")
     lab.observe("machine", "--disk", scratch)
     lab.start_load(
         {gateway: lab.address[gateway] for gateway in GATEWAYS},

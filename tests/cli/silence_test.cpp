@@ -6,12 +6,14 @@
 #include "cli/fleet.h"
 #include "cli/lifecycle.h"
 #include "cli/lost.h"
+#include "cli/status.h"
 #include "cli/vacancy.h"
 #include "directory/registration.h"
 #include "net/socket.h"
 #include "protocol/replication/succession.h"
 #include "tests/control/mock_host.h"
 #include "tests/directory/records.h"
+#include "tests/sim/open_bug.h"
 
 namespace ccr::testing {
 namespace {
@@ -81,6 +83,19 @@ TEST_F(HostsWord, StatusCallsASilentPrimaryDownOnlyOnceItsHostIsUnlisted) {
   EXPECT_EQ(must(exit_code_from(cli::status_command(), {"status", "--check"})), 3);
   listing.reset();
   EXPECT_EQ(must(exit_code_from(cli::status_command(), {"status", "--check"})), 2);
+}
+
+TEST_F(HostsWord, OpenBug1208StatusShowsAHalfSignedSwapWhosePrimaryIsSilent) {
+  const Fd silent = must(net::listen_on(must(net::resolve({"127.0.0.1", 0}))));
+  directory::HostInfo slow = roomy_host("slow");
+  slow.address = net::local_address(silent.get()).text();
+  const auto listing = must(directory::Registration::start(*etcd.directory, slow));
+  record.notaries = {{"second", second.info.address, 2, 1}};
+  hold(second, record.replicas[0]);
+  const protocol::Member successor{3, Role::kPrimary, slow.name, slow.address};
+  must(etcd.directory->create(descended_from(record, taken_over(record, successor))));
+  const cli::Overview overview = must(cli::take_overview({etcd.directory, security}, "", false));
+  sim::expect_broken(overview.workloads.at(0).record == record, "status shows the record that is in force");
 }
 
 TEST_F(HostsWord, StatusSaysHoldingOnlyOnceThePrimaryKnowsThatItsRecordIsLost) {

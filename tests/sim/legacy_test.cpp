@@ -1,4 +1,5 @@
 // Records without notaries: disks and etcd's folders go back, while the hosts that know better boot late.
+#include "protocol/record/outdone.h"
 #include "tests/sim/legacy_scenario.h"
 
 namespace ccr::sim {
@@ -96,6 +97,18 @@ TEST_P(LegacyRecord, Number168ThePrimarysDiskHadStoppedAndAllLaterHostsAreAway) 
   expect_to_wait();
   open();
   expect_every_reply();
+}
+
+TEST_P(LegacyRecord, AGatewayThatReachesNoCopyObjectsToAnOlderOneOrAFork) {
+  cluster.shape.gateway_folder = true;
+  cluster.stop_as_old_release();
+  const Record served = descended_from(record(), record());
+  ASSERT_TRUE(must_remember(served, nullptr));
+  cluster.served_record = served;
+  if (GetParam() % 2 == 0) cluster.etcd.put(descended_from(record(), taken_over(record(), record().primary)));
+  cluster.start(cluster.etcd.machine);
+  cluster.start(cluster.gateway_machines.front());
+  EXPECT_TRUE(cluster.run_until([&] { return stored().is_objection(); }, 10s));
 }
 
 TEST_P(LegacyRecord, IsReplacedAgainIfEtcdGoesBackPastTheFirstNotaries) {
