@@ -207,6 +207,20 @@ class TwoWitnessesAndASpare : public TwoWitnesses {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TwoWitnessesAndASpare, kScenarioSeeds);
 
+// A recruit applies entries before their release, so nobody in its set may lack those (R3, R5).
+TEST_P(TwoWitnessesAndASpare, ARecruitJoinsOnlyOnceAllHoldAnEpochFromAfterItsFill) {
+  cluster.trading = false;
+  cluster.shape.timer_gap = 10000h;
+  world.run_for(1s);
+  const Index filled_at = leader().log().last().index;
+  const CopyId leaving = record().replica(Role::kStandby)->id;
+  leader().lull().disturb();
+  ASSERT_TRUE(leader().replicas().replace(Role::kStandby, ""));
+  step_until([&] { return !record().has_replica(leaving) && record().replica(Role::kStandby) != nullptr; });
+  for (const Member& replica : record().replicas)
+    EXPECT_GT(cluster.observer.facts(replica.id).held.index, filled_at);
+}
+
 TEST_P(TwoWitnessesAndASpare, ALastOneThatStallsLeavesAsSoonAsAnotherIsFilled) {
   stall_the_last_one();
   expect_pause_under(350ms);
