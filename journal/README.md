@@ -78,6 +78,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [one-protocol](one-protocol.md): No reply under a record without notaries
 - [hand-over-marks](hand-over-marks.md): When a hand-over's mark can be trusted
 - [disk-budget](disk-budget.md): One budget for each disk, unfinished
+- [matcher-bounds](matcher-bounds.md): Each trader's share of the matcher
 - [deleting](deleting.md): What may be deleted
 - [recovery-with-notaries](recovery-with-notaries.md): Plain and forced recovery by the notaries' word
 - [upgrading-from-0.4](upgrading-from-0.4.md): One guard for records without notaries

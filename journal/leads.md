@@ -41,3 +41,7 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - Nothing tests that a host opens a folder before deleting it, or that `recover` outwaits a restore that is refused.
 - The simulator's guest never makes 16 MiB of output, so a slow gateway's held input meets no failover there.
 - Bug 1268, and the race at the end of bug 1261, have no test.
+
+## Dead code
+
+The protocol without notaries no longer runs, and is still in `src`. [An unfinished patch](attempts/delete-legacy-protocol.patch) removes it.

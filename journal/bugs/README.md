@@ -414,11 +414,20 @@ Each of these has a page, which says how far it is fixed:
 - [677](bug-677-strangers-waiting-logons-take-the-heap.md): strangers could take the matcher's heap
 - [678](bug-678-apply-keeps-revoked-trader.md): apply did not notice changed files
 - [679](bug-679-upgrade-opens-closed-matcher.md): an upgrade that forgot a flag opened the matcher
+- [680](bug-680-burst-behind-a-logon.md): costly orders behind a Logon halted the workload
+- [681](bug-681-fill-or-kill-burst.md): a burst of fill-or-kill orders stopped all trading for 20 s
+- [682](bug-682-one-traders-logons.md): one trader's Logons kept all others out
+- [683](bug-683-one-traders-rejects.md): one trader's Rejects stopped everybody's resends
+- [684](bug-684-unconfirmed-fills-stop-a-symbol.md): an absent trader's fills stopped one side of a symbol
 - [685](bug-685-two-destinations-never-find-a-way.md): a program that tried two peers in turn got the wrong gateway for each
 - [686](bug-686-one-bad-path-stalls-all-clients.md): one gateway's bad path stalled the clients of all
 - [687](bug-687-retries-stick-to-blocked-gateway.md): retries stayed with a gateway whose dials hang
 - [688](bug-688-cut-off-pair-fails-over-for-ever.md): two hosts that no gateway reaches swap roles for ever
+- [689](bug-689-refused-with-room.md): with `--cancel-on-disconnect`, orders were refused though there was room
+- [690](bug-690-upgrade-drops-waiting-logons.md): an upgrade that copied the heap dropped waiting Logons
+- [691](bug-691-absent-traders-take-the-heap.md): a few absent traders' fills took the whole heap
 - [692](bug-692-reset-logon-hides-cancels.md): a trader that reset its numbers never heard of its cancels
+- [693](bug-693-once-full-heap-is-copied.md): once the heap has been full, an upgrade copies it
 - [694](bug-694-drained-and-cut-off-passes-check.md): a drained gateway that was cut off passed every check
 - [695](bug-695-stuck-input-looks-healthy.md): a gateway whose path lost large packets looked healthy
 - [696](bug-696-take-over-is-quadratic.md): a gateway's take-over paused for the square of its clients
@@ -505,6 +514,9 @@ Each of these has a page, which says how far it is fixed:
 - [1203](bug-1203-force-takes-a-laggard.md): force could take a laggard over a copy in sync
 - [1204](bug-1204-rival-forced-recoveries.md): of two forced recoveries that did not see each other, a wrong clock let the earlier win
 - [1205](bug-1205-right-disk-after-force.md): after force took a disk's old snapshot, the right disk was deleted or halted the workload
+- [1206](bug-1206-floor-ahead-of-the-log.md): a power cut just after a takeover, with the far witness lost, needs force (open)
+- [1207](bug-1207-last-witness-comes-back-empty.md): a power cut that costs the only witness in sync needs an operator (open)
+- [1208](bug-1208-status-shows-a-half-signed-swap.md): `status` may show a swap that is not sealed (open)
 - [1220](bug-1220-moved-witness-counts-as-a-second-disk.md): a witness that is moved beside the other counts as a second disk
 - [1240](bug-1240-restarts-that-dropped-a-save.md): more restarts succeeded though they dropped a save
 - [1241](bug-1241-fork-needs-a-whole-copy.md): `fork` fails once a server's data takes half of `--memory`

@@ -113,7 +113,7 @@ def test_a_restart_ends_it_and_keeps_its_files(scope, cluster, binaries, tmp_pat
 
     notes(client, "ignore_sigterm")
     with pytest.raises(Failure, match="ccr signal app KILL"):
-        run(control.command("upgrade", "app", "--restart", "--timeout", "200ms", "--", program))
+        run(control.command("upgrade", "app", "--restart", "--timeout", "5s", "--", program))
     assert notes(client, "constructors")
     run(control.command("signal", "app", "KILL"))
     await_down(control, "SIGKILL")

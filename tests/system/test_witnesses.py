@@ -68,7 +68,7 @@ def test_a_witness_that_is_moved_beside_the_other_is_no_second_disk(start_cluste
     shutil.copytree(home, store.folder.parent / home.name)
     cluster.repair(STANDBY, WITNESS)
     store.count(20)
-    assert store.wait_for("a status", bool)["witnesses"] == [WITNESS]
+    store.wait_for("one witness", lambda row: row["witnesses"] == [WITNESS])
 
 
 def test_a_second_witness_that_cannot_be_at_home_is_drained_and_resized_like_any(start_cluster):

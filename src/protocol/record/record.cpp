@@ -139,6 +139,11 @@ void from_json(const nlohmann::json& json, Role& role) {
   throw nlohmann::json::other_error::create(501, "unknown role " + json.dump(), &json);
 }
 
+// The library's own would cast a fraction.
+static void from_json(const nlohmann::json& json, StreamKind& kind) {
+  kind = StreamKind{json.get<uint8_t>()};
+}
+
 CCR_JSON_FIELDS(Member, id, role, host, address, boot)
 CCR_JSON_FIELDS(Notary, host, address, disk, boot)
 CCR_JSON_FIELDS(Mark, term, index)
