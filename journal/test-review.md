@@ -568,3 +568,65 @@ Models that wrote none of these changes read each altered test. Most were as str
 | `archive_soak` | It has four hosts for three, and its forced recovery may no longer use the smallest quorum | Open |
 
 `Cork.LetsTheHostSleepUntilEightEpochsAreThere` failed in 8 runs of 60 on one core, as it does on 0.5.0. The first `arm` after a start reports readiness, and a quick start had made none. The test now makes one first, and passed 150 of 150. That has had no second reader either.
+
+### Changes that nobody else had read
+
+A model that wrote none of them read these later. No verdict here or in the next section rests on a run.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The judge's "the standby goes first" (6e575fbf) | It leaves out a report whose term is below an earlier report's | The old one was wrong: such a report cut short the time in which a fault excuses the standby. An excuse still needs a fault of the recorded standby |
+| `observe.py` (b0da0d5a) | At most eight `ccr status` at once | No demand changed. While eight hang it takes no sample, so it can miss a false `protected` then. Replies are judged as before |
+| `Silence`, two cases (51575177) | 150 ms for 140, under half the load | Weaker, and the commit gives no reason. The wider gap between requests explains only 2 ms of the threshold. Open |
+| `Silence.AStandbyThatLags…` (51575177, 6bbed123) | 400 ms for 300, until the first release. In half of the seeds neither replica knows of the lag | It covers more, but is weaker: it no longer bounds the clients' wait, which the manual puts at about 0.3 s. The other seeds could have kept the old demand. Open |
+| `SteppingAsideInARack.NorIsOneThatTwenty…` (a0692be9) | 100 ms for 85, with a standby that is now far | It follows the design, which gives a far replica 40 ms |
+| `SlowStandbyWithNoSpare.ItStaysInSync` (59f3a372) | It may lag for the first 5 s, not 2 | Weaker by the design's price: 3 s more without protection. It must still stay in sync for the next 6 s |
+| `test_a_standby_that_cannot_start_its_guest…` (fecc02e2) | etcd is killed, not frozen | The old one raced with its own premise, that the standby stays recorded. No assertion changed |
+| The fuzzers (f69d93d8) | 12 s for 15 | Each is a fifth weaker, for three new targets. [Five parsers](faults-at-the-features.md#fuzzers) still have none |
+| `DuplicateAcks` (b15481f4) | It became `Reminders` | Both cases keep their counts, but their pauses now have heartbeats. Without those, reminders go on for 2 s by design, and a third case bounds that |
+| `Estate.TheSampleOfVersion1IsRefused` (384a3cdb) | That version had to be read | Harmless: 0.3.2 had no handover, and 0.4.0 writes version 2 |
+| `test_fleet` (16f4b953) | "lost a notary" counts with "lost nothing" | As strict. The report split one group in two, and their sum must still be 2 |
+| Bug 44's script (4ab550ce) | One core for four, fewer requests, and 3 s of watching for 8 | An expected failure guards nothing, and the old one no longer showed its bug. No test holds what it had come to pass: sixty takeovers on four cores |
+
+## One protocol, force and shared disks: from d9bf4c60
+
+A model that wrote none of them read each changed or deleted test.
+
+### As strict, or following a fix
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Fork.AChildIsInTheSandbox…` | It awaits the spawner's end without watching the guest | As strict: the crash and its reason are still demanded |
+| `test_links_and_backups_ignore_openssls_settings` | Six rules for three, and the whole cluster and a backup run under each | Stricter |
+| Two `test_force_frees_*`, `test_a_gateway_that_takes_over…`, two of `NotarisedRecovery`, the fixture of `Fenced` | The fifth notary answers, or there is one stand-in | The old ones demanded bug 1200. The refusal is now asserted, and each keeps its demands |
+| `Recovery` | Every host is listed. A primary of 0.4.0 gets a refusal. With all hosts heard, a restored etcd needs no force | They follow [the new rule](one-protocol.md). One silent host must still stop it |
+| `LegacyRecord`, `StoredBridge`, `OneWitness`, `test_stored_clusters.py`, the black box's upgrades | They start from a stopped cluster. Cases that need a running copy without notaries are gone | No copy runs so any longer. Rollbacks, forks, power cuts and a missing second witness keep their cases |
+| `AnyDisk`, `EtcdTrouble`, the observer, `mark_loss` | Seeds and excuses for records without notaries are gone | Stricter. The seeds with notaries are the same |
+| `ServerTest`, `Fallback`, `NotaryClient`, `test_doctor` | 0.4.0 is refused, and holds no notaries back | They follow the same rule |
+| `test_a_witness_that_shares_a_failed_check…`, `Outvoted.OthersThatDiffer…` | Replicas that agree stay until the operator chooses | The old ones demanded bug 615. The new ones also check the value after a power cut |
+| `TwoGateways.ThatTimeOutlastsACrash…` | The standby cannot take over during the outage | Narrower, with the same demands. `DeadConnections` has the takeover |
+| The simulator's check of a primary's empty epochs | They may carry the outage mark | As strict: any other content still fails it |
+| `crash_later` | An alarm aborts the first thread | As strict: it still must halt the workload |
+| `test_a_bad_request_or_a_full_heap…` | It repeats `ccr signal` until that succeeds | The old one raced with the crash that it causes. Other tests still demand that a first try succeeds |
+| `Unconfirmed.AnAbsentTrader…`, `FullHeap` | The absent trader's order is cancelled. More sessions fill the heap | The first demanded bug 684, and every fill must still reach that trader. The second keeps its assertions |
+| `json_fuzz`, `Confinement`, `test_a_release_outlasts…` | Fractions, three more calls, a stripped library | Stricter |
+| `Moving`, `SpillingStandby`, `test_no_client_notices` | A mock's signature, a shared fixture, and the drain that left the manual's script | No assertion changed |
+
+### Weaker
+
+| Test | Verdict |
+|---|---|
+| Eight mutations of the protocol without notaries | They went with its scenarios, but some of their code stays: `LegacyGuard`, `LegacyNote`, `publish_notes` and `Primary::keeps_bridge`. It should be deleted |
+| `believe-a-primary-that-had-one-image` | Only an assertion on that function catches it, and no longer a wrong release |
+| `test_a_gateway_that_reaches_no_host_objects…` | Deleted, though a gateway still objects. The simulator and the rule's unit tests cover the decision, but not the real gateway's write to etcd |
+| `test_a_note_that_returns_late…` | Deleted with its check: hosts no longer call `publish_notes`. So the note of a host that `--hosts` left out exposes no rollback when it returns |
+| The scripts of bugs 642, 672, 680 to 687, 689 to 691, 694 to 696, 901 and 902 | Only unit tests and the simulator replaced them |
+| Bug 722's script | It went with the branch of the manual's script that had the bug. No test has a daemon fail in what is left |
+
+### Races that the reading found
+
+| Test | The race |
+|---|---|
+| `json_fuzz` | The library casts a fraction to an enum by itself, so a record's `streams` got past the check of bug 1301 |
+| `test_a_restart_ends_it_and_keeps_its_files` | Its 200 ms could run out before the ending began. The program ignores the signal, so a longer limit is as strict |
+| `test_a_witness_that_is_moved_beside_the_other…` | It read the status once, perhaps before the swap. A wait for the same list is as strict |
