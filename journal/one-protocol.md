@@ -31,6 +31,10 @@ One host that is gone for good costs `--force`.
 
 A host that the operator leaves out, that is off, and that no other disk names. And a rollback by less than the 100 ms by which 0.4.0's notes trailed its replies: no disk has a trace of those.
 
+## What is left to delete
+
+The old protocol's code is still in `src`, where no copy uses it. [A patch](attempts/delete-legacy-protocol.patch) removes about 1,100 lines. It has never been compiled.
+
 ## Tests
 
 `LegacyRecord` and `StoredBridge` in the simulator, whose observer fails any release without notaries. About one seed in fourteen opens a stored cluster amid faults.

@@ -12,9 +12,11 @@ struct Outlook {
   bool is_safe = false;
   protocol::Mark reach;  // otherwise, of the copy that force would take
 
-  // Once the workload has gone on, an earlier outlook says nothing.
+  // Once the workload has gone on, an earlier outlook says nothing. A later note alone does not show that,
+  // since its notary may only have been away.
   bool is_worse_than(const Outlook& earlier) const {
-    return std::pair(generation, noted) <= std::pair(earlier.generation, earlier.noted) &&
+    return std::pair(generation, std::min(noted, reach)) <=
+               std::pair(earlier.generation, std::max(earlier.noted, earlier.reach)) &&
            std::pair(is_safe, reach) < std::pair(earlier.is_safe, earlier.reach);
   }
   bool operator==(const Outlook&) const = default;

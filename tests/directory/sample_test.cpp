@@ -104,7 +104,11 @@ TEST_F(EtcdSample, ADryRunBindsOnlyUntilItsWorkloadGoesOn) {
   const directory::Outlook shown = must(read_dry_run(directory_, 1));
   EXPECT_EQ(shown, (directory::Outlook{3, {4, 90}, false, {4, 70}}));
   EXPECT_TRUE((directory::Outlook{3, {4, 80}, false, {4, 69}}).is_worse_than(shown));
-  EXPECT_FALSE((directory::Outlook{3, {4, 91}, false, {4, 69}}).is_worse_than(shown));
+  EXPECT_TRUE((directory::Outlook{3, {4, 91}, false, {4, 69}}).is_worse_than(shown)) << "bug 1209";
+  EXPECT_FALSE((directory::Outlook{4, {}, false, {4, 69}}).is_worse_than(shown));
+  const directory::Outlook safe{3, {4, 90}, true};
+  EXPECT_TRUE((directory::Outlook{3, {4, 95}, false, {4, 90}}).is_worse_than(safe));
+  EXPECT_FALSE((directory::Outlook{3, {4, 95}, false, {4, 91}}).is_worse_than(safe));
 }
 
 TEST_F(EtcdSample, AnAncestorIsStillKnownByItsDigest) {

@@ -46,6 +46,15 @@ TEST_P(Outvoted, AStandbyKeepsItsVoteIfItLagsSinceItsDigest) {
   EXPECT_EQ(record().replicas, replicas);
 }
 
+TEST_P(Outvoted, SoDoesOneThatSidesWithThePrimary) {
+  const std::vector<Member> replicas = record().replicas;
+  standby->machine.pause();
+  step_until([&] { return leader().replicas().find(replicas[0].id)->is_lagging(); });
+  for (int run = 0; run < 2; ++run)  // the first only opens the dispute
+    leader().on_compared(1, {{replicas[0].id, 1}, {replicas[1].id, 2}, {replicas[2].id, 2}});
+  EXPECT_TRUE(leader().replicas().find(replicas[1].id)->is_broken());
+}
+
 TEST_P(Outvoted, AComparisonThatOneMissedSettlesNothing) {
   verify();
   const std::vector<Member> replicas = record().replicas;
