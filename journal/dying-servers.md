@@ -44,14 +44,17 @@ A thread has done once it waits for clients, or at the *place* where it waited b
 
 Some waits are for another client, as in a long poll, and some input never gets an answer. To hold each such epoch to its bound would stall a server for good. So a place that has delayed others is passed over for a minute, then 8, up to a day. A crash handler's sleep is a new place, and is held. The bounds are guesses, and [the manual](../docs/unchanged-servers.md) lists them.
 
+The program's clock runs on during a hold, so a long one makes it take punctual clients for silent (bug 1243). Hence a hold ends before it has kept anybody waiting for 100 ms, or 20 ms before a wait for clients expires.
+
 A timed wait for input after an answer is never held: the client cannot reply to what it has not got, so ccr itself would make that timeout expire.
 
 ## Threads that were committed
 
-No bound catches every crash. If a thread that has served a client crashes outside any request while others wait for clients, the layer blames a made-up dialled connection that stands for the thread. So hosts need no change, and 0.5.0's do the same. The host's abort of it stops the thread where it was committed.
-Linux might also never schedule it, so no answer becomes wrong. Others may wait for its locks for good, which is no worse than the halt that it replaces. To stop the thread at its crash instead would keep its half-made changes.
+No bound catches every crash. A later one halts the workload, which keeps its memory and says `down`.
 
-That leaves a server's only thread, or one that never served a client. In general no fix exists: ccr must release an answer at some time, and a program can abort just after that. Every state that has the answer then leads to the crash.
+We tried to stop such a thread for good where it was committed, if others could serve. The argument was that Linux might also never schedule it. That was wrong (bug 1242). The thread kept its locks and dropped a job that it had confirmed, while the others answered and the state was `protected`. Nor could anything start it again, whereas `ccr resize` or `ccr recover` ends a halt whose cause has passed.
+
+In general no fix exists: ccr must release an answer at some time, and a program can abort just after that. Every state that has the answer then leads to the crash.
 
 ## Restarts
 

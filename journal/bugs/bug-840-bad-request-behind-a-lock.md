@@ -13,7 +13,7 @@ As in bug 623, the request was committed half handled, here while it waited.
 A wait for a mutex or a read-write lock does not end a request. The first in line keeps the epoch open for up to `--hang-limit`: see [dying-servers.md](../dying-servers.md).
 `Requests.TheWaitForALockDoesNotUseUpItsTime` and `Requests.OneGoesOnThroughTheWaitForAReadWriteLock` show it.
 
-After other waits the epoch stays open up to a bound, while other input runs. A thread that crashes still later is stopped, if others can serve.
-`Requests.SoIsACrashAfterAWaitOrAHandOff` and `test_a_thread_that_was_committed_on_its_way_to_a_crash_is_stopped` show those. The price is that such a wait delays all replies: by up to 100 ms each time, and by seconds now and then.
+After other waits the epoch stays open up to a bound, while other input runs.
+`Requests.SoIsACrashAfterAWaitOrAHandOff` shows it. The price is that such a wait delays all replies, by up to 100 ms each time.
 
-A server's only thread that crashes after its answer was released still halts the workload, and no fix exists for that. `tests/open_bugs/bug_840_crash_after_the_answer.py` shows it.
+A crash after that bound still halts the workload. Longer holds gave wrong answers (bug 1243), and to stop the thread lost its job (bug 1242). Once the answer was released, no fix exists. `tests/open_bugs/bug_840_crash_after_the_answer.py` shows it.

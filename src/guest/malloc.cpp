@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdlib>
 
+#include "channel/image_layout.h"
 #include "guest/runtime.h"
 #ifdef CCR_WITH_THREADS
 #include "posix/base/scratch.h"
@@ -45,10 +46,11 @@ HeapLoan heap_for(const char* function) {
 }
 
 template <typename Allocate>
-void* or_no_memory(Allocate allocate) {
+void* or_no_memory([[maybe_unused]] size_t size, Allocate allocate) {
   void* memory = allocate();
 #ifdef CCR_WITH_THREADS
-  while (memory == nullptr && ccr::guest::layer::await_room()) memory = allocate();
+  while (memory == nullptr && size < ccr::channel::kMaxHeapSize && ccr::guest::layer::await_room())
+    memory = allocate();
 #endif
   if (memory == nullptr) errno = ENOMEM;
   return memory;
@@ -56,7 +58,8 @@ void* or_no_memory(Allocate allocate) {
 
 void* aligned(size_t alignment, size_t size, const char* function = __builtin_FUNCTION()) {
   if (alignment <= SIZE_MAX / 2 + 1)
-    return or_no_memory([=] { return heap_for(function)->allocate_aligned(size, std::bit_ceil(alignment)); });
+    return or_no_memory(size,
+                        [=] { return heap_for(function)->allocate_aligned(size, std::bit_ceil(alignment)); });
   errno = EINVAL;
   return nullptr;
 }
@@ -66,7 +69,7 @@ void* aligned(size_t alignment, size_t size, const char* function = __builtin_FU
 extern "C" {
 
 void* heap_malloc(size_t size) noexcept {
-  return or_no_memory([=] { return heap()->allocate(size); });
+  return or_no_memory(size, [=] { return heap()->allocate(size); });
 }
 
 void heap_free(void* memory) noexcept {
@@ -75,7 +78,7 @@ void heap_free(void* memory) noexcept {
 
 void* heap_realloc(void* memory, size_t size) noexcept {
   if (memory == nullptr) return heap_malloc(size);
-  if (size != 0) return or_no_memory([=] { return heap()->reallocate(memory, size); });
+  if (size != 0) return or_no_memory(size, [=] { return heap()->reallocate(memory, size); });
   heap_free(memory);
   return nullptr;
 }
@@ -83,14 +86,15 @@ void* heap_realloc(void* memory, size_t size) noexcept {
 [[gnu::weak]] void* calloc(size_t count, size_t size) noexcept {
   size_t total = 0;
   if (__builtin_mul_overflow(count, size, &total)) return errno = ENOMEM, nullptr;
-  return or_no_memory([=] { return heap_for("calloc")->allocate_zeroed(total); });
+  return or_no_memory(total, [=] { return heap_for("calloc")->allocate_zeroed(total); });
 }
 
 [[gnu::weak]] void* aligned_alloc(size_t alignment, size_t size) noexcept { return aligned(alignment, size); }
 
 [[gnu::weak]] int posix_memalign(void** result, size_t alignment, size_t size) noexcept {
   if (!std::has_single_bit(alignment) || alignment < sizeof(void*)) return EINVAL;
-  void* memory = or_no_memory([=] { return heap_for("posix_memalign")->allocate_aligned(size, alignment); });
+  void* memory =
+      or_no_memory(size, [=] { return heap_for("posix_memalign")->allocate_aligned(size, alignment); });
   if (memory == nullptr) return ENOMEM;
   *result = memory;
   return 0;

@@ -246,7 +246,6 @@ void Runtime::dispatch(const Event& event) {
     open(event);
   } else if (event.kind == EventKind::kCloseSlot) {
     close_slot(event.connection);
-    if (has_layer()) layer::on_event(event);
   } else if (is_any_close(event.kind) && is_open && event.kind != EventKind::kForget) {
     close(connection);
   } else if (is_abort(event.kind)) {

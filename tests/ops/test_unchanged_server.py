@@ -191,17 +191,6 @@ def test_a_restart_keeps_the_last_output_of_a_slow_end_and_files_in_proc(scope, 
     assert run(cluster.control.command("cp", "app:proc/job", "-")) == "work"
 
 
-def test_a_thread_that_was_committed_on_its_way_to_a_crash_is_stopped(scope, cluster, binaries):
-    control, (port, restart) = cluster.control, create_threaded_server(cluster, binaries)
-    notes(client := Client(scope, port), "end_with_a_save")
-    Client(scope, port).await_reset("abort_much_later")
-    assert notes(client, "constructors")
-    wait_for("its event", lambda: "stopped the program's thread" in run(control.command("events", "app")))
-    control.wait_until_protected(120)
-    restart()
-    assert run(control.command("cp", "app:saved", "-")) == "all"
-
-
 def create_lone_server(cluster, binaries, *flags, case="lone_server"):
     port, program = cluster.workload_ports[0], [binaries / "ccr-posix-server", case]
     run(cluster.control.command("create", "app", "--memory", "64MiB", "--port", port, *flags, "--", *program))

@@ -90,6 +90,43 @@ TEST(Requests, AThreadThatSleepsAgainAndAgainHoldsNoAnswerForGood) {
   EXPECT_EQ(ServerHost().ask("answer_and_tick_for_ever\n"), "ok");
 }
 
+TEST(Requests, ASleeperHoldsNoAnswerUntilItsClientIsTimedOut) {
+  for (const char* request : {"time_out_in_poll\n", "time_out_asleep\n"}) {
+    ServerHost host;
+    host.tell(request);
+    host.run_until_crash();
+    undo(host);
+    EXPECT_EQ(host.received[TestHost::kClient], "ok") << request;
+  }
+}
+
+TEST(Requests, ALateCrashOnAFullHeapBlamesNoConnection) {
+  ServerHost host;
+  host.push(EventKind::kRoute, ConnectionId{1} << kSlotShift);
+  host.tell("run_out_of_memory_later\n");
+  const channel::Crash crash = host.run_until_crash();
+  EXPECT_THAT(crash.reason, HasSubstr("more were refused"));
+  EXPECT_NE(crash.event, EventKind::kData);
+}
+
+TEST(Requests, NoneWaitsForMoreRoomThanAResizeCouldGive) {
+  ServerHost host;
+  host.play("decline_sigterm");
+  host.query(EventKind::kSignal, as_text(data_of(SIGTERM)));
+  host.tell("ask_for_a_petabyte\n");
+  host.run_until([&] { return !host.received[TestHost::kClient].empty(); });
+  EXPECT_EQ(host.received[TestHost::kClient], "refused");
+}
+
+TEST(Requests, AnOlderChildsOwnFailureDoesNotUndoAnEnd) {
+  ServerHost host;
+  host.play("end_before_its_helper_fails");
+  host.query(EventKind::kSignal, as_text(data_of(SIGTERM)));
+  host.run_until([&] { return host.received[TestHost::kClient] == "<closed>"; });
+  EXPECT_EQ(host.query(EventKind::kReadFile, "saved"), "all");
+  EXPECT_THAT(host.refusals(), ::testing::Contains(HasSubstr("may be missing")));
+}
+
 TEST(Requests, ASaveWaitsForRoomOnceItsSignalIsCommitted) {
   for (const char* ending :
        {"end_late_with_a_large_file\n", "end_late_with_a_large_buffer\n", "end_late_and_impatiently\n"}) {

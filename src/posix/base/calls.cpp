@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "channel/image_layout.h"
 #include "posix/base/runtime.h"
 #include "posix/base/setbacks.h"
 
@@ -40,7 +41,9 @@ long refuse(int error, Reason reason, uint32_t detail) {
 
 long refuse_memory(size_t size) {
   runtime::show_refusal(size);
-  return refuse(ENOMEM, Reason::kMemory);
+  const long error = refuse(ENOMEM, Reason::kMemory);
+  if (size >= channel::kMaxHeapSize) scratch().lacked_room = false;  // no resize would help
+  return error;
 }
 
 void report(Reason reason, uint32_t detail) { tell({reason, 0, detail}); }

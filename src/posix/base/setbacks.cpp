@@ -33,6 +33,12 @@ void note_setback(size_t file_size) {
   mending_size = std::max(mending_size, file_size / 2 + 1);
 }
 
+void note_earlier_setback() {
+  const uint64_t before = setbacks;
+  note_setback();
+  setbacks_when_asked += setbacks - before;
+}
+
 void note_lack_of_room() {
   if (!must_await_room()) note_setback();
 }

@@ -13,6 +13,7 @@ bool was_ever_asked_to_end();
 
 void note_setback(size_t file_size = 0);  // at which a save was cut short
 void note_lack_of_room();                 // a setback, unless the caller is to wait
+void note_earlier_setback();              // as if it had come before any request to end
 uint64_t setback_count();
 void note_file_written(uint64_t setbacks_at_opening, size_t size);
 bool has_setback();

@@ -8,7 +8,6 @@
 #include "posix/sockets/client_stream.h"
 #include "posix/sockets/destinations.h"
 #include "posix/sockets/ports.h"
-#include "posix/threads/doomed.h"
 #include "posix/threads/ending.h"
 #include "posix/threads/loose_ends.h"
 #include "posix/threads/requests.h"
@@ -116,11 +115,7 @@ void ccr_on_timer() {
 }
 
 void ccr::guest::layer::on_event(const Event& event) {
-  if (event.kind == EventKind::kCloseSlot) return note_closed_slot(event.connection);
-  if (event.kind == EventKind::kRoute) {
-    note_route(event.connection);
-    return set_destinations(as_text(event.data));
-  }
+  if (event.kind == EventKind::kRoute) return set_destinations(as_text(event.data));
   if (event.kind == EventKind::kReadFile) return answer_with_file(as_text(event.data));
   if (event.kind == EventKind::kSignal) {
     take_operators_signal(static_cast<int>(number_in(event.data)));
@@ -130,13 +125,7 @@ void ccr::guest::layer::on_event(const Event& event) {
   handle_input();
 }
 
-void ccr::guest::layer::on_abort(ConnectionId connection) {
-  ClientStream::on_aborted(connection);
-  const ConnectionId client = stop_doomed_thread(connection);
-  if (client == kNoConnection) return;
-  ClientStream::turn_away(client);
-  want_timer(kAtOnce);
-}
+void ccr::guest::layer::on_abort(ConnectionId connection) { ClientStream::on_aborted(connection); }
 
 bool ccr::guest::layer::has_loose_ends() { return posix::has_loose_ends(); }
 

@@ -180,7 +180,11 @@ void change_places() {
   if (!snapshot::take()) child->at_fork = 0;
   scratch().scheduler_stack = switch_to(forker);
   const int status = serve_child();
-  if (status != 0 && !child->was_signalled) note_setback();
+  if (status != 0 && !child->was_signalled) {
+    // A helper may fail only because its parent is ending, and would do so at each try.
+    const bool may_be_helper = !child->is_last_save && (WIFEXITED(status) || WTERMSIG(status) == SIGPIPE);
+    may_be_helper ? note_earlier_setback() : note_setback();
+  }
   end_child_process();
   snapshot::drop();
   note_childs_end(child->id, status);

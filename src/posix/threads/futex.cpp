@@ -87,15 +87,6 @@ void release_futexes(const Thread& thread) {
   wake_waiters(thread.cleared_at_exit, 1);
 }
 
-void wake_all_futexes() {
-  for (Bucket& bucket : buckets) {
-    while (Waiter* const waiter = bucket.pop_front()) {
-      waiter->word = nullptr;
-      wake(waiter->thread);
-    }
-  }
-}
-
 void define_futex_calls() { define(SYS_futex, futex, AfterSignal::kRestarts); }
 
 }  // namespace ccr::posix

@@ -7,6 +7,5 @@ namespace ccr::posix {
 
 // As a thread ends: tells whoever joins it, or waits for a robust mutex that it holds.
 void release_futexes(const Thread& thread);
-void wake_all_futexes();
 
 }  // namespace ccr::posix

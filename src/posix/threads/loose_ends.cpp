@@ -16,7 +16,9 @@ using Followed = Scratch::Followed;
 // is for such a thread while some thread computes, and for one sleep.
 constexpr Duration kShortBound = 250ms, kBound = 1s, kLongBound = 3s;
 // A place where waits delay others for longer than this is passed over for a while, and then ever longer.
-constexpr Duration kHarmlessDelay = 2ms, kHarmlessDelayOfRequest = 100ms;
+constexpr Duration kHarmlessDelay = 2ms;
+// The program's clock runs on, so it would take clients whom a hold keeps waiting for silent.
+constexpr Duration kLongestDelay = 100ms, kTimeToRespond = 20ms;
 constexpr Duration kFirstRespite = 1min, kLongestRespite = 24h;
 constexpr int kPlaceBits = 10;
 constexpr uint16_t kPlaceOfUnanswered = 0;
@@ -66,6 +68,14 @@ bool may_follow(const Thread& self, uint16_t place, Moment deadline) {
   return deadline == kNever || owes_answer(self) || !does_any_await(Awaited::kClients);
 }
 
+bool does_a_wait_for_clients_expire(Moment by) {
+  for (const Thread& thread : all_threads()) {
+    if (thread.state == Thread::State::kBlocked && thread.awaited == Awaited::kClients && thread.due() <= by)
+      return true;
+  }
+  return false;
+}
+
 class Hold {
  public:
   bool lasts() {
@@ -76,21 +86,24 @@ class Hold {
     runtime::for_each_later_sender(note_answered);  // what it has sent may be only a part
     const Duration delay = time - std::min(time, others_wait_since_);
     const Moment next_work = is_idle() ? next_alarm() : time;
+    const bool must_end =
+        others_wait_since_ != kNever && (next_work > others_wait_since_ + kLongestDelay ||
+                                         does_a_wait_for_clients_expire(next_work + kTimeToRespond));
     for (size_t left = followed().size(); left-- > 0;) {
       const Followed& one = followed()[left];
       const bool owes = owes_answer(*one.thread);
       const Moment end = std::clamp(one.wakes_at, began_, began_ + kLongBound) + (!owes       ? kShortBound
                                                                                   : is_idle() ? kBound
                                                                                               : kLongBound);
-      const bool was_in_vain = next_work >= end && time - began_ > kHarmlessDelayOfRequest;
-      if (was_in_vain || delay > (owes ? kHarmlessDelayOfRequest : kHarmlessDelay)) pass_over(one.place);
-      if (next_work >= end || has_ended()) stop_following(*one.thread);
+      const bool was_in_vain = next_work >= end && time - began_ > kLongestDelay;
+      if (was_in_vain || (delay > kHarmlessDelay && (must_end || !owes))) pass_over(one.place);
+      if (must_end || next_work >= end || has_ended()) stop_following(*one.thread);
     }
     if (!followed().empty()) return true;
     if (unanswered().empty() || next_work >= began_ + kShortBound || has_ended() || !awaits_answers_)
       return false;
     if (delay > kHarmlessDelay) pass_over(kPlaceOfUnanswered);
-    return true;
+    return !must_end;
   }
 
  private:

@@ -1,7 +1,6 @@
 #include "posix/threads/requests.h"
 
 #include "posix/fork/child.h"
-#include "posix/threads/doomed.h"
 #include "posix/threads/ending.h"
 #include "posix/threads/loose_ends.h"
 #include "posix/threads/scheduler.h"
@@ -98,7 +97,6 @@ void begin_request(Thread& thread, ConnectionId client) {
   if (thread.id == 0) return;
   if (!std::exchange(thread.has_request, true)) ++scratch().open_requests;
   thread.client = client;
-  if (client != kNoConnection && !is_outbound(client)) thread.last_client = client;
   thread.has_replied = false;
   thread.looks = 0;
 }
@@ -110,9 +108,9 @@ void end_request(Thread& thread) {
 std::optional<Suspect> begin_turn(const Thread& thread) {
   scratch().refusals_seen = status().heap.refusals.load(std::memory_order_relaxed);
   if (thread.has_request && thread.client != kNoConnection) runtime::blame(thread.client);
-  if (thread.has_request) return std::nullopt;
+  if (thread.has_request || !has_loose_ends()) return std::nullopt;
   const Suspect displaced = runtime::suspect();
-  has_loose_ends() ? blame_a_loose_end(thread) : blame_own_crash_on(thread);
+  blame_a_loose_end(thread);
   return displaced;
 }
 

@@ -1,6 +1,8 @@
 // Ways to crash some time after a request, and ways in which a last save may fail unnoticed.
 #include <arpa/inet.h>
+#include <poll.h>
 #include <semaphore.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -64,9 +66,39 @@ CASE(answer_and_tick_for_ever) {
   for (write(client(), "ok", 2);;) usleep(20'000);
 }
 
-CASE(abort_much_later) {
-  sleep(4);
+CASE(run_out_of_memory_later) {
+  usleep(3'100'000);  // too long to hold an epoch
+  void* volatile memory = malloc(4 * kTooMuch);
+  if (memory == nullptr) std::abort();
+  free(memory);
+}
+
+// These two count their ticks, so only a hold can use up their time before the answer is released.
+void answer_beside_a_sleeper() {
+  std::thread(sleep, 3).detach();
+  write(client(), "ok", 2);
+}
+
+CASE(time_out_in_poll) {
+  answer_beside_a_sleeper();
+  pollfd input{client(), POLLIN};
+  for (int tick = 0; tick < 40; ++tick) poll(&input, 1, 1);
   std::abort();
+}
+
+CASE(time_out_asleep) {
+  answer_beside_a_sleeper();
+  for (int tick = 0; tick < 40; ++tick) usleep(20'000);
+  std::abort();
+}
+
+CASE(ask_for_a_petabyte) {
+  constexpr size_t kSize = size_t{1} << 50;
+  void* volatile memory = malloc(kSize);
+  if (memory == nullptr && mmap(nullptr, kSize, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == MAP_FAILED)
+    write(client(), "refused", 7);
+  free(memory);
+  hear();
 }
 
 // The program then exits with 0, whatever came of it.
@@ -141,6 +173,13 @@ CASE(end_before_its_child) {
   pipe(ends);
   in_a_child([] { close(ends[1]), take(ends[0]), save(); });
   on_sigterm([] {});
+}
+
+CASE(end_before_its_helper_fails) {
+  static int ends[2];
+  pipe(ends);
+  in_a_child([] { close(ends[1]), take(ends[0]), _exit(1); });
+  on_sigterm(save);
 }
 
 CASE(end_after_its_client) {
