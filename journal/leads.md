@@ -22,6 +22,10 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 
 ## Found by reading
 
+- A host that `recover --hosts --force` left out no longer exposes a rollback when it returns.
+- `recover --hosts` asks for a whole `--memory` of disk, and with `--all` counts the same room for every workload.
+- Writing a small file, such as a pid file, may clear the memory of a child's failed save, so that a restart passes without it.
+- One search of a matcher's session's fills can take 1,048,576 steps in a callback. Each session's first 4,096 fills are outside any common limit.
 - `upgrade --restart` does not refuse a primary of 0.5.0, which restarts whether or not the program could save.
 - A new program that is refused memory as it loads, and carries on, may pass a restart.
 - `verify` compares only memory, so a replica whose held output differs passes.
@@ -40,6 +44,7 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - The simulator has its own copy of a gateway's objection, so only the black box runs the real fix of [bug 382](bugs/bug-382-lost-forced-record.md).
 - Nothing tests that a host opens a folder before deleting it, or that `recover` outwaits a restore that is refused.
 - The simulator's guest never makes 16 MiB of output, so a slow gateway's held input meets no failover there.
+- No cluster test has a real gateway object to a record without notaries. The outage's mark of bug 672 has not met hosts of 0.5.0.
 - Bug 1268, and the race at the end of bug 1261, have no test.
 
 ## Dead code
