@@ -26,6 +26,8 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - `recover --hosts` asks for a whole `--memory` of disk, and with `--all` counts the same room for every workload.
 - Writing a small file, such as a pid file, may clear the memory of a child's failed save, so that a restart passes without it.
 - One search of a matcher's session's fills can take 1,048,576 steps in a callback. Each session's first 4,096 fills are outside any common limit.
+- A request that computes for up to 1 s, or waits for a lock, rings alarms while input waits. It may time out other clients, as in bug 1243.
+- Within a minute of a signal that a server declined, an allocation that no host could hold waits for a resize.
 - `upgrade --restart` does not refuse a primary of 0.5.0, which restarts whether or not the program could save.
 - A new program that is refused memory as it loads, and carries on, may pass a restart.
 - `verify` compares only memory, so a replica whose held output differs passes.

@@ -630,3 +630,7 @@ A model that wrote none of them read each changed or deleted test.
 | `json_fuzz` | The library casts a fraction to an enum by itself, so a record's `streams` got past the check of bug 1301 |
 | `test_a_restart_ends_it_and_keeps_its_files` | Its 200 ms could run out before the ending began. The program ignores the signal, so a longer limit is as strict |
 | `test_a_witness_that_is_moved_beside_the_other…` | It read the status once, perhaps before the swap. A wait for the same list is as strict |
+
+## A thread that was stopped
+
+`test_a_thread_that_was_committed_on_its_way_to_a_crash_is_stopped` went with its rule, which no release had: see [bug 1242](bugs/bug-1242-full-heap-stops-a-thread.md). Its case is open bug 840 again.

@@ -77,11 +77,6 @@ std::string describe(const Refusal& refusal) {
     case kSetback:
       return "its program's last save may be missing, since it lacked room or a descriptor, or lost a child, "
              "and has not saved since";
-    case kThreadStopped:
-      return fmt::format(
-          "stopped the program's thread {} for good, since it crashed each time. Others may wait for it, so "
-          "let the program save, and restart it",
-          refusal.detail);
   }
   return refused;
 }

@@ -36,7 +36,6 @@ struct alignas(8) Refusal {
     kAskedAgain,  // the rest have no call
     kAwaitsRoom,
     kSetback,
-    kThreadStopped,  // its id
   };
 
   Reason reason;

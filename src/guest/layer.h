@@ -25,7 +25,6 @@ namespace layer {
 [[gnu::weak]] bool has_loose_ends();
 [[gnu::weak]] void tie_loose_ends();
 // One for which <ccr/guest.h> has no callback. Its connection is open, and has the id that the guest knows.
-// A kCloseSlot comes here too.
 [[gnu::weak]] void on_event(const Event& event);
 // The host has blamed a crash on that connection, which may have closed long ago.
 [[gnu::weak]] void on_abort(ConnectionId connection);

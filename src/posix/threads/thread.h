@@ -56,7 +56,6 @@ struct Thread final : Allocated, Alarm {
   bool is_followed = false;        // see loose_ends.h, for the next as well
   uint16_t idle_place = 0;
   ConnectionId client = kNoConnection;
-  ConnectionId last_client = kNoConnection;  // but for dialled peers
   Duration cpu_time{};
 
   int id = 0;
