@@ -517,9 +517,14 @@ Each of these has a page, which says how far it is fixed:
 - [1206](bug-1206-floor-ahead-of-the-log.md): a power cut just after a takeover, with the far witness lost, needs force (open)
 - [1207](bug-1207-last-witness-comes-back-empty.md): a power cut that costs the only witness in sync needs an operator (open)
 - [1208](bug-1208-status-shows-a-half-signed-swap.md): `status` may show a swap that is not sealed (open)
+- [1209](bug-1209-dry-run-forgotten.md): force forgot its dry run when a notary with a later note returned
 - [1220](bug-1220-moved-witness-counts-as-a-second-disk.md): a witness that is moved beside the other counts as a second disk
 - [1240](bug-1240-restarts-that-dropped-a-save.md): more restarts succeeded though they dropped a save
 - [1241](bug-1241-fork-needs-a-whole-copy.md): `fork` fails once a server's data takes half of `--memory`
+- [1242](bug-1242-full-heap-stops-a-thread.md): a full heap stopped a thread for good
+- [1243](bug-1243-hold-times-out-others.md): one request's sleep timed out other clients
+- [1244](bug-1244-hopeless-allocation-waits.md): an allocation that could never fit waited for a resize
+- [1245](bug-1245-helper-child-blocks-every-end.md): a helper child's status blocked every end
 - [1260](bug-1260-hand-over-trusts-an-earlier-mark.md): a hand-over trusted an earlier one's mark
 - [1261](bug-1261-two-hand-overs-leave-a-false-mark.md): hand-overs through two archives left a false mark
 - [1262](bug-1262-lost-claim-revives-a-mark.md): the loss of a claim revived the mark before it
@@ -531,5 +536,11 @@ Each of these has a page, which says how far it is fixed:
 - [1268](bug-1268-resize-after-a-halt-cuts-the-trail.md): a resize after a halt cut the trail
 - [1269](bug-1269-archiver-ignores-forget.md): a running archiver ignored `--forget`
 - [1270](bug-1270-halted-successor-keeps-its-claim.md): a take-over whose guest halts keeps its claim
+- [1271](bug-1271-failed-check-spoils-the-archive.md): a failed check left an archive that looked well and did not restore
+- [1272](bug-1272-other-path-ends-a-mark.md): an archiver ended a true mark that was made through another path
+- [1273](bug-1273-forget-is-undone.md): `archive --all` undid `--forget` of a store that was gone
+- [1274](bug-1274-down-neighbour-blocks-a-new-file.md): a workload that was down blocked another's new file
+- [1275](bug-1275-no-restore-across-a-wrong-hash.md): no restore from an archive passes a wrong hash
+- [1276](bug-1276-returned-host-stays-forgotten.md): a forgotten host that returns stays forgotten
 - [1300](bug-1300-libraries-share-private-names.md): in a guest, one library called another's private function
 - [1301](bug-1301-json-fractions.md): a number such as `1e50` in JSON was cast to an integer

@@ -129,7 +129,11 @@ Result<Audit::Finding> Audit::look_at_last_moment(const LogHeader& last) {
   const Result<std::optional<Base>> base = base_for(archive_, CCR_TRY(archive_.bases()), last.moment);
   if (!base && may_pass(base.error())) return tl::unexpected(base.error());
   if (!base) return Finding{.damage = base.error()};
-  return *base ? Pass(*this, **base, last.number).run(true) : Finding();
+  const std::optional<Base>& found = *base;
+  if (!found) return Finding();
+  if (found->manifest.usable_from < last.diverged_at)
+    return Finding{found, Error{"the workload's copies have differed since the archive's base"}};
+  return Pass(*this, *found, last.number).run(true);
 }
 
 // Another archiver may have stored a base and pruned the one before, just as that was looked at.

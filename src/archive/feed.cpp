@@ -15,7 +15,7 @@ constexpr size_t kMaxTransferSize = 32 * kMiB;
 CCR_JSON_FIELDS(ArchiverState, lag_us, conversion, problem, is_broken, claims, is_replaced)
 CCR_JSON_FIELDS(PrimaryState, released, generation, now, has_served)
 CCR_JSON_FIELDS(WitnessState, checkpoint, has_merged_traffic, released, conversion, generation, version,
-                is_following, was_recorded, now, can_continue, progress)
+                is_following, was_recorded, now, can_continue, progress, failed_check)
 
 Result<Json> Feed::exchange(const Json& request) {
   if (!link_) {

@@ -20,6 +20,7 @@ struct WitnessState {
   bool has_merged_traffic = false;   // it had served somebody by then
   std::optional<uint64_t> progress;  // Streams::progress then; not from 0.5.0
   protocol::Index released = 0;      // as its disk has it
+  protocol::Index failed_check = 0;  // the last entry with a page's check that it has failed
   uint64_t conversion = 0;
   protocol::GenerationId generation = 0;  // these two are of the last record that it knows
   uint64_t version = 0;

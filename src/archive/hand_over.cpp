@@ -72,6 +72,7 @@ class HandOver {
       next.take_settings(halted);
       next.is_handed_over = true;
       next.halted_at = halted.version;
+      next.halted_for = archive_.url();
       next.halted_progress = standstill.progress;
       const Result<LogObject> written = archive_.append(next);
       if (written) return next.moment;

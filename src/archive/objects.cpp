@@ -19,7 +19,7 @@ CCR_JSON_FIELDS(Settings, conversion, cpu_features, fixed_epoch_ns, hang_limit_n
 CCR_JSON_FIELDS(LogHeader, number, previous, owner, former_owners, claims, is_handed_over, workload,
                 generation, run, run_start, cause, repeats, era, conversion, before, after, log_bytes, moment,
                 pieces, nonce, whole_until, setbacks, age_us, settings, settings_version, halted_at,
-                halted_progress, is_forced, is_gap_silent)
+                halted_progress, is_forced, is_gap_silent, halted_for, is_disputed, diverged_at)
 CCR_JSON_FIELDS(Manifest, era, first_object, usable_from, parts, bytes, log_bytes, taken_at, age_us, peers)
 
 namespace {

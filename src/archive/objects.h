@@ -59,6 +59,7 @@ struct LogHeader {
   bool is_handed_over = false;              // the owner is halted, and the log has all that it released
   uint64_t halted_at = 0;                   // a version of the record that had that halt
   std::optional<uint64_t> halted_progress;  // and its Streams::progress then
+  std::string halted_for;                   // this archive's URL, as that record has it
   bool is_forced = false;                   // of a claim, whose workload may not go on from a mark's moment
 
   protocol::WorkloadId workload = 0;  // whose run this is
@@ -70,6 +71,8 @@ struct LogHeader {
   protocol::Mark repeats;      // the end of the workload's last run, which this one may overlap
   Number era = 0;
   uint64_t conversion = 0;
+  bool is_disputed = false;         // the workload's copies differ
+  protocol::Index diverged_at = 0;  // a restore from a base before this entry may fail a page's check
 
   protocol::Position before;  // this object's entries
   protocol::Position after;

@@ -46,11 +46,20 @@ void fit_in_one_era(LogHeader& header, Batch& batch) {
   header.conversion = batch.witness.conversion;
 }
 
+// A check that a witness fails is in the archive's log too. And a dispute may end against the copy that the
+// last base is from.
+void note_divergence(LogHeader& header, const Record& record, const WitnessState& witness) {
+  header.diverged_at = std::max(header.diverged_at, witness.failed_check);
+  if (std::exchange(header.is_disputed, record.dispute.open) && !record.dispute.open)
+    header.diverged_at = std::max(header.diverged_at, witness.released + 1);
+}
+
 // Whether a hand-over's mark still holds behind those entries. It does not if the store has lost a take-back.
-Result<bool> stays_handed_over(const Record& record, const std::string& url, const LogHeader& header,
+Result<bool> stays_handed_over(const Record& record, const LogHeader& header,
                                const std::vector<Entry>& entries) {
   if (!header.is_handed_over || header.era == header.number) return false;
-  if (header.halted_at != 0 && record.version > header.halted_at && !is_halted_for(record, url)) return false;
+  if (header.halted_at != 0 && record.version > header.halted_at && !is_halted_for(record, header.halted_for))
+    return false;
   for (const Entry& entry : entries) {
     for (const protocol::StreamUpdate& update : CCR_TRY(protocol::Streams::decode(entry))) {
       if (!update.output.empty()) return false;
@@ -91,6 +100,7 @@ Result<> Shipper::refresh(Time now) {
 
 bool Shipper::wants_mark(const LogHeader& next, Time now) const {
   if (next.settings != last().settings || next.is_handed_over != last().is_handed_over) return true;
+  if (next.diverged_at != last().diverged_at || next.is_disputed != last().is_disputed) return true;
   if (last().after != last().before) return now - wrote_ >= kSealDelay;
   return std::abs(next.whole_until - last().whole_until) >= last().mark_interval() / 1us;
 }
@@ -113,7 +123,8 @@ Result<Shipper::Step> Shipper::step(const Record& record, Time now, UnixMicros w
     batch = CCR_TRY(source_.read_after(record, header.before, header.before.index));
   if (!batch) batch = CCR_TRY(begin_run(record, header));
   fit_in_one_era(header, *batch);
-  header.is_handed_over = CCR_TRY(stays_handed_over(record, archive_.url(), header, batch->entries));
+  header.is_handed_over = CCR_TRY(stays_handed_over(record, header, batch->entries));
+  note_divergence(header, record, batch->witness);
   header.age_us = age_us(now);
   header.take_settings(record);
   if (whole_until != 0 && header.moment.run == header.run) header.whole_until = whole_until;
@@ -180,6 +191,8 @@ Result<Batch> Shipper::begin_run(const Record& record, LogHeader& header) {
   header.owner = header.workload = record.spec.id;
   header.is_handed_over = false;
   header.settings_version = 0;
+  header.is_disputed = false;
+  header.diverged_at = 0;
   header.generation = generation_of(record);
   header.run = header.era = header.number;
   header.conversion = batch.witness.conversion;

@@ -43,22 +43,37 @@ Result<> check_hosts(const Cluster& cluster, const std::vector<Blueprint>& missi
   return {};
 }
 
+// Whether an upgrade from `before` to `next` brings what `other` has.
+bool brings_the_same(const protocol::Spec& before, const Blueprint& next, const Blueprint& other) {
+  if (next.spec.program_hash != other.spec.program_hash) return false;
+  if (next.spec.program_hash != before.program_hash) return true;
+  return next.spec.argv == other.spec.argv &&
+         (next.spec.argv != before.argv || next.users_files_hash() == other.users_files_hash());
+}
+
 // Otherwise each repeat of a failed command would give a bad build to one more workload.
 Result<> check_earlier_upgrades(const Cluster& cluster, const FleetPlan& plan,
-                                const std::vector<protocol::Spec>& running) {
-  std::set<std::string> programs;
-  std::set<std::pair<std::string, std::vector<std::string>>> commands;
-  std::vector<protocol::Spec> done = running;
-  for (const Blueprint& wanted : plan.outdated) {
-    const auto before = std::ranges::find(done, wanted.spec.name, &protocol::Spec::name);
-    if (before->program_hash != wanted.spec.program_hash) programs.insert(wanted.spec.program_hash);
-    commands.emplace(wanted.spec.program_hash, wanted.spec.argv);
-    done.erase(before);
+                                const std::vector<Blueprint>& wanted,
+                                const std::vector<protocol::Spec>& running,
+                                const directory::Listing& listing) {
+  std::set<std::string> left_out;
+  for (const Blueprint& next : plan.outdated) left_out.insert(next.spec.name);
+  for (const protocol::Lookup& stored : listing.readable) {
+    const protocol::Record& record = stored.record;
+    if (!record.handed_over.empty() && record.halted.empty() && !record.crash.suspended)
+      left_out.insert(record.spec.name);
   }
-  std::erase_if(done, [&](const protocol::Spec& spec) {
-    return (!programs.contains(spec.program_hash) && !commands.contains({spec.program_hash, spec.argv})) ||
-           std::ranges::count(plan.unlisted, spec) > 0;
-  });
+  const auto running_as = [&](const Blueprint& one) {
+    return std::ranges::find(running, one.spec.name, &protocol::Spec::name);
+  };
+  std::vector<protocol::Spec> done;
+  for (const Blueprint& other : wanted) {
+    if (left_out.contains(other.spec.name) || running_as(other) == running.end()) continue;
+    if (std::ranges::any_of(plan.outdated, [&](const Blueprint& next) {
+          return brings_the_same(*running_as(next), next, other);
+        }))
+      done.push_back(*running_as(other));
+  }
   return run_jobs(done.size(), kParallelChecks, cluster.stop, [&](size_t index) {
     return check_running(cluster, done[index]).map_error([](const Error& error) {
       return Error{error.message + "; no other workload gets its program meanwhile"};
@@ -125,7 +140,7 @@ class ApplyCommand : public Command {
     CCR_TRY(check_unclaimed(cluster, plan.missing, absent_hosts_));
     show(plan, running);
     CCR_TRY(check_hosts(cluster, plan.missing));
-    CCR_TRY(check_earlier_upgrades(cluster, plan, running));
+    CCR_TRY(check_earlier_upgrades(cluster, plan, wanted, running, listing));
     CCR_TRY(run_jobs(plan.changes.size(), kParallelChecks, cluster.stop,
                      [&](size_t index) { return check_change(cluster, plan.changes[index]); }));
     if (!dry_run_) CCR_TRY(carry_out(cluster, plan, running));

@@ -105,6 +105,7 @@ class FeedServer {
     }
     state.was_recorded = services_.archived_witnesses.contains(reference.member().id);
     const witness::StoredFiles files = CCR_TRY(store->files());
+    state.failed_check = store->doubt().failed();
     store.reset();
     state.checkpoint = files.checkpoint();
     state.progress = files.manifest().checkpoint.streams.progress();

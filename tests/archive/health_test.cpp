@@ -88,6 +88,32 @@ TEST_F(Health, DamageMakesTheLagUnknownUntilANewBaseIsStored) {
   EXPECT_EQ(restore(), "30");
 }
 
+TEST_F(Health, AFailedCheckIsDamageUntilABaseFollowsIt) {
+  ship_replies({20});
+  witness_.state.failed_check = witness_.last().index;
+  step({});
+  EXPECT_THAT(damage(), HasSubstr("copies have differed"));
+  witness_.state.failed_check = 0;  // its host has restarted
+  reply(30);
+  step({});
+  EXPECT_THAT(damage(), HasSubstr("copies have differed"));
+  take_base(31);
+  EXPECT_EQ(damage(), "");
+}
+
+TEST_F(Health, SoIsTheEndOfADispute) {
+  record_.dispute.open = true;
+  step({});
+  EXPECT_EQ(damage(), "");
+  record_.dispute.open = false;
+  step({});
+  EXPECT_THAT(damage(), HasSubstr("copies have differed"));
+  reply(20);
+  step({});
+  take_base(21);
+  EXPECT_EQ(damage(), "");
+}
+
 TEST_F(Health, AWitnessThatIsBehindItsPrimaryIsNoMeasure) {
   step({});
   ASSERT_EQ(damage(), "");

@@ -17,13 +17,15 @@ class Marks : public ArchiveTest {
   LogObject last() const { return archive_->last().value(); }
   void cut(const std::string& name) { std::filesystem::resize_file(folder_ / name, 20); }
 
-  void hand_over() {
+  void hand_over() { hand_over(archive_->url()); }
+  void hand_over(const std::string& url) {
     LogHeader mark = last().next_header();
     mark.is_handed_over = true;
     mark.halted_at = ++record_.version;
     mark.halted_progress = 100;
+    mark.halted_for = url;
     ASSERT_TRUE(archive_->append(mark));
-    record_.handed_over = unfinished(archive_->url());
+    record_.handed_over = unfinished(url);
   }
 
   void resume() {
@@ -62,6 +64,18 @@ TEST_F(Marks, EndOnceALaterRecordLacksTheirHalt) {
   const protocol::Record earlier = record_;
   hand_over();
   ASSERT_TRUE(Shipper(*archive_, witness_).step(earlier, {}));
+  EXPECT_TRUE(last().header.is_handed_over);
+  resume();
+  ship();
+  EXPECT_FALSE(last().header.is_handed_over);
+}
+
+TEST_F(Marks, HoldThoughMadeThroughAnotherPath) {
+  hand_over("/mnt/other/book");
+  record_.handed_over = "/mnt/other/book";
+  ++record_.version;
+  close_empty_epoch();
+  ship();
   EXPECT_TRUE(last().header.is_handed_over);
   resume();
   ship();

@@ -38,6 +38,16 @@ def test_a_repeat_gives_a_bad_build_to_no_more_workloads(scope, cluster, fleet):
     assert second.ask("add") == "one 1"
 
 
+def test_a_neighbour_that_is_handed_over_blocks_no_new_file(cluster, fleet, tmp_path):
+    (tmp_path / "users").write_text("old")
+    file = fleet("ab")
+    file.write_text(file.read_text() + 'file = "users"\n')
+    expect(cluster, 0, "apply", file)
+    expect(cluster, 0, "archive", "a", "--to", tmp_path / "vault", "--hand-over")
+    (tmp_path / "users").write_text("new")
+    assert "upgrade b" in expect(cluster, 0, "apply", file, "--upgrade", "--dry-run")
+
+
 def test_a_waiver_reaches_a_workload_that_exists_and_outlasts_an_upgrade(cluster, fleet):
     waive = "set", "a", "--without-cpu", "sse4.2", "--dry-run"
     expect(cluster, 0, "apply", fleet("a"))
