@@ -75,6 +75,8 @@ TEST_F(Following, ARestartMergesNothingBeforeAnArchiveHasItsHoldAgain) {
   EXPECT_FALSE(store_->merge_progress());
   EXPECT_EQ(checkpoint(), History::kFirst);
   store_->keep_log(kReader, history_.last());
+  // Segments that the opening did not read can be merged only once more is released.
+  ASSERT_OK(append_epochs(*store_, history_, 3));
   EXPECT_TRUE(eventually([&] { return checkpoint() > History::kFirst; }));
 }
 
