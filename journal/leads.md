@@ -48,7 +48,3 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 - The simulator's guest never makes 16 MiB of output, so a slow gateway's held input meets no failover there.
 - No cluster test has a real gateway object to a record without notaries. The outage's mark of bug 672 has not met hosts of 0.5.0.
 - Bug 1268, and the race at the end of bug 1261, have no test.
-
-## Dead code
-
-The protocol without notaries no longer runs, and is still in `src`. [An unfinished patch](attempts/delete-legacy-protocol.patch) removes it.

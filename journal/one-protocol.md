@@ -33,7 +33,7 @@ A host that the operator leaves out, that is off, and that no other disk names. 
 
 ## What is left to delete
 
-The old protocol's code is still in `src`, where no copy uses it. [A patch](attempts/delete-legacy-protocol.patch) removes about 1,100 lines. It has never been compiled.
+The old protocol's code stayed in `src` for one more release, though no copy used it. Deleting it removed about 1,100 lines from 100 files. What reads its records and files stays.
 
 ## Tests
 

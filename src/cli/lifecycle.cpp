@@ -58,14 +58,12 @@ Result<> free_name_and_ports(const Cluster& cluster, const Spec& spec) {
   return {};
 }
 
-// The host checks this too, but one of 0.4.0 would drop the settings that it does not know.
-Result<> check_daemons(const Cluster& cluster, const Spec& spec) {
-  if (!spec.needs_notaries()) return {};
+// Beside one of those, a host of 0.5.0 would make a record without notaries.
+Result<> check_daemons(const Cluster& cluster) {
   const std::vector<HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
   const std::vector<std::string> old = notary::old_daemons(hosts, CCR_TRY(cluster.directory->gateways()));
   if (old.empty()) return {};
-  return fail("{}: upgrade {}", protocol::check_cluster_version(spec, {}).error().message,
-              fmt::join(old, ", "));
+  return fail("{} {}", notary::kRefusedOn, fmt::join(old, ", "));
 }
 
 bool has_filled_up(const Cluster& cluster, const Spec& spec, const HostInfo& host) {
@@ -338,7 +336,7 @@ Result<> create_workload(const Cluster& cluster, const Blueprint& blueprint, Pri
   Spec spec = blueprint.spec;
   spec.id = random_id();
   CCR_TRY(free_name_and_ports(cluster, spec));
-  CCR_TRY(check_daemons(cluster, spec));
+  CCR_TRY(check_daemons(cluster));
   const std::vector<HostInfo> candidates = CCR_TRY(chooser.choose(spec, blueprint.usable_features));
   CCR_TRY(check_secret(cluster, addresses_of(candidates)));
   const Result<Spec> started = start_primary(cluster, spec, blueprint, candidates);

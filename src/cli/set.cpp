@@ -121,7 +121,7 @@ Result<> check_change(const Cluster& cluster, const Change& change) {
   const auto refuse = [&](const std::string& reason) {
     return fail("{} cannot change: {}", before.name, reason);
   };
-  if (!status.record.has_notaries()) return refuse("that needs ccr 0.5 on every host and gateway");
+  if (!status.record.has_notaries()) return refuse(std::string(protocol::kIsUnopened));
   if (!status.record.handed_over.empty()) return refuse(status.record.why_suspended());
   if (!status.report.upgrade.empty()) return refuse("an upgrade or a resize is under way");
   if (after.heap_bytes < before.heap_bytes && after.heap_bytes < status.report.heap_used_bytes)

@@ -58,7 +58,7 @@ control::Need need_after(const Record& record, const protocol::Member& leaving) 
   const protocol::Member* far = record.replica(Role::kWitness);
   control::Need need =
       control::need_for(record, leaving.role == Role::kWitness ? Role::kWitness : Role::kStandby);
-  if (record.has_notaries() && leaving.role == Role::kWitness && far != nullptr && far->id != leaving.id &&
+  if (leaving.role == Role::kWitness && far != nullptr && far->id != leaving.id &&
       far->host != record.primary.host) {
     need.avoid = {far->host};
     need.any_disk_with = record.spec.image_bytes;

@@ -134,21 +134,6 @@ Result<> Client::replace(protocol::WorkloadId workload, protocol::Role role, con
                    1min);
 }
 
-Result<HostRecollection> Client::recall(protocol::WorkloadId workload, Duration timeout) const {
-  return ask<HostRecollection>({{"request", "recall"}, {"workload", workload}}, timeout);
-}
-
-Result<> Client::testify(protocol::WorkloadId workload, const protocol::Released& released,
-                         const std::string& host) const {
-  return ask<void>({{"request", "testify"},
-                    {"workload", workload},
-                    {"generation", released.generation},
-                    {"term", released.term},
-                    {"progress", released.progress},
-                    {"host", host}},
-                   kShortRequestLimit);
-}
-
 Result<Verification> Client::verify(protocol::WorkloadId workload, protocol::CopyId in_doubt) const {
   return ask<Verification>({{"request", "verify"}, {"workload", workload}, {"in_doubt", in_doubt}},
                            kLongRequestLimit);

@@ -30,7 +30,6 @@ class Client {
   Result<HostReport> report(std::optional<protocol::WorkloadId> only = {}, Duration timeout = 2s) const;
   Result<Bytes> program(const std::string& hash) const;  // checked against the hash
   Result<CopyReport> salvage(protocol::CopyId copy, bool keep) const;
-  Result<HostRecollection> recall(protocol::WorkloadId workload, Duration timeout) const;
   Result<bool> has_lost(const protocol::Member& witness, Duration timeout = 2s) const;
   Result<> fence(protocol::CopyId copy, protocol::Term term) const;
   Result<> refresh(protocol::WorkloadId workload) const;
@@ -41,8 +40,6 @@ class Client {
   Result<> switchover(protocol::WorkloadId workload, bool may_settle_dispute = false) const;
   Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target,
                    protocol::CopyId leaving = 0) const;
-  Result<> testify(protocol::WorkloadId workload, const protocol::Released& released,
-                   const std::string& host) const;
   Result<Verification> verify(protocol::WorkloadId workload, protocol::CopyId in_doubt = 0) const;
   Result<channel::FaultSample> faults(protocol::WorkloadId workload) const;
   Result<> signal(protocol::WorkloadId workload, uint32_t number) const;

@@ -54,7 +54,6 @@ CCR_JSON_FIELDS(HostReport, host, copies, stuck, unusable, stopgaps, last_record
 CCR_JSON_FIELDS(Extension, witness, stretches, least, dry_run, released)
 CCR_JSON_FIELDS(CopyDigest, host, role, digest, error)
 CCR_JSON_FIELDS(Verification, epoch, copies)
-CCR_JSON_FIELDS(HostRecollection, host, record, progress, authors, notarised)
 CCR_JSON_FIELDS(LogText, text, next_offset)
 
 }  // namespace ccr::control

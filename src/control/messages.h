@@ -216,14 +216,6 @@ struct Verification {
   std::vector<CopyDigest> copies;
 };
 
-struct HostRecollection {
-  std::string host;
-  std::optional<protocol::Record> record;  // the last without notaries, and the progress noted under it
-  uint64_t progress = 0;
-  std::vector<protocol::CopyId> authors;        // of its notes
-  std::optional<protocol::Record> notarised{};  // what its notary holds; then all else is empty
-};
-
 struct LogText {
   std::string text;          // at most 512 KiB, and empty at the end; need not be UTF-8
   uint64_t next_offset = 0;  // counts all that the guest has written on this host
@@ -239,8 +231,6 @@ void to_json(nlohmann::json& json, const HostReport& report);
 void from_json(const nlohmann::json& json, HostReport& report);
 void to_json(nlohmann::json& json, const Verification& verification);
 void from_json(const nlohmann::json& json, Verification& verification);
-void to_json(nlohmann::json& json, const HostRecollection& recollection);
-void from_json(const nlohmann::json& json, HostRecollection& recollection);
 void to_json(nlohmann::json& json, const LogText& log);
 void from_json(const nlohmann::json& json, LogText& log);
 

@@ -67,7 +67,7 @@ std::string obstacle(const HostInfo& host, const Need& need) {
   if (host.roles.empty() || (!host.has_role(need.role) && !can_stand_in(host, need) && !need.any_disk_with)) {
     return fmt::format("no {} role", name_of(need.role));
   }
-  if (need.has_notaries && host.record_format < directory::kNotarisedFormat)
+  if (host.record_format < directory::kNotarisedFormat)
     return "it runs ccr 0.4, which cannot read the record";
   if (host.draining && !need.any_disk_with) return "draining";
   const bool is_urgent = need.source || need.exposed || need.any_disk_with;
@@ -149,10 +149,7 @@ std::string describe(const std::map<std::string, std::vector<std::string>>& host
 }  // namespace
 
 Need need_for(const protocol::Record& record, Role role) {
-  Need need{.spec = record.spec,
-            .role = role,
-            .avoid = {record.primary.host},
-            .has_notaries = record.has_notaries()};
+  Need need{.spec = record.spec, .role = role, .avoid = {record.primary.host}};
   for (const protocol::Member& replica : record.replicas) {
     const bool is_second_witness = &replica != record.replica(replica.role);
     if (role == Role::kWitness || !is_second_witness) need.avoid.push_back(replica.host);

@@ -21,7 +21,6 @@ struct Need {
   std::optional<uint64_t> any_disk_with;    // a witness on a host of any role: only these free bytes count
   std::optional<uint64_t> source_progress;  // as in Admission
   std::vector<std::string> shunned{};       // as in HostWish
-  bool has_notaries = false;                // its record does, so 0.4.0 cannot read that
   std::string old_image_on{};               // a host whose image of it makes way, whatever etcd says yet
   // The last primary was deposed there. What ailed it may also ail the other hosts that the workload has
   // left, so old images count for nothing, and that host is a last choice.

@@ -123,11 +123,6 @@ Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& req
   if (name == "replace")
     return as_json(handler.replace(workload(), request.at("role"), request.at("target"),
                                    request.value("leaving", protocol::CopyId{0})));
-  if (name == "testify") {
-    const protocol::Released released{request.at("generation"), request.at("term"), request.at("progress")};
-    return as_json(handler.testify(workload(), released, request.at("host")));
-  }
-  if (name == "recall") return as_json(handler.recall(workload()));
   if (name == "verify")
     return as_json(handler.verify(workload(), request.value("in_doubt", protocol::CopyId{0})));
   if (name == "signal") return as_json(handler.signal(workload(), request.at("number")));

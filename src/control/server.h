@@ -27,8 +27,7 @@ class Handler {
   virtual Result<> admit(const Admission& admission, const std::function<bool()>& caller_gone) = 0;
 
   virtual Result<HostReport> report(std::optional<protocol::WorkloadId> only) = 0;
-  virtual Result<HostRecollection> recall(protocol::WorkloadId workload) = 0;  // waits for no copy or disk
-  virtual Result<> refresh(protocol::WorkloadId workload) = 0;                 // look at etcd now
+  virtual Result<> refresh(protocol::WorkloadId workload) = 0;  // look at etcd now
   // An offset that is no longer kept reads from the oldest that is.
   virtual Result<LogText> logs(protocol::WorkloadId workload, uint64_t offset) = 0;
   virtual Result<> keep_log(protocol::WorkloadId workload, const LogText& log) = 0;  // from its primary
@@ -46,9 +45,6 @@ class Handler {
   // if that is 0.
   virtual Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target,
                            protocol::CopyId leaving) = 0;
-  // What a note on the disk of `host` says. It halts a primary that lacks those replies (R8).
-  virtual Result<> testify(protocol::WorkloadId workload, const protocol::Released& released,
-                           const std::string& host) = 0;
   virtual Result<UpgradeReport> upgrade(const Upgrade& upgrade, const std::function<bool()>& caller_gone) = 0;
   // `in_doubt` is the replica that asks because it has failed a check, or 0 for an operator.
   virtual Result<Verification> verify(protocol::WorkloadId workload, protocol::CopyId in_doubt) = 0;

@@ -65,7 +65,6 @@ uint64_t Copy::spare_memory() const {
 
 void Copy::make_node(std::optional<protocol::Record> known, int64_t revision) {
   if (!known) known = protocol::Record{.spec = spec_, .version = 0, .term = 0};
-  if (known->has_notaries()) peers_.rule_out_legacy();
   protocol::Environment& environment = *this;
   protocol::Member self = member_;
   if (disk_ != nullptr) self.boot = random_id();  // W1: its files may have gone back while they were closed
@@ -227,7 +226,6 @@ Time Copy::step(Time now) {
   if (const protocol::Primary* leading = primary()) watch_waits(*leading, now);
   tend_images(now);
   tend_rest(now);
-  if (!node_->record().has_notaries()) write_legacy_note();
   return std::min({due, storage_->work(now), await_room(now)});
 }
 

@@ -117,13 +117,10 @@ class Copy final : private protocol::Environment {
   void lookup() override;
   void swap(const protocol::Record& record, int64_t expected_revision) override;
   void raise_floor(uint64_t generation, uint64_t progress) override;
-  void sync_progress(const protocol::Mark& mark, const protocol::Released& note) override;
   void remember(const protocol::Record& record) override;
   protocol::NotaryHealth notary_health(const protocol::Notary& notary) override;
   std::vector<protocol::Notary> spare_notaries(const protocol::Record& record) override;
   void send_note(const protocol::Notary& to, const protocol::NoteRequest& note, bool is_awaited) override;
-  void ask_hosts(const protocol::Record& record) override;
-  void write_legacy_note();
   void ask_etcd(std::function<Result<protocol::Lookup>()> request);
 
   // The rest of protocol::Environment
@@ -165,7 +162,6 @@ class Copy final : private protocol::Environment {
   net::Loop loop_;
   peers::Peers peers_;
   SharedLink::Flow flow_{services_.link, member_.id};
-  protocol::Released legacy_note_;
   Spill spill_;
   std::unique_ptr<Storage> storage_;
   Mapping image_pin_;                // see pin_past_sockets; it must go before storage_

@@ -35,8 +35,6 @@ protocol::Readiness Copy::readiness() {
   if (disk_ != nullptr && is_disk_full(now)) return kDiskFull;
   if (storage_->is_far_behind()) return kBehind;
   if (flow_.is_slow()) return kSlowLink;
-  // Otherwise the primary's host asks for a test before it reports.
-  if (!lacks_guest && !node_->record().has_notaries()) services_.etcd_contact.keep_testing(now);
   if (!lacks_guest && services_.etcd_contact.is_lost(now)) return kNoEtcd;
   if (lacks_guest) return kNoGuest;
   return disk_ == nullptr && now >= services_.cannot_log_from.load() ? kNoLog : kReady;
@@ -92,7 +90,6 @@ void Copy::place(const protocol::HostWish& wish) {
                    (services_.keeper.hands_primaries_on() || !wish.wanted.empty());
   need.exposed = wish.exposed;
   need.shunned = wish.shunned;
-  need.has_notaries = node_->record().has_notaries();
   if (wish.any_disk || wish.here) need.any_disk_with = image()->resident_bytes();
   std::optional<Rejoin::Candidate> candidate;
   if (wish.role == protocol::Role::kStandby)

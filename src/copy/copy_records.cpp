@@ -2,33 +2,19 @@
 #include <spdlog/spdlog.h>
 
 #include "copy/copy.h"
-#include "legacy/hosts.h"
 #include "notary/roster.h"
 
 namespace ccr::copy {
 namespace {
 
-constexpr Duration kNoteLimit = 100ms;  // a primary outlives its disk
 constexpr Duration kAwaitedNoteLimit = 2s;
 
 }  // namespace
 
-// A new witness lets replies pass the old one by, so the primary's disk should know of it first.
 void Copy::ask_etcd(std::function<Result<protocol::Lookup>()> request) {
   in_background(
-      [&notes = services_.last_records, &notaries = services_.notaries,
-       self = node_->sealing_id(Clock::now()), request = std::move(request), known = node_->record(),
-       leads = primary() != nullptr] {
-        Result<protocol::Lookup> lookup = notaries.seal(request(), known, self);
-        if (lookup && lookup->state == protocol::Lookup::State::kDeleted) notes.forget(known.spec.id);
-        if (!lookup || !leads || lookup->predates_restore() || lookup->record.is_objection()) return lookup;
-        const protocol::Member* witness = lookup->record.replica(protocol::Role::kWitness);
-        if (witness != nullptr && !known.names(witness->id) && lookup->record.version > known.version) {
-          notes.note(lookup->record);
-          notes.await_saved(known.spec.id, kNoteLimit);
-        }
-        return lookup;
-      },
+      [&notaries = services_.notaries, self = node_->sealing_id(Clock::now()), request = std::move(request),
+       known = node_->record()] { return notaries.seal(request(), known, self); },
       [this](const Result<protocol::Lookup>& lookup) { node_->on_lookup(lookup, Clock::now()); },
       Workers::Thread::kReused);
 }
@@ -55,47 +41,17 @@ void Copy::raise_floor(uint64_t generation, uint64_t progress) {
       Workers::Thread::kReused);
 }
 
-void Copy::sync_progress(const protocol::Mark& mark, const protocol::Released& note) {
-  services_.progress_notes.write_now(
-      {member_.id, spec_.id, spec_.name, note}, [this, inbox = mailbox(), mark] {
-        inbox.post(
-            [this, mark] { node_->on_noted(mark, {protocol::Signature::Verdict::kSigned}, Clock::now()); });
-      });
-}
-
 void Copy::remember(const protocol::Record& record) {
-  if (record.has_notaries()) peers_.rule_out_legacy();
   storage_->remember(record);
   if (const auto files = store(); files && !is_bridge())
     services_.keeper.on_witness_record(member_.id, *files, record);
-  if (memory_ != nullptr) services_.last_records.note(record);
-}
-
-void Copy::ask_hosts(const protocol::Record& record) {
-  in_background(
-      [&services = services_, record] {
-        return legacy::ask_hosts({services.directory, services.security, services.workers.stop_token()},
-                                 record);
-      },
-      [this](const std::vector<protocol::HostAnswer>& answers) {
-        node_->on_hosts_answered(answers, Clock::now());
-      });
-}
-
-void Copy::write_legacy_note() {
-  const std::optional<protocol::Released> released = node_->released();
-  if (released && released != legacy_note_ &&
-      services_.progress_notes.try_write(member_.id, spec_, *released))
-    legacy_note_ = *released;
 }
 
 protocol::NotaryHealth Copy::notary_health(const protocol::Notary& notary) {
   return services_.notaries.roster().health(notary);
 }
 
-// A gateway of 0.4.0 goes on serving while it has lost etcd, and so is not listed.
 std::vector<protocol::Notary> Copy::spare_notaries(const protocol::Record& record) {
-  if (!record.has_notaries() && peers_.has_legacy_link()) return {};
   // That swap costs as much as a takeover. But a drained host's seat would be dropped for want of a spare.
   const auto is_leaving = [this](const protocol::Notary& one) { return notary_health(one).is_leaving; };
   if (services_.repair_turns.has_crowd(Clock::now()) && std::ranges::none_of(record.notaries, is_leaving))

@@ -97,7 +97,7 @@ void Copy::tend_rest(Time now) {
 Result<control::CopyReport> Copy::report() {
   if (!node_) return fail("the guest is starting");
   control::CopyReport report{
-      .member = node_->self(), .record = node_->latest_record(), .problem = node_->problem(), .spec = spec_};
+      .member = node_->self(), .record = node_->record(), .problem = node_->problem(), .spec = spec_};
   report.awaited = node_->awaited();
   report.crashed_lately = last_crash_ && Clock::now() - *last_crash_ < kCrashIsNewsFor;
   const auto describe = [&](const protocol::Log& log, const protocol::Streams& streams) {

@@ -61,7 +61,6 @@ void Copy::place_restore(const protocol::HostWish& wish) {
   const bool is_thorough = wish.avoid.empty() && began >= next_rehearsal_;
   const protocol::Log& log = node_->replica()->holding()->log;
   control::Need need{current_spec(spec_, node_->record()), wish.role, wish.avoid, wish.wanted, node_->self()};
-  need.has_notaries = node_->record().has_notaries();
   in_background(
       [&services = services_, need, source = std::weak_ptr(is_thorough ? disk_->store() : nullptr),
        index = log.last_epoch_end(log.last().index)] { return find_host(services, need, source, index); },

@@ -108,8 +108,7 @@ void GuestDriver::take_chunks(protocol::Primary& primary, Time now) {
     if (standing_queue_.calls_for_compression(now)) effort = std::max(effort, codec::Effort::kLight);
     // A fixed epoch outgrows the log of lines.
     const bool is_flat = throttle_.logs_lines(now) && !pacer_.is_fixed();
-    codec::Form form = codec::Form::kPaged;
-    if (primary.has_notaries()) form = is_flat ? codec::Form::kFlat : codec::Form::kPacked;
+    const codec::Form form = is_flat ? codec::Form::kFlat : codec::Form::kPacked;
     guest_->set_logs_lines(form == codec::Form::kFlat);
     const auto take = [&](const OpenEpoch::Piece& piece) { take_piece(piece, effort, primary, now); };
     const Result<bool> advanced = epoch_.advance({effort, checks, std::ref(take), form});

@@ -11,8 +11,6 @@
 #include "copy/shared_link.h"
 #include "copy/workers.h"
 #include "directory/contact.h"
-#include "legacy/last_records.h"
-#include "legacy/progress_notes.h"
 #include "net/datagrams.h"
 #include "net/pollers.h"
 #include "notary/client.h"
@@ -21,6 +19,8 @@
 #include "peers/prober.h"
 #include "protocol/liveness/late_arrivals.h"
 #include "protocol/replication/log.h"
+#include "witness/last_records.h"
+#include "witness/notes_file.h"
 #include "witness/stopgaps.h"
 #include "witness/store.h"
 
@@ -71,8 +71,8 @@ struct Services {
   protocol::LateArrivals late_arrivals{};
   GuestLogs logs{};
   EventRation events{};
-  legacy::ProgressNotes progress_notes{data};
-  legacy::LastRecords last_records{data};
+  std::vector<witness::Note> old_notes;  // of legacy records; read once, before the host listens
+  witness::LastRecords last_records{data};
   witness::Stopgaps stopgaps{data / "stopgaps"};
   std::atomic<Time> cannot_log_from = Time::max();  // by the last test of those
   Scrubber scrubber{};

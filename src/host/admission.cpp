@@ -108,9 +108,8 @@ Result<std::shared_ptr<image::Image>> image_for_primary(Services& services, Copi
   Result<std::shared_ptr<image::Image>> image = services.memory.create_image(spec);
   if (image || !admission.source || !admission.source_progress) return image;
   const protocol::Lookup stored = CCR_TRY(services.notaries.lookup(spec));
-  const uint64_t noted = services.progress_notes.furthest(spec.id, stored.record.generation);
-  if (*admission.source_progress < std::max(noted, stored.floor) ||
-      (stored.record.has_notaries() && !CCR_TRY(is_up_to_date(services, *admission.source, stored))))
+  if (*admission.source_progress < stored.floor ||
+      !CCR_TRY(is_up_to_date(services, *admission.source, stored)))
     return fail("its memory holds an old copy, which stays because the witness lacks released replies");
   for (const CopyRef& old : copies_like(copies, admission)) {
     const std::weak_ptr<image::Image> freed =

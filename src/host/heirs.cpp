@@ -43,7 +43,6 @@ Result<> Heirs::add(const Member& heir) {
 
 Result<> Heirs::place(Role role) {
   control::Need need{.spec = spec_, .role = role, .avoid = {services_.options.name}, .exposed = true};
-  need.has_notaries = record_.has_notaries();
   for (const Member& other : members_) need.avoid.push_back(other.host);
   const Member* standby = record_.replica(Role::kStandby);
   if (standby != nullptr && role == Role::kStandby) need.old_image_on = standby->host;
@@ -62,13 +61,11 @@ Result<> Heirs::place_standby() { return place(Role::kStandby); }
 
 Result<> Heirs::place_witnesses(uint64_t resident_bytes) {
   CCR_TRY(place(Role::kWitness));
-  if (!record_.has_notaries()) return {};
   return add(CCR_TRY(place_second_witness(resident_bytes)));  // no stopgap log leads to the new image (W6)
 }
 
 Result<Member> Heirs::place_second_witness(uint64_t resident_bytes) {
   control::Need need = control::need_of_disk(spec_, {members_.back().host}, resident_bytes);
-  need.has_notaries = true;
   const std::stop_token stop = services_.workers.stop_token();
   const protocol::SharedDisks shared = services_.notaries.roster().shared_disks(record_);
   if (shared.count_as_one(record_.primary.host, members_.back().host)) {
@@ -90,7 +87,6 @@ Result<> Heirs::check_room_for_standby() {
         host.spares.push_back({spec_.id, record_.spec.heap_bytes});
     }
     control::Need need{spec_, Role::kStandby, {services_.options.name, members_.front().host}};
-    need.has_notaries = true;
     const control::Ranking ranking = control::rank_hosts(hosts, need, 0);
     if (ranking.hosts.empty()) return fail("no host has room for a standby ({})", ranking.obstacles);
     return {};

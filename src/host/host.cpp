@@ -43,7 +43,6 @@ using protocol::Role;
 constexpr Duration kPublishInterval = 1s;
 constexpr uint64_t kMemoryPerPooledByte = 128;  // the pool comes on top of --memory
 constexpr Duration kNotaryHeadStart = 5s;
-constexpr Duration kNotesHeadStart = 2s;  // if etcd is away for longer, witnesses wait for it too
 
 Result<Fd> claim_data_folder(const Services& services) {
   CCR_TRY(make_private_directory(services.options.data));
@@ -190,12 +189,11 @@ Result<> serve(Services& services, Copies& copies, Requests& requests, int lock_
     };
     services.datagrams->receive(on_datagram, end);
   }));
-  const LegacyNotes notes = start_legacy_notes(services);
+  load_legacy_notes(services);
   const std::vector<Chores::Handle> chores = keep_services(services, copies);
   std::jthread first_chores = CCR_TRY(start_thread(std::bind_front(&Chores::run, &services.chores)));
   take_stock(services, copies);  // before listening: a refusal tells a primary that the copy is gone
   const std::vector<Chores::Handle> disk_chores = keep_disk(services, copies);
-  if (notes.offered.valid()) notes.offered.wait_for(kNotesHeadStart);
   const auto server = CCR_TRY(net::Server::start(
       services.options.listen, services.security,
       [&](const nlohmann::json& hello, net::Incoming incoming) {

@@ -24,9 +24,8 @@ bool is_holding(const control::CopyReport& report) {
   return report.primary && report.primary->state == control::State::kHolding;
 }
 
-// Under a record without notaries, it tests etcd unasked.
 const protocol::Member* standby_to_check(const control::CopyReport& report) {
-  const bool is_relied_on = report.primary && report.primary->in_sync && report.record.has_notaries();
+  const bool is_relied_on = report.primary && report.primary->in_sync;
   return is_relied_on ? report.record.replica(Role::kStandby) : nullptr;
 }
 
@@ -214,10 +213,6 @@ control::HostReport Requests::checked_survey(std::optional<protocol::WorkloadId>
   return report;
 }
 
-Result<control::HostRecollection> Requests::recall(protocol::WorkloadId workload) {
-  return read_legacy_notes(services_, workload);
-}
-
 Result<> Requests::refresh(protocol::WorkloadId workload) {
   if (workload == control::kDrainingMark) return services_.notary_upkeep->check_draining();
   for (const CopyRef& reference : copies_.list(workload)) {
@@ -291,15 +286,6 @@ Result<> Requests::replace(protocol::WorkloadId workload, Role role, const std::
   return with_primary(workload, [&](protocol::Primary& primary) -> Result<> {
     CCR_TRY(check_undisputed(primary));
     return primary.replicas().replace(role, target, leaving);
-  });
-}
-
-Result<> Requests::testify(protocol::WorkloadId workload, const protocol::Released& released,
-                           const std::string& host) {
-  return with_primary(workload, [&](protocol::Primary& primary) -> Result<> {
-    if (primary.term() <= released.term) return fail("host {} is no longer its primary", identity_.name);
-    primary.on_evidence(released, "the disk of " + host);
-    return {};
   });
 }
 

@@ -31,9 +31,6 @@ class Requests final : public control::Handler {
   Result<> switchover(protocol::WorkloadId workload, bool may_settle_dispute) override;
   Result<> replace(protocol::WorkloadId workload, protocol::Role role, const std::string& target,
                    protocol::CopyId leaving) override;
-  Result<control::HostRecollection> recall(protocol::WorkloadId workload) override;
-  Result<> testify(protocol::WorkloadId workload, const protocol::Released& released,
-                   const std::string& host) override;
   Result<control::UpgradeReport> upgrade(const control::Upgrade& request,
                                          const std::function<bool()>& caller_gone) override {
     return host::upgrade(services_, copies_, request, caller_gone);

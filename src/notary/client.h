@@ -37,9 +37,8 @@ class Client {
   // goes into etcd unchanged, and the result is the latest sealed one to which its notaries lead.
   Result<protocol::Lookup> put_back(const protocol::Record& held);
 
-  // For a first or a forced record: up to five hosts that have just answered, its members' hosts first. None
-  // while the cluster has a daemon of 0.4.0, unless that record has notaries already. Fails if no host will
-  // do.
+  // For a first or a forced record: up to five hosts that have just answered, its members' hosts first.
+  // Fails if no host will do.
   Result<std::vector<protocol::Notary>> choose_notaries(const protocol::Record& record);
 
   // What the hosts at those addresses hold, by address. It signs nothing. A host that cannot write still

@@ -21,7 +21,6 @@ class Roster {
   std::vector<protocol::Notary> spares(const protocol::Record& record);
   std::string address_of(const protocol::Notary& notary);
   std::vector<std::string> candidates(const protocol::Record& record);  // hosts' addresses, the best first
-  bool has_old_daemons();
   protocol::SharedDisks shared_disks(const protocol::Record& record);
   uint64_t listings() const { return listings_; }  // how many it has read
   bool is_wanted() const { return is_wanted_; }
@@ -36,10 +35,8 @@ class Roster {
     std::map<protocol::DiskId, std::string> addresses;
     protocol::SharedDisks shared_disks;
     Time read_at{};
-    std::optional<Time> all_new_since;  // every listing since then has lacked daemons of 0.4.0
 
     Duration life() const;
-    bool is_recent(Time now) const;
   };
 
   std::shared_ptr<const Listing> listing();

@@ -14,7 +14,6 @@ using protocol::Loss;
 // The protocol's own windows keep queues far below this. It only stops a peer that never reads.
 constexpr size_t kMaxQueuedBytes = 32 * kMiB;
 constexpr Duration kWarningInterval = 10s;
-constexpr net::Version kLegacyVersion = 4;
 
 Loss loss_of(const net::Closed& closed) {
   switch (closed.cause) {
@@ -106,12 +105,6 @@ uint64_t Peers::sent_bytes(PeerId peer) const {
   return total;
 }
 
-bool Peers::has_legacy_link() const {
-  const auto is_legacy = [](const auto& lane) { return lane.second.link.version() == kLegacyVersion; };
-  const auto has_one = [&](const auto& peer) { return std::ranges::any_of(peer.second.lines, is_legacy); };
-  return std::ranges::any_of(peers_, has_one);
-}
-
 uint64_t Peers::arrived_packets(PeerId peer) const {
   const auto found = peers_.find(peer);
   if (found == peers_.end()) return 0;
@@ -178,8 +171,7 @@ void Peers::send(PeerId to, Lane lane, const protocol::Message& message) {
   }
   if (line.link.queued_bytes() > kMaxQueuedBytes) return;
   scratch_.clear();
-  const bool with_additions = !may_be_legacy_ || line.link.version() > kLegacyVersion;
-  const ByteView body = protocol::encode_head(message, scratch_, with_additions);
+  const ByteView body = protocol::encode_head(message, scratch_);
   line.link.send({scratch_, body});
 }
 

@@ -53,9 +53,6 @@ class Peers final : public protocol::Network {
   void accept(const Greeting& greeting, net::Incoming incoming);  // replaces that lane's link
   void change_id(PeerId self);                                    // drops every link
   uint64_t sent_bytes(PeerId peer) const;                         // over sockets, since it was connected
-  bool has_legacy_link() const;                                   // to a daemon of 0.4.0
-  // No peer can be such a daemon. Otherwise a message that waits for a handshake loses its additions.
-  void rule_out_legacy() { may_be_legacy_ = false; }
 
   uint64_t arrived_packets(PeerId peer) const override;
   uint64_t arrived_bytes(PeerId peer, Lane lane) const override;
@@ -99,7 +96,6 @@ class Peers final : public protocol::Network {
   std::optional<net::Address> own_address_;
   LocalNetwork::Listener listener_;
   std::map<PeerId, Peer> peers_;
-  bool may_be_legacy_ = true;
   Bytes scratch_;
   Time next_warning_{};
 };

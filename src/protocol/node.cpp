@@ -1,40 +1,31 @@
 #include "protocol/node.h"
 
-#include "protocol/record/legacy_guard.h"
-
 namespace ccr::protocol {
 
 Node::Node(Environment& environment, Network& network, Member self, Record known, int64_t revision)
     : self_(std::move(self)),
-      keeper_(environment, network, self_, std::move(known), revision),
+      keeper_(environment, self_, std::move(known), revision),
       context_{environment, network, keeper_, self_} {}
 
 void Node::start_as_first_primary(Time now, Streams streams) {
-  keeper_.legacy().confirm(now);
   become_primary({{Log(Position{.term = record().term}), std::move(streams)}}, now);
 }
 
-void Node::start_empty(Time now) {
-  keeper_.legacy().confirm(now);
-  become_replica(std::nullopt, 0, now - kLeaseOutwait, now);
-}
+void Node::start_empty(Time now) { become_replica(std::nullopt, 0, now - kLeaseOutwait, now); }
 
 void Node::start_from_disk(Term term, const Position& base, const std::vector<Position>& entries, Time now) {
   is_from_disk_ = true;
-  keeper_.legacy().start_from_files();
   Holding holding{.log = Log(base), .applied = base.index};
   for (const Position& position : entries) holding.log.append({position, holding.log.last().checksum, {}});
   become_replica(std::move(holding), term, now, now);
 }
 
 void Node::start_restoring(const Member& source, Time now) {
-  keeper_.legacy().confirm(now);  // the witness that asks for it is in no doubt
   restore_ = std::make_unique<Restore>(context_, source, now);
 }
 
 void Node::start_handing_back(BridgeSummary summary, Time now) {
   is_from_disk_ = true;
-  keeper_.legacy().start_from_files();
   handback_ = std::make_unique<Handback>(context_, std::move(summary), now);
 }
 
@@ -93,10 +84,6 @@ void Node::on_message(PeerId from, Lane lane, const Message& message, Time now) 
 void Node::on_roster(PeerId from, const Record& theirs, Time now) {
   if (rank_of(theirs) < rank_of(record())) context_.network.send(from, Lane::kProbe, Roster{record()});
   keeper_.hear_of(theirs, now);
-}
-
-void Node::on_hosts_answered(const std::vector<HostAnswer>& answers, Time now) {
-  keeper_.legacy().on_hosts_answered(answers, now);
 }
 
 void Node::on_noted(const Mark& mark, const Signature& signature, Time now) {
@@ -185,11 +172,6 @@ void Node::on_ask(PeerId from, Lane lane, const Ask& ask, Time now) {
 void Node::on_hello(GatewayId from, const Hello& hello, Time now) {
   replica_->on_gateway(now);
   suspicion_->end_rest();
-  if (record().bridge && record().bridge->witness.id == self_.id && record().primary.id != 0) {
-    // A lapsed witness sends no acknowledgements that could say so.
-    context_.network.connect(record().primary);
-    context_.network.send(record().primary.id, Lane::kProbe, Unreachable{record().term, record().primary.id});
-  }
   if (hello.knows(record())) return;
   std::erase_if(rosters_sent_, [&](const auto& one) { return now - one.second >= kReachCheckInterval; });
   const bool is_news = rosters_sent_.try_emplace({from, record().version}, now).second;

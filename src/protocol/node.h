@@ -41,7 +41,6 @@ class Node {
   void on_placed(const Result<Member>& member, Time now);
   void on_resynced(CopyId target, const Result<>& result, Time now);
   void on_company(bool found, Time now);
-  void on_hosts_answered(const std::vector<HostAnswer>& answers, Time now);
   void on_noted(const Mark& mark, const Signature& signature, Time now);
   void on_witness_lost(CopyId witness, Time now);
   void on_stopgap_written(Term term, const Result<>& outcome, Time now);
@@ -73,18 +72,12 @@ class Node {
   bool rests() const { return primary_ ? primary_->lull().lasts() : suspicion_ && suspicion_->rests(); }
   const Record& record() const { return keeper_.record(); }
   CopyId sealing_id(Time now) const;  // with record(), what its next Sealing starts from
-  // `ccr recover` must exceed this one. If it has notaries, it is sealed.
-  const Record& latest_record() const {
-    return keeper_.latest().has_notaries() ? record() : keeper_.latest();
-  }
   bool would_take_over() const { return would_take_over_; }
   bool awaits_recovery() const { return !keeper_.fault().empty(); }  // etcd has lost what it held
   // If not empty, what an operator must mend before this copy is of use.
   std::string problem() const;
   std::vector<std::string> awaited()
       const;  // the hosts of notaries or witnesses that it cannot go on without
-  // What no takeover from a sound disk can undo. Only a primary and a recorded standby know.
-  std::optional<Released> released() const;
   const std::string& takeover_cause() const { return takeover_cause_; }
   // No primary counts on it, as of a record read since then: a resync may take its place (R11).
   bool is_spare(Time read_since) const;

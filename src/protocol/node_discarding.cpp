@@ -45,8 +45,7 @@ void Node::consider_discarding(Time now) {
     if (abandoned && !may_be_recorded) discard("the copy is not whole, and no primary uses it");
     return;
   }
-  if (!(record().is_full() || is_replaced_here()) || keeper_.is_in_doubt(now) ||
-      now - addressed < kDiscardAfter) {
+  if (!(record().is_full() || is_replaced_here()) || now - addressed < kDiscardAfter) {
     needed_at_ = now;
   } else if (is_spare(needed_at_)) {
     discard(is_replaced_here() ? "a newer copy is here" : "the workload is protected without this copy");

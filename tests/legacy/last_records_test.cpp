@@ -1,4 +1,4 @@
-#include "legacy/last_records.h"
+#include "witness/last_records.h"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,7 @@
 
 #include "base/hash.h"
 
-namespace ccr::legacy {
+namespace ccr::witness {
 namespace {
 
 using protocol::Record;
@@ -64,4 +64,4 @@ TEST(LastRecords, OfVersion1StillOpen) {
 }
 
 }  // namespace
-}  // namespace ccr::legacy
+}  // namespace ccr::witness

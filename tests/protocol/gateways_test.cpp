@@ -71,7 +71,7 @@ class GatewayPair : public testing::Test, IdleEnvironment {
   std::map<GatewayId, uint64_t> sent_;
   Streams streams_;
   const Member self_{9, Role::kPrimary};
-  RecordKeeper keeper_{*this, *this, self_, record(), 1};
+  RecordKeeper keeper_{*this, self_, record(), 1};
 
  protected:
   Gateways gateways{{*this, *this, keeper_, self_}, 1, streams_, {}, false, now_};

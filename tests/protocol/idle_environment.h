@@ -11,7 +11,6 @@ class IdleEnvironment : public Environment, public Network {
   void lookup() override {}
   void swap(const Record&, int64_t) override {}
   void raise_floor(uint64_t, uint64_t) override {}
-  void sync_progress(const Mark&, const Released&) override {}
   void remember(const Record&) override {}
   NotaryHealth notary_health(const Notary&) override { return {}; }
   std::vector<Notary> spare_notaries(const Record&) override { return {}; }
@@ -33,7 +32,6 @@ class IdleEnvironment : public Environment, public Network {
   void send_pulse(const Member&, const Pulse&) override {}
   void place(const HostWish&) override {}
   void seek_company() override {}
-  void ask_hosts(const Record&) override {}
   void start_resync(const Member&, const Checkpoint&) override {}
   void cancel_resync() override {}
   void fetch(const Member&, Term) override {}

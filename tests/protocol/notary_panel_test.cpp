@@ -93,17 +93,6 @@ TEST_F(Panel, GrowsToNoMoreThanFive) {
   EXPECT_EQ(renewal_after(0s), notaries_numbered({0, 1, 2, 7, 6}));
 }
 
-TEST_F(Panel, NamesAShortFirstListOnlyOnceOthersHaveHadTimeToAnswer) {
-  record = first_record(0);
-  record.replicas = {{2, Role::kWitness, "h1"}};
-  EXPECT_FALSE(renewal_after(1min));
-  spares = notaries_numbered({0});
-  EXPECT_FALSE(renewal_after(1min));
-  spares = notaries_numbered({0, 1});
-  EXPECT_FALSE(renewal_after(500ms));
-  EXPECT_EQ(renewal_after(1s), spares);
-}
-
 TEST_F(Panel, KnowsWhetherAQuorumIsInReach) {
   health[3] = health[4] = {kGone};
   renewal_after(0s);

@@ -51,7 +51,7 @@ class SpillingStandby : public testing::Test, IdleEnvironment {
   bool retain(uint64_t) override { return has_room; }
 
   const Member self_{2, Role::kStandby};
-  RecordKeeper keeper_{*this, *this, self_, {}, 0};
+  RecordKeeper keeper_{*this, self_, {}, 0};
   const Context context_{*this, *this, keeper_, self_};
 };
 

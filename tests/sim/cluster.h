@@ -43,7 +43,6 @@ struct Host {
   std::vector<std::shared_ptr<Disk>> disks;
   int disk_stalls = 0;
   bool disk_full = false;
-  Duration progress_note_delay{};    // beyond a sync
   bool log_full = false;             // a witness can store all but entries
   bool has_room_for_witness = true;  // a new one
   bool has_slow_share = false;
@@ -52,7 +51,6 @@ struct Host {
   bool takes_witnesses = true;          // of other hosts
   std::optional<Record> last_record{};  // of its primaries and standbys, on its disk
   Released note{};                      // the same
-  Released awaited_note{};              // the last for which a reply waited. Real hosts save the others late.
   std::shared_ptr<LateArrivals> late_arrivals = std::make_shared<LateArrivals>();
   std::shared_ptr<copy::SharedLink> link = std::make_shared<copy::SharedLink>(0);
   NotaryState notary{};

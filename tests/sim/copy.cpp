@@ -66,9 +66,10 @@ Time Copy::step(Time now) {
     if (leading->has_room() && applied_.ends_epoch == 0) due = std::min(due, next_run_);
     due = std::min({due, next_timer_, std::max(next_run_, closes)});
   }
-  if (const auto note = node_->released()) {
-    observer_.on_note(facts_, *note);
-  }
+  if (Primary* leading = primary();
+      leading != nullptr && leading->term() == node_->record().term && leading->released() != 0)
+    observer_.on_note(facts_,
+                      {node_->record().generation, leading->term(), leading->gateways().released_progress()});
   check_queues();
   if (!node_->discarded().empty()) offer_to_close(node_->discarded());
   return due;
@@ -124,8 +125,7 @@ void Copy::observe(Primary& primary) {
     if (applied_.index >= primary.log().base().index)
       mark = Streams::decode(primary.log().entry(applied_.index + 1)).value();
     std::erase_if(mark, [](const StreamUpdate& update) { return update.gateway != kOutageMark; });
-    const Bytes updates = primary.has_notaries() ? Streams::encode_beside({}, mark, codec::Effort::kLight)
-                                                 : Streams::encode(mark);
+    const Bytes updates = Streams::encode_beside({}, mark, codec::Effort::kLight);
     advance(Entry::after(applied_, primary.term(), true, {}, updates).position, {});
   }
   require(applied_ == primary.log().last(), "promise 2: a primary's log does not match its image");

@@ -66,7 +66,6 @@ class Copy final : public Endpoint, private Environment {
   void lookup() override;
   void swap(const Record& record, int64_t expected_revision) override;
   void raise_floor(uint64_t generation, uint64_t progress) override;
-  void sync_progress(const Mark& mark, const Released& note) override;
   void remember(const Record& record) override;
   NotaryHealth notary_health(const Notary& notary) override;
   std::vector<Notary> spare_notaries(const Record& record) override;
@@ -92,7 +91,6 @@ class Copy final : public Endpoint, private Environment {
   LateArrivals& late_arrivals() override;
   void send_pulse(const Member& to, const Pulse& pulse) override;
   void seek_company() override;
-  void ask_hosts(const Record& record) override;
   void start_resync(const Member& target, const Checkpoint& start) override;
   void cancel_resync() override { resync_target_ = 0; }
   void fetch(const Member& witness, Term term) override;

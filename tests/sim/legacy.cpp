@@ -5,35 +5,6 @@
 
 namespace ccr::sim {
 
-void Copy::ask_hosts(const Record& /*record*/) {
-  std::vector<HostAnswer> answers;
-  for (const Host* asked : cluster_.all_hosts()) {
-    if (!asked->answers(machine())) continue;
-    HostAnswer& answer = answers.emplace_back(asked->machine.name());
-    if (const std::optional<Record>& last = asked->last_record)
-      answer.add(*last, asked->note.generation == last->generation ? asked->note.progress : 0);
-    if (const std::optional<Record>& held = asked->notary.entry.record) answer.add(*held);
-    for (const auto& [id, listener] : cluster_.switchboard.listeners) {
-      Copy& copy = *cluster_.find(id);
-      if (&copy.host() != asked) continue;
-      answer.add(copy.node().latest_record());
-      answer.term = std::max(answer.term, copy.facts().fenced_at);
-      answer.copies.push_back(id);
-    }
-  }
-  post(answers.size() == cluster_.all_hosts().size() ? 5ms : 1s,
-       [this, answers] { node_->on_hosts_answered(answers, now()); });
-}
-
-void Copy::sync_progress(const Mark& mark, const Released& note) {
-  post(sync_time() + host_.progress_note_delay, [=, this] {
-    if (!host_.can_write()) return post(100ms, [=, this] { sync_progress(mark, note); });
-    observer_.on_note(facts_, note);
-    host_.awaited_note = host_.note = note;
-    node_->on_noted(mark, {Signature::Verdict::kSigned}, now());
-  });
-}
-
 // Versions are doubled, so that none is taken for the parent of another, whose digest it would need.
 void Cluster::stop_as_old_release() {
   const auto as_legacy = [](const Record& record) {

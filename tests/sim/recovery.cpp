@@ -8,10 +8,8 @@ namespace {
 
 control::CopyReport report_of(Copy& copy) {
   Node& node = copy.node();
-  control::CopyReport report{.member = node.self(),
-                             .record = node.latest_record(),
-                             .problem = node.problem(),
-                             .awaited = node.awaited()};
+  control::CopyReport report{
+      .member = node.self(), .record = node.record(), .problem = node.problem(), .awaited = node.awaited()};
   const auto describe = [&](const Log& log) {
     report.index = log.last().index;
     report.whole = log.position(log.last_epoch_end(report.index)).mark();

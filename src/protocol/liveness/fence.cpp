@@ -4,9 +4,9 @@
 
 namespace ccr::protocol {
 
-// A disk may have gone back to before some gateway came, and without notaries so may etcd.
+// A disk may have gone back to before some gateway came.
 Fence::Fence(const Context& context, const Streams& inherited, Time lease_end, bool is_from_disk)
-    : lease_end_(lease_end), knows_gateways_(!is_from_disk && context.record().has_notaries()) {
+    : lease_end_(lease_end), knows_gateways_(!is_from_disk) {
   for (const auto& [gateway, stream] : inherited.live()) {
     if (gateway == orphan_of(stream.slot) || gateway == kOutageMark) continue;
     unfenced_.insert(gateway);

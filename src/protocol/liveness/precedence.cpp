@@ -23,7 +23,7 @@ const Precedence::Word* Precedence::fresh_word(const Member& replica, Time now) 
 // dials would displace each other.
 void Precedence::ask_around(Time now) {
   const RecordKeeper& keeper = context_.keeper;
-  if (keeper.is_in_doubt(now) || keeper.is_cut_off(now)) {
+  if (keeper.is_cut_off(now)) {
     first_chance_.reset();
     cut_off_at_ = now;
   }

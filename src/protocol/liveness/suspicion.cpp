@@ -147,8 +147,7 @@ const Member* Suspicion::second_opinion() const {
     return standby != record.lagging.end() && record.is_far_witness(context_.self.id) ? &*standby : nullptr;
   }
   const Member* witness = record.replica(Role::kWitness);
-  return witness != nullptr && record.has_notaries() && witness->host == record.primary.host ? nullptr
-                                                                                             : witness;
+  return witness != nullptr && witness->host == record.primary.host ? nullptr : witness;
 }
 
 // On a link that has just shrunk, the first pulse may stand behind large entries for this copy or a

@@ -14,7 +14,7 @@ class NotaryWatch {
   // A host beats to each notary that some copy has lately asked about. Cheap, but not for every tick.
   virtual NotaryHealth notary_health(const Notary& notary) = 0;
   // Hosts that are well and could join that record's notaries, the best first: its members' hosts, and then
-  // its rack's. None while the cluster has a daemon of 0.4.0. It may be short until the first beats return.
+  // its rack's. It may be short until the first beats return.
   virtual std::vector<Notary> spare_notaries(const Record& record) = 0;
 };
 
@@ -32,12 +32,8 @@ class RecordEnvironment : public NotaryWatch {
   // only a damaged one (W5).
   virtual void ask_after_witness(const Member& witness) = 0;
 
-  // Only under a record without notaries.
+  // So that no later primary of that generation serves from less (R8).
   virtual void raise_floor(uint64_t generation, uint64_t progress) = 0;
-  // on_noted, with that mark and a signature of no disk, once this host's has the note. It keeps trying.
-  virtual void sync_progress(const Mark& mark, const Released& note) = 0;
-  // on_hosts_answered: for its members' hosts, this one too, and for all others that answer within a second.
-  virtual void ask_hosts(const Record& record) = 0;
 };
 
 }  // namespace ccr::protocol

@@ -27,8 +27,7 @@ void NotaryPanel::tick(const Record& record, bool renews, Time now) {
   next_look_ = now + (may_pass_soon ? kRetryInterval : kLookInterval);
   if (!renews) return;
   renewal_ = next_list(record, now);
-  if (record.has_notaries() ? renewal_ == record.notaries : !suffices_at_first(*renewal_, record, now))
-    renewal_.reset();
+  if (renewal_ == record.notaries) renewal_.reset();
 }
 
 void NotaryPanel::look(const Record& record, Time now) {
@@ -107,17 +106,6 @@ std::vector<Notary> NotaryPanel::next_list(const Record& record, Time now) const
       std::erase(list, seat.holder());
   }
   return list;
-}
-
-// A list that lacked a replica's host would let fewer faults stop the workload than its copies can bear.
-bool NotaryPanel::suffices_at_first(const std::vector<Notary>& list, const Record& record, Time now) {
-  const auto is_listed = [&](const Member& one) {
-    return std::ranges::count(list, one.host, &Notary::host) > 0;
-  };
-  const bool covers_copies = is_listed(record.primary) && std::ranges::all_of(record.replicas, is_listed);
-  const bool will_do = covers_copies || list.size() >= kFewestNotaries;
-  has_spares_since_ = will_do ? std::optional(has_spares_since_.value_or(now)) : std::nullopt;
-  return will_do && (list.size() == kNotaries || now - *has_spares_since_ >= kGatherSparesFor);
 }
 
 }  // namespace ccr::protocol

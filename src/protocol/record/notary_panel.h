@@ -36,12 +36,10 @@ class NotaryPanel {
 
   void look(const Record& record, Time now);
   std::vector<Notary> next_list(const Record& record, Time now) const;
-  bool suffices_at_first(const std::vector<Notary>& list, const Record& record, Time now);
 
   NotaryWatch& watch_;
   std::vector<Seat> seats_;
   std::optional<Time> lacks_quorum_since_;
-  std::optional<Time> has_spares_since_;  // while the record has no notaries
   std::optional<std::vector<Notary>> renewal_;
   Time next_look_{};
 };

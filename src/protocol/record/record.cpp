@@ -81,8 +81,8 @@ std::vector<Member> Record::members() const {
 bool Record::is_full() const {
   const Member* standby = replica(Role::kStandby);
   const Member* witness = replica(Role::kWitness);
-  return settled && standby != nullptr && witnesses().size() == (has_notaries() ? 2 : 1) &&
-         standby->host != primary.host && witness->host != primary.host && witness->host != standby->host;
+  return settled && standby != nullptr && witnesses().size() == 2 && standby->host != primary.host &&
+         witness->host != primary.host && witness->host != standby->host;
 }
 
 bool Record::is_halted_by_guest() const {
@@ -95,13 +95,6 @@ std::string Record::why_suspended() const {
            "--take-back`";
   return handed_over.empty() ? describe_halt(crash, spec)
                              : "it was handed over to another site, through " + handed_over;
-}
-
-Result<> check_cluster_version(const Spec& spec, const Record& record) {
-  if (!spec.needs_notaries() || record.has_notaries()) return {};
-  return fail(
-      "a main, several ports, --connect, ccr_connect, ccr_port and ccr_send_many each need ccr 0.5 on every "
-      "host and gateway");
 }
 
 std::string describe_restart(const Spec& spec) {

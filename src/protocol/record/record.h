@@ -86,10 +86,6 @@ struct Spec {
 
   std::vector<uint16_t> ports() const;
   std::optional<uint16_t> port_shared_with(const Spec& other) const;
-  // 0.4.0 could not serve it, and never reads a record that has notaries.
-  bool needs_notaries() const {
-    return streams != StreamKind::kPlain || !port_map.empty() || !destinations.empty();
-  }
   bool operator==(const Spec&) const = default;
 };
 
@@ -167,7 +163,7 @@ struct Record {
   Member primary;                // id 0 after `ccr recover` or a handback, until a replica takes over
   std::vector<Member> replicas;  // in sync: at most one standby, and two witnesses on different hosts
   std::vector<Member> lagging;   // they get entries, but no reply waits for them, and they prove nothing
-  std::vector<Notary> notaries;  // none while a daemon of 0.4.0 may read it: then one witness, and no laggard
+  std::vector<Notary> notaries;  // none only as an earlier release stored it (legacy.h)
   std::vector<Notary> sealers;   // its parent's notaries, or its own if that had none (N2)
   Mark floor;                    // every in-sync replica has held this entry (W2)
   bool settled = false;          // the primary made the last swap, so these replicas had answered it
@@ -222,9 +218,6 @@ inline GenerationId generation_of(const Record& record) {
 inline std::pair<GenerationId, uint64_t> rank_of(const Record& record) {
   return {generation_of(record), record.version};
 }
-
-// Fails if `spec` needs notaries, and `record` has none.
-Result<> check_cluster_version(const Spec& spec, const Record& record);
 
 // Why a workload is halted, if that crash halts it.
 std::string describe_halt(const CrashNote& crash, const Spec& spec);

@@ -1,6 +1,6 @@
 #include "protocol/record/record_keeper.h"
 
-#include "protocol/record/legacy_guard.h"
+#include "protocol/record/legacy.h"
 #include "protocol/timing.h"
 
 namespace ccr::protocol {
@@ -13,27 +13,17 @@ constexpr size_t kMaxProposals = 8;
 
 }  // namespace
 
-RecordKeeper::RecordKeeper(Environment& environment, Network& network, const Member& self, Record known,
-                           int64_t revision)
+RecordKeeper::RecordKeeper(Environment& environment, const Member& self, Record known, int64_t revision)
     : environment_(environment),
       self_(self),
       record_(std::move(known)),
       revision_(revision),
       panel_(environment),
-      legacy_(std::make_unique<LegacyGuard>(Context{environment, network, *this, self})),
       wanted_(revision == 0) {}
-
-RecordKeeper::~RecordKeeper() = default;
-
-void RecordKeeper::on_all_answered(Time now) {
-  informed_at_ = now;
-  legacy_->on_all_answered(now);
-}
 
 void RecordKeeper::on_heartbeat(const Heartbeat& heartbeat, Time now) {
   if (heartbeat.stuck || heartbeat.record_version != record_.version) return;
   informed_at_ = now;
-  legacy_->on_heartbeat(now);
 }
 
 // Its answer must tell of the notaries as they are now. A witness leaves etcd to the primary, which wakes it
@@ -44,8 +34,7 @@ void RecordKeeper::on_rest(Time now) {
 }
 
 void RecordKeeper::hear_of(const Record& record, Time now) {
-  const bool are_notarised = record.has_notaries() && latest().has_notaries();
-  if (are_notarised ? rank_of(record) <= rank_of(latest()) : !is_later(record, latest())) return;
+  if (!record.has_notaries() || (latest().has_notaries() && rank_of(record) <= rank_of(latest()))) return;
   hearsay_ = record;
   heard_at_ = now;
   wanted_ = true;
@@ -54,12 +43,7 @@ void RecordKeeper::hear_of(const Record& record, Time now) {
 // That notary has signed a takeover. If etcd has forgotten it, only a swap will finish it or outrank it.
 void RecordKeeper::on_note_refused(Time now) { suspects_rival_ |= now - adopted_at_ >= kReopenAfter; }
 
-bool RecordKeeper::wants_renewal() const {
-  return suspects_rival_ ||
-         (panel_.renewal() && (record_.has_notaries() || legacy_->lets_it_name_notaries()));
-}
-
-bool RecordKeeper::is_in_doubt(Time now) const { return legacy_->is_in_doubt(now); }
+bool RecordKeeper::wants_renewal() const { return suspects_rival_ || panel_.renewal(); }
 
 bool RecordKeeper::is_cut_off(Time now) const {
   const auto is_long = [&](const std::optional<Time>& since) { return since && now - *since >= kStuckAfter; };
@@ -73,7 +57,6 @@ bool RecordKeeper::is_unopened() const {
 bool RecordKeeper::is_slow() const { return slow_answers_ >= kMaxSlowAnswers; }
 
 std::vector<std::string> RecordKeeper::awaited() const {
-  if (!legacy_->awaited().empty()) return legacy_->awaited();
   return panel_.lacks_quorum_since() ? panel_.gone() : unsigned_by_;
 }
 
@@ -82,26 +65,13 @@ std::vector<std::string> RecordKeeper::awaited() const {
 bool RecordKeeper::may_send(Time now) const {
   if (asked_at_ || failing_since_ || now < next_request_ || revision_ == 0 || !fault_.empty() || deleted_)
     return false;
-  return record_.has_notaries() ? !panel_.lacks_quorum_since() : !hearsay_ && legacy_->lets_it_swap(now);
+  return record_.has_notaries() && !panel_.lacks_quorum_since();
 }
 
-// A rival without notaries would count as sealed beside it. So that swap is repeated until it is settled.
-bool RecordKeeper::names_first_notaries() const {
-  return unsettled() && !record_.has_notaries() && proposals_.back().has_notaries();
-}
-
-bool RecordKeeper::can_propose(Time now) const {
-  return may_send(now) && proposals_.size() < kMaxProposals && !names_first_notaries();
-}
+bool RecordKeeper::can_propose(Time now) const { return may_send(now) && proposals_.size() < kMaxProposals; }
 
 void RecordKeeper::propose(Record record, Time now) {
   CCR_CHECK(can_propose(now));
-  if (!record.has_notaries()) {  // 0.4.0 would drop these, and that must make no other record
-    record.floor = {};
-    for (Member& replica : record.replicas) replica.boot = 0;
-    if (record.bridge) record.bridge->log.boot = record.bridge->witness.boot = 0;
-  }
-  legacy_->on_proposed(now);
   send(proposals_.emplace_back(descended_from(record_, std::move(record))), revision_, now);
 }
 
@@ -119,7 +89,6 @@ void RecordKeeper::send(const Record& record, int64_t revision, Time now) {
 void RecordKeeper::on_lookup(const Result<Lookup>& lookup, Time now) {
   const Time asked_at = *std::exchange(asked_at_, std::nullopt);
   next_poll_ = now + kLookupInterval;
-  legacy_->on_lookup(lookup, asked_at, now);
   if (!lookup) return on_failure({}, asked_at, now);
   if (lookup->state == Lookup::State::kUnsealed) {
     // Its notaries may have sealed it, and it may have served, before they went away (N7).
@@ -136,7 +105,6 @@ void RecordKeeper::on_lookup(const Result<Lookup>& lookup, Time now) {
   // It may be the link that is slow, and reads without a pause would keep that full.
   if (slow_answers_ > 0) next_poll_ = is_slow() ? now + kLonelyLookupInterval : now;
   const bool may_predate_news = hearsay_ && asked_at <= heard_at_;
-  if (may_predate_news && !record_.has_notaries()) return refresh();
   if (const std::string fault = judge(*lookup); !fault.empty()) {
     next_request_ = now + kReopenAfter * 5;
     return set_fault(fault);
@@ -168,11 +136,10 @@ std::string RecordKeeper::judge(const Lookup& lookup) const {
 
 void RecordKeeper::adopt(const Lookup& lookup, Time now) {
   const bool is_news = rank_of(lookup.record) != rank_of(record_);
-  const bool etcd_decides = !record_.has_notaries() && !names_first_notaries();
-  if (is_news || (etcd_decides && lookup.revision != revision_)) proposals_.clear();
+  if (is_news) proposals_.clear();
   revision_ = lookup.revision;
   floor_ = lookup.floor;
-  is_latest_ = lookup.is_latest || !lookup.record.has_notaries();
+  is_latest_ = lookup.is_latest;
   if (!is_news) return;
   noted_ = std::max(generation_of(lookup.record) == generation_of(record_) ? noted_ : Mark(), lookup.noted);
   record_ = lookup.record;
@@ -184,8 +151,7 @@ void RecordKeeper::adopt(const Lookup& lookup, Time now) {
 
 // Without word from its peers, only etcd tells this copy of a swap.
 Time RecordKeeper::next_poll() const {
-  const Time informed_at = record_.has_notaries() ? informed_at_ : legacy_->in_touch_at();
-  return std::min(puts_off_polls_ ? Time::max() : next_poll_, informed_at + kLonelyLookupInterval);
+  return std::min(puts_off_polls_ ? Time::max() : next_poll_, informed_at_ + kLonelyLookupInterval);
 }
 
 void RecordKeeper::set_fault(const std::string& fault) {
@@ -195,18 +161,16 @@ void RecordKeeper::set_fault(const std::string& fault) {
 
 Time RecordKeeper::tick(Time now) {
   panel_.tick(record_, record_.primary.id == self_.id, now);
-  const Time due = legacy_->tick(now);
-  if (asked_at_) return due;
-  if (now < next_request_) return std::min(due, next_request_);
+  if (asked_at_) return Time::max();
+  if (now < next_request_) return next_request_;
   if (unsettled() && may_send(now)) {  // once a swap that changes nothing is sealed, the others cannot be
-    legacy_->on_proposed(now);
-    send(names_first_notaries() ? proposals_.back() : descended_from(record_, record_), revision_, now);
+    send(descended_from(record_, record_), revision_, now);
   } else if (wanted_ || now >= next_poll() || !fault_.empty()) {
     wanted_ = false;
     asked_at_ = now;
     environment_.lookup();
   }
-  return asked_at_ ? due : std::min(due, next_poll());
+  return asked_at_ ? Time::max() : next_poll();
 }
 
 Record taken_over(Record record, Member successor) {

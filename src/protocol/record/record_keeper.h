@@ -1,29 +1,22 @@
 // One copy's view of its record, and its swaps. It holds only sealed records (N3). A swap that failed may
 // still be sealed, by anybody and at any time, so it stays unsettled until a later record is (N4).
 //
-// A record without notaries counts as sealed once it has won in etcd. All that this needs besides is in the
-// LegacyGuard.
+// It never takes a record without notaries, nor swaps from one that a copy's files remember.
 #pragma once
-
-#include <memory>
 
 #include "protocol/environment.h"
 #include "protocol/record/notary_panel.h"
 
 namespace ccr::protocol {
 
-class LegacyGuard;
-
 class RecordKeeper {
  public:
   // `known` has version 0 if this copy has seen no record. With revision 0 it is only a memory of one.
-  RecordKeeper(Environment& environment, Network& network, const Member& self, Record known,
-               int64_t revision);
-  ~RecordKeeper();
+  RecordKeeper(Environment& environment, const Member& self, Record known, int64_t revision);
 
   void refresh() { wanted_ = true; }
-  void put_off_polls(bool on) { puts_off_polls_ = on; }  // for as long as it hears its peers
-  void on_all_answered(Time now);                        // to this primary, within their leases
+  void put_off_polls(bool on) { puts_off_polls_ = on; }   // for as long as it hears its peers
+  void on_all_answered(Time now) { informed_at_ = now; }  // to this primary, within their leases
   void on_heartbeat(const Heartbeat& heartbeat, Time now);
   void hear_of(const Record& record, Time now);  // from a copy, or from a gateway, whose may be unsealed
   void on_note_refused(Time now);
@@ -47,8 +40,7 @@ class RecordKeeper {
   bool is_unopened() const;  // the workload has no notaries, so this copy takes no part in it
   bool unsettled() const { return !proposals_.empty(); }
   const std::vector<Record>& proposals() const { return proposals_; }  // each may yet be sealed
-  bool is_in_doubt(Time now) const;                               // only ever of a record without notaries
-  bool is_failing() const { return failing_since_.has_value(); }  // the last request did
+  bool is_failing() const { return failing_since_.has_value(); }       // the last request did
   bool is_cut_off(Time now) const;           // from etcd or the notaries, for so long that others must act
   bool is_slow() const;                      // etcd answers too late for a failover within a second
   std::vector<std::string> awaited() const;  // the notaries' hosts, while too few of them answer
@@ -56,18 +48,14 @@ class RecordKeeper {
   bool was_latest_since(Time time) const { return is_latest_ && read_since(time); }  // N6
 
   const NotaryPanel& panel() const { return panel_; }
-  LegacyGuard& legacy() const { return *legacy_; }
 
  private:
-  friend LegacyGuard;
-
   void send(const Record& record, int64_t revision, Time now);
   void on_failure(std::vector<std::string> awaited, Time asked_at, Time now);
   std::string judge(const Lookup& lookup) const;
   void adopt(const Lookup& lookup, Time now);
   void set_fault(const std::string& fault);
   bool may_send(Time now) const;
-  bool names_first_notaries() const;
   Time next_poll() const;
 
   Environment& environment_;
@@ -75,7 +63,6 @@ class RecordKeeper {
   Record record_;
   int64_t revision_;
   NotaryPanel panel_;
-  std::unique_ptr<LegacyGuard> legacy_;
   uint64_t floor_ = 0;
   Mark noted_;
   bool is_latest_ = false;

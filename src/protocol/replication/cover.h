@@ -9,11 +9,11 @@
 
 namespace ccr::protocol {
 
+inline constexpr size_t kWitnesses = 2;
+
 struct Cover {
   Cover(const Record& record, const SharedDisks& disks_shared)
-      : shared(&disks_shared),
-        primary_host(record.primary.host),
-        witnesses_wanted(record.has_notaries() ? 2 : 1) {}
+      : shared(&disks_shared), primary_host(record.primary.host) {}
 
   // Standbys first. One that is well may have to give way, and one that is not may keep its place for a
   // while.
@@ -21,12 +21,11 @@ struct Cover {
 
   bool has_enough_disks() const;
   bool lets_output_flow() const { return has_enough_disks() && has_backer; }
-  bool lacks_witness() const { return witnesses < witnesses_wanted; }
+  bool lacks_witness() const { return witnesses < kWitnesses; }
   bool has_vacancy() const { return !has_standby || !has_far_witness || lacks_witness(); }
   bool has_place_for(const Member& replica) const;
   bool could_move_home() const {
-    return !has_vacancy() && witnesses_wanted > 1 && !uses_own_disk &&
-           !shared->count_as_one(primary_host, far_host);
+    return !has_vacancy() && !uses_own_disk && !shared->count_as_one(primary_host, far_host);
   }
   bool could_move_apart() const { return !has_vacancy() && witnesses > 1 && !has_witnesses_apart; }
   bool is_apart(std::string_view host) const { return !shared->count_as_one(host, witness_host); }
@@ -36,8 +35,7 @@ struct Cover {
 
   const SharedDisks* shared;
   std::string_view primary_host;
-  size_t witnesses_wanted;
-  // A lone witness then needs one of these on another host, which keeps a stopgap log (W6).
+  // A lone witness needs one of these on another host, which keeps a stopgap log (W6).
   bool needs_stopgap = false;
   std::array<std::string_view, 2> stopgap_hosts;
 

@@ -30,10 +30,8 @@ Deposit Deposit::of_log(const Stretch& stretch) {
   return {.id = stretch.id(), .generation_id = stretch.generation, .log_end = stretch.last};
 }
 
-// A record without notaries never has a second.
 bool names_successors(const Record& record) {
-  return std::ranges::count(record.replicas, Role::kWitness, &Member::role) >=
-         (record.has_notaries() ? 2 : 1);
+  return std::ranges::count(record.replicas, Role::kWitness, &Member::role) >= 2;
 }
 
 Fate fate_of(const Deposit& deposit, const Lookup& sealed, bool is_serving) {

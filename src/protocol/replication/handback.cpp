@@ -106,8 +106,7 @@ Time Handback::tick(Time now) {
   }
   if (rolled_back_ && record.primary.id == 0 && record.replicas.empty()) halt(now);
   if (now >= next_question_) ask_around(now);
-  if (invited_ && now >= next_feed_ && now - heard_ >= kTakeOverAloneAfter &&
-      !context_.keeper.is_in_doubt(now)) {
+  if (invited_ && now >= next_feed_ && now - heard_ >= kTakeOverAloneAfter) {
     feed(now);
   } else {
     feeding_ = false;

@@ -103,10 +103,10 @@ Index LagWatch::held_by_others(const Follower& follower) const {
   return has_disk && has_backer ? held : 0;
 }
 
-// Without notaries it would be dropped. While the copies differ, each is needed as it is.
+// While the copies differ, each is needed as it is.
 bool LagWatch::could_do_without(const Follower& follower) const {
   const Record& record = context_.record();
-  return record.has_notaries() && !record.dispute.open && !context_.keeper.is_failing() &&
+  return !record.dispute.open && !context_.keeper.is_failing() &&
          context_.keeper.panel().has_quorum_without(follower.member().host);
 }
 

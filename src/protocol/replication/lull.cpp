@@ -43,7 +43,7 @@ std::optional<Time> Lull::wake(bool is_idle, Index last, Time now) {
 bool Lull::offer(bool is_idle, const std::function<Status()>& status, Time now) {
   state_ = State::kAwake;
   const Record& record = context_.record();
-  if (!is_idle || now < busy_until_ || !record.has_notaries() || !record.is_full()) return false;
+  if (!is_idle || now < busy_until_ || !record.is_full()) return false;
   if (!is_vouched_for() || !allows(status())) {
     busy_until_ = now + kAwakeIfDisturbed;
     return false;

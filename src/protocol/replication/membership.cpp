@@ -32,8 +32,7 @@ void Membership::tick(Time now) {
   const auto may_change = [&](const Follower& one) { return !stays(one, now); };
   const Record& record = context_.record();
   const bool wants_renewal = context_.keeper.wants_renewal();
-  const bool is_stale =
-      wants_renewal || record.bridge || release_.restarted_witness() != nullptr || floor_is_due(now);
+  const bool is_stale = wants_renewal || release_.restarted_witness() != nullptr || floor_is_due(now);
   if ((!is_stale && std::ranges::none_of(followers_, may_change)) || !context_.keeper.can_propose(now))
     return;
 
@@ -50,7 +49,7 @@ void Membership::tick(Time now) {
 
   // The notaries need not wait for that. Every replica that is in sync has held this floor.
   const std::optional<Mark> floor = release_.floor(release_.acknowledged());
-  if (wants_renewal && record.has_notaries() && floor && !followers_.can_release(now))
+  if (wants_renewal && floor && !followers_.can_release(now))
     context_.keeper.propose_with_floor(record, *floor, now);
 }
 
@@ -65,8 +64,7 @@ bool Membership::holds_up_its_successor(const Follower& follower, Time now) cons
     return !one.recorded && one.barrier != 0 && is_witness(&one);
   };
   return is_witness(&follower) && std::ranges::any_of(followers_, is_joining_disk) &&
-         context_.record().has_notaries() && context_.record().witnesses().size() == 1 &&
-         follower.failure(now, kDoubtLastDiskAfter);
+         context_.record().witnesses().size() == 1 && follower.failure(now, kDoubtLastDiskAfter);
 }
 
 Cover Membership::cover_of(const Set& set) const {
@@ -107,7 +105,7 @@ void Membership::admit(Follower& joiner, Set& set) const {
   Set witnesses;
   std::ranges::copy_if(set, std::back_inserter(witnesses), is_witness);
   set.push_back(&joiner);
-  if (const Cover cover = cover_of(set); cover.witnesses <= cover.witnesses_wanted) return;
+  if (const Cover cover = cover_of(set); cover.witnesses <= kWitnesses) return;
   const auto merit_without = [&](Follower* one) {
     Set rest = set;
     std::erase(rest, one);
@@ -121,7 +119,6 @@ void Membership::admit(Follower& joiner, Set& set) const {
 // One that is only late lags, for as long as no other has its place.
 std::vector<Member> Membership::laggards_beside(const Set& set, Time now) const {
   std::vector<Member> laggards;
-  if (!context_.record().has_notaries()) return laggards;
   const Cover cover = cover_of(set);
   for (const Follower& one : followers_) {
     const auto is_same_place = [&](const Follower* other) {
@@ -174,7 +171,7 @@ bool Membership::has_read_ahead(const Set& set) const {
 bool Membership::floor_is_due(Time now) const {
   const Record& record = context_.record();
   return now - proposed_ >= kFloorInterval - static_cast<int64_t>(context_.self.id % kFloorSpreadMs) * 1ms &&
-         record.has_notaries() && record.floor < Mark{record.term, release_.acknowledged()};
+         record.floor < Mark{record.term, release_.acknowledged()};
 }
 
 bool Membership::propose(Set set, Time now) {
@@ -196,7 +193,6 @@ bool Membership::propose(Set set, Time now) {
     follower->proposed = true;
     record.replicas.push_back(follower->member());
   }
-  record.bridge.reset();  // a witness and another host hold all that it does
   record.settled = true;
   for (Follower& one : followers_)
     one.leaving |= one.recorded && !record.has_replica(one.member().id) && cover.has_place_for(one.member());

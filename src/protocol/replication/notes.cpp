@@ -27,7 +27,7 @@ Time Notes::tick(Index index, bool is_awaited, Time now) {
     return now + kRepeatAfter;
   }
   waiting_since_.reset();
-  if (index <= std::max(announced_, noted_) || !record.has_notaries()) return Time::max();
+  if (index <= std::max(announced_, noted_)) return Time::max();
   if (now < next_announcement_) return next_announcement_;
   announced_ = index;
   next_announcement_ = now + kAnnounceInterval;
@@ -68,9 +68,7 @@ Tally Notes::tally(const Record& record, Index index) const {
 void Notes::count() {
   for (const auto& signer : signers_) {
     const Index index = signer.second.signed_through;
-    const auto is_met = [&](const Record& one) {
-      return !one.has_notaries() || tally(one, index).is_quorum();
-    };
+    const auto is_met = [&](const Record& one) { return tally(one, index).is_quorum(); };
     if (index > noted_ && is_met(context_.record()) &&
         std::ranges::all_of(context_.keeper.proposals(), is_met)) {
       noted_ = index;
@@ -82,7 +80,7 @@ void Notes::count() {
 std::vector<std::string> Notes::missing() const {
   for (const Record& proposal : context_.keeper.proposals()) {
     const Tally signers = tally(proposal, noted_ + 1);
-    if (proposal.has_notaries() && !signers.is_quorum()) return signers.missing();
+    if (!signers.is_quorum()) return signers.missing();
   }
   return tally(context_.record(), noted_ + 1).missing();
 }

@@ -51,7 +51,6 @@ Primary::Primary(const Context& context, Repair& repair, Inheritance inheritance
 
 // The witness on a silent host is late already (L1).
 void Primary::take_over_from(const Predecessor& predecessor, HostSearch& search) {
-  if (!context_.record().has_notaries()) return;
   for (Follower& follower : followers_) {
     if (follower.member().host != predecessor.host || !followers_.is_elsewhere(follower)) continue;
     search.add_stand_in(predecessor.host);
@@ -71,11 +70,9 @@ Checkpoint Primary::take_checkpoint() {
 
 void Primary::append(const GuestChunk& chunk, const std::vector<StreamUpdate>& updates) {
   const Bytes arrivals = gateways_.take_arrivals();
-  const Annotation annotation{has_notaries() ? context_.environment.unix_time() : 0ns, arrivals};
+  const Annotation annotation{context_.environment.unix_time(), arrivals};
   const Entry entry = Entry::after(holding_.log.last(), term_, chunk.ends_epoch, chunk.pages,
-                                   has_notaries() ? Streams::encode_beside(chunk.pages, updates, chunk.effort)
-                                                  : Streams::encode(updates, chunk.effort),
-                                   annotation);
+                                   Streams::encode_beside(chunk.pages, updates, chunk.effort), annotation);
   // Once it is stopping nothing drains the log. If that has no room, only a resync can follow this copy.
   const Result<Entry> kept = stopping_ ? holding_.keep(entry, context_.environment) : entry;
   holding_.log.append(kept.value_or(entry));
@@ -97,9 +94,7 @@ Index Primary::on_chunk(const GuestChunk& chunk, bool digest) {
 void Primary::on_message(PeerId from, Lane lane, const Message& message, Time now) {
   note_disturbance(message);
   if (const auto* ask = std::get_if<Ask>(&message)) {
-    const bool gives_way = release_.is_stranded(now) ||
-                           (keeps_bridge(now) && now < missed_until_ && now - started_ >= kStuckAfter);
-    return context_.network.send(from, lane, Answer{ask->term, !gives_way});
+    return context_.network.send(from, lane, Answer{ask->term, true});
   }
   const std::optional<Term> term = term_of(message);
   if (stopping_ || !term) return;
@@ -113,8 +108,7 @@ void Primary::on_message(PeerId from, Lane lane, const Message& message, Time no
   if (const auto* rest = std::get_if<Rest>(&message)) return gateways_.on_rest(from, *rest, now);
   if (std::holds_alternative<Draining>(message)) return gateways_.on_draining(from, now);
   if (const auto* unreachable = std::get_if<Unreachable>(&message)) {
-    if (unreachable->copy == context_.self.id)
-      (lane == Lane::kProbe ? missed_until_ : sought_until_) = now + kGatewayAbsentAfter;
+    if (unreachable->copy == context_.self.id) sought_until_ = now + kGatewayAbsentAfter;
     if (Follower* standby = followers_.find(unreachable->copy)) standby->on_missed_by_gateway(now);
     return;
   }
@@ -254,13 +248,6 @@ Result<> Primary::withdraw() {
 // until each has had its say, or has been silent for so long that its clients are reset anyway.
 bool Primary::is_vetting(Time now) const { return restored_from_ != 0 && gateways_.awaits_greeting(now); }
 
-// An earlier primary's bridge may lead to the only hosts that the gateways reach. While none reaches this
-// one, the swap that would end it can wait.
-bool Primary::keeps_bridge(Time now) const {
-  return context_.record().bridge && now - started_ < kRetireSilentAfter && gateways_.knows_any() &&
-         gateways_.are_out_of_reach(now);
-}
-
 // The last whole copy runs no callback: nothing could be released, and a crash might destroy it. Nor does a
 // guest whose output waits for a new replica, since the others would have to keep all that it wrote.
 bool Primary::guest_must_pause(Time now) const {
@@ -284,7 +271,7 @@ Time Primary::tick(Time now) {
     followers_.look_for_queue(now);
     due = lag_watch_.tick(!frozen_ && !switching_since_, now);
     second_disk_.tick(now);
-    replicas_.tick(!keeps_bridge(now) && !dispute_.must_be_recorded_first(), now);
+    replicas_.tick(!dispute_.must_be_recorded_first(), now);
     dispute_.tick(now);
     due = std::min(due, release_.tick(now));
   }
@@ -300,7 +287,6 @@ Time Primary::tick(Time now) {
   mark_outage();
   send_to_replicas(now);
   trim_log(now);
-  raise_legacy_floor(now);
 
   due = std::min({due, next_heartbeat_, fence_.due(now)});
   for (const Follower& follower : followers_) {
@@ -319,14 +305,6 @@ void Primary::trim_log(Time now) {
     laggard->give_up("it lacks more than the primary can keep");
   }
   holding_.trim(0, context_.environment);
-}
-
-void Primary::raise_legacy_floor(Time now) {
-  if (context_.record().has_notaries() || now < next_floor_ || gateways_.released_progress() <= floor_)
-    return;
-  floor_ = gateways_.released_progress();
-  next_floor_ = now + kLookupInterval;
-  context_.environment.raise_floor(context_.record().generation, floor_);
 }
 
 // R2 and R6. Returns whether output may go out now.
@@ -368,7 +346,7 @@ void Primary::send_to_replicas(Time now) {
   const bool is_stuck = release_.is_stuck(now) || is_out_of_reach(now) || followers_.are_all_late(now);
   Heartbeat heartbeat{.term = term_,
                       .stamp = stamp_of(now),
-                      .record_version = context_.keeper.is_in_doubt(now) ? 0 : context_.record().version,
+                      .record_version = context_.record().version,
                       .stuck = is_stuck,
                       .yield = yielded_,
                       .doubled = std::min(released_, std::max(holding_.doubled, second_disk_.cleared()))};

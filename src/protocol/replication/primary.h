@@ -84,7 +84,6 @@ class Primary {
   void set_claimed(bool claimed) { claimed_ = claimed; }
 
   Term term() const { return term_; }
-  bool has_notaries() const { return context_.record().has_notaries(); }  // so no replica is of 0.4.0
   Index released() const { return released_; }
   const Log& log() const { return holding_.log; }
   const Streams& streams() const { return holding_.streams; }
@@ -108,10 +107,8 @@ class Primary {
   void refuse_rollback(const std::string& evidence);
   bool is_vetting(Time now) const;
   std::optional<std::string> why_holding(const Shortfalls& shortfalls) const;
-  bool keeps_bridge(Time now) const;
   bool release(Time now);
   void trim_log(Time now);
-  void raise_legacy_floor(Time now);
   void send_to_replicas(Time now);
   Index first_retained(const Follower& by, Time now);
   void send_pulse(Follower& follower, Heartbeat heartbeat, Time now);
@@ -123,7 +120,6 @@ class Primary {
   Term term_;
   Holding holding_;
   Time started_;
-  Time missed_until_{};  // by a gateway that reaches the lapsed witness
   Time sought_until_{};  // by one that reaches a recorded replica
   Fence fence_;
   CopyId restored_from_;
@@ -146,8 +142,6 @@ class Primary {
   bool had_laggard_ = false;
   bool wanted_stopgap_ = false;
   Time next_heartbeat_{};
-  Time next_floor_{};
-  uint64_t floor_ = 0;
   std::optional<Time> switching_since_;
   bool doubts_witness_ = false;
   bool yielded_ = false;

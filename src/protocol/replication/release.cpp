@@ -18,27 +18,16 @@ bool Release::holds_for_all_records(const Condition& condition) const {
   return condition(context_.record()) && std::ranges::all_of(context_.keeper.proposals(), is_met);
 }
 
-void Release::on_epoch_end(Index index) {
-  epoch_ends_.push_back(index);
-  if (!context_.record().has_notaries()) legacy_note_.on_epoch_end(index, streams_.progress());
-}
-
-void Release::on_noted(const Mark& mark, const Signature& signature) {
-  signature.disk == 0 ? legacy_note_.on_synced(mark) : notes_.on_answer(mark, signature);
-}
-
 Time Release::tick(Time now) {
   const Index held = std::min(held_by_all().value_or(0), limit_);
   for (; !epoch_ends_.empty() && epoch_ends_.front() <= held; epoch_ends_.pop_front())
     acknowledged_ = epoch_ends_.front();
-  if (!context_.record().has_notaries()) legacy_note_.tick(acknowledged_, now);
-  return notes_.tick(acknowledged_, proven_to_notaries() < acknowledged_, now);
+  return notes_.tick(acknowledged_, proven() < acknowledged_, now);
 }
 
 const Follower* Release::restarted_witness() const { return restarted_witness(context_.record()); }
 
 const Follower* Release::restarted_witness(const Record& record) const {
-  if (!record.has_notaries()) return nullptr;
   for (const Member& replica : record.replicas) {
     const Follower* one = replica.role == Role::kWitness ? followers_.find(replica.id) : nullptr;
     if (one != nullptr && one->member().boot != replica.boot) return one;
@@ -49,8 +38,8 @@ const Follower* Release::restarted_witness(const Record& record) const {
 std::optional<Index> Release::held_by_all() const {
   const auto backs_replies = [&](const Record& record) {
     const auto is_elsewhere = [&](const Member& one) { return one.host != context_.self.host; };
-    return !record.bridge && count_witnesses(record) > 0 &&
-           std::ranges::any_of(record.replicas, is_elsewhere) && restarted_witness(record) == nullptr;
+    return count_witnesses(record) > 0 && std::ranges::any_of(record.replicas, is_elsewhere) &&
+           restarted_witness(record) == nullptr;
   };
   if (!holds_for_all_records(backs_replies)) return std::nullopt;
   Index held = second_disk_.cleared();
@@ -62,15 +51,9 @@ std::optional<Index> Release::held_by_all() const {
 
 // Up to here a restore would notice that one disk has gone back: by the other disk, the floor or a note.
 Index Release::proven() const {
-  Index proven = proven_to_notaries();
-  if (!context_.record().has_notaries()) proven = std::min(proven, legacy_note_.covered());
-  return proven;
-}
-
-Index Release::proven_to_notaries() const {
   Index proven = acknowledged_;
   holds_for_all_records([&](const Record& record) {
-    if (record.has_notaries() && count_witnesses(record) < 2)
+    if (count_witnesses(record) < 2)
       proven =
           std::min(proven, std::max(notes_.noted(), record.floor.term == term_ ? record.floor.index : 0));
     return true;
@@ -113,8 +96,7 @@ bool Release::is_stuck(Time now) const {
   const bool lacks_etcd = context_.keeper.is_cut_off(now) &&
                           (std::ranges::any_of(followers_, has_failed) || restarted_witness() != nullptr);
   const bool lacks_arbiter = lacks_etcd || notes_.wait(now) >= kStuckAfter;
-  return std::ranges::none_of(followers_, is_heard) || (lacks_arbiter && !followers_.is_behind_queue(now)) ||
-         is_stranded(now);
+  return std::ranges::none_of(followers_, is_heard) || (lacks_arbiter && !followers_.is_behind_queue(now));
 }
 
 }  // namespace ccr::protocol

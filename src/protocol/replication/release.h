@@ -3,7 +3,6 @@
 // record by now, so output must satisfy each of those too (N4).
 #pragma once
 
-#include "protocol/record/legacy_note.h"
 #include "protocol/replication/notes.h"
 #include "protocol/replication/second_disk.h"
 
@@ -17,13 +16,11 @@ class Release {
         term_(term),
         followers_(followers),
         log_(holding.log),
-        streams_(holding.streams),
         second_disk_(second_disk),
-        notes_(context, term),
-        legacy_note_(context, term) {}
+        notes_(context, term) {}
 
-  void on_epoch_end(Index index);
-  void on_noted(const Mark& mark, const Signature& signature);
+  void on_epoch_end(Index index) { epoch_ends_.push_back(index); }
+  void on_noted(const Mark& mark, const Signature& signature) { notes_.on_answer(mark, signature); }
   // Heirs start from that entry, and must reach every note and floor (R14, W5). Later epochs are empty.
   void stop_at(Index checkpoint) { limit_ = std::min(limit_, checkpoint); }
   void go_on() { limit_ = UINT64_MAX; }
@@ -40,8 +37,6 @@ class Release {
   const Follower* restarted_witness() const;  // in sync, but the record names another boot
   const Notes& notes() const { return notes_; }
   bool is_stuck(Time now) const;
-  // It can release nothing without etcd, and an earlier primary's bridge could.
-  bool is_stranded(Time now) const { return context_.record().bridge && context_.keeper.is_cut_off(now); }
 
  private:
   template <typename Condition>
@@ -49,16 +44,13 @@ class Release {
   const Follower* restarted_witness(const Record& record) const;
   std::optional<Index> held_by_all() const;
   Index proven() const;
-  Index proven_to_notaries() const;
 
   Context context_;
   Term term_;
   const Followers& followers_;
   const Log& log_;
-  const Streams& streams_;
   const SecondDisk& second_disk_;
   Notes notes_;
-  LegacyNote legacy_note_;
   Index acknowledged_ = 0;        // the last epoch of this term that all in-sync replicas hold, by its end
   std::deque<Index> epoch_ends_;  // after that
   Index limit_ = UINT64_MAX;

@@ -269,9 +269,7 @@ Time Replica::acknowledge(Readiness reach, Time now) {
   // What it stored for a term that has ended meanwhile may be more than a Relay has passed on.
   if (durable_ < barrier_ || is_broken() || term_ < context_.record().term) return Time::max();
   if (!owes_data_ack_ && !owes_control_ack_) return Time::max();
-  // A primary of 0.4.0 would take any answer for the end of the last term's lease (R6).
   const bool outwaits = now < lease_free_;
-  if (outwaits && !context_.record().has_notaries()) return lease_free_;
   answered_ = now;
   const bool shows_whole = !reconciled_ && is_complete();
   Environment& environment = context_.environment;

@@ -82,7 +82,7 @@ Result<> ReplicaSet::replace(Role role, const std::string& host, CopyId leaving)
     follower->give_up("it was asked to move");
     return {};
   }
-  if (!followers_.is_elsewhere(*follower) && record.has_notaries())
+  if (!followers_.is_elsewhere(*follower))
     return fail("its second witness stays with the primary, which moves by a switchover");
   return search_.replace(follower->member(), host);
 }
@@ -195,15 +195,13 @@ Cover ReplicaSet::cover(Time now, CopyId without) const {
 
 bool ReplicaSet::is_awaited_back(const Follower& follower, Time now) const {
   const bool restarts = follower.may_be_restarting() && follower.lag.age(now) < kAwaitRestartFor;
-  return context_.record().has_notaries() && follower.is_named() && (restarts || !follower.is_down()) &&
-         !followers_.is_lost(follower, now);
+  return follower.is_named() && (restarts || !follower.is_down()) && !followers_.is_lost(follower, now);
 }
 
 // Replies wait for it anyway, and a second witness is wanted even if it recovers. So that is sought early.
 CopyId ReplicaSet::faltering_last_disk(Time now) const {
   const Record& record = context_.record();
-  if (!record.has_notaries() || std::ranges::count(record.replicas, Role::kWitness, &Member::role) != 1)
-    return 0;
+  if (std::ranges::count(record.replicas, Role::kWitness, &Member::role) != 1) return 0;
   const Follower* last = followers_.recorded(Role::kWitness);
   return last != nullptr && last->has_reconciled() && last->failure(now, kDoubtLastDiskAfter)
              ? last->member().id
@@ -369,8 +367,7 @@ std::string ReplicaSet::why_needless(const Recruit& recruit, Time now) {
     if (recruit.filled || !recruit.is_enough || others.lets_output_flow()) return "";
     return others.has_enough_disks() ? "a replica on another host is needed first" : "a disk is needed first";
   }
-  const bool moves_home =
-      member.host == context_.self.host && !others.uses_own_disk && others.witnesses_wanted > 1;
+  const bool moves_home = member.host == context_.self.host && !others.uses_own_disk;
   const bool moves_apart =
       member.role == Role::kWitness && others.could_move_apart() && others.is_apart(member.host);
   if (moves_home || moves_apart) {

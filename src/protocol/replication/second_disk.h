@@ -23,14 +23,13 @@ class SecondDisk {
   void tick(Time now);  // before a swap is proposed, and before Release::tick
   Stopgap& stopgap() { return stopgap_; }
 
-  // Each entry up to here is doubled. A record without notaries has one witness, which need only hold it.
+  // Each entry up to here is doubled.
   Index cleared() const { return cleared_; }
   Index cleared_by(const Set& set, Time now) const;  // if those replicas were the ones in sync
   void describe_to(Cover& cover, Time now) const;
   bool asks(const Follower& follower) const;  // to keep a stopgap log
 
  private:
-  bool is_needed() const;
   bool are_apart(const std::string& host, const std::string& other) const {
     return !context_.environment.shared_disks().count_as_one(host, other);
   }

@@ -109,7 +109,6 @@ std::optional<std::string> Shortfalls::why_one_disk() const {
   const auto stays = [](const Follower& one) {
     return one.recorded && !one.leaving && one.member().role == Role::kWitness;
   };
-  if (!context.record().has_notaries()) return std::nullopt;
   if (std::ranges::count_if(followers, stays) < 2)
     return describe_absence(Role::kWitness, "second witness", "only one disk has a current copy");
   const std::vector<Member> both = context.record().witnesses();

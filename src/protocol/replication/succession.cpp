@@ -71,7 +71,7 @@ bool Succession::on_message(PeerId from, const Message& message, Time now) {
   if (const auto* ack = std::get_if<Ack>(&message)) {
     heir->heard = now;
     heir->expects_swap = ack->stamp != 0;
-    heir->member.boot = context_.record().has_notaries() ? ack->boot : 0;
+    heir->member.boot = ack->boot;
     Ack timely = *ack;
     timely.stamp = stamp_of(now);  // its own only announces the swap
     if (heir->follower && ack->term == term_) heir->follower->on_message(timely, *log_, now);
@@ -154,7 +154,6 @@ void Succession::propose(Time now) {
   record.spec = *spec_;
   record.settled = true;
   ++record.successions;
-  record.bridge.reset();
   record.lagging.clear();
   record.dispute = {};
   record.crash.in_timer = false;  // the new program gets its own two tries

@@ -20,8 +20,7 @@ void Takeover::on_answer(PeerId from, const Answer& answer) {
 const Member* Takeover::home_witness() const {
   const Record& record = context_.record();
   const Member* far = record.replica(Role::kWitness);
-  if (!record.has_notaries() || record.dispute.open || far == nullptr || far->host == context_.self.host)
-    return nullptr;
+  if (record.dispute.open || far == nullptr || far->host == context_.self.host) return nullptr;
   if (!replica_.is_reconciled() || replica_.term() != record.term) return nullptr;
   const auto home = std::ranges::find_if(record.replicas, [&](const Member& one) {
     return one.role == Role::kWitness && one.id != far->id && one.host == record.primary.host;

@@ -43,12 +43,12 @@ Gateways::Gateways(const Context& context, Term term, const Streams& streams, co
     if (id == orphan_of(stream.slot)) add_orphan(stream.slot, now);
   }
   wants_outage_mark_ = streams.live().contains(kOutageMark);
-  const bool is_from_backup = knows_any() && std::ranges::all_of(gateways_, [](const auto& one) {
-                                return one.second.closing.has_value();
-                              });
+  const bool is_from_backup = !gateways_.empty() && std::ranges::all_of(gateways_, [](const auto& one) {
+    return one.second.closing.has_value();
+  });
   if (follows_outage || wants_outage_mark_ || is_from_backup) {
     outage_ = Outage::kWaiting;
-    wants_outage_mark_ = knows_any();
+    wants_outage_mark_ = !gateways_.empty();
     for (auto& [id, gateway] : gateways_) doubt(gateway);
   }
   for (const GatewayId id : silences.passed_over) passed_over_[id] = now - silences.of.at(id).total;

@@ -57,7 +57,6 @@ class Gateways {
   bool is_spent(const Poison& poison) const;       // that connection is closed, and no input will open it
 
   bool are_idle(Time now) const;
-  bool knows_any() const { return !gateways_.empty(); }
   bool are_out_of_reach(Time now) const;  // as of the last tick
   size_t count_heard(Duration within, Time now) const;
   bool awaits_greeting(Time now) const;  // from a gateway that is not yet due to be retired

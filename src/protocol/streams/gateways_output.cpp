@@ -48,7 +48,7 @@ std::vector<StreamUpdate> Gateways::take_updates(ByteView output, uint64_t event
           dials_.on_output(*event, output_end(*id) + stream.size(), gateway.released.output))
         gateway.last_failed_dial = ++failed_dials_;
       // An end of file would tell that client that the guest had finished with its input.
-      if (event->kind == EventKind::kClose && context_.record().has_notaries() &&
+      if (event->kind == EventKind::kClose &&
           find_poison(*id, event->connection & kLocalConnectionMask) != nullptr)
         append_event(stream, {EventKind::kBroken, event->connection, {}});
       append_event(stream, *event);

@@ -1,12 +1,12 @@
-// The last legacy record of each workload that a primary or standby on this host knew, kept on the host's
-// disk. Once that copy is gone, it shows how far the copy went without etcd.
+// The last legacy record of each workload that a primary or standby on this host knew, as releases up to
+// 0.5.0 kept it. Once that copy is gone, it shows how far the copy went without etcd.
 #pragma once
 
 #include "witness/record_folder.h"
 
-namespace ccr::legacy {
+namespace ccr::witness {
 
-class LastRecords : public witness::RecordFolder {
+class LastRecords : public RecordFolder {
  public:
   explicit LastRecords(const Path& data) : RecordFolder(data / "records", replaces) {}
 
@@ -16,4 +16,4 @@ class LastRecords : public witness::RecordFolder {
   }
 };
 
-}  // namespace ccr::legacy
+}  // namespace ccr::witness
