@@ -25,8 +25,8 @@ if(CCR_DEVELOPMENT)
   add_library(ccr_test_main STATIC tests/main.cpp)
   target_link_libraries(ccr_test_main PRIVATE ccr_options GTest::gtest spdlog::spdlog)
   ccr_add_subdirectories(bench experiments tests)
-  # No deadline on the real clock decides these, so .ci/run lets them share the machine with compilers.
-  foreach(folder archive codec fix fuzz kv load matcher pacing protocol sim witness)
+  # No deadline on the real clock decides these, so `.ci/run deep` runs them beside compilers.
+  foreach(folder archive codec fix fuzz kv load matcher pacing protocol sim)
     set_property(DIRECTORY tests/${folder} PROPERTY LABELS computing)
   endforeach()
 endif()
