@@ -1,19 +1,27 @@
 # Bug 644: clients were given a server's admin port
 
-**Fixed in part.** 0.5.0 has it. A tester's script found it.
+**Fixed.** 0.5.0 has it. A tester's script found it.
 
 ## What happened
 
-A server listened on 127.0.0.1:9901, loaded for 3 s, and then listened on port 9000. Meanwhile the clients of `--port 9000` got its admin console.
+A server listened on port 9901, loaded for some seconds, and then listened on port 9000. Meanwhile the clients of `--port 9000` got its admin console.
 
 A lone `--port` took the only port so far for the program's only port.
 
+## What failed
+
+| Patch | What was left |
+|---|---|
+| Never guess a port on loopback | An admin port on all addresses |
+| Let clients wait for up to 10 s, while a thread runs or sleeps that has had nothing to do with clients | A port that opens after 12 s, or from the event loop. A server with a ticking thread also made its first clients wait for nothing |
+
+ccr cannot tell a port that opens late from one that never will.
+
 ## The fix
 
-A port on loopback is never guessed. Nor is any, once the program has listened on the named one or been served on another, and that now passes through restarts.
-`Clients.TheyAreNotGivenALonePortOnLoopback` shows it.
+A lone `--port P` means `P:P`. A client whose port is not open is closed, with an event that names `P:INNER`. That is the price for a server that listens elsewhere.
 
-For 10 s after its first `listen`, clients wait while some thread runs or sleeps that has had nothing to do with clients. `Clients.NorOneThatIsAloneOnlyWhileTheProgramStarts` shows it. The price is that wait, once, for a server with a ticking thread and another port.
+The port on which a lone `--port` has served is state, and passes through backups and restarts. So a workload that an earlier guess had served goes on, and so does one that is restored under another port.
+Only a client sets it. It used to be set by a `listen` on P too, and so a backup of `--port 9901:7000`, restored as `--port 9902`, sent its clients to the admin port 9901.
 
-A program that opens the named port later, or from its event loop, is still served on the other until then. ccr cannot tell it from one that never will, so only the end of the guess would fix that, and the manual promises the guess. `--port P:INNER` never guesses.
-`tests/open_bugs/bug_644_first_port_is_guessed.py` shows what is left.
+`Clients.ALonePortIsNeverTakenForAnother` and `tests/ops/test_lone_port.py` show it.

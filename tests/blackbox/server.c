@@ -23,7 +23,7 @@
 
 #include "chain.c"
 
-enum { kPort = 5000, kStackBytes = 256 << 10, kBlocksBetweenNaps = 64, kNapUs = 20000 };
+enum { kPort = 9000, kStackBytes = 256 << 10, kBlocksBetweenNaps = 64, kNapUs = 20000 };
 
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static _Thread_local FILE* replies;

@@ -46,11 +46,16 @@ class Client:
             self.hear()
 
 
-def create(cluster, name, program, **options):
+def create(cluster, name, program, inner=None, **options):
     """Returns its port."""
     port = cluster.workload_ports[len(cluster.control.status())]
-    cluster.control.create(Workload(name, port, "64MiB", [program]), options)
+    cluster.control.create(Workload(name, f"{port}:{inner}" if inner else port, "64MiB", [program]), options)
     return port
+
+
+def create_server(cluster, name, program, **options):
+    """For a program with a main. Those of these tests listen on port 7000."""
+    return create(cluster, name, program, 7000, **options)
 
 
 def expect(cluster, code, *words):

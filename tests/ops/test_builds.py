@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness.processes import run
-from operating import NICE, ROOT, Client, create, expect, signal_host
+from operating import NICE, ROOT, Client, create, create_server, expect, signal_host
 from test_compilers import COMPILERS, prefix  # noqa: F401
 from test_outbound import Bank
 from test_own_definitions import ALLOCATOR
@@ -72,6 +72,11 @@ def create_app(cluster, code, *words):
     return expect(cluster, code, "create", "app", *flags, *words)
 
 
+def both_answers(scope, cluster, program, name="app"):
+    """Of a SERVER: by itself, and as a workload."""
+    return [run([program, "native"]), Client(scope, create_server(cluster, name, program)).hear()]
+
+
 def refusal(cluster, program):
     return create_app(cluster, 1, "--", program)
 
@@ -83,7 +88,8 @@ def test_each_link_line_outlives_a_failover(scope, cluster, build, tmp_path, com
     build(objects, {"roots.c": ROOTS, "wrapper.c": WRAPPER}, compiler)
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(lambda name: build(f"ccr-c++ {LINK_LINES[name]} -o {name}", {}, compiler), LINK_LINES))
-    ports = {name: create(cluster, name, tmp_path / name, primary="host1") for name in LINK_LINES}
+    creators = {name: create_server if "main.o" in line else create for name, line in LINK_LINES.items()}
+    ports = {name: creators[name](cluster, name, tmp_path / name, primary="host1") for name in LINK_LINES}
     clients = {name: Client(scope, port) for name, port in ports.items()}
     assert {name: client.ask("") for name, client in clients.items()} == dict.fromkeys(clients, "1")
     cluster.control.wait_until_protected(120)
@@ -139,7 +145,8 @@ int answer() {
 def test_a_nested_function_runs(scope, cluster, build):
     for name, rest, flags in ("callback", CALLBACK, RUNTIME), ("server", SERVER, "-DTHREAD"):
         program = build(f"ccr-cc guest.c {flags} -o program", {"guest.c": NESTED + rest})
-        assert Client(scope, create(cluster, name, program)).ask("") == "7"
+        port = (create_server if name == "server" else create)(cluster, name, program)
+        assert Client(scope, port).ask("") == "7"
 
 
 FEES = {"server.c": "int answer();" + SERVER, "fees.c": "int answer() { return FEE; }"}
@@ -166,7 +173,7 @@ def test_a_release_outlasts_the_next_build_in_its_folder(scope, cluster, build, 
     build(f"{install('stripped')}; strip stripped/*")
     for folder in "stale", "stripped":
         assert "libfees.so has changed" in refusal(cluster, tmp_path / folder / "program")
-    assert Client(scope, create(cluster, "app", tmp_path / "first/program")).hear() == "1"
+    assert Client(scope, create_server(cluster, "app", tmp_path / "first/program")).hear() == "1"
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
@@ -183,7 +190,7 @@ def test_libraries_are_constructed_as_the_loader_would(scope, cluster, build, co
         ar rc libuser.a ../user.o ../uncalled.o; c++ -shared ../user.o ../uncalled.o -L. -lbase -o libuser.so
         ccr-c++ ../server.o -L"$PWD" -Wl,-rpath,"$PWD",--gc-sections -lbase -luser -o ../program"""
     program = build(script, files, compiler)
-    assert [run([program, "native"]), Client(scope, create(cluster, "app", program)).hear()] == ["1234"] * 2
+    assert both_answers(scope, cluster, program) == ["1234"] * 2
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
@@ -201,7 +208,7 @@ def test_a_librarys_private_names_stay_its_own(scope, cluster, build, compiler):
         done
         ccr-c++ -DRATE=3 server.cpp rate.cpp "$PWD"/fee/*.so "$PWD"/tax/*.so -o program"""
     program = build(script % "rc", files, compiler)
-    assert [run([program, "native"]), Client(scope, create(cluster, "app", program)).hear()] == ["123"] * 2
+    assert both_answers(scope, cluster, program) == ["123"] * 2
     assert "multiple definition" in refusal(cluster, build(script % "rcT", files, compiler))
 
 

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.processes import run
-from operating import NICE, ROOT, Client, create
+from operating import NICE, ROOT, Client, create_server
 from test_compilers import prefix  # noqa: F401
 
 MAKE = "make -f plain.mk install"
@@ -45,7 +45,7 @@ def build(prefix, folder, script):  # noqa: F811
 def test_it_is_a_program_and_a_guest(scope, cluster, prefix, tmp_path, ways):  # noqa: F811
     with ThreadPoolExecutor(2) as pool:
         for name, program in zip(ways, pool.map(lambda way: build(prefix, tmp_path / way, ways[way]), ways)):
-            assert Client(scope, create(cluster, name, program)).ask("") == "1", name
+            assert Client(scope, create_server(cluster, name, program)).ask("") == "1", name
 
 
 def test_create_says_why_it_is_no_guest(cluster, prefix, tmp_path):  # noqa: F811

@@ -103,7 +103,7 @@ def test_after_a_failed_dial_another_gateway_tries(scope, cluster, binaries, tmp
     shut = scope.enter_context(socket.socket())
     shut.bind(("127.0.0.1", 0))
     port, target = cluster.workload_ports[0], shut.getsockname()[1]
-    flags = ["--memory", "128MiB", "--port", port, "--connect", f"127.0.0.1:{target}"]
+    flags = ["--memory", "128MiB", "--port", f"{port}:7000", "--connect", f"127.0.0.1:{target}"]
     run(cluster.control.command("create", "app", *flags, "--", binaries / "ccr-posix-server"))
     client = Client(scope, port)
     logs = [tmp_path / f"cluster/gateway{number}.log" for number in (1, 2)]

@@ -5,7 +5,7 @@ import re
 import subprocess
 
 from harness.processes import run
-from operating import NICE, ROOT, Client, create, signal_host
+from operating import NICE, ROOT, Client, create, create_server, signal_host
 
 EXAMPLES = ROOT / "examples"
 TUTORIAL = ROOT / "docs" / "tutorial.md"
@@ -39,10 +39,11 @@ def check_failover(scope, cluster, folders, *servers):
     programs = [folder / guest for folder in folders for guest in GUESTS]
     assert all("__ccr_mark" in run(["nm", "--defined-only", program]) for program in programs)  # instrumented
     programs += servers
-    clients = [
-        Client(scope, create(cluster, f"{program.parent.name}-{program.name}", program, primary="host1"))
-        for program in programs
-    ]
+    clients = []
+    for program in programs:
+        name = f"{program.parent.name}-{program.name}"
+        creator = create_server if program in servers else create
+        clients.append(Client(scope, creator(cluster, name, program, primary="host1")))
     cluster.control.wait_until_protected(60)
     for client in clients:
         assert [client.ask("apple"), client.ask("apple")] == ["1", "2"]

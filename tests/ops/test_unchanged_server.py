@@ -10,7 +10,7 @@ import pytest
 from harness.local_cluster import GATEWAYS
 from harness.processes import run
 from harness.scope import Failure, wait_for
-from operating import Client, create, signal_host
+from operating import Client, create_server, signal_host
 
 SAVED_FILES = ["'7' 2 'end' 4294967299 256"]
 
@@ -45,7 +45,7 @@ def test_its_life_in_a_cluster(scope, cluster, binaries, tmp_path):
     control, port, program = cluster.control, cluster.workload_ports[0], binaries / "ccr-posix-server"
     (tmp_path / "conf/empty").mkdir(parents=True)
     (tmp_path / "conf/prices").write_text("7")
-    flags = ["--memory", "128MiB", "--port", port, "--primary", "host1", "--file", f"{tmp_path}/conf/"]
+    flags = ["--memory=128MiB", f"--port={port}:7000", "--primary=host1", "--file", f"{tmp_path}/conf/"]
     command = control.command("create", "app", *flags, "--", program)
     created = subprocess.run([str(word) for word in command], capture_output=True, text=True, check=True)
     assert "may call fork" in created.stderr
@@ -72,14 +72,15 @@ def test_its_life_in_a_cluster(scope, cluster, binaries, tmp_path):
     control.verify("app")
 
     run(control.command("backup", "app", tmp_path / "backup"))
-    run(control.command("create", "copy", "--port", port + 1, "--from", tmp_path / "backup"))
-    run(control.command("create", "anew", "--port", port + 2, "--from", tmp_path / "backup", "--", program))
+    run(control.command("create", "copy", "--port", f"{port + 1}:7000", "--from", tmp_path / "backup"))
+    flags = ["--port", f"{port + 2}:7000", "--from", tmp_path / "backup"]
+    run(control.command("create", "anew", *flags, "--", program))
     for one in other, Client(scope, port + 1), Client(scope, port + 2):
         assert notes(one, "lent_files") == ["'7'", 'rmdir("conf/empty") = 0']
 
 
 def test_a_reset_passes_each_way(scope, cluster, binaries):
-    other = Client(scope, port := create(cluster, "app", binaries / "ccr-posix-server"))
+    other = Client(scope, port := create_server(cluster, "app", binaries / "ccr-posix-server"))
     cut_off, rude = (scope.enter_context(socket.create_connection((GATEWAYS[0], port), 60)) for _ in range(2))
     cut_off.sendall(b"reset\n")
     assert cut_off.recv(100) == b"a part"
@@ -96,7 +97,7 @@ def test_a_reset_passes_each_way(scope, cluster, binaries):
 
 def test_a_restart_ends_it_and_keeps_its_files(scope, cluster, binaries, tmp_path):
     control, program = cluster.control, binaries / "ccr-posix-server"
-    client = Client(scope, port := create(cluster, "app", program))
+    client = Client(scope, port := create_server(cluster, "app", program))
     notes(client, "save_on_sigterm\n7")
     with pytest.raises(Failure, match="--restart"):
         run(control.command("upgrade", "app", "--", program))
@@ -126,7 +127,7 @@ def test_a_restart_ends_it_and_keeps_its_files(scope, cluster, binaries, tmp_pat
 
 def test_an_exit_or_a_crash_loop_leaves_a_way_on(scope, cluster, binaries):
     control, program = cluster.control, binaries / "ccr-posix-server"
-    client = Client(scope, port := create(cluster, "app", program))
+    client = Client(scope, port := create_server(cluster, "app", program))
     with pytest.raises(Failure, match="no handler"):
         run(control.command("signal", "app", "HUP"))
     assert [client.ask("exit"), client.hear()] == ["bye", ""]
@@ -145,7 +146,8 @@ def test_an_exit_or_a_crash_loop_leaves_a_way_on(scope, cluster, binaries):
 
 def create_threaded_server(cluster, binaries, *flags):
     port, program = cluster.workload_ports[0], binaries / "ccr-posix-server"
-    run(cluster.control.command("create", "app", "--memory", "128MiB", "--port", port, *flags, "--", program))
+    flags = ["--memory", "128MiB", "--port", f"{port}:7000", *flags]
+    run(cluster.control.command("create", "app", *flags, "--", program))
     cluster.control.wait_until_protected(120)
     return port, lambda: run(cluster.control.command("upgrade", "app", "--restart", "--", program))
 
@@ -193,7 +195,8 @@ def test_a_restart_keeps_the_last_output_of_a_slow_end_and_files_in_proc(scope, 
 
 def create_lone_server(cluster, binaries, *flags, case="lone_server"):
     port, program = cluster.workload_ports[0], [binaries / "ccr-posix-server", case]
-    run(cluster.control.command("create", "app", "--memory", "64MiB", "--port", port, *flags, "--", *program))
+    flags = ["--memory", "64MiB", "--port", f"{port}:7000", *flags]
+    run(cluster.control.command("create", "app", *flags, "--", *program))
     cluster.control.wait_until_protected(120)
 
     def restart(*more):
@@ -289,7 +292,7 @@ def test_a_mapped_file_needs_no_more_room_in_a_restart(scope, cluster, binaries)
 def test_it_is_down_if_it_cannot_do_without_its_peer(scope, cluster, binaries):
     (unheard := scope.enter_context(socket.socket())).bind(("127.0.0.1", 0))
     port, peers_port = cluster.workload_ports[0], unheard.getsockname()[1]
-    flags = ["--memory", "128MiB", "--port", port, "--connect", f"127.0.0.1:{peers_port}"]
+    flags = ["--memory", "128MiB", "--port", f"{port}:7000", "--connect", f"127.0.0.1:{peers_port}"]
     run(cluster.control.command("create", "app", *flags, "--", binaries / "ccr-posix-server"))
     notes(client := Client(scope, port), f"dial_on_sigterm\n{peers_port}")
     with pytest.raises(Failure, match="turned to a peer"):

@@ -11,11 +11,18 @@ using ::testing::HasSubstr;
 
 constexpr ConnectionId kOther = (ConnectionId{1} << kSlotShift) + 2;
 
+void push_arrival(ServerHost& host, ConnectionId id, uint16_t inner, std::string_view peer = "192.0.2.1:5") {
+  Bytes arrival;
+  Arrival{peer, {80, inner}}.write(arrival);
+  host.push(EventKind::kOpen, id, as_text(arrival));
+}
+
 // Opens a connection that asks for a case, and then sends as a gateway would.
 class Sender {
  public:
-  Sender(ServerHost& host, const std::string& lines, ConnectionId id = kOther) : host_(host), id_(id) {
-    host.push(EventKind::kOpen, id);
+  Sender(ServerHost& host, const std::string& lines, ConnectionId id = kOther, uint16_t inner = kServersPort)
+      : host_(host), id_(id) {
+    push_arrival(host, id, inner);
     host.push(EventKind::kData, id, lines);
     host.credit[id] += kFirstInputWindow - lines.size();
   }
@@ -94,14 +101,15 @@ TEST(Clients, OneThatIsNotReadIsHeldBackAndLosesNothing) {
 }
 
 TEST(Clients, WindowsGrowOnlyWithinTheirShareOfTheHeap) {
-  ServerHost host({.program = kServer, .heap_bytes = 64 * kMiB, .port = 7001});
+  ServerHost host({kServer, 64 * kMiB});
   host.play("second_port");  // which accepts one, and reads none
   size_t sent = 0;
-  for (ConnectionId count = 0; count < 500; ++count) sent += Sender(host, "\n", kOther + count).send(kGiB);
+  for (ConnectionId count = 0; count < 500; ++count)
+    sent += Sender(host, "\n", kOther + count, 7001).send(kGiB);
   EXPECT_LE(sent, 4 * kMiB + 500 * kFirstInputWindow);
   EXPECT_THAT(host.refusals(), ::testing::IsEmpty());
 
-  for (ConnectionId count = 500; count < 2000; ++count) Sender(host, "\n", kOther + count).send(kGiB);
+  for (ConnectionId count = 500; count < 2000; ++count) Sender(host, "\n", kOther + count, 7001).send(kGiB);
   EXPECT_THAT(host.refusals(), Contains(HasSubstr("closed a client")));
   EXPECT_EQ(host.guest().counters().failed_allocations, 0);
 }
@@ -149,13 +157,9 @@ TEST(Clients, AWaitingWriteEndsOnceTheClientHasGone) {
 }
 
 TEST(Clients, EachGoesToItsInnerPortOrIsClosed) {
-  ServerHost host({.program = kServer, .port = 7000});
+  ServerHost host;
   host.play("second_port");
-  for (const uint16_t inner : {7000, 7001, 7002}) {
-    Bytes arrival;
-    Arrival{"192.0.2.1:5", {80, inner}}.write(arrival);
-    host.push(EventKind::kOpen, kOther + inner, as_text(arrival));
-  }
+  for (const uint16_t inner : {7000, 7001, 7002}) push_arrival(host, kOther + inner, inner);
   EXPECT_EQ(host.play("peer", kOther + 7000), "192.0.2.1:5\n");
   EXPECT_EQ(host.received[kOther + 7001], "second");
   EXPECT_EQ(host.received[kOther + 7002], "<reset><closed>");
@@ -164,46 +168,38 @@ TEST(Clients, EachGoesToItsInnerPortOrIsClosed) {
 
 TEST(Clients, ThoseThatAreNotAcceptedAreBounded) {
   constexpr ConnectionId kWaiting = 4096;
-  ServerHost host({.program = kServer, .port = 7001});
+  ServerHost host;
   host.play("second_port");  // which accepts one
-  host.push(EventKind::kOpen, kOther);
+  push_arrival(host, kOther, 7001);
   host.run_until([&] { return host.received.contains(kOther); });
-  for (ConnectionId count = 1; count <= kWaiting + 1; ++count) host.push(EventKind::kOpen, kOther + count);
+  for (ConnectionId count = 1; count <= kWaiting + 1; ++count) push_arrival(host, kOther + count, 7001);
   host.settle();
   EXPECT_EQ(host.received[kOther + kWaiting], "");
   EXPECT_EQ(host.received[kOther + kWaiting + 1], "<reset><closed>");
   EXPECT_THAT(host.refusals(), Contains(HasSubstr("has not accepted")));
 }
 
-TEST(Clients, TheyGoToTheWorkloadsPortOrElseWhereTheyWent) {
-  ServerHost named({.program = kServer, .port = 7001}), unnamed({.program = kServer, .port = 9000});
-  for (ServerHost* host : {&named, &unnamed}) {
-    host->play("second_port");
-    host->push(EventKind::kOpen, kOther);
+TEST(Clients, ALonePortIsNeverTakenForAnother) {
+  for (const char* server : {"admin_port_first", "public_admin_port_first"}) {
+    ServerHost host({.program = kServer, .arguments = {"", server}});
+    EXPECT_EQ(host.received[TestHost::kClient], "<reset><closed>");
+    EXPECT_THAT(host.refusals(), Contains(HasSubstr("--port 7000:INNER")));
   }
-  named.run_until([&] { return !named.received[kOther].empty(); });
-  EXPECT_EQ(named.received[kOther], "second");
-  EXPECT_EQ(unnamed.play("peer", kOther), "0.0.0.0:0\n");
 }
 
-TEST(Clients, TheyAreNotGivenALonePortOnLoopback) {
-  ServerHost host({.program = kServer, .arguments = {"", "admin_port_first"}, .port = 7000});
-  EXPECT_EQ(host.received[TestHost::kClient], "<reset><closed>");
-  EXPECT_THAT(host.refusals(), Contains(HasSubstr("--port 7000:INNER")));
-}
-
-TEST(Clients, NorOneThatIsAloneOnlyWhileTheProgramStarts) {
-  ServerHost host({.program = kServer, .arguments = {"", "public_admin_port_first"}, .port = 7000});
-  host.run_until([&] { return !host.received[TestHost::kClient].empty(); });
-  EXPECT_EQ(host.received[TestHost::kClient], "7000");
+TEST(Clients, TheyReachALonePortOnceItOpens) {
+  ServerHost host({.program = kServer, .arguments = {"", "public_admin_port_first"}});
+  push_arrival(host, kOther, 7001);  // which makes it open the other
+  host.run_until([&] { return host.received[kOther] == "7001"; });
+  host.push(EventKind::kOpen, kOther + 1);
+  host.run_until([&] { return !host.received[kOther + 1].empty(); });
+  EXPECT_EQ(host.received[kOther + 1], "7000");
 }
 
 TEST(Clients, RemoteOnesNeverPassForLocalOnesOrForEachOther) {
   ServerHost host({.program = kServer, .arguments = {"", "two_sites"}});
   auto visit = [&, id = kOther](std::string_view peer, uint16_t inner) mutable {
-    Bytes arrival;
-    Arrival{peer, {80, inner}}.write(arrival);
-    host.push(EventKind::kOpen, ++id, as_text(arrival));
+    push_arrival(host, ++id, inner, peer);
     host.settle();
     return host.received[id];
   };
@@ -223,10 +219,10 @@ TEST(Clients, AWriteToOneThatWasForgottenFails) {
 }
 
 TEST(Clients, ThoseThatAnEndedProgramHasNotHeardOutAreReset) {
-  ServerHost host({.program = kServer, .port = 7001});
+  ServerHost host;
   Sender(host, "deaf\n").send_all(100);
   host.play("second_port");  // which accepts one
-  for (const ConnectionId id : {kOther + 1, kOther + 2}) host.push(EventKind::kOpen, id);
+  for (const ConnectionId id : {kOther + 1, kOther + 2}) push_arrival(host, id, 7001);
   EXPECT_EQ(host.ask("exit\n"), "bye\n<closed>");
   EXPECT_EQ(host.received[kOther], "<reset><closed>");
   EXPECT_EQ(host.received[kOther + 1], "second<closed>");

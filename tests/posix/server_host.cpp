@@ -15,6 +15,7 @@ GuestFile::GuestFile(const std::string& program) : file(::memfd_create("guest", 
 }
 
 TestOptions GuestFile::chosen_in(TestOptions options) const {
+  if (options.port == 0) options.port = kServersPort;
   options.arguments[0] = program_path(options.program);
   options.program = fmt::format("/proc/{}/fd/{}", ::getpid(), file.get());
   return options;

@@ -6,6 +6,7 @@
 namespace ccr::testing {
 
 inline constexpr char kServer[] = "ccr-posix-server";
+inline constexpr uint16_t kServersPort = 7000;  // also the workload's, unless the options name one
 
 // The guest from within a program that ccr-c++ linked.
 struct GuestFile {

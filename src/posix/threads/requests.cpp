@@ -22,13 +22,8 @@ void stop_neglecting() {
   if (std::exchange(scratch().neglected_since, 0ns) != 0ns) status().neglects_clients.store(0);
 }
 
-void note_facing_clients() {
-  if (!current_thread().has_faced_clients) current_thread().has_faced_clients = true;
-}
-
 void note_dealing_with_clients() {
   stop_neglecting();
-  note_facing_clients();
   scratch().others_serve |= !current_thread().has_request;
 }
 
@@ -146,7 +141,6 @@ void heed_refusals() {
 void note_wait(Moment deadline) {
   Thread& self = current_thread();
   follow_wait(deadline);
-  if (self.awaited == Awaited::kClients) note_facing_clients();
   if (self.awaited == Awaited::kLock) return heed_refusals();
   if (scratch().is_signal_uncommitted && self.has_request && self.awaited == Awaited::kTime &&
       until(deadline) <= kLongestNap)

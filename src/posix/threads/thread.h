@@ -52,8 +52,7 @@ struct Thread final : Allocated, Alarm {
   bool has_request = false;           // see requests.h, for the next three as well
   bool has_replied = false;
   uint8_t looks = 0;
-  bool has_faced_clients = false;  // it has waited or looked for them
-  bool is_followed = false;        // see loose_ends.h, for the next as well
+  bool is_followed = false;  // see loose_ends.h, for the next as well
   uint16_t idle_place = 0;
   ConnectionId client = kNoConnection;
   Duration cpu_time{};

@@ -69,7 +69,7 @@ static void* keep_saving(void* unused) {
 }
 
 int main(void) {
-  const struct sockaddr_in address = {AF_INET, htons(7000)};
+  const struct sockaddr_in address = {AF_INET, htons(PORT)};
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
   ledger = calloc(1, sizeof *ledger);
   links = open("links", O_RDWR | O_CREAT, 0600);

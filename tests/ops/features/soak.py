@@ -30,11 +30,11 @@ class Soak:
         self.vault = scratch / "vault"
 
         builds = [self.build("callbacks.c", f"-DPADDING={size}") for size in (1, 70000)]
-        kinds = {"c": builds, "s": [self.build("server.c", "-pthread")]}
-        self.workloads = [
-            Workload(self, f"{kind}{number}", 9000 + number, kinds[kind])
-            for number, kind in enumerate(options.guests)
-        ]
+        self.workloads = []
+        for number, kind in enumerate(options.guests):
+            port = 9000 + number
+            programs = [self.build("server.c", f"-DPORT={port}")] if kind == "s" else builds
+            self.workloads.append(Workload(self, f"{kind}{number}", port, programs))
         self.settle()
 
     def build(self, source, flag):

@@ -44,7 +44,7 @@ static void *serve(void *socket) {
 }
 
 int main(void) {
-  struct sockaddr_in address = {AF_INET, htons(7000)};
+  struct sockaddr_in address = {AF_INET, htons(PORT)};
   int listener = socket(AF_INET, SOCK_STREAM, 0);
   signal(SIGPIPE, SIG_IGN);
   links = fileno(fopen("links", "w+"));

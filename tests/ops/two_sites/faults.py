@@ -47,7 +47,8 @@ class Faults:
         guest = options.bin / "ccr-chain-guest"
         if options.guest == "server":
             (logs / "server.c").write_text(SERVER)
-            run([options.bin / "ccr-cc", "-w", logs / "server.c", "-o", guest := logs / "server"])
+            guest = logs / "server"
+            run([options.bin / "ccr-cc", "-w", f"-DPORT={self.port()}", logs / "server.c", "-o", guest])
         self.guest = guest
         self.here.ccr("create", "chain", "--memory=256MiB", f"--port={self.port()}", "--", guest)
         self.begin_serving()

@@ -95,33 +95,35 @@ class Server:
     package: str
     program: str  # in the package's folder
     arguments: list
+    inner_port: int
     client: Callable
     flags: Callable = lambda folder, source, port: []  # for `ccr create`
-    inner_port: int | None = None
     dials_redis: bool = False  # a native one, as its first counterparty
 
 
 def quickfix(example, client, flags):
-    return Server("quickfix", f"examples/{example}", ["fix.cfg"], client, flags)
+    return Server("quickfix", f"examples/{example}", ["fix.cfg"], 5001, client, flags)
 
 
 def proxy(package, program, arguments, settings, client=use_redis):
     flags = partial(proxy_flags, settings=settings)
-    return Server(package, program, [*arguments, "settings"], client, flags, 6379, dials_redis=True)
+    return Server(package, program, [*arguments, "settings"], 6379, client, flags, dials_redis=True)
 
 
-def configured(package, program, arguments, settings, client):
+def configured(package, program, arguments, settings, port, client):
     flags = partial(settings_flags, settings=settings)
-    return Server(package, program, [*arguments, "/settings"], client, flags)
+    return Server(package, program, [*arguments, "/settings"], port, client, flags)
 
 
 SERVERS = {
-    "redis": Server("redis", "src/redis-server", [], clients.use_saving_redis),
-    "memcached": Server("memcached", "memcached", [], clients.use_memcached),
-    "mosquitto": configured("mosquitto", "src/mosquitto", ["-c"], MOSQUITTO, clients.use_mosquitto),
-    "beanstalkd": Server("beanstalkd", "beanstalkd", ["-b", "/var/lib"], clients.use_beanstalkd),
-    "ngircd": configured("ngircd", "src/ngircd/ngircd", ["-n", "-f"], NGIRCD, clients.use_irc),
-    "lighttpd": configured("lighttpd", "static/build/lighttpd", ["-D", "-f"], LIGHTTPD, clients.use_webdav),
+    "redis": Server("redis", "src/redis-server", [], 6379, clients.use_saving_redis),
+    "memcached": Server("memcached", "memcached", [], 11211, clients.use_memcached),
+    "mosquitto": configured("mosquitto", "src/mosquitto", ["-c"], MOSQUITTO, 8883, clients.use_mosquitto),
+    "beanstalkd": Server("beanstalkd", "beanstalkd", ["-b", "/var/lib"], 11300, clients.use_beanstalkd),
+    "ngircd": configured("ngircd", "src/ngircd/ngircd", ["-n", "-f"], NGIRCD, 6667, clients.use_irc),
+    "lighttpd": configured(
+        "lighttpd", "static/build/lighttpd", ["-D", "-f"], LIGHTTPD, 80, clients.use_webdav
+    ),
     "stunnel": proxy("stunnel4", "src/stunnel", [], STUNNEL, clients.use_redis_by_tls),
     "webdis": proxy("webdis", "webdis", [], WEBDIS, clients.use_webdis),
     "ordermatch": quickfix("ordermatch/.libs/ordermatch", partial(use_fix, True), acceptor_flags),

@@ -133,14 +133,11 @@ CASE(admin_port_first) {
     write(accept(listener, nullptr, nullptr), "admin", 5);
 }
 
+// It opens its own port only for the first administrator.
 CASE(public_admin_port_first) {
-  const auto greet = [](uint16_t port) {
-    for (const int listener = listen_on(INADDR_ANY, port);;)
-      dprintf(accept(listener, nullptr, nullptr), "%d", port);
-  };
-  std::thread(greet, 7001).detach();
-  sleep(1);
-  greet(7000);
+  const int administrator = accept(listen_on(INADDR_ANY, 7001), nullptr, nullptr);
+  const int listener = listen_on(INADDR_ANY, 7000);
+  for (dprintf(administrator, "7001");;) dprintf(accept(listener, nullptr, nullptr), "7000");
 }
 
 // The rest are for the server with a thread for each client.
