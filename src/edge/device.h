@@ -1,0 +1,43 @@
+// The Ethernet device on which a host serves its workloads' addresses. Any thread may call.
+//
+// An address is never assigned to the device, so the kernel does not answer for it, no other program can
+// use it, and nothing claims it after a crash. A filter marks its packets, and one routing rule delivers
+// marked packets to this machine.
+#pragma once
+
+#include "base/time.h"
+#include "protocol/tcp/kernel.h"
+
+namespace ccr::edge {
+
+namespace tcp = protocol::tcp;
+
+struct Device {
+  static Result<Device> find(const std::string& name);  // as it is now; needs no privilege
+
+  // Fails, and says why, unless it is up, has a carrier, and has an address of its own in that subnet.
+  Result<> can_serve(const tcp::Subnet& address) const;
+
+  std::string name;
+  int index = 0;
+  std::array<uint8_t, 6> mac{};
+  uint32_t mtu = 0;
+  bool has_carrier = false;
+  std::vector<tcp::Subnet> addresses;  // the host's own
+};
+
+// Names a capability or kernel feature that is missing. It changes nothing that lasts.
+Result<> check_support();
+
+// Adds the routing rule and the hook for filters if they are missing, as after a restart of a network
+// manager. That is cheap.
+Result<> set_up(const Device& device);
+
+// Detaches the filters of processes that have died. For a host's start.
+Result<> remove_leftovers(const Device& device);
+
+// Asks the subnet, and blocks for up to `patience`. Returns the MAC of a machine that has the address.
+Result<std::optional<std::string>> find_holder(const Device& device, const tcp::Ip& ip,
+                                               Duration patience = 300ms);
+
+}  // namespace ccr::edge

@@ -1,0 +1,65 @@
+// Serves one address on a device: the filter, sockets and packets around a protocol::tcp::Service. It belongs
+// to its loop's thread.
+#pragma once
+
+#include "edge/device.h"
+#include "net/loop.h"
+#include "protocol/tcp/service.h"
+
+namespace ccr::edge {
+
+class Wire;
+
+// What takes long to get: the loaded filter and the raw sockets. It touches no packet, so a standby keeps one
+// ready. Any thread may make it, and should, since making and dropping one block for tens of milliseconds.
+class Reservation {
+ public:
+  static Result<Reservation> make(const Device& device, const tcp::Subnet& address);
+  Reservation(Reservation&&) noexcept;
+  Reservation& operator=(Reservation&&) noexcept;
+  ~Reservation();
+
+ private:
+  friend class Edge;
+  explicit Reservation(std::unique_ptr<Wire> wire);
+
+  std::unique_ptr<Wire> wire_;
+};
+
+class Edge final : tcp::Kernel {
+ public:
+  using WatchSocket = std::function<net::Watch(int fd, uint32_t events, std::function<void(uint32_t)>)>;
+
+  // It is silent until start(). Clients' sockets are watched by the loop, unless `watch_socket` is given.
+  Edge(net::Loop& loop, Reservation reservation, const tcp::Table& table, tcp::Listener& listener,
+       WatchSocket watch_socket = {});
+  ~Edge() override;  // no peer hears of it
+
+  // Use this one's start, set_lease and tick in place of the Service's.
+  tcp::Service& service() { return *service_; }
+  // Fails with EADDRINUSE while another Edge on this machine serves the address, and may be tried again.
+  Result<> start(Time now);
+  void set_lease(Time until);
+  Time tick(Time now);  // also after each Loop::run_once
+
+  // Ends the service in silence, and frees the address. The result serves for another Edge.
+  Reservation stop() &&;
+
+ private:
+  Result<std::unique_ptr<tcp::Socket>> open_socket(ConnectionId id, const tcp::Handshake& handshake,
+                                                   const tcp::Gate& gate) override;
+  void send(const tcp::Segment& segment, Recipient recipient) override;
+  void announce() override;
+  void answer(const tcp::Neighbour& neighbour) override;
+  uint64_t random() override;
+  void take_packets();
+  void end();
+
+  net::Loop& loop_;
+  std::unique_ptr<Wire> wire_;
+  WatchSocket watch_socket_;
+  std::optional<tcp::Service> service_;
+  net::Watch packets_;
+};
+
+}  // namespace ccr::edge

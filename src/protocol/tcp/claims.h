@@ -1,0 +1,29 @@
+// Says to the subnet that the address is here, and only within the lease. It belongs to a Service.
+#pragma once
+
+#include "protocol/tcp/connection.h"
+
+namespace ccr::protocol::tcp {
+
+class Claims {
+ public:
+  explicit Claims(Commons& commons) : commons_(commons) {}
+
+  void begin();  // a series of announcements
+  void set_lease(Time until) { lease_ = until; }
+  void set_contested(bool is_contested) { is_contested_ = is_contested; }
+  void on_asked(const Neighbour& neighbour);
+  void on_rival();
+  Time tick();
+
+ private:
+  Commons& commons_;
+  Time lease_ = Time::min();
+  bool is_contested_ = false;
+  int owed_ = 0;  // announcements
+  Duration gap_{};
+  Time next_{};
+  std::vector<Neighbour> askers_;
+};
+
+}  // namespace ccr::protocol::tcp

@@ -1,0 +1,196 @@
+// One TCP connection of an address: its two byte streams, and what its peer may be told of them. Its Service
+// owns it, and the application may use it from Listener::on_opened, Service::dial or Service::find until its
+// own call of close(). No call here calls the Listener.
+#pragma once
+
+#include "base/time.h"
+#include "protocol/tcp/kernel.h"
+
+namespace ccr::protocol::tcp {
+
+class Connection;
+
+// Cheap, and always on.
+struct Counters {
+  uint64_t accepted = 0;
+  uint64_t refused = 0;     // SYNs, for lack of room
+  uint64_t challenged = 0;  // SYNs, in a flood
+  uint64_t rollbacks = 0;   // peers that had more than the checkpoint
+  uint64_t late_acks = 0;
+  uint64_t parked_bytes = 0;
+  uint64_t stored_bytes = 0;
+};
+
+// What the connections of one Service share. A connection puts itself in line for the Service's attention.
+struct Commons {
+  enum Line : uint8_t {
+    kToRecord,  // in the next commit
+    kToMark,    // its output has changed since the last mark
+    kToFlush,
+    kToWatch,  // it has a timer
+    kToTell,   // the application
+    kLines,
+  };
+
+  void want_commit(Time by) { commit_due = std::min(commit_due, by); }
+
+  Kernel& kernel;
+  uint16_t mss = 0;
+  Time now{};  // as of the Service's last call
+  Time commit_due = Time::max();
+  Time watch_due = Time::max();
+  std::array<std::vector<Connection*>, kLines> lines{};
+  uint64_t written_bytes = 0;  // ever
+  uint64_t parked_bytes = 0;   // now
+  size_t half_open = 0;
+  size_t live = 0;  // not yet over
+  Counters counters{};
+  Bytes read_buffer = Bytes(kMaxEventData);
+};
+
+class Connection {
+ public:
+  ConnectionId id() const { return id_; }
+  const Tuple& tuple() const { return handshake_.tuple; }
+  const std::string& destination() const { return destination_; }
+  Phase phase() const { return status_.phase; }
+  bool was_open() const { return status_.was_open; }  // or else a dial that is over has failed
+  int error() const { return status_.error; }         // an errno value, in kReset
+  Ending ending() const { return status_.ending; }
+  int descriptor() const { return socket_ ? socket_->descriptor() : -1; }  // only to ask it for TCP_INFO
+
+  // Input. A successor's reads go on from what was consumed.
+
+  ByteView read(size_t most);  // the next bytes, or none. They last until the Service's or its next call
+  bool may_read() const;       // if not, Listener::on_ready will say when
+  bool has_input_ended() const { return status_.input_ended; }  // by a FIN. Bytes may be left to read
+  bool is_at_end() const;                                       // all is read, up to a FIN or a reset
+  void consume(uint64_t bytes);  // the guest has, in the epoch whose changes are taken next
+  uint64_t consumed() const { return input_.begin(); }
+  void set_input_note(uint64_t note);  // it is committed with the next changes
+  uint64_t input_note() const { return input_note_; }
+
+  // Output, which must be released. These calls are committed with the mark that follows them, and a
+  // successor repeats those after the last mark. Once the connection is over, bytes are dropped.
+
+  void write(ByteView bytes);  // it takes them all. They leave at Service::tick
+  void shut_down();            // a FIN follows the bytes
+  void close();                // likewise. Input is dropped from now on, and the application is done
+  void set_output_note(uint64_t note);
+  uint64_t output_note() const { return output_note_; }
+  uint64_t taken() const { return sent_; }  // by the socket. A successor's count may start lower
+  uint64_t unsent() const { return output_.end() - sent_; }
+
+  // These two take effect in the next commit, and the peer hears after its release.
+  void abort(int error);                      // also fails a dial. close() must still follow
+  void connect(const Ip& ip, uint16_t port);  // in kResolving; Service::resolve calls it
+
+ private:
+  friend class Service;
+  friend class OutputMarks;
+
+  // The output calls, as of a mark.
+  struct Marked {
+    uint64_t end = 0;
+    Ending ending = Ending::kNone;
+    uint64_t note = 0;
+  };
+  // What a commit lets the peer know, once it is released.
+  struct Promise {
+    uint64_t consumed = 0;
+    uint64_t received = 0;
+    Phase phase = Phase::kResolving;
+    bool input_ended = false;
+  };
+  // The table's record without its bytes, as of the last changes taken.
+  struct Recorded {
+    bool exists = false;
+    Status status;
+    uint64_t consumed = 0;
+    uint64_t received = 0;
+    uint64_t acknowledged = 0;
+    uint64_t stored_end = 0;
+    uint64_t resumes_at = 0;
+    uint64_t input_note = 0;
+    uint64_t output_note = 0;
+  };
+  enum class Readiness : uint8_t { kEmpty, kReadable, kHungUp };  // the last is read until it says so
+  enum class Peer : uint8_t { kUnheard, kUnheardSinceTakeover, kAhead, kHeard };
+
+  Connection(Commons& commons, ConnectionId id, const ConnectionRecord& record, bool is_inherited);
+
+  // connection.cpp: the streams.
+  void line_up(Commons::Line line);
+  void watch_at(Time time);
+  void set_phase(Phase phase);
+  void on_socket_ready(bool is_readable, bool is_writable, bool has_hung_up, bool has_failed);
+  bool fill();
+  void fail(int error);
+  void drop_input();
+  void flush();
+  void learn_acknowledged(bool asks_kernel);
+  Time follow_input();
+  Time follow_output();
+
+  // connection_commits.cpp
+  Change take_change(size_t& room);
+  Promise promise() const;
+  void release(const Promise& promise);
+  void end_if_finished();
+
+  // connection_segments.cpp: what the owner says itself.
+  void take_options(const Segment& syn);
+  void on_segment(const Segment& segment);
+  void open_socket();
+  void set_limits();
+  void begin_calling(int tries);
+  void call_peer();
+  void look_at_gate();
+  Time follow_peer();
+  void acknowledge_if_owed();
+  void send_syn();
+  void send_ack();
+  void send_probe();
+  void say_goodbye();
+  uint32_t seq_at(uint64_t offset) const { return handshake_.own_first + 1 + offset; }
+  uint32_t released_ack() const;
+  uint8_t own_scale() const { return handshake_.peer_scale ? kOwnScale : 0; }
+  bool is_settled();
+
+  Commons& commons_;
+  const ConnectionId id_;
+  Handshake handshake_;
+  Status status_;
+  std::string destination_;
+  std::unique_ptr<Socket> socket_;
+  Gate* gate_ = nullptr;  // the socket's
+  uint8_t lines_ = 0;     // a bit for each that it is in
+
+  ByteRun input_;  // from what is consumed to what the socket has given
+  uint64_t read_ = 0;
+  uint64_t input_note_ = 0;
+  Readiness readiness_ = Readiness::kEmpty;
+  Time input_waits_since_ = Time::max();
+  uint64_t park_until_ = 0;
+
+  ByteRun output_;        // from what the peer is known to have
+  uint64_t written_ = 0;  // by the application. A successor's may lag the output that it has inherited
+  uint64_t sent_ = 0;
+  uint64_t output_note_ = 0;
+  bool is_socket_full_ = false;
+  Marked marked_;
+  uint64_t store_until_ = 0;
+  Time next_output_look_{};
+  Time progressed_{};  // when it was closed, or the peer last took output
+
+  Recorded recorded_;
+  Promise released_;
+  Peer peer_;
+  bool is_inherited_;
+  bool owns_tuple_ = false;  // until a newer connection has the same ports
+  bool is_forgotten_ = false;
+  int calls_ = 0;  // of the peer, that it has not answered
+  Time next_call_ = Time::max();
+};
+
+}  // namespace ccr::protocol::tcp

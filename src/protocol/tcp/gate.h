@@ -1,0 +1,136 @@
+// What may pass between one connection's kernel socket and the wire. This is C, because the packet filter
+// compiles it too.
+//
+// A gate lies in memory that the filter and the connection's owner share, and they run at the same time.
+// The socket is only ever established, or has the peer's FIN: SYNs, our FIN and resets are the owner's.
+#pragma once
+
+#include <linux/types.h>
+
+#ifdef __cplusplus
+namespace ccr::protocol::tcp {
+#endif
+
+enum { kFin = 0x01, kSyn = 0x02, kRst = 0x04, kAck = 0x10, kUrg = 0x20 };
+enum { kMaxSackWords = 9, kStallNs = 1000000000 };
+enum Verdict { kPass, kPassWithoutSack, kPassAndTell, kSwallow, kSwallowAndTell };
+
+struct Header {
+  __u32 seq, ack, length;  // of the data
+  __u16 window;
+  __u8 flags;
+};
+
+struct Gate {
+  // The owner writes these.
+  __u32 ack_limit;      // the end of the input whose commit is released
+  __u32 edge_limit;     // of the window
+  __u32 first_unacked;  // when the socket was made
+  __u32 inherited_end;  // of the output that an earlier owner may have sent
+  __u32 finish_at;      // our FIN's number
+  __u8 is_open, is_finishing, own_scale, peer_scale;
+
+  // The filter writes these, and the owner when it sends a segment itself.
+  __u8 is_heard, is_catching_up, is_finish_acked, peer_is_ahead;
+  __u32 kernel_ack, kernel_edge;  // what the socket last wanted to say
+  __u32 kernel_unacked;           // its oldest unacknowledged number then
+  __u32 sent_ack, sent_edge, sent_end;
+  __u32 peer_seq;  // the end of the peer's first segment
+  __u32 peer_ack;  // its highest, while the socket catches up
+  __u32 held_ack;
+  __u64 held_since_ns;
+  __u32 sack_words, sack[kMaxSackWords];  // the options that were taken from a segment, as on the wire
+  __u32 padding[4];                       // to two cache lines
+};
+
+#define CCR_GATE_FUNCTION static inline __attribute__((always_inline, unused))
+#define CCR_SHARED(field) (*(volatile __typeof__(field)*)&(field))
+
+CCR_GATE_FUNCTION int is_after(__u32 a, __u32 b) { return (__s32)(a - b) > 0; }
+CCR_GATE_FUNCTION __u32 earlier(__u32 a, __u32 b) { return is_after(a, b) ? b : a; }
+
+CCR_GATE_FUNCTION __u16 window_field(__u32 ack, __u32 edge, __u8 scale) {
+  const __u32 window = is_after(edge, ack) ? (edge - ack) >> (scale & 15) : 0;
+  return window > 0xffff ? 0xffff : window;
+}
+
+// The number for a segment without data. The peer ignores one that lies behind what it has.
+CCR_GATE_FUNCTION __u32 next_seq(const struct Gate* gate) {
+  if (gate->is_finish_acked) return gate->finish_at + 1;
+  return gate->is_catching_up && is_after(gate->peer_ack, gate->sent_end) ? gate->peer_ack : gate->sent_end;
+}
+
+// Whether the same acknowledgement has been held back for so long that the peer might give up.
+CCR_GATE_FUNCTION int is_stalled(struct Gate* gate, __u32 ack, __u64 now_ns) {
+  if (gate->held_ack != ack || gate->held_since_ns == 0) {
+    gate->held_ack = ack;
+    gate->held_since_ns = now_ns;
+  }
+  return now_ns - gate->held_since_ns > kStallNs;
+}
+
+// For a segment of the socket's. It changes the header to what may be said.
+CCR_GATE_FUNCTION enum Verdict pass_leaving(struct Gate* gate, struct Header* header, __u64 now_ns) {
+  if (!CCR_SHARED(gate->is_open) || (header->flags & (kSyn | kFin | kRst)) != 0) return kSwallow;
+  const __u32 end = header->seq + header->length;
+  const __u32 wanted = header->ack;
+  if (is_after(end, gate->sent_end)) gate->sent_end = end;
+  if (!is_after(gate->inherited_end, gate->sent_end)) gate->is_catching_up = 0;
+  gate->kernel_edge = wanted + ((__u32)header->window << (gate->own_scale & 15));
+  // A full fence: either this sees the owner's new limits, or the owner sees what the socket wanted.
+  __sync_lock_test_and_set(&gate->kernel_ack, wanted);
+
+  const __u32 ack = earlier(wanted, CCR_SHARED(gate->ack_limit));
+  __u32 edge = earlier(gate->kernel_edge, CCR_SHARED(gate->edge_limit));
+  const int is_bare = header->length == 0 && header->seq == gate->sent_end;  // and so no probe
+  if (ack != wanted && is_stalled(gate, ack, now_ns)) edge = ack;
+  header->ack = ack;
+  header->window = window_field(ack, edge, gate->own_scale);
+  // The peer would take a repeated number for a sign of loss.
+  if (ack != wanted && is_bare && !is_after(ack, gate->sent_ack) && header->window != 0) return kSwallow;
+
+  if (is_bare) header->seq = next_seq(gate);
+  if (CCR_SHARED(gate->is_finishing) && header->seq + header->length == gate->finish_at)
+    header->flags |= kFin;
+  gate->sent_ack = ack;
+  gate->sent_edge = edge;
+  return ack == wanted ? kPass : kPassWithoutSack;  // its blocks would report the held bytes as lost
+}
+
+// For a segment of the peer's. The socket drops one that acknowledges what it has not sent itself, which
+// is an earlier owner's output or our FIN. So that number is lowered.
+CCR_GATE_FUNCTION enum Verdict pass_arriving(struct Gate* gate, struct Header* header) {
+  if (!CCR_SHARED(gate->is_open) || (header->flags & kSyn) != 0) return kSwallowAndTell;
+  header->flags &= ~kUrg;  // every number must be a byte that is read
+  if ((header->flags & (kAck | kRst)) != kAck) return kPass;
+  const __u32 ack = header->ack;
+  const __u32 sent = CCR_SHARED(gate->sent_end);
+  const int acks_finish = CCR_SHARED(gate->is_finishing) && ack == gate->finish_at + 1;
+  enum Verdict verdict = kPass;
+  if (!gate->is_heard) {
+    if (is_after(gate->first_unacked, ack)) return kSwallow;
+    if (is_after(ack, gate->inherited_end)) {
+      gate->peer_is_ahead = 1;
+      return kSwallowAndTell;
+    }
+    gate->peer_seq = header->seq + header->length;
+    CCR_SHARED(gate->is_heard) = 1;
+    verdict = kPassAndTell;
+  }
+  if (!is_after(ack, sent)) return verdict;
+  const int is_inherited = gate->is_catching_up && !is_after(ack, gate->inherited_end);
+  if (!is_inherited && !(acks_finish && sent == gate->finish_at)) return verdict;
+  if (is_inherited && is_after(ack, gate->peer_ack)) gate->peer_ack = ack;
+  if (acks_finish && !gate->is_finish_acked) {
+    gate->is_finish_acked = 1;
+    verdict = kPassAndTell;
+  }
+  header->ack = sent;
+  header->window =
+      window_field(sent, ack + ((__u32)header->window << (gate->peer_scale & 15)), gate->peer_scale);
+  return verdict;
+}
+
+#ifdef __cplusplus
+}  // namespace ccr::protocol::tcp
+#endif

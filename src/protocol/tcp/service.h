@@ -1,0 +1,116 @@
+// The TCP of one address on its primary. No ACK, SYN, SYN-ACK, FIN or reset leaves before the commit that
+// it depends on is released, so a successor can go on from the Table. No I/O; one thread.
+//
+// The application, which is the primary's loop:
+//   1. makes it from the checkpoint's table, and finds its connections by inherited();
+//   2. repeats the checkpoint's output calls since the last mark that was passed;
+//   3. starts it, once an epoch of its own term is released;
+//   4. puts take_changes() into the last entry of each epoch, and reports each release;
+//   5. calls tick after each batch of other calls, and again by the time that tick returns.
+// If changes that were taken do not stay in the log, it needs a new Service.
+#pragma once
+
+#include <unordered_map>
+
+#include "protocol/tcp/claims.h"
+#include "protocol/tcp/output_marks.h"
+#include "protocol/tcp/strangers.h"
+
+namespace ccr::protocol::tcp {
+
+inline constexpr size_t kMaxConnections = 65536;
+
+// Only Service::tick calls it. It may use any connection.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  virtual void on_opened(Connection& connection) = 0;  // a client has come, or a dial has got through
+  // It may be read, its socket has taken output that had to wait, or it is over.
+  virtual void on_ready(Connection& connection) = 0;
+};
+
+struct Changes {
+  Bytes bytes;  // for Table::apply, and often none. Up to 1 MiB of data, and 50 bytes for each connection
+  std::optional<uint64_t> mark;  // with these changes, the output before it need no longer be kept
+};
+
+class Service {
+ public:
+  Service(Kernel& kernel, Listener& listener, const Table& table, uint16_t mss, Time now);
+
+  // The ones that are not closed, and are dials or were open. The Listener is not told of them as opened.
+  std::vector<Connection*> inherited();
+  void start(Time now);
+  // The inherited ones whose peers have yet to answer, or to resend what they have sent. The others show
+  // whether they have ended (R7).
+  size_t count_unsettled();
+
+  void set_ports(std::vector<uint16_t> ports) { ports_ = std::move(ports); }  // none at first
+  void set_most_connections(size_t most) { most_connections_ = std::min(most, kMaxConnections); }
+  Connection* find(ConnectionId id);  // nothing once it is closed
+
+  // An output call, for an id with kOutboundBit. It returns the inherited one if there is one.
+  Connection& dial(ConnectionId id, std::string_view destination);
+  void resolve(Connection& connection, const Ip& ip, uint16_t port);  // ignored unless it is in kResolving
+  // After each batch of output calls: where they end in the application's log of output.
+  void mark_output(uint64_t position) { marks_.mark(position); }
+
+  // Even if the guest has no epoch to close. Its release must also bring a new lease.
+  bool wants_commit(Time now) const { return now >= commit_due(); }
+  Changes take_changes(uint64_t index, Time now);  // indexes rise
+  void release(uint64_t index, Time now);          // and all before it. Call it before writing their output
+  void set_lease(Time until) { claims_.set_lease(until); }  // no successor starts before then
+  // While an earlier owner may not know that it is deposed, the address is announced again and again.
+  void set_contested(bool is_contested) { claims_.set_contested(is_contested); }
+  Time tick(Time now);
+
+  // From the kernel.
+  void on_socket_ready(ConnectionId id, bool is_readable, bool is_writable, bool has_hung_up, bool has_failed,
+                       Time now);
+  void on_segment(const Segment& segment, Time now);
+  void on_asked(const Neighbour& neighbour) { claims_.on_asked(neighbour); }
+  void on_rival() { claims_.on_rival(); }  // another machine has claimed the address
+
+  const Counters& counters() const { return commons_.counters; }
+  size_t count_records() const { return connections_.size(); }
+  // The peers that were reset, since the last call, because they had more than the checkpoint. Report them.
+  std::vector<Tuple> take_rollbacks() { return std::exchange(rollbacks_, {}); }
+
+ private:
+  struct Commit {
+    uint64_t index = 0;
+    std::vector<std::pair<Connection*, Connection::Promise>> promises;
+    std::vector<ConnectionId> forgotten;
+    std::vector<Segment> resets;
+  };
+
+  Connection& add(ConnectionId id, const ConnectionRecord& record, bool is_inherited);
+  void give_tuple(Connection& connection);
+  void on_syn(const Segment& syn);
+  void keep_promise(Connection& connection, const Connection::Promise& promise);
+  void forget_lingerers();
+  void erase(ConnectionId id);
+  void watch();
+  void tell();
+  template <typename Visit>
+  void serve_line(Commons::Line line, Visit visit);
+  Time commit_due() const;
+
+  Commons commons_;
+  Listener& listener_;
+  OutputMarks marks_{commons_};
+  Strangers strangers_{commons_};
+  Claims claims_{commons_};
+  std::unordered_map<ConnectionId, std::unique_ptr<Connection>> connections_;
+  std::map<Tuple, Connection*> by_tuple_;
+  ConnectionId next_id_;
+  std::vector<uint16_t> ports_;
+  size_t most_connections_ = kMaxConnections;
+  bool is_started_ = false;
+  std::deque<Commit> commits_;
+  std::deque<std::pair<Time, Connection*>> lingerers_;
+  std::vector<Connection*> being_served_;
+  std::vector<Tuple> rollbacks_;
+};
+
+}  // namespace ccr::protocol::tcp

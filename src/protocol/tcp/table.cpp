@@ -1,0 +1,205 @@
+#include "protocol/tcp/table.h"
+
+#include "base/hash.h"
+
+namespace ccr::protocol::tcp {
+namespace {
+
+constexpr uint32_t kMagic = 0x54524343;  // CCRT
+constexpr uint8_t kVersion = 1;
+constexpr uint64_t kMaxSavedBytes = 64 * kGiB;
+constexpr uint64_t kMaxOffset = uint64_t{1} << 62;
+constexpr uint8_t kNoScale = 0xff;
+
+// The fields that a change has. The common ones fit in a varint's first byte.
+enum Field : uint64_t {
+  kConsumed = 1 << 0,
+  kAcknowledged = 1 << 1,
+  kMarked = 1 << 2,
+  kStatus = 1 << 3,
+  kInputNote = 1 << 4,
+  kOutputNote = 1 << 5,
+  kForgotten = 1 << 6,
+  kParked = 1 << 7,
+  kStored = 1 << 8,
+  kHandshake = 1 << 9,
+  kDestination = 1 << 10,
+  kAllFields = (1 << 11) - 1,
+};
+
+uint64_t fields_of(const Change& change) {
+  const auto bit = [](bool is_set, Field field) { return is_set ? uint64_t{field} : 0; };
+  return bit(change.consumed != 0, kConsumed) | bit(change.acknowledged != 0, kAcknowledged) |
+         bit(change.marked != 0, kMarked) | bit(change.status.has_value(), kStatus) |
+         bit(change.input_note.has_value(), kInputNote) | bit(change.output_note.has_value(), kOutputNote) |
+         bit(change.is_forgotten, kForgotten) | bit(!change.parked.empty(), kParked) |
+         bit(!change.stored.empty(), kStored) | bit(change.handshake.has_value(), kHandshake) |
+         bit(change.destination.has_value(), kDestination);
+}
+
+void write_status(Writer& writer, const Status& status) {
+  writer.fixed<uint8_t>(static_cast<int>(status.phase) | static_cast<int>(status.ending) << 3 |
+                        status.was_open << 5 | status.input_ended << 6);
+  writer.fixed(status.error);
+}
+
+Status read_status(Reader& reader) {
+  const auto bits = reader.fixed<uint8_t>();
+  const Status status{.phase = static_cast<Phase>(bits & 7),
+                      .ending = static_cast<Ending>(bits >> 3 & 3),
+                      .was_open = (bits & 1 << 5) != 0,
+                      .input_ended = (bits & 1 << 6) != 0,
+                      .error = reader.fixed<uint8_t>()};
+  if (status.phase > Phase::kReset || status.ending > Ending::kClosed || bits >> 7 != 0) reader.reject();
+  return status;
+}
+
+void write_handshake(Writer& writer, const Handshake& handshake) {
+  writer.sized(handshake.tuple.peer.wire());
+  writer.fixed(handshake.tuple.peer_port);
+  writer.fixed(handshake.tuple.own_port);
+  writer.fixed(handshake.own_first);
+  writer.fixed(handshake.peer_first);
+  writer.fixed(handshake.mss);
+  writer.fixed(handshake.peer_scale.value_or(kNoScale));
+  writer.fixed<uint8_t>(handshake.has_sack);
+}
+
+Handshake read_handshake(Reader& reader) {
+  Handshake handshake;
+  const ByteView peer = reader.sized();
+  if (peer.size() != 4 && peer.size() != 16) return reader.reject(), handshake;
+  handshake.tuple = {Ip::from_wire(peer), reader.fixed<uint16_t>(), reader.fixed<uint16_t>()};
+  handshake.own_first = reader.fixed<uint32_t>();
+  handshake.peer_first = reader.fixed<uint32_t>();
+  handshake.mss = reader.fixed<uint16_t>();
+  if (const auto scale = reader.fixed<uint8_t>(); scale != kNoScale) handshake.peer_scale = scale;
+  handshake.has_sack = reader.fixed<uint8_t>() != 0;
+  if (handshake.mss < kLeastMss || handshake.peer_scale > kMaxScale) reader.reject();
+  return handshake;
+}
+
+Change read_change(Reader& reader, ConnectionId last) {
+  Change change{.id = last + reader.varint()};
+  const uint64_t fields = reader.varint();
+  if (change.id <= last || fields == 0 || fields > kAllFields) reader.reject();
+  if ((fields & kConsumed) != 0) change.consumed = reader.varint();
+  if ((fields & kAcknowledged) != 0) change.acknowledged = reader.varint();
+  if ((fields & kMarked) != 0) change.marked = reader.varint();
+  if ((fields & kStatus) != 0) change.status = read_status(reader);
+  if ((fields & kInputNote) != 0) change.input_note = reader.varint();
+  if ((fields & kOutputNote) != 0) change.output_note = reader.varint();
+  if ((fields & kParked) != 0) change.parked = reader.sized();
+  if ((fields & kStored) != 0) change.stored = reader.sized();
+  if ((fields & kHandshake) != 0) change.handshake = read_handshake(reader);
+  if ((fields & kDestination) != 0) change.destination = as_text(reader.sized());
+  change.is_forgotten = (fields & kForgotten) != 0;
+  return change;
+}
+
+bool fits(uint64_t offset, uint64_t increase) { return increase <= kMaxOffset - offset; }
+
+}  // namespace
+
+void ChangeWriter::add(const Change& change) {
+  const uint64_t fields = fields_of(change);
+  if (fields == 0) return;
+  CCR_CHECK(change.id > last_);
+  Writer writer(bytes_);
+  if (bytes_.empty()) writer.fixed(kVersion);
+  writer.varint(change.id - std::exchange(last_, change.id));
+  writer.varint(fields);
+  for (const uint64_t increase : {change.consumed, change.acknowledged, change.marked}) {
+    if (increase != 0) writer.varint(increase);
+  }
+  if (change.status) write_status(writer, *change.status);
+  if (change.input_note) writer.varint(*change.input_note);
+  if (change.output_note) writer.varint(*change.output_note);
+  if (!change.parked.empty()) writer.sized(change.parked);
+  if (!change.stored.empty()) writer.sized(change.stored);
+  if (change.handshake) write_handshake(writer, *change.handshake);
+  if (change.destination) writer.sized(as_bytes(*change.destination));
+}
+
+Result<> Table::apply(ByteView changes) {
+  if (changes.empty()) return {};
+  Reader reader(changes);
+  if (const auto version = reader.fixed<uint8_t>(); version != kVersion)
+    return fail("the connections' changes have version {}, and this ccr reads {}", version, kVersion);
+  for (ConnectionId last = 0; reader.remaining() > 0;) {
+    const Change change = read_change(reader, last);
+    if (!reader.ok() || !apply(change)) return fail("the change of connection {} is malformed", change.id);
+    last = change.id;
+  }
+  return {};
+}
+
+bool Table::apply(const Change& change) {
+  auto found = records_.find(change.id);
+  if (found == records_.end()) {
+    if (!change.handshake || change.id > kLocalConnectionMask) return false;
+    found = records_.try_emplace(change.id).first;
+    if (!is_outbound(change.id)) next_id_ = std::max(next_id_, change.id + 1);
+  }
+  ConnectionRecord& record = found->second;
+  if (!fits(record.input.begin(), change.consumed) || !fits(record.output.begin(), change.acknowledged) ||
+      !fits(record.resumes_at, change.marked) || change.destination.value_or("").size() > kMaxDestination)
+    return false;
+  held_bytes_ -= record.input.size() + record.output.size();
+  if (change.is_forgotten) return records_.erase(found), true;
+  record.input.drop_before(record.input.begin() + change.consumed);
+  record.output.drop_before(record.output.begin() + change.acknowledged);
+  record.input.push(change.parked);
+  record.output.push(change.stored);
+  record.resumes_at += change.marked;
+  held_bytes_ += record.input.size() + record.output.size();
+  if (change.status) record.status = *change.status;
+  if (change.input_note) record.input_note = *change.input_note;
+  if (change.output_note) record.output_note = *change.output_note;
+  if (change.handshake) record.handshake = *change.handshake;
+  if (change.destination) record.destination = *change.destination;
+  return record.input.size() <= kWindow && record.resumes_at <= record.output.end();
+}
+
+// A saved table is the changes that make it from nothing.
+void Table::save(Bytes& to) const {
+  ChangeWriter changes;
+  for (const auto& [id, record] : records_) {
+    changes.add({.id = id,
+                 .consumed = record.input.begin(),
+                 .acknowledged = record.output.begin(),
+                 .marked = record.resumes_at,
+                 .parked = record.input.view(),
+                 .stored = record.output.view(),
+                 .status = record.status,
+                 .input_note = record.input_note,
+                 .output_note = record.output_note,
+                 .handshake = record.handshake,
+                 .destination = record.destination});
+  }
+  const size_t begin = to.size();
+  Writer writer(to);
+  writer.fixed(kMagic);
+  writer.fixed(kVersion);
+  writer.varint(next_id_);
+  writer.sized(changes.finish());
+  writer.fixed(checksum(ByteView(to).subspan(begin)));
+}
+
+Result<Table> Table::load(ByteView saved) {
+  Reader reader(saved);
+  if (reader.fixed<uint32_t>() != kMagic) return fail("this is no table of connections");
+  if (const auto version = reader.fixed<uint8_t>(); version != kVersion)
+    return fail("the table of connections has version {}, and this ccr reads {}", version, kVersion);
+  Table table;
+  table.next_id_ = reader.varint();
+  const ByteView changes = reader.sized();
+  const ByteView covered = saved.first(saved.size() - reader.remaining());
+  if (saved.size() > kMaxSavedBytes || reader.fixed<uint64_t>() != checksum(covered) || !reader.finished() ||
+      table.next_id_ == 0 || table.next_id_ > kOutboundBit)
+    return fail("the table of connections is damaged");
+  CCR_TRY(table.apply(changes));
+  return table;
+}
+
+}  // namespace ccr::protocol::tcp
