@@ -6,13 +6,13 @@ Testers halted the book, or had others' orders refused, in seven ways (bugs 680 
 
 | Loop | Bound |
 |---|---|
-| Levels that a fill-or-kill order adds up | 4,096 in a slice, and the totals are kept |
-| Orders that one order trades with | 8,192 at once, then 128 in a slice |
-| Withdrawn orders in an order's way | 16,384 in a slice, or 2,048 that each take a level or a report with them |
+| Levels that a fill-or-kill order adds up | 4,096, and the totals are kept. If that does not decide, the walk below does. |
+| Orders that one order trades with | 8,192, and [its rest is canceled](time-priority.md) |
+| Withdrawn orders in an order's way | 16,384, or 2,048 that each take a level or a report with them. Then it is canceled too. |
 | Cancels after a disconnect or a reset | 2,048 in a slice |
-| Costly messages in a row | Their connection waits once the shared credit is 8 ms in debt. The debt ends at 16 ms. |
+| Costly messages in a row | Their connection waits once its own credit is 8 ms in debt. Then it takes turns on the shared credit, whose debt ends at 16 ms. |
 | Ordinary messages in a callback | 64 KiB, or at a close the 4 MiB that may have waited |
-| A resend | The shared credit |
+| A resend | Its connection's credit, and then the shared one |
 | Fills when numbers start again | None: the list is spliced |
 | Fills that a receipt frees | 65,536 |
 | A search of the fills, or a doubt of them | The window of 1,048,576 numbers. **It is charged, but not sliced.** |
@@ -34,7 +34,7 @@ Testers halted the book, or had others' orders refused, in seven ways (bugs 680 
 ## Choices
 
 - **Totals in the book.** Keeping them exact would write a path of levels for each order, and so dirty more lines on the main job. They are lazy instead, and fit in a level's padding.
-- **Long sweeps.** Refusing them is simplest, but then a trader with many orders of one share shuts out large buyers. So they go in slices, and their symbol waits. A fill-or-kill order cannot: a seller's disconnect or a full heap between slices would leave it half done.
+- **Long sweeps.** Refusing them is simplest, but then a trader with many orders of one share shuts out large buyers. They went in slices while their symbol waited, which [lost time priority](time-priority.md). Now the first slice trades, and the rest is canceled.
 - **Withdrawn orders** used to leave the book in runs, with no write to those within, on a list that all sessions shared. A small session's cancels then waited behind a large one's. Each now leaves by itself.
 
 `bench/conduct` times another symbol's trader through the three worst cases.

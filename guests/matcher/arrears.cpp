@@ -1,14 +1,12 @@
 #include "guests/matcher/arrears.h"
 
-#include <algorithm>
 #include <new>
+
+#include "guests/fix/message.h"
 
 namespace ccr::matcher {
 namespace {
 
-constexpr int64_t kWorkPerMs = 2048;  // about 200 reports, or 32 KiB of requests
-constexpr int64_t kMostSavedMs = 3;
-constexpr int64_t kMostDebt = 16 * kWorkPerMs;  // everybody in the line waits while it is repaid
 constexpr size_t kJoinedBelow = 16 << 10;
 
 }  // namespace
@@ -51,18 +49,15 @@ Connection& ArrearsLine::next_turn() {
   return *line_.back().connection;
 }
 
-bool ArrearsLine::may_work(int64_t now_ms) {
-  if (now_ms != credited_ms_) {
-    const int64_t passed_ms =
-        std::clamp<int64_t>(now_ms - credited_ms_, 0, kMostSavedMs + kMostDebt / kWorkPerMs);
-    credit_ = std::min(credit_ + passed_ms * kWorkPerMs, kMostSavedMs * kWorkPerMs);
-    credited_ms_ = now_ms;
-  }
-  return credit_ > 0;
+void ArrearsLine::sort_by_sending_time() {
+  const auto sent_ms = [](const Arrears& arrears) -> int64_t {
+    if (arrears.input.empty()) return 0;
+    const std::string_view input = arrears.input.front();
+    const fix::Frame frame = fix::next_frame(input);
+    if (frame.kind != fix::Frame::kMessage) return 0;
+    return fix::Message(input.substr(0, frame.size), true).timestamp_ms(fix::tag::kSendingTime).value_or(0);
+  };
+  line_.sort([&](const Arrears& one, const Arrears& other) { return sent_ms(one) < sent_ms(other); });
 }
-
-void ArrearsLine::charge(int64_t work) { credit_ = std::max(credit_ - work, -kMostDebt); }
-
-bool ArrearsLine::is_overdrawn(int64_t now_ms) { return !may_work(now_ms) && credit_ < -kMostDebt / 2; }
 
 }  // namespace ccr::matcher

@@ -1,5 +1,6 @@
-// What a connection has waiting behind a resend or other long work, and the turns that such connections take.
-// All of them together get a fixed amount of work each millisecond.
+// What a connection has waiting behind its own resend or other long work, and the turns that such connections
+// take. All of them together get a fixed amount of work each millisecond. The turns keep no order of arrival,
+// so no connection may be put here for another's work.
 #pragma once
 
 #include <list>
@@ -45,16 +46,13 @@ class ArrearsLine {
   void leave(Connection& connection);
   bool empty() const { return line_.empty(); }
   Connection& next_turn();
+  void sort_by_sending_time();  // of the first message that each has waiting
 
-  bool may_work(int64_t now_ms);
-  void charge(int64_t work);
-  bool is_overdrawn(int64_t now_ms);  // so whoever has done more than ordinary work must wait for a turn
+  Credit credit;
 
  private:
   Reserve& reserve_;
   std::list<Arrears> line_;
-  int64_t credit_ = 0;
-  int64_t credited_ms_ = 0;
 };
 
 inline bool is_resending(const Connection& connection) {

@@ -22,6 +22,8 @@ class LiveOrders {
   void add(Order& order) { put(order, order.session->live_orders); }
   void remove(const Order& order);
 
+  Order& last_of(const Session& session) { return *rows_.at(&session).orders[session.live_orders - 1]; }
+
   void withdraw(Session& session);  // it is withdrawing until its last order is removed
   bool has_withdrawn() const { return withdrawing_ != nullptr; }
   Order& next_withdrawn() { return last_of(*withdrawing_); }  // of the session that withdrew last
@@ -37,7 +39,6 @@ class LiveOrders {
     Session* later = nullptr;
   };
 
-  Order& last_of(const Session& session) { return *rows_.at(&session).orders[session.live_orders - 1]; }
   void end_withdrawal(Session& session);
   void put(Order& order, uint32_t place);
 

@@ -28,10 +28,11 @@ class Matcher {
   friend struct SavedState;
 
   Outbox open_outbox();
+  void take_up_loaded_work();
   Connection* add_connection(ccr_conn id);  // null if the heap is exhausted
   Connection* find_connection(ccr_conn id) const;
-  void take_input(Connection& connection, std::string_view data);
-  size_t consume(Connection& connection, std::string_view input);
+  void take_input(Connection& connection, std::string_view data, Credit& credit);
+  size_t consume(Connection& connection, std::string_view input, Credit& credit);
   // False if it must wait, and nothing was done with it.
   bool take_message(Connection& connection, Outbox& outbox, std::string_view bytes, bool is_whole);
   void hold(Connection& connection, Outbox& outbox);
@@ -61,6 +62,7 @@ class Matcher {
   LogonQueue logons_{market_.reserve};
   Strangers strangers_;
   const Connection* admitted_ = nullptr;  // while the Logon whose password was right is handled
+  bool is_just_loaded_ = false;
 };
 
 }  // namespace ccr::matcher

@@ -17,26 +17,18 @@ bool is_resent(char type) {
          type == kNews || type == kReject;
 }
 
-void transmit(const Connection& connection, std::string_view bytes) {
+}  // namespace
+
+void Outbox::transmit(Connection& connection, std::string_view bytes) const {
+  store(connection.sent_ms, now_ms_);
   ccr_send(connection.id, bytes.data(), bytes.size());
 }
 
-void send_kept_output(const Connection& connection) {
+void Outbox::send_kept_output(Connection& connection) const {
   std::string output;
   output.swap(connection.arrears->output);
   if (!output.empty()) transmit(connection, output);
 }
-
-// FIX allows new messages amid a resend, but not every engine keeps them.
-void transmit_new(const Connection& connection, std::string_view bytes, Reserve& reserve) {
-  if (is_resending(connection)) {
-    if (connection.arrears->keep_output(bytes, reserve)) return;
-    send_kept_output(connection);
-  }
-  transmit(connection, bytes);
-}
-
-}  // namespace
 
 void Outbox::add_route(Builder& message, const Session& session, const Route* route) {
   if (route != nullptr && !route->empty()) {
@@ -48,7 +40,7 @@ void Outbox::add_route(Builder& message, const Session& session, const Route* ro
 
 void Outbox::charge(int64_t work) {
   if (work <= ArrearsLine::kOrdinaryWork) return;
-  line_.charge(work);
+  credit_->charge(work, now_ms_);
   has_charged_ = true;
 }
 
@@ -76,8 +68,19 @@ void Outbox::commit(Session& session, char type, Builder& message) {
   ++out.next_sequence;
   store(session.out, out);
   if (session.connection == nullptr) return;
-  store(session.connection->sent_ms, now_ms_);
-  transmit_new(*session.connection, message.finish(), line_.reserve());
+  Connection& connection = *session.connection;
+  const std::string_view bytes = message.finish();
+  // FIX allows new messages amid a resend, but not every engine keeps them.
+  if (is_resending(connection)) {
+    if (connection.arrears->keep_output(bytes, line_.reserve())) return;
+    send_kept_output(connection);
+  }
+  transmit(connection, bytes);
+}
+
+void Outbox::send_heartbeat(Session& session) {
+  send(session, msg_type::kHeartbeat, [](Builder&) {});
+  if (is_resending(*session.connection)) send_kept_output(*session.connection);
 }
 
 void Outbox::send_fill(Fill& fill) {
@@ -137,10 +140,11 @@ bool Outbox::resend(Session& session, uint64_t first, uint64_t last) {
 
 bool Outbox::continue_resend(Session& session) {
   Resend& resend = *session.connection->arrears->resend;
-  for (; resend.is_searching() && line_.may_work(now_ms_); line_.charge(Resend::kEventsPerStep)) {
+  for (; resend.is_searching() && credit_->may_work(now_ms_);
+       credit_->charge(Resend::kEventsPerStep, now_ms_)) {
     if (!line_.reserve().spend_on([&] { resend.search(history_); })) return false;
   }
-  while (!resend.is_searching() && resend.has_more() && line_.may_work(now_ms_)) {
+  while (!resend.is_searching() && resend.has_more() && credit_->may_work(now_ms_)) {
     if (resend_step(session, resend)) resend.pop();
   }
   if (resend.is_searching() || resend.has_more() || !resend_fills(session, resend, resend.last() + 1))
@@ -148,13 +152,12 @@ bool Outbox::continue_resend(Session& session) {
 
   fill_gap(session, resend.next, resend.last() + 1);
   resend.next = resend.last() + 1;
-  store(session.connection->sent_ms, now_ms_);
   end_resend(*session.connection);
   return true;
 }
 
 // The next resend may begin after the gap fills of this one, so they get their News even if it breaks off.
-void Outbox::end_resend(const Connection& connection) {
+void Outbox::end_resend(Connection& connection) {
   if (!is_resending(connection)) return;
   std::optional<Resend>& resend = connection.arrears->resend;
   const uint64_t first = resend->first();
@@ -167,7 +170,7 @@ void Outbox::end_resend(const Connection& connection) {
 // The events of one mark, and the kept fills between them. False if the credit ran out.
 bool Outbox::resend_step(Session& session, Resend& resend) {
   Resend::Events room;
-  line_.charge(1);
+  credit_->charge(1, now_ms_);
   for (const History::Event& event : resend.peek(history_, room)) {
     // A kept fill goes before its event, which lacks the Logon's route if the trader was away.
     if (!resend_fills(session, resend, event.header.sequence + 1)) return false;
@@ -180,7 +183,7 @@ bool Outbox::resend_step(Session& session, Resend& resend) {
 bool Outbox::resend_fills(Session& session, Resend& resend, uint64_t end) {
   for (Fill* fill = seek_fill(session, resend.next); fill != nullptr && fill->sequence < end;
        fill = fill->next) {
-    if (!line_.may_work(now_ms_)) return false;
+    if (!credit_->may_work(now_ms_)) return false;
     Builder body(msg_type::kExecutionReport, {kCompId, session.name.view()});
     const Route route = fill->order->route();
     add_route(body, session, &route);
@@ -197,7 +200,7 @@ void Outbox::resend_event(Session& session, Resend& resend, const History::Event
   Builder message(header.type, {kCompId, session.name.view(), header.sequence, now_ms_, header.time_ms});
   transmit(*session.connection, message.append(body).finish());
   resend.next = header.sequence + 1;
-  line_.charge(ArrearsLine::kWorkToResend);
+  credit_->charge(ArrearsLine::kWorkToResend, now_ms_);
   Fill* fill = seek_fill(session, header.sequence);
   if (fill != nullptr && fill->sequence == header.sequence && !fill->sent) store(fill->sent, true);
 }

@@ -15,9 +15,11 @@ class Outbox {
 
   int64_t now_ms() const { return now_ms_; }
 
-  // For work that grows with a book or a history. More than the ordinary is charged to the line.
+  // For work that grows with a book or a history. More than the ordinary is charged to the line's credit, or
+  // to the one that `pay_from` has named.
   void charge(int64_t work);
-  bool take_overdraft() { return std::exchange(has_charged_, false) && line_.is_overdrawn(now_ms_); }
+  void pay_from(Credit& credit) { credit_ = &credit; }
+  bool take_overdraft() { return std::exchange(has_charged_, false) && credit_->is_overdrawn(now_ms_); }
 
   // A session that was away at a daily reset starts again when it is next used.
   void bring_up_to_date(Session& session) const {
@@ -62,14 +64,15 @@ class Outbox {
   // again. Nothing tells which other reports it lacks, so if it has had any, it gets a News.
   void doubt(Session& session, uint64_t sequence);
 
+  void send_heartbeat(Session& session);                        // at once, even amid a resend
   void send_news(Session& session, std::string_view headline);  // of reports that the trader may lack
 
   // Sends the numbers `first` to `last` again, with gap fills for those that are not held, and then a News if
-  // reports may have been among them. What the line has no credit for is left in the connection's arrears.
+  // reports may have been among them. What there is no credit for is left in the connection's arrears.
   // False, with nothing sent, if the heap is exhausted.
   bool resend(Session& session, uint64_t first, uint64_t last);
   bool continue_resend(Session& session);
-  void end_resend(const Connection& connection);  // if there is one, however far it has come
+  void end_resend(Connection& connection);  // if there is one, however far it has come
 
  private:
   static void add_route(fix::Builder& message, const Session& session, const fix::Route* route);
@@ -82,10 +85,13 @@ class Outbox {
   History::Position seek_event(const Session& session, uint64_t sequence);
   void announce_loss(Session& session, uint64_t first, uint64_t last);
   void announce(Session& session, uint64_t first, uint64_t last, std::string_view fate);
+  void transmit(Connection& connection, std::string_view bytes) const;
+  void send_kept_output(Connection& connection) const;
   void fill_gap(const Session& session, uint64_t first, uint64_t next) const;
 
   History& history_;
   ArrearsLine& line_;
+  Credit* credit_ = &line_.credit;
   KeptFills& fills_;
   const int64_t now_ms_;
   const uint16_t day_;

@@ -36,16 +36,22 @@ uint64_t Reports::take_id() {
   return last_id_;
 }
 
-void Reports::send_about(const Order& order, char exec_type) {
+void Reports::send_about(const Order& order, char exec_type, std::string_view text) {
   const Route route = order.route();
   outbox_.send(
       *order.session, msg_type::kExecutionReport,
-      [&](Builder& report) { add_order(report, order, exec_type, order.name.view()); }, &route);
+      [&](Builder& report) {
+        add_order(report, order, exec_type, order.name.view());
+        if (!text.empty()) report.text(tag::kText, text);
+      },
+      &route);
 }
 
 void Reports::accepted(const Order& order) { send_about(order, exec_type::kNew); }
 
-void Reports::expired(const Order& order) { send_about(order, exec_type::kCanceled); }
+void Reports::expired(const Order& order, std::string_view why) {
+  send_about(order, exec_type::kCanceled, why);
+}
 
 void Reports::canceled(const Order& order, const Message& request) {
   send_change(order, exec_type::kCanceled, request);

@@ -28,7 +28,7 @@ class Reports {
 
   void accepted(const Order& order);
   void traded(Fill& fill) { outbox_.send_fill(fill); }
-  void expired(const Order& order);  // it is canceled unasked
+  void expired(const Order& order, std::string_view why = {});  // it is canceled unasked
   void canceled(const Order& order, const fix::Message& request);
   void replaced(const Order& order, const fix::Message& request);
   void status(const Order& order, const fix::Message& request);
@@ -44,7 +44,7 @@ class Reports {
   void unsupported(Session& session, const fix::Message& request);
 
  private:
-  void send_about(const Order& order, char exec_type);
+  void send_about(const Order& order, char exec_type, std::string_view text = {});
   void add_order(fix::Builder& report, const Order& order, char exec_type, std::string_view client_id);
   void reject_business(Session& session, const fix::Message& request, const Refusal& refusal);
   void send_change(const Order& order, char exec_type, const fix::Message& request);

@@ -5,6 +5,7 @@
 
 #include "guests/fix/frame.h"
 #include "guests/fix/route.h"
+#include "guests/matcher/credit.h"
 #include "guests/matcher/fill.h"
 #include "guests/matcher/history.h"
 #include "guests/matcher/named_table.h"
@@ -38,7 +39,8 @@ struct alignas(64) Connection {
   size_t skip_bytes = 0;       // what is still to come of a message that is too long
   size_t partial_bytes = 0;
   struct Arrears* arrears = nullptr;
-  fix::Route route{};                               // back to its Logon's sender
+  Credit credit{};     // for its work outside the line, which it joins when this is spent
+  fix::Route route{};  // back to its Logon's sender
   std::array<char, fix::kMaxMessageBytes> partial;  // the start of a message whose end has not come
 
   void release_session();

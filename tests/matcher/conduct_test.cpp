@@ -9,6 +9,9 @@ namespace ccr::testing {
 namespace {
 
 constexpr int kDeep = 20'000;
+const std::string kTooFar = "150=4|151=0|58=An order can trade with at most 8192 orders: send the rest again";
+const std::string kBlocked =
+    "150=4|151=0|58=Too many orders in its way await their cancel: send the rest again";
 
 int64_t count(const Replies& replies, const std::string& fields) {
   return std::ranges::count_if(replies, [&](const Fields& one) { return has_fields(one, fields); });
@@ -49,10 +52,13 @@ class Conduct : public ::testing::Test {
 
 TEST_F(Conduct, ADeepBookIsAddedUpInSlicesAndOnlyOnce) {
   offer_one_share_at_each_price(kDeep);
-  EXPECT_THAT(buy(kDeep + 1, "40=1|59=4"), Are());
-  expect_another_symbol_to_trade_at_once();
+  int slices = 1;
+  for (; has_fields(buy(kDeep + 1, "40=1|59=4").at(0), "150=8"); ++slices) {
+    ASSERT_LT(slices, 10);
+    venue.run_for(100ms);
+  }
+  EXPECT_GT(slices, 1);
   venue.run_for(100ms);
-  EXPECT_THAT(taker.replies(), Are("150=0", "150=4"));
   for (int number = 0; number < 450; ++number) {
     maker.request(fmt::format("35=F|11=x|41={}|55=S1|54=2", 40 * number));
     ASSERT_THAT(buy(kDeep - number, "40=1|59=4"), Are("150=0", "150=4"));
@@ -85,34 +91,65 @@ TEST_F(Conduct, TheTotalsThatABookKeepsFollowEveryChange) {
   }
 }
 
-TEST_F(Conduct, ALongSweepGoesInSlicesAndNothingInItsSymbolOvertakesIt) {
+TEST_F(Conduct, WhatASliceCannotTradeIsCanceledAndGetsFurtherWhenSentAgain) {
   offer_one_share_at_each_price(kDeep);
-  Replies bought = buy(kDeep + 5, "40=2|44=99999");
-  EXPECT_LT(bought.size(), kDeep / 2);
-  expect_another_symbol_to_trade_at_once();
-  EXPECT_THAT(other.request("35=D|11=late|55=S1|54=1|38=1|40=1"), Are());
-  EXPECT_THAT(taker.send("35=1|112=behind"), Are());
-  maker.request(fmt::format("35=F|11=x|41={}|55=S1|54=2", kDeep - 1));
-  venue.upgrade();
-  bought = taker.and_the_rest(bought);
-  ASSERT_EQ(bought.size(), kDeep + 2);
-  for (int number = 0; number < kDeep; ++number)
-    ASSERT_EQ(bought[1 + number].at(31), std::to_string(100 + number));
-  EXPECT_THAT(other.replies(), Are("150=0", "150=4"));
-  EXPECT_THAT(maker.replies().back(), Has("35=9|39=2"));
-  EXPECT_THAT(other.request("35=D|11=rest|55=S1|54=2|38=9|40=1"), Are("150=0", "32=5|31=99999", "150=4"));
+  int bought = 0;
+  for (const char* terms : {"40=2|44=99999", "40=1"}) {
+    const Replies replies = buy(kDeep, terms);
+    ASSERT_EQ(replies.size(), 8192 + 2);
+    for (int number = 1; number <= 8192; ++number)
+      ASSERT_EQ(replies[number].at(31), std::to_string(100 + bought++));
+    EXPECT_THAT(replies.back(), Has(kTooFar + "|14=8192"));
+    EXPECT_THAT(other.request("35=D|11=next|55=S1|54=1|38=1|40=1"),
+                Are("150=0", fmt::format("31={}", 100 + bought++)));
+    EXPECT_THAT(other.request("35=D|11=none|55=S1|54=2|38=1|40=1"), Are("150=0", "150=4|58="));
+    venue.run_for(100ms);
+  }
+  EXPECT_THAT(buy(kDeep, "40=2|44=99999").back(), Has(fmt::format("39=1|14={}", kDeep - bought)));
 }
 
-TEST_F(Conduct, ASweepEndsWithItsConnection) {
-  offer_one_share_at_each_price(kDeep);
-  const int64_t bought = count(buy(kDeep, "40=1"), "150=F");
-  taker.disconnect();
-  EXPECT_EQ(count(maker.and_the_rest({}), "150=F"), bought);
-  EXPECT_THAT(other.request("35=D|11=next|55=S1|54=1|38=1|40=1"),
-              Are("150=0", fmt::format("31={}", 100 + bought)));
+TEST_F(Conduct, AnOrderThatTakesTheLastOfAWholeSliceRests) {
+  offer_one_share_at_each_price(8192);
+  EXPECT_THAT(buy(9000, "40=2|44=99999").back(), Has("150=F|39=1|151=808"));
 }
 
-TEST_F(Conduct, AFillOrKillOrderThatWouldNeedASweepIsRefusedWhole) {
+TEST_F(Conduct, AReplaceIsCutShortLikeANewOrder) {
+  offer_one_share_at_each_price(9000);
+  buy(9000, "40=2|44=1");
+  const Replies replies = taker.request("35=G|11=higher|41=bid|55=S1|54=1|38=9000|40=2|44=99999");
+  EXPECT_THAT(replies.front(), Has("150=5"));
+  EXPECT_THAT(replies.back(), Has(kTooFar + "|11=higher|14=8192"));
+}
+
+TEST_F(Conduct, ATraderThatMayHaveMissedThatCancelGetsANews) {
+  offer_one_share_at_each_price(9000);
+  buy(9000, "40=2|44=99999");
+  taker.reconnect();
+  taker.next_sequence = 1;
+  EXPECT_THAT(taker.log_on("108=0|141=Y"), ::testing::Contains(Has("35=B")));
+}
+
+TEST_F(Conduct, AnothersCostlyOrdersMakeNoSessionWait) {
+  offer_one_share_at_each_price(kDeep);
+  for (int number = 0; number < 2; ++number) buy(kDeep, "40=1");
+  venue.run_for(1ms);
+  ASSERT_EQ(count(other.request("35=D|11=large|55=S1|54=1|38=1000|40=1"), "150=F"), 1000);
+  EXPECT_THAT(other.request("35=D|11=first|55=S1|54=1|38=1|40=2|44=50"), Are("150=0"));
+}
+
+TEST_F(Conduct, ASessionGetsHeartbeatsWhileItWaitsForItsOwnWork) {
+  offer_one_share_at_each_price(9000);
+  Trader waiter(venue, "WAITER");
+  waiter.log_on("108=1");
+  waiter.request("35=D|11=whole|55=S1|54=1|38=9000|40=1|59=4");
+  for (int number = 0; number < 10; ++number) waiter.request("35=D|11=whole|55=S1|54=1|38=9000|40=1|59=4");
+  for (int second = 0; second < 5; ++second) {
+    venue.stall_for(1s);  // in which it has one turn
+    EXPECT_THAT(waiter.replies(), Are("35=0", "150=8"));
+  }
+}
+
+TEST_F(Conduct, AFillOrKillOrderBeyondASliceIsRefusedWhole) {
   offer_one_share_at_each_price(9000);
   EXPECT_THAT(taker.and_the_rest(buy(8193, "40=1|59=4")), Are("150=8"));
   venue.run_for(100ms);
@@ -128,15 +165,17 @@ TEST_F(Conduct, ABurstOfLargeOrdersTakesTurns) {
   EXPECT_EQ(filled + count(taker.and_the_rest({}), "39=2"), kDeep / 1000);
 }
 
-TEST_F(Conduct, WithdrawnOrdersLeaveAnOrdersWayInSlices) {
+TEST_F(Conduct, AnOrderThatASliceCannotGetPastWithdrawnOnesIsCanceledAtOnce) {
   offer_one_share_at_each_price(kDeep);
   other.request("35=D|11=last|55=S1|54=2|38=1|40=2|44=99999");
   maker.disconnect();
-  EXPECT_THAT(buy(2, "40=1"), Are());
-  expect_another_symbol_to_trade_at_once();
+  EXPECT_THAT(buy(2, "40=2|44=99999"), Are("150=0", kBlocked));
+  EXPECT_THAT(taker.request("35=D|11=elsewhere|55=S2|54=2|38=1|40=2|44=5"), Are("150=0"));
+  EXPECT_THAT(other.request("35=D|11=whole|55=S1|54=1|38=1|40=1|59=4"),
+              Are("150=8|58=Too many orders in its way await their cancel: send it again"));
   venue.upgrade();
   venue.run_for(100ms);
-  EXPECT_THAT(taker.replies(), Are("150=0", "31=99999", "150=4"));
+  EXPECT_THAT(buy(2, "40=1"), Are("150=0", "31=99999", "150=4|58="));
   maker.reconnect();
   EXPECT_EQ(count(maker.and_the_rest(maker.log_on(fmt::format("108=0|789={}", kDeep))), "150=4"), kDeep);
 }
@@ -150,9 +189,7 @@ TEST_F(Conduct, RejectsOfFillsNewestFirstLeaveNoDebtToOthers) {
   for (int number = kFills + 2; number > 2; --number)
     std::ranges::move(taker.send(fmt::format("35=3|45={}|373=10", number)), std::back_inserter(copies));
   expect_another_symbol_to_trade_at_once();
-  other.send("35=2|7=2|16=2");
-  venue.run_for(40ms);
-  EXPECT_THAT(other.replies(), Are("34=2|43=Y|150=0"));
+  EXPECT_THAT(other.send("35=2|7=2|16=2"), Are("34=2|43=Y|150=0"));
   EXPECT_EQ(count(taker.and_the_rest(copies), "150=F|97=Y"), kFills);
 }
 

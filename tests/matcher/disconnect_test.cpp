@@ -151,6 +151,17 @@ TEST_F(LargeDisconnect, TheOwnerLogsOnAtOnceHearsOfEachAndKeepsItsNewOrder) {
   EXPECT_TRUE(finds_an_offer());
 }
 
+TEST_F(LargeDisconnect, ATraderThatIsBackWaitsOnlyForItsOwnCancels) {
+  for (int count = 0; count < 3000; ++count)
+    buyer.request(fmt::format("35=D|11={}|55=S2|54=1|38=1|40=2|44=1", count));
+  buyer.reconnect();
+  seller.disconnect();
+  buyer.log_on("108=0");
+  const Replies replies = buyer.request("35=D|11=new|55=S2|54=1|38=1|40=2|44=1");
+  ASSERT_EQ(cancels_in(replies), 3000 - 2048);
+  EXPECT_THAT(replies.back(), Has("11=new|150=0"));
+}
+
 TEST_F(LargeDisconnect, ItGoesOnWithNoConnectionLeft) {
   buyer.disconnect();
   seller.disconnect();

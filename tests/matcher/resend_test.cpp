@@ -83,14 +83,36 @@ TEST_F(LongResend, AFillThatIsMadeMeanwhileFollowsIt) {
   EXPECT_THAT(replies.back(), Has("35=8|150=F|43=|34=" + std::to_string(kReports + 2)));
 }
 
-TEST_F(LongResend, AnotherSessionsShortOneGetsItsTurn) {
+TEST_F(LongResend, AnotherSessionsShortOneIsAnsweredAtOnce) {
   other.request("35=D|55=S2|54=1|38=10|40=2|44=20|11=own");
   trader.send_bytes(trader.encode(kResendAll));
   trader.send_bytes(trader.encode(kResendAll));
   venue.run_for(2ms);
-  EXPECT_THAT(other.send(kResendAll), Are());
-  venue.run_for(2ms);
-  EXPECT_THAT(other.replies(), Are("35=8|43=Y|11=own"));
+  EXPECT_THAT(other.send(kResendAll), Are("35=8|43=Y|11=own"));
+}
+
+TEST_F(LongResend, AnotherSessionsLongOneGetsItsTurns) {
+  for (int order = 0; order < 1000; ++order) other.request(kBuy + std::to_string(order));
+  for (int count = 0; count < 20; ++count) trader.send(kResendAll);
+  const size_t at_once = other.send(kResendAll).size();
+  EXPECT_LT(at_once, 1000);
+  venue.run_for(8ms);
+  EXPECT_EQ(at_once + other.replies().size(), 1000);
+}
+
+// Each stall gives the line only three milliseconds of work, as if it were shared by hundreds.
+TEST(SlowResend, ATraderGetsHeartbeatsWhileItsReportsAreSearchedFor) {
+  constexpr size_t kOrders = 40'000;
+  Venue venue({.history_bytes = 16 << 20});
+  Trader trader(venue, "A");
+  trader.log_on("108=1");
+  for (size_t order = 0; order < kOrders; ++order) trader.request(kBuy + std::to_string(order));
+  EXPECT_THAT(trader.send("35=2|7=2|16=2"), Are());
+  for (size_t second = 0; second < 4; ++second) {
+    venue.stall_for(1s);
+    EXPECT_THAT(trader.replies(), Are("35=0|34=" + std::to_string(kOrders + 2 + second)));
+  }
+  EXPECT_THAT(trader.and_the_rest({}), Are("34=2|43=Y|11=0"));
 }
 
 TEST_F(LongResend, WhatIsOverwrittenMeanwhileIsAnnounced) {

@@ -1,10 +1,18 @@
 // The states that each version of the matcher saved still load.
+#include <zstd.h>
+
+#include <deque>
 #include <fstream>
 
 #include "tests/matcher/venue.h"
 
 namespace ccr::testing {
 namespace {
+
+std::string read_sample(const std::string& path) {
+  std::ifstream file(CCR_SAMPLES "/" + path, std::ios::binary);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
 
 class SavedSample : public ::testing::TestWithParam<std::string> {};
 
@@ -16,12 +24,65 @@ INSTANTIATE_TEST_SUITE_P(Versions, SavedSample,
 TEST_P(SavedSample, KeepsOrdersNumbersAndFills) {
   Venue venue({.history_bytes = 64 << 10});
   Trader trader(venue, "A");
-  std::ifstream file(CCR_SAMPLES "/" + GetParam() + "/state", std::ios::binary);
-  venue.load({std::istreambuf_iterator<char>(file), {}});
+  venue.load(read_sample(GetParam() + "/state"));
   trader.next_sequence = 2;
   EXPECT_THAT(trader.request("35=H|11=offer|55=S1|54=2"), Are("150=I|39=1|14=1"));
   trader.reconnect();
   EXPECT_THAT(trader.log_on("108=0|789=1"), ::testing::Contains(Has("150=F|97=Y|14=1")));
+}
+
+// 0.5.0 let an order trade on in slices. MAKER has offered 9,000 single shares at 100, and TAKER's bid for
+// 9,005 at 101 has had 8,192 of them. Bids at 50 wait behind it: B3's, B0's, B5's, B1's, B4's, B2's, TAKER's.
+class MidSweepSample : public ::testing::Test {
+ protected:
+  MidSweepSample() {
+    for (int number = 0; number < 6; ++number) bidders.emplace_back(venue, "B" + std::to_string(number));
+    const std::string packed = read_sample("matcher-v6/mid-sweep.zst");
+    std::string state(ZSTD_getFrameContentSize(packed.data(), packed.size()), '\0');
+    EXPECT_EQ(ZSTD_decompress(state.data(), state.size(), packed.data(), packed.size()), state.size());
+    runtime.now_ns += std::chrono::nanoseconds(10ms).count();
+    venue.load(state);
+    maker.next_sequence = 9002;
+  }
+
+  void expect_the_rest_canceled_and_the_bids_in_their_order() {
+    Trader late(venue, "LATE");
+    late.log_on();
+    EXPECT_THAT(late.request("35=D|11=bid|55=S1|54=1|38=1|40=2|44=50"), Are("150=0"));
+    EXPECT_THAT(
+        taker.replies(),
+        Are("11=sweep|150=4|14=8192|58=An order can trade with at most 8192 orders: send the rest again",
+            "11=bid|150=0"));
+    for (Trader& bidder : bidders) EXPECT_THAT(bidder.replies(), Are("150=0"));
+    for (Trader* next :
+         {&bidders[3], &bidders[0], &bidders[5], &bidders[1], &bidders[4], &bidders[2], &taker, &late}) {
+      EXPECT_THAT(maker.request("35=D|11=sell|55=S1|54=2|38=1|40=1"), Are("150=0", "31=50"));
+      EXPECT_THAT(next->replies(), Are("11=bid|150=F"));
+    }
+    EXPECT_THAT(late.request("35=D|11=all|55=S1|54=1|38=9000|40=1").back(), Has("150=4|14=808"));
+  }
+
+  Venue venue{{.history_bytes = 64 << 10}};
+  Trader maker{venue, "MAKER"};
+  Trader taker{venue, "TAKER"};
+  std::deque<Trader> bidders;
+};
+
+TEST_F(MidSweepSample, ItsRestIsCanceledAndThoseThatWaitedGoFirst) {
+  expect_the_rest_canceled_and_the_bids_in_their_order();
+}
+
+TEST_F(MidSweepSample, ItMayBeSavedAgainBeforeAnyCallback) {
+  venue.upgrade();
+  expect_the_rest_canceled_and_the_bids_in_their_order();
+}
+
+TEST_F(MidSweepSample, AfterARestoreTheCancelHasANewIdAndItsOwnerGetsANews) {
+  venue.matcher.on_restore();
+  taker.reconnect();
+  taker.next_sequence = 1;
+  EXPECT_THAT(taker.log_on("108=0|141=Y"), ::testing::Contains(Has("35=B")));
+  EXPECT_EQ(bidders[3].replies().at(0).at(17), std::to_string(runtime.now_ns + 2));
 }
 
 }  // namespace

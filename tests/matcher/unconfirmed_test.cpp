@@ -111,7 +111,8 @@ TEST_F(Unconfirmed, AnAbsentTraderLosesTheOrderThatWouldStopOthersAndIsTold) {
   venue.upgrade();
   silent.reconnect();
   EXPECT_THAT(silent.log_on("34=1|108=0|141=Y").at(1),
-              Has("35=B|148=Orders of yours were canceled for too many fills without a receipt"));
+              Has("35=B|148=Orders of yours were canceled for too many fills without a receipt, "
+                  "or for meeting too many orders"));
   catch_up();
   EXPECT_EQ(silent_firm.fills.size(), bought);
   third.replies();

@@ -1,0 +1,30 @@
+# No request waits for another session's work
+
+**The problem.** With no fault, the matcher traded orders out of time priority. During a sweep of 200,000 fills, six bids that came 100 ms apart traded as B1 B3 B4 B5 B2 B0, in two rounds of three. Behind 600,000 withdrawn orders, all three rounds were wrong. A trader that waited so heard nothing for 5.1 s, with a HeartBtInt of 1.
+
+**The cause.** A request that could not go on stayed as unparsed bytes in its connection's arrears. That line was made for resends. It rotates, and records no arrival.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A ticket of arrival for each waiting connection | An order for S1 that stands behind its session's order for S0 is still passed. On paper only. |
+| One queue for all input | It is right, but one sweep stops every symbol, for 5 s at 500,000 fills. On paper only. |
+| **Trade one slice, and cancel the rest** | Chosen. Nothing is left that anybody could wait for. The price is that such an order must be sent again, and that orders which cross a large disconnect are canceled until it is cleared. |
+
+## Four more waits
+
+The first patch ended sweeps, and we took that for the whole kind. A list of every way into the line showed otherwise.
+
+- **A fill-or-kill order** still waited while withdrawn orders were cleared, or a deep book was added up. It never needed to: one that a slice cannot fill does not trade either way. Now it is refused, and the totals only spare it the walk.
+- **The credit was shared.** After one trader's large order, another that traded with just 33 orders was held for that debt, and so was a resend of one report. Each connection now has a credit of its own, as large as the shared one, and joins the line only when that is spent. That gives a crowd no new power, since eight ordinary messages a millisecond can cost as much. How long a turn takes to come still depends on how many wait.
+- **A trader that came back** waited for its cancels, and those for all of any session that had left later. Its first request now does its own.
+- **A resend was silent** while it searched the history, which for 200 sessions of 30,000 reports each is 3 s by the credit's rate. New messages wait behind a resend, so a Heartbeat that is due now takes them out with it.
+
+## States that were saved in mid-sweep
+
+The first patch dropped the list of sweeps from the saved state, and kept its version, so it misread every state of 0.5.0. The list is back, and is empty unless an old state is saved again before its first callback. So the format is unchanged.
+
+To cancel such an order in `ccr_on_load` looked simplest. But `ccr_on_restore` comes later, and the cancel would take an ExecID that traders may hold. So it waits for the first callback.
+
+The old state does not say who came first. The sessions that waited go by their first message's SendingTime, which is the only evidence, though it is by the traders' clocks.
