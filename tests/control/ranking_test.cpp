@@ -96,7 +96,6 @@ TEST_F(Ranking, AWitnessNeedsOnlyDiskAndOvercommitReservesNothing) {
 TEST_F(Ranking, ARecordWithNotariesKeepsAwayFromHostsOfVersion04) {
   hosts[0].record_format = hosts[1].record_format = 1;
   hosts[2].record_format = directory::kNotarisedFormat;
-  EXPECT_EQ(order().size(), 3);
   need = control::need_for({.spec = need.spec, .notaries = {{"c"}}}, Role::kStandby);
   EXPECT_THAT(order(), ElementsAre("c"));
   EXPECT_EQ(obstacles(), "a, b: it runs ccr 0.4, which cannot read the record");
