@@ -243,9 +243,10 @@ class Judge:
         for report in sorted(reports, key=lambda each: each["t"]):
             if report["state"] == "protected":
                 hosts = {report[role] for role in ROLES} - {None}
-                if report["notaries"]:
-                    self.require(len(set(report["witnesses"])) == 2, "protected is true", report)
-                named = hosts.union(report["witnesses"])
+                witnesses = set(report.get("witnesses", []))  # 0.4.0 reports neither those nor notaries
+                if report.get("notaries"):
+                    self.require(len(witnesses) == 2, "protected is true", report)
+                named = hosts | witnesses
                 lost = [
                     node
                     for node, start, end in outages
