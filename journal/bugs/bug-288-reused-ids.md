@@ -40,4 +40,4 @@ And it sends a fill without a receipt again after a Logon, since the engine may 
 
 ## What is left
 
-A server with a `main` is not told, since Linux has no such notice that it could heed. ccr cannot tell which of its words are counters. `tests/open_bugs/bug_288_restored_server_repeats_its_ids.py` shows it.
+A server with a `main` is not told, since Linux has no such notice that it could heed. ccr cannot tell which of its words are counters. [No fix exists](../where-no-fix-exists.md#288-ids-repeat-after-a-restore), so the commands warn.

@@ -42,4 +42,4 @@ Playing each fate of etcd against each kind of knower found [bug 382](bug-382-lo
 ## What is left
 
 Empty hosts may promise for destroyed ones. If three or more of those disks return after all, they can be part of a quorum that never promised, and only those who know can stop it.
-`Forced.OpenBug301NobodyWhoKnowsOfItRuns` plays that, and is expected to fail.
+[No fix exists](../where-no-fix-exists.md#301-the-old-history-returns-after-force), so force names those hosts, and the promises assume that they stay off.

@@ -24,6 +24,6 @@ Reading showed two more. A live gateway holds a client's close, and another gate
 | Feed a connection's last data and its close out of turn | A checkpoint has one offset for each gateway, so a failover would feed that data twice. |
 
 **Cost.** If a gateway died in an outage, the others' clients wait 5 s more.
-**Limits.** Input that stands ahead of an end in its own gateway may still pass an end in another, if each has such input. A gateway gets 2 s to send what it has. A guest that was linked with 0.5.0 runs its timer regardless.
+**Limits.** Input that stands ahead of an end in its own gateway may still pass an end in another, if each has such input. A gateway gets 2 s to send what it has. A guest that was linked with 0.5.0 runs its timer regardless. [No fix exists](../where-no-fix-exists.md#672-an-order-passes-a-close) for the kind.
 
 Tests: `DeadConnections.*`, and `GuestClock.ATimerThatIsHeldLetsAllInputGoFirst`.

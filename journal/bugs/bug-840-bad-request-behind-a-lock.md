@@ -16,4 +16,4 @@ A wait for a mutex or a read-write lock does not end a request. The first in lin
 After other waits the epoch stays open up to a bound, while other input runs.
 `Requests.SoIsACrashAfterAWaitOrAHandOff` shows it. The price is that such a wait delays all replies, by up to 100 ms each time.
 
-A crash after that bound still halts the workload. Longer holds gave wrong answers (bug 1243), and to stop the thread lost its job (bug 1242). Once the answer was released, no fix exists. `tests/open_bugs/bug_840_crash_after_the_answer.py` shows it.
+A crash after that bound still halts the workload. Longer holds gave wrong answers (bug 1243), and to stop the thread lost its job (bug 1242). [No fix exists](../where-no-fix-exists.md#840-a-late-crash-halts-a-server) for that.

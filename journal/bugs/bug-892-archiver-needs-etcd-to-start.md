@@ -7,4 +7,4 @@
   The log's header would not do, since a successor writes its own and prunes the old ones. Nor does it ship without etcd: two sites may share a secret, and it could not tell whose workload it had found.
 - **Test:** `test_an_archiver_needs_no_etcd_to_start`.
 
-An old site with no archiver, or no way to the store, still serves on. [No fix exists](../archive-health.md#an-old-site-with-no-way-to-the-store) for that, and `tests/open_bugs` shows it.
+An old site with no archiver, or no way to the store, still served on. The take-over now halts it if it is in the same cluster, and pauses it if it can reach its hosts. [No fix exists](../where-no-fix-exists.md#892-two-sites-serve-after-a-forced-take-over) for the rest.

@@ -1,6 +1,7 @@
 #include "cli/archive_origin.h"
 
 #include "archive/claim.h"
+#include "archive/contacts.h"
 #include "archive/retrieval.h"
 #include "base/stop.h"
 #include "cli/lifecycle.h"
@@ -55,13 +56,15 @@ Result<LogObject> last_unclaimed(const Cluster& cluster, const Archive& archive)
 class ArchiveOrigin final : public Origin {
  public:
   ArchiveOrigin(Cluster cluster, const Archive& archive, archive::RestorePoint point,
-                const ArchiveChoice& choice, LogObject last, bool is_forced)
+                const ArchiveChoice& choice, LogObject last, bool is_forced,
+                std::optional<protocol::Record> predecessor)
       : cluster_(std::move(cluster)),
         archive_(archive),
         retrieval_(archive, std::move(point)),
         choice_(choice),
         last_(std::move(last)),
-        is_forced_(is_forced) {}
+        is_forced_(is_forced),
+        predecessor_(std::move(predecessor)) {}
 
   Result<backup::Head> read_head() override { return retrieval_.read_head(); }
 
@@ -69,6 +72,8 @@ class ArchiveOrigin final : public Origin {
     return fmt::format("epoch {} of {}", retrieval_.moment().epoch,
                        format_timestamp(retrieval_.moment().time));
   }
+
+  bool is_handed_over() const override { return choice_.takes_over && !is_forced_; }
 
   Result<> give_up_memory() override {
     is_forced_ = true;
@@ -85,16 +90,20 @@ class ArchiveOrigin final : public Origin {
     CCR_TRY(directory::note_claimant(*cluster_.directory, made));
     claimant_ = made;
     const archive::Moment last = CCR_TRY(archive::claim(archive_, last_, made.id, is_forced_)).moment;
+    if (is_forced_ && predecessor_) halt_predecessor();
     if (last.object == last_.header.moment.object) return {};
-    if (!last_.header.is_handed_over)
+    if (!last_.header.is_handed_over && !predecessor_)
       note("warning: the old site was still running, and halts when its archiver sees the claim");
     if (choice_.until || last.era != retrieval_.moment().era) return {};
     return retrieval_.go_on_to(last, sink);
   }
 
-  // So its witnesses keep their log for the archive, and `delete` waits for that, before any archiver has
-  // run.
   void on_created() const override {
+    // Only now, since this waits for hosts that are most likely gone.
+    if (claimant_ && is_forced_)
+      std::ignore = archive::tell_former_owners(archive_, cluster_.security, cluster_.stop);
+    // So its witnesses keep their log for the archive, and `delete` waits for that, before any archiver has
+    // run.
     if (!claimant_ || Path(archive_.url()).filename() != claimant_->name) return;
     const Result<> enlisted =
         archive::enlist(site_of(cluster_), *claimant_, {archive_.url(), archive::kDefaultMaxLag / 1us, true},
@@ -122,19 +131,29 @@ class ArchiveOrigin final : public Origin {
   }
 
  private:
+  // As its archiver would on seeing the claim, but there may be none.
+  void halt_predecessor() const {
+    const protocol::Spec& spec = predecessor_->spec;
+    const Result<> halted = archive::suspend(site_of(cluster_), spec, archive_.url(), archive::Cause::kClaim);
+    note(halted ? fmt::format("{} in this cluster is halted, and keeps its copies", spec.name)
+                : fmt::format("warning: {} in this cluster could not be halted, and may serve again: {}",
+                              spec.name, halted.error().message));
+  }
+
   const Cluster cluster_;
   const Archive archive_;
   archive::Retrieval retrieval_;
   const ArchiveChoice choice_;
   const LogObject last_;
   bool is_forced_;
+  const std::optional<protocol::Record> predecessor_;  // the archive's owner, if that is in this cluster
   std::optional<protocol::Spec> claimant_;
 };
 
 // Returns whether it takes force.
 Result<bool> check_take_over(const Cluster& cluster, const Archive& archive, const LogHeader& last,
-                             const archive::Moment& moment, bool force) {
-  const std::optional<protocol::Record> owner = CCR_TRY(find_here(cluster, last.owner));
+                             const std::optional<protocol::Record>& owner, const archive::Moment& moment,
+                             bool force) {
   if (owner && last.owner != last.workload)
     return fail("{} in this cluster has taken over {} already", owner->spec.name, archive.url());
   // Such a successor would never see a second claim. Only this cluster's tombstone shows that it is gone.
@@ -194,12 +213,14 @@ Result<std::unique_ptr<Origin>> archive_origin(const Cluster& cluster, const Arc
   archive::RestorePoint point = CCR_TRY(choice.until ? restore_point_at(archive, *choice.until)
                                                      : last_restore_point(archive, last.header));
   bool is_forced = false;
+  std::optional<protocol::Record> owner;
   if (choice.takes_over) {
-    is_forced = CCR_TRY(check_take_over(cluster, archive, last.header, point.moment, choice.force));
+    owner = CCR_TRY(find_here(cluster, last.header.owner));
+    is_forced = CCR_TRY(check_take_over(cluster, archive, last.header, owner, point.moment, choice.force));
     CCR_TRY(archive.check_conditional_writes());
   }
   return std::make_unique<ArchiveOrigin>(cluster, archive, std::move(point), choice, std::move(last),
-                                         is_forced);
+                                         is_forced, std::move(owner));
 }
 
 }  // namespace ccr::cli

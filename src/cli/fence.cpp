@@ -30,20 +30,40 @@ std::vector<Record> records_in_force(const Evidence& evidence) {
   return records;
 }
 
+bool is_stand_in(const std::vector<Notary>& list, const Notary& signer) {
+  return std::ranges::count(list, signer.disk, &Notary::disk) == 0 &&
+         std::ranges::any_of(list, std::bind_front(protocol::stands_in_for, signer));
+}
+
+bool has_shown_its_disk(const Evidence& evidence, const Record& record, const Member& member) {
+  const auto has_its_disk = [&](const NotaryAnswer& answer) {
+    const auto named = std::ranges::find(record.notaries, answer.notary.disk, &Notary::disk);
+    return named != record.notaries.end() && named->host == member.host &&
+           evidence.answered.contains(answer.notary.host);
+  };
+  return evidence.find_copy(member.id) != nullptr || std::ranges::any_of(evidence.notaries, has_its_disk);
+}
+
 // A witness that has restarted counts again only after a swap (W1).
 bool has_stopped(const Evidence& evidence, const Record& record, const Member& member) {
   if (const control::CopyReport* copy = evidence.find_copy(member.id)) {
     return member.role == protocol::Role::kWitness && copy->member.host == member.host &&
            copy->member.boot != member.boot;
   }
-  const auto has_its_disk = [&](const NotaryAnswer& answer) {
-    const auto named = std::ranges::find(record.notaries, answer.notary.disk, &Notary::disk);
-    return named != record.notaries.end() && named->host == member.host &&
-           evidence.answered.contains(answer.notary.host);
-  };
-  const bool has_answered = evidence.places.contains({member.host, member.address}) ||
-                            std::ranges::any_of(evidence.notaries, has_its_disk);
+  const bool has_answered =
+      evidence.places.contains({member.host, member.address}) || has_shown_its_disk(evidence, record, member);
   return has_answered && !evidence.stuck.contains(member.id);
+}
+
+// Those whose bare word is all that shows a copy to have stopped.
+std::set<std::string> hosts_taken_on_trust(const Evidence& evidence, const Record& record) {
+  std::set<std::string> hosts;
+  for (const Member& member : copies_needed_by(record)) {
+    if (!has_stopped(evidence, record, member)) continue;
+    if (has_shown_its_disk(evidence, record, member)) return {};
+    hosts.insert(member.host);
+  }
+  return hosts;
 }
 
 Error explain(const Evidence& evidence, const Error& lack) {
@@ -79,6 +99,10 @@ Result<Fence> Fence::plan(const Evidence& evidence) {
   CCR_TRY(fence.check_quorums(signers).map_error(std::bind_front(explain, std::cref(evidence))));
   for (const Record& record : fence.records_) {
     fence.term_ = std::max(fence.term_, record.term);
+    for (const Notary& signer : signers) {
+      if (is_stand_in(record.notaries, signer) || is_stand_in(record.sealers, signer))
+        fence.stand_ins_.insert(signer.host);
+    }
     const std::vector<Member> needed = copies_needed_by(record);
     const auto is_stopped = [&](const Member& member) { return has_stopped(evidence, record, member); };
     std::vector<Member> running;
@@ -96,6 +120,8 @@ Result<Fence> Fence::plan(const Evidence& evidence) {
     } else if (!needed.empty() && std::ranges::none_of(needed, is_stopped)) {
       return tl::unexpected(
           explain(evidence, {fmt::format("force needs one of {}", fmt::join(hosts, ", "))}));
+    } else {
+      fence.stand_ins_.merge(hosts_taken_on_trust(evidence, record));
     }
   }
   return fence;
@@ -107,11 +133,8 @@ Result<> Fence::check_quorums(const std::vector<Notary>& signers) const {
       protocol::Tally tally(list);
       for (const Notary& signer : signers) tally.add_or_stand_in(signer);
       // A quorum allows for one signer that forgets. A disk that had a stand-in may return, and never knew.
-      const auto is_stand_in = [&](const Notary& signer) {
-        return std::ranges::count(list, signer.disk, &Notary::disk) == 0 &&
-               std::ranges::any_of(list, std::bind_front(protocol::stands_in_for, signer));
-      };
-      if (std::ranges::count_if(signers, is_stand_in) > 1 ? !tally.missing().empty() : !tally.is_quorum())
+      const auto stand_ins = std::ranges::count_if(signers, std::bind_front(is_stand_in, std::cref(list)));
+      if (stand_ins > 1 ? !tally.missing().empty() : !tally.is_quorum())
         return fail("force needs more of its notaries, of {}", fmt::join(tally.missing(), ", "));
     }
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "cli/evidence.h"
 
@@ -23,6 +24,10 @@ class Fence {
   // Afterwards outwait a lease. It fails with ESTALE if there is a later record than the evidence had.
   Result<> raise(const Promise& promise, const Stop& stop) const;
 
+  // The hosts that it relies on, though they have shown no disk that the old records name. The fence holds
+  // only if any host whose place they have taken is off for good.
+  const std::set<std::string>& stand_ins() const { return stand_ins_; }
+
  private:
   Result<> check_quorums(const std::vector<protocol::Notary>& signers) const;
 
@@ -30,6 +35,7 @@ class Fence {
   std::vector<std::pair<protocol::Notary, protocol::PromiseRequest>> promises_;
   std::vector<std::vector<protocol::Member>> running_;  // one copy of each list must stop
   protocol::Term term_ = 0;
+  std::set<std::string> stand_ins_;
 };
 
 }  // namespace ccr::cli

@@ -15,6 +15,7 @@ class Origin {
 
   virtual Result<backup::Head> read_head() = 0;
   virtual std::string describe_moment() const = 0;
+  virtual bool is_handed_over() const { return false; }  // so no reply came after that moment
   virtual Result<> put_into(image::StoredSink& sink, const protocol::Spec& made) = 0;
   virtual Result<> give_up_memory() { return {}; }  // before put_into, if only the files are to be kept
   virtual void on_created() const {}

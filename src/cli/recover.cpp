@@ -9,6 +9,7 @@
 #include "cli/network_flags.h"
 #include "cli/recovery_steps.h"
 #include "cli/rescue.h"
+#include "cli/restore.h"
 #include "cli/rivals.h"
 #include "cli/survey.h"
 #include "cli/terminal.h"
@@ -98,6 +99,17 @@ Result<> write_record(const Cluster& cluster, const Case& found, Recovery plan) 
   if (!took) return overtaken();
   if (plan.kind == Recovery::Kind::kForced) tell_former_notaries(cluster, found.evidence, after.record);
   return {};
+}
+
+void warn_of_force(const Plan& plan) {
+  const protocol::Spec& spec = plan.recovery.record.spec;
+  warn_of_repeated_ids(spec);
+  if (plan.fence.stand_ins().empty()) return;
+  note(
+      fmt::format("warning: force relies on {}, which may be empty hosts in others' places. Those others "
+                  "must be off, and "
+                  "their disks erased before they run again, or they may serve the old history of {}",
+                  fmt::join(plan.fence.stand_ins(), ", "), spec.name));
 }
 
 // A legacy record has one witness, and no reply is released until there is a second (W6). Unopened, it can at
@@ -256,6 +268,7 @@ class RecoverCommand : public ClusterCommand {
     const directory::Outlook outlook{generation_of(plan.parent), found.evidence.last_note(plan.parent),
                                      plan.kind != Recovery::Kind::kForced, plan.reach};
     CCR_TRY(hold_to_earlier_plans(cluster, found.spec.id, outlook, describe(plan)));
+    if (plan.kind == Recovery::Kind::kForced) warn_of_force(*planned);
     if (!dry_run_) {
       for (const Case* rival : beaten) CCR_TRY(cluster.directory->set_aside(rival->spec));
       if (plan.kind != Recovery::Kind::kForced && plan.parent.has_notaries())

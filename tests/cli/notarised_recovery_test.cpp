@@ -174,6 +174,21 @@ TEST_F(NotarisedRecovery, Bug1200WithTwoStandInsEveryNotaryMustPromise) {
   EXPECT_THAT(must(raise(must(cli::Fence::plan(evidence)))), ElementsAre(far));
 }
 
+// The real p, s and w may only be cut off, and would serve on. So the operator must hear of it.
+TEST_F(NotarisedRecovery, Bug301TheFenceNamesEachHostThatMayStandInForAnother) {
+  const auto stand_ins = [&] { return must(cli::Fence::plan(evidence)).stand_ins(); };
+  record.sealers = record.notaries = notaries_on("pabcd");
+  add({9, Role::kWitness, "x", "x"});
+  hear("abcd", record);
+  EXPECT_THAT(lack(), HasSubstr("one of p, s, w,"));
+  evidence.places = {{"s", "s"}};
+  EXPECT_THAT(stand_ins(), ElementsAre("s"));
+  add_restarted(far);
+  EXPECT_THAT(stand_ins(), ElementsAre());
+  evidence.notaries.back() = {{"d", "d", 999, 1}};
+  EXPECT_THAT(stand_ins(), ElementsAre("d"));
+}
+
 TEST_F(NotarisedRecovery, Bug1201ForceExtendsAWitnessThatWentBackOrWasNotYetWhole) {
   record.replicas = {home};
   record.distrusted = home.id;

@@ -19,19 +19,23 @@ MATCHER = [*BARE_MATCHER, "--open"]
 class Engine:
     """One connection. It sends twelve digits of a second, a SenderSubID and a tag of its own."""
 
-    def __init__(self, scope, port, sequence=1):
-        self._socket = scope.enter_context(socket.create_connection((GATEWAYS[0], port), timeout=60))
+    def __init__(self, scope, port, sequence=1, firm="FIRM", gateway=GATEWAYS[0]):
+        self._socket = scope.enter_context(socket.create_connection((gateway, port), timeout=60))
+        self._firm = firm
         self._input = b""
         self.sequence = sequence
         self.close = self._socket.close
 
     def ask(self, kind, fields):
         now = time.strftime("%Y%m%d-%H:%M:%S.123456789012", time.gmtime())
-        header = f"35={kind}|49=FIRM|56=TIDEWATER|34={self.sequence}|52={now}|50=DESK|"
+        header = f"35={kind}|49={self._firm}|56=TIDEWATER|34={self.sequence}|52={now}|50=DESK|"
         body = f"{header}{fields.replace('NOW', now)}|5001=own|"
         message = f"8=FIX.4.4|9={len(body)}|{body}".replace("|", "\1").encode()
         self._socket.sendall(message + b"10=%03d\1" % (sum(message) % 256))
         self.sequence += 1
+        return self.read()
+
+    def read(self):
         while (reply := self._read())["35"] == "1":  # it gives no receipts
             continue
         return reply

@@ -15,6 +15,8 @@ from harness.s3 import MINIO, S3Server
 from harness.scope import Failure, wait_for
 from operating import ROOT, Client, create, signal_host
 
+BY_FORCE = "--take-over", "--force"
+
 
 @pytest.fixture
 def s3(scope, tmp_path, monkeypatch):
@@ -27,10 +29,10 @@ def s3(scope, tmp_path, monkeypatch):
 
 
 class Site(LocalCluster):
-    def __init__(self, scope, binaries, directory):
+    def __init__(self, scope, binaries, directory, *flags):
         directory.mkdir()
         self.scope, self.directory = scope.enter_context(ExitStack()), directory
-        super().__init__(self.scope, binaries / "ccr", directory, ["--hosts", 3])
+        super().__init__(self.scope, binaries / "ccr", directory, ["--hosts", 3, *flags])
 
 
 @pytest.mark.parametrize("store", ["folder", "s3"])
@@ -152,11 +154,12 @@ def test_a_take_over_that_served_nobody_gives_its_claim_back(scope, binaries, tm
 
 
 def test_an_old_site_halts_when_it_sees_a_forced_claim(scope, binaries, tmp_path, cluster):
-    control, port, url = cluster.control, cluster.workload_ports[1], tmp_path / "vault/kv"
+    west = Site(scope, binaries, tmp_path / "west")
+    control, port, url = cluster.control, west.workload_ports[0], tmp_path / "vault/kv"
     counter = Counter(scope, create(cluster, "kv", binaries / "ccr-kv"))
     await_base(archiver := start_archiver(scope, cluster, tmp_path, "kv", "--to", url.parent))
     await_reply(cluster, url, b":1")
-    done = outcome(control.command("create", "next", "--port", port, "--from", url, "--take-over", "--force"))
+    done = outcome(west.control.command("create", "next", "--port", port, "--from", url, *BY_FORCE))
     assert done.returncode == 0 and "the old site must have been stopped" in done.stderr
     assert archiver.wait(60) == 0
     wait_for("the halt", lambda: "handed over" in control.status()["kv"]["reason"])
@@ -170,17 +173,34 @@ def is_silent(client):
     return not (select.select([client.connection], [], [], 3)[0] and client.hear())
 
 
+@pytest.mark.parametrize("where", ["its cluster", "one with its secret"])
+def test_a_forced_take_over_halts_an_old_workload_in_its_reach(scope, binaries, tmp_path, cluster, where):
+    """Bug 892. No archiver runs."""
+    site, url = cluster, tmp_path / "vault/kv"
+    if where != "its cluster":
+        site = Site(scope, binaries, tmp_path / "west", "--secret-file", cluster.control.secret_file)
+    old = Client(scope, create(cluster, "kv", binaries / "ccr-kv"))
+    archiver = start_archiver(scope, cluster, tmp_path, "kv", "--to", url.parent)
+    await_archive(cluster)
+    archiver.kill()
+    run(site.control.command("create", "next", "--port", site.workload_ports[1], "--from", url, *BY_FORCE))
+    assert is_silent(old)
+    assert ("handed over" if site is cluster else "taken it over") in cluster.control.status()["kv"]["reason"]
+
+
 @pytest.mark.parametrize("which, store", [("kv", "folder"), ("--all", "folder"), ("--all", "s3")])
 def test_an_archiver_needs_no_etcd_to_start(request, scope, binaries, tmp_path, cluster, which, store):
     if store == "s3":
         request.getfixturevalue("s3")
     url = "s3://vault/ccr" if store == "s3" else tmp_path / "vault"
-    old, port = Client(scope, create(cluster, "kv", binaries / "ccr-kv")), cluster.workload_ports[1]
+    west = Site(scope, binaries, tmp_path / "west")
+    old, port = Client(scope, create(cluster, "kv", binaries / "ccr-kv")), west.workload_ports[0]
     archiver = start_archiver(scope, cluster, tmp_path, which, "--to", url)
     await_archive(cluster)
     archiver.kill()
-    take_over = "create", "next", "--port", port, "--from", f"{url}/kv", "--take-over", "--force"
-    run(cluster.control.command(*take_over))
+    done = outcome(west.control.command("create", "next", "--port", port, "--from", f"{url}/kv", *BY_FORCE))
+    assert done.returncode == 0 and "the old site must have been stopped" in done.stderr
+    assert old.ask("INCR n") == ":1"  # nobody can tell it yet (bug 892)
     signal_host(cluster, "etcd1", signal.SIGSTOP)
     signal_host(cluster, "etcd2", signal.SIGSTOP)
     try:

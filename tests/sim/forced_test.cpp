@@ -1,6 +1,5 @@
 // A forced recovery has gone on without the hosts of the last record, and they return (N7).
 #include "tests/sim/disk_scenario.h"
-#include "tests/sim/open_bug.h"
 
 namespace ccr::sim {
 namespace {
@@ -182,9 +181,17 @@ TEST_P(Forced, AndServesNoOldHistoryThatWasThereBeforeIt) {
   expect_only_the_recovered_history();
 }
 
-TEST_P(Forced, OpenBug301NobodyWhoKnowsOfItRuns) {
-  expect_broken(!does_the_old_history_serve_if_nobody_knows(),
-                "a history that the operator gave up is never served");
+// Outside the promises: until then the old hosts see only a power cut, after which they must serve.
+TEST_P(Forced, TheOldHistoryHaltsOnceSomebodyWhoKnowsOfItReturns) {
+  const GenerationId recovered = record().generation_id;
+  ASSERT_TRUE(does_the_old_history_serve_if_nobody_knows());
+  cluster.start(cluster.gateway_machines.front());
+  world.run_for(2 * kLookupInterval + 2s);
+  EXPECT_EQ(cluster.etcd.state().record.generation_id, recovered);
+  expect_no_reply_for(20s);
+  start_all();
+  expect_service();
+  EXPECT_EQ(cluster.etcd.state().record.generation_id, recovered);
 }
 
 }  // namespace

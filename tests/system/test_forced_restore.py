@@ -1,6 +1,7 @@
 """`ccr_on_restore` after `recover --force`. The guest notes a letter for each callback: R is that one."""
 
 import socket
+import subprocess
 from contextlib import suppress
 
 from harness.control import ROLES, Workload
@@ -32,7 +33,7 @@ def lose_replies(cluster):
         return row.get("state") == "protected" and row["witness"] != stale
 
     wait_for("another witness", is_replaced, PATIENCE)
-    ask(cluster, b"lost")
+    ask(cluster, b"count\n")
     others = [host for host in cluster.hosts if host != stale]
     cluster.freeze(*others)
     cluster.kill(*others)
@@ -64,3 +65,15 @@ def test_each_forced_recovery_is_told_once_though_the_callback_crashes(start_clu
     run(cluster.control.command("upgrade", "diary", "--close-connections", "--", guest), PATIENCE)
     diary = ask(cluster, b"?")
     assert diary.count("R") == 2 and "LR" in diary
+
+
+def test_force_warns_of_stand_ins_and_that_a_program_with_a_main_is_not_told(start_cluster):
+    """Bugs 301 and 288."""
+    cluster = start_cluster(hosts=4)
+    guest = [program(cluster.binaries, "ccr-posix-server"), "lone_server"]
+    cluster.control.create(Workload("diary", f"{PORT}:7000", "64MiB", guest), dict(zip(ROLES, cluster.hosts)))
+    force = [str(word) for word in lose_replies(cluster)]
+    for flags in ["--dry-run"], []:
+        done = subprocess.run(force + flags, capture_output=True, text=True, timeout=PATIENCE, check=True)
+        assert "repeats the ids" in done.stderr
+        assert f"force relies on {cluster.hosts[0]}, {cluster.hosts[1]}," in done.stderr

@@ -1,0 +1,105 @@
+# Where no fix exists
+
+## The problem
+
+Six known issues had outlived every patch, each with an argument that nothing can close it. Such an argument had been wrong before ([bug 301](bugs/bug-301-forced-recovery-forgotten.md#the-fence)).
+So a model that had written none of the code tried to refute each: by a design that closes it, or by a case of the bug that the argument leaves out.
+
+| Bug | The kind | What the argument left out | What came of it |
+|---|---|---|---|
+| 892 | No fix | An old workload that the new site can reach | **Fixed** |
+| 840 | No fix | A crash before the request's own answer | A weaker sentence than was proposed |
+| 301 | No fix | One stand-in is enough, if the real hosts still run | A wider sentence, and a warning |
+| 288 | No fix | Nothing | A warning |
+| 672 | No fix | Closes that the primary already holds | A design, not built |
+| 616 | No fix | An operator could say that a cluster is new | A design, not built |
+
+## 892: two sites serve after a forced take-over
+
+**The argument.** The old site cannot tell an absent store from a claimed one, and the new site cannot tell an old one that is cut off from one that is destroyed.
+
+It assumes that the two cannot talk, which the bug's trigger does not say. Its own script had both workloads in one cluster. The command read the old record there, and left it serving. The manual's way back in time is such a take-over too.
+
+| Attempt | Verdict |
+|---|---|
+| The command halts an old workload in its own cluster, as an archiver would | **Built.** It swaps just after the claim, before the successor has a record. If the old notaries are away, it says so and goes on |
+| It tells the old hosts of the claim, at the addresses in the archive | **Built.** That works if the sites share a secret. It comes last, since it waits for hosts that are most likely gone. The pause is in memory only, and the archiver must still record it |
+| Refuse while the old workload runs | It cannot see another cluster's, and one with no way to its archiver could never be replaced |
+| Hosts read the store themselves | Each would need its credentials, and "no way to the store" is left |
+| A lease in the store | Each outage of the store stops every workload |
+
+Sites that cannot reach each other are left, and there the argument holds. `test_a_forced_take_over_halts_an_old_workload_in_its_reach` shows the fix, and `test_an_archiver_needs_no_etcd_to_start` the rest, with its warning and its halt.
+
+## 840: a late crash halts a server
+
+**The argument.** Every state that has a request's answer leads to the crash, and every earlier one takes that answer back.
+
+The proposed promise was that ccr "undoes a crash that comes before the request's answer is released". That is false. A request that is never answered halts the workload too, if it crashes the server after somebody else's answer, or after a wait of seconds.
+
+| Attempt | Verdict |
+|---|---|
+| Hold all output until the request is answered | A long poll waits for another client's next message, which waits for that client's answer. So there must be a bound, and a program can crash just after it |
+| Release the others' answers, and undo only the request | They were computed from memory that it had changed. This is the same argument, with *any* answer since the request in place of its own |
+| Go back, replay the others' input, and go on if the output is the same | It needs a second checkpoint and an input log on each replica, and fails for any answer that has the time or a count in it |
+| Hold the epoch without a bound while nobody waits | It would cover a long sleep on an otherwise silent server, and one health check ends it. A failover runs an open epoch again, so each idle long poll would leave the workload `unprotected` |
+| Stop the thread for good | Tried before, and lost confirmed work ([bug 1242](bugs/bug-1242-full-heap-stops-a-thread.md)) |
+
+Each attempt moves the bound, and none removes it. Two more claims of the argument fell:
+
+- "ccr loses nothing that Linux would keep." The crash is undone with its epoch, so what the program wrote to its files as it died is gone. Linux would keep a fatal handler's last save. No reply rested on it.
+- "Nothing can serve it." `ccr resize` and `ccr recover` go on with the memory if the cause has passed.
+
+`test_a_crash_after_an_answer_halts_it_with_its_memory` shows both triggers, and both of those.
+
+## 301: the old history returns after force
+
+**The argument.** Disks that return have the same bytes whether or not a recovery happened without them.
+
+It holds. But "three such disks" is the count only for hosts that have restarted. Replies need no notary while two witnesses are in sync, and the fence is content with one in-sync copy that is gone.
+So if the primary and its replicas are only cut off, and one is no notary, a single empty host in that one's place lets force go on beside them.
+
+| Attempt | Verdict |
+|---|---|
+| Ask for a stand-in for every copy's host | It takes three false statements in place of one, and ends nothing. A real host that has restarted, and is no notary, looks the same, so it would no longer do |
+| Returning hosts wait for a gateway that they know | That one may have missed the recovery too, and a site without gateways' disks would never start |
+| A stand-in takes the old address away | The old hosts may be on the far side of the cut, with their clients |
+| Refuse force with three stand-ins | Three destroyed hosts would have no way back to their name and port |
+
+Force and its dry run now name each host whose word they take on trust. `Bug301TheFenceNamesEachHostThatMayStandInForAnother` has the single stand-in, and `Forced.TheOldHistoryHaltsOnceSomebodyWhoKnowsOfItReturns` the three disks.
+
+## 288: ids repeat after a restore
+
+**The argument.** The next id is a word of the state that was asked for, and ccr cannot tell which.
+
+| Attempt | Verdict |
+|---|---|
+| Look for repeats that ccr itself causes | None found. `getrandom` and `/dev/urandom` go to the host's kernel, so ids that are drawn afresh differ |
+| Pass for a `fork`, by a new process id | Some libraries would reseed. No counter would move, and mutexes and pid files hold the old id |
+| Restart it on its files | Those have gone back too |
+
+`create --from`, `recover --as` and `recover --force` now warn, except for the take-over of a hand-over, which loses nothing. `test_going_back_warns_that_ids_repeat` shows it.
+
+## 672: an order passes a close
+
+**The argument.** A close that is still on its way looks like none.
+
+That is so for a close in the trader's network, or behind a slow gateway. It is not so for the script that was left. There each gateway had resent its close to the restored primary, behind other input, and only the order between the gateways was unknown.
+
+| Attempt | Verdict |
+|---|---|
+| After an outage, tell the guest first of each close that no input of its own connection precedes, and drop it in its turn | It would pass that script. The checkpoint must then list those, or a failover repeats them. One last Heartbeat before the close defeats it |
+| Gateways stamp their input, and the primary merges by time | It needs a new stream format and clocks that agree. A gateway whose window is full does not read, and so stamps late |
+
+Neither ends the kind, which takes no outage at all: a gateway that stalls for under 5 s is enough. Nor is an answer wrong. A close has no acknowledgement, and the seller is told of the fill at its next Logon.
+`test_an_order_that_passes_a_close_trades_like_any_other` shows that.
+
+## 616: a cluster of empty hosts looks new
+
+**The argument.** With an empty etcd and only empty hosts, nothing that is present differs from a new cluster.
+
+| Attempt | Verdict |
+|---|---|
+| Ask the gateways too | One that has run throughout guards the workload already. We emptied etcd and all five hosts, and `create` failed, since the gateway kept the port. One that has restarted knows nothing |
+| A command that founds the cluster, without which `create` refuses an empty etcd | It would stop an unattended `apply`, at the price of one more step for every new cluster. It moves the guess to whoever scripts that step, and a backup of etcd from before the first host still looks new |
+
+Nothing is destroyed: the old hosts keep their copies, which `ccr status` lists when they return.
