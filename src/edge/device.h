@@ -24,6 +24,7 @@ struct Device {
   uint32_t mtu = 0;
   bool has_carrier = false;
   std::vector<tcp::Subnet> addresses;  // the host's own
+  std::vector<tcp::Ip> local_ips;      // those of its other devices too
 };
 
 // Names a capability or kernel feature that is missing. It changes nothing that lasts.

@@ -2,13 +2,15 @@
 // to its loop's thread.
 #pragma once
 
+#include <set>
+
 #include "edge/device.h"
 #include "net/loop.h"
 #include "protocol/tcp/service.h"
 
 namespace ccr::edge {
 
-class Wire;
+struct Wire;
 
 // What takes long to get: the loaded filter and the raw sockets. It touches no packet, so a standby keeps one
 // ready. Any thread may make it, and should, since making and dropping one block for tens of milliseconds.
@@ -49,10 +51,12 @@ class Edge final : tcp::Kernel {
   Result<std::unique_ptr<tcp::Socket>> open_socket(ConnectionId id, const tcp::Handshake& handshake,
                                                    const tcp::Gate& gate) override;
   void send(const tcp::Segment& segment, Recipient recipient) override;
+  bool can_reach(const tcp::Ip& ip) override;
   void announce() override;
   void answer(const tcp::Neighbour& neighbour) override;
   uint64_t random() override;
   void take_packets();
+  void warn(int cause, const tcp::Ip& peer, std::string_view reason);  // once for each cause
   void end();
 
   net::Loop& loop_;
@@ -60,6 +64,7 @@ class Edge final : tcp::Kernel {
   WatchSocket watch_socket_;
   std::optional<tcp::Service> service_;
   net::Watch packets_;
+  std::set<int> warned_;
 };
 
 }  // namespace ccr::edge

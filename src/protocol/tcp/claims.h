@@ -23,6 +23,7 @@ class Claims {
   int owed_ = 0;  // announcements
   Duration gap_{};
   Time next_{};
+  Time next_plea_{};  // for a commit, which brings a lease
   std::vector<Neighbour> askers_;
 };
 

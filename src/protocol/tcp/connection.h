@@ -10,6 +10,8 @@ namespace ccr::protocol::tcp {
 
 class Connection;
 
+inline constexpr uint64_t kMaxParkedBytes = 64 * kMiB;  // of all connections. Beyond it, windows shut
+
 // Cheap, and always on.
 struct Counters {
   uint64_t accepted = 0;
@@ -32,7 +34,9 @@ struct Commons {
     kLines,
   };
 
-  void want_commit(Time by) { commit_due = std::min(commit_due, by); }
+  void want_commit(Duration within) { commit_due = std::min(commit_due, now + within); }
+  static constexpr Duration kSoon = 10ms;  // for what the guest's next epoch is likely to carry
+  static constexpr Duration kLazily = 1s;  // for what only frees memory
 
   Kernel& kernel;
   uint16_t mss = 0;
@@ -40,6 +44,7 @@ struct Commons {
   Time commit_due = Time::max();
   Time watch_due = Time::max();
   std::array<std::vector<Connection*>, kLines> lines{};
+  uint64_t output_calls = 0;
   uint64_t written_bytes = 0;  // ever
   uint64_t parked_bytes = 0;   // now
   size_t half_open = 0;
@@ -81,9 +86,8 @@ class Connection {
   uint64_t taken() const { return sent_; }  // by the socket. A successor's count may start lower
   uint64_t unsent() const { return output_.end() - sent_; }
 
-  // These two take effect in the next commit, and the peer hears after its release.
-  void abort(int error);                      // also fails a dial. close() must still follow
-  void connect(const Ip& ip, uint16_t port);  // in kResolving; Service::resolve calls it
+  // It goes into the next commit, and the peer is reset after its release. It also fails a dial.
+  void abort(int error);  // close() must still follow
 
  private:
   friend class Service;
@@ -101,6 +105,9 @@ class Connection {
     uint64_t received = 0;
     Phase phase = Phase::kResolving;
     bool input_ended = false;
+    bool is_closed = false;
+
+    bool operator==(const Promise&) const = default;
   };
   // The table's record without its bytes, as of the last changes taken.
   struct Recorded {
@@ -122,6 +129,8 @@ class Connection {
   // connection.cpp: the streams.
   void line_up(Commons::Line line);
   void watch_at(Time time);
+  void record_within(Duration delay);
+  void note_output_call();
   void set_phase(Phase phase);
   void on_socket_ready(bool is_readable, bool is_writable, bool has_hung_up, bool has_failed);
   bool fill();
@@ -135,15 +144,18 @@ class Connection {
   // connection_commits.cpp
   Change take_change(size_t& room);
   Promise promise() const;
-  void release(const Promise& promise);
+  void act_on_release();
+  void park(Change& change, size_t& room);
+  void store(Change& change);
   void end_if_finished();
 
   // connection_segments.cpp: what the owner says itself.
   void take_options(const Segment& syn);
-  void on_segment(const Segment& segment);
+  bool on_segment(const Segment& segment);  // false if it calls for a reset
   void open_socket();
   void set_limits();
-  void begin_calling(int tries);
+  void begin_calling(bool is_urgent);
+  void begin_finishing();
   void call_peer();
   void look_at_gate();
   Time follow_peer();
@@ -151,9 +163,11 @@ class Connection {
   void send_syn();
   void send_ack();
   void send_probe();
+  void send(const Header& header);
   void say_goodbye();
   uint32_t seq_at(uint64_t offset) const { return handshake_.own_first + 1 + offset; }
-  uint32_t released_ack() const;
+  uint32_t ack_at(uint64_t offset) const { return handshake_.peer_first + 1 + offset; }
+  uint32_t released_ack() const { return ack_at(released_.received) + released_.input_ended; }
   uint8_t own_scale() const { return handshake_.peer_scale ? kOwnScale : 0; }
   bool is_settled();
 
@@ -171,7 +185,7 @@ class Connection {
   uint64_t input_note_ = 0;
   Readiness readiness_ = Readiness::kEmpty;
   Time input_waits_since_ = Time::max();
-  uint64_t park_until_ = 0;
+  bool wants_parking_ = false;
 
   ByteRun output_;        // from what the peer is known to have
   uint64_t written_ = 0;  // by the application. A successor's may lag the output that it has inherited
@@ -184,11 +198,13 @@ class Connection {
   Time progressed_{};  // when it was closed, or the peer last took output
 
   Recorded recorded_;
+  Promise promised_;  // by the last commit
   Promise released_;
   Peer peer_;
   bool is_inherited_;
   bool owns_tuple_ = false;  // until a newer connection has the same ports
-  bool is_forgotten_ = false;
+  bool is_introduced_;       // the application knows that it was open
+  enum class Leaving : uint8_t { kNotYet, kSaidGoodbye, kLingering, kForgotten } leaving_ = Leaving::kNotYet;
   int calls_ = 0;  // of the peer, that it has not answered
   Time next_call_ = Time::max();
 };

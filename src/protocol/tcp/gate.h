@@ -28,7 +28,7 @@ struct Gate {
   __u32 first_unacked;  // when the socket was made
   __u32 inherited_end;  // of the output that an earlier owner may have sent
   __u32 finish_at;      // our FIN's number
-  __u8 is_open, is_finishing, own_scale, peer_scale;
+  __u8 is_open, is_finishing, is_inherited, own_scale, peer_scale;
 
   // The filter writes these, and the owner when it sends a segment itself.
   __u8 is_heard, is_catching_up, is_finish_acked, peer_is_ahead;
@@ -40,7 +40,7 @@ struct Gate {
   __u32 held_ack;
   __u64 held_since_ns;
   __u32 sack_words, sack[kMaxSackWords];  // the options that were taken from a segment, as on the wire
-  __u32 padding[4];                       // to two cache lines
+  __u32 padding[2];                       // to two cache lines
 };
 
 #define CCR_GATE_FUNCTION static inline __attribute__((always_inline, unused))
@@ -108,12 +108,12 @@ CCR_GATE_FUNCTION enum Verdict pass_arriving(struct Gate* gate, struct Header* h
   const int acks_finish = CCR_SHARED(gate->is_finishing) && ack == gate->finish_at + 1;
   enum Verdict verdict = kPass;
   if (!gate->is_heard) {
-    if (is_after(gate->first_unacked, ack)) return kSwallow;
+    if (gate->peer_is_ahead || is_after(gate->first_unacked, ack)) return kSwallow;
     if (is_after(ack, gate->inherited_end)) {
-      gate->peer_is_ahead = 1;
+      gate->peer_is_ahead = gate->is_inherited;
       return kSwallowAndTell;
     }
-    gate->peer_seq = header->seq + header->length;
+    gate->peer_seq = header->seq + header->length + (header->flags & kFin);
     CCR_SHARED(gate->is_heard) = 1;
     verdict = kPassAndTell;
   }

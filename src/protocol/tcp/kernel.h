@@ -55,6 +55,8 @@ class Kernel {
   enum class Recipient : uint8_t { kPeer, kStranger };
   virtual void send(const Segment& segment, Recipient recipient) = 0;
 
+  virtual bool can_reach(const Ip& ip) = 0;  // through the filter
+
   virtual void announce() = 0;  // that the address is here
   virtual void answer(const Neighbour& neighbour) = 0;
   virtual uint64_t random() = 0;  // that a peer cannot guess

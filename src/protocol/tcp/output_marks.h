@@ -4,7 +4,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 
 #include "protocol/tcp/connection.h"
 
@@ -26,18 +25,20 @@ class OutputMarks {
     Time made{};
     // None of them is forgotten before its last mark is passed.
     std::vector<std::pair<Connection*, Connection::Marked>> connections;
-    size_t covered = 0;      // of those
-    bool has_asked = false;  // the kernel, about the first that is not covered
+    size_t covered = 0;    // of those
+    Time next_question{};  // to the kernel
   };
 
+  void cut_if_due();
   bool cover(Mark& mark, size_t& room);
-  uint64_t bytes_behind(const Mark& mark) const { return commons_.written_bytes - mark.written_before; }
+  bool is_heavy(const Mark& mark) const;
 
   Commons& commons_;
   std::deque<Mark> marks_;
-  Mark open_;  // it still grows
-  bool is_open_ = false;
+  std::optional<Mark> growing_;  // its connections are still in their line
   uint64_t calls_at_mark_ = 0;
+  uint64_t written_at_cut_ = 0;
+  std::optional<uint64_t> position_;
 };
 
 }  // namespace ccr::protocol::tcp

@@ -38,7 +38,7 @@ class Service {
  public:
   Service(Kernel& kernel, Listener& listener, const Table& table, uint16_t mss, Time now);
 
-  // The ones that are not closed, and are dials or were open. The Listener is not told of them as opened.
+  // Those that find() gives, and that are dials or were open. The Listener is not told of them as opened.
   std::vector<Connection*> inherited();
   void start(Time now);
   // The inherited ones whose peers have yet to answer, or to resend what they have sent. The others show
@@ -47,7 +47,7 @@ class Service {
 
   void set_ports(std::vector<uint16_t> ports) { ports_ = std::move(ports); }  // none at first
   void set_most_connections(size_t most) { most_connections_ = std::min(most, kMaxConnections); }
-  Connection* find(ConnectionId id);  // nothing once it is closed
+  Connection* find(ConnectionId id);  // nothing once it is closed, unless it is still to be resolved
 
   // An output call, for an id with kOutboundBit. It returns the inherited one if there is one.
   Connection& dial(ConnectionId id, std::string_view destination);
@@ -56,6 +56,7 @@ class Service {
   void mark_output(uint64_t position) { marks_.mark(position); }
 
   // Even if the guest has no epoch to close. Its release must also bring a new lease.
+  // tick does not return the time of one that is already wanted.
   bool wants_commit(Time now) const { return now >= commit_due(); }
   Changes take_changes(uint64_t index, Time now);  // indexes rise
   void release(uint64_t index, Time now);          // and all before it. Call it before writing their output
@@ -87,11 +88,12 @@ class Service {
   Connection& add(ConnectionId id, const ConnectionRecord& record, bool is_inherited);
   void give_tuple(Connection& connection);
   void on_syn(const Segment& syn);
-  void keep_promise(Connection& connection, const Connection::Promise& promise);
-  void forget_lingerers();
-  void erase(ConnectionId id);
+  void act_on_release(Connection& connection);
+  void send_reset(const Segment& reset);
+  Time forget_lingerers();
+  void erase(const std::vector<ConnectionId>& ids);  // in order
   void watch();
-  void tell();
+  void tell(Connection& connection);
   template <typename Visit>
   void serve_line(Commons::Line line, Visit visit);
   Time commit_due() const;
@@ -111,6 +113,7 @@ class Service {
   std::deque<std::pair<Time, Connection*>> lingerers_;
   std::vector<Connection*> being_served_;
   std::vector<Tuple> rollbacks_;
+  int fence_ = 0;  // exchanging it is one, which ThreadSanitizer accepts
 };
 
 }  // namespace ccr::protocol::tcp

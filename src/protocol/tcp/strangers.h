@@ -17,7 +17,7 @@ class Strangers {
  public:
   explicit Strangers(Commons& commons) : commons_(commons), secret_(commons.kernel.random()) {}
 
-  bool admit(const Segment& syn);  // or else it is challenged
+  bool admit(const Segment& syn, size_t most_connections);  // or else it is challenged
   void refuse(const Segment& segment);
   std::vector<Segment> take_resets();  // for a commit
   void on_reset_sent() { --waiting_; }

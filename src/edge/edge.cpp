@@ -1,0 +1,175 @@
+#include "edge/edge.h"
+
+#include <netinet/in.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "edge/filter_layout.h"
+#include "edge/packets.h"
+#include "edge/raw_sockets.h"
+#include "edge/repaired_socket.h"
+
+namespace ccr::edge {
+namespace {
+
+constexpr size_t kCapturesPerTurn = 256;  // so that a flood leaves the loop time for its clients
+constexpr uint32_t kLargestMss = 32767;   // that TCP_MAXSEG takes
+
+static_assert(kGates == tcp::kMaxConnections);
+
+// The card and the switches must pass on questions about the address.
+Result<Fd> join_solicited_group(const Device& device, const tcp::Ip& ip) {
+  Fd socket(::socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (!socket) return fail_errno("open an IPv6 socket");
+  ipv6_mreq group{.ipv6mr_interface = static_cast<unsigned>(device.index)};
+  std::memcpy(&group.ipv6mr_multiaddr, solicited_group(ip).bytes.data(), sizeof group.ipv6mr_multiaddr);
+  CCR_TRY(set_option(socket, SOL_IPV6, IPV6_JOIN_GROUP, group, "IPV6_JOIN_GROUP"));
+  return socket;
+}
+
+}  // namespace
+
+struct Wire {
+  tcp::Neighbour own() const { return {device.mac, ip}; }
+  uint16_t mss() const { return std::min(device.mtu - (ip.is_v4() ? 40 : 60), kLargestMss); }
+
+  Device device;
+  tcp::Ip ip;
+  std::unique_ptr<Filter> filter;
+  PacketQueue to_peers;
+  PacketQueue to_strangers;
+  Fd claims;
+  Fd group;
+};
+
+Result<Reservation> Reservation::make(const Device& device, const tcp::Subnet& address) {
+  CCR_TRY(device.can_serve(address));
+  auto wire = std::make_unique<Wire>(Wire{.device = device, .ip = address.ip});
+  wire->filter = CCR_TRY(Filter::load(address.ip));
+  wire->to_peers = CCR_TRY(PacketQueue::open(device, address.ip));
+  wire->to_strangers = CCR_TRY(PacketQueue::open(device, address.ip));
+  wire->claims = CCR_TRY(open_frame_socket(device, 0, kClaimMark));
+  if (!address.ip.is_v4()) wire->group = CCR_TRY(join_solicited_group(device, address.ip));
+  CCR_TRY(set_up(device));
+  return Reservation(std::move(wire));
+}
+
+Reservation::Reservation(std::unique_ptr<Wire> wire) : wire_(std::move(wire)) {}
+Reservation::Reservation(Reservation&&) noexcept = default;
+Reservation& Reservation::operator=(Reservation&&) noexcept = default;
+Reservation::~Reservation() = default;
+
+Edge::Edge(net::Loop& loop, Reservation reservation, const tcp::Table& table, tcp::Listener& listener,
+           WatchSocket watch_socket)
+    : loop_(loop), wire_(std::move(reservation.wire_)), watch_socket_(std::move(watch_socket)) {
+  if (!watch_socket_) watch_socket_ = std::bind_front(&net::Loop::watch, &loop);
+  service_.emplace(static_cast<tcp::Kernel&>(*this), listener, table, wire_->mss(), Clock::now());
+}
+
+Edge::~Edge() { end(); }
+
+void Edge::end() {
+  packets_ = {};
+  service_.reset();
+  if (!wire_) return;
+  wire_->to_peers.flush();
+  wire_->to_strangers.flush();
+  wire_->filter->set_lease(Time());
+  wire_->filter->detach();
+}
+
+Reservation Edge::stop() && {
+  end();
+  return Reservation(std::move(wire_));
+}
+
+Result<> Edge::start(Time now) {
+  wire_->device = CCR_TRY(Device::find(wire_->device.name));  // a reservation may be months old
+  CCR_TRY(set_up(wire_->device));
+  CCR_TRY(wire_->filter->attach(wire_->device));
+  packets_ = loop_.watch(wire_->filter->captures_fd(), EPOLLIN, [this](uint32_t) { take_packets(); });
+  service_->start(now);
+  return {};
+}
+
+void Edge::set_lease(Time until) {
+  wire_->filter->set_lease(until);
+  service_->set_lease(until);
+}
+
+Time Edge::tick(Time now) {
+  const Time due = service_->tick(now);
+  wire_->to_peers.flush();
+  wire_->to_strangers.flush();
+  return due;
+}
+
+void Edge::take_packets() {
+  const auto on_claim = [this](const tcp::Neighbour& holder) {
+    if (holder.ip == wire_->ip && holder.mac != wire_->device.mac) service_->on_rival();
+  };
+  wire_->filter->take_captures(kCapturesPerTurn, [&](ByteView frame) {
+    const Packet packet = parse_frame(frame);
+    if (const auto* segment = std::get_if<tcp::Segment>(&packet)) {
+      service_->on_segment(*segment, loop_.woke_at());
+    } else if (const auto* question = std::get_if<Question>(&packet)) {
+      question->target == wire_->ip ? service_->on_asked(question->asker) : on_claim(question->asker);
+    } else if (const auto* claim = std::get_if<Claim>(&packet)) {
+      on_claim(claim->holder);
+    } else if (const auto* ping = std::get_if<Ping>(&packet)) {
+      write_pong(wire_->to_strangers.add(ping->from), wire_->ip, *ping);
+    }
+  });
+}
+
+Result<std::unique_ptr<tcp::Socket>> Edge::open_socket(ConnectionId id, const tcp::Handshake& handshake,
+                                                       const tcp::Gate& gate) {
+  auto socket = RepairedSocket::open(wire_->device, wire_->ip, *wire_->filter, handshake, gate);
+  if (!socket) {
+    warn(socket.error().code, handshake.tuple.peer, socket.error().message);
+    return tl::unexpected(socket.error());
+  }
+  (*socket)->keep(watch_socket_(
+      (*socket)->descriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, [this, id](uint32_t events) {
+        service_->on_socket_ready(id, (events & EPOLLIN) != 0, (events & EPOLLOUT) != 0,
+                                  (events & EPOLLRDHUP) != 0, (events & (EPOLLERR | EPOLLHUP)) != 0,
+                                  loop_.woke_at());
+      }));
+  return std::move(*socket);
+}
+
+void Edge::warn(int cause, const tcp::Ip& peer, std::string_view reason) {
+  if (warned_.insert(cause).second)
+    spdlog::warn("{} cannot serve {}, and will not say so of others: {}", wire_->ip.text(), peer.text(),
+                 reason);
+}
+
+void Edge::send(const tcp::Segment& segment, Recipient recipient) {
+  PacketQueue& queue = recipient == Recipient::kPeer ? wire_->to_peers : wire_->to_strangers;
+  write_segment(queue.add(segment.tuple.peer), wire_->ip, segment);
+}
+
+// Packets to this machine's own addresses would take the loopback device, which has no filter.
+bool Edge::can_reach(const tcp::Ip& ip) {
+  if (ip.is_v4() != wire_->ip.is_v4() || !ip.is_unicast()) return false;
+  if (std::ranges::count(wire_->device.local_ips, ip) == 0) return true;
+  warn(0, ip, "that is the machine of its primary");
+  return false;
+}
+
+void Edge::announce() {
+  Bytes frame = announcement_frame(wire_->own());
+  send_frame(wire_->claims, wire_->device, frame);
+  std::ranges::copy(wire_->device.mac, frame.begin());  // for the other addresses of this machine
+  send_frame(wire_->claims, wire_->device, frame);
+}
+
+void Edge::answer(const tcp::Neighbour& neighbour) {
+  send_frame(wire_->claims, wire_->device, answer_frame(wire_->own(), neighbour));
+}
+
+uint64_t Edge::random() { return random_id(); }
+
+}  // namespace ccr::edge

@@ -1,0 +1,243 @@
+// The tc programs of one address. They find a packet's gate, and apply what protocol/tcp/gate.h decides.
+#include <linux/bpf.h>
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
+#include <linux/in.h>
+#include <linux/pkt_cls.h>
+
+#include <bpf/bpf_endian.h>
+#include <bpf/bpf_helpers.h>
+
+#include "edge/filter_layout.h"
+#include "protocol/tcp/gate.h"
+
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
+  __uint(max_entries, 1);
+  __type(key, __u32);
+  __type(value, struct Settings);
+} settings SEC(".maps");
+
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
+  __uint(max_entries, kGates);
+  __type(key, __u32);
+  __type(value, struct Gate);
+} gates SEC(".maps");
+
+struct {
+  __uint(type, BPF_MAP_TYPE_HASH);
+  __uint(map_flags, BPF_F_NO_PREALLOC);
+  __uint(max_entries, kGates);
+  __type(key, struct GateKey);
+  __type(value, __u32);
+} gate_numbers SEC(".maps");
+
+struct {
+  __uint(type, BPF_MAP_TYPE_RINGBUF);
+  __uint(max_entries, kRingBytes);
+} captures SEC(".maps");
+
+#define GO_ON TC_ACT_UNSPEC    // to the next filter
+#define SWALLOW TC_ACT_STOLEN  // unlike TC_ACT_SHOT, a socket takes it for sent
+
+enum { kTcpBytes = 20, kIcmpV6 = 58, kSolicitation = 135, kAdvertisement = 136, kNoOperations = 0x01010101 };
+
+struct Packet {
+  __u32 from[4], to[4];
+  __u32 payload_at;
+  __u8 protocol;  // 0 for a fragment
+};
+
+struct Tcp {  // in the wire's byte order
+  __u16 from_port, to_port;
+  __u32 seq, ack;
+  __u32 control;  // the header's size, the flags and the window
+};
+
+static __always_inline int is_same(const __u32* a, const __u32* b) {
+  return a[3] == b[3] && a[2] == b[2] && a[1] == b[1] && a[0] == b[0];
+}
+
+static __always_inline int read_ip(struct __sk_buff* skb, struct Packet* packet) {
+  __u32 words[10] = {};  // without CAP_PERFMON, the verifier wants even these to be set
+  const __u8* bytes = (const __u8*)words;
+  if (skb->protocol == bpf_htons(ETH_P_IP) && bpf_skb_load_bytes(skb, ETH_HLEN, words, 20) == 0) {
+    const int is_fragment = (words[1] & bpf_htonl(0x3fff)) != 0;
+    *packet = (struct Packet){{0, 0, bpf_htonl(0xffff), words[3]},
+                              {0, 0, bpf_htonl(0xffff), words[4]},
+                              ETH_HLEN + (bytes[0] & 15) * 4,
+                              is_fragment ? 0 : bytes[9]};
+    return 1;
+  }
+  if (skb->protocol != bpf_htons(ETH_P_IPV6) || bpf_skb_load_bytes(skb, ETH_HLEN, words, 40) != 0) return 0;
+  *packet = (struct Packet){{words[2], words[3], words[4], words[5]},
+                            {words[6], words[7], words[8], words[9]},
+                            ETH_HLEN + 40,
+                            bytes[6]};
+  return 1;
+}
+
+static __always_inline void capture(struct __sk_buff* skb) {
+  struct Capture captured = {.size = skb->len < kCapturedBytes ? skb->len : kCapturedBytes};
+  __u64 size = captured.size;
+  asm volatile("" : "+r"(size));  // so that the verifier sees the bounds
+  if (size > 0 && size <= kCapturedBytes && bpf_skb_load_bytes(skb, 0, captured.bytes, size) == 0)
+    bpf_ringbuf_output(&captures, &captured, sizeof captured, 0);
+}
+
+static __always_inline int is_arp_about(struct __sk_buff* skb, const __u32* address) {
+  __u32 sender = 0, target = 0;
+  if (skb->protocol != bpf_htons(ETH_P_ARP) || address[0] != 0) return 0;
+  bpf_skb_load_bytes(skb, ETH_HLEN + 14, &sender, 4);
+  bpf_skb_load_bytes(skb, ETH_HLEN + 24, &target, 4);
+  return sender == address[3] || target == address[3];
+}
+
+static __always_inline int is_discovery_about(struct __sk_buff* skb, const struct Packet* packet,
+                                              const __u32* address) {
+  __u32 words[6] = {};
+  if (packet->protocol != kIcmpV6 || bpf_skb_load_bytes(skb, packet->payload_at, words, sizeof words) != 0)
+    return 0;
+  const __u8 type = *(const __u8*)words;
+  return (type == kSolicitation || type == kAdvertisement) && is_same(words + 2, address);
+}
+
+static __always_inline struct Gate* find_gate(const __u32* peer, __u16 peer_port, __u16 own_port) {
+  const struct GateKey key = {{peer[0], peer[1], peer[2], peer[3]}, peer_port, own_port};
+  const __u32* number = bpf_map_lookup_elem(&gate_numbers, &key);
+  return number ? bpf_map_lookup_elem(&gates, number) : 0;
+}
+
+static __always_inline __u32 header_bytes(const struct Tcp* tcp) {
+  return (bpf_ntohl(tcp->control) >> 28) * 4;
+}
+
+static __always_inline struct Header header_of(struct __sk_buff* skb, __u32 at, const struct Tcp* tcp) {
+  const __u32 control = bpf_ntohl(tcp->control);
+  return (struct Header){bpf_ntohl(tcp->seq), bpf_ntohl(tcp->ack), skb->len - at - header_bytes(tcp), control,
+                         control >> 16};
+}
+
+// Returns whether it failed. The helper knows if the checksum is still to be made by the card.
+static __always_inline int replace(struct __sk_buff* skb, __u32 at, __u32 offset, __u32 old, __u32 new) {
+  return old != new && (bpf_skb_store_bytes(skb, at + offset, &new, 4, 0) != 0 ||
+                        bpf_l4_csum_replace(skb, at + 16, old, new, 4) != 0);
+}
+
+static __always_inline int rewrite(struct __sk_buff* skb, __u32 at, const struct Tcp* tcp,
+                                   const struct Header* header) {
+  const __u32 control = (bpf_ntohl(tcp->control) & 0xff000000) | header->flags << 16 | header->window;
+  return replace(skb, at, 4, tcp->seq, bpf_htonl(header->seq)) ||
+         replace(skb, at, 8, tcp->ack, bpf_htonl(header->ack)) ||
+         replace(skb, at, 12, tcp->control, bpf_htonl(control));
+}
+
+// Timestamps are declined, so SACK blocks are the only options.
+static __always_inline void take_sack(struct __sk_buff* skb, __u32 at, const struct Tcp* tcp,
+                                      struct Gate* gate) {
+  __u32 count = 0;
+#pragma unroll
+  for (__u32 i = 0; i < kMaxSackWords; ++i) {
+    const __u32 offset = kTcpBytes + 4 * i;
+    __u32 word = 0;
+    if (offset >= header_bytes(tcp) || bpf_skb_load_bytes(skb, at + offset, &word, 4) != 0) break;
+    replace(skb, at, offset, word, kNoOperations);
+    gate->sack[i] = word;
+    count = i + 1;
+  }
+  gate->sack_words = count;
+}
+
+static __always_inline const struct Settings* get_settings(void) {
+  const __u32 only = 0;
+  return bpf_map_lookup_elem(&settings, &only);
+}
+
+SEC("tc") int ccr_leaving(struct __sk_buff* skb) {
+  const struct Settings* own = get_settings();
+  struct Packet packet = {};
+  if (!own || skb->mark == kOwnMark) return GO_ON;
+  const int is_ip = read_ip(skb, &packet);
+  if (is_arp_about(skb, own->address) || is_discovery_about(skb, &packet, own->address)) {
+    if (skb->mark == kClaimMark) return bpf_ktime_get_ns() < own->lease_until_ns ? GO_ON : SWALLOW;
+    capture(skb);  // this machine asks, for another of its addresses
+    return GO_ON;
+  }
+  if (!is_ip || !is_same(packet.from, own->address)) return GO_ON;
+  if (skb->mark != kSocketMark) return skb->ingress_ifindex != 0 ? GO_ON : SWALLOW;  // unless it is forwarded
+
+  struct Tcp tcp = {};
+  const __u32 at = packet.payload_at;
+  if (packet.protocol != IPPROTO_TCP || bpf_skb_load_bytes(skb, at, &tcp, sizeof tcp) != 0) return SWALLOW;
+  struct Gate* gate = find_gate(packet.to, tcp.to_port, tcp.from_port);
+  struct bpf_sock* socket = skb->sk;
+  if (!gate || !socket || !(socket = bpf_sk_fullsock(socket))) return SWALLOW;
+  const struct bpf_tcp_sock* state = bpf_tcp_sock(socket);
+  if (!state) return SWALLOW;
+  gate->kernel_unacked = state->snd_una;
+
+  struct Header header = header_of(skb, at, &tcp);
+  const __u32 wanted = header.ack;
+  const enum Verdict verdict = pass_leaving(gate, &header, bpf_ktime_get_ns());
+  if (verdict == kPass) gate->sack_words = 0;
+  if (header.ack != wanted) take_sack(skb, at, &tcp, gate);
+  if (verdict == kSwallow || rewrite(skb, at, &tcp, &header)) return SWALLOW;
+  skb->mark = 0;
+  return GO_ON;
+}
+
+static __always_inline int take_icmp(struct __sk_buff* skb, const struct Packet* packet) {
+  __u8 type = 0;
+  bpf_skb_load_bytes(skb, packet->payload_at, &type, 1);
+  const int is_error = packet->protocol == kIcmpV6 ? type == 1 || type == 2 : type == 3;
+  if (!is_error) return capture(skb), SWALLOW;
+  skb->mark = kDeliverMark;  // a socket must learn its path's MTU
+  return TC_ACT_OK;
+}
+
+SEC("tc") int ccr_arriving(struct __sk_buff* skb) {
+  const struct Settings* own = get_settings();
+  struct Packet packet = {};
+  if (!own || skb->pkt_type == PACKET_OTHERHOST || (skb->vlan_present && (skb->vlan_tci & 0xfff) != 0))
+    return GO_ON;
+  const int is_ip = read_ip(skb, &packet);
+  const int is_ours = is_ip && is_same(packet.to, own->address);
+  if (is_arp_about(skb, own->address) || is_discovery_about(skb, &packet, own->address)) {
+    capture(skb);
+    return is_ours ? SWALLOW : GO_ON;
+  }
+  if (!is_ours) return GO_ON;
+  if (packet.protocol == IPPROTO_ICMP || packet.protocol == kIcmpV6) return take_icmp(skb, &packet);
+
+  struct Tcp tcp = {};
+  const __u32 at = packet.payload_at;
+  if (packet.protocol != IPPROTO_TCP || bpf_skb_load_bytes(skb, at, &tcp, sizeof tcp) != 0) return SWALLOW;
+  struct Gate* gate = find_gate(packet.from, tcp.from_port, tcp.to_port);
+  if (!gate) return capture(skb), SWALLOW;
+  struct Header header = header_of(skb, at, &tcp);
+  if (!gate->is_heard) {  // a short frame is padded, so only its header knows its length
+    __u16 size = 0;
+    const int is_v4 = skb->protocol == bpf_htons(ETH_P_IP);
+    bpf_skb_load_bytes(skb, ETH_HLEN + (is_v4 ? 2 : 4), &size, 2);
+    if (size != 0) header.length = bpf_ntohs(size) - (is_v4 ? at - ETH_HLEN : 0) - header_bytes(&tcp);
+  }
+  const enum Verdict verdict = pass_arriving(gate, &header);
+  if (verdict == kPassAndTell || verdict == kSwallowAndTell) capture(skb);
+  if (verdict == kSwallow || verdict == kSwallowAndTell || rewrite(skb, at, &tcp, &header)) return SWALLOW;
+  skb->mark = kDeliverMark;
+  return TC_ACT_OK;
+}
+
+// One for the device, behind all addresses' filters. It stays, so no socket's packet leaves unchecked, even
+// one that has waited for a neighbour until its filter was gone. It also turns frames between two addresses
+// of this machine around.
+SEC("tc") int ccr_last(struct __sk_buff* skb) {
+  __u16 macs[6] = {};
+  if (skb->mark == kSocketMark) return SWALLOW;
+  if (bpf_skb_load_bytes(skb, 0, macs, sizeof macs) != 0) return GO_ON;
+  const int is_for_self = macs[0] == macs[3] && macs[1] == macs[4] && macs[2] == macs[5];
+  return is_for_self ? bpf_redirect(skb->ifindex, BPF_F_INGRESS) : GO_ON;
+}

@@ -1,0 +1,206 @@
+#include "edge/filter.h"
+
+#include <arpa/inet.h>
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+#include <linux/pkt_cls.h>
+#include <linux/rtnetlink.h>
+
+#include <mutex>
+#include <numeric>
+#include <set>
+
+#include "base/hash.h"
+#include "edge/filter_layout.h"
+#include "edge/netlink.h"
+#include "net/local_socket.h"
+
+namespace ccr::edge {
+namespace {
+
+constexpr uint8_t kObject[] = {
+#include "filter.bpf.o.inc"
+};
+
+constexpr uint32_t kPriority = 1;
+constexpr uint32_t kPriorityOfLast = 2;
+constexpr uint32_t kHandleOfLast = 0xcc7;
+
+static_assert(sizeof(tcp::Gate) == 128);
+
+uint32_t handle_of(const tcp::Ip& ip) {
+  return ip.is_v4() ? ntohl(Reader(ip.wire()).fixed<uint32_t>()) : checksum(ip.wire()) | 1;
+}
+
+// The kernel frees it when its process dies.
+Result<Fd> lock(int device_index, uint32_t handle) {
+  return net::listen_locally(fmt::format("@ccr-address/{}/{:x}", device_index, handle));
+}
+
+bpf_tc_hook hook_of(int device_index, bpf_tc_attach_point point) {
+  return {.sz = sizeof(bpf_tc_hook), .ifindex = device_index, .attach_point = point};
+}
+
+void detach_programs(int device_index, uint32_t handle) {
+  for (const bpf_tc_attach_point point : {BPF_TC_INGRESS, BPF_TC_EGRESS}) {
+    const bpf_tc_hook hook = hook_of(device_index, point);
+    const bpf_tc_opts options{.sz = sizeof options, .handle = handle, .priority = kPriority};
+    bpf_tc_detach(&hook, &options);
+  }
+}
+
+GateKey key_of(const tcp::Tuple& tuple) {
+  GateKey key{.peer_port = htons(tuple.peer_port), .own_port = htons(tuple.own_port)};
+  std::memcpy(key.peer, tuple.peer.bytes.data(), sizeof key.peer);
+  return key;
+}
+
+// The verifier's last line is statistics.
+std::string_view objection_in(std::string_view log) {
+  for (int i = 0; i < 2; ++i) log = log.substr(0, log.rfind('\n'));
+  return log.substr(log.rfind('\n') + 1);
+}
+
+void silence_library() {  // it would write to standard error, also of what is expected
+  static std::once_flag once;
+  std::call_once(once, [] { libbpf_set_print(nullptr); });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Filter>> Filter::load(const tcp::Ip& ip) {
+  silence_library();
+  std::unique_ptr<Filter> filter(new Filter(ip));
+  std::string log(64 * kKiB, '\0');  // written only after a failure
+  const bpf_object_open_opts options{
+      .sz = sizeof options, .kernel_log_buf = log.data(), .kernel_log_size = log.size()};
+  filter->object_ = bpf_object__open_mem(kObject, sizeof kObject, &options);
+  if (filter->object_ == nullptr || bpf_object__load(filter->object_) != 0) {
+    if (log[0] != 0) return fail("the kernel refuses the packet filter: {}", objection_in(log));
+    return fail_errno("load the packet filter, which needs CAP_BPF, CAP_NET_ADMIN and CONFIG_BPF_SYSCALL");
+  }
+  filter->settings_ = CCR_TRY(Mapping::map(filter->map_fd("settings"), sizeof(Settings)));
+  filter->gates_ = CCR_TRY(Mapping::map(filter->map_fd("gates"), kGates * sizeof(tcp::Gate)));
+  filter->gate_numbers_ = filter->map_fd("gate_numbers");
+  filter->ring_ = ring_buffer__new(filter->map_fd("captures"), on_capture, filter.get(), nullptr);
+  if (filter->ring_ == nullptr) return fail_errno("map the packet filter's ring");
+  std::memcpy(reinterpret_cast<Settings*>(filter->settings_.data())->address, ip.bytes.data(),
+              ip.bytes.size());
+  filter->free_gates_.resize(kGates);
+  std::iota(filter->free_gates_.begin(), filter->free_gates_.end(), 0);
+  return filter;
+}
+
+Filter::~Filter() {
+  detach();
+  ring_buffer__free(ring_);
+  bpf_object__close(object_);
+}
+
+int Filter::map_fd(const char* name) const { return bpf_object__find_map_fd_by_name(object_, name); }
+
+Result<> Filter::add_hook(const Device& device) {
+  silence_library();
+  bpf_tc_hook hook = hook_of(device.index, BPF_TC_EGRESS);
+  if (bpf_tc_hook_create(&hook) == 0 || errno == EEXIST) return {};
+  return fail_errno("add a clsact qdisc to {}, which needs CAP_NET_ADMIN and CONFIG_NET_SCH_INGRESS",
+                    device.name);
+}
+
+Result<> Filter::remove_leftovers(const Device& device) {
+  silence_library();
+  std::set<uint32_t> handles;
+  const tcmsg egress{.tcm_ifindex = device.index, .tcm_parent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS)};
+  CCR_TRY(NetlinkRequest(RTM_GETTFILTER, NLM_F_DUMP, egress)
+              .send("list the packet filters", [&](ByteView message) {
+                Reader reader(message);
+                const auto filter = reader.fixed<tcmsg>();
+                if (as_text(find_attribute(find_attribute(reader.rest(), TCA_OPTIONS), TCA_BPF_NAME))
+                        .starts_with("ccr_leaving"))
+                  handles.insert(filter.tcm_handle);
+              }));
+  for (const uint32_t handle : handles) {
+    if (const Result<Fd> held = lock(device.index, handle)) detach_programs(device.index, handle);
+  }
+  return {};
+}
+
+bool Filter::is_attached(const Device& device, const tcp::Ip& ip) {
+  const Result<Fd> held = lock(device.index, handle_of(ip));
+  return !held && held.error().code == EADDRINUSE;
+}
+
+Result<> Filter::attach(const Device& device) {
+  CCR_CHECK(!lock_);
+  Result<Fd> held = lock(device.index, handle_of(ip_));
+  if (!held && held.error().code == EADDRINUSE)
+    return tl::unexpected(Error{fmt::format("{} is already served on this machine", ip_.text()), EADDRINUSE});
+  lock_ = CCR_TRY(held);
+  device_index_ = device.index;
+  const auto add = [&](const char* name, bpf_tc_attach_point point, uint32_t handle, uint32_t priority) {
+    const bpf_tc_hook hook = hook_of(device.index, point);
+    bpf_tc_opts options{.sz = sizeof options,
+                        .prog_fd = bpf_program__fd(bpf_object__find_program_by_name(object_, name)),
+                        .flags = BPF_TC_F_REPLACE,
+                        .handle = handle,
+                        .priority = priority};
+    return bpf_tc_attach(&hook, &options) == 0;
+  };
+  if (add("ccr_last", BPF_TC_EGRESS, kHandleOfLast, kPriorityOfLast) &&
+      add("ccr_leaving", BPF_TC_EGRESS, handle_of(ip_), kPriority) &&
+      add("ccr_arriving", BPF_TC_INGRESS, handle_of(ip_), kPriority))
+    return {};
+  auto error =
+      fail_errno("attach the packet filter to {}, which needs CONFIG_NET_CLS_BPF and tc's priorities 1 and 2",
+                 device.name);
+  detach();
+  return error;
+}
+
+void Filter::detach() {
+  if (!lock_) return;
+  set_lease(Time());
+  detach_programs(device_index_, handle_of(ip_));
+  take_captures(SIZE_MAX, [](ByteView) {});
+  lock_ = {};
+}
+
+void Filter::set_lease(Time until) {
+  CCR_SHARED(reinterpret_cast<Settings*>(settings_.data())->lease_until_ns) =
+      std::max(until, Time()).time_since_epoch() / 1ns;
+}
+
+Result<tcp::Gate*> Filter::add_gate(const tcp::Tuple& tuple, const tcp::Gate& initial) {
+  if (free_gates_.empty()) return tl::unexpected(Error{"the address has too many connections", ENOBUFS});
+  const uint32_t number = free_gates_.front();
+  tcp::Gate* gate = reinterpret_cast<tcp::Gate*>(gates_.data()) + number;
+  *gate = initial;
+  const GateKey key = key_of(tuple);
+  if (bpf_map_update_elem(gate_numbers_, &key, &number, BPF_NOEXIST) != 0)
+    return fail_errno("add a connection to the packet filter");
+  free_gates_.pop_front();
+  return gate;
+}
+
+void Filter::remove_gate(const tcp::Tuple& tuple, tcp::Gate* gate) {
+  const GateKey key = key_of(tuple);
+  bpf_map_delete_elem(gate_numbers_, &key);
+  free_gates_.push_back(gate - reinterpret_cast<tcp::Gate*>(gates_.data()));
+}
+
+int Filter::captures_fd() const { return map_fd("captures"); }
+
+void Filter::take_captures(size_t most, const std::function<void(ByteView)>& on_frame) {
+  on_frame_ = &on_frame;
+  frames_left_ = most;
+  ring_buffer__consume(ring_);
+}
+
+int Filter::on_capture(void* filter, void* capture, size_t /*size*/) {
+  Filter& self = *static_cast<Filter*>(filter);
+  const Capture& captured = *static_cast<const Capture*>(capture);
+  (*self.on_frame_)({captured.bytes, captured.size});
+  return --self.frames_left_ == 0 ? -EAGAIN : 0;  // the rest stay in the ring
+}
+
+}  // namespace ccr::edge

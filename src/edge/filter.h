@@ -1,0 +1,56 @@
+// One address's packet filter, loaded into the kernel. One thread at a time may use it.
+//
+// It is attached by a clsact qdisc, and so outlives a process that dies: the resets of that one's sockets
+// must not leave.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "base/fd.h"
+#include "base/mapping.h"
+#include "edge/device.h"
+
+struct bpf_object;
+struct ring_buffer;
+
+namespace ccr::edge {
+
+class Filter {
+ public:
+  static Result<std::unique_ptr<Filter>> load(const tcp::Ip& ip);
+  ~Filter();
+
+  static Result<> add_hook(const Device& device);
+  static Result<> remove_leftovers(const Device& device);
+  static bool is_attached(const Device& device, const tcp::Ip& ip);  // by a process that lives
+
+  Result<> attach(const Device& device);  // EADDRINUSE if another is
+  void detach();                          // if it is attached
+
+  void set_lease(Time until);
+  Result<tcp::Gate*> add_gate(const tcp::Tuple& tuple, const tcp::Gate& initial);
+  void remove_gate(const tcp::Tuple& tuple, tcp::Gate* gate);
+
+  int captures_fd() const;  // readable while there are any
+  void take_captures(size_t most, const std::function<void(ByteView frame)>& on_frame);
+
+ private:
+  explicit Filter(const tcp::Ip& ip) : ip_(ip) {}
+  static int on_capture(void* filter, void* capture, size_t size);
+  int map_fd(const char* name) const;
+
+  const tcp::Ip ip_;
+  bpf_object* object_ = nullptr;
+  ring_buffer* ring_ = nullptr;
+  Mapping settings_;
+  Mapping gates_;
+  int gate_numbers_ = -1;
+  std::deque<uint32_t> free_gates_;  // the oldest first, since the filter may still be running on a fresh one
+  int device_index_ = 0;
+  Fd lock_;
+  const std::function<void(ByteView)>* on_frame_ = nullptr;
+  size_t frames_left_ = 0;
+};
+
+}  // namespace ccr::edge

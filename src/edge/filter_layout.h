@@ -1,0 +1,37 @@
+// What the packet filter and its process share, besides the gates. This is C.
+#pragma once
+
+#include <linux/types.h>
+
+#ifdef __cplusplus
+namespace ccr::edge {
+#endif
+
+// Packets' marks.
+enum {
+  kDeliverMark = 0xcc70000,  // arriving for an address. The routing rule knows this one
+  kSocketMark,               // from a connection's socket, and not yet passed by its gate
+  kOwnMark,                  // written by the address's owner
+  kClaimMark,                // likewise, and valid only within the lease
+};
+
+enum { kGates = 65536, kRingBytes = 1 << 20, kCapturedBytes = 152 };
+
+struct Settings {
+  __u32 address[4];      // IPv4 is mapped into IPv6
+  __u64 lease_until_ns;  // CLOCK_MONOTONIC
+};
+
+struct GateKey {  // in the wire's byte order
+  __u32 peer[4];
+  __u16 peer_port, own_port;
+};
+
+struct Capture {  // the start of a frame that the owner must see
+  __u64 size;
+  __u8 bytes[kCapturedBytes];
+};
+
+#ifdef __cplusplus
+}  // namespace ccr::edge
+#endif

@@ -1,0 +1,42 @@
+// The sockets through which an address's owner sends what it has written itself. One thread at a time.
+#pragma once
+
+#include "base/fd.h"
+#include "edge/device.h"
+#include "net/resolver.h"
+
+namespace ccr::edge {
+
+net::SocketAddress socket_address(const tcp::Ip& ip, uint16_t port);
+
+template <typename Value>
+Result<> set_option(const Fd& socket, int level, int option, const Value& value, std::string_view name) {
+  if (::setsockopt(socket.get(), level, option, &value, sizeof value) != 0) return fail_errno("set {}", name);
+  return {};
+}
+Result<> bind_to_device(const Fd& socket, const Device& device, int mark);
+
+// IP packets, which the kernel routes. Those that it has no room for are lost.
+class PacketQueue {
+ public:
+  static Result<PacketQueue> open(const Device& device, const tcp::Ip& own);
+
+  Bytes& add(const tcp::Ip& to);  // append the packet to that
+  void flush();                   // in one system call
+
+ private:
+  struct Queued {
+    net::SocketAddress to;
+    size_t begin = 0;
+  };
+
+  Fd socket_;
+  Bytes bytes_;
+  std::vector<Queued> queued_;
+};
+
+// For whole Ethernet frames. It receives those of `type`, or none.
+Result<Fd> open_frame_socket(const Device& device, uint16_t type, int mark);
+void send_frame(const Fd& socket, const Device& device, ByteView frame);
+
+}  // namespace ccr::edge

@@ -1,0 +1,262 @@
+#include "protocol/tcp/connection.h"
+
+namespace ccr::protocol::tcp {
+namespace {
+
+// Input that the guest leaves for so long is committed as it is. A peer resends after 200 ms at the least.
+constexpr Duration kParkAfter = 50ms;
+constexpr Duration kOutputLookInterval = 250ms;
+constexpr Duration kAbandonAfter = 120s;    // a closed connection whose peer neither takes output nor closes
+constexpr uint64_t kTakenStep = 16 * kKiB;  // the application hears of each
+
+}  // namespace
+
+Connection::Connection(Commons& commons, ConnectionId id, const ConnectionRecord& record, bool is_inherited)
+    : commons_(commons),
+      id_(id),
+      handshake_(record.handshake),
+      status_(record.status),
+      destination_(record.destination),
+      input_(record.input),
+      read_(input_.begin()),
+      input_note_(record.input_note),
+      output_(record.output),
+      written_(record.resumes_at),
+      sent_(output_.begin()),
+      output_note_(record.output_note),
+      marked_{written_, status_.ending, output_note_},
+      store_until_(output_.end()),
+      progressed_(commons.now),
+      peer_(is_inherited && status_.was_open ? Peer::kUnheardSinceTakeover : Peer::kUnheard),
+      is_inherited_(is_inherited),
+      is_introduced_(status_.was_open) {
+  commons_.live += !is_over(phase());
+  commons_.half_open += phase() == Phase::kHalfOpen;
+  if (!is_inherited) {
+    record_within(0s);
+    return;
+  }
+  recorded_ = {.exists = true,
+               .status = status_,
+               .consumed = input_.begin(),
+               .received = input_.end(),
+               .acknowledged = output_.begin(),
+               .stored_end = output_.end(),
+               .resumes_at = written_,
+               .input_note = input_note_,
+               .output_note = output_note_};
+  released_ = promised_ = promise();
+  commons_.parked_bytes += input_.size();
+  if (ending() == Ending::kClosed) drop_input();
+  watch_at(commons_.now);
+}
+
+void Connection::line_up(Commons::Line line) {
+  if ((lines_ & 1 << line) != 0) return;
+  lines_ |= 1 << line;
+  commons_.lines[line].push_back(this);
+}
+
+void Connection::watch_at(Time time) {
+  line_up(Commons::kToWatch);
+  commons_.watch_due = std::min(commons_.watch_due, time);
+}
+
+void Connection::record_within(Duration delay) {
+  line_up(Commons::kToRecord);
+  commons_.want_commit(delay);
+}
+
+void Connection::set_phase(Phase next) {
+  CCR_CHECK(next > phase() && !is_over(phase()));
+  const bool is_wanted_at_once = next == Phase::kReset || phase() <= Phase::kDialling;
+  commons_.half_open -= phase() == Phase::kHalfOpen;
+  status_.phase = next;
+  status_.was_open |= next == Phase::kOpen;
+  next_call_ = Time::max();
+  record_within(is_wanted_at_once ? 0s : Commons::kSoon);
+  if (next >= Phase::kOpen) line_up(Commons::kToTell);
+  if (!is_over(next)) return;
+  --commons_.live;
+  readiness_ = Readiness::kEmpty;
+  sent_ = output_.end();
+  output_.drop_before(sent_);
+  if (!was_open() && !is_outbound(id_)) status_.ending = marked_.ending = Ending::kClosed;  // nobody knows it
+}
+
+void Connection::on_socket_ready(bool is_readable, bool is_writable, bool has_hung_up, bool has_failed) {
+  if (!socket_ || is_over(phase())) return;
+  look_at_gate();
+  if (is_over(phase())) return;
+  if (has_failed) return fail(0);
+  if (is_writable && is_socket_full_) line_up(Commons::kToFlush);
+  if ((!is_readable && !has_hung_up) || has_input_ended() || phase() != Phase::kOpen) return;
+  readiness_ = std::max(readiness_, has_hung_up ? Readiness::kHungUp : Readiness::kReadable);
+  line_up(Commons::kToTell);
+  if (input_waits_since_ != Time::max()) return;
+  input_waits_since_ = commons_.now;
+  watch_at(commons_.now + kParkAfter);
+}
+
+// One read of the socket. Returns whether it brought bytes.
+bool Connection::fill() {
+  const size_t room = std::min(kWindow - input_.size(), commons_.read_buffer.size());
+  if (readiness_ == Readiness::kEmpty || room == 0) return false;
+  const auto [count, error] = socket_->read(std::span(commons_.read_buffer).first(room));
+  input_.push(ByteView(commons_.read_buffer).first(count));
+  if (count == 0 || (count < room && readiness_ == Readiness::kReadable)) readiness_ = Readiness::kEmpty;
+  if (count > 0 || error == EAGAIN) return count > 0;
+  line_up(Commons::kToTell);
+  if (error != 0) {
+    socket_.reset();
+    gate_ = nullptr;
+    abort(error);
+  } else {
+    status_.input_ended = true;
+    record_within(Commons::kSoon);
+  }
+  return false;
+}
+
+// The socket has failed. What it has received is still read. A write that has reported `error` has taken it
+// from the socket, whose end of input then proves no FIN.
+void Connection::fail(int error) {
+  look_at_gate();
+  const bool had_ended = has_input_ended();
+  if (phase() == Phase::kOpen && !had_ended) readiness_ = Readiness::kHungUp;
+  while (fill()) continue;
+  if (error != 0) status_.input_ended = had_ended;
+  socket_.reset();
+  gate_ = nullptr;
+  abort(error != 0 ? error : ECONNRESET);
+}
+
+ByteView Connection::read(size_t most) {
+  if (read_ == input_.end() && most > 0) fill();
+  const uint64_t from = std::exchange(read_, read_ + std::min<uint64_t>(most, input_.end() - read_));
+  return input_.view(from, read_);
+}
+
+bool Connection::may_read() const {
+  return read_ < input_.end() || (readiness_ != Readiness::kEmpty && input_.size() < kWindow);
+}
+
+bool Connection::is_at_end() const {
+  return read_ == input_.end() && (has_input_ended() || is_over(phase()));
+}
+
+void Connection::consume(uint64_t bytes) {
+  CCR_CHECK(bytes <= read_ - input_.begin());
+  if (input_.size() == kWindow) line_up(Commons::kToTell);
+  input_.drop_before(input_.begin() + bytes);
+  line_up(Commons::kToRecord);
+}
+
+void Connection::set_input_note(uint64_t note) {
+  if (std::exchange(input_note_, note) != note) line_up(Commons::kToRecord);
+}
+
+void Connection::drop_input() {
+  read_ = input_.end();
+  if (input_.empty()) return;
+  consume(input_.size());
+  record_within(Commons::kSoon);
+}
+
+Time Connection::follow_input() {
+  if (input_waits_since_ == Time::max() || is_over(phase())) return Time::max();
+  if (commons_.now < input_waits_since_ + kParkAfter) return input_waits_since_ + kParkAfter;
+  while (fill()) continue;
+  input_waits_since_ = Time::max();
+  if (input_.end() == recorded_.received || is_over(phase())) return Time::max();
+  wants_parking_ = commons_.parked_bytes < kMaxParkedBytes;
+  if (wants_parking_) record_within(Commons::kSoon);
+  input_waits_since_ = commons_.now;
+  return commons_.now + kParkAfter;
+}
+
+void Connection::note_output_call() {
+  ++commons_.output_calls;
+  line_up(Commons::kToMark);
+}
+
+void Connection::write(ByteView bytes) {
+  CCR_CHECK(ending() != Ending::kClosed);
+  if (ending() == Ending::kShutDown) return;
+  note_output_call();
+  const uint64_t inherited = std::min<uint64_t>(output_.end() - written_, bytes.size());
+  written_ += bytes.size();
+  commons_.written_bytes += bytes.size();
+  if (is_over(phase())) {
+    output_.drop_before(written_);
+    sent_ = output_.end();
+    return;
+  }
+  output_.push(bytes.subspan(inherited));
+  if (!is_socket_full_) line_up(Commons::kToFlush);
+}
+
+void Connection::shut_down() {
+  CCR_CHECK(ending() != Ending::kClosed);
+  note_output_call();
+  status_.ending = Ending::kShutDown;
+  line_up(Commons::kToFlush);
+}
+
+void Connection::close() {
+  shut_down();
+  status_.ending = Ending::kClosed;
+
+  drop_input();
+  line_up(Commons::kToTell);
+  progressed_ = commons_.now;
+  watch_at(commons_.now + kOutputLookInterval);
+}
+
+void Connection::set_output_note(uint64_t note) {
+  CCR_CHECK(ending() != Ending::kClosed);
+  if (std::exchange(output_note_, note) != note) note_output_call();
+}
+
+void Connection::abort(int error) {
+  if (is_over(phase())) return;
+  if (socket_ && unsent() > 0) socket_->write(output_.view(sent_, output_.end()));  // its last words
+  status_.error = error;
+  set_phase(Phase::kReset);
+}
+
+void Connection::flush() {
+  if (!socket_) return;
+  if (!is_over(phase())) begin_finishing();
+  if (unsent() > 0) {
+    const auto [count, error] = socket_->write(output_.view(sent_, output_.end()));
+    if (error != 0 && error != EAGAIN) return fail(error);
+    if (count > 0 && (is_socket_full_ || sent_ / kTakenStep != (sent_ + count) / kTakenStep))
+      line_up(Commons::kToTell);
+    sent_ += count;
+    is_socket_full_ = unsent() > 0;
+  }
+  acknowledge_if_owed();
+}
+
+void Connection::learn_acknowledged(bool asks_kernel) {
+  if (!socket_ || output_.begin() == sent_) return;
+  const uint64_t in_flight = sent_ - output_.begin();
+  const uint64_t gain = asks_kernel ? in_flight - socket_->count_unacknowledged()
+                                    : CCR_SHARED(gate_->kernel_unacked) - seq_at(output_.begin());
+  if (gain == 0 || gain > in_flight) return;  // the latter is a number that lies behind
+  output_.drop_before(output_.begin() + gain);
+  progressed_ = commons_.now;
+}
+
+Time Connection::follow_output() {
+  const bool has_stored = recorded_.stored_end > recorded_.acknowledged;
+  if (is_over(phase()) || (!has_stored && ending() != Ending::kClosed)) return Time::max();
+  if (commons_.now < next_output_look_) return next_output_look_;
+  learn_acknowledged(true);
+  if (has_stored && output_.begin() > recorded_.acknowledged) record_within(Commons::kLazily);
+  if (ending() == Ending::kClosed && commons_.now - progressed_ > kAbandonAfter) abort(ETIMEDOUT);
+  return next_output_look_ = commons_.now + kOutputLookInterval;
+}
+
+}  // namespace ccr::protocol::tcp

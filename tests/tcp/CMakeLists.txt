@@ -1,0 +1,1 @@
+ccr_library(tcp_stand_in SOURCES stand_in.cpp LINKS ccr_protocol)
