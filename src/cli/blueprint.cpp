@@ -71,17 +71,21 @@ Result<> check_settings(const Spec& spec) {
   if (spec.heap_bytes < kMinHeap || spec.heap_bytes > kMaxHeap) {
     return fail("--memory must be from {} to {}", format_size(kMinHeap), format_size(kMaxHeap));
   }
+  const std::string stored = json_text(spec.argv);
+  if (stored.size() > kMaxArgumentBytes) {
+    return fail("the program's arguments are longer than {}", format_size(kMaxArgumentBytes));
+  }
+  if (Json::parse(stored) != Json(spec.argv)) return fail("the program's arguments are not valid UTF-8");
+  return {};
+}
+
+Result<> check_named_hosts(const Spec& spec) {
   std::vector<std::string> hosts{spec.preferred_primary, spec.preferred_standby, spec.preferred_witness};
   std::erase(hosts, "");
   std::ranges::sort(hosts);
   if (const auto twice = std::ranges::adjacent_find(hosts); twice != hosts.end()) {
     return fail("{} is named for two roles, and each copy needs a host of its own", *twice);
   }
-  const std::string stored = json_text(spec.argv);
-  if (stored.size() > kMaxArgumentBytes) {
-    return fail("the program's arguments are longer than {}", format_size(kMaxArgumentBytes));
-  }
-  if (Json::parse(stored) != Json(spec.argv)) return fail("the program's arguments are not valid UTF-8");
   return {};
 }
 

@@ -39,6 +39,8 @@ void declare_file_flag(CLI::App& app, std::vector<std::string>& paths);
 
 Result<uint64_t> parse_nanoseconds(const std::string& text, Duration lowest, Duration highest);
 Result<> check_settings(const protocol::Spec& spec);
+// Only for a command that names hosts, since a record of 0.5.0 may name one twice.
+Result<> check_named_hosts(const protocol::Spec& spec);
 void warn_if_it_cannot_save(const Blueprint& blueprint);
 
 // Reads each program once, however many workloads run it.

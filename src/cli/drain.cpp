@@ -124,7 +124,10 @@ class DrainCommand : public ClusterCommand {
       say("{} takes copies again", host_);
       return {};
     }
-    if (const Result<> emptied = empty(cluster); !emptied) {
+    const Result<> emptied = empty(cluster);
+    if (cluster.directory->is_draining(host_) == false)
+      return fail("another command has undone the drain, so {} takes copies again", host_);
+    if (!emptied) {
       return fail("{}; {} stays marked as draining until `ccr drain {} --undo`", emptied.error().message,
                   host_, host_);
     }
@@ -137,6 +140,7 @@ class DrainCommand : public ClusterCommand {
     std::string awaited;
     Time since = Clock::now();
     for (bool was_clear = false;; CCR_TRY(cluster.pause(kPassInterval))) {
+      if (!CCR_TRY(cluster.directory->is_draining(host_))) return fail("its drain was undone meanwhile");
       const std::vector<Record> records = CCR_TRY(records_on(cluster, host_));
       CCR_TRY(run_jobs(records.size(), parallel_, cluster.stop,
                        [&](size_t index) { return evacuate(cluster, records[index]); }));

@@ -43,6 +43,7 @@ Result<Blueprint> read_workload(const std::string& name, const toml::table& tabl
     CCR_TRY(check_name(name));
     if (const CLI::Option* missing = first_missing(keys))
       return fail("'{}' is missing", missing->get_single_name());
+    CCR_TRY(check_named_hosts(spec));
     return maker.make(spec, command, files);
   }();
   if (!blueprint) return fail("{}: {}: {}", position_of(table), name, blueprint.error().message);

@@ -13,9 +13,11 @@ constexpr int kMaxRequests = 25;  // of which a plan needs up to seven
 // Plans anew whenever the workload is in sync and idle, since a failure may have come between.
 class Mover {
  public:
-  Mover(const Cluster& cluster, const Placement& wanted) : cluster_(cluster), wanted_(wanted) {}
+  Mover(const Cluster& cluster, const protocol::Spec& spec, const Placement& wanted)
+      : cluster_(cluster), named_(Placement::named_by(spec)), wanted_(wanted) {}
 
   Result<bool> step(const WorkloadStatus& status) {
+    CCR_TRY(check_new_names(status.record.spec));
     if (!status.is(control::State::kProtected) && !status.report.in_sync) return false;
     if (status.report.resync) return false;
     const Placement now = Placement::of(status.record);
@@ -34,6 +36,18 @@ class Mover {
   }
 
  private:
+  // Or it would undo what another command has reported as done.
+  Result<> check_new_names(const protocol::Spec& spec) const {
+    const Placement named = Placement::named_by(spec);
+    for (const protocol::Role role : kRoles) {
+      const std::string& host = named[role];
+      if (host.empty() || host == named_[role] || host == wanted_[role]) continue;
+      if (!wanted_[role].empty() || wanted_.has(host))
+        return fail("another command has named {} for the {} of {}", host, name_of(role), spec.name);
+    }
+    return {};
+  }
+
   Result<> ask_for_next_move(const protocol::Record& record) const {
     const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster_.directory->hosts());
     const control::Move move = CCR_TRY(plan_moves(record.spec, Placement::of(record), wanted_, hosts)).at(0);
@@ -43,6 +57,7 @@ class Mover {
   }
 
   const Cluster& cluster_;
+  const Placement named_;
   const Placement& wanted_;
   Placement asked_at_;
   Time next_request_{};
@@ -53,7 +68,7 @@ class Mover {
 }  // namespace
 
 Result<> move_copies(const Cluster& cluster, const protocol::Spec& spec, const Placement& wanted) {
-  Mover mover(cluster, wanted);
+  Mover mover(cluster, spec, wanted);
   const WorkloadStatus status = CCR_TRY(await(cluster, spec, "moved", std::bind_front(&Mover::step, &mover)));
   say("{} is {}: primary {}, standby {}, witness {}", spec.name, name_of(status.report.state),
       status.record.primary.host, status.report.standby, status.report.witness);

@@ -6,7 +6,8 @@
 
 namespace ccr::cli {
 
-// Returns once they are there, and in sync.
+// Returns once they are there, and in sync. Fails if the workload comes to name hosts that `spec` does not,
+// and that stand against `wanted`.
 Result<> move_copies(const Cluster& cluster, const protocol::Spec& spec, const Placement& wanted);
 
 }  // namespace ccr::cli

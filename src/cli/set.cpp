@@ -40,17 +40,61 @@ void await_adoption(const Cluster& cluster, const Record& record) {
   }
 }
 
-Result<> record_change(const Cluster& cluster, const Spec& workload, const Change& change) {
+tl::unexpected<Error> refuse(const Spec& workload, const std::string& reason) {
+  return fail("{} cannot change: {}", workload.name, reason);
+}
+
+Placement hosts_named_by(const Change& change) { return Placement::named_by(change.applied_to({})); }
+
+bool needs_moves(const Record& record, const Change& change) {
+  return !Placement::of(record).satisfies(hosts_named_by(change));
+}
+
+// The record that follows from a change, or why it may not. The dry run and every swap come through here, so
+// nothing is written over a record that has not passed.
+Result<Record> with_change(const Cluster& cluster, Record record, Change change) {
+  const Spec before = record.spec;
+  const Spec after = change.applied_to(before);
+  CCR_TRY(check_settings(after));
+  if (hosts_named_by(change) != Placement()) CCR_TRY(check_named_hosts(after));
+  if (!record.has_notaries()) return refuse(before, std::string(protocol::kIsUnopened));
+  if (!record.handed_over.empty()) return refuse(before, record.why_suspended());
+  const Result<> waivable = check_waiver(before, before.cpu_features & change.waived_features);
+  if (!waivable && !CCR_TRY(status_of(cluster, before)).is(control::State::kDown))
+    return tl::unexpected(waivable.error());
+  if (needs_moves(record, change)) {
+    if (record.dispute.open)
+      return refuse(before, "`ccr verify` found that its copies differ, so none may move");
+    // While copies move, the record names no hosts for them. The old names would draw them back, and with the
+    // new ones `ccr apply` would take a change that was cut short for done.
+    change.values.preferred_primary = change.values.preferred_standby = change.values.preferred_witness = "";
+  }
+  record.spec = change.applied_to(before);
+  if (record.spec != before) ++record.successions_barred;  // an upgrade under way has the old settings
+  return record;
+}
+
+Result<Record> record_change(const Cluster& cluster, const Spec& workload, const Change& change) {
   Record last;
   const auto edit = [&](Record& record) -> Result<> {
-    const Spec before = std::exchange(record.spec, change.applied_to(record.spec));
-    if (record.spec != before && !record.handed_over.empty()) return fail("{}", record.why_suspended());
-    if (record.spec != before) ++record.successions_barred;  // an upgrade under way has the old settings
-    last = record;
+    last = record = CCR_TRY(with_change(cluster, record, change));
     return {};
   };
   CCR_TRY(archive::change_record({*cluster.directory, *cluster.notaries, cluster.security}, workload, edit));
   await_adoption(cluster, last);
+  return last;
+}
+
+// Other commands may change its other settings meanwhile.
+Result<> move_and_name(const Cluster& cluster, Record record, Change change) {
+  std::erase_if(change.settings, [](const std::string& name) {
+    return name != "primary" && name != "standby" && name != "witness";
+  });
+  change.waived_features = 0;
+  while (needs_moves(record, change)) {
+    CCR_TRY(move_copies(cluster, record.spec, hosts_named_by(change)));
+    record = CCR_TRY(record_change(cluster, record.spec, change));
+  }
   return {};
 }
 
@@ -100,9 +144,8 @@ class SetCommand : public ClusterCommand {
     change_.values.id = record.spec.id;
     CCR_TRY(check_change(cluster, change_));
     const std::string text = describe_differences(record.spec, change_.applied_to(record.spec));
-    const bool moves = !Placement::of(record).satisfies(Placement::named_by(change_.values));
     say("set {}: {}{}", record.spec.name, text.empty() ? "it has those settings already" : text,
-        moves ? "; copies must move" : "");
+        needs_moves(record, change_) ? "; copies must move" : "");
     return dry_run_ ? Result<>() : change_workload(cluster, change_);
   }
 
@@ -113,31 +156,23 @@ class SetCommand : public ClusterCommand {
 
 }  // namespace
 
+// What it checks beyond the record only spares a vain attempt: the hosts decide that again.
 Result<> check_change(const Cluster& cluster, const Change& change) {
-  const Spec before = CCR_TRY(find_same(cluster, change.values)).spec;
+  const Record found = CCR_TRY(find_same(cluster, change.values));
+  const WorkloadStatus status = CCR_TRY(status_of(cluster, found.spec));
+  CCR_TRY(with_change(cluster, status.record, change));
+  const Spec& before = status.record.spec;
   const Spec after = change.applied_to(before);
-  CCR_TRY(check_settings(after));
-  const WorkloadStatus status = CCR_TRY(status_of(cluster, before));
-  const auto refuse = [&](const std::string& reason) {
-    return fail("{} cannot change: {}", before.name, reason);
-  };
-  if (!status.record.has_notaries()) return refuse(std::string(protocol::kIsUnopened));
-  if (!status.record.handed_over.empty()) return refuse(status.record.why_suspended());
-  if (!status.report.upgrade.empty()) return refuse("an upgrade or a resize is under way");
+  if (!status.report.upgrade.empty()) return refuse(before, "an upgrade or a resize is under way");
   if (after.heap_bytes < before.heap_bytes && after.heap_bytes < status.report.heap_used_bytes)
-    return refuse(fmt::format("it has {} of its heap in use", format_size(status.report.heap_used_bytes)));
-  if (!status.is(control::State::kDown))
-    CCR_TRY(check_waiver(before, before.cpu_features & change.waived_features));
-
-  const Placement now = Placement::of(status.record);
-  const Placement wanted = Placement::named_by(change.applied_to({}));
-  if (now.satisfies(wanted)) return {};
-  if (status.record.dispute.open)
-    return refuse("`ccr verify` found that its copies differ, so none may move");
+    return refuse(before,
+                  fmt::format("it has {} of its heap in use", format_size(status.report.heap_used_bytes)));
+  if (!needs_moves(status.record, change)) return {};
   if (status.is(control::State::kDown) && !status.report.in_sync)
-    return refuse("no copy can move while it is down: " + status.report.reason);
+    return refuse(before, "no copy can move while it is down: " + status.report.reason);
   const std::vector<directory::HostInfo> hosts = CCR_TRY(cluster.directory->hosts());
-  if (const auto moves = plan_moves(after, now, wanted, hosts); !moves) return refuse(moves.error().message);
+  const auto moves = plan_moves(after, Placement::of(status.record), hosts_named_by(change), hosts);
+  if (!moves) return refuse(before, moves.error().message);
   return {};
 }
 
@@ -149,21 +184,14 @@ Result<> change_workload(const Cluster& cluster, const Change& change) {
     before.heap_bytes = change.values.heap_bytes;
     CCR_TRY(upgrade_workload(cluster, running, {before}));
   }
-  // While copies move, the record names no hosts for them. The old names would draw them back, and with the
-  // new ones `ccr apply` would take a change that was cut short for done.
-  Change unnamed = rest;
-  unnamed.values.preferred_primary = unnamed.values.preferred_standby = unnamed.values.preferred_witness = "";
-  const Placement wanted = Placement::named_by(change.applied_to({}));
-  const bool moves = !Placement::of(CCR_TRY(find_same(cluster, before))).satisfies(wanted);
-  CCR_TRY(record_change(cluster, before, moves ? unnamed : rest));
+  const Record changed = CCR_TRY(record_change(cluster, before, rest));
   const std::string text = describe_differences(before, rest.applied_to(before));
-  if (moves || !text.empty())
+  if (needs_moves(changed, rest) || !text.empty())
     cluster.log_event(before.name, "set: " + (text.empty() ? "the same hosts" : text));
-  if (!moves) return {};
-  if (const Result<> moved = move_copies(cluster, before, wanted); !moved)
+  if (const Result<> moved = move_and_name(cluster, changed, rest); !moved)
     return fail("{}; {} names those hosts only once this command has succeeded", moved.error().message,
                 before.name);
-  return record_change(cluster, before, rest);
+  return {};
 }
 
 std::unique_ptr<Command> set_command() { return std::make_unique<SetCommand>(); }

@@ -1,8 +1,11 @@
 // The ccr program against a cluster that `ccr up` runs.
 #include <gmock/gmock.h>
+#include <CLI/CLI.hpp>
 
 #include <csignal>
 
+#include "archive/records.h"
+#include "cli/set.h"
 #include "tests/directory/test_etcd.h"
 
 namespace ccr::testing {
@@ -61,6 +64,10 @@ class Commands : public ::testing::Test {
   }
 
   cli::Manifest manifest() const { return must(cli::read_manifest(folder.path)); }
+  cli::Cluster cluster() const {
+    return must(cli::Cluster::open({.etcd = {.endpoints = CLI::detail::split(manifest().etcd, ',')},
+                                    .secret_file = manifest().secret_file}));
+  }
   Json workloads() const { return Json::parse(ccr("status --json")).at("workloads"); }
   bool becomes_protected() const {
     return eventually([&] { return !ccr("status --check book").starts_with("failed"); });
@@ -94,6 +101,36 @@ TEST_F(Commands, AWorkloadsLife) {
   EXPECT_THAT(ccr("delete book --yes"), HasSubstr("book is deleted"));
   EXPECT_THAT(create("book", 15), HasSubstr("book is protected"));
   EXPECT_THAT(ccr("events book"), AllOf(HasSubstr("created"), HasSubstr("deleted")));
+}
+
+TEST_F(Commands, AChangeIsCheckedAgainstTheRecordThatItReplaces) {
+  ASSERT_THAT(create("book", 15, "--primary host1 --standby host2 --witness host3"), HasSubstr("protected"));
+  const cli::Cluster site = cluster();
+  cli::Change change{must(site.find("book")).spec, {"standby", "hang-limit"}};
+  change.values.preferred_standby = "host4";
+  change.values.hang_limit_ns *= 2;
+  must(cli::check_change(site, change));
+  ASSERT_THAT(ccr("set book --witness host4"), HasSubstr("witness host4"));
+  const protocol::Spec before = must(site.find("book")).spec;
+  EXPECT_THAT(error_of(cli::change_workload(site, change)), HasSubstr("host4 is named for two roles"));
+  EXPECT_EQ(must(site.find("book")).spec, before);
+}
+
+TEST_F(Commands, ARecordThatNamesAHostTwiceCanBeUsedAndMended) {
+  EXPECT_THAT(create("book", 15, "--standby host2 --witness host2"), HasSubstr("named for two roles"));
+  ASSERT_THAT(create("book", 15, "--standby host2 --witness host3"), HasSubstr("protected"));
+  const cli::Cluster site = cluster();
+  const auto name_twice = [](protocol::Record& record) -> Result<> {
+    record.spec.preferred_standby = "host3";
+    return {};
+  };
+  must(archive::change_record({*site.directory, *site.notaries, site.security}, must(site.find("book")).spec,
+                              name_twice));
+  for (const std::string& command :
+       {std::string("set book --hang-limit 5s"), std::string("resize book --memory 300M"),
+        fmt::format("upgrade book -- '{}' --open", CCR_GUEST), std::string("set book --unset standby")}) {
+    EXPECT_THAT(ccr(command), ::testing::Not(StartsWith("failed"))) << command;
+  }
 }
 
 TEST_F(Commands, AFailedCreateLeavesNothing) {

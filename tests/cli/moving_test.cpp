@@ -2,6 +2,7 @@
 #include "cli/command.h"
 #include "cli/command_line.h"
 #include "cli/mover.h"
+#include "directory/registration.h"
 #include "tests/control/mock_host.h"
 #include "tests/directory/records.h"
 
@@ -106,6 +107,28 @@ TEST_F(Moving, APlannedMoveStopsAtADispute) {
   must(etcd.directory->swap(record, revision));
   const cli::Cluster cluster = must(cli::Cluster::open({.etcd = etcd.config, .secret_file = secret}));
   EXPECT_THAT(error_of(cli::move_copies(cluster, record.spec, {.primary = "second"})), HasSubstr("differ"));
+}
+
+TEST_F(Moving, APlannedMoveGivesWayToHostsThatWereNamedMeanwhile) {
+  protocol::Record named = next_version(record);
+  named.spec.preferred_witness = "second";
+  must(etcd.directory->swap(named, revision));
+  const cli::Cluster cluster = must(cli::Cluster::open({.etcd = etcd.config, .secret_file = secret}));
+  for (const cli::Placement& wanted : {cli::Placement{.standby = "second"}, {.witness = "third"}}) {
+    EXPECT_THAT(error_of(cli::move_copies(cluster, record.spec, wanted)),
+                HasSubstr("another command has named second for the witness"));
+  }
+  EXPECT_EQ(error_of(cli::move_copies(cluster, record.spec, {.primary = "first"})), "");
+}
+
+TEST_F(Moving, ADrainThatIsUndoneMeanwhileDoesNotCallItsHostDrained) {
+  MockHost host(security, "book");
+  const auto listed = must(directory::Registration::start(*etcd.directory, host.info));
+  ON_CALL(host, report).WillByDefault([this](auto) {
+    must(etcd.directory->set_draining("book", false));
+    return control::HostReport();
+  });
+  EXPECT_THAT(error_from(cli::drain_command(), "drain"), HasSubstr("another command has undone the drain"));
 }
 
 TEST_F(Moving, AChangeThatFailsDoesNotClaimAnothersThatLooksTheSame) {
