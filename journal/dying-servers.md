@@ -66,15 +66,40 @@ In general no fix exists: ccr must release an answer at some time, and a program
 
 The price is one more copy in the host's memory, and the time to make it, inside the pause. The program also hears no more from its peers as it ends: that would be input which a failed restart could not give back. So a restart fails if the copy turns to one (bug 848).
 
-The ending may also rest on a save that failed before it (bug 1240). So the layer keeps each *setback* as state: a lack of room or of a descriptor, or a child that failed. It stands until the program has opened a file afresh and written to it, up to half the size at which a save was cut short. That is a guess at "has saved since". If it errs by refusing, `ccr signal TERM` is the way on.
+### A denial stands for life
 
-`ccr signal TERM` ends the real program, whose callback then lasts for a second, or as long as a request, its first sleep or a child's save does. An end in that time is a crash after a setback. At first any such end was, but to undo it once its signal is committed only drops the save (bug 850).
+The ending may also rest on a save that failed before it (bug 1240). So the layer keeps each *setback* as state: a lack of room or of a descriptor, a process that it could not start, or a child that failed.
 
-| For a later lack of room | Why not, or why |
+| When is a setback over? | Why not, or why |
 |---|---|
+| Once a fresh file has half the size at which a save was cut short | A guess at "has saved since". A failed child gives no size, so a status file of five bytes cleared it, and 200 of 300 confirmed writes went (bug 1441) |
+| Keep the old image as a backup, and go on | The new program would still serve a wrong state, and after its first reply the two cannot be joined. A refusal keeps the image for nothing |
+| **Never, and the operator decides** | It costs one `--force` after any denial |
+
+The layer puts its verdict in the report of its end, in a field that every earlier layer leaves at 0. So a program that cannot tell counts as having a setback, an old host ignores the field, and a program that ended long ago is judged like one that ends now.
+
+`RestartDoubts` gathers every reason, through the load, before the restart fails. To fail at the first would be quicker, but an operator who forced past "linked with 0.5.0" would then accept a partial load unseen.
+Force does not excuse what goes wrong in the ending itself. Some operators will need it every time, and they should still learn of a last save that found no room.
+
+A program that has written no file would lose everything. At first any write counted, but nearly every server writes its pid as it starts. So only a file that still has a name counts, if it was written after the start or is mapped for writing. A log of requests still passes for a save, and nothing can tell those apart.
+
+An unasked `exit(0)` after a setback is a crash. Otherwise a client's `SHUTDOWN` would do what the operator's signal may not.
+
+`create --from -- PROGRAM` used to drop the memory with a warning. To demand force there always would excuse every load too. So it ends the backup's program as a restart does, and force gives the old behaviour.
+
+### `ccr signal TERM`
+
+It used to end the real program. Once a reply has followed a committed signal, no state has that reply and not the signal, so a save that fails later cannot be undone (bug 625).
+
+| Option | Why not, or why |
+|---|---|
+| Hold the signal's epoch for a second, a first sleep or a child's save, and crash on a failed save | A handler that sleeps for four seconds outlasts it. To crash after that only drops the save (bug 850) |
+| Then let a call that finds no room wait for `ccr resize` | A child cannot wait so, since a resize kills it. And a program that had declined the signal waited too |
 | Hold the signal until the program ends | One that logs its peers out would hear nothing from them |
-| Rehearse on a copy first | It says nothing of such a program either, and needs the memory |
-| Halt as for a full heap | The other threads would stop serving too |
-| **Let the call wait for `ccr resize`** | Memory is kept, and the save goes on where it stood |
+| **A restart with no successor** | It is the ending on a copy, followed by the path of a resize. The first two options, some 130 lines, are gone. `--force` sends the real signal |
+
+The hold had a second use: a copy with a peer had to end within its signal's epoch. Without it, every server that acts on a flag at its next tick would fail that. So the layer now reports when an ending program waits while a peer owes an answer, and no clock decides.
+
+### When a program has started
 
 A new program has started once the thread that listened has waited. A server may never wait, so it also counts after 1 s if other threads wait for clients, and after 3 s if it polls for them, as Redis does while it loads.

@@ -7,4 +7,4 @@ A server had a child that read a pipe, and exited with 1 at its end. A restart f
 The fix of bug 1240 took any child's failure for a setback of the last save. But the parent's end caused this one, at each try.
 
 If a child from before the signal exits, or dies of SIGPIPE, its failure now counts as an earlier setback. So a restart still refuses, since that child may have been saving, and TERM ends the program. A child that ccr has refused room, or that crashes, still undoes the signal.
-`Requests.AnOlderChildsOwnFailureDoesNotUndoAnEnd` shows it.
+`SaveRecord.AFailedLastChildIsToldApartFromAnOlderOne` shows it.

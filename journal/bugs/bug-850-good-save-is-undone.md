@@ -10,4 +10,4 @@ The fix of bug 625 made a crash of any exit after a refused write, though the si
 
 ## The fix
 
-It is one only while the signal is undone with it. `Requests.ASaveIsNotUndoneWithoutItsSignal` shows it.
+Now no end after a real signal is one. `SaveRecord.ARealSignalEndsAProgramInSpiteOfASetback` shows it.

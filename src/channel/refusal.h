@@ -3,10 +3,18 @@
 #pragma once
 
 #include <atomic>
+#include <csignal>
 #include <cstdint>
 #include <string>
 
 namespace ccr::channel {
+
+constexpr bool asks_to_end(uint32_t signal) {
+  return signal == SIGTERM || signal == SIGINT || signal == SIGQUIT;
+}
+
+// What a program that has ended knows against its files. One that an earlier ccr linked leaves this at 0.
+enum class SaveRecord : uint16_t { kUnknown, kClean, kSetback, kNoFile };
 
 struct alignas(8) Refusal {
   // A guest carries these numbers, so new ones go last.
@@ -23,7 +31,7 @@ struct alignas(8) Refusal {
     kUnknownPort,  // the workload's port
     kNoListener,   // the program's port
     kExited,       // these two are no refusals, but how the program has ended: its status,
-    kKilled,       // or the signal
+    kKilled,       // or the signal. `call` is a SaveRecord
     kSecondChild,
     kSharedWithChild,
     kNoRoomForChild,
@@ -34,8 +42,9 @@ struct alignas(8) Refusal {
     kSharedLibrary,  // has no call either; 1 if it was for iconv_open
     kNoDescriptor,
     kAskedAgain,  // the rest have no call
-    kAwaitsRoom,
-    kSetback,
+    kSetback = 24,
+    kLastChildFailed,
+    kAwaitsPeer,
   };
 
   Reason reason;
@@ -44,6 +53,14 @@ struct alignas(8) Refusal {
 
   bool drops_client() const { return reason >= Reason::kUnreadInput && reason <= Reason::kNoListener; }
   bool is_ending() const { return reason == Reason::kExited || reason == Reason::kKilled; }
+  // A save or a load may have needed it.
+  bool is_setback() const {
+    using enum Reason;
+    return reason == kMemory || reason == kFilesFull || reason == kNoRoomForChild ||
+           reason == kNoDescriptor || reason == kNewProcess || reason == kSecondChild ||
+           reason == kSharedWithChild;
+  }
+  SaveRecord save_record() const { return static_cast<SaveRecord>(call); }  // of an ending
   bool operator==(const Refusal&) const = default;
 };
 

@@ -3,9 +3,11 @@
 
 #include <csignal>
 
+#include "channel/refusal.h"
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/terminal.h"
+#include "cli/upgrade.h"
 
 namespace ccr::cli {
 namespace {
@@ -36,20 +38,28 @@ Result<protocol::Record> find_running(const Cluster& cluster, const std::string&
 class SignalCommand : public ClusterCommand {
  public:
   CLI::App* declare(CLI::App& parent) override {
-    CLI::App* app =
-        add_command(parent, "signal", "Send a signal to a program with a main", "  ccr signal broker HUP");
+    CLI::App* app = add_command(parent, "signal", "Send a signal to a program with a main",
+                                "  ccr signal broker HUP\n  ccr signal broker TERM");
     required(add_name(*app, "WORKLOAD", name_, "Its name"));
     required(add_parsed(*app, "SIGNAL", "", "Such as TERM, SIGHUP or 10", [this](const std::string& text) {
       signal_ = text;
       return parse_signal(text).map([this](uint32_t number) { number_ = number; });
     }));
+    app->add_flag("--force", is_forced_, "Send the real TERM, INT, QUIT or KILL, and try no copy first");
+    declare_timeout_flag(*app, how_);
     return app;
   }
 
  private:
   Result<> run_on(const Cluster& cluster) override {
     const protocol::Record record = CCR_TRY(find_running(cluster, name_));
-    const Result<> sent = cluster.host(record.primary.address).signal(record.spec.id, number_);
+    if (!is_forced_ && channel::asks_to_end(number_)) {
+      how_.ending_signal = number_;
+      return upgrade_workload(cluster, record.spec, {record.spec}, how_);
+    }
+    if (!is_forced_ && number_ == SIGKILL)
+      return fail("KILL loses all that the program of {} has not saved, so it needs --force", name_);
+    const Result<> sent = cluster.host(record.primary.address).signal(record.spec.id, number_, is_forced_);
     if (!sent) return fail("{} has not confirmed the signal: {}", name_, sent.error().message);
     cluster.log_event(name_, "was sent the signal " + signal_);
     return {};
@@ -58,6 +68,8 @@ class SignalCommand : public ClusterCommand {
   std::string name_;
   std::string signal_;
   uint32_t number_ = 0;
+  bool is_forced_ = false;
+  control::Upgrade how_;
 };
 
 class CopyCommand : public ClusterCommand {

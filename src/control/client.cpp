@@ -143,8 +143,9 @@ Result<channel::FaultSample> Client::faults(protocol::WorkloadId workload) const
   return ask<channel::FaultSample>({{"request", "faults"}, {"workload", workload}}, kShortRequestLimit);
 }
 
-Result<> Client::signal(protocol::WorkloadId workload, uint32_t number) const {
-  return ask<void>({{"request", "signal"}, {"workload", workload}, {"number", number}}, 1min);
+Result<> Client::signal(protocol::WorkloadId workload, uint32_t number, bool is_forced) const {
+  return ask<void>(
+      {{"request", "signal"}, {"workload", workload}, {"number", number}, {"is_forced", is_forced}}, 1min);
 }
 
 Result<Bytes> Client::guest_file(protocol::WorkloadId workload, const std::string& path) const {

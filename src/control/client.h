@@ -42,7 +42,7 @@ class Client {
                    protocol::CopyId leaving = 0) const;
   Result<Verification> verify(protocol::WorkloadId workload, protocol::CopyId in_doubt = 0) const;
   Result<channel::FaultSample> faults(protocol::WorkloadId workload) const;
-  Result<> signal(protocol::WorkloadId workload, uint32_t number) const;
+  Result<> signal(protocol::WorkloadId workload, uint32_t number, bool is_forced) const;
   Result<Bytes> guest_file(protocol::WorkloadId workload, const std::string& path) const;
   Result<uint64_t> digest(protocol::CopyId copy, uint64_t index) const;
 

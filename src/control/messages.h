@@ -196,7 +196,8 @@ struct HostReport {
   bool is_reading_stopgaps = false;                // so that list is not whole yet
   std::vector<std::string> unreadable_stopgaps{};  // why, for each such file
   Cores cores{};
-  bool can_fence = false;  // 0.5.0 cannot, as a notary or for a copy
+  bool can_fence = false;        // 0.5.0 cannot, as a notary or for a copy
+  bool doubts_restarts = false;  // as copy::RestartDoubts does. No host that calls itself 0.5.0 does
 
   bool has_copies() const { return !copies.empty() || !stuck.empty(); }
 };

@@ -125,7 +125,8 @@ Result<Json> dispatch(net::BlockingLink& link, Handler& handler, const Json& req
                                    request.value("leaving", protocol::CopyId{0})));
   if (name == "verify")
     return as_json(handler.verify(workload(), request.value("in_doubt", protocol::CopyId{0})));
-  if (name == "signal") return as_json(handler.signal(workload(), request.at("number")));
+  if (name == "signal")
+    return as_json(handler.signal(workload(), request.at("number"), request.value("is_forced", false)));
   if (name == "faults") return as_json(handler.faults(workload()));
   if (name == "digest") return as_json(handler.digest(request.at("copy"), request.at("index")));
   return fail("this host does not know the request '{}'", name);

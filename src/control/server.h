@@ -50,7 +50,7 @@ class Handler {
   virtual Result<Verification> verify(protocol::WorkloadId workload, protocol::CopyId in_doubt) = 0;
   virtual Result<channel::FaultSample> faults(protocol::WorkloadId workload) = 0;
   // These two are for a program with a `main`, and return once the epoch in which it took them is released.
-  virtual Result<> signal(protocol::WorkloadId workload, uint32_t number) = 0;
+  virtual Result<> signal(protocol::WorkloadId workload, uint32_t number, bool is_forced) = 0;
   virtual Result<Bytes> guest_file(protocol::WorkloadId workload, const std::string& path) = 0;
 
   // From the primary's host to a replica's. The hash of that copy as of the entry `index`.

@@ -66,7 +66,7 @@ class GuestDriver {
 
   channel::FaultSample sample_faults() const { return guest_->sample_faults(); }
   channel::GuestCounters counters() const { return guest_->counters(); }
-  bool has_program_ended() const { return ending_.has_value(); }
+  const std::optional<channel::Refusal>& programs_ending() const { return ending_; }
   std::string throttled(Time now) const { return throttle_.reason(now); }
   void report(control::PrimaryReport& report, Time now);
 

@@ -19,8 +19,6 @@ namespace layer {
 [[gnu::weak]] void find_trap(uint64_t& instruction, uint64_t& stack_pointer, uint64_t& frame_pointer);
 // After long work in which the calling thread could not be interrupted.
 [[gnu::weak]] void offer_to_yield();
-// After the heap has refused the calling thread. True if it has waited, and should ask again.
-[[gnu::weak]] bool await_room();
 // A last callback before an epoch ends, for the requests that are not over.
 [[gnu::weak]] bool has_loose_ends();
 [[gnu::weak]] void tie_loose_ends();

@@ -45,21 +45,14 @@ HeapLoan heap_for(const char* function) {
   return heap();
 }
 
-template <typename Allocate>
-void* or_no_memory([[maybe_unused]] size_t size, Allocate allocate) {
-  void* memory = allocate();
-#ifdef CCR_WITH_THREADS
-  while (memory == nullptr && size < ccr::channel::kMaxHeapSize && ccr::guest::layer::await_room())
-    memory = allocate();
-#endif
+void* or_no_memory(void* memory) {
   if (memory == nullptr) errno = ENOMEM;
   return memory;
 }
 
 void* aligned(size_t alignment, size_t size, const char* function = __builtin_FUNCTION()) {
   if (alignment <= SIZE_MAX / 2 + 1)
-    return or_no_memory(size,
-                        [=] { return heap_for(function)->allocate_aligned(size, std::bit_ceil(alignment)); });
+    return or_no_memory(heap_for(function)->allocate_aligned(size, std::bit_ceil(alignment)));
   errno = EINVAL;
   return nullptr;
 }
@@ -68,9 +61,7 @@ void* aligned(size_t alignment, size_t size, const char* function = __builtin_FU
 
 extern "C" {
 
-void* heap_malloc(size_t size) noexcept {
-  return or_no_memory(size, [=] { return heap()->allocate(size); });
-}
+void* heap_malloc(size_t size) noexcept { return or_no_memory(heap()->allocate(size)); }
 
 void heap_free(void* memory) noexcept {
   if (memory != nullptr) heap()->release(memory);
@@ -78,7 +69,7 @@ void heap_free(void* memory) noexcept {
 
 void* heap_realloc(void* memory, size_t size) noexcept {
   if (memory == nullptr) return heap_malloc(size);
-  if (size != 0) return or_no_memory(size, [=] { return heap()->reallocate(memory, size); });
+  if (size != 0) return or_no_memory(heap()->reallocate(memory, size));
   heap_free(memory);
   return nullptr;
 }
@@ -86,15 +77,14 @@ void* heap_realloc(void* memory, size_t size) noexcept {
 [[gnu::weak]] void* calloc(size_t count, size_t size) noexcept {
   size_t total = 0;
   if (__builtin_mul_overflow(count, size, &total)) return errno = ENOMEM, nullptr;
-  return or_no_memory(total, [=] { return heap_for("calloc")->allocate_zeroed(total); });
+  return or_no_memory(heap_for("calloc")->allocate_zeroed(total));
 }
 
 [[gnu::weak]] void* aligned_alloc(size_t alignment, size_t size) noexcept { return aligned(alignment, size); }
 
 [[gnu::weak]] int posix_memalign(void** result, size_t alignment, size_t size) noexcept {
   if (!std::has_single_bit(alignment) || alignment < sizeof(void*)) return EINVAL;
-  void* memory =
-      or_no_memory(size, [=] { return heap_for("posix_memalign")->allocate_aligned(size, alignment); });
+  void* memory = or_no_memory(heap_for("posix_memalign")->allocate_aligned(size, alignment));
   if (memory == nullptr) return ENOMEM;
   *result = memory;
   return 0;

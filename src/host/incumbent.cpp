@@ -33,7 +33,9 @@ Incumbent::~Incumbent() {
 }
 
 void Incumbent::set_stage(std::string stage, std::function<std::string()> detail) {
-  const std::string_view command = request_.program_hash.empty() ? "resize" : "upgrade";
+  const std::string_view command = request_.ending_signal != 0     ? "signal"
+                                   : request_.program_hash.empty() ? "resize"
+                                                                   : "upgrade";
   stage_ = fmt::format("`ccr {}{}` is {}", command, request_.check ? " --check" : "", stage);
   detail_ = std::move(detail);
   next_health_check_ = {};

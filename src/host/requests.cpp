@@ -172,6 +172,7 @@ control::HostReport Requests::gather(std::optional<protocol::WorkloadId> only) {
       census_.take([&](const CopyRef& copy) { return !only || copy.spec().id == *only; });
   control::HostReport report{describe_host(rows)};
   report.can_fence = true;
+  report.doubts_restarts = true;
   report.cores = services_.steal.lately();
   report.unusable = unusable();
   std::erase_if(report.unusable, [&](const control::UnusableCopy& copy) {

@@ -37,8 +37,8 @@ class Requests final : public control::Handler {
   }
   Result<control::Verification> verify(protocol::WorkloadId workload, protocol::CopyId in_doubt) override;
   Result<channel::FaultSample> faults(protocol::WorkloadId workload) override;
-  Result<> signal(protocol::WorkloadId workload, uint32_t number) override {
-    return signal_program(CCR_TRY(find_primary(workload)), number);
+  Result<> signal(protocol::WorkloadId workload, uint32_t number, bool is_forced) override {
+    return signal_program(CCR_TRY(find_primary(workload)), number, is_forced);
   }
   Result<Bytes> guest_file(protocol::WorkloadId workload, const std::string& path) override {
     return read_programs_file(CCR_TRY(find_primary(workload)), path);

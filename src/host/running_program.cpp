@@ -21,7 +21,9 @@ Result<Bytes> ask(const CopyRef& primary, EventKind kind, ByteView data) {
 
 }  // namespace
 
-Result<> signal_program(const CopyRef& primary, uint32_t number) {
+Result<> signal_program(const CopyRef& primary, uint32_t number, bool is_forced) {
+  if (!is_forced && (number == SIGKILL || channel::asks_to_end(number)))
+    return fail("all that its program does not save would be lost, so that signal needs --force");
   return ask(primary, EventKind::kSignal, data_of(number)).map([](const Bytes&) {});
 }
 
@@ -29,13 +31,19 @@ Result<Bytes> read_programs_file(const CopyRef& primary, const std::string& path
   return ask(primary, EventKind::kReadFile, as_bytes(path));
 }
 
-Result<bool> has_program_ended(const CopyRef& primary) {
-  return primary.call([](Copy& copy) -> Result<bool> {
+Result<std::optional<copy::RestartDoubts>> judge_stopped_program(const CopyRef& primary) {
+  return primary.call([](Copy& copy) -> Result<std::optional<copy::RestartDoubts>> {
     const protocol::Record& record = copy.node()->record();
-    if (record.halted.find(" on a full heap: ") != std::string::npos)
-      return fail("its program is halted on a full heap, and cannot save until `ccr resize` lets it go on");
-    return !record.halted.empty() || record.is_suspended() ||
-           (copy.driver() != nullptr && copy.driver()->has_program_ended());
+    copy::RestartDoubts doubts;
+    if (!record.halted.empty() || record.is_suspended()) {
+      doubts.add(fmt::format("its program is halted, and cannot save its memory ({})",
+                             record.halted.empty() ? record.why_suspended() : record.halted));
+    } else if (copy.driver() != nullptr && copy.driver()->programs_ending()) {
+      doubts.judge_ending(*copy.driver()->programs_ending());
+    } else {
+      return std::nullopt;
+    }
+    return doubts;
   });
 }
 

@@ -1,6 +1,6 @@
-// A primary's host's part in `ccr upgrade` and `ccr resize`: it changes the image in place, or makes a new
-// one, fills new replicas, and has one swap put those copies in place of the old (R14). See
-// journal/upgrade.md.
+// A primary's host's part in `ccr upgrade`, `ccr resize` and `ccr signal TERM`: it changes the image in
+// place, or makes a new one, fills new replicas, and has one swap put those copies in place of the old (R14).
+// See journal/upgrade.md.
 #pragma once
 
 #include "control/upgrade.h"

@@ -42,7 +42,7 @@ class MockHandler : public control::Handler {
               (const control::Upgrade&, const std::function<bool()>&), (override));
   MOCK_METHOD(Result<control::Verification>, verify, (protocol::WorkloadId, protocol::CopyId), (override));
   MOCK_METHOD(Result<channel::FaultSample>, faults, (protocol::WorkloadId), (override));
-  MOCK_METHOD(Result<>, signal, (protocol::WorkloadId, uint32_t), (override));
+  MOCK_METHOD(Result<>, signal, (protocol::WorkloadId, uint32_t, bool), (override));
   MOCK_METHOD(Result<Bytes>, guest_file, (protocol::WorkloadId, const std::string&), (override));
   MOCK_METHOD(Result<uint64_t>, digest, (protocol::CopyId, uint64_t), (override));
 };

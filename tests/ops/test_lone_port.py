@@ -46,7 +46,7 @@ def test_a_restored_program_keeps_the_port_that_was_served(scope, cluster, greet
     restore(cluster, "copy", second, tmp_path)
     assert Client(scope, second).hear() == str(first)
     for ports in [80, first], [80, first, second]:
-        expect(cluster, 0, "upgrade", "copy", "--restart", "--", greeter, *ports)
+        expect(cluster, 0, "upgrade", "copy", "--restart", "--force", "--", greeter, *ports)
         assert Client(scope, second).hear() == str(ports[-1])
 
 

@@ -104,8 +104,9 @@ TEST(Fork, ADaemonIsToldToStayInTheForeground) {
   EXPECT_THAT(starting.refusals(), ElementsAre(HasSubstr("foreground")));
 
   ServerHost started;
-  started.play("daemon");
-  EXPECT_THAT(started.refusals(), ElementsAre(HasSubstr("foreground"), HasSubstr("exited")));
+  started.tell("daemon\n");
+  started.run_until_crash();
+  EXPECT_THAT(started.refusals(), ElementsAre(HasSubstr("foreground")));
 }
 
 }  // namespace

@@ -109,51 +109,6 @@ TEST(Requests, ALateCrashOnAFullHeapBlamesNoConnection) {
   EXPECT_NE(crash.event, EventKind::kData);
 }
 
-TEST(Requests, NoneWaitsForMoreRoomThanAResizeCouldGive) {
-  ServerHost host;
-  host.play("decline_sigterm");
-  host.query(EventKind::kSignal, as_text(data_of(SIGTERM)));
-  host.tell("ask_for_a_petabyte\n");
-  host.run_until([&] { return !host.received[TestHost::kClient].empty(); });
-  EXPECT_EQ(host.received[TestHost::kClient], "refused");
-}
-
-TEST(Requests, AnOlderChildsOwnFailureDoesNotUndoAnEnd) {
-  ServerHost host;
-  host.play("end_before_its_helper_fails");
-  host.query(EventKind::kSignal, as_text(data_of(SIGTERM)));
-  host.run_until([&] { return host.received[TestHost::kClient] == "<closed>"; });
-  EXPECT_EQ(host.query(EventKind::kReadFile, "saved"), "all");
-  EXPECT_THAT(host.refusals(), ::testing::Contains(HasSubstr("may be missing")));
-}
-
-TEST(Requests, ASaveWaitsForRoomOnceItsSignalIsCommitted) {
-  for (const char* ending :
-       {"end_late_with_a_large_file\n", "end_late_with_a_large_buffer\n", "end_late_and_impatiently\n"}) {
-    ServerHost host;
-    host.play("take_room");
-    send_as_culprit(host, ending);
-    host.query(EventKind::kSignal, as_text(data_of(SIGTERM)));
-    host.push(EventKind::kData, kCulprit, "\n");
-    std::vector<std::string> told;
-    host.run_until([&] { return !told.empty() || !(told = host.refusals()).empty(); });
-    ASSERT_THAT(told.back(), HasSubstr("waits for room"));
-    host.push(EventKind::kData, kCulprit, "\n");
-    host.settle();
-    host.tell("make_room\n");
-    host.run_until([&] { return host.received[kCulprit].ends_with("<closed>"); });
-    EXPECT_EQ(host.query(EventKind::kReadFile, "saved"), "all");
-  }
-}
-
-TEST(Requests, AChildFinishesItsSaveAfterItsParentHasEnded) {
-  ServerHost host;
-  host.play("end_before_its_child");
-  host.query(EventKind::kSignal, as_text(data_of(SIGTERM)));
-  host.run_until([&] { return host.received[TestHost::kClient] == "<closed>"; });
-  EXPECT_EQ(host.query(EventKind::kReadFile, "saved"), "all");
-}
-
 TEST(Requests, TheWaitForALockDoesNotUseUpItsTime) {
   ServerHost host;
   EXPECT_EQ(host.ask("hold_a_lock_for_long\n"), "locked");
@@ -168,15 +123,6 @@ TEST(Requests, OneGoesOnThroughTheWaitForAReadWriteLock) {
   host.run_until([&] { return host.guest().counters().busy > 100ms; });  // so its holder is awake
   send_as_culprit(host, "abort_as_a_writer\n");
   expect_blame(host.run_until_crash());
-}
-
-TEST(Requests, ASaveIsNotUndoneWithoutItsSignal) {
-  ServerHost host({kServer, 64 * kMiB});
-  host.tell("save_late_on_a_full_disk\n");
-  host.run_until([&] { return host.received[TestHost::kClient] == "full"; });
-  host.query(EventKind::kSignal, as_text(data_of(SIGTERM)));
-  host.ask("\n");
-  EXPECT_EQ(host.query(EventKind::kReadFile, "saved"), "all");
 }
 
 TEST(Requests, AThreadThatWasRefusedMemoryIsNotCommitted) {
@@ -258,15 +204,6 @@ TEST(Requests, AJobThatKeepsClientsWaitingIsReportedUntilItEnds) {
   host.push(EventKind::kSignal, kNoConnection, as_text(data_of(SIGUSR1)));
   host.run_until([&] { return host.received[TestHost::kClient] == "1\n"; });
   EXPECT_FALSE(host.guest().counters().neglects_clients);
-}
-
-TEST(Requests, AnEndAfterARefusedSaveIsUndone) {
-  ServerHost host(lone_server());
-  for (int count = 0; count < 40; ++count) host.ask("put\n");
-  host.push(EventKind::kSignal, kNoConnection, as_text(data_of(SIGTERM)));
-  EXPECT_THAT(host.run_until_crash().reason, HasSubstr("no room"));
-  host.fail_over();
-  EXPECT_EQ(host.ask("count\n"), "40\n");
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "channel/image_layout.h"
 #include "posix/base/runtime.h"
 #include "posix/base/setbacks.h"
 
@@ -28,24 +27,18 @@ void tell(channel::Refusal refusal) {
 }  // namespace
 
 long refuse(int error, Reason reason, uint32_t detail) {
-  tell({reason, static_cast<uint16_t>(scratch().call), detail});
-  if (reason == Reason::kMemory || reason == Reason::kFilesFull || reason == Reason::kNoRoomForChild) {
-    scratch().lacked_room = true;
-    note_lack_of_room();
-  } else if (reason == Reason::kNoDescriptor || reason == Reason::kSecondChild ||
-             reason == Reason::kSharedWithChild) {
-    note_setback();
-  }
+  const channel::Refusal refusal{reason, static_cast<uint16_t>(scratch().call), detail};
+  tell(refusal);
+  if (refusal.is_setback()) note_setback();
   return -error;
 }
 
 long refuse_memory(size_t size) {
   runtime::show_refusal(size);
-  const long error = refuse(ENOMEM, Reason::kMemory);
-  if (size >= channel::kMaxHeapSize) scratch().lacked_room = false;  // no resize would help
-  return error;
+  return refuse(ENOMEM, Reason::kMemory);
 }
 
 void report(Reason reason, uint32_t detail) { tell({reason, 0, detail}); }
+void report(const channel::Refusal& refusal) { tell(refusal); }
 
 }  // namespace ccr::posix

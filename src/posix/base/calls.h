@@ -40,6 +40,7 @@ inline long refuse_variant(int error, uint32_t variant) {
 long refuse_memory(size_t size);  // that the program asked for
 // What concerns no call. A dropped client is told at most once a second for each reason.
 void report(Reason reason, uint32_t detail = 0);
+void report(const channel::Refusal& refusal);
 
 void define_thread_calls(), define_futex_calls(), define_signal_calls(), define_clock_calls(),
     define_timer_calls(), define_identity_calls(), define_mapping_calls(), define_break_calls(),

@@ -51,11 +51,6 @@ struct Scratch {
   bool others_serve;         // a thread with no request has dealt with a socket, while another has had one
   Duration neglected_since;  // or 0
 
-  bool is_signal_uncommitted;  // by which this callback has asked the program to end
-  bool awaits_peer;            // since then, or just before
-  Duration signal_held_until;
-  bool lacked_room;  // the call being answered
-
   // For threads/loose_ends.cpp.
   size_t unanswered_count;
   size_t followed_count;

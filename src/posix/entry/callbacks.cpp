@@ -1,5 +1,6 @@
 // To the runtime, a program with a `main` is a guest with these callbacks. Each makes some threads ready, and
 // runs them.
+#include "posix/base/calls.h"
 #include "posix/entry/queries.h"
 #include "posix/files/carried_files.h"
 #include "posix/files/first_files.h"
@@ -21,10 +22,12 @@ constexpr Duration kLoadingBesideOthers = 1s, kLoadingBetweenPolls = 3s;
 
 void finish_turn() {
   finish_requests();
-  if (!has_ended()) [[likely]]
-    return;
-  ClientStream::close_all();
-  watch_for_neglect(false);
+  if (has_ended()) [[unlikely]] {
+    ClientStream::close_all();
+    watch_for_neglect(false);
+  } else if (is_asked_to_end() && ClientStream::does_any_await_peer()) [[unlikely]] {
+    report(Reason::kAwaitsPeer);
+  }
 }
 
 void run_threads() {

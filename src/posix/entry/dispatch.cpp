@@ -1,7 +1,6 @@
 #include "posix/entry/dispatch.h"
 
 #include "posix/base/calls.h"
-#include "posix/threads/ending.h"
 #include "posix/threads/scheduler.h"
 #include "posix/threads/signals.h"
 
@@ -13,13 +12,7 @@ long dispatch(long number, const long* arguments, void (*before_restart)()) {
     return refuse(ENOSYS, Reason::kMissingCall);
   const Scratch::Answer& answer = scratch().answers[number];
   for (const Thread& self = current_thread();; scratch().call = number) {
-    scratch().lacked_room = false;
-    const Registers* const registers = scratch().registers;
     const long result = answer.invoke(answer.function, arguments);
-    if (scratch().lacked_room && result < 0 && await_room()) [[unlikely]] {
-      scratch().registers = registers;
-      continue;
-    }
     if (is_slice_over()) [[unlikely]]
       give_way();
     if (!self.interrupted && !self.usually_blocked) [[likely]]

@@ -2,7 +2,6 @@
 
 #include "posix/base/calls.h"
 #include "posix/files/tree.h"
-#include "posix/sockets/client_stream.h"
 #include "posix/threads/ending.h"
 #include "posix/threads/signals.h"
 
@@ -11,7 +10,6 @@ namespace {
 
 constexpr size_t kLargestFile = 512 * kMiB;  // that a host takes
 constexpr size_t kLongestListing = 2 * kKiB;
-constexpr SignalSet kRequestsToEnd = set_of(SIGTERM) | set_of(SIGINT) | set_of(SIGQUIT);
 
 void refuse_query(std::string_view reason) { runtime::answer_operator(EventKind::kClose, as_bytes(reason)); }
 
@@ -33,10 +31,9 @@ void take_operators_signal(int signal) {
   const Fate fate = fate_of(signal);
   if (fate == Fate::kFatal && signal != SIGTERM)
     return refuse_query("its program has no handler for it, and only TERM and KILL may end a program so");
-  if (fate != Fate::kIgnored && (kRequestsToEnd & set_of(signal)) != 0) {
+  if (fate != Fate::kIgnored && channel::asks_to_end(signal)) {
     if (is_asked_to_end() || (was_ever_asked_to_end() && fate == Fate::kFatal)) report(Reason::kAskedAgain);
     note_asked_to_end();
-    scratch().awaits_peer = ClientStream::does_any_await_peer();
   }
   siginfo_t info = make_signal(signal, SI_USER);
   info.si_pid = 1;

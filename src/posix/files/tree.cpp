@@ -4,6 +4,7 @@
 #include <climits>
 
 #include "posix/base/calls.h"
+#include "posix/base/setbacks.h"
 #include "posix/descriptors/table.h"
 #include "posix/files/open_file.h"
 
@@ -54,6 +55,21 @@ Place step(const std::shared_ptr<Node>& folder, std::string_view name) {
 
 Node::Node(mode_t its_mode)
     : mode(its_mode), number(++last_number), accessed(now()), modified(accessed), changed(accessed) {}
+
+// What a program writes as it starts, such as its pid, has nothing of its clients'. And an empty file is a
+// lock or a marker, unless it is the last save of a program that has nothing.
+void Node::touch() {
+  modified = changed = now();
+  if (!is_written && S_ISREG(mode) && !runtime::is_starting())
+    is_written = contents.size() != 0 || is_asked_to_end();
+}
+
+bool Node::holds_a_written_file() const {
+  for (const auto& [name, node] : entries) {
+    if (node->is_written || node->holds_a_written_file()) return true;
+  }
+  return false;
+}
 
 void Node::describe(struct stat& status) const {
   constexpr size_t kSectorSize = 512;
@@ -140,6 +156,7 @@ long check_free(const Place& place, bool for_folder) {
 long create_node(Place& place, mode_t mode) {
   if (const long result = check_free(place, S_ISDIR(mode))) return result;
   place.node = make<Node>(S_ISLNK(mode) ? mode : mode & ~mask);
+  place.node->touch();
   place.folder->add(place.name, place.node);
   return 0;
 }

@@ -14,12 +14,13 @@ struct Node : std::enable_shared_from_this<Node> {
 
   bool is_folder() const { return S_ISDIR(mode); }
   bool allows(mode_t owners_rights) const { return (mode & owners_rights) == owners_rights; }
-  void touch() { modified = changed = now(); }
+  void touch();  // after each change of its contents
   void describe(struct stat& status) const;
 
   // Of a folder.
   void add(const String& name, const std::shared_ptr<Node>& node);
   void remove(const String& name);
+  bool holds_a_written_file() const;  // at any depth
 
   mode_t mode;
   ino_t number;
@@ -32,6 +33,7 @@ struct Node : std::enable_shared_from_this<Node> {
   std::weak_ptr<Node> parent;
   size_t mapped_size = 0;             // shared, from its start: now, or until the program was asked to end
   bool has_private_mappings = false;  // or it had at its last change
+  bool is_written = false;            // by this program, since it started, or through a mapping
   bool awaits_name = false;           // as one of O_TMPFILE may
   std::shared_ptr<File> (*open_device)(const std::shared_ptr<Node>&) = nullptr;
   int shared_locks = 0;  // of flock, like the next two

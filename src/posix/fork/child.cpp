@@ -53,7 +53,13 @@ Child* child;
 
 uint64_t hash_of(const ForwardedCall& call) { return std::hash<std::string_view>()(call.request()); }
 
+void note_childs_setback() {
+  note_setback();
+  if (child->is_last_save) report(Reason::kLastChildFailed);
+}
+
 int killed(Reason reason) {
+  note_setback();
   report(reason);
   return SIGKILL;
 }
@@ -154,7 +160,7 @@ int serve_child() {
       if (!give(*reinterpret_cast<const ForwardedAnswer*>(record))) return killed(Reason::kChildDiverged);
     } else {
       if (box.call.number == SYS_exit_group) {
-        if (static_cast<uint64_t>(box.call.arguments[1]) != child->setbacks_at_fork) note_setback();
+        if (static_cast<uint64_t>(box.call.arguments[1]) != child->setbacks_at_fork) note_childs_setback();
         return static_cast<int>(box.call.arguments[0]);
       }
       if (!make_and_log_call()) return killed(Reason::kSnapshotLost);
@@ -180,11 +186,7 @@ void change_places() {
   if (!snapshot::take()) child->at_fork = 0;
   scratch().scheduler_stack = switch_to(forker);
   const int status = serve_child();
-  if (status != 0 && !child->was_signalled) {
-    // A helper may fail only because its parent is ending, and would do so at each try.
-    const bool may_be_helper = !child->is_last_save && (WIFEXITED(status) || WTERMSIG(status) == SIGPIPE);
-    may_be_helper ? note_earlier_setback() : note_setback();
-  }
+  if (status != 0 && !child->was_signalled) note_childs_setback();
   end_child_process();
   snapshot::drop();
   note_childs_end(child->id, status);
@@ -229,8 +231,6 @@ long fork_program(int id, int* childs_own_id) {
 
 int running_child() { return child != nullptr ? child->id : 0; }
 
-bool is_child_saving() { return child != nullptr && child->is_last_save; }
-
 long signal_child(int signal) {
   if (!is_signal(signal)) return signal == 0 ? 0 : -EINVAL;
   if (signal == SIGSTOP) return refuse_variant(EPERM, signal);
@@ -245,8 +245,7 @@ IntervalTimer* childs_alarm() { return is_childs_proxy() ? child : nullptr; }
 
 void abandon_child() {
   if (child == nullptr || (child->signals & set_of(SIGKILL)) != 0) return;
-  report(Reason::kOrphan);
-  signal_child(SIGKILL);
+  signal_child(killed(Reason::kOrphan));
   end_child_process();
   snapshot::drop();
 }

@@ -10,7 +10,6 @@ namespace ccr::posix {
 
 long fork_program(int id, int* childs_own_id);  // where the child wants to find it, or null
 int running_child();                            // its id, or 0
-bool is_child_saving();                         // it was forked since the program was asked to end
 long signal_child(int signal);
 bool is_childs_proxy();         // the current thread
 IntervalTimer* childs_alarm();  // if so

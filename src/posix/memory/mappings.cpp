@@ -68,7 +68,9 @@ bool is_private(const Mapping& mapping) { return !mapping.is_shared; }
 
 // Nothing tells which pages were written.
 void note_writes(const Mapping& mapping) {
-  if (mapping.file && mapping.is_writable) mapping.file->touch();
+  if (!mapping.file || !mapping.is_writable) return;
+  mapping.file->touch();
+  mapping.file->is_written = true;
 }
 
 // No store to a shared mapping reaches a private one. A writable one may pass for a copy, but not the others.

@@ -1,6 +1,6 @@
 // How a program ends. Its threads stop for good, and the workload stays, with its files, until
-// `ccr upgrade --restart`. That loses its memory, so it takes a status of 0 or an operator's wish. Any other
-// end is a crash, which is undone. A program that ends as it starts fails that start.
+// `ccr upgrade --restart`. That loses its memory, so it takes an operator's wish, or a status of 0 with no
+// setback. Any other end is a crash, which is undone. A program that ends as it starts fails that start.
 #pragma once
 
 #include "posix/base/setbacks.h"
@@ -12,7 +12,6 @@ bool has_ended();
 void report_ending();  // to the host, if it has ended
 
 // For the current thread.
-bool await_room();  // for a moment, if it must. It should then try again
 [[noreturn]] void exit_program(int status);
 [[noreturn]] void die_of(int signal);
 

@@ -1,6 +1,5 @@
 #include "posix/threads/requests.h"
 
-#include "posix/fork/child.h"
 #include "posix/threads/ending.h"
 #include "posix/threads/loose_ends.h"
 #include "posix/threads/scheduler.h"
@@ -12,7 +11,6 @@ using runtime::Waiting;
 
 constexpr Duration kPatience = 1s;  // of clients whom another thread could serve
 constexpr Duration kLongestNap = 3s;
-constexpr Duration kLongestSaveByChild = 10s;
 constexpr timespec kNapStep{0, 100'000};
 constexpr int kLooksThatAreAWait = 16;
 
@@ -37,10 +35,6 @@ class Patience {
   bool lasts() {
     if (has_ended()) return false;
     const Time time = guest::monotonic_now();
-    if (scratch().is_signal_uncommitted && may_still_end(time)) {
-      runtime::put_off_hang();
-      return true;
-    }
     if (does_any_await(Awaited::kTime, true)) {
       runtime::put_off_hang();
       return time - began_ <= kLongestNap;
@@ -59,13 +53,6 @@ class Patience {
   }
 
  private:
-  // Many a handler only sets a flag, which the program sees at its next tick.
-  bool may_still_end(Time time) const {
-    if (is_child_saving() && time - began_ < kLongestSaveByChild) return true;
-    return !scratch().awaits_peer && (time - began_ < kPatience || now() < held_until_);
-  }
-
-  const Moment held_until_ = scratch().signal_held_until;
   const Time began_ = guest::monotonic_now();
   Time runs_since_ = began_;
 };
@@ -111,8 +98,7 @@ std::optional<Suspect> begin_turn(const Thread& thread) {
 
 void end_turn(std::optional<Suspect> displaced) {
   if (displaced) runtime::blame(*displaced);
-  if (status().heap.refusals.load(std::memory_order_relaxed) != scratch().refusals_seen) note_lack_of_room();
-  scratch().lacked_room = false;
+  if (status().heap.refusals.load(std::memory_order_relaxed) != scratch().refusals_seen) note_setback();
 }
 
 void take_request_of(ConnectionId client) {
@@ -142,9 +128,6 @@ void note_wait(Moment deadline) {
   Thread& self = current_thread();
   follow_wait(deadline);
   if (self.awaited == Awaited::kLock) return heed_refusals();
-  if (scratch().is_signal_uncommitted && self.has_request && self.awaited == Awaited::kTime &&
-      until(deadline) <= kLongestNap)
-    scratch().signal_held_until = std::max(scratch().signal_held_until, deadline + kPatience / 2);
   const bool owes_reply =
       self.has_request && self.client != kNoConnection && !self.has_replied && self.looks == 0;
   if (self.awaited != Awaited::kTime || !owes_reply || until(deadline) > kLongestNap ||
@@ -155,7 +138,6 @@ void note_wait(Moment deadline) {
 void note_reply(ConnectionId to) {
   note_answered(to);
   note_answered(current_thread().client);
-  scratch().awaits_peer |= is_outbound(to);
   note_dealing_with_clients();
   current_thread().has_replied = true;
 }
@@ -176,17 +158,15 @@ bool can_others_serve() { return scratch().others_serve || does_any_await(Awaite
 void run_without_input() {
   if (timespec left{}; is_idle()) guest::system_call(SYS_nanosleep, &kNapStep, &left);
   ring_alarms_until(now());
-  if (scratch().is_signal_uncommitted) give_request_to_ready_threads();
   run_ready_threads();
   run_busy_thread();
 }
 
 void finish_requests() {
-  if (!has_open_requests() && !scratch().is_signal_uncommitted) [[likely]]
+  if (!has_open_requests()) [[likely]]
     return;
   scratch().others_serve = false;
   for (Patience patience; patience.lasts();) run_without_input();
-  scratch().is_signal_uncommitted = false;
   end_all_requests();
 }
 

@@ -84,7 +84,8 @@ class Workload:
     def upgrade(self, *flags):
         self.may_cut_off = self.may_kill_child = self.has_main
         self.program = random.choice(self.programs)
-        return "upgrade", self.name, *(["--restart"] if self.has_main else flags), "--", self.program
+        flags = ["--restart", "--force"] if self.has_main else flags  # a resize may have cost it a child
+        return "upgrade", self.name, *flags, "--", self.program
 
     def convert(self):
         return self.upgrade("--convert")

@@ -92,15 +92,6 @@ CASE(time_out_asleep) {
   std::abort();
 }
 
-CASE(ask_for_a_petabyte) {
-  constexpr size_t kSize = size_t{1} << 50;
-  void* volatile memory = malloc(kSize);
-  if (memory == nullptr && mmap(nullptr, kSize, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == MAP_FAILED)
-    write(client(), "refused", 7);
-  free(memory);
-  hear();
-}
-
 // The program then exits with 0, whatever came of it.
 void on_sigterm(std::function<void()> work) {
   static std::function<void()> last_work;
@@ -211,32 +202,54 @@ CASE(child_that_reads_much) {
 
 CASE(write_in_proc) { write(creat("proc/job", 0600), "work", 4); }
 
-// These save only once they have heard another line, and so after the signal was committed.
-void end_late(void (*work)()) {
-  std::signal(SIGTERM, [](int) {});
-  hear();
-  work();
-  _exit(0);
+// It has not yet asked for room when any epoch with its signal has long been released.
+CASE(end_late_with_a_child_without_memory) {
+  on_sigterm([] { usleep(1'500'000), in_a_child(save_through_a_buffer), wait(nullptr); });
 }
 
-CASE(end_late_with_a_large_file) { end_late(save_too_much); }
-CASE(end_late_with_a_large_buffer) { end_late(save_through_a_buffer); }
+CASE(lose_a_child) { in_a_child(save_through_a_buffer), wait(nullptr); }
+CASE(lack_file_space) { save_too_much(); }
+CASE(start_a_program) { system("gzip saved"); }
 
-CASE(end_late_and_impatiently) {
-  end_late([] {
-    std::thread(save_too_much).detach();
-    hear();
-    std::exit(0);
-  });
+CASE(lack_memory) {
+  void* volatile memory = malloc(4 * kTooMuch);
+  free(memory);
 }
 
-CASE(take_room) {
-  const int file = creat("room", 0600);
-  posix_fallocate(file, 0, 120 << 20);
-  close(file);
+CASE(lack_a_descriptor_to_read) {
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{3, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  open("etc/hosts", O_RDONLY);
+  setrlimit(RLIMIT_NOFILE, &usual);
 }
 
-CASE(make_room) { unlink("room"); }
+CASE(write_nothing_that_lasts) {
+  creat("lock", 0600);
+  write(creat("scratch", 0600), "work", 4);
+  unlink("scratch");
+  write(memfd_create("nameless", 0), "work", 4);
+  write(open("dev/null", O_WRONLY), "log", 3);
+}
+
+CASE(write_a_pid_file_and_wait) { dprintf(creat("pid", 0600), "%d", getpid()), pause(); }
+
+CASE(end_with_an_empty_save) {
+  on_sigterm([] { creat("saved", 0600); });
+}
+
+CASE(exit_at_once) { _exit(0); }
+
+CASE(exit_after_a_failed_save) {
+  std::atexit(save_too_much);
+  std::exit(0);
+}
+
+CASE(exit_before_its_child) {
+  in_a_child([] { sleep(1), save(); });
+  std::exit(0);
+}
 
 }  // namespace
 }  // namespace cases

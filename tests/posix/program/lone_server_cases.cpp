@@ -87,6 +87,8 @@ CASE(lone_server) {
   std::vector<pollfd> files{{listen_on(INADDR_ANY, 7000), POLLIN}};
   compute(50ms);
   if (access("unreadable", F_OK) == 0) std::exit(1);
+  if (access("greedy", F_OK) == 0)
+    std::ignore = mmap(nullptr, 100 * kValueSize, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   while (access("dump", F_OK) == 0 && values * kValueSize < std::filesystem::file_size("dump")) add_value();
   for (;;) {
     if (last_signal == SIGTERM) save_and_end(files);
