@@ -11,6 +11,8 @@ using channel::PageRun;
 
 constexpr size_t kQuickTries = 8;
 constexpr uint32_t kPagesForEachSeek = 64;  // of a copy
+constexpr uint32_t kPagesForEachUnused = 64;
+constexpr uint32_t kMostUnusedPages = 64 * kMiB / kPageSize;
 
 // One bin for each size below 16 pages, then eight for each doubling.
 constexpr size_t bin_of(uint64_t pages) {
@@ -58,7 +60,7 @@ bool PageHeap::resize(SpanId id, uint64_t pages) {
   const PageRun wanted{old.first, static_cast<uint32_t>(pages)};
   if (pages > old.count) {
     const SpanId next = free_span_at(old.first + old.count);
-    if (next == 0 || span(next).pages < pages - old.count) return false;
+    if (next == 0 || pages_to_give(next) < pages - old.count) return false;
     take_pages(next, {old.first + old.count, wanted.count - old.count}, false);
   }
   set_extent(id, wanted);
@@ -165,7 +167,15 @@ bool PageHeap::set_aside(uint64_t former_pages, State& aside) {
   return true;
 }
 
+void PageHeap::keep_end_unused() {
+  unused_at_end_ = std::min(page_count_ / kPagesForEachUnused, kMostUnusedPages);
+}
+
+// What the new program has freed again is cleared, so that the next one can start there.
 void PageHeap::take_back(const State& aside) {
+  for (const SpanId first : state_.bins) {
+    for (SpanId id = first; id != 0; id = span(id).next) clear_stale({span(id).first, span(id).pages}, true);
+  }
   for (size_t bin = 0; bin < kBins; ++bin) join_lists(state_.bins[bin], aside.bins[bin]);
   fence_ = 0;
 }
@@ -175,19 +185,26 @@ void PageHeap::join_lists(const SpanId& head, SpanId other) {
     link(head, std::exchange(id, span(id).next));
 }
 
-// Every span in a higher bin fits. The request's own bin is searched to its end only as a last resort.
+uint32_t PageHeap::pages_to_give(SpanId free) const {
+  const Span& run = span(free);
+  return run.first + run.pages < page_count_ ? run.pages : run.pages - std::min(run.pages, unused_at_end_);
+}
+
+// Every span in a higher bin fits, unless it ends the heap. The request's own bin is searched to its end only
+// as a last resort.
 SpanId PageHeap::find_free(uint64_t pages) const {
   if (pages > page_count_) return 0;
   const size_t bin = bin_of(pages);
   if (const SpanId id = first_fit(bin, pages, kQuickTries)) return id;
-  const SpanId* higher =
-      std::find_if(state_.bins + bin + 1, state_.bins + kBins, [](SpanId id) { return id != 0; });
-  return higher != state_.bins + kBins ? *higher : first_fit(bin, pages, SIZE_MAX);
+  for (size_t higher = bin + 1; higher < kBins; ++higher) {
+    if (const SpanId id = first_fit(higher, pages, kQuickTries)) return id;
+  }
+  return first_fit(bin, pages, SIZE_MAX);
 }
 
 SpanId PageHeap::first_fit(size_t bin, uint64_t pages, size_t max_tries) const {
   for (SpanId id = state_.bins[bin]; id != 0 && max_tries-- > 0; id = span(id).next) {
-    if (span(id).pages >= pages) return id;
+    if (pages_to_give(id) >= pages) return id;
   }
   return 0;
 }

@@ -75,6 +75,8 @@ class PageHeap {
   // The same, and from then on it knows only the cleared pages at its end, until take_back. False if there
   // are too few. `aside` gets the lists of the others.
   bool set_aside(uint64_t former_pages, State& aside);
+  // From now on it gives out none of the last pages, so that a later program finds some for set_aside.
+  void keep_end_unused();
   size_t pages_set_aside() const { return fence_; }
   void take_back(const State& aside);
   void join_lists(const SpanId& head, SpanId other);
@@ -84,6 +86,7 @@ class PageHeap {
  private:
   static constexpr uint32_t kKeptPages = 1024;
 
+  uint32_t pages_to_give(SpanId free) const;
   SpanId find_free(uint64_t pages) const;
   SpanId first_fit(size_t bin, uint64_t pages, size_t max_tries) const;
   SpanId free_span_at(uint32_t page) const;
@@ -103,6 +106,7 @@ class PageHeap {
   const uintptr_t base_;
   const uint32_t page_count_;
   uint32_t fence_ = 0;  // the pages below it are set aside
+  uint32_t unused_at_end_ = 0;
   bool trims_ = true;
   const PageNumber first_image_page_;
   const uint64_t* const stale_;  // a bit for each page; a free page without one is a hole

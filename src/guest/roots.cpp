@@ -61,6 +61,11 @@ char** Runtime::lasting_arguments(std::span<char*> argv) {
   return copy;
 }
 
+// Only once it serves, since a saved state may have filled a heap of this size.
+void Runtime::keep_room_for_next_program() {
+  if (ccr_on_save_roots != nullptr) heap_.pages().keep_end_unused();
+}
+
 void Runtime::save_roots() {
   stream_.put(format_of(image_, offsetof(State, heap)));
   ccr_on_save_roots();

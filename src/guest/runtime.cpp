@@ -122,6 +122,7 @@ void Runtime::park() {
 }
 
 void Runtime::serve() {
+  keep_room_for_next_program();
   tracker_.start();
   show_heap_use();
   now_ = epoch_.first_tick = monotonic_now();

@@ -70,6 +70,7 @@ class Runtime {
   static_assert(offsetof(State, connections.doublings) == channel::kDoublingsOffset);
 
   [[noreturn]] void load(int argc, char** argv);
+  void keep_room_for_next_program();
   void save_roots();
   void load_roots(int argc, char** argv);
   void take_old_heap_back();

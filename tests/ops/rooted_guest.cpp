@@ -4,6 +4,7 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <map>
 #include <random>
 #include <string>
@@ -11,6 +12,8 @@
 #include <vector>
 
 namespace {
+
+constexpr size_t kScratchBytes = 2 << 20;
 
 struct State {
   uint64_t count = 0;
@@ -22,6 +25,7 @@ const std::vector<std::string> kFromConstructor(100, std::string(300, 'c'));
 State* state = nullptr;
 std::string label;
 ccr_conn last = 0;
+void* volatile last_filled = nullptr;  // or the compiler would allocate nothing
 
 void say(ccr_conn conn, uint64_t number) {
   const std::string line = label + " " + std::to_string(number) + "\n";
@@ -36,6 +40,18 @@ void churn() {
     const size_t size = random() % (step % 100 == 0 ? 100'000 : 2000);
     if (state->lines.erase(key) == 0) state->lines[key].assign(size, static_cast<char>('0' + key % 10));
   }
+}
+
+// Takes all of the heap, for good. Returns its size in MiB.
+uint64_t fill() {
+  uint64_t bytes = 0;
+  for (size_t size = 1 << 20; size >= 4096; size /= 2) {
+    while (void* memory = std::malloc(size)) {
+      last_filled = memory;
+      bytes += size;
+    }
+  }
+  return bytes >> 20;
 }
 
 uint64_t count_damage() {
@@ -57,6 +73,7 @@ void ccr_on_data(ccr_conn conn, const void* data, size_t size) {
   last = conn;
   if (line == "lines") return say(conn, state->lines.size());
   if (line == "damage") return say(conn, count_damage());
+  if (line == "fill") return say(conn, fill());
   if (line == "churn") churn();
   say(conn, ++state->count);
 }
@@ -83,5 +100,10 @@ void ccr_on_load_roots(int /*argc*/, char** argv) {
   for (volatile bool hangs = label == "hang"; hangs;) continue;
   if (label == "write") state->count = 0;
   if (label == "free") std::free(state);
+  if (label == "scratch") {
+    void* volatile memory = std::malloc(kScratchBytes);
+    std::memset(memory, 's', kScratchBytes);
+    std::free(memory);
+  }
   if (label == "greet") say(last, 0);
 }

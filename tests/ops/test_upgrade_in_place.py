@@ -17,9 +17,9 @@ FIRST, SECOND = "ccr-rooted-guest-1", "ccr-rooted-guest-70000"
 STAYS = "stays in place"
 
 
-def start_rooted(scope, cluster, name="w", number=0, label="old"):
+def start_rooted(scope, cluster, name="w", number=0, label="old", memory="32MiB"):
     port = cluster.workload_ports[number]
-    cluster.control.create(Workload(name, port, "32MiB", [FIRST, label]), PLACES)
+    cluster.control.create(Workload(name, port, memory, [FIRST, label]), PLACES)
     return Client(scope, port)
 
 
@@ -42,6 +42,17 @@ def test_the_heap_stays_through_upgrades_a_resize_and_a_failover(scope, cluster)
     cluster.control.verify("w")
     signal_host(cluster, PLACES["primary"])
     assert [client.ask("churn"), client.ask("damage")] == ["greet 5", "greet 0"]
+
+
+def test_a_full_heap_stays_through_upgrades(scope, cluster):
+    """Its last 4 MiB are kept for them, and each uses half of that for a moment."""
+    client = start_rooted(scope, cluster, memory="256MiB")
+    assert client.ask("churn") == "old 1"
+    assert int(client.ask("fill").split()[1]) > 240
+    for _ in range(3):
+        assert STAYS in ccr(cluster, "upgrade", "w", "--", FIRST, "scratch")
+        assert [client.ask("fill"), client.ask("damage")] == ["scratch 0", "scratch 0"]
+    cluster.control.verify("w")
 
 
 @pytest.mark.parametrize(
