@@ -26,7 +26,7 @@ if(CCR_DEVELOPMENT)
   target_link_libraries(ccr_test_main PRIVATE ccr_options GTest::gtest spdlog::spdlog)
   ccr_add_subdirectories(bench experiments tests)
   # No deadline on the real clock decides these, so `.ci/run deep` runs them beside compilers.
-  foreach(folder archive codec fix fuzz kv load matcher pacing protocol sim)
+  foreach(folder archive codec fix fuzz kv load matcher pacing protocol sim tcp)
     set_property(DIRECTORY tests/${folder} PROPERTY LABELS computing)
   endforeach()
 endif()

@@ -1,11 +1,14 @@
+// Ordinary sockets on the real kernel keep their connections while primaries die.
+#include <netinet/tcp.h>
+
+#include "edge/raw_sockets.h"
 #include "tests/edge/rig.h"
 
 namespace ccr::edge {
 namespace {
 
 using Failover = Rig;
-INSTANTIATE_TEST_SUITE_P(Families, Failover, testing::Bool(),
-                         [](const auto& is_v6) { return is_v6.param ? "V6" : "V4"; });
+INSTANTIATE_TEST_SUITE_P(Families, Failover, testing::Bool(), family_name);
 
 TEST_P(Failover, EveryKindOfPeerKeepsEveryByte) {
   for (int i = 0; i < 20; ++i) connect(tcp::kEchoPort, {.interval = 5ms});
@@ -22,40 +25,77 @@ TEST_P(Failover, EveryKindOfPeerKeepsEveryByte) {
   finish_all();
 }
 
-TEST_P(Failover, DISABLED_Pauses) {
-  const auto setting = [](const char* name, int usual) {
-    return std::getenv(name) ? std::atoi(std::getenv(name)) : usual;
-  };
-  workload_->commit_time = 1ms * setting("COMMIT_MS", 10);
-  if (setting("REAL", 1) != 0) network_->make_real_packets();
-  if (setting("LOSS", 0) != 0) network_->lose(setting("LOSS", 0));
-  if (std::getenv("CLIENTS_RUN")) network_->run(Network::kClients, std::getenv("CLIENTS_RUN"));
-  std::map<std::string, std::vector<Peer*>> kinds;
-  for (int i = 0; i < setting("STREAM", 100); ++i)
-    kinds["stream"].push_back(&connect(tcp::kEchoPort, {.interval = 10ms}));
-  for (int i = 0; i < setting("PING", 40); ++i) kinds["ping"].push_back(&connect(tcp::kEchoPort));
-  for (int i = 0; i < setting("BULK", 4); ++i)
-    kinds["bulk"].push_back(&connect(tcp::kEchoPort, {.message_bytes = 100'000}));
-  std::map<std::string, std::vector<int64_t>> waits;
-  for (int i = 0; i < setting("FAULTS", 20); ++i) {
-    run_for(300ms);
-    for (Peer& peer : peers_) peer.take_longest_wait();
-    const Time began = Clock::now();
-    fail_over(static_cast<Fault>(i % 4));
-    const auto whole = (Clock::now() - began) / 1ms;
-    waits[i % 4 == 0 ? "kill, whole" : "silent, whole"].push_back(whole);
-    for (const auto& [kind, peers] : kinds) {
-      Duration longest{};
-      for (Peer* peer : peers) longest = std::max(longest, peer->take_longest_wait());
-      waits[(i % 4 == 0 ? "kill, " : "silent, ") + kind].push_back(longest / 1ms);
-    }
-    if (whole > setting("STOP_MS", 100000)) break;
-  }
-  for (auto& [name, list] : waits) {
-    std::ranges::sort(list);
-    fmt::print("{:16} median {:5} ms, worst {:5}\n", name, list[list.size() / 2], list.back());
+TEST_P(Failover, SoDoTheyWithLossAndRealChecksums) {
+  network_->make_real_packets();
+  for (int i = 0; i < 10; ++i) connect(tcp::kEchoPort, {.interval = 5ms});
+  connect(tcp::kEchoPort, {.message_bytes = 100'000});
+  ASSERT_TRUE(run_until_all_progress());
+  network_->lose(10);
+  for (const Fault fault : {Fault::kKill, Fault::kFreeze}) {
+    for (int i = 0; i < 20; ++i) connect(tcp::kShortPort, {.message_bytes = 1000, .total = tcp::kShortBytes});
+    run_for(5ms);
+    fail_over(fault);
   }
   finish_all();
+}
+
+TEST_P(Failover, SoDoesOneWithoutSackOrScaling) {
+  network_->run(Network::kClients, "cd /proc/sys/net/ipv4; echo 0 >tcp_sack; echo 0 >tcp_window_scaling");
+  connect(tcp::kEchoPort, {.message_bytes = 100'000});
+  ASSERT_TRUE(run_until_all_progress());
+  fail_over(Fault::kKill);
+  finish_all();
+}
+
+TEST_P(Failover, SoDoesOneWhoseNumbersWrap) {
+  Fd socket = open_socket();
+  for (const auto& [option, value] : {std::pair{TCP_REPAIR, 1},
+                                      {TCP_REPAIR_QUEUE, TCP_SEND_QUEUE},
+                                      {TCP_QUEUE_SEQ, -150'000},
+                                      {TCP_REPAIR, 0}})
+    ASSERT_TRUE(set_option(socket, SOL_TCP, option, value, "an option"));
+  workload_->controls().is_asleep = true;
+  const Peer& peer = connect(std::move(socket), tcp::kSleepyPort, {.message_bytes = 200'000});
+  ASSERT_TRUE(run_until([&] { return peer.sent() == 200'000 && peer.unacknowledged() == 0; }));
+  EXPECT_EQ(record().handshake.peer_first, static_cast<uint32_t>(-150'000));
+  workload_->controls().is_asleep = false;
+  fail_over(Fault::kKill);
+  finish_all();
+}
+
+TEST_P(Failover, ParkedInputAndStoredOutputSurvive) {
+  workload_->controls().is_asleep = true;
+  connect(tcp::kSleepyPort, {.message_bytes = kMiB, .total = kMiB, .reads = false});
+  connect(tcp::kEchoPort, {.message_bytes = 100'000, .interval = 1ms, .reads = false});
+  ASSERT_TRUE(run_until(
+      [&] { return workload_->checkpoint.table.held_bytes() > kMiB && record().input.size() > 200'000; }));
+  ASSERT_TRUE(run_until([&] { return workload_->checkpoint.output.empty(); }));
+  EXPECT_LT(workload_->checkpoint.table.held_bytes(), 8 * kMiB);
+  fail_over(Fault::kKill);
+  workload_->controls().is_asleep = false;
+  finish_all();
+}
+
+TEST_P(Failover, ANewProcessOnTheSameMachineGoesOn) {
+  connect(tcp::kEchoPort);
+  ASSERT_TRUE(run_until_all_progress());
+  workload_->kill(primary_);
+  workload_->start_primary(machine_);
+  ASSERT_TRUE(run_until_all_progress());
+  finish_all();
+}
+
+TEST_P(Failover, APeerThatHasMoreThanTheCheckpointIsReset) {
+  const Peer& peer = connect(tcp::kEchoPort);
+  ASSERT_TRUE(run_until([&] { return peer.received() > 0; }));
+  const tcp::TestCheckpoint backup = workload_->checkpoint;
+  const uint64_t later = peer.sent() + 1000;
+  ASSERT_TRUE(run_until([&] { return peer.received() > later; }));
+  workload_->kill(primary_);
+  workload_->checkpoint = backup;
+  workload_->start_primary(Network::kSecondHost);
+  ASSERT_TRUE(run_until([&] { return peer.error() != 0 && workload_->controls().rollbacks == 1; }));
+  EXPECT_EQ(peer.error(), ECONNRESET);
 }
 
 }  // namespace

@@ -70,8 +70,8 @@ void Network::set_plugged(Machine machine, bool is_plugged) const {
 
 void Network::lose(int per_thousand) const {
   run(kSwitch,
-      fmt::format("nft 'add table bridge loss; add chain bridge loss all {{ type filter hook forward "
-                  "priority 0; }}; add rule bridge loss all numgen random mod 1000 < {} drop'",
+      fmt::format("nft 'add table bridge loss; add chain bridge loss every {{ type filter hook forward "
+                  "priority 0; }}; add rule bridge loss every numgen random mod 1000 < {} drop'",
                   per_thousand));
 }
 

@@ -66,7 +66,9 @@ void Peer::read(Time now) {
     for (ssize_t i = 0; i < count; ++i) {
       if (bytes[i] != byte_at(stream_, received_++)) return fail(EILSEQ);
     }
-    if (count > 0) longest_wait_ = std::max(longest_wait_, now - std::exchange(waits_since_, now));
+    const bool is_answered = habits_.interval != 0s || received_ == wanted_;
+    if (count > 0 && is_answered)
+      longest_wait_ = std::max(longest_wait_, now - std::exchange(waits_since_, now));
   }
 }
 

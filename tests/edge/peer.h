@@ -26,6 +26,7 @@ class Peer {
 
   State state() const { return state_; }
   int error() const { return error_; }  // EILSEQ for a wrong byte, and ENODATA for an early end
+  bool has_seen_end() const { return has_seen_end_; }
   uint64_t sent() const { return sent_; }
   uint64_t received() const { return received_; }
   uint64_t unacknowledged() const;
@@ -33,7 +34,9 @@ class Peer {
     return state_ != State::kRunning || !habits_.reads ||
            received_ >= std::min({echo, habits_.echoed, habits_.total});
   }
-  Duration take_longest_wait() { return std::exchange(longest_wait_, {}); }  // for the next byte of an echo
+  Duration take_longest_wait() {
+    return std::exchange(longest_wait_, {});
+  }  // for a whole echo, or with an interval its next byte
   const Fd& socket() const { return socket_; }
 
  private:

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/capability.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -93,7 +94,7 @@ void Workload::run_primary(Reservation reservation, const Fd& link) {
   for (bool is_first = true, is_started = false;; is_first = false) {
     const Time now = Clock::now();
     guest.set_asleep(controls().is_asleep);
-    edge.service().set_contested(controls().is_contested);
+
     if (is_served() && controls().port_to_dial != 0)
       guest.dial(network_.address(controls().host_to_dial).ip, controls().port_to_dial.exchange(0));
     for (char answer = 0; ::recv(link.get(), &answer, 1, 0) == 1; closed.pop_front()) {
@@ -116,6 +117,7 @@ void Workload::run_primary(Reservation reservation, const Fd& link) {
     if (!unsent.empty())
       unsent.pop(std::max<ssize_t>(0, ::send(link.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL)));
     controls().rollbacks += edge.service().take_rollbacks().size();
+    controls().late_acks = edge.service().counters().late_acks;
     controls().challenged = edge.service().counters().challenged;
     loop.run_once(std::min(due, now + 10ms));
   }
@@ -157,8 +159,18 @@ Workload& Rig::add_workload(int last_part, Network::Machine machine) {
 }
 
 Peer& Rig::connect(uint16_t port, const Peer::Habits& habits, const Workload* to) {
-  Fd socket = net::start_connecting(socket_address((to != nullptr ? to : workload_)->ip(), port)).value();
-  net::give_up_unanswered(socket.get(), 0s);
+  return connect(open_socket(), port, habits, to);
+}
+
+Fd Rig::open_socket() const {
+  Fd socket(::socket(GetParam() ? AF_INET6 : AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  CCR_CHECK(set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1, "TCP_NODELAY").has_value());
+  return socket;
+}
+
+Peer& Rig::connect(Fd socket, uint16_t port, const Peer::Habits& habits, const Workload* to) {
+  const net::SocketAddress address = socket_address((to != nullptr ? to : workload_)->ip(), port);
+  CCR_CHECK(::connect(socket.get(), address.get(), address.size) == 0 || errno == EINPROGRESS);
   return peers_.emplace_back(loop_, std::move(socket), habits, peers_.size());
 }
 

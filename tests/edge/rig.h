@@ -22,12 +22,13 @@ class Workload {
   // In memory that all its primaries share with the test.
   struct Controls {
     std::atomic<bool> is_asleep;
-    std::atomic<bool> is_contested;
+
     std::atomic<uint16_t> port_to_dial;
     std::atomic<uint8_t> host_to_dial;
     std::atomic<uint32_t> serving;  // the term
     std::atomic<uint64_t> rollbacks;
     std::atomic<uint64_t> challenged;
+    std::atomic<uint64_t> late_acks;
   };
 
   Workload(const Network& network, net::Loop& loop, int last_part);
@@ -69,12 +70,16 @@ class Rig : public testing::TestWithParam<bool> {
 
   Workload& add_workload(int last_part, Network::Machine machine);  // it is served on return
   Peer& connect(uint16_t port, const Peer::Habits& habits = {}, const Workload* to = nullptr);
+  Fd open_socket() const;
+  Peer& connect(Fd socket, uint16_t port, const Peer::Habits& habits, const Workload* to = nullptr);
   Peer& accept_dial(uint16_t port, const Peer::Habits& habits = {});  // has the guest dial, and waits
 
   [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration patience = 20s);
   void run_for(Duration duration);
   [[nodiscard]] bool run_until_all_progress();  // the peers that read, and have not ended
   void finish_all();                            // expects each to end in order
+
+  const tcp::ConnectionRecord& record() const { return workload_->checkpoint.table.records().at(1); }
 
   enum class Fault : uint8_t { kKill, kPowerCut, kFreeze, kCutOff };
   void fail_over(Fault fault);  // to the other host
@@ -87,5 +92,9 @@ class Rig : public testing::TestWithParam<bool> {
   Network::Machine machine_ = Network::kFirstHost;
   std::list<Peer> peers_;
 };
+
+inline std::string family_name(const testing::TestParamInfo<bool>& is_v6) {
+  return is_v6.param ? "V6" : "V4";
+}
 
 }  // namespace ccr::edge

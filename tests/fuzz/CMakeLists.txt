@@ -1,7 +1,8 @@
 # Each NAME_fuzz.cpp is a libFuzzer target, built only by the fuzz preset. Its test runs it for a moment.
 set(fuzzers archive_fuzz delta_fuzz estate_fuzz fix_fuzz frame_fuzz json_fuzz kv_fuzz message_fuzz notary_fuzz
-            program_fuzz proxy_fuzz record_fuzz resync_fuzz stopgap_fuzz text_fuzz witness_fuzz)
-set(subjects ccr_archive ccr_channel ccr_gateway ccr_kv ccr_matcher ccr_notary ccr_peers ccr_resync ccr_witness)
+            packet_fuzz program_fuzz proxy_fuzz record_fuzz resync_fuzz stopgap_fuzz text_fuzz witness_fuzz)
+set(subjects ccr_archive ccr_channel ccr_gateway ccr_kv ccr_matcher ccr_notary ccr_peers ccr_resync ccr_witness
+             ccr_edge tcp_stand_in)
 
 if(NOT CCR_SANITIZE MATCHES fuzzer)
   list(TRANSFORM fuzzers APPEND .cpp)

@@ -8,6 +8,10 @@ namespace {
 constexpr uint64_t kGuestHasClosed = 1;  // an input note
 constexpr uint64_t kMostUnsent = kMiB;
 
+void read_all(Connection& connection, Bytes& input) {
+  for (ByteView more; !(more = connection.read(kMaxEventData)).empty();) append(input, more);
+}
+
 }  // namespace
 
 Bytes TestEntry::encode() const {
@@ -52,7 +56,7 @@ void StandIn::dial(const Ip& ip, uint16_t port) {
 
 void StandIn::on_ready(Connection& connection) {
   Bytes& input = ready_[connection.id()];
-  if (connection.id() % 2 == 0 && input.empty()) append(input, connection.read(kMaxEventData));
+  if (connection.id() % 2 == 0) read_all(connection, input);  // the others wait in their sockets
 }
 
 bool StandIn::may_consume(const Connection& connection) const {
@@ -67,7 +71,7 @@ bool StandIn::has_work() const {
 }
 
 void StandIn::run_guest(Connection& connection, Bytes& input) {
-  for (ByteView more; !(more = connection.read(kMaxEventData)).empty();) append(input, more);
+  read_all(connection, input);
   const uint64_t before = connection.consumed();
   connection.consume(input.size());
   if (connection.input_note() == kGuestHasClosed) return;

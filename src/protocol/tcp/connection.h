@@ -157,6 +157,7 @@ class Connection {
   void begin_calling(bool is_urgent);
   void begin_finishing();
   void call_peer();
+  void call_again();
   void look_at_gate();
   Time follow_peer();
   void acknowledge_if_owed();

@@ -76,6 +76,7 @@ void Connection::act_on_release() {
   if (is_over(released_.phase)) {
     if (leaving_ != Leaving::kNotYet) return;
     leaving_ = Leaving::kSaidGoodbye;
+    calls_ = 0;
     if (owns_tuple_) say_goodbye();
     socket_.reset();
     gate_ = nullptr;

@@ -12,7 +12,8 @@ namespace {
 // that a stall of the owner's is not held against the peer.
 constexpr Duration kShortestGap = 20ms;
 constexpr Duration kLongestGap = 2s;
-constexpr int kUnhurriedCalls = 3;     // those are skipped unless the peer may be waiting since a takeover
+constexpr int kUnhurriedCalls = 3;  // those are skipped unless the peer may be waiting since a takeover
+constexpr int kCallsOfGoodbye = 6;
 constexpr int kCallsOfHandshake = 12;  // 12 s
 constexpr int kCallsOfOpen = 36;       // a minute
 
@@ -114,6 +115,10 @@ void Connection::call_peer() {
   } else if (next_seq(gate_) == gate_->finish_at) {
     send_ack();
   }
+  call_again();
+}
+
+void Connection::call_again() {
   next_call_ = commons_.now + std::min(kShortestGap * (1 << std::min(calls_, 10)), kLongestGap);
   calls_ = std::min(calls_ + 1, kCallsOfOpen);
   watch_at(next_call_);
@@ -145,7 +150,10 @@ Time Connection::follow_peer() {
   if (commons_.now < next_call_) return next_call_;
   look_at_gate();  // the filter's word may have been lost
   if (commons_.now < next_call_) return next_call_;
-  if (peer_ != Peer::kHeard && calls_ >= (was_open() ? kCallsOfOpen : kCallsOfHandshake)) {
+  next_call_ = Time::max();
+  if (is_over(phase())) {
+    if (owns_tuple_) say_goodbye();
+  } else if (peer_ != Peer::kHeard && calls_ >= (was_open() ? kCallsOfOpen : kCallsOfHandshake)) {
     abort(ETIMEDOUT);
   } else {
     call_peer();
@@ -225,7 +233,10 @@ void Connection::say_goodbye() {
   if (!was_open() || (!socket_ && !is_inherited_)) return;  // the peer knows, or gets a reset when it asks
   const uint32_t seq = socket_ ? next_seq(gate_) : seq_at(output_.end());
   // A peer takes only a reset with the very number that it expects. Its answer to this tells that number.
-  if (peer_ != Peer::kHeard) send({seq - kOutOfWindow, released_ack(), 0, 0, kAck});
+  if (peer_ != Peer::kHeard) {
+    send({seq - kOutOfWindow, released_ack(), 0, 0, kAck});
+    if (calls_ < kCallsOfGoodbye) call_again();
+  }
   send({.seq = seq, .flags = kRst});
 }
 

@@ -119,7 +119,7 @@ CCR_GATE_FUNCTION enum Verdict pass_arriving(struct Gate* gate, struct Header* h
   }
   if (!is_after(ack, sent)) return verdict;
   const int is_inherited = gate->is_catching_up && !is_after(ack, gate->inherited_end);
-  if (!is_inherited && !(acks_finish && sent == gate->finish_at)) return verdict;
+  if (!is_inherited && !acks_finish) return verdict;
   if (is_inherited && is_after(ack, gate->peer_ack)) gate->peer_ack = ack;
   if (acks_finish && !gate->is_finish_acked) {
     gate->is_finish_acked = 1;

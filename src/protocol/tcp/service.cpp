@@ -63,6 +63,7 @@ void Service::start(Time now) {
   CCR_CHECK(!std::exchange(is_started_, true));
   commons_.now = now;
   claims_.begin();
+  claims_.tick();  // before any peer has cause to answer
   for (const auto& [id, connection] : connections_) act_on_release(*connection);
 }
 

@@ -147,12 +147,14 @@ bool Table::apply(const Change& change) {
     return false;
   held_bytes_ -= record.input.size() + record.output.size();
   if (change.is_forgotten) return records_.erase(found), true;
+  const uint64_t received = record.input.end();
   record.input.drop_before(record.input.begin() + change.consumed);
   record.output.drop_before(record.output.begin() + change.acknowledged);
   record.input.push(change.parked);
   record.output.push(change.stored);
   record.resumes_at += change.marked;
   held_bytes_ += record.input.size() + record.output.size();
+  if (record.status.input_ended && record.input.end() != received) return false;
   if (change.status) record.status = *change.status;
   if (change.input_note) record.input_note = *change.input_note;
   if (change.output_note) record.output_note = *change.output_note;

@@ -1,0 +1,237 @@
+// One primary on the real kernel.
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+
+#include <future>
+#include <random>
+
+#include "edge/packets.h"
+#include "edge/raw_sockets.h"
+#include "net/socket.h"
+#include "tests/edge/rig.h"
+
+namespace ccr::edge {
+namespace {
+
+struct Served : Rig {
+  Device device(Network::Machine machine) const {
+    return network_->inside(machine, [] { return Device::find(Network::kDevice).value(); });
+  }
+  bool has_filter(Network::Machine machine) const {
+    return network_->inside(
+               machine, [] { return std::system("tc filter show dev eth0 ingress | grep -q ccr_"); }) == 0;
+  }
+  // The primary must go on with its commits meanwhile.
+  std::optional<std::string> holder_of(const tcp::Ip& ip, Network::Machine asker, Duration patience) {
+    auto holder = std::async(std::launch::async, [&] {
+      return network_->inside(
+          asker, [&] { return find_holder(Device::find(Network::kDevice).value(), ip, patience).value(); });
+    });
+    EXPECT_TRUE(run_until([&] { return holder.wait_for(0s) == std::future_status::ready; }));
+    return holder.get();
+  }
+  Bytes frame_to_address(const tcp::Ip& from, uint16_t port, const tcp::Header& header) const {
+    Bytes frame;
+    Writer writer(frame);
+    writer.fixed(hosts_mac);
+    writer.fixed(Mac{2, 0, 0, 0, 0, 9});
+    writer.fixed(htons(from.is_v4() ? 0x800 : 0x86dd));
+    write_segment(frame, from, {{workload_->ip(), tcp::kEchoPort, port}, header, 1460, 7, true});
+    return frame;
+  }
+
+  Mac hosts_mac{};
+};
+INSTANTIATE_TEST_SUITE_P(Families, Served, testing::Bool(), family_name);
+
+TEST_P(Served, NothingIsSaidWithoutACommit) {
+  const Peer& talker = connect(tcp::kEchoPort, {.interval = 1ms});
+  Peer& leaver = connect(tcp::kEchoPort, {.interval = 1h});
+  ASSERT_TRUE(run_until([&] { return talker.received() > 0 && leaver.received() > 0; }));
+  workload_->is_stalled = true;
+  leaver.finish();
+  const Peer& newcomer = connect(tcp::kEchoPort);
+  const Peer& stranger = connect(tcp::kClosedPort);
+  run_for(300ms);
+  EXPECT_LE(talker.sent() - talker.unacknowledged(), record().input.end());
+  EXPECT_GT(talker.unacknowledged(), 0);
+  EXPECT_EQ(leaver.unacknowledged(), 1);
+  EXPECT_EQ(newcomer.sent(), 0);
+  EXPECT_EQ(stranger.error(), 0);
+  workload_->is_stalled = false;
+  ASSERT_TRUE(run_until([&] { return stranger.error() == ECONNREFUSED; }));
+  peers_.pop_back();
+  finish_all();
+}
+
+TEST_P(Served, APeerOutwaitsAStallThatIsLongerThanItsPatience) {
+  network_->run(Network::kClients, "echo 2 >/proc/sys/net/ipv4/tcp_retries2");  // 1.4 s
+  connect(tcp::kEchoPort, {.interval = 10ms});
+  ASSERT_TRUE(run_until_all_progress());
+  workload_->is_stalled = true;
+  run_for(4s);
+  workload_->is_stalled = false;
+  finish_all();
+}
+
+TEST_P(Served, APeerUsesItsPortAgainAfterTheGuestHasClosedFirst) {
+  for (int i = 0; i < 3; ++i) {
+    Fd socket = open_socket();
+    const net::SocketAddress from = socket_address(network_->address(1).ip, 5555);
+    ASSERT_TRUE(run_until([&] { return ::bind(socket.get(), from.get(), from.size) == 0; }));
+    Peer& peer = connect(std::move(socket), tcp::kSinkPort,
+                         {.message_bytes = tcp::kShortBytes, .interval = 1h, .echoed = tcp::kShortBytes});
+    ASSERT_TRUE(run_until([&] { return peer.has_seen_end(); }));
+    finish_all();
+  }
+  EXPECT_TRUE(run_until([&] { return workload_->checkpoint.table.records().empty(); }));
+}
+
+TEST_P(Served, ResetsGoBothWays) {
+  const Peer& peer = connect(tcp::kResetPort, {.message_bytes = 1000});
+  ASSERT_TRUE(run_until([&] { return peer.error() != 0; }));
+  EXPECT_EQ(peer.error(), ECONNRESET);
+  const Peer& quitter = connect(tcp::kEchoPort);
+  ASSERT_TRUE(run_until([&] { return quitter.received() > 0; }));
+  net::reset_now(quitter.socket().get());
+  const tcp::Status& status = workload_->checkpoint.table.records().at(2).status;
+  ASSERT_TRUE(run_until([&] { return status.phase == tcp::Phase::kReset; }));
+  EXPECT_EQ(status.error, ECONNRESET);
+  EXPECT_FALSE(status.input_ended);
+}
+
+TEST_P(Served, AnUrgentByteKeepsItsPlace) {
+  const Peer& peer = connect(tcp::kSleepyPort, {.interval = 1h, .reads = false});
+  ASSERT_TRUE(run_until([&] { return peer.sent() == 100; }));
+  ASSERT_EQ(::send(peer.socket().get(), "abc", 3, MSG_OOB), 3);
+  EXPECT_TRUE(run_until([&] { return peer.unacknowledged() == 0 && record().input.begin() == 103; }));
+}
+
+TEST_P(Served, AFloodOfSynsAndNoiseStopsNobody) {
+  hosts_mac = device(machine_).mac;
+  const Device own = device(Network::kClients);
+  const Fd wire = open_frame_socket(own, 0, 0).value();
+  const Peer& steady = connect(tcp::kEchoPort);
+  std::mt19937 random(1);
+  const auto flood = [&] {
+    for (int i = 0; i < 20; ++i) {
+      const tcp::Ip from = network_->address(200 + static_cast<int>(random() % 8)).ip;
+      Bytes frame =
+          frame_to_address(from, random(), {.seq = static_cast<uint32_t>(random()), .flags = tcp::kSyn});
+      send_frame(wire, own, frame);
+      frame[14 + random() % 8] ^= random() % 2 * random();
+      for (int j = 0; j < 3; ++j) frame[frame.size() - 1 - random() % 32] = random();
+      frame.resize(frame.size() - random() % 2 * (random() % 32));
+      send_frame(wire, own, frame);
+    }
+  };
+  ASSERT_TRUE(run_until([&] { return flood(), workload_->controls().challenged > 5000; }));
+  const Peer& newcomer = connect(tcp::kEchoPort);
+  const uint64_t goal = steady.received() + 1000;
+  ASSERT_TRUE(run_until([&] { return flood(), newcomer.received() > 0 && steady.received() > goal; }));
+  EXPECT_LT(workload_->checkpoint.table.records().size(), 2100);
+  finish_all();
+}
+
+TEST_P(Served, TwoAddressesShareADeviceAndAPortAndDialEachOther) {
+  Workload& other = add_workload(101, machine_);
+  connect(tcp::kEchoPort);
+  connect(tcp::kEchoPort, {}, &other);
+  other.controls().host_to_dial = 100;
+  other.controls().port_to_dial = tcp::kEchoPort;
+  const auto has_open = [](const Workload& workload, const tcp::Ip& peer) {
+    return std::ranges::any_of(workload.checkpoint.table.records(), [&](const auto& entry) {
+      return entry.second.handshake.tuple.peer == peer && entry.second.status.phase == tcp::Phase::kOpen;
+    });
+  };
+  ASSERT_TRUE(
+      run_until([&] { return has_open(*workload_, other.ip()) && has_open(other, workload_->ip()); }));
+  fail_over(Fault::kKill);
+  finish_all();
+}
+
+TEST_P(Served, APeerOnThePrimarysMachineGetsNoConnection) {
+  Fd socket = network_->inside(machine_, [this] { return open_socket(); });
+  const Peer& local = connect(std::move(socket), tcp::kEchoPort, {});
+  ASSERT_TRUE(run_until([&] { return local.error() != 0; }));
+  EXPECT_EQ(local.error(), ECONNREFUSED);
+}
+
+TEST_P(Served, AnIdlePrimaryAnswersForItsAddress) {
+  const std::string mac = fmt::format("{:02x}", fmt::join(device(machine_).mac, ":"));
+  uint64_t entries = 0;
+  while (std::exchange(entries, workload_->entries) != workload_->entries)
+    run_for(200ms);  // the lease runs out
+  EXPECT_EQ(holder_of(workload_->ip(), Network::kSecondHost, 15s), mac);
+  EXPECT_EQ(holder_of(workload_->ip(), Network::kFirstHost, 15s), mac);
+  EXPECT_TRUE(holder_of(network_->address(1).ip, Network::kSecondHost, 15s));
+  EXPECT_FALSE(holder_of(network_->address(77).ip, Network::kSecondHost, 50ms));
+
+  const bool is_v4 = workload_->ip().is_v4();
+  network_->run(Network::kClients, "echo 0 0 >/proc/sys/net/ipv4/ping_group_range; ip neighbour flush all");
+  const Fd socket(::socket(is_v4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK, is_v4 ? 1 : 58));
+  std::array<uint8_t, 64> ping{static_cast<uint8_t>(is_v4 ? 8 : 128)};
+  const net::SocketAddress to = socket_address(workload_->ip(), 0);
+  ASSERT_EQ(::sendto(socket.get(), ping.data(), ping.size(), 0, to.get(), to.size), 64);
+  EXPECT_TRUE(run_until([&] { return ::recv(socket.get(), ping.data(), ping.size(), 0) == 64; }));
+}
+
+TEST_P(Served, APrimaryWithoutALeaseDoesNot) {
+  workload_->is_stalled = true;
+  run_for(100ms);
+  EXPECT_FALSE(holder_of(workload_->ip(), Network::kSecondHost, 150ms));
+}
+
+TEST_P(Served, OnlyADeadProcessesFilterIsRemoved) {
+  const auto tidy = [&] {
+    return network_->inside(machine_,
+                            [] { return remove_leftovers(Device::find(Network::kDevice).value()); });
+  };
+  ASSERT_TRUE(tidy());
+  EXPECT_TRUE(has_filter(machine_));
+  workload_->kill(primary_);
+  EXPECT_TRUE(has_filter(machine_));
+  ASSERT_TRUE(tidy());
+  EXPECT_FALSE(has_filter(machine_));
+}
+
+TEST_P(Served, OneMachineServesAnAddressOnce) {
+  const Device host = device(machine_);
+  network_->enter(machine_);
+  tcp::StandIn guest;
+  Edge second(loop_, Reservation::make(host, network_->address(100)).value(), {}, guest);
+  EXPECT_EQ(second.start(Clock::now()).error().code, EADDRINUSE);
+  workload_->kill(primary_);
+  ASSERT_TRUE(second.start(Clock::now()));
+  Edge third(loop_, std::move(second).stop(), {}, guest);
+  EXPECT_FALSE(has_filter(machine_));
+  network_->enter(machine_);
+  EXPECT_TRUE(third.start(Clock::now()));
+}
+
+TEST_P(Served, ADeviceSaysWhyItCannotServe) {
+  const auto reason = [&](const tcp::Subnet& address) {
+    return device(machine_).can_serve(address).error().message;
+  };
+  EXPECT_THAT(reason(tcp::Subnet::parse("10.8.0.5/24").value()),
+              testing::HasSubstr("no address in the subnet"));
+  EXPECT_THAT(reason(network_->address(2)), testing::HasSubstr("own address"));
+  network_->run(Network::kSwitch, "ip link set port1 down");
+  ASSERT_TRUE(run_until([&] { return !device(machine_).has_carrier; }));
+  EXPECT_THAT(reason(network_->address(100)), testing::HasSubstr("carrier"));
+  EXPECT_THAT(Device::find("lo").error().message, testing::HasSubstr("not an Ethernet device"));
+  EXPECT_EQ(Device::find("absent").error().code, ENODEV);
+}
+
+TEST(Support, NamesWhatIsMissing) {
+  const auto check_as_nobody = [] {
+    if (::geteuid() == 0) CCR_CHECK(::setuid(65534) == 0);
+    fmt::print(stderr, "{}", check_support().error().message);
+    std::_Exit(0);
+  };
+  EXPECT_EXIT(check_as_nobody(), testing::ExitedWithCode(0), "CAP_NET_ADMIN and CAP_NET_RAW and CAP_BPF");
+  EXPECT_EQ(check_support().has_value(), Network::is_possible());
+}
+
+}  // namespace
+}  // namespace ccr::edge
