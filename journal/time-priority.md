@@ -27,4 +27,4 @@ The first patch dropped the list of sweeps from the saved state, and kept its ve
 
 To cancel such an order in `ccr_on_load` looked simplest. But `ccr_on_restore` comes later, and the cancel would take an ExecID that traders may hold. So it waits for the first callback.
 
-The old state does not say who came first. The sessions that waited go by their first message's SendingTime, which is the only evidence, though it is by the traders' clocks.
+The old state does not say who came first. The sessions that waited go by their first message's SendingTime, which is the only evidence, though it is by the traders' clocks. On a real cluster, six bids that came 50 ms apart with SendingTimes in whole seconds still traded out of order.
