@@ -84,10 +84,10 @@ def play(options, name, scratch):
     flags = {"h2": [f"--uplink={scenario.uplink}"]} if scenario.uplink else {}
     log_limit = "96MiB" if scenario.manner == "hot" else "8MiB"  # a short log is never renewed
     lab = Lab(options, out, scratch, scenario.hosts, programs, flags, scenario.ahead, log_limit)
-    lab.program = str(programs / "ccr")
+    lab.use(programs / "ccr")
     lab.create(scratch / "chain", scenario.placements, scenario.manner)
     if scenario.released != "refused":
-        lab.program = str(options.programs / "ccr")
+        lab.use(options.programs / "ccr")
     lab.observe("machine", "--disk", scratch)
     lab.start_load(
         {gateway: lab.address[gateway] for gateway in GATEWAYS},

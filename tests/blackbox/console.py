@@ -18,11 +18,18 @@ class Console:
     """Needs CCR_ETCD and CCR_SECRET_FILE."""
 
     def __init__(self, program, out, patience):
-        self.program, self.out, self.patience = str(program), out, patience
+        self.out, self.patience = out, patience
+        self.use(program)
         self.mark = Marks(out / "marks.jsonl")
         self.workloads = {}
         self.recorders = []
         self.clients = None
+
+    def use(self, program):
+        """From now on, also for the recorder of status: an older command cannot read newer records."""
+        self.program = str(program)
+        (link := self.out / "next-ccr").symlink_to(program)
+        link.replace(self.out / "ccr")
 
     def ccr(self, *words, extra_s=0):
         try:
@@ -88,7 +95,7 @@ class Console:
 
     def start_load(self, gateways, rate, noise, idle=(), dozing=False):
         self.mark.phase("calm")
-        self.observe("status", "--ccr", self.program, *(["--every=1"] if dozing else []))
+        self.observe("status", "--ccr", self.out / "ccr", *(["--every=1"] if dozing else []))
         self.observe(
             "clients",
             *(["--idle-rate=0.3"] if dozing else []),

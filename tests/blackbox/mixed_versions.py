@@ -53,7 +53,7 @@ def mixed_versions_on_spoilt_links(lab):
 def stop_and_upgrade(lab):
     lab.power_off(*lab.processes)
     lab.programs = dict.fromkeys(lab.nodes, lab.options.programs)
-    lab.program = str(lab.options.programs / "ccr")
+    lab.use(lab.options.programs / "ccr")
 
 
 def open_all(lab, *flags):
@@ -191,7 +191,7 @@ def an_upgrade_refuses_a_rolled_back_witness(lab):
 def a_released_host_keeps_what_it_cannot_read(lab):
     """Every host goes back to the released version, and so does the command."""
     lab.mark.phase("all are upgraded, and go back", limit=4 * LONGER_S, moves="*", drops="*")
-    lab.program = str(lab.options.programs / "ccr")
+    lab.use(lab.options.programs / "ccr")
     for programs in (lab.options.programs, lab.options.refused):
         lab.power_off(*lab.hosts, *GATEWAYS)
         lab.programs = dict.fromkeys(lab.nodes, programs)
@@ -208,11 +208,11 @@ def a_released_host_keeps_what_it_cannot_read(lab):
 
     before = stored()
     sleep(10)
-    lab.program = str(lab.options.refused / "ccr")
+    lab.use(lab.options.refused / "ccr")
     for flags in ([], ["--force", "--yes"]):
         done = lab.ccr("recover", "w0", *flags)
         lab.mark.expect("a later format is refused", done.returncode == 1, done.stdout + done.stderr)
-    lab.program = str(lab.options.programs / "ccr")
+    lab.use(lab.options.programs / "ccr")
     lab.mark.expect("a later format is kept", len(before[0]) >= 2 and stored() == before)
     lab.power_off(*lab.hosts, *GATEWAYS)
     lab.programs = dict.fromkeys(lab.nodes, lab.options.programs)
@@ -245,7 +245,7 @@ def etcd_is_copied_back_in_an_upgrade(lab, hosts, disk):
     lab.power_off(*later, *GATEWAYS)
     lab.roll_etcd_back()
     lab.programs = dict.fromkeys(lab.nodes, lab.options.programs)
-    lab.program = str(lab.options.programs / "ccr")
+    lab.use(lab.options.programs / "ccr")
     lab.heal()
     lab.start(*earlier, *GATEWAYS)
     sleep(LONGER_S)
