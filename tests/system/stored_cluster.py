@@ -1,6 +1,6 @@
-"""Samples of whole stopped clusters: their hosts' data folders and etcd's keys. As root, this makes two:
+"""Samples of whole stopped clusters: their hosts' data folders and etcd's keys. As root, this makes them:
 
-    python3 tests/system/stored_cluster.py RELEASE/bin tests/samples/cluster-VERSION
+    python3 tests/system/stored_cluster.py RELEASE/bin tests/samples/cluster-VERSION protected [bridged]
 
 In `protected` all hosts were stopped at once. In `bridged` host2 had died before, so one workload has a
 bridge, one has no standby, and one has failed over. The hosts' one program is left out: it is guest-v1/tally.
@@ -73,7 +73,8 @@ def save(cluster, sample):
     for name, port in PORTS.items():
         cluster.control.create(Workload(name, port, "32MiB", [program]), dict(zip(ROLES, PLACES[name])))
     counts = add(cluster, 100)
-    wait_for("floors", lambda: sum("/floors/" in key for key in read_keys(cluster)) == len(PORTS))
+    if not cluster.status()["a"].get("notaries"):
+        wait_for("floors", lambda: sum("/floors/" in key for key in read_keys(cluster)) == len(PORTS))
     if is_bridged:
         cluster.kill("host2")
         counts = add(cluster, 100)
@@ -107,12 +108,12 @@ def load(cluster, name):
     return stored
 
 
-def main(binaries, folder):
+def main(binaries, folder, names):
     folder.mkdir()
-    for name in ("protected", "bridged"):
+    for name in names:
         with tempfile.TemporaryDirectory() as logs, ExitStack() as scope:
             save(Cluster(scope, binaries, Path(logs), hosts=3, notaries=0), folder / name)
 
 
 if __name__ == "__main__":
-    main(*(Path(word).resolve() for word in sys.argv[1:]))
+    main(*(Path(word).resolve() for word in sys.argv[1:3]), sys.argv[3:])

@@ -67,6 +67,18 @@ def test_a_stopped_cluster_opens_whole_and_gets_notaries(cluster, release, state
     wait_for("the bridges to go", lambda: not list(cluster.data.glob("*/ccr/bridges/*")), 60)
 
 
+@pytest.mark.parametrize("etcd", ["kept", "lost"])
+def test_one_that_has_notaries_needs_no_list_of_hosts(cluster, etcd):
+    stored = load(cluster, "cluster-0.5.0/protected")
+    if etcd == "lost":
+        etcdctl(cluster, "del", "--prefix", "/ccr/")
+    start(cluster)
+    if etcd == "lost":
+        assert run(cluster.control.command("recover", "--all")).count("with nothing lost") == 3
+    assert_goes_on(cluster, stored["counts"])
+    wait_for_upgrade(cluster)
+
+
 def test_nothing_opens_without_a_list_of_all_hosts(cluster, tmp_path):
     """Bugs 168, 602 and 613."""
     stored = load(cluster, "cluster-0.4.0/protected")
