@@ -60,7 +60,7 @@ struct Host {
     });
   }
   bool is_in_touch() {
-    contact.keep_testing(Clock::now());
+    contact.test([] {});
     return !contact.is_lost(Clock::now()) && registration->alive() && troubled == 0;
   }
 

@@ -19,10 +19,6 @@ constexpr size_t kMaxWaiting = 4096;
 
 bool Contact::is_lost(Time now) const { return now - kLostAfter >= failing_since_.load(); }
 
-void Contact::keep_testing(Time now) {
-  if (now >= next_test_.load()) test([] {});
-}
-
 void Contact::test(std::function<void()> on_passed) {
   std::unique_lock lock(mutex_);
   const Time next = next_test_;

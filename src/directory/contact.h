@@ -21,7 +21,6 @@ class Contact {
 
   // Calls back once a test has passed that began about now, or later. The callback must not block.
   void test(std::function<void()> on_passed);
-  void keep_testing(Time now);  // for a caller that comes often, and goes by is_lost
   bool is_lost(Time now) const;
 
  private:

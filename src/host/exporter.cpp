@@ -85,7 +85,7 @@ void add_primary(metrics::Page& page, const control::CopyReport& copy) {
   }
   add("late_archives", "Archives that lag by more than their --max-lag",
       std::ranges::count_if(report.archives, &control::ArchiveReport::is_late));
-  add("notaries", "Hosts that keep its record; 0 while the cluster has a daemon of 0.4",
+  add("notaries", "Hosts that keep its record; 0 until an old workload is opened",
       copy.record.notaries.size());
   add("hold_p99_seconds", "How long recent replies waited for the replicas", report.hold_p99_us / 1e6);
   add("pause_p99_seconds", "How long the guest stopped to close recent epochs",

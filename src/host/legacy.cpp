@@ -5,7 +5,7 @@
 namespace ccr::host {
 
 void load_legacy_notes(Services& services) {
-  witness::NotesFile::Loaded loaded = witness::NotesFile(services.data).load();
+  witness::LoadedNotes loaded = witness::load_notes(services.data);
   for (const Error& error : loaded.errors) spdlog::warn("{}", error.message);
   services.old_notes = std::move(loaded.notes);
   services.last_records.load();

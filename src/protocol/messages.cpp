@@ -65,7 +65,7 @@ auto additions_of(auto& message) {
   }
 }
 
-// From a daemon of 0.4.0.
+// For a message that 0.5.0 sent without them.
 void infer_additions(auto& /*message*/) {}
 void infer_additions(Refusal& refusal) {
   if (codec::is_failed_check(refusal.reason)) refusal.damage = Refusal::Damage::kFailedCheck;

@@ -136,17 +136,16 @@ struct Refusal {
   auto additions() { return std::tie(damage); }
 };
 
-// A daemon of 0.4.0 sends and reads no Damage, and knows a loss by these first words.
+// A Refusal that lacks its additions() tells a loss by these first words.
 inline constexpr std::string_view kCopyIsLost = "its copy is lost: ";
 std::string describe(Refusal::Damage damage, const std::string& reason);
 
 // Would-be primary to any copy: do you hear a primary in this term or a later one? A standby also says so if
 // it can take over itself. It also tests a link.
 //
-// A primary says no of itself if it has an earlier one's bridge, and cannot reach etcd or gateways reach only
-// the lapsed witness. A witness that hears no primary asks the other replicas. To test their links, a standby
-// asks its witness every 200 ms, and every second on all three lanes, and a gateway asks the standby. A copy
-// that has moved (R13) asks the primary, and its own id at the recorded address.
+// A witness that hears no primary asks the other replicas. To test their links, a standby asks its witness
+// every 200 ms, and every second on all three lanes, and a gateway asks the standby. A copy that has moved
+// (R13) asks the primary, and its own id at the recorded address.
 struct Ask {
   Term term = 0;
   auto fields() { return std::tie(term); }
@@ -246,7 +245,7 @@ struct Waits {
   auto fields() { return std::tie(p50_us, p99_us, oldest_us, longest_us, unread_us, window_full, gateway); }
 };
 
-// A primary of 0.4.0 sends this while it has a bridge. It gets no answer, and so goes without a mirror.
+// Nobody sends these two since 0.4.0. They only keep their places in the list below.
 struct KeepMirror {
   Term term = 0;
   uint64_t serial = 0;  // grows with each new request of that primary, through all its terms
@@ -255,7 +254,6 @@ struct KeepMirror {
   auto fields() { return std::tie(term, serial, wanted, base); }
 };
 
-// The answer of 0.4.0's standbys, which only keeps its place in the list below.
 struct Mirrored {
   enum class State : uint8_t {
     kFailed,  // for good, or it is not wanted
@@ -290,7 +288,7 @@ using Message =
 
 void encode(const Message& message, Bytes& out);
 // The same, but an entry's body or a stream's events are not copied. They are returned, and go after `out`.
-// A link to a daemon of 0.4.0 carries no additions().
+// 0.5.0 may leave out the additions() before a link's handshake ends.
 ByteView encode_head(const Message& message, Bytes& out, bool with_additions = true);
 Result<Message> decode(ByteView frame);
 Result<Message> decode_shared(const Blob& frame);  // its entry or events stay in the frame
