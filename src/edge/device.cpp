@@ -104,11 +104,12 @@ Result<Device> Device::find(const std::string& name) {
   return device;
 }
 
+bool Device::is_local(const tcp::Ip& ip) const { return std::ranges::count(local_ips, ip) != 0; }
+
 Result<> Device::can_serve(const tcp::Subnet& address) const {
   if (!has_carrier) return fail("{} is down, or has no carrier", name);
   if (mtu < kLeastMtu) return fail("the MTU of {} is under {}", name, kLeastMtu);
-  if (std::ranges::count(local_ips, address.ip) != 0)
-    return fail("{} is the host's own address", address.ip.text());
+  if (is_local(address.ip)) return fail("{} is the host's own address", address.ip.text());
   if (std::ranges::none_of(addresses, [&](const tcp::Subnet& own) {
         return own.prefix == address.prefix && address.contains(own.ip);
       }))
@@ -149,8 +150,7 @@ Result<> set_up(const Device& device) {
 Result<> remove_leftovers(const Device& device) { return Filter::remove_leftovers(device); }
 
 Result<std::optional<std::string>> find_holder(const Device& device, const tcp::Ip& ip, Duration patience) {
-  if (std::ranges::count(device.local_ips, ip) != 0 || Filter::is_attached(device, ip))
-    return text_of(device.mac);
+  if (device.is_local(ip) || Filter::is_attached(device, ip)) return text_of(device.mac);
   const Fd socket = CCR_TRY(open_frame_socket(device, ip.is_v4() ? ETHERTYPE_ARP : ETHERTYPE_IPV6, kOwnMark));
   for (int i = 0; i < kProbes; ++i) {
     send_frame(socket, device, probe_frame(device.mac, ip));

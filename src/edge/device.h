@@ -18,6 +18,8 @@ struct Device {
   // Fails, and says why, unless it is up, has a carrier, and has an address of its own in that subnet.
   Result<> can_serve(const tcp::Subnet& address) const;
 
+  bool is_local(const tcp::Ip& ip) const;
+
   std::string name;
   int index = 0;
   std::array<uint8_t, 6> mac{};

@@ -1,5 +1,6 @@
 #include "edge/edge.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <spdlog/spdlog.h>
 
@@ -15,7 +16,8 @@ namespace ccr::edge {
 namespace {
 
 constexpr size_t kCapturesPerTurn = 256;  // so that a flood leaves the loop time for its clients
-constexpr uint32_t kLargestMss = 32767;   // that TCP_MAXSEG takes
+constexpr int kDescriptorsAhead = 16000;
+constexpr uint32_t kLargestMss = 32767;  // that TCP_MAXSEG takes
 
 static_assert(kGates == tcp::kMaxConnections);
 
@@ -53,6 +55,8 @@ Result<Reservation> Reservation::make(const Device& device, const tcp::Subnet& a
   wire->claims = CCR_TRY(open_frame_socket(device, 0, kClaimMark));
   if (!address.ip.is_v4()) wire->group = CCR_TRY(join_solicited_group(device, address.ip));
   CCR_TRY(set_up(device));
+  // Each doubling of a process's table of descriptors takes milliseconds, which a takeover cannot spare.
+  const Fd high(::fcntl(wire->claims.get(), F_DUPFD_CLOEXEC, kDescriptorsAhead));
   return Reservation(std::move(wire));
 }
 
@@ -128,7 +132,9 @@ Result<std::unique_ptr<tcp::Socket>> Edge::open_socket(ConnectionId id, const tc
                                                        const tcp::Gate& gate) {
   auto socket = RepairedSocket::open(wire_->device, wire_->ip, *wire_->filter, handshake, gate);
   if (!socket) {
-    warn(socket.error().code, handshake.tuple.peer, socket.error().message);
+    if (warned_.insert(socket.error().code).second)
+      spdlog::warn("{} has dropped {}, and will log no more of this kind: {}", wire_->ip.text(),
+                   handshake.tuple.peer.text(handshake.tuple.peer_port), socket.error().message);
     return tl::unexpected(socket.error());
   }
   (*socket)->keep(watch_socket_(
@@ -140,29 +146,17 @@ Result<std::unique_ptr<tcp::Socket>> Edge::open_socket(ConnectionId id, const tc
   return std::move(*socket);
 }
 
-void Edge::warn(int cause, const tcp::Ip& peer, std::string_view reason) {
-  if (warned_.insert(cause).second)
-    spdlog::warn("{} cannot serve {}, and will not say so of others: {}", wire_->ip.text(), peer.text(),
-                 reason);
-}
-
 void Edge::send(const tcp::Segment& segment, Recipient recipient) {
   PacketQueue& queue = recipient == Recipient::kPeer ? wire_->to_peers : wire_->to_strangers;
   write_segment(queue.add(segment.tuple.peer), wire_->ip, segment);
 }
 
-// Packets to this machine's own addresses would take the loopback device, which has no filter.
-bool Edge::can_reach(const tcp::Ip& ip) {
-  if (ip.is_v4() != wire_->ip.is_v4() || !ip.is_unicast()) return false;
-  if (std::ranges::count(wire_->device.local_ips, ip) == 0) return true;
-  warn(0, ip, "that is the machine of its primary");
-  return false;
-}
+bool Edge::can_reach(const tcp::Ip& ip) { return ip.is_v4() == wire_->ip.is_v4() && ip.is_unicast(); }
 
 void Edge::announce() {
   Bytes frame = announcement_frame(wire_->own());
   send_frame(wire_->claims, wire_->device, frame);
-  std::ranges::copy(wire_->device.mac, frame.begin());  // for the other addresses of this machine
+  std::ranges::copy(wire_->device.mac, frame.begin());  // for this machine itself
   send_frame(wire_->claims, wire_->device, frame);
 }
 

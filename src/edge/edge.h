@@ -56,7 +56,7 @@ class Edge final : tcp::Kernel {
   void answer(const tcp::Neighbour& neighbour) override;
   uint64_t random() override;
   void take_packets();
-  void warn(int cause, const tcp::Ip& peer, std::string_view reason);  // once for each cause
+
   void end();
 
   net::Loop& loop_;

@@ -30,10 +30,10 @@ struct {
 struct {
   __uint(type, BPF_MAP_TYPE_HASH);
   __uint(map_flags, BPF_F_NO_PREALLOC);
-  __uint(max_entries, kGates);
+  __uint(max_entries, 2 * kGates);
   __type(key, struct GateKey);
-  __type(value, __u32);
-} gate_numbers SEC(".maps");
+  __type(value, struct GateEntry);
+} gate_entries SEC(".maps");
 
 struct {
   __uint(type, BPF_MAP_TYPE_RINGBUF);
@@ -105,10 +105,10 @@ static __always_inline int is_discovery_about(struct __sk_buff* skb, const struc
   return (type == kSolicitation || type == kAdvertisement) && is_same(words + 2, address);
 }
 
-static __always_inline struct Gate* find_gate(const __u32* peer, __u16 peer_port, __u16 own_port) {
+static __always_inline const struct GateEntry* find_entry(const __u32* peer, __u16 peer_port,
+                                                          __u16 own_port) {
   const struct GateKey key = {{peer[0], peer[1], peer[2], peer[3]}, peer_port, own_port};
-  const __u32* number = bpf_map_lookup_elem(&gate_numbers, &key);
-  return number ? bpf_map_lookup_elem(&gates, number) : 0;
+  return bpf_map_lookup_elem(&gate_entries, &key);
 }
 
 static __always_inline __u32 header_bytes(const struct Tcp* tcp) {
@@ -133,6 +133,22 @@ static __always_inline int rewrite(struct __sk_buff* skb, __u32 at, const struct
   return replace(skb, at, 4, tcp->seq, bpf_htonl(header->seq)) ||
          replace(skb, at, 8, tcp->ack, bpf_htonl(header->ack)) ||
          replace(skb, at, 12, tcp->control, bpf_htonl(control));
+}
+
+// Replaces the source's address, or else the destination's.
+static __always_inline int translate(struct __sk_buff* skb, __u32 at, int is_source, const __u32* old,
+                                     const __u32* new) {
+  const int is_v4 = skb->protocol == bpf_htons(ETH_P_IP);
+  const __u32 last_word_at = ETH_HLEN + (is_v4 ? (is_source ? 12 : 16) : (is_source ? 20 : 36));
+  int failed = is_v4 && bpf_l3_csum_replace(skb, ETH_HLEN + 10, old[3], new[3], 4) != 0;
+#pragma unroll
+  for (__u32 i = 0; i < 4; ++i) {
+    const __u32 word = new[3 - i];
+    if (is_v4 && i > 0) break;
+    failed |= bpf_skb_store_bytes(skb, last_word_at - 4 * i, &word, 4, 0) != 0 ||
+              bpf_l4_csum_replace(skb, at + 16, old[3 - i], word, 4 | BPF_F_PSEUDO_HDR) != 0;
+  }
+  return failed;
 }
 
 // Timestamps are declined, so SACK blocks are the only options.
@@ -172,7 +188,8 @@ SEC("tc") int ccr_leaving(struct __sk_buff* skb) {
   struct Tcp tcp = {};
   const __u32 at = packet.payload_at;
   if (packet.protocol != IPPROTO_TCP || bpf_skb_load_bytes(skb, at, &tcp, sizeof tcp) != 0) return SWALLOW;
-  struct Gate* gate = find_gate(packet.to, tcp.to_port, tcp.from_port);
+  const struct GateEntry* entry = find_entry(packet.to, tcp.to_port, tcp.from_port);
+  struct Gate* gate = entry ? bpf_map_lookup_elem(&gates, &entry->number) : 0;
   struct bpf_sock* socket = skb->sk;
   if (!gate || !socket || !(socket = bpf_sk_fullsock(socket))) return SWALLOW;
   const struct bpf_tcp_sock* state = bpf_tcp_sock(socket);
@@ -185,7 +202,8 @@ SEC("tc") int ccr_leaving(struct __sk_buff* skb) {
   if (verdict == kPass) gate->sack_words = 0;
   if (header.ack != wanted) take_sack(skb, at, &tcp, gate);
   if (verdict == kSwallow || rewrite(skb, at, &tcp, &header)) return SWALLOW;
-  skb->mark = 0;
+  if (entry->is_local && translate(skb, at, 0, packet.to, entry->other_peer)) return SWALLOW;
+  skb->mark = kOwnMark;
   return GO_ON;
 }
 
@@ -215,8 +233,10 @@ SEC("tc") int ccr_arriving(struct __sk_buff* skb) {
   struct Tcp tcp = {};
   const __u32 at = packet.payload_at;
   if (packet.protocol != IPPROTO_TCP || bpf_skb_load_bytes(skb, at, &tcp, sizeof tcp) != 0) return SWALLOW;
-  struct Gate* gate = find_gate(packet.from, tcp.from_port, tcp.to_port);
+  const struct GateEntry* entry = find_entry(packet.from, tcp.from_port, tcp.to_port);
+  struct Gate* gate = entry ? bpf_map_lookup_elem(&gates, &entry->number) : 0;
   if (!gate) return capture(skb), SWALLOW;
+  if (skb->mark == kLocalMark && !entry->is_local) return SWALLOW;  // the machine has got its address since
   struct Header header = header_of(skb, at, &tcp);
   if (!gate->is_heard) {  // a short frame is padded, so only its header knows its length
     __u16 size = 0;
@@ -227,6 +247,7 @@ SEC("tc") int ccr_arriving(struct __sk_buff* skb) {
   const enum Verdict verdict = pass_arriving(gate, &header);
   if (verdict == kPassAndTell || verdict == kSwallowAndTell) capture(skb);
   if (verdict == kSwallow || verdict == kSwallowAndTell || rewrite(skb, at, &tcp, &header)) return SWALLOW;
+  if (entry->is_local && translate(skb, at, 1, packet.from, entry->other_peer)) return SWALLOW;
   skb->mark = kDeliverMark;
   return TC_ACT_OK;
 }
@@ -238,6 +259,7 @@ SEC("tc") int ccr_last(struct __sk_buff* skb) {
   __u16 macs[6] = {};
   if (skb->mark == kSocketMark) return SWALLOW;
   if (bpf_skb_load_bytes(skb, 0, macs, sizeof macs) != 0) return GO_ON;
-  const int is_for_self = macs[0] == macs[3] && macs[1] == macs[4] && macs[2] == macs[5];
-  return is_for_self ? bpf_redirect(skb->ifindex, BPF_F_INGRESS) : GO_ON;
+  if (macs[0] != macs[3] || macs[1] != macs[4] || macs[2] != macs[5]) return GO_ON;
+  if (skb->mark != kOwnMark) skb->mark = kLocalMark;
+  return bpf_redirect(skb->ifindex, BPF_F_INGRESS);
 }

@@ -49,9 +49,9 @@ void detach_programs(int device_index, uint32_t handle) {
   }
 }
 
-GateKey key_of(const tcp::Tuple& tuple) {
-  GateKey key{.peer_port = htons(tuple.peer_port), .own_port = htons(tuple.own_port)};
-  std::memcpy(key.peer, tuple.peer.bytes.data(), sizeof key.peer);
+GateKey key_of(const tcp::Ip& peer, const tcp::Tuple& ports) {
+  GateKey key{.peer_port = htons(ports.peer_port), .own_port = htons(ports.own_port)};
+  std::memcpy(key.peer, peer.bytes.data(), sizeof key.peer);
   return key;
 }
 
@@ -81,7 +81,7 @@ Result<std::unique_ptr<Filter>> Filter::load(const tcp::Ip& ip) {
   }
   filter->settings_ = CCR_TRY(Mapping::map(filter->map_fd("settings"), sizeof(Settings)));
   filter->gates_ = CCR_TRY(Mapping::map(filter->map_fd("gates"), kGates * sizeof(tcp::Gate)));
-  filter->gate_numbers_ = filter->map_fd("gate_numbers");
+  filter->gate_entries_ = filter->map_fd("gate_entries");
   filter->ring_ = ring_buffer__new(filter->map_fd("captures"), on_capture, filter.get(), nullptr);
   if (filter->ring_ == nullptr) return fail_errno("map the packet filter's ring");
   std::memcpy(reinterpret_cast<Settings*>(filter->settings_.data())->address, ip.bytes.data(),
@@ -170,21 +170,35 @@ void Filter::set_lease(Time until) {
       std::max(until, Time()).time_since_epoch() / 1ns;
 }
 
-Result<tcp::Gate*> Filter::add_gate(const tcp::Tuple& tuple, const tcp::Gate& initial) {
+Result<tcp::Gate*> Filter::add_gate(const tcp::Tuple& tuple, bool is_local, const tcp::Gate& initial) {
   if (free_gates_.empty()) return tl::unexpected(Error{"the address has too many connections", ENOBUFS});
   const uint32_t number = free_gates_.front();
   tcp::Gate* gate = reinterpret_cast<tcp::Gate*>(gates_.data()) + number;
   *gate = initial;
-  const GateKey key = key_of(tuple);
-  if (bpf_map_update_elem(gate_numbers_, &key, &number, BPF_NOEXIST) != 0)
-    return fail_errno("add a connection to the packet filter");
+  const auto add = [&](const tcp::Ip& peer, const tcp::Ip& other_peer) {
+    const GateKey key = key_of(peer, tuple);
+    GateEntry entry{number, is_local};
+    std::memcpy(entry.other_peer, other_peer.bytes.data(), sizeof entry.other_peer);
+    return bpf_map_update_elem(gate_entries_, &key, &entry, BPF_NOEXIST) == 0;
+  };
+  if (!add(tuple.peer, ip_)) return fail_errno("add a connection to the packet filter");
+  if (is_local && !add(ip_, tuple.peer)) {
+    auto error = fail_errno("add a local connection to the packet filter");
+    remove_entry(tuple.peer, tuple);
+    return error;
+  }
   free_gates_.pop_front();
   return gate;
 }
 
-void Filter::remove_gate(const tcp::Tuple& tuple, tcp::Gate* gate) {
-  const GateKey key = key_of(tuple);
-  bpf_map_delete_elem(gate_numbers_, &key);
+void Filter::remove_entry(const tcp::Ip& peer, const tcp::Tuple& ports) {
+  const GateKey key = key_of(peer, ports);
+  bpf_map_delete_elem(gate_entries_, &key);
+}
+
+void Filter::remove_gate(const tcp::Tuple& tuple, bool is_local, tcp::Gate* gate) {
+  remove_entry(tuple.peer, tuple);
+  if (is_local) remove_entry(ip_, tuple);
   free_gates_.push_back(gate - reinterpret_cast<tcp::Gate*>(gates_.data()));
 }
 

@@ -29,8 +29,9 @@ class Filter {
   void detach();                          // if it is attached
 
   void set_lease(Time until);
-  Result<tcp::Gate*> add_gate(const tcp::Tuple& tuple, const tcp::Gate& initial);
-  void remove_gate(const tcp::Tuple& tuple, tcp::Gate* gate);
+  // `is_local` says that the peer is this machine, as in GateEntry.
+  Result<tcp::Gate*> add_gate(const tcp::Tuple& tuple, bool is_local, const tcp::Gate& initial);
+  void remove_gate(const tcp::Tuple& tuple, bool is_local, tcp::Gate* gate);
 
   int captures_fd() const;  // readable while there are any
   void take_captures(size_t most, const std::function<void(ByteView frame)>& on_frame);
@@ -39,13 +40,14 @@ class Filter {
   explicit Filter(const tcp::Ip& ip) : ip_(ip) {}
   static int on_capture(void* filter, void* capture, size_t size);
   int map_fd(const char* name) const;
+  void remove_entry(const tcp::Ip& peer, const tcp::Tuple& ports);
 
   const tcp::Ip ip_;
   bpf_object* object_ = nullptr;
   ring_buffer* ring_ = nullptr;
   Mapping settings_;
   Mapping gates_;
-  int gate_numbers_ = -1;
+  int gate_entries_ = -1;
   std::deque<uint32_t> free_gates_;  // the oldest first, since the filter may still be running on a fresh one
   int device_index_ = 0;
   Fd lock_;

@@ -11,8 +11,9 @@ namespace ccr::edge {
 enum {
   kDeliverMark = 0xcc70000,  // arriving for an address. The routing rule knows this one
   kSocketMark,               // from a connection's socket, and not yet passed by its gate
-  kOwnMark,                  // written by the address's owner
+  kOwnMark,                  // written by the address's owner, or passed
   kClaimMark,                // likewise, and valid only within the lease
+  kLocalMark,                // from another program of this machine
 };
 
 enum { kGates = 65536, kRingBytes = 1 << 20, kCapturedBytes = 152 };
@@ -25,6 +26,14 @@ struct Settings {
 struct GateKey {  // in the wire's byte order
   __u32 peer[4];
   __u16 peer_port, own_port;
+};
+
+// The kernel would reach a peer on its own machine by the loopback device, past the filter. So such a socket
+// takes its own address for the peer's, and the filter translates. It then has an entry under either address.
+struct GateEntry {
+  __u32 number;
+  __u32 is_local;
+  __u32 other_peer[4];  // if it is local
 };
 
 struct Capture {  // the start of a frame that the owner must see

@@ -32,7 +32,7 @@ Result<> prepare(const Fd& socket, const Device& device, bool is_v4, uint16_t ms
   return {};
 }
 
-Result<> establish(const Fd& socket, const tcp::Ip& own, const tcp::Handshake& handshake,
+Result<> establish(const Fd& socket, const tcp::Ip& own, const tcp::Ip& peer, const tcp::Handshake& handshake,
                    const tcp::Gate& gate) {
   for (const auto& [queue, seq] :
        {std::pair<int, uint32_t>{TCP_SEND_QUEUE, gate.first_unacked - 1}, {TCP_RECV_QUEUE, gate.ack_limit}}) {
@@ -41,7 +41,7 @@ Result<> establish(const Fd& socket, const tcp::Ip& own, const tcp::Handshake& h
   }
   const tcp::Tuple& tuple = handshake.tuple;
   const net::SocketAddress from = socket_address(own, tuple.own_port);
-  const net::SocketAddress to = socket_address(tuple.peer, tuple.peer_port);
+  const net::SocketAddress to = socket_address(peer, tuple.peer_port);
   if (::bind(socket.get(), from.get(), from.size) != 0)
     return fail_errno("bind to {}", own.text(tuple.own_port));
   if (::connect(socket.get(), to.get(), to.size) != 0) return fail_errno("connect");
@@ -76,14 +76,15 @@ Result<std::unique_ptr<RepairedSocket>> RepairedSocket::open(const Device& devic
   Fd socket(::socket(own.is_v4() ? AF_INET : AF_INET6, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket) return fail_errno("open a socket");
   CCR_TRY(prepare(socket, device, own.is_v4(), handshake.mss));
-  CCR_TRY(establish(socket, own, handshake, gate));
-  tcp::Gate* shared = CCR_TRY(filter.add_gate(handshake.tuple, gate));
+  const bool is_local = device.is_local(handshake.tuple.peer);
+  CCR_TRY(establish(socket, own, is_local ? own : handshake.tuple.peer, handshake, gate));
+  tcp::Gate* shared = CCR_TRY(filter.add_gate(handshake.tuple, is_local, gate));
   return std::unique_ptr<RepairedSocket>(
-      new RepairedSocket(filter, handshake.tuple, shared, std::move(socket)));
+      new RepairedSocket(filter, handshake.tuple, is_local, shared, std::move(socket)));
 }
 
 RepairedSocket::~RepairedSocket() {
-  filter_.remove_gate(tuple_, gate_);
+  filter_.remove_gate(tuple_, is_local_, gate_);
   net::reset_now(socket_.get());  // its ports are free at once, even if a new child still has the descriptor
 }
 

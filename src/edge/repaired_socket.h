@@ -23,11 +23,12 @@ class RepairedSocket final : public tcp::Socket {
   int descriptor() const override { return socket_.get(); }
 
  private:
-  RepairedSocket(Filter& filter, const tcp::Tuple& tuple, tcp::Gate* gate, Fd socket)
-      : filter_(filter), tuple_(tuple), gate_(gate), socket_(std::move(socket)) {}
+  RepairedSocket(Filter& filter, const tcp::Tuple& tuple, bool is_local, tcp::Gate* gate, Fd socket)
+      : filter_(filter), tuple_(tuple), is_local_(is_local), gate_(gate), socket_(std::move(socket)) {}
 
   Filter& filter_;
   const tcp::Tuple tuple_;
+  const bool is_local_;
   tcp::Gate* const gate_;
   Fd socket_;
   net::Watch watch_;

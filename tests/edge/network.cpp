@@ -41,6 +41,7 @@ Network::Network(bool is_v6) : is_v6_(is_v6), home_(current_namespace()) {
     run(kSwitch, fmt::format("ip link add port{} up master br0 type veth peer name {} netns /proc/{}/fd/{}",
                              int{machine}, kDevice, ::getpid(), namespaces_[machine].get()));
     run(machine, fmt::format("echo 0 >/proc/sys/net/ipv6/conf/{0}/accept_dad; ip link set lo up; "
+                             "echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter; "
                              "ip address add {1} dev {0}; ip link set {0} up",
                              kDevice, address(machine + 1).text()));
     while (!inside(machine, [] { return Device::find(kDevice)->has_carrier; }))
@@ -66,6 +67,24 @@ void Network::run(Machine machine, const std::string& command) const {
 
 void Network::set_plugged(Machine machine, bool is_plugged) const {
   run(kSwitch, fmt::format("ip link set port{} {}", int{machine}, is_plugged ? "master br0" : "nomaster"));
+}
+
+void Network::add_router(int mtu) const {
+  const std::string far = is_v6_ ? "fd01::" : "10.8.0.";
+  const int prefix = is_v6_ ? 64 : 24;
+  const char* at_once = is_v6_ ? "nodad" : "";
+  const auto route_by = [&](Machine machine, const std::string& router) {
+    run(machine, "ip route add default via " + router);
+  };
+  run(kClients, fmt::format("ip link add far up type veth peer name {0} netns /proc/{1}/fd/{2}; "
+                            "ip address add {3}1/{4} dev far {6}; ip route add {3}2 dev far mtu lock {5}; "
+                            "cd /proc/sys/net; echo 1 >ipv4/ip_forward; echo 1 >ipv6/conf/all/forwarding",
+                            kDevice, ::getpid(), namespaces_[kFarClients].get(), far, prefix, mtu, at_once));
+  run(kFarClients,
+      fmt::format("ip address add {0}2/{1} dev {2} {3}; ip link set {2} up", far, prefix, kDevice, at_once));
+  route_by(kFarClients, far + "1");
+  for (const Machine host : {kFirstHost, kSecondHost}) route_by(host, address(1).ip.text());
+  make_real_packets();
 }
 
 void Network::lose(int per_thousand) const {

@@ -9,7 +9,7 @@ namespace ccr::edge {
 
 class Network {
  public:
-  enum Machine : int { kClients, kFirstHost, kSecondHost, kSwitch, kMachines };
+  enum Machine : int { kClients, kFirstHost, kSecondHost, kSwitch, kFarClients, kMachines };
   static constexpr const char* kDevice = "eth0";
 
   static bool is_possible();
@@ -28,6 +28,7 @@ class Network {
   }
 
   void set_plugged(Machine machine, bool is_plugged) const;  // its own device does not notice
+  void add_router(int mtu) const;  // the clients' machine, towards the far clients. Only it knows that MTU
   void lose(int per_thousand) const;
   void make_real_packets() const;  // of 1,500 bytes, with checksums that are made and checked
 

@@ -150,11 +150,28 @@ TEST_P(Served, TwoAddressesShareADeviceAndAPortAndDialEachOther) {
   finish_all();
 }
 
-TEST_P(Served, APeerOnThePrimarysMachineGetsNoConnection) {
-  Fd socket = network_->inside(machine_, [this] { return open_socket(); });
-  const Peer& local = connect(std::move(socket), tcp::kEchoPort, {});
-  ASSERT_TRUE(run_until([&] { return local.error() != 0; }));
-  EXPECT_EQ(local.error(), ECONNREFUSED);
+TEST_P(Served, APeerOnAHostIsLikeAnyOther) {
+  network_->make_real_packets();
+  for (const Network::Machine machine : {Network::kFirstHost, Network::kSecondHost}) {
+    connect(network_->inside(machine, [this] { return open_socket(); }), tcp::kEchoPort, {.interval = 1ms});
+    ASSERT_TRUE(run_until_all_progress());
+  }
+  workload_->is_stalled = true;
+  run_for(100ms);
+  EXPECT_LE(peers_.front().sent() - peers_.front().unacknowledged(), record().input.end());
+  fail_over(Fault::kKill);
+  fail_over(Fault::kFreeze);
+  finish_all();
+}
+
+TEST_P(Served, APeerBehindARouterWithASmallMtuIsServed) {
+  network_->add_router(1280);
+  connect(network_->inside(Network::kFarClients, [this] { return open_socket(); }), tcp::kEchoPort,
+          {.message_bytes = 20'000});
+  ASSERT_TRUE(run_until_all_progress());
+  EXPECT_GT(record().handshake.mss, 1400);
+  fail_over(Fault::kKill);
+  finish_all();
 }
 
 TEST_P(Served, AnIdlePrimaryAnswersForItsAddress) {

@@ -121,6 +121,36 @@ TEST_F(Scenario, APeerThatDoesNotReadHoldsNobodyElsesOutput) {
   EXPECT_LT(world.checkpoint.output.size(), 15'000);
 }
 
+TEST_F(Scenario, TheLargestOfTooManySlowPeersIsReset) {
+  world.service().set_most_stored_bytes(700'000);
+  const ModelPeer::Habits deaf{
+      .message = 50'000, .reads_from = Time::max(), .traits = {.receive_buffer = 8000}};
+  const ModelPeer& small = connect_and_stay(kEchoPort, 300'000, deaf);
+  const ModelPeer& large = connect_and_stay(kEchoPort, 600'000, deaf);
+  world.run_for(3s);
+  EXPECT_EQ(small.tcp->state(), State::kEstablished);
+  EXPECT_EQ(large.tcp->state(), State::kReset);
+  EXPECT_LT(world.checkpoint.table.held_bytes(), 300'000);
+}
+
+TEST_F(Scenario, APeerThatHasTimedOutInATakeoverGetsANarrowWindowOnce) {
+  ModelPeer& peer = connect_and_stay(kEchoPort, 100);
+  world.run_for(1s);
+  world.fail_over(World::Fault::kPowerCut, 10ms);
+  peer.habits.total = 20'000;
+  world.run_for(100ms);
+  world.records = true;
+  // A real peer resends one segment, and the model its whole flight.
+  world.send_from_nowhere(
+      {peer.tuple,
+       {record().handshake.peer_first + 101, record().handshake.own_first + 101, 1460, 100, kAck}});
+  peer.habits.reads_from = Time::max();  // those bytes are zeros
+  world.run_for(30ms);
+  EXPECT_EQ(world.said.back().header.window, 1);
+  world.run_for(40ms);
+  EXPECT_GT(world.said.back().header.window, 1000);
+}
+
 TEST_F(Scenario, ARequestCostsAFewBytesAndNoSecondCopy) {
   for (int i = 0; i < 50; ++i) world.connect(kEchoPort, {.total = 1'000'000, .interval = 2ms});
   world.run_for(1s);

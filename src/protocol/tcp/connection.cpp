@@ -47,6 +47,7 @@ Connection::Connection(Commons& commons, ConnectionId id, const ConnectionRecord
                .output_note = output_note_};
   released_ = promised_ = promise();
   commons_.parked_bytes += input_.size();
+  commons_.stored_bytes += output_.size();
   if (ending() == Ending::kClosed) drop_input();
   watch_at(commons_.now);
 }
@@ -250,7 +251,7 @@ void Connection::learn_acknowledged(bool asks_kernel) {
 }
 
 Time Connection::follow_output() {
-  const bool has_stored = recorded_.stored_end > recorded_.acknowledged;
+  const bool has_stored = stored() > 0;
   if (is_over(phase()) || (!has_stored && ending() != Ending::kClosed)) return Time::max();
   if (commons_.now < next_output_look_) return next_output_look_;
   learn_acknowledged(true);

@@ -18,6 +18,7 @@ struct Counters {
   uint64_t refused = 0;     // SYNs, for lack of room
   uint64_t challenged = 0;  // SYNs, in a flood
   uint64_t rollbacks = 0;   // peers that had more than the checkpoint
+  uint64_t evicted = 0;     // peers, since too much output was stored
   uint64_t late_acks = 0;
   uint64_t parked_bytes = 0;
   uint64_t stored_bytes = 0;
@@ -47,6 +48,7 @@ struct Commons {
   uint64_t output_calls = 0;
   uint64_t written_bytes = 0;  // ever
   uint64_t parked_bytes = 0;   // now
+  uint64_t stored_bytes = 0;
   size_t half_open = 0;
   size_t live = 0;  // not yet over
   Counters counters{};
@@ -147,6 +149,7 @@ class Connection {
   void act_on_release();
   void park(Change& change, size_t& room);
   void store(Change& change);
+  uint64_t stored() const { return recorded_.stored_end - recorded_.acknowledged; }
   void end_if_finished();
 
   // connection_segments.cpp: what the owner says itself.
@@ -154,6 +157,8 @@ class Connection {
   bool on_segment(const Segment& segment);  // false if it calls for a reset
   void open_socket();
   void set_limits();
+  void narrow_window_after_timeout(uint32_t newly_acknowledged);
+  Time follow_window();
   void begin_calling(bool is_urgent);
   void begin_finishing();
   void call_peer();
@@ -187,6 +192,8 @@ class Connection {
   Readiness readiness_ = Readiness::kEmpty;
   Time input_waits_since_ = Time::max();
   bool wants_parking_ = false;
+  bool awaits_resent_input_ = false;  // the first since a takeover
+  Time narrow_until_ = Time::max();   // while the window is kept narrow
 
   ByteRun output_;        // from what the peer is known to have
   uint64_t written_ = 0;  // by the application. A successor's may lag the output that it has inherited

@@ -53,6 +53,7 @@ void Connection::store(Change& change) {
     commons_.counters.stored_bytes += change.stored.size();
     watch_at(commons_.now);
   }
+  commons_.stored_bytes += store_until_ - acknowledged - stored();
   change.acknowledged = acknowledged - std::exchange(recorded_.acknowledged, acknowledged);
   change.marked = marked_.end - std::exchange(recorded_.resumes_at, marked_.end);
   recorded_.stored_end = store_until_;

@@ -17,6 +17,9 @@ constexpr int kCallsOfGoodbye = 6;
 constexpr int kCallsOfHandshake = 12;  // 12 s
 constexpr int kCallsOfOpen = 36;       // a minute
 
+constexpr uint32_t kNarrowWindow = 1 << kOwnScale;
+constexpr Duration kLongestNarrow = 50ms;
+
 constexpr uint16_t kDefaultMss = 536;
 constexpr uint16_t kSynWindow = 0xffff;
 constexpr uint32_t kOutOfWindow = 1 << 30;
@@ -74,7 +77,7 @@ void Connection::open_socket() {
                   .sent_edge = ack + kSynWindow,
                   .sent_end = first,
                   .peer_ack = first};
-  if (!commons_.kernel.can_reach(tuple().peer)) return abort(ENETUNREACH);
+
   auto socket = commons_.kernel.open_socket(id_, handshake_, gate);
   if (!socket) return abort(socket.error().code != 0 ? socket.error().code : ENOBUFS);
   socket_ = std::move(*socket);
@@ -86,8 +89,31 @@ void Connection::open_socket() {
 }
 
 void Connection::set_limits() {
-  CCR_SHARED(gate_->ack_limit) = released_ack();
-  CCR_SHARED(gate_->edge_limit) = ack_at(released_.consumed) + kWindow;
+  const uint32_t ack = released_ack();
+  if (ack != gate_->ack_limit) narrow_window_after_timeout(ack - gate_->ack_limit);
+  const uint32_t edge = ack_at(released_.consumed) + kWindow;
+  CCR_SHARED(gate_->edge_limit) = narrow_until_ == Time::max() ? edge : earlier(edge, ack + kNarrowWindow);
+  CCR_SHARED(gate_->ack_limit) = ack;
+}
+
+// A peer whose whole flight was lost in a takeover times out, and resends one segment. BBR takes one segment
+// in that long time for the path's rate, and sleeps after its next burst accordingly. So that burst is kept
+// small, and its acknowledgement corrects the rate (journal/address-tcp.md).
+void Connection::narrow_window_after_timeout(uint32_t newly_acknowledged) {
+  narrow_until_ = Time::max();
+  if (!std::exchange(awaits_resent_input_, false) || newly_acknowledged > handshake_.mss) return;
+  if (!is_after(gate_->peer_seq, ack_at(input_.end()) + handshake_.mss)) return;
+  narrow_until_ = commons_.now + kLongestNarrow;
+  watch_at(narrow_until_);
+}
+
+Time Connection::follow_window() {
+  if (commons_.now < narrow_until_) return narrow_until_;
+  narrow_until_ = Time::max();  // another TCP may not use so small a window
+  if (!socket_) return Time::max();
+  set_limits();
+  line_up(Commons::kToFlush);
+  return Time::max();
 }
 
 void Connection::begin_finishing() {
@@ -131,6 +157,7 @@ void Connection::look_at_gate() {
     return abort(ECONNRESET);
   }
   if (peer_ != Peer::kHeard && CCR_SHARED(gate_->is_heard) != 0) {
+    awaits_resent_input_ = peer_ == Peer::kUnheardSinceTakeover;
     peer_ = Peer::kHeard;
     next_call_ = Time::max();
     if (phase() == Phase::kHalfOpen) {

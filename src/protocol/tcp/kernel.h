@@ -55,7 +55,7 @@ class Kernel {
   enum class Recipient : uint8_t { kPeer, kStranger };
   virtual void send(const Segment& segment, Recipient recipient) = 0;
 
-  virtual bool can_reach(const Ip& ip) = 0;  // through the filter
+  virtual bool can_reach(const Ip& ip) = 0;
 
   virtual void announce() = 0;  // that the address is here
   virtual void answer(const Neighbour& neighbour) = 0;

@@ -129,8 +129,7 @@ void Service::on_segment(const Segment& segment, Time now) {
 }
 
 void Service::on_syn(const Segment& syn) {
-  if (std::ranges::count(ports_, syn.tuple.own_port) == 0 || !commons_.kernel.can_reach(syn.tuple.peer))
-    return strangers_.refuse(syn);
+  if (std::ranges::count(ports_, syn.tuple.own_port) == 0) return strangers_.refuse(syn);
   if (commons_.live >= most_connections_ || next_id_ == kOutboundBit) {
     ++commons_.counters.refused;
     return strangers_.refuse(syn);
@@ -154,11 +153,19 @@ void Service::serve_line(Commons::Line line, Visit visit) {
   being_served_ = std::move(connections);
 }
 
+void Service::evict_if_full() {
+  if (commons_.stored_bytes <= most_stored_bytes_) return;
+  const auto holds = [](const auto& entry) { return entry.second->stored(); };
+  std::ranges::max_element(connections_, {}, holds)->second->abort(ENOBUFS);
+  ++commons_.counters.evicted;
+}
+
 Time Service::commit_due() const { return std::min(commons_.commit_due, marks_.commit_due()); }
 
 Changes Service::take_changes(uint64_t index, Time now) {
   CCR_CHECK(commits_.empty() || commits_.back().index < index);
   commons_.now = now;
+  evict_if_full();
   Changes changes{.mark = marks_.pass(kMaxDataOfCommit / 2)};
   Commit commit{.index = index, .resets = strangers_.take_resets()};
   std::vector<Connection*>& line = commons_.lines[Commons::kToRecord];
@@ -255,8 +262,8 @@ void Service::watch() {
   if (commons_.now < commons_.watch_due) return;
   commons_.watch_due = Time::max();
   serve_line(Commons::kToWatch, [](Connection& connection) {
-    const Time due =
-        std::min({connection.follow_input(), connection.follow_output(), connection.follow_peer()});
+    const Time due = std::min({connection.follow_input(), connection.follow_output(),
+                               connection.follow_peer(), connection.follow_window()});
     if (due != Time::max()) connection.watch_at(due);
   });
   commons_.watch_due = std::max(commons_.watch_due, commons_.now + kWatchInterval);

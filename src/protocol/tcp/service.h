@@ -47,6 +47,8 @@ class Service {
 
   void set_ports(std::vector<uint16_t> ports) { ports_ = std::move(ports); }  // none at first
   void set_most_connections(size_t most) { most_connections_ = std::min(most, kMaxConnections); }
+  // Of all slow peers' output. Beyond it, the one that holds the most is reset.
+  void set_most_stored_bytes(uint64_t most) { most_stored_bytes_ = most; }
   Connection* find(ConnectionId id);  // nothing once it is closed, unless it is still to be resolved
 
   // An output call, for an id with kOutboundBit. It returns the inherited one if there is one.
@@ -93,6 +95,7 @@ class Service {
   Time forget_lingerers();
   void erase(const std::vector<ConnectionId>& ids);  // in order
   void watch();
+  void evict_if_full();
   void tell(Connection& connection);
   template <typename Visit>
   void serve_line(Commons::Line line, Visit visit);
@@ -108,6 +111,7 @@ class Service {
   ConnectionId next_id_;
   std::vector<uint16_t> ports_;
   size_t most_connections_ = kMaxConnections;
+  uint64_t most_stored_bytes_ = kGiB;
   bool is_started_ = false;
   std::deque<Commit> commits_;
   std::deque<std::pair<Time, Connection*>> lingerers_;
