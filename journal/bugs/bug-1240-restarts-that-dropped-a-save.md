@@ -8,7 +8,7 @@ In each, `upgrade --restart` exited with 0, and confirmed data was gone. [dying-
 |---|---|---|
 | A `pwrite` that fitted in part * | Only a write of no byte was reported | A short one is too |
 | A call that ccr lacks *, also in a child | The host took it for harmless | The restart fails, but for a list of calls that no save needs |
-| No descriptor for its file | `EMFILE` was not reported | It is, for any `open` |
+| No descriptor for its file | `EMFILE` was not reported | It is, for any call |
 | A child that crashed, failed or found no memory | A child's refusals reached nobody | Its end is a setback |
 | Any lack of room before SIGTERM | The copy is a new process, and knew none | Setbacks are state |
 | A child that was still saving *, or any child under 0.5.0's runtime * | An orphan from before the signal was excused | The end waits 30 s for it, and any orphan fails the restart |

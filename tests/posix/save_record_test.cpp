@@ -10,8 +10,8 @@ using channel::Refusal;
 using channel::SaveRecord;
 using ::testing::HasSubstr;
 
-constexpr std::array kSetbacks{"lose_a_child", "lack_file_space", "lack_memory", "start_a_program",
-                               "lack_a_descriptor_to_read"};
+constexpr std::array kSetbacks{"lose_a_child",    "lack_file_space",           "lack_memory",
+                               "start_a_program", "lack_a_descriptor_to_read", "lack_a_pipe"};
 
 TestOptions small_server() { return {kServer, 128 * kMiB}; }
 

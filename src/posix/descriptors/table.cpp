@@ -19,7 +19,8 @@ long find_free(size_t lowest) {
   while (lowest_free < table.size() && table[lowest_free].file) ++lowest_free;
   size_t fd = std::max(lowest, lowest_free);
   while (fd < table.size() && table[fd].file) ++fd;
-  return fd >= limit ? -EMFILE : has_room() ? static_cast<long>(fd) : refuse(ENOMEM, Reason::kMemory);
+  if (fd >= limit) return refuse(EMFILE, Reason::kNoDescriptor);
+  return has_room() ? static_cast<long>(fd) : refuse(ENOMEM, Reason::kMemory);
 }
 
 long place(long fd, std::shared_ptr<File> file, int flags) {

@@ -29,8 +29,7 @@ long check_opening(const Node& node, int flags) {
 }
 
 long open_at(int at, Name path, int flags, mode_t mode) {
-  if (const long result = check_room_for_descriptor())
-    return result == -EMFILE ? refuse(EMFILE, Reason::kNoDescriptor) : result;
+  if (const long result = check_room_for_descriptor()) return result;
   if ((flags & O_PATH) != 0) flags &= O_PATH | O_CLOEXEC | O_DIRECTORY | O_NOFOLLOW;
   const bool creates = (flags & O_CREAT) != 0, must_be_new = creates && (flags & O_EXCL) != 0;
   Place place =

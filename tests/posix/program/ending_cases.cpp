@@ -202,9 +202,9 @@ CASE(child_that_reads_much) {
 
 CASE(write_in_proc) { write(creat("proc/job", 0600), "work", 4); }
 
-// It has not yet asked for room when any epoch with its signal has long been released.
+// It sleeps for longer than any epoch is held, so a real signal would be committed before the save fails.
 CASE(end_late_with_a_child_without_memory) {
-  on_sigterm([] { usleep(1'500'000), in_a_child(save_through_a_buffer), wait(nullptr); });
+  on_sigterm([] { sleep(4), in_a_child(save_through_a_buffer), wait(nullptr); });
 }
 
 CASE(lose_a_child) { in_a_child(save_through_a_buffer), wait(nullptr); }
@@ -216,13 +216,20 @@ CASE(lack_memory) {
   free(memory);
 }
 
-CASE(lack_a_descriptor_to_read) {
+void without_descriptors(void (*work)()) {
   rlimit usual{};
   getrlimit(RLIMIT_NOFILE, &usual);
   const rlimit few{3, usual.rlim_max};
   setrlimit(RLIMIT_NOFILE, &few);
-  open("etc/hosts", O_RDONLY);
+  work();
   setrlimit(RLIMIT_NOFILE, &usual);
+}
+
+CASE(lack_a_descriptor_to_read) {
+  without_descriptors([] { open("etc/hosts", O_RDONLY); });
+}
+CASE(lack_a_pipe) {
+  without_descriptors([] { pipe(std::array<int, 2>().data()); });
 }
 
 CASE(write_nothing_that_lasts) {
