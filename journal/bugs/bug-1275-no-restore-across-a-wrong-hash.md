@@ -1,7 +1,9 @@
-# Bug 1275: no restore from an archive passes a wrong hash
+# Bug 1275: no restore from an archive passed a wrong hash
 
 - **Found by:** reading, beside [bug 1271](bug-1271-failed-check-spoils-the-archive.md).
-- **How it shows:** A bit flips on the primary. `create --from` refuses the moments between that page's check and the next base. `--until` reaches the earlier ones.
-- **Cause:** A restore cannot tell whose page is wrong. A new base follows within seconds if a standby fails the check. With no standby, nobody reads it until a witness merges or is compared, and the lag looks well. So it does if no archiver runs until the dispute has ended and the witnesses have restarted.
-- **Open:** No fix was tried. `create --from --force` could pass over such a check and name the page, which needs a new field in the request to the host.
-- **Test:** `tests/open_bugs/bug_1275_no_restore_across_a_wrong_hash.py`, which is expected to fail.
+- **How it showed:** A bit flips on a primary that has no standby. The lag is 0.3 s, and `create --from` refuses every moment after that page's check. If the site is lost, so are those replies.
+- **Cause:** A restore took a failed check for damage. It only says that two pages differ, and digests cover every stored byte. With no standby nobody applies the log, so no new base follows.
+- **A wrong guess:** The first script seemed to pass. It had killed one of three hosts, so `create` failed earlier, for want of a host.
+- **Fixed:** The host makes every check, and keeps a list of the pages that fail. Without `--force` it refuses and names them. With force it warns, and serves the witness's pages, as `switchover` would in a live dispute.
+  The first version skipped the checks under force, and so could name nothing: a forced take-over would have passed a flipped page in silence.
+- **Tests:** `test_force_restores_a_page_that_differed_as_the_witness_had_it` and `Rebuild.CanKeepThePagesThatFailTheirChecksAndNameThem`.

@@ -16,7 +16,8 @@ Result<Received> receive_reply(net::BlockingLink& link) {
   Reader reader(CCR_TRY(link.receive()));
   const Received received{reader.fixed<Reply>(), reader.rest()};
   if (received.kind == Reply::kFailed) return fail("{}", as_text(received.body));
-  if (received.kind < Reply::kBytes || received.kind > Reply::kFailed) return fail("its answer is malformed");
+  if (received.kind < Reply::kBytes || received.kind > Reply::kWarning)
+    return fail("its answer is malformed");
   return received;
 }
 

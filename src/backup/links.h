@@ -3,8 +3,8 @@
 // Each has the hello {"purpose": PURPOSE, "to": 0}.
 //   To take one, the command sends {"copy", "boot", "floor"}. The host sends the file, and then kDone.
 //     An archiver may add "as_stored", for the witness's image without its log.
-//   To seed a workload, it sends {"admission", "cancel_timer"} and the program, and after kDone the image, as
-//     a witness does in a restore. The host says kDone again once it has made the record.
+//   To seed a workload, it sends {"admission", "cancel_timer", "force"} and the program, and after kDone the
+//     image, as a witness does in a restore. The host says kDone again once it has made the record.
 #pragma once
 
 #include "backup/file.h"
@@ -21,7 +21,8 @@ enum class Reply : uint8_t {
   kBytes = 1,  // the file's next
   kProgress,   // one byte: the percentage done
   kDone,
-  kFailed,  // why
+  kFailed,   // why
+  kWarning,  // what "force" has passed over
 };
 
 Result<> send_reply(net::BlockingLink& link, Reply kind, ByteView body = {});

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "codec/delta.h"
 
@@ -29,6 +30,10 @@ class Suspects {
       if (!is_replaced_later || !is_replaced_later(page)) return tl::unexpected(failure);
     }
     return {};
+  }
+
+  void add_pages_to(std::set<PageNumber>& pages) const {  // in place of a verdict
+    for (const auto& [page, failure] : failures_) pages.insert(page);
   }
 
  private:

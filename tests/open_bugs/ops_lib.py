@@ -1,7 +1,6 @@
-"""What the ops-* scripts and some stress-* ones share: commands in the background, a small guest, a memory
-fault, and many workloads."""
+"""What the ops-* scripts and some stress-* ones share: commands in the background, a small guest, and many
+workloads."""
 
-import os
 import socket
 import threading
 import time
@@ -51,32 +50,6 @@ def ask(port=9000, timeout=5):
     with suppress(OSError), socket.create_connection(("127.0.0.1", port), timeout) as client:
         client.sendall(b"\n")
         return client.makefile().readline().split() or None
-
-
-def spoil(lab, host, sound, spoilt):
-    """A memory fault: changes these bytes wherever they are in the images on that host. Returns how often."""
-    count = 0
-    for link in Path(f"/proc/{lab.processes[host]['pid']}/fd").iterdir():
-        with suppress(FileNotFoundError):
-            if "ccr-image" not in os.readlink(link):
-                continue
-            with open(link, "r+b", buffering=0) as image, suppress(OSError):  # which ends the search for data
-                end = 0
-                while True:
-                    begin = os.lseek(image.fileno(), end, os.SEEK_DATA)
-                    end = os.lseek(image.fileno(), begin, os.SEEK_HOLE)
-                    data, at = os.pread(image.fileno(), end - begin, begin), -1
-                    while (at := data.find(sound, at + 1)) >= 0:
-                        count += bool(os.pwrite(image.fileno(), spoilt, begin + at))
-    return count
-
-
-SOUND, SPOILT = b"balance=1000000", b"balance=1000001"
-
-
-def store_balance(kv):
-    """On a page that nothing writes again."""
-    assert kv("SET", "account", b"." * 20000 + SOUND + b"." * 20000) == b"+OK"
 
 
 def balance(kv):

@@ -115,6 +115,26 @@ TEST_F(RestoreTest, APageThatFailsItsCheckFailsBothEnds) {
   EXPECT_TRUE(codec::is_failed_check(outcome().error().message));
 }
 
+// Entry 1 is from before the image was exact, where a later change may excuse a page.
+TEST(Rebuild, CanKeepThePagesThatFailTheirChecksAndNameThem) {
+  const std::shared_ptr<image::Image> image = must(image::Image::create(kBlocks * kBlockSize));
+  const std::shared_ptr<Rebuild> rebuild = must(Rebuild::into(image, image::always_room, IfDifferent::kKeep));
+  const Bytes page(kPageSize, 7);
+  must(rebuild->begin({.last = 2, .exact_from = 1}));
+  const protocol::Entry first = image::entry_after({}, [](codec::DeltaWriter& delta) {
+    for (const PageNumber number : {2, 3}) delta.check(number, 1);
+  });
+  must(rebuild->add(first));
+  must(rebuild->add(image::entry_after(first.position, [&](codec::DeltaWriter& delta) {
+    delta.check(4, codec::hash_page(Bytes(kPageSize).data()));
+    delta.check(600, 1);
+    delta.whole(3, page.data());
+  })));
+  must(rebuild->finish());
+  EXPECT_THAT(rebuild->differing_pages(), testing::ElementsAre(2, 600));
+  EXPECT_EQ(contents_of(*image)[3 * kPageSize], 7);
+}
+
 TEST_F(RestoreTest, ALostEntryIsNoticed) {
   image::ToyGuest guest(2, kBlocks);
   std::ignore = send_with_log(guest, [&] {
