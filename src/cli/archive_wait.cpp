@@ -1,9 +1,9 @@
 #include "cli/archive_wait.h"
 
 #include "archive/feed.h"
+#include "base/units.h"
 #include "cli/archive_origin.h"
 #include "cli/halt.h"
-#include "cli/survey.h"
 #include "cli/terminal.h"
 
 namespace ccr::cli {
@@ -68,6 +68,23 @@ Result<> check_unarchived(const Record& record) {
       "an archive may lack the last replies of {0}, whose record is lost or in doubt. Run `ccr recover {0}` "
       "first, or give those up with `ccr delete --forget-archives`",
       record.spec.name);
+}
+
+void name_kept_witnesses(WorkloadStatus& status, const std::vector<directory::HostInfo>& registered) {
+  for (control::ArchiveReport& archive : status.report.archives) {
+    if (archive.problem.empty() && !archive.is_late()) continue;
+    std::vector<std::string> kept;
+    for (const directory::HostInfo& host : registered) {
+      uint64_t bytes = 0;
+      for (const directory::Spare& spare : host.spares)
+        bytes += spare.workload == status.record.spec.id ? spare.disk_bytes : 0;
+      if (bytes > 0) kept.push_back(fmt::format("{} on {}", format_size(bytes), host.name));
+    }
+    if (kept.empty()) return;
+    archive.problem += fmt::format(
+        "{}replaced witnesses keep {} until it catches up, or is given up with `ccr archive --forget`",
+        archive.problem.empty() ? "" : "; ", fmt::join(kept, " and "));
+  }
 }
 
 LastReplies::~LastReplies() {

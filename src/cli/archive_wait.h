@@ -2,7 +2,7 @@
 // block.
 #pragma once
 
-#include "cli/cluster.h"
+#include "cli/survey.h"
 
 namespace ccr::cli {
 
@@ -11,6 +11,9 @@ Result<> await_archives(const Cluster& cluster, const protocol::Spec& spec, Time
 
 // For a workload whose archives cannot be waited for, since its record is not known to be the last.
 Result<> check_unarchived(const protocol::Record& record);
+
+// If replaced witnesses take room because an archive is behind, its problem says where, and what frees that.
+void name_kept_witnesses(WorkloadStatus& status, const std::vector<directory::HostInfo>& registered);
 
 // Gets the last replies of a workload that is to be deleted into its archives. One thread calls it.
 class LastReplies {

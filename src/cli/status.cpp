@@ -2,6 +2,7 @@
 #include "cli/status.h"
 
 #include "base/stop.h"
+#include "cli/archive_wait.h"
 #include "cli/flags.h"
 #include "cli/lost.h"
 #include "cli/queries.h"
@@ -195,6 +196,7 @@ Result<Overview> take_overview(const Cluster& cluster, const std::string& name, 
   for (const auto& [key, host] : listed) hosts.push_back(host_status(host, reports.at(host.address)));
   std::vector<directory::GatewayInfo> gateways = CCR_TRY(cluster.directory->gateways());
   for (WorkloadStatus& status : workloads) status.unserved = find_gateway_faults(status, gateways);
+  for (WorkloadStatus& status : workloads) name_kept_witnesses(status, registered);
   std::vector<std::string> refused = notary::old_daemons(registered, gateways);
   return Overview{std::move(workloads), std::move(hosts), std::move(gateways), std::move(refused)};
 }

@@ -179,8 +179,7 @@ Result<> open_copy(Services& services, Copies& copies, const Path& folder, bool 
 
 }  // namespace
 
-void make_room_for_witness(Services& services, Copies& copies, const control::Admission& admission,
-                           const std::function<uint64_t()>& free_bytes) {
+void make_room_for_witness(Services& services, Copies& copies, const control::Admission& admission) {
   if (!check_host(services, admission)) return;
   for (const CopyRef& old : copies_like(copies, admission)) {
     const protocol::CopyId id = old.member().id;
@@ -190,9 +189,6 @@ void make_room_for_witness(Services& services, Copies& copies, const control::Ad
       return copy.node()->record();
     });
     if (known && !services.custody.would_delete(id, *known)) continue;
-    if (known && services.archived_witnesses.is_awaited(id, *known) &&
-        free_bytes() > admission.spec.image_bytes)
-      continue;
     if (!close_if_spare(old, "a resync takes its place")) continue;
     std::error_code error;
     wait_while([&] { return std::filesystem::exists(services.witness_path(id), error); }, kFreeingLimit);

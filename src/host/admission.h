@@ -6,8 +6,7 @@
 namespace ccr::host {
 
 // Lets this host's spare witnesses of that workload go, if the host's Custody agrees.
-void make_room_for_witness(Services& services, Copies& copies, const control::Admission& admission,
-                           const std::function<uint64_t()>& free_bytes);
+void make_room_for_witness(Services& services, Copies& copies, const control::Admission& admission);
 
 // As control::Handler::admit.
 Result<> admit(Services& services, Copies& copies, const control::Admission& admission,

@@ -103,7 +103,7 @@ class FeedServer {
       services_.archived_witnesses.keep_log(reference.member().id, *store, request.at("url"),
                                             state.generation, request.at("keep"));
     }
-    state.was_recorded = services_.archived_witnesses.contains(reference.member().id);
+    state.was_recorded = services_.archived_witnesses.was_named(reference.member().id);
     const witness::StoredFiles files = CCR_TRY(store->files());
     state.failed_check = store->doubt().failed();
     store.reset();

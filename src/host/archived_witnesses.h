@@ -20,17 +20,18 @@ class ArchivedWitnesses {
   // That archive ends at entry `stored`, or later: the archiver may be cut off, and have a twin.
   void keep_log(protocol::CopyId witness, witness::Store& store, const std::string& url,
                 protocol::GenerationId generation, protocol::Index stored);
-  bool contains(protocol::CopyId witness);
-  // Whether an archive may lack what it holds, though `record` no longer names it. Never while other copies
-  // may need its room. Blocks.
+  bool was_named(protocol::CopyId witness);  // by a record with an archive, perhaps before a restart
+  // Whether an archive may lack what it holds, though `record` no longer names it. It need not be open.
+  // Blocks.
   bool is_awaited(protocol::CopyId witness, const protocol::Record& record);
 
  private:
   struct Witness {
-    uint64_t disk_bytes = 0;
+    bool is_marked = false;        // on its disk
     std::optional<Time> replaced;  // it has had no entry since
   };
-  void add(protocol::CopyId witness, witness::Store& store);
+  void add(protocol::CopyId witness);
+  Path mark_of(protocol::CopyId witness) const;
 
   Services& services_;
   std::mutex mutex_;

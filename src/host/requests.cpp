@@ -99,10 +99,7 @@ Result<> Requests::admit(const control::Admission& admission, const std::functio
   if (services_.is_leaving) return fail("a new process is taking it over");
   CCR_TRY(check_spare_resources());
   if (admission.member.role == Role::kWitness) {
-    make_room_for_witness(services_, copies_, admission, [this] {
-      const directory::HostInfo before = describe_host();
-      return before.disk_capacity - std::min(before.disk_capacity, before.disk_used);
-    });
+    make_room_for_witness(services_, copies_, admission);
     const directory::HostInfo host = describe_host(admission.spec.id);
     if (host.disk_used + kLeastFreeDisk > host.disk_capacity) {
       return fail("its disk is full: {} of {} are taken", format_size(host.disk_used),

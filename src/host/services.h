@@ -78,7 +78,7 @@ struct Services final : copy::Keeper, copy::Services {
   Path program_path(const std::string& hash) const override { return programs.sound_path(hash); }
   Result<Bytes> load_program(const protocol::Spec& spec) override { return programs.load(spec); }
   bool would_delete(protocol::CopyId copy, const protocol::Record& known) override {
-    return !archived_witnesses.is_awaited(copy, known) && custody.would_delete(copy, known);
+    return custody.would_delete(copy, known);
   }
 };
 
