@@ -8,16 +8,6 @@ constexpr std::string_view kFileScheme = "file://";
 constexpr const char* kReadmeName = "README";
 constexpr std::string_view kReadme = "An archive of ccr, for `ccr create --from` and `ccr replies`.\n";
 
-// Until `visit` returns false.
-Result<> for_each_listed(ObjectStore& store, const std::string& folder, std::string after,
-                         const std::function<bool(const Listed&)>& visit) {
-  while (true) {
-    const std::vector<Listed> objects = CCR_TRY(store.list(folder, after));
-    if (objects.empty() || !std::ranges::all_of(objects, visit)) return {};
-    after = objects.back().name;
-  }
-}
-
 std::string normal(const Path& path) { return (path / "").lexically_normal().parent_path(); }
 
 bool is_loss(const Error& error) {
@@ -40,19 +30,7 @@ Result<std::string> canonical_url(const std::string& url) {
 }
 
 Result<std::vector<std::string>> names_under(const std::string& url, const std::stop_token& stop) {
-  const Archive root = CCR_TRY(Archive::open(url, {}, Archive::IfAbsent::kFail, stop));
-  std::vector<std::string> names;
-  if (!is_s3_url(root.url())) {
-    for (const Path& path : CCR_TRY(list_directory(root.url()))) names.push_back(path.filename());
-    return names;
-  }
-  for (std::string after;;) {
-    const std::vector<Listed> objects = CCR_TRY(root.store().list("", after));
-    if (objects.empty()) return names;
-    after = objects.front().name;
-    if (const size_t slash = after.find('/'); slash != std::string::npos)
-      after = std::max(after, names.emplace_back(after.substr(0, slash)) + "/~");
-  }
+  return CCR_TRY(Archive::open(url, {}, Archive::IfAbsent::kFail, stop)).store().folders();
 }
 
 Result<Archive> Archive::open(const std::string& url, std::optional<Key> key, IfAbsent if_absent,
@@ -109,36 +87,58 @@ Result<Number> Archive::last_named() const {
   return all.empty() ? 0 : all.back().first_object;
 }
 
-Result<Number> Archive::last_claim(Number from) const {
+Result<Number> Archive::newest_claim() const {
   Number last = 0;
-  CCR_TRY(
-      for_each_listed(*store_, kClaimsFolder, from > 0 ? copy_name(from - 1) : "", [&](const Listed& copy) {
-        last = parse_log_name(copy.name.substr(kClaimsFolder.size() + 1)).value_or(last);
-        return true;
-      }));
+  CCR_TRY(store_->list(kClaimsFolder, "", [&](const Listed& copy) {
+    last = parse_log_name(copy.name.substr(kClaimsFolder.size() + 1)).value_or(last);
+    return true;
+  }));
   return last;
 }
 
-Result<Number> Archive::last_listed(Number from) const {
-  Number last = 0;
-  CCR_TRY(for_each_listed(*store_, kLogFolder, from > 0 ? log_name(from - 1) : "", [&](const Listed& object) {
-    last = parse_log_name(object.name).value_or(last);
+Result<Archive::End> Archive::last_listed(Number from) const {
+  End end;
+  CCR_TRY(store_->list(kLogFolder, from > 0 ? log_name(from - 1) : "", [&](const Listed& object) {
+    end.object = parse_log_name(object.name).value_or(end.object);
     return true;
   }));
-  return std::max(last, CCR_TRY(last_claim(from)));
+  end.claim = CCR_TRY(newest_claim());
+  if (end.claim >= from) end.object = std::max(end.object, end.claim);
+  return end;
 }
 
-Result<Number> Archive::last_number(Number known) const {
+Result<Archive::End> Archive::find_end(Number known) const {
   if (known == 0) known = CCR_TRY(last_named());
-  const Number last = CCR_TRY(last_listed(known));
-  if (last < known) return missing(log_name(known));
+  const End end = CCR_TRY(last_listed(known));
+  if (end.object < known) return missing(log_name(known));
+  return end;
+}
+
+Result<Number> Archive::last_number(Number known) const { return CCR_TRY(find_end(known)).object; }
+
+// If the store has lost its newest objects, a claim takes a number that a writer has passed already, and
+// which does not stop that one's next object.
+Result<LogObject> Archive::as_claimed(LogObject last, Number claim) const {
+  LogHeader& header = last.header;
+  if (claim == 0 || claim >= header.number) return last;
+  const Result<LogObject> read = read_header(claim);
+  if (!read) return is_loss(read.error()) ? last : read;
+  const LogHeader& claimed = read->header;
+  if (claimed.claims < header.claims || (claimed.claims == header.claims && claimed.owner == header.owner))
+    return last;
+  const std::vector<BaseId> all = CCR_TRY(bases());
+  if (!all.empty() && claim < all.front().first_object) return last;  // it came where `--keep` had made room
+  header.owner = claimed.owner;
+  header.former_owners = claimed.former_owners;
+  header.claims = claimed.claims;
+  header.is_handed_over = false;
   return last;
 }
 
 Result<LogObject> Archive::last(Number known) const {
-  const Number number = CCR_TRY(last_number(known));
-  if (number == 0) return LogObject();
-  return read_header(number);
+  const End end = CCR_TRY(find_end(known));
+  if (end.object == 0) return LogObject();
+  return as_claimed(CCR_TRY(read_header(end.object)), end.claim);
 }
 
 Result<LogObject> Archive::readable_up_to(Number end) const {
@@ -150,18 +150,22 @@ Result<LogObject> Archive::readable_up_to(Number end) const {
   }
 }
 
-Result<LogObject> Archive::last_readable() const { return readable_up_to(CCR_TRY(last_number())); }
+Result<LogObject> Archive::last_readable() const {
+  const End end = CCR_TRY(find_end());
+  return as_claimed(CCR_TRY(readable_up_to(end.object)), end.claim);
+}
 
 Result<LogObject> Archive::last_to_follow(Number known) const {
   const Number named = known != 0 ? known : CCR_TRY(last_named());
-  Number listed = CCR_TRY(last_listed(named));
-  if (listed < named) listed = CCR_TRY(last_listed(0));
-  LogObject last = CCR_TRY(readable_up_to(listed));
-  const Number end = std::max(listed, named);
+  End listed = CCR_TRY(last_listed(named));
+  if (listed.object < named) listed = CCR_TRY(last_listed(0));
+  LogObject last = CCR_TRY(readable_up_to(listed.object));
+  last = CCR_TRY(as_claimed(std::move(last), listed.claim));
+  const Number end = std::max(listed.object, named);
   if (last.header.number == end) return last;
-  if (listed == 0) return missing(log_name(end));
+  if (listed.object == 0) return missing(log_name(end));
   // 0.5.0 kept no copies, so whatever follows a mark may have been a claim.
-  if (last.header.is_handed_over || CCR_TRY(last_claim(last.header.number + 1)) != 0)
+  if (last.header.is_handed_over || listed.claim > last.header.number)
     return fail("{}/{} is damaged or missing, and may be another site's claim", url_, log_name(end));
   last.header.number = end;
   last.digest = 0;
@@ -180,7 +184,7 @@ Result<LogObject> Archive::read_header(Number number) const {
 Result<std::map<std::string, std::string>> Archive::stamps(const std::string& after,
                                                            const std::string& last) const {
   std::map<std::string, std::string> found;
-  CCR_TRY(for_each_listed(*store_, after.substr(0, after.find('/')), after, [&](const Listed& object) {
+  CCR_TRY(store_->list(after.substr(0, after.find('/')), after, [&](const Listed& object) {
     if (object.name <= last) found[object.name] = object.stamp;
     return object.name < last;
   }));
@@ -196,7 +200,7 @@ Result<bool> Archive::was_emptied() const {
 
 Result<Number> Archive::first_number() const {
   std::optional<Number> first;
-  CCR_TRY(for_each_listed(*store_, kLogFolder, "", [&](const Listed& object) {
+  CCR_TRY(store_->list(kLogFolder, "", [&](const Listed& object) {
     first = parse_log_name(object.name);
     return !first;
   }));
@@ -213,15 +217,21 @@ Result<LogObject> Archive::read(Number number) const {
   return object;
 }
 
-// Some servers ignore the condition of a write, and two writers would then both succeed.
+// Some servers ignore the condition of a write, or look at it only as the write begins. Two writers would
+// then both succeed.
 Result<> Archive::check_conditional_writes() const {
-  for (int tries = 0; tries < 2 && !*refuses_overwrites_; ++tries) {
-    Result<> created = store_->create(kReadmeName, as_bytes(kReadme));
-    if (!created && created.error().code != EEXIST) return created;
-    *refuses_overwrites_ = !created;
-  }
-  if (*refuses_overwrites_) return {};
-  return fail("the server of {} ignores If-None-Match, so it cannot keep two writers apart", url_);
+  if (*keeps_writers_apart_) return {};
+  Result<> created;
+  for (int tries = 0; tries < 2 && created; ++tries) created = store_->create(kReadmeName, as_bytes(kReadme));
+  if (created)
+    return fail("the server of {} ignores If-None-Match, so it cannot keep two writers apart", url_);
+  if (created.error().code != EEXIST) return created;
+  if (!CCR_TRY(store_->has_atomic_writes()))
+    return fail(
+        "the server of {} ignores If-None-Match on writes that overlap, so it cannot keep two writers apart",
+        url_);
+  *keeps_writers_apart_ = true;
+  return {};
 }
 
 Result<LogObject> Archive::append(const LogHeader& header, std::span<const protocol::Entry> entries) const {
@@ -259,7 +269,7 @@ Archive::Boundary Archive::search(Number first, Number last,
 
 Result<std::vector<BaseId>> Archive::bases() const {
   std::vector<BaseId> all;
-  CCR_TRY(for_each_listed(*store_, kBasesFolder, "", [&](const Listed& object) {
+  CCR_TRY(store_->list(kBasesFolder, "", [&](const Listed& object) {
     if (const std::optional<BaseId> base = parse_manifest_name(object.name)) all.push_back(*base);
     return true;
   }));

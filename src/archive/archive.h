@@ -33,7 +33,15 @@ class Archive {
   ObjectStore& store() const { return *store_; }
   Result<> check_conditional_writes() const;  // as the first append does
 
-  // 0 for an empty log. These two fail if the log ends before `known`, or before an object that a base names.
+  struct End {
+    Number object = 0;  // 0 for an empty log
+    Number claim = 0;   // the newest, if there is any
+
+    bool operator==(const End&) const = default;
+  };
+  // These three fail if the log ends before `known`, or before an object that a base names. An object that
+  // any `last` returns names the owner by the newest claim, even if its writer never saw that.
+  Result<End> find_end(Number known = 0) const;
   Result<Number> last_number(Number known = 0) const;
   Result<LogObject> last(Number known = 0) const;  // without its entries
   // For readers that may not need the very end. It looks back over a few damaged objects.
@@ -76,17 +84,18 @@ class Archive {
  private:
   Result<Digested> get(const std::string& name, const std::string& place) const;
   Result<Digested> get_from_log(Number number) const;
-  Result<Number> last_named() const;              // by a base
-  Result<Number> last_listed(Number from) const;  // these two give 0 if there is none from there on
-  Result<Number> last_claim(Number from) const;
+  Result<Number> last_named() const;  // by a base
+  Result<Number> newest_claim() const;
+  Result<End> last_listed(Number from) const;  // its object is 0 if there is none from there on
   Result<LogObject> readable_up_to(Number end) const;
+  Result<LogObject> as_claimed(LogObject last, Number claim) const;
   Error unusable(const std::string& name, const Error& error) const;
 
   std::shared_ptr<ObjectStore> store_;
   std::string url_;
   std::optional<Key> key_;
   std::stop_token stop_;
-  std::shared_ptr<std::atomic<bool>> refuses_overwrites_ = std::make_shared<std::atomic<bool>>();
+  std::shared_ptr<std::atomic<bool>> keeps_writers_apart_ = std::make_shared<std::atomic<bool>>();
 };
 
 }  // namespace ccr::archive

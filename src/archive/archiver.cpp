@@ -70,9 +70,10 @@ Result<Shipper::Step> Archiver::ship_once(Shipper& shipper, Time now) {
   if (last.owner == spec_.id && last.workload != spec_.id && CCR_TRY(may_be_undone(site_, known)))
     return Shipper::Step{.wants_record = true};
   const Shipper::Step step = CCR_TRY(shipper.step(known.record, now, known.whole_until));
-  if (last.owner == spec_.id && contacts_in(known.record) != stored_contacts_ &&
-      store_contacts(archive_, known.record))
+  if (last.owner == spec_.id && contacts_in(known.record) != stored_contacts_) {
+    CCR_TRY(store_contacts(archive_, known.record));
     stored_contacts_ = contacts_in(known.record);
+  }
   if (last.number == known.last.number) return step;
   if (last.run == last.number && last.number > 1 && last.cause == RunCause::kGap)
     spdlog::warn("{}: its archive has a gap, since no witness had kept the log", spec_.name);

@@ -20,12 +20,15 @@ Result<Addresses> read_addresses(const Archive& archive, const std::string& name
   return reading_json(name, [&]() -> Result<Addresses> { return json.get<Addresses>(); });
 }
 
+// Older ones stand in for those that cannot be read. 0.5.0 stored none.
 Result<Addresses> last_contacts(const Archive& archive, protocol::WorkloadId workload) {
   const auto listed = CCR_TRY(archive.stamps(folder_of(workload), folder_of(workload) + "~"));
+  Result<Addresses> addresses;
   for (const auto& [name, stamp] : std::views::reverse(listed)) {
-    if (Result<Addresses> addresses = read_addresses(archive, name)) return addresses;
+    addresses = read_addresses(archive, name);
+    if (addresses) break;
   }
-  return Addresses();
+  return addresses;
 }
 
 class Messenger {
@@ -87,11 +90,13 @@ Result<> tell_former_owners(const Archive& archive, const net::Security& securit
                             const std::stop_token& stop) {
   const LogHeader last = CCR_TRY(archive.last_readable()).header;
   const Messenger messenger(security, archive.url(), last.claims, stop);
+  Result<> outcome;
   for (const protocol::WorkloadId workload : last.former_owners) {
-    Addresses contacts = CCR_TRY(last_contacts(archive, workload));
-    CCR_TRY(messenger.tell(workload, std::move(contacts)));
+    Result<> told =
+        last_contacts(archive, workload).and_then(std::bind_front(&Messenger::tell, &messenger, workload));
+    if (outcome) outcome = std::move(told);
   }
-  return {};
+  return outcome;
 }
 
 }  // namespace ccr::archive

@@ -10,8 +10,6 @@
 namespace ccr::archive {
 namespace {
 
-constexpr size_t kEnoughNames = 1000;
-
 class FolderStore final : public ObjectStore {
  public:
   explicit FolderStore(Path root) : root_(std::move(root)) {}
@@ -36,12 +34,22 @@ class FolderStore final : public ObjectStore {
 
   Result<Bytes> get(const std::string& name) override { return read_file(root_ / name, kMaxObjectSize); }
 
-  Result<std::vector<Listed>> list(const std::string& folder, const std::string& after) override {
+  Result<> list(const std::string& folder, const std::string& after, const Visit& visit) override {
     CCR_TRY(open_file(root_, O_RDONLY | O_DIRECTORY));
-    std::vector<Listed> names;
-    CCR_TRY(add_names(folder, after, names));
+    return walk(folder, after, visit).map([](bool) {});
+  }
+
+  // One that cannot be looked at counts, so that its reader names the error.
+  Result<std::vector<std::string>> folders() override {
+    std::vector<std::string> names;
+    for (const Path& path : CCR_TRY(list_directory(root_))) {
+      std::error_code error;
+      if (std::filesystem::is_directory(path, error) || error) names.push_back(path.filename());
+    }
     return names;
   }
+
+  Result<bool> has_atomic_writes() override { return true; }
 
   Result<> remove(const std::string& name) override {
     const Path path = root_ / name;
@@ -72,26 +80,26 @@ class FolderStore final : public ObjectStore {
     return folder;
   }
 
-  Result<> add_names(const std::string& folder, const std::string& after, std::vector<Listed>& names) const {
+  // Returns false once `visit` has.
+  Result<bool> walk(const std::string& folder, const std::string& after, const Visit& visit) const {
     Result<std::vector<Path>> listed = list_directory(root_ / folder);
-    if (!listed && listed.error().code == ENOENT) return {};
+    if (!listed && listed.error().code == ENOENT) return true;
     std::vector<std::string> children;
     for (const Path& path : CCR_TRY(listed)) children.push_back(folder + "/" + path.filename().string());
     std::ranges::sort(children);
     for (const std::string& name : children) {
-      if (names.size() >= kEnoughNames) break;
       if (name <= after && !after.starts_with(name + "/")) continue;
       struct stat file{};
       if (::stat((root_ / name).c_str(), &file) != 0) {
         if (errno != ENOENT) return fail_errno("cannot list {}", (root_ / name).string());
       } else if (S_ISDIR(file.st_mode)) {
-        CCR_TRY(add_names(name, after, names));
-      } else if (name > after) {
-        names.push_back({name, fmt::format("{} {} {}.{}", file.st_ino, file.st_size, file.st_ctim.tv_sec,
-                                           file.st_ctim.tv_nsec)});
+        if (!CCR_TRY(walk(name, after, visit))) return false;
+      } else if (name > after && !visit({name, fmt::format("{} {} {}.{}", file.st_ino, file.st_size,
+                                                           file.st_ctim.tv_sec, file.st_ctim.tv_nsec)})) {
+        return false;
       }
     }
-    return {};
+    return true;
   }
 
   const Path root_;

@@ -2,6 +2,7 @@
 // and the calls block. An error's code is EAGAIN if the store is only away.
 #pragma once
 
+#include <functional>
 #include <stop_token>
 
 #include "base/file.h"
@@ -23,9 +24,13 @@ class ObjectStore {
   // error, even that one, the object may be the caller's.
   virtual Result<> create(const std::string& name, ByteView bytes) = 0;
   virtual Result<Bytes> get(const std::string& name) = 0;  // or ENOENT
-  // The first objects below `folder` that sort after `after`, in order. None only if there are none.
-  virtual Result<std::vector<Listed>> list(const std::string& folder, const std::string& after) = 0;
-  virtual Result<> remove(const std::string& name) = 0;  // if it is there
+  // Visits the objects below `folder` that sort after `after`, in order, until `visit` returns false.
+  using Visit = std::function<bool(const Listed&)>;
+  virtual Result<> list(const std::string& folder, const std::string& after, const Visit& visit) = 0;
+  virtual Result<std::vector<std::string>> folders() = 0;  // at its top, in any order
+  virtual Result<> remove(const std::string& name) = 0;    // if it is there
+  // Whether only one succeeds of several writers whose writes of a new name overlap.
+  virtual Result<bool> has_atomic_writes() = 0;
 };
 
 // It never makes `root`, which may be absent only because its disk is.

@@ -10,14 +10,15 @@ constexpr size_t kBasesCompared = 8;
 
 // Drafts that a crash has left go too, and files that ccr did not make stay.
 Result<bool> remove_before(ObjectStore& store, const std::string& folder, const std::string& end) {
-  size_t count = 0;
-  for (const auto& [name, stamp] : CCR_TRY(store.list(folder, ""))) {
-    if (name >= end) break;
-    if (draft_of(name).value_or(name).string().size() != end.size()) continue;
-    CCR_TRY(store.remove(name));
-    if (++count == kRemovalsPerCall) break;
-  }
-  return count > 0;
+  std::vector<std::string> names;
+  CCR_TRY(store.list(folder, "", [&](const Listed& object) {
+    if (object.name >= end) return false;
+    if (draft_of(object.name).value_or(object.name).string().size() == end.size())
+      names.push_back(object.name);
+    return names.size() < kRemovalsPerCall;
+  }));
+  for (const std::string& name : names) CCR_TRY(store.remove(name));
+  return !names.empty();
 }
 
 // Of those, which are in the order of their times. A slow archiver may add a base to an era that has ended.

@@ -72,6 +72,20 @@ size_t keep_body(char* data, size_t /*one*/, size_t size, void* body) {
   return size;
 }
 
+struct HeldBody {
+  ByteView unsent;
+  const std::function<void()>& before_last_byte;
+};
+
+size_t give_held_body(char* to, size_t /*one*/, size_t room, void* held) {
+  auto& [unsent, before_last_byte] = *static_cast<HeldBody*>(held);
+  if (unsent.size() == 1) before_last_byte();
+  const size_t count = std::min(room, unsent.size() > 1 ? unsent.size() - 1 : unsent.size());
+  std::ranges::copy(as_text(unsent.first(count)), to);
+  unsent = unsent.subspan(count);
+  return count;
+}
+
 int is_stopped(void* stop, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
   return static_cast<std::stop_token*>(stop)->stop_requested() ? 1 : 0;
 }
@@ -155,6 +169,7 @@ Result<Bytes> S3Client::send_once(void* handle, const S3Request& request) {
   const Headers headers = headers_of(settings_, request);
   std::array<char, CURL_ERROR_SIZE> error{};
   Bytes body;
+  HeldBody held{request.body, request.before_last_byte};
   curl_easy_setopt(handle, CURLOPT_URL, url_of(settings_, request).c_str());
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
@@ -164,7 +179,13 @@ Result<Bytes> S3Client::send_once(void* handle, const S3Request& request) {
   if (!settings_.ca_bundle.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, settings_.ca_bundle.c_str());
   if (request.method == "PUT") {
     curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
-    curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.data());
+    if (request.before_last_byte) {
+      curl_easy_setopt(handle, CURLOPT_POST, 1L);
+      curl_easy_setopt(handle, CURLOPT_READFUNCTION, give_held_body);
+      curl_easy_setopt(handle, CURLOPT_READDATA, &held);
+    } else {
+      curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.data());
+    }
     curl_easy_setopt(handle, CURLOPT_EXPECT_100_TIMEOUT_MS, 0L);  // which would cost a round trip
   }
   curl_easy_setopt(handle, CURLOPT_PROXY, "");  // whatever the environment says

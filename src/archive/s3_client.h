@@ -24,16 +24,19 @@ struct S3Request {
   std::string method;
   std::string key{};
   std::map<std::string, std::string> query{};
-  ByteView body{};  // of a PUT, which never replaces an object
+  ByteView body{};                           // of a PUT, which never replaces an object
+  std::function<void()> before_last_byte{};  // of that, in each try that gets so far; it may block
 };
 
 struct S3Page {
-  std::vector<Listed> objects;  // named without the prefix
+  std::vector<Listed> objects{};  // these two are named without the prefix
+  std::vector<std::string> folders{};
   std::string next_token;
+  bool is_truncated = false;
 };
 
-// Takes any bytes. Fails unless all keys have that prefix, and the names rise from `after`.
-Result<S3Page> parse_listing(ByteView text, const std::string& prefix, const std::string& after);
+// Takes any bytes. Fails unless all keys have that prefix.
+Result<S3Page> parse_listing(ByteView text, const std::string& prefix);
 
 class S3Client {
  public:

@@ -86,12 +86,14 @@ Result<> check_may_begin(const Record& record, const std::string& url) {
 Result<> Shipper::refresh(Time now) {
   if (last().number != 0 && confirmed_ && now - *confirmed_ < kListingInterval) return {};
   if (last().number != 0 && CCR_TRY(archive_.was_emptied())) return is_gone(archive_.url());
-  const Result<Number> number = archive_.last_number(last().number);
-  if (!number && number.error().code != ENOENT) return tl::unexpected(number.error());
-  if (number != last().number) {
-    LogObject end = CCR_TRY(archive_.last_to_follow(number.value_or(0)));
+  const Result<Archive::End> listed = archive_.find_end(last().number);
+  if (!listed && listed.error().code != ENOENT) return tl::unexpected(listed.error());
+  if (listed != Archive::End{last().number, newest_claim_}) {
+    const auto [number, claim] = listed.value_or(Archive::End());
+    LogObject end = CCR_TRY(archive_.last_to_follow(number));
     if (end.header.number == 0) return archive_.missing(log_name(last().number));
     last_ = std::move(end);
+    newest_claim_ = claim;
   }
   born_ = std::min(born_.value_or(now), now - last().age_us * 1us);
   confirmed_ = now;

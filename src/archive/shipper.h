@@ -48,6 +48,7 @@ class Shipper {
   LogSource& source_;
   const bool passes_marks_;
   LogObject last_;
+  Number newest_claim_ = 0;        // as that was read
   std::optional<Time> confirmed_;  // when a listing last showed the log's end
   std::optional<Time> born_;       // when the log's age would have been 0
   Time wrote_{};

@@ -1,7 +1,5 @@
 #include "archive/sources.h"
 
-#include "control/client.h"
-
 namespace ccr::archive {
 namespace {
 
@@ -20,6 +18,27 @@ std::optional<Batch> read_to_floor(Feed& feed, const Record& record, const Posit
   if (!batch || batch->entries.empty() || batch->entries.back().position.term != record.floor.term)
     return std::nullopt;
   return std::move(*batch);
+}
+
+// The first entries after `position`, if that witness's log goes on from there to `end`.
+Result<std::optional<Batch>> read_if_it_leads_to(Feed& feed, const Position& end, const Position& position,
+                                                 Index stored) {
+  std::optional<Batch> first;
+  Position reached = position;
+  while (reached.index < end.index) {
+    Batch batch = CCR_TRY(feed.read_log(reached, stored, end.index));
+    if (batch.entries.empty()) break;
+    reached = batch.entries.back().position;
+    if (!first) first = std::move(batch);
+  }
+  if (reached != end) return std::nullopt;
+  return first;
+}
+
+// A take-over enlists the archive as it makes the workload, so that has kept its log from its very start.
+bool is_kept_from_start(const Record& record, const std::string& url) {
+  const auto note = std::ranges::find(record.archives, url, &protocol::ArchiveNote::url);
+  return note != record.archives.end() && note->has_begun && generation_of(record) == 0;
 }
 
 }  // namespace
@@ -47,28 +66,15 @@ void Sources::follow(const Record& record) {
   });
 }
 
-// Those that were replaced stay until the archive has their log. A registration shows them a little late.
-Result<bool> Sources::find_former_witnesses(const Record& record) {
-  std::set<std::string> addresses;
-  for (const Member& member : record.members()) addresses.insert(member.address);
-  for (const directory::HostInfo& host : CCR_TRY(site_.directory.hosts())) {
-    if (std::ranges::count(host.spares, record.spec.id, &directory::Spare::workload) > 0)
-      addresses.insert(host.address);
-  }
+Result<bool> Sources::find_former_witnesses(const Record& record, Result<>& doubt) {
+  if (!search_) search_.emplace(site_, url_);
+  const auto [witnesses, is_complete] = CCR_TRY(search_->look(record));
+  if (!is_complete) doubt = is_complete;
   const size_t known = sources_.size();
-  for (const std::string& address : addresses) {
-    const Result<control::HostReport> report =
-        control::Client(site_.security, address).report(record.spec.id);
-    if (!report) continue;
-    for (const control::CopyReport& copy : report->copies) {
-      const auto is_it = [&](const Source& one) { return one.feed.member().id == copy.member.id; };
-      if (copy.member.role != protocol::Role::kWitness || record.names(copy.member.id) ||
-          std::ranges::any_of(sources_, is_it))
-        continue;
-      Feed feed(site_.security, copy.member, url_);
-      if (feed.state().value_or(WitnessState()).was_recorded)
-        sources_.push_back({std::move(feed), Clock::now()});
-    }
+  for (const Member& witness : witnesses) {
+    const auto is_it = [&](const Source& one) { return one.feed.member().id == witness.id; };
+    if (std::ranges::none_of(sources_, is_it))
+      sources_.push_back({Feed(site_.security, witness, url_), Clock::now()});
   }
   return sources_.size() > known;
 }
@@ -82,29 +88,41 @@ Result<Batch> Sources::read(Source& source, const Position& after, Index stored)
 
 // A former witness may never hear that its last entries were released, and later ones may be on no witness at
 // all. But their checksums lead to the checkpoint of the next.
-std::optional<Batch> Sources::read_up_to(const WitnessState& next, const Record& record,
-                                         const std::vector<Source*>& former, const Position& position,
-                                         Index stored) const {
+Result<std::optional<Batch>> Sources::read_up_to(const WitnessState& next, const Record& record,
+                                                 const std::vector<Source*>& former, const Position& position,
+                                                 Index stored) const {
+  Result<std::optional<Batch>> nothing;
   Prelude prelude{next.checkpoint};
   for (const Member& member : record.members()) {
-    if (prelude.entries.empty())
-      prelude = Feed(site_.security, member, url_).prelude(next.checkpoint).value_or(prelude);
+    if (!prelude.entries.empty()) break;
+    Result<Prelude> answer = Feed(site_.security, member, url_).prelude(next.checkpoint);
+    if (answer) prelude = std::move(*answer);
+    if (!answer) nothing = tl::unexpected(answer.error());
   }
   std::vector<protocol::Entry>& entries = prelude.entries;
   const auto first =
       std::ranges::find_if(entries, [&](const protocol::Entry& one) { return one.follows(position); });
   if (first != entries.end()) return Batch{next, {first, entries.end()}};
   for (Source* source : former) {
-    Result<Batch> batch = source->feed.read_log(position, stored, prelude.before.index);
-    if (batch && !batch->entries.empty() && batch->entries.back().position == prelude.before)
-      return std::move(*batch);
+    Result<std::optional<Batch>> batch = read_if_it_leads_to(source->feed, prelude.before, position, stored);
+    if (batch && *batch) return batch;
+    if (!batch) nothing = std::move(batch);
   }
-  return std::nullopt;
+  return nothing;
 }
 
 Result<std::optional<Batch>> Sources::read_after(const Record& record, const Position& position,
                                                  Index stored) {
   follow(record);
+  past_gap_.reset();
+  std::optional<Batch> batch = CCR_TRY(read_from_any(record, position, stored));
+  if (batch) search_.reset();
+  return batch;
+}
+
+Result<std::optional<Batch>> Sources::read_from_any(const Record& record, const Position& position,
+                                                    Index stored) {
+  Result<> doubt;  // that the log is lost
   std::optional<Batch> quiet;
   std::optional<WitnessState> resumption;  // of those that cannot continue, the one whose log begins next
   protocol::CopyId next_witness = 0;
@@ -116,7 +134,8 @@ Result<std::optional<Batch>> Sources::read_after(const Record& record, const Pos
     Result<Batch> batch = read(*source, position, stored);
     if (!batch) {
       obstacle = batch.error();
-      undecided += record.names(id) ? 0 : 1;  // its host may be restarting, or its disk be full for a moment
+      if (!record.names(id))
+        doubt = tl::unexpected(obstacle);  // its host may be restarting, or its disk be full for a moment
     } else if (!batch->witness.can_continue) {
       undecided -= record.names(id) ? 1 : 0;
       const auto distance = [&](const WitnessState& one) {
@@ -139,29 +158,47 @@ Result<std::optional<Batch>> Sources::read_after(const Record& record, const Pos
   }
   if (quiet) return quiet;
   if (!resumption) return tl::unexpected(obstacle);
-  if (std::optional<Batch> batch = read_up_to(*resumption, record, former, position, stored)) return batch;
+  Result<std::optional<Batch>> bridged = read_up_to(*resumption, record, former, position, stored);
+  if (bridged && *bridged) return bridged;
+  if (!bridged) doubt = tl::unexpected(bridged.error());
+  if (CCR_TRY(find_former_witnesses(record, doubt))) return read_from_any(record, position, stored);
+  Result<> is_settled = search_->outwait(doubt);
   if (undecided > 0) return tl::unexpected(obstacle);
-  if (CCR_TRY(find_former_witnesses(record))) return read_after(record, position, stored);
+  CCR_TRY(is_settled);
   past_gap_ = next_witness;
   return std::nullopt;
 }
 
+Result<std::pair<Sources::Source*, WitnessState>> Sources::find_oldest(
+    const std::function<bool(protocol::CopyId)>& counts, Result<>& doubt) {
+  Result<std::pair<Source*, WitnessState>> oldest = fail("it has no witness that is in sync");
+  for (Source& source : sources_) {
+    if (!counts(source.feed.member().id)) continue;
+    const Result<WitnessState> state = source.feed.state();
+    if (!state) doubt = tl::unexpected(state.error());
+    if (!state && !oldest) oldest = tl::unexpected(state.error());
+    if (state && (!oldest || state->checkpoint.index < oldest->second.checkpoint.index))
+      oldest = std::pair(&source, *state);
+  }
+  return oldest;
+}
+
 Result<Batch> Sources::read_oldest(const Record& record) {
   follow(record);
-  Result<std::pair<Source*, Position>> oldest = fail("it has no witness that is in sync");
-  const protocol::CopyId past_gap = std::exchange(past_gap_, 0);
-  for (Source& source : sources_) {
-    if (const protocol::CopyId id = source.feed.member().id; !record.has_replica(id) && id != past_gap)
-      continue;
-    const Result<WitnessState> state = source.feed.state();
-    if (!state && !oldest) oldest = tl::unexpected(state.error());
-    if (state && (!oldest || state->checkpoint.index < oldest->second.index))
-      oldest = std::pair(&source, state->checkpoint);
+  const std::optional<protocol::CopyId> past_gap = std::exchange(past_gap_, std::nullopt);
+  Result<> doubt;
+  auto oldest = CCR_TRY(
+      find_oldest([&](protocol::CopyId id) { return record.has_replica(id) || id == past_gap; }, doubt));
+  if (!past_gap && oldest.second.has_merged_traffic && is_kept_from_start(record, url_)) {
+    CCR_TRY(find_former_witnesses(record, doubt));
+    oldest = CCR_TRY(find_oldest([](protocol::CopyId) { return true; }, doubt));
+    if (oldest.second.has_merged_traffic) CCR_TRY(search_->outwait(doubt));
   }
-  const auto [source, checkpoint] = CCR_TRY(oldest);
-  Batch batch = CCR_TRY(read(*source, checkpoint, checkpoint.index));
+  const Position& checkpoint = oldest.second.checkpoint;
+  Batch batch = CCR_TRY(read(*oldest.first, checkpoint, checkpoint.index));
   if (batch.witness.checkpoint != checkpoint)
-    return fail("the witness on {} has just merged its log", source->feed.member().host);
+    return fail("the witness on {} has just merged its log", oldest.first->feed.member().host);
+  search_.reset();
   return batch;
 }
 

@@ -7,7 +7,7 @@
 #include <list>
 
 #include "archive/feed.h"
-#include "archive/records.h"
+#include "archive/witness_search.h"
 
 namespace ccr::archive {
 
@@ -40,17 +40,25 @@ class Sources final : public LogSource {
   };
 
   void follow(const protocol::Record& record);
-  Result<bool> find_former_witnesses(const protocol::Record& record);  // whether any is new
-  std::optional<Batch> read_up_to(const WitnessState& next, const protocol::Record& record,
-                                  const std::vector<Source*>& former, const protocol::Position& position,
-                                  protocol::Index stored) const;
+  // Returns whether any is new. `doubt` gets the error if there may be more.
+  Result<bool> find_former_witnesses(const protocol::Record& record, Result<>& doubt);
+  Result<std::optional<Batch>> read_from_any(const protocol::Record& record,
+                                             const protocol::Position& position, protocol::Index stored);
+  // Fails if it has nothing, and some host that may have it did not answer.
+  Result<std::optional<Batch>> read_up_to(const WitnessState& next, const protocol::Record& record,
+                                          const std::vector<Source*>& former,
+                                          const protocol::Position& position, protocol::Index stored) const;
+  Result<std::pair<Source*, WitnessState>> find_oldest(const std::function<bool(protocol::CopyId)>& counts,
+                                                       Result<>& doubt);
   Result<Batch> read(Source& source, const protocol::Position& after, protocol::Index stored) const;
 
   const Site site_;
   const std::string url_;
   protocol::GenerationId generation_ = 0;
-  protocol::CopyId past_gap_ = 0;  // the witness whose log begins next, if read_after has just found a gap
-  std::list<Source> sources_;      // the best first
+  // If read_after has just found a gap: the witness whose log begins next, or 0.
+  std::optional<protocol::CopyId> past_gap_;
+  std::optional<WitnessSearch> search_;
+  std::list<Source> sources_;  // the best first
 };
 
 }  // namespace ccr::archive

@@ -34,9 +34,8 @@ class TrailReader {
       read_through_ = header.number;
       whole_until_ = header.end_time();
     }
-    const std::optional<UnixMicros> wanted = period_.until ? period_.until : period_.since;
     const bool ends_in_gap = seam_ && seam_->kind > Seam::Kind::kLateStart && whole_until_ < until_;
-    if (!is_done() && (ends_in_gap || (wanted && !last.covers(*wanted))))
+    if (!is_done() && (ends_in_gap || !last.covers(period_.end())))
       visitor_.on_seam({Seam::Kind::kEnd, whole_until_});
     return {};
   }

@@ -37,6 +37,9 @@ struct Seam {
 struct Period {
   std::optional<UnixMicros> since;
   std::optional<UnixMicros> until;
+  UnixMicros now = 0;
+
+  UnixMicros end() const { return until.value_or(std::max(since.value_or(0), now)); }  // that it must reach
 };
 
 struct TrailVisitor {

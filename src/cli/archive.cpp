@@ -2,13 +2,13 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/archiver.h"
-#include "archive/contacts.h"
 #include "archive/hand_over.h"
 #include "base/thread.h"
 #include "cli/archive_flags.h"
 #include "cli/archive_origin.h"
 #include "cli/await.h"
 #include "cli/blueprint.h"
+#include "cli/claim_watch.h"
 #include "cli/command.h"
 #include "cli/halt.h"
 #include "cli/jobs.h"
@@ -27,7 +27,6 @@ constexpr size_t kListedPerInterval = 40;
 constexpr Duration kRetryInterval = 30s;
 constexpr Duration kLastWritesLimit = 3s;
 constexpr size_t kHandOversAtOnce = 64;
-constexpr size_t kClaimsAtOnce = 16;
 
 CLI::Option* add_duration(CLI::App& app, const std::string& flag, std::optional<Duration>& duration,
                           const std::string& help) {
@@ -116,17 +115,6 @@ class ArchiveCommand : public ClusterCommand {
     return Archive::open(url_of(record), key_, Archive::IfAbsent::kCreate, abandon_store_.get_token());
   }
 
-  // For workloads whose records cannot be read, and that may serve all the same.
-  void pass_on_claims(const net::Security& security, const std::vector<std::string>& names,
-                      const std::stop_token& stop) const {
-    in_parallel(names.size(), kClaimsAtOnce, [&](size_t index) {
-      const Result<> told =
-          Archive::open(Path(url_) / names[index], key_, Archive::IfAbsent::kFail, stop)
-              .and_then([&](const Archive& archive) { return tell_former_owners(archive, security, stop); });
-      if (!told) spdlog::debug("{}: {}", names[index], told.error().message);
-    });
-  }
-
   Result<std::vector<protocol::Spec>> await_etcd(const Cluster& cluster) const {
     for (bool has_warned = false;;) {
       auto specs = check_secret(cluster).and_then([&] { return chosen(cluster); });
@@ -134,8 +122,8 @@ class ArchiveCommand : public ClusterCommand {
       const bool may_return = specs.error().code == EHOSTUNREACH;
       if (may_return && !std::exchange(has_warned, true))
         spdlog::warn("{}; until it answers, this only looks for claims", specs.error().message);
-      pass_on_claims(cluster.security,
-                     all_ ? archive::names_under(url_, cluster.stop).value_or(names_) : names_, cluster.stop);
+      if (all_) claims_->pass_on_all(cluster.stop);
+      claims_->pass_on(names_, cluster.stop);
       if (!may_return) return specs;
       if (!cluster.pause(kListingInterval)) return {};
     }
@@ -147,11 +135,12 @@ class ArchiveCommand : public ClusterCommand {
       std::vector<std::string> names;
       for (const LostRecord& lost : find_lost_records(cluster).value_or(std::vector<LostRecord>()))
         names.push_back(lost.record.spec.name);
-      pass_on_claims(cluster.security, names, stop);
+      claims_->pass_on(names, stop);
     } while (cluster.pause(kRetryInterval));
   }
 
   Result<> follow(const Cluster& cluster) {
+    claims_ = std::make_unique<ClaimWatch>(cluster.security, url_, key_);
     const std::jthread secret_follower =
         CCR_TRY(start_thread([&](const std::stop_token& stop) { cluster.security.follow_file(stop); }));
     std::vector<protocol::Spec> specs = CCR_TRY(await_etcd(cluster));
@@ -208,7 +197,7 @@ class ArchiveCommand : public ClusterCommand {
       const Result<protocol::Lookup> found = cluster.notaries->lookup(spec);
       if (found && found->state == protocol::Lookup::State::kDeleted) break;
       if (!found || found->state != protocol::Lookup::State::kFound) {
-        pass_on_claims(cluster.security, {spec.name}, cluster.stop);
+        claims_->pass_on({spec.name}, cluster.stop);
         continue;
       }
       if (has_given_way && !found->record.handed_over.empty()) continue;
@@ -259,6 +248,7 @@ class ArchiveCommand : public ClusterCommand {
   bool takes_back_ = false;
   bool forgets_ = false;
   std::stop_source abandon_store_;
+  std::unique_ptr<ClaimWatch> claims_;
 };
 
 }  // namespace

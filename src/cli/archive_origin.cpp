@@ -199,6 +199,7 @@ Result<> await_time(const Archive& archive, UnixMicros time, const std::stop_tok
     const UnixMicros now = std::chrono::system_clock::now().time_since_epoch() / 1us;
     const bool is_overdue = now - (last.mark_interval() + kSlack) / 1us > last.end_time();
     if (last.covers(time) || is_overdue || time > now + kSlack / 1us) break;
+    show_progress("waiting for the archiver to reach " + format_timestamp(time));
     if (!sleep_unless_stopped(kPollInterval, stop)) return fail("interrupted");
   }
   return {};

@@ -65,7 +65,7 @@ class RepliesCommand : public Command {
         "  ccr replies s3://vault/ccr/book --since 2027-01-08T09:30:00Z --until 2027-01-08T09:31:00Z --json");
     required(app->add_option("ARCHIVE", url_, "URL/NAME")->type_name(""));
     add_time(*app, "--since", since_, "Leave out earlier ones");
-    add_time(*app, "--until", until_, "Leave out later ones");
+    add_time(*app, "--until", until_, "Leave out later ones (now)");
     app->add_flag("--json", json_, "Print a line of JSON for each, with its data in base64");
     add_key_file(*app, key_file_);
     return app;
@@ -86,9 +86,9 @@ class RepliesCommand : public Command {
       return check_output();
     };
     const archive::TrailVisitor visitor{on_reply, std::bind_front(&RepliesCommand::on_seam, this)};
-    if (const std::optional<UnixMicros> latest = until_ ? until_ : since_)
-      CCR_TRY(await_time(archive, *latest, common.stop));
-    Result<> outcome = archive::read_trail(archive, {since_, until_}, visitor);
+    const archive::Period period{since_, until_, std::chrono::system_clock::now().time_since_epoch() / 1us};
+    CCR_TRY(await_time(archive, period.end(), common.stop));
+    Result<> outcome = archive::read_trail(archive, period, visitor);
     print(text_);
     CCR_TRY(outcome);
     CCR_TRY(check_output());

@@ -80,8 +80,10 @@ TEST_F(ArchiveTest, AStoreThatOverwritesIsRefused) {
   struct Careless final : ObjectStore {
     Result<> create(const std::string&, ByteView) override { return {}; }
     Result<Bytes> get(const std::string&) override { return {}; }
-    Result<std::vector<Listed>> list(const std::string&, const std::string&) override { return {}; }
+    Result<> list(const std::string&, const std::string&, const Visit&) override { return {}; }
+    Result<std::vector<std::string>> folders() override { return {}; }
     Result<> remove(const std::string&) override { return {}; }
+    Result<bool> has_atomic_writes() override { return true; }
   };
   EXPECT_THAT(error_of(Archive(std::make_shared<Careless>(), "url", {}).append({.number = 1})),
               HasSubstr("ignores If-None-Match"));

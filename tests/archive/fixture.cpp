@@ -124,7 +124,7 @@ std::string ArchiveTest::trail(std::optional<UnixMicros> since, std::optional<Un
                                 "recovery", "take-over", "ahead",   "end"};
     words.push_back(fmt::format("[{} {}-{}]", kNames.at(static_cast<size_t>(seam.kind)), seam.from, seam.to));
   };
-  if (const Result<> read = read_trail(*archive_, {since, until}, {on_reply, on_seam}); !read)
+  if (const Result<> read = read_trail(*archive_, {since, until, now_}, {on_reply, on_seam}); !read)
     words.push_back(read.error().message);
   return fmt::to_string(fmt::join(words, " "));
 }

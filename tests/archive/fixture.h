@@ -55,6 +55,7 @@ class ArchiveTest : public testing::Test {
   std::optional<Archive> archive_;
   protocol::Record record_{.spec = {.id = 5, .name = "book"}};
   ToyWitness witness_;
+  UnixMicros now_ = 0;  // as a trail is read
 };
 
 }  // namespace ccr::archive

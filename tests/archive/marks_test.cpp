@@ -121,6 +121,34 @@ TEST_F(Marks, HideNoGapThatHadSome) {
   EXPECT_EQ(trail(), "10 [gap 10-20] 20");
 }
 
+// The store loses its last two objects while a shipper is frozen, and another site claims what is left.
+class StoreThatWentBack : public Marks {
+ protected:
+  StoreThatWentBack() {
+    ship_replies({20, 30});
+    EXPECT_TRUE(frozen_.refresh({}));
+    for (const Number number : {2, 3}) std::filesystem::remove(folder_ / log_name(number));
+    EXPECT_EQ(claim(*archive_, last(), 6, true).value().number, 2U);
+    reply(40);
+  }
+
+  Shipper frozen_{*archive_, witness_};
+};
+
+TEST_F(StoreThatWentBack, KeepsAClaimThatAThawedShipperWritesBehind) {
+  ASSERT_TRUE(frozen_.step(record_, {}));
+  ASSERT_EQ(frozen_.last().number, 4U);
+  EXPECT_EQ(last().header.owner, 6U);
+  EXPECT_EQ(archive_->last_readable().value().header.former_owners, std::vector{record_.spec.id});
+  EXPECT_EQ(frozen_.step(record_, Time(3s)).value().standing, Standing::kReplaced);
+}
+
+TEST_F(StoreThatWentBack, ShowsAClaimThoughTheLogIsAsLongAgain) {
+  ASSERT_TRUE(archive_->append(last().next_header()));
+  EXPECT_EQ(frozen_.step(record_, Time(3s)).value().standing, Standing::kReplaced);
+  EXPECT_EQ(last().header.number, 3U);
+}
+
 using DamagedEnd = Marks;
 
 TEST_F(DamagedEnd, IsPassedByANewShipper) {

@@ -18,9 +18,11 @@ struct WatchedStore final : ObjectStore {
     return inner->create(name, bytes);
   }
   Result<Bytes> get(const std::string& name) override { return inner->get(name); }
-  Result<std::vector<Listed>> list(const std::string& folder, const std::string& after) override {
-    return inner->list(folder, after);
+  Result<> list(const std::string& folder, const std::string& after, const Visit& visit) override {
+    return inner->list(folder, after, visit);
   }
+  Result<std::vector<std::string>> folders() override { return inner->folders(); }
+  Result<bool> has_atomic_writes() override { return inner->has_atomic_writes(); }
   Result<> remove(const std::string& name) override { return inner->remove(name); }
 
   std::shared_ptr<ObjectStore> inner;
@@ -39,7 +41,10 @@ class Pieces : public ArchiveTest {
   Result<Shipper::Step> step() { return Shipper({store_, folder_, {}}, witness_).step(record_, {}); }
   std::vector<std::string> pieces() const {
     std::vector<std::string> names;
-    std::ranges::transform(store_->list(kPiecesFolder, "").value(), std::back_inserter(names), &Listed::name);
+    EXPECT_TRUE(store_->list(kPiecesFolder, "", [&](const Listed& piece) {
+      names.push_back(piece.name);
+      return true;
+    }));
     return names;
   }
 

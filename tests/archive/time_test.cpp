@@ -59,6 +59,20 @@ TEST_F(Times, PastTheEndAreRefusedUnlessItWasHandedOver) {
   EXPECT_EQ(trail({}, 20), "10");
 }
 
+TEST_F(Times, OfATrailWithNoEndGoUpToNow) {
+  now_ = 20;
+  EXPECT_EQ(trail(), "10 [end 10-0]");
+  EXPECT_EQ(trail(10), "10 [end 10-0]");
+  EXPECT_EQ(trail({}, 10), "10");
+  ship_replies({20, 30});  // the hosts' clock is ahead
+  EXPECT_EQ(trail(10), "10 20 30");
+  now_ = 40;
+  LogHeader mark = archive_->last().value().next_header();
+  mark.is_handed_over = true;
+  ASSERT_TRUE(archive_->append(mark));
+  EXPECT_EQ(trail(), "10 20 30");
+}
+
 TEST_F(Times, OfAnIdleWorkloadAreCoveredByEverFewerMarks) {
   Shipper shipper(*archive_, witness_);
   for (UnixMicros time = kSecond; time <= 600 * kSecond; time += kSecond)

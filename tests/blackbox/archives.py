@@ -83,7 +83,10 @@ def received(lab):
 def check_trail(lab, url, since, until, gaps=False):
     """A connection's trail is one stretch of what it got, and covers those times. Returns if it is whole."""
     done = lab.ccr("replies", url / "w0", "--json")
-    whole = done.returncode == 0
+    # A copy of the archive has no archiver, and so ends before now.
+    said = [line for line in done.stderr.splitlines() if not line.startswith("waiting for the archiver")]
+    has_ended = url.name == "copied" and bool(said) and all("the archive ends at" in line for line in said)
+    whole = done.returncode == 0 or has_ended
     lab.mark("trail", whole=whole, said=done.stderr)
     lab.mark.expect("ccr replies succeeds", whole or (gaps and "gap" in done.stderr), done.stderr)
     streams = defaultdict(list)

@@ -18,10 +18,9 @@ void read_credentials(const std::string& text) {
 }
 
 void read_listing(const std::string& text) {
-  const Result<archive::S3Page> page = archive::parse_listing(as_bytes(text), "p/", "b");
-  if (!page || page->objects.empty()) return;
-  CCR_CHECK(page->objects.front().name > "b" &&
-            std::ranges::is_sorted(page->objects, {}, &archive::Listed::name));
+  const Result<archive::S3Page> page = archive::parse_listing(as_bytes(text), "p/");
+  for (const std::string& folder : page.value_or(archive::S3Page()).folders)
+    CCR_CHECK(!folder.empty() && folder.find('/') == std::string::npos);
 }
 
 void fuzz(const std::string& text) {

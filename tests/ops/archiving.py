@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 import signal
 import socket
 import subprocess
@@ -93,6 +94,7 @@ def await_archive(cluster, name="kv"):
 def trail(cluster, url, *flags):
     """What each address was sent, and how the command ended."""
     done = outcome(cluster.control.command("replies", url, "--json", *flags))
+    done.stderr = re.sub(r"waiting for the archiver.*\n", "", done.stderr)
     sent = {}
     for reply in map(json.loads, done.stdout.splitlines()):
         sent.setdefault(reply["address"], bytearray()).extend(base64.b64decode(reply["data"]))

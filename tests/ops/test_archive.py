@@ -166,7 +166,10 @@ def test_keep_removes_only_what_is_older(scope, binaries, tmp_path, cluster):
     stop_archiver(archiver)
     received = counter.stop()
     sent, done = trail(cluster, url)
-    assert done.returncode == 0 and list(sent) == [counter.address]
+    assert done.returncode == 1 and all("the archive ends at" in line for line in done.stderr.splitlines())
+    end = done.stderr.split()[-1]
+    again, done = trail(cluster, url, "--until", end)
+    assert done.returncode == 0 and again == sent and list(sent) == [counter.address]
     assert received.find(sent[counter.address]) > 0
     last = int(sent[counter.address].split(b":")[-1])
     assert restored_count(scope, cluster, url) == last

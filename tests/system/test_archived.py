@@ -1,10 +1,16 @@
 """Faults of disks and of etcd cost an archive no reply."""
 
+import re
+import time
+
+from fault_run.trial import PRIMARY, WITNESS
 from harness.processes import Process, run
 from harness.scope import wait_for
 from test_etcd import failing
 from test_keeping import Counter
 from test_restored_etcd import restart_all, start
+from test_stored_copies import Counter as BusyCounter
+from test_stored_copies import Value
 
 
 def start_archiver(store, vault):
@@ -14,6 +20,11 @@ def start_archiver(store, vault):
     archiver.wait_for_output("stored a base")
     store.wait_for("its archive", lambda row: row["archives"])
     return archiver
+
+
+def assert_a_whole_trail(store, vault):
+    run(store.cluster.control.command("archive", "kv", "--to", vault, "--hand-over"))
+    assert len(run(store.cluster.control.command("replies", vault / "kv")).splitlines()) == store.told
 
 
 def test_old_witnesses_outlast_a_restart_on_a_small_disk(start_cluster, tmp_path):
@@ -29,8 +40,85 @@ def test_old_witnesses_outlast_a_restart_on_a_small_disk(start_cluster, tmp_path
     start(cluster, *hosts)
     store.count(5)
     assert "an archive may lack" in failing(cluster, "drain", hosts[0])
+    assert_a_whole_trail(store, vault)
+
+
+def test_want_of_room_deletes_no_log_that_the_archive_lacks(start_cluster, tmp_path):
+    cluster, vault = start_cluster(hosts=3, disks=True, disk_size="220M"), tmp_path / "vault"
+    store, command = Counter(cluster), cluster.control.command
+    start_archiver(store, vault).kill()
+    first = list(cluster.data.glob("*/ccr/witness/*"))
+    for memory in "256MiB", "320MiB":  # more than a disk has free
+        store.count(5)
+        run(command("resize", "kv", "--memory", memory))
+    assert all(folder.exists() for folder in first)
+    store.wait_for("their room", lambda row: "replaced witnesses keep" in row["archives"][0]["problem"])
+    assert_a_whole_trail(store, vault)
+    wait_for("the old witnesses to go", lambda: not any(folder.exists() for folder in first), 60)
+
+
+def test_a_replaced_witness_that_does_not_open_stays_for_the_archive(start_cluster, tmp_path):
+    store, vault = Counter(cluster := start_cluster(hosts=3)), tmp_path / "vault"
+    start_archiver(store, vault).kill()
+    store.count(5)
+    run(cluster.control.command("resize", "kv", "--memory", "128MiB"))
+    cluster.kill(WITNESS)
+    (store.folder / "manifest").write_bytes(b"")
+    start(cluster, WITNESS)
+    store.wait_for("its name", lambda row: row["state"] == "protected" and row["unusable"])
+    time.sleep(3)  # its host judges it each second
+    assert store.folder.exists()
+    run(cluster.control.command("archive", "kv", "--to", vault, "--forget"))
+    wait_for("it to go", lambda: not store.folder.exists(), 60)
+
+
+def test_a_new_archiver_waits_for_the_hosts_of_replaced_witnesses(start_cluster, tmp_path):
+    store, vault = Counter(cluster := start_cluster()), tmp_path / "vault"
+    archiver = start_archiver(store, vault)
+    archiver.kill()
+    for host in WITNESS, PRIMARY:
+        store.count(5)
+        cluster.kill(host)
+        store.wait_until_protected(without=host)
+    archiver.restart()
+    archiver.wait_for_output("it looks for log|has a gap")
+    start(cluster, WITNESS, PRIMARY)
+    assert_a_whole_trail(store, vault)
+
+
+def test_a_successors_first_archiver_reads_its_replaced_witnesses(start_cluster, tmp_path):
+    store, vault = Counter(cluster := start_cluster(hosts=3)), tmp_path / "vault"
+    command = cluster.control.command
     run(command("archive", "kv", "--to", vault, "--hand-over"))
-    assert len(run(command("replies", vault / "kv")).splitlines()) == store.told
+    run(command("delete", "kv", "--yes"))
+    run(command("create", "kv", "--port", store.port, "--from", vault / "kv", "--take-over"))
+    store.count(5)
+    run(command("resize", "kv", "--memory", "128MiB"))
+    store.count(5)
+    assert_a_whole_trail(store, vault)
+
+
+def test_force_restores_a_page_that_differed_as_the_witness_had_it(start_cluster, tmp_path):
+    cluster, url = start_cluster(hosts=3), tmp_path / "vault/kv"
+    value, command = Value(counter := BusyCounter(cluster, "kv")), cluster.control.command
+    archiver = Process(cluster.scope, "archiver", command("archive", "kv", "--to", url.parent), cluster.logs)
+    archiver.wait_for_output("stored a base")
+    first = set(url.glob("bases/*"))
+    value.flip_on(PRIMARY)
+    counter.count_for(0)
+    run(command("replies", url))  # which waits for the archiver
+    archiver.kill()
+    for base in set(url.glob("bases/*")) - first:  # as if no standby had noticed
+        base.unlink()
+
+    told = counter.told
+    assert "--force takes the witness's" in failing(cluster, "create", "copy", "--port", 9100, "--from", url)
+    for name, flags in ("copy", []), ("next", ["--take-over"]):
+        counter.port += 1
+        words = command("create", name, "--port", counter.port, "--from", url, "--force", *flags)
+        create = Process(cluster.scope, name, words, cluster.logs)
+        assert create.wait(120) == 0 and re.search(r"warning: .* differed .* in pages? \d", create.output())
+        assert value.is_sound() and counter.count_for(0) == told + 1
 
 
 def test_delete_refuses_while_it_cannot_ask_for_the_archives(start_cluster, tmp_path):
