@@ -5,6 +5,7 @@
 #include <future>
 #include <random>
 
+#include "edge/filter_layout.h"
 #include "edge/packets.h"
 #include "edge/raw_sockets.h"
 #include "net/socket.h"
@@ -38,6 +39,29 @@ struct Served : Rig {
     writer.fixed(htons(from.is_v4() ? 0x800 : 0x86dd));
     write_segment(frame, from, {{workload_->ip(), tcp::kEchoPort, port}, header, 1460, 7, true});
     return frame;
+  }
+
+  // Whether an announcement that bears the mark gets past the filters of the primary's machine.
+  bool passes(int mark) {
+    const Device host = device(machine_);
+    const Fd ear = open_frame_socket(device(Network::kClients), GetParam() ? 0x86dd : 0x806, 0).value();
+    const auto announce = [&](int with_mark, const tcp::Neighbour& own) {
+      send_frame(network_->inside(machine_, [&] { return open_frame_socket(host, 0, with_mark).value(); }),
+                 host, announcement_frame(own));
+    };
+    const tcp::Neighbour first{{2, 0, 0, 0, 0, 7}, workload_->ip()};
+    const tcp::Neighbour last{first.mac, network_->address(77).ip};
+    announce(mark, first);
+    announce(0, last);
+    std::vector<tcp::Neighbour> heard;
+    EXPECT_TRUE(run_until([&] {
+      std::array<uint8_t, kCapturedBytes> frame{};
+      ::recv(ear.get(), frame.data(), frame.size(), 0);
+      if (const Packet packet = parse_frame(frame); std::holds_alternative<Claim>(packet))
+        heard.push_back(std::get<Claim>(packet).holder);
+      return !heard.empty() && heard.back() == last;
+    }));
+    return std::ranges::count(heard, first) != 0;
   }
 
   Mac hosts_mac{};
@@ -197,6 +221,8 @@ TEST_P(Served, APrimaryWithoutALeaseDoesNot) {
   workload_->is_stalled = true;
   run_for(100ms);
   EXPECT_FALSE(holder_of(workload_->ip(), Network::kSecondHost, 150ms));
+  EXPECT_FALSE(passes(kClaimMark)) << "as after a thaw";
+  EXPECT_TRUE(passes(kOwnMark));
 }
 
 TEST_P(Served, OnlyADeadProcessesFilterIsRemoved) {
@@ -210,6 +236,7 @@ TEST_P(Served, OnlyADeadProcessesFilterIsRemoved) {
   EXPECT_TRUE(has_filter(machine_));
   ASSERT_TRUE(tidy());
   EXPECT_FALSE(has_filter(machine_));
+  EXPECT_FALSE(passes(kSocketMark)) << "as for a packet that has waited for a neighbour";
 }
 
 TEST_P(Served, OneMachineServesAnAddressOnce) {

@@ -63,6 +63,19 @@ TEST_F(Scenario, AnIdlePeerHearsOfAnAbortBeforeTheStart) {
   EXPECT_EQ(peer.tcp->state(), State::kReset);
 }
 
+TEST_F(Scenario, SoDoesOneOfAnotherHistory) {
+  const ModelPeer& peer = connect_and_stay(kEchoPort, 100);
+  world.run_for(2s);
+  const Table former = world.checkpoint.table;
+  world.fail_over(World::Fault::kPowerCut, 1ms);
+  world.restore({});
+  world.run_for(2ms);
+  world.service().reset_peers_of(former);
+  world.run_for(7s);
+  EXPECT_EQ(peer.tcp->state(), State::kReset);
+  EXPECT_TRUE(world.checkpoint.table.records().empty());
+}
+
 TEST_F(Scenario, AfterAnOutageItLearnsWhichPeersHaveEnded) {
   ModelPeer& leaver = connect_and_stay(kSleepyPort, 100);
   connect_and_stay(kSleepyPort, 100);

@@ -59,6 +59,18 @@ std::vector<Connection*> Service::inherited() {
   return found;
 }
 
+void Service::reset_peers_of(const Table& former) {
+  for (const auto& [id, record] : former.records()) {
+    if (record.status.phase != Phase::kOpen || by_tuple_.contains(record.handshake.tuple)) continue;
+    ConnectionRecord reset{record.handshake, {Phase::kReset, Ending::kClosed, true, false, ECONNRESET}};
+    reset.input.drop_before(record.input.end());
+    reset.output.drop_before(record.output.end());
+    Connection& connection = add(next_id_++, reset, false);
+    connection.is_inherited_ = true;
+    give_tuple(connection);
+  }
+}
+
 void Service::start(Time now) {
   CCR_CHECK(!std::exchange(is_started_, true));
   commons_.now = now;

@@ -40,6 +40,8 @@ class Service {
 
   // Those that find() gives, and that are dials or were open. The Listener is not told of them as opened.
   std::vector<Connection*> inherited();
+  // Resets the peers of another history, as after a forced recovery. Idle ones would not find out otherwise.
+  void reset_peers_of(const Table& former);
   void start(Time now);
   // The inherited ones whose peers have yet to answer, or to resend what they have sent. The others show
   // whether they have ended (R7).
