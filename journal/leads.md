@@ -24,21 +24,14 @@ None of these has been shown to lose a reply or to give a wrong one. Each goes o
 
 - A host that `recover --hosts --force` left out no longer exposes a rollback when it returns.
 - `recover --hosts` asks for a whole `--memory` of disk, and with `--all` counts the same room for every workload.
-- Writing a small file, such as a pid file, may clear the memory of a child's failed save, so that a restart passes without it.
-- One search of a matcher's session's fills can take 1,048,576 steps in a callback. Each session's first 4,096 fills are outside any common limit.
+- One search of a matcher's session's fills, or a Logon's doubt of them, can take 1,048,576 steps in a callback. A search took 65 to 70 ms, and a trader with a million unconfirmed fills can repeat it after 16 ms. It delays all others, and reorders nobody.
+- A command that founds a cluster would keep an unattended `apply` from taking an emptied one for new (bug 616).
 - A request that computes for up to 1 s, or waits for a lock, rings alarms while input waits. It may time out other clients, as in bug 1243.
-- Within a minute of a signal that a server declined, an allocation that no host could hold waits for a resize.
-- `upgrade --restart` does not refuse a primary of 0.5.0, which restarts whether or not the program could save.
-- A new program that is refused memory as it loads, and carries on, may pass a restart.
 - `verify` compares only memory, so a replica whose held output differs passes.
 - In a guest, a program's weak function may lose to a shared library's, a library that `--as-needed` drops may run its constructors, and `dlsym(RTLD_DEFAULT)` may fail with no event.
 - A primary that was long cut off from its replicas, and goes on with no takeover, notices a gateway's death only 5 s later.
 - A gateway that is over 256 MiB behind, and still takes output, paces the guest for everybody.
-- `replies --since` exits with 0 on an archive that has since stopped, and does not say where it ends.
-- An archiver that has just started accepts a gap if a former witness's host misses one report.
-- If a store goes back while an archiver is frozen, that may write behind another site's claim, and undo it.
-- An archive's log keeps the check of a page that flipped on the primary. A restore across it has not been tried. A power cut between that check and the witnesses' merge needs `recover --force`.
-- A child of `fork` that waits on a futex, as for a timed condition, probably aborts, where the manual promises `ENOSYS`.
+- A power cut between the check of a page that flipped on the primary and the witnesses' merge needs `recover --force`.
 - While a host tries to move a starved primary, it does not update its entry in etcd, which can take seconds.
 
 ## Thinly tested
